@@ -46,5 +46,5 @@ The board of 40,000 is then exact (`upgrade.rs`, with `--ignored`). A relay that
 - Empty nodes cost a query of one lane 0.43 to 0.45 s, of 100 lanes 0.63 to 0.74 s, and of 400 or more 1.39 to 1.43 s (three runs, a busy machine). True proofs have up to 3.6 million of the 8.4 million
   nodes allowed, so a tighter limit gains at most half, and risks locking a subscriber out. More would need shorter updates, or each lane's path before its tree, which is a new format.
 - Each piece of a first window opens every lane, at 1.1 to 1.8 kB for a busy one. So a board by lanes of some 37,000 busy symbols or more can still overflow a frame.
-- On a feed of over 16,384 symbols, false eras can still fill a frame with rows.
+- On a feed of over 16,384 symbols, false eras can still fill a frame with rows, which takes [2 s](bugs/false-proof-takes-time-and-memory.md).
 - The trusted crate grew by 45 lines.

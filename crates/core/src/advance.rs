@@ -36,7 +36,7 @@ impl<'a> Advance<'a> {
         self.plan.renewal(&self.schedule).filter(|_| self.format == Format::Two)
     }
 
-    /// Tables and whole windows make one result, and cannot be cut.
+    /// A move of tables and a renewal by lanes make one result, and cannot be cut.
     pub fn check_one_result(&self) -> Result<(), Rejection> {
         let is_one = self.to == self.schedule.next_end(self.from);
         if is_one { Ok(()) } else { Err(Rejection::Shape("it must end at the next result")) }
@@ -44,8 +44,12 @@ impl<'a> Advance<'a> {
 
     /// The same update as the first and whole window of a subscription, if it ends at the next result.
     pub fn renewed(self) -> Result<Self, Rejection> {
-        self.check_one_result()?;
-        let schedule = Schedule { first: self.to, ..self.schedule };
-        Ok(Self { schedule, from: schedule.start_of(self.to), ..self })
+        self.check_one_result().map(|()| self.anew())
+    }
+
+    /// The same update as the first of a subscription whose first result is this one's next.
+    pub fn anew(self) -> Self {
+        let schedule = Schedule { first: self.schedule.next_end(self.from), ..self.schedule };
+        Self { schedule, from: schedule.start_of(schedule.first), ..self }
     }
 }

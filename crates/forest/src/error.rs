@@ -4,7 +4,6 @@ use std::io;
 
 use tickproof_core::codec::Malformed;
 use tickproof_core::evidence::MAX_FRAME_BYTES;
-use tickproof_core::proof::table::MAX_BOARD_SYMBOLS;
 use tickproof_core::{Epoch, Rejection};
 
 use crate::FileId;
@@ -60,9 +59,4 @@ pub enum Unproven {
     /// It passes a frame, however it is cut.
     #[error("one update of this query takes too many bytes, and a frame holds {MAX_FRAME_BYTES}")]
     TooManyBytes,
-    /// It is a board of more symbols than a subscriber takes.
-    #[error(
-        "this query's window spans {MAX_BOARD_SYMBOLS} symbols or more, which is the limit for a row for each"
-    )]
-    TooManySymbols,
 }

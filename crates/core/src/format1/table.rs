@@ -2,11 +2,14 @@
 
 use crate::codec::{Malformed, Reader};
 use crate::proof::stats::{Scale, Sums};
+use crate::proof::table::hash_rows;
 use crate::proof::totals::{Depth, Totals};
 use crate::{Digest, Hasher, Price, Tag};
 
 /// The most symbols in a feed of this format.
 pub(super) const MAX_SYMBOLS: usize = 50_000;
+/// What is hashed of each row.
+pub(crate) const COLUMNS: [Depth; 2] = [Depth::Volume, Depth::Turnover];
 
 /// Extends the hash chain of symbol names, which starts at zeros.
 pub fn chain_name(chain: &Digest, name: &str) -> Digest {
@@ -15,13 +18,16 @@ pub fn chain_name(chain: &Digest, name: &str) -> Digest {
 
 /// The digest of the table of all trades before epoch `end`. Symbols are in the order of their lanes.
 pub fn table_digest(end: u64, names: &Digest, table: &[Totals]) -> Digest {
-    let mut bytes = Vec::with_capacity(table.len() * 57);
-    for row in table {
-        for column in [Depth::Volume, Depth::Turnover] {
-            row.column(column, |field| bytes.extend_from_slice(field));
-        }
-    }
-    Hasher::new(Tag::Table).put(&end.to_le_bytes()).put(&names.0).put(&bytes).finish()
+    let mut hasher = table_hasher(end, names);
+    hash_rows(&mut hasher, table, COLUMNS);
+    hasher.finish()
+}
+
+/// That digest before its rows.
+pub(crate) fn table_hasher(end: u64, names: &Digest) -> Hasher {
+    let mut hasher = Hasher::new(Tag::Table);
+    hasher.put(&end.to_le_bytes()).put(&names.0);
+    hasher
 }
 
 /// Applies a difference to `table`.

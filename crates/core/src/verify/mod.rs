@@ -3,9 +3,11 @@
 mod ladder;
 mod lanes;
 mod root;
+mod table;
 mod tree;
 mod work;
 
 pub(crate) use lanes::{Lane, Lanes, open_lanes};
 pub(crate) use root::Root;
+pub(crate) use table::{Heading, Hop, Trail};
 pub(crate) use tree::{Finding, Found, Walk};

@@ -159,16 +159,15 @@ impl Subscription {
             }
             // Tables prove the window anew if it began on lanes, or if its relay no longer has the window before.
             (Window::Aggregate(_) | Window::Table(_), Method::Table, None) if plan.uses_table() => {
-                advance = advance.renewed()?;
-                let (table, groups) =
-                    table::TableWindow::new(to > schedule.first).advanced(&advance, root)?;
+                advance = advance.anew();
+                let mut table =
+                    table::TableWindow::new(advance.from, advance.schedule.first > schedule.first);
+                let groups = table.apply(&advance, root)?;
                 *window = Window::Table(Box::new(table));
-                vec![rows(groups)]
+                groups.into_iter().map(rows).collect()
             }
             (Window::Table(table), Method::Held, None) => {
-                let groups;
-                (**table, groups) = table.advanced(&advance, root)?;
-                vec![rows(groups)]
+                table.apply(&advance, root)?.into_iter().map(rows).collect()
             }
             (Window::Trades(_) | Window::Aggregate(_), Method::Trees | Method::Held, _)
                 if !(plan.uses_table() && plan.columns == 1) =>

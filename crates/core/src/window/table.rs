@@ -7,23 +7,25 @@ use std::sync::Arc;
 
 use crate::advance::Advance;
 use crate::answer::Groups;
-use crate::codec::{Encoded, Reader};
-use crate::proof::table::{
-    MAX_BOARD_SYMBOLS, SPARE_ROWS, chain_name, column_digest, read_changes, table_digest,
-};
-use crate::proof::tile::{Bar, read_bars, tile_digest, tiling};
-use crate::proof::totals::{Depth, Totals};
-use crate::verify::Root;
-use crate::{Digest, Epoch, Price, Rejection, Symbol, format1};
+use crate::proof::node::PAGE_EPOCHS;
+use crate::proof::stats::Sums;
+use crate::proof::table::SPARE_ROWS;
+use crate::proof::tile::{Bar, tiling};
+use crate::proof::totals::Totals;
+use crate::verify::{Heading, Hop, Root, Trail};
+use crate::{Epoch, Price, Rejection, Symbol};
+
+/// The bars of some epochs.
+type Tile = (Range<u64>, Arc<[Bar]>);
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct TableWindow {
     start: Table,
     end: Table,
     symbols: Symbols,
-    tiles: Vec<(Range<u64>, Arc<[Bar]>)>,
-    /// The verified moves of `end` that will move `start`, oldest first.
-    moves: VecDeque<Arc<[u8]>>,
+    tiles: Vec<Tile>,
+    /// The moves of `end` that will move `start`, oldest first.
+    moves: VecDeque<Vec<Hop<'static>>>,
     /// The slots in the order of their names.
     sorted: Vec<usize>,
     /// Whether it began after the subscription's first result.
@@ -34,105 +36,136 @@ pub(super) struct TableWindow {
 #[derive(Clone, Debug, Default)]
 struct Symbols {
     /// By the number of its lane.
-    slots: Arc<BTreeMap<u32, usize>>,
+    slots: BTreeMap<u32, usize>,
     names: Arc<Vec<Symbol>>,
-    /// Its sums in the window, and its scale and last price at the end.
+    /// Its sums in the window, and its last price at the end.
     window: Vec<Totals>,
 }
 
 /// The table at one edge.
 #[derive(Clone, Debug, Default)]
 struct Table {
-    edge: u64,
-    /// `None` before the first is read.
-    era: Option<u64>,
-    names: Digest,
+    heading: Heading,
     rows: Vec<Totals>,
     /// Each row's.
+    lanes: Vec<u32>,
     slots: Vec<usize>,
 }
 
-/// Moves one of the two tables, and notes the digests that must be signed for that to be true.
-struct Mover<'m, 'a> {
-    reader: &'m mut Reader<'a>,
-    symbols: &'m mut Symbols,
-    /// `None` for a move that was verified before.
-    leaves: Option<&'m mut Vec<Digest>>,
-    /// How many the head has.
-    lanes: u32,
-    depth: Depth,
-    is_end: bool,
-    reads_prices: bool,
+/// An update that has verified.
+struct Verified<'a> {
+    /// To the table that a first window starts with, unless an era starts there.
+    opening: Option<Hop<'a>>,
+    end: Vec<Hop<'a>>,
+    /// `None` if a move of the end is replayed.
+    start: Option<Vec<Hop<'a>>>,
+    tiles: Vec<Tile>,
 }
 
 impl TableWindow {
-    pub fn new(is_renewed: bool) -> Self {
-        Self { is_renewed, ..Self::default() }
+    /// One that has nothing yet, and starts at `edge`.
+    pub fn new(edge: u64, is_renewed: bool) -> Self {
+        let mut table = Table::default();
+        table.heading.edge = edge;
+        Self { start: table.clone(), end: table, is_renewed, ..Self::default() }
     }
 
-    /// Returns the window after the update, and the rows of its one result.
-    pub fn advanced(&self, advance: &Advance<'_>, root: &mut Root<'_>) -> Result<(Self, Groups), Rejection> {
-        let Advance { plan, schedule, from, to, .. } = *advance;
-        advance.check_one_result()?;
-        let (mut next, mut leaves, reader) = (self.clone(), Vec::new(), &mut advance.reader());
-        if to > schedule.first {
-            let first = reader.varint()?;
-            if first != schedule.shaping_first(from) {
-                // Two honest relays may have proven the window anew at different results.
-                let is_later =
-                    (schedule.first + 1..=from).contains(&first) && schedule.last_end(first) == Some(first);
-                return Err(if self.is_renewed || is_later {
-                    Rejection::OutOfPlace { expected: Epoch(from), got: Epoch(from) }
-                } else {
-                    Rejection::Shape("its window began elsewhere")
-                });
+    /// Returns the rows of the update's one result. A piece of a first window has none.
+    pub fn apply(&mut self, advance: &Advance<'_>, root: &mut Root<'_>) -> Result<Option<Groups>, Rejection> {
+        let Verified { opening, end, start, tiles } = self.verify(advance, root)?;
+
+        // Nothing below fails.
+        let (Advance { schedule, to, .. }, era) = (*advance, self.start.heading.era);
+        if let Some(hop) = opening {
+            self.end.take(&hop, &mut self.symbols, |sums, _| *sums);
+            self.start = self.end.clone();
+        }
+        for hop in &end {
+            self.end.take(hop, &mut self.symbols, Sums::plus);
+            for (row, slot) in self.end.rows.iter().zip(&self.end.slots) {
+                self.symbols.window[*slot].close = row.close;
             }
         }
-        let (Self { start, end, symbols, tiles, moves, .. }, starts_at) = (&mut next, schedule.start_of(to));
-        let ([start_depth, depth], reads_prices) = (plan.depths(), plan.columns > 1);
-        let lanes = root.head().ok_or(Rejection::Shape("a table needs a head"))?.lanes;
-        let mut mover =
-            Mover { reader, symbols, leaves: Some(&mut leaves), lanes, depth, is_end: true, reads_prices };
-        if to == schedule.first {
-            end.edge = starts_at;
-            if mover.reader.clone().varint()? == 0 {
-                mover.hop(end, true)?;
-            }
-            *start = end.clone();
-        }
-        let unread = mover.reader.rest();
-        mover.move_to(end, to)?;
         if schedule.keeps_changes() && to > schedule.first {
-            moves.push_back(unread[..unread.len() - mover.reader.rest().len()].into());
+            self.moves.push_back(end.into_iter().map(Hop::into_owned).collect());
         }
-        mover.is_end = false;
-        if schedule.proves_start(to, schedule.keeps_changes()) {
-            Mover { depth: start_depth, ..mover }.move_to(start, starts_at)?;
-        } else if starts_at > 0 {
-            let kept = moves.pop_front().expect("a move was kept for each end");
-            Mover { reader: &mut Reader::new(&kept), leaves: None, ..mover }.move_to(start, starts_at)?;
+        for hop in start.unwrap_or_else(|| self.moves.pop_front().expect("a move was kept for each end")) {
+            self.start.take(&hop, &mut self.symbols, Sums::minus);
         }
-        let mut tile = |epochs: Range<u64>| -> Result<_, Rejection> {
-            if let Some(held) = self.tiles.iter().find(|(held, _)| *held == epochs) {
-                return Ok(held.clone());
-            }
-            if reader.clone().length()? > symbols.names.len() {
-                return Err(Rejection::Shape("too many symbols"));
-            }
-            let bars = read_bars(reader, |lane| symbols.slots.get(&lane).map(|slot| &symbols.window[*slot]))?;
-            leaves.push(tile_digest(&epochs, &bars));
-            Ok((epochs, bars.into()))
-        };
-        if plan.reads_range {
-            *tiles = tiling(starts_at..to).map(&mut tile).collect::<Result<_, _>>()?;
+        self.tiles = tiles;
+        if to > schedule.first && self.start.heading.era != era {
+            self.forget_idle();
+        }
+        Ok((to >= schedule.first).then(|| self.rows()))
+    }
+
+    fn verify<'a>(&self, advance: &Advance<'a>, root: &mut Root<'_>) -> Result<Verified<'a>, Rejection> {
+        let Advance { plan, schedule, from, to, .. } = *advance;
+        let (mut leaves, reader, is_piece) = (Vec::new(), &mut advance.reader(), to < schedule.first);
+        if !is_piece {
+            advance.check_one_result()?;
+        }
+        if to > schedule.first {
+            self.check_first(reader.varint()?, advance)?;
+        }
+        let lanes = root.head().ok_or(Rejection::Shape("a table needs a head"))?.lanes;
+        let [mut start, mut end] = [(&self.start, plan.depths()[0]), (&self.end, plan.depths()[1])]
+            .map(|(table, depth)| Trail::new(table.heading, &table.rows, depth, plan.columns > 1, lanes));
+        let opens = self.end.heading.era.is_none() && reader.clone().varint()? == 0;
+        if opens {
+            leaves.push(end.hop(true, reader)?);
+        }
+        end.move_to(to, reader, &mut leaves)?;
+        // Only where an era may end, so that no relay can draw out a window that needs no pieces.
+        let may_end = to > from && to % PAGE_EPOCHS == 0 && end.at.rows > SPARE_ROWS;
+        if is_piece && !(may_end && schedule.first <= root.epoch().0 + 1) {
+            return Err(Rejection::Shape("it must end at the next result"));
+        }
+        let starts_at = schedule.start_of(to.max(schedule.first));
+        let replays =
+            starts_at > 0 && !schedule.proves_start(to.max(schedule.first), schedule.keeps_changes());
+        if !replays {
+            start.move_to(starts_at, reader, &mut leaves)?;
+        }
+
+        let closes = (plan.reads_range && !is_piece).then(|| end.closes(&self.end.lanes)).transpose()?;
+        let (mut unread, held) =
+            (reader.clone(), |epochs: &Range<u64>| self.tiles.iter().find(|(held, _)| held == epochs));
+        let wanted =
+            || closes.iter().flat_map(|closes| tiling(starts_at..to).map(move |epochs| (closes, epochs)));
+        for (closes, epochs) in wanted().filter(|(_, epochs)| held(epochs).is_none()) {
+            leaves.push(closes.tile_digest(&epochs, lanes, reader)?);
         }
         root.prove(&leaves, &[], reader)?;
         reader.finish()?;
-        if next.start.era != self.start.era {
-            next.forget_idle();
+
+        let mut tiles = Vec::new();
+        for (closes, epochs) in wanted() {
+            tiles.push(match held(&epochs) {
+                Some(tile) => tile.clone(),
+                None => (epochs, closes.bars(&mut unread)?.collect::<Result<_, _>>()?),
+            });
         }
-        let rows = next.rows();
-        Ok((next, rows))
+        let opening = opens.then(|| end.hops.remove(0));
+        Ok(Verified { opening, end: end.hops, start: (!replays).then_some(start.hops), tiles })
+    }
+
+    /// Fails unless `first` is where this subscriber's first window ended, as far as that still matters.
+    fn check_first(
+        &self,
+        first: u64,
+        &Advance { schedule, from, .. }: &Advance<'_>,
+    ) -> Result<(), Rejection> {
+        // Two honest relays may have proven the window anew at different results.
+        let is_later =
+            (schedule.first + 1..=from).contains(&first) && schedule.last_end(first) == Some(first);
+        if first == schedule.shaping_first(from) {
+            Ok(())
+        } else if self.is_renewed || is_later {
+            Err(Rejection::OutOfPlace { expected: Epoch(from), got: Epoch(from) })
+        } else {
+            Err(Rejection::Shape("its window began elsewhere"))
+        }
     }
 
     /// Frees the slots of the symbols that are in neither table, and have no trade in the window.
@@ -169,7 +202,7 @@ impl Symbols {
     /// A lane's slot. A new one gets this name and these totals.
     fn slot(&mut self, lane: u32, name: &str, totals: Totals) -> usize {
         if !self.slots.contains_key(&lane) {
-            Arc::make_mut(&mut self.slots).insert(lane, self.names.len());
+            self.slots.insert(lane, self.names.len());
             Arc::make_mut(&mut self.names).push(name.into());
             self.window.push(totals);
         }
@@ -177,88 +210,22 @@ impl Symbols {
     }
 }
 
-impl Mover<'_, '_> {
-    /// Reads the tables that lead to edge `to`: the last of each era on the way, and then that at `to`.
-    fn move_to(&mut self, table: &mut Table, to: u64) -> Result<(), Rejection> {
-        let from = table.edge;
-        while table.edge < to {
-            let edge = table.edge;
-            self.hop(table, false)?;
-            // Only the first era can end with few rows, at an upgrade. More would each have their rows hashed again.
-            let ends_early = table.edge < to && table.era != Some(0) && table.rows.len() <= SPARE_ROWS;
-            if table.edge == edge || table.edge > to || ends_early || (edge > from && table.era != Some(edge))
-            {
-                return Err(Rejection::Shape("a table is out of place"));
-            }
+impl Table {
+    /// Takes a hop that has verified. What it adds to a row is `counted` with that symbol's sums in the window.
+    fn take(&mut self, hop: &Hop<'_>, symbols: &mut Symbols, counted: impl Fn(&Sums, &Sums) -> Sums) {
+        if hop.kept == 0 {
+            *self = Self::default();
         }
-        Ok(())
-    }
-
-    /// Reads a later table of the same era, or one of an era that starts here. What it adds has entered or left
-    /// the window, unless it is the table that the first window `starts` with.
-    fn hop(&mut self, table: &mut Table, starts: bool) -> Result<(), Rejection> {
-        let Self { reader, symbols, lanes, is_end, .. } = self;
-        let (edge, code) = (table.edge.saturating_add(reader.varint()?), reader.varint()?);
-        // A table of format 1 has no columns and no prices, and its era starts at the genesis.
-        let (is_old, era) = (code == 0, if code == 0 { 0 } else { edge.wrapping_sub(code) });
-        if is_old && self.reads_prices {
-            return Err(Rejection::Shape("a table has no prices"));
-        } else if starts || era == table.edge {
-            *table = Table::default();
-        } else if table.era != Some(era) {
-            return Err(Rejection::Shape("a table is of another era"));
+        self.heading = hop.to;
+        for (lane, name) in hop.names() {
+            self.lanes.push(lane);
+            self.slots.push(symbols.slot(lane, name, Totals::ZERO));
         }
-        (table.edge, table.era) = (edge, Some(era));
-
-        for _ in 0..reader.length()? {
-            let lane = if is_old { table.rows.len() as u32 + 1 } else { reader.varint32()? };
-            let name = reader.text()?;
-            table.names = if is_old {
-                format1::chain_name(&table.names, name)
-            } else {
-                chain_name(&table.names, lane, name)
-            };
-            if lane.max(table.rows.len() as u32) >= *lanes
-                || symbols.names.len().max(table.rows.len()) == MAX_BOARD_SYMBOLS
-            {
-                return Err(Rejection::Shape("too many symbols"));
-            }
-            table.slots.push(symbols.slot(lane, name, Totals::ZERO));
-            table.rows.push(Totals::ZERO);
-        }
-        let (depth, window) = (if is_old { Depth::Turnover } else { self.depth }, &mut symbols.window);
-        read_changes(&mut table.rows, depth, reader, |row, added| {
-            let sums = &mut window[table.slots[row]].sums;
-            if !starts {
-                *sums = if *is_end { sums.plus(added) } else { sums.minus(added) };
-            }
-        })?;
-        // Its digest leaves the last price out, and later changes are written against that.
-        if is_old && table.rows.iter().any(|row| row.close != Price(0)) {
-            return Err(Rejection::Shape("a table has no prices"));
-        }
-        for (row, slot) in table.rows.iter().zip(&table.slots).filter(|_| *is_end) {
-            (window[*slot].scale, window[*slot].close) = (row.scale, row.close);
-        }
-
-        let Some(leaves) = &mut self.leaves else {
-            return Ok(reader
-                .take(size_of::<Digest>() * (Depth::Turnover as usize - depth as usize))
-                .map(drop)?);
+        self.rows.resize(hop.to.rows, Totals::ZERO);
+        let count = |row: usize, added: &Sums| {
+            let sums = &mut symbols.window[self.slots[row]].sums;
+            *sums = counted(sums, added);
         };
-        let mut column = |column| {
-            if column <= depth { Ok(column_digest(&table.rows, column)) } else { Digest::decode(reader) }
-        };
-        leaves.push(if is_old {
-            format1::table_digest(edge, &table.names, &table.rows)
-        } else {
-            table_digest(
-                era,
-                edge,
-                &table.names,
-                &[column(Depth::Volume)?, column(Depth::Close)?, column(Depth::Turnover)?],
-            )
-        });
-        Ok(())
+        hop.changes().apply(&mut self.rows, count).expect("it has verified");
     }
 }

@@ -1,18 +1,17 @@
 //! Updates of very many lanes: they come in pieces that fit a frame, or are refused by the limit's name.
 
 use tickproof_core::evidence::{Anchor, Bundle, Claim};
-use tickproof_core::proof::table::MAX_BOARD_SYMBOLS;
-use tickproof_core::{Epoch, MAX_SYMBOLS, Series};
+use tickproof_core::{Epoch, Series};
 use tickproof_forest::{Packing, Prover, Room, Stream, Unproven};
 
 use crate::history::trades;
 use crate::random;
 use crate::world::{Client, World, offer_bundle};
 
-const ONE_UPDATE: Packing = Packing { budget_bytes: 0, delegation: false };
+pub const ONE_UPDATE: Packing = Packing { budget_bytes: 0, delegation: false };
 
 /// Takes all that is due from the newest view.
-fn serve(client: &mut Client<'_>, room: Room) -> Result<(), Unproven> {
+pub fn serve(client: &mut Client<'_>, room: Room) -> Result<(), Unproven> {
     let (view, keyring) = (client.world.views.last().unwrap(), &mut client.world.keyring());
     while client.subscription.due() < view.end() {
         let mut bundle = Vec::new();
@@ -103,50 +102,6 @@ fn a_relay_makes_no_renewal_for_a_board_that_begins_anew() {
     world.oracle.assert_exact(QUERY, &answers);
 }
 
-#[test]
-fn a_board_is_refused_while_its_own_window_spans_too_many_symbols() {
-    // The crowd's era ends with the second page.
-    let crowd = (0..17_000).map(|n| format!("10 X{n} 1 1"));
-    let world =
-        World::new(&trades(&Vec::from_iter(crowd.chain(["65 X5 2 1".into(), "70 A 1 1".into()]))), 90);
-    let outcome = |first, board_symbols| {
-        let query = "SELECT symbol, count FROM trades GROUP BY symbol WINDOW 2s";
-        serve(&mut world.subscribe(query, first), Room { board_symbols, ..Room::default() })
-    };
-    let refused = Err(Unproven::TooManySymbols);
-    assert_eq!(
-        [(60, 17_001), (60, 17_002), (82, 17_001), (83, 3)].map(|(first, limit)| outcome(first, limit)),
-        [refused, Ok(()), refused, Ok(())]
-    );
-}
-
-#[test]
-#[ignore = "it takes a minute, and gigabytes"]
-fn a_relay_refuses_a_board_just_where_a_subscriber_would_reject_it() {
-    // All but the last are listed in the first page, whose era then ends with the second.
-    let epoch = |n: usize| if n + 1 < MAX_BOARD_SYMBOLS { n / 40_000 } else { 70 };
-    let lines = Vec::from_iter((0..MAX_BOARD_SYMBOLS).map(|n| format!("{} {n:x} 1 1", epoch(n))));
-    let world = World::new(&trades(&lines), 71);
-    let board = |window| format!("SELECT symbol, count FROM trades GROUP BY symbol WINDOW {window} EVERY 1s");
-    let [long, short] = ["1h", "500ms"].map(board);
-    assert_eq!(serve(&mut world.subscribe(&long, 70), Room::default()), Err(Unproven::TooManySymbols));
-    assert_eq!(serve(&mut world.subscribe(&short, 70), Room::default()), Ok(()));
-    let mut client = world.subscribe(&long, 69);
-    assert!(client.take_one(&world.views[70], None), "one symbol fewer is served");
-}
-
-/// A known issue, at a smaller scale: each era lists its symbols again, and tables cannot be cut.
-#[test]
-#[should_panic(expected = "TooManyBytes")]
-fn a_board_over_many_eras_fits_a_frame_that_holds_it_over_one() {
-    let crowd = |epoch| (0..17_000).map(move |n| format!("{epoch} X{n} 1 1"));
-    let world = World::new(&trades(&Vec::from_iter([10, 74, 138].into_iter().flat_map(crowd))), 140);
-    let [short, long] =
-        ["1s", "1h"].map(|it| format!("SELECT symbol, count FROM trades GROUP BY symbol WINDOW {it}"));
-    let frame_bytes = 2 * world.subscribe(&short, 139).catch_up(139).updates[0].1;
-    serve(&mut world.subscribe(&long, 139), Room { frame_bytes, ..Room::default() }).unwrap();
-}
-
 /// A known issue, at a smaller scale: a piece has fewer epochs, and never fewer lanes.
 #[test]
 #[should_panic(expected = "TooManyBytes")]
@@ -155,11 +110,4 @@ fn a_board_across_the_upgrade_fits_a_frame_that_holds_some_of_its_lanes() {
     let world = World::upgraded(random::feed(), &trades(&Vec::from_iter(lines)), 70, 64);
     let query = "SELECT symbol, close FROM trades GROUP BY symbol WINDOW 5s";
     serve(&mut world.subscribe(query, 69), Room { frame_bytes: 8 << 10, ..Room::default() }).unwrap();
-}
-
-/// A known issue. The ignored test above shows it at its full size.
-#[test]
-#[should_panic(expected = "a board holds fewer")]
-fn a_board_holds_as_many_symbols_as_a_feed() {
-    assert!(Room::default().board_symbols > MAX_SYMBOLS, "a board holds fewer");
 }

@@ -6,6 +6,7 @@ mod bundles;
 mod cousins;
 mod cuts;
 mod damage;
+mod eras;
 mod exact;
 mod frames;
 mod freshness;

@@ -2,9 +2,9 @@
 
 use std::io::{self, Read};
 
-use tickproof_core::Epoch;
 use tickproof_core::codec::Put;
 use tickproof_core::evidence::{Method, Update};
+use tickproof_core::{Epoch, Rejection};
 use tickproof_forest::{FileId, Kind};
 
 use crate::history::{EPOCHS, FIRST, history, trades};
@@ -49,22 +49,22 @@ fn a_million_false_rows_take_little_memory() {
     assert_cheap(&World::new(&history(), EPOCHS), query, Method::Table, &proof);
 }
 
-/// A known issue: only the head's lanes bound them, so on a feed of a million symbols they take 257 MB.
+/// Nothing but its root shows that this proof is false.
 #[test]
-#[should_panic(expected = "times its length")]
-fn false_rows_take_little_memory_on_a_feed_of_many_symbols() {
+fn false_rows_and_bars_take_little_memory_on_a_feed_of_many_symbols() {
     const SYMBOLS: u64 = 20_000;
-    let world = World::new(&trades(&Vec::from_iter((0..SYMBOLS).map(|n| format!("0 X{n} 1 1")))), 101);
-    let mut proof = vec![100, 100];
-    proof.put_varint(SYMBOLS);
-    for lane in 0..SYMBOLS {
-        proof.put_varint(lane);
-        proof.push(0);
+    let world = World::new(&trades(&Vec::from_iter((0..SYMBOLS).map(|n| format!("1 X{n} 1 1")))), 101);
+    for (columns, row_bytes) in [("count", 2), ("high", 18)] {
+        let query = format!("SELECT symbol, {columns} FROM trades GROUP BY symbol WINDOW 10s");
+        let mut client = world.subscribe(&query, 100);
+        let mut frame = client.peek(&world.views[100]).unwrap();
+        let name = frame.windows(6).position(|name| name == b"X19999").unwrap();
+        frame[name] = b'Y';
+        let mut outcome = Ok(());
+        let memory = allocation_counter::measure(|| outcome = client.offer(100, &update(&frame))).bytes_max;
+        assert_eq!(outcome, Err(Rejection::WrongRoot));
+        assert!(memory < row_bytes * SYMBOLS, "it took {} bytes a row", memory / SYMBOLS);
     }
-    let mut client = world.subscribe("SELECT symbol, count FROM trades GROUP BY symbol WINDOW 10s", 100);
-    let update = Update { id: 0, method: Method::Table, from: Epoch(1), to: Epoch(101), proof: &proof };
-    let memory = allocation_counter::measure(|| assert!(client.offer(100, &update).is_err())).bytes_max;
-    assert!(memory < 10 * proof.len() as u64, "it took {} times its length", memory / proof.len() as u64);
 }
 
 #[test]

@@ -35,7 +35,7 @@ impl Forger {
             self.genuine.push(Totals::ZERO);
         }
         let mut proof = genuine.proof[..genuine.proof.len() - reader.rest().len()].to_vec();
-        read_changes(&mut self.genuine, Depth::Turnover, reader, |_, _| {}).unwrap();
+        read_changes(&mut self.genuine, Depth::Turnover, reader).unwrap();
         assert_ne!(self.genuine, old);
         let told = Vec::from_iter(self.genuine.iter().map(|row| Totals { close, ..*row }));
         put_changes(&self.told, &told, Depth::Turnover, &mut proof);

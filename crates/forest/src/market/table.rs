@@ -77,7 +77,7 @@ impl Table {
             for _ in 0..reader.length()? {
                 self.add(reader.varint32()?);
             }
-            read_changes(Arc::make_mut(&mut self.rows).as_mut_slice(), Depth::Turnover, reader, |_, _| {})?;
+            read_changes(Arc::make_mut(&mut self.rows).as_mut_slice(), Depth::Turnover, reader)?;
         }
         reader.finish()
     }

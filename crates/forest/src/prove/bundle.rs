@@ -112,7 +112,7 @@ impl Prover {
     }
 
     /// Like [`Self::advance`], but ends the update before the epoch `limit`, even between two results.
-    /// The protocol lets a relay cut anywhere, except that a table or a renewed window runs to its next result.
+    /// The protocol lets a relay cut anywhere, except in tables or a renewed window, for which it ignores `limit`.
     pub fn advance_to(
         &mut self,
         view: &View,

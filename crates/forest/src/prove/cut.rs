@@ -3,7 +3,6 @@
 use std::ops::Range;
 
 use tickproof_core::evidence::MAX_FRAME_BYTES;
-use tickproof_core::proof::table::MAX_BOARD_SYMBOLS;
 
 use crate::Unproven;
 
@@ -20,8 +19,8 @@ pub struct Room {
     pub update_bytes: usize,
     /// What no update may pass.
     pub frame_bytes: usize,
-    /// The tables of one window must have fewer symbols than this.
-    pub board_symbols: usize,
+    /// Where a first window by tables passes that, each piece ends with the era in which it has this much.
+    pub piece_bytes: usize,
 }
 
 impl Default for Room {
@@ -30,7 +29,7 @@ impl Default for Room {
             lane_bytes: 32 << 10,
             update_bytes: 24 << 20,
             frame_bytes: MAX_FRAME_BYTES,
-            board_symbols: MAX_BOARD_SYMBOLS,
+            piece_bytes: 2 << 20,
         }
     }
 }

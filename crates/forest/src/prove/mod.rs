@@ -133,21 +133,24 @@ impl Prover {
         if !by_table {
             return self.prove_lanes(view, newest, stream, id, to, target_bytes);
         }
-        let mut prove = |schedule: Schedule| {
+        let mut prove = |anew| {
             self.proofs.truncate(start);
-            self.tables.prove(view, &stream.plan, &schedule, to, &mut self.proofs, &self.room)
+            self.tables.prove(view, stream, anew, &mut self.proofs, &self.room)
         };
         // To move its tables takes the window before too. A result needs only its own.
-        let (schedule, method) = match stream.holds.then(|| prove(schedule)) {
-            Some(Ok(())) => (schedule, Method::Held),
-            Some(Err(unproven)) if stream.siblings != Cursor::RENEWABLE => return Err(unproven),
-            _ => {
-                let renewed = Schedule { first: to, ..schedule };
-                prove(renewed)?;
-                stream.siblings = Cursor::RENEWABLE;
-                (renewed, Method::Table)
+        let renews = stream.siblings == Cursor::RENEWABLE && from >= schedule.first;
+        let (to, method) = match stream.holds.then(|| prove(false)) {
+            None => (prove(true)?, Method::Table),
+            Some(Err(unmoved)) if renews => {
+                // A file that the move lacks may yet come, whereas a refusal for size is for good.
+                let why = |unproven| if unproven == Unproven::TooManyBytes { unmoved } else { unproven };
+                (prove(true).map_err(why)?, Method::Table)
             }
+            Some(moved) => (moved?, Method::Held),
         };
+        if method == Method::Table {
+            (stream.schedule.first, stream.siblings) = (next, Cursor::RENEWABLE);
+        }
         let proof = [start..self.proofs.len(), 0..0];
         self.updates.push(Proven {
             id,
@@ -161,7 +164,7 @@ impl Prover {
             proof,
             places: None,
         });
-        (stream.schedule, stream.known, stream.holds, stream.held) = (schedule, to, true, Held::default());
+        (stream.known, stream.holds, stream.held) = (to, true, Held::default());
         Ok(true)
     }
 

@@ -53,8 +53,10 @@ impl Stream {
     /// Fails for a cursor that no subscription to this plan can reach.
     pub fn new(plan: Plan, cursor: Cursor) -> Result<Self, Malformed> {
         let (schedule, known) = (plan.schedule(cursor.first), cursor.known.0);
-        let at_result = schedule.last_end(known) == Some(known);
-        let may_hold = if plan.is_board() { plan.uses_table() && at_result } else { known >= schedule.first };
+        // Tables are held at a result, or between the pieces of a first window.
+        let has_tables = schedule.last_end(known).map_or(known % PAGE_EPOCHS == 0, |last| last == known);
+        let may_hold =
+            if plan.is_board() { plan.uses_table() && has_tables } else { known >= schedule.first };
         if known < schedule.start_of(schedule.first) || (cursor.held && !may_hold) {
             return Err(Malformed("the cursor does not fit the query"));
         }

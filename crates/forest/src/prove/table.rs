@@ -4,7 +4,7 @@ use std::collections::hash_map::Entry;
 use std::ops::Range;
 use std::sync::Arc;
 
-use rustc_hash::{FxHashMap, FxHashSet};
+use rustc_hash::FxHashMap;
 use tickproof_core::codec::{Encoded, Put, Reader};
 use tickproof_core::merkle::Step;
 use tickproof_core::proof::node::PAGE_EPOCHS;
@@ -15,7 +15,7 @@ use tickproof_core::proof::tile::{Bar, read_bars, tiling};
 use tickproof_core::proof::totals::Depth;
 use tickproof_core::{Digest, Format};
 
-use super::Room;
+use super::{Room, Stream};
 use crate::directory::{PathSink, Paths};
 use crate::market::{Item, Piece, Table, tiles_before};
 use crate::write::{put_bars, put_changes};
@@ -32,63 +32,51 @@ pub(super) struct TablePaths {
 struct Update<'a> {
     known: &'a mut TablePaths,
     view: &'a View,
+    plan: &'a Plan,
     out: &'a mut Vec<u8>,
     /// It fails once `out` is longer than this.
     full_at: usize,
+    /// A piece ends once `out` is this long.
+    piece_at: usize,
     /// The path from the root to each leaf that the verifier will have computed, in that order.
     paths: Vec<Arc<[Step]>>,
 }
 
 impl TablePaths {
-    /// Writes the proof of the window that ends at edge `end`, against the view's head.
+    /// Writes the stream's next update against the view's head, and returns the edge at which that ends. It starts a
+    /// first window `anew`, or builds on the tables that the subscriber holds.
     pub fn prove(
         &mut self,
         view: &View,
-        plan: &Plan,
-        schedule: &Schedule,
-        end: u64,
+        stream: &Stream,
+        anew: bool,
         out: &mut Vec<u8>,
         room: &Room,
-    ) -> Result<(), Unproven> {
+    ) -> Result<u64, Unproven> {
         let root = view.moments.newest().map(|newest| newest.tables);
         if std::mem::replace(&mut self.root, root) != root {
             self.paths.clear();
         }
-        let (mut update, [start_depth, depth]) = (
-            Update { known: self, view, full_at: out.len() + room.frame_bytes, out, paths: Vec::new() },
-            plan.depths(),
-        );
-        let (start, before) =
-            (schedule.start_of(end), end.checked_sub(schedule.step).filter(|_| end > schedule.first));
-        update.check_symbols(
-            before.map_or(start, |before| schedule.start_of(before)),
-            end,
-            before.is_some(),
-            room.board_symbols,
-        )?;
-        match before {
-            None => {
-                if update.edges(start, end)?.1 < start {
-                    update.hop(None, start, depth)?;
-                }
-                update.move_table(start, end, depth)?;
-            }
-            Some(before) => {
-                update.out.put_varint(schedule.shaping_first(before));
-                update.move_table(before, end, depth)?;
-                if schedule.proves_start(end, schedule.keeps_changes()) {
-                    update.move_table(schedule.start_of(before), start, start_depth)?;
-                }
-            }
-        }
-        if plan.reads_range {
-            let held = Vec::from_iter(
-                before.into_iter().flat_map(|before| tiling(schedule.start_of(before)..before)),
-            );
-            tiling(start..end)
-                .filter(|tile| !held.contains(tile))
-                .try_for_each(|tile| update.tile(tile, end))?;
-        }
+        let (&Stream { ref plan, schedule, known, .. }, began) = (stream, out.len());
+        let mut update = Update {
+            known: self,
+            view,
+            plan,
+            // The rest of the frame is for the paths, and for the updates that come before in its bundle.
+            full_at: began + room.frame_bytes / 32 * 31,
+            piece_at: began + room.piece_bytes,
+            out,
+            paths: Vec::new(),
+        };
+        let end = schedule.next_end(known);
+        let window = schedule.start_of(end)..end;
+        let to = if anew {
+            update.begin(window, known)?
+        } else if known < schedule.first {
+            update.piece(window, known)?
+        } else {
+            update.slide(&schedule, known).map(|()| end)?
+        };
 
         let (steps, mut paths) =
             (Vec::from_iter(update.paths.iter().map(|path| &path[..]).zip(0..)), Paths::new(update.out));
@@ -96,7 +84,7 @@ impl TablePaths {
         put_paths(steps, &mut paths);
         paths.pair();
         paths.finish();
-        Ok(())
+        Ok(to)
     }
 }
 
@@ -142,20 +130,73 @@ impl Update<'_> {
         }
     }
 
-    /// Fails if a subscriber may have too many symbols once it has the tables from edge `from` to `to`.
-    fn check_symbols(&self, from: u64, to: u64, is_held: bool, limit: usize) -> Result<(), Unproven> {
-        if self.view.state.lanes() <= limit {
-            return Ok(());
+    /// The end of the era that follows edge `from`, or `to` if that comes first.
+    fn era_end(&self, from: u64, to: u64) -> Result<u64, Unavailable> {
+        let era_before = |edge| self.view.with_tables(edge, |tables| tables.era);
+        let mut end = if era_before(to)? > from { (from + 1).next_multiple_of(PAGE_EPOCHS) } else { to };
+        while end < to && era_before(end + 1)? <= from {
+            end += PAGE_EPOCHS;
         }
-        // An era's last table has every row of the earlier ones, and a held table at `from` may be such a one.
-        let mut lanes = FxHashSet::<u32>::default();
-        for edge in self.edges(from.saturating_sub(u64::from(is_held)), to)?.0 {
-            lanes.extend(table(self.view, edge)?.lanes());
-            if lanes.len() >= limit {
-                return Err(Unproven::TooManySymbols);
+        Ok(end)
+    }
+
+    /// Writes a first window, or if that passes a frame a piece that ends after edge `known`. Returns where it ends.
+    fn begin(&mut self, window: Range<u64>, known: u64) -> Result<u64, Unproven> {
+        let depth = self.plan.depths()[1];
+        if self.edges(window.start, window.end)?.1 < window.start {
+            self.hop(None, window.start, depth)?;
+        }
+        let (bytes, paths) = (self.out.len(), self.paths.len());
+        match self.move_table(window.start, window.end, depth).and_then(|()| self.tiles(&window, 0..0)) {
+            Err(Unproven::TooManyBytes) => {
+                self.out.truncate(bytes);
+                self.paths.truncate(paths);
+                let mut to = window.start;
+                while to <= known.max(window.start) {
+                    to = self.piece(window.clone(), to)?;
+                }
+                Ok(to)
+            }
+            whole => whole.map(|()| window.end),
+        }
+    }
+
+    /// Writes the piece of a first window that starts at edge `from`, and returns where it ends.
+    fn piece(&mut self, window: Range<u64>, mut from: u64) -> Result<u64, Unproven> {
+        loop {
+            let to = self.era_end(from, window.end)?;
+            self.hop(Some(std::mem::replace(&mut from, to)), to, self.plan.depths()[1])?;
+            if to == window.end {
+                return self.tiles(&window, 0..0).map(|()| to);
+            }
+            // The era that an upgrade ends may have too few rows to end a piece.
+            if self.out.len() >= self.piece_at && to != self.view.state.market.upgraded {
+                return Ok(to);
             }
         }
-        Ok(())
+    }
+
+    /// Moves the window that ends at edge `before` by a step.
+    fn slide(&mut self, schedule: &Schedule, before: u64) -> Result<(), Unproven> {
+        let ([start_depth, depth], end) = (self.plan.depths(), before + schedule.step);
+        let [old, new] = [before, end].map(|end| schedule.start_of(end)..end);
+        self.out.put_varint(schedule.shaping_first(before));
+        self.move_table(before, end, depth)?;
+        if schedule.proves_start(end, schedule.keeps_changes()) {
+            self.move_table(old.start, new.start, start_depth)?;
+        }
+        self.tiles(&new, old)
+    }
+
+    /// Writes the tiles of a window that the query reads, but for those of the window that is `held`.
+    fn tiles(&mut self, window: &Range<u64>, held: Range<u64>) -> Result<(), Unproven> {
+        if !self.plan.reads_range {
+            return Ok(());
+        }
+        let held = Vec::from_iter(tiling(held));
+        tiling(window.clone())
+            .filter(|tile| !held.contains(tile))
+            .try_for_each(|tile| self.tile(tile, window.end))
     }
 
     fn move_table(&mut self, mut from: u64, to: u64, depth: Depth) -> Result<(), Unproven> {
