@@ -1,7 +1,13 @@
 # A restore takes pages within a gap on the word of a key that was retired since the backup
 
-**Found by** reading `clearance::take_from_within_gaps`. Only a stale relay's own checkpoint proves such pages, and any key from the backup's on is accepted. `rebuilding.rs` trusts the same keys where its pages never reach the chain.
+**Found by** reading `clearance::take_from_within_gaps`. Only a stale relay's own checkpoint proves such pages, and any key from the backup's on is accepted. `rebuilding.rs` and `salvage.rs` trust the same keys where their files never reach the chain.
 So a listed relay with a stolen key can fill a gap with false files, in the place of another relay's true ones. No subscriber accepts them, since the newest head does not prove them.
 
 **Still open** (`doubts::but_not_if_their_key_was_retired_since`, expected to fail). Retirement is written only in `feed.toml`, which no node reads. Accepting only the newest key would drop true trades after every plain rotation, which is worse.
-A fix needs retirements that the root key signs and relays carry, which is a new format.
+
+**Tried and dropped.** The root key signed the lowest serial, members and relays kept that among the revocations, and a restore trusted no key below it. That took ten lines, and made the expected failure pass.
+But the files in that test are true ones: all three members gave up five acknowledged trades that a running relay held. So it turns false files that nobody accepts, which take a stolen key and a listed relay that lies,
+into lost trades after any `--retire`, which take neither.
+
+No rule can keep the true files and refuse the false. Their only ties to the rest are the heads on either side, which the gap has taken, and a signature that the thief can make too.
+The root key could sign every so many heads of the retired key, but each proves only the epochs before it, so a stale relay's last trades would still be lost.

@@ -21,7 +21,7 @@ use crate::member::{Member, Members, NodeId};
 use crate::replica::page_end;
 use crate::revocation::{Publishers, is_spent, revoke};
 use crate::shared::Shared;
-use crate::vault::WrappedKey;
+use crate::vault::{Secret, WrappedKey};
 
 /// A node this many seconds behind the time is not ready, since what it serves would be stale.
 const BEHIND_S: u64 = 2;
@@ -85,6 +85,8 @@ pub(crate) enum Order {
     },
     /// Answered by the addresses of the operator's own relays that have called the node.
     OwnRelays,
+    /// Answered by the node's number, and its own key in the [vault](crate::vault).
+    OwnKey,
 }
 
 /// Sent as the value inside, since the asker knows its type.
@@ -99,6 +101,7 @@ pub(crate) enum Answer {
     Head(Option<[u8; 32]>),
     Inventory(Inventory),
     OwnRelays(Vec<String>),
+    OwnKey((NodeId, Secret)),
 }
 
 /// One node's view of itself and of the exchange.
@@ -207,6 +210,7 @@ pub(crate) async fn obey(shared: &Shared, order: Order) -> Result<Answer> {
         Order::ReplaceMember { old, new } => shared.consensus.replace_member(old, new).await?,
         Order::CopyRelays => return Ok(Answer::Relays(shared.outlet.server.relays_file())),
         Order::OwnRelays => return Ok(Answer::OwnRelays(shared.outlet.server.own_relays())),
+        Order::OwnKey => return Ok(Answer::OwnKey((shared.id, shared.vault.own.clone()))),
         Order::CopyLog => {
             ensure!(shared.agreement.is_current(), "{}", shared.cold_start.lock());
             finish_page(shared).await;
@@ -236,7 +240,7 @@ async fn add_publisher(shared: &Shared, is_again: bool, name: String, id: u64) -
 /// Heads under an earlier key are ignored, so a new key gives up whatever has not been taken back from the relays.
 async fn rotate(shared: &Shared, key: WrappedKey, other: OtherHistory) -> Result<()> {
     // Once committed, a key that does not open or verify would stop every node.
-    let delegation = *key.signer(&shared.vault_key)?.delegation();
+    let delegation = *key.signer(&shared.vault)?.delegation();
     Keyring::new(shared.feed, 0).admit(&delegation)?;
     if shared.ledger.lock().key.as_ref() == Some(&key) {
         return Ok(());

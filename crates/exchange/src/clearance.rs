@@ -256,7 +256,7 @@ async fn take_from_within_gaps(
 /// a history that was given up.
 pub(crate) fn trusted_serial(shared: &Shared) -> Result<u32> {
     let key = shared.ledger.lock().key.clone().context("there is no signing key")?;
-    Ok(key.signer(&shared.vault_key)?.delegation().serial)
+    Ok(key.signer(&shared.vault)?.delegation().serial)
 }
 
 /// Waits for the count of missing files to change, and says if it does not.

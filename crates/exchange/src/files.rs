@@ -40,6 +40,8 @@ pub struct NodeFile {
     /// What its line to relays carries. By default that is presumed to be just enough for a burst.
     pub feed_bytes_per_s: Option<u64>,
     pub(crate) vault_key: Secret,
+    /// In the file of a node that joins later, the [heir key](crate::vault) of its number.
+    pub(crate) heir_key: Option<Secret>,
     /// What it binds, and where others reach it.
     pub addresses: NodeAddresses,
     /// As it was when this file was written. The feed server knows listed relays by it.
@@ -139,6 +141,7 @@ impl OperatorFile {
             feed_slots: None,
             feed_bytes_per_s: None,
             vault_key: self.vault_key.clone(),
+            heir_key: (!self.members.contains_key(&id)).then(|| Secret::heir(&self.root_key, id)),
             addresses: addresses.clone(),
             feed,
             members: self.members.clone(),

@@ -95,10 +95,11 @@ pub fn init_with_history(
         .map(|(id, addresses)| operator.write_node(dir, id, addresses, feed_file.clone()));
     let nodes = nodes.collect::<Result<Vec<_>>>()?;
 
-    let key = operator.new_signing_key(1, Epoch(0), now_ns, DEFAULT_KEY_LIFE);
+    let vault_key = std::slice::from_ref(&operator.vault_key);
+    let key = operator.new_signing_key(1, Epoch(0), now_ns, DEFAULT_KEY_LIFE, vault_key);
     let forest_dir = nodes[0].data_dir.join(FOREST_DIR);
     let mut forest = Forest::create(&forest_dir, feed, Retention::FOR_EVER)?;
-    write_history(&feed, &mut forest, &key.signer(&operator.vault_key)?)?;
+    write_history(&feed, &mut forest, &key.signer_under(vault_key)?)?;
     forest.flush()?;
     let view = forest.view();
     drop(forest);
@@ -143,6 +144,7 @@ impl OperatorFile {
         first: Epoch,
         now_ns: u64,
         life: Duration,
+        under: &[Secret],
     ) -> WrappedKey {
         let until_ns = now_ns.saturating_add(life.as_nanos().try_into().unwrap_or(u64::MAX));
         let last = self.feed.epoch_at(until_ns).unwrap_or_default().max(first);
@@ -154,7 +156,7 @@ impl OperatorFile {
             first,
             last,
         );
-        WrappedKey::wrap(&self.vault_key, &secret, &delegation)
+        WrappedKey::wrap(under, &secret, &delegation)
     }
 }
 

@@ -1,5 +1,6 @@
 //! Changes the signing key. Serials only rise, although a restored exchange has forgotten the later ones.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use anyhow::Result;
@@ -8,9 +9,10 @@ use tokio::time::{Instant, sleep};
 
 use crate::admin::{NOT_YET, NodeStatus, Order};
 use crate::host::{Host, RealHost};
+use crate::member::NodeId;
 use crate::operator::Operator;
 use crate::orders::POLL;
-use crate::vault::WrappedKey;
+use crate::vault::{Secret, WrappedKey};
 
 /// How long a new key waits for an exchange that is still hearing its relays or fetching their history.
 const RECOVERY_TIME: Duration = Duration::from_secs(30);
@@ -39,7 +41,7 @@ impl Operator {
             // No serial is given to two keys.
             let (serial, key) = match made.take().filter(|(serial, _)| *serial >= status.unused_key_serial) {
                 Some(made) => made,
-                None => self.make_key(&status, life)?,
+                None => self.make_key(&status, life, &self.keys_to_wrap_under(&status).await)?,
             };
             match self.tell_leader(&order(key.clone())).await {
                 Err(error) if error.to_string().starts_with(NOT_YET) && Instant::now() < deadline => {}
@@ -50,8 +52,28 @@ impl Operator {
         }
     }
 
+    /// Those that no replaced member has, if each of the others says what its own is. One that could not open a key would stop.
+    async fn keys_to_wrap_under(&self, leader: &NodeStatus) -> Vec<Secret> {
+        let common = vec![self.file.vault_key.clone()];
+        if leader.members.keys().copied().eq(0..leader.unused_node_id) {
+            return common;
+        }
+        let answers =
+            self.ask_each::<(NodeId, Secret)>(&Order::OwnKey, |id| leader.members.contains_key(&id));
+        let own = BTreeMap::from_iter(answers.await);
+        if leader.settled && own.keys().eq(leader.members.keys()) {
+            let heir = Secret::heir(&self.file.root_key, leader.unused_node_id);
+            return own.into_values().chain([heir]).collect();
+        }
+        tracing::warn!(
+            "a member is down, not upgraded or being replaced, so the node.toml of a replaced one opens this key in a \
+             backup. If such a file may have leaked, rotate again once `status` has no warning"
+        );
+        common
+    }
+
     /// Makes a key with a serial that is later than any known, and records that before the key can be used.
-    fn make_key(&self, leader: &NodeStatus, life: Duration) -> Result<(u32, WrappedKey)> {
+    fn make_key(&self, leader: &NodeStatus, life: Duration, under: &[Secret]) -> Result<(u32, WrappedKey)> {
         let retired = self.feed_file().map_or(0, |feed| feed.lowest_serial);
         let serial = self.edit_operator_file(|file| {
             file.key_serial = leader.unused_key_serial.max(file.key_serial.max(retired) + 1);
@@ -61,6 +83,6 @@ impl Operator {
         let first = Epoch(leader.next_epoch);
         let own_ns = if leader.waiting.is_some() { RealHost.wall_ns() } else { 0 };
         let now_ns = own_ns.max(self.feed().start_ns(first));
-        Ok((serial, self.file.new_signing_key(serial, first, now_ns, life)))
+        Ok((serial, self.file.new_signing_key(serial, first, now_ns, life, under)))
     }
 }

@@ -37,8 +37,7 @@ pub(crate) async fn publish(shared: &Shared) -> Result<()> {
         if known.as_ref() != Some(&present) && signed != state {
             let ((_, members, upstreams), place) = (present, shared.consensus.commit_place().await?);
             let key = shared.ledger.lock().key.clone().context("there is no key")?;
-            let lineup =
-                Lineup { place, members, upstreams }.sign(&shared.feed, &key.signer(&shared.vault_key)?);
+            let lineup = Lineup { place, members, upstreams }.sign(&shared.feed, &key.signer(&shared.vault)?);
             server.offer_lineup(Some(lineup)).await;
             signed = state;
             let mut changes = shared.consensus.members();

@@ -31,6 +31,7 @@ use crate::retentions::Retentions;
 use crate::sealer::{FOREST_DIR, Sealer, Surroundings};
 use crate::shared::Shared;
 use crate::unproven::{self, Unproven};
+use crate::vault::Vault;
 use crate::{
     clearance, gaps, history, lineup, metrics, nonce_roots, own_relays, sequencer, server, warnings,
 };
@@ -99,7 +100,7 @@ impl Node {
         let shared = Arc::new(Shared {
             id,
             feed,
-            vault_key: file.vault_key.clone(),
+            vault: Vault::of(&file),
             retentions: Retentions::new(file.retention_s),
             clock: Clock::new(dialer.clone(), consensus.members()),
             agreement: agreement.into(),
@@ -136,7 +137,7 @@ impl Node {
         let (sealer, sealer_thread) = Sealer::start(surroundings, halt.clone())?;
         let (ledger, agreement) = (shared.ledger.clone(), shared.agreement.clone());
         let replica =
-            Replica::new(feed, file.vault_key.clone(), ledger, agreement, shared.listings.clone(), sealer);
+            Replica::new(feed, shared.vault.clone(), ledger, agreement, shared.listings.clone(), sealer);
 
         let mut membership = JoinSet::new();
         membership.spawn(server::listen(shared.clone(), listener, answerer, caps));

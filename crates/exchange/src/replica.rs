@@ -19,7 +19,7 @@ use crate::listings::{LastTraded, Listings};
 use crate::member::NodeId;
 use crate::sealer::{ClosedEpoch, Origin, Sealer, SignedPlace};
 use crate::symbols::passed_limit;
-use crate::vault::{Secret, WrappedKey};
+use crate::vault::{Vault, WrappedKey};
 
 /// The first epoch of the page after `epoch`'s.
 pub(crate) fn page_end(epoch: Epoch) -> Epoch {
@@ -36,6 +36,11 @@ pub(crate) fn image(ledger: Bytes, checkpoint: Option<Checkpoint>) -> Result<Byt
 pub(crate) fn checkpoint_in(image: &[u8]) -> Result<Option<Checkpoint>> {
     let (_, checkpoint): (&[u8], Option<&[u8]>) = postcard::from_bytes(image)?;
     Ok(checkpoint.map(Checkpoint::from_bytes).transpose()?)
+}
+
+/// The ledger in one.
+pub(crate) fn ledger_in(image: &[u8]) -> Result<Ledger> {
+    Ok(Ledger::decode(postcard::from_bytes(image)?)?)
 }
 
 /// The replica at a page end, whose files may not be on disk yet.
@@ -59,7 +64,7 @@ impl PendingImage {
 
 pub(crate) struct Replica {
     feed: Feed,
-    vault_key: Secret,
+    vault: Vault,
     ledger: Arc<Mutex<Ledger>>,
     agreement: Arc<Agreement>,
     sealer: Sealer,
@@ -77,7 +82,7 @@ impl Replica {
     /// Takes no commands before [`restore`](Self::restore).
     pub(crate) fn new(
         feed: Feed,
-        vault_key: Secret,
+        vault: Vault,
         ledger: Arc<Mutex<Ledger>>,
         agreement: Arc<Agreement>,
         listings: Arc<Listings>,
@@ -86,7 +91,7 @@ impl Replica {
         let trades = Batch::new(Seq(1));
         Self {
             feed,
-            vault_key,
+            vault,
             ledger,
             agreement,
             sealer,
@@ -249,7 +254,7 @@ impl Replica {
     }
 
     fn rotate(&mut self, key: WrappedKey) -> Result<Outcome> {
-        let signer = key.signer(&self.vault_key)?;
+        let signer = key.signer(&self.vault)?;
         let (new, mut ledger) = (*signer.delegation(), self.ledger.lock());
         if ledger.key.as_ref() == Some(&key) {
             return Ok(Outcome::Done);
@@ -276,10 +281,8 @@ impl Replica {
 
     /// Replaces all state by that of an [`image`], which was made at the log's `index`.
     pub(crate) async fn restore(&mut self, index: u64, image: &[u8], origin: Origin) -> Result<()> {
-        let (ledger, checkpoint): (&[u8], _) = (postcard::from_bytes(image)?, checkpoint_in(image)?);
-        let mut ledger = Ledger::decode(ledger)?;
-        let signer =
-            ledger.key.as_ref().context("the snapshot has no signing key")?.signer(&self.vault_key)?;
+        let (mut ledger, checkpoint) = (ledger_in(image)?, checkpoint_in(image)?);
+        let signer = ledger.key.as_ref().context("the snapshot has no signing key")?.signer(&self.vault)?;
         ledger.delegation = Some(*signer.delegation());
         let view = self.sealer.restore(SignedPlace { index, checkpoint, epochs: Vec::new(), origin }).await?;
         self.resume_at(&view);

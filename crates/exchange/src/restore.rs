@@ -11,12 +11,15 @@ use tickproof_feed::{RELAYS_FILE, listed_relays, stored_relays};
 use tickproof_forest::{Archive, Kind};
 
 use crate::backup_folder::{Gone, LOST_AND_FOUND, lock, open_forest, read_log, store};
-use crate::consensus::Folder;
+use crate::command::Command;
+use crate::consensus::{Folder, LogCopy};
 use crate::file_set::FileSet;
 use crate::files::NodeFile;
 use crate::host::RealHost;
 use crate::own_relays;
+use crate::replica::ledger_in;
 use crate::sealer::FOREST_DIR;
+use crate::vault::Vault;
 
 /// What a restore has copied.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -39,6 +42,7 @@ pub struct Restored {
 pub async fn restore(node: &NodeFile, from: &Path) -> Result<Restored> {
     let (feed, dir) = (node.feed.feed, &node.data_dir);
     let log = read_log(from, &feed)?;
+    check_keys(node, &log)?;
     let _lock = lock(dir)?;
     ensure!(
         fs::read_dir(dir)?.all(|entry| entry.is_ok_and(|entry| entry.file_name() == LOST_AND_FOUND)),
@@ -77,6 +81,16 @@ pub async fn restore(node: &NodeFile, from: &Path) -> Result<Restored> {
     }
     log.install(Folder::open(dir, &feed.id.0, Arc::new(RealHost))?).await?;
     Ok(Restored { relays: listed_relays(&node.feed, dir), own_relays: own, ..restored })
+}
+
+/// The node would stop at a signing key that it cannot open.
+fn check_keys(node: &NodeFile, log: &LogCopy) -> Result<()> {
+    let (first, vault) = (ledger_in(&log.image)?.key, Vault::of(node));
+    let later = log.commands().filter_map(|command| match command {
+        Command::Rotate(key) => Some(key),
+        _ => None,
+    });
+    first.iter().chain(later).try_for_each(|key| key.signer(&vault).map(drop))
 }
 
 /// For a backup without a record. Under a retention, its oldest files went on expiring while it was made.

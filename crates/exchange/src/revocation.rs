@@ -9,7 +9,6 @@
 use std::collections::BTreeMap;
 
 use anyhow::{Context, Result};
-use ring::hmac;
 use tickproof_feed::Revocation;
 
 use crate::admin::{NodeStatus, Order};
@@ -66,13 +65,12 @@ impl Operator {
 
 /// Relays cannot tell the name from it, and no publisher's own number is as high.
 fn number_of(vault_key: &Secret, name: &str) -> u64 {
-    let key = hmac::Key::new(hmac::HMAC_SHA256, &vault_key.0);
-    let tag = hmac::sign(&key, format!("tickproof publisher's name 1\0{name}").as_bytes());
-    u64::from_le_bytes(std::array::from_fn(|index| tag.as_ref()[index])) | 1 << 63
+    let hash = Secret::derive(&vault_key.0, &format!("tickproof publisher's name 1\0{name}"));
+    u64::from_le_bytes(std::array::from_fn(|index| hash.0[index])) | 1 << 63
 }
 
 pub(crate) fn is_spent(shared: &Shared, name: &str) -> bool {
-    let number = number_of(&shared.vault_key, name);
+    let number = number_of(&shared.vault.common, name);
     shared.outlet.server.revocations().iter().any(|revocation| revocation.publisher == number)
 }
 

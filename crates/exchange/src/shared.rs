@@ -21,12 +21,12 @@ use crate::rebuilding::Left;
 use crate::retentions::Retentions;
 use crate::seats::Seats;
 use crate::unproven::Unproven;
-use crate::vault::Secret;
+use crate::vault::Vault;
 
 pub(crate) struct Shared {
     pub(crate) id: NodeId,
     pub(crate) feed: Feed,
-    pub(crate) vault_key: Secret,
+    pub(crate) vault: Vault,
     pub(crate) retentions: Retentions,
     pub(crate) dialer: Dialer,
     pub(crate) consensus: Consensus,

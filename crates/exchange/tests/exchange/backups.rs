@@ -4,7 +4,7 @@ use std::net::TcpListener;
 use std::path::Path;
 use std::sync::atomic::Ordering;
 
-use tickproof_exchange::DEFAULT_KEY_LIFE;
+use tickproof_exchange::{DEFAULT_KEY_LIFE, NodeId};
 use tickproof_feed::{Config, Follower, Visit, inspect, offer_relays};
 use tickproof_forest::{FileId, Forest, Kind, PAGE_EPOCHS, Retention};
 use tickproof_protocol::RelayList;
@@ -235,26 +235,50 @@ fn a_backup_keeps_the_earlier_log_only_if_no_file_has_its_epochs() {
 }
 
 #[test]
-#[should_panic(expected = "it has opened the new key")]
 fn the_file_of_a_replaced_member_opens_no_later_key_in_a_backup() {
+    rotate_after_two_replacements(None);
+}
+
+#[test]
+#[should_panic(expected = "it has opened the new key")]
+fn nor_if_a_member_is_down_at_the_rotation() {
+    rotate_after_two_replacements(Some(2));
+}
+
+/// Members 0 and 3 are replaced. Those that are left, and one that joins afterwards, must open the key.
+fn rotate_after_two_replacements(down: Option<NodeId>) {
     let mut cluster = Cluster::start(3);
     let (mut operator, backup) = (cluster.operator(), cluster.dir.path().join("backup"));
-    cluster.runtime.block_on(operator.prepare_member(&fresh_addresses())).unwrap();
-    cluster.restart(3);
-    cluster.runtime.block_on(operator.replace_member(0, 3)).unwrap();
-    let serial = cluster.runtime.block_on(operator.rotate_key(DEFAULT_KEY_LIFE)).unwrap();
-    cluster.wait_for_compaction();
-    cluster.runtime.block_on(operator.backup(&backup)).unwrap();
-    cluster.kill(&[0, 1, 2, 3]);
-    let config = |id| cluster.dir.path().join(format!("exchange-{id}/node.toml"));
-    let [old, new] = [0, 3].map(|id| std::fs::read_to_string(config(id)).unwrap());
-    let vault_key = |text: &str| text.lines().find(|line| line.starts_with("vault_key")).unwrap().to_owned();
-    std::fs::write(config(3), new.replace(&vault_key(&new), &vault_key(&old))).unwrap();
-    for id in [1, 2, 3] {
-        cluster.wipe(id);
-        cluster.runtime.block_on(tickproof_exchange::restore(&cluster.node_file(id), &backup)).unwrap();
-        cluster.launch(id, true);
+    let runtime = cluster.runtime.clone();
+    for (old, new) in [(0, 3), (3, 4)] {
+        runtime.block_on(operator.prepare_member(&fresh_addresses())).unwrap();
+        cluster.restart(new);
+        runtime.block_on(operator.replace_member(old, new)).unwrap();
+        cluster.kill(&[old]);
     }
-    let opened = eventually("it has a key", || Some(cluster.status(3).key_serial).filter(|it| *it > 0));
-    assert!(opened < serial, "it has opened the new key");
+    // The first of these is given up.
+    (0..2).for_each(|_| drop(runtime.block_on(operator.prepare_member(&fresh_addresses())).unwrap()));
+    cluster.kill(down.as_slice());
+    let serial = runtime.block_on(operator.rotate_key(DEFAULT_KEY_LIFE)).unwrap();
+    down.into_iter().for_each(|id| cluster.restart(id));
+    cluster.restart(6);
+    runtime.block_on(operator.replace_member(1, 6)).unwrap();
+    cluster.stream("after").publish(5);
+    runtime.block_on(operator.backup(&backup)).unwrap();
+    cluster.kill(&[1, 2, 4, 6]);
+
+    for id in [2, 4, 6] {
+        cluster.wipe(id);
+        runtime.block_on(tickproof_exchange::restore(&cluster.node_file(id), &backup)).unwrap();
+        cluster.restart(id);
+    }
+    for id in [2, 4, 6] {
+        eventually("it has the key", || (cluster.status(id).key_serial == serial).then_some(()));
+    }
+    for id in [0, 3] {
+        cluster.wipe(id);
+        let restored = runtime.block_on(tickproof_exchange::restore(&cluster.node_file(id), &backup));
+        let refusal = restored.expect_err("it has opened the new key").to_string();
+        assert!(refusal.contains("does not open the signing key"), "{refusal}");
+    }
 }
