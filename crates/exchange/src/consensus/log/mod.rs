@@ -136,7 +136,7 @@ impl Log {
     /// Reads whatever of the log continues `snapshot` and is intact.
     pub(super) fn open(folder: Folder, snapshot: Option<LogId>, halt: Halt) -> Result<Self> {
         let mut vote: VoteFile = folder.read(VOTE_FILE)?.unwrap_or_default();
-        let mut scan = Scan::read(&folder)?;
+        let mut scan = Scan::read(&folder, snapshot.next_index())?;
         let mut memory = Memory::replay(std::mem::take(&mut scan.records), snapshot).unwrap_or_else(|| {
             scan.condemn(format!("the log in {} does not continue the snapshot", folder.path.display()));
             Memory { purged: snapshot, ..Memory::default() }
@@ -297,7 +297,7 @@ fn write_behind(
                     remove_in_order(&folder, paths)
                 }));
             }
-            Some(Work::SetAside) => match Scan::read(folder).and_then(|mut scan| {
+            Some(Work::SetAside) => match Scan::read(folder, 0).and_then(|mut scan| {
                 scan.condemn("the log is of an earlier generation".into());
                 scan.into_writer(folder.clone())
             }) {

@@ -34,6 +34,7 @@ struct Segment {
 }
 
 /// What the files hold, found without changing them.
+#[derive(Default)]
 pub(super) struct Scan {
     pub(super) records: Vec<Record>,
     /// Set if records that were durable cannot be read.
@@ -43,19 +44,42 @@ pub(super) struct Scan {
     tail: Vec<u8>,
     /// The files after the damage.
     unreadable: Vec<u64>,
+    /// Those before all the others that the log does not need.
+    covered: Vec<u64>,
 }
 
 impl Scan {
-    pub(super) fn read(folder: &Folder) -> Result<Self> {
+    /// The snapshot stands for the entries before `first_index`. Files that hold only such may be cut short or absent, as
+    /// in a folder that was copied while the node ran, and again afterwards.
+    pub(super) fn read(folder: &Folder, first_index: u64) -> Result<Self> {
         let mut numbers = Vec::new();
         for file in fs::read_dir(&folder.path)? {
             let name = file?.file_name();
             numbers.extend(name.to_str().and_then(|name| name.strip_prefix("log-")?.parse::<u64>().ok()));
         }
         numbers.sort_unstable();
-        let mut scan =
-            Self { records: vec![], damage: None, readable: vec![], tail: vec![], unreadable: vec![] };
-        for &number in &numbers {
+        let scan = Self::read_files(folder, &numbers)?;
+        if scan.damage.is_none() {
+            return Ok(scan);
+        }
+        let mut covered = 0;
+        for (place, &number) in numbers.iter().enumerate() {
+            let Self { records, .. } = Self::read_files(folder, &[number])?;
+            // A record voids whatever came before it at its index or later.
+            if records.first().is_some_and(|record| record.index() <= first_index) {
+                covered = place;
+            }
+            if records.iter().any(|record| record.end_index() > first_index) {
+                break;
+            }
+        }
+        let (covered, needed) = numbers.split_at(covered);
+        Ok(Self { covered: covered.into(), ..Self::read_files(folder, needed)? })
+    }
+
+    fn read_files(folder: &Folder, numbers: &[u64]) -> Result<Self> {
+        let mut scan = Self::default();
+        for &number in numbers {
             if scan.damage.is_none() && scan.readable.last().is_some_and(|last| last.number + 1 != number) {
                 scan.damage = Some(format!("the file before {} is missing", path(folder, number).display()));
             }
@@ -100,6 +124,7 @@ impl Scan {
 
     /// Cuts the files back to what was readable, and opens the last for appending.
     pub(super) fn into_writer(mut self, folder: Folder) -> Result<Segments> {
+        self.covered.iter().try_for_each(|number| fs::remove_file(path(&folder, *number)))?;
         for &number in &self.unreadable {
             folder.keep_damaged(&path(&folder, number))?;
             fs::remove_file(path(&folder, number))?;
@@ -174,6 +199,13 @@ impl Segments {
 }
 
 impl Record {
+    fn index(&self) -> u64 {
+        match self {
+            Self::Entry(entry) => entry.log_id.index,
+            Self::Truncate(index) => *index,
+        }
+    }
+
     fn end_index(&self) -> u64 {
         match self {
             Self::Entry(entry) => entry.log_id.index + 1,

@@ -76,6 +76,26 @@ async fn a_missing_file_counts_as_damage() {
 }
 
 #[tokio::test]
+async fn a_gap_or_a_cut_that_the_snapshot_covers_does_not() {
+    for (is_cut, snapshot, is_whole) in
+        [(false, 16, true), (true, 17, true), (false, 15, false), (true, 15, false)]
+    {
+        let dir = tempfile::tempdir().unwrap();
+        three_files(dir.path()).await.close();
+        let middle = dir.path().join("raft/log-0000000001");
+        match is_cut {
+            true => std::fs::File::options().write(true).open(middle).unwrap().set_len(5 << 20).unwrap(),
+            false => std::fs::remove_file(middle).unwrap(),
+        }
+        for _ in 0..2 {
+            let log = open(dir.path(), id(1, snapshot));
+            assert_eq!((log.is_whole(), log.last() == Some(id(1, 18))), (is_whole, is_whole), "{snapshot}");
+            log.close();
+        }
+    }
+}
+
+#[tokio::test]
 async fn a_file_that_cannot_be_removed_costs_no_entry() {
     let dir = tempfile::tempdir().unwrap();
     let mut log = three_files(dir.path()).await;
