@@ -38,6 +38,9 @@ const DAMAGED_LOG: &str = "log-damaged";
 /// A member that can fetch a file from a relay has tried again within this time.
 const REFILL_TIME: Duration = Duration::from_secs(3);
 
+/// How long a member has to read a file: at first, and once the others turn out to lack some.
+const READ_TIME: [Duration; 2] = [Duration::from_secs(10), Duration::from_secs(100)];
+
 /// What a backup has copied.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Copied {
@@ -109,7 +112,7 @@ impl Operator {
         {
             bail!("{} is left as it is, since it may be needed to mend this: {reason}", dir.display());
         }
-        let (mut nodes, mut is_covered) = (self.links_to_members().await?, false);
+        let (mut nodes, mut is_covered) = (self.links_to_members(READ_TIME[0]).await?, false);
         if let Some(tail) = &tail {
             for node in &mut nodes {
                 if let Ok(Some(head)) = node.ask::<Option<[u8; 32]>>(&Order::CopyHead(tail.last)).await {
@@ -173,7 +176,7 @@ impl Operator {
                 return Ok(gone);
             }
             sleep(REFILL_TIME).await;
-            (nodes, is_repeat) = (self.links_to_members().await?, true);
+            (nodes, is_repeat) = (self.links_to_members(READ_TIME[1]).await?, true);
         }
     }
 }

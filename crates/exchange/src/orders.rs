@@ -16,7 +16,7 @@ use crate::consensus::{NOT_LEADING, UNFINISHED};
 use crate::inventory::Inventory;
 use crate::member::NodeId;
 use crate::operator::Operator;
-use crate::peer::{GREETING_TIME, MAX_MESSAGE_BYTES};
+use crate::peer::{GREETING_TIME, MAX_MESSAGE_BYTES, Motion};
 
 /// How long a node has to report its status, which takes three round trips.
 const STATUS_TIME: Duration = Duration::from_secs(2);
@@ -156,12 +156,13 @@ impl Operator {
         bail!("the exchange has no leader; `tickproof status` says what each node waits for")
     }
 
-    /// One for each voter that the leader knows of, and the leader's last. Those that do not serve are not asked.
-    pub(crate) async fn links_to_members(&self) -> Result<Vec<OrderLink<'_>>> {
+    /// One for each voter that the leader knows of, and the leader's last. Those that do not serve are not asked, and
+    /// one that sends nothing for `patience` is not asked again. A node whose disk hangs still reports its status.
+    pub(crate) async fn links_to_members(&self, patience: Duration) -> Result<Vec<OrderLink<'_>>> {
         let (leader, mut status) = self.wait_for_leader().await?;
         status.members.retain(|id, _| *id != status.id && status.voters.contains(id));
         // A replacement may have the address of the member that it replaces.
-        let link = |id, address| OrderLink { node: Some(id), ..self.link(address) };
+        let link = |id, address| OrderLink { node: Some(id), patience, ..self.link(address) };
         let others = status.members.iter().map(async |(id, member)| {
             let status = link(*id, &member.address).status_within(GREETING_TIME).await;
             OrderLink { is_silent: !status.is_ok_and(|status| status.serving), ..link(*id, &member.address) }
@@ -183,16 +184,21 @@ pub(crate) struct OrderLink<'a> {
     link: Option<Link>,
     /// Whether the node has failed to answer, after which it is not waited for again.
     is_silent: bool,
+    motion: Motion,
+    /// How long the connection may stand still during an order.
+    patience: Duration,
 }
 
 impl<'a> OrderLink<'a> {
     fn new(caller: &'a Caller, address: &str) -> Self {
-        Self { caller, address: address.into(), node: None, link: None, is_silent: false }
+        let (address, motion) = (address.into(), Motion::new());
+        Self { caller, address, node: None, link: None, is_silent: false, motion, patience: ORDER_TIME }
     }
 
     /// Waits for the answer for as long as the node shows signs of life.
     pub(crate) async fn ask<T: DeserializeOwned>(&mut self, order: &Order) -> Result<T> {
         let mut pulse = Self::new(self.caller, &self.address);
+        let (motion, patience) = (self.motion.clone(), self.patience);
         let silence = async {
             loop {
                 sleep(CHECK_EVERY).await;
@@ -202,7 +208,7 @@ impl<'a> OrderLink<'a> {
             }
         };
         tokio::select! {
-            answer = timeout(ORDER_TIME, self.call(order)) => answer.context("no answer in time")?,
+            answer = motion.unless_still(patience, self.call(order)) => answer.context("no answer in time")?,
             error = silence => Err(error),
         }
     }
@@ -217,7 +223,9 @@ impl<'a> OrderLink<'a> {
         let mut link = match self.link.take() {
             Some(link) => link,
             None => {
-                let call = async { self.caller.call(connect_tcp(&self.address).await?, self.node).await };
+                let call = async {
+                    self.caller.call(self.motion.watch(connect_tcp(&self.address).await?), self.node).await
+                };
                 timeout(GREETING_TIME, call).await.context("no answer in time")??
             }
         };

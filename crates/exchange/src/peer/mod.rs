@@ -18,7 +18,7 @@ use tickproof_publisher::tls::Caller;
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
-use self::motion::Motion;
+pub(crate) use self::motion::Motion;
 use self::round_trips::RoundTrips;
 use crate::host::Host;
 use crate::member::{Member, Members, NodeId};

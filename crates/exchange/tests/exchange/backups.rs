@@ -8,8 +8,9 @@ use tickproof_exchange::{DEFAULT_KEY_LIFE, NodeId};
 use tickproof_feed::{Config, Follower, Visit, inspect, offer_relays};
 use tickproof_forest::{FileId, Forest, Kind, PAGE_EPOCHS, Retention};
 use tickproof_protocol::RelayList;
+use tokio::time::timeout;
 
-use crate::cluster::{Cluster, eventually, fresh_addresses};
+use crate::cluster::{Cluster, PATIENCE, eventually, fresh_addresses};
 
 const ALL: [u64; 3] = [0, 1, 2];
 
@@ -281,4 +282,28 @@ fn rotate_after_two_replacements(down: Option<NodeId>) {
         let refusal = restored.expect_err("it has opened the new key").to_string();
         assert!(refusal.contains("does not open the signing key"), "{refusal}");
     }
+}
+
+#[test]
+fn a_backup_passes_over_a_member_whose_reads_hang() {
+    let mut cluster = Cluster::start(3);
+    cluster.stream("before").publish(5);
+    cluster.wait_for_compaction();
+    // It is asked first, and after a restart it writes to other packs.
+    let [_, first, _] = cluster.roles();
+    cluster.kill(&[first]);
+    cluster.restart(first);
+    cluster.wait_until_all_serve();
+    let (pack, aside) =
+        (cluster.data_dir(first).join("forest/000000000000.trades-0.pack"), cluster.dir.path().join("aside"));
+    std::fs::rename(&pack, &aside).unwrap();
+    assert!(std::process::Command::new("mkfifo").arg(&pack).status().unwrap().success());
+
+    let (operator, backup) = (cluster.operator(), cluster.dir.path().join("backup"));
+    let copied = cluster.runtime.block_on(async { timeout(PATIENCE, operator.backup(&backup)).await });
+    // This ends every wait to open it.
+    let _both_ends = std::fs::File::options().read(true).write(true).open(&pack).unwrap();
+    std::fs::rename(&aside, &pack).unwrap();
+    let copied = copied.expect("it hangs").unwrap();
+    assert!(copied.missing.is_empty() && copied.gap.is_empty(), "{copied:?}");
 }

@@ -1,0 +1,11 @@
+# `backup` waited ten minutes for a member whose disk hung
+
+**Found by** an independent model tester of acknowledged trades. The other two members signed on, and `backup` printed nothing.
+
+**Cause.** It waited for a file as long as the member reported its status, which takes no disk.
+
+**Fix.** A member that sends nothing for 10 s is passed over, as a frozen one is. If files are then lacking, all are asked again with 100 s, so disks that are only slow still give a whole backup.
+
+**Test.** `backups::a_backup_passes_over_a_member_whose_reads_hang`.
+
+**Cost.** None. A backup that needs the hung member fails after about two minutes.
