@@ -9,6 +9,7 @@ use super::queries::Queries;
 use super::queues::Filing;
 use super::recent::Kept;
 use super::{JobId, Path, Place, StreamId};
+use crate::tuning::PIECE_TIME;
 
 /// A loss of all long datagrams counts as this many trains with one that were sent. Two such losses close together
 /// show that the path drops them.
@@ -70,6 +71,10 @@ pub(super) struct ByDatagram {
     pub referred_at: Nanos,
     /// Whether the last train had a long datagram, and has not been reported as lost.
     was_long: bool,
+    /// When the last train with one left, unless it has.
+    long_at: Option<Nanos>,
+    /// Until when trains have none, since they may repair such a loss.
+    short_until: Nanos,
     /// Rises with each loss of long datagrams, and falls with each train that has one.
     long_losses: u8,
 }
@@ -152,14 +157,17 @@ impl ByDatagram {
             is_trial: false,
             referred_at: -NEVER,
             was_long: false,
+            long_at: None,
+            short_until: -NEVER,
             long_losses: 0,
         }
     }
 
     /// The longest datagram that the path is thought to carry. A trial is too short to find out.
     #[inline]
-    pub fn datagram_bytes(&self) -> usize {
-        if self.long_losses <= LONG_LOSS && !self.is_trial { MAX_DATAGRAM_BYTES } else { SAFE_DATAGRAM_BYTES }
+    pub fn datagram_bytes(&self, now: Nanos) -> usize {
+        let is_doubted = self.long_losses > LONG_LOSS || self.is_trial || now < self.short_until;
+        if is_doubted { SAFE_DATAGRAM_BYTES } else { MAX_DATAGRAM_BYTES }
     }
 
     /// As many of these fragments as make about `bytes`, the first of them. The others wait for the next turn.
@@ -175,11 +183,22 @@ impl ByDatagram {
 
     /// Notes datagrams of this many bytes together.
     #[inline]
-    pub fn note_sent(&mut self, bytes: usize) {
-        self.was_long = bytes > SAFE_DATAGRAM_BYTES;
+    pub fn note_sent(&mut self, bytes: usize, now: Nanos) {
+        self.was_long = bytes > SAFE_DATAGRAM_BYTES && now >= self.short_until;
         if self.was_long && self.long_losses <= LONG_LOSS {
-            self.long_losses = self.long_losses.saturating_sub(1);
+            (self.long_losses, self.long_at) = (self.long_losses.saturating_sub(1), Some(now));
         }
+    }
+
+    /// Notes that a lease of several queries lacks those that were sent at these times. Its last train may be another
+    /// query's, and its search would start before a second loss could show. So if one of them was long,
+    /// the repairs are kept short, and this says so.
+    pub fn note_lacking(&mut self, mut sent_at: impl Iterator<Item = Nanos>, now: Nanos) -> bool {
+        let was_long = self.long_at.take_if(|long_at| sent_at.any(|at| at == *long_at)).is_some();
+        if was_long {
+            (self.was_long, self.short_until) = (true, now + PIECE_TIME);
+        }
+        was_long
     }
 
     /// Notes that a train was lost: the last, or all but the fragments that `holes` shows to have come.

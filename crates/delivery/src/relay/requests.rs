@@ -121,10 +121,18 @@ impl<S: Source> Relay<S> {
         let is_chosen = std::mem::replace(&mut route.is_trial, want.is_trial) && !want.is_trial;
         route.is_paused &= !is_chosen && !lacking.contains(&true);
         if is_loss {
+            if want.holes.is_none() && want.entries.len() > 1 {
+                let lacked = want.entries.iter().zip(&lacking).filter(|(_, lacks)| **lacks);
+                let places = lacked.filter_map(|(entry, _)| lease.queries.find(entry.id));
+                // A mark that was lost for its size says nothing of the link.
+                if route.note_lacking(places.map(|index| lease.queries[index].sent.1), now) {
+                    lease.marks.void();
+                }
+            }
             route.note_loss(want.holes);
             let kept = route.kept.filter(|kept| {
                 kept.number == route.train
-                    && usize::from(kept.datagram_bytes) == route.datagram_bytes()
+                    && usize::from(kept.datagram_bytes) == route.datagram_bytes(now)
                     && self.recent.has(*kept)
             });
             route.holes = want.holes.filter(|holes| kept.is_some_and(|kept| kept.number == holes.train));

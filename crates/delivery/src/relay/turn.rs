@@ -439,7 +439,7 @@ impl<S: Source> Relay<S> {
             && (self.rate.wants_mark(&lease.marks, self.stats.leases, now) || self.voices.wants(lease.user));
         let (packets, bytes) = match &mut lease.route {
             Route::Datagrams(route) => {
-                let datagram_bytes = route.datagram_bytes();
+                let datagram_bytes = route.datagram_bytes(now);
                 // Only a liar's frames can be too long.
                 self.frames.truncate(Train::capacity(datagram_bytes));
                 route.train = route.train.wrapping_add(1);
@@ -457,7 +457,7 @@ impl<S: Source> Relay<S> {
                 let whole = Holes { train: train.number, missing: (1 << train.count()) - 1 };
                 let slice = route.take_slice(whole, self.rate.slice_bytes());
                 train.encode(route.tag, slice, is_marked, &mut self.packets);
-                route.note_sent(self.packets.len());
+                route.note_sent(self.packets.len(), now);
                 wire.datagrams(&route.path, &self.packets, datagram_bytes);
                 (slice.count_ones() as usize, self.packets.len())
             }
@@ -519,7 +519,7 @@ impl<S: Source> Relay<S> {
         );
         let packets = self.packets.len().div_ceil(datagram_bytes);
         if packets > 0 {
-            route.note_sent(self.packets.len());
+            route.note_sent(self.packets.len(), now);
             wire.datagrams(&route.path, &self.packets, datagram_bytes);
             // A request that has crossed these is as idle as one that crossed the train.
             let train_left = lease.sent_at;

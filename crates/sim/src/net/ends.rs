@@ -25,6 +25,8 @@ pub struct Access {
     pub blocks_connections: bool,
     /// Longer datagrams vanish, their headers counted.
     pub mtu: usize,
+    /// Whether the datagrams that were sent with such a one vanish too, as at a router that forwards them unsplit.
+    pub drops_batches: bool,
     /// How long after the last outgoing datagram a NAT forgets its binding. The next gets another port.
     pub nat_timeout: Option<Duration>,
     /// A bottleneck on the way to it, by its place in [`super::Net::links`].
@@ -96,6 +98,7 @@ impl Access {
             blocks_datagrams: false,
             blocks_connections: false,
             mtu: 1500,
+            drops_batches: false,
             nat_timeout: None,
             link: None,
             shares_address: false,

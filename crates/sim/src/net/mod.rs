@@ -196,6 +196,18 @@ impl Net {
         self.send(Overheard { address, relay, to: End::User, bytes });
     }
 
+    /// Sends a relay's datagrams of `segment_bytes` each, and a shorter last one.
+    pub fn send_batch(&mut self, relay: usize, address: SocketAddr, bytes: &[u8], segment_bytes: usize) {
+        let longest = || Payload::Datagram(address, vec![0; bytes.len().min(segment_bytes)]).wire_bytes();
+        let access = Access::number_of(address).and_then(|user| self.accesses.get_mut(user));
+        match access.filter(|access| access.drops_batches && longest() > access.mtu) {
+            Some(access) => access.dropped += 1,
+            None => {
+                bytes.chunks(segment_bytes).for_each(|bytes| self.send_down(relay, address, bytes.into()))
+            }
+        }
+    }
+
     /// Sends a datagram in anybody's name.
     pub fn send(&mut self, datagram: Overheard) {
         self.tap.iter_mut().for_each(|tap| tap.push(datagram.clone()));

@@ -82,9 +82,7 @@ struct Sockets<'a> {
 
 impl Wire for Sockets<'_> {
     fn datagrams(&mut self, path: &Path, bytes: &[u8], segment_bytes: usize) {
-        bytes
-            .chunks(segment_bytes)
-            .for_each(|bytes| self.net.send_down(self.relay, path.remote, bytes.into()));
+        self.net.send_batch(self.relay, path.remote, bytes, segment_bytes);
     }
 
     fn write(&mut self, stream: StreamId, bytes: &[u8]) -> bool {

@@ -1,10 +1,12 @@
 //! Updates by datagram keep every promise, whatever the network does to them.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use tickproof_delivery::Choice;
+use tickproof_market::{Market, MarketSpec};
 use tickproof_sim::judge::assert_well;
-use tickproof_sim::net::{End, Impairment, Overheard};
+use tickproof_sim::net::{End, Impairment, Overheard, Paths};
 use tickproof_sim::{Trading, World, ms};
 
 use crate::support::*;
@@ -238,4 +240,25 @@ fn a_relay_that_ends_a_silence_does_not_slow_the_search() {
 fn after_a_cut_relays_of_hundreds_leave_most_catch_ups_to_home() {
     let opened = leases_opened_by_a_cut(crowd(true, 4, 1200, Choice::Spread));
     assert!(opened < 300, "{opened} leases");
+}
+
+/// Each first window is a long train, and so is each second's update, which the next epoch's short one follows.
+#[test]
+fn a_tunnel_that_drops_whole_long_trains_holds_up_nobody_with_several_queries() {
+    let count = |price| format!("SELECT count FROM trades WHERE price > {price} WINDOW 1s EVERY 1s");
+    let market = Arc::new(Market::new(&MarketSpec { rate: 400, ..MarketSpec::default() }, 0).unwrap());
+    for (paths, relays) in [(Paths::Near, 1), (Paths::Far, 3)] {
+        let mut world = World::new(paths, relays, 0);
+        world.exchange.trading = Trading::Market(market.clone());
+        world.run(2000);
+        for user in 0..12 {
+            let tick = (user % 2 == 0).then(|| VWAP.to_owned());
+            world.join(&Vec::from_iter(tick.into_iter().chain((0..2 + user).map(count))));
+            (world.net.accesses[user].mtu, world.net.accesses[user].drops_batches) = (1420, true);
+        }
+        world.run(10_000);
+        assert!(world.net.accesses.iter().all(|access| access.dropped > 0), "no train was long");
+        assert!(never_stale(&world) && movers(&world) <= 1, "{paths:?}: {} moved", movers(&world));
+        assert_well(&world);
+    }
 }

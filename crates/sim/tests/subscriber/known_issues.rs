@@ -88,3 +88,25 @@ fn a_relay_slows_down_for_a_proxys_full_link_beside_seven_others() {
     let usage = usage_of_rate(7);
     assert!(usage > 0.5, "it has not slowed down: updates take {usage} of its rate");
 }
+
+/// Datagrams have just worked, so the silence looks like a cut, in which connections are tried seldom.
+#[test]
+#[should_panic(expected = "it was slow to connect")]
+fn a_failover_soon_finds_a_relay_whose_firewall_drops_datagrams() {
+    let wait = |request_loss| {
+        let mut world = started(true, 2);
+        world.options.choice = Choice::Spread;
+        world.kill(1);
+        world.join(&[VWAP]);
+        world.run(3000);
+        world.restart(1);
+        world.net.lines[1].impairment.request_loss = request_loss;
+        world.kill(0);
+        world.run(30_000);
+        assert_well(&world);
+        longest_wait(&world)
+    };
+    assert!(wait(0.0) < ms(2000), "the control is slow");
+    let wait = wait(1.0);
+    assert!(wait < ms(2000), "it was slow to connect: {wait:?}");
+}
