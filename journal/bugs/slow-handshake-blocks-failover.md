@@ -7,4 +7,4 @@
 - **Test.** `a_slow_handshake_is_waited_for_when_home_freezes` and `far_relays_are_waited_for_when_a_near_home_freezes` in sim/tests/subscriber/exits.rs.
 - **Tried.** At first any connection counted. After a halt, relays let connections wait and then turn them away, so a crowd kept twenty each and recovered 0.2 s later (`the_exchange_halts_for_three_seconds`).
   Always keeping one such connection opened 228 leases for 200 subscribers after a cut, where 220 are allowed. Doing so where datagrams work opened 469 for 1,200, where 300 are.
-- **Cost.** Such a subscriber opens more connections together when a cut ends. If the first far relay is silent too, it waits 10 s, which `a_far_relay_is_waited_for_after_a_silent_one` expects. Only a finished handshake would tell a far relay from a cut, and neither the drivers nor a browser report one. Chromium now takes 2.7 to 5.1 s, which is its own delay and which no page can lift. js/test/package.test.js expects that failure.
+- **Cost.** Such a subscriber opens more connections together when a cut ends. If the first far relay is silent too, it waits 13 s, which `a_far_relay_is_waited_for_after_a_silent_one` expects. Only a finished handshake would tell a far relay from a cut, and neither the drivers nor a browser report one. Chromium now takes 2.7 to 5.1 s, which is its own delay and which no page can lift. js/test/package.test.js expects that failure.
