@@ -13,3 +13,5 @@ An independent model tester of the publishing fixes found it. A finished or move
 **Left.** That still holds for files without refs, whose single trades recur from day to day. A stream of 0.2.0 has only a length and a CRC-32 of all its rows, and any edit of four bytes can give any CRC, so nothing ties an edited file to it. An equal count of rows is no evidence, since exports are often cut into equal parts. `survey::tests::an_edited_source_is_recognised_by_a_stream_that_is_older_than_trails` is expected to fail.
 
 **Cost.** Two checksums a row, and names of up to 128 characters. A new file that overlaps an earlier one that much needs a run without `--resume`.
+
+**Grown files and shared refs.** An independent model tester of publishing doubled two more kinds of file. A short export that lists its newest trade first was not known once it had more than doubled. The new file is now read once more, and every row is looked up among the samples. Without refs they must lie in one stretch of twice the old length and nowhere else, which chance does not do. And refs in whole seconds were ignored, since real trades repeat within a second. They now count if there are as many different ones as the square root of the rows, which times have and a desk's name has not. The tests are `a_short_export_with_its_newest_trade_first…` and `a_ref_that_many_trades_share…` in the same file. It costs `--resume` a pass over each new file.

@@ -1,7 +1,7 @@
 //! Tells a report's totals from its trades. `SUM` is also a ticker, and `Total` a kind of fill, so a label that a trade
 //! could have needs a sum to go with it.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 
 use tickproof_core::{Price, Side, Submission};
 
@@ -13,10 +13,10 @@ const LONG_WORDS: [&str; 5] = ["subtotal", "grandtotal", "gesamtergebnis", "gesa
 /// Heads the margin of a pivot table in pandas. `ALL` is a ticker.
 const MARGIN: &[u8] = b"All";
 
-/// Bounds what a pipe's free text can make us hold.
+/// Bounds what a pipe's free text can make us hold, and the symbols that a label is compared with.
 const MAX_LABELS: usize = 4096;
 
-/// Consecutive trades.
+/// Some trades.
 #[derive(Clone, Copy, Debug, Default)]
 struct Group {
     rows: u64,
@@ -48,6 +48,8 @@ pub struct Totals {
     /// The last row's symbol, and its rows since another's.
     symbol: String,
     run: Group,
+    /// All the rows of each symbol, for totals that stand together below them.
+    by_symbol: HashMap<String, Group>,
     /// The labels that trades have had, each with its field. They are no sign of a total there.
     traded: HashSet<(usize, Vec<u8>)>,
 }
@@ -55,7 +57,7 @@ pub struct Totals {
 impl Totals {
     /// For another table of the same source, whose trades have the same labels.
     pub fn for_next_table(&self) -> Self {
-        Self { traded: self.traded.clone(), ..Self::default() }
+        Self { traded: self.traded.clone(), by_symbol: self.by_symbol.clone(), ..Self::default() }
     }
 
     /// Whether the row is a total. If not, it is added. `heading` is the field that says what the row is, usually the
@@ -80,10 +82,13 @@ impl Totals {
             let lacks_side = trade.side == Side::Unknown
                 && self.all.rows > 0
                 && self.all.sides[Side::Unknown as usize] == 0;
+            // Another field may be a name, such as `Total SA`, that merely has some ticker in it.
+            let earlier = self.by_symbol.keys().map(String::as_str).filter(|_| at == 0);
+            let groups = [Some(&self.run), self.by_symbol.get(trade.symbol)];
             if at == 0 && is_bare && (!is_ticker || lacks_side)
-                || self.is_unmistakable(label)
+                || is_unmistakable(label, [&self.symbol, trade.symbol].into_iter().chain(earlier))
                 || self.all.is_summed_by(trade)
-                || !is_ticker && self.run.is_summed_by(trade)
+                || !is_ticker && groups.into_iter().flatten().any(|group| group.is_summed_by(trade))
             {
                 return true;
             }
@@ -97,16 +102,21 @@ impl Totals {
         }
         self.all.add(trade);
         self.run.add(trade);
+        if let Some(group) = self.by_symbol.get_mut(trade.symbol) {
+            group.add(trade);
+        } else if self.by_symbol.len() < MAX_LABELS {
+            self.by_symbol.entry(trade.symbol.into()).or_default().add(trade);
+        }
         false
     }
+}
 
-    /// Like `Grand Total`, or `TIN Total` below a trade in `TIN`.
-    fn is_unmistakable(&self, label: &[u8]) -> bool {
-        let rest = Vec::from_iter(words(label).filter(|word| !is_word(word)));
-        !rest.is_empty() && rest.iter().copied().eq(words(self.symbol.as_bytes()))
-            || matches!(rest[..], [word] if word.eq_ignore_ascii_case(b"grand") || word.eq_ignore_ascii_case(b"sub"))
-            || words(label).any(is_long_word)
-    }
+/// Like `Grand Total`, or `TIN Total` if `TIN` is one of the `symbols`.
+fn is_unmistakable<'a>(label: &[u8], mut symbols: impl Iterator<Item = &'a str>) -> bool {
+    let rest = Vec::from_iter(words(label).filter(|word| !is_word(word)));
+    !rest.is_empty() && symbols.any(|symbol| rest.iter().copied().eq(words(symbol.as_bytes())))
+        || matches!(rest[..], [word] if word.eq_ignore_ascii_case(b"grand") || word.eq_ignore_ascii_case(b"sub"))
+        || words(label).any(is_long_word)
 }
 
 fn words(field: &[u8]) -> impl DoubleEndedIterator<Item = &[u8]> {

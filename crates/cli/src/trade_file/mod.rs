@@ -177,7 +177,7 @@ impl Reader {
         Ok(self.next_row()?.map(|row| row.trade))
     }
 
-    fn next_row(&mut self) -> Result<Option<Row<'_>>> {
+    pub fn next_row(&mut self) -> Result<Option<Row<'_>>> {
         let Some(line) = self.next_record()? else { return Ok(None) };
         self.check_shift(line)?;
         let (price, qty) = (

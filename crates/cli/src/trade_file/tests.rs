@@ -225,6 +225,8 @@ fn a_total_is_refused_wherever_its_label_is_and_a_ticker_is_not() {
     for (rows, flags) in [
         ("time,price,qty\n9:00,2100,2\n9:01,2102,3\nTotal,4202,5", "--symbol ETH"),
         ("symbol,price,qty\nTIN,10,2\nTIN,12,3\nTIN Total,22,5", ""),
+        ("symbol,price,qty\nLEAD,9,1\nTIN,12,3\nLEAD Total,9,1", ""),
+        ("symbol,price,qty,kind\nLEAD,9,1,\nTIN,12,3,\nLEAD,9,1,Total", ""),
         ("symbol,price,qty\nLEAD,9,1\nTIN,12,3\nTotal:,12,3", ""),
         ("symbol,price,qty\nLEAD,9,1\nTIN,12,3\nGrand Total,10.5,2", ""),
         ("symbol,price,qty\nTIN,10,2\nTIN,12,3\nTOTAL,22,5", ""),

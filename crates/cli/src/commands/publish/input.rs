@@ -16,7 +16,7 @@ use super::rest::{GROWING, doubt};
 use super::stdin::Stdin;
 use crate::exit::{BadInput, UnendedLine, bad_input};
 use crate::progress;
-use crate::trade_file::{Compression, Format, IsFinished, Reader};
+use crate::trade_file::{Compression, Format, IsFinished, Reader, Row};
 
 /// A file, and what it held when it was checked.
 type Checked = (Arc<Frozen>, Contents);
@@ -90,12 +90,12 @@ impl Input {
         self.checked.as_ref().map(|(_, contents)| contents)
     }
 
-    /// Shows `wants_more` a file's trades from the first, apart from [`next`](Self::next).
-    pub fn scan(&self, mut wants_more: impl FnMut(&Submission<'_>) -> bool) -> Result<()> {
+    /// Shows `wants_more` a file's rows from the first, apart from [`next`](Self::next).
+    pub fn scan(&self, mut wants_more: impl FnMut(&Row<'_>) -> bool) -> Result<()> {
         let Some((frozen, _)) = &self.checked else { return Ok(()) };
         let mut scan = || {
             let mut reader = self.reader.restart(frozen.read())?;
-            while reader.next()?.is_some_and(|trade| wants_more(&trade)) {}
+            while reader.next_row()?.is_some_and(|row| wants_more(&row)) {}
             anyhow::Ok(())
         };
         scan().with_context(|| self.name.clone())

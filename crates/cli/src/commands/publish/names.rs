@@ -37,7 +37,7 @@ impl Contents {
             row.text().for_each(|field| self.text.update(field));
         }
         self.add_trade(&row.trade);
-        self.samples.add(&self.encoded, !row.trade.reference.is_empty(), row.others());
+        self.samples.add(&self.encoded, row.trade.reference, row.others());
         row.others().for_each(|field| self.add_other(field));
     }
 
@@ -85,7 +85,8 @@ impl Contents {
     }
 }
 
-fn encode(bytes: &mut Vec<u8>, trade: &Submission<'_>) {
+/// Replaces `bytes` by the trade, as it is hashed.
+pub fn encode(bytes: &mut Vec<u8>, trade: &Submission<'_>) {
     bytes.clear();
     bytes.extend([trade.symbol.len() as u8, trade.reference.len() as u8, trade.side as u8]);
     bytes.extend(trade.price.0.to_le_bytes());

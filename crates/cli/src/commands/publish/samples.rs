@@ -2,7 +2,7 @@
 //!
 //! They are the lowest checksums of its rows, or runs of them, so two files that are mostly the same choose mostly the same.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, HashMap};
 
 use tickproof_publisher::protocol::Listed;
 
@@ -18,22 +18,58 @@ const FIRST_RUN_END: u64 = 8 + RUN_ROWS as u64;
 /// How many fit into a stream's name.
 const NAMED: usize = 8;
 
-/// How many are compared with other files' samples, which still finds a file that has grown a hundredfold.
+/// How many are kept, to count the different ones by.
 const KEPT: usize = 4096;
+
+/// Fewer different refs are hardly ids or times.
+const FEWEST_REFS: u64 = 8;
 
 /// Comes before them in a stream's name.
 const MARK: char = '+';
 
+/// What a checksum is of.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+enum Kind {
+    /// A trade that has a ref, which no other day repeats.
+    WithRef,
+    /// A trade with its ignored columns, such as a time, which may be all that tells two short files apart.
+    Row,
+    Run,
+}
+
+/// Works out the checksums that end at each row.
+#[derive(Default)]
+struct Checksums {
+    rows: u64,
+    /// Those of the last trades.
+    run: [[u8; 4]; RUN_ROWS],
+}
+
+impl Checksums {
+    fn next<'a>(
+        &mut self,
+        trade: &[u8],
+        reference: &str,
+        others: impl Iterator<Item = &'a [u8]>,
+    ) -> impl Iterator<Item = (Kind, u32)> {
+        let checksum = crc32fast::hash(trade);
+        self.rows += 1;
+        self.run.rotate_right(1);
+        self.run[0] = checksum.to_le_bytes();
+        let mut row = crc32fast::Hasher::new_with_initial(checksum);
+        others.for_each(|field| row.update(field));
+        let with_ref = (!reference.is_empty()).then_some((Kind::WithRef, checksum));
+        let run = (self.rows >= FIRST_RUN_END).then(|| (Kind::Run, crc32fast::hash(self.run.as_flattened())));
+        [with_ref, Some((Kind::Row, row.finalize())), run].into_iter().flatten()
+    }
+}
+
 #[derive(Default)]
 pub struct Samples {
-    rows: u64,
-    /// The checksums of the last rows.
-    run: [[u8; 4]; RUN_ROWS],
-    /// Of the trades that have a ref, which no other day repeats.
-    with_refs: Lowest,
-    /// With their ignored columns, such as a time, which may be all that tells two short files apart.
-    first_rows: Lowest,
-    runs: Lowest,
+    checksums: Checksums,
+    /// Of each [`Kind`].
+    lowest: [Lowest; 3],
+    refs: Lowest,
 }
 
 #[derive(Default)]
@@ -48,63 +84,100 @@ impl Lowest {
         }
     }
 
-    /// Whether it has had about as many different checksums as `all`. They are spread evenly, so the highest that is
-    /// kept shows how many.
-    fn has_most_of(&self, all: u64) -> bool {
-        let distinct = match self.0.last() {
+    /// About how many different checksums it has had. They are spread evenly, so the highest that is kept shows that.
+    fn distinct(&self) -> u64 {
+        match self.0.last() {
             Some(highest) if self.0.len() == KEPT => ((KEPT as u64) << 32) / u64::from(*highest),
             _ => self.0.len() as u64,
-        };
-        distinct * 4 >= all * 3
+        }
     }
 }
 
 impl Samples {
-    pub fn add<'a>(&mut self, trade: &[u8], has_ref: bool, others: impl Iterator<Item = &'a [u8]>) {
-        let checksum = crc32fast::hash(trade);
-        self.rows += 1;
-        self.run.rotate_right(1);
-        self.run[0] = checksum.to_le_bytes();
-        if has_ref {
-            self.with_refs.add(checksum);
+    pub fn add<'a>(&mut self, trade: &[u8], reference: &str, others: impl Iterator<Item = &'a [u8]>) {
+        for (kind, checksum) in self.checksums.next(trade, reference, others) {
+            self.lowest[kind as usize].add(checksum);
         }
-        if self.rows < 2 * LONG_FILE_ROWS {
-            let mut row = crc32fast::Hasher::new_with_initial(checksum);
-            others.for_each(|field| row.update(field));
-            self.first_rows.add(row.finalize());
+        if !reference.is_empty() {
+            self.refs.add(crc32fast::hash(reference.as_bytes()));
         }
-        if self.rows >= FIRST_RUN_END {
-            self.runs.add(crc32fast::hash(self.run.as_flattened()));
-        }
+    }
+
+    fn are_mostly_distinct(&self, kind: Kind, all: u64) -> bool {
+        self.lowest[kind as usize].distinct() * 4 >= all * 3
+    }
+
+    /// Times in seconds or minutes do, although many trades share each. The name of a desk or a venue does not.
+    fn refs_tell_days_apart(&self) -> bool {
+        let rows = self.checksums.rows;
+        self.are_mostly_distinct(Kind::WithRef, rows) || self.refs.distinct() >= rows.isqrt().max(FEWEST_REFS)
     }
 
     /// The end of the file's stream's name. It is empty if the file often repeats itself, as then would any other
     /// day of its market.
     pub fn suffix(&self) -> String {
-        let without_refs = match self.rows {
-            ..LONG_FILE_ROWS => (&self.first_rows, self.rows),
-            _ => (&self.runs, self.rows + 1 - FIRST_RUN_END),
+        let kind = match self.checksums.rows {
+            _ if self.refs_tell_days_apart() => Kind::WithRef,
+            rows @ ..LONG_FILE_ROWS if self.are_mostly_distinct(Kind::Row, rows) => Kind::Row,
+            rows @ LONG_FILE_ROWS.. if self.are_mostly_distinct(Kind::Run, rows + 1 - FIRST_RUN_END) => {
+                Kind::Run
+            }
+            _ => return String::new(),
         };
-        let own =
-            [(&self.with_refs, self.rows), without_refs].into_iter().find(|(own, all)| own.has_most_of(*all));
-        let digits = |own: &Lowest| String::from_iter(own.0.iter().take(NAMED).map(|it| format!("{it:08x}")));
-        own.map(|(own, _)| format!("{MARK}{}", digits(own))).unwrap_or_default()
+        let digits = self.lowest[kind as usize].0.iter().take(NAMED).map(|it| format!("{it:08x}"));
+        format!("{MARK}{}", String::from_iter(digits))
+    }
+}
+
+/// Looks through a file for the samples in the names of other files' streams.
+pub struct Search<'a> {
+    streams: Vec<(&'a Listed, Vec<u32>)>,
+    /// For each sample and each [`Kind`], the first and the last row that has it.
+    found: HashMap<u32, [Option<(u64, u64)>; 3]>,
+    checksums: Checksums,
+}
+
+impl<'a> Search<'a> {
+    pub fn new(streams: &'a [Listed]) -> Self {
+        let with_samples = |stream: &'a Listed| {
+            let samples = hex::decode(stream.name.rsplit_once(MARK)?.1).ok()?;
+            Some((stream, samples.as_chunks().0.iter().copied().map(u32::from_be_bytes).collect()))
+        };
+        let streams: Vec<(_, Vec<_>)> =
+            streams.iter().filter(|it| it.summary.rows > 0).filter_map(with_samples).collect();
+        let found = streams.iter().flat_map(|(_, samples)| samples).map(|it| (*it, [None; 3])).collect();
+        Self { streams, found, checksums: Checksums::default() }
     }
 
-    /// Whether this file has enough of the samples in the name of another's stream: half if they have refs, and
-    /// otherwise two thirds.
-    pub fn resemble(&self, stream: &Listed) -> bool {
-        let samples = stream.name.rsplit_once(MARK).and_then(|(_, samples)| hex::decode(samples).ok());
-        let samples = samples.unwrap_or_default();
-        let samples = samples.as_chunks().0.iter().map(|sample| u32::from_be_bytes(*sample));
-        let has = |own: &Lowest, sixths: usize| {
-            let shared = samples.clone().filter(|sample| own.0.contains(sample)).count();
-            shared > 1 && shared * 6 >= samples.len() * sixths
+    /// Takes the file's next row. False if there is nothing to look for.
+    pub fn add<'b>(&mut self, trade: &[u8], reference: &str, others: impl Iterator<Item = &'b [u8]>) -> bool {
+        let row = self.checksums.rows;
+        for (kind, checksum) in self.checksums.next(trade, reference, others) {
+            if let Some(found) = self.found.get_mut(&checksum) {
+                found[kind as usize].get_or_insert((row, row)).1 = row;
+            }
+        }
+        !self.found.is_empty()
+    }
+
+    /// A stream of whose samples the file, which has these of its `own`, has enough: half if they have refs, and otherwise
+    /// two thirds.
+    pub fn finish(self, own: &Samples) -> Option<&'a Listed> {
+        let resembles = |(stream, samples): &&(&Listed, Vec<u32>)| {
+            let spans = |kind: Kind| {
+                samples.iter().filter_map(|it| self.found[it][kind as usize]).collect::<Vec<_>>()
+            };
+            let is_enough = |shared: usize, sixths: usize| shared > 1 && shared * 6 >= samples.len() * sixths;
+            // A far longer file may well hold a short one's few trades by chance, but not in one stretch and nowhere else.
+            let (rows, reach) = (spans(Kind::Row), 2 * stream.summary.rows);
+            let within =
+                |start| rows.iter().filter(|(first, last)| start <= *first && *last < start + reach).count();
+            let together = rows.iter().map(|(first, _)| within(*first)).max().unwrap_or(0);
+            own.refs_tell_days_apart() && is_enough(spans(Kind::WithRef).len(), 3)
+                || is_enough(spans(Kind::Run).len(), 4)
+                || is_enough(together, 4) && (together > 2 || self.checksums.rows <= reach)
         };
-        // A far longer file may well hold a short one's few trades by chance.
-        let is_as_short = self.rows <= 2 * stream.summary.rows;
-        stream.summary.rows > 0
-            && (has(&self.with_refs, 3) || has(&self.runs, 4) || is_as_short && has(&self.first_rows, 4))
+        self.streams.iter().find(resembles).map(|(stream, _)| *stream)
     }
 }
 
@@ -116,14 +189,24 @@ mod tests {
 
     use super::*;
 
-    fn resembles(file: &[u32], earlier: &[u32]) -> bool {
-        let [file, earlier] = [file, earlier].map(|trades| {
+    /// Each row is a trade, whose ref is what `reference` makes of it.
+    fn resembles_with(file: &[u32], earlier: &[u32], reference: fn(u32) -> String) -> bool {
+        let [own, other] = [file, earlier].map(|trades| {
             let mut samples = Samples::default();
-            trades.iter().for_each(|trade| samples.add(&trade.to_le_bytes(), false, [].into_iter()));
+            trades
+                .iter()
+                .for_each(|trade| samples.add(&trade.to_le_bytes(), &reference(*trade), [].into_iter()));
             samples
         });
-        let summary = Summary { rows: earlier.rows, ..Summary::default() };
-        file.resemble(&Listed { name: earlier.suffix(), first_kept_row: 1, summary })
+        let summary = Summary { rows: earlier.len() as u64, ..Summary::default() };
+        let streams = [Listed { name: other.suffix(), first_kept_row: 1, summary }];
+        let mut search = Search::new(&streams);
+        file.iter().all(|trade| search.add(&trade.to_le_bytes(), &reference(*trade), [].into_iter()));
+        search.finish(&own).is_some()
+    }
+
+    fn resembles(file: &[u32], earlier: &[u32]) -> bool {
+        resembles_with(file, earlier, |_| String::new())
     }
 
     #[test]
@@ -143,6 +226,9 @@ mod tests {
         {
             let mut day = || Vec::from_iter((0..rows).map(|_| random.random_range(0..kinds)));
             assert!(!resembles(&day(), &day()), "{rows} rows of {kinds} kinds");
+            assert!(!resembles(&day(), &day()[..20]), "{rows} rows of {kinds} kinds, after a short day");
+            // Where trades hardly recur, any ref is trusted.
+            assert!(kinds > rows || !resembles_with(&day(), &day(), |trade| format!("desk {}", trade % 5)));
         }
         assert!(!resembles(&Vec::from_iter(0..40), &[7, 9]) && !resembles(&[1, 2], &[1, 3]));
     }

@@ -10,7 +10,8 @@ use super::Args;
 use super::ack_file::AckFile;
 use super::finished::Finished;
 use super::input::Input;
-use super::names::{Contents, path_hash};
+use super::names::{Contents, encode, path_hash};
+use super::samples::Search;
 use super::unfinished::Note;
 use crate::exit::BadInput;
 
@@ -134,7 +135,7 @@ fn find_file(
 
     let mut lookalikes = Lookalikes::new(&streams);
     let mut unhashed = Unhashed::new(&streams);
-    input.scan(|trade| lookalikes.add(trade) | unhashed.add(trade))?;
+    input.scan(|row| lookalikes.add(&row.trade) | unhashed.add(&row.trade))?;
     let mark = contents.text_mark();
     bail!(BadInput(if let Some(alike) = unhashed.found.or(lookalikes.finish()) {
         describe(alike)
@@ -142,8 +143,7 @@ fn find_file(
         format!(
             "an earlier run read this file with other flags. To continue it, give the same ones. {AS_NEW}"
         )
-    } else if let Some(Listed { name, summary, .. }) = streams.iter().find(|it| contents.samples.resemble(it))
-    {
+    } else if let Some(Listed { name, summary, .. }) = resembled(input, contents, &streams)? {
         format!(
             "this file has not been published, but another run published {} rows of one with mostly the same trades. \
              {AS_NEW}. {EDIT} {name}",
@@ -159,12 +159,22 @@ fn find_file(
     }))
 }
 
+/// The stream of another file that has mostly the same trades.
+fn resembled<'a>(input: &Input, contents: &Contents, streams: &'a [Listed]) -> Result<Option<&'a Listed>> {
+    let (mut search, mut trade) = (Search::new(streams), Vec::new());
+    input.scan(|row| {
+        encode(&mut trade, &row.trade);
+        search.add(&trade, row.trade.reference, row.others())
+    })?;
+    Ok(search.finish(&contents.samples))
+}
+
 fn opening(input: &Input) -> Result<Option<String>> {
     let mut trail = Trail::default();
-    input.scan(|trade| {
-        let mut row = TradeBatch::default();
-        row.push(trade);
-        trail.add(&row.into_rows(0));
+    input.scan(|row| {
+        let mut one = TradeBatch::default();
+        one.push(&row.trade);
+        trail.add(&one.into_rows(0));
         trail.opening().is_none()
     })?;
     Ok(trail.opening())

@@ -138,6 +138,35 @@ fn a_file_with_refs_is_not_repeated_however_it_is_corrected_sorted_or_extended()
     }
 }
 
+#[test]
+fn a_short_export_with_its_newest_trade_first_is_not_repeated_however_it_has_grown() {
+    let network = Network::start(0);
+    for (symbol, id, [before, after]) in
+        [("TIN", "id", [3, 30]), ("LEAD", "id", [40, 5000]), ("ZINC", "ref", [10, 60_000])]
+    {
+        let export = |rows: u32| {
+            let rows = String::from_iter((0..rows).rev().map(|row| format!("{row},{symbol},1,1\n")));
+            write(&network, "day.csv", &format!("{id},symbol,price,qty\n{rows}"));
+            publish(&network, &["--resume", "day.csv"])
+        };
+        export(before).succeeds();
+        offered(export(after));
+    }
+}
+
+#[test]
+fn a_ref_that_many_trades_share_still_tells_a_sorted_file_from_another_day() {
+    let network = Network::start(0);
+    let export = |seconds: &mut dyn Iterator<Item = u32>| {
+        let rows = String::from_iter(seconds.map(|second| format!("TIN,1,1,{second}\n").repeat(3)));
+        write(&network, "day.csv", &format!("symbol,price,qty,ref\n{rows}"));
+        publish(&network, &["--resume", "day.csv"])
+    };
+    export(&mut (0..500)).succeeds();
+    offered(export(&mut (0..500).rev()));
+    export(&mut (500..1000)).succeeds();
+}
+
 /// Otherwise two runs that overlap would both find no rows, and both publish.
 #[test]
 fn two_exports_of_a_short_file_are_one_stream() {
