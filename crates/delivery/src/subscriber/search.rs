@@ -398,7 +398,9 @@ impl Subscriber {
                 false => (PATIENT.pause(2 * search.stream_steps, 0) - JOIN_STEP / 2, 2 * FIRST_STEPS),
             };
             // Relays that a user has named may stand behind proxies, so they get an extra round by stream, the second.
-            let extra = if self.relays.choice == Choice::InOrder { count } else { 0 };
+            // If each has said that it is full, none does.
+            let is_named = self.relays.choice == Choice::InOrder;
+            let extra = if is_named && u32::from(search.full_relays) < search.steps { count } else { 0 };
             silence >= patience
                 || search.steps >= steps * (1 + search.stream_steps.saturating_sub(extra))
                 || (search.steps >= count && search.stream_steps < extra)
