@@ -44,6 +44,12 @@ const HEAD_START: Duration = Duration::from_millis(500);
 /// The least time between two heads in the log.
 const RECORD_GAP: Duration = Duration::from_millis(2);
 
+/// A feed that is younger than this starts without any relay.
+const DEPLOYING_TIME: Duration = Duration::from_secs(60);
+
+const UNHEARD: &str = "no relay has answered, and these are the folders that `init` made, so the feed may have run from other \
+    copies of them. Start a listed relay; if the feed has run before, first `restore` a backup";
+
 pub(crate) const HEARING: &str = "asking the relays for their newest heads, as after every start from cold";
 
 /// Guards the history whenever this node leads.
@@ -81,13 +87,18 @@ async fn lead(shared: &Shared) -> Result<()> {
     }
 }
 
-/// Silence delays this by one round, and no more unless members are in doubt. It is they who wait for every relay.
+/// Silence delays a restart by one round, and no more unless members are in doubt. It is they who wait for every relay.
 async fn start_from_cold(shared: &Shared, term: Term) -> Result<()> {
     let doubt = &shared.agreement.doubt;
     *shared.cold_start.lock() = HEARING.into();
     loop {
         shared.agreement.set_current(false);
         let heard = hear_relays(shared, true).await;
+        if heard.is_empty() && may_be_redeployed(shared) {
+            *shared.cold_start.lock() = UNHEARD.into();
+            sleep(REDIAL).await;
+            continue;
+        }
         revocation::commit_known(shared).await?;
         let taken = take_back(shared, term).await?;
         let may_come = doubt.blocks() && known_relays(shared).iter().any(|relay| !heard.contains_key(relay));
@@ -109,6 +120,14 @@ async fn start_from_cold(shared: &Shared, term: Term) -> Result<()> {
             );
         }
     }
+}
+
+/// Whether the log is still `init`'s, although the feed may have run since. Those folders are meant to be copied, so only a
+/// relay can tell a first deployment from another after all disks were lost.
+fn may_be_redeployed(shared: &Shared) -> bool {
+    let age_ns = shared.dialer.host.wall_ns().saturating_sub(shared.feed.genesis_ns);
+    let is_unused = shared.ledger.lock().open.epoch == Epoch(0);
+    is_unused && Duration::from_nanos(age_ns) > DEPLOYING_TIME && !known_relays(shared).is_empty()
 }
 
 /// What has been taken back, of the history behind the heads that relays have shown.

@@ -90,7 +90,9 @@ impl Consensus {
         let introduce = |mut peer| async move {
             loop {
                 if self.raft.get().is_none_or(|raft| raft.is_leader() || !self.hears_leader(raft)) {
-                    let members = self.members.borrow().addresses.clone();
+                    // One that only this node has heard of may not know the others either.
+                    let mut members = self.introduced.lock().clone();
+                    members.extend(self.members.borrow().addresses.clone());
                     ask::<()>(&mut peer, Message::Introduce(members), ANSWER_TIME).await.ok();
                 }
                 sleep(INTRODUCE_EVERY).await;

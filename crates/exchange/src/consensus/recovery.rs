@@ -272,8 +272,8 @@ impl<'a> Survey<'a> {
             Vec::from_iter(self.round.iter().filter(|(_, it)| it.last == newest.last).map(|(id, _)| *id));
         let old = holders.first().filter(|_| !holders.iter().any(|id| newest.members.voters.contains(id)))?;
         Some(format!(
-            "only exchange-{old} has the newest log, and it was replaced, so it cannot lead. After a restore from \
-             before that, stop it, keep a copy of its data, and restore it too"
+            "only exchange-{old} has the newest log, and it cannot lead, since it was replaced or has not finished \
+             joining. After a restore from before that, stop it, keep a copy of its data, restore it too and start it"
         ))
     }
 

@@ -75,15 +75,22 @@ impl Consensus {
     /// Lets the node campaign once its log has reached the floor, and serve once it has applied that much.
     async fn catch_up(&self, raft: &Raft, mut survey: Survey<'_>) -> Result<()> {
         self.wait_because(Some(CATCHING_UP.into()));
+        let mut was_stuck = false;
         while self.last() < *self.floor.lock() {
             sleep(CATCH_UP_POLL).await;
             // The floor may be an uncommitted entry that its only holder has lost since. Any later
             // survey is as good as the first.
-            if !self.hears_leader(raft)
-                && let Ok(floor) = survey.next_round().await
-            {
-                *self.floor.lock() = floor.last;
-                self.wait_because(Some(survey.deadlock().unwrap_or(CATCHING_UP.into())));
+            if self.hears_leader(raft) {
+                continue;
+            }
+            match survey.next_round().await {
+                Ok(floor) => {
+                    *self.floor.lock() = floor.last;
+                    self.wait_because(Some(survey.deadlock().unwrap_or(CATCHING_UP.into())));
+                    was_stuck = survey.deadlock().is_some();
+                }
+                Err(reason) if was_stuck => self.wait_because(Some(reason)),
+                Err(_) => {}
             }
         }
         if !self.log.is_whole() {

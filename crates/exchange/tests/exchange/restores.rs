@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use tickproof_core::Epoch;
 use tickproof_core::codec::Encoded;
-use tickproof_exchange::{DEFAULT_KEY_LIFE, Host, RealHost};
+use tickproof_exchange::{DEFAULT_KEY_LIFE, Host, RealHost, Topology};
 use tickproof_feed::wire::Request;
 use tickproof_forest::{FileId, Kind, PAGE_EPOCHS, View};
 use tickproof_publisher::{Publisher, Start};
@@ -54,6 +54,32 @@ fn put_copies_back(cluster: &mut Cluster, relay: &Relay) {
     cluster.kill(&ALL);
     cluster.heal();
     ALL.into_iter().for_each(|id| put_back(cluster, id));
+}
+
+#[test]
+fn the_folders_of_init_sign_nothing_before_a_relay_answers_if_they_are_deployed_again() {
+    let (dir, exchange) = (tempfile::TempDir::new().unwrap(), ALL.map(|_| fresh_addresses()).into());
+    let (genesis_ns, relays) = (Some(RealHost.wall_ns() - 61_000_000_000), vec![fresh_addresses().address]);
+    let topology = Topology { genesis_ns, exchange, relays, ..Topology::default() };
+    tickproof_exchange::init(dir.path(), &topology).unwrap();
+    let mut cluster = Cluster::of(dir);
+    ALL.into_iter().for_each(|id| copy(&cluster, id));
+    let relay = Relay::start(&cluster, 0);
+    relay.listen();
+    start_all(&mut cluster);
+    cluster.stream("before").publish(5);
+    put_copies_back(&mut cluster, &relay);
+    drop(relay);
+
+    start_all(&mut cluster);
+    eventually("they wait for a relay", || {
+        let statuses = ALL.map(|id| cluster.status(id));
+        assert!(statuses.iter().all(|status| status.next_epoch == 0), "they sign again");
+        statuses.into_iter().filter_map(|status| status.waiting).find(|why| why.contains("`init` made"))
+    });
+    let relay = Relay::start(&cluster, 0);
+    relay.listen();
+    cluster.finish(5);
 }
 
 #[test]

@@ -179,6 +179,56 @@ fn a_backup_is_restored_although_most_of_its_members_are_replaced() {
     scene.cluster.finish(15);
 }
 
+/// With no relay to name it, only the member that is in both logs knows of it.
+#[test]
+fn restored_members_hear_of_a_survivor_that_knows_none_of_them_from_one_that_it_knows() {
+    let mut cluster = Cluster::start(3);
+    let (backup, mut operator) = (cluster.dir.path().join("backup"), cluster.operator());
+    cluster.runtime.block_on(operator.backup(&backup)).unwrap();
+    for (old, new) in [(0, 3), (1, 4)] {
+        cluster.runtime.block_on(operator.prepare_member(&fresh_addresses())).unwrap();
+        cluster.restart(new);
+        cluster.runtime.block_on(operator.replace_member(old, new)).unwrap();
+        cluster.kill(&[old]);
+    }
+    cluster.stream("after").publish(5);
+    cluster.wait_until_all_serve();
+    cluster.kill(&[2, 3, 4]);
+    cluster.restart(3);
+    for id in [2, 0, 1] {
+        cluster.wipe(id);
+        cluster.runtime.block_on(tickproof_exchange::restore(&cluster.node_file(id), &backup)).unwrap();
+        cluster.restart(id);
+    }
+    let waiting = eventually("it goes on, or waits for the survivor's members", || {
+        Some(cluster.status(0).waiting)
+            .filter(|why| why.as_ref().is_none_or(|why| why.contains("exchange-4")))
+    });
+    assert!(waiting.is_some(), "the members went on without the trades");
+    cluster.kill(&[0, 1]);
+    cluster.wipe(4);
+    cluster.runtime.block_on(tickproof_exchange::restore(&cluster.node_file(4), &backup)).unwrap();
+    cluster.restart(4);
+    cluster.finish(5);
+}
+
+#[test]
+fn restored_members_name_a_node_that_had_not_finished_joining_also_once_it_is_stopped() {
+    let mut scene = Scene::start(&[]);
+    let (mut operator, cluster) = (scene.cluster.operator(), &mut scene.cluster);
+    let config = cluster.runtime.block_on(operator.prepare_member(&fresh_addresses())).unwrap().config;
+    // It is refused for that, once it has the log.
+    let text = std::fs::read_to_string(&config).unwrap();
+    std::fs::write(&config, format!("retention_s = 1000\n{text}")).unwrap();
+    cluster.restart(NEW);
+    cluster.runtime.block_on(operator.replace_member(0, NEW)).unwrap_err();
+    scene.lose(&[0, 1, 2]);
+    scene.restore(&[0, 1, 2]);
+    scene.cluster.wait_for_reason(0, "has not finished joining");
+    scene.cluster.kill(&[NEW]);
+    scene.cluster.wait_for_reason(0, "no answer from exchange-3");
+}
+
 /// An exchange with no relay, whose only member was replaced since the backup, and that backup.
 fn restore_only_a_new_member() -> (Cluster, PathBuf) {
     let mut cluster = Cluster::start(1);
