@@ -10,6 +10,17 @@ from pathlib import Path
 from typing import NamedTuple
 
 BIRTH = "birth"
+NOTES = (
+    BIRTH,
+    "doubt",
+    "lineup.bin",
+    "revoked.bin",
+    "outages",
+    "unproven",
+    "upstreams.txt",
+    "members.txt",
+)
+"""Small files that are damaged every time, so that they take no turns from the log and the snapshot."""
 KINDS = (".trades", ".page")
 PACK = re.compile(r"(\d+)(\.trades|\.page)-(\d+)\.pack")
 PACK_PAGES = 1024
@@ -99,18 +110,26 @@ def flip_in_place(file: Stored, rng: random.Random) -> int:
 def damage(data: Path, rng: random.Random, truncate: bool) -> list[str]:
     """Flips a bit in a few files and packs' tables, or cuts them short. Says what it did."""
     paths = sorted(path for path in data.rglob("*") if path.is_file() and path.stat().st_size)
-    state = [
+    others = [
         Stored(path.name, path, 0, path.stat().st_size)
         for path in paths
-        if not _is_history(path) and "damaged" not in path.parts and path.name != BIRTH
+        if not _is_history(path) and "damaged" not in path.parts
     ]
+    state = [file for file in others if file.name not in NOTES]
     newest = history(data)[-12:]
     tables = [Stored(file.path.name, file.path, 0, TABLE_BYTES) for file in newest if file.offset]
     done = []
+
+    def hit(file: Stored) -> None:
+        offset = flip_in_place(file, rng)
+        if truncate:
+            os.truncate(file.path, min(offset, file.path.stat().st_size))
+        done.append(f"{file.path.relative_to(data)}@{offset}")
+
     for candidates in (state, newest + tables[-2:]):
         for file in rng.sample(candidates, min(len(candidates), rng.randint(1, 2))):
-            offset = flip_in_place(file, rng)
-            if truncate:
-                os.truncate(file.path, min(offset, file.path.stat().st_size))
-            done.append(f"{file.path.relative_to(data)}@{offset}")
+            hit(file)
+    for file in others:
+        if file.name in NOTES:
+            hit(file)
     return done

@@ -137,3 +137,18 @@ test(
     assert.doesNotThrow(() => steps.map((step) => step.value));
   },
 );
+
+test(
+  "a resumed result has the fields that `watch --json` prints",
+  { todo: "released programs rely on either shape" },
+  async () => {
+    const first = await Client.open(feed, [TRADES]);
+    const [last] = await takeResults(first, 1);
+    first.close();
+    const client = await Client.open(feed, [TRADES], { cursor: first.cursor() });
+    const [own] = await takeResults(client, 1);
+    client.close();
+    const [printed] = await cluster.watch(1, "--after", `0=${last?.epoch}`, TRADES);
+    assert.deepEqual(Object.keys(own ?? {}).sort(), Object.keys(printed ?? {}).sort());
+  },
+);

@@ -99,11 +99,9 @@ def test_each_trade_is_added_once_through_restarts(network: Network, every: str)
     assert stored == trades
 
 
-def test_a_place_of_the_first_release_skips_no_trade(network: Network) -> None:
-    query, before = (
-        "SELECT * FROM trades WHERE symbol = 'UPGRADED' WINDOW 1h",
-        network.publish_many("UPGRADED", 5),
-    )
+def resume_as_the_first_release_did(network: Network, symbol: str) -> Trades:
+    """The first result from a place with no size, which follows one with five trades."""
+    query = f"SELECT * FROM trades WHERE symbol = '{symbol}' WINDOW 1h"
     with subscribe(network, query, start="newest") as results:
         next(result for result in results if isinstance(result, Trades) and result.size == 5)
         place = json.loads(results.place())
@@ -111,7 +109,19 @@ def test_a_place_of_the_first_release_skips_no_trade(network: Network) -> None:
     with subscribe(network, query, place=json.dumps(place)) as results:
         first = next(results)
     assert isinstance(first, Trades)
+    return first
+
+
+def test_a_place_of_the_first_release_skips_no_trade(network: Network) -> None:
+    before = network.publish_many("UPGRADED", 5)
+    first = resume_as_the_first_release_did(network, "UPGRADED")
     assert (first.reset, first.added, first.window) == (True, before, before)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it does not say whether a result came before")
+def test_nor_does_it_repeat_any(network: Network) -> None:
+    network.publish_many("REPEATED", 5)
+    assert resume_as_the_first_release_did(network, "REPEATED").added == []
 
 
 def test_the_place_is_kept_before_the_first_result_is_due(network: Network, tmp_path: Path) -> None:
