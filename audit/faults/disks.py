@@ -19,8 +19,10 @@ NOTES = (
     "unproven",
     "upstreams.txt",
     "members.txt",
+    "issued.txt",
+    "own-relays.txt",
 )
-"""Small files that are damaged every time, so that they take no turns from the log and the snapshot."""
+"""Damaged every time, so that they take no turns from the log and the snapshot."""
 KINDS = (".trades", ".page")
 PACK = re.compile(r"(\d+)(\.trades|\.page)-(\d+)\.pack")
 PACK_PAGES = 1024
