@@ -10,7 +10,8 @@ use tokio::task::spawn_blocking;
 
 use crate::wire::credentials::{Certificate, Holder};
 
-/// On each line a time in milliseconds, and an address.
+/// On each line a CRC-32 of the rest, a time in milliseconds, and an address. A time that damage had raised would make its
+/// relay a stranger for good.
 const FILE: &str = "issued.txt";
 
 pub(crate) struct Issues {
@@ -26,11 +27,8 @@ impl Issues {
     pub fn open(dir: &Path) -> Self {
         let path = dir.join(FILE);
         let stored = std::fs::read_to_string(&path).unwrap_or_default();
-        let read = |line: &str| {
-            line.split_once(' ').and_then(|(at, address)| Some((address.into(), at.parse().ok()?)))
-        };
         let (changed, own) = Default::default();
-        Self { path, newest: Mutex::new(stored.lines().filter_map(read).collect()), changed, own }
+        Self { path, newest: Mutex::new(stored.lines().filter_map(read_line).collect()), changed, own }
     }
 
     /// Takes in a certificate that has verified.
@@ -53,8 +51,7 @@ impl Issues {
     pub async fn store(&self) {
         loop {
             self.changed.notified().await;
-            let lines: String =
-                self.newest.lock().iter().map(|(address, at)| format!("{at} {address}\n")).collect();
+            let lines: String = self.newest.lock().iter().map(|(address, at)| line(address, *at)).collect();
             let path = self.path.clone();
             if let Ok(Err(error)) =
                 spawn_blocking(move || replace(&RealDisk, &path, lines.as_bytes(), Readers::All)).await
@@ -62,5 +59,29 @@ impl Issues {
                 tracing::warn!(%error, path = %self.path.display(), "cannot store which credentials are the newest");
             }
         }
+    }
+}
+
+fn line(address: &str, at: u64) -> String {
+    let rest = format!("{at} {address}");
+    format!("{} {rest}\n", crc32fast::hash(rest.as_bytes()))
+}
+
+fn read_line(line: &str) -> Option<(String, u64)> {
+    let (sum, rest) = line.split_once(' ')?;
+    let (at, address) =
+        rest.split_once(' ').filter(|_| sum.parse() == Ok(crc32fast::hash(rest.as_bytes())))?;
+    Some((address.into(), at.parse().ok()?))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_damaged_time_is_forgotten() {
+        let (dir, lines) = (tempfile::tempdir().unwrap(), line("a:1", 1700) + &line("b:1", 1800));
+        std::fs::write(dir.path().join(FILE), lines.replace("1700 a", "9700 a")).unwrap();
+        assert_eq!(*Issues::open(dir.path()).newest.lock(), [("b:1".into(), 1800)].into());
     }
 }

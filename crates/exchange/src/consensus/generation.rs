@@ -80,16 +80,15 @@ impl Consensus {
             if !doubt.is_vouched() && survey.majority_is_sound() {
                 break;
             }
-            let members = survey.successors.clone().or_else(|| Some(survey.newest()?.members.clone()));
-            let members = members.unwrap_or_default();
+            let members = survey.successors.clone().map(|(_, members)| members);
+            let members = members.or_else(|| Some(survey.newest()?.members.clone())).unwrap_or_default();
             if let Ok(now_ns) = timeout(CLOCKS_TIME, Clock::ask(self.dialer.clone(), members)).await {
+                if let Some(successors) = survey.successors.take() {
+                    floor.last = Some(self.log_members(successors).await?);
+                }
                 let used = floor.ballot.max(self.ballot()).map_or(0, |it| it.term >> ELECTION_BITS);
                 let next = (now_ns / 1_000_000_000).max(used + 1);
-                let ballot = Ballot { term: next << ELECTION_BITS, node_id: self.id };
-                floor.ballot = Some(ballot);
-                if let Some(successors) = survey.successors.take() {
-                    floor.last = Some(self.log_members(ballot, successors).await?);
-                }
+                floor.ballot = Some(Ballot { term: next << ELECTION_BITS, node_id: self.id });
                 break;
             }
             self.wait_because(Some(NO_TIME.into()));

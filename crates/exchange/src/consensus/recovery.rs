@@ -126,7 +126,7 @@ pub(super) struct Survey<'a> {
     /// What the members have handed back of this node's last stop.
     positions: BTreeMap<NodeId, Position>,
     /// The members to go on with, if the last floor was found without a majority of the log's own.
-    pub(super) successors: Option<Members>,
+    pub(super) successors: Option<(LogId, Members)>,
 }
 
 impl<'a> Survey<'a> {
@@ -185,18 +185,19 @@ impl<'a> Survey<'a> {
 
     /// The members as of an entry that is later than every log in the last round, if relays have shown one.
     fn later_members(&self) -> Option<Members> {
-        self.consensus.members_after(highest(&self.round).last)
+        Some(self.consensus.members_after(highest(&self.round).last)?.1)
     }
 
     /// Those, if they can take the place of `members` on the operator's word: this node is one, a majority has answered,
     /// and nobody has more of the log than this node.
-    fn ready_successors(&self, members: &Members) -> Option<Members> {
-        let (id, later) = (self.consensus.id, self.later_members()?);
+    fn ready_successors(&self, members: &Members) -> Option<(LogId, Members)> {
+        let (id, (named_at, later)) =
+            (self.consensus.id, self.consensus.members_after(highest(&self.round).last)?);
         let is_ready = later.voters.contains(&id)
             && members.sets.iter().all(|set| set.len() == later.voters.len())
             && later.is_majority(|id| self.round.contains_key(&id))
             && self.round.get(&id).is_some_and(|own| own.whole && own.last == highest(&self.round).last);
-        is_ready.then_some(later)
+        is_ready.then_some((named_at, later))
     }
 
     /// Whether none of the newest generation has said that it is in doubt.

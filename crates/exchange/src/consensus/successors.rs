@@ -5,6 +5,7 @@ use openraft::EntryPayload;
 use openraft::storage::{RaftLogStorage, RaftLogStorageExt};
 use tickproof_feed::wire::{Lineup, Place};
 
+use super::generation::{ELECTION_BITS, generation};
 use super::local::Consensus;
 use super::messages::{ANSWER_TIME, Message, Standing, ask};
 use super::types::{Ballot, Entry, LogId, Membership, Vote};
@@ -29,9 +30,9 @@ impl Consensus {
         *self.lineup.lock() = Some((entry, members));
     }
 
-    /// The members as of a committed entry, if that is later than `last`.
-    pub(super) fn members_after(&self, last: Option<LogId>) -> Option<Members> {
-        self.lineup.lock().clone().filter(|(entry, _)| Some(*entry) > last).map(|(_, members)| members)
+    /// A committed entry and the members there, if that is later than `last`.
+    pub(super) fn members_after(&self, last: Option<LogId>) -> Option<(LogId, Members)> {
+        self.lineup.lock().clone().filter(|(entry, _)| Some(*entry) > last)
     }
 
     pub(crate) fn has_floor(&self) -> bool {
@@ -45,13 +46,19 @@ impl Consensus {
         Some(standing.last.is_some() && standing.members.addresses.contains_key(&id))
     }
 
-    /// Ends the log with a change to `members`, as a leader with this ballot might have before it crashed. The ballot is of
-    /// a new generation, so no other entry has its id. Raft must not be running.
-    pub(super) async fn log_members(&self, ballot: Ballot, members: Members) -> Result<LogId> {
+    /// Ends the log with a change to `members`, as a leader might have before it crashed. Raft must not be running.
+    ///
+    /// Its term is the last of the generation after the lineup's. No leader has had that, and all that go on from here
+    /// leap past it, so the entry outranks none of theirs however late it is written. `tests/model/successors.rs` checks this.
+    pub(super) async fn log_members(&self, (named_at, members): (LogId, Members)) -> Result<LogId> {
+        let ballot =
+            Ballot { term: ((generation(Some(named_at)) + 2) << ELECTION_BITS) - 1, node_id: self.id };
         let log_id = LogId::new(ballot, self.last().context("this node has no log")?.index + 1);
         let membership = Membership::new(members.sets.clone(), members.addresses.clone())?;
         let mut log = self.log.clone();
-        log.save_vote(&Vote::new(ballot.term, ballot.node_id)).await?;
+        if Some(ballot) > self.ballot() {
+            log.save_vote(&Vote::new(ballot.term, ballot.node_id)).await?;
+        }
         log.blocking_append([Entry { log_id, payload: EntryPayload::Membership(membership) }]).await?;
         tracing::warn!(voters = ?members.voters, "going on with the members that the relays name, as the operator vouched");
         self.members.send_replace(members);
