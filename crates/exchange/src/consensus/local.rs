@@ -53,6 +53,9 @@ pub(crate) struct Consensus {
     pub(super) introduced: Mutex<BTreeMap<NodeId, Member>>,
     /// The members as of a committed entry, by the newest lineup, if this node has lost its log.
     pub(super) lineup: Mutex<Option<(LogId, Members)>>,
+    /// Whether each node that has answered then had a log in which it is a member. One without may have made room since
+    /// for the old member, at the same address.
+    pub(super) own_logs: Mutex<BTreeMap<NodeId, bool>>,
     pub(super) members: watch::Sender<Members>,
     pub(super) leader: watch::Sender<Option<NodeId>>,
     pub(super) caught_up: watch::Sender<bool>,
@@ -95,6 +98,7 @@ impl Consensus {
             waiting: Mutex::new(Some("starting".into())),
             introduced: Mutex::default(),
             lineup: Mutex::default(),
+            own_logs: Mutex::default(),
             members: watch::Sender::new(members),
             leader: watch::Sender::default(),
             caught_up: watch::Sender::default(),

@@ -162,6 +162,7 @@ impl<'a> Survey<'a> {
         self.doubts.clear();
         for (id, Surveyed { standing, position, is_in_doubt }) in answers.into_iter().flatten() {
             self.doubts.extend(Some(id).zip(is_in_doubt));
+            self.consensus.note_own_log(id, &standing);
             round.insert(id, standing);
             self.positions.extend(Option::map(position, |position| (id, position)));
         }
@@ -173,7 +174,8 @@ impl<'a> Survey<'a> {
         self.shown.extend(round.iter().map(|(id, standing)| (*id, standing.last)));
         let earlier = std::mem::replace(&mut self.round, round);
         let later = self.later_members().unwrap_or_default().addresses;
-        if let Some((id, member)) = later.iter().find(|(id, _)| !self.round.contains_key(id)) {
+        let is_heard = |id: NodeId| self.round.contains_key(&id) || self.consensus.has_shown_no_log(id);
+        if let Some((id, member)) = later.iter().find(|(id, _)| !is_heard(**id)) {
             return Err(no_answer(&format!("exchange-{id}, at {}", member.address)));
         }
         let floor = floor(&earlier, &self.round)?;

@@ -39,11 +39,22 @@ impl Consensus {
         self.raft.get().is_some()
     }
 
-    /// Whether that node has a log in which it is a member, if it answers.
+    /// Whether that node has a log in which it is a member, if it answers or has answered that it has none.
     pub(crate) async fn has_own_log(&self, id: NodeId, member: &Member) -> Option<bool> {
         let mut peer = self.dialer.peer(id, member, Service::Consensus);
-        let standing: Standing = ask(&mut peer, Message::Standing(None), 4 * ANSWER_TIME).await.ok()?;
-        Some(standing.last.is_some() && standing.members.addresses.contains_key(&id))
+        let answer = ask::<Standing>(&mut peer, Message::Standing(None), 4 * ANSWER_TIME).await;
+        let has_log = answer.ok().map(|standing| self.note_own_log(id, &standing));
+        has_log.or(self.has_shown_no_log(id).then_some(false))
+    }
+
+    pub(super) fn note_own_log(&self, id: NodeId, standing: &Standing) -> bool {
+        let has_log = standing.last.is_some() && standing.members.addresses.contains_key(&id);
+        self.own_logs.lock().insert(id, has_log);
+        has_log
+    }
+
+    pub(super) fn has_shown_no_log(&self, id: NodeId) -> bool {
+        self.own_logs.lock().get(&id) == Some(&false)
     }
 
     /// Ends the log with a change to `members`, as a leader might have before it crashed. Raft must not be running.

@@ -152,6 +152,22 @@ fn they_go_on_once_it_answers_without_a_log() {
     scene.cluster.finish(10);
 }
 
+/// As when the two have one address.
+#[test]
+fn it_need_not_run_together_with_the_member_that_it_replaced() {
+    let mut scene = Scene::start(&[]);
+    let [a, b, old] = replace_a_follower(&mut scene.cluster);
+    scene.wait_for_lineup(NEW);
+    scene.lose(&[a, b, NEW]);
+    scene.restore(&[a, b]);
+    [a, b].into_iter().for_each(|id| assert_waits_for_the_new_member(&scene.cluster, id));
+    scene.cluster.restart(NEW);
+    [a, b].into_iter().for_each(|id| scene.cluster.wait_for_reason(id, &format!("from exchange-{old},")));
+    scene.cluster.kill(&[NEW]);
+    scene.restore(&[old]);
+    scene.cluster.finish(5);
+}
+
 #[test]
 fn a_backup_is_restored_although_most_of_its_members_are_replaced() {
     let mut scene = Scene::start(&[]);
