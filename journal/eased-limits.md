@@ -33,18 +33,22 @@ The same reader wrote none of these either.
 |---|---|
 | A mass of symbols; the two collapses | Stricter |
 | A test's third member may lead after 15 s | As strict. The test had assumed that one of the other two could |
-| The audit's old disks leave out `raft/birth`, and a forked exchange gets its own folders back | As strict. With that file a node knows a copy, and the fault would miss. The audit never damages that file |
+| The audit's old disks leave out `raft/birth`, and a forked exchange gets its own folders back | As strict. With that file a node knows a copy, and the fault would miss. Each fault of damage now hits that file and the other small ones, which [found a bug](bugs/damaged-issue-time-shuns-relay.md) |
 | A proven liar admits one more lease | Right, since a lie by datagram is now checked on a stream |
 | Feigned losses beside two others need not leave the load low | It now checks what users see: they are on time, and joiners get in. The relay still reports a high load |
-| Among rivals, the median file takes at most two turns, where the mean had to | Weaker, and since [put back](bugs/rivals-hold-up-history.md) |
-| One user takes all: recovery in 5 s | One run missed it, with 12.9 s. It [passes again](bugs/two-silent-relays-pass-for-a-crowd.md) |
-| The ceiling for one honest relay among late ones | **Raised** from 31 to 31.5 s after a fix moved that run. The mean over 60 seeds did not move |
+| Among rivals, the median file took at most two turns, where the mean had to | Restored by another model, over three slow files. I read that: it is as strict |
+| One user takes all: recovery in 5 s | Restored. The run that missed it now meets it, and is off the list |
+| The ceiling for one honest relay among late ones went from 31 to 31.5 s | With 31 it fails, at 31.2. The limit is 30, so that run is an expected failure either way. **Open,** and now in the README |
+| A result at a cursor of 0.1.0 may give `repeated` as 0 or as the true number | The audit was wrong, since that cursor claims no earlier result. `added` is still checked whole, and no other number passes. It would miss a `watch` that forgot what its own output file shows |
+| Lines lost from the audit's disasters, the exchange's `machine.rs`, `gaps.rs` and model of the floor, the feed's `history.rs`, the forest's `storage.rs`, core's `work.rs`, the relay's `overload.rs`, and the command's `relay.rs` and `lines.rs` | A third model, which wrote none of them, found each as strict as at 0.2.0 |
 
 ## Still weaker than the promise
 
-| Check | What it lets pass |
-|---|---|
-| The audit times the 500 ms to a head only in calm spans, and calls 2 s on time | Lateness under overlapping faults. The benchmark times both, under fewer faults |
-| The audit damages only the newest files of trades | One that expires before it is mended |
-| The audit keeps subscribers with one relay away from a liar that refuses | The known issue of a lone relay's false refusal |
-| The workloads for scale, overload and cuts are smaller or kinder than 0.1.0's | [Performance](../docs/performance.md) states what ran. The scale's cannot run on one machine |
+Another model, which wrote none of these, traced each to its commit.
+
+| Check | What it lets pass | Verdict |
+|---|---|---|
+| The audit times the 500 ms to a head only in calm spans, and calls 2 s on time | Lateness under overlapping faults | Never eased. 04fd2e1 added it, where there had been no timing. A fault can cut the witness off from a head that was sent in time |
+| The scan damages the newest 8 files of trades, where it took 200 | One that expires before it is mended | The test was wrong. It keeps 17 pages from then on, so it waited for ever for expired files ([the audit](audit.md), run 18444f1). Summaries still get 200 |
+| The audit keeps subscribers with one relay away from a liar that refuses | A lone relay's false refusal | An open bug, with its own expected failure in `known-issues/lone_relay_ends_query.py` |
+| The workloads for scale, overload and cuts are smaller or kinder than 0.1.0's | Three times a relay's capacity, where it is twice; 7 relays of 10 dying at the burst's peak, where it is 1 of 4; two machines lost at once, where it is one | **Not restored.** They are benchmarks with no verdict in CI, and the old ones need 55,000 to 2 million subscribers on cores of their own. [Performance](../docs/performance.md) states what ran |

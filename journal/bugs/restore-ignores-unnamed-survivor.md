@@ -19,4 +19,14 @@
 - **Tests.** `restored_members_wait_for_one_that_their_backup_does_not_name_while_it_is_down`, which had been expected to fail and now has a relay, and the two after it.
   Three older tests changed, since their members now wait for the new one: `one_that_they_went_on_without_…` vouches, `a_replaced_leader_that_was_left_running_…` kills it later, and `members_that_wait_for_the_time_…` silences its relay at first.
 - **Left.** No relay that answers has the lineup, as when all run 0.2.0 or were erased. That is the known issue of a list that no relay has.
-- **Cost.** A new call in the feed's protocol and a new file. Relays see the members' addresses. A restore from before a replacement needs the new node running, or `--vouch`. No model has the lineup.
+- **Cost.** A new call in the feed's protocol and a new file. Relays see the members' addresses. A restore from before a replacement needs the new node running, or `--vouch`.
+
+## Finds against that
+
+All by independent model testers. Each has a test in `successors.rs`.
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| The backup's old majority went on beside a running survivor | The one member that knew of it passed on only its own log's members | It passes on all that it has heard of |
+| A node that had not finished joining was called replaced, even once it was stopped | A failed round left the last reason standing | The reason names both cases, and then the silent node |
+| A new member at the old one's address stopped the restore for good | The lineup's first version wanted both to answer in one round | An answer without a log is remembered |

@@ -3,8 +3,9 @@
 - **Found by** an independent model tester of the operator's tools. Two members of three were replaced since the backup, and all present ones were restored and vouched for, as the manual allowed. They waited for a leader for ever.
 - **Cause.** The restored log's voters are the backup's. `--vouch` gives a floor, and makes no voter.
 - **First step.** A vouched node named the silent voters, and said to restore them at their old addresses. The nodes could not work out the present members safely, since one that was only prepared looks like one that had joined.
-- **Fix.** The signed [lineup](restore-ignores-unnamed-survivor.md) tells them. A vouched node with the longest log, which hears a majority of the lineup and none of its log's voters, appends a change to that membership under its own ballot of a new generation (`consensus/successors.rs`).
+- **Fix.** The signed [lineup](restore-ignores-unnamed-survivor.md) tells them. A vouched node with the longest log, which hears a majority of the lineup and none of its log's voters, appends a change to that membership (`consensus/successors.rs`).
   To Raft that is an entry of a leader that crashed, so several nodes may do it at once.
-- **Left.** With no relay that knows, the old addresses are still needed, and the nodes say so. Two nodes that are shown different lineups within one round could log different members. The `--vouch` excludes the silent member that this would need to do harm, and no model covers it.
+- **A wrong first version** wrote it under the node's own ballot of the new generation. Writing `tests/model/successors.rs` showed that a node which stalled just before that would outrank all that the others had committed meanwhile (rule `OwnBallot`). Its term now lies between the lineup's generation and any new one. Only the model tests that stall.
+- **Left.** With no relay that knows, the old addresses are still needed, and the nodes say so. Two nodes that are shown different lineups within one round could log different members. Harm then takes two majorities that do not hear each other, which `--vouch` excludes, and no model covers it.
 - **Tests.** `a_backup_is_restored_although_most_of_its_members_are_replaced`, which had been expected to fail, and now has three members and a relay. The one after it has no relay, and follows the advice.
 - **Cost.** None beyond the lineup's.

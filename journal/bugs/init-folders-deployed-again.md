@@ -1,0 +1,9 @@
+# The folders of `init`, deployed again, signed the feed twice
+
+- **Found by** an independent model tester of recovery. All disks were lost, and the first deployment was run again while the relay was rebooting. One interval verified as 1,000 trades and as 0.
+- **Cause.** Those folders are meant to be copied, so the second deployment has the same bytes as the first, and gave the relays 3 s.
+- **Fix.** A leader whose log has closed no epoch, of a feed that is over a minute old, signs nothing until one relay answers. If that has any history, the members are in doubt and wait for all.
+- **Not chosen.** Waiting for every relay. No first start could then go on before every relay company had deployed.
+- **Test.** `restores::the_folders_of_init_sign_nothing_before_a_relay_answers_if_they_are_deployed_again`.
+- **Left.** A feed of under a minute, as in the tester's script, and a first answer from an empty relay. Both are the known issue of [disks that are rolled back](folders-put-back-by-hand.md).
+- **Cost.** A first start after that minute takes no trades before a listed relay runs.
