@@ -13,3 +13,4 @@ An independent model tester of publishing found it. With `--symbol`, in a report
 **After review.** A second model tester found that my first rule signed `Grand Total` if it had a side, and a `Total` that stood on top or netted buys and sells, and refused a company called `Total SA`. Now a label that no ticker has is refused whatever its side and sum, and one trade is summed only at its own price. Python's frames get the same rule (`test_nothing_of_a_table_is_shifted_or_dropped_unseen`). A symbol spelt `Total` needs `--no-totals`.
 
 **A footer.** A third tester signed `COPPER Total` below a blotter whose last trade was in tin, since a label was compared only with the last symbol. It is now compared with the first 4,096, and a row may also sum all the rows of its symbol. The same test has both.
+ That tester also signed `TOTAL` at the end of a frame that was sent in pieces. A row may now sum all of a publisher's frames (`test_a_total_sums_the_earlier_pieces_of_its_frame_too`).

@@ -235,6 +235,22 @@ def test_a_label_that_trades_have_had_is_no_total_in_a_later_frame(network: Netw
     assert len(published(network, "PY13")) == 3
 
 
+def test_a_total_sums_the_earlier_pieces_of_its_frame_too(network: Network) -> None:
+    frame = pandas.DataFrame({"symbol": ["PY14"] * 3 + ["TOTAL"], "price": 1, "qty": [1, 2, 3, 6]})
+    with Publisher(network.folder / "publisher.toml", "pieces") as publisher:
+        publisher.send(frame[:2])
+        with pytest.raises(ValueError, match=r"row 2 .* total"):
+            publisher.send(frame[2:])
+
+
+def test_only_a_frame_of_pandas_is_read_as_one(network: Network) -> None:
+    with Publisher(network.folder / "publisher.toml", "frames") as publisher:
+        publisher.send(type("Result", (list,), {"columns": lambda: None})([("PY15", 1, 1)]))
+        with pytest.raises(TypeError, match="to_pandas"):
+            publisher.send(type("Table", (), {"columns": ["symbol", "price", "qty"]})())
+    assert len(published(network, "PY15")) == 1
+
+
 def test_rows_of_odbc_and_spark_are_read_by_name(network: Network) -> None:
     def row(**attributes: object) -> Any:
         return type("Row", (tuple,), attributes)(("PY12", 2, 9101.5))

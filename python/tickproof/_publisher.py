@@ -57,7 +57,12 @@ class Publisher:
         digits, so 0.00031099999999999997 is 0.000311. A number that still has more is refused, never rounded.
         So is a float32 that shows one number and equals another, and a frame's row of totals.
         """
-        is_frame = hasattr(rows, "columns")
+        # A result of SQLAlchemy's has a method of that name.
+        is_frame = not callable(getattr(rows, "columns", list))
+        if is_frame and not hasattr(rows, "index"):
+            raise TypeError(
+                f"a {type(rows).__name__} that is not pandas' cannot be read; send its to_pandas()"
+            )
         fields = _columns(rows) if is_frame else _rows(rows)
         return [Ack(*ack) for ack in self._open.send(fields, is_frame)]
 

@@ -45,6 +45,8 @@ impl Group {
 #[derive(Debug, Default)]
 pub struct Totals {
     all: Group,
+    /// With the source's earlier tables, which may be pieces of the same one.
+    ever: Group,
     /// The last row's symbol, and its rows since another's.
     symbol: String,
     run: Group,
@@ -57,7 +59,12 @@ pub struct Totals {
 impl Totals {
     /// For another table of the same source, whose trades have the same labels.
     pub fn for_next_table(&self) -> Self {
-        Self { traded: self.traded.clone(), by_symbol: self.by_symbol.clone(), ..Self::default() }
+        Self {
+            ever: self.ever,
+            traded: self.traded.clone(),
+            by_symbol: self.by_symbol.clone(),
+            ..Self::default()
+        }
     }
 
     /// Whether the row is a total. If not, it is added. `heading` is the field that says what the row is, usually the
@@ -80,14 +87,16 @@ impl Totals {
             let is_bare = words(label).all(is_word);
             let is_ticker = label.iter().all(u8::is_ascii_uppercase);
             let lacks_side = trade.side == Side::Unknown
-                && self.all.rows > 0
-                && self.all.sides[Side::Unknown as usize] == 0;
+                && [self.all, self.ever]
+                    .iter()
+                    .any(|it| it.rows > 0 && it.sides[Side::Unknown as usize] == 0);
             // Another field may be a name, such as `Total SA`, that merely has some ticker in it.
             let earlier = self.by_symbol.keys().map(String::as_str).filter(|_| at == 0);
             let groups = [Some(&self.run), self.by_symbol.get(trade.symbol)];
             if at == 0 && is_bare && (!is_ticker || lacks_side)
                 || is_unmistakable(label, [&self.symbol, trade.symbol].into_iter().chain(earlier))
                 || self.all.is_summed_by(trade)
+                || self.ever.is_summed_by(trade)
                 || !is_ticker && groups.into_iter().flatten().any(|group| group.is_summed_by(trade))
             {
                 return true;
@@ -101,6 +110,7 @@ impl Totals {
             self.run = Group::default();
         }
         self.all.add(trade);
+        self.ever.add(trade);
         self.run.add(trade);
         if let Some(group) = self.by_symbol.get_mut(trade.symbol) {
             group.add(trade);

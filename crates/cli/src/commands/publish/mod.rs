@@ -32,7 +32,7 @@ use self::finished::Finished;
 use self::input::Input;
 use self::outbox::OtherRows;
 use self::stream::{Origin, Stream};
-use self::unfinished::Unfinished;
+use self::unfinished::{Turn, Unfinished};
 use crate::exit::{BadInput, Interrupted, bad_input};
 use crate::trade_file::{Format, Writer};
 use crate::{output, progress, signals};
@@ -85,6 +85,9 @@ pub fn run(args: Args) -> Result<()> {
         args.acks.as_ref().filter(|_| args.stream.is_none())
     };
     let unfinished = Unfinished::new(to, naming.map(PathBuf::as_path).filter(|path| path.is_file()));
+    let is_named_by_rows = input.contents().is_some() && args.stream.is_none();
+    let patience = Duration::from_secs(credentials.patience_s);
+    let turn = if is_named_by_rows { unfinished.await_turn(patience)? } else { None };
     let short = input.contents().filter(|contents| contents.is_short() && !may_grow);
     let finished = short.and_then(|_| args.file.metadata().ok()).map(|file| Finished::new(to, &file));
     let runtime = Builder::new_current_thread().enable_all().build()?;
@@ -95,7 +98,7 @@ pub fn run(args: Args) -> Result<()> {
     };
     let stream =
         stream::choose(&args, &mut input, ack_file.as_ref(), unfinished.read(), finished.as_ref(), survey)?;
-    let trades = runtime.block_on(publish(&args, &credentials, input, &stream, ack_file, &unfinished));
+    let trades = runtime.block_on(publish(&args, &credentials, input, &stream, ack_file, &unfinished, turn));
     // A write to `--acks` may be stuck.
     runtime.shutdown_background();
     errln!("published {}", progress::summary(trades?, started.elapsed()));
@@ -120,6 +123,7 @@ async fn publish(
     stream: &Stream,
     ack_file: Option<AckFile>,
     unfinished: &Unfinished,
+    mut turn: Option<Turn>,
 ) -> Result<u64> {
     let (mut publisher, mut acks) = open(credentials, stream, unfinished).await?;
     // The last version's leader would let that version's `--resume` repeat a file that has any other name.
@@ -129,6 +133,7 @@ async fn publish(
         (publisher, acks) = open(credentials, &plain, unfinished).await?;
     }
     let (mut published, earlier) = (publisher.published(), publisher.next_row() - 1);
+    turn.take_if(|_| earlier > 0);
     match stream.origin {
         Origin::Contents => published.vouch(),
         Origin::UncleanContents => published.vouch_respelt(),
@@ -150,6 +155,7 @@ async fn publish(
     let sending = async { Ok(outbox::send(input, publisher, published, compared, args.rate).await) };
     let receiving = receive(acks, is_compared, ack_file.as_ref(), |rows| {
         acknowledged = rows;
+        turn.take();
         bar.set_position(rows);
     });
     // A bad row ends the sending alone, so that the rows before it get their acknowledgements.

@@ -3,8 +3,12 @@
 //! While a run is unfinished, a note beside the publisher's file keeps its stream's name. Publishing goes ahead
 //! without the note if that folder cannot be written.
 
-use std::fs;
 use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
+use std::{fs, io};
+
+use anyhow::{Result, bail};
+use tickproof_disk::SoleFile;
 
 use super::names::path_hash;
 
@@ -22,11 +26,45 @@ pub struct Note {
     pub is_unstarted: bool,
 }
 
+/// Keeps other runs of the same path waiting. Until a run has a row at the exchange, they could not tell that their own
+/// rows are on their way.
+pub struct Turn {
+    _lock: SoleFile,
+    note: PathBuf,
+}
+
+impl Drop for Turn {
+    fn drop(&mut self) {
+        if fs::metadata(&self.note).is_ok_and(|note| note.len() == 0) {
+            fs::remove_file(&self.note).ok();
+        }
+    }
+}
+
 impl Unfinished {
     /// `file` stands for the run: its trades, or a pipe's acknowledgements. Without one there is no note.
     pub fn new(publisher_file: &Path, file: Option<&Path>) -> Self {
         Self {
             note: file.map(|file| publisher_file.with_extension(format!("unfinished-{}", path_hash(file)))),
+        }
+    }
+
+    /// Call before [`Self::read`].
+    pub fn await_turn(&self, patience: Duration) -> Result<Option<Turn>> {
+        let Some(note) = &self.note else { return Ok(None) };
+        let (began, mut has_told) = (Instant::now(), false);
+        loop {
+            match SoleFile::open(note) {
+                Err(error) if error.kind() == io::ErrorKind::ResourceBusy => {}
+                opened => return Ok(opened.ok().map(|_lock| Turn { _lock, note: note.clone() })),
+            }
+            if began.elapsed() >= patience {
+                bail!(
+                    "this run published nothing (run it again as it is): another run of this file has yet to begin"
+                );
+            } else if !std::mem::replace(&mut has_told, true) {
+                errln!("waiting for another run of this file to begin");
+            }
         }
     }
 

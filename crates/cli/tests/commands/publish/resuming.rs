@@ -8,6 +8,7 @@ use std::process::Stdio;
 use rustix::process::{Pid, Signal, kill_process};
 use sha2::{Digest, Sha256};
 use tickproof_core::{Price, Qty, Side, Submission};
+use tickproof_lab::cluster::Node;
 use tickproof_publisher::{Publisher, PublisherFile, Start, TradeBatch};
 
 use super::check_feed;
@@ -165,6 +166,38 @@ fn a_ref_that_many_trades_share_still_tells_a_sorted_file_from_another_day() {
     export(&mut (0..500)).succeeds();
     offered(export(&mut (0..500).rev()));
     export(&mut (500..1000)).succeeds();
+}
+
+#[test]
+fn runs_of_two_exports_that_wait_for_the_exchange_together_do_not_both_publish() {
+    let network = Network::start(0);
+    let rows = Ledger::new(network.dir(), 100).csv(100);
+    (0..network.nodes().len()).for_each(|member| network.pause(Node::Exchange(member)).unwrap());
+    let runs = ["18:00", "18:01"].map(|time| {
+        write(&network, "draft", &format!("Trades as of {time}\n{rows}"));
+        fs::rename(network.dir().join("draft"), network.dir().join("day.csv")).unwrap();
+        let run = publish(&network, &["--resume", "day.csv"]);
+        wait_until("it waits", || run.stderr().contains("waiting"));
+        run
+    });
+    (0..network.nodes().len()).for_each(|member| network.resume(Node::Exchange(member)).unwrap());
+    let [first, second] = runs;
+    first.succeeds();
+    offered(second);
+}
+
+/// Its ignored columns may be all that tells it from another day's.
+#[test]
+#[should_panic = "it is published again"]
+fn known_issue_a_short_file_is_repeated_if_an_early_row_and_its_ignored_column_have_changed() {
+    let network = Network::start(0);
+    let export = |first: u32| {
+        let rows = String::from_iter((first..40).map(|row| format!("{},TIN,{row},1\n", row - first)));
+        write(&network, "day.csv", &format!("n,symbol,price,qty\n{rows}"));
+        publish(&network, &["--resume", "day.csv"])
+    };
+    export(0).succeeds();
+    assert_ne!(export(1).exit_code(), Some(0), "it is published again");
 }
 
 /// Otherwise two runs that overlap would both find no rows, and both publish.
