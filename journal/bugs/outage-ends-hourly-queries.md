@@ -16,5 +16,6 @@
   And a jump's empty pages were taken to be its first, so a relay that had gone down well before the outage spared too little, as another independent model tester showed.
   The market's peaks now place them, and within a peak they count as its last.
   That tester also showed that a restore or a damaged record forgot the outage, so the trades files now stand in for the record. And that a relay which restarted at `--max-disk` fetched old summaries again,
-  in place of the spared trades. It now keeps to what it holds until the outage's trades files have expired.
+  in place of the spared trades. Until the outage's trades files have expired, it now keeps what it holds and as much more as fits.
+  At first it kept no more than it held. Another model tester showed that a relay on a young feed then deleted trades with 40% of its room free.
 - **Cost.** A restore reads the start of each trades file within `retention_s`. A relay that was away over a quiet spell may take it for later than it was, and fetch that much more history. After an outage a relay fetches its empty pages, at up to 400 files a second. So does one that was itself away from a quiet feed. Members delete trades later by the outage's length.

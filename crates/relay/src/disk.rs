@@ -51,18 +51,38 @@ impl DiskLimit {
         // An outage's files come on top of the retention, so they go first. They say nothing of what others take.
         let archive = view.archive();
         archive.limit_sparing(self.bytes);
-        let is_new = std::mem::take(&mut self.is_new);
+        let (is_new, before) = (std::mem::take(&mut self.is_new), self.kept);
         if archive.spares_outage(Kind::Trades) {
             // The last run may have shortened the retention. What that dropped would come back in place of what is spared.
-            if is_new && archive.bytes_on_disk() > self.bytes / 2 {
-                let (held, wanted) = (archive.held_retention(), self.wanted);
-                self.kept.trades_epochs = held.trades_epochs.max(MIN_EPOCHS).min(wanted.trades_epochs);
-                self.kept.pages_epochs = held.pages_epochs.max(MIN_EPOCHS).min(wanted.pages_epochs);
-                archive.set_retention(self.kept);
+            let used = archive.bytes_on_disk();
+            let room = AIM * self.bytes as f64 / used.max(1) as f64;
+            if is_new && used > self.bytes / 2 {
+                self.kept = Retention { trades_epochs: 0, pages_epochs: 0 };
+                self.lengthen(archive.held_retention(), room.max(1.0));
+            } else if room > 1.0 {
+                self.lengthen(archive.held_retention(), room);
             }
-            return;
+        } else {
+            self.fit(view);
         }
-        let (end, before) = (view.end().0, self.kept);
+        if self.kept != before {
+            tracing::debug!(kept = ?self.kept, "the limit on disk sets how much history is kept");
+            archive.set_retention(self.kept);
+        }
+    }
+
+    /// Keeps at least so many `times` what is `held`, as far as that is wanted.
+    fn lengthen(&mut self, held: Retention, times: f64) {
+        for (kept, held, wanted) in [
+            (&mut self.kept.trades_epochs, held.trades_epochs, self.wanted.trades_epochs),
+            (&mut self.kept.pages_epochs, held.pages_epochs, self.wanted.pages_epochs),
+        ] {
+            *kept = ((held as f64 * times) as u64).max(*kept).max(MIN_EPOCHS).min(wanted);
+        }
+    }
+
+    fn fit(&mut self, view: &View) {
+        let end = view.end().0;
         let passed = end.saturating_sub(std::mem::replace(&mut self.looked_at, end));
         let share = AIM * self.bytes as f64 / EpochBytes::of(view).history(end, self.wanted);
         for (kept, wanted) in [
@@ -71,10 +91,6 @@ impl DiskLimit {
         ] {
             let fitting = if share < 1.0 { (wanted.min(end) as f64 * share) as u64 } else { wanted };
             *kept = fitting.min(kept.saturating_add(passed)).max(MIN_EPOCHS).min(wanted);
-        }
-        if self.kept != before {
-            tracing::debug!(kept = ?self.kept, "the limit on disk sets how much history is kept");
-            archive.set_retention(self.kept);
         }
     }
 }
@@ -124,6 +140,18 @@ mod tests {
         view.archive().set_retention(WANTED);
         DiskLimit::new(view.archive().bytes_on_disk(), WANTED).enforce(&view);
         assert_eq!((view.archive().missing(&view), view.archive().oldest(Kind::Trades)), (Vec::new(), 15));
+    }
+
+    #[test]
+    fn nor_does_it_delete_what_fits() {
+        let dir = TempDir::new().unwrap();
+        let mut grow = grower(&dir, WANTED);
+        grow(5, 1);
+        let view = grow(8, 0);
+        let mut limit = DiskLimit::new(view.archive().bytes_on_disk() * 7 / 4, WANTED);
+        limit.enforce(&view);
+        (0..4).for_each(|_| limit.enforce(&grow(1, 1)));
+        assert_eq!(view.archive().oldest(Kind::Trades), 0);
     }
 
     #[test]
