@@ -122,11 +122,11 @@ pub(crate) async fn while_working<T>(
     }
 }
 
-/// The next frame that is not [`WORKING`], if no more of those come than a frame of `limit` could trickle for.
+/// The next frame that is not [`WORKING`]. Only a file or a checkpoint is slow to make, so nothing shorter is waited for.
 async fn read_past_working(socket: &mut (impl AsyncRead + Unpin), limit: usize) -> io::Result<Bytes> {
-    // Only history is slow to make.
-    let patience = if limit >= super::MAX_EPOCH_BYTES { SILENCE + WORKING_EVERY } else { SILENCE };
-    for _ in 0..=((limit as f64 / MIN_BYTES_PER_S) as u64).min(MAX_WORKING) {
+    let (most, patience) =
+        if limit > super::MAX_EPOCH_BYTES { (MAX_WORKING, SILENCE + WORKING_EVERY) } else { (0, SILENCE) };
+    for _ in 0..=most {
         let frame = read_frame_within(patience, socket, limit).await?;
         if *frame != WORKING {
             return Ok(frame);

@@ -161,8 +161,23 @@ async fn a_reply_that_is_made_sooner_is_the_first_frame() {
     assert_ne!(frame.unwrap(), [0; 4][..]);
 }
 
+/// An epoch is quick to make, so its upstream's disk hangs, and another has it.
 #[tokio::test]
-async fn but_not_for_ever() {
+async fn a_caller_does_not_wait_that_long_for_an_epoch() {
+    let (mut socket, mut upstream) = tokio::io::duplex(64);
+    let keep_waiting = async {
+        while wire::write_frame(&mut upstream, &[0; 4]).await.is_ok() {
+            tokio::time::sleep(Duration::from_secs(1)).await;
+        }
+    };
+    tokio::select! {
+        reply = wire::read_reply(&mut socket, wire::MAX_EPOCH_BYTES) => assert!(reply.is_err()),
+        _ = tokio::time::timeout(wire::SILENCE + Duration::from_secs(1), keep_waiting) => panic!("it still waits"),
+    }
+}
+
+#[tokio::test]
+async fn nor_for_ever_for_anything() {
     let said_without_end = wire::read_reply(&mut tokio::io::repeat(0), MAX_DATA_BYTES).await;
     assert!(said_without_end.unwrap_err().to_string().contains("too long"));
 }
