@@ -3,10 +3,13 @@
 - **Found by** an independent model tester of the whole system.
 - **How it showed.** The exchange ran on, and the relay's last result was 20 s old and more.
 - **Cause.** A relay knew only its feed file's upstreams.
-- **Fix.** It asks a linked upstream for the current ones: every 10 s, and every second while one has no link. Each address that has gone gets a successor, which is dialled in turn with it and kept in `upstreams.txt`. The answer is not signed, and a false one cuts nobody off.
+- **Fix.** It asks a linked upstream for the current ones: every 10 s, and every second while one has no link or no epoch comes. Each address that has gone gets a successor, which is dialled in turn with it and kept in `upstreams.txt`. The answer is not signed, and a false one cuts nobody off.
 - **With `--upstream`** a relay at first learnt nothing, and members that feed only the operator's own relays did not name each other. So that whole network lost its feed. Such a relay now replaces those of its
   upstreams that it has seen among the members, and also asks members that it was not given. It keeps them in `members.txt`.
 - **A relay that was away until all were replaced** can reach only other companies' relays, and a rival could name itself during an outage. So it takes only the exchange's signed [lineup](restore-ignores-unnamed-survivor.md), under a key no older than its newest head's.
   The leader brings that to listed relays, and one with no link asks a listed relay each second.
+- **Old nodes that still ran** held every relay, as an independent model tester of the exchange showed: they keep their links open, and their last lists name themselves. A relay without epochs now also asks the nodes on that list,
+  and ends a link to one whose successor it knows. That tester also lost every relay by replacing an exchange's only member, which the lineup cures.
+- **Not taken.** Having the only member name its successor 5 s before it hands over, with relays asking every 2 s. That was written, and adds something only where no relay is listed.
 - **Test.** feed/tests/network/successors.rs, whose last had been expected to fail, and exchange/tests/exchange/upstreams.rs.
-- **Cost.** A new call in the feed's protocol, on which an older node hangs up harmlessly. Whoever can change an upstream's answers can have a relay dial another address while that upstream is down.
+- **Cost.** A new call in the feed's protocol, on which an older node hangs up harmlessly. Whoever can change an upstream's answers can have a relay dial another address while that upstream is down, or the feed stands still.

@@ -44,7 +44,8 @@ struct State {
     /// Who is said to have taken its place, and whether that is the one to dial.
     successor: Option<String>,
     dials_successor: bool,
-    is_linked: bool,
+    /// Where its link leads.
+    link: Option<String>,
     calls: usize,
     failed_at: Nanos,
     idle: Vec<(Nanos, Socket)>,
@@ -61,8 +62,8 @@ impl Drop for Calling<'_> {
 
 impl Source {
     pub fn new(address: String, spare: bool) -> Self {
-        let (successor, dials_successor, is_linked, calls, idle) = Default::default();
-        let state = State { successor, dials_successor, is_linked, calls, failed_at: -NEVER, idle };
+        let (successor, dials_successor, link, calls, idle) = Default::default();
+        let state = State { successor, dials_successor, link, calls, failed_at: -NEVER, idle };
         Self { given: address, spare, state: Mutex::new(state) }
     }
 
@@ -86,14 +87,19 @@ impl Source {
     }
 
     pub fn is_linked(&self) -> bool {
-        self.state.lock().is_linked
+        self.state.lock().link.is_some()
+    }
+
+    /// The address that its link leads to, if it has one.
+    pub fn link(&self) -> Option<String> {
+        self.state.lock().link.clone()
     }
 
     /// Notes that a link has opened, or has failed or ended. The next then goes to its other address, if it has one.
-    pub fn set_linked(&self, is_linked: bool) {
+    pub fn set_link(&self, address: Option<&str>) {
         let state = &mut *self.state.lock();
-        state.is_linked = is_linked;
-        if !is_linked && state.successor.is_some() {
+        state.link = address.map(String::from);
+        if address.is_none() && state.successor.is_some() {
             state.dials_successor = !state.dials_successor;
             state.idle.clear();
         }

@@ -1,10 +1,13 @@
 //! The feed's upstreams follow the members.
 
+use std::net::TcpListener;
+
 use tempfile::TempDir;
 use tickproof_exchange::Topology;
 use tickproof_feed::wire::{self, Reply, Request};
+use tickproof_feed::{Config, Follower};
 
-use crate::cluster::{Cluster, EPOCH_MS, eventually, fresh_addresses};
+use crate::cluster::{Cluster, EPOCH_MS, QUIET, eventually, fresh_addresses};
 
 /// Replaces a member, and waits until each names the members as they then are.
 fn replace_and_ask(mut cluster: Cluster) -> Vec<String> {
@@ -47,4 +50,42 @@ fn so_do_members_that_feed_only_the_operators_own_relays() {
     (0..3).for_each(|id| cluster.restart(id));
     cluster.wait_until_all_serve();
     assert!(replace_and_ask(cluster).is_empty());
+}
+
+/// Replaces every member, and `stops` the old ones at once or never. A listed relay must go on, and one with `upstreams`.
+fn relays_outlive(members: u64, stops: bool) {
+    let listed = fresh_addresses().address;
+    let mut cluster = Cluster::init(members, vec![listed.clone()]);
+    (0..members).for_each(|id| cluster.restart(id));
+    let (mut operator, file) = (cluster.operator(), cluster.feed_file());
+    let relays = [Vec::new(), file.upstreams.clone()].map(|upstreams| {
+        let config = Config::new(file.clone(), cluster.dir.path().join(format!("relay-{}", upstreams.len())));
+        Follower::start(Config { upstreams, ..config }, |_| {}).unwrap()
+    });
+    relays[0].listen(TcpListener::bind(listed).unwrap()).unwrap();
+    let are_ready = || relays.iter().all(|relay| relay.ready().is_ok()).then_some(());
+    eventually("they have the feed", are_ready);
+    cluster.wait_until_all_serve();
+    eventually("it knows the members", || {
+        cluster.dir.path().join(format!("relay-{members}/members.txt")).exists().then_some(())
+    });
+    for old in 0..members {
+        cluster.runtime.block_on(operator.prepare_member(&fresh_addresses())).unwrap();
+        cluster.restart(members + old);
+        cluster.runtime.block_on(operator.replace_member(old, members + old)).unwrap();
+        stops.then(|| cluster.stop(old));
+    }
+    // For longer than a relay stays ready without epochs.
+    std::thread::sleep(2 * QUIET);
+    eventually("they have the new members' feed", are_ready);
+}
+
+#[test]
+fn relays_outlive_the_only_member() {
+    relays_outlive(1, true);
+}
+
+#[test]
+fn relays_leave_replaced_members_that_still_run() {
+    relays_outlive(3, false);
 }

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -14,6 +14,7 @@ use tokio::sync::mpsc;
 
 use crate::caller::Source;
 use crate::node::Node;
+use crate::pace::now;
 use crate::wire::Fork;
 
 /// What a [`Follower`](crate::Follower) tells its relay. The handler runs on the feed's threads and must not block.
@@ -34,6 +35,8 @@ pub(super) enum Done {
     Rebuilt(Epoch),
     /// The upstreams have changed, and so may the relay's home.
     Upstreams,
+    /// The link with this number leads to a node that has been replaced.
+    Replaced(usize),
     /// The forest cannot go on from where it is.
     Stuck,
     /// An epoch that the upstream with this number was called for, or the end of the call: whether it gave all.
@@ -88,6 +91,11 @@ impl Progress {
             took_at: Mutex::default(),
             delays: Histogram::new(bounds),
         }
+    }
+
+    /// How long ago an epoch last came, if any has.
+    pub fn quiet(&self) -> Option<Duration> {
+        self.took_at.lock().map(|at| Duration::from_nanos((now() - at) as u64))
     }
 
     pub fn behind(&self) -> u64 {

@@ -107,6 +107,7 @@ impl Driver {
         match done {
             Done::Rebuilt(end) => self.receiver.handle_rebuilt(end),
             Done::Upstreams => self.take_place(),
+            Done::Replaced(from) => self.hang_up(from),
             Done::Stuck => self.receiver.handle_stuck(),
             Done::Fetched(from, fetched) => self.receiver.handle_fetched(from, fetched, now()),
             Done::Fork(from, fork) => self.receiver.handle_fork(from, fork, now()),

@@ -81,7 +81,7 @@ pub(super) async fn keep(
     loop {
         let (dialled_at, address) = (now(), sources[index].address());
         let outcome = carry(&node, &sources[index], &address, &inbox).await;
-        sources[index].set_linked(false);
+        sources[index].set_link(None);
         if inbox.tell(News::Closed).await.is_err() {
             return;
         }
@@ -125,7 +125,7 @@ async fn carry(node: &Node, source: &Source, address: &str, inbox: &Inbox) -> Re
     let udp = (welcome.port != 0).then(|| Udp::bind(SocketAddr::new(any, 0)).ok().map(Arc::new)).flatten();
     let ((frames, mut queued), route) = (mpsc::channel(MAX_QUEUED_FRAMES), Route { remote, local: None });
     let outbox = Outbox { frames, udp: udp.clone().map(|udp| (udp, route)) };
-    source.set_linked(true);
+    source.set_link(Some(address));
     inbox.tell(News::Linked(welcome.key, nanos(TcpInfo::of(&socket).round_trip), outbox)).await?;
 
     let (reader, mut writer) = socket.split();

@@ -207,7 +207,7 @@ impl Follower {
     /// Whether the relay is level with a moving feed, or why not.
     pub fn ready(&self) -> Result<(), String> {
         let (node, behind) = (&self.server.node, self.progress.behind());
-        let quiet = self.progress.took_at.lock().map(|at| Duration::from_nanos((now() - at) as u64));
+        let quiet = self.progress.quiet();
         let Standing { fork, ref stuck, .. } = *node.standing.lock();
         match quiet {
             _ if let Some(stuck) = stuck => Err(stuck.clone()),

@@ -1,8 +1,9 @@
 //! Learns who has taken the place of a relay's upstreams, so that a relay outlives the members that it started with.
 //!
 //! An upstream's own answer is not signed, and needs no trust. A successor is only dialled in turn with the address that it
-//! stands in for, so a false one cuts nobody off. With no upstream to ask, the relay goes by the signed lineup, which the
-//! leader brings and other companies' relays hold. Their own word never counts, since one could name itself.
+//! stands in for, and only once that has no link or no epoch comes at all. With no upstream to ask, the relay goes by the
+//! signed lineup, which the leader brings and other companies' relays hold. Their own word never counts, since one could
+//! name itself.
 
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -20,7 +21,8 @@ use crate::node::Node;
 use crate::visit::Visit;
 use crate::wire::{Lineup, Reply, Request};
 
-/// The pause between calls while an upstream has no link, and how many of those pass between calls otherwise.
+/// The pause between calls while an upstream has no link or no epoch comes, and how many of those pass between calls
+/// otherwise.
 const PAUSE: Duration = Duration::from_secs(1);
 const PAUSES_WHILE_WELL: usize = 10;
 /// Far more than any feed has.
@@ -65,12 +67,15 @@ pub(super) async fn keep(context: Arc<Context>, dir: PathBuf, follows_file: bool
     }
     for turn in 0.. {
         sleep(PAUSE).await;
-        let mut askable = Vec::from_iter(sources.iter().filter(|it| it.is_linked()).map(Source::address));
-        if askable.len() == sources.len() && turn % PAUSES_WHILE_WELL > 0 {
-            continue;
-        } else if !follows_file {
-            // It may have been given only the member that has gone.
+        let mut askable = Vec::from_iter(sources.iter().filter_map(Source::link));
+        if askable.len() < sources.len() || stands_still(&context) {
+            // All that it is linked to may have been replaced.
             askable.extend(known.current.iter().cloned());
+        } else if turn % PAUSES_WHILE_WELL > 0 {
+            continue;
+        } else if askable.iter().any(|it| known.current.contains(it)) {
+            // A replaced node's list is out of date.
+            askable.retain(|it| known.current.contains(it));
         }
         let mut current = None;
         let address = askable.choose(&mut rand::rng()).cloned();
@@ -96,6 +101,23 @@ pub(super) async fn keep(context: Arc<Context>, dir: PathBuf, follows_file: bool
                 tracing::warn!(%error, "cannot store the upstreams");
             }
             known = peers;
+        }
+        if stands_still(&context) {
+            leave_replaced(&context, &known.current);
+        }
+    }
+}
+
+fn stands_still(Context { node, progress, .. }: &Context) -> bool {
+    progress.quiet().is_none_or(|quiet| quiet > node.epoch_time() + PAUSE)
+}
+
+/// Ends the links to nodes whose successors are known. A replaced node that still runs would keep them open.
+fn leave_replaced(Context { sources, done, .. }: &Context, current: &[String]) {
+    for (index, source) in sources.iter().enumerate() {
+        let is_replaced = source.link().is_some_and(|link| !current.contains(&link));
+        if is_replaced && current.iter().any(|it| source.is_at(it)) {
+            _ = done.send(Done::Replaced(index));
         }
     }
 }
