@@ -73,7 +73,6 @@ pub(super) async fn jump(
     let latest = Source::first_of(&context.sources, attempt).await;
     if let Some(latest) = &latest {
         tracing::info!(epoch = latest.epoch().0, "started from a checkpoint");
-        context.node.meters.checkpoints.add(1);
     }
     let _ = context.done.send(Done::Jumped(latest));
 }

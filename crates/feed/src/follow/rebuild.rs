@@ -86,6 +86,7 @@ impl Worker {
                 let jumped = self.forest.jump(&checkpoint, &mut keyring);
                 if let Ok(view) = &jumped {
                     (self.keyring, standing.lock().stuck) = (keyring, None);
+                    self.context.node.meters.checkpoints.add(1);
                     self.show(view.clone());
                 }
                 let _ = done.send(jumped);
