@@ -13,6 +13,9 @@ so a relay that was shut down for good is forgotten by the first backup after th
 
 **Test.** `doubts::one_that_ran_at_the_backup_is_waited_for`.
 
+**Third fix.** An independent model tester of that fix restored one member and vouched for two empty ones, which had no such list and signed without the relay. A member in doubt now asks the others for theirs.
+`doubts::so_it_is_by_empty_members_beside_one_that_is_restored` fails without that.
+
 **Not chosen.** Taking them from the operator's `feed.toml`: a member that is spelt differently there would be awaited as a relay. Asking the listed relays for their upstreams: one that lies could name any address.
 
 **Still open** (`doubts::so_is_one_that_came_later`, expected to fail). If it did not run at the backup, then the backup, `node.toml` and every answer are the same as in a run without it, which must go on. See stale-relay-ends-hearing.md.

@@ -25,7 +25,7 @@ use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::consensus::Mark;
 use crate::hearing::{Finding, HEARING_TIME, compare, hear_relays, known_relays, of_lacking, rank};
-use crate::own_relays::OWN_RELAYS_FILE;
+use crate::own_relays::{self, OWN_RELAYS_FILE};
 use crate::shared::Shared;
 use crate::{lineup, rebuilding, salvage, unproven};
 
@@ -140,7 +140,7 @@ fn of_silence(shared: &Shared, silent: &[String]) -> String {
 }
 
 fn how_to_give_up(shared: &Shared, relay: &str) -> String {
-    if shared.upstreams.iter().chain(&shared.outlet.server.own_relays()).any(|own| own == relay) {
+    if own_relays::known(shared).iter().any(|own| own == relay) {
         format!(
             "give up what only {relay} holds: stop it, and restart each node without it in node.toml's `upstreams` \
              and in its data folder's {OWN_RELAYS_FILE}"

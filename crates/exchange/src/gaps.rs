@@ -23,6 +23,7 @@ use tokio::time::sleep;
 
 use crate::holding::{Holder, Holding, own_holding, seek};
 use crate::member::{Member, Members, NodeId};
+use crate::own_relays;
 use crate::peer::{GREETING_TIME, Peer, Service};
 use crate::shared::Shared;
 
@@ -45,6 +46,8 @@ pub(crate) enum Question {
     File(Vec<u8>),
     /// Answered by its `retention_s`.
     Retention,
+    /// Answered by the operator's own relays that it knows of at first hand.
+    OwnRelays,
 }
 
 /// Sent as the value inside, since the asker knows its type.
@@ -54,6 +57,7 @@ pub(crate) enum Answer {
     Stranded(Bytes),
     File(Holding),
     Retention(Option<u64>),
+    OwnRelays(Vec<String>),
 }
 
 pub(crate) async fn answer(shared: &Shared, question: Question) -> Result<Answer> {
@@ -67,6 +71,7 @@ pub(crate) async fn answer(shared: &Shared, question: Question) -> Result<Answer
             Ok(Answer::Stranded(list.into()))
         }
         Question::File(id) => own_holding(outlet, FileId::from_bytes(&id)?).await.map(Answer::File),
+        Question::OwnRelays => Ok(Answer::OwnRelays(own_relays::at_first_hand(shared))),
         Question::Retention => Ok(Answer::Retention(shared.retentions.own_s)),
     }
 }

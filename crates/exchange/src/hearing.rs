@@ -10,6 +10,7 @@ use tickproof_core::{Epoch, Head, Keyring};
 use tickproof_feed::{CallError, Report, Visit};
 use tokio::time::{Instant, sleep, timeout_at};
 
+use crate::own_relays;
 use crate::shared::Shared;
 
 /// How long the relays have to answer in one round, and how long one that is not on this node's list has to call.
@@ -28,8 +29,7 @@ pub(crate) fn rank(head: &Head) -> (u32, Epoch) {
 
 /// The listed relays, and the operator's own.
 pub(crate) fn known_relays(shared: &Shared) -> BTreeSet<String> {
-    let server = &shared.outlet.server;
-    server.relays().into_iter().chain(server.own_relays()).chain(shared.upstreams.iter().cloned()).collect()
+    shared.outlet.server.relays().into_iter().chain(own_relays::known(shared)).collect()
 }
 
 /// Asks the known relays, and gives the genuine head, if any, of each that answers. The newest of each is also kept in

@@ -404,26 +404,36 @@ fn own_relay(cluster: &Cluster, address: &str) -> Follower {
 
 #[test]
 fn one_that_ran_at_the_backup_is_waited_for() {
-    restore_while_an_own_relay_is_down(true);
+    restore_while_an_own_relay_is_down(true, &ALL);
+}
+
+#[test]
+fn so_it_is_by_empty_members_beside_one_that_is_restored() {
+    restore_while_an_own_relay_is_down(true, &[0]);
 }
 
 #[test]
 #[should_panic(expected = "they went on without it")]
 fn so_is_one_that_came_later() {
-    restore_while_an_own_relay_is_down(false);
+    restore_while_an_own_relay_is_down(false, &ALL);
 }
 
-fn restore_while_an_own_relay_is_down(backs_up_beside_it: bool) {
+fn restore_while_an_own_relay_is_down(backs_up_beside_it: bool, restored: &[NodeId]) {
     let own = fresh_addresses().address;
-    let (mut scene, _) = with_an_unlisted_relay(&[], |Scene { cluster, backup, .. }| {
+    let (scene, _) = with_an_unlisted_relay(&[], |Scene { cluster, backup, .. }| {
         let relay = own_relay(cluster, &own);
         eventually("it has the feed", || relay.ready().ok());
         backs_up_beside_it.then(|| cluster.runtime.block_on(cluster.operator().backup(backup)).unwrap());
         relay
     });
     let signed = scene.cluster.witness.lock().heads.len();
-    scene.restore(&ALL);
-    let (cluster, reason) = (scene.cluster, format!("no answer from relay {own},"));
+    let (mut cluster, reason) = (scene.cluster, format!("no answer from relay {own},"));
+    for id in ALL {
+        let restore =
+            || cluster.runtime.block_on(tickproof_exchange::restore(&cluster.node_file(id), &scene.backup));
+        restored.contains(&id).then(restore).transpose().unwrap();
+        cluster.launch(id, restored != ALL);
+    }
     eventually("they wait for it", || {
         assert_eq!(cluster.witness.lock().heads.len(), signed, "they went on without it");
         ALL.into_iter()
