@@ -264,6 +264,14 @@ fn a_total_is_refused_wherever_its_label_is_and_a_ticker_is_not() {
 }
 
 #[test]
+#[should_panic = "it is refused"]
+fn known_issue_digits_that_are_grouped_in_lakhs_are_read() {
+    let read = |price| read_with(format!("symbol,price,qty\nMRF,\"{price}\",2\n"), "");
+    assert_eq!(read("123,456.50"), "MRF,123456.5,2,,\n");
+    assert_eq!(read("1,23,456.50"), read("123,456.50"), "it is refused");
+}
+
+#[test]
 fn unquoted_commas_in_numbers_are_told_from_commas_that_end_rows() {
     for (file, reading) in [
         ("symbol,price,qty,ref\nCOPPER,9101,50,2,\n", "price \"9101,50\" and qty \"2\""),
