@@ -80,6 +80,9 @@ pub(crate) async fn learn(shared: &Shared) {
 pub(crate) async fn unknown_member(shared: &Shared) -> Option<String> {
     let serial = trusted_serial(shared).ok()?;
     let lineup = shared.outlet.server.lineup().filter(|it| it.serial() >= serial)?.lineup;
+    if shared.consensus.was_restored_past(lineup.place).await {
+        return None;
+    }
     for Seat { id, address, feed } in lineup.members {
         let is_named = shared.consensus.members().borrow().addresses.contains_key(&id);
         if is_named || shared.ledger.lock().is_retired(id) {

@@ -16,6 +16,7 @@ use tokio::net::TcpListener;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
+use crate::consensus::REPLACED;
 use crate::ledger::MAX_LIVE_STREAMS;
 use crate::member::NodeId;
 use crate::open_files::Caps;
@@ -161,7 +162,7 @@ async fn answer_each<R: DeserializeOwned, T: Serialize, F: Future<Output = Resul
     loop {
         let request = timeout(IDLE_TIME, link.incoming.receive()).await??;
         if shared.ledger.lock().is_retired(from) {
-            return reply::<()>(&mut link.outgoing, Err(anyhow!("exchange-{from} has been replaced"))).await;
+            return reply::<()>(&mut link.outgoing, Err(anyhow!("exchange-{from} {REPLACED}"))).await;
         }
         reply(&mut link.outgoing, answer(request).await).await?;
     }

@@ -57,7 +57,7 @@ impl LogCopy {
     pub(crate) async fn install(self, folder: Folder) -> Result<()> {
         let (snapshot, halt) = (self.meta.last_log_id, Halt::default());
         let last = self.entries.last().map(|entry| entry.log_id).or(snapshot).context("it has no history")?;
-        Mark(folder.clone()).set()?;
+        Mark(folder.clone()).set_for_restore(last)?;
         Snapshots::open(folder.clone())?.save(self.meta, self.image)?;
         let mut log = Log::open(folder, snapshot, halt.clone())?;
         let write = async {

@@ -4,12 +4,13 @@ use std::fs;
 
 use anyhow::{Context, Result};
 
-use super::folder::Folder;
+use super::folder::{Folder, unwrap};
 use super::local::Consensus;
+use super::types::LogId;
 
 const MARK_FILE: &str = "doubt";
 
-/// Only its presence counts, so damage cannot remove it.
+/// Its presence is the doubt, so damage cannot remove it.
 #[derive(Clone)]
 pub(crate) struct Mark(pub(crate) Folder);
 
@@ -21,6 +22,16 @@ impl Mark {
 
     pub(crate) fn set(&self) -> Result<()> {
         self.0.replace(MARK_FILE, &())
+    }
+
+    /// Also notes where the restored log ends, which is lost once the node writes entries of its own.
+    pub(super) fn set_for_restore(&self, last: LogId) -> Result<()> {
+        self.0.replace(MARK_FILE, &last)
+    }
+
+    /// That entry, unless the node has had other cause for doubt since.
+    pub(super) fn restored_to(&self) -> Option<LogId> {
+        unwrap(&self.0.feed_id, &fs::read(self.0.path.join(MARK_FILE)).ok()?).ok()?
     }
 
     pub(crate) fn clear(&self) -> Result<()> {

@@ -16,6 +16,7 @@ use futures_util::{FutureExt, StreamExt};
 use super::generation::generation;
 use super::local::Consensus;
 use super::messages::{ANSWER_TIME, DISK_TIME, Floor, Message, Position, Standing, Surveyed, Ticket, ask};
+use super::successors::is_replaced;
 use super::types::LogId;
 use crate::doubt::Doubt;
 use crate::member::{Member, Members, NodeId};
@@ -29,6 +30,9 @@ const VOUCH_GRACE: Duration = Duration::from_secs(3);
 
 /// A node that has lost its log gives members that it does not know of this long to introduce themselves.
 const INTRODUCTION_TIME: Duration = Duration::from_secs(2);
+
+/// How long a refusal stands. A member closes a replaced node's connections now and then.
+const REFUSAL_LIFE: Duration = Duration::from_secs(3);
 
 /// How long a stopping node waits for each answer of those who are to keep its position. A member that has died costs
 /// nothing, unless it is needed.
@@ -121,6 +125,8 @@ pub(super) struct Survey<'a> {
     round: Round,
     /// Whether the others said in it that they are in doubt.
     doubts: BTreeMap<NodeId, bool>,
+    /// The node that last refused this one for having been replaced, and when.
+    refusal: Option<(NodeId, Instant)>,
     /// Where each node's log last ended. One that only its own log names is not forgotten for missing a round.
     shown: BTreeMap<NodeId, Option<LogId>>,
     /// What the members have handed back of this node's last stop.
@@ -134,7 +140,7 @@ impl<'a> Survey<'a> {
     pub(super) fn new(consensus: &'a Consensus, seeds: &BTreeMap<NodeId, Member>, vouched: bool) -> Self {
         let mut peers = BTreeMap::new();
         consensus.meet(&mut peers, seeds);
-        let (round, doubts, shown, positions, successors) = Default::default();
+        let (round, doubts, refusal, shown, positions, successors) = Default::default();
         Self {
             consensus,
             vouched,
@@ -142,6 +148,7 @@ impl<'a> Survey<'a> {
             peers,
             round,
             doubts,
+            refusal,
             shown,
             positions,
             successors,
@@ -156,11 +163,16 @@ impl<'a> Survey<'a> {
         }
         let boot = self.consensus.boot;
         let answers = join_all(self.peers.iter_mut().map(|(&id, peer)| async move {
-            ask(peer, Message::Standing(Some(boot)), ANSWER_TIME).await.ok().map(|answer| (id, answer))
+            (id, ask::<Surveyed>(peer, Message::Standing(Some(boot)), ANSWER_TIME).await)
         }));
         let (answers, mut round) = (answers.await, Round::new());
         self.doubts.clear();
-        for (id, Surveyed { standing, position, is_in_doubt }) in answers.into_iter().flatten() {
+        self.refusal.take_if(|(_, at)| at.elapsed() > REFUSAL_LIFE);
+        for (id, answer) in answers {
+            if answer.as_ref().is_err_and(is_replaced) {
+                self.refusal = Some((id, Instant::now()));
+            }
+            let Ok(Surveyed { standing, position, is_in_doubt }) = answer else { continue };
             self.doubts.extend(Some(id).zip(is_in_doubt));
             self.consensus.note_own_log(id, &standing);
             round.insert(id, standing);
@@ -173,6 +185,12 @@ impl<'a> Survey<'a> {
         }
         self.shown.extend(round.iter().map(|(id, standing)| (*id, standing.last)));
         let earlier = std::mem::replace(&mut self.round, round);
+        if let Some((id, _)) = self.refusal {
+            return Err(format!(
+                "exchange-{id} runs with a log in which this node has been replaced, so stop this one. After a restore, \
+                 restore the present members beside exchange-{id}; or stop that too, to give up its log"
+            ));
+        }
         let later = self.later_members().unwrap_or_default().addresses;
         let is_heard = |id: NodeId| self.round.contains_key(&id) || self.consensus.has_shown_no_log(id);
         if let Some((id, member)) = later.iter().find(|(id, _)| !is_heard(**id)) {
@@ -244,7 +262,8 @@ impl<'a> Survey<'a> {
                 () = tokio::time::sleep(RETRY) => {}
                 Some(floor) = &mut booting => return floor,
             }
-            let vouched_for = members(&self.round).filter(|_| vouched && started.elapsed() > VOUCH_GRACE);
+            let may_go_on = vouched && started.elapsed() > VOUCH_GRACE && self.refusal.is_none();
+            let vouched_for = members(&self.round).filter(|_| may_go_on);
             if vouched_for.is_some_and(|members| members.is_majority(|id| self.round.contains_key(&id))) {
                 tracing::warn!(reason, "going on only because the operator vouched");
                 return highest(&self.round);

@@ -4,13 +4,26 @@ use anyhow::{Context, Result};
 use openraft::EntryPayload;
 use openraft::storage::{RaftLogStorage, RaftLogStorageExt};
 use tickproof_feed::wire::{Lineup, Place};
+use tokio::task::spawn_blocking;
 
 use super::generation::{ELECTION_BITS, generation};
 use super::local::Consensus;
+use super::mark::Mark;
 use super::messages::{ANSWER_TIME, Message, Standing, ask};
 use super::types::{Ballot, Entry, LogId, Membership, Vote};
 use crate::member::{Member, Members, NodeId};
 use crate::peer::Service;
+
+/// Ends the refusal that a replaced member gets for any request. It shows a later log, and so is no silence.
+pub(crate) const REPLACED: &str = "has been replaced";
+
+fn entry_at(place: Place) -> LogId {
+    LogId::new(Ballot { term: place.term, node_id: place.leader }, place.index)
+}
+
+pub(super) fn is_replaced(error: &anyhow::Error) -> bool {
+    error.to_string().ends_with(REPLACED)
+}
 
 impl Consensus {
     /// Commits an entry, which is later than all that this node's members were changed by.
@@ -26,13 +39,19 @@ impl Consensus {
         let voters = std::collections::BTreeSet::from_iter(members.iter().map(|seat| seat.id));
         let members =
             Members { addresses: members.iter().map(member).collect(), sets: vec![voters.clone()], voters };
-        let entry = LogId::new(Ballot { term: place.term, node_id: place.leader }, place.index);
-        *self.lineup.lock() = Some((entry, members));
+        *self.lineup.lock() = Some((entry_at(*place), members));
     }
 
     /// A committed entry and the members there, if that is later than `last`.
     pub(super) fn members_after(&self, last: Option<LogId>) -> Option<(LogId, Members)> {
         self.lineup.lock().clone().filter(|(entry, _)| Some(*entry) > last)
+    }
+
+    /// Whether the backup that this node was restored from is later than that entry, even if its history is another.
+    pub(crate) async fn was_restored_past(&self, place: Place) -> bool {
+        let snapshots = self.snapshots.clone();
+        spawn_blocking(move || Mark(snapshots.folder()).restored_to()).await.ok().flatten()
+            >= Some(entry_at(place))
     }
 
     pub(crate) fn has_floor(&self) -> bool {
@@ -43,6 +62,9 @@ impl Consensus {
     pub(crate) async fn has_own_log(&self, id: NodeId, member: &Member) -> Option<bool> {
         let mut peer = self.dialer.peer(id, member, Service::Consensus);
         let answer = ask::<Standing>(&mut peer, Message::Standing(None), 4 * ANSWER_TIME).await;
+        if answer.as_ref().is_err_and(is_replaced) {
+            return Some(true);
+        }
         let has_log = answer.ok().map(|standing| self.note_own_log(id, &standing));
         has_log.or(self.has_shown_no_log(id).then_some(false))
     }

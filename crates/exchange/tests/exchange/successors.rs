@@ -2,6 +2,7 @@
 
 use std::path::PathBuf;
 use std::sync::atomic::Ordering;
+use std::time::Instant;
 
 use tickproof_exchange::NodeId;
 use tickproof_feed::Visit;
@@ -149,6 +150,51 @@ fn they_go_on_once_it_answers_without_a_log() {
     scene.cluster.stream("after").publish(5);
     scene.cluster.runtime.block_on(scene.cluster.operator().replace_member(old, NEW)).unwrap();
     scene.cluster.stop(old);
+    scene.cluster.finish(10);
+}
+
+#[test]
+fn no_vouch_answers_for_a_running_member_that_refuses_this_one_as_replaced() {
+    let mut cluster = Cluster::start(1);
+    let (backup, mut operator) = (cluster.dir.path().join("backup"), cluster.operator());
+    cluster.runtime.block_on(operator.backup(&backup)).unwrap();
+    cluster.runtime.block_on(operator.prepare_member(&fresh_addresses())).unwrap();
+    cluster.restart(1);
+    cluster.runtime.block_on(operator.replace_member(0, 1)).unwrap();
+    cluster.kill(&[0]);
+    // A lineup tells it where the new member is.
+    let lineup = cluster.data_dir(1).join("lineup.bin");
+    let lineup = eventually("there is a lineup", || std::fs::read(&lineup).ok());
+    cluster.wipe(0);
+    cluster.runtime.block_on(tickproof_exchange::restore(&cluster.node_file(0), &backup)).unwrap();
+    std::fs::write(cluster.data_dir(0).join("lineup.bin"), lineup).unwrap();
+    cluster.launch(0, true);
+    let (began, term) = (Instant::now(), cluster.status(0).term);
+    eventually("the vouch's grace is over", || (began.elapsed().as_secs() >= 5).then_some(()));
+    assert_eq!(cluster.status(0).term, term, "it has gone on");
+    cluster.wait_for_reason(0, "this node has been replaced");
+}
+
+#[test]
+fn a_lineup_of_a_history_that_was_given_up_holds_no_restore_of_a_later_backup() {
+    let mut scene = Scene::start(&[]);
+    let first @ [a, b, _] = replace_a_follower(&mut scene.cluster);
+    scene.wait_for_lineup(NEW);
+    let file = scene.cluster.dir.path().join(&scene.relay.listed).join("lineup.bin");
+    let given_up = std::fs::read(&file).unwrap();
+    scene.lose(&[a, b, NEW]);
+    let Scene { cluster, backup, .. } = &mut scene;
+    for id in first {
+        cluster.runtime.block_on(tickproof_exchange::restore(&cluster.node_file(id), backup)).unwrap();
+        cluster.launch(id, true);
+    }
+    cluster.stream("after").publish(5);
+    cluster.runtime.block_on(cluster.operator().backup(backup)).unwrap();
+    scene.lose(&first);
+    scene.stop_relay();
+    std::fs::write(file, given_up).unwrap();
+    scene.restart_relay();
+    scene.restore(&first);
     scene.cluster.finish(10);
 }
 
