@@ -33,7 +33,7 @@ const MAX_UPSTREAMS: usize = 64;
 struct Peers {
     /// The last answer.
     current: Vec<String>,
-    /// The given upstreams that are or were members. Any other that was given is meant as it is.
+    /// The given upstreams that are or were members. Any other `--upstream` is meant as it is. Those of the feed file count together.
     members: Vec<String>,
 }
 
@@ -77,20 +77,20 @@ pub(super) async fn keep(context: Arc<Context>, dir: PathBuf, follows_file: bool
             // A replaced node's list is out of date.
             askable.retain(|it| known.current.contains(it));
         }
-        let mut current = None;
+        let mut answer = None;
         let address = askable.choose(&mut rand::rng()).cloned();
         if let Some(address) = address {
-            current = timeout(2 * PAUSE, ask(node, address, !follows_file)).await.ok().flatten();
+            answer = timeout(2 * PAUSE, ask(node, address)).await.ok().flatten();
+            answer.take_if(|(_, is_member)| !follows_file && !*is_member);
         }
-        if current.is_none()
-            && !sources.iter().any(Source::is_linked)
-            && (follows_file || !known.members.is_empty())
-        {
-            current = of_lineup(node, follows_file).await;
+        // The lineup need not name the operator's own relays, so it never stands in for those.
+        let may_follow_members = !known.members.is_empty() || (follows_file && !known.is_sound());
+        if answer.is_none() && may_follow_members && !sources.iter().any(Source::is_linked) {
+            answer = of_lineup(node, follows_file).await.map(|current| (current, true));
         }
-        let Some(current) = current else { continue };
-        let is_member =
-            |given: &&str| !follows_file && known.members.iter().chain(&current).any(|it| it == given);
+        let Some((current, of_members)) = answer else { continue };
+        let is_named = |given: &str| of_members && (follows_file || current.iter().any(|it| it == given));
+        let is_member = |given: &&str| is_named(given) || known.members.iter().any(|it| it == given);
         let members = sources.iter().map(Source::given).filter(is_member).map(String::from).collect();
         let peers = Peers { current, members };
         if peers.is_sound() && peers != known {
@@ -122,13 +122,13 @@ fn leave_replaced(Context { sources, done, .. }: &Context, current: &[String]) {
     }
 }
 
-/// The nodes that the one at `address` says that it is among.
-async fn ask(node: &Node, address: String, must_be_member: bool) -> Option<Vec<String>> {
+/// The nodes that the one at `address` says that it is among, and whether it is a member.
+async fn ask(node: &Node, address: String) -> Option<(Vec<String>, bool)> {
     // An older release hangs up, which must not count against the source.
     let call = Source::new(address, false);
     let Reply::Upstreams(peers) = call.call(node, &Request::Upstreams).await.ok()? else { return None };
-    let counts = peers.contains(&call.address()) && (!must_be_member || call.is_member(node).await?);
-    counts.then_some(peers)
+    peers.contains(&call.address()).then_some(())?;
+    Some((peers, call.is_member(node).await?))
 }
 
 /// The same by the newest lineup, once one listed relay has been asked for its own.

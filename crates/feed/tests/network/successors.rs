@@ -84,3 +84,21 @@ fn a_relay_that_was_away_while_all_were_replaced_finds_their_successors() {
     neighbour.passes(&exchange, 30);
     assert!(relay.seen.lock().view.is_some(), "it has no feed");
 }
+
+#[test]
+fn no_member_stands_in_for_an_own_relay_that_only_the_feed_file_names() {
+    let (exchange, (port, own)) = (Exchange::small(1), listener());
+    let (nodes, feed) = (&exchange.file.upstreams, exchange.file.feed);
+    let file = FeedFile { upstreams: vec![own], ..exchange.file.clone() };
+    let upstream = Relay::start(&file, port, TempDir::new().unwrap(), |it| it.upstreams = nodes.clone());
+    let relay = Relay::start(&file, listener().0, TempDir::new().unwrap(), |_| {});
+    let lineup = Lineup { place: Place::default(), members: Vec::new(), upstreams: nodes.clone() };
+    let signed = lineup.sign(&feed, &signer(&exchange.root, &feed, 1, Epoch(0)));
+    let swap = async { Visit::start(&feed, &relay.address).await?.swap_lineups(Some(signed)).await };
+    assert!(tokio::runtime::Runtime::new().unwrap().block_on(swap).unwrap().is_some());
+    let stored = || std::fs::read_to_string(relay.dir().join("upstreams.txt")).unwrap_or_default();
+    eventually("it has asked its upstream", || !stored().is_empty());
+    drop(upstream);
+    Relay::of(&exchange, &[&nodes[0]]).passes(&exchange, 30);
+    assert!(!stored().contains(&nodes[0]), "it has turned to the member");
+}
