@@ -2,7 +2,7 @@
 
 use rand::Rng;
 use tickproof_core::evidence::{Bundle, Place};
-use tickproof_core::{Epoch, Nanos, Outcome, QueryId, Rejection};
+use tickproof_core::{Epoch, FRESH_FOR, Nanos, Outcome, QueryId, Rejection};
 use tickproof_protocol::Advice;
 
 use super::Subscriber;
@@ -45,7 +45,7 @@ impl Subscriber {
                 && !advice.more
                 && place.is_some_and(|place| self.is_no_better(&reach(place), now))
             {
-                self.dismiss(origin.contact, now);
+                self.pass_over(origin.contact, now);
                 return Ok(effect);
             }
             if self.contacts[origin.contact].role == Role::Home
@@ -143,6 +143,19 @@ impl Subscriber {
             && now - active_at < step + timeout
             && self.leaves_late(place, now)
             && progress.is_some_and(|progress| place.to.0 - place.from.0 <= 2 * progress.step)
+    }
+
+    /// Gives up on a candidate's updates. It is kept for its answer to a nonce, which takes an epoch longer, if results
+    /// are stale for want of a good bound.
+    fn pass_over(&mut self, contact: usize, now: Nanos) {
+        let clock = self.verifier.clock();
+        let ends = clock.earliest_end(Epoch(0), now).zip(clock.latest_end(Epoch(0)));
+        let lacks_bound = ends.is_none_or(|(earliest, latest)| latest - earliest > FRESH_FOR / 2);
+        if lacks_bound && self.contacts[contact].has_nonce {
+            self.contacts[contact].asked.clear();
+        } else {
+            self.dismiss(contact, now);
+        }
     }
 
     /// Call when an update has verified. The relay that delivers first becomes home, unless it is a rival that gains
@@ -281,7 +294,7 @@ impl Subscriber {
                     && (contact.link.is_none() || !self.keeps_candidates())
                 {
                     // By datagram it has had its one train, and a Bye that is put off would take a step's budget.
-                    self.dismiss(origin.contact, now);
+                    self.pass_over(origin.contact, now);
                 }
             }
             Role::Rival => self.dismiss(origin.contact, now),

@@ -234,6 +234,26 @@ fn a_held_nonce_does_not_taint_the_next_relay() {
     assert!(first(|taken| taken.fresh) <= first(|taken| taken.relay == 1) + ms(300));
 }
 
+/// Home's updates come first, and the other relay's come before its answer to the nonce.
+#[test]
+fn a_farther_relay_is_heard_out_when_home_holds_nonces() {
+    for query in [VWAP, EVERY_SECOND] {
+        let mut world = started(DATAGRAMS, 2);
+        world.conduct(0).holds_nonces = ms(3000);
+        delay(&mut world, 1, 100);
+        world.kill(1);
+        for _ in 0..8 {
+            world.join(&[query]);
+            world.run(130);
+        }
+        world.run(14_000);
+        assert!(world.users.iter().all(|user| user.results(0).last().is_some_and(|last| !last.fresh)));
+        world.restart(1);
+        world.run(10_000);
+        assert_well(&world);
+    }
+}
+
 #[test]
 fn a_held_nonce_does_not_spoil_a_good_bound() {
     let mut world = served(1, &[VWAP]);
