@@ -76,6 +76,17 @@ and a door that 2% of steady loss kept shut for good (e765273).
 Only seed 0 is listed, and each run meets one kind of bottleneck, so other seeds show further misses. Three limits are looser on the mixed network than on the far one: a failover, the undisturbed wait, and finding one honest relay (45 s).
 Most cases of overload, the stalling machines and a few others list 1 to 6 relays, and not 60.
 
+Seeds 7, 21, 22, 31 and 32 were run on 0.2.0 and during the last fixes of 0.3.0, and 33 only then. No run broke a promise of the results. Each seed fails 7 to 11 of 62 tests, against 3 to 8 of 0.2.0's 59, whose limits on searches and failovers were looser.
+Nearly all only miss a speed. These ended unrecovered, and were run for longer:
+
+| Run | Verdict |
+|---|---|
+| Relays that hold nonces, mixed, by stream, seed 32. Also on 0.2.0 | [A bug](bugs/held-nonces-keep-subscribers-stale.md), now fixed |
+| A tenth behind a narrow link, far, by stream, seed 32. Also on 0.2.0 | 1 to 2% stay late, as many as in a twin with no trouble. Their link's short queue does that |
+| The subscribers' machine stalls while a crowd joins, mixed, by stream, seed 31 | The stall passed for loss and cut the rate, so 237 of 3,000 were refused. The last got in after 59 s. It is the known issue of [joiners after loss](bugs/refusals-after-trouble.md) |
+
+Twice a link's capacity in packets, by datagram, misses its limit of 10% late on about half of 15 further seeds, as 0.2.0 does. The means are 10% late in both, and 76% held against 78%.
+
 The budget of 4 packets a second, and a joiner's patience, also cost something that the released layer had. All are simulated:
 
 | Case | Released | Now |
