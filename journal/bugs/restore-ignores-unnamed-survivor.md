@@ -28,7 +28,7 @@ All by independent model testers. Each has a test in `successors.rs`.
 | How it showed | Cause | Fix |
 |---|---|---|
 | The backup's old majority went on beside a running survivor | The one member that knew of it passed on only its own log's members | It passes on all that it has heard of |
-| A node that had not finished joining was called replaced, even once it was stopped | A failed round left the last reason standing | The reason names both cases, and then the silent node |
+| A node that had not finished joining was called replaced, even once it was stopped | A failed round left the last reason standing | It names the silent node. Its advice to restore that one would have lost its trades, and now is to copy its folder to the members, which kept 500 on real processes |
 | A new member at the old one's address stopped the restore for good | The lineup's first version wanted both to answer in one round | An answer without a log is remembered |
 | Restored old members were told to vouch beside a running survivor, and signed over its trades | It refused them as replaced, which passed for silence | That refusal stops a node, with `--vouch` too |
 | A relay's lineup of a history that was given up held the restore of a later backup | After the leap, nothing said where the restored log had ended | `raft/doubt` does. A node that starts empty still waits, or needs `--vouch` |

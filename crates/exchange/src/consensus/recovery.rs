@@ -293,10 +293,17 @@ impl<'a> Survey<'a> {
         let holders =
             Vec::from_iter(self.round.iter().filter(|(_, it)| it.last == newest.last).map(|(id, _)| *id));
         let old = holders.first().filter(|_| !holders.iter().any(|id| newest.members.voters.contains(id)))?;
-        Some(format!(
-            "only exchange-{old} has the newest log, and it cannot lead, since it was replaced or has not finished \
-             joining. After a restore from before that, stop it, keep a copy of its data, restore it too and start it"
-        ))
+        let cause = match newest.members.addresses.contains_key(old) {
+            true => {
+                "has not finished joining, so it cannot lead. Stop every node, give each member a copy of its data \
+                 folder in place of their own, and start them all"
+            }
+            false => {
+                "was replaced, so it cannot lead. After a restore from before that, stop it, keep a copy of its data, \
+                 and restore it too"
+            }
+        };
+        Some(format!("only exchange-{old} has the newest log, and it {cause}"))
     }
 
     /// Where this node stood when it last stopped, once all who kept that have handed it back.

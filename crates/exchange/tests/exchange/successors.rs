@@ -7,7 +7,7 @@ use std::time::Instant;
 use tickproof_exchange::NodeId;
 use tickproof_feed::Visit;
 
-use crate::cluster::{Cluster, eventually, fresh_addresses};
+use crate::cluster::{Cluster, copy_folder, eventually, fresh_addresses};
 use crate::doubts::Scene;
 
 const NEW: NodeId = 3;
@@ -286,9 +286,17 @@ fn restored_members_name_a_node_that_had_not_finished_joining_also_once_it_is_st
     cluster.runtime.block_on(operator.replace_member(0, NEW)).unwrap_err();
     scene.lose(&[0, 1, 2]);
     scene.restore(&[0, 1, 2]);
-    scene.cluster.wait_for_reason(0, "has not finished joining");
-    scene.cluster.kill(&[NEW]);
-    scene.cluster.wait_for_reason(0, "no answer from exchange-3");
+    let mut cluster = scene.cluster;
+    cluster.wait_for_reason(0, "give each member a copy of its data");
+    cluster.kill(&[NEW]);
+    cluster.wait_for_reason(0, "no answer from exchange-3");
+    cluster.kill(&[0, 1, 2]);
+    for id in 0..3 {
+        cluster.wipe(id);
+        copy_folder(&cluster.data_dir(NEW), &cluster.data_dir(id));
+    }
+    (0..4).for_each(|id| cluster.restart(id));
+    cluster.finish(5);
 }
 
 /// An exchange with no relay, whose only member was replaced since the backup, and that backup.
