@@ -9,6 +9,9 @@ One more copy is for nodes that join later. `members prepare` gives each the lin
 **Test.** `backups::the_file_of_a_replaced_member_opens_no_later_key_in_a_backup`. As an expected failure it put the old `vault_key` into a new member's file, which now has other keys too. So it restores with the
 replaced members' own files, of a founder and of one that had joined, and also checks that those who stay and one who joins afterwards have the key. It fails without the fix.
 
+An independent model tester of the fix found two faults. After a restore from before the replacement, the command took the log's word that nobody was replaced, and did not warn; it now compares `operator.toml`'s members (`restores::a_rotation_warns_if_the_exchange_has_forgotten_a_replacement`).
+And `members replace` hung for a spare that could not open the key; it now refuses that first (`backups::a_spare_that_cannot_open_the_key_is_refused_at_once`).
+
 **Not chosen.** A new vault key must reach every `node.toml` and every copy of those, and a stale one would make a backup useless. Leaving the key out of backups would make every restore wait for `keys rotate`.
 
 **Still open** (`backups::nor_if_a_member_is_down_at_the_rotation`, expected to fail). A member that is down cannot tell its key, and would stop at one that it cannot open. So the command then uses the vault key, and warns.

@@ -87,6 +87,8 @@ pub(crate) enum Order {
     OwnRelays,
     /// Answered by the node's number, and its own key in the [vault](crate::vault).
     OwnKey,
+    /// Answered by the signing key as the log has it.
+    WrappedKey,
 }
 
 /// Sent as the value inside, since the asker knows its type.
@@ -102,6 +104,7 @@ pub(crate) enum Answer {
     Inventory(Inventory),
     OwnRelays(Vec<String>),
     OwnKey((NodeId, Secret)),
+    WrappedKey(Option<WrappedKey>),
 }
 
 /// One node's view of itself and of the exchange.
@@ -211,6 +214,7 @@ pub(crate) async fn obey(shared: &Shared, order: Order) -> Result<Answer> {
         Order::CopyRelays => return Ok(Answer::Relays(shared.outlet.server.relays_file())),
         Order::OwnRelays => return Ok(Answer::OwnRelays(shared.outlet.server.own_relays())),
         Order::OwnKey => return Ok(Answer::OwnKey((shared.id, shared.vault.own.clone()))),
+        Order::WrappedKey => return Ok(Answer::WrappedKey(shared.ledger.lock().key.clone())),
         Order::CopyLog => {
             ensure!(shared.agreement.is_current(), "{}", shared.cold_start.lock());
             finish_page(shared).await;

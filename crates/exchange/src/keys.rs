@@ -8,11 +8,12 @@ use tickproof_core::Epoch;
 use tokio::time::{Instant, sleep};
 
 use crate::admin::{NOT_YET, NodeStatus, Order};
+use crate::files::NodeFile;
 use crate::host::{Host, RealHost};
 use crate::member::NodeId;
 use crate::operator::Operator;
 use crate::orders::POLL;
-use crate::vault::{Secret, WrappedKey};
+use crate::vault::{Secret, Vault, WrappedKey};
 
 /// How long a new key waits for an exchange that is still hearing its relays or fetching their history.
 const RECOVERY_TIME: Duration = Duration::from_secs(30);
@@ -55,21 +56,31 @@ impl Operator {
     /// Those that no replaced member has, if each of the others says what its own is. One that could not open a key would stop.
     async fn keys_to_wrap_under(&self, leader: &NodeStatus) -> Vec<Secret> {
         let common = vec![self.file.vault_key.clone()];
-        if leader.members.keys().copied().eq(0..leader.unused_node_id) {
+        // A restore forgets replacements.
+        let is_agreed = leader.settled && leader.members.keys().eq(self.file.members.keys());
+        if is_agreed && leader.members.keys().copied().eq(0..leader.unused_node_id) {
             return common;
         }
         let answers =
             self.ask_each::<(NodeId, Secret)>(&Order::OwnKey, |id| leader.members.contains_key(&id));
         let own = BTreeMap::from_iter(answers.await);
-        if leader.settled && own.keys().eq(leader.members.keys()) {
+        if is_agreed && own.keys().eq(leader.members.keys()) {
             let heir = Secret::heir(&self.file.root_key, leader.unused_node_id);
             return own.into_values().chain([heir]).collect();
         }
         tracing::warn!(
-            "a member is down, not upgraded or being replaced, so the node.toml of a replaced one opens this key in a \
-             backup. If such a file may have leaked, rotate again once `status` has no warning"
+            "a member is down, not upgraded or being replaced, or operator.toml has other members, so the node.toml of \
+             a replaced one opens this key in a backup. If such a file may have leaked, rotate again once `status` has \
+             no warning"
         );
         common
+    }
+
+    /// Fails if a node would stop at the present key. A leader of the release before hangs up, and has no such key.
+    pub(crate) async fn check_opens_key(&self, node: &NodeFile) -> Result<()> {
+        let (_, leader) = self.wait_for_leader().await?;
+        let keys = self.ask_each::<Option<WrappedKey>>(&Order::WrappedKey, |id| id == leader.id).await;
+        keys.iter().flatten().try_for_each(|key| key.signer(&Vault::of(node)).map(drop))
     }
 
     /// Makes a key with a serial that is later than any known, and records that before the key can be used.

@@ -65,13 +65,15 @@ impl Operator {
     }
 
     async fn admit(&mut self, old: NodeId, new: NodeId) -> Result<()> {
-        let member = NodeFile::load(&files::node_dir(&self.dir(), new).join("node.toml"))?.addresses.member();
+        let file = NodeFile::load(&files::node_dir(&self.dir(), new).join("node.toml"))?;
+        let member = file.addresses.member();
         let running = self.status_at(&member.address).await.map(|status| status.id);
         if running.with_context(|| format!("exchange-{new} must be running at {}", member.address))? != new {
             bail!("another node than exchange-{new} runs at {}", member.address);
         }
         // The new node may be the only member by the time that this is repeated.
         self.file.members.insert(new, member.clone());
+        self.check_opens_key(&file).await.with_context(|| format!("exchange-{new} cannot join"))?;
         let status = self.tell_leader(&Order::AdmitMember { old, new, member }).await?;
         ensure!(old < status.unused_node_id, "exchange-{old} is not a member");
         Ok(())

@@ -246,6 +246,22 @@ fn nor_if_a_member_is_down_at_the_rotation() {
     rotate_after_two_replacements(Some(2));
 }
 
+#[test]
+fn a_spare_that_cannot_open_the_key_is_refused_at_once() {
+    let mut cluster = Cluster::start(1);
+    let (mut operator, runtime) = (cluster.operator(), cluster.runtime.clone());
+    for id in [1, 2] {
+        runtime.block_on(operator.prepare_member(&fresh_addresses())).unwrap();
+        cluster.restart(id);
+    }
+    runtime.block_on(operator.replace_member(0, 2)).unwrap();
+    runtime.block_on(operator.rotate_key(DEFAULT_KEY_LIFE)).unwrap();
+    let replaced = runtime.block_on(async { timeout(PATIENCE, operator.replace_member(2, 1)).await });
+    let refusal = format!("{:#}", replaced.expect("it hangs").unwrap_err());
+    assert!(refusal.contains("`members prepare` again"), "{refusal}");
+    assert!(cluster.status(2).members.keys().eq(&[2]));
+}
+
 /// Members 0 and 3 are replaced. Those that are left, and one that joins afterwards, must open the key.
 fn rotate_after_two_replacements(down: Option<NodeId>) {
     let mut cluster = Cluster::start(3);
