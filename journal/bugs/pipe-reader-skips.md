@@ -12,12 +12,16 @@
 
 An independent model tester of that fix hung a run by reading one line and then waiting for its exit. An exception for readers that had read nothing in 5 s passed their results unread, so a kill skipped them.
 
-- **Cause.** When `watch` exits, a parent that is about to read looks just like one that is about to be killed. Whatever cursor it leaves is wrong for one of them. So the cursor must be written later.
-- **Fix.** No timer moves the cursor. After 5 s, later results wait in memory, and a run that ends leaves them and the cursor to a second process, which hands them out by the same rule. The reader sees the pipe end only once the cursor is saved. If that process is killed, results repeat.
+- **Cause.** When `watch` exits, a parent that is about to read looks just like one that is about to be killed. Whatever cursor it leaves is wrong for one of them.
+- **Fix.** For a reader that has read nothing in 5 s, results still go ahead, but the cursor passes them only when they are read or the run ends by itself. Reading one byte ends that exception: before, a long first
+  result used up the 5 s. Fixed intervals have it too, since their parents hung.
 - **Found on the way.** Ctrl-C on a pipeline lost the result in hand if nothing was unread, as on a live feed. At a signal, `watch` now waits a second to see whether the reader leaves.
-- **Tests.** `a_parent_that_awaits_the_end_is_not_waited_for_and_misses_nothing`, and the tests of a paused reader and of a signal beside it. The first replaces the expected failure and the test of a parent that read nothing, and has both as cases.
-- **Rejected.** Letting any pause of 5 s pass the results was built and undone, since it skipped a slow reader's. Leaving the cursor at what was read, with no second process, gives a parent that waits and then reads the same results for ever. Writing all results at once lets a slow reader buffer them, and lose them at a kill.
-- **Cost.** A stop by signal takes a second longer beside a pipe. A parent that closes the pipe when the process exits, as Java's does, must read first.
+- **Tests.** `a_reader_that_has_read_nothing_and_leaves_before_the_end_misses_nothing`, the two of parents beside it, and that of a signal.
+- **Built and undone.** A second process that outlived `watch` and handed out the rest. It ended both the skip and the hang, but another independent model tester showed what it broke with no fault at all. Its results
+  landed after the output of later commands, so that one symbol's counts stood under another's heading. It held the cursor against the next run. And in a container it died with `watch`, which had exited with 0 after
+  one result of five. Letting any pause of 5 s pass the results was undone too, since it skipped a slow reader's.
+- **Rejected.** Leaving the cursor at what was read gives a parent that waits and then reads the same results for ever. A pipe in packet mode would give one result a read, but drops what a small read leaves.
+- **Cost.** A stop by signal takes a second longer beside a pipe, and repeats a result that stays unread for that second.
 
 ## A pipe that is a socket
 
@@ -28,4 +32,11 @@ An independent model tester of subscribers lost 47 results to a Node parent, who
 
 `head -n 1` reads one result and closes the pipe. So does a reader that fails on that result, and the pipe shows no difference. Passing it would lose one result at each restart of a failing reader, so it comes again. That is an expected failure, and `--count` avoids it.
 
-If both are killed outright, the reader can lose the result that it has read. No file of the writer can know whether it was stored.
+A reader that has read nothing, and leaves after the run has ended, skips its results as in 0.2.0. A parent that begins to read and then waits for the end hangs. Each has an expected failure.
+
+The reader can lose the result that it has read if both are killed outright, as by a terminal's hang-up, or if it is interrupted and keeps the pipe open. No file of the writer can know whether it was stored.
+
+## A FIFO's next reader
+
+The same tester got `#torn` as the first line of every later run, after one reader had left during a result of over 1 MiB. The note of a torn line stayed, although that line had gone with its reader.
+A write that fails for a closed pipe now clears it. The test of long results has the case.

@@ -242,6 +242,11 @@ impl Cursor {
         self.queries.get(&query).map(|entry| entry.text.as_str())
     }
 
+    /// Whether every query is over a fixed interval.
+    pub fn is_finite(&self) -> bool {
+        self.queries.values().all(|entry| entry.is_once)
+    }
+
     /// Whether a query is over a fixed interval, and has had its result.
     pub fn is_answered(&self, query: usize) -> bool {
         let is_past =

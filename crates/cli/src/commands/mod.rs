@@ -22,8 +22,6 @@ mod up;
 mod verify;
 mod watch;
 
-use self::watch::hand_out;
-
 macro_rules! commands {
     ($($variant:ident => $module:ident,)*) => {
         #[derive(clap::Subcommand)]
@@ -64,5 +62,4 @@ commands! {
     Backup => backup,
     Restore => restore,
     Liar => liar,
-    HandOut => hand_out,
 }

@@ -5,7 +5,7 @@ use std::io::{BufRead, BufReader, Read, Write};
 use std::os::fd::OwnedFd;
 use std::os::unix::fs::symlink;
 use std::os::unix::net::UnixStream;
-use std::process::{Command, Stdio};
+use std::process::{Child, Command, Stdio};
 use std::thread;
 use std::time::Duration;
 
@@ -232,16 +232,31 @@ fn a_long_result_comes_whole_after_a_kill_into_the_pipe_that_was_getting_it() {
         let flags =
             ["watch", "--feed", "feed.toml", "--json", "--count", "1", "--from", &from, "--cursor", &place];
         let (reader, writer) = std::io::pipe().unwrap();
-        let start = |writer| command(network.dir(), &flags).arg(&query).stdout(writer).spawn().unwrap();
-        let mut first = start(writer.try_clone().unwrap());
+        let start =
+            |writer: OwnedFd| command(network.dir(), &flags).arg(&query).stdout(writer).spawn().unwrap();
+        let mut first = start(writer.try_clone().unwrap().into());
         wait_until("it is printing", || rustix::io::ioctl_fionread(&reader).unwrap() > 32_000);
         first.kill().and_then(|()| first.wait()).unwrap();
-        let mut second = start(writer);
+        let mut second = start(writer.into());
         let text = std::io::read_to_string(reader).unwrap();
         assert!(second.wait().unwrap().success());
         let events = Vec::from_iter(text.lines().filter_map(|line| serde_json::from_str(line).ok()));
         assert_eq!(results(&events, 0).last().unwrap()["size"], size);
         assert_eq!(text.lines().count() - events.len(), torn_lines);
+
+        let fifo = network.dir().join(format!("fifo-{size}"));
+        assert!(Command::new("mkfifo").arg(&fifo).status().unwrap().success());
+        fs::remove_file(network.dir().join(&place)).unwrap();
+        for is_read in [false, true] {
+            let both = File::options().read(true).write(true).open(&fifo).unwrap();
+            let (reader, mut child) =
+                (File::open(&fifo).unwrap(), start(File::create(&fifo).unwrap().into()));
+            drop(both);
+            wait_until("it is printing", || rustix::io::ioctl_fionread(&reader).unwrap() > 32_000);
+            let text = Some(reader).filter(|_| is_read).map(|it| std::io::read_to_string(it).unwrap());
+            assert!(child.wait().unwrap().success());
+            assert!(text.is_none_or(|text| text.starts_with('{')), "a new reader is told of a torn line");
+        }
     }
 }
 
@@ -263,57 +278,102 @@ fn known_issue_a_reader_that_leaves_after_one_result_never_gets_the_next() {
     assert!(first_epoch() != first_epoch(), "it comes again");
 }
 
-/// Each parent pauses for good after some lines of a run of two results a query, and awaits its end. It then reads more
-/// lines, and leaves. A second run must go on from there.
-#[test]
-fn a_parent_that_awaits_the_end_is_not_waited_for_and_misses_nothing() {
-    let network = traded();
-    let parent = |name: &str, before: usize, after: usize| {
-        let flags = ["--json", "--cursor", name, "--count", "2"];
-        let mut child = watch(&network, &flags).stdout(Stdio::piped()).spawn().unwrap();
-        let mut lines = BufReader::new(child.stdout.take().unwrap()).lines().map(|line| line.unwrap() + "\n");
-        let mut kept = Vec::from_iter(lines.by_ref().take(before));
-        wait_until("it ends", || child.try_wait().unwrap().is_some());
-        assert!(child.wait().unwrap().success());
-        kept.extend(lines.take(after));
-        if after == usize::MAX {
-            assert_eq!(kept.concat().matches(r#""event":"result""#).count(), 2 * QUERIES.len());
-        } else {
-            // A reader that leaves may lose the result that it has in hand.
-            kept.pop();
-        }
-        let second = watch(&network, &flags).output().unwrap();
-        assert!(second.status.success());
-        assert_each_once(&(kept.concat() + str::from_utf8(&second.stdout).unwrap()));
-    };
-    thread::scope(|scope| {
-        for (before, after) in [(0, 0), (0, 2), (1, 2), (0, usize::MAX), (1, usize::MAX)] {
-            scope.spawn(move || parent(&format!("place-{before}-{after}"), before, after));
-        }
-    });
+/// A run of two results a query, and the lines of its pipe.
+fn counted(network: &Network) -> (Child, impl Iterator<Item = String> + use<>) {
+    let mut child = watch(network, &["--json", "--cursor", "place", "--count", "2"]);
+    let mut child = child.stdout(Stdio::piped()).spawn().unwrap();
+    let lines = BufReader::new(child.stdout.take().unwrap()).lines();
+    (child, lines.map(|line| line.unwrap() + "\n"))
+}
+
+fn next_run(network: &Network) -> String {
+    let (mut child, lines) = counted(network);
+    let text = lines.collect();
+    assert!(child.wait().unwrap().success());
+    text
 }
 
 #[test]
-fn results_that_wait_for_a_paused_reader_are_not_fresh_and_come_as_soon_as_it_reads_on() {
+fn a_parent_that_reads_only_after_the_end_has_every_result_by_then() {
+    let network = traded();
+    let (mut child, lines) = counted(&network);
+    wait_until("it ends", || child.try_wait().unwrap().is_some());
+    // No process is left that holds the cursor, or has more to write.
+    let second = next_run(&network);
+    let first: String = lines.collect();
+    assert_eq!(first.matches(r#""event":"result""#).count(), 2 * QUERIES.len());
+    assert_each_once(&(first + &second));
+}
+
+#[test]
+fn so_has_the_parent_of_a_fixed_interval() {
     let network = Network::start(1);
-    let flags =
-        ["watch", "--feed", "feed.toml", "--json", "--cursor", "place", "--record", "proofs", QUERIES[0]];
+    let feed = network.feed_file().feed;
+    let [start, end] =
+        [0, 1].map(|at| jiff::Timestamp::from_nanosecond(feed.end_ns(Epoch(at)).into()).unwrap());
+    let query = format!("SELECT count FROM trades DURING '{start}' TO '{end}'");
+    let flags = ["watch", "--feed", "feed.toml", "--json", "--cursor", "place", &query];
     let mut child = command(network.dir(), &flags).stdout(Stdio::piped()).spawn().unwrap();
-    let mut reader = BufReader::new(child.stdout.take().unwrap());
-    wait_until("a result is printed", || rustix::io::ioctl_fionread(reader.get_ref()).unwrap() > 0);
-    let proven = || fs::metadata(network.dir().join("proofs")).unwrap().len();
-    let first = proven();
-    wait_until("more results have come", || proven() > first + 2000);
-    let events = (&mut reader).lines().map(|line| serde_json::from_str::<Value>(&line.unwrap()).unwrap());
-    let taken = Vec::from_iter(events.filter(|event| event["event"] == "result").take(10));
-    assert!(taken.windows(2).all(|pair| pair[1]["epoch"] == pair[0]["epoch"].as_u64().unwrap() + 1));
-    assert!(taken[1..].iter().all(|result| result["fresh"] == false));
+    wait_until("it ends", || child.try_wait().unwrap().is_some());
+    assert!(
+        str::from_utf8(&child.wait_with_output().unwrap().stdout).unwrap().contains(r#""event":"result""#)
+    );
+}
+
+#[test]
+fn a_reader_that_has_read_nothing_and_leaves_before_the_end_misses_nothing() {
+    let network = traded();
+    let flags = ["--json", "--cursor", "place", "--count", "1000"];
+    let mut child = watch(&network, &flags).stdout(Stdio::piped()).spawn().unwrap();
+    let reader = child.stdout.take().unwrap();
+    wait_until("it has stopped waiting", || rustix::io::ioctl_fionread(&reader).unwrap() > 30_000);
     drop(reader);
     assert!(child.wait().unwrap().success());
+    assert_each_once(&next_run(&network));
+}
 
-    let again = network.run(&[&flags[..], &["--count", "1"]].concat()).succeeds().events();
-    assert_eq!(results(&again, 0)[0]["epoch"], taken[9]["epoch"]);
-    network.run(&["verify", "--feed", "feed.toml", "proofs"]).succeeds();
+/// One that was about to read looks the same.
+#[test]
+#[should_panic = "they are skipped"]
+fn known_issue_nor_does_one_that_leaves_after_the_end() {
+    let network = traded();
+    let (mut child, lines) = counted(&network);
+    wait_until("it ends", || child.try_wait().unwrap().is_some());
+    drop(lines);
+    let events = Vec::from_iter(next_run(&network).lines().map(|line| serde_json::from_str(line).unwrap()));
+    assert!(results(&events, 0)[0]["epoch"] == 0, "they are skipped");
+}
+
+/// It may as well be about to leave.
+#[test]
+#[should_panic = "it comes twice"]
+fn known_issue_a_stop_repeats_nothing_to_a_busy_reader_that_stays() {
+    let network = traded();
+    let flags = ["watch", "--feed", "feed.toml", "--json", "--from", "0", "--cursor", "place", QUERIES[0]];
+    let child = command(network.dir(), &flags).stdout(Stdio::piped()).spawn();
+    let (mut child, mut first) = (child.unwrap(), String::new());
+    let mut reader = child.stdout.take().unwrap();
+    wait_until("a result is printed", || rustix::io::ioctl_fionread(&reader).unwrap() > 0);
+    kill_process(Pid::from_child(&child), Signal::TERM).unwrap();
+    child.wait().unwrap();
+    reader.read_to_string(&mut first).unwrap();
+    assert!(first.contains(r#""epoch":0"#));
+    let second = network.run(&[&flags[..], &["--count", "1"]].concat()).succeeds().events();
+    assert!(results(&second, 0)[0]["epoch"] != 0, "it comes twice");
+}
+
+/// It looks just like a slow reader, whose results must not be passed over. A part of a line counts.
+#[test]
+#[should_panic = "it waits for its reader"]
+fn known_issue_a_parent_that_begins_to_read_and_then_awaits_the_end_is_waited_for() {
+    let network = traded();
+    let mut child = watch(&network, &["--json", "--cursor", "place", "--count", "2"]);
+    let mut child = child.stdout(Stdio::piped()).spawn().unwrap();
+    child.stdout.as_mut().unwrap().read_exact(&mut [0]).unwrap();
+    thread::sleep(Duration::from_secs(7));
+    let has_ended = child.try_wait().unwrap().is_some();
+    assert!(child.wait_with_output().unwrap().status.success());
+    assert!(has_ended, "it waits for its reader");
 }
 
 #[test]

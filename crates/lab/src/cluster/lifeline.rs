@@ -16,11 +16,6 @@ pub fn attach(command: &mut Command) -> &mut Command {
     command.env(VARIABLE, "1").stdin(Stdio::piped())
 }
 
-/// Lets a `tickproof` command outlast this process, even if this one is attached.
-pub fn detach(command: &mut Command) -> &mut Command {
-    command.env_remove(VARIABLE)
-}
-
 /// Waits for an attached child to end by itself. `Child::wait` alone would close the lifeline first.
 pub fn wait(child: &mut Child) -> io::Result<ExitStatus> {
     let _lifeline = child.stdin.take();

@@ -4,9 +4,9 @@
 //! says from where to read it back. Anywhere else the cursor follows each result by one write, which for a pipe waits
 //! until the result has been read.
 
-use std::io;
 use std::path::Path;
 use std::time::{Duration, Instant};
+use std::{io, mem};
 
 use anyhow::{Context, Result, bail};
 use tickproof_client::{Cursor, CursorError, CursorFile, Epoch, Feed, RecordFile};
@@ -38,10 +38,10 @@ pub struct Bookmark {
 
 impl Bookmark {
     /// Changes no file, but creates a missing one.
-    pub fn open(path: &Path, feed: &Feed, queries: &[String]) -> Result<Self> {
+    pub fn open(path: &Path, feed: &Feed, queries: &[String], is_counted: bool) -> Result<Self> {
         let refuse = |error: CursorError| BadInput(format!("--cursor {}: {error}", path.display()));
         let file = CursorFile::read(path, feed).map_err(refuse)?;
-        file.cursor().follow(queries).map_err(refuse)?;
+        let ends_by_itself = file.cursor().follow(queries).map_err(refuse)?.is_finite() || is_counted;
         let output = match OutputFile::open() {
             Err(error) if error.kind() == io::ErrorKind::ResourceBusy => {
                 bail!(BadInput(format!("standard output's file: {error}")))
@@ -54,7 +54,7 @@ impl Bookmark {
         Ok(Self {
             file,
             output,
-            pipe: Pipe::open(),
+            pipe: Pipe::open(ends_by_itself),
             writer: Writer::with_cursor(path),
             mark_at: Instant::now(),
             unmarked: false,
@@ -106,13 +106,6 @@ impl Bookmark {
         Ok(())
     }
 
-    /// Goes on with the `pipe` that another process's [`Self::close`] has left.
-    pub fn take_over(&mut self, queries: &[String], pipe: Pipe) -> Result<()> {
-        *self.file.cursor_mut() = self.cursor().follow(queries)?;
-        self.pipe = Some(pipe);
-        self.mark().context(UNSAVED)
-    }
-
     /// See [`CursorFile::anchor`].
     pub fn anchor(&mut self, query: usize, first: Epoch) -> Result<()> {
         self.unmarked |= self.output.is_some() && self.cursor().next_epoch(query).is_none();
@@ -139,13 +132,13 @@ impl Bookmark {
         self.file.keep_up(lowest_serial).context(UNSAVED)
     }
 
-    /// Prints an event, and moves to the place `after` a result. Into a pipe, both wait for [the reader](Self::follow_reader).
-    pub fn print(&mut self, text: Vec<u8>, after: Option<Step>, lowest_serial: u32) -> Result<()> {
+    /// Prints an event, and moves to the place `after` a result. In a pipe, the move waits for [the reader](Self::follow_reader).
+    pub fn print(&mut self, text: &[u8], after: Option<Step>, lowest_serial: u32) -> Result<()> {
         if let Some(pipe) = &mut self.pipe {
             pipe.push(text, after, &mut self.file)?;
             return self.keep_up(lowest_serial);
         }
-        output::print(&text)?;
+        output::print(text)?;
         let Some((query, place)) = after else { return Ok(()) };
         self.printing.previous = self.printing.checksum;
         self.output.iter_mut().for_each(|output| output.count(text.len()));
@@ -156,64 +149,55 @@ impl Bookmark {
         Ok(())
     }
 
-    /// Whether the reader of a pipe has yet to take a result, so that the next would have to wait.
-    pub fn is_reader_behind(&self) -> bool {
-        self.pipe.as_ref().is_some_and(|pipe| pipe.unread.is_some())
-    }
-
-    /// Call between events. Gives the reader of a pipe all that waits for it, and moves past each result that it takes.
-    /// It returns early if one is unread at its `deadline`. Cancelling loses nothing.
-    pub async fn follow_reader(&mut self, deadline: impl Fn(&Pipe) -> Option<Instant>) -> Result<()> {
-        while self.pass_if_read(self.pipe.as_ref().and_then(&deadline)).await? {
-            self.pipe.iter_mut().try_for_each(|pipe| pipe.refill(&mut self.file))?;
+    /// Call between events. Moves past what is in a pipe, if it is read by the `deadline`. Cancelling loses nothing.
+    pub async fn follow_reader(&mut self, deadline: Option<Instant>) -> Result<()> {
+        if let Some(pipe) = self.pipe.as_mut().filter(|pipe| !pipe.unread.is_empty())
+            && pipe.is_drained(deadline).await?
+        {
+            let before = |(query, _): &Step| (*query, self.file.cursor().place(*query));
+            pipe.in_hand = pipe.unread.iter().map(before).collect();
+            let read = mem::take(&mut pipe.unread);
+            self.move_to(read)?;
         }
         Ok(())
     }
 
-    /// Moves past the result in the pipe, if there is one and it is read by the `deadline`. Returns whether it did.
-    async fn pass_if_read(&mut self, deadline: Option<Instant>) -> Result<bool> {
-        if let Some(pipe) = &mut self.pipe
-            && let Some((query, place)) = pipe.unread
-            && pipe.is_drained(deadline).await?
-        {
-            (pipe.unread, pipe.in_hand) = (None, Some((query, self.file.cursor().place(query))));
-            self.file.advance(query, place, 0).context(UNSAVED)?;
-            return Ok(true);
-        }
-        Ok(false)
+    fn move_to(&mut self, places: Vec<Step>) -> Result<()> {
+        places.into_iter().try_for_each(|(query, place)| self.file.advance(query, place, 0)).context(UNSAVED)
     }
 
     /// Call with how a run has ended, which is passed on: whether it was `interrupted`, or its error.
     ///
     /// A signal may be ending the reader of a pipe too, which gets a moment to read on or to leave. One that has left may
-    /// not have dealt with the last result that it read, so that will come again.
+    /// not have dealt with the last result that it read, so that will come again. What is unread at the run's own end is
+    /// left to a reader that waits for it.
     pub async fn part_from_reader(&mut self, interrupted: Result<bool>) -> Result<bool> {
         let has_left = match &interrupted {
             Ok(true) if self.pipe.is_some() => {
                 let deadline = Instant::now() + LAST_READ;
-                match self.pass_if_read(Some(deadline)).await {
+                match self.follow_reader(Some(deadline)).await {
                     Err(error) if !output::was_closed(&error) => return Err(error),
                     _ => pipe::reader_leaves_within(deadline.saturating_duration_since(Instant::now()))?,
                 }
             }
             outcome => outcome.as_ref().is_err_and(output::was_closed),
         };
-        if has_left && let Some((query, place)) = self.pipe.take().and_then(|pipe| pipe.in_hand) {
-            self.file.advance(query, place, 0).context(UNSAVED)?;
+        match self.pipe.take() {
+            Some(pipe) if has_left => self.move_to(pipe.in_hand)?,
+            Some(pipe) if matches!(interrupted, Ok(false)) => self.move_to(pipe.unread)?,
+            _ => {}
         }
         interrupted
     }
 
-    /// After a clean end the cursor stands alone, and the output may be moved or changed. Returns a pipe whose reader is
-    /// behind.
-    pub fn close(mut self) -> Result<Option<Pipe>> {
+    /// After a clean end the cursor stands alone, and the output may be moved or changed.
+    pub fn close(mut self) -> Result<()> {
         self.output
             .iter_mut()
             .try_for_each(|output| output.mark(self.file.cursor()).map(drop))
             .context(UNSAVED)?;
         self.file.cursor_mut().printing = None;
-        self.file.save(None).context(UNSAVED)?;
-        Ok(self.pipe.filter(|pipe| pipe.unread.is_some()))
+        self.file.save(None).context(UNSAVED)
     }
 
     fn mark(&mut self) -> io::Result<()> {

@@ -2,7 +2,6 @@
 
 mod bookmark;
 mod display;
-pub mod hand_out;
 mod pipe;
 mod printed;
 mod tail;
@@ -17,12 +16,11 @@ use std::task::Poll;
 
 use anyhow::{Context, Result, bail};
 use futures_util::StreamExt;
-use tickproof_client::{Client, Cursor, Epoch, Event, Feed, First, RecordFile, Start, start_of};
+use tickproof_client::{Client, Cursor, Epoch, Event, First, RecordFile, Start, start_of};
 
 use self::bookmark::Bookmark;
 use self::display::Display;
-use self::hand_out::Rest;
-use self::pipe::{Pipe, Step};
+use self::pipe::Step;
 use crate::connect::{self, UNRECORDED, start_recording};
 use crate::exit::{BadInput, Interrupted, bad_input};
 use crate::{output, signals};
@@ -67,7 +65,6 @@ fn kept_result(text: &str) -> Result<(usize, Epoch), &'static str> {
 }
 
 struct Watch {
-    feed: Feed,
     client: Client,
     display: Display,
     /// The place after the last result, with or without a file for it.
@@ -94,12 +91,8 @@ pub async fn run(args: Args) -> Result<()> {
     }
     let interrupted = interrupted?;
     watch.display.refresh()?;
-    watch.record.take().as_ref().map(RecordFile::sync).transpose().context(UNRECORDED)?;
-    let unread = watch.bookmark.map(Bookmark::close).transpose()?.flatten();
-    if let Some((pipe, cursor)) = unread.zip(args.cursor.as_ref()).filter(|_| !interrupted) {
-        let rest = Rest { feed: watch.feed, queries: args.queries.clone(), pipe };
-        hand_out::start(cursor, &rest).context("cannot leave the unread results to another process")?;
-    }
+    watch.record.as_ref().map(RecordFile::sync).transpose().context(UNRECORDED)?;
+    watch.bookmark.map(Bookmark::close).transpose()?;
     if watch.ended > 0 {
         bail!("no relay would serve {} of the {} queries", watch.ended, args.queries.len());
     }
@@ -108,22 +101,15 @@ pub async fn run(args: Args) -> Result<()> {
 
 /// The next event. The client wakes at least twice a second meanwhile, and the cursor keeps up each time.
 async fn next(client: &mut Client, bookmark: &mut Option<Bookmark>) -> Result<Option<Event>> {
-    loop {
-        if let Some(bookmark) = bookmark {
-            bookmark.follow_reader(Pipe::patient_until).await?;
-        }
-        let is_reader_behind = bookmark.as_ref().is_some_and(Bookmark::is_reader_behind);
-        let event = poll_fn(|context| {
-            let event = client.poll_next_unpin(context);
-            bookmark.iter_mut().try_for_each(|bookmark| bookmark.keep_up(client.lowest_serial()))?;
-            Poll::map(event, Ok)
-        });
-        tokio::select! {
-            biased;
-            event = event => return event,
-            () = tokio::time::sleep(pipe::LONGEST_PAUSE), if is_reader_behind => {}
-        }
+    if let Some(bookmark) = bookmark {
+        bookmark.follow_reader(None).await?;
     }
+    poll_fn(|context| {
+        let event = client.poll_next_unpin(context);
+        bookmark.iter_mut().try_for_each(|bookmark| bookmark.keep_up(client.lowest_serial()))?;
+        Poll::map(event, Ok)
+    })
+    .await
 }
 
 impl Watch {
@@ -136,7 +122,7 @@ impl Watch {
         }
         let from = args.from.map_or(Ok(Start::Now), |from| start_of(from, &file.feed));
         let from = from.map_err(|error| BadInput(format!("--from: {error}")))?;
-        let open = |path| Bookmark::open(path, &file.feed, &args.queries);
+        let open = |path| Bookmark::open(path, &file.feed, &args.queries, args.count.is_some());
         let mut bookmark = args.cursor.as_deref().map(open).transpose()?;
         file.lowest_serial =
             file.lowest_serial.max(bookmark.as_ref().map_or(0, |at| at.cursor().lowest_serial()));
@@ -174,7 +160,7 @@ impl Watch {
             }
         }
         let owed = vec![args.count.map_or(u64::MAX, NonZeroU64::get); args.queries.len()];
-        Ok(Self { feed: file.feed, client, display, cursor, bookmark, record, owed, ended: 0 })
+        Ok(Self { client, display, cursor, bookmark, record, owed, ended: 0 })
     }
 
     /// Delivers events until there are no more, or it is `stopped`. Returns whether it was.
@@ -193,12 +179,8 @@ impl Watch {
     }
 
     /// A result's proof is written before it, and the cursor moves after it. So a kill at any line skips nothing.
-    fn deliver(&mut self, mut event: Event) -> Result<()> {
+    fn deliver(&mut self, event: Event) -> Result<()> {
         self.account(&event);
-        if let Event::Result { fresh, .. } = &mut event {
-            // Nothing says for how long it will wait.
-            *fresh &= !self.bookmark.as_ref().is_some_and(Bookmark::is_reader_behind);
-        }
         match &event {
             Event::Started { query, first } => {
                 self.bookmark.iter_mut().try_for_each(|bookmark| bookmark.anchor(query.0 as usize, *first))
@@ -218,19 +200,19 @@ impl Watch {
                 if self.owed[query] == 0 || self.cursor.is_answered(query) {
                     self.display.finish(query);
                 }
-                self.print(text, Some((query, after)))
+                self.print(&text, Some((query, after)))
             }
             _ => {
                 let text = self.display.show(event, None, &self.client, |_| Ok(()))?;
-                self.print(text, None)
+                self.print(&text, None)
             }
         }
     }
 
-    fn print(&mut self, text: Vec<u8>, after: Option<Step>) -> Result<()> {
+    fn print(&mut self, text: &[u8], after: Option<Step>) -> Result<()> {
         match &mut self.bookmark {
             Some(bookmark) => bookmark.print(text, after, self.client.lowest_serial()),
-            None => Ok(output::print(&text)?),
+            None => Ok(output::print(text)?),
         }
     }
 

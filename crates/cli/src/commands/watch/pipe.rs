@@ -1,20 +1,18 @@
 //! Standard output as a pipe, whose content dies with its reader. Node makes its pipes of Unix sockets.
 //!
 //! So a result counts as delivered only once it has been read. They go one at a time, since a reader's own buffer would
-//! take in many that it is yet to deal with. Behind a reader that has paused, the next ones wait here.
+//! take in many that it is yet to deal with.
 
-use std::collections::VecDeque;
 use std::os::fd::AsFd;
 use std::os::unix::net::UnixStream;
 use std::time::{Duration, Instant};
-use std::{io, thread};
+use std::{io, mem, thread};
 
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::fs::{FileType, fstat};
 use rustix::io::{ioctl_fionread, retry_on_intr};
 use rustix::ioctl::{Getter, Opcode, ioctl};
 use rustix::pipe::{fcntl_getpipe_size, fcntl_setpipe_size};
-use serde::{Deserialize, Serialize};
 use tickproof_client::{CursorFile, Place};
 
 use super::printed::Printing;
@@ -23,11 +21,11 @@ use crate::output;
 
 /// Nothing announces that a pipe has become empty. A reader that was waiting needs less than this.
 const SPIN: Duration = Duration::from_micros(200);
-pub const LONGEST_PAUSE: Duration = Duration::from_millis(10);
+const LONGEST_PAUSE: Duration = Duration::from_millis(10);
 
-/// A reader that leaves a result unread for this long may be waiting for the run's end.
+/// A reader that has read nothing of a run that ends by itself, for this long, may be waiting for that end.
 const PATIENCE: Duration = Duration::from_secs(5);
-/// What Linux lets a user's pipe hold. No more events are taken once as much waits.
+/// What Linux lets a user's pipe hold.
 const LARGEST_PIPE_BYTES: usize = 1 << 20;
 /// Room for the short events that may be unread before a result. Any pipe has as much again.
 const SPARE_BYTES: usize = 32 << 10;
@@ -35,32 +33,35 @@ const SPARE_BYTES: usize = 32 << 10;
 /// A query's number, and a place of that query.
 pub type Step = (usize, Place);
 
-#[derive(Default, Serialize, Deserialize)]
 pub struct Pipe {
     is_socket: bool,
     /// Tells it from other pipes.
     identity: u64,
-    /// The events that are yet to enter the pipe, and for each result the place after it.
-    waiting: VecDeque<(Vec<u8>, Option<Step>)>,
-    waiting_bytes: usize,
-    /// The place after the result that is in the pipe.
-    pub unread: Option<Step>,
-    /// When that result was written, unless another process wrote it.
-    #[serde(skip)]
-    written_at: Option<Instant>,
-    /// The place before the result that was read last.
-    pub in_hand: Option<Step>,
+    /// The places after the results that are in the pipe. There are several only once [`PATIENCE`] has run out.
+    pub unread: Vec<Step>,
+    /// The places before the results that were read last.
+    pub in_hand: Vec<Step>,
+    /// Only in a run that ends by itself, and until the reader begins.
+    untouched: Option<Untouched>,
+}
+
+struct Untouched {
+    /// The least that the pipe holds if nothing has been read.
+    bytes: usize,
+    /// When the first result was written.
+    since: Option<Instant>,
 }
 
 impl Pipe {
     /// `None` unless standard output is a pipe.
-    pub fn open() -> Option<Self> {
+    pub fn open(ends_by_itself: bool) -> Option<Self> {
         let socket = UnixStream::from(io::stdout().as_fd().try_clone_to_owned().ok()?);
         let is_socket = socket.local_addr().is_ok();
         let stat = fstat(io::stdout()).ok()?;
         let identity = checksum(format!("{} {}", stat.st_dev, stat.st_ino).as_bytes());
+        let untouched = ends_by_itself.then_some(Untouched { bytes: 0, since: None });
         let is_pipe = is_socket || FileType::from_raw_mode(stat.st_mode).is_fifo();
-        is_pipe.then(|| Self { is_socket, identity, ..Self::default() })
+        is_pipe.then_some(Self { is_socket, identity, unread: Vec::new(), in_hand: Vec::new(), untouched })
     }
 
     /// Ends any line that the last run left open in this very pipe, so that no reader takes it for a whole one.
@@ -69,21 +70,13 @@ impl Pipe {
         if is_torn { outln!("#torn") } else { Ok(()) }
     }
 
-    /// Writes an event as soon as every result before it has been read.
-    pub fn push(&mut self, text: Vec<u8>, after: Option<Step>, place: &mut CursorFile) -> io::Result<()> {
-        self.waiting_bytes += text.len();
-        self.waiting.push_back((text, after));
-        self.refill(place)
-    }
-
-    /// Writes waiting events until a result is unread.
-    pub fn refill(&mut self, place: &mut CursorFile) -> io::Result<()> {
-        while self.unread.is_none()
-            && let Some((text, after)) = self.waiting.pop_front()
-        {
-            self.waiting_bytes -= text.len();
-            self.write(&text, place)?;
-            (self.unread, self.written_at) = (after, Some(Instant::now()));
+    /// Writes an event, which for a result comes with the place `after` it.
+    pub fn push(&mut self, text: &[u8], after: Option<Step>, place: &mut CursorFile) -> io::Result<()> {
+        self.write(text, place)?;
+        self.unread.extend(after);
+        if let Some(untouched) = &mut self.untouched {
+            untouched.bytes += text.len();
+            untouched.since = untouched.since.or(after.map(|_| Instant::now()));
         }
         Ok(())
     }
@@ -97,28 +90,32 @@ impl Pipe {
             return output::print(text);
         }
         place.note_printing(Printing { checksum: self.identity, ..Printing::default() }.into())?;
-        output::print(text)?;
-        place.note_printing(Printing::default().into())
+        let printed = output::print(text);
+        // A FIFO's next reader has seen nothing of what the last one left.
+        if printed.as_ref().err().is_none_or(|error| error.kind() == io::ErrorKind::BrokenPipe) {
+            place.note_printing(Printing::default().into())?;
+        }
+        printed
     }
 
-    /// From when the run is to go on although the reader has not.
-    pub fn patient_until(&self) -> Option<Instant> {
-        self.written_at.filter(|_| self.waiting_bytes < LARGEST_PIPE_BYTES).map(|at| at + PATIENCE)
-    }
-
-    /// Whether all that is in the pipe is read by the `deadline`. Fails as a write does, if the reader leaves before that.
-    pub async fn is_drained(&self, deadline: Option<Instant>) -> io::Result<bool> {
+    /// Whether all that is in the pipe is read by the `deadline`, and within any [`PATIENCE`].
+    /// Fails as a write does, if the reader leaves before that.
+    pub async fn is_drained(&mut self, deadline: Option<Instant>) -> io::Result<bool> {
         let began = Instant::now();
         loop {
             let waited = began.elapsed();
             let is_late = deadline.is_some_and(|deadline| began + waited >= deadline);
             let pause = if waited < SPIN || is_late { Duration::ZERO } else { LONGEST_PAUSE.min(waited / 4) };
             let has_left = reader_leaves_within(pause)?;
-            if self.is_all_read()? {
+            let queued = self.queued_bytes()?;
+            self.untouched.take_if(|untouched| queued < mem::replace(&mut untouched.bytes, queued));
+            let since = self.untouched.as_ref().and_then(|untouched| untouched.since);
+            // A socket's reader that leaves empties the queue too. If it held anything, an error is raised first.
+            if queued == 0 && !(self.is_socket && trouble_within(Duration::ZERO)?.contains(PollFlags::ERR)) {
                 return Ok(true);
             } else if has_left {
                 return Err(output::closed());
-            } else if is_late {
+            } else if is_late || since.is_some_and(|since| since.elapsed() >= PATIENCE) {
                 return Ok(false);
             } else if pause.is_zero() {
                 thread::yield_now();
@@ -128,16 +125,16 @@ impl Pipe {
         }
     }
 
+    /// For a socket, that includes the kernel's overhead.
     #[allow(unsafe_code, reason = "no safe library asks for a socket's queue")]
-    fn is_all_read(&self) -> io::Result<bool> {
+    fn queued_bytes(&self) -> io::Result<usize> {
         if !self.is_socket {
-            return Ok(ioctl_fionread(io::stdout())? == 0);
+            return Ok(ioctl_fionread(io::stdout())? as usize);
         }
         // SAFETY: this request writes one integer.
         let queued =
             unsafe { ioctl(io::stdout(), Getter::<{ libc::TIOCOUTQ as Opcode }, libc::c_int>::new()) }?;
-        // A reader that leaves empties the queue too. If it held anything, an error is raised first.
-        Ok(queued == 0 && !trouble_within(Duration::ZERO)?.contains(PollFlags::ERR))
+        Ok(queued as usize)
     }
 }
 
