@@ -329,7 +329,9 @@ impl Subscriber {
         } else {
             self.search.note_answered();
         }
-        if query.is_none() && refusal == Refusal::Busy && role == Role::Candidate {
+        if query.is_some() {
+            self.search.note_declined();
+        } else if refusal == Refusal::Busy && role == Role::Candidate {
             self.search.note_no_seat(now);
         }
         let said = format!("it refused: {reason}");

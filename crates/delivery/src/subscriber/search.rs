@@ -47,6 +47,8 @@ pub(super) struct Search {
     /// Relays that have said that their link or processor is full, and whether so many have that all may be.
     full_relays: u8,
     is_crowded: bool,
+    /// The last step in which a relay refused a query, and how many steps have had such an answer.
+    declined: (u32, u32),
     /// Without a home, when to take one.
     pub not_before: Nanos,
     /// Limits a search that goes on and on.
@@ -73,6 +75,12 @@ impl Search {
 
     pub fn note_answered(&mut self) {
         self.is_answered = true;
+    }
+
+    /// Notes that a relay has refused a query.
+    pub fn note_declined(&mut self) {
+        let (step, count) = self.declined;
+        self.declined = (self.steps, count + u32::from(step != self.steps));
     }
 
     /// Notes that a relay has no seat. Just after a silence, old connections hold the seats, and each subscriber that gets
@@ -399,8 +407,11 @@ impl Subscriber {
             };
             // Relays that a user has named may stand behind proxies, so they get an extra round by stream, the second.
             // If each has said that it is full, none does.
-            let is_named = self.relays.choice == Choice::InOrder;
-            let extra = if is_named && u32::from(search.full_relays) < search.steps { count } else { 0 };
+            let is_named =
+                self.relays.choice == Choice::InOrder && u32::from(search.full_relays) < search.steps;
+            // So does a short list if some refuse a query and others are silent, which no cut or crowd explains.
+            let is_split = count < 2 * FIRST_STEPS && (1..search.steps).contains(&search.declined.1);
+            let extra = if is_named || is_split { count } else { 0 };
             silence >= patience
                 || search.steps >= steps * (1 + search.stream_steps.saturating_sub(extra))
                 || (search.steps >= count && search.stream_steps < extra)

@@ -304,3 +304,17 @@ fn joiners_whom_their_only_relay_refuses_by_datagram_are_soon_back() {
     assert!(world.users[40..].iter().all(|user| user.was_refused_since(ms(0))), "the relay had room");
     assert_well(&world);
 }
+
+/// Its refusals are datagrams, so the search meets no silence.
+#[test]
+fn a_relay_that_refuses_a_query_hides_none_whose_firewall_drops_datagrams() {
+    for (relays, refusal) in [(2, Refusal::Busy), (3, Refusal::Busy), (2, Refusal::OverLimit)] {
+        let mut world = started(true, relays);
+        world.options.choice = Choice::Spread;
+        world.net.lines[0].impairment.request_loss = 1.0;
+        refuse(&mut world, 1..relays, Some((ANY, refusal)));
+        join(&mut world, 10, &[VWAP]);
+        world.run(8000);
+        assert_well(&world);
+    }
+}
