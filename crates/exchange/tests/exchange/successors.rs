@@ -122,6 +122,23 @@ fn restored_members_wait_for_one_that_their_backup_does_not_name_while_it_is_dow
 }
 
 #[test]
+#[should_panic(expected = "the members went on without the trades")]
+fn known_issue_they_do_not_if_no_relay_knows_of_it() {
+    let mut cluster = Cluster::start(3);
+    let backup = cluster.dir.path().join("backup");
+    cluster.runtime.block_on(cluster.operator().backup(&backup)).unwrap();
+    let first @ [a, b, _] = replace_a_follower(&mut cluster);
+    cluster.stream("after").publish(5);
+    cluster.kill(&[a, b, NEW]);
+    [a, b].into_iter().for_each(|id| cluster.wipe(id));
+    for id in first {
+        cluster.runtime.block_on(tickproof_exchange::restore(&cluster.node_file(id), &backup)).unwrap();
+        cluster.restart(id);
+    }
+    assert_waits_for_the_new_member(&cluster, a);
+}
+
+#[test]
 fn if_they_hear_of_it_late_it_keeps_its_log_until_they_are_restored_again() {
     let (mut scene, first @ [a, b, _]) = lose_all_but_the_new_member();
     scene.restore(&first);
