@@ -17,3 +17,5 @@ An independent model tester of the publishing fixes found it. A finished or move
 **Grown files and shared refs.** An independent model tester of publishing doubled two more kinds of file. A short export that lists its newest trade first was not known once it had more than doubled. The new file is now read once more, and every row is looked up among the samples. Without refs they must lie in one stretch of twice the old length and nowhere else, which chance does not do. And refs in whole seconds were ignored, since real trades repeat within a second. They now count if there are as many different ones as the square root of the rows, which times have and a desk's name has not. The tests are `a_short_export_with_its_newest_trade_first…` and `a_ref_that_many_trades_share…` in the same file. It costs `--resume` a pass over each new file.
 
 A short file with no refs is still repeated if an early row and an ignored column have both changed. Sampling its trades without that column would refuse honest days of a thin market, which only their times tell apart, so it was not built. `known_issue_a_short_file_is_repeated…` is expected to fail.
+
+Counting shared refs has a cost, which an independent model tester of honest files measured. With a broker as the ref, 27 of 60 new files of real trades were refused, against 7 before, and times of day do the same in a still market. Sampling such rows with their ignored columns would let a date tell them apart. It was not built, since a file whose ignored column was rewritten would then be repeated, where a refusal loses nothing. `samples::tests::known_issue_two_days…` is expected to fail.

@@ -219,6 +219,20 @@ mod tests {
     }
 
     #[test]
+    #[should_panic = "they are taken for one"]
+    fn known_issue_two_days_of_a_still_market_are_not_alike_although_their_refs_recur() {
+        let mut random = StdRng::seed_from_u64(0);
+        // Each of 400 minutes has 50 trades, of 10 kinds.
+        let mut day = || Vec::from_iter((0..20_000).map(|row| row / 50 * 10 + random.random_range(0..10)));
+        let (monday, tuesday) = (day(), day());
+        assert!(!resembles(&tuesday, &monday));
+        assert!(
+            !resembles_with(&tuesday, &monday, |trade| (trade / 10).to_string()),
+            "they are taken for one"
+        );
+    }
+
+    #[test]
     fn two_days_of_one_market_are_not_alike_however_few_different_trades_it_has() {
         let mut random = StdRng::seed_from_u64(0);
         for (kinds, rows) in
