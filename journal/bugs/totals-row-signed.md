@@ -14,3 +14,5 @@ An independent model tester of publishing found it. With `--symbol`, in a report
 
 **A footer.** A third tester signed `COPPER Total` below a blotter whose last trade was in tin, since a label was compared only with the last symbol. It is now compared with the first 4,096, and a row may also sum all the rows of its symbol. The same test has both.
  That tester also signed `TOTAL` at the end of a frame that was sent in pieces. A row may now sum all of a publisher's frames (`test_a_total_sums_the_earlier_pieces_of_its_frame_too`).
+
+A tester of honest files met the cost: a buyer called `Total Gas & Power` that repeats its symbol's one earlier lot is refused, as is `Total SA` below `SA`. Each has the very fields of a footer, so the refusal stays, and `--no-totals` lifts it.
