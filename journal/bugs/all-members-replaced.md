@@ -8,7 +8,7 @@
   upstreams that it has seen among the members, and also asks members that it was not given. It keeps them in `members.txt`.
 - **A relay that was away until all were replaced** can reach only other companies' relays, and a rival could name itself during an outage. So it takes only the exchange's signed [lineup](restore-ignores-unnamed-survivor.md), under a key no older than its newest head's.
   The leader brings that to listed relays, and one with no link asks a listed relay each second.
-  A tester found that the first version moved relays to the members for good when their one upstream, an own relay in no `node.toml`, restarted. A relay that has only ever been answered by such relays now ignores the lineup. One that first starts during that restart still turns to the members.
+  A tester found that the first version moved relays to the members for good when their one upstream, an own relay in no `node.toml`, restarted. A relay that has only ever been answered by such relays now ignores the lineup, and so does one whose new feed file names none of the members that it knew. One that first starts during that restart still turns to the members.
 - **Old nodes that still ran** held every relay, as an independent model tester of the exchange showed: they keep their links open, and their last lists name themselves. A relay without epochs now also asks the nodes on that list,
   and ends a link to one whose successor it knows. That tester also lost every relay by replacing an exchange's only member, which the lineup cures.
 - **Not taken.** Having the only member name its successor 5 s before it hands over, with relays asking every 2 s. That was written, and adds something only where no relay is listed.

@@ -62,7 +62,12 @@ pub(super) async fn keep(context: Arc<Context>, dir: PathBuf, follows_file: bool
     let Context { node, sources, .. } = &*context;
     let path = dir.join(if follows_file { "upstreams.txt" } else { "members.txt" });
     let mut known = Peers::parse(&std::fs::read_to_string(&path).unwrap_or_default());
-    if known.is_sound() {
+    let is_known =
+        |source: &Source| known.current.iter().chain(&known.members).any(|it| it == source.given());
+    if follows_file && !known.members.is_empty() && !sources.iter().any(is_known) {
+        // A new feed file names others, which may be the operator's own.
+        known = Peers { current: node.upstreams(), members: Vec::new() };
+    } else if known.is_sound() {
         adopt(&context, &known, follows_file);
     }
     for turn in 0.. {

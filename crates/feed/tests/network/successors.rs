@@ -102,3 +102,14 @@ fn no_member_stands_in_for_an_own_relay_that_only_the_feed_file_names() {
     Relay::of(&exchange, &[&nodes[0]]).passes(&exchange, 30);
     assert!(!stored().contains(&nodes[0]), "it has turned to the member");
 }
+
+#[test]
+fn nor_for_one_that_a_new_feed_file_names_before_it_runs() {
+    let exchange = Exchange::small(1);
+    let relay = Relay::start(&exchange.file, listener().0, TempDir::new().unwrap(), |_| {});
+    eventually("it has asked the member", || relay.dir().join("upstreams.txt").exists());
+    let file = FeedFile { upstreams: vec![listener().1], ..exchange.file.clone() };
+    let relay = Relay::start(&file, listener().0, relay.stop(), |_| {});
+    Relay::of(&exchange, &[&exchange.file.upstreams[0]]).passes(&exchange, 25);
+    assert!(relay.seen.lock().epochs.len() <= 1, "it has turned to the member");
+}
