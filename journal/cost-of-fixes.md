@@ -29,6 +29,20 @@ No cost shows. Later, acknowledgements began to wait for their heads to leave, a
 
 In the last run the host withheld 236 CPU-seconds, against under 3 in every other. In the two before it, acknowledgements are about 11 ms later, and heads 3 ms at p99. The fixes were not measured one by one.
 
+Then a relay began to count lost long datagrams for each lease. The same ran again, on a newly made machine:
+
+| | 4463d91 | e6d7237 |
+|---|---|---|
+| Held | 18,000 in each | 18,000 in each |
+| Relay's cores | 1.205, 1.158, 1.158 | 1.058, 1.173, 1.111 |
+| Acknowledgement p50, ms | 72, 72, 77 | 71, 77, 75 |
+| Acknowledgement p99, ms | 122, 122, 128 | 121, 128, 126 |
+| Wait p99, ms | 60, 65, 64 | 59, 68, 61 |
+| Stale results of a million | 381, 0, 0 | 0, 0, 0 |
+| Complaints of turning stale | 526, 116, 294 | 447, 455, 509 |
+
+No cost shows. 0.2.0 did not run on that machine, so whether the machine or earlier fixes raised the relay's cores over the tables above is not known.
+
 ## A relay dies
 
 `tickproof bench workloads/fault-crash.toml --subscribers 160000 --relays 4 --ramp 30s` ran alternately, with the subscribers on the same 32 cores. No run had a wrong, skipped or repeated result.

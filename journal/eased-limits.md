@@ -41,6 +41,7 @@ The same reader wrote none of these either.
 | The ceiling for one honest relay among late ones went from 31 to 31.5 s | With 31 it failed, at 31.2. Since [a later fix](bugs/held-nonces-keep-subscribers-stale.md) it meets the limit of 30, and is off the list. That is mostly chance: the figure belongs to one of about five subscribers who lose a packet to the honest relay and go round again. Its mean over 16 other seeds went from 22.4 to 21.9 s |
 | A result at a cursor of 0.1.0 may give `repeated` as 0 or as the true number | The audit was wrong, since that cursor claims no earlier result. `added` is still checked whole, and no other number passes. It would miss a `watch` that forgot what its own output file shows |
 | Lines lost from the audit's disasters, the exchange's `machine.rs`, `gaps.rs` and model of the floor, the feed's `history.rs`, the forest's `storage.rs`, core's `work.rs`, the relay's `overload.rs`, and the command's `relay.rs` and `lines.rs` | A third model, which wrote none of them, found each as strict as at 0.2.0 |
+| Five scripts of restores, changed since the nodes now wait where they forked | The same third model read each against its original: they still fail on the loss, and two check more |
 
 ## Still weaker than the promise
 

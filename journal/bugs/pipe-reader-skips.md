@@ -40,3 +40,13 @@ The reader can lose the result that it has read if both are killed outright, as 
 
 The same tester got `#torn` as the first line of every later run, after one reader had left during a result of over 1 MiB. The note of a torn line stayed, although that line had gone with its reader.
 A write that fails for a closed pipe now clears it. The test of long results has the case.
+
+## What the last fix costs
+
+A further independent model tester ended about 500 runs at random, with no gap. It found three costs against 0.2.0, which are open and have no test.
+
+- A counted run that is stopped while its reader has read nothing repeats every result, since the cursor passes none. A job that stops each run before it reads never advances.
+- A parent that waits before it reads loses 5 s a run.
+- `watch` waits for an empty pipe, and not for its own bytes, so a busier writer into the same pipe holds it up.
+
+Untried: telling a parent that holds the pipe's reading end from any other reader, and writing to it at once.
