@@ -41,7 +41,16 @@ Then a relay began to count lost long datagrams for each lease. The same ran aga
 | Stale results of a million | 381, 0, 0 | 0, 0, 0 |
 | Complaints of turning stale | 526, 116, 294 | 447, 455, 509 |
 
-No cost shows. 0.2.0 did not run on that machine, so whether the machine or earlier fixes raised the relay's cores over the tables above is not known.
+No cost shows. The relay's cores are well above those of the first tables, and that is the machine's doing, as 0.2.0 now takes as many:
+
+| | 0.2.0 | 90141fb |
+|---|---|---|
+| Held | 18,000 in each | 18,000 in each |
+| Relay's cores | 1.138, 1.148, 1.158 | 1.185, 1.140, 1.138 |
+| Head p99, ms | 24, 26, 23 | 26, 27, 26 |
+| Wait p99, ms | 62, 63, 63 | 69, 61, 62 |
+| Stale results of a million | 0, 0, 0 | 0, 5, 0 |
+| Complaints of turning stale | 606, 477, 46 | 207, 668, 41 |
 
 ## A relay dies
 
