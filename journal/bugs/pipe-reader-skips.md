@@ -4,7 +4,7 @@
 - **How it showed.** Ctrl-C on a pipeline with a slow reader lost 29 results.
 - **Cause.** The cursor passed a result once it was written.
 - **Fix.** It passes a result once the pipe is empty again, and only then is the next written, so the reader's own buffer holds no more than one. A reader that leaves first gets the last one that it read again.
-- **Test.** `a_slow_reader_that_dies_misses_no_result` in cli/tests/commands/resume.rs.
+- **Test.** `a_slow_reader_that_dies_misses_no_result` in cli/tests/commands/pipes.rs.
 - **Rejected.** Counting unread bytes alone misses the 8 KiB that a reader buffers. Passing a result only when the next is read would repeat two after a kill. A pipe of one page would wake the writer, but mix up long results of several writers.
 - **Cost.** About 28,000 results a second into a pipe, against 110,000. A reader that polls now and then gets one result each time.
 
@@ -34,19 +34,56 @@ An independent model tester of subscribers lost 47 results to a Node parent, who
 
 A reader that has read nothing, and leaves after the run has ended, skips its results as in 0.2.0. A parent that begins to read and then waits for the end hangs. Each has an expected failure.
 
-The reader can lose the result that it has read if both are killed outright, as by a terminal's hang-up, or if it is interrupted and keeps the pipe open. No file of the writer can know whether it was stored.
+The reader can lose the result that it has read if both are killed outright, or if it fails and keeps the pipe open, unless that is at Ctrl-C with another result unread. No file of the writer can know whether it was stored.
 
 ## A FIFO's next reader
 
 The same tester got `#torn` as the first line of every later run, after one reader had left during a result of over 1 MiB. The note of a torn line stayed, although that line had gone with its reader.
 A write that fails for a closed pipe now clears it. The test of long results has the case.
 
-## What the last fix costs
+## Stops
 
-A further independent model tester ended about 500 runs at random, with no gap. It found three costs against 0.2.0, which are open and have no test.
+- **Found by** two further independent model testers.
+- **How it showed.** A job that stopped each counted run before it read got the same results for ever. A terminal's hang-up lost the result in hand, and so did Ctrl-C on a parent that ends its child before it closes the pipe.
+- **Cause.** Every signal counted alike, and SIGHUP was not caught.
+- **Fix.** SIGTERM is taken as meant for `watch` alone, so for a reader that awaits the end it is that end. Ctrl-C and SIGHUP reach a whole job, so a reader that leaves a result unread then counts as gone.
+  A signal also widens the pipe, or a write that waits for room would keep the run from all this.
+- **Tests.** `a_parent_that_stops_a_counted_run_and_then_reads_gets_nothing_twice` and `a_reader_that_is_stopped_with_its_job_and_holds_the_pipe_gets_its_last_result_again`.
+- **Cost.** A parent that sends SIGTERM to such a run and drops its output skips it again, as in 0.2.0. A busy reader that outlives a SIGINT gets two results twice, and not one.
 
-- A counted run that is stopped while its reader has read nothing repeats every result, since the cursor passes none. A job that stops each run before it reads never advances.
-- A parent that waits before it reads loses 5 s a run.
-- `watch` waits for an empty pipe, and not for its own bytes, so a busier writer into the same pipe holds it up.
+## What each reader gets
 
-Untried: telling a parent that holds the pipe's reading end from any other reader, and writing to it at once.
+Measured on real processes, at ten results a second. The numbers are for one run.
+
+| Reader | 0.2.0 | Before the last fix | Now |
+|---|---|---|---|
+| Keeps up, any signal | right | right | right |
+| Slow, Ctrl-C or SIGTERM to both, counted or not | skips 10 to 43 | right | right |
+| Slow, SIGHUP to both | skips 43 | skips 1 | right |
+| Slow, SIGKILL to both | skips 44 | skips 1 | skips 1 |
+| `head -n 1` | skips 7 | repeats 1 | repeats 1 |
+| Busy and stays, SIGTERM | right | repeats 1 | repeats 1 |
+| Busy and stays, SIGINT | right | repeats 1 | repeats 2 |
+| A parent that holds the pipe, Ctrl-C | skips 53 | skips 1 | right |
+| The same, after `break` | skips 39 | right | right |
+| The same, after an exception | skips 41 | skips 1 | skips 1 |
+| Counted, waits and reads | right | right, 5 s late | right, 5 s late |
+| Counted, waits and drops the output | skips all | skips all | skips all |
+| Counted, reads a line and waits | right | hangs | hangs |
+| Counted and unread for 7 s, SIGTERM, reads | right | repeats all | right |
+| The same, drops the output | skips all | right | skips all |
+| The same, SIGINT or SIGKILL, waits and reads | right | repeats all | repeats all |
+| The same, reads all and leaves | right | repeats all | repeats all |
+| The same, closes the pipe, or Ctrl-C or SIGKILL to both | skips all | right | right |
+| Endless and unread, SIGTERM, reads | right | gets 1 | gets 1 |
+| Looks once a second | right | gets 1 a look | gets 1 a look |
+
+No rule makes every row right. Each wrong row has a twin that does just the same until `watch` has gone, and needs the opposite. 0.2.0 promised that a kill skips none and repeats at most one, and with two
+results in the pipe one of those must fail. So the delays stay, as expected failures.
+
+Rejected:
+
+- Passing results as they are written once the 5 s are over. That ends "repeats all" after a kill, but a job that is killed whole then skips its entire run.
+- The 5 s for endless runs, or for readers that have begun. A loader whose database stalls and then fails would skip again.
+- Looking in `/proc` for a parent that holds the reading end. So does one that is about to read slowly.
+- Counting its own bytes in a shared pipe. The other writer refills it between two looks.

@@ -15,6 +15,7 @@ mod lies;
 mod members;
 mod operator;
 mod outputs;
+mod pipes;
 mod publish;
 mod query;
 mod relay;

@@ -18,6 +18,7 @@ use super::writers::Writer;
 use crate::exit::BadInput;
 use crate::output;
 use crate::show::harmless;
+use crate::signals::Stopping;
 
 /// How often the output is synced and marked, which bounds what a resume reads back.
 const MARK_EVERY: Duration = Duration::from_millis(900);
@@ -166,14 +167,18 @@ impl Bookmark {
         places.into_iter().try_for_each(|(query, place)| self.file.advance(query, place, 0)).context(UNSAVED)
     }
 
-    /// Call with how a run has ended, which is passed on: whether it was `interrupted`, or its error.
+    /// Call with how a run has ended, which is passed on: how it was `interrupted`, or its error.
     ///
     /// A signal may be ending the reader of a pipe too, which gets a moment to read on or to leave. One that has left may
-    /// not have dealt with the last result that it read, so that will come again. What is unread at the run's own end is
-    /// left to a reader that waits for it.
-    pub async fn part_from_reader(&mut self, interrupted: Result<bool>) -> Result<bool> {
+    /// not have dealt with what it read last, so that will come again. So it will if the whole job is being stopped and
+    /// the reader does not read on, since a parent keeps the pipe open until its child has gone. What is unread is passed
+    /// only for a reader that is still there, and has been waiting for the end.
+    pub async fn part_from_reader(
+        &mut self,
+        interrupted: Result<Option<Stopping>>,
+    ) -> Result<Option<Stopping>> {
         let has_left = match &interrupted {
-            Ok(true) if self.pipe.is_some() => {
+            Ok(Some(_)) if self.pipe.is_some() => {
                 let deadline = Instant::now() + LAST_READ;
                 match self.follow_reader(Some(deadline)).await {
                     Err(error) if !output::was_closed(&error) => return Err(error),
@@ -182,9 +187,12 @@ impl Bookmark {
             }
             outcome => outcome.as_ref().is_err_and(output::was_closed),
         };
+        let is_stopped_too = matches!(interrupted, Ok(Some(Stopping::Job)));
         match self.pipe.take() {
-            Some(pipe) if has_left => self.move_to(pipe.in_hand)?,
-            Some(pipe) if matches!(interrupted, Ok(false)) => self.move_to(pipe.unread)?,
+            Some(pipe) if has_left || is_stopped_too && !pipe.unread.is_empty() => {
+                self.move_to(pipe.in_hand)?
+            }
+            Some(pipe) if interrupted.is_ok() && pipe.awaits_the_end() => self.move_to(pipe.unread)?,
             _ => {}
         }
         interrupted

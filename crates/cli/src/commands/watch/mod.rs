@@ -15,7 +15,7 @@ use std::pin::pin;
 use std::task::Poll;
 
 use anyhow::{Context, Result, bail};
-use futures_util::StreamExt;
+use futures_util::{FutureExt, StreamExt};
 use tickproof_client::{Client, Cursor, Epoch, Event, First, RecordFile, Start, start_of};
 
 use self::bookmark::Bookmark;
@@ -23,7 +23,8 @@ use self::display::Display;
 use self::pipe::Step;
 use crate::connect::{self, UNRECORDED, start_recording};
 use crate::exit::{BadInput, Interrupted, bad_input};
-use crate::{output, signals};
+use crate::output;
+use crate::signals::{self, Stopping};
 
 /// Subscribe to queries and print their verified results
 #[derive(clap::Args)]
@@ -78,18 +79,20 @@ struct Watch {
 
 #[tokio::main(flavor = "current_thread")]
 pub async fn run(args: Args) -> Result<()> {
-    let mut stopped = pin!(signals::stop_or_exit()?);
+    let has_cursor = args.cursor.is_some();
+    let unblock = move |_: &Stopping| _ = has_cursor.then(pipe::unblock);
+    let mut stopped = pin!(signals::or_exit(|| Ok(signals::stop_or_hang_up()?.inspect(unblock)))?);
     let _in_use = args.cursor.is_none().then(writers::show_use);
     let mut watch = tokio::select! {
         biased;
         watch = Watch::new(&args) => watch?,
-        () = &mut stopped => bail!(Interrupted),
+        _ = &mut stopped => bail!(Interrupted),
     };
     let mut interrupted = watch.follow(stopped).await;
     if let Some(bookmark) = &mut watch.bookmark {
         interrupted = bookmark.part_from_reader(interrupted).await;
     }
-    let interrupted = interrupted?;
+    let interrupted = interrupted?.is_some();
     watch.display.refresh()?;
     watch.record.as_ref().map(RecordFile::sync).transpose().context(UNRECORDED)?;
     watch.bookmark.map(Bookmark::close).transpose()?;
@@ -163,16 +166,19 @@ impl Watch {
         Ok(Self { client, display, cursor, bookmark, record, owed, ended: 0 })
     }
 
-    /// Delivers events until there are no more, or it is `stopped`. Returns whether it was.
-    async fn follow(&mut self, mut stopped: impl Future<Output = ()> + Unpin) -> Result<bool> {
+    /// Delivers events until there are no more, or it is `stopped`. Returns how it was.
+    async fn follow(
+        &mut self,
+        mut stopped: impl Future<Output = Stopping> + Unpin,
+    ) -> Result<Option<Stopping>> {
         loop {
             tokio::select! {
                 biased;
-                () = &mut stopped => return Ok(true),
+                stopping = &mut stopped => return Ok(Some(stopping)),
                 () = self.display.wants_refresh() => self.display.refresh()?,
                 event = next(&mut self.client, &mut self.bookmark) => match event? {
                     Some(event) => self.deliver(event)?,
-                    None => return Ok(false),
+                    None => return Ok(None),
                 },
             }
         }

@@ -98,7 +98,7 @@ impl Pipe {
         printed
     }
 
-    /// Whether all that is in the pipe is read by the `deadline`, and within any [`PATIENCE`].
+    /// Whether all that is in the pipe is read by the `deadline`, or else within any [`PATIENCE`].
     /// Fails as a write does, if the reader leaves before that.
     pub async fn is_drained(&mut self, deadline: Option<Instant>) -> io::Result<bool> {
         let began = Instant::now();
@@ -109,13 +109,12 @@ impl Pipe {
             let has_left = reader_leaves_within(pause)?;
             let queued = self.queued_bytes()?;
             self.untouched.take_if(|untouched| queued < mem::replace(&mut untouched.bytes, queued));
-            let since = self.untouched.as_ref().and_then(|untouched| untouched.since);
             // A socket's reader that leaves empties the queue too. If it held anything, an error is raised first.
             if queued == 0 && !(self.is_socket && trouble_within(Duration::ZERO)?.contains(PollFlags::ERR)) {
                 return Ok(true);
             } else if has_left {
                 return Err(output::closed());
-            } else if is_late || since.is_some_and(|since| since.elapsed() >= PATIENCE) {
+            } else if is_late || deadline.is_none() && self.awaits_the_end() {
                 return Ok(false);
             } else if pause.is_zero() {
                 thread::yield_now();
@@ -123,6 +122,11 @@ impl Pipe {
                 tokio::task::yield_now().await;
             }
         }
+    }
+
+    /// Whether the reader is taken for one that reads only once the run has ended.
+    pub fn awaits_the_end(&self) -> bool {
+        self.untouched.as_ref().and_then(|it| it.since).is_some_and(|since| since.elapsed() >= PATIENCE)
     }
 
     /// For a socket, that includes the kernel's overhead.
@@ -135,6 +139,13 @@ impl Pipe {
         let queued =
             unsafe { ioctl(io::stdout(), Getter::<{ libc::TIOCOUTQ as Opcode }, libc::c_int>::new()) }?;
         Ok(queued as usize)
+    }
+}
+
+/// Lets a write that waits for room finish, so that a run which is being stopped can part from its reader.
+pub fn unblock() {
+    if fcntl_getpipe_size(io::stdout()).is_ok_and(|size| size < LARGEST_PIPE_BYTES) {
+        let _ = fcntl_setpipe_size(io::stdout(), LARGEST_PIPE_BYTES);
     }
 }
 
