@@ -43,6 +43,29 @@ The same reader wrote none of these either.
 | Lines lost from the audit's disasters, the exchange's `machine.rs`, `gaps.rs` and model of the floor, the feed's `history.rs`, the forest's `storage.rs`, core's `work.rs`, the relay's `overload.rs`, and the command's `relay.rs` and `lines.rs` | A third model, which wrote none of them, found each as strict as at 0.2.0 |
 | Five scripts of restores, changed since the nodes now wait where they forked | The same third model read each against its original: they still fail on the loss, and two check more |
 
+## The last changes to existing tests
+
+One more model, which had written none of them, read each against its earlier version.
+
+| Change | Verdict |
+|---|---|
+| The audit damages every small file each time | Stricter. A damaged one puts no node in doubt, so it hides no damage to the log |
+| The audit upgrades from either release | As strict from 0.1.0. From 0.2.0 it also checks `repeated` before the upgrade |
+| Python's place of the first release; the forest's record of outages; the command's `backup.rs`, `outputs.rs` and `resume.rs`; the exchange's `backups.rs` | The same assertions or more. Each expected failure that became a plain test keeps its trigger |
+| The crowds' `search.rs`, `misses.rs`, `overload.rs` and `main.rs`, against 0.2.0 | Stricter: p99 for each trick, longer watches, ceilings. The stopped readers' 11 s is the old 10 s and `watch`'s extra second |
+| The listed miss of an undisturbed p99 of 251 ms, where 0.2.0 met 250 | Weaker by 1 ms in one run. It stays, since [40 other seeds](bugs/known-misses-hid-failures.md) show no loss |
+| A download that has not started is begun again | As strict. All must still run before the waits are measured |
+| JavaScript's tests of failovers and of the page keep honest relays away until a lie has come | [The tests were wrong](bugs/failover-tests-race-the-lie.md). They still require the same blame and every result, and late relays are also tried with an honest one in reach |
+| The property of live results ignores one pair of method and scope | As strict. That line counts what the seeds cover, the same three pairs are required, and the default seeds pass without the change |
+| `memory.rs` uses a true proof with one false name; `frames.rs` lost a board over many eras | Stricter. Both old tests pass, the second with pieces at its frame's scale |
+| `frames.rs` lost the tests of the bound on a board's symbols | Right for two, as the bound is gone. **The third asked for as many symbols as a feed has**, and its successor asks for 1.2 million. [What is left](bugs/board-of-a-million-symbols-rejected.md) has an expected failure again |
+| A restore after most members were replaced gained a relay, and passes | **Eased.** Without a relay [it still waits](bugs/vouch-after-most-members-are-replaced.md), which had lost its expected failure |
+| Three tests of restores vouch, silence a relay, or kill the new member later | They were outdated: the nodes now wait for a member that a relay names. The assertions are the same, and that wait has its own tests |
+| The feed's rivals, slow replies and successors | As strict. A slow reply takes a second longer, so that it outlasts an empty frame. The test hands over the lineup that a leader would, and the exchange's `upstreams.rs` has a real one |
+| Eight copies of testers' scripts | Seven are as strict, or check more. That of the restored old member shows its bug on 0.2.0 and passes now. That of the clock change is weaker by design: it accepts that the short window is refused, and still fails on a silent loss |
+
+Ten more seeds of random queries on fractional sizes, on real processes, gave 40,780 results with no rejection, stall or disagreement.
+
 ## Still weaker than the promise
 
 Another model, which wrote none of these, traced each to its commit.

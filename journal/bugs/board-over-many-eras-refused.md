@@ -10,5 +10,6 @@
 - **Not taken.** Leaving out names that the subscriber has would gain only a constant. Lanes take 1 to 2 kB a symbol in every piece.
 - **Still open.** A cursor never goes back, so a new first window's first piece must reach past the last result. If the step and the rest of the window both pass a frame, the second result is refused.
   A move in pieces would cure that, but a subscriber keeps the moves of up to 600 steps, which would then be gigabytes.
-- **Test.** `core/tests/proofs/eras.rs`, whose last quick test expects that failure.
+- **Suspected, and not so.** History that expires between two pieces gives the result, or at once the refusal that history is gone. The subscriber carries on from its pieces at a relay that keeps more.
+- **Test.** `core/tests/proofs/eras.rs`, where `a_step_that_passes_a_frame_is_served_if_the_windows_overlap_by_as_much` expects that failure.
 - **Cost.** Such a first result takes about 8 bytes and a name for each symbol and era, outside the byte budget. A subscriber of 0.2.0 rejects the pieces, where it got no result before.

@@ -4,6 +4,7 @@
 - **Cause.** Those folders are meant to be copied, so the second deployment has the same bytes as the first, and gave the relays 3 s.
 - **Fix.** A leader whose log has closed no epoch, of a feed that is over a minute old, signs nothing until one relay answers. If that has any history, the members are in doubt and wait for all.
 - **Not chosen.** Waiting for every relay. No first start could then go on before every relay company had deployed.
-- **Test.** `restores::the_folders_of_init_sign_nothing_before_a_relay_answers_if_they_are_deployed_again`.
+- **Its advice misled.** It said to start a listed relay when one ran already, but gave no final answer since the unlisted relay that feeds it was down. It now names that one too, as a restore's does.
+- **Test.** `restores::the_folders_of_init_sign_nothing_before_a_relay_answers_if_they_are_deployed_again`, and the one after it.
 - **Left.** A feed of under a minute, as in the tester's script, and a first answer from an empty relay. Both are the known issue of [disks that are rolled back](folders-put-back-by-hand.md).
 - **Cost.** A first start after that minute takes no trades before a listed relay runs.

@@ -48,7 +48,8 @@ const RECORD_GAP: Duration = Duration::from_millis(2);
 const DEPLOYING_TIME: Duration = Duration::from_secs(60);
 
 const UNHEARD: &str = "no relay has answered, and these are the folders that `init` made, so the feed may have run from other \
-    copies of them. Start a listed relay; if the feed has run before, first `restore` a backup";
+    copies of them. Start a listed relay, and any unlisted relay that feeds it; if the feed has run before, first \
+    `restore` a backup";
 
 pub(crate) const HEARING: &str = "asking the relays for their newest heads, as after every start from cold";
 

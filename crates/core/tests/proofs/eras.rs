@@ -4,7 +4,7 @@ use std::sync::LazyLock;
 
 use tickproof_core::evidence::{Method, Update};
 use tickproof_core::{Epoch, Rejection};
-use tickproof_forest::{Prover, Room, Unproven};
+use tickproof_forest::{Forest, PAGE_EPOCHS, Prover, Retention, Room, Unavailable, Unproven};
 
 use crate::frames::serve;
 use crate::history::trades;
@@ -64,6 +64,44 @@ fn a_first_window_comes_in_pieces_from_any_relays_and_then_slides() {
         serve(&mut client, ROOM).unwrap();
         assert!(client.answers.len() > 1 && !methods(&client)[1..].contains(&Method::Table), "{query}");
     }
+}
+
+#[test]
+fn history_that_expires_between_the_pieces_gives_the_result_or_a_true_refusal() {
+    let (full, mut outcomes) = (WORLD.views.last().unwrap(), Vec::new());
+    let queries = ["count", "count, high"].map(|columns| board(columns, "32s EVERY 1h"));
+    for pages in [3, 8, 12] {
+        let (dir, kept) = (tempfile::tempdir().unwrap(), pages * PAGE_EPOCHS);
+        let retention = Retention { trades_epochs: PAGE_EPOCHS, pages_epochs: kept };
+        let relay = Forest::restore(dir.path(), retention, &full.checkpoint().unwrap(), &mut WORLD.keyring());
+        let view = relay.as_ref().unwrap().view();
+        while let Some(id) = view.archive().missing(&view).first() {
+            view.archive().import(&view, *id, &full.archive().export(*id).unwrap()).unwrap();
+        }
+        for query in &queries {
+            let mut client = WORLD.subscribe(query, 350);
+            for _ in 0..2 {
+                let frame = next_frame(&mut client);
+                client.offer(WORLD.last(), &update(&frame)).unwrap();
+            }
+            let mut take = || {
+                while client.answers.is_empty() {
+                    let mut frame = Vec::new();
+                    client.fail_over();
+                    assert!(Prover::with_room(ROOM).advance(&view, &mut client.stream, 0, &mut frame)?);
+                    client.offer(view.end().0 - 1, &update(&frame)).unwrap();
+                }
+                Ok::<_, Unproven>(())
+            };
+            outcomes.push(take());
+            // The pieces that it holds are still good at a relay that keeps more.
+            serve(&mut client, ROOM).unwrap();
+            assert_eq!(client.answers.len(), 1);
+        }
+    }
+    // Sums need only the pieces that are still to come. Prices need the tiles of the whole window.
+    let gone = Err(Unavailable::Expired.into());
+    assert_eq!(outcomes, [gone, gone, Ok(()), gone, Ok(()), Ok(())]);
 }
 
 /// A subscriber of 0.2.0 takes no pieces.
@@ -150,6 +188,15 @@ fn a_step_that_passes_a_frame_is_served_if_the_windows_overlap_by_as_much() {
     let outcome = serve(&mut client, room);
     assert!(outcome != Err(Unproven::TooManyBytes) || client.answers.is_empty(), "the step is refused");
     outcome.unwrap();
+}
+
+/// A known issue, at a smaller scale: no piece is shorter than an era, and a feed may have four million long names.
+#[test]
+#[should_panic(expected = "TooManyBytes")]
+fn a_board_is_served_if_one_era_passes_a_frame() {
+    let query = board("count", "1s EVERY 1h");
+    assert!(serve(&mut WORLD.subscribe(&query, 75), ROOM).is_ok(), "the control is refused");
+    serve(&mut WORLD.subscribe(&query, 75), Room { frame_bytes: 100_000, ..ROOM }).unwrap();
 }
 
 #[test]

@@ -1,5 +1,6 @@
 //! Every node is restored from a copy, and only relays know what was signed since.
 
+use std::net::TcpListener;
 use std::sync::Arc;
 use std::sync::mpsc::channel;
 use std::time::{Duration, Instant};
@@ -8,6 +9,7 @@ use tickproof_core::Epoch;
 use tickproof_core::codec::Encoded;
 use tickproof_exchange::{DEFAULT_KEY_LIFE, Host, RealHost, Topology};
 use tickproof_feed::wire::Request;
+use tickproof_feed::{Config, Follower};
 use tickproof_forest::{FileId, Kind, PAGE_EPOCHS, View};
 use tickproof_publisher::{Publisher, Start};
 
@@ -56,13 +58,18 @@ fn put_copies_back(cluster: &mut Cluster, relay: &Relay) {
     ALL.into_iter().for_each(|id| put_back(cluster, id));
 }
 
-#[test]
-fn the_folders_of_init_sign_nothing_before_a_relay_answers_if_they_are_deployed_again() {
+/// With one relay, and no node running.
+fn made_over_a_minute_ago() -> Cluster {
     let (dir, exchange) = (tempfile::TempDir::new().unwrap(), ALL.map(|_| fresh_addresses()).into());
     let (genesis_ns, relays) = (Some(RealHost.wall_ns() - 61_000_000_000), vec![fresh_addresses().address]);
     let topology = Topology { genesis_ns, exchange, relays, ..Topology::default() };
     tickproof_exchange::init(dir.path(), &topology).unwrap();
-    let mut cluster = Cluster::of(dir);
+    Cluster::of(dir)
+}
+
+#[test]
+fn the_folders_of_init_sign_nothing_before_a_relay_answers_if_they_are_deployed_again() {
+    let mut cluster = made_over_a_minute_ago();
     ALL.into_iter().for_each(|id| copy(&cluster, id));
     let relay = Relay::start(&cluster, 0);
     relay.listen();
@@ -79,6 +86,27 @@ fn the_folders_of_init_sign_nothing_before_a_relay_answers_if_they_are_deployed_
     });
     let relay = Relay::start(&cluster, 0);
     relay.listen();
+    cluster.finish(5);
+}
+
+#[test]
+fn they_ask_for_the_relay_that_feeds_the_listed_one_too() {
+    let (mut cluster, feeder) = (made_over_a_minute_ago(), fresh_addresses().address);
+    let (file, dir) = (cluster.feed_file(), cluster.dir.path().to_owned());
+    let start = |address: &str, upstreams| {
+        let config = Config { upstreams, ..Config::new(file.clone(), dir.join(address)) };
+        let relay = Follower::start(config, |_| {}).unwrap();
+        relay.listen(TcpListener::bind(address).unwrap()).unwrap();
+        relay
+    };
+    let _listed = start(&file.relays[0], vec![feeder.clone()]);
+    start_all(&mut cluster);
+    let advice = eventually("they wait for a relay", || {
+        ALL.into_iter().filter_map(|id| cluster.status(id).waiting).find(|why| why.contains("`init` made"))
+    });
+    assert!(advice.contains("any unlisted relay that feeds it"), "{advice}");
+    let _feeder = start(&feeder, Vec::new());
+    cluster.stream("first").publish(5);
     cluster.finish(5);
 }
 

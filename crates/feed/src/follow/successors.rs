@@ -65,8 +65,8 @@ pub(super) async fn keep(context: Arc<Context>, dir: PathBuf, follows_file: bool
     let is_known =
         |source: &Source| known.current.iter().chain(&known.members).any(|it| it == source.given());
     if follows_file && !known.members.is_empty() && !sources.iter().any(is_known) {
-        // A new feed file names others, which may be the operator's own.
-        known = Peers { current: node.upstreams(), members: Vec::new() };
+        // A new feed file names others: the operator's own, or members that have come and gone. The lineup tells which.
+        known = Peers::default();
     } else if known.is_sound() {
         adopt(&context, &known, follows_file);
     }

@@ -85,17 +85,33 @@ fn a_relay_that_was_away_while_all_were_replaced_finds_their_successors() {
     assert!(relay.seen.lock().view.is_some(), "it has no feed");
 }
 
-#[test]
-fn no_member_stands_in_for_an_own_relay_that_only_the_feed_file_names() {
-    let (exchange, (port, own)) = (Exchange::small(1), listener());
-    let (nodes, feed) = (&exchange.file.upstreams, exchange.file.feed);
-    let file = FeedFile { upstreams: vec![own], ..exchange.file.clone() };
-    let upstream = Relay::start(&file, port, TempDir::new().unwrap(), |it| it.upstreams = nodes.clone());
-    let relay = Relay::start(&file, listener().0, TempDir::new().unwrap(), |_| {});
-    let lineup = Lineup { place: Place::default(), members: Vec::new(), upstreams: nodes.clone() };
+/// As the leader does, when the members feed the relays.
+fn bring_lineup(exchange: &Exchange, relay: &Relay) {
+    let FeedFile { feed, upstreams, .. } = exchange.file.clone();
+    let lineup = Lineup { place: Place::default(), members: Vec::new(), upstreams };
     let signed = lineup.sign(&feed, &signer(&exchange.root, &feed, 1, Epoch(0)));
     let swap = async { Visit::start(&feed, &relay.address).await?.swap_lineups(Some(signed)).await };
     assert!(tokio::runtime::Runtime::new().unwrap().block_on(swap).unwrap().is_some());
+}
+
+#[test]
+fn so_does_one_whose_new_feed_file_names_members_that_have_come_and_gone() {
+    let exchange = Exchange::small(1);
+    let relay = Relay::start(&exchange.file, listener().0, TempDir::new().unwrap(), |_| {});
+    eventually("it has asked the member", || relay.dir().join("upstreams.txt").exists());
+    bring_lineup(&exchange, &relay);
+    let file = FeedFile { upstreams: vec![listener().1], ..exchange.file.clone() };
+    Relay::start(&file, listener().0, relay.stop(), |_| {}).passes(&exchange, 1);
+}
+
+#[test]
+fn no_member_stands_in_for_an_own_relay_that_only_the_feed_file_names() {
+    let (exchange, (port, own)) = (Exchange::small(1), listener());
+    let nodes = &exchange.file.upstreams;
+    let file = FeedFile { upstreams: vec![own], ..exchange.file.clone() };
+    let upstream = Relay::start(&file, port, TempDir::new().unwrap(), |it| it.upstreams = nodes.clone());
+    let relay = Relay::start(&file, listener().0, TempDir::new().unwrap(), |_| {});
+    bring_lineup(&exchange, &relay);
     let stored = || std::fs::read_to_string(relay.dir().join("upstreams.txt")).unwrap_or_default();
     eventually("it has asked its upstream", || !stored().is_empty());
     drop(upstream);
@@ -112,4 +128,25 @@ fn nor_for_one_that_a_new_feed_file_names_before_it_runs() {
     let relay = Relay::start(&file, listener().0, relay.stop(), |_| {});
     Relay::of(&exchange, &[&exchange.file.upstreams[0]]).passes(&exchange, 25);
     assert!(relay.seen.lock().epochs.len() <= 1, "it has turned to the member");
+}
+
+/// A known issue. To a new relay, an own relay that is down looks like a member that was replaced.
+#[test]
+#[should_panic(expected = "it stays with the member")]
+fn a_relay_that_first_starts_while_an_own_relay_is_down_follows_it_once_it_runs() {
+    let (exchange, (port, own)) = (Exchange::small(1), listener());
+    let nodes = &exchange.file.upstreams;
+    let file = FeedFile { upstreams: vec![own], ..exchange.file.clone() };
+    let relay = Relay::start(&file, listener().0, TempDir::new().unwrap(), |_| {});
+    bring_lineup(&exchange, &relay);
+    eventually("it has the feed from the member", || relay.seen.lock().epochs.len() > 1);
+
+    let upstream = Relay::start(&file, port, TempDir::new().unwrap(), |it| it.upstreams = nodes.clone());
+    upstream.passes(&exchange, 30);
+    let is_followed = || upstream.metric("connections") > 0.0;
+    let has_returned = is_followed();
+    // The control.
+    let _restarted = Relay::start(&file, listener().0, relay.stop(), |_| {});
+    eventually("a restart brings it back", is_followed);
+    assert!(has_returned, "it stays with the member");
 }
