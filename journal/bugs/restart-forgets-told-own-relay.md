@@ -2,5 +2,20 @@
 
 - **Found by** an independent model tester of the last fixes, on real processes.
 - **How it showed.** A survivor, a restored member and an empty one waited for an own relay that no `node.toml` named. The restored one stopped and the empty one restarted. They signed again, and 1,000 trades verified as 0.
-- **Cause.** A member keeps the own relays that others tell it of only in memory (`own_relays::Told`).
-- **Still open.** It was found too late for a fix or a test, and is a known issue. The likely cure is to store those relays while the node is in doubt.
+- **Cause.** A member kept the own relays that others named only in memory.
+- **A second way,** found while modelling the fix: the empty member got its floor from the survivor, never reached the restored one, and took that silence for having no relays.
+- **Fix.** A member that has lost its log stores every own relay that it learns of, before it acts on that. It ends its doubt by the relays only once each other member has named its own, is free of doubt, or is vouched for.
+  Named relays now count as its own, which removes the rule that they are not passed on. It also fetches files from them, which it did not before.
+- **Tests.** `doubts::so_it_is_by_empty_members_beside_one_that_is_restored_and_after_they_restart_without_that` and `an_empty_member_beside_a_survivor_waits_until_the_restored_one_has_named_its_own_relays` both signed again without the fix.
+  In `tests/model/own_relays.rs`, storing alone (`NoWait`) and waiting alone (`InMemory`) both fail.
+- **Cost.** Giving up an own relay takes all nodes stopped at once, while they sign nothing anyway. A node that starts in doubt while another member is dead, and no majority is free of doubt, needs `--vouch` even after a clean stop.
+
+## What else recovery keeps only in memory
+
+| What | After a restart |
+|---|---|
+| The relays that have answered, and their heads | Every relay is asked again |
+| The others' retentions, and who has answered without a log | It waits until they say so again |
+| Where the log ended before history was taken back | The log is applied again, and no page can end in between |
+| A refusal as replaced, or an introduction | A running member repeats it. One that has stopped is named by the lineup, or else is the known issue of a member that no relay knows of |
+| A `--vouch` | It ends, as the manual says |

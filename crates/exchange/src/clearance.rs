@@ -95,6 +95,8 @@ async fn hold_what_relays_hold(shared: &Shared) -> Result<u64> {
             wait_because(shared, reason);
         } else if let Some(reason) = lacking(shared, &relays).await? {
             wait_because(shared, reason);
+        } else if let Some(reason) = own_relays::untold(shared) {
+            wait_because(shared, reason);
         } else if relays == known_relays(shared) && taken_back_at == shared.agreement.doubt.taken_back_at() {
             tracing::info!("every relay is heard, and this node holds what they hand over");
             return Ok(taken_back_at);
@@ -142,8 +144,8 @@ fn of_silence(shared: &Shared, silent: &[String]) -> String {
 fn how_to_give_up(shared: &Shared, relay: &str) -> String {
     if own_relays::known(shared).iter().any(|own| own == relay) {
         format!(
-            "give up what only {relay} holds: stop it, and restart each node without it in node.toml's `upstreams` \
-             and in its data folder's {OWN_RELAYS_FILE}"
+            "give up what only {relay} holds: stop it and every node, take it out of each node.toml's `upstreams` \
+             and each data folder's {OWN_RELAYS_FILE}, and only then start the nodes"
         )
     } else {
         format!("give up what only {relay} holds with `tickproof relays remove {relay}`")

@@ -79,6 +79,11 @@ impl Doubt {
         self.state.lock().knows_of_loss()
     }
 
+    /// Whether a restart would leave it in doubt about its own disk.
+    pub(crate) fn is_marked(&self) -> bool {
+        self.state.lock().is_marked
+    }
+
     pub(crate) fn is_vouched(&self) -> bool {
         self.state.lock().is_vouched
     }

@@ -46,7 +46,7 @@ pub(crate) enum Question {
     File(Vec<u8>),
     /// Answered by its `retention_s`.
     Retention,
-    /// Answered by the operator's own relays that it knows of at first hand.
+    /// Answered by the operator's own relays that it knows of.
     OwnRelays,
 }
 
@@ -71,7 +71,7 @@ pub(crate) async fn answer(shared: &Shared, question: Question) -> Result<Answer
             Ok(Answer::Stranded(list.into()))
         }
         Question::File(id) => own_holding(outlet, FileId::from_bytes(&id)?).await.map(Answer::File),
-        Question::OwnRelays => Ok(Answer::OwnRelays(own_relays::at_first_hand(shared))),
+        Question::OwnRelays => Ok(Answer::OwnRelays(own_relays::known(shared))),
         Question::Retention => Ok(Answer::Retention(shared.retentions.own_s)),
     }
 }

@@ -111,7 +111,7 @@ impl Node {
             outlet: outlet.into(),
             door: watch::Sender::new(Err("starting".into())),
             upstreams: file.own_relays(),
-            own_relays_told: Mutex::default(),
+            own_relay_tellers: Mutex::default(),
             cold_start: Mutex::new(history::HEARING.into()),
             shown: Mutex::default(),
             is_withheld: Default::default(),
@@ -147,15 +147,10 @@ impl Node {
             let spares = node.dialer.keep_spares(node.consensus.members());
             let retentions = node.retentions.learn(&node.dialer, node.consensus.members());
             let reports = node.agreement.listen(&node.dialer);
-            tokio::join!(
-                spares,
-                retentions,
-                own_relays::learn(&node),
-                reports,
-                node.clock.keep_reading(),
-                lineup::learn(&node)
-            );
+            tokio::join!(spares, retentions, reports, node.clock.keep_reading(), lineup::learn(&node));
         });
+        let (node, dir) = (shared.clone(), data_dir.clone());
+        membership.spawn(halt.clone().on_error(async move { own_relays::learn(&node, dir).await }));
         let (node, seeds) = (shared.clone(), file.members.clone());
         membership.spawn(halt.clone().on_error(async move {
             node.consensus

@@ -1,18 +1,20 @@
 //! Carries the operator's own relays through a backup, so that a restore waits for those that no `node.toml` names.
 //!
-//! They are the ones that have called a member. A node reads them only when it starts in doubt, so one that no longer
-//! runs is in no later backup once the members have restarted. A member in doubt also waits for those that the others
-//! know of. It does not pass them on, or restarting the nodes one at a time would never give one up.
+//! They are the ones that have called a member. Only restored members have the backup's list, so a member in doubt asks
+//! each other for its own, and keeps them all on its disk. A node reads them only when it starts in doubt, so one that no
+//! longer runs is in no later backup once the members have restarted. `tests/model/own_relays.rs` checks the rules.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::fs;
 use std::io::ErrorKind;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
 use parking_lot::Mutex;
-use tokio::time::sleep;
+use tokio::sync::mpsc;
+use tokio::task::spawn_blocking;
+use tokio::time::{sleep, timeout};
 
 use crate::admin::Order;
 use crate::backup_folder::store;
@@ -22,39 +24,67 @@ use crate::operator::Operator;
 use crate::peer::{GREETING_TIME, Peer, Service};
 use crate::shared::Shared;
 
-/// In a backup and in a restored node's folder, with an address on each line.
+/// In a backup and in the folder of a node that has been in doubt, with an address on each line.
 pub(crate) const OWN_RELAYS_FILE: &str = "own-relays.txt";
 
-/// How often a member in doubt asks each other, which may have restarted with fewer.
+/// How often a member in doubt asks each other, and looks for new callers.
 const ASK_EVERY: Duration = Duration::from_millis(500);
 
-/// Those that each other member has last named, while this node is in doubt.
-pub(crate) type Told = Mutex<BTreeMap<NodeId, Vec<String>>>;
+/// The members that have named theirs since this node started.
+pub(crate) type Tellers = Mutex<BTreeSet<NodeId>>;
 
-/// Those that this node's files name, or that have called it.
-pub(crate) fn at_first_hand(shared: &Shared) -> Vec<String> {
+/// Those that this node's files or the members name, or that have called it.
+pub(crate) fn known(shared: &Shared) -> Vec<String> {
     [shared.upstreams.clone(), shared.outlet.server.own_relays()].concat()
 }
 
-/// All that it knows of.
-pub(crate) fn known(shared: &Shared) -> Vec<String> {
-    let told = Vec::from_iter(shared.own_relays_told.lock().values().flatten().cloned());
-    [at_first_hand(shared), told].concat()
-}
-
-/// Keeps [`Told`] true, for ever.
-pub(crate) async fn learn(shared: &Shared) {
-    let keep_asking = |mut peer: Peer| async move {
-        loop {
-            if !shared.agreement.doubt.is_own() {
-                shared.own_relays_told.lock().clear();
-            } else if let Ok(relays) = peer.call(&Question::OwnRelays, GREETING_TIME).await {
-                shared.own_relays_told.lock().insert(peer.id, relays);
+/// Asks the members while this node is in doubt, and stores all that it knows of in `dir` while that doubt would outlast a
+/// restart. Returns only if the disk fails.
+pub(crate) async fn learn(shared: &Shared, dir: PathBuf) -> Result<()> {
+    let (doubt, server) = (&shared.agreement.doubt, &shared.outlet.server);
+    let (tell, mut told) = mpsc::channel::<(NodeId, Vec<String>)>(1);
+    let keep_asking = |mut peer: Peer| {
+        let tell = tell.clone();
+        async move {
+            loop {
+                if doubt.is_own()
+                    && let Ok(relays) = peer.call(&Question::OwnRelays, GREETING_TIME).await
+                {
+                    tell.send((peer.id, relays)).await.ok();
+                }
+                sleep(ASK_EVERY).await;
             }
-            sleep(ASK_EVERY).await;
         }
     };
-    shared.dialer.with_each(shared.consensus.members(), Service::Gaps, keep_asking).await;
+    let keep = async {
+        let mut stored = BTreeSet::new();
+        loop {
+            let (teller, named) = timeout(ASK_EVERY, told.recv()).await.ok().flatten().unzip();
+            let relays =
+                BTreeSet::from_iter(server.own_relays().into_iter().chain(named.unwrap_or_default()));
+            if doubt.is_marked() && relays != stored {
+                let (dir, relays) = (dir.clone(), relays.clone());
+                stored = spawn_blocking(move || write(&dir, &relays).map(|()| relays)).await??;
+            }
+            server.note_own_relays(relays);
+            shared.own_relay_tellers.lock().extend(teller);
+        }
+    };
+    tokio::select! {
+        () = shared.dialer.with_each(shared.consensus.members(), Service::Gaps, keep_asking) => Ok(()),
+        failed = keep => failed,
+    }
+}
+
+/// Says so while this node may have lost its log, and another that may have been restored has not named its own relays.
+pub(crate) fn untold(shared: &Shared) -> Option<String> {
+    let doubt = &shared.agreement.doubt;
+    let [unready, _] = doubt.others();
+    let id = *unready.difference(&shared.own_relay_tellers.lock()).next().filter(|_| doubt.is_marked())?;
+    Some(format!(
+        "no answer from exchange-{id}, whose backup may name relays of your own that this node does not know of. Start \
+         it; or, to give up what only those hold, restart this node with --vouch"
+    ))
 }
 
 impl Operator {

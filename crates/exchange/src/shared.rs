@@ -16,7 +16,7 @@ use crate::ledger::Ledger;
 use crate::listings::Listings;
 use crate::member::NodeId;
 use crate::outlet::Outlet;
-use crate::own_relays::Told;
+use crate::own_relays::Tellers;
 use crate::peer::Dialer;
 use crate::rebuilding::Left;
 use crate::retentions::Retentions;
@@ -40,7 +40,7 @@ pub(crate) struct Shared {
     pub(crate) door: watch::Sender<Result<Door, String>>,
     /// The operator's own relays, through which any others get the feed.
     pub(crate) upstreams: Vec<String>,
-    pub(crate) own_relays_told: Told,
+    pub(crate) own_relay_tellers: Tellers,
     /// What a leader that started from cold is waiting for, until it is current.
     pub(crate) cold_start: Mutex<String>,
     /// The newest head that each relay has shown. One that leaves the list, or is erased, cannot take it back.

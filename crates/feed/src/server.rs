@@ -153,7 +153,11 @@ impl Server {
 
     /// Counts these among them.
     pub fn note_own_relays(&self, relays: impl IntoIterator<Item = String>) {
-        self.node.issues.own.send_modify(|own| own.extend(relays));
+        self.node.issues.own.send_if_modified(|own| {
+            let before = own.len();
+            own.extend(relays);
+            own.len() > before
+        });
     }
 
     /// Waits until either may differ from what it was at this call.

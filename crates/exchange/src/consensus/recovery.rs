@@ -125,8 +125,8 @@ pub(super) struct Survey<'a> {
     round: Round,
     /// Whether the others said in it that they are in doubt.
     doubts: BTreeMap<NodeId, bool>,
-    /// The node that last refused this one for having been replaced, and when.
-    refusal: Option<(NodeId, Instant)>,
+    /// When each node last refused this one for having been replaced.
+    refusals: BTreeMap<NodeId, Instant>,
     /// Where each node's log last ended. One that only its own log names is not forgotten for missing a round.
     shown: BTreeMap<NodeId, Option<LogId>>,
     /// What the members have handed back of this node's last stop.
@@ -140,7 +140,7 @@ impl<'a> Survey<'a> {
     pub(super) fn new(consensus: &'a Consensus, seeds: &BTreeMap<NodeId, Member>, vouched: bool) -> Self {
         let mut peers = BTreeMap::new();
         consensus.meet(&mut peers, seeds);
-        let (round, doubts, refusal, shown, positions, successors) = Default::default();
+        let (round, doubts, refusals, shown, positions, successors) = Default::default();
         Self {
             consensus,
             vouched,
@@ -148,7 +148,7 @@ impl<'a> Survey<'a> {
             peers,
             round,
             doubts,
-            refusal,
+            refusals,
             shown,
             positions,
             successors,
@@ -167,10 +167,10 @@ impl<'a> Survey<'a> {
         }));
         let (answers, mut round) = (answers.await, Round::new());
         self.doubts.clear();
-        self.refusal.take_if(|(_, at)| at.elapsed() > REFUSAL_LIFE);
+        self.refusals.retain(|_, at| at.elapsed() <= REFUSAL_LIFE);
         for (id, answer) in answers {
             if answer.as_ref().is_err_and(is_replaced) {
-                self.refusal = Some((id, Instant::now()));
+                self.refusals.insert(id, Instant::now());
             }
             let Ok(Surveyed { standing, position, is_in_doubt }) = answer else { continue };
             self.doubts.extend(Some(id).zip(is_in_doubt));
@@ -185,7 +185,7 @@ impl<'a> Survey<'a> {
         }
         self.shown.extend(round.iter().map(|(id, standing)| (*id, standing.last)));
         let earlier = std::mem::replace(&mut self.round, round);
-        if let Some((id, _)) = self.refusal {
+        if let Some(id) = self.refusals.keys().next() {
             return Err(format!(
                 "exchange-{id} runs with a log in which this node has been replaced, so stop this one. After a restore, \
                  restore the present members beside exchange-{id}; or stop that too, to give up its log"
@@ -262,7 +262,7 @@ impl<'a> Survey<'a> {
                 () = tokio::time::sleep(RETRY) => {}
                 Some(floor) = &mut booting => return floor,
             }
-            let may_go_on = vouched && started.elapsed() > VOUCH_GRACE && self.refusal.is_none();
+            let may_go_on = vouched && started.elapsed() > VOUCH_GRACE && self.refusals.is_empty();
             let vouched_for = members(&self.round).filter(|_| may_go_on);
             if vouched_for.is_some_and(|members| members.is_majority(|id| self.round.contains_key(&id))) {
                 tracing::warn!(reason, "going on only because the operator vouched");

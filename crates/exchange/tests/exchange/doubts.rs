@@ -404,45 +404,105 @@ fn own_relay(cluster: &Cluster, address: &str) -> Follower {
 
 #[test]
 fn one_that_ran_at_the_backup_is_waited_for() {
-    restore_while_an_own_relay_is_down(true, &ALL);
+    OwnRelayDown::after_restoring(true, &ALL).finish();
 }
 
 #[test]
-fn so_it_is_by_empty_members_beside_one_that_is_restored() {
-    restore_while_an_own_relay_is_down(true, &[0]);
+fn so_it_is_by_empty_members_beside_one_that_is_restored_and_after_they_restart_without_that() {
+    let mut down = OwnRelayDown::after_restoring(true, &[0]);
+    down.cluster.kill(&ALL);
+    [1, 2].into_iter().for_each(|id| down.cluster.launch(id, true));
+    down.assert_waiting(&[1, 2], &format!("no answer from relay {},", down.address));
+    down.finish();
+}
+
+#[test]
+fn an_empty_member_beside_a_survivor_waits_until_the_restored_one_has_named_its_own_relays() {
+    let (mut scene, own) = (Scene::start(&[]), fresh_addresses().address);
+    let relay = own_relay(&scene.cluster, &own);
+    eventually("it has the feed", || relay.ready().ok());
+    scene.cluster.runtime.block_on(scene.cluster.operator().backup(&scene.backup)).unwrap();
+    scene.stop_relay();
+    scene.cluster.wait_for_compaction();
+    let [restored, empty, survivor] = scene.cluster.roles();
+    scene.cluster.kill(&[survivor]);
+    scene.cluster.stream("after").publish(5);
+    scene.cluster.join_only(&[]);
+    scene.cluster.assert_halted();
+    drop(relay);
+    scene.cluster.kill(&[restored, empty]);
+    [restored, empty].into_iter().for_each(|id| scene.cluster.wipe(id));
+    scene.restart_relay();
+    scene.cluster.heal();
+    // The restored one gets its floor, and the empty one its own from the survivor, which leads.
+    scene.restore(&[restored]);
+    [survivor, empty].into_iter().for_each(|id| scene.cluster.restart(id));
+    scene.cluster.wait_for_reason(restored, "no answer from relay");
+    scene.cluster.kill(&[empty]);
+    scene.cluster.wipe(empty);
+    scene.cluster.join_only(&[[survivor, restored], [survivor, empty]]);
+    let mut down = OwnRelayDown::new(scene, own);
+    down.cluster.restart(empty);
+    down.assert_waiting(&[empty], &format!("no answer from exchange-{restored}, whose backup"));
+    down.cluster.heal();
+    down.assert_waiting(&[empty], "no answer from relay");
+    down.finish();
 }
 
 #[test]
 #[should_panic(expected = "they went on without it")]
 fn so_is_one_that_came_later() {
-    restore_while_an_own_relay_is_down(false, &ALL);
+    OwnRelayDown::after_restoring(false, &ALL).finish();
 }
 
-fn restore_while_an_own_relay_is_down(backs_up_beside_it: bool, restored: &[NodeId]) {
-    let own = fresh_addresses().address;
-    let (scene, _) = with_an_unlisted_relay(&[], |Scene { cluster, backup, .. }| {
-        let relay = own_relay(cluster, &own);
-        eventually("it has the feed", || relay.ready().ok());
-        backs_up_beside_it.then(|| cluster.runtime.block_on(cluster.operator().backup(backup)).unwrap());
-        relay
-    });
-    let signed = scene.cluster.witness.lock().heads.len();
-    let (mut cluster, reason) = (scene.cluster, format!("no answer from relay {own},"));
-    for id in ALL {
-        let restore =
-            || cluster.runtime.block_on(tickproof_exchange::restore(&cluster.node_file(id), &scene.backup));
-        restored.contains(&id).then(restore).transpose().unwrap();
-        cluster.launch(id, restored != ALL);
+/// Only an own relay that no `node.toml` names, and that is down, holds the last five trades.
+struct OwnRelayDown {
+    cluster: Cluster,
+    _listed: Fronted,
+    address: String,
+    signed: usize,
+}
+
+impl OwnRelayDown {
+    fn new(Scene { cluster, relay, .. }: Scene, address: String) -> Self {
+        let signed = cluster.witness.lock().heads.len();
+        Self { cluster, _listed: relay, address, signed }
     }
-    eventually("they wait for it", || {
-        assert_eq!(cluster.witness.lock().heads.len(), signed, "they went on without it");
-        ALL.into_iter()
-            .all(|id| cluster.status(id).waiting.is_some_and(|why| why.contains(&reason)))
-            .then_some(())
-    });
-    let relay = own_relay(&cluster, &own);
-    relay.listen(TcpListener::bind(own).unwrap()).unwrap();
-    cluster.finish(10);
+
+    /// The other members start empty, and all are vouched for if there are any.
+    fn after_restoring(backs_up_beside_it: bool, restored: &[NodeId]) -> Self {
+        let own = fresh_addresses().address;
+        let (scene, _) = with_an_unlisted_relay(&[], |Scene { cluster, backup, .. }| {
+            let relay = own_relay(cluster, &own);
+            eventually("it has the feed", || relay.ready().ok());
+            backs_up_beside_it.then(|| cluster.runtime.block_on(cluster.operator().backup(backup)).unwrap());
+            relay
+        });
+        let (backup, mut down) = (scene.backup.clone(), Self::new(scene, own));
+        let cluster = &mut down.cluster;
+        for id in ALL {
+            let restore =
+                || cluster.runtime.block_on(tickproof_exchange::restore(&cluster.node_file(id), &backup));
+            restored.contains(&id).then(restore).transpose().unwrap();
+            cluster.launch(id, restored != ALL);
+        }
+        down.assert_waiting(&ALL, &format!("no answer from relay {},", down.address));
+        down
+    }
+
+    fn assert_waiting(&self, members: &[NodeId], reason: &str) {
+        let says = |id: &NodeId| self.cluster.status(*id).waiting.is_some_and(|why| why.contains(reason));
+        eventually("they wait for it", || {
+            assert_eq!(self.cluster.witness.lock().heads.len(), self.signed, "they went on without it");
+            members.iter().all(says).then_some(())
+        });
+    }
+
+    fn finish(self) {
+        let relay = own_relay(&self.cluster, &self.address);
+        relay.listen(TcpListener::bind(self.address).unwrap()).unwrap();
+        self.cluster.finish(10);
+    }
 }
 
 #[test]

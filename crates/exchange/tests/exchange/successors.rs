@@ -2,7 +2,8 @@
 
 use std::path::PathBuf;
 use std::sync::atomic::Ordering;
-use std::time::Instant;
+use std::thread;
+use std::time::{Duration, Instant};
 
 use tickproof_exchange::NodeId;
 use tickproof_feed::Visit;
@@ -190,6 +191,28 @@ fn no_vouch_answers_for_a_running_member_that_refuses_this_one_as_replaced() {
     eventually("the vouch's grace is over", || (began.elapsed().as_secs() >= 5).then_some(()));
     assert_eq!(cluster.status(0).term, term, "it has gone on");
     cluster.wait_for_reason(0, "this node has been replaced");
+}
+
+/// It logs each change of its reason. A refusal ends its connection, so each member refuses only in every other round.
+#[test]
+fn a_replaced_member_that_several_refuse_keeps_naming_one() {
+    let mut cluster = Cluster::start(3);
+    let [a, b, old] = replace_a_follower(&mut cluster);
+    cluster.restart(old);
+    cluster.wait_for_reason(old, "this node has been replaced");
+    let mut reasons = Vec::new();
+    for cut_ms in [600, 1150, 1700] {
+        // That may put this one's refusals out of step with the other's.
+        cluster.cut(&[old], &[a.max(b)]);
+        thread::sleep(Duration::from_millis(cut_ms));
+        cluster.heal();
+        for _ in 0..40 {
+            reasons.push(cluster.status(old).waiting);
+            thread::sleep(Duration::from_millis(10));
+        }
+    }
+    reasons.dedup();
+    assert!(reasons.len() <= 2, "it gave {} reasons for two members", reasons.len());
 }
 
 #[test]
