@@ -4,6 +4,12 @@
 - **How it showed.** A job exported the same trades under a title with the time, and ran `--resume` twice during an outage. 1,000 rows became 2,000 trades.
 - **Cause.** The exports had different names, and each run looked for a like stream before the other had a row.
 - **Fix.** A run locks its path's note from before it looks until its first row is acknowledged. The next then sees what it would have seen after it.
-- **Test.** `publish::resuming::runs_of_two_exports_that_wait_for_the_exchange_together_do_not_both_publish`.
-- **Left.** Runs of different paths or machines, or beside a read-only `publisher.toml`. One lock for the publisher would make parallel backfills start one by one.
-- **Cost.** A run takes over from another only once that has had a row acknowledged, or has ended.
+- **Fix for other paths and machines.** A run that takes its file for new surveys again once its own stream is open, so of two the later sees the other. An empty stream counts as a rival if its name shows the same trades or
+  text, or samples that the file has. A rival gets a second or two to publish a row, and is then taken from its writer. The file is compared with whatever has rows by then. Such a run's note says that it only presumed its file
+  to be new, so that its own `--resume` looks again if it published nothing.
+- **Tests.** `publish::overlapping`. Four fail on the program before the fix.
+- **Left.** An empty stream shows only its name, which has no room for more. So a rival is missed if its file gives no samples, as one that often repeats itself does, or if the later run's file has under half of them, as a much
+  shorter export does. `known_issue_nor_do_they_follow_an_export_of_another_path_that_only_begins_alike` shows it.
+- **Not built.** Taking every empty stream for a rival, or one lock for the publisher, would make parallel backfills stop each other or start one by one. An exact rule at the exchange needs a new kind of log entry.
+- **Cost.** A run takes over from another of its path only once that has had a row acknowledged, or has ended. A new file costs one more survey, and up to two more readings while other runs are starting. If a rival's first row
+  comes just as it is stopped, both runs fail, and the rival's `--resume` goes on.

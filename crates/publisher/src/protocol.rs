@@ -161,7 +161,8 @@ pub struct Evidence {
 /// What the exchange knows of a publisher's streams.
 #[derive(Clone, Debug, Default)]
 pub struct Survey {
-    /// Those that it remembers.
+    /// Those that it remembers. More of their rows may be on their way, even from a writer that has died, until the stream
+    /// is opened again.
     pub streams: Vec<Listed>,
     /// Those of the names asked for under which rows may have been published, remembered or not.
     pub used: Vec<String>,

@@ -1,4 +1,5 @@
 mod known_issues;
+mod overlapping;
 mod resuming;
 mod upgrading;
 mod whole_lines;

@@ -10,6 +10,7 @@ mod input;
 mod names;
 mod outbox;
 mod rest;
+mod rivals;
 mod samples;
 mod stdin;
 mod stream;
@@ -22,7 +23,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, bail};
 use parking_lot::Mutex;
-use tickproof_publisher::protocol::ACKS_GONE;
+use tickproof_publisher::protocol::{ACKS_GONE, Survey};
 use tickproof_publisher::{Ack, Acks, PublishError, Published, Publisher, PublisherFile, Start};
 use tokio::runtime::Builder;
 use tokio::sync::oneshot;
@@ -32,7 +33,7 @@ use self::finished::Finished;
 use self::input::Input;
 use self::outbox::OtherRows;
 use self::stream::{Origin, Stream};
-use self::unfinished::{Turn, Unfinished};
+use self::unfinished::{Basis, Turn, Unfinished};
 use crate::exit::{BadInput, Interrupted, bad_input};
 use crate::trade_file::{Format, Writer};
 use crate::{output, progress, signals};
@@ -91,13 +92,12 @@ pub fn run(args: Args) -> Result<()> {
     let short = input.contents().filter(|contents| contents.is_short() && !may_grow);
     let finished = short.and_then(|_| args.file.metadata().ok()).map(|file| Finished::new(to, &file));
     let runtime = Builder::new_current_thread().enable_all().build()?;
-    let survey = |names: &[String]| {
-        runtime
-            .block_on(patiently(&credentials, tickproof_publisher::survey(&credentials, names)))
-            .map_err(unstarted)
-    };
-    let stream =
-        stream::choose(&args, &mut input, ack_file.as_ref(), unfinished.read(), finished.as_ref(), survey)?;
+    let note = unfinished.read();
+    if let Some(note) = note.as_ref().filter(|_| args.resume && is_named_by_rows) {
+        runtime.block_on(rivals::settle(&credentials, std::slice::from_ref(&note.stream)))?;
+    }
+    let ask = |names: &[String]| runtime.block_on(survey(&credentials, names));
+    let stream = stream::choose(&args, &mut input, ack_file.as_ref(), note, finished.as_ref(), ask)?;
     let trades = runtime.block_on(publish(&args, &credentials, input, &stream, ack_file, &unfinished, turn));
     // A write to `--acks` may be stuck.
     runtime.shutdown_background();
@@ -129,11 +129,14 @@ async fn publish(
     // The last version's leader would let that version's `--resume` repeat a file that has any other name.
     if !args.resume && stream.origin == Origin::Contents && !publisher.published().has_trail() {
         drop((publisher, acks));
-        let plain = Stream { name: names::plain(&stream.name).into(), ..*stream };
+        let plain = Stream { name: names::plain(&stream.name).into(), compared: None, ..*stream };
         (publisher, acks) = open(credentials, &plain, unfinished).await?;
     }
     let (mut published, earlier) = (publisher.published(), publisher.next_row() - 1);
     turn.take_if(|_| earlier > 0);
+    if let (0, Some(contents), Some(compared)) = (earlier, input.contents(), &stream.compared) {
+        rivals::check(credentials, &input, contents, compared).await?;
+    }
     match stream.origin {
         Origin::Contents => published.vouch(),
         Origin::UncleanContents => published.vouch_respelt(),
@@ -188,8 +191,9 @@ async fn open(
     stream: &Stream,
     unfinished: &Unfinished,
 ) -> Result<(Publisher, Acks)> {
-    let Stream { name, start, origin } = stream;
-    unfinished.record(name, matches!(start, Start::New));
+    let Stream { name, start, origin, compared } = stream;
+    let basis = if compared.is_some() { Basis::Presumed } else { Basis::Started };
+    unfinished.record(name, if matches!(start, Start::New) { Basis::Unstarted } else { basis });
     let opened = patiently(credentials, Publisher::open(credentials, name, *start)).await.map_err(
         |error| match error {
             PublishError::Refused(reason) if reason.ends_with(ACKS_GONE) => {
@@ -203,8 +207,12 @@ async fn open(
             error => unstarted(error),
         },
     )?;
-    unfinished.record(name, false);
+    unfinished.record(name, basis);
     Ok(opened)
+}
+
+async fn survey(credentials: &PublisherFile, names: &[String]) -> Result<Survey> {
+    patiently(credentials, tickproof_publisher::survey(credentials, names)).await.map_err(unstarted)
 }
 
 fn unstarted(error: PublishError) -> anyhow::Error {

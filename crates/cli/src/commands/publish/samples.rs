@@ -143,8 +143,7 @@ impl<'a> Search<'a> {
             let samples = hex::decode(stream.name.rsplit_once(MARK)?.1).ok()?;
             Some((stream, samples.as_chunks().0.iter().copied().map(u32::from_be_bytes).collect()))
         };
-        let streams: Vec<(_, Vec<_>)> =
-            streams.iter().filter(|it| it.summary.rows > 0).filter_map(with_samples).collect();
+        let streams: Vec<(_, Vec<_>)> = streams.iter().filter_map(with_samples).collect();
         let found = streams.iter().flat_map(|(_, samples)| samples).map(|it| (*it, [None; 3])).collect();
         Self { streams, found, checksums: Checksums::default() }
     }
@@ -160,16 +159,17 @@ impl<'a> Search<'a> {
         !self.found.is_empty()
     }
 
-    /// A stream of whose samples the file, which has these of its `own`, has enough: half if they have refs, and otherwise
+    /// The streams of whose samples the file, which has these of its `own`, has enough: half if they have refs, and otherwise
     /// two thirds.
-    pub fn finish(self, own: &Samples) -> Option<&'a Listed> {
+    pub fn finish(self, own: &Samples) -> Vec<&'a Listed> {
         let resembles = |(stream, samples): &&(&Listed, Vec<u32>)| {
             let spans = |kind: Kind| {
                 samples.iter().filter_map(|it| self.found[it][kind as usize]).collect::<Vec<_>>()
             };
             let is_enough = |shared: usize, sixths: usize| shared > 1 && shared * 6 >= samples.len() * sixths;
             // A far longer file may well hold a short one's few trades by chance, but not in one stretch and nowhere else.
-            let (rows, reach) = (spans(Kind::Row), 2 * stream.summary.rows);
+            let length = if stream.summary.rows == 0 { LONG_FILE_ROWS } else { stream.summary.rows };
+            let (rows, reach) = (spans(Kind::Row), 2 * length);
             let within =
                 |start| rows.iter().filter(|(first, last)| start <= *first && *last < start + reach).count();
             let together = rows.iter().map(|(first, _)| within(*first)).max().unwrap_or(0);
@@ -177,7 +177,7 @@ impl<'a> Search<'a> {
                 || is_enough(spans(Kind::Run).len(), 4)
                 || is_enough(together, 4) && (together > 2 || self.checksums.rows <= reach)
         };
-        self.streams.iter().find(resembles).map(|(stream, _)| *stream)
+        self.streams.iter().filter(resembles).map(|(stream, _)| *stream).collect()
     }
 }
 
@@ -202,7 +202,7 @@ mod tests {
         let streams = [Listed { name: other.suffix(), first_kept_row: 1, summary }];
         let mut search = Search::new(&streams);
         file.iter().all(|trade| search.add(&trade.to_le_bytes(), &reference(*trade), [].into_iter()));
-        search.finish(&own).is_some()
+        !search.finish(&own).is_empty()
     }
 
     fn resembles(file: &[u32], earlier: &[u32]) -> bool {

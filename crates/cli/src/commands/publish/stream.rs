@@ -12,7 +12,7 @@ use super::finished::Finished;
 use super::input::Input;
 use super::names::{Contents, encode, path_hash};
 use super::samples::Search;
-use super::unfinished::Note;
+use super::unfinished::{Basis, Note};
 use crate::exit::BadInput;
 
 const AS_NEW: &str = "To publish all its rows as new trades, leave out --resume";
@@ -22,6 +22,8 @@ pub struct Stream {
     pub name: String,
     pub origin: Origin,
     pub start: Start,
+    /// If `--resume` takes the file for new, the streams whose rows it is unlike.
+    pub compared: Option<Vec<String>>,
 }
 
 /// Where a stream's name comes from.
@@ -56,11 +58,12 @@ pub fn choose(
         _ => (format!("pipe-{:016x}", rand::random::<u64>()), Origin::Chance),
     };
     if !args.resume {
-        return Ok(Stream { name, origin, start: Start::New });
+        return Ok(Stream { name, origin, start: Start::New, compared: None });
     }
-    let is_unstarted = note.as_ref().is_some_and(|note| note.is_unstarted);
+    let is_unstarted = note.as_ref().is_some_and(|note| note.basis == Basis::Unstarted);
+    let mut compared = None;
     if let (Origin::Contents, Some(contents)) = (origin, input.contents()) {
-        (name, origin) = find_file(input, contents, note, finished, &survey)?;
+        (name, origin, compared) = find_file(input, contents, note, finished, &survey)?;
     }
     let listed = || anyhow::Ok(survey(&[])?.streams.into_iter().find(|stream| stream.name == name));
     let first_unseen_row = match acks {
@@ -76,19 +79,19 @@ pub fn choose(
         && let Some(Listed { summary, .. }) = listed()?.filter(|stream| stream.summary.trail.is_some())
         && input.peek()?.is_some_and(|first| Published::from(summary).skips(&first).is_err())
     {
-        return Ok(Stream { name, origin, start: Start::New });
+        return Ok(Stream { name, origin, start: Start::New, compared });
     }
-    Ok(Stream { name, origin, start: Start::Resume { first_unseen_row } })
+    Ok(Stream { name, origin, start: Start::Resume { first_unseen_row }, compared })
 }
 
-/// The stream of a file that has no `--stream`.
+/// The stream of a file that has no `--stream`, as in [`Stream`].
 fn find_file(
     input: &Input,
     contents: &Contents,
     note: Option<Note>,
     finished: Option<&Finished>,
     survey: impl Fn(&[String]) -> Result<Survey>,
-) -> Result<(String, Origin)> {
+) -> Result<(String, Origin, Option<Vec<String>>)> {
     let mut own = vec![(contents.name(), Origin::Contents)];
     own.extend(contents.unclean_name().map(|name| (name, Origin::UncleanContents)));
     own.push((contents.plain_name(), Origin::Contents));
@@ -99,6 +102,7 @@ fn find_file(
     let is_empty =
         |name: &String| streams.iter().any(|stream| stream.name == *name && stream.summary.rows == 0);
     let has_rows = |name: &String| used.contains(name) && !is_empty(name);
+    let note = note.filter(|note| note.basis != Basis::Presumed || has_rows(&note.stream));
 
     if let Some(Note { stream, .. }) = note.as_ref().filter(|note| has_rows(&note.stream)) {
         let Some(at) = own.iter().position(|(name, _)| name == stream) else {
@@ -124,43 +128,52 @@ fn find_file(
                  file's own, add --stream {name}"
             )));
         }
-        if has_rows(name) && note.is_some_and(|note| note.is_unstarted) {
+        if has_rows(name) && note.is_some_and(|note| note.basis == Basis::Unstarted) {
             bail!(BadInput(format!(
                 "the last run of this file never started, and an earlier one published the same trades. {AS_NEW}. \
                  To continue the earlier run, add --stream {name}"
             )));
         }
-        return Ok((name.clone(), *origin));
+        return Ok((name.clone(), *origin, None));
     }
 
+    refuse_lookalikes(input, contents, &streams)?;
+    if opening.is_some_and(|opening| used.contains(&opening)) {
+        bail!(BadInput(format!(
+            "a run that is too old to be resumed began with the same rows as this file. {AS_NEW}. To go on after that \
+             run, give only the rows that it did not publish"
+        )));
+    }
+    let filled = streams.into_iter().filter(|stream| stream.summary.rows > 0);
+    Ok((contents.name(), Origin::Contents, Some(filled.map(|stream| stream.name).collect())))
+}
+
+/// Refuses a file whose trades one of these streams may have published.
+pub fn refuse_lookalikes(input: &Input, contents: &Contents, streams: &[Listed]) -> Result<()> {
+    let streams = Vec::from_iter(streams.iter().filter(|stream| stream.summary.rows > 0).cloned());
     let mut lookalikes = Lookalikes::new(&streams);
     let mut unhashed = Unhashed::new(&streams);
     input.scan(|row| lookalikes.add(&row.trade) | unhashed.add(&row.trade))?;
     let mark = contents.text_mark();
     bail!(BadInput(if let Some(alike) = unhashed.found.or(lookalikes.finish()) {
         describe(alike)
-    } else if streams.iter().any(|stream| stream.summary.rows > 0 && stream.name.contains(&mark)) {
+    } else if streams.iter().any(|stream| stream.name.contains(&mark)) {
         format!(
             "an earlier run read this file with other flags. To continue it, give the same ones. {AS_NEW}"
         )
-    } else if let Some(Listed { name, summary, .. }) = resembled(input, contents, &streams)? {
+    } else if let Some(Listed { name, summary, .. }) = resembled(input, contents, &streams)?.first() {
         format!(
             "this file has not been published, but another run published {} rows of one with mostly the same trades. \
              {AS_NEW}. {EDIT} {name}",
             summary.rows
         )
-    } else if opening.is_some_and(|opening| used.contains(&opening)) {
-        format!(
-            "a run that is too old to be resumed began with the same rows as this file. {AS_NEW}. To go on after that \
-             run, give only the rows that it did not publish"
-        )
     } else {
-        return Ok(own.swap_remove(0));
+        return Ok(());
     }))
 }
 
-/// The stream of another file that has mostly the same trades.
-fn resembled<'a>(input: &Input, contents: &Contents, streams: &'a [Listed]) -> Result<Option<&'a Listed>> {
+/// The streams of other files that have mostly the same trades.
+pub fn resembled<'a>(input: &Input, contents: &Contents, streams: &'a [Listed]) -> Result<Vec<&'a Listed>> {
     let (mut search, mut trade) = (Search::new(streams), Vec::new());
     input.scan(|row| {
         encode(&mut trade, &row.trade);

@@ -12,9 +12,6 @@ use tickproof_disk::SoleFile;
 
 use super::names::path_hash;
 
-/// Follows the name until the stream has been started anew.
-const UNSTARTED: &str = "\nunstarted";
-
 pub struct Unfinished {
     note: Option<PathBuf>,
 }
@@ -22,8 +19,28 @@ pub struct Unfinished {
 /// The last run with this file, which did not finish.
 pub struct Note {
     pub stream: String,
-    /// It was to start its stream anew, and never reached the exchange.
-    pub is_unstarted: bool,
+    pub basis: Basis,
+}
+
+/// What right a run had to its stream.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Basis {
+    /// It was to start the stream anew, and never reached the exchange.
+    Unstarted,
+    /// It found nothing like its file. While the stream is empty, that may cease to be so.
+    Presumed,
+    Started,
+}
+
+impl Basis {
+    /// Follows the name in a note.
+    fn suffix(self) -> &'static str {
+        match self {
+            Self::Unstarted => "\nunstarted",
+            Self::Presumed => "\npresumed",
+            Self::Started => "",
+        }
+    }
 }
 
 /// Keeps other runs of the same path waiting. Until a run has a row at the exchange, they could not tell that their own
@@ -70,12 +87,13 @@ impl Unfinished {
 
     pub fn read(&self) -> Option<Note> {
         let text = fs::read_to_string(self.note.as_ref()?).ok().filter(|text| !text.is_empty())?;
-        let unstarted = text.strip_suffix(UNSTARTED);
-        Some(Note { stream: unstarted.unwrap_or(&text).into(), is_unstarted: unstarted.is_some() })
+        [Basis::Unstarted, Basis::Presumed, Basis::Started]
+            .into_iter()
+            .find_map(|basis| Some(Note { stream: text.strip_suffix(basis.suffix())?.into(), basis }))
     }
 
-    pub fn record(&self, stream: &str, is_unstarted: bool) {
-        let text = [stream, if is_unstarted { UNSTARTED } else { "" }].concat();
+    pub fn record(&self, stream: &str, basis: Basis) {
+        let text = [stream, basis.suffix()].concat();
         self.note.iter().for_each(|note| drop(fs::write(note, &text)));
     }
 

@@ -8,13 +8,12 @@ use std::process::Stdio;
 use rustix::process::{Pid, Signal, kill_process};
 use sha2::{Digest, Sha256};
 use tickproof_core::{Price, Qty, Side, Submission};
-use tickproof_lab::cluster::Node;
 use tickproof_publisher::{Publisher, PublisherFile, Start, TradeBatch};
 
 use super::check_feed;
 use crate::support::{Ledger, Network, Run, command, preload, wait_until};
 
-fn publish(network: &Network, args: &[&str]) -> Run {
+pub fn publish(network: &Network, args: &[&str]) -> Run {
     network.run(&[&["publish", "--to", "publisher.toml"], args].concat())
 }
 
@@ -24,7 +23,7 @@ fn pipe(network: &Network, args: &[&str], text: &str) -> Run {
     run
 }
 
-fn write(network: &Network, name: &str, text: &str) {
+pub fn write(network: &Network, name: &str, text: &str) {
     fs::write(network.dir().join(name), text).unwrap();
 }
 
@@ -35,14 +34,14 @@ fn seqs(network: &Network, name: &str) -> Vec<u64> {
 }
 
 /// The stream that a refusal offers to continue, after checking that it also offers to start anew.
-fn offered(run: Run) -> String {
+pub fn offered(run: Run) -> String {
     let message = run.ends_with(2).stderr();
     assert!(message.contains("leave out --resume"), "{message}");
     message.trim_end().rsplit_once("--stream ").unwrap().1.into()
 }
 
 /// Starts a run that finds no exchange, and waits for it to give up.
-fn in_an_outage(network: &Network, start: impl FnOnce() -> Run) {
+pub fn in_an_outage(network: &Network, start: impl FnOnce() -> Run) {
     let (path, silent) = (network.publisher_path(), TcpListener::bind("127.0.0.1:0").unwrap());
     let working = fs::read_to_string(&path).unwrap();
     let nodes = PublisherFile::load(&path).unwrap().nodes;
@@ -166,24 +165,6 @@ fn a_ref_that_many_trades_share_still_tells_a_sorted_file_from_another_day() {
     export(&mut (0..500)).succeeds();
     offered(export(&mut (0..500).rev()));
     export(&mut (500..1000)).succeeds();
-}
-
-#[test]
-fn runs_of_two_exports_that_wait_for_the_exchange_together_do_not_both_publish() {
-    let network = Network::start(0);
-    let rows = Ledger::new(network.dir(), 100).csv(100);
-    (0..network.nodes().len()).for_each(|member| network.pause(Node::Exchange(member)).unwrap());
-    let runs = ["18:00", "18:01"].map(|time| {
-        write(&network, "draft", &format!("Trades as of {time}\n{rows}"));
-        fs::rename(network.dir().join("draft"), network.dir().join("day.csv")).unwrap();
-        let run = publish(&network, &["--resume", "day.csv"]);
-        wait_until("it waits", || run.stderr().contains("waiting"));
-        run
-    });
-    (0..network.nodes().len()).for_each(|member| network.resume(Node::Exchange(member)).unwrap());
-    let [first, second] = runs;
-    first.succeeds();
-    offered(second);
 }
 
 /// Its ignored columns may be all that tells it from another day's.

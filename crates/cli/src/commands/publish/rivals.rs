@@ -1,0 +1,56 @@
+//! Other runs that may be about to publish a file's trades. Their streams are still empty, as is that of a run that was
+//! stopped with its first rows on their way, so a survey alone cannot tell what they hold.
+//!
+//! A run that takes its file for new looks for them once its own stream is open. Of two such runs, the later to open
+//! then sees the other.
+
+use std::time::Duration;
+
+use anyhow::Result;
+use tickproof_publisher::protocol::Listed;
+use tickproof_publisher::{Publisher, PublisherFile, Start};
+
+use super::input::Input;
+use super::names::{Contents, plain};
+use super::stream::{refuse_lookalikes, resembled};
+use super::{patiently, survey, unstarted};
+
+/// A rival has this long to get a row to the exchange, and twice as long if its name comes first. So one that is alive is
+/// seldom stopped, and two do not stop each other. Safety does not depend on it.
+const HEAD_START: Duration = Duration::from_secs(1);
+
+/// Refuses the file if another run has got ahead with its trades, and otherwise sees to it that none does. Call it once its
+/// stream is open. It has been `compared` with the rows of some streams already.
+pub async fn check(
+    credentials: &PublisherFile,
+    input: &Input,
+    contents: &Contents,
+    compared: &[String],
+) -> Result<()> {
+    let own = contents.name();
+    let is_news = |stream: &Listed| stream.name != own && !compared.contains(&stream.name);
+    let mut streams = survey(credentials, &[]).await?.streams;
+    let empty = Vec::from_iter(streams.iter().filter(|it| is_news(it) && it.summary.rows == 0).cloned());
+    let (family, mark) = (contents.plain_name(), contents.text_mark());
+    let kin = empty.iter().filter(|stream| plain(&stream.name) == family || stream.name.contains(&mark));
+    let rivals = Vec::from_iter(kin.chain(resembled(input, contents, &empty)?).map(|it| it.name.clone()));
+    if let Some(first) = rivals.iter().min() {
+        tokio::time::sleep(HEAD_START * if *first < own { 2 } else { 1 }).await;
+        settle(credentials, &rivals).await?;
+        streams = survey(credentials, &[]).await?.streams;
+    }
+    streams.retain(is_news);
+    refuse_lookalikes(input, contents, &streams)
+}
+
+/// Takes those of these streams that are empty from their writers. Rows that were on their way then show in the next
+/// survey, or never become trades.
+pub async fn settle(credentials: &PublisherFile, names: &[String]) -> Result<()> {
+    for Listed { name, summary, .. } in survey(credentials, &[]).await?.streams {
+        if summary.rows == 0 && names.contains(&name) {
+            let start = Start::Resume { first_unseen_row: u64::MAX };
+            patiently(credentials, Publisher::open(credentials, &name, start)).await.map_err(unstarted)?;
+        }
+    }
+    Ok(())
+}

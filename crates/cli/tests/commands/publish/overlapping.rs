@@ -1,0 +1,125 @@
+//! Two exports of the same trades are not both published, although the first has no row at the exchange yet.
+
+use std::fs;
+
+use tickproof_core::{Price, Qty, Side, Submission};
+use tickproof_lab::cluster::Node;
+use tickproof_publisher::{Acks, Publisher, PublisherFile, Start, TradeBatch};
+use tokio::runtime::Runtime;
+
+use super::resuming::{in_an_outage, offered, publish, write};
+use crate::support::{Ledger, Network, wait_until};
+
+/// Numbered rows have refs, and the others give their stream's name no samples.
+fn export(rows: usize, are_numbered: bool) -> String {
+    let row = |row: usize| if are_numbered { format!("TIN,0,0,{row}\n") } else { "TIN,0,0,\n".into() };
+    format!("symbol,price,qty,ref\n{}", String::from_iter((0..rows).map(row)))
+}
+
+/// Stands in for a run of `first.csv` whose rows are held up on their way.
+struct HeldUp {
+    runtime: Runtime,
+    stream: (Publisher, Acks),
+}
+
+impl HeldUp {
+    fn start(network: &Network, text: &str) -> Self {
+        write(network, "first.csv", text);
+        in_an_outage(network, || publish(network, &["first.csv"]));
+        let mut paths = fs::read_dir(network.dir()).unwrap().map(|entry| entry.unwrap().path());
+        let note = paths.find(|path| path.to_string_lossy().contains(".unfinished-")).unwrap();
+        let name = fs::read_to_string(&note).unwrap().lines().next().unwrap().to_string();
+        fs::write(note, &name).unwrap();
+        let (runtime, file) =
+            (Runtime::new().unwrap(), PublisherFile::load(&network.publisher_path()).unwrap());
+        let stream = runtime.block_on(Publisher::open(&file, &name, Start::New)).unwrap();
+        Self { runtime, stream }
+    }
+
+    /// Whether a row that arrives now becomes a trade.
+    fn gets_through(self) -> bool {
+        let ((mut publisher, mut acks), mut batch) = (self.stream, TradeBatch::default());
+        let (price, qty) = (Price(0), Qty(0));
+        batch.push(&Submission { symbol: "TIN", price, qty, side: Side::Unknown, reference: "0" });
+        self.runtime.block_on(async { publisher.send(batch).await.is_ok() && acks.next().await.is_ok() })
+    }
+}
+
+/// Whether the first export's rows become trades after the second's.
+fn are_both_published(first: &str, second: &str, second_path: &str) -> bool {
+    let network = Network::start(0);
+    let held_up = HeldUp::start(&network, first);
+    write(&network, second_path, second);
+    publish(&network, &["--resume", second_path]).succeeds();
+    held_up.gets_through()
+}
+
+#[test]
+fn the_rows_that_a_stopped_run_had_on_their_way_do_not_follow_the_next_export_of_its_path() {
+    assert!(!are_both_published(&export(200, false), &export(300, false), "first.csv"));
+}
+
+#[test]
+fn nor_do_they_follow_a_longer_export_of_another_path() {
+    assert!(!are_both_published(&export(200, true), &export(300, true), "second.csv"));
+}
+
+#[test]
+fn nor_the_same_trades_under_another_title() {
+    let text = export(200, false);
+    assert!(!are_both_published(&text, &format!("Trades as of 18:01\n{text}"), "second.csv"));
+}
+
+#[test]
+fn a_run_of_other_trades_is_left_alone() {
+    assert!(are_both_published(&export(200, true), &export(200, true).replace("TIN", "LEAD"), "second.csv"));
+}
+
+#[test]
+#[should_panic = "both are published"]
+fn known_issue_nor_do_they_follow_an_export_of_another_path_that_only_begins_alike() {
+    assert!(
+        !are_both_published(&export(200, false), &export(300, false), "second.csv"),
+        "both are published"
+    );
+}
+
+#[test]
+fn of_two_exports_that_wait_for_the_exchange_together_one_is_published() {
+    for paths in [["day.csv"; 2], ["first.csv", "second.csv"]] {
+        let network = Network::start(0);
+        let rows = Ledger::new(network.dir(), 100).csv(100);
+        (0..network.nodes().len()).for_each(|member| network.pause(Node::Exchange(member)).unwrap());
+        let mut runs = [0, 1].map(|minute| {
+            write(&network, "draft", &format!("Trades as of 18:0{minute}\n{rows}"));
+            fs::rename(network.dir().join("draft"), network.dir().join(paths[minute])).unwrap();
+            let run = publish(&network, &["--resume", paths[minute]]);
+            wait_until("it waits", || run.stderr().contains("waiting"));
+            run
+        });
+        (0..network.nodes().len()).for_each(|member| network.resume(Node::Exchange(member)).unwrap());
+        let codes = runs.each_mut().map(|run| run.exit_code());
+        assert_ne!(codes, [Some(0); 2]);
+        if paths[0] == paths[1] {
+            let [first, second] = runs;
+            first.succeeds();
+            offered(second);
+        }
+    }
+}
+
+#[test]
+fn a_run_that_took_its_file_for_new_and_published_nothing_looks_again_when_it_is_resumed() {
+    let network = Network::start(0);
+    let _held_up = HeldUp::start(&network, &export(200, true));
+    write(&network, "second.csv", &export(300, true));
+    let (runtime, file) = (Runtime::new().unwrap(), PublisherFile::load(&network.publisher_path()).unwrap());
+    let streams = || runtime.block_on(tickproof_publisher::survey(&file, &[])).unwrap().streams;
+    // It waits a second for its rival, which then starts again.
+    let second = publish(&network, &["--resume", "second.csv"]);
+    wait_until("its stream is open", || streams().len() == 2);
+    drop(second);
+    publish(&network, &["first.csv"]).succeeds();
+    let was_killed_in_time = streams().iter().any(|stream| stream.summary.rows == 0);
+    publish(&network, &["--resume", "second.csv"]).ends_with(if was_killed_in_time { 2 } else { 0 });
+}
