@@ -16,3 +16,10 @@ An independent model tester of publishing found it. With `--symbol`, in a report
  That tester also signed `TOTAL` at the end of a frame that was sent in pieces. A row may now sum all of a publisher's frames (`test_a_total_sums_the_earlier_pieces_of_its_frame_too`).
 
 A tester of honest files met the cost: a buyer called `Total Gas & Power` that repeats its symbol's one earlier lot is refused, as is `Total SA` below `SA`. Each has the very fields of a footer, so the refusal stays, and `--no-totals` lifts it.
+Narrowing the rule for them was weighed and dropped: once a footer's first row passes, its label counts as a trade's, and the whole footer is signed. `known_issue_trades_with_a_total_s_label_and_size_are_read` has the three files.
+
+**Rounding.** A tester signed `TOTAL,2,6.12` below sizes of 2.123 and 4.001, since the sum had to be exact. It may now be off by half of its own last decimal and half of each row's, and by 2% at most. Whole numbers must still match exactly.
+The first test has it. A `TOTAL` that is a net or an average still passes where trades have no sides, since `TOTAL` is also a ticker: `known_issue_a_total_in_capitals_that_is_no_sum_is_refused`.
+
+**A frame without sides.** A tester of honest files had the ticker `SUM` refused at the head of such a frame, because an earlier frame's trades all had sides. A missing side now counts only in a frame that has that column
+(`test_a_missing_side_marks_a_total_only_in_a_frame_that_has_sides`).

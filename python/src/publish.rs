@@ -97,9 +97,15 @@ impl Outbox {
     }
 
     /// Queues all of the rows or, with an error, none.
-    fn send(&self, py: Python<'_>, rows: &Bound<'_, PyAny>, is_table: bool) -> PyResult<Vec<Acked>> {
+    fn send(
+        &self,
+        py: Python<'_>,
+        rows: &Bound<'_, PyAny>,
+        is_table: bool,
+        has_side_column: bool,
+    ) -> PyResult<Vec<Acked>> {
         self.wait(py, |_| true)?;
-        let last_totals = || self.shared.state.lock().totals.for_next_table();
+        let last_totals = || self.shared.state.lock().totals.for_next_table(has_side_column);
         let (mut checked, mut totals) = (TradeBatch::default(), is_table.then(last_totals));
         for (index, row) in rows.try_iter()?.enumerate() {
             submission::push(&mut checked, totals.as_mut(), &row?.extract::<Vec<_>>()?).map_err(|cause| {

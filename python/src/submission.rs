@@ -42,7 +42,7 @@ pub fn push(
     let labels = labels.iter().map(|label| text(label).unwrap_or_default().as_bytes());
     if totals.is_some_and(|totals| totals.is_total(&trade, trade.symbol.as_bytes(), labels)) {
         return Err(
-            "it looks like a total; drop it, or send the frame's itertuples() if it is a trade".into()
+            "it looks like a total; drop it, or if it is a trade send the frame's itertuples(), with any ref as a column".into()
         );
     }
     check_trade(&trade).map(|()| batch.push(&trade)).map_err(|error| error.to_string())

@@ -243,6 +243,26 @@ def test_a_total_sums_the_earlier_pieces_of_its_frame_too(network: Network) -> N
             publisher.send(frame[2:])
 
 
+def test_a_missing_side_marks_a_total_only_in_a_frame_that_has_sides(network: Network) -> None:
+    frame = pandas.DataFrame({"symbol": ["PY16", "SUM"], "price": 1, "qty": [5, 2], "side": ["buy", None]})
+    with Publisher(network.folder / "publisher.toml", "sides") as publisher:
+        publisher.send(frame[:1])
+        with pytest.raises(ValueError, match="total"):
+            publisher.send(frame[1:])
+        publisher.send(frame[1:].drop(columns="side"))
+    assert len(published(network, "SUM")) == 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="itertuples() calls every index Index")
+def test_integer_refs_in_an_index_outlast_itertuples(network: Network) -> None:
+    frame = pandas.DataFrame({"symbol": "PY17", "price": 1, "qty": 1, "ref": [7001]}).set_index("ref")
+    with Publisher(network.folder / "publisher.toml", "index") as publisher:
+        publisher.send(frame)
+        publisher.send(frame.itertuples())
+    whole, by_rows = published(network, "PY17")
+    assert by_rows == whole
+
+
 def test_only_a_frame_of_pandas_is_read_as_one(network: Network) -> None:
     with Publisher(network.folder / "publisher.toml", "frames") as publisher:
         publisher.send(type("Result", (list,), {"columns": lambda: None})([("PY15", 1, 1)]))

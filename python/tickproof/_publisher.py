@@ -63,8 +63,8 @@ class Publisher:
             raise TypeError(
                 f"a {type(rows).__name__} that is not pandas' cannot be read; send its to_pandas()"
             )
-        fields = _columns(rows) if is_frame else _rows(rows)
-        return [Ack(*ack) for ack in self._open.send(fields, is_frame)]
+        fields, has_side_column = _columns(rows) if is_frame else (_rows(rows), False)
+        return [Ack(*ack) for ack in self._open.send(fields, is_frame, has_side_column)]
 
     def flush(self) -> list[Ack]:
         """Waits until every row is acknowledged, and returns the acknowledgements not yet returned.
@@ -171,7 +171,8 @@ def _listed(row: Any) -> tuple[str, ...]:
     return tuple(getattr(row, "__fields__", None) or getattr(row, "_fields", None) or ())
 
 
-def _columns(frame: Any) -> Iterator[tuple[Any, ...]]:
+def _columns(frame: Any) -> tuple[Iterator[tuple[Any, ...]], bool]:
+    """A frame's rows, and whether it has a column of sides."""
     lacking = set(_PARTS) - {str(name).strip().lower() for name in frame.columns}
     if levels := [name for name in frame.index.names if str(name).strip().lower() in lacking]:
         frame = frame.reset_index(levels)
@@ -193,7 +194,7 @@ def _columns(frame: Any) -> Iterator[tuple[Any, ...]]:
     others = [column for name, column in frame.items() if name not in keys]
     others += map(frame.index.get_level_values, range(frame.index.nlevels))
     labels = [other.tolist() for other in others if other.dtype.kind in "OU"]
-    return zip(*map(values, keys), *labels, strict=True)
+    return zip(*map(values, keys), *labels, strict=True), keys[_PARTS.index("side")] is not None
 
 
 @lru_cache(maxsize=64)

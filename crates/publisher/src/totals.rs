@@ -16,6 +16,9 @@ const MARGIN: &[u8] = b"All";
 /// Bounds what a pipe's free text can make us hold, and the symbols that a label is compared with.
 const MAX_LABELS: usize = 4096;
 
+/// A quantity of 1.
+const WHOLE: u128 = 1_000_000_000;
+
 /// Some trades.
 #[derive(Clone, Copy, Debug, Default)]
 struct Group {
@@ -36,14 +39,30 @@ impl Group {
     fn is_summed_by(&self, row: &Submission<'_>) -> bool {
         // One trade's size is often the next one's too.
         (self.rows > 1 || self.rows == 1 && row.price == self.last_price)
-            && u128::from(row.qty.0) == self.volume
+            && self.rounds_to(row.qty.0.into())
             && (row.side == Side::Unknown || self.sides[row.side as usize] == self.rows)
     }
+
+    /// Whether `qty` is the volume, but for a report's rounding of it or of the rows' fractions, which is 2% at most.
+    fn rounds_to(&self, qty: u128) -> bool {
+        let (error, finest) = (qty.abs_diff(self.volume), last_place(qty).min(last_place(self.volume)));
+        let of_rows = if finest < WHOLE { finest * u128::from(self.rows) } else { 0 };
+        2 * error <= last_place(qty) + of_rows && 50 * error <= self.volume
+    }
+}
+
+/// What a quantity's last decimal counts, or [`WHOLE`] if it has none.
+fn last_place(qty: u128) -> u128 {
+    std::iter::successors(Some(WHOLE), |place| Some(place / 10))
+        .find(|place| qty.is_multiple_of(*place))
+        .expect("1 divides it")
 }
 
 /// What a table's rows so far add up to.
 #[derive(Debug, Default)]
 pub struct Totals {
+    /// A missing side then marks no row, whatever earlier tables had.
+    lacks_side_column: bool,
     all: Group,
     /// With the source's earlier tables, which may be pieces of the same one.
     ever: Group,
@@ -58,8 +77,9 @@ pub struct Totals {
 
 impl Totals {
     /// For another table of the same source, whose trades have the same labels.
-    pub fn for_next_table(&self) -> Self {
+    pub fn for_next_table(&self, has_side_column: bool) -> Self {
         Self {
+            lacks_side_column: !has_side_column,
             ever: self.ever,
             traded: self.traded.clone(),
             by_symbol: self.by_symbol.clone(),
@@ -87,6 +107,7 @@ impl Totals {
             let is_bare = words(label).all(is_word);
             let is_ticker = label.iter().all(u8::is_ascii_uppercase);
             let lacks_side = trade.side == Side::Unknown
+                && !self.lacks_side_column
                 && [self.all, self.ever]
                     .iter()
                     .any(|it| it.rows > 0 && it.sides[Side::Unknown as usize] == 0);

@@ -243,6 +243,10 @@ fn a_total_is_refused_wherever_its_label_is_and_a_ticker_is_not() {
         ("symbol,price,qty,fill\nTIN,10,2,TOTAL\nZINC,20,3,PART\nTOTAL,16,5,", ""),
         ("Report\n\nsymbol,price,qty\nTotal,16,5\nTIN,10,2", ""),
         ("time,price,qty\n9:00,10,0.33\n9:01,10,0.33\nTotal,10,0.67", "--symbol ETH"),
+        ("symbol,price,qty\nTIN,1,2.123\nTIN,3,4.001\nTOTAL,2,6.12", ""),
+        ("symbol,price,qty\nTIN,1,0.33\nTIN,3,0.33\nTOTAL,2,0.67", ""),
+        ("symbol,price,qty\nTIN,1,50.25\nZINC,3,70.5\nSUM,2,121", ""),
+        ("symbol,price,qty,kind\nTIN,1,2.123,\nTIN,3,4.001,\nTIN,2,6.12,Total", ""),
     ] {
         let message = read_with(rows, flags);
         assert!(message.starts_with("line 4: ") && message.contains("--no-totals"), "{rows}: {message}");
@@ -252,6 +256,9 @@ fn a_total_is_refused_wherever_its_label_is_and_a_ticker_is_not() {
         "SUM,41,100,\nSUM,42,100,\nSUM,41,200,\n",
         "TIN,41,100,\nTIN,42,100,\nSUM,41,200,buy\n",
         "TIN,10,100,\nSUM,41,100,\n",
+        "TIN,10,100,\nTIN,10,1,\nSUM,41,100,\n",
+        "TIN,10,0.5,\nTIN,10,0.6,\nSUM,41,1,\n",
+        "TIN,10,2.123,\nTIN,10,4.001,\nSUM,41,6.11,\n",
         "TIN,10,100,\nTotal SE,41,7,\n",
         "TIN,10,1,\nTIN,10,1,\nALL,41,2,\nSUM-USD,41,4,\nTOTAL.PA,41,8,\n",
     ] {
@@ -261,6 +268,28 @@ fn a_total_is_refused_wherever_its_label_is_and_a_ticker_is_not() {
         let file = format!("symbol,name,price,qty\nAAPL,Apple,150.5,100\nTOT,{other},48.2,100\n");
         assert_eq!(read_with(file, ""), "AAPL,150.5,100,,\nTOT,48.2,100,,\n");
     }
+}
+
+/// Each has just the fields of a footer.
+#[test]
+#[should_panic = "they are refused"]
+fn known_issue_trades_with_a_total_s_label_and_size_are_read() {
+    let files = [
+        "symbol,price,qty,side,buyer\nBRENT,80,9,buy,BP\nWTI,75,5,buy,BP\nBRENT,80,9,buy,Total Gas\n",
+        "symbol,price,qty,fill\nTIN,10,1,Partial\nZINC,3,2,Partial\nTIN,11,1,Partial\nTIN,12,2,Total\n",
+        "symbol,price,qty\nSA,18,5\nBNP,60,3\nTotal SA,55,7\n",
+    ];
+    assert!(files.iter().all(|file| !read_with(file, "--no-totals").contains("line")));
+    assert!(!files.iter().all(|file| read_with(file, "").contains("--no-totals")), "they are refused");
+}
+
+/// `TOTAL` is also a ticker.
+#[test]
+#[should_panic = "it is a trade"]
+fn known_issue_a_total_in_capitals_that_is_no_sum_is_refused() {
+    let read = |net| read_with(format!("symbol,price,qty\nTIN,10,5\nTIN,20,3\nTOTAL,16,{net}\n"), "");
+    assert!(read(8).contains("--no-totals"));
+    assert!(read(2).contains("--no-totals"), "it is a trade");
 }
 
 #[test]

@@ -4,6 +4,7 @@
 //! A run that takes its file for new looks for them once its own stream is open. Of two such runs, the later to open
 //! then sees the other.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use anyhow::Result;
@@ -15,9 +16,12 @@ use super::names::{Contents, plain};
 use super::stream::{refuse_lookalikes, resembled};
 use super::{patiently, survey, unstarted};
 
-/// A rival has this long to get a row to the exchange, and twice as long if its name comes first. So one that is alive is
-/// seldom stopped, and two do not stop each other. Safety does not depend on it.
+/// Rivals have this long to get a row to the exchange, and as long again for each whose name comes before the run's own.
+/// So one that is alive is seldom stopped, and two seldom stop each other. Safety does not depend on it.
 const HEAD_START: Duration = Duration::from_secs(1);
+
+/// Rivals that have died add up.
+const MAX_AHEAD: usize = 4;
 
 /// Refuses the file if another run has got ahead with its trades, and otherwise sees to it that none does. Call it once its
 /// stream is open. It has been `compared` with the rows of some streams already.
@@ -33,10 +37,12 @@ pub async fn check(
     let empty = Vec::from_iter(streams.iter().filter(|it| is_news(it) && it.summary.rows == 0).cloned());
     let (family, mark) = (contents.plain_name(), contents.text_mark());
     let kin = empty.iter().filter(|stream| plain(&stream.name) == family || stream.name.contains(&mark));
-    let rivals = Vec::from_iter(kin.chain(resembled(input, contents, &empty)?).map(|it| it.name.clone()));
-    if let Some(first) = rivals.iter().min() {
-        tokio::time::sleep(HEAD_START * if *first < own { 2 } else { 1 }).await;
-        settle(credentials, &rivals).await?;
+    let rivals =
+        BTreeSet::from_iter(kin.chain(resembled(input, contents, &empty)?).map(|it| it.name.clone()));
+    if !rivals.is_empty() {
+        let ahead = rivals.iter().filter(|rival| **rival < own).take(MAX_AHEAD).count();
+        tokio::time::sleep(HEAD_START * (1 + ahead as u32)).await;
+        settle(credentials, &Vec::from_iter(rivals)).await?;
         streams = survey(credentials, &[]).await?.streams;
     }
     streams.retain(is_news);

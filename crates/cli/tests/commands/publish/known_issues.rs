@@ -28,6 +28,22 @@ fn a_long_new_file_with_exactly_an_earlier_one_s_rows_is_not_taken_for_it() {
 }
 
 #[test]
+#[should_panic(expected = "its rows are skipped")]
+fn nor_is_a_short_one_whose_run_has_no_notes() {
+    let network = Network::start(0);
+    let ledger = Ledger::new(network.dir(), 3);
+    ledger.publish(&["trades.csv"]).succeeds();
+    fs::write(network.dir().join("next.csv"), ledger.csv(3)).unwrap();
+    fs::create_dir(network.dir().join("other")).unwrap();
+    fs::copy(network.publisher_path(), network.dir().join("other/publisher.toml")).unwrap();
+    let resume = |to| network.run(&["publish", "--to", to, "--resume", "next.csv"]);
+    resume("publisher.toml").ends_with(2);
+    let mut run = resume("other/publisher.toml");
+    run.exit_code();
+    assert!(!run.stderr().contains("published 0 trades in"), "its rows are skipped");
+}
+
+#[test]
 #[should_panic(expected = "it needs --encoding")]
 fn utf_16_without_a_mark_needs_no_flag() {
     let dir = tempfile::tempdir().unwrap();
