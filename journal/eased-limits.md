@@ -59,7 +59,7 @@ One more model, which had written none of them, read each against its earlier ve
 | The property of live results ignores one pair of method and scope | As strict. That line counts what the seeds cover, the same three pairs are required, and the default seeds pass without the change |
 | `memory.rs` uses a true proof with one false name; `frames.rs` lost a board over many eras | Stricter. Both old tests pass, the second with pieces at its frame's scale |
 | `frames.rs` lost the tests of the bound on a board's symbols | Right for two, as the bound is gone. **The third asked for as many symbols as a feed has**, and its successor asks for 1.2 million. [What is left](bugs/board-of-a-million-symbols-rejected.md) has an expected failure again |
-| A restore after most members were replaced gained a relay, and passes | **Eased.** Without a relay [it still waits](bugs/vouch-after-most-members-are-replaced.md), which had lost its expected failure |
+| A restore after most members were replaced gained a relay, and passes | **Eased.** Without a relay [it still waits](bugs/vouch-after-most-members-are-replaced.md), so the old test is back as an expected failure |
 | Three tests of restores vouch, silence a relay, or kill the new member later | They were outdated: the nodes now wait for a member that a relay names. The assertions are the same, and that wait has its own tests |
 | The feed's rivals, slow replies and successors | As strict. A slow reply takes a second longer, so that it outlasts an empty frame. The test hands over the lineup that a leader would, and the exchange's `upstreams.rs` has a real one |
 | Eight copies of testers' scripts | Seven are as strict, or check more. That of the restored old member shows its bug on 0.2.0 and passes now. That of the clock change is weaker by design: it accepts that the short window is refused, and still fails on a silent loss |

@@ -7,5 +7,5 @@
   To Raft that is an entry of a leader that crashed, so several nodes may do it at once.
 - **A wrong first version** wrote it under the node's own ballot of the new generation. Writing `tests/model/successors.rs` showed that a node which stalled just before that would outrank all that the others had committed meanwhile (rule `OwnBallot`). Its term now lies between the lineup's generation and any new one. Only the model tests that stall.
 - **Left.** With no relay that knows, the old addresses are still needed, and the nodes say so. Two nodes that are shown different lineups within one round could log different members. Harm then takes two majorities that do not hear each other, which `--vouch` excludes, and no model covers it.
-- **Tests.** `a_backup_is_restored_although_most_of_its_members_are_replaced`, which had been expected to fail, and now has three members and a relay. The one after it has no relay, and follows the advice.
+- **Tests.** `a_backup_is_restored_although_most_of_its_members_are_replaced`, which had been expected to fail, and now has three members and a relay. `a_vouch_that_lacks_a_majority_of_the_backups_members_names_them` has no relay, and follows the advice. The one after that expects the wait.
 - **Cost.** None beyond the lineup's.

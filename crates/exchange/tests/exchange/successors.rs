@@ -367,6 +367,17 @@ fn a_vouch_that_lacks_a_majority_of_the_backups_members_names_them() {
 }
 
 #[test]
+#[should_panic(expected = "it waits for the replaced member")]
+fn known_issue_it_needs_those_members_if_no_relay_knows_of_their_successors() {
+    let (cluster, _) = restore_only_a_new_member();
+    let waiting = eventually("it goes on, or gives up", || {
+        Some(cluster.status(1).waiting)
+            .filter(|why| why.as_ref().is_none_or(|why| why.contains("a majority")))
+    });
+    assert!(waiting.is_none(), "it waits for the replaced member");
+}
+
+#[test]
 fn members_that_wait_for_the_time_go_on_surveying() {
     const HOUR_NS: i64 = 3_600_000_000_000;
     let mut scene = Scene::start(&[]);

@@ -17,7 +17,8 @@ use crate::node::Node;
 use crate::pace::now;
 use crate::wire::Fork;
 
-/// What a [`Follower`](crate::Follower) tells its relay. The handler runs on the feed's threads and must not block.
+/// What a [`Follower`](crate::Follower) tells its relay. The handler must not block. It runs on the feed's threads,
+/// and for the stored view within [`start`](crate::Follower::start).
 #[derive(Clone)]
 pub enum Event {
     /// An epoch has been rebuilt to its signed head. Each view ends later than the last: by one epoch, or by

@@ -36,12 +36,11 @@ impl Rebuilder {
         context: Arc<Context>,
     ) -> io::Result<(Self, mpsc::Sender<Job>)> {
         let (jobs, queued) = mpsc::channel();
-        context.progress.rebuilt.store(forest.view().end().0, Relaxed);
         let mut worker = Worker { forest, keyring, context, shown: Epoch(0), disk_failed: false };
-        let thread = thread::Builder::new().name("rebuild".into()).spawn(move || {
-            worker.show(worker.forest.view());
-            queued.into_iter().for_each(|job| worker.work(job));
-        })?;
+        // Until then the relay passes for an empty one: it would deny its files, and see none that catching up deletes.
+        worker.show(worker.forest.view());
+        let work = move || queued.into_iter().for_each(|job| worker.work(job));
+        let thread = thread::Builder::new().name("rebuild".into()).spawn(work)?;
         Ok((Self(Some(thread)), jobs))
     }
 }

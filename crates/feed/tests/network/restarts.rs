@@ -1,11 +1,13 @@
 //! What a relay keeps for an exchange that has lost its disks, although it is killed or was long down.
 
 use std::path::Path;
+use std::sync::mpsc;
 use std::time::Duration;
 use std::{fs, thread};
 
 use tempfile::TempDir;
-use tickproof_feed::Limits;
+use tickproof_core::FeedFile;
+use tickproof_feed::{Config, Event, Follower, Limits};
 use tickproof_forest::{FileId, Kind, PAGE_EPOCHS, Retention};
 
 use crate::rig::{Exchange, Market, Relay, eventually, listener};
@@ -87,4 +89,32 @@ fn a_stale_relay_that_another_feeds_deletes_nothing_until_the_feed_moves() {
         exchange.advance(PAGE_EPOCHS);
         eventually("it expires", || !stale.view().archive().has(oldest));
     }
+}
+
+/// A relay with `--max-disk` measures its folder when it is handed its first view.
+#[test]
+fn nor_if_it_hears_the_other_before_it_has_shown_what_it_holds() {
+    let retention = Retention { trades_epochs: 2 * PAGE_EPOCHS, ..Retention::FOR_EVER };
+    let exchange = Exchange::new(1, Limits::EXCHANGE, Market::SMALL, Vec::new());
+    let other = Relay::of(&exchange, &[]);
+    let file = FeedFile { upstreams: vec![other.address.clone()], ..exchange.file.clone() };
+    let stale = Relay::start(&file, listener().0, TempDir::new().unwrap(), |it| it.retention = retention);
+    exchange.advance(2 * PAGE_EPOCHS);
+    stale.passes(&exchange, 0);
+    let (end, dir) = (exchange.view().end(), stale.stop());
+    exchange.advance(3 * PAGE_EPOCHS);
+    other.passes(&exchange, 0);
+
+    let (shown, ends) = mpsc::channel();
+    let show_slowly = move |event| {
+        if let Event::View(view) = event {
+            (view.end() == end).then(|| thread::sleep(Duration::from_secs(1)));
+            _ = shown.send(view.end());
+        }
+    };
+    let _stale = Follower::start(Config { retention, ..Config::new(file, dir.path()) }, show_slowly).unwrap();
+    assert_eq!(ends.recv(), Ok(end));
+    assert!(ends.recv_timeout(Duration::from_secs(1)).is_err(), "it has caught up");
+    exchange.run(true);
+    assert!(ends.recv_timeout(Duration::from_secs(30)).is_ok(), "it stays behind");
 }
