@@ -74,6 +74,8 @@ pub struct Subscriber {
     /// The relay that the application was last told of, and why it has been left if it has.
     announced: Option<Arc<str>>,
     left_because: Option<Box<str>>,
+    /// Whether that one served until no query was left, and so is the first to be asked for the next.
+    returns: bool,
     /// When the next timer is due. Each result puts it off, so that a healthy subscriber never wakes for one.
     wake_at: Nanos,
     actions: VecDeque<Action>,
@@ -107,6 +109,7 @@ impl Subscriber {
             has_key: false,
             announced: None,
             left_because: None,
+            returns: false,
             wake_at: NEVER,
             actions: VecDeque::new(),
             counts: Counts::default(),

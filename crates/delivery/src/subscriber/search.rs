@@ -179,6 +179,7 @@ impl Subscriber {
         let (home, transport) = (self.home().map(|home| &self.contacts[home]), self.next_transport(now));
         let is_first = self.announced.is_none() && self.search.steps == 0;
         let relay = match home {
+            None if std::mem::take(&mut self.returns) => self.announced.clone(),
             None if is_first && self.relays.prefer.is_some() => self.relays.prefer.clone(),
             // It may be only the datagrams that fail.
             Some(home)

@@ -121,6 +121,7 @@ impl Subscriber {
         survey.overdue_at = survey.overdue_at.min(self.nonces.overdue_at());
         let (home, is_calm) = (self.home(), now < survey.late_at.min(survey.overdue_at));
         if self.queries.is_empty() {
+            self.returns |= home.is_some() && self.home.has_served && !self.must_move();
             (0..self.contacts.len()).rev().for_each(|contact| self.drop_contact(contact));
             (self.search, self.races, self.nonces) = Default::default();
             self.wake_at = NEVER;

@@ -1,12 +1,13 @@
 //! How soon subscribers move, where to, and when they do not. All times are simulated.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
-use tickproof_core::{Event, Refusal};
+use tickproof_core::{Event, Refusal, Start};
 use tickproof_delivery::Choice;
 use tickproof_liar::Mode;
 use tickproof_sim::judge::assert_well;
-use tickproof_sim::{Conduct, User, end_of, ms};
+use tickproof_sim::{Conduct, User, World, end_of, ms};
 
 use super::DATAGRAMS;
 use crate::support::*;
@@ -327,4 +328,44 @@ fn an_unlisted_preferred_relay_is_asked_again_while_no_listed_one_answers() {
     world.restart(2);
     world.run(20_000);
     assert_well(&world);
+}
+
+/// Asks as `Client::query` does, a second after the last time. Returns how long the result took.
+fn ask_once(world: &mut World) -> Duration {
+    world.run(1000);
+    let (query, asked_at) = (world.subscribe(0, VWAP, Start::Newest), world.now());
+    while world.users[0].results(query.0).is_empty() {
+        assert!(world.now() < asked_at + ms(10_000));
+        world.run(10);
+    }
+    world.unsubscribe(0, query);
+    world.now() - asked_at
+}
+
+#[test]
+fn one_query_after_another_goes_to_the_relay_that_answered_the_last() {
+    for choice in [Choice::InOrder, Choice::Spread] {
+        let mut world = started(DATAGRAMS, 3);
+        world.options.choice = choice;
+        world.join(NO_QUERY);
+        ask_once(&mut world);
+        let home = world.users[0].relay().unwrap();
+        freeze(&mut world, [home]);
+        ask_once(&mut world);
+        let waits = [(); 6].map(|()| ask_once(&mut world));
+        assert!(waits.iter().all(|wait| *wait < ms(200)), "{waits:?}");
+        assert_eq!(world.users[0].switches().len(), 1);
+    }
+}
+
+#[test]
+fn but_not_after_one_was_given_up_there() {
+    let mut world = started(DATAGRAMS, 2);
+    world.join(NO_QUERY);
+    ask_once(&mut world);
+    freeze(&mut world, [0]);
+    let query = world.subscribe(0, VWAP, Start::Newest);
+    world.run(50);
+    world.unsubscribe(0, query);
+    assert!(ask_once(&mut world) < ms(200));
 }
