@@ -50,6 +50,7 @@ pub struct Clock {
     /// The latest local time that has been seen. An earlier reading counts as this one.
     now: Nanos,
     bound: Option<Bound>,
+    has_had_bound: bool,
     floor: Option<Nanos>,
     /// The newest verified head, and when it or the last nonce's answer came.
     newest: Option<(Epoch, Nanos)>,
@@ -70,6 +71,7 @@ impl Clock {
             epoch: feed.epoch_ns.min(NEVER as u64 >> 2).cast_signed(),
             now: 0,
             bound: None,
+            has_had_bound: false,
             floor: None,
             newest: None,
         }
@@ -133,6 +135,11 @@ impl Clock {
         self.bound
     }
 
+    /// Whether no nonce has been answered yet, so that no result has been fresh.
+    pub(super) fn is_new(&self) -> bool {
+        !self.has_had_bound
+    }
+
     /// Takes in a verified head.
     pub(super) fn saw_head(&mut self, epoch: Epoch) {
         let offset = self.end(epoch) - self.now;
@@ -155,7 +162,7 @@ impl Clock {
             .is_none_or(|old| new.offset <= old.offset || old.overrun > 0 || made - old.made >= yields_at)
         {
             // The floor starts afresh too, or drift would build up in it.
-            (self.bound, self.floor) = (Some(new), None);
+            (self.bound, self.floor, self.has_had_bound) = (Some(new), None, true);
         }
         let newest = self.newest.take().map_or(epoch, |(newest, _)| newest.max(epoch));
         self.saw_head(newest);

@@ -78,7 +78,8 @@ impl Slot {
         let progress = self.progress();
         let at = progress.map_or(0, |progress| self.overdue_at(progress.due, clock, now));
         let is_joining = progress.is_none_or(|progress| progress.is_joining());
-        if is_joining { at.max(self.added_at + FRESH_FOR) } else { at }
+        // A replayed result can come before the first nonce's answer, which alone tells its age.
+        if is_joining || clock.is_new() { at.max(self.added_at + FRESH_FOR) } else { at }
     }
 }
 

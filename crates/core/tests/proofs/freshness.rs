@@ -31,13 +31,30 @@ fn nothing_is_fresh_before_a_nonce_is_answered_or_after_its_bound_has_lapsed() {
     let query = user.subscribe_at(COUNT, 9);
     user.now = end(9);
     user.hear(&exchange, query, 9);
-    assert_eq!(user.told(), "9! stale");
+    assert_eq!(user.told(), "9!");
     assert!(user.verifier.clock().is_doubtful(user.now));
     assert_eq!(user.renew(&mut exchange, 100 * MS), Outcome::Time { epoch: Epoch(10), made: end(9) });
     let (clock, expiry) = (user.verifier.clock(), end(9) + 240 * SECOND);
     assert_eq!(clock.expiry(), expiry);
     assert!(clock.is_fresh(Epoch(2410), expiry - 1) && !clock.is_fresh(Epoch(2410), expiry));
     assert!(!clock.is_doubtful(expiry - 1) && clock.is_doubtful(expiry));
+}
+
+#[test]
+fn a_result_that_beats_the_first_nonce_is_stale_only_if_that_shows_it_old_or_takes_two_seconds() {
+    for (newest, is_answered, told) in [(10, true, ""), (10, false, "stale"), (40, true, "stale")] {
+        let mut exchange = Exchange::new(newest);
+        let mut user = User::new(&exchange);
+        user.now = end(newest - 1);
+        let query = user.subscribe_at(COUNT, 9);
+        user.hear(&exchange, query, 9);
+        assert_eq!(user.told(), "9!");
+        match is_answered {
+            true => _ = user.renew(&mut exchange, 100 * MS),
+            false => user.now += FRESH_FOR,
+        }
+        assert_eq!(user.told(), told);
+    }
 }
 
 #[test]

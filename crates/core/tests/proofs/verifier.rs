@@ -154,7 +154,7 @@ fn a_switch_is_told_ahead_of_the_results_that_caused_it() {
     switch(&mut user, "relay");
     user.hear(&exchange, query, 12);
     switch(&mut user, "another");
-    assert_eq!(user.told(), "9! switched 10! 11! switched 12! switched stale");
+    assert_eq!(user.told(), "9! switched 10! 11! switched 12! switched");
 }
 
 #[test]
@@ -181,6 +181,6 @@ fn symbols_that_have_never_traded_are_named_once_before_the_first_result() {
         let symbols = ["!", "A*", "a"].map(Into::into).to_vec();
         assert_eq!(user.verifier.poll_event(0), Some(Event::NeverTraded { query, symbols }));
         user.hear(&exchange, query, 11);
-        assert_eq!(user.told(), "9! 10! 11! stale");
+        assert_eq!(user.told(), "9! 10! 11!");
     }
 }
