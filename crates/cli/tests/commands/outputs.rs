@@ -163,6 +163,17 @@ fn nor_if_they_came_through_a_pipe_after_the_kill() {
     }
 }
 
+/// A line does not say who printed it.
+#[test]
+#[should_panic = "each once"]
+fn known_issue_nor_in_a_file_without_extended_attributes() {
+    pipe_in_after(|desk| {
+        let text = desk.text("out");
+        fs::remove_file(desk.path("out")).unwrap();
+        fs::write(desk.path("out"), text).unwrap();
+    });
+}
+
 #[test]
 fn nor_if_they_take_the_place_of_results_that_a_power_cut_lost() {
     if !has_attributes() {

@@ -268,6 +268,18 @@ fn a_reader_that_is_stopped_with_its_job_and_holds_the_pipe_gets_its_last_result
     }
 }
 
+/// One that had stored its result looks the same.
+#[test]
+#[should_panic = "it is lost"]
+fn known_issue_so_does_one_that_is_killed_with_watch() {
+    let (network, (pipe, writer)) = (traded(), std::io::pipe().unwrap());
+    let child = start(&network, "--default-signal", &[], writer);
+    let in_hand = epochs(&pipe).nth(1).unwrap();
+    await_a_result(&pipe);
+    stop(child, Signal::KILL);
+    assert!(next_epoch(&network) <= in_hand, "it is lost");
+}
+
 #[test]
 fn a_hang_up_that_is_ignored_stays_so() {
     let (network, (pipe, writer)) = (Network::start(1), std::io::pipe().unwrap());
