@@ -16,7 +16,7 @@ use tickproof_publisher::{
 use tokio::runtime::{Builder, Runtime};
 use tokio::sync::Notify;
 
-use crate::submission;
+use crate::submission::{self, Fault};
 
 create_exception!(
     tickproof,
@@ -108,8 +108,14 @@ impl Outbox {
         let last_totals = || self.shared.state.lock().totals.for_next_table(has_side_column);
         let (mut checked, mut totals) = (TradeBatch::default(), is_table.then(last_totals));
         for (index, row) in rows.try_iter()?.enumerate() {
-            submission::push(&mut checked, totals.as_mut(), &row?.extract::<Vec<_>>()?).map_err(|cause| {
-                PyValueError::new_err(format!("row {} of these: {cause}; none of them was sent", index + 1))
+            submission::push(&mut checked, totals.as_mut(), &row?.extract::<Vec<_>>()?).map_err(|fault| {
+                match fault {
+                    Fault::Bad(cause) => PyValueError::new_err(format!(
+                        "row {} of these: {cause}; none of them was sent",
+                        index + 1
+                    )),
+                    Fault::Raised(error) => error,
+                }
             })?;
         }
         self.wait(py, |state| state.queue.len() < QUEUED_BATCHES)?;

@@ -3,6 +3,7 @@
 use std::fmt::Display;
 use std::str::FromStr;
 
+use pyo3::exceptions::PyArithmeticError;
 use pyo3::prelude::*;
 use pyo3::types::{PyBool, PyFloat, PyInt, PyString};
 use tickproof_core::{NumberError, Side, Submission};
@@ -11,14 +12,29 @@ use tickproof_publisher::{Totals, TradeBatch, check_reference, check_trade, clea
 /// The significant digits that a float is sure to keep. Any beyond them come from its arithmetic.
 const FLOAT_DIGITS: usize = 15;
 
+/// Why a row is not taken.
+pub enum Fault {
+    Bad(String),
+    /// Python's own, such as the `KeyboardInterrupt` that writing out a number can raise. It says nothing of the row.
+    Raised(PyErr),
+}
+
+impl From<String> for Fault {
+    fn from(cause: String) -> Self {
+        Self::Bad(cause)
+    }
+}
+
 /// Appends a row, or says what is wrong with it. The row has its symbol, price, quantity, side and ref, and then any
 /// labels. `totals` has the rows before it, if they are a table's.
 pub fn push(
     batch: &mut TradeBatch,
     totals: Option<&mut Totals>,
     row: &[Bound<'_, PyAny>],
-) -> Result<(), String> {
-    let [symbol, price, qty, side, reference, labels @ ..] = row else { return Err("it is short".into()) };
+) -> Result<(), Fault> {
+    let [symbol, price, qty, side, reference, labels @ ..] = row else {
+        return Err(Fault::Bad("it is short".into()));
+    };
     let symbol = text(symbol).ok_or_else(|| format!("the symbol {symbol:?} is no text"))?;
     let is_side =
         |known: &Side| text(side).is_some_and(|word| word.eq_ignore_ascii_case(known.name().unwrap_or("")));
@@ -33,19 +49,19 @@ pub fn push(
         .ok_or_else(|| format!("the ref {reference:?} is no text or integer"))?;
     let trade = Submission {
         symbol: clean_symbol(symbol).map_err(|error| error.to_string())?,
-        price: number(price).map_err(|error| format!("price {price:?} {error}"))?,
-        qty: number(qty).map_err(|error| format!("qty {qty:?} {error}"))?,
+        price: number("price", price)?,
+        qty: number("qty", qty)?,
         side,
         reference: &reference,
     };
     check_reference(&reference).map_err(|error| error.to_string())?;
     let labels = labels.iter().map(|label| text(label).unwrap_or_default().as_bytes());
     if totals.is_some_and(|totals| totals.is_total(&trade, trade.symbol.as_bytes(), labels)) {
-        return Err(
-            "it looks like a total; drop it, or if it is a trade send the frame's itertuples(), with any ref as a column".into()
-        );
+        return Err(Fault::Bad(
+            "it looks like a total; drop it, or send the frame's to_records() if it is a trade".into(),
+        ));
     }
-    check_trade(&trade).map(|()| batch.push(&trade)).map_err(|error| error.to_string())
+    check_trade(&trade).map(|()| batch.push(&trade)).map_err(|error| error.to_string().into())
 }
 
 /// `None` is the empty text.
@@ -54,14 +70,17 @@ fn text<'a>(value: &'a Bound<'_, PyAny>) -> Option<&'a str> {
 }
 
 fn number<T: FromStr<Err = NumberError> + PartialEq + Display>(
+    part: &str,
     value: &Bound<'_, PyAny>,
-) -> Result<T, String> {
-    let shown = as_shown(value).map_err(|error| error.to_string())?;
+) -> Result<T, Fault> {
+    let shown =
+        as_shown(value).map_err(Fault::Raised)?.map_err(|error| format!("{part} {value:?} {error}"))?;
     // A narrow float stands both for its shortest digits and for the number that it equals.
     match narrow_float(value).and_then(|exact| exact.to_string().parse::<T>().ok()) {
-        Some(exact) if exact != shown => Err(format!(
-            "may be {shown} or {exact}; choose the first with astype(str), or the second with astype('float64')"
-        )),
+        Some(exact) if exact != shown => Err(Fault::Bad(format!(
+            "{part} {value:?} may be {shown} or {exact}; choose the first with astype(str), or the second with \
+             astype('float64')"
+        ))),
         _ => Ok(shown),
     }
 }
@@ -78,22 +97,22 @@ fn narrow_float(value: &Bound<'_, PyAny>) -> Option<f64> {
     (name == "float32" || name == "float16").then(|| value.extract().ok())?
 }
 
-fn as_shown<T: FromStr<Err = NumberError>>(value: &Bound<'_, PyAny>) -> Result<T, NumberError> {
+fn as_shown<T: FromStr<Err = NumberError>>(value: &Bound<'_, PyAny>) -> PyResult<Result<T, NumberError>> {
     if let Ok(float) = value.cast::<PyFloat>() {
         let float = float.value();
-        return float.to_string().parse().or_else(|_| {
+        return Ok(float.to_string().parse().or_else(|_| {
             let kept: f64 =
                 format!("{float:.0$e}", FLOAT_DIGITS - 1).parse().map_err(|_| NumberError::Syntax)?;
             kept.to_string().parse()
-        });
+        }));
     }
     if value.is_instance_of::<PyBool>() {
-        return Err(NumberError::Syntax);
+        return Ok(Err(NumberError::Syntax));
     }
-    let written = value.str().map_err(|_| NumberError::Syntax)?;
-    let written = written.to_str().map_err(|_| NumberError::Syntax)?;
+    let written = value.str()?;
+    let Ok(written) = written.to_str() else { return Ok(Err(NumberError::Syntax)) };
     if !written.contains(['e', 'E']) {
-        return written.parse();
+        return Ok(written.parse());
     }
     let plain = || {
         let decimal = value.py().import("decimal")?.getattr("Decimal")?.call1((written,))?;
@@ -101,5 +120,9 @@ fn as_shown<T: FromStr<Err = NumberError>>(value: &Bound<'_, PyAny>) -> Result<T
         let is_modest = decimal.call_method0("adjusted")?.extract::<i64>()?.abs() <= 100;
         is_modest.then(|| decimal.call_method1("__format__", ("f",))?.extract::<String>()).transpose()
     };
-    plain().ok().flatten().ok_or(NumberError::Syntax)?.parse()
+    match plain() {
+        Ok(Some(plain)) => Ok(plain.parse()),
+        Err(error) if !error.is_instance_of::<PyArithmeticError>(value.py()) => Err(error),
+        _ => Ok(Err(NumberError::Syntax)),
+    }
 }

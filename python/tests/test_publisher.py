@@ -6,7 +6,7 @@ import sqlite3
 import subprocess
 import sys
 from collections.abc import Generator
-from contextlib import closing
+from contextlib import closing, suppress
 from decimal import Decimal
 from pathlib import Path
 from typing import Any
@@ -126,13 +126,35 @@ def test_rows_that_have_names_are_read_by_them(network: Network) -> None:
 def test_a_narrow_float_with_two_readings_is_refused(network: Network) -> None:
     frame = pandas.DataFrame({"symbol": "PY6", "price": numpy.array([110.5078125], "float32"), "qty": 1})
     with Publisher(network.folder / "publisher.toml", "narrow") as publisher:
-        sources: list[Any] = [frame, [("PY6", frame.price[0], 1)]]
+        sources: list[Any] = [frame, [("PY6", frame.price[0], 1)], frame.to_records(index=False)]
+        sources += [frame.astype({"price": kind}) for kind in ("category", "Float32", "Sparse[float32]")]
         for rows in sources:
             with pytest.raises(ValueError, match=r"may be 110\.50781 or 110\.5078125"):
                 publisher.send(rows)
         publisher.send(frame.astype({"price": str}))
         publisher.send(frame.astype({"price": "float64"}))
     assert [price for price, *_ in published(network, "PY6")] == ["110.50781", "110.5078125"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="pandas has widened it already")
+def test_nor_is_it_signed_with_other_digits_by_itertuples(network: Network) -> None:
+    frame = pandas.DataFrame({"symbol": "PY18", "price": numpy.array([65432.1], "float32"), "qty": 1})
+    with Publisher(network.folder / "publisher.toml", "widened") as publisher, suppress(ValueError):
+        publisher.send(frame.itertuples())
+    assert "65432.1015625" not in [price for price, *_ in published(network, "PY18")]
+
+
+def test_ctrl_c_while_a_number_is_read_is_not_taken_for_a_bad_row(network: Network) -> None:
+    class Interrupted:
+        def __str__(self) -> str:
+            raise KeyboardInterrupt
+
+    with Publisher(network.folder / "publisher.toml", "interrupted") as publisher:
+        with pytest.raises(KeyboardInterrupt):
+            publisher.send([("PY19", Interrupted(), 1)])
+        for price in ("one", "1e999999999999999999999", "1e200"):
+            with pytest.raises(ValueError, match="is not a decimal number"):
+                publisher.send([("PY19", price, 1)])
 
 
 def test_a_block_that_is_left_without_an_error_loses_nothing(network: Network) -> None:
@@ -222,7 +244,7 @@ def test_nothing_of_a_table_is_shifted_or_dropped_unseen(network: Network) -> No
         for rows, cause in refused:
             with pytest.raises(ValueError, match=cause):
                 publisher.send(rows)
-        publisher.send(report.itertuples())
+        publisher.send(report.rename_axis("ref").to_records())
     assert published(network, "PY11") == [("1.5", "2", None, "r1")] * 3
 
 

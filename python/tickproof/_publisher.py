@@ -184,8 +184,10 @@ def _columns(frame: Any) -> tuple[Iterator[tuple[Any, ...]], bool]:
             return repeat(None, len(frame))
         column = frame[name]
         # A narrow float stays one, since widening it would hide its shortest digits.
-        is_narrow = column.dtype.kind == "f" and column.dtype.itemsize < 8
-        listed = list(column.to_numpy(f"f{column.dtype.itemsize}")) if is_narrow else column.tolist()
+        is_plain = column.dtype.kind != "O" and hasattr(column.dtype, "itemsize")
+        held = column.dtype if is_plain else column.array[:0].to_numpy().dtype
+        is_narrow = held.kind == "f" and held.itemsize < 8
+        listed = list(column.to_numpy(f"f{held.itemsize}")) if is_narrow else column.tolist()
         for gap in column.isna().to_numpy().nonzero()[0]:
             listed[gap] = None
         return listed
