@@ -22,13 +22,38 @@ export class Wait {
   #unseen: ClientEvent | undefined;
 
   constructor() {
-    this.promise = new Promise((resolve, reject) => ([this.resolve, this.reject] = [resolve, reject]));
-    const then = this.promise.then.bind(this.promise);
+    this.promise = this.#follow(
+      new Promise((resolve, reject) => ([this.resolve, this.reject] = [resolve, reject])),
+    );
+  }
+
+  /** Notes a race of this promise, or of one that its `catch` or `finally` makes, which only passes the step on. */
+  #follow<T>(promise: Promise<T>): Promise<T> {
+    const then = promise.then.bind(promise);
     const noting: typeof then = (onValue, onError) => {
       this.#mayBeRaced ||= Boolean(onValue && onError);
       return then(onValue, onError);
     };
-    void Object.defineProperty(this.promise, "then", { value: noting });
+    // In a box, no promise looks at it.
+    const boxed = () => then((value): [T] => [value]);
+    const catching = (onError?: ((error: unknown) => unknown) | null) =>
+      this.#unbox(boxed().catch<[unknown]>(onError && (async (error) => [await onError(error)])));
+    return Object.defineProperties(promise, {
+      then: { value: noting },
+      catch: { value: catching },
+      finally: { value: (onEnd?: () => void) => this.#unbox(boxed().finally(onEnd)) },
+    });
+  }
+
+  #unbox(box: Promise<[unknown]>): Promise<unknown> {
+    const unboxed = new Promise((resolve, reject) => {
+      box.then(([value]) => {
+        const unseen = this.#unseen;
+        resolve(value);
+        this.#unseen = unseen;
+      }, reject);
+    });
+    return this.#follow(unboxed);
   }
 
   /** The event that it has given, if nothing has looked at that. */

@@ -107,6 +107,34 @@ test("an event that comes to the loser of a race goes to the next call, and the 
   assert.deepEqual([await client.next(), place()], [{ done: true, value: undefined }, 6]);
 });
 
+test("so does one that has only passed through `catch` or `finally`", async (t) => {
+  await cluster.watch(40, "--from", "0", COUNT);
+  const client = await Client.open(feed, [COUNT], { from: 0 });
+  t.after(() => client.close());
+  await takeResults(client, 1);
+  let ends = 0;
+  const end = () => void ends++;
+  const chains = [
+    () => client.next().catch(assert.ifError),
+    () => client.next().finally(end),
+    () => client.next().catch(assert.ifError).finally(end),
+  ];
+  for (const [turn, chain] of chains.entries()) {
+    const loser = chain();
+    await Promise.race([loser, Promise.resolve()]);
+    await loser;
+    assert.equal((await takeResults(client, 1))[0]?.epoch, 3 * turn + 1);
+    // These two are taken.
+    await Promise.race([chain(), new Promise(() => {})]);
+    await chain();
+  }
+  assert.equal(ends, 6);
+
+  const signal = AbortSignal.abort("why");
+  assert.equal(await client.next({ signal }).catch(String), "why");
+  await assert.rejects(client.next({ signal }).catch().finally(end), /why/);
+});
+
 test(
   "an event comes again if the function that awaited it has lost a race",
   { todo: "that function has read it" },
