@@ -34,7 +34,7 @@ const HEAR_EVERY: Duration = Duration::from_secs(5);
 
 /// How long one relay has to hand over its newest checkpoint, and again for the epochs after it.
 const FETCH_TIME: Duration = Duration::from_secs(30);
-/// What each symbol adds to that, since the checkpoint grows with them.
+/// What each symbol adds to that, since the checkpoint grows with them, and so does the relay's rest after packing it.
 const SYMBOL_TIME: Duration = Duration::from_micros(100);
 const LATE: &str = "no answer in time";
 
@@ -209,7 +209,8 @@ async fn fetch(
     let (feed, own) = (shared.feed, shared.outlet.view().context("starting")?);
     let signed = own.latest().map(|latest| latest.head);
     let checkpoint = async { Visit::start(&feed, relay).await?.packed_checkpoint().await };
-    let packed = timeout(FETCH_TIME + SYMBOL_TIME * symbols, checkpoint).await.context(LATE)??;
+    let limit = FETCH_TIME + SYMBOL_TIME * symbols;
+    let packed = timeout(limit, checkpoint).await.context(LATE)??;
     let (mut view, checkpoint, mut keyring) = in_turn(unpacking, move || {
         let checkpoint: Option<Checkpoint> =
             packed.map(|packed| decode(&packed, MAX_DATA_BYTES)).transpose()?;
@@ -225,7 +226,7 @@ async fn fetch(
         let mut visit = Visit::start(&feed, relay).await?;
         anyhow::Ok((visit.packed_epochs(joint).await?, visit.packed_epochs(rest_of_page).await?))
     };
-    let (joint, packed) = timeout(FETCH_TIME, epochs).await.context(LATE)??;
+    let (joint, packed) = timeout(limit, epochs).await.context(LATE)??;
     let (view, command) = in_turn(unpacking, move || {
         let check = |epoch: &SignedEpoch| {
             let is_other = |own: SignedHead| own.head.epoch == epoch.epoch() && own != epoch.head;

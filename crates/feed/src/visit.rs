@@ -1,18 +1,23 @@
 //! An exchange node's calls on a relay, which reach it wherever subscribers do.
 
 use std::ops::Range;
+use std::time::Duration;
 
 use bytes::Bytes;
 use tickproof_core::{Epoch, Feed};
 use tickproof_forest::FileId;
+use tokio::time::sleep;
 
-use crate::caller::{MAX_DATA_BYTES, ask, read_epochs, report};
+use crate::caller::{MAX_DATA_BYTES, ask, read_until_lacking, report};
 use crate::wire::credentials::Revocation;
 use crate::wire::web::{self, Socket};
 use crate::wire::{self, CallError, Lack, Reply, Report, Request, SignedLineup};
 
 /// Files that are asked for before the first answer is read.
 const FILES_AT_ONCE: usize = 64;
+
+/// The pause before a relay that is busy is asked again.
+const BUSY_PAUSE: Duration = Duration::from_millis(100);
 
 /// A connection to a relay, as a stranger. The relay closes one that is idle for [`wire::SILENCE`]. Nothing that it
 /// says is checked.
@@ -54,21 +59,31 @@ impl Visit {
         Ok(())
     }
 
-    /// Its newest checkpoint, if it has one, still packed.
+    /// Its newest checkpoint, still packed, unless it denies having one.
     pub async fn packed_checkpoint(&mut self) -> Result<Option<Bytes>, CallError> {
-        let reply = ask(&mut self.socket, &Request::Checkpoint).await?;
-        Ok(if let Reply::Data(packed) = reply { Some(packed) } else { None })
+        self.packed(&Request::Checkpoint).await
     }
 
-    /// The epochs of `range` that it holds, up to the first that it lacks, still [packed](wire::Signed::pack).
-    pub async fn packed_epochs(&mut self, range: Range<Epoch>) -> Result<Vec<Bytes>, CallError> {
+    /// The epochs of `range` that it holds, up to the first that it lacks, still [packed](wire::Signed::pack). It is asked
+    /// for as long as it is busy, as it is after packing a large checkpoint.
+    pub async fn packed_epochs(&mut self, mut range: Range<Epoch>) -> Result<Vec<Bytes>, CallError> {
         let mut epochs = Vec::new();
-        read_epochs(&mut self.socket, range, |_, packed| epochs.push(packed)).await.map(|_| epochs)
+        while let Some((next, Lack::Busy)) =
+            read_until_lacking(&mut self.socket, range.clone(), |_, packed| epochs.push(packed)).await?
+        {
+            range.start = next;
+            sleep(BUSY_PAUSE).await;
+        }
+        Ok(epochs)
     }
 
     /// A file, still packed, unless it denies having that.
     pub async fn packed_file(&mut self, id: FileId) -> Result<Option<Bytes>, CallError> {
-        match ask(&mut self.socket, &Request::File(id)).await? {
+        self.packed(&Request::File(id)).await
+    }
+
+    async fn packed(&mut self, request: &Request) -> Result<Option<Bytes>, CallError> {
+        match ask(&mut self.socket, request).await? {
             Reply::Data(packed) => Ok(Some(packed)),
             Reply::Lacking(Lack::Expired | Lack::Missing) => Ok(None),
             _ => Err(wire::invalid("it is busy").into()),

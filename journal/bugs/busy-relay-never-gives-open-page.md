@@ -1,0 +1,9 @@
+# A restore never got the open page from a small relay of a large market
+
+- **Found by** an independent model tester of the operator's tools, with 600,000 symbols and a relay on one core. Earlier rigs had every node at one IP address, which skips a relay's queue for reading.
+- **How it showed.** The members said "it has nothing new" for ever, and the advice to give that history up lost 100 acknowledged trades.
+- **Cause.** A relay rests after packing a checkpoint, and says `Busy` to the call for epochs that follows. The member took that for having none, and began again with the checkpoint.
+  The same mistake skipped the check that the relay's history leads on from the log, and let a busy relay within a gap pass for one with no checkpoint.
+- **Fix.** `Visit` asks again for epochs while a relay is busy, and a busy relay's checkpoint is an error, as its files were. The time allowed for the epochs grows with the symbols, as that rest does.
+- **Test.** `doubts::a_relay_that_is_busy_after_its_checkpoint_is_asked_again_for_the_open_page` failed without the fix. The tester's restore now ends in 38 s with every trade.
+- **Cost.** A relay that says `Busy` for ever holds a restore up for as long as a silent one.
