@@ -9,3 +9,6 @@
 **Test.** `backups::a_backup_passes_over_a_member_whose_reads_hang`.
 
 **Cost.** None. A backup that needs the hung member fails after about two minutes.
+
+**`members replace`** was tried on real processes beside such a disk, at the member that leaves and at one that stays, and lost nothing. It took 4 to 11 s, but for a staying member whose reads alone hang.
+That one saves no snapshot, so the command exits with 1 after a minute and says so.

@@ -18,8 +18,9 @@
 - **Wrong guess.** That the survivor could stay running through the second restore. It went on waiting for the old member, which had once shown it a later log. The advice now stops every node.
 - **Tests.** `restored_members_wait_for_one_that_their_backup_does_not_name_while_it_is_down`, which had been expected to fail and now has a relay, and the two after it.
   Three older tests changed, since their members now wait for the new one: `one_that_they_went_on_without_…` vouches, `a_replaced_leader_that_was_left_running_…` kills it later, and `members_that_wait_for_the_time_…` silences its relay at first.
-- **Left.** No relay that answers has the lineup, as when all run 0.2.0 or were erased. That is a known issue, and `known_issue_they_do_not_if_no_relay_knows_of_it` is expected to fail.
-  A node that surveys has not read its log's key yet, so it takes a lineup under any key that its `node.toml` has not retired. A listed relay with a leaked earlier key can then make it wait, unless another relay shows one under a later key. That was found by reading, and not run.
+- **Left.** No relay that answers has the lineup, as when all run 0.2.0 or were erased. That is a known issue, and `known_issue_they_do_not_if_no_relay_knows_of_it` is expected to fail. No rule at the nodes can close it: their files and every answer are those of a run with no replacement, which must go on.
+  A node that surveys has not read its log's key yet, so it takes a lineup under any key that its `node.toml` has not retired. A listed relay with a leaked earlier key can then make it wait, unless another relay shows one under a later key. `successors::nor_does_one_under_a_key_from_before_the_backup` shows that, and is expected to fail. It loses nothing.
+  Reading the key from the snapshot first was not chosen. That takes seconds in a large market, and would make a true lineup come too late, after the leap. A key from the log's later entries may have been refused.
 - **Cost.** A new call in the feed's protocol and a new file. Relays see the members' addresses. A restore from before a replacement needs the new node running, or `--vouch`.
 
 ## Finds against that

@@ -11,3 +11,7 @@ into lost trades after any `--retire`, which take neither.
 
 No rule can keep the true files and refuse the false. Their only ties to the rest are the heads on either side, which the gap has taken, and a signature that the thief can make too.
 The root key could sign every so many heads of the retired key, but each proves only the epochs before it, so a stale relay's last trades would still be lost.
+
+**A history that was given up** does the same with no theft, if a listed relay that holds it was not erased, and the backup is from before the key that gave it up. One of its files also keeps out the true trades of the page before, which do not lead to it.
+`known_issue_another_history_under_that_key_keeps_no_true_trades_out` in the forest shows that, and is expected to fail. Both histories lead on from the backup under one key, so nothing in a gap tells them apart.
+`tests/model/salvage.rs` tries every holding of two relays: the rule keeps all true files and no false ones under an earlier key, and each stricter rule that it tries loses true ones.

@@ -9,3 +9,8 @@
 - **Left.** With no relay that knows, the old addresses are still needed, and the nodes say so. Two nodes that are shown different lineups within one round could log different members. Harm then takes two majorities that do not hear each other, which `--vouch` excludes, and no model covers it.
 - **Tests.** `a_backup_is_restored_although_most_of_its_members_are_replaced`, which had been expected to fail, and now has three members and a relay. `a_vouch_that_lacks_a_majority_of_the_backups_members_names_them` has no relay, and follows the advice. The one after that expects the wait.
 - **Cost.** None beyond the lineup's.
+
+## Two leads that showed nothing
+
+- **A crash between logging the change and storing the leap.** The node is still in doubt at its next start, and so leaps before Raft runs. The model now has that crash. On real processes, with renames delayed, one node and then all three were killed there, and all 150 trades verified.
+- **The old members, restored and vouched for beside the present ones.** On real processes they were refused as replaced, and one history went on. Both groups could sign only if the old ones were started, against the vouch, while the new ones stood still for over 6 s between their survey and that entry.

@@ -428,6 +428,19 @@ fn trades_without_their_page_are_taken_on_the_next_head_or_else_on_a_trusted_key
 }
 
 #[test]
+#[should_panic(expected = "the true trades are refused")]
+fn known_issue_another_history_under_that_key_keeps_no_true_trades_out() {
+    let (origin, fork, dir) =
+        (origin(), origin_of(|random| random.random_range(0..3)), TempDir::new().unwrap());
+    let (view, _) = lacking_trades(&origin.forest.view(), &dir);
+    let [_, sound] = [(&fork, 4), (&origin, 3)].map(|(of, page)| {
+        let trades = of.forest.archive().export(FileId { kind: Kind::Trades, page }).unwrap();
+        view.archive().salvage(&view, page, &trades, 1)
+    });
+    assert!(sound.is_ok(), "the true trades are refused");
+}
+
+#[test]
 fn no_bit_of_an_expiring_files_slot_makes_expiry_touch_another_file() {
     let origin = origin();
     let (path, _) = origin.forest.archive().place(FileId { kind: Kind::Trades, page: 0 }).unwrap();

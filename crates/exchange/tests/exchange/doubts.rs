@@ -8,12 +8,15 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread;
 
 use parking_lot::Mutex;
-use tickproof_core::Epoch;
+use tickproof_core::{Epoch, FeedFile};
 use tickproof_exchange::{DEFAULT_KEY_LIFE, NodeId, NodeStatus};
 use tickproof_feed::wire::{
     Lack, MAX_LIST_BYTES, PREAMBLE, Reply, Request, connect, read_frame, write_frame,
 };
-use tickproof_feed::{Config, Credentials, Follower, Holder, MAX_DATA_BYTES, Visit, inspect, offer_relays};
+use tickproof_feed::{
+    Config, Credentials, Follower, Holder, MAX_DATA_BYTES, Revocation, Visit, inspect, offer_relays,
+    show_credentials,
+};
 use tickproof_forest::{FileId, Kind, PAGE_EPOCHS, Retention};
 use tickproof_protocol::RelayList;
 use tickproof_publisher::link::connect_tcp;
@@ -35,6 +38,8 @@ pub struct Fronted {
     withholds_files: Arc<AtomicBool>,
     /// Files that it does not give, and what it says.
     withheld: Arc<Mutex<BTreeMap<FileId, Lack>>>,
+    /// Whether each checkpoint leaves it too busy for the next two calls for a checkpoint or epochs.
+    tires: Arc<AtomicBool>,
 }
 
 fn follow(cluster: &Cluster, listed: &str, inner: &str, retention: Retention) -> Follower {
@@ -51,11 +56,12 @@ impl Fronted {
     fn start(cluster: &Cluster, listed: &str) -> Self {
         let (feed, inner) = (cluster.feed_file().feed.id, fresh_addresses().address);
         let follower = Some(follow(cluster, listed, &inner, Retention::FOR_EVER));
-        let (is_silent, withholds_files) = <(Arc<AtomicBool>, Arc<AtomicBool>)>::default();
+        let [is_silent, withholds_files, tires] = <[Arc<AtomicBool>; 3]>::default();
         let listener = cluster.runtime.block_on(tokio::net::TcpListener::bind(listed)).unwrap();
         let (relay, silent, withholds) = (inner.clone(), is_silent.clone(), withholds_files.clone());
         let withheld = Arc::<Mutex<BTreeMap<FileId, Lack>>>::default();
-        let some = withheld.clone();
+        let (some, may_tire, refusals) =
+            (withheld.clone(), tires.clone(), Arc::<Mutex<Vec<Lack>>>::default());
         let serve = async move |mut caller: tokio::net::TcpStream| -> anyhow::Result<()> {
             anyhow::ensure!(!silent.load(Ordering::SeqCst));
             let mut relay = connect(&relay, (feed, 0), false, None).await?;
@@ -70,6 +76,14 @@ impl Fronted {
                     }
                     Request::File(_) if withholds.load(Ordering::SeqCst) => {
                         (Some(Reply::Lacking(Lack::Busy)), 0)
+                    }
+                    Request::Epochs(range) if range.is_empty() => (None, 0),
+                    Request::Checkpoint | Request::Epochs(_) if let Some(lack) = refusals.lock().pop() => {
+                        (Some(Reply::Lacking(lack)), 0)
+                    }
+                    Request::Checkpoint if may_tire.load(Ordering::SeqCst) => {
+                        refusals.lock().extend([Lack::Busy; 2]);
+                        (None, 1)
                     }
                     Request::Epochs(range) => (None, range.end.0 - range.start.0),
                     _ => (None, 1),
@@ -91,7 +105,7 @@ impl Fronted {
                 tokio::spawn(async move { serve(caller).await });
             }
         });
-        Self { follower, listed: listed.into(), inner, is_silent, withholds_files, withheld }
+        Self { follower, listed: listed.into(), inner, is_silent, withholds_files, withheld, tires }
     }
 }
 
@@ -275,6 +289,23 @@ fn nothing_is_signed_before_the_members_have_the_files_that_a_relay_holds() {
     cluster.finish(10);
 }
 
+/// A small relay rests after it has packed a large checkpoint.
+#[test]
+fn a_relay_that_is_busy_after_its_checkpoint_is_asked_again_for_the_open_page() {
+    let mut scene = Scene::start(&[]);
+    scene.cluster.stream("after").publish(5);
+    let signed = || scene.cluster.witness.lock().heads.len() as u64;
+    eventually("a page is open", || (4..16).contains(&(signed() % PAGE_EPOCHS)).then_some(()));
+    scene.lose(&ALL);
+    scene.relay.tires.store(true, Ordering::SeqCst);
+    let (feed, runtime) = (scene.cluster.feed_file().feed, scene.cluster.runtime.clone());
+    let mut visit = runtime.block_on(Visit::start(&feed, &scene.relay.listed)).unwrap();
+    let answers = [(); 2].map(|()| runtime.block_on(visit.packed_checkpoint()).ok().map(|it| it.is_some()));
+    scene.restore(&ALL);
+    scene.cluster.finish(10);
+    assert_eq!(answers, [Some(true), None], "being busy passes for having no checkpoint");
+}
+
 #[test]
 fn members_that_keep_less_wait_until_one_that_keeps_more_has_its_files() {
     let mut scene = Scene::start(&[]);
@@ -453,6 +484,19 @@ fn an_empty_member_beside_a_survivor_waits_until_the_restored_one_has_named_its_
 #[should_panic(expected = "they went on without it")]
 fn so_is_one_that_came_later() {
     OwnRelayDown::after_restoring(false, &ALL).finish();
+}
+
+/// `relays issue` shows new credentials to the members.
+#[test]
+#[should_panic(expected = "a restore would wait for it")]
+fn a_backup_names_no_own_relay_that_has_never_run() {
+    let (cluster, spare) = (Cluster::start(1), fresh_addresses().address);
+    let (FeedFile { feed, upstreams, .. }, operator) = (cluster.feed_file(), cluster.operator());
+    let credentials = Credentials::issue(&feed, &operator.root_key(), &spare, Holder::Operator, 1);
+    cluster.runtime.block_on(show_credentials(&feed, &upstreams[0], &credentials)).unwrap();
+    let backup = cluster.dir.path().join("backup");
+    cluster.runtime.block_on(operator.backup(&backup)).unwrap();
+    assert!(!backup.join("own-relays.txt").exists(), "a restore would wait for it");
 }
 
 /// Only an own relay that no `node.toml` names, and that is down, holds the last five trades.
@@ -702,6 +746,28 @@ fn so_does_one_that_the_command_of_the_release_before_has_made() {
     let [leader, _, _] = scene.cluster.roles();
     revoke_as_the_release_before(&scene.cluster, leader, "first");
     assert_eq!(scene.cluster.status(leader).publishers, [""; 0]);
+    scene.lose(&ALL);
+    scene.restore(&ALL);
+    let [leader, _, _] = scene.cluster.roles();
+    assert!(scene.cluster.status(leader).publishers.is_empty(), "it may publish again");
+}
+
+#[test]
+#[should_panic(expected = "it may publish again")]
+fn so_does_one_after_thousands_of_publishers() {
+    let mut scene = Scene::start(&[]);
+    let (operator, runtime) = (scene.cluster.operator(), scene.cluster.runtime.clone());
+    let (feed, root) = (scene.cluster.feed_file().feed, operator.root_key());
+    let names = Vec::from_iter((0..7500).map(|name| Revocation::sign(&feed, &root, 1 << 63 | name)));
+    for id in ALL {
+        let address = scene.cluster.node_file(id).addresses.feed;
+        let offer =
+            async |names: &[_]| Visit::start(&feed, &address).await?.swap_revocations(names.to_vec()).await;
+        names
+            .chunks(2500)
+            .for_each(|names| _ = eventually("it takes them", || runtime.block_on(offer(names)).ok()));
+    }
+    runtime.block_on(operator.revoke_publisher("first")).unwrap();
     scene.lose(&ALL);
     scene.restore(&ALL);
     let [leader, _, _] = scene.cluster.roles();

@@ -5,11 +5,13 @@ use std::sync::atomic::Ordering;
 use std::thread;
 use std::time::{Duration, Instant};
 
-use tickproof_exchange::NodeId;
+use tickproof_core::{Epoch, PublicKey, Signer};
+use tickproof_exchange::{DEFAULT_KEY_LIFE, NodeAddresses, NodeId};
 use tickproof_feed::Visit;
+use tickproof_feed::wire::{Lineup, Place, Seat};
 
 use crate::cluster::{Cluster, copy_folder, eventually, fresh_addresses};
-use crate::doubts::Scene;
+use crate::doubts::{ALL, Scene};
 
 const NEW: NodeId = 3;
 
@@ -236,6 +238,33 @@ fn a_lineup_of_a_history_that_was_given_up_holds_no_restore_of_a_later_backup() 
     scene.restart_relay();
     scene.restore(&first);
     scene.cluster.finish(10);
+}
+
+#[test]
+#[should_panic(expected = "a replaced key holds the restore up")]
+fn nor_does_one_under_a_key_from_before_the_backup() {
+    let mut scene = Scene::start(&[]);
+    let (operator, feed) = (scene.cluster.operator(), scene.cluster.feed_file().feed);
+    scene.cluster.runtime.block_on(operator.rotate_key(DEFAULT_KEY_LIFE)).unwrap();
+    scene.cluster.runtime.block_on(operator.backup(&scene.backup)).unwrap();
+    scene.lose(&ALL);
+    scene.stop_relay();
+    std::fs::remove_file(scene.cluster.dir.path().join(&scene.relay.listed).join("lineup.bin")).ok();
+    scene.restart_relay();
+    let first = operator.root_key().delegate(&feed, 1, PublicKey::of(&[3; 32]), Epoch(0), Epoch::MAX);
+    let NodeAddresses { address, feed: its_feed, .. } = fresh_addresses();
+    let (place, members) =
+        (Place { term: 999, ..Place::default() }, vec![Seat { id: NEW, address, feed: its_feed }]);
+    let forged =
+        Lineup { place, members, upstreams: Vec::new() }.sign(&feed, &Signer::new(&[3; 32], first).unwrap());
+    let offer = async { Visit::start(&feed, &scene.relay.listed).await?.swap_lineups(Some(forged)).await };
+    scene.cluster.runtime.block_on(offer).unwrap();
+    scene.restore(&ALL);
+    eventually("they go on", || {
+        let waiting = scene.cluster.status(0).waiting;
+        assert!(!waiting.iter().any(|why| why.contains("exchange-3")), "a replaced key holds the restore up");
+        waiting.is_none().then_some(())
+    });
 }
 
 /// As when the two have one address.

@@ -1,7 +1,8 @@
 //! Going on with the members of a lineup in place of a backup's (`consensus/successors.rs`).
 //!
 //! Three restored nodes are vouched for, and are shown the same lineup. A survey hears all three in one step, and a node
-//! may stall for any time after it, or after reading the clock. Raft elects the longer log of a majority.
+//! may stall for any time after it, or after reading the clock. One may crash between logging the change and storing the
+//! ballot that it leaps to, and then starts again. Raft elects the longer log of a majority.
 
 use rustc_hash::FxHashSet;
 
@@ -62,6 +63,7 @@ struct State {
     clock: u8,
     committed: Vec<Ballot>,
     elections: u8,
+    has_crashed: bool,
 }
 
 fn start(rule: Rule, mut state: State, i: usize) -> Option<State> {
@@ -93,6 +95,15 @@ fn start(rule: Rule, mut state: State, i: usize) -> Option<State> {
     Some(state)
 }
 
+/// The node logs the change, and is left with that entry's ballot.
+fn crash(rule: Rule, state: State, i: usize) -> Option<State> {
+    (state.nodes[i].phase == Phase::Timed(true) && !state.has_crashed).then_some(())?;
+    let mut state = start(rule, state, i)?;
+    let node = &mut state.nodes[i];
+    (node.phase, node.ballot) = (Phase::Surveying, node.last().0);
+    Some(State { has_crashed: true, ..state })
+}
+
 /// `leader` is elected with the vote of `voter`, and commits an entry there.
 fn elect(mut state: State, [leader, voter]: [usize; 2]) -> Option<State> {
     let (own, other) = (&state.nodes[leader], &state.nodes[voter]);
@@ -113,14 +124,20 @@ fn explore(rule: Rule, backups: [usize; NODES]) -> Result<(), &'static str> {
     let node =
         |length| Node { phase: Phase::Surveying, ballot: zero, log: vec![zero; length], floor: (zero, 0) };
     let newest_backup = vec![zero; backups.into_iter().max().unwrap_or(0)];
-    let first =
-        State { nodes: backups.map(node), clock: BETWEEN, committed: Vec::new(), elections: ELECTIONS };
+    let first = State {
+        nodes: backups.map(node),
+        clock: BETWEEN,
+        committed: Vec::new(),
+        elections: ELECTIONS,
+        has_crashed: false,
+    };
     let (mut seen, mut unexplored, mut has_gone_on) = (FxHashSet::default(), vec![first], false);
     while let Some(state) = unexplored.pop() {
         if !seen.insert(state.clone()) {
             continue;
         }
         unexplored.extend((0..NODES).filter_map(|i| start(rule, state.clone(), i)));
+        unexplored.extend((0..NODES).filter_map(|i| crash(rule, state.clone(), i)));
         let pairs = (0..NODES).flat_map(|i| (1..NODES).map(move |step| [i, (i + step) % NODES]));
         for next in pairs.filter_map(|pair| elect(state.clone(), pair)) {
             if !next.committed.starts_with(&newest_backup) {
