@@ -5,7 +5,7 @@ use std::fs::File;
 use std::io::{self, Read, Write};
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, anyhow};
+use anyhow::{Result, anyhow};
 use tickproof_client::load_feed;
 use tickproof_core::{Feed, Query};
 use tickproof_session::recording::{Entry, Extent, RecordingError, Replay};
@@ -39,7 +39,7 @@ pub struct Args {
 
 pub fn run(args: Args) -> Result<()> {
     let file = load_feed(&args.feed).map_err(bad_input)?;
-    let (name, mut input) = (args.recording.display(), open(&args.recording)?);
+    let mut input = open(&args.recording)?;
     let mut replay = Replay::new(file.feed, args.lowest_serial.unwrap_or(file.lowest_serial));
     let (mut piece, mut entries) = (Vec::new(), Vec::new());
     let mut printer = Printer { json: args.json, queries: BTreeMap::new(), results: 0 };
@@ -47,7 +47,7 @@ pub fn run(args: Args) -> Result<()> {
         .by_ref()
         .take(PIECE_BYTES)
         .read_to_end(&mut piece)
-        .with_context(|| format!("cannot read {name}"))?
+        .map_err(|error| unreadable(&args.recording, &error))?
         > 0
     {
         let outcome = replay.read(&piece, &mut entries);
@@ -68,11 +68,13 @@ fn open(path: &Path) -> Result<impl Read> {
     let input: Box<dyn Read> = if path.as_os_str() == "-" {
         Box::new(io::stdin())
     } else {
-        Box::new(
-            File::open(path).map_err(|error| BadInput(format!("cannot read {}: {error}", path.display())))?,
-        )
+        Box::new(File::open(path).map_err(|error| unreadable(path, &error))?)
     };
     Ok(io::BufReader::with_capacity(1 << 18, input))
+}
+
+fn unreadable(path: &Path, error: &io::Error) -> BadInput {
+    BadInput(format!("cannot read {}: {error}", path.display()))
 }
 
 struct Printer {

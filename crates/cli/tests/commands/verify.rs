@@ -43,6 +43,11 @@ fn known_issue_a_file_that_is_no_recording_exits_with_1_unlike_other_wrong_input
 }
 
 #[test]
+fn a_folder_is_wrong_input_and_no_forgery() {
+    Network::start(1).run(&["verify", "--feed", "feed.toml", "."]).refuses("cannot read .");
+}
+
+#[test]
 fn the_receipt_of_a_fixed_interval_shows_its_query_and_its_ends() {
     let network = Network::start(1);
     let [start_ns, end_ns] =
