@@ -33,7 +33,7 @@ use self::finished::Finished;
 use self::input::Input;
 use self::outbox::OtherRows;
 use self::stream::{Origin, Stream};
-use self::unfinished::{Basis, Turn, Unfinished};
+use self::unfinished::{Turn, Unfinished};
 use crate::exit::{BadInput, Interrupted, bad_input};
 use crate::trade_file::{Format, Writer};
 use crate::{output, progress, signals};
@@ -191,9 +191,8 @@ async fn open(
     stream: &Stream,
     unfinished: &Unfinished,
 ) -> Result<(Publisher, Acks)> {
-    let Stream { name, start, origin, compared } = stream;
-    let basis = if compared.is_some() { Basis::Presumed } else { Basis::Started };
-    unfinished.record(name, if matches!(start, Start::New) { Basis::Unstarted } else { basis });
+    let Stream { name, start, origin, .. } = stream;
+    unfinished.record(name, matches!(start, Start::New));
     let opened = patiently(credentials, Publisher::open(credentials, name, *start)).await.map_err(
         |error| match error {
             PublishError::Refused(reason) if reason.ends_with(ACKS_GONE) => {
@@ -207,7 +206,7 @@ async fn open(
             error => unstarted(error),
         },
     )?;
-    unfinished.record(name, basis);
+    unfinished.record(name, false);
     Ok(opened)
 }
 

@@ -31,6 +31,9 @@ pub async fn check(
     contents: &Contents,
     compared: &[String],
 ) -> Result<()> {
+    if contents.rows == 0 {
+        return Ok(());
+    }
     let own = contents.name();
     let is_news = |stream: &Listed| stream.name != own && !compared.contains(&stream.name);
     let mut streams = survey(credentials, &[]).await?.streams;

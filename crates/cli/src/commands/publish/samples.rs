@@ -124,14 +124,17 @@ impl Samples {
             }
             _ => return String::new(),
         };
-        let digits = self.lowest[kind as usize].0.iter().take(NAMED).map(|it| format!("{it:08x}"));
-        format!("{MARK}{}", String::from_iter(digits))
+        // A byte with a short file's length takes the last one's place, since its stream may have only some of its rows.
+        let length = (kind == Kind::Row).then(|| format!("{:02x}", self.checksums.rows));
+        let lowest = self.lowest[kind as usize].0.iter().take(NAMED - usize::from(length.is_some()));
+        format!("{MARK}{}", String::from_iter(lowest.map(|it| format!("{it:08x}")).chain(length)))
     }
 }
 
 /// Looks through a file for the samples in the names of other files' streams.
 pub struct Search<'a> {
-    streams: Vec<(&'a Listed, Vec<u32>)>,
+    /// Each with its samples, and the rows that its file is known to have.
+    streams: Vec<(&'a Listed, Vec<u32>, u64)>,
     /// For each sample and each [`Kind`], the first and the last row that has it.
     found: HashMap<u32, [Option<(u64, u64)>; 3]>,
     checksums: Checksums,
@@ -140,11 +143,13 @@ pub struct Search<'a> {
 impl<'a> Search<'a> {
     pub fn new(streams: &'a [Listed]) -> Self {
         let with_samples = |stream: &'a Listed| {
-            let samples = hex::decode(stream.name.rsplit_once(MARK)?.1).ok()?;
-            Some((stream, samples.as_chunks().0.iter().copied().map(u32::from_be_bytes).collect()))
+            let suffix = hex::decode(stream.name.rsplit_once(MARK)?.1).ok()?;
+            let (samples, length) = suffix.as_chunks();
+            let length = length.first().map_or(stream.summary.rows, |rows| u64::from(*rows));
+            Some((stream, samples.iter().copied().map(u32::from_be_bytes).collect(), length))
         };
-        let streams: Vec<(_, Vec<_>)> = streams.iter().filter_map(with_samples).collect();
-        let found = streams.iter().flat_map(|(_, samples)| samples).map(|it| (*it, [None; 3])).collect();
+        let streams: Vec<(_, Vec<_>, _)> = streams.iter().filter_map(with_samples).collect();
+        let found = streams.iter().flat_map(|(_, samples, _)| samples).map(|it| (*it, [None; 3])).collect();
         Self { streams, found, checksums: Checksums::default() }
     }
 
@@ -162,13 +167,12 @@ impl<'a> Search<'a> {
     /// The streams of whose samples the file, which has these of its `own`, has enough: half if they have refs, and otherwise
     /// two thirds.
     pub fn finish(self, own: &Samples) -> Vec<&'a Listed> {
-        let resembles = |(stream, samples): &&(&Listed, Vec<u32>)| {
+        let resembles = |(_, samples, length): &&(&Listed, Vec<u32>, u64)| {
             let spans = |kind: Kind| {
                 samples.iter().filter_map(|it| self.found[it][kind as usize]).collect::<Vec<_>>()
             };
             let is_enough = |shared: usize, sixths: usize| shared > 1 && shared * 6 >= samples.len() * sixths;
             // A far longer file may well hold a short one's few trades by chance, but not in one stretch and nowhere else.
-            let length = if stream.summary.rows == 0 { LONG_FILE_ROWS } else { stream.summary.rows };
             let (rows, reach) = (spans(Kind::Row), 2 * length);
             let within =
                 |start| rows.iter().filter(|(first, last)| start <= *first && *last < start + reach).count();
@@ -177,7 +181,7 @@ impl<'a> Search<'a> {
                 || is_enough(spans(Kind::Run).len(), 4)
                 || is_enough(together, 4) && (together > 2 || self.checksums.rows <= reach)
         };
-        self.streams.iter().filter(resembles).map(|(stream, _)| *stream).collect()
+        self.streams.iter().filter(resembles).map(|(stream, ..)| *stream).collect()
     }
 }
 

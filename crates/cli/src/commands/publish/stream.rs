@@ -12,7 +12,7 @@ use super::finished::Finished;
 use super::input::Input;
 use super::names::{Contents, encode, path_hash};
 use super::samples::Search;
-use super::unfinished::{Basis, Note};
+use super::unfinished::Note;
 use crate::exit::BadInput;
 
 const AS_NEW: &str = "To publish all its rows as new trades, leave out --resume";
@@ -60,7 +60,7 @@ pub fn choose(
     if !args.resume {
         return Ok(Stream { name, origin, start: Start::New, compared: None });
     }
-    let is_unstarted = note.as_ref().is_some_and(|note| note.basis == Basis::Unstarted);
+    let is_unstarted = note.as_ref().is_some_and(|note| note.is_unstarted);
     let mut compared = None;
     if let (Origin::Contents, Some(contents)) = (origin, input.contents()) {
         (name, origin, compared) = find_file(input, contents, note, finished, &survey)?;
@@ -102,7 +102,6 @@ fn find_file(
     let is_empty =
         |name: &String| streams.iter().any(|stream| stream.name == *name && stream.summary.rows == 0);
     let has_rows = |name: &String| used.contains(name) && !is_empty(name);
-    let note = note.filter(|note| note.basis != Basis::Presumed || has_rows(&note.stream));
 
     if let Some(Note { stream, .. }) = note.as_ref().filter(|note| has_rows(&note.stream)) {
         let Some(at) = own.iter().position(|(name, _)| name == stream) else {
@@ -115,7 +114,7 @@ fn find_file(
     }
     // A run under the last version's leader leaves its stream empty, and goes on under the plain name.
     if let Some((name, origin)) = own.iter().find(|(name, _)| used.contains(name))
-        && (has_rows(name) || note.as_ref().is_some_and(|note| note.stream == *name))
+        && has_rows(name)
     {
         // An earlier version's name says nothing of the ignored columns.
         let may_be_other = contents.is_short() && contents.has_others() && *name != contents.name()
@@ -128,7 +127,7 @@ fn find_file(
                  file's own, add --stream {name}"
             )));
         }
-        if has_rows(name) && note.is_some_and(|note| note.basis == Basis::Unstarted) {
+        if note.is_some_and(|note| note.is_unstarted) {
             bail!(BadInput(format!(
                 "the last run of this file never started, and an earlier one published the same trades. {AS_NEW}. \
                  To continue the earlier run, add --stream {name}"

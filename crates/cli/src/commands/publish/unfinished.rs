@@ -12,6 +12,9 @@ use tickproof_disk::SoleFile;
 
 use super::names::path_hash;
 
+/// Follows the name until the stream has been started anew.
+const UNSTARTED: &str = "\nunstarted";
+
 pub struct Unfinished {
     note: Option<PathBuf>,
 }
@@ -19,28 +22,8 @@ pub struct Unfinished {
 /// The last run with this file, which did not finish.
 pub struct Note {
     pub stream: String,
-    pub basis: Basis,
-}
-
-/// What right a run had to its stream.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Basis {
-    /// It was to start the stream anew, and never reached the exchange.
-    Unstarted,
-    /// It found nothing like its file. While the stream is empty, that may cease to be so.
-    Presumed,
-    Started,
-}
-
-impl Basis {
-    /// Follows the name in a note.
-    fn suffix(self) -> &'static str {
-        match self {
-            Self::Unstarted => "\nunstarted",
-            Self::Presumed => "\npresumed",
-            Self::Started => "",
-        }
-    }
+    /// It was to start its stream anew, and never reached the exchange.
+    pub is_unstarted: bool,
 }
 
 /// Keeps other runs of the same path waiting. Until a run has a row at the exchange, they could not tell that their own
@@ -87,13 +70,12 @@ impl Unfinished {
 
     pub fn read(&self) -> Option<Note> {
         let text = fs::read_to_string(self.note.as_ref()?).ok().filter(|text| !text.is_empty())?;
-        [Basis::Unstarted, Basis::Presumed, Basis::Started]
-            .into_iter()
-            .find_map(|basis| Some(Note { stream: text.strip_suffix(basis.suffix())?.into(), basis }))
+        let unstarted = text.strip_suffix(UNSTARTED);
+        Some(Note { stream: unstarted.unwrap_or(&text).into(), is_unstarted: unstarted.is_some() })
     }
 
-    pub fn record(&self, stream: &str, basis: Basis) {
-        let text = [stream, basis.suffix()].concat();
+    pub fn record(&self, stream: &str, is_unstarted: bool) {
+        let text = [stream, if is_unstarted { UNSTARTED } else { "" }].concat();
         self.note.iter().for_each(|note| drop(fs::write(note, &text)));
     }
 

@@ -109,17 +109,49 @@ fn of_two_exports_that_wait_for_the_exchange_together_one_is_published() {
 }
 
 #[test]
-fn a_run_that_took_its_file_for_new_and_published_nothing_looks_again_when_it_is_resumed() {
+fn a_run_that_another_has_stopped_before_its_first_row_is_not_resumed_after_it() {
     let network = Network::start(0);
     let _held_up = HeldUp::start(&network, &export(200, true));
     write(&network, "second.csv", &export(300, true));
-    let (runtime, file) = (Runtime::new().unwrap(), PublisherFile::load(&network.publisher_path()).unwrap());
-    let streams = || runtime.block_on(tickproof_publisher::survey(&file, &[])).unwrap().streams;
-    // It waits a second for its rival, which then starts again.
-    let second = publish(&network, &["--resume", "second.csv"]);
-    wait_until("its stream is open", || streams().len() == 2);
-    drop(second);
-    publish(&network, &["first.csv"]).succeeds();
-    let was_killed_in_time = streams().iter().any(|stream| stream.summary.rows == 0);
-    publish(&network, &["--resume", "second.csv"]).ends_with(if was_killed_in_time { 2 } else { 0 });
+    publish(&network, &["--resume", "second.csv"]).succeeds();
+    offered(publish(&network, &["--resume", "first.csv"]));
+}
+
+#[test]
+fn files_without_trades_are_no_rivals() {
+    let network = Network::start(0);
+    let held_up = HeldUp::start(&network, &format!("Saturday\n{}", export(0, true)));
+    write(&network, "second.csv", &format!("Sunday\n{}", export(0, true)));
+    publish(&network, &["--resume", "second.csv"]).succeeds();
+    assert!(held_up.gets_through());
+}
+
+#[test]
+fn a_short_file_is_recognised_when_only_one_of_its_rows_is_published() {
+    let network = Network::start(0);
+    let export = |first: u32| {
+        let rows = String::from_iter((first..40).map(|row| format!("9:{row:02},TIN,{row},1\n")));
+        format!("time,symbol,price,qty\n{rows}")
+    };
+    assert!(HeldUp::start(&network, &export(0)).gets_through());
+    write(&network, "second.csv", &export(1));
+    offered(publish(&network, &["--resume", "second.csv"]));
+}
+
+/// Stopping a rival takes a second seat.
+#[test]
+#[should_panic = "it waits for a seat"]
+fn known_issue_a_run_in_the_last_seat_gets_past_a_dead_rival() {
+    let network = Network::start(0);
+    let HeldUp { runtime, stream } = HeldUp::start(&network, &export(200, true));
+    drop(stream);
+    let path = network.publisher_path();
+    let file = PublisherFile::load(&path).unwrap();
+    let open = |at: u32| runtime.block_on(Publisher::open(&file, &at.to_string(), Start::New)).unwrap();
+    let _running = Vec::from_iter((0..63).map(open));
+    fs::write(&path, fs::read_to_string(&path).unwrap().replace("patience_s = 120", "patience_s = 2"))
+        .unwrap();
+    write(&network, "second.csv", &export(300, true));
+    let mut run = publish(&network, &["--resume", "second.csv"]);
+    assert!(run.exit_code() == Some(0), "it waits for a seat");
 }

@@ -1,0 +1,8 @@
+# A short file was not recognised while only part of it was published
+
+- **Found by** an independent model tester of overlapping runs.
+- **How it showed.** While 40 rows without refs went out at `--rate 4`, `--resume` of an export that lacked the first published the other 39 again.
+- **Cause.** A short file's samples must lie within twice its length, and the stream's rows so far were taken for that length.
+- **Fix.** The stream's name has the length. Allowing every short file 128 rows would have refused more honest ones.
+- **Test.** `publish::overlapping::a_short_file_is_recognised_when_only_one_of_its_rows_is_published`.
+- **Cost.** Such a name has room for seven samples, and not eight.
