@@ -32,7 +32,7 @@ const HEAR_AGAIN: Duration = Duration::from_millis(500);
 /// How often a running exchange asks the relays.
 const HEAR_EVERY: Duration = Duration::from_secs(5);
 
-/// How long one relay has to hand over its newest checkpoint, and again for the epochs after it.
+/// How long one relay has to hand over its newest checkpoint, and again for each epoch after it.
 const FETCH_TIME: Duration = Duration::from_secs(30);
 /// What each symbol adds to that, since the checkpoint grows with them, and so does the relay's rest after packing it.
 const SYMBOL_TIME: Duration = Duration::from_micros(100);
@@ -222,11 +222,10 @@ async fn fetch(
     // A checkpoint does not show what led to it.
     let joint = signed.map(|own| own.head.epoch).filter(|own| *own < view.end()).unwrap_or(view.end());
     let joint = joint..joint.next().min(view.end());
-    let epochs = async {
-        let mut visit = Visit::start(&feed, relay).await?;
-        anyhow::Ok((visit.packed_epochs(joint).await?, visit.packed_epochs(rest_of_page).await?))
-    };
-    let (joint, packed) = timeout(limit, epochs).await.context(LATE)??;
+    let mut visit = timeout(FETCH_TIME, Visit::start(&feed, relay)).await.context(LATE)??;
+    let (joint, packed) =
+        (visit.packed_epochs(joint, limit).await?, visit.packed_epochs(rest_of_page, limit).await?);
+    drop(visit);
     let (view, command) = in_turn(unpacking, move || {
         let check = |epoch: &SignedEpoch| {
             let is_other = |own: SignedHead| own.head.epoch == epoch.epoch() && own != epoch.head;

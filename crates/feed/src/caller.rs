@@ -18,7 +18,7 @@ use crate::node::Node;
 use crate::pace::now;
 use crate::wire::credentials::Credentials;
 use crate::wire::web::{self, Socket};
-use crate::wire::{self, CallError, Lack, MAX_EPOCH_BYTES, Reply, Report, Request, invalid, unpack};
+use crate::wire::{self, CallError, MAX_EPOCH_BYTES, Reply, Report, Request, invalid, unpack};
 
 /// The longest checkpoint or file: a page of the longest epochs.
 pub const MAX_DATA_BYTES: usize = PAGE_EPOCHS as usize * MAX_EPOCH_BYTES;
@@ -221,26 +221,17 @@ pub(crate) async fn hear(socket: &mut Socket, request: &Request) -> Result<Reply
 pub async fn read_epochs(
     socket: &mut (impl AsyncRead + AsyncWrite + Unpin),
     range: Range<Epoch>,
-    take: impl FnMut(Epoch, bytes::Bytes),
-) -> Result<bool, CallError> {
-    Ok(read_until_lacking(socket, range, take).await?.is_none())
-}
-
-/// The same, but gives the first epoch that the node did not send, and why.
-pub(crate) async fn read_until_lacking(
-    socket: &mut (impl AsyncRead + AsyncWrite + Unpin),
-    range: Range<Epoch>,
     mut take: impl FnMut(Epoch, bytes::Bytes),
-) -> Result<Option<(Epoch, Lack)>, CallError> {
+) -> Result<bool, CallError> {
     wire::write_frame(socket, &Request::Epochs(range.clone()).frame()).await?;
     for due in (range.start.0..range.end.0).map(Epoch) {
         match wire::read_reply(socket, MAX_EPOCH_BYTES).await? {
             Reply::Epoch(label, packed) if label == due.into() => take(due, packed),
-            Reply::Lacking(lack) => return Ok(Some((due, lack))),
+            Reply::Lacking(_) => return Ok(false),
             _ => return Err(invalid("the answer is not the epoch that was called for").into()),
         }
     }
-    Ok(None)
+    Ok(true)
 }
 
 async fn as_stranger(feed: &Feed, address: &str) -> Result<Socket, CallError> {

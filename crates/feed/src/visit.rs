@@ -1,14 +1,15 @@
 //! An exchange node's calls on a relay, which reach it wherever subscribers do.
 
+use std::io;
 use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
 use tickproof_core::{Epoch, Feed};
 use tickproof_forest::FileId;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
-use crate::caller::{MAX_DATA_BYTES, ask, read_until_lacking, report};
+use crate::caller::{MAX_DATA_BYTES, ask, report};
 use crate::wire::credentials::Revocation;
 use crate::wire::web::{self, Socket};
 use crate::wire::{self, CallError, Lack, Reply, Report, Request, SignedLineup};
@@ -64,17 +65,34 @@ impl Visit {
         self.packed(&Request::Checkpoint).await
     }
 
-    /// The epochs of `range` that it holds, up to the first that it lacks, still [packed](wire::Signed::pack). It is asked
-    /// for as long as it is busy, as it is after packing a large checkpoint.
-    pub async fn packed_epochs(&mut self, mut range: Range<Epoch>) -> Result<Vec<Bytes>, CallError> {
+    /// The epochs of `range` that it holds, up to the first that it lacks, still [packed](wire::Signed::pack). Each must
+    /// come within `limit`. All together may take minutes, since a relay rests after packing anything large.
+    pub async fn packed_epochs(
+        &mut self,
+        range: Range<Epoch>,
+        limit: Duration,
+    ) -> Result<Vec<Bytes>, CallError> {
         let mut epochs = Vec::new();
-        while let Some((next, Lack::Busy)) =
-            read_until_lacking(&mut self.socket, range.clone(), |_, packed| epochs.push(packed)).await?
-        {
-            range.start = next;
-            sleep(BUSY_PAUSE).await;
+        for epoch in (range.start.0..range.end.0).map(Epoch) {
+            let Some(packed) = timeout(limit, self.packed_epoch(epoch)).await.map_err(io::Error::from)??
+            else {
+                break;
+            };
+            epochs.push(packed);
         }
         Ok(epochs)
+    }
+
+    /// Asks for as long as it is busy.
+    async fn packed_epoch(&mut self, epoch: Epoch) -> Result<Option<Bytes>, CallError> {
+        loop {
+            match ask(&mut self.socket, &Request::Epochs(epoch..epoch.next())).await? {
+                Reply::Epoch(label, packed) if label == epoch.into() => return Ok(Some(packed)),
+                Reply::Lacking(Lack::Busy) => sleep(BUSY_PAUSE).await,
+                Reply::Lacking(_) => return Ok(None),
+                _ => return Err(wire::invalid("the answer is not the epoch that was called for").into()),
+            }
+        }
     }
 
     /// A file, still packed, unless it denies having that.

@@ -38,7 +38,7 @@ pub struct Fronted {
     withholds_files: Arc<AtomicBool>,
     /// Files that it does not give, and what it says.
     withheld: Arc<Mutex<BTreeMap<FileId, Lack>>>,
-    /// Whether each checkpoint leaves it too busy for the next two calls for a checkpoint or epochs.
+    /// Whether each checkpoint or epoch leaves it too busy for the next two calls for either.
     tires: Arc<AtomicBool>,
 }
 
@@ -77,11 +77,10 @@ impl Fronted {
                     Request::File(_) if withholds.load(Ordering::SeqCst) => {
                         (Some(Reply::Lacking(Lack::Busy)), 0)
                     }
-                    Request::Epochs(range) if range.is_empty() => (None, 0),
                     Request::Checkpoint | Request::Epochs(_) if let Some(lack) = refusals.lock().pop() => {
                         (Some(Reply::Lacking(lack)), 0)
                     }
-                    Request::Checkpoint if may_tire.load(Ordering::SeqCst) => {
+                    Request::Checkpoint | Request::Epochs(_) if may_tire.load(Ordering::SeqCst) => {
                         refusals.lock().extend([Lack::Busy; 2]);
                         (None, 1)
                     }
@@ -289,7 +288,7 @@ fn nothing_is_signed_before_the_members_have_the_files_that_a_relay_holds() {
     cluster.finish(10);
 }
 
-/// A small relay rests after it has packed a large checkpoint.
+/// A small relay rests after it has packed a large checkpoint or epoch.
 #[test]
 fn a_relay_that_is_busy_after_its_checkpoint_is_asked_again_for_the_open_page() {
     let mut scene = Scene::start(&[]);
@@ -301,9 +300,12 @@ fn a_relay_that_is_busy_after_its_checkpoint_is_asked_again_for_the_open_page() 
     let (feed, runtime) = (scene.cluster.feed_file().feed, scene.cluster.runtime.clone());
     let mut visit = runtime.block_on(Visit::start(&feed, &scene.relay.listed)).unwrap();
     let answers = [(); 2].map(|()| runtime.block_on(visit.packed_checkpoint()).ok().map(|it| it.is_some()));
+    assert_eq!(answers, [Some(true), None], "being busy passes for having no checkpoint");
+    // Together they take twice that long.
+    let epochs = runtime.block_on(visit.packed_epochs(Epoch(0)..Epoch(16), QUIET));
+    assert_eq!(epochs.unwrap().len(), 16);
     scene.restore(&ALL);
     scene.cluster.finish(10);
-    assert_eq!(answers, [Some(true), None], "being busy passes for having no checkpoint");
 }
 
 #[test]
