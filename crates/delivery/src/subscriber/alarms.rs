@@ -89,7 +89,9 @@ impl Subscriber {
     /// Takes in how long a candidate's cookie took, and says whether to answer it. A slow one has most likely stood in
     /// a queue that its update would lengthen. Chance decides, so that no relay can keep another from being heard.
     pub(super) fn note_cookie(&mut self, round_trip: Nanos, now: Nanos) -> bool {
-        let (alarms, is_slow) = (&mut self.home.alarms, round_trip > LONGEST_ROUND_TRIP + ANSWER_TIME);
+        // Where no cookie was ever quick, that is the distance.
+        let usual = LONGEST_ROUND_TRIP.max(self.own_link.quickest);
+        let (alarms, is_slow) = (&mut self.home.alarms, round_trip - ANSWER_TIME > usual);
         while is_slow && alarms.steps.try_spend(ALARMS, 1.0, now) {}
         !is_slow || self.random.random_ratio(1, UNPROMPTED.per_second as u32)
     }

@@ -18,7 +18,7 @@ const PAUSE: Nanos = (SECOND as f64 / LONG_SEARCH_RATE) as Nanos;
 #[derive(Debug)]
 pub(super) struct OwnLink {
     /// The quickest round trip of any cookie.
-    quickest: Nanos,
+    pub quickest: Nanos,
     /// The relays whose cookies were far slower since the last that was not, and when the last of those came.
     slow: Vec<Arc<str>>,
     slow_at: Nanos,

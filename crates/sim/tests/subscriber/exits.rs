@@ -318,3 +318,12 @@ fn a_relay_that_refuses_a_query_hides_none_whose_firewall_drops_datagrams() {
         assert_well(&world);
     }
 }
+
+/// Every cookie takes as long, so none has stood in a queue.
+#[test]
+fn subscribers_who_are_far_from_every_relay_soon_pass_a_dead_one() {
+    for (one_way, is_failover) in [(210, false), (210, true), (300, false), (300, true)] {
+        let wait = wait_for_a_far_relay([one_way; 2], is_failover);
+        assert!(wait < ms(3000), "{wait:?} at {one_way} ms");
+    }
+}

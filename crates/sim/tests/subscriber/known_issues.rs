@@ -110,3 +110,32 @@ fn a_failover_soon_finds_a_relay_whose_firewall_drops_datagrams() {
     let wait = wait(1.0);
     assert!(wait < ms(2000), "it was slow to connect: {wait:?}");
 }
+
+/// It looks like a dead relay beside full ones, which connections from all of its subscribers would harm.
+#[test]
+#[should_panic(expected = "it was slow to connect")]
+fn relays_that_have_no_seat_hide_none_whose_firewall_drops_datagrams() {
+    let wait = |request_loss| {
+        let mut world = started(true, 3);
+        world.options.choice = Choice::Spread;
+        world.net.lines[0].impairment.request_loss = request_loss;
+        (1..3).for_each(|relay| set_full(&mut world, relay, true));
+        world.run(3000);
+        join(&mut world, 4, &[VWAP]);
+        world.run(200_000);
+        assert_well(&world);
+        world.users.iter().map(|user| user.queries[0].first_wait()).max().unwrap()
+    };
+    assert!(wait(0.0) < ms(2000), "the control is slow");
+    let wait = wait(1.0);
+    assert!(wait < ms(8000), "it was slow to connect: {wait:?}");
+}
+
+/// After a quick cookie, a slow one looks like a queue on the subscriber's own link.
+#[test]
+#[should_panic(expected = "it has ignored the far relay")]
+fn a_failover_from_a_near_relay_soon_reaches_a_far_one() {
+    assert!(wait_for_a_far_relay([0, 170], true) < ms(3000), "the control is slow");
+    let wait = wait_for_a_far_relay([0, 210], true);
+    assert!(wait < ms(3000), "it has ignored the far relay: {wait:?}");
+}

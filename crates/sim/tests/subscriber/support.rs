@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tickproof_core::Refusal;
 use tickproof_delivery::Choice;
-use tickproof_sim::judge::assert_well;
+use tickproof_sim::judge::{assert_safe, assert_well};
 use tickproof_sim::net::{Link, Paths, Unit};
 use tickproof_sim::{Pick, User, World, ms};
 
@@ -107,4 +107,22 @@ pub fn leases_opened_by_a_cut(mut world: World) -> u64 {
     }
     assert_well(&world);
     admitted(&world) - before
+}
+
+/// The longest that any of thirty subscribers waits when the first of two relays is dead, or dies after they have joined.
+pub fn wait_for_a_far_relay(one_way_ms: [u64; 2], is_failover: bool) -> Duration {
+    let mut world = started(true, 2);
+    world.options.choice = Choice::Spread;
+    (0..2).for_each(|relay| delay(&mut world, relay, one_way_ms[relay]));
+    (!is_failover).then(|| world.switch_off(0));
+    join(&mut world, 30, &[VWAP]);
+    if is_failover {
+        world.run(8000);
+        world.switch_off(0);
+    }
+    world.run(60_000);
+    assert_safe(&world);
+    let is_served = |user: &User| user.results(0).last().is_some_and(|last| last.fresh && last.relay == 1);
+    assert!(world.users.iter().all(is_served), "one is not served");
+    world.users.iter().map(|user| user.queries[0].first_wait()).fold(longest_wait(&world), Duration::max)
 }
