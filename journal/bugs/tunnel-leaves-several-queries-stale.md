@@ -7,4 +7,7 @@
 - **Fix.** A request that lacks a query whose own train was long counts as such a loss, and the trains of the next 600 ms are short. A mark on that train is void, or a dozen such subscribers would cut the relay's rate.
 - **Test.** `a_tunnel_that_drops_whole_long_trains_holds_up_nobody_with_several_queries` in sim/tests/subscriber/datagrams.rs. With real processes at MTU 1,420 and 1,280, no result is now over 0.1 s old.
 - **Tried.** Counting the loss alone left up to 14 moves a minute, and joiners as slow. A lease of one query is unchanged: it finds the size after a move or two, and is never stale.
+- **Still open,** from a second tester, and both in sim/tests/subscriber/known_issues.rs. Neither was attempted, since nothing is lost and each would add a rule to the search.
+  At a round trip of 200 ms, where only the long datagrams of a train are dropped, a joiner of ten queries starts 5 to 7 s stale and moves about 12 times before it settles.
+  Under an MTU of 1,280 no full datagram passes, but cookies do. So a stream is tried only after 16 steps, or about a minute.
 - **Cost.** 24 bytes for each lease by datagram.

@@ -42,8 +42,10 @@ static READING_CORES: LazyLock<f64> =
 enum Bulk {
     /// History, which gives way to the live epochs on the caller's line.
     File,
-    /// An epoch or a checkpoint. The caller gets no live epochs until it has these, so they must outrun the feed.
-    CatchUp,
+    /// The caller gets no live epochs until it has these, so they must outrun the feed.
+    Epoch,
+    /// Likewise. The rest after a large one must not hold up the epochs that follow it.
+    Checkpoint,
 }
 
 struct Call<'a> {
@@ -84,7 +86,7 @@ pub(super) async fn serve(
             }
             Request::Checkpoint => {
                 _ = call
-                    .give(Bulk::CatchUp, |view| data(view.checkpoint().ok_or(Lack::Missing)?.to_bytes()))
+                    .give(Bulk::Checkpoint, |view| data(view.checkpoint().ok_or(Lack::Missing)?.to_bytes()))
                     .await?
             }
             Request::Epochs(range) => {
@@ -136,17 +138,17 @@ impl Call<'_> {
         // Even an empty epoch may cost a read from disk.
         self.share.requests.pass(1).await;
         // What a site is owed is counted in live copies, so it gets columns. For others the processor runs out first.
-        let is_owed = self.is_owed(Bulk::CatchUp);
+        let is_owed = self.is_owed(Bulk::Epoch);
         let read = move |view: &View| {
             let signed =
                 if epoch < view.end() { view.epoch(epoch).map_err(lack) } else { Err(Lack::Missing) }?;
             Ok(Reply::Epoch(epoch.into(), if is_owed { signed.pack() } else { pack(&signed.to_bytes()) }))
         };
-        self.give(Bulk::CatchUp, read).await
+        self.give(Bulk::Epoch, read).await
     }
 
     fn is_owed(&self, bulk: Bulk) -> bool {
-        bulk == Bulk::CatchUp && self.rank == Rank::Home
+        bulk != Bulk::File && self.rank == Rank::Home
     }
 
     /// Sends what `read` gives, or why not, and says which.

@@ -38,9 +38,9 @@ pub(super) struct Gate {
     certified: Mutex<HashMap<String, Arc<Share>>>,
     /// The queues in which history takes turns, a chunk at a time: the machine's own side's, and everyone else's.
     pub turns: [Arc<Queue<()>>; 2],
-    /// The queues in which anyone else's files, and likewise epochs and checkpoints, are read and packed. Each holds
+    /// The queues in which anyone else's files, epochs and checkpoints are read and packed. Each holds
     /// when the next may be.
-    pub reading: [Arc<Queue<Nanos>>; 2],
+    pub reading: [Arc<Queue<Nanos>>; 3],
 }
 
 /// A caller that has said who it is.
@@ -67,9 +67,9 @@ pub(super) struct Share {
     /// Unanswered nonce roots.
     pub roots: Arc<Semaphore>,
     /// Files that are in memory on their way, and likewise epochs and checkpoints, which files must not hold up.
-    pub transfers: [Semaphore; 2],
+    pub transfers: [Semaphore; 3],
     /// The bytes of each of those that have been made for it.
-    pub had: [AtomicU64; 2],
+    pub had: [AtomicU64; 3],
     /// What a home site may catch up by without waiting for the others.
     pub catch_up: Mutex<TokenBucket>,
 }
@@ -80,7 +80,7 @@ impl Share {
             connections: Room::new(connections),
             requests: Pace::new((relays * REQUESTS_PER_S) as u64),
             roots: Arc::new(Semaphore::new(relays * 3 * MAX_ROOTS)),
-            transfers: [(); 2].map(|()| Semaphore::new(relays.div_ceil(3))),
+            transfers: [(); 3].map(|()| Semaphore::new(relays.div_ceil(3))),
             had: Default::default(),
             catch_up: Mutex::default(),
         })

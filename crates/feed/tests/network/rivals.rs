@@ -1,15 +1,20 @@
 //! Rivals that keep calling for history leave half of it to a site that needs it.
 
+use std::fs;
 use std::net::TcpListener;
+use std::process::Command;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::time::Duration;
 
 use tempfile::TempDir;
+use tickproof_core::Epoch;
 use tickproof_feed::wire::{self, Reply, Request};
 use tickproof_feed::{Holder, Limits};
 use tickproof_forest::{FileId, Kind, PAGE_EPOCHS};
+use tokio::time::timeout;
 
-use crate::rig::{Exchange, Market, Relay};
+use crate::rig::{Exchange, Market, Relay, eventually};
 
 #[tokio::test]
 async fn a_site_that_has_had_no_history_goes_before_rivals_that_have_had_much() {
@@ -48,8 +53,38 @@ async fn a_site_that_has_had_no_history_goes_before_rivals_that_have_had_much() 
     };
     names[1..].iter().for_each(|rival| _ = tokio::spawn(fetch(rival, usize::MAX)));
     while served.load(Relaxed) < (names.len() - 1) * FILES {
-        tokio::time::sleep(std::time::Duration::from_millis(1)).await;
+        tokio::time::sleep(Duration::from_millis(1)).await;
     }
     let turns = fetch(&names[0], FILES).await;
     assert!(turns <= 2 * FILES, "rivals have held up its history: {FILES} files took {turns} turns");
+}
+
+/// A large checkpoint keeps its queue shut for longer than its caller can wait for the epochs after it.
+#[tokio::test]
+async fn checkpoints_and_epochs_do_not_wait_in_one_queue() {
+    let exchange = Exchange::new(1, Limits::EXCHANGE, Market::SMALL, Vec::new());
+    let port = TcpListener::bind("127.0.0.2:0").unwrap();
+    let upstream = Relay::start(&exchange.file, port, TempDir::new().unwrap(), |_| {});
+    exchange.advance(4 * PAGE_EPOCHS);
+    upstream.passes(&exchange, 0);
+    let (id, archive) = (FileId { kind: Kind::Trades, page: 0 }, upstream.view().archive().clone());
+    eventually("it has the file", || archive.place(id).is_some());
+    // Nobody can open a pipe until it has a writer, so the call for an epoch in it keeps its turn.
+    let (pack, _) = archive.place(id).unwrap();
+    let aside = pack.with_extension("aside");
+    fs::rename(&pack, &aside).unwrap();
+    assert!(Command::new("mkfifo").arg(&pack).status().unwrap().success());
+    let call = async |request: Request| {
+        let feed = (exchange.file.feed.id, 1);
+        let mut socket = wire::connect(&upstream.address, feed, false, None).await.unwrap();
+        wire::write_frame(&mut socket, &request.frame()).await.unwrap();
+        socket
+    };
+    let stuck = call(Request::Epochs(Epoch(0)..Epoch(1))).await;
+    let is_stuck = timeout(Duration::from_secs(1), stuck.peek(&mut [0])).await.is_err();
+    let reply = wire::read_reply(&mut call(Request::Checkpoint).await, usize::MAX).await;
+    let _pipe = fs::File::options().read(true).write(true).open(&pack).unwrap();
+    fs::rename(&aside, &pack).unwrap();
+    assert!(is_stuck, "the epoch was in memory");
+    assert!(matches!(reply, Ok(Reply::Data(_))), "{reply:?}");
 }

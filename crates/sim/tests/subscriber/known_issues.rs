@@ -1,9 +1,12 @@
 //! The README's known issues of delivery. Each test says what should hold, and is expected to fail.
 
+use std::sync::Arc;
+
 use tickproof_delivery::Choice;
+use tickproof_market::{Market, MarketSpec};
 use tickproof_sim::judge::{assert_safe, assert_well};
-use tickproof_sim::ms;
 use tickproof_sim::net::{Link, Unit};
+use tickproof_sim::{Trading, World, ms};
 
 use crate::support::*;
 
@@ -138,4 +141,51 @@ fn a_failover_from_a_near_relay_soon_reaches_a_far_one() {
     assert!(wait_for_a_far_relay([0, 170], true) < ms(3000), "the control is slow");
     let wait = wait_for_a_far_relay([0, 210], true);
     assert!(wait < ms(3000), "it has ignored the far relay: {wait:?}");
+}
+
+/// Three listed relays so many milliseconds away, whose market fills long datagrams.
+fn busy_market(one_way_ms: u64) -> World {
+    let market = Market::new(&MarketSpec { rate: 400, ..MarketSpec::default() }, 0).unwrap();
+    let mut world = genesis(true, 3);
+    (world.options.choice, world.exchange.trading) = (Choice::Spread, Trading::Market(Arc::new(market)));
+    (0..3).for_each(|relay| delay(&mut world, relay, one_way_ms));
+    world.run(3000);
+    world
+}
+
+/// Cookies and short datagrams pass, so datagrams seem to work.
+#[test]
+#[should_panic(expected = "it was slow to connect")]
+fn a_joiner_soon_turns_to_a_stream_if_its_path_carries_only_short_datagrams() {
+    let is_served = |mtu| {
+        let mut world = busy_market(0);
+        let user = world.join(&[TABLE]);
+        world.net.accesses[user].mtu = mtu;
+        world.run(10_000);
+        assert_safe(&world);
+        !world.users[user].results(0).is_empty()
+    };
+    assert!(is_served(1280), "the control is slow");
+    assert!(is_served(1200), "it was slow to connect");
+}
+
+/// Each new home starts with long datagrams, of which this tunnel drops only those that are too long.
+#[test]
+#[should_panic(expected = "they have changed relays")]
+fn a_tunnel_holds_up_no_far_joiner_with_several_queries() {
+    let count = |price| format!("SELECT count FROM trades WHERE price > {price} WINDOW 1s EVERY 1s");
+    let moves = |one_way_ms| {
+        let mut world = busy_market(one_way_ms);
+        for _ in 0..4 {
+            let user = world.join(&Vec::from_iter([VWAP.to_owned()].into_iter().chain((0..9).map(count))));
+            world.net.accesses[user].mtu = 1420;
+            world.run(370);
+        }
+        world.run(10_000);
+        assert_safe(&world);
+        world.users.iter().map(|user| user.switches().len()).sum::<usize>()
+    };
+    assert!(moves(20) <= 4, "the control has moved");
+    let moves = moves(100);
+    assert!(moves <= 4, "they have changed relays {moves} times");
 }
