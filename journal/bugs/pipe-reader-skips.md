@@ -75,6 +75,7 @@ Measured on real processes, at ten results a second. The numbers are for one run
 | The same, SIGINT or SIGKILL, waits and reads | right | repeats all | repeats all |
 | The same, reads all and leaves | right | repeats all | repeats all |
 | The same, closes the pipe, or Ctrl-C or SIGKILL to both | skips all | right | right |
+| Counted, begins after 6 s, is still at them at SIGTERM, and stays | right | repeats all | repeats all |
 | Endless and unread, SIGTERM, reads | right | gets 1 | gets 1 |
 | Looks once a second | right | gets 1 a look | gets 1 a look |
 
@@ -84,6 +85,7 @@ results in the pipe one of those must fail. So the delays stay, as expected fail
 Rejected:
 
 - Passing results as they are written once the 5 s are over. That ends "repeats all" after a kill, but a job that is killed whole then skips its entire run.
+- Passing them at SIGTERM for a late reader that has begun, for which another independent model tester saw 150 repeats. A parent that fails on the first and ends its child would skip the rest.
 - The 5 s for endless runs, or for readers that have begun. A loader whose database stalls and then fails would skip again.
 - Looking in `/proc` for a parent that holds the reading end. So does one that is about to read slowly.
 - Counting its own bytes in a shared pipe. The other writer refills it between two looks.

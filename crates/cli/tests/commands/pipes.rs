@@ -321,6 +321,20 @@ fn known_issue_one_that_kills_it_and_then_reads_gets_at_most_one_twice() {
     assert!(next + 1 >= printed, "they all come again");
 }
 
+/// One that has failed on the first of them, and ends its child, looks the same.
+#[test]
+#[should_panic = "they all come again"]
+fn known_issue_so_does_a_late_reader_that_is_still_at_them_at_a_stop() {
+    let (network, (mut pipe, writer)) = (Network::start(1), std::io::pipe().unwrap());
+    let child = start(&network, "--default-signal", &["--count", "100000"], writer);
+    wait_until("it has stopped waiting", || ioctl_fionread(&pipe).unwrap() > 4000);
+    let mut begun = [0; 1000];
+    pipe.read_exact(&mut begun).unwrap();
+    stop(child, Signal::TERM);
+    let printed = epochs(begun.chain(pipe)).count() as u64;
+    assert!(next_epoch(&network) + 1 >= printed, "they all come again");
+}
+
 /// It looks just like a reader that is slow to start, and may yet fail.
 #[test]
 #[should_panic = "it is kept waiting"]
