@@ -27,3 +27,20 @@ fn another_querys_backlog_does_not_hold_back_the_news_that_a_result_is_too_old()
         assert_eq!(user.told(), if has_more { "stale stale" } else { "stale" });
     }
 }
+
+/// A replay looks the same, and is not late.
+#[test]
+#[should_panic = "it is not told"]
+fn known_issue_an_application_that_lags_behind_a_prompt_relay_is_told_that_it_is_stale() {
+    let mut exchange = Exchange::new(10);
+    let mut user = User::timed(&mut exchange);
+    let query = user.subscribe_at(COUNT, 10);
+    exchange.run(40);
+    for epoch in 10..=50 {
+        user.now = end(epoch);
+        user.hear(&exchange, query, epoch);
+    }
+    let told = user.told();
+    assert!(told.starts_with("10! 11!"), "{told}");
+    assert!(told.contains("stale"), "it is not told");
+}
