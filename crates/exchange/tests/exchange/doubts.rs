@@ -450,35 +450,47 @@ fn so_it_is_by_empty_members_beside_one_that_is_restored_and_after_they_restart_
 }
 
 #[test]
-fn an_empty_member_beside_a_survivor_waits_until_the_restored_one_has_named_its_own_relays() {
+fn a_damaged_member_beside_a_survivor_waits_until_the_restored_one_has_named_its_own_relays() {
     let (mut scene, own) = (Scene::start(&[]), fresh_addresses().address);
     let relay = own_relay(&scene.cluster, &own);
     eventually("it has the feed", || relay.ready().ok());
     scene.cluster.runtime.block_on(scene.cluster.operator().backup(&scene.backup)).unwrap();
     scene.stop_relay();
     scene.cluster.wait_for_compaction();
-    let [restored, empty, survivor] = scene.cluster.roles();
+    let [restored, damaged, survivor] = scene.cluster.roles();
     scene.cluster.kill(&[survivor]);
     scene.cluster.stream("after").publish(5);
     scene.cluster.join_only(&[]);
     scene.cluster.assert_halted();
     drop(relay);
-    scene.cluster.kill(&[restored, empty]);
-    [restored, empty].into_iter().for_each(|id| scene.cluster.wipe(id));
+    scene.cluster.kill(&[restored, damaged]);
+    [restored, damaged].into_iter().for_each(|id| scene.cluster.wipe(id));
     scene.restart_relay();
     scene.cluster.heal();
-    // The restored one gets its floor, and the empty one its own from the survivor, which leads.
+    // This one knows the members and no own relay, and asks the other while that is still empty.
+    let cluster = &mut scene.cluster;
+    cluster
+        .runtime
+        .block_on(tickproof_exchange::restore(&cluster.node_file(damaged), &scene.backup))
+        .unwrap();
+    for file in ["own-relays.txt", "raft/vote"] {
+        std::fs::remove_file(cluster.data_dir(damaged).join(file)).unwrap();
+    }
+    ALL.into_iter().for_each(|id| cluster.restart(id));
+    cluster.wait_for_reason(damaged, "restore one");
+    thread::sleep(QUIET);
+    cluster.kill(&[restored]);
+    cluster.wipe(restored);
+    // It then gets its floor from the survivor, which leads.
+    cluster
+        .network
+        .lock()
+        .hold_calls(&cluster.machines[&damaged].address, &cluster.machines[&restored].address);
     scene.restore(&[restored]);
-    [survivor, empty].into_iter().for_each(|id| scene.cluster.restart(id));
-    scene.cluster.wait_for_reason(restored, "no answer from relay");
-    scene.cluster.kill(&[empty]);
-    scene.cluster.wipe(empty);
-    scene.cluster.join_only(&[[survivor, restored], [survivor, empty]]);
-    let mut down = OwnRelayDown::new(scene, own);
-    down.cluster.restart(empty);
-    down.assert_waiting(&[empty], &format!("no answer from exchange-{restored}, whose backup"));
+    let down = OwnRelayDown::new(scene, own);
+    down.assert_waiting(&[damaged], &format!("no answer from exchange-{restored}, whose backup"));
     down.cluster.heal();
-    down.assert_waiting(&[empty], "no answer from relay");
+    down.assert_waiting(&[damaged], "no answer from relay");
     down.finish();
 }
 
@@ -547,6 +559,10 @@ impl OwnRelayDown {
     fn finish(self) {
         let relay = own_relay(&self.cluster, &self.address);
         relay.listen(TcpListener::bind(self.address).unwrap()).unwrap();
+        self.cluster.wait_until_all_serve();
+        // A later doubt, as at a move to another disk, would wait for it after its retirement.
+        let is_kept = |id| self.cluster.data_dir(id).join("own-relays.txt").exists();
+        eventually("members no longer keep it", || (![1, 2].into_iter().any(is_kept)).then_some(()));
         self.cluster.finish(10);
     }
 }

@@ -1,8 +1,9 @@
 //! Waiting for an own relay that only a backup names (`own_relays.rs`), which `doubt` takes every member to know of.
 //!
-//! That relay alone holds the newest epoch, and answers when it likes. A majority has lost its disks, and at least one
-//! member is restored from that backup. Any member may restart at any time, and any call may take for ever, so a member
-//! may get its floor without hearing every other. It may be vouched for once it has learnt of the relay.
+//! That relay alone holds the newest epoch, and answers when it likes. A majority has lost its disks, and nobody gets a
+//! floor before member 0, which starts empty, is restored from that backup. Any member may restart at any time, and any
+//! call may take for ever, so a member may get its floor without hearing every other. It may be vouched for once it has
+//! learnt of the relay.
 
 use rustc_hash::FxHashSet;
 
@@ -20,6 +21,8 @@ enum Rule {
     OneTeller,
     /// A member that is restored has its own backup's word, which may be an earlier one's.
     RestoredGoFirst,
+    /// An answer from before its floor counts.
+    BeforeTheFloor,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
@@ -27,6 +30,7 @@ struct Node {
     is_restored: bool,
     is_marked: bool,
     is_vouched: bool,
+    has_floor: bool,
     /// Whether its log has the relay's epoch.
     has_epoch: bool,
     /// Whether it knows of the relay: on its disk, in this run, and in any so far.
@@ -44,12 +48,18 @@ fn work<const N: usize>(rule: Rule, nodes: [Node; N], i: usize) -> Vec<Node> {
         // It reads the file only when it starts in doubt.
         return vec![Node { knows: false, ..node }];
     }
-    let restarted = Node { knows: node.stored, tellers: 0, is_vouched: false, ..node };
+    let restarted = Node { knows: node.stored, tellers: 0, is_vouched: false, has_floor: false, ..node };
     let mut next = vec![restarted, Node { is_vouched: node.has_known, ..restarted }];
+    if nodes[0].is_restored {
+        next.push(Node { has_floor: true, ..node });
+    } else if i == 0 {
+        next.push(Node { is_restored: true, stored: true, knows: true, has_known: true, ..restarted });
+    }
     next.extend(others.clone().map(|j| {
+        let teller = u8::from(node.has_floor || rule == Rule::BeforeTheFloor) << j;
         let knows = node.knows || nodes[j].knows;
         let stored = node.stored || (knows && rule != Rule::InMemory);
-        Node { stored, knows, has_known: node.has_known || knows, tellers: node.tellers | 1 << j, ..node }
+        Node { stored, knows, has_known: node.has_known || knows, tellers: node.tellers | teller, ..node }
     }));
     let is_told = match rule {
         Rule::NoWait => true,
@@ -58,7 +68,8 @@ fn work<const N: usize>(rule: Rule, nodes: [Node; N], i: usize) -> Vec<Node> {
         _ => others.clone().all(|j| node.tellers >> j & 1 == 1 || !nodes[j].is_marked),
     };
     let sound = nodes.iter().filter(|it| !it.is_marked).count();
-    if sound > N / 2 || ((is_told || node.is_vouched) && (node.has_epoch || !node.knows)) {
+    let has_heard = (is_told || node.is_vouched) && (node.has_epoch || !node.knows);
+    if node.has_floor && (sound > N / 2 || has_heard) {
         next.push(Node { is_marked: false, is_vouched: false, tellers: 0, ..node });
     }
     next
@@ -71,7 +82,7 @@ fn explore<const N: usize>(rule: Rule) -> Result<usize, &'static str> {
     let naming = Node { stored: true, knows: true, has_known: true, ..earlier };
     let kinds = [survivor, empty, earlier, naming];
     let mix = |number: usize| {
-        std::array::from_fn(|i| if i == 0 { naming } else { kinds[number >> (2 * i - 2) & 3] })
+        std::array::from_fn(|i| if i == 0 { empty } else { kinds[number >> (2 * i - 2) & 3] })
     };
     let mut unexplored: Vec<[Node; N]> = (0..1 << (2 * N - 2)).map(mix).collect();
     unexplored.retain(|nodes| nodes.iter().filter(|node| node.is_marked).count() > N / 2);
@@ -106,7 +117,7 @@ fn explore<const N: usize>(rule: Rule) -> Result<usize, &'static str> {
 #[test]
 fn an_own_relay_that_one_restored_member_knows_of_is_heard_through_any_restarts() {
     explore::<3>(Rule::AsBuilt).unwrap();
-    for rule in [Rule::InMemory, Rule::NoWait, Rule::OneTeller, Rule::RestoredGoFirst] {
+    for rule in [Rule::InMemory, Rule::NoWait, Rule::OneTeller, Rule::RestoredGoFirst, Rule::BeforeTheFloor] {
         assert_eq!(explore::<3>(rule), Err(TWO_WAYS), "{rule:?}");
     }
 }
