@@ -168,8 +168,11 @@ impl Streams {
         if open.stream.len() > MAX_STREAM_NAME_BYTES {
             return Err("the stream's name is too long".into());
         }
-        if open.mode == Mode::Resume && self.writer_of(publisher, &open.stream).is_none() {
+        let writer = self.writer_of(publisher, &open.stream);
+        if open.mode == Mode::Resume && writer.is_none() {
             self.revoked_before(publisher).map_or(Ok(()), |revoked| revoked.check(&open.stream))?;
+        }
+        if open.mode == Mode::Resume && writer.is_none_or(|writer| self.by_writer[&writer].next_row == 1) {
             let is_of_family = |stream: &&Stream| {
                 stream.publisher == publisher
                     && stream.next_row > 1
@@ -500,6 +503,27 @@ mod tests {
         assert!(may_open(&file(0, ""), Mode::Resume).unwrap_err().contains("0~title"));
         assert_eq!(may_open(&file(0, ""), Mode::New), Ok(()));
         assert_eq!(may_open(&file(0, "~other"), Mode::Resume), Ok(()));
+    }
+
+    /// Whether the command of the release before may resume its empty stream beside one of the same trades.
+    fn may_resume_beside(has_rows: bool) -> bool {
+        let mut streams = with_a_publisher();
+        open(&mut streams, &file(0, ""), 3, Mode::New).unwrap();
+        open(&mut streams, &file(0, "~title"), 4, Mode::New).unwrap();
+        assert!(!has_rows || publish(&mut streams, 4, 1));
+        let again = Open { stream: file(0, ""), writer: 5, mode: Mode::Resume, first_unseen_row: 1 };
+        streams.may_open(1, &again).is_ok()
+    }
+
+    #[test]
+    fn nor_does_resuming_its_empty_stream() {
+        assert!(!may_resume_beside(true));
+    }
+
+    #[test]
+    #[should_panic(expected = "both start at row 1")]
+    fn known_issue_nor_while_the_other_s_first_rows_are_on_their_way() {
+        assert!(!may_resume_beside(false), "both start at row 1");
     }
 
     /// The leader decides, and other openings may be logged before this one.

@@ -5,7 +5,7 @@
 //! then sees the other.
 
 use std::collections::BTreeSet;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use tickproof_publisher::protocol::Listed;
@@ -16,8 +16,7 @@ use super::names::{Contents, plain};
 use super::stream::{refuse_lookalikes, resembled};
 use super::{patiently, survey, unstarted};
 
-/// Rivals have this long to get a row to the exchange, and as long again for each whose name comes before the run's own.
-/// So one that is alive is seldom stopped, and two seldom stop each other. Safety does not depend on it.
+/// The least that rivals have to get a row to the exchange.
 const HEAD_START: Duration = Duration::from_secs(1);
 
 /// Rivals that have died add up.
@@ -36,20 +35,28 @@ pub async fn check(
     }
     let own = contents.name();
     let is_news = |stream: &Listed| stream.name != own && !compared.contains(&stream.name);
+    let began = Instant::now();
     let mut streams = survey(credentials, &[]).await?.streams;
+    let survey_time = began.elapsed();
     let empty = Vec::from_iter(streams.iter().filter(|it| is_news(it) && it.summary.rows == 0).cloned());
     let (family, mark) = (contents.plain_name(), contents.text_mark());
     let kin = empty.iter().filter(|stream| plain(&stream.name) == family || stream.name.contains(&mark));
     let rivals =
         BTreeSet::from_iter(kin.chain(resembled(input, contents, &empty)?).map(|it| it.name.clone()));
     if !rivals.is_empty() {
-        let ahead = rivals.iter().filter(|rival| **rival < own).take(MAX_AHEAD).count();
-        tokio::time::sleep(HEAD_START * (1 + ahead as u32)).await;
+        let ahead = rivals.iter().filter(|rival| **rival < own).count();
+        tokio::time::sleep(head_start(survey_time, ahead)).await;
         settle(credentials, &Vec::from_iter(rivals)).await?;
         streams = survey(credentials, &[]).await?.streams;
     }
     streams.retain(is_news);
     refuse_lookalikes(input, contents, &streams)
+}
+
+/// Long enough for each rival whose name is `ahead` of the run's own to stop the others and get a row through, which takes
+/// as long as four surveys. So one that is alive is seldom stopped. Safety does not depend on it.
+fn head_start(survey_time: Duration, ahead: usize) -> Duration {
+    (HEAD_START + 4 * survey_time.min(HEAD_START)) * (1 + ahead.min(MAX_AHEAD) as u32)
 }
 
 /// Takes those of these streams that are empty from their writers. Rows that were on their way then show in the next
@@ -62,4 +69,16 @@ pub async fn settle(credentials: &PublisherFile, names: &[String]) -> Result<()>
         }
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_far_rival_has_its_eleven_round_trips_and_an_outage_makes_no_long_wait() {
+        let round_trip = Duration::from_millis(250);
+        assert!(head_start(3 * round_trip, 1) - head_start(3 * round_trip, 0) > 11 * round_trip);
+        assert!(head_start(Duration::from_secs(100), 1000) < Duration::from_secs(30));
+    }
 }

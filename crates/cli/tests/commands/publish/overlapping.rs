@@ -155,3 +155,11 @@ fn known_issue_a_run_in_the_last_seat_gets_past_a_dead_rival() {
     let mut run = publish(&network, &["--resume", "second.csv"]);
     assert!(run.exit_code() == Some(0), "it waits for a seat");
 }
+
+/// A note does not say whether its file has been moved and resumed.
+#[test]
+#[should_panic = "it is stopped"]
+fn known_issue_a_run_of_other_trades_is_left_alone_although_this_path_s_note_names_it() {
+    let monday = export(200, true);
+    assert!(are_both_published(&monday, &monday.replace("TIN", "LEAD"), "first.csv"), "it is stopped");
+}
