@@ -119,6 +119,8 @@ impl Outbox {
             })?;
         }
         self.wait(py, |state| state.queue.len() < QUEUED_BATCHES)?;
+        // Reading a frame of floats runs no handler.
+        py.check_signals()?;
         let state = &mut *self.shared.state.lock();
         totals.into_iter().for_each(|totals| state.totals = totals);
         let published = state.published.as_mut().expect("the stream is open");

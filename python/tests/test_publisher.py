@@ -1,13 +1,16 @@
 """Publishing from Python, checked by what a subscriber then verifies."""
 
 import csv
+import ctypes
 import shutil
+import signal
 import sqlite3
 import subprocess
 import sys
 from collections.abc import Generator
 from contextlib import closing, suppress
 from decimal import Decimal
+from functools import partial
 from pathlib import Path
 from typing import Any
 
@@ -155,6 +158,28 @@ def test_ctrl_c_while_a_number_is_read_is_not_taken_for_a_bad_row(network: Netwo
         for price in ("one", "1e999999999999999999999", "1e200"):
             with pytest.raises(ValueError, match="is not a decimal number"):
                 publisher.send([("PY19", price, 1)])
+
+
+def test_a_send_that_ctrl_c_has_interrupted_cannot_be_doubled_by_a_retry(network: Network) -> None:
+    # C alone writes this quantity out and raises the signal, which so stays pending.
+    texts = map(["1"].__getitem__, map(ctypes.CDLL(None)["raise"], [signal.SIGUSR1]))
+    qty = type("Qty", (), {"__str__": staticmethod(partial(next, texts))})()
+
+    def interrupt_once_queued(frame: Any, event: str, called: Any) -> None:
+        if event == "c_return" and frame.f_code.co_name == "send" and called.__name__ in ("extend", "send"):
+            raise KeyboardInterrupt
+
+    before = signal.signal(signal.SIGUSR1, signal.default_int_handler)
+    with Publisher(network.folder / "publisher.toml", "retried") as publisher:
+        with pytest.raises(KeyboardInterrupt):
+            publisher.send(pandas.DataFrame({"symbol": "PY20", "price": 1.0, "qty": [qty]}))
+        signal.signal(signal.SIGUSR1, before)
+        sys.setprofile(interrupt_once_queued)
+        with pytest.raises(KeyboardInterrupt):
+            publisher.send([("PY20", 2, 1)])
+        with pytest.raises(PublishError, match="had queued its rows"):
+            publisher.send([("PY20", 2, 1)])
+    assert [price for price, *_ in published(network, "PY20")] == ["2"]
 
 
 def test_a_block_that_is_left_without_an_error_loses_nothing(network: Network) -> None:

@@ -6,7 +6,7 @@ import os
 import warnings
 from collections.abc import Iterable, Iterator, Mapping, Sequence, Set
 from functools import lru_cache
-from itertools import repeat
+from itertools import repeat, starmap
 from os import PathLike
 from typing import TYPE_CHECKING, Any, NamedTuple
 
@@ -40,6 +40,7 @@ class Publisher:
 
     def __init__(self, to: str | PathLike[str], stream: str, *, resume: bool = False) -> None:
         self._outbox: Outbox | None = None
+        self._was_send_interrupted = False
         self._was_cut_short, self._process = False, os.getpid()
         self._outbox = self._open = Outbox(to, stream, resume)
 
@@ -56,7 +57,13 @@ class Publisher:
         names, and otherwise in that order. A float that has more than 9 decimals is read at 15 significant
         digits, so 0.00031099999999999997 is 0.000311. A number that still has more is refused, never rounded.
         So is a float32 that shows one number and equals another, and a frame's row of totals.
+
+        If Ctrl-C comes too late to hold the rows back, later sends are refused, lest they double them.
         """
+        if self._was_send_interrupted:
+            raise PublishError(
+                "the last send had queued its rows when it was interrupted; close, and resume the stream"
+            )
         # A result of SQLAlchemy's has a method of that name.
         is_frame = not callable(getattr(rows, "columns", list))
         if is_frame and not hasattr(rows, "index"):
@@ -64,7 +71,14 @@ class Publisher:
                 f"a {type(rows).__name__} that is not pandas' cannot be read; send its to_pandas()"
             )
         fields, has_side_column = _columns(rows) if is_frame else (_rows(rows), False)
-        return [Ack(*ack) for ack in self._open.send(fields, is_frame, has_side_column)]
+        returned: list[list[tuple[int, int, int, int, int]]] = []
+        try:
+            # No signal's handler can run between the call and the keeping of its result.
+            returned.extend(starmap(self._open.send, [(fields, is_frame, has_side_column)]))
+            return [Ack(*ack) for ack in returned[0]]
+        except BaseException:
+            self._was_send_interrupted |= bool(returned)
+            raise
 
     def flush(self) -> list[Ack]:
         """Waits until every row is acknowledged, and returns the acknowledgements not yet returned.
