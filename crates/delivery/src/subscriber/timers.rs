@@ -94,8 +94,10 @@ impl Subscriber {
         let packets = self.actions.len() - first - opened.count();
         self.budget.spend(UNPROMPTED, packets as f64, now);
         self.counts.unprompted += packets as u64;
-        // A step has paid the purse for its own request.
-        self.spend(packets.saturating_sub((timer == Timer::Step).into()) as f64, now);
+        // A step has paid the purse for its own request. Changes do not wait for it, and so could keep it empty.
+        if timer != Timer::Edit {
+            self.spend(packets.saturating_sub((timer == Timer::Step).into()) as f64, now);
+        }
     }
 
     /// Call after taking in what a relay has sent. What that prompts goes at once.

@@ -86,6 +86,11 @@ fn relays_outlive_the_only_member() {
 }
 
 #[test]
+fn relays_leave_the_only_member_although_it_still_runs() {
+    relays_outlive(1, false);
+}
+
+#[test]
 fn relays_leave_replaced_members_that_still_run() {
     relays_outlive(3, false);
 }

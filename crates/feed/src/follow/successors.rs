@@ -84,13 +84,17 @@ pub(super) async fn keep(context: Arc<Context>, dir: PathBuf, follows_file: bool
         }
         let mut answer = None;
         let address = askable.choose(&mut rand::rng()).cloned();
+        let asks_link = address.is_some() && sources.iter().any(|source| source.link() == address);
         if let Some(address) = address {
             answer = timeout(2 * PAUSE, ask(node, address)).await.ok().flatten();
             answer.take_if(|(_, is_member)| !follows_file && !*is_member);
         }
         // The lineup need not name the operator's own relays, so it never stands in for those.
         let may_follow_members = !known.members.is_empty() || (follows_file && !known.is_sound());
-        if answer.is_none() && may_follow_members && !sources.iter().any(Source::is_linked) {
+        let is_cut_off = may_follow_members && !sources.iter().any(Source::is_linked);
+        // A member that is linked, brings nothing and is not on its own list has been replaced.
+        let is_held = asks_link && !known.members.is_empty() && stands_still(&context);
+        if answer.is_none() && (is_cut_off || is_held) {
             answer = of_lineup(node, follows_file).await.map(|current| (current, true));
         }
         let Some((current, of_members)) = answer else { continue };

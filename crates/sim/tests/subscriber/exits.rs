@@ -1,6 +1,6 @@
 //! Every wait has an end, and one query's or relay's trouble holds up no other.
 
-use tickproof_core::Refusal;
+use tickproof_core::{Refusal, Start};
 use tickproof_delivery::Choice;
 use tickproof_liar::Mode;
 use tickproof_protocol::{KnownRelays, RelayList};
@@ -325,5 +325,31 @@ fn subscribers_who_are_far_from_every_relay_soon_pass_a_dead_one() {
     for (one_way, is_failover) in [(210, false), (210, true), (300, false), (300, true)] {
         let wait = wait_for_a_far_relay([one_way; 2], is_failover);
         assert!(wait < ms(3000), "{wait:?} at {one_way} ms");
+    }
+}
+
+/// As a screen does that follows a selection. Only a search brings the long query back, and that has gone round twice.
+#[test]
+fn a_subscriber_that_keeps_changing_one_query_gets_another_back_after_its_stream_was_cut() {
+    let names = Vec::from_iter((0..200).map(|n| format!("'SYM{n}'"))).join(", ");
+    let long = format!("SELECT volume FROM trades WHERE symbol IN ({names}) WINDOW 1s");
+    for every_ms in [1000, 700, 200, 50] {
+        let mut world = started(true, 3);
+        world.options.choice = Choice::Spread;
+        world.join(&[&long, VWAP]);
+        for (is_blocked, milliseconds) in [(false, 4000), (true, 60_000), (false, 20_000)] {
+            world.net.accesses[0].blocks_connections = is_blocked;
+            for relay in (0..3).filter(|_| is_blocked) {
+                world.kill(relay);
+                world.restart(relay);
+            }
+            for _ in 0..milliseconds / every_ms {
+                let query = world.subscribe(0, EVERY_SECOND, Start::Now);
+                world.run(every_ms);
+                world.unsubscribe(0, query);
+            }
+        }
+        assert_safe(&world);
+        assert_current(&world, 0, 0);
     }
 }
