@@ -1,7 +1,7 @@
 //! Learns who has taken the place of a relay's upstreams, so that a relay outlives the members that it started with.
 //!
 //! An upstream's own answer is not signed, and needs no trust. A successor is only dialled in turn with the address that it
-//! stands in for, and only once that has no link or no epoch comes at all. With no upstream to ask, the relay goes by the
+//! stands in for, and only once that has no link or no epoch comes at all. While no epoch comes, the relay goes by the
 //! signed lineup, which the leader brings and other companies' relays hold. Their own word never counts, since one could
 //! name itself.
 
@@ -82,20 +82,24 @@ pub(super) async fn keep(context: Arc<Context>, dir: PathBuf, follows_file: bool
             // A replaced node's list is out of date.
             askable.retain(|it| known.current.contains(it));
         }
-        let mut answer = None;
+        let (mut answer, mut is_replaced) = (None, false);
         let address = askable.choose(&mut rand::rng()).cloned();
-        let asks_link = address.is_some() && sources.iter().any(|source| source.link() == address);
         if let Some(address) = address {
-            answer = timeout(2 * PAUSE, ask(node, address)).await.ok().flatten();
+            answer = timeout(2 * PAUSE, ask(node, address.clone())).await.ok().flatten();
+            let without_itself = answer.take_if(|(peers, _)| !peers.contains(&address));
+            is_replaced = without_itself.is_some_and(|(_, is_member)| is_member);
             answer.take_if(|(_, is_member)| !follows_file && !*is_member);
         }
         // The lineup need not name the operator's own relays, so it never stands in for those.
         let may_follow_members = !known.members.is_empty() || (follows_file && !known.is_sound());
-        let is_cut_off = may_follow_members && !sources.iter().any(Source::is_linked);
-        // A member that is linked, brings nothing and is not on its own list has been replaced.
-        let is_held = asks_link && !known.members.is_empty() && stands_still(&context);
-        if answer.is_none() && (is_cut_off || is_held) {
-            answer = of_lineup(node, follows_file).await.map(|current| (current, true));
+        let is_cut_off = answer.is_none() && may_follow_members && !sources.iter().any(Source::is_linked);
+        let follows_members = !known.members.is_empty() || (may_follow_members && is_replaced);
+        if is_cut_off || (follows_members && stands_still(&context)) {
+            // A replaced node may keep its link and its old list. But this relay's lineup may be old too, so that
+            // outranks an answer only while a listed relay can bring a newer one.
+            if fetch_lineup(node).await || is_cut_off {
+                answer = of_lineup(node, follows_file).map(|current| (current, true)).or(answer);
+            }
         }
         let Some((current, of_members)) = answer else { continue };
         let is_named = |given: &str| of_members && (follows_file || current.iter().any(|it| it == given));
@@ -131,20 +135,25 @@ fn leave_replaced(Context { sources, done, .. }: &Context, current: &[String]) {
     }
 }
 
-/// The nodes that the one at `address` says that it is among, and whether it is a member.
+/// The nodes that the one at `address` takes for the upstreams, and whether it is a member.
 async fn ask(node: &Node, address: String) -> Option<(Vec<String>, bool)> {
     // An older release hangs up, which must not count against the source.
     let call = Source::new(address, false);
     let Reply::Upstreams(peers) = call.call(node, &Request::Upstreams).await.ok()? else { return None };
-    peers.contains(&call.address()).then_some(())?;
     Some((peers, call.is_member(node).await?))
 }
 
-/// The same by the newest lineup, once one listed relay has been asked for its own.
-async fn of_lineup(node: &Node, follows_file: bool) -> Option<Vec<String>> {
+/// Asks one listed relay for its lineup, and says whether it has shown one.
+async fn fetch_lineup(node: &Node) -> bool {
     let relay = node.roster.relays().choose(&mut rand::rng()).cloned();
     let call = async { Visit::start(&node.feed, &relay?).await.ok()?.swap_lineups(None).await.ok()? };
-    node.roster.lineup.offer(timeout(2 * PAUSE, call).await.ok().flatten()).await;
+    let Ok(Some(lineup)) = timeout(2 * PAUSE, call).await else { return false };
+    node.roster.lineup.offer(Some(lineup)).await;
+    true
+}
+
+/// What the newest lineup names in place of this relay's upstreams.
+fn of_lineup(node: &Node, follows_file: bool) -> Option<Vec<String>> {
     let serial = node.newest().map_or(0, |newest| newest.0.serial);
     let Lineup { members, upstreams, .. } =
         node.roster.lineup.get().filter(|it| it.serial() >= serial)?.lineup;

@@ -150,3 +150,27 @@ fn a_relay_that_first_starts_while_an_own_relay_is_down_follows_it_once_it_runs(
     eventually("a restart brings it back", is_followed);
     assert!(has_returned, "it stays with the member");
 }
+
+#[test]
+fn a_replaced_member_that_still_runs_and_names_itself_holds_no_relay() {
+    let (port, address) = listener();
+    let old = Exchange::new(1, Limits::EXCHANGE, Market::SMALL, vec![address.clone()]);
+    let new = Exchange::of(old.file.feed.id, 1, Limits::EXCHANGE, Market::SMALL, vec![address]);
+    let relay = Relay::start(&old.file, port, TempDir::new().unwrap(), |_| {});
+    eventually("it has asked the member", || relay.dir().join("upstreams.txt").exists());
+    new.run(true);
+    bring_lineup(&new, &relay);
+    relay.passes(&new, 2);
+}
+
+#[test]
+fn nor_does_one_that_is_the_first_to_answer_a_new_relay() {
+    let (port, address) = listener();
+    let old = Exchange::new(1, Limits::EXCHANGE, Market::SMALL, vec![address.clone()]);
+    let new = Exchange::of(old.file.feed.id, 1, Limits::EXCHANGE, Market::SMALL, vec![address]);
+    old.set_upstreams(&[listener().1]);
+    let relay = Relay::start(&old.file, port, TempDir::new().unwrap(), |_| {});
+    new.run(true);
+    bring_lineup(&new, &relay);
+    relay.passes(&new, 2);
+}
