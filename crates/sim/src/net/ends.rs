@@ -87,6 +87,8 @@ pub struct Line {
     /// Whether the relay's kernel drops new connections, as it does when its queue for them has no room.
     pub ignores_connections: bool,
     pub(super) kernel: Kernel,
+    /// Whether its firewall answers each connection with a reset.
+    pub rejects_connections: bool,
     pub(super) place: Place,
 }
 
@@ -157,6 +159,7 @@ impl Line {
             damaged: BTreeMap::new(),
             ignores_connections: false,
             kernel: Kernel::Listening,
+            rejects_connections: false,
             place,
         }
     }

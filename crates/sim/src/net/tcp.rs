@@ -201,8 +201,9 @@ impl Net {
         let (now, end) = (self.now, at as usize);
         let Some(connection) = self.connections.get_mut(&id) else { return };
         let has_moved = connection.address.ip() != self.accesses[connection.user].address().ip();
+        let line = &self.lines[connection.relay];
         let refuses =
-            at == End::Relay && (has_moved || self.lines[connection.relay].kernel != Kernel::Listening);
+            at == End::Relay && (has_moved || line.kernel != Kernel::Listening || line.rejects_connections);
         let address = connection.address;
         match (connection.states[end], segment) {
             (State::Open | State::Opening | State::Closing, Segment::Reset) => {

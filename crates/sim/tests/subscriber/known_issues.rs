@@ -2,10 +2,11 @@
 
 use std::sync::Arc;
 
+use tickproof_core::Start;
 use tickproof_delivery::Choice;
 use tickproof_market::{Market, MarketSpec};
-use tickproof_sim::judge::{assert_safe, assert_well};
-use tickproof_sim::net::{Link, Unit};
+use tickproof_sim::judge::{assert_current, assert_safe, assert_well};
+use tickproof_sim::net::{End, Link, Unit};
 use tickproof_sim::{Trading, World, ms};
 
 use crate::support::*;
@@ -188,4 +189,58 @@ fn a_tunnel_holds_up_no_far_joiner_with_several_queries() {
     assert!(moves(20) <= 4, "the control has moved");
     let moves = moves(100);
     assert!(moves <= 4, "they have changed relays {moves} times");
+}
+
+/// Its changes take each packet of the budget as it comes, to tell a dead home.
+#[test]
+#[should_panic(expected = "the failover was slow")]
+fn a_subscriber_that_changes_a_query_five_times_a_second_fails_over_in_time() {
+    let wait = |every_ms: u64| {
+        let mut world = started(true, 3);
+        world.options.choice = Choice::Spread;
+        world.join(&[VWAP]);
+        for turn in 0..20_000 / every_ms {
+            if turn == 12_000 / every_ms {
+                world.switch_off(world.users[0].relay().unwrap());
+            }
+            let query = world.subscribe(0, EVERY_SECOND, Start::Now);
+            world.run(every_ms);
+            world.unsubscribe(0, query);
+        }
+        assert_safe(&world);
+        assert_current(&world, 0, 0);
+        longest_wait(&world)
+    };
+    assert!(wait(500) < ms(1000), "the control is slow");
+    let wait = wait(200);
+    assert!(wait < ms(1000), "the failover was slow: {wait:?}");
+}
+
+/// A connection that fails at once is refunded, although a cookie prompted it and no step paid for it.
+#[test]
+#[should_panic(expected = "it has not slowed down")]
+fn a_search_slows_down_although_connections_are_rejected() {
+    let names = Vec::from_iter((0..200).map(|n| format!("'SYM{n}'"))).join(", ");
+    let long = format!("SELECT volume FROM trades WHERE symbol IN ({names}) WINDOW 1s");
+    let packets_per_second = |rejects: bool| {
+        let mut world = started(true, 3);
+        world.options.choice = Choice::Spread;
+        world.join(&[&long, VWAP]);
+        world.run(4000);
+        world.net.accesses[0].blocks_connections = !rejects;
+        for relay in 0..3 {
+            world.net.lines[relay].rejects_connections = rejects;
+            world.kill(relay);
+            world.restart(relay);
+        }
+        world.run(60_000);
+        let sent =
+            |world: &World| world.net.lines.iter().map(|line| line.packets[End::Relay as usize]).sum::<u64>();
+        let before = sent(&world);
+        world.run(20_000);
+        (sent(&world) - before) / 20
+    };
+    assert!(packets_per_second(false) < 4, "the control has not slowed");
+    let packets = packets_per_second(true);
+    assert!(packets < 4, "it has not slowed down: {packets} packets a second");
 }
