@@ -6,6 +6,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread;
+use std::time::Instant;
 
 use parking_lot::Mutex;
 use tickproof_core::{Epoch, FeedFile};
@@ -40,6 +41,8 @@ pub struct Fronted {
     withheld: Arc<Mutex<BTreeMap<FileId, Lack>>>,
     /// Whether each checkpoint or epoch leaves it too busy for the next two calls for either.
     tires: Arc<AtomicBool>,
+    /// Its answers to the next such calls.
+    refusals: Arc<Mutex<Vec<Lack>>>,
 }
 
 fn follow(cluster: &Cluster, listed: &str, inner: &str, retention: Retention) -> Follower {
@@ -60,8 +63,8 @@ impl Fronted {
         let listener = cluster.runtime.block_on(tokio::net::TcpListener::bind(listed)).unwrap();
         let (relay, silent, withholds) = (inner.clone(), is_silent.clone(), withholds_files.clone());
         let withheld = Arc::<Mutex<BTreeMap<FileId, Lack>>>::default();
-        let (some, may_tire, refusals) =
-            (withheld.clone(), tires.clone(), Arc::<Mutex<Vec<Lack>>>::default());
+        let refusals = Arc::<Mutex<Vec<Lack>>>::default();
+        let (some, may_tire, next) = (withheld.clone(), tires.clone(), refusals.clone());
         let serve = async move |mut caller: tokio::net::TcpStream| -> anyhow::Result<()> {
             anyhow::ensure!(!silent.load(Ordering::SeqCst));
             let mut relay = connect(&relay, (feed, 0), false, None).await?;
@@ -77,11 +80,11 @@ impl Fronted {
                     Request::File(_) if withholds.load(Ordering::SeqCst) => {
                         (Some(Reply::Lacking(Lack::Busy)), 0)
                     }
-                    Request::Checkpoint | Request::Epochs(_) if let Some(lack) = refusals.lock().pop() => {
+                    Request::Checkpoint | Request::Epochs(_) if let Some(lack) = next.lock().pop() => {
                         (Some(Reply::Lacking(lack)), 0)
                     }
                     Request::Checkpoint | Request::Epochs(_) if may_tire.load(Ordering::SeqCst) => {
-                        refusals.lock().extend([Lack::Busy; 2]);
+                        next.lock().extend([Lack::Busy; 2]);
                         (None, 1)
                     }
                     Request::Epochs(range) => (None, range.end.0 - range.start.0),
@@ -104,7 +107,7 @@ impl Fronted {
                 tokio::spawn(async move { serve(caller).await });
             }
         });
-        Self { follower, listed: listed.into(), inner, is_silent, withholds_files, withheld, tires }
+        Self { follower, listed: listed.into(), inner, is_silent, withholds_files, withheld, tires, refusals }
     }
 }
 
@@ -306,6 +309,24 @@ fn a_relay_that_is_busy_after_its_checkpoint_is_asked_again_for_the_open_page() 
     assert_eq!(epochs.unwrap().len(), 16);
     scene.restore(&ALL);
     scene.cluster.finish(10);
+}
+
+#[test]
+fn one_that_is_taken_off_the_list_meanwhile_is_not_waited_for() {
+    let mut scene = Scene::start(&[]);
+    scene.cluster.wait_for_compaction();
+    scene.lose(&ALL);
+    let refusals = scene.relay.refusals.clone();
+    scene.relay.tires.store(true, Ordering::SeqCst);
+    scene.restore(&ALL);
+    eventually("it has given its checkpoint, and is busy from then on", || {
+        let mut refusals = refusals.lock();
+        (!refusals.is_empty()).then(|| refusals.extend([Lack::Busy; 10_000]))
+    });
+    scene.list(&[], &scene.cluster.feed_file().upstreams);
+    let (began, operator) = (Instant::now(), scene.cluster.operator());
+    scene.cluster.runtime.block_on(operator.rotate_key_giving_up_other_history(DEFAULT_KEY_LIFE)).unwrap();
+    assert!(began.elapsed().as_secs() < 25, "it had all the time that an epoch may take");
 }
 
 #[test]
