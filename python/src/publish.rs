@@ -122,6 +122,10 @@ impl Outbox {
         // Reading a frame of floats runs no handler.
         py.check_signals()?;
         let state = &mut *self.shared.state.lock();
+        // That handler, or another thread, may have closed the publisher.
+        if let Some(failure) = &state.failure {
+            return Err(PublishError::new_err(failure.clone()));
+        }
         totals.into_iter().for_each(|totals| state.totals = totals);
         let published = state.published.as_mut().expect("the stream is open");
         let rows = checked.into_rows(state.given + 1);

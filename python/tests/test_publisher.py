@@ -160,11 +160,22 @@ def test_ctrl_c_while_a_number_is_read_is_not_taken_for_a_bad_row(network: Netwo
                 publisher.send([("PY19", price, 1)])
 
 
-def test_a_send_that_ctrl_c_has_interrupted_cannot_be_doubled_by_a_retry(network: Network) -> None:
-    # C alone writes this quantity out and raises the signal, which so stays pending.
+def frame_that_signals() -> pandas.DataFrame:
+    """C alone writes its quantity out and raises SIGUSR1, which so stays pending."""
     texts = map(["1"].__getitem__, map(ctypes.CDLL(None)["raise"], [signal.SIGUSR1]))
     qty = type("Qty", (), {"__str__": staticmethod(partial(next, texts))})()
+    return pandas.DataFrame({"symbol": "PY20", "price": 1.0, "qty": [qty]})
 
+
+def test_a_send_fails_if_a_handler_closes_its_publisher(network: Network) -> None:
+    with Publisher(network.folder / "publisher.toml", "handled") as publisher:
+        before = signal.signal(signal.SIGUSR1, lambda *_: publisher.close())
+        with pytest.raises(PublishError, match="closed"):
+            publisher.send(frame_that_signals())
+        signal.signal(signal.SIGUSR1, before)
+
+
+def test_a_send_that_ctrl_c_has_interrupted_cannot_be_doubled_by_a_retry(network: Network) -> None:
     def interrupt_once_queued(frame: Any, event: str, called: Any) -> None:
         if event == "c_return" and frame.f_code.co_name == "send" and called.__name__ in ("extend", "send"):
             raise KeyboardInterrupt
@@ -172,7 +183,7 @@ def test_a_send_that_ctrl_c_has_interrupted_cannot_be_doubled_by_a_retry(network
     before = signal.signal(signal.SIGUSR1, signal.default_int_handler)
     with Publisher(network.folder / "publisher.toml", "retried") as publisher:
         with pytest.raises(KeyboardInterrupt):
-            publisher.send(pandas.DataFrame({"symbol": "PY20", "price": 1.0, "qty": [qty]}))
+            publisher.send(frame_that_signals())
         signal.signal(signal.SIGUSR1, before)
         sys.setprofile(interrupt_once_queued)
         with pytest.raises(KeyboardInterrupt):

@@ -62,10 +62,15 @@ fn head_start(survey_time: Duration, ahead: usize) -> Duration {
 /// Takes those of these streams that are empty from their writers. Rows that were on their way then show in the next
 /// survey, or never become trades.
 pub async fn settle(credentials: &PublisherFile, names: &[String]) -> Result<()> {
-    for Listed { name, summary, .. } in survey(credentials, &[]).await?.streams {
-        if summary.rows == 0 && names.contains(&name) {
+    let streams = survey(credentials, &[]).await?.streams;
+    // The exchange opens no empty stream of an earlier version's whose trades another has, and that one stands for it.
+    let has_rows = |name: &str| {
+        streams.iter().any(|it| it.summary.rows > 0 && (it.name == name || plain(&it.name) == name))
+    };
+    for Listed { name, .. } in &streams {
+        if names.contains(name) && !has_rows(name) {
             let start = Start::Resume { first_unseen_row: u64::MAX };
-            patiently(credentials, Publisher::open(credentials, &name, start)).await.map_err(unstarted)?;
+            patiently(credentials, Publisher::open(credentials, name, start)).await.map_err(unstarted)?;
         }
     }
     Ok(())

@@ -24,11 +24,16 @@ struct HeldUp {
 
 impl HeldUp {
     fn start(network: &Network, text: &str) -> Self {
+        Self::start_as(network, text, '\n')
+    }
+
+    /// Its stream's name stops before `end`.
+    fn start_as(network: &Network, text: &str, end: char) -> Self {
         write(network, "first.csv", text);
         in_an_outage(network, || publish(network, &["first.csv"]));
         let mut paths = fs::read_dir(network.dir()).unwrap().map(|entry| entry.unwrap().path());
         let note = paths.find(|path| path.to_string_lossy().contains(".unfinished-")).unwrap();
-        let name = fs::read_to_string(&note).unwrap().lines().next().unwrap().to_string();
+        let name = fs::read_to_string(&note).unwrap().split(end).next().unwrap().to_string();
         fs::write(note, &name).unwrap();
         let (runtime, file) =
             (Runtime::new().unwrap(), PublisherFile::load(&network.publisher_path()).unwrap());
@@ -115,6 +120,17 @@ fn a_run_that_another_has_stopped_before_its_first_row_is_not_resumed_after_it()
     write(&network, "second.csv", &export(300, true));
     publish(&network, &["--resume", "second.csv"]).succeeds();
     offered(publish(&network, &["--resume", "first.csv"]));
+}
+
+#[test]
+fn the_release_before_s_note_of_an_empty_stream_does_not_block_its_path() {
+    let network = Network::start(0);
+    let monday = export(200, true);
+    let _held_up = HeldUp::start_as(&network, &monday, '~');
+    write(&network, "moved.csv", &monday);
+    publish(&network, &["--resume", "moved.csv"]).succeeds();
+    write(&network, "first.csv", &monday.replace("TIN", "LEAD"));
+    publish(&network, &["--resume", "first.csv"]).succeeds();
 }
 
 #[test]
