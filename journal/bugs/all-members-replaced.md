@@ -18,6 +18,9 @@
 - **One replaced member that still ran** held relays even so, as two more testers showed: 7 of 10 after a stop of 5 s. Its link kept them from looking at the lineup, and its old list overwrote their successors.
   While no epoch comes, a relay that follows members now asks a listed relay for the lineup each second, and that outranks any node's answer. It does so only if that relay shows one, or an old lineup in its own folder could cut it off for good.
   A first version looked only when the linked node was not on its own list, which missed nodes that name themselves.
+- **What that broke,** as the last of those testers showed. A relay whose feed file spells the members' addresses otherwise, as behind NAT, ends its sound links while the feed pauses, and is level up to 8.5 s late. It is still open,
+  and has an expected failure. Such a member answers just as a replaced only member does, with the lineup's list and without the dialled address. The fix stays, since the old bug lasted until someone stopped the old node. With `--upstream` the links hold.
+  By reading, an old lineup also outranks true answers where the leader can dial no listed relay, since a relay may ask itself.
 - **Not taken.** Having the only member name its successor 5 s before it hands over, with relays asking every 2 s. That was written, and adds something only where no relay is listed.
-- **Test.** feed/tests/network/successors.rs, where one had been expected to fail and the last is, and exchange/tests/exchange/upstreams.rs.
+- **Test.** feed/tests/network/successors.rs, where one had been expected to fail and two are, and exchange/tests/exchange/upstreams.rs.
 - **Cost.** A new call in the feed's protocol, on which an older node hangs up harmlessly. Whoever can change an upstream's answers can have a relay dial another address while that upstream is down, or the feed stands still.

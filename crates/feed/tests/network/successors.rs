@@ -1,5 +1,8 @@
 //! A relay outlives the upstreams that it started with.
 
+use std::thread;
+use std::time::Duration;
+
 use tempfile::TempDir;
 use tickproof_core::{Epoch, FeedFile, RootKey};
 use tickproof_feed::wire::{Lineup, Place};
@@ -173,4 +176,28 @@ fn nor_does_one_that_is_the_first_to_answer_a_new_relay() {
     new.run(true);
     bring_lineup(&new, &relay);
     relay.passes(&new, 2);
+}
+
+/// A known issue. A member that does not name the address that was dialled looks like one that was replaced.
+#[test]
+#[should_panic(expected = "it has hung up")]
+fn a_relay_that_reaches_a_member_through_nat_keeps_its_link_while_the_feed_pauses() {
+    let keeps_link = |is_given: bool, seconds: u32| {
+        let (port, address) = listener();
+        let mut exchange = Exchange::new(1, Limits::EXCHANGE, Market::SMALL, vec![address]);
+        let file = exchange.file.clone();
+        exchange.file.upstreams = vec![listener().1];
+        exchange.set_upstreams(&exchange.file.upstreams);
+        let given = if is_given { file.upstreams.clone() } else { Vec::new() };
+        let relay = Relay::start(&file, port, TempDir::new().unwrap(), |it| it.upstreams = given);
+        let is_linked = || exchange.metric(0, "connections") > 0.0;
+        eventually("it is linked", is_linked);
+        bring_lineup(&exchange, &relay);
+        (0..100 * seconds).all(|_| {
+            thread::sleep(Duration::from_millis(10));
+            is_linked()
+        })
+    };
+    assert!(keeps_link(true, 3), "the control has lost its link");
+    assert!(keeps_link(false, 30), "it has hung up");
 }
