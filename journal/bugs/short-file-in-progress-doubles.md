@@ -5,4 +5,6 @@
 - **Cause.** A short file's samples must lie within twice its length, and the stream's rows so far were taken for that length.
 - **Fix.** The stream's name has the length. Allowing every short file 128 rows would have refused more honest ones.
 - **Test.** `publish::overlapping::a_short_file_is_recognised_when_only_one_of_its_rows_is_published`.
+- **After review.** Another model tester found that a stream which had since been continued past that length was missed. The greater of the two now counts:
+  `publish::resuming::a_short_file_that_was_continued_as_it_grew_is_recognised_after_an_edit`.
 - **Cost.** Such a name has room for seven samples, and not eight.

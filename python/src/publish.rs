@@ -32,6 +32,8 @@ const GATHER: Duration = Duration::from_millis(1);
 /// Full batches that may wait before a send does.
 const QUEUED_BATCHES: usize = 64;
 
+const CLOSED: &str = "the publisher is closed";
+
 /// The first row, the count, the first sequence number, the time and the epoch.
 type Acked = (u64, u64, u64, u64, u64);
 
@@ -61,6 +63,8 @@ struct State {
     acks: Vec<Acked>,
     /// As the last table that was sent has left them.
     totals: Totals,
+    /// It takes no more rows, and still sends those that it has.
+    is_ending: bool,
     failure: Option<String>,
 }
 
@@ -123,8 +127,8 @@ impl Outbox {
         py.check_signals()?;
         let state = &mut *self.shared.state.lock();
         // That handler, or another thread, may have closed the publisher.
-        if let Some(failure) = &state.failure {
-            return Err(PublishError::new_err(failure.clone()));
+        if let Some(failure) = state.failure.as_deref().or(state.is_ending.then_some(CLOSED)) {
+            return Err(PublishError::new_err(failure.to_owned()));
         }
         totals.into_iter().for_each(|totals| state.totals = totals);
         let published = state.published.as_mut().expect("the stream is open");
@@ -145,6 +149,13 @@ impl Outbox {
         }
         self.shared.filled.notify_one();
         Ok(std::mem::take(&mut state.acks))
+    }
+
+    /// Refuses later rows, so that a flush covers all that were taken.
+    fn end(&self, py: Python<'_>) -> PyResult<()> {
+        self.wait(py, |_| true)?;
+        self.shared.state.lock().is_ending = true;
+        Ok(())
     }
 
     fn flush(&self, py: Python<'_>) -> PyResult<Vec<Acked>> {
@@ -176,7 +187,7 @@ impl Outbox {
             return std::mem::forget(runtime);
         }
         runtime.into_iter().for_each(Runtime::shutdown_background);
-        self.shared.change(|state| state.failure = Some("the publisher is closed".into()));
+        self.shared.change(|state| state.failure = Some(CLOSED.into()));
     }
 }
 

@@ -160,6 +160,24 @@ def test_ctrl_c_while_a_number_is_read_is_not_taken_for_a_bad_row(network: Netwo
                 publisher.send([("PY19", price, 1)])
 
 
+def test_a_send_between_the_last_flush_and_the_close_is_refused(network: Network) -> None:
+    publisher, errors = Publisher(network.folder / "publisher.toml", "closing"), []
+
+    def send_as_another_thread_may(_: object, event: str, called: Any) -> None:
+        if event == "c_return" and called.__name__ == "check_complete":
+            try:
+                publisher.send([("PY21", 1, 1)])
+            except PublishError as error:
+                errors.append(str(error))
+
+    sys.setprofile(send_as_another_thread_may)
+    try:
+        publisher.close()
+    finally:
+        sys.setprofile(None)
+    assert errors == ["the publisher is closed"]
+
+
 def frame_that_signals() -> pandas.DataFrame:
     """C alone writes its quantity out and raises SIGUSR1, which so stays pending."""
     texts = map(["1"].__getitem__, map(ctypes.CDLL(None)["raise"], [signal.SIGUSR1]))

@@ -94,6 +94,7 @@ class Publisher:
         if outbox := self._outbox:
             try:
                 self._was_cut_short = True
+                outbox.end()
                 outbox.flush()
                 outbox.check_complete()
                 self._was_cut_short = False

@@ -145,7 +145,7 @@ impl<'a> Search<'a> {
         let with_samples = |stream: &'a Listed| {
             let suffix = hex::decode(stream.name.rsplit_once(MARK)?.1).ok()?;
             let (samples, length) = suffix.as_chunks();
-            let length = length.first().map_or(stream.summary.rows, |rows| u64::from(*rows));
+            let length = length.first().map_or(0, |rows| u64::from(*rows)).max(stream.summary.rows);
             Some((stream, samples.iter().copied().map(u32::from_be_bytes).collect(), length))
         };
         let streams: Vec<(_, Vec<_>, _)> = streams.iter().filter_map(with_samples).collect();

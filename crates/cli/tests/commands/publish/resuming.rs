@@ -167,6 +167,20 @@ fn a_ref_that_many_trades_share_still_tells_a_sorted_file_from_another_day() {
     export(&mut (500..1000)).succeeds();
 }
 
+#[test]
+fn a_short_file_that_was_continued_as_it_grew_is_recognised_after_an_edit() {
+    let network = Network::start(0);
+    let export = |rows: std::ops::Range<u32>, flags: &[&str]| {
+        let rows = String::from_iter(rows.map(|row| format!("TIN,{},1\n", row % 100)));
+        write(&network, "day.csv", &format!("symbol,price,qty\n{rows}"));
+        publish(&network, &[flags, &["--resume", "day.csv"]].concat())
+    };
+    export(0..30, &[]).succeeds();
+    let stream = offered(export(0..600, &[]));
+    export(0..600, &["--stream", &stream]).succeeds();
+    offered(export(1..600, &[]));
+}
+
 /// Its ignored columns may be all that tells it from another day's.
 #[test]
 #[should_panic = "it is published again"]
