@@ -21,6 +21,9 @@ const FETCH_TIME: Duration = Duration::from_secs(120);
 /// How long a member that is to leave may be silent, while it may hold the only copy of some history.
 const GONE_TIME: Duration = Duration::from_secs(10);
 
+/// How long a new member that has the log may take to start working, before it gets its vote all the same.
+const READY_TIME: Duration = Duration::from_secs(10);
+
 /// How long the next snapshot may take: a page of the longest epochs, and an election.
 const SETTLE_TIME: Duration = Duration::from_secs(60);
 
@@ -80,10 +83,26 @@ impl Operator {
     }
 
     async fn hand_over(&mut self, old: NodeId, new: NodeId) -> Result<()> {
+        self.wait_until_ready(new).await?;
         self.tell_leader(&Order::ReplaceMember { old, new }).await?;
         self.wait_until_settled(old, new).await?;
         self.write_members().await?;
         self.wait_for_history(new, None).await
+    }
+
+    /// Gives `new` a moment to end its [doubt](crate::doubt) beside the working members. If the others no longer made a
+    /// majority without it, the feed would wait for every relay.
+    async fn wait_until_ready(&self, new: NodeId) -> Result<()> {
+        let deadline = Instant::now() + READY_TIME;
+        while Instant::now() < deadline {
+            let (_, leader) = self.wait_for_leader().await?;
+            let Some(member) = leader.members.get(&new).filter(|_| leader.waiting.is_none()) else { break };
+            if self.status_at(&member.address).await.is_ok_and(|own| own.waiting.is_none()) {
+                break;
+            }
+            sleep(POLL).await;
+        }
+        Ok(())
     }
 
     /// The histories of those of `leader`'s members that serve.

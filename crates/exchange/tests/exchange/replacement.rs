@@ -4,8 +4,9 @@ use std::sync::mpsc::{Receiver, channel};
 use std::time::{Duration, Instant};
 use std::{fs, thread};
 
+use tempfile::TempDir;
 use tickproof_core::Nonce;
-use tickproof_exchange::NodeId;
+use tickproof_exchange::{NodeId, Topology};
 use tickproof_forest::{FileId, Kind, PAGE_EPOCHS};
 use tickproof_publisher::link::{Link, connect_tcp};
 use tickproof_publisher::tls::{Caller, Identity};
@@ -214,4 +215,25 @@ fn a_backup_does_not_take_a_new_node_for_the_member_whose_address_it_has() {
     let backup = cluster.runtime.block_on(cluster.operator().backup(&cluster.dir.path().join("backup")));
     let copied = backup.unwrap();
     assert_eq!((copied.gap.len(), copied.missing.len()), (0, 1));
+}
+
+/// Long epochs make the old member's reports rarer, and one of those ends the new node's doubt.
+#[test]
+fn the_only_member_is_replaced_while_a_listed_relay_is_down() {
+    let (dir, relays) = (TempDir::new().unwrap(), vec![fresh_addresses().address]);
+    let topology =
+        Topology { epoch_ms: 1000, exchange: vec![fresh_addresses()], relays, ..Default::default() };
+    tickproof_exchange::init(dir.path(), &topology).unwrap();
+    let mut cluster = Cluster::of(dir);
+    cluster.restart(0);
+    cluster.stream("before").publish(5);
+    let mut operator = cluster.operator();
+    cluster.runtime.block_on(operator.prepare_member(&fresh_addresses())).unwrap();
+    cluster.restart(1);
+    // It would go on to wait for the page's end.
+    let replacing = cluster.runtime.spawn(async move { operator.replace_member(0, 1).await });
+    eventually("it has taken over", || cluster.status(1).voters.into_iter().eq([1]).then_some(()));
+    replacing.abort();
+    cluster.kill(&[0]);
+    cluster.finish(5);
 }
