@@ -181,6 +181,23 @@ fn a_short_file_that_was_continued_as_it_grew_is_recognised_after_an_edit() {
     offered(export(1..600, &[]));
 }
 
+/// Its samples are single trades, which recur.
+#[test]
+#[should_panic = "another day is refused"]
+fn known_issue_nor_is_another_day_taken_for_such_a_file() {
+    let network = Network::start(0);
+    let export = |rows: u32, step: u32, flags: &[&str]| {
+        let rows = String::from_iter((1..=rows).map(|row| format!("TIN,{},1\n", row * step % 100)));
+        write(&network, "day.csv", &format!("symbol,price,qty\n{rows}"));
+        publish(&network, &[flags, &["--resume", "day.csv"]].concat())
+    };
+    export(30, 1, &[]).succeeds();
+    export(600, 3, &[]).succeeds();
+    let stream = offered(export(600, 1, &[]));
+    export(600, 1, &["--stream", &stream]).succeeds();
+    assert_ne!(export(600, 7, &[]).exit_code(), Some(2), "another day is refused");
+}
+
 /// Its ignored columns may be all that tells it from another day's.
 #[test]
 #[should_panic = "it is published again"]
