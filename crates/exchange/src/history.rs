@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use anyhow::{Context, Result, anyhow, ensure};
+use anyhow::{Context, Result, ensure};
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use tickproof_core::codec::Encoded;
@@ -185,10 +185,7 @@ async fn fetch_newest(shared: &Shared, relays: &[(&String, &Head)]) -> Option<Co
     let unpacking = &Arc::default();
     let mut pages = FuturesUnordered::from_iter((0..).zip(relays).map(|(place, (relay, head))| async move {
         sleep(HEAD_START * place).await;
-        let page = tokio::select! {
-            page = fetch(shared, relay, head.lanes, unpacking) => page,
-            () = given_up(shared, relay) => Err(anyhow!("it has been taken off the list")),
-        };
+        let page = fetch(shared, relay, head.lanes, unpacking).await;
         page.inspect_err(|error| tracing::warn!(relay, "cannot take history back: {error:#}")).ok()
     }));
     let (wanted, mut newest) = (rank(relays.first()?.1), None);
@@ -199,18 +196,6 @@ async fn fetch_newest(shared: &Shared, relays: &[(&String, &Head)]) -> Option<Co
         }
     }
     newest.map(|(_, command)| command)
-}
-
-/// Waits until the operator removes this relay, which could draw its page out for many minutes. One that is removed already
-/// has [`FETCH_TIME`] for all of it.
-async fn given_up(shared: &Shared, relay: &str) {
-    let is_known = || known_relays(shared).contains(relay);
-    if !is_known() {
-        sleep(FETCH_TIME).await;
-    }
-    while is_known() {
-        sleep(HEAR_AGAIN).await;
-    }
 }
 
 /// The relay's newest head and the command that takes back its page, if that verifies and is new. An entry that one node
