@@ -62,3 +62,16 @@ Both releases refused many and held nobody, so these runs say nothing about the 
 | Displaced | 31,372; 31,610 | 33,609; 33,282; 32,527 |
 | Refused | 33,157; 29,621 | 31,952; 32,198; 26,879 |
 | The displaced's longest wait p99, s | 7.3; 7.8 | 8.0; 7.9; 5.3 |
+
+The same ran on a later day. No run had a wrong, skipped or repeated result.
+
+| | 0.2.0 | 569252f |
+|---|---|---|
+| Held | 157,710; 160,000; 160,000 | 160,000 in each |
+| Displaced | 35,062; 41,970; 40,624 | 45,429; 40,480; 39,172 |
+| The displaced's longest wait p99, ms | 520, 470, 486 | 531, 478, 420 |
+| Wait p99, ms | 202, 136, 132 | 234, 164, 148 |
+| Relays' cores | 5.56, 5.32, 5.20 | 5.46, 5.33, 5.17 |
+
+The wait's p99 is 16 to 32 ms longer in each pair. Three earlier pairs that day were worse in both releases: the host withheld about 200 CPU-seconds or more in four of the six runs, all six
+left some subscribers not held, and their figures were not kept.
