@@ -3,7 +3,7 @@
 That is a kill, and the loss of the files of epochs that they do not sync. In the control they are only killed.
 """
 
-from rig import CONTROL, Rig, main, need, say, until
+from audit.scenes.rig import CONTROL, Rig, main, need, say, until
 
 
 def scene():

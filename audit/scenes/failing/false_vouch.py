@@ -3,7 +3,7 @@
 In the control the member that has the commit is started too, and nobody vouches.
 """
 
-from rig import CONTROL, Rig, main, need, say
+from audit.scenes.rig import CONTROL, Rig, main, need, say
 
 
 def scene():

@@ -5,7 +5,7 @@ The control takes the backup after the rotation.
 
 import time
 
-from rig import CONTROL, Rig, main, say
+from audit.scenes.rig import CONTROL, Rig, main, say
 
 
 def scene():

@@ -5,7 +5,7 @@ In the control all three are up, and the wrong clock is outvoted.
 
 import time
 
-from rig import CONTROL, Rig, false_clock, main, say
+from audit.scenes.rig import CONTROL, Rig, false_clock, main, say
 
 
 def scene():

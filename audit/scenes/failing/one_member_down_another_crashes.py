@@ -6,7 +6,7 @@ The control stops the second with SIGTERM.
 import signal
 import time
 
-from rig import CONTROL, Rig, main, say
+from audit.scenes.rig import CONTROL, Rig, main, say
 
 
 def scene():

@@ -5,7 +5,7 @@ In the control the relays keep the default 75 minutes.
 
 import time
 
-from rig import CONTROL, Rig, main, say
+from audit.scenes.rig import CONTROL, Rig, main, say
 
 
 def scene():

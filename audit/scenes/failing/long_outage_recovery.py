@@ -2,7 +2,7 @@
 
 import time
 
-from rig import CONTROL, Rig, main, say
+from audit.scenes.rig import CONTROL, Rig, main, say
 
 
 def scene():

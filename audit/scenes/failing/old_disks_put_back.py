@@ -7,7 +7,7 @@ The control leaves the relay running.
 import shutil
 import signal
 
-from rig import CONTROL, Rig, main, need, say
+from audit.scenes.rig import CONTROL, Rig, main, need, say
 
 
 def scene():

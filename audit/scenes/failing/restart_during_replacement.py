@@ -5,7 +5,7 @@ In the control the replacement has finished first.
 
 import time
 
-from rig import CONTROL, PROGRAM, Rig, main, need, say, until
+from audit.scenes.rig import CONTROL, PROGRAM, Rig, main, need, say, until
 
 
 def scene():

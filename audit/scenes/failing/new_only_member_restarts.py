@@ -5,7 +5,7 @@ The moment is a fraction of a second long, so several are tried. In the control 
 
 import time
 
-from rig import CONTROL, PROGRAM, Rig, main, need, until
+from audit.scenes.rig import CONTROL, PROGRAM, Rig, main, need, until
 
 
 def halts(delay):

@@ -7,7 +7,7 @@ of the newer list. In the control the new relay answers.
 import shutil
 import signal
 
-from rig import CONTROL, Rig, main, need, say, until
+from audit.scenes.rig import CONTROL, Rig, main, need, say, until
 
 
 def scene():

@@ -11,7 +11,7 @@ import sys
 import threading
 import time
 
-from rig import CONTROL, PROGRAM, Lines, Rig, main, need, say, split
+from audit.scenes.rig import CONTROL, PROGRAM, Lines, Rig, main, need, say, split
 
 
 def varint(data, at):
@@ -59,12 +59,12 @@ def scene():
         for node in rig.members:
             threading.Thread(target=listen, args=(rig, node, heads), daemon=True).start()
         rig.spawn([PROGRAM, "generate", "--to", rig.publisher, "--rate", 20_000], rig.dir / "generate.log")
-        rows = rig.csv("rows.csv", range(2000))
+        rows = rig.csv("rows.csv", range(1000))
         time.sleep(1)
-        for _ in range(0 if CONTROL else 12):
+        for _ in range(0 if CONTROL else 40):
             rig.spawn(["taskset", "-c", starved, sys.executable, "-c", "while True: pass"], os.devnull)
         acks = Lines(rig, [PROGRAM, "publish", "--to", rig.publisher, "--rate", 50, "--acks", "/dev/stdout", rows])
-        acks.thread.join(70)
+        acks.thread.join(60)
         time.sleep(3)
 
         def shown(ack):

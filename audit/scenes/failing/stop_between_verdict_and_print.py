@@ -3,7 +3,7 @@
 In the control it is held up as long while it waits for the network.
 """
 
-from rig import CONTROL, Rig, age, main, need, say
+from audit.scenes.rig import CONTROL, Rig, age, main, need, say
 
 
 def scene():

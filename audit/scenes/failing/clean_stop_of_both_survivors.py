@@ -5,7 +5,7 @@ The control restarts them one at a time.
 
 import signal
 
-from rig import CONTROL, Rig, main, need, say, until
+from audit.scenes.rig import CONTROL, Rig, main, need, say, until
 
 
 def scene():

@@ -6,7 +6,8 @@ Its relay, behind a proxy, is from then on 10 s late. In the control the clocks 
 import signal
 import time
 
-from rig import CONTROL, Delayer, Rig, age, false_clock, main, need, say, until
+from audit.scenes.delayer import Delayer
+from audit.scenes.rig import CONTROL, Rig, age, false_clock, main, need, say, until
 
 
 def scene():

@@ -1,0 +1,1 @@
+"""Short scripted stories on real processes, each about one fault."""

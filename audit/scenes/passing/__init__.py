@@ -1,0 +1,1 @@
+"""Scenes in which the system must be right."""
