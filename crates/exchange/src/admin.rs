@@ -18,8 +18,8 @@ use crate::command::{Command, Outcome};
 use crate::holding::{Holding, own_holding};
 use crate::inventory::Inventory;
 use crate::member::{Member, Members, NodeId};
+use crate::recovery::revocation::{Publishers, is_spent, revoke};
 use crate::replica::page_end;
-use crate::revocation::{Publishers, is_spent, revoke};
 use crate::shared::Shared;
 use crate::vault::{Secret, WrappedKey};
 

@@ -16,9 +16,9 @@ use tickproof_publisher::link::Outgoing;
 use tokio::sync::{Notify, watch};
 use tokio::time::{sleep, timeout};
 
-use crate::doubt::Doubt;
 use crate::member::{Members, NodeId};
 use crate::peer::{Dialer, Peer, Service, if_sent};
+use crate::recovery::doubt::Doubt;
 
 /// The leader closes no more epochs than this beyond the last head in the log. It bounds the epochs that a node holds
 /// unsigned, and is what an outage's backlog gains in one round of agreement.

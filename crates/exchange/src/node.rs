@@ -26,15 +26,14 @@ use crate::host::{Host, RealHost};
 use crate::open_files::Caps;
 use crate::outlet::Outlet;
 use crate::peer::Dialer;
+use crate::recovery::retentions::Retentions;
+use crate::recovery::unproven_files::{self, Unproven};
+use crate::recovery::{history_guard, lineup, missing_files, own_relays, resume};
 use crate::replica::Replica;
-use crate::retentions::Retentions;
 use crate::sealer::{FOREST_DIR, Sealer, Surroundings};
 use crate::shared::Shared;
-use crate::unproven::{self, Unproven};
 use crate::vault::Vault;
-use crate::{
-    clearance, gaps, history, lineup, metrics, nonce_roots, own_relays, sequencer, server, warnings,
-};
+use crate::{metrics, nonce_roots, sequencer, server, warnings};
 
 /// How a node is started.
 pub struct Options {
@@ -112,7 +111,7 @@ impl Node {
             door: watch::Sender::new(Err("starting".into())),
             upstreams: file.own_relays(),
             own_relay_tellers: Mutex::default(),
-            cold_start: Mutex::new(history::HEARING.into()),
+            cold_start: Mutex::new(history_guard::HEARING.into()),
             shown: Mutex::default(),
             is_withheld: Default::default(),
             unproven: Unproven::open(location.clone(), &feed.id.0)?.into(),
@@ -159,7 +158,7 @@ impl Node {
         }));
 
         let (mut work, node) = (JoinSet::new(), shared.clone());
-        work.spawn(halt.clone().on_error(async move { clearance::run(&node, mark).await }));
+        work.spawn(halt.clone().on_error(async move { resume::run(&node, mark).await }));
         let (data_dir, retention) = (data_dir.clone(), file.retention_s.map(Duration::from_secs));
         let (node, feed_listen) =
             (shared.clone(), addresses.feed_listen.as_ref().unwrap_or(&addresses.feed).clone());
@@ -169,11 +168,11 @@ impl Node {
             node.outlet.listen(&feed_listen)?;
             tokio::join!(
                 sequencer::run(&node),
-                history::guard(&node),
+                history_guard::guard(&node),
                 warnings::watch(&node, &data_dir, retention),
                 nonce_roots::forward(&node, roots),
-                gaps::fill(&node),
-                unproven::keep_checking(&node),
+                missing_files::fill(&node),
+                unproven_files::keep_checking(&node),
             );
             Ok(())
         }));

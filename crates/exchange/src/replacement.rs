@@ -90,7 +90,7 @@ impl Operator {
         self.wait_for_history(new, None).await
     }
 
-    /// Gives `new` a moment to end its [doubt](crate::doubt) beside the working members. If the others no longer made a
+    /// Gives `new` a moment to end its [doubt](crate::recovery::doubt) beside the working members. If the others no longer made a
     /// majority without it, the feed would wait for every relay.
     async fn wait_until_ready(&self, new: NodeId) -> Result<()> {
         let deadline = Instant::now() + READY_TIME;

@@ -16,8 +16,8 @@ use crate::agreement::Agreement;
 use crate::halt::Halt;
 use crate::host::{Host, RealHost};
 use crate::outlet::Outlet;
-use crate::rebuilding::Left;
-use crate::unproven::Unproven;
+use crate::recovery::rebuild_pages::Left;
+use crate::recovery::unproven_files::Unproven;
 
 /// The forest's place in a data folder.
 pub(crate) const FOREST_DIR: &str = "forest";
@@ -182,7 +182,7 @@ impl<'a> Worker<'a> {
                 self.around.agreement.announce(&heads);
                 0
             }
-            // 4. The leader has committed a head that a majority built (`history`). From here on no crash, lost disk
+            // 4. The leader has committed a head that a majority built (`history_guard`). From here on no crash, lost disk
             //    or new build changes it. A node that built another stops, with nothing of it signed or on disk.
             Step::Recorded(epoch, head) => self.covered_by(epoch, head)?,
         };

@@ -21,8 +21,9 @@ use crate::ledger::MAX_LIVE_STREAMS;
 use crate::member::NodeId;
 use crate::open_files::Caps;
 use crate::peer::{GREETING_TIME, MAX_MESSAGE_BYTES, SPARE_LIFE, Service};
+use crate::recovery::missing_files;
 use crate::shared::Shared;
-use crate::{admin, gaps, ingest, nonce_roots};
+use crate::{admin, ingest, nonce_roots};
 
 /// The connections of one publisher: its streams, and as many again that wait or are turned away.
 const MAX_CONNECTIONS_EACH: usize = 2 * MAX_LIVE_STREAMS;
@@ -146,7 +147,9 @@ async fn serve_member(shared: &Shared, from: NodeId, mut link: Link) -> io::Resu
         Service::NonceRoots => {
             answer_each(shared, from, link, |roots| ready(nonce_roots::take(shared, roots))).await
         }
-        Service::Gaps => answer_each(shared, from, link, |question| gaps::answer(shared, question)).await,
+        Service::Gaps => {
+            answer_each(shared, from, link, |question| missing_files::answer(shared, question)).await
+        }
         Service::Heads => {
             shared.agreement.report(&mut link.outgoing, || shared.consensus.votes_for(from)).await
         }

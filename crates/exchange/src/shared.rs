@@ -11,17 +11,17 @@ use tokio::sync::{Notify, mpsc, watch};
 use crate::agreement::Agreement;
 use crate::clock::Clock;
 use crate::consensus::Consensus;
-use crate::hearing::Shown;
 use crate::ledger::Ledger;
 use crate::listings::Listings;
 use crate::member::NodeId;
 use crate::outlet::Outlet;
-use crate::own_relays::Tellers;
 use crate::peer::Dialer;
-use crate::rebuilding::Left;
-use crate::retentions::Retentions;
+use crate::recovery::own_relays::Tellers;
+use crate::recovery::rebuild_pages::Left;
+use crate::recovery::relay_heads::Shown;
+use crate::recovery::retentions::Retentions;
+use crate::recovery::unproven_files::Unproven;
 use crate::seats::Seats;
-use crate::unproven::Unproven;
 use crate::vault::Vault;
 
 pub(crate) struct Shared {

@@ -14,8 +14,8 @@ use super::messages::{Message, Surveyed};
 use super::replication::{Appended, unpacked};
 use super::types::Snapshot;
 use crate::command::Command;
-use crate::doubt::Doubt;
 use crate::member::{Members, NodeId};
+use crate::recovery::doubt::Doubt;
 
 impl Consensus {
     /// Answers member `from`.

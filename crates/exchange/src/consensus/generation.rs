@@ -11,13 +11,13 @@ use anyhow::Result;
 use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
 
+use super::floor::Survey;
 use super::local::Consensus;
 use super::mark::Mark;
 use super::messages::{Floor, Standing};
-use super::recovery::Survey;
 use super::types::{Ballot, LogId};
 use crate::clock::{Clock, NO_TIME};
-use crate::doubt::Doubt;
+use crate::recovery::doubt::Doubt;
 
 /// The bits of a term that count the elections within its generation. All terms then fit a JSON number.
 pub(crate) const ELECTION_BITS: u32 = 20;

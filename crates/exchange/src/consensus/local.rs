@@ -14,12 +14,12 @@ use parking_lot::Mutex;
 use tokio::sync::watch;
 
 use super::folder::Folder;
-use super::keeper::Keeper;
 use super::log::Log;
 use super::machine::Raft;
 use super::messages::Standing;
 use super::replication::Brakes;
 use super::snapshots::Snapshots;
+use super::stop_positions::Keeper;
 use super::timing::Timing;
 use super::types::{Ballot, LogId, Membership, SnapshotMeta, StoredMembership};
 use crate::command::{Command, Outcome};

@@ -1,4 +1,4 @@
-//! The file by which a node remembers that its log is in [doubt](crate::doubt).
+//! The file by which a node remembers that its log is in [doubt](crate::recovery::doubt).
 
 use std::fs;
 

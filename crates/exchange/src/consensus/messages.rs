@@ -58,7 +58,7 @@ pub(super) async fn ask<T: DeserializeOwned>(
 pub(super) struct Surveyed {
     pub(super) standing: Standing,
     pub(super) position: Option<Position>,
-    /// Whether the member is in [doubt](crate::doubt), unless it is of the release before.
+    /// Whether the member is in [doubt](crate::recovery::doubt), unless it is of the release before.
     #[serde(deserialize_with = "if_sent")]
     pub(super) is_in_doubt: Option<bool>,
 }

@@ -1,13 +1,13 @@
 //! Replication by Raft. No other module names openraft.
 
 mod answers;
-mod birth;
 mod campaign;
+mod copied_folder;
 mod copy;
+mod floor;
 mod folder;
 mod generation;
 mod handover;
-mod keeper;
 mod local;
 mod log;
 mod machine;
@@ -15,10 +15,10 @@ mod mark;
 mod membership;
 mod messages;
 mod network;
-mod recovery;
 mod replication;
 mod run;
 mod snapshots;
+mod stop_positions;
 mod successors;
 mod timing;
 mod types;

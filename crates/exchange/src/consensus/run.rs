@@ -11,14 +11,14 @@ use openraft::storage::RaftLogStorage;
 use tokio::sync::watch;
 use tokio::time::sleep;
 
+use super::floor::Survey;
 use super::local::Consensus;
 use super::machine::{self, Machine, Raft};
 use super::network::Network;
-use super::recovery::Survey;
 use super::timing::Timing;
 use super::types::{LogId, Vote};
-use crate::doubt::Doubt;
 use crate::member::{Member, Members, NodeId};
+use crate::recovery::doubt::Doubt;
 use crate::replica::Replica;
 
 /// How often a node that has not caught up looks at its progress.

@@ -1,4 +1,4 @@
-//! The members that joined after a node's log ends, as the relays' [lineup](crate::lineup) names them.
+//! The members that joined after a node's log ends, as the relays' [lineup](crate::recovery::lineup) names them.
 
 use anyhow::{Context, Result};
 use openraft::EntryPayload;

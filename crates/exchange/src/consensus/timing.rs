@@ -50,7 +50,7 @@ impl Timing {
             // `campaign` starts elections.
             enable_elect: false,
             enable_leader_restore: Some(false),
-            // A follower may come back with less than it had; `recovery` makes that safe.
+            // A follower may come back with less than it had; `floor` makes that safe.
             allow_log_reversion: Some(true),
             // `machine::compact` decides on snapshots and purging.
             snapshot_policy: SnapshotPolicy::Never,

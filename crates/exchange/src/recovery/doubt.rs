@@ -1,7 +1,7 @@
 //! Which members' logs may end before what was signed.
 //!
 //! A member is *in doubt* from when it is restored, vouched for, finds its folder empty, damaged or copied, or sees history
-//! taken back, until `clearance` ends that. Meanwhile it takes part in Raft, and reports its doubt in place of its heads. Only
+//! taken back, until `resume` ends that. Meanwhile it takes part in Raft, and reports its doubt in place of its heads. Only
 //! a majority's heads are recorded, so nothing is signed on the word of such members, whoever leads.
 //! `tests/model/doubt.rs` checks the rules.
 

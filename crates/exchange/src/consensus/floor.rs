@@ -18,9 +18,9 @@ use super::local::Consensus;
 use super::messages::{ANSWER_TIME, DISK_TIME, Floor, Message, Position, Standing, Surveyed, Ticket, ask};
 use super::successors::is_replaced;
 use super::types::LogId;
-use crate::doubt::Doubt;
 use crate::member::{Member, Members, NodeId};
 use crate::peer::Peer;
+use crate::recovery::doubt::Doubt;
 
 /// The pause after a round that settled nothing.
 const RETRY: Duration = Duration::from_millis(50);

@@ -17,11 +17,11 @@ use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::admin::Order;
-use crate::backup_folder::store;
-use crate::gaps::Question;
 use crate::member::NodeId;
 use crate::operator::Operator;
 use crate::peer::{GREETING_TIME, Peer, Service};
+use crate::recovery::backup_folder::store;
+use crate::recovery::missing_files::Question;
 use crate::shared::Shared;
 
 /// In a backup and in the folder of a node that is in doubt, with an address on each line.

@@ -10,13 +10,13 @@ use anyhow::{Context, Result, ensure};
 use tickproof_feed::{RELAYS_FILE, listed_relays, stored_relays};
 use tickproof_forest::{Archive, Kind};
 
-use crate::backup_folder::{Gone, LOST_AND_FOUND, lock, open_forest, read_log, store};
 use crate::command::Command;
 use crate::consensus::{Folder, LogCopy};
 use crate::file_set::FileSet;
 use crate::files::NodeFile;
 use crate::host::RealHost;
-use crate::own_relays;
+use crate::recovery::backup_folder::{Gone, LOST_AND_FOUND, lock, open_forest, read_log, store};
+use crate::recovery::own_relays;
 use crate::replica::ledger_in;
 use crate::sealer::FOREST_DIR;
 use crate::vault::Vault;

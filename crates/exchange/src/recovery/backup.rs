@@ -16,16 +16,16 @@ use tickproof_forest::{FileId, ForestError, Kind, PAGE_EPOCHS, SignedEpoch, View
 use tokio::time::sleep;
 
 use crate::admin::Order;
-use crate::backup_folder::{
-    GONE_FILE, Gone, LOG_FILE, LOST_AND_FOUND, filed_until, lock, open_forest, read_log, store,
-};
 use crate::command::Command;
 use crate::consensus::{LogCopy, unwrap};
 use crate::file_set::FileSet;
 use crate::holding::{Holder, Holding, seek};
 use crate::operator::Operator;
 use crate::orders::OrderLink;
-use crate::own_relays::{self, OWN_RELAYS_FILE};
+use crate::recovery::backup_folder::{
+    GONE_FILE, Gone, LOG_FILE, LOST_AND_FOUND, filed_until, lock, open_forest, read_log, store,
+};
+use crate::recovery::own_relays::{self, OWN_RELAYS_FILE};
 use crate::replica::checkpoint_in;
 use crate::sealer::FOREST_DIR;
 

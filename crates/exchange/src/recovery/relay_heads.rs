@@ -10,7 +10,7 @@ use tickproof_core::{Epoch, Head, Keyring};
 use tickproof_feed::{CallError, Report, Visit};
 use tokio::time::{Instant, sleep, timeout_at};
 
-use crate::own_relays;
+use crate::recovery::own_relays;
 use crate::shared::Shared;
 
 /// How long the relays have to answer in one round, and how long one that is not on this node's list has to call.

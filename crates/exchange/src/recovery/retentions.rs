@@ -1,4 +1,4 @@
-//! How much history the other members keep, which decides whose [doubt](crate::doubt) ends first.
+//! How much history the other members keep, which decides whose [doubt](crate::recovery::doubt) ends first.
 //!
 //! A member fetches only the files within its own retention. So those that keep less could make a majority and sign,
 //! upon which relays delete what a member that keeps more has yet to fetch. They therefore wait for it.
@@ -10,9 +10,9 @@ use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::sleep;
 
-use crate::gaps::Question;
 use crate::member::{Members, NodeId};
 use crate::peer::{Dialer, GREETING_TIME, Peer, Service};
+use crate::recovery::missing_files::Question;
 
 /// How often each is asked, since it may have restarted with another.
 const ASK_EVERY: Duration = Duration::from_millis(500);

@@ -13,8 +13,8 @@ use tickproof_feed::Revocation;
 
 use crate::admin::{NodeStatus, Order};
 use crate::command::Command;
-use crate::hearing::hear_relays;
 use crate::operator::Operator;
+use crate::recovery::relay_heads::hear_relays;
 use crate::shared::Shared;
 use crate::vault::Secret;
 

@@ -23,8 +23,8 @@ use tokio::time::sleep;
 
 use crate::holding::{Holder, Holding, own_holding, seek};
 use crate::member::{Member, Members, NodeId};
-use crate::own_relays;
 use crate::peer::{GREETING_TIME, Peer, Service};
+use crate::recovery::own_relays;
 use crate::shared::Shared;
 
 /// The pause between two looks while files are missing. A gap may last for ever, and finding its edges takes time in

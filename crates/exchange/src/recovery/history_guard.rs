@@ -1,7 +1,7 @@
 //! The leader's guard over the one history: it records the heads that may be signed, and compares them with the relays'.
 //!
 //! Members that were all restored from copies agree with each other, and only relays hold proof of what came after.
-//! So a leader that started from cold, or whose members are in [doubt](crate::doubt), hears them before anything is
+//! So a leader that started from cold, or whose members are in [doubt](crate::recovery::doubt), hears them before anything is
 //! signed, and takes back what its log lacks.
 
 use std::sync::Arc;
@@ -22,9 +22,9 @@ use tokio::time::{sleep, timeout};
 
 use crate::command::Command;
 use crate::consensus::Term;
-use crate::hearing::{Finding, REDIAL, compare, hear_relays, known_relays, of_lacking, rank};
+use crate::recovery::relay_heads::{Finding, REDIAL, compare, hear_relays, known_relays, of_lacking, rank};
+use crate::recovery::{lineup, revocation};
 use crate::shared::Shared;
-use crate::{lineup, revocation};
 
 /// How often the relays are asked while members are in doubt.
 const HEAR_AGAIN: Duration = Duration::from_millis(500);

@@ -13,7 +13,7 @@ use tickproof_feed::{CallError, MAX_DATA_BYTES, Visit};
 use tickproof_forest::{FileId, ForestError, Kind, PAGE_EPOCHS, View};
 use tokio::task::spawn_blocking;
 
-use crate::clearance::{ASKED_AT_ONCE, trusted_serial};
+use crate::recovery::resume::{ASKED_AT_ONCE, trusted_serial};
 use crate::shared::Shared;
 
 /// Stores those of the `lacked` trades files that any relay has. Gives a relay that does not answer.

@@ -1,7 +1,7 @@
 //! Tells the relays who the members are, so that a restore from before a replacement learns of it.
 //!
 //! A restored node asks them while it surveys, and then waits for the members that they name as for its own. If it learns
-//! of one only after it has left the backup's generation, it stays in [doubt](crate::doubt) until that one shows that it
+//! of one only after it has left the backup's generation, it stays in [doubt](crate::recovery::doubt) until that one shows that it
 //! has no log.
 
 use std::time::Duration;
@@ -12,9 +12,9 @@ use tickproof_feed::Visit;
 use tickproof_feed::wire::{Lineup, Seat};
 use tokio::time::{sleep, timeout};
 
-use crate::clearance::trusted_serial;
-use crate::hearing::{HEARING_TIME, REDIAL, known_relays};
 use crate::member::Member;
+use crate::recovery::relay_heads::{HEARING_TIME, REDIAL, known_relays};
+use crate::recovery::resume::trusted_serial;
 use crate::shared::Shared;
 
 /// How often the leader looks for a change of the members or the key.

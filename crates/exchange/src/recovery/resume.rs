@@ -1,9 +1,9 @@
-//! Ends this node's [doubt](crate::doubt), on evidence and never on silence.
+//! Ends this node's [doubt](crate::recovery::doubt), on evidence and never on silence.
 //!
 //! Either a majority that is not in doubt runs beside it, whose logs hold all that was committed. Or every relay has
 //! answered, the log has the newest head of each, and this node has every file that any of them will give. The files
 //! cannot wait: relays count their retention in epochs, so signing an outage's epochs makes them delete what they hold.
-//! For the same reason it lets a member that [keeps more](crate::retentions) go first.
+//! For the same reason it lets a member that [keeps more](crate::recovery::retentions) go first.
 //!
 //! A disk that seems whole and is vouched for has the operator's word as its evidence. It gives the relays one round, as
 //! any start from cold does.
@@ -24,10 +24,12 @@ use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::consensus::Mark;
-use crate::hearing::{Finding, HEARING_TIME, compare, hear_relays, known_relays, of_lacking, rank};
-use crate::own_relays::{self, OWN_RELAYS_FILE};
+use crate::recovery::own_relays::{self, OWN_RELAYS_FILE};
+use crate::recovery::relay_heads::{
+    Finding, HEARING_TIME, compare, hear_relays, known_relays, of_lacking, rank,
+};
+use crate::recovery::{lineup, rebuild_pages, salvage, unproven_files};
 use crate::shared::Shared;
-use crate::{lineup, rebuilding, salvage, unproven};
 
 /// The pause between two looks at what is still to be done.
 const POLL: Duration = Duration::from_millis(50);
@@ -152,7 +154,7 @@ fn how_to_give_up(shared: &Shared, relay: &str) -> String {
     }
 }
 
-/// Says so unless this node has signed every head that these relays have shown. The leader sees to that (`history`).
+/// Says so unless this node has signed every head that these relays have shown. The leader sees to that (`history_guard`).
 async fn lacking_head(shared: &Shared, relays: &BTreeSet<String>) -> Option<String> {
     let shown = shared.shown.lock().clone();
     for (relay, head) in shown.iter().filter(|(relay, _)| relays.contains(*relay)) {
@@ -168,7 +170,7 @@ async fn lacking_head(shared: &Shared, relays: &BTreeSet<String>) -> Option<Stri
     None
 }
 
-/// Says so unless each of these relays denies having every file that this node lacks and could check. `gaps` fetches
+/// Says so unless each of these relays denies having every file that this node lacks and could check. `missing_files` fetches
 /// the files.
 async fn lacking_files(shared: &Shared, relays: &BTreeSet<String>) -> Result<Option<String>> {
     const FETCHING: &str = "fetching the history that relays hold, before it can expire there";
@@ -188,7 +190,7 @@ async fn lacking_files(shared: &Shared, relays: &BTreeSet<String>) -> Result<Opt
             holder = take_from_within_gaps(shared, relays, &view, &lacked).await;
         }
         if holder.is_none() && missing().await? == lacked {
-            holder = rebuilding::run(shared, relays, &view, &lacked).await?;
+            holder = rebuild_pages::run(shared, relays, &view, &lacked).await?;
         }
         if holder.is_none() && missing().await? == lacked {
             holder = salvage::run(shared, relays, &view, &lacked).await?;
@@ -201,7 +203,7 @@ async fn lacking_files(shared: &Shared, relays: &BTreeSet<String>) -> Result<Opt
         }
     }
     // A file that has come meanwhile proves others, which nobody was asked for. So does one that has been checked.
-    if unproven::check(shared, view.clone()).await? || missing().await? != lacked {
+    if unproven_files::check(shared, view.clone()).await? || missing().await? != lacked {
         return Ok(Some(FETCHING.into()));
     }
     spawn_blocking(move || view.archive().sync_imported()).await?.context("cannot store history")?;
