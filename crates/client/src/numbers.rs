@@ -39,6 +39,7 @@ impl Numbers {
         | Event::CaughtUp { query }
         | Event::NeverTraded { query, .. }
         | Event::Stale { query }
+        | Event::Rewritten { query, .. }
         | Event::Ended { query, .. }
         | Event::Refused { query: Some(query), .. } = &mut event
         {

@@ -25,6 +25,7 @@ pub mod recording;
 mod rejection;
 mod series;
 mod time_proof;
+mod timeline;
 mod timetable;
 mod trade;
 mod verifier;
@@ -46,6 +47,7 @@ pub use query::{Column, Query, QueryError, QueryId};
 pub use rejection::Rejection;
 pub use series::Series;
 pub use time_proof::{Nonce, TimeProof};
+pub use timeline::Timeline;
 pub use timetable::Timetable;
 pub use trade::{
     MAX_EPOCH_SYMBOLS, MAX_REFERENCE_BYTES, MAX_SYMBOL_BYTES, MAX_SYMBOLS, Seq, Side, Submission, Symbol,

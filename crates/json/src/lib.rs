@@ -20,6 +20,7 @@ pub fn write_event(out: &mut Vec<u8>, event: &Event) {
         Event::CaughtUp { .. } => "caught_up",
         Event::NeverTraded { .. } => "never_traded",
         Event::Stale { .. } => "stale",
+        Event::Rewritten { .. } => "rewritten",
         Event::Ended { .. } => "ended",
         Event::Rejected { .. } => "rejected",
         Event::Refused { .. } => "refused",
@@ -35,6 +36,8 @@ pub fn write_event(out: &mut Vec<u8>, event: &Event) {
     match event {
         Event::Result { .. } | Event::CaughtUp { .. } | Event::Stale { .. } => {}
         Event::Started { first, .. } => integer_field(out, "epoch", first.0),
+        Event::Rewritten { from: Some(from), .. } => integer_field(out, "epoch", from.0),
+        Event::Rewritten { from: None, .. } => out.extend_from_slice(br#","epoch":null"#),
         Event::NeverTraded { symbols, .. } => {
             write_name(out, b',', "symbols");
             write_list(out, symbols.iter(), |out, symbol| write_string(out, symbol));
@@ -219,6 +222,8 @@ mod tests {
                 r#""never_traded","query":3,"symbols":["a","\""]"#,
             ),
             (Event::Stale { query }, r#""stale","query":3"#),
+            (Event::Rewritten { query, from: Some(Epoch(7)) }, r#""rewritten","query":3,"epoch":7"#),
+            (Event::Rewritten { query, from: None }, r#""rewritten","query":3,"epoch":null"#),
             (Event::Ended { query, reason: reason() }, r#""ended","query":3,"reason":"\"why\"""#),
             (
                 Event::Rejected { relay: relay(), rejection: Rejection::RetiredKey(1) },

@@ -35,6 +35,11 @@ pub fn notice(event: &Event) -> Option<String> {
         }
         Event::CaughtUp { query } => format!("caught up: query {} has reached the present", query.0),
         Event::Stale { query } => format!("stale: query {} has no fresh result", query.0),
+        Event::Rewritten { query, from } => format!(
+            "rewritten: query {}: the exchange gave up part of its history, so {} may no longer hold",
+            query.0,
+            from.map_or("earlier results".into(), |from| format!("earlier results from epoch {from} on"))
+        ),
         Event::Ended { query, reason } => format!("ended: query {}: {reason}", query.0),
         Event::Rejected { relay, rejection } => format!("rejected a message from {relay}: {rejection}"),
         Event::Refused { relay, query: None, reason, .. } => format!("refused by {relay}: {reason}"),

@@ -45,6 +45,14 @@ pub enum Event {
         /// The query.
         query: QueryId,
     },
+    /// The exchange has given up a history that some of a query's earlier results came from. The next result is the
+    /// one that was due, and is exact in the new history. If it lists trades, it has `reset` and its whole window.
+    Rewritten {
+        /// The query.
+        query: QueryId,
+        /// The results for this epoch and later ones may no longer hold. `None` if that may be so of any.
+        from: Option<Epoch>,
+    },
     /// No relay will serve a query. This is its last event.
     Ended {
         /// The query.
@@ -114,6 +122,7 @@ impl Event {
             | Self::CaughtUp { query }
             | Self::NeverTraded { query, .. }
             | Self::Stale { query }
+            | Self::Rewritten { query, .. }
             | Self::Ended { query, .. } => Some(*query),
             Self::Refused { query, .. } => *query,
             Self::Rejected { .. } | Self::Unreachable { .. } | Self::Switched { .. } => None,

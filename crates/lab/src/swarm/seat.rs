@@ -326,6 +326,7 @@ impl Guest {
                 format!("rejected: {rejection}")
             }
             Event::Started { .. } | Event::CaughtUp { .. } | Event::NeverTraded { .. } => return,
+            Event::Rewritten { .. } => "was rewritten".into(),
             Event::Stale { .. } => "turned stale".into(),
             Event::Ended { reason, .. } => format!("ended: {reason}"),
             Event::Unreachable { reason, .. } => format!("unreachable: {reason}"),

@@ -108,7 +108,10 @@ impl Show {
                 );
                 self.shunned.insert(relay);
             }
-            Event::Started { .. } | Event::CaughtUp { .. } | Event::NeverTraded { .. } => {}
+            Event::Started { .. }
+            | Event::CaughtUp { .. }
+            | Event::NeverTraded { .. }
+            | Event::Rewritten { .. } => {}
             Event::Switched { from, to, .. } => {
                 let (from, to) = (self.name(&from), self.name(&to));
                 self.failovers += 1;
