@@ -65,8 +65,11 @@ pub fn run(mut workload: Workload, subscribers: u64, seconds: u64) -> Result<()>
     let (history, end) = (workload.history.as_millis() as u64 / EPOCH_MS, seconds * EPOCHS_A_SECOND);
     workload.market.burst.iter_mut().for_each(|burst| burst.at += workload.history);
     let mut tape = Tape::new(Market::new(&workload.market, workload.seed)?, history)?;
-    let templates: Vec<Template> =
-        workload.subscribers.iter().map(|group| Template::new(group, &tape.market)).collect::<Result<_>>()?;
+    let templates: Vec<Template> = workload
+        .subscribers
+        .iter()
+        .map(|group| Template::new(&group.interest(), &tape.market))
+        .collect::<Result<_>>()?;
     let member = |number: u64| -> Result<Member> {
         let (group, mut random) = (
             workload.group_of(number * 7919 % subscribers, subscribers),

@@ -128,8 +128,11 @@ pub fn run(mut workload: Workload, subscribers: u64, seconds: u64) -> Result<()>
     workload.market.burst.clear();
     let mut tape = Tape::new(Market::new(&workload.market, workload.seed)?, history)?;
     let (feed, market) = (tape.feed, &tape.market);
-    let templates: Vec<_> =
-        workload.subscribers.iter().map(|group| Template::new(group, market)).collect::<Result<_>>()?;
+    let templates: Vec<_> = workload
+        .subscribers
+        .iter()
+        .map(|group| Template::new(&group.interest(), market))
+        .collect::<Result<_>>()?;
     let member = |prover: &mut Prover, number: u64| -> Result<Member> {
         let group = workload.group_of(number * 7919 % subscribers, subscribers);
         let random = &mut Random::keyed(workload.seed, number);

@@ -59,7 +59,7 @@ fn shapes(tape: &Tape) -> Result<Vec<Shape>> {
         for step in STEPS {
             let text = format!("SELECT {name}{columns} FROM trades{filter}{group} WINDOW 60s EVERY {step}");
             let template = Template::new(
-                &toml::from_str::<Group>(&format!("share = 1.0\nquery = \"{text}\""))?,
+                &toml::from_str::<Group>(&format!("share = 1.0\nquery = \"{text}\""))?.interest(),
                 &tape.market,
             )?;
             let seat = |number| {

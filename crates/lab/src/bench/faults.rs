@@ -143,6 +143,8 @@ fn act(cluster: &Cluster, node: Node, fault: &Fault, strikes: bool) -> Result<()
         }
         (Action::Lie, _, Node::Exchange(_)) => unreachable!("a checked workload has only relays lie"),
         (Action::Kill, true, _) | (Action::Cut | Action::Narrow, ..) => Ok(()),
+        (Action::Stop, true, _) => cluster.stop(node),
+        (Action::Stop, false, _) => cluster.kill(node).and_then(|()| cluster.restart(node)),
         (Action::Wipe, true, _) => cluster.wipe(node),
         (Action::Pause, true, _) => cluster.pause(node),
         (Action::Pause, false, _) => cluster.resume(node),

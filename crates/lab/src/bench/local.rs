@@ -117,9 +117,9 @@ pub fn run(
     report.failures.extend(died);
     for (place, (fault, tally)) in run.workload.fault.iter().zip(&tally.faults).enumerate() {
         let unnoticed = match fault.target {
-            Target::Relay => tally.longest_waits.count() + tally.left == 0,
+            Target::Relay | Target::Region => tally.longest_waits.count() + tally.left == 0,
             Target::Subscribers => !report.faults[place].delayed_someone(),
-            Target::Leader | Target::Follower => false,
+            Target::Leader | Target::Follower | Target::Member => false,
         };
         if unnoticed || (fault.action == Action::Lie && fault.relays.iter().all(|relay| lies[*relay] == 0)) {
             report.missed(place);

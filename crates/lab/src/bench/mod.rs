@@ -4,6 +4,7 @@
 //! exchange), the swarm with its `judge`, and the [`meter`]. [`local`] plays all three against a cluster of its
 //! own, and [`spread`] plays one on each machine.
 
+pub mod agenda;
 mod audit;
 mod disk;
 pub mod faults;

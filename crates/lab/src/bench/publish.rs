@@ -42,7 +42,7 @@ pub async fn publish(
     from_ns: u64,
 ) -> Result<(Published, Ledger)> {
     let (clock, market, span) = (Clock::start(), run.market()?, run.span());
-    let (publisher, mut acks) = Publisher::open(file, "bench", Start::New).await?;
+    let (publisher, mut acks) = Publisher::open(file, &format!("bench-{}", run.start_ns), Start::New).await?;
     let first_ms = run.market_ms(from_ns.max(clock.now_ns())) + 1;
     let first_epoch = run.feed.feed.epoch_at(run.market_time_ns(first_ms) - SECOND).unwrap_or_default();
     let audit = Audit::start(&FeedFile { upstreams: nodes.to_vec(), ..run.feed.clone() }, first_epoch);

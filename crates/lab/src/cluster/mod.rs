@@ -136,7 +136,7 @@ impl Cluster {
         self.with(node, |process| process.info.clone())
     }
 
-    /// The nodes that ended, other than by [`Self::kill`] or [`Self::wipe`].
+    /// The nodes that ended, other than by [`Self::kill`], [`Self::stop`] or [`Self::wipe`].
     pub fn exited(&self) -> Vec<(String, ExitStatus)> {
         let exit = |process: &mut Process| Some((process.info.name.clone(), process.exit_status()?));
         self.processes.lock().iter_mut().filter_map(exit).collect()
@@ -151,6 +151,11 @@ impl Cluster {
     pub fn kill_together(&self, nodes: &[Node]) -> Result<()> {
         nodes.iter().try_for_each(|node| self.with(*node, |process| process.signal(Signal::KILL)))?;
         nodes.iter().try_for_each(|node| self.kill(*node))
+    }
+
+    /// Asks a node to end, with SIGTERM, and does not wait for it.
+    pub fn stop(&self, node: Node) -> Result<()> {
+        self.with(node, Process::stop)
     }
 
     /// Freezes a node. Its connections stay open.

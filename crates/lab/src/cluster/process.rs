@@ -46,11 +46,13 @@ pub(super) struct Process {
     /// `None` while the node is down on purpose.
     child: Option<Child>,
     paused: bool,
+    /// Whether it has been asked to end.
+    stopping: bool,
 }
 
 impl Process {
     pub(super) fn new(info: NodeInfo, log: PathBuf) -> Self {
-        Self { info, log, child: None, paused: false }
+        Self { info, log, child: None, paused: false, stopping: false }
     }
 
     pub(super) fn start(&mut self) -> Result<()> {
@@ -60,22 +62,22 @@ impl Process {
         command.args(&self.info.argv[1..]).stdout(log.try_clone()?).stderr(log);
         let child = lifeline::spawn_pausable(command);
         let child = child.with_context(|| format!("cannot run {}", self.info.argv[0]))?;
-        (self.info.pid, self.child, self.paused) = (child.id(), Some(child), false);
+        (self.info.pid, self.child, self.paused, self.stopping) = (child.id(), Some(child), false, false);
         Ok(())
     }
 
-    /// How it ended, if it ended without [`Self::kill`]. Reaps it.
+    /// How it ended, if it ended without [`Self::kill`], and not cleanly after [`Self::stop`]. Reaps it.
     pub(super) fn exit_status(&mut self) -> Option<ExitStatus> {
-        self.child.as_mut()?.try_wait().ok()?
+        self.child.as_mut()?.try_wait().ok()?.filter(|status| !(self.stopping && status.success()))
     }
 
     pub(super) fn is_alive(&mut self) -> bool {
-        self.child.is_some() && self.exit_status().is_none()
+        self.child.as_mut().is_some_and(|child| !matches!(child.try_wait(), Ok(Some(_))))
     }
 
     /// Whether it was left running, and so should answer.
     pub(super) fn is_wanted(&self) -> bool {
-        self.child.is_some() && !self.paused
+        self.child.is_some() && !self.paused && !self.stopping
     }
 
     /// Only an unreaped child is signalled, so the id cannot be another process's by now.
@@ -86,6 +88,11 @@ impl Process {
         kill_process(Pid::from_child(child), signal)?;
         self.paused = signal == Signal::STOP;
         Ok(())
+    }
+
+    pub(super) fn stop(&mut self) -> Result<()> {
+        self.stopping = true;
+        self.signal(Signal::TERM)
     }
 
     /// Returns once the process has gone.

@@ -83,7 +83,7 @@ struct Scene {
 /// Plays a crowd in this process until the run is over.
 fn play(run: Run, crowd: Crowd) -> Result<Vec<Visit>> {
     let market = run.market()?;
-    let templates = run.workload.subscribers.iter().map(|group| Template::new(group, &market));
+    let templates = run.workload.subscribers.iter().map(|group| Template::new(&group.interest(), &market));
     let resolve = |(place, relay): (usize, &String)| {
         let address = relay.to_socket_addrs().ok().and_then(|mut addresses| addresses.next());
         Ok((relay.as_str().into(), (place, address.with_context(|| format!("cannot resolve {relay}"))?)))

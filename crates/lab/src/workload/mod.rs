@@ -1,5 +1,9 @@
 //! Workload files: a market, the subscribers who watch it and the faults that hit them.
 
+mod fault;
+mod group;
+mod seats;
+mod span;
 mod template;
 
 use std::collections::HashSet;
@@ -11,8 +15,11 @@ use serde::{Deserialize, Serialize};
 use tickproof_core::proof::plan::Plan;
 use tickproof_core::{Feed, Query};
 
-use crate::liar::Mode;
 use crate::market::{Market, MarketSpec, Random};
+pub use fault::{Action, Fault, Target};
+pub use group::{Group, Interest, Transport, Transports, Wave};
+pub use seats::NetworkPath;
+pub use span::Span;
 pub use template::Template;
 
 /// The longest duration in a workload, so that sums of them fit in nanoseconds.
@@ -36,99 +43,26 @@ pub struct Workload {
     /// What is traded.
     #[serde(default)]
     pub market: MarketSpec,
+    /// For the groups that give none.
+    pub transport: Option<Transports>,
+    /// For the groups that give none.
+    pub round_trip: Option<Span>,
+    /// For the groups that give none.
+    pub loss_percent: Option<f64>,
+    /// For the groups that give none.
+    #[serde(default, with = "humantime_serde")]
+    pub age: Option<Duration>,
+    /// Into how many runs the relays are split, and the exchange's nodes too.
+    #[serde(default = "one")]
+    pub regions: usize,
     /// The classes of subscriber.
     pub subscribers: Vec<Group>,
+    /// The shares of them that join during the run.
+    #[serde(default)]
+    pub arrival: Vec<Wave>,
     /// What goes wrong.
     #[serde(default)]
     pub fault: Vec<Fault>,
-}
-
-/// One `[[subscribers]]` table.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct Group {
-    /// Its fraction of all subscribers.
-    pub share: f64,
-    /// A query with placeholders.
-    pub query: String,
-    /// How uneven interest in symbols is.
-    #[serde(default = "one")]
-    pub zipf: f64,
-    /// The first and last rank to draw symbols from, where 1 is the busiest.
-    pub symbol_ranks: Option<[u32; 2]>,
-    /// Queries on each connection.
-    #[serde(default = "one")]
-    pub per_connection: u32,
-    /// When its subscribers join; otherwise before the start.
-    pub join: Option<Span>,
-    /// How long one stays before another takes its place.
-    pub stay: Option<Span>,
-    /// Whether they stop reading for seconds at a time.
-    #[serde(default)]
-    pub slow_reader: bool,
-}
-
-/// The bounds of a random duration.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct Span(#[serde(with = "humantime_serde")] Duration, #[serde(with = "humantime_serde")] Duration);
-
-/// One `[[fault]]` table.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct Fault {
-    /// When, from the start of the measurement.
-    #[serde(with = "humantime_serde")]
-    pub at: Duration,
-    /// What happens.
-    #[serde(rename = "do")]
-    pub action: Action,
-    /// To which kind of node.
-    pub target: Target,
-    /// To how many of them.
-    #[serde(default = "one")]
-    pub count: u32,
-    /// Exactly which relays, by their places in the feed file from 0. It replaces `count`.
-    #[serde(default)]
-    pub relays: Vec<usize>,
-    /// How long until it is undone; otherwise never.
-    #[serde(default, with = "humantime_serde")]
-    pub lasts: Option<Duration>,
-    /// How to lie; otherwise in any way.
-    pub mode: Option<Mode>,
-    /// The megabits a second that a narrowed line carries.
-    pub mbit: Option<f64>,
-}
-
-/// What a fault does.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "lowercase")]
-pub enum Action {
-    /// Ends the process at once.
-    Kill,
-    /// Freezes the process, leaving its connections open.
-    Pause,
-    /// Kills it and erases its disk.
-    Wipe,
-    /// Makes a relay lie.
-    Lie,
-    /// Lets nothing pass between subscribers and relays.
-    Cut,
-    /// Limits what passes from relays to subscribers.
-    Narrow,
-}
-
-/// What a fault hits.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "lowercase")]
-pub enum Target {
-    /// Relays.
-    Relay,
-    /// The exchange's leader, and with a larger count followers too.
-    Leader,
-    /// The exchange's followers.
-    Follower,
-    /// The line between all subscribers and all relays.
-    Subscribers,
 }
 
 fn one<T: From<u8>>() -> T {
@@ -143,17 +77,19 @@ impl Workload {
             table().with_context(|| format!("cannot read {}", path.display()))
         };
         let mut table = read(path)?;
-        let mut bases = HashSet::new();
+        let (mut bases, mut last) = (HashSet::new(), path.to_owned());
         while let Some(base) = table.remove("base") {
             ensure!(bases.insert(base.to_string()), "{base} is a base of itself");
-            let base = read(&path.with_file_name(base.as_str().context("base must be a file's name")?))?;
-            table = base.into_iter().chain(table).collect();
+            last.set_file_name(base.as_str().context("base must be a file's name")?);
+            table = read(&last)?.into_iter().chain(table).collect();
         }
         Self::checked(table.try_into()).with_context(|| format!("{} is no valid workload", path.display()))
     }
 
     fn checked(parsed: Result<Self, toml::de::Error>) -> Result<Self> {
-        let workload = parsed?;
+        let mut workload = parsed?;
+        workload.check_faults()?;
+        workload.fault = workload.fault.iter().flat_map(Fault::repetitions).collect();
         workload.check().map(|()| workload)
     }
 
@@ -170,8 +106,17 @@ impl Workload {
         for (index, group) in self.subscribers.iter().enumerate() {
             group.check(&market).with_context(|| format!("in [[subscribers]] number {}", index + 1))?;
         }
+        group::check_habits(self.transport.as_ref(), self.round_trip, self.loss_percent, self.age)?;
+        self.arrival.iter().try_for_each(Wave::check).context("in [[arrival]]")?;
+        let arriving: f64 = self.arrival.iter().map(|wave| wave.share).sum();
+        ensure!(arriving < 1.001, "the shares of [[arrival]] add up to {arriving}, which is over 1");
+        self.check_faults()
+    }
+
+    fn check_faults(&self) -> Result<()> {
+        ensure!((1..=1000).contains(&self.regions), "regions must be from 1 to 1000");
         for (index, fault) in self.fault.iter().enumerate() {
-            fault.check(self.duration).with_context(|| format!("in [[fault]] number {}", index + 1))?;
+            fault.check(self).with_context(|| format!("in [[fault]] number {}", index + 1))?;
         }
         Ok(())
     }
@@ -179,8 +124,8 @@ impl Workload {
     /// Checks that some draws of each template are queries that fit the feed's epochs.
     pub fn check_queries(&self, feed: &Feed) -> Result<()> {
         let market = Market::new(&self.market, self.seed)?;
-        for group in &self.subscribers {
-            let template = Template::new(group, &market)?;
+        for interest in self.subscribers.iter().flat_map(Group::interests) {
+            let template = Template::new(&interest, &market)?;
             for key in 0..TRIAL_DRAWS {
                 let query: Query = template.draw(&market, 0, &mut Random::keyed(self.seed, key)).parse()?;
                 Plan::new(feed, &query)?;
@@ -189,14 +134,14 @@ impl Workload {
         Ok(())
     }
 
-    /// The group of subscriber number `seat` of `total`. Each group takes a run of numbers.
-    pub fn group_of(&self, seat: u64, total: u64) -> usize {
-        let mut place = (seat as f64 + 0.5) / total as f64;
-        let holds = |group: &Group| {
-            place -= group.share;
-            place < 0.0
-        };
-        self.subscribers.iter().position(holds).unwrap_or(self.subscribers.len() - 1)
+    /// The places of a region's nodes in a list of `count`.
+    pub fn in_region(&self, region: usize, count: usize) -> Vec<usize> {
+        (0..count).filter(|place| self.region_of(*place, count) == region).collect()
+    }
+
+    /// The region of the node at `place` in a list of `count`.
+    pub fn region_of(&self, place: usize, count: usize) -> usize {
+        place * self.regions / count
     }
 }
 
@@ -205,48 +150,6 @@ impl FromStr for Workload {
 
     fn from_str(text: &str) -> Result<Self> {
         Self::checked(toml::from_str(text))
-    }
-}
-
-impl Group {
-    fn check(&self, market: &Market) -> Result<()> {
-        ensure!((0.0..=1.0).contains(&self.share), "share must be from 0 to 1");
-        ensure!((0.0..=10.0).contains(&self.zipf), "zipf must be from 0 to 10");
-        ensure!((1..=10_000).contains(&self.per_connection), "per_connection must be from 1 to 10000");
-        for Span(low, high) in self.join.iter().chain(&self.stay) {
-            ensure!(low <= high && *high <= MAX_DURATION, "join and stay must rise, and be within a year");
-        }
-        Template::new(self, market).map(drop)
-    }
-}
-
-impl Span {
-    /// A duration within the bounds, in nanoseconds.
-    pub fn draw_ns(self, random: &mut Random) -> u64 {
-        random.between(self.0.as_nanos() as u64, self.1.as_nanos() as u64)
-    }
-}
-
-impl Fault {
-    fn check(&self, duration: Duration) -> Result<()> {
-        ensure!(
-            self.at < duration,
-            "it comes at {:?}, after the end of the run, and would hit nothing",
-            self.at
-        );
-        let on_relays = self.target == Target::Relay;
-        ensure!(self.count > 0, "count must be at least 1");
-        ensure!(self.lasts.unwrap_or_default() <= MAX_DURATION, "lasts must be within a year");
-        ensure!(on_relays || self.relays.is_empty(), "relays goes with target = \"relay\"");
-        ensure!(on_relays || self.action != Action::Lie, "only a relay can lie");
-        ensure!(self.action == Action::Lie || self.mode.is_none(), "mode goes with do = \"lie\"");
-        ensure!(
-            matches!(self.action, Action::Cut | Action::Narrow) == (self.target == Target::Subscribers),
-            "do = \"cut\" and do = \"narrow\" go with target = \"subscribers\", and nothing else does"
-        );
-        ensure!((self.action == Action::Narrow) == self.mbit.is_some(), "mbit goes with do = \"narrow\"");
-        ensure!(self.mbit.is_none_or(|mbit| mbit >= 0.01), "mbit must be at least 0.01");
-        Ok(())
     }
 }
 

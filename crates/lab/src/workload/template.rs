@@ -5,10 +5,10 @@ use std::str::FromStr;
 
 use anyhow::{Context, Result, bail, ensure};
 
-use super::Group;
+use super::Interest;
 use crate::market::{Market, Random, Zipf};
 
-/// A group's query, ready to draw from.
+/// A query, ready to draw from.
 #[derive(Clone, Debug)]
 pub struct Template {
     parts: Vec<Part>,
@@ -30,13 +30,13 @@ enum Part {
 }
 
 impl Template {
-    /// Reads the placeholders of a group's query. Ranks past the market's last are ignored.
-    pub fn new(group: &Group, market: &Market) -> Result<Self> {
+    /// Reads the placeholders of a query. Ranks past the market's last are ignored.
+    pub fn new(interest: &Interest, market: &Market) -> Result<Self> {
         let symbols = market.spec().symbols;
-        let [first, last] = group.symbol_ranks.unwrap_or([1, symbols]);
+        let [first, last] = interest.symbol_ranks.unwrap_or([1, symbols]);
         let last = last.min(symbols);
         ensure!((1..=last).contains(&first), "symbol_ranks must rise from a rank between 1 and {symbols}");
-        let mut pieces = group.query.split('{');
+        let mut pieces = interest.query.split('{');
         let mut parts = vec![Part::Text(pieces.next().unwrap_or_default().into())];
         for piece in pieces {
             let (inside, text) = piece.split_once('}').context("a { in the query has no }")?;
@@ -44,9 +44,9 @@ impl Template {
             parts.push(Part::Text(text.into()));
         }
         let drawn = parts.iter().any(|part| matches!(part, Part::Symbol | Part::Symbols(..)));
-        let is_named = |rank: &u32| !drawn && group.query.contains(&format!("'{}'", market.name(*rank)));
+        let is_named = |rank: &u32| !drawn && interest.query.contains(&format!("'{}'", market.name(*rank)));
         let (named, ranks) = ((0..symbols).find(is_named), first - 1..last);
-        Ok(Self { parts, interest: Zipf::new(ranks.clone(), group.zipf), ranks, named })
+        Ok(Self { parts, interest: Zipf::new(ranks.clone(), interest.zipf), ranks, named })
     }
 
     /// The query of a subscriber who joins at the market's millisecond `ms`.

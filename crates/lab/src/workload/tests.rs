@@ -12,7 +12,7 @@ fn with_group(lines: &str) -> Result<Workload> {
 fn draws(lines: &str) -> (Market, Vec<Query>) {
     let workload = with_group(lines).unwrap();
     let market = Market::new(&workload.market, 1).unwrap();
-    let template = Template::new(&workload.subscribers[0], &market).unwrap();
+    let template = Template::new(&workload.subscribers[0].interest(), &market).unwrap();
     let queries = (0..200).map(|key| template.draw(&market, 0, &mut Random::keyed(1, key)).parse().unwrap());
     let queries = queries.collect();
     (market, queries)

@@ -1,0 +1,106 @@
+//! What a workload gives each seat, which is a numbered place that one subscriber after another fills.
+//!
+//! Shares are dealt and not drawn, so that each group has almost exactly its share of each transport, arrival and fault.
+
+use std::time::Duration;
+
+use super::{Group, Span, Transport, Transports, Workload};
+
+/// The fractions of the square roots of 2, 3, 5 and 7. Their multiples fall evenly, and independently of each other.
+const TRANSPORT_STEP: f64 = std::f64::consts::SQRT_2 - 1.0;
+const ARRIVAL_STEP: f64 = 0.732_050_807_568_877;
+const FAULT_STEP: f64 = 0.236_067_977_499_79;
+const PATH_STEP: f64 = 0.645_751_311_064_591;
+
+/// What lies between one subscriber and every relay.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct NetworkPath {
+    /// Half of it passes each way.
+    pub round_trip: Duration,
+    /// The share of packets that is lost each way.
+    pub loss: f64,
+}
+
+impl Workload {
+    /// The group of subscriber number `seat` of `total`. Each group takes a run of numbers.
+    pub fn group_of(&self, seat: u64, total: u64) -> usize {
+        let shares = self.subscribers.iter().map(|group| group.share).enumerate();
+        holder((seat as f64 + 0.5) / total as f64, shares).unwrap_or(self.subscribers.len() - 1)
+    }
+
+    /// How a seat reaches relays.
+    pub fn transport_of(&self, seat: u64, total: u64) -> Transport {
+        let shares = self.transports(self.group(seat, total));
+        let sum: f64 = shares.iter().map(|(_, share)| share).sum();
+        holder(lot(seat, TRANSPORT_STEP) * sum, shares).unwrap_or_default()
+    }
+
+    /// Whether any group has browsers.
+    pub fn has_browsers(&self) -> bool {
+        let mut shares = self.subscribers.iter().flat_map(|group| self.transports(group));
+        shares.any(|(transport, share)| transport == Transport::Browser && share > 0.0)
+    }
+
+    /// When a seat's first subscriber joins, unless that is before the start.
+    pub fn join_of(&self, seat: u64, total: u64) -> Option<Span> {
+        let waves = self.arrival.iter().map(|wave| (wave.join, wave.share));
+        self.group(seat, total).join.or_else(|| holder(lot(seat, ARRIVAL_STEP), waves))
+    }
+
+    /// A seat's path.
+    pub fn path_of(&self, seat: u64, total: u64) -> NetworkPath {
+        let group = self.group(seat, total);
+        let within = |Span(low, high)| low + (high - low).mul_f64(lot(seat, PATH_STEP));
+        NetworkPath {
+            round_trip: group.round_trip.or(self.round_trip).map(within).unwrap_or_default(),
+            loss: group.loss_percent.or(self.loss_percent).unwrap_or(0.0) / 100.0,
+        }
+    }
+
+    /// Whether it gives any group a path.
+    pub fn has_paths(&self) -> bool {
+        let groups = self.subscribers.iter().map(|group| (group.round_trip, group.loss_percent));
+        groups.chain([(self.round_trip, self.loss_percent)]).any(|path| !matches!(path, (None, None)))
+    }
+
+    /// Takes every group's path away.
+    pub fn clear_paths(&mut self) {
+        (self.round_trip, self.loss_percent) = (None, None);
+        self.subscribers.iter_mut().for_each(|group| (group.round_trip, group.loss_percent) = (None, None));
+    }
+
+    /// The place of a seat's address among the subscribers'. Seats go round 65,536 addresses, unless they have paths,
+    /// which a line tells apart by the address.
+    pub fn address_of(&self, seat: u64) -> u32 {
+        if self.has_paths() { seat as u32 } else { (seat as u16).into() }
+    }
+
+    /// Whether the fault at `place`, which is on subscribers, hits an address. Each fault takes the next share of them.
+    pub fn hits_address(&self, place: usize, address: u32) -> bool {
+        let taken: f64 = self.fault[..place].iter().filter_map(|fault| fault.share).sum();
+        self.fault[place]
+            .share
+            .is_none_or(|share| (lot(address.into(), FAULT_STEP) - taken).rem_euclid(1.0) < share)
+    }
+
+    fn group(&self, seat: u64, total: u64) -> &Group {
+        &self.subscribers[self.group_of(seat, total)]
+    }
+
+    fn transports(&self, group: &Group) -> Vec<(Transport, f64)> {
+        group.transport.as_ref().or(self.transport.as_ref()).map(Transports::shares).unwrap_or_default()
+    }
+}
+
+/// A point from 0 up to 1.
+fn lot(number: u64, step: f64) -> f64 {
+    ((number as f64 + 0.5) * step).fract()
+}
+
+/// Whose share holds `point`, when the shares are laid end to end from 0.
+fn holder<T>(mut point: f64, shares: impl IntoIterator<Item = (T, f64)>) -> Option<T> {
+    shares.into_iter().find_map(|(holder, share)| {
+        point -= share;
+        (point < 0.0).then_some(holder)
+    })
+}
