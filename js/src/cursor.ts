@@ -11,5 +11,7 @@ export interface Cursor {
     next_epoch: number | null;
     /** How many trades its last result listed, or null if it has had none. */
     size?: number | null;
+    /** The epoch of its last result, or null if it has had none. */
+    last_epoch?: number | null;
   }[];
 }

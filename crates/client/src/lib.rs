@@ -145,8 +145,8 @@ impl Client {
         self.subscribe_from(query, Start::Now)
     }
 
-    /// Adds a query whose results begin at `start`. To resume after a restart, start at its
-    /// [`Cursor::next_epoch`]. A fixed interval that has had its result by then takes a number, and has no event.
+    /// Adds a query whose results begin at `start`. To resume after a restart, pass what
+    /// [`Cursor::start`] gives. A fixed interval that has had its result by then takes a number, and has no event.
     pub fn subscribe_from(&mut self, query: &str, start: Start) -> Result<QueryId, QueryError> {
         self.start(query, start).map(|id| self.numbers.give(id))
     }

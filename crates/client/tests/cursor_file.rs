@@ -133,7 +133,7 @@ fn a_query_keeps_its_place_when_others_come_and_go_and_while_it_is_left_out() {
     assert_eq!((epochs(&cursor), Vec::from_iter(cursor.resting())), (vec![None, Some(23)], vec![TRADES]));
     assert_eq!(
         [0, 1].map(|query| cursor.start(query, Start::At(Epoch(40)))),
-        [40, 23].map(Epoch).map(Start::At)
+        [40, 23].map(Epoch).map(Start::Resume)
     );
     assert_eq!(
         epochs(&stored_again(&cursor, &[VWAP, TRADES, COUNT, VWAP])),

@@ -15,8 +15,22 @@ pub struct Series {
 impl Series {
     /// Its first result is for `first`, or for the next epoch that the query allows.
     pub fn new(feed: &Feed, query: &Query, first: Epoch) -> Result<Self, QueryError> {
+        Self::begin(feed, query, first, Timetable::first_from)
+    }
+
+    /// Its first result is for a saved `place`. See [`Timetable::resume_at`].
+    pub fn resume(feed: &Feed, query: &Query, place: Epoch) -> Result<Self, QueryError> {
+        Self::begin(feed, query, place, Timetable::resume_at)
+    }
+
+    fn begin(
+        feed: &Feed,
+        query: &Query,
+        first: Epoch,
+        choose: fn(&Timetable, Epoch) -> Option<Epoch>,
+    ) -> Result<Self, QueryError> {
         let timetable = Timetable::new(feed, query)?;
-        let first = timetable.first_from(first).ok_or_else(|| {
+        let first = choose(&timetable, first).ok_or_else(|| {
             let message =
                 format!("its one result is from before epoch {first}, where it was to start or resume");
             QueryError::new(&query.text, &query.window.place, message)

@@ -1,9 +1,10 @@
 //! Which epochs a query has results for.
 
 use std::ops::Range;
+use std::sync::LazyLock;
 
 use jiff::fmt::temporal::DateTimeParser;
-use jiff::tz::{self, TimeZone};
+use jiff::tz::{TimeZone, TimeZoneDatabase};
 
 use crate::proof::plan::Plan;
 use crate::query::{Anchor, timestamp};
@@ -12,6 +13,13 @@ use crate::{Epoch, Feed, Query, QueryError};
 const SECOND_NS: u64 = 1_000_000_000;
 const MINUTE_NS: u64 = 60 * SECOND_NS;
 const DAY_NS: u64 = 24 * 60 * MINUTE_NS;
+/// Every zone's offset has been a multiple of this since 1979.
+const OFFSET_UNIT_NS: u64 = 15 * MINUTE_NS;
+/// The most that a zone has put its clocks back in this century.
+const LONGEST_CHANGE_NS: u64 = 180 * MINUTE_NS;
+
+/// The rules that are compiled in. A machine's own are never read, since two subscribers would then disagree.
+static ZONES: LazyLock<TimeZoneDatabase> = LazyLock::new(TimeZoneDatabase::bundled);
 
 /// The epochs of a query's results, on one feed.
 #[derive(Clone, Debug)]
@@ -25,7 +33,7 @@ pub struct Timetable {
 enum Ends {
     /// One step apart, from the first.
     Regular,
-    /// Whenever the zone's clocks show this many nanoseconds past midnight, give or take whole steps.
+    /// Whenever the zone's clocks show this many nanoseconds past midnight, give or take whole steps. See [`next_end`].
     Local(u64, TimeZone),
     Once(Epoch),
 }
@@ -65,8 +73,7 @@ impl Timetable {
             Ends::Regular => Some(self.plan.align(epoch.min(Epoch::MAX))),
             Ends::Once(only) => Some(*only).filter(|only| epoch <= *only),
             Ends::Local(time_ns, zone) => {
-                let end_ns =
-                    next_shown(*time_ns, self.plan.step * self.feed.epoch_ns, zone, self.feed.end_ns(epoch));
+                let end_ns = next_end(*time_ns, self.step_ns(), zone, self.feed.end_ns(epoch));
                 Some(self.feed.epoch_ending(end_ns).max(epoch))
             }
         }
@@ -77,6 +84,61 @@ impl Timetable {
         let earlier = self.first_from(Epoch(epoch.0.saturating_sub(2 * self.step())));
         let last = std::iter::successors(earlier, |at| self.after(*at)).take_while(|at| *at <= epoch).last();
         self.first_from(epoch).filter(|first| *first == epoch).or(last)
+    }
+
+    /// The epoch of the first result for a saved `place`. A zone's rules may have changed since it was saved, and rounding
+    /// it forward would then skip a result.
+    pub fn resume_at(&self, place: Epoch) -> Option<Epoch> {
+        if self.fits_some_rules(place) { Some(place) } else { self.first_from(place) }
+    }
+
+    /// Whether `epoch` can have a result.
+    pub fn has(&self, epoch: Epoch) -> bool {
+        self.first_from(epoch) == Some(epoch)
+    }
+
+    /// Whether `epoch` can have a result under these rules for the query's zone, or under any that another release has.
+    pub fn fits_some_rules(&self, epoch: Epoch) -> bool {
+        let (end_ns, step_ns) = (self.feed.end_ns(epoch), self.step_ns());
+        match &self.ends {
+            Ends::Local(time_ns, zone) if zone.to_fixed_offset().is_err() => {
+                let mut shown =
+                    (0..DAY_NS / OFFSET_UNIT_NS).map(|units| end_ns % DAY_NS + units * OFFSET_UNIT_NS);
+                let may_be_jump =
+                    end_ns.is_multiple_of(OFFSET_UNIT_NS) && !OFFSET_UNIT_NS.is_multiple_of(step_ns);
+                shown.any(|it| it % step_ns == time_ns % step_ns) || may_be_jump || self.has(epoch)
+            }
+            _ => self.has(epoch),
+        }
+    }
+
+    /// Whether a result is missing between these two, even if a release with other zone rules chose them.
+    pub fn is_gap(&self, earlier: Epoch, later: Epoch) -> bool {
+        let following = std::iter::successors(self.after(earlier), |at| self.after(*at));
+        let longest_ns = (2 * self.step_ns() - 1).min(self.step_ns() + LONGEST_CHANGE_NS);
+        let is_too_far = self.feed.end_ns(later) - self.feed.end_ns(earlier) > longest_ns;
+        // Releases up to 0.3.0 had no result at a jump.
+        following.take_while(|at| *at < later).any(|at| !self.is_jump(at))
+            && (is_too_far || self.has(earlier) && self.has(later))
+    }
+
+    /// The epochs that end as the clocks of the query's zone change, from the feed's genesis on.
+    pub fn clock_changes(&self) -> impl Iterator<Item = Epoch> {
+        let zone = if let Ends::Local(_, zone) = &self.ends { Some(zone) } else { None };
+        let changes = zone.into_iter().flat_map(|zone| zone.following(timestamp(self.feed.genesis_ns)));
+        changes.map_while(|it| Some(self.feed.epoch_ending(it.timestamp().as_nanosecond().try_into().ok()?)))
+    }
+
+    /// Whether the result for `epoch` stands for a time that the clocks never showed.
+    fn is_jump(&self, epoch: Epoch) -> bool {
+        let (Ends::Local(time_ns, zone), end_ns) = (&self.ends, self.feed.end_ns(epoch)) else {
+            return false;
+        };
+        wait_ns(*time_ns, self.step_ns(), end_ns, offset_ns(zone, end_ns)) > 0
+    }
+
+    fn step_ns(&self) -> u64 {
+        self.plan.step * self.feed.epoch_ns
     }
 
     pub(crate) fn is_regular(&self) -> bool {
@@ -106,14 +168,14 @@ fn local_ends(feed: &Feed, step: u64, Anchor { minutes, zone, .. }: &Anchor) -> 
         return Err("to align to a time of day, the step must divide 24h, as 5m, 90m and 1d do".into());
     }
     let zone = DateTimeParser::new()
-        .parse_time_zone(zone)
+        .parse_time_zone_with(&ZONES, zone)
         .ok()
         .filter(|zone| {
             !zone.is_unknown() && zone.to_fixed_offset().map_or(true, |offset| offset.seconds() % 60 == 0)
         })
         .ok_or_else(|| {
             let city = format!("/{}", zone.replace(' ', "_").to_lowercase());
-            let named = tz::db().available().find(|name| name.as_str().to_lowercase().ends_with(&city));
+            let named = ZONES.available().find(|name| name.as_str().to_lowercase().ends_with(&city));
             let example = named.as_ref().map_or("America/New_York", |name| name.as_str());
             format!("no such time zone; write its full name, as {example}, or an offset, as -05:00")
         })?;
@@ -121,14 +183,29 @@ fn local_ends(feed: &Feed, step: u64, Anchor { minutes, zone, .. }: &Anchor) -> 
 }
 
 /// The first instant from `from_ns` on at which the zone's clocks show `time_ns`, give or take whole steps.
-fn next_shown(time_ns: u64, step_ns: u64, zone: &TimeZone, from_ns: u64) -> u64 {
-    let from = timestamp(from_ns);
-    let shown_ns = i128::from(from_ns) + i128::from(zone.to_offset(from).seconds()) * i128::from(SECOND_NS);
-    let next_ns = from_ns.saturating_add((i128::from(time_ns) - shown_ns).rem_euclid(step_ns.into()) as u64);
-    match zone.following(from).next().map(|change| change.timestamp().as_nanosecond()) {
-        Some(change_ns) if change_ns <= i128::from(next_ns) => {
-            next_shown(time_ns, step_ns, zone, change_ns as u64)
-        }
-        _ => next_ns,
-    }
+///
+/// A jump over that time counts too, where two results would otherwise be more than a step apart. Hourly bars need none,
+/// and one more would count trades twice.
+fn next_end(time_ns: u64, step_ns: u64, zone: &TimeZone, from_ns: u64) -> u64 {
+    // A change at `from_ns` itself counts as still to come.
+    let before_ns = from_ns.saturating_sub(1);
+    let old_offset_ns = offset_ns(zone, before_ns);
+    let unchanged_ns = from_ns.saturating_add(wait_ns(time_ns, step_ns, from_ns, old_offset_ns));
+    let change = zone.following(timestamp(before_ns)).next();
+    let change_ns = change.and_then(|change| u64::try_from(change.timestamp().as_nanosecond()).ok());
+    let Some(change_ns) = change_ns.filter(|at| *at <= unchanged_ns) else { return unchanged_ns };
+    let new_offset_ns = offset_ns(zone, change_ns);
+    let new_wait_ns = wait_ns(time_ns, step_ns, change_ns, new_offset_ns);
+    // Clocks that go forward can put a result off only by jumping over its time.
+    let is_put_off = new_offset_ns > old_offset_ns && new_wait_ns > unchanged_ns - change_ns;
+    if is_put_off || new_wait_ns == 0 { change_ns } else { next_end(time_ns, step_ns, zone, change_ns + 1) }
+}
+
+/// How long after `from_ns` a clock with this offset shows `time_ns`, give or take whole steps.
+fn wait_ns(time_ns: u64, step_ns: u64, from_ns: u64, offset_ns: i128) -> u64 {
+    (i128::from(time_ns) - i128::from(from_ns) - offset_ns).rem_euclid(step_ns.into()) as u64
+}
+
+fn offset_ns(zone: &TimeZone, at_ns: u64) -> i128 {
+    i128::from(zone.to_offset(timestamp(at_ns)).seconds()) * i128::from(SECOND_NS)
 }

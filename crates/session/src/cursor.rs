@@ -46,6 +46,8 @@ pub struct Place {
     pub next_epoch: Option<Epoch>,
     /// How many trades its last result listed, if it has had a result.
     pub size: Option<u64>,
+    /// The epoch of its last result, which the timetable cannot tell once a zone's rules have changed.
+    pub last_epoch: Option<Epoch>,
 }
 
 /// How the first result of a resumed `SELECT *`, which carries its whole window, follows the last run's last.
@@ -90,6 +92,8 @@ struct StoredQuery {
     /// The first release stored none, and a place of its may come before any result. So its window comes whole again.
     #[serde(default)]
     size: Option<u64>,
+    #[serde(default)]
+    last_epoch: Option<Epoch>,
 }
 
 /// The places whose results were in a recording when that was last synced.
@@ -142,6 +146,9 @@ impl Entry {
         let step_back = epoch.0.checked_sub(self.timetable.step()).map(Epoch);
         let previous = step_back.filter(|at| self.timetable.first_from(*at) == Some(*at));
         let previous = previous.filter(|at| self.timetable.after(*at) == Some(epoch));
+        // An application may have changed a stored `next_epoch` alone.
+        let is_neighbour = |last: &Epoch| *last < epoch && !self.timetable.is_gap(*last, epoch);
+        let previous = self.place.last_epoch.filter(is_neighbour).or(previous);
         previous.or_else(|| self.timetable.last_by(Epoch(epoch.0.checked_sub(1)?)))
     }
 }
@@ -181,8 +188,8 @@ impl Cursor {
         let first_count = queries.len();
         let mut cursor =
             Self { lowest_serial, first_count, output, printing, proven, ..Self::new(feed, &[""; 0])? };
-        for StoredQuery { query, next_epoch, size } in queries {
-            let place = Place { next_epoch, size: next_epoch.and(size) };
+        for StoredQuery { query, next_epoch, size, last_epoch } in queries {
+            let place = Place { next_epoch, size: next_epoch.and(size), last_epoch };
             cursor.push(Entry { place, ..Entry::new(feed, &query)? });
         }
         Ok(cursor)
@@ -293,7 +300,7 @@ impl Cursor {
         } else if let Start::At(first) = wanted {
             self.anchor(query, first);
         }
-        self.next_epoch(query).map_or(wanted, Start::At)
+        self.next_epoch(query).map_or(wanted, Start::Resume)
     }
 
     /// Notes the first epoch that was chosen for a query, and says whether it was news.
@@ -331,7 +338,11 @@ impl Cursor {
     /// A query's place after its result for `epoch`, which listed `size` trades.
     pub fn place_after_epoch(&self, query: usize, epoch: Epoch, size: u64) -> Place {
         let next = self.queries.get(&query).and_then(|entry| entry.timetable.after(epoch));
-        Place { next_epoch: next.or(Some(Epoch(epoch.0.saturating_add(1)))), size: Some(size) }
+        Place {
+            next_epoch: next.or(Some(Epoch(epoch.0.saturating_add(1)))),
+            size: Some(size),
+            last_epoch: Some(epoch),
+        }
     }
 
     /// For the result at a query's place, before it is passed: what an earlier run has already had of it.
@@ -414,8 +425,10 @@ impl Cursor {
 impl Place {
     /// Its part of a cursor's JSON, always of the same length, so that a file can be changed in place.
     pub fn field(&self) -> String {
-        let (next_epoch, size) = (json(&self.next_epoch), json(&self.size));
-        format!("\"next_epoch\": {next_epoch:NUMBER_WIDTH$}, \"size\": {size:NUMBER_WIDTH$}")
+        let (next, size, last) = (json(&self.next_epoch), json(&self.size), json(&self.last_epoch));
+        format!(
+            "\"next_epoch\": {next:NUMBER_WIDTH$}, \"size\": {size:NUMBER_WIDTH$}, \"last_epoch\": {last:NUMBER_WIDTH$}"
+        )
     }
 }
 
@@ -425,6 +438,7 @@ impl Serialize for Cursor {
             query: text.clone(),
             next_epoch: place.next_epoch,
             size: place.size,
+            last_epoch: place.last_epoch,
         };
         let (queries, output) = (self.entries().map(stored).collect(), self.output.clone());
         let (feed, lowest_serial) = (self.feed.id, self.lowest_serial);

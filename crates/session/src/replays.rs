@@ -31,8 +31,12 @@ impl Replays {
     ) -> Result<QueryId, QueryError> {
         let timetable = Timetable::new(feed, &query)?;
         check_coverage(feed, &query)?;
-        let Start::At(first) = start else { return subscriber.subscribe(query, start, now) };
-        let Some(first) = timetable.first_from(first) else { return Ok(subscriber.skip_number()) };
+        let Some(first) = start.epoch() else { return subscriber.subscribe(query, start, now) };
+        let first = match start {
+            Start::Resume(..) => timetable.resume_at(first),
+            _ => timetable.first_from(first),
+        };
+        let Some(first) = first else { return Ok(subscriber.skip_number()) };
         let slides = query.interval.is_none();
         let id = subscriber.subscribe(query, start, now)?;
         self.behind.extend(slides.then_some((id, (timetable, first))));

@@ -4,8 +4,6 @@ use std::cell::RefCell;
 use std::collections::HashMap;
 use std::time::Duration;
 
-use jiff::Timestamp;
-use jiff::fmt::temporal::DateTimeParser;
 use tickproof_core::{Epoch, Feed, Query, QueryError, Timetable};
 
 /// How many changes of clocks are looked at, from the feed's genesis on: a century's.
@@ -29,23 +27,17 @@ pub(crate) fn beats(feed: &Feed, query: &Query, timetable: &Timetable) -> Beats 
         if known.len() > REMEMBERED {
             known.clear();
         }
-        known.entry(rhythm).or_insert_with(|| find_beats(feed, &anchor.zone, timetable)).clone()
+        known.entry(rhythm).or_insert_with(|| find_beats(timetable)).clone()
     })
 }
 
-fn find_beats(feed: &Feed, zone: &str, timetable: &Timetable) -> Beats {
-    let zone = DateTimeParser::new().parse_time_zone(zone).expect("its timetable has read it");
-    let genesis =
-        Timestamp::from_nanosecond(feed.genesis_ns.into()).expect("64 bits of nanoseconds end in 2554");
-    let changes = zone.following(genesis).take(CHANGES);
-    let epochs = changes
-        .filter_map(|change| Some(feed.epoch_ending(change.timestamp().as_nanosecond().try_into().ok()?)));
+fn find_beats(timetable: &Timetable) -> Beats {
     let beat = |epoch: Epoch| {
         let before = epoch.0.checked_sub(1).and_then(|before| timetable.last_by(Epoch(before)));
         let after = timetable.first_from(epoch)?;
         before.is_none_or(|before| after.0 - before.0 != timetable.step()).then_some((before, after))
     };
-    [Epoch(0)].into_iter().chain(epochs).filter_map(beat).collect()
+    [Epoch(0)].into_iter().chain(timetable.clock_changes().take(CHANGES)).filter_map(beat).collect()
 }
 
 /// Refuses a `SELECT *` whose windows cover all time except at a change of clocks, where it would lose trades unseen.
@@ -94,7 +86,7 @@ mod tests {
             let text = format!("SELECT count FROM trades WINDOW 1s EVERY {step} ALIGNED TO '{anchor}'");
             let query: Query = text.parse().unwrap();
             let timetable = Timetable::new(feed, &query).unwrap();
-            let walked = find_beats(feed, &query.anchor.as_ref().unwrap().zone, &timetable);
+            let walked = find_beats(&timetable);
             assert_eq!(beats(feed, &query, &timetable), walked, "{at}");
             // A second walk would follow this timetable.
             let late = Timetable::new(&Feed { genesis_ns: feed.genesis_ns + feed.epoch_ns, ..*feed }, &query);

@@ -16,6 +16,8 @@ use crate::show::{harmless, lines, timestamp};
 
 /// Small, since a few bytes of proof can yield many results, and those of one piece wait in memory.
 const PIECE_BYTES: u64 = 4096;
+const OTHER_RULES: &str = "\nwarning: this release's rules for that time zone give other times than these results have; \
+                           each is proven for the time that it states";
 
 /// Check a recording offline, and print its results
 ///
@@ -110,11 +112,14 @@ impl Printer {
     }
 }
 
-fn describe(Extent { query, results, epochs }: &Extent, feed: &Feed) -> String {
+fn describe(Extent { query, results, epochs, keeps_timetable }: &Extent, feed: &Feed) -> String {
     let text = harmless(&query.text);
     let Some((first, last)) = *epochs else { return format!("no result of: {text}") };
     let (start, end) = (timestamp(query.start_ns(feed.end_ns(first))), timestamp(feed.end_ns(last)));
-    format!("epochs {first} to {last}, {results} in all, with trades from {start} until {end}, of: {text}")
+    let note = if *keeps_timetable { "" } else { OTHER_RULES };
+    format!(
+        "epochs {first} to {last}, {results} in all, with trades from {start} until {end}, of: {text}{note}"
+    )
 }
 
 fn failure(path: &Path, error: RecordingError, place: u64, results: u64) -> anyhow::Error {
@@ -125,6 +130,7 @@ fn failure(path: &Path, error: RecordingError, place: u64, results: u64) -> anyh
                 "{name}: {reason}. If you have had this file since before then, pass --lowest-serial {serial}"
             )
         }
+        RecordingError::NotRecording => BadInput(format!("{name}: {reason}")).into(),
         RecordingError::Gap { .. } => anyhow!("{name}: {reason}"),
         _ => anyhow!("{name} fails at byte {place}, after {results} verified results: {reason}"),
     }

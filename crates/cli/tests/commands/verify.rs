@@ -37,8 +37,7 @@ fn it_states_each_range_and_fails_on_a_gap_or_a_retired_key() {
 }
 
 #[test]
-#[should_panic = "left: Some(1)\n right: Some(2)"]
-fn known_issue_a_file_that_is_no_recording_exits_with_1_unlike_other_wrong_input() {
+fn a_file_that_is_no_recording_is_wrong_input() {
     verify(&Network::start(1), &[b"symbol,price,qty\n"], &[]).refuses("it is no recording");
 }
 

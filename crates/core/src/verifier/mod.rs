@@ -32,6 +32,18 @@ pub enum Start {
     Newest,
     /// At this epoch, or at the next that `ALIGNED` allows.
     At(Epoch),
+    /// At a saved place, which is kept even if the rules of the query's zone have changed since.
+    Resume(Epoch),
+}
+
+impl Start {
+    /// The epoch that it names, if any.
+    pub fn epoch(&self) -> Option<Epoch> {
+        match self {
+            Self::At(epoch) | Self::Resume(epoch) => Some(*epoch),
+            Self::Now | Self::Newest => None,
+        }
+    }
 }
 
 /// One subscriber's queries, keys, nonces and waiting results.
@@ -74,6 +86,7 @@ impl Verifier {
         let step = Timetable::new(feed, &query)?.step();
         let series = match start {
             Start::At(first) => Some(Series::new(feed, &query, first)?),
+            Start::Resume(place) => Some(Series::resume(feed, &query, place)?),
             _ if query.interval.is_some() => Some(Series::new(feed, &query, Epoch(0))?),
             _ => None,
         };

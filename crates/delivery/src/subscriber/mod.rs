@@ -130,7 +130,7 @@ impl Subscriber {
     ) -> Result<QueryId, QueryError> {
         let (text_bytes, now) = (query.text.len(), nanos(now));
         let id = self.verifier.subscribe(query, start, now)?;
-        let mut tracked = Tracked::new(id, text_bytes, !matches!(start, Start::At(_)), now);
+        let mut tracked = Tracked::new(id, text_bytes, start.epoch().is_none(), now);
         self.verifier.progress(id).inspect(|progress| tracked.follow(progress));
         if self.queries.is_empty() {
             self.queries.reserve_exact(1);

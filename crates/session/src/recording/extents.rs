@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::hash::{BuildHasher, Hash, Hasher, RandomState};
 
+use tickproof_core::codec::Malformed;
 use tickproof_core::{Answer, Content, Epoch, Feed, Query, QueryError, Timetable};
 
 use super::RecordingError;
@@ -17,6 +18,9 @@ pub struct Extent {
     pub results: u64,
     /// The first and the last of them, if there is any.
     pub epochs: Option<(Epoch, Epoch)>,
+    /// False if they end at other instants than this release's zone rules give, as they do when those rules have changed
+    /// since. Each result is still proven for the window that ends at its own instant.
+    pub keeps_timetable: bool,
 }
 
 /// A query is known by its meaning, so that neither another number nor another spelling hides a gap.
@@ -47,9 +51,12 @@ impl Extents {
         }))
     }
 
-    /// Fails if the query has had another result for that epoch.
+    /// Fails if the query has had another result for that epoch, or can have none.
     pub fn add(&mut self, place: usize, answer: &Answer, feed: &Feed) -> Result<(), RecordingError> {
         let (results, hasher) = (&mut self.queries[place], &mut self.hasher.build_hasher());
+        if !results.timetable.fits_some_rules(answer.epoch()) {
+            return Err(Malformed("a result at a time that its query does not allow").into());
+        }
         match answer.content() {
             Content::Rows(rows) => {
                 // Another spelling may have the columns in another order.
@@ -103,10 +110,13 @@ impl Results {
         let Self { query, timetable, fingerprints } = self;
         let mut epochs = fingerprints.keys().copied();
         let mut pairs = epochs.clone().zip(epochs.clone().skip(1));
-        if let Some((after, before)) = pairs.find(|(after, before)| timetable.after(*after) < Some(*before)) {
+        if let Some((after, before)) = pairs.clone().find(|(after, before)| timetable.is_gap(*after, *before))
+        {
             return Err(RecordingError::Gap { query: query.text, after, before });
         }
         Ok(Extent {
+            keeps_timetable: epochs.clone().all(|epoch| timetable.has(epoch))
+                && pairs.all(|(after, before)| timetable.after(after) >= Some(before)),
             query,
             results: fingerprints.len() as u64,
             epochs: epochs.clone().next().zip(epochs.next_back()),

@@ -46,6 +46,39 @@ struct Replayed {
     undelivered: VecDeque<Answer>,
     /// Its place among the extents.
     place: usize,
+    zoned: Option<Zoned>,
+}
+
+/// For `ALIGNED TO`. The subscriber's zone rules may not be this release's, so only its next delivery says which window
+/// its updates are for. They wait for that.
+#[derive(Debug)]
+struct Zoned {
+    /// The query without that clause.
+    sliding: Query,
+    /// Each update's frame, with the keys and the anchor of its moment.
+    waiting: VecDeque<(Keyring, Anchor, Vec<u8>)>,
+}
+
+impl Replayed {
+    /// Checks the updates that wait, until they prove a result. Returns the lowest serial that they needed.
+    fn check_waiting(&mut self, feed: &Feed, delivered: Epoch) -> Result<Option<u32>, RecordingError> {
+        let Some(Zoned { sliding, waiting }) = &mut self.zoned else { return Ok(None) };
+        let due =
+            self.undelivered.front().map(Answer::epoch).or(self.series.subscription().map(|it| it.due()));
+        if due != Some(delivered) {
+            self.series = Series::new(feed, sliding, delivered)?;
+            self.undelivered.clear();
+        }
+        let mut serial = None;
+        while self.undelivered.is_empty()
+            && let Some((mut keyring, anchor, frame)) = waiting.pop_front()
+            && let Evidence::Update(update) = Evidence::decode(&frame)?
+        {
+            self.undelivered.extend(self.series.accept(&mut keyring, &anchor, &update)?.0);
+            serial.get_or_insert(keyring.lowest_serial());
+        }
+        Ok(serial)
+    }
 }
 
 impl Replay {
@@ -134,15 +167,18 @@ impl Replay {
         let query: Query = text.parse()?;
         let mut proven = query.clone();
         proven.has_old_shape = kind == OLD_QUERY;
+        let zoned = proven.anchor.take().map(|_| Zoned { sliding: proven.clone(), waiting: VecDeque::new() });
         let series = Series::new(self.keyring.feed(), &proven, first)?;
         let place = self.extents.place(&query, self.keyring.feed())?;
-        self.queries.insert(id, Replayed { series, undelivered: VecDeque::new(), place });
+        self.queries.insert(id, Replayed { series, undelivered: VecDeque::new(), place, zoned });
         Ok(Entry::Query(id, query))
     }
 
     fn read_delivery(&mut self, reader: &mut Reader<'_>) -> Result<Entry, RecordingError> {
         let (id, epoch) = (reader.varint32()?, Epoch::from_bytes(reader.rest())?);
         let query = self.queries.get_mut(&id).ok_or(Malformed("no such query"))?;
+        let serial = query.check_waiting(self.keyring.feed(), epoch)?;
+        self.retired = self.retired.or(serial.filter(|serial| *serial < self.lowest_serial));
         let answer = query.undelivered.pop_front().filter(|answer| answer.epoch() == epoch);
         let answer = answer.ok_or(Malformed("a result without proof"))?;
         self.extents.add(query.place, &answer, self.keyring.feed())?;
@@ -165,6 +201,10 @@ impl Replay {
             Evidence::Update(update) => {
                 let anchor = self.anchor.as_ref().ok_or(Malformed("an update before any head"))?;
                 let query = self.queries.get_mut(&update.id).ok_or(Malformed("no such query"))?;
+                if let Some(zoned) = &mut query.zoned {
+                    zoned.waiting.push_back((self.keyring.clone(), anchor.clone(), frame.into()));
+                    return Ok(());
+                }
                 query.undelivered.extend(query.series.accept(&mut self.keyring, anchor, &update)?.0);
                 if self.keyring.lowest_serial() < self.lowest_serial {
                     self.retired.get_or_insert(self.keyring.lowest_serial());

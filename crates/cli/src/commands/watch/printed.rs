@@ -163,7 +163,10 @@ impl Mark {
         let mut marked = place.cursor().clone();
         // A query that had not started has printed nothing since, and keeps any place that it was given.
         for (query, &next_epoch) in self.next_epochs.iter().enumerate().filter(|(_, epoch)| epoch.is_some()) {
-            marked.seek(query, Place { next_epoch, size: self.sizes.get(query).copied().flatten() });
+            marked.seek(
+                query,
+                Place { next_epoch, size: self.sizes.get(query).copied().flatten(), ..Place::default() },
+            );
         }
         let begun = Begun::read(&file).filter(|_| writer.has_signed_last(&self.path));
         let stamps = begun.as_ref().zip(self.results).and_then(|(begun, marked)| begun.after(marked));
