@@ -18,7 +18,7 @@ use crate::line::{self, Line};
 use crate::market::{Market, MarketSpec};
 use crate::swarm::{Crowd, Swarm, Visit, issue_certificate};
 use crate::threads::joined;
-use crate::workload::{Action, Target, Workload};
+use crate::workload::{Action, Target, Transport, Workload};
 
 /// How long relays may go without fetching another file of the history.
 const FILL_PATIENCE: Duration = Duration::from_secs(30);
@@ -41,9 +41,11 @@ pub struct Audience {
 impl Audience {
     /// One part of it, in a run that starts at `start_ns`.
     pub fn crowd(&self, start_ns: u64, part: u64, parts: u64) -> Crowd {
-        let (Self { subscribers, threads, datagrams, .. }, ramp_ns) = (*self, self.ramp.as_nanos() as u64);
+        let (Self { subscribers, threads, datagrams, browsers, .. }, ramp_ns) =
+            (*self, self.ramp.as_nanos() as u64);
         let ramp_ns = start_ns.saturating_sub(ramp_ns)..start_ns.saturating_sub(ramp_ns / 3);
-        Crowd { subscribers, part, parts, ramp_ns, threads, datagrams, certificate: None }
+        let transport = browsers.then_some(Transport::Browser).or((!datagrams).then_some(Transport::Stream));
+        Crowd { subscribers, part, parts, ramp_ns, threads, transport, certificate: None }
     }
 }
 
@@ -69,7 +71,10 @@ pub fn run(
     let lying = workload.fault.iter().filter(|fault| fault.action == Action::Lie);
     spec.liars.extend(lying.flat_map(|fault| &fault.relays).map(|relay| (*relay, None)));
     let keys = tempfile::tempdir()?;
-    let (certificate, flags) = audience.browsers.then(|| issue_certificate(keys.path())).transpose()?.unzip();
+    let (certificate, flags) = (audience.browsers || workload.has_browsers())
+        .then(|| issue_certificate(keys.path()))
+        .transpose()?
+        .unzip();
     spec.relay_args.extend(flags.into_iter().flatten());
     let cores = line.and_then(Line::cores);
     spec.relay_host = line.map_or(spec.relay_host, |_| line::SERVERS);

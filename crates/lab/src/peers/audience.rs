@@ -86,7 +86,7 @@ fn listen(orders: &Orders, clock: Clock, thread: usize) -> Result<Heard> {
         orders.script.seats.iter().enumerate().skip(thread).step_by(orders.threads as usize)
     {
         clock.sleep_until(orders.connect_ns + seat as u64 * CONNECT_EVERY_NS);
-        let (place, mut link) = (listeners.len(), Ear::open(orders, seat as u64)?);
+        let (place, mut link) = (listeners.len(), Ear::open(orders, (seat as u16).into())?);
         link.register(poll.registry(), Token(place))?;
         link.send(&dialect::greeting(orders.peer, seat as u32))?;
         listeners.push(Listener { seat, link, partial: Vec::new() });
@@ -161,11 +161,11 @@ impl Listener {
 }
 
 impl Ear {
-    fn open(orders: &Orders, seat: u64) -> io::Result<Self> {
+    fn open(orders: &Orders, place: u32) -> io::Result<Self> {
         if !orders.peer.uses_datagrams() {
-            return Dialled::open(orders.address, seat).map(Self::Stream);
+            return Dialled::open(orders.address, place).map(Self::Stream);
         }
-        let socket = bind_datagrams(orders.address, seat)?;
+        let socket = bind_datagrams(orders.address, place)?;
         socket.connect(orders.address).map(|()| Self::Datagrams(socket))
     }
 

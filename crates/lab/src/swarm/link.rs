@@ -21,12 +21,12 @@ pub struct Dialled {
 }
 
 impl Dialled {
-    /// Starts to connect. A failure may also show at the first read or write.
-    pub fn open(address: SocketAddr, seat: u64) -> io::Result<Self> {
+    /// Starts to connect, from the subscribers' address at `place`. A failure may also show at the first read or write.
+    pub fn open(address: SocketAddr, place: u32) -> io::Result<Self> {
         let socket = Socket::new(Domain::for_address(address), Type::STREAM.nonblocking(), None)?;
         socket.set_tcp_nodelay(true)?;
         socket.set_linger(Some(Duration::ZERO))?;
-        if let Some(source) = source(address, seat) {
+        if let Some(source) = source(address, place) {
             socket.bind(&source.into())?;
         }
         match socket.connect(&address.into()) {
@@ -36,8 +36,8 @@ impl Dialled {
     }
 
     /// Has it speak as a browser does. Call it before anything is sent.
-    pub(super) fn speak_as(&mut self, browser: Option<Browser>) {
-        self.browser = browser.map(Box::new);
+    pub(super) fn speak_as(&mut self, browser: Browser) {
+        self.browser = Some(Box::new(browser));
     }
 
     /// Has `registry` report this link under `token`.
@@ -83,17 +83,17 @@ impl Dialled {
 }
 
 /// One subscriber's socket for datagrams. It has its own, since a shared one would flatter the relay's cost on loopback.
-pub fn bind_datagrams(relay: SocketAddr, seat: u64) -> io::Result<UdpSocket> {
+pub fn bind_datagrams(relay: SocketAddr, place: u32) -> io::Result<UdpSocket> {
     let any = if relay.is_ipv4() { Ipv4Addr::UNSPECIFIED.into() } else { Ipv6Addr::UNSPECIFIED.into() };
-    UdpSocket::bind(source(relay, seat).unwrap_or(SocketAddr::new(any, 0)))
+    UdpSocket::bind(source(relay, place).unwrap_or(SocketAddr::new(any, 0)))
 }
 
 /// A seat's own address on loopback or a line. One address has 28,000 ports, and finding a free one slows down when half are taken.
-fn source(relay: SocketAddr, seat: u64) -> Option<SocketAddr> {
+fn source(relay: SocketAddr, place: u32) -> Option<SocketAddr> {
     let first = match relay.ip() {
         ip if ip == Ipv4Addr::LOCALHOST => Ipv4Addr::new(127, 1, 0, 0),
         ip if ip == crate::line::SERVERS => crate::line::SUBSCRIBERS,
         _ => return None,
     };
-    Some((Ipv4Addr::from_bits(first.to_bits() + u32::from(seat as u16)), 0).into())
+    Some((Ipv4Addr::from_bits(first.to_bits() + place), 0).into())
 }

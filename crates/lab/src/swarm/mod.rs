@@ -21,9 +21,9 @@ use tickproof_core::SignatureCache;
 use tickproof_delivery::Options;
 use tickproof_protocol::KnownRelays;
 
+use crate::bench::agenda::Agendas;
 use crate::bench::run::{Clock, Run};
-use crate::market::Market;
-use crate::workload::Template;
+use crate::workload::{Transport, Workload};
 pub(crate) use browser::issue_certificate;
 pub(crate) use link::{Dialled, bind_datagrams};
 pub use processes::{Swarm, serve_orders};
@@ -31,6 +31,9 @@ pub use record::{Arrival, Stint, Track, Visit};
 use seat::Seat;
 pub(crate) use worker::BREATH;
 use worker::Worker;
+
+/// What subscribers share, for the report.
+pub const SHARED: &str = "the subscribers of one process check a byte-identical signature once";
 
 /// Some or all of a run's subscribers.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -45,9 +48,9 @@ pub struct Crowd {
     pub ramp_ns: Range<u64>,
     /// Threads for live updates. As many again verify first windows.
     pub threads: u64,
-    /// Whether they use datagrams.
-    pub datagrams: bool,
-    /// If their connections are WebSocket inside TLS, the certificate that they trust.
+    /// The transport of all, in place of those that the workload gives.
+    pub transport: Option<Transport>,
+    /// The certificate that browsers trust.
     pub certificate: Option<Vec<u8>>,
 }
 
@@ -55,6 +58,10 @@ impl Crowd {
     /// The numbers of its subscribers.
     pub fn seats(&self) -> impl Iterator<Item = u64> + use<> {
         (self.part..self.subscribers).step_by(self.parts as usize)
+    }
+
+    fn transport_of(&self, workload: &Workload, seat: u64) -> Transport {
+        self.transport.unwrap_or_else(|| workload.transport_of(seat, self.subscribers))
     }
 
     fn split(&self, pieces: u64) -> impl Iterator<Item = Self> {
@@ -73,8 +80,7 @@ struct Scene {
     run: Run,
     crowd: Crowd,
     clock: Clock,
-    market: Market,
-    templates: Vec<Template>,
+    agendas: Agendas,
     /// Each relay's place in the feed file, and its address.
     relays: HashMap<Arc<str>, (usize, SocketAddr)>,
     tls: Option<Arc<rustls::ClientConfig>>,
@@ -82,18 +88,15 @@ struct Scene {
 
 /// Plays a crowd in this process until the run is over.
 fn play(run: Run, crowd: Crowd) -> Result<Vec<Visit>> {
-    let market = run.market()?;
-    let templates = run.workload.subscribers.iter().map(|group| Template::new(&group.interest(), &market));
     let resolve = |(place, relay): (usize, &String)| {
         let address = relay.to_socket_addrs().ok().and_then(|mut addresses| addresses.next());
         Ok((relay.as_str().into(), (place, address.with_context(|| format!("cannot resolve {relay}"))?)))
     };
     let scene = Arc::new(Scene {
-        templates: templates.collect::<Result<_>>()?,
+        agendas: Agendas::new(&run)?,
         relays: run.feed.relays.iter().enumerate().map(resolve).collect::<Result<_>>()?,
         tls: crowd.certificate.as_deref().map(browser::trusting).transpose()?,
         clock: Clock::start(),
-        market,
         run,
         crowd,
     });
@@ -104,7 +107,7 @@ fn play(run: Run, crowd: Crowd) -> Result<Vec<Visit>> {
         let options = Options::new(&scene.run.feed);
         let keyring = options.keyring.sharing(signatures.clone());
         let relays = KnownRelays::fixed(options.relays.relays().clone());
-        let options = Arc::new(Options { keyring, relays, datagrams: share.datagrams, ..options });
+        let options = Arc::new(Options { keyring, relays, ..options });
         let seats = share.seats().map(|number| Seat::new(&scene, options.clone(), number));
         for worker in Worker::pair(seats.collect())? {
             let (scene, outcomes) = (scene.clone(), outcomes_in.clone());

@@ -12,6 +12,7 @@ use super::{Crowd, Visit, play};
 use crate::bench::meter::{Metered, Role};
 use crate::bench::run::Run;
 use crate::cluster::lifeline;
+use crate::workload::Transport;
 
 /// Files that a subscriber may hold at once, on average: a datagram socket and two connections.
 const FILES_PER_SEAT: u64 = 3;
@@ -27,9 +28,17 @@ pub struct Swarm {
 impl Swarm {
     /// Starts `program bench seats ORDERS` for each share of the crowd. Their files go in `scratch`.
     pub fn start(program: &Path, scratch: &Path, run: &Run, crowd: &Crowd) -> Result<Self> {
+        let is_browser = |seat| crowd.transport_of(&run.workload, seat) == Transport::Browser;
+        ensure!(
+            crowd.certificate.is_some() || !crowd.seats().any(is_browser),
+            "browsers need the relays' certificate, which only a run on one machine has; use --no-datagrams"
+        );
         let dir = tempfile::tempdir_in(scratch)?;
-        let seats = seats_per_process(if crowd.datagrams { FILES_PER_SEAT } else { FILES_PER_SEARCH });
-        let processes = (crowd.seats().count() as u64).div_ceil(seats).max(1);
+        let files = |seat| match crowd.transport_of(&run.workload, seat) {
+            Transport::Datagram => FILES_PER_SEAT,
+            Transport::Stream | Transport::Browser => FILES_PER_SEARCH,
+        };
+        let processes = crowd.seats().map(files).sum::<u64>().div_ceil(files_per_process()).max(1);
         let start = |share: Crowd| {
             let orders = dir.path().join(format!("{}.json", share.part));
             fs::write(&orders, serde_json::to_vec(&(run, &share))?)?;
@@ -71,7 +80,7 @@ fn visits_path(orders: &Path) -> PathBuf {
 }
 
 /// The limit on open files is taken as it is.
-fn seats_per_process(files_per_seat: u64) -> u64 {
+fn files_per_process() -> u64 {
     let files = rustix::process::getrlimit(rustix::process::Resource::Nofile).current.unwrap_or(1 << 20);
-    (files.saturating_sub(100) / files_per_seat).max(1)
+    files.saturating_sub(100).max(FILES_PER_SEARCH)
 }

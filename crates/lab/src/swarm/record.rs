@@ -4,6 +4,7 @@ use serde::{Deserialize, Serialize};
 use tickproof_core::{Answer, Column, Content, Row, Value};
 
 use crate::oracle::Seen;
+use crate::workload::Transport;
 
 /// One subscriber, from joining to leaving. Times are nanoseconds since 1970.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -12,6 +13,8 @@ pub struct Visit {
     pub seat: u64,
     /// Which `[[subscribers]]` it belongs to.
     pub group: usize,
+    /// How it reached relays.
+    pub transport: Transport,
     /// When it subscribed.
     pub joined_ns: u64,
     /// It was owed every result whose window ended before this.
@@ -46,6 +49,10 @@ pub struct Track {
     pub query: String,
     /// Epochs between results.
     pub step: u64,
+    /// When it was subscribed.
+    pub asked_ns: u64,
+    /// It was owed every result whose window ended before this.
+    pub until_ns: u64,
     /// What each result said.
     pub seen: Vec<Seen>,
     /// How each result came.
@@ -57,6 +64,8 @@ pub struct Track {
 pub struct Arrival {
     /// From the end of its window until it was verified.
     pub wait_us: u32,
+    /// The most of that wait that can have passed while the swarm's thread was busy with other subscribers.
+    pub queued_us: u32,
     /// Bytes read, heads and time proofs included.
     pub bytes: u32,
     /// See [`bare_bytes`].

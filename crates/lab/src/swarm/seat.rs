@@ -8,17 +8,18 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use mio::net::UdpSocket;
 use mio::{Interest, Registry, Token};
-use tickproof_core::proof::plan::Plan;
-use tickproof_core::{Epoch, Query};
-use tickproof_delivery::{Action, Event, LinkId, Options, Start, Subscriber};
+use tickproof_core::{Epoch, QueryId};
+use tickproof_delivery::{Action, Event, LinkId, Options, Subscriber};
 
 use super::Scene;
 use super::browser::Browser;
 use super::link::{DATAGRAM, Dialled, bind_datagrams};
 use super::record::{Arrival, Stint, Track, Visit};
+use crate::bench::agenda::{Agenda, Ask, Booking};
 use crate::bench::run::{Clock, SECOND};
 use crate::market::Random;
 use crate::oracle::Seen;
+use crate::workload::Transport;
 
 /// How long after the run a subscriber waits for the results that it is owed.
 const PATIENCE_NS: u64 = 15 * SECOND;
@@ -35,6 +36,8 @@ pub struct Turn<'a> {
     pub registry: &'a Registry,
     pub token: Token,
     pub buffer: &'a mut [u8],
+    /// What is read in this turn came no earlier.
+    pub waiting_since_ns: u64,
 }
 
 /// Which of a seat's sockets may have something to read.
@@ -50,11 +53,9 @@ impl Ready {
 
 pub struct Seat {
     number: u64,
-    group: usize,
+    /// Its `join_ns` is when the next subscriber joins.
+    booking: Booking,
     options: Arc<Options>,
-    random: Random,
-    /// When the next subscriber joins.
-    join_ns: u64,
     guest: Option<Box<Guest>>,
 }
 
@@ -64,7 +65,11 @@ struct Guest {
     datagrams: Option<UdpSocket>,
     relay: Option<Arc<str>>,
     visit: Visit,
-    /// Queries that have had no result yet.
+    /// The queries that are still to come, the next one last.
+    asks: Vec<Ask>,
+    /// The tracks that end before the visit does, until they have.
+    passing: Vec<usize>,
+    /// The queries that it joined with and that have had no result yet.
     unanswered: usize,
     /// Spent since the last result.
     bytes: u64,
@@ -77,17 +82,13 @@ struct Guest {
 
 impl Seat {
     pub fn new(scene: &Scene, options: Arc<Options>, number: u64) -> Self {
-        let (run, crowd) = (&scene.run, &scene.crowd);
-        let group = run.workload.group_of(number, crowd.subscribers);
-        let mut random = Random::keyed(run.workload.seed.rotate_left(32) ^ 0x5ea7, number);
-        let join_ns = match run.workload.subscribers[group].join {
-            Some(span) => run.start_ns + span.draw_ns(&mut random),
-            None => random.between(crowd.ramp_ns.start, crowd.ramp_ns.end),
-        };
-        Self { number, group, options, random, join_ns, guest: None }
+        let Scene { run, crowd, agendas, .. } = scene;
+        let mut booking = agendas.seat(number, crowd.subscribers, &crowd.ramp_ns);
+        booking.transport = crowd.transport_of(&run.workload, number);
+        Self { number, booking, options, guest: None }
     }
 
-    /// Whether every query has had its first result, so that only small updates are to come.
+    /// Whether every query that it joined with has had its first result, so that only small updates are to come.
     pub fn is_live(&self) -> bool {
         self.guest.as_ref().is_some_and(|guest| guest.unanswered == 0)
     }
@@ -95,14 +96,16 @@ impl Seat {
     /// When it next needs a turn if nothing arrives, or `None` once its part in the run is over.
     pub fn deadline_ns(&self, scene: &Scene, now_ns: u64) -> Option<u64> {
         let Some(guest) = &self.guest else {
-            return Some(self.join_ns).filter(|join_ns| *join_ns < scene.run.span().end);
+            return Some(self.booking.join_ns).filter(|join_ns| *join_ns < scene.run.span().end);
         };
         if guest.nap_ns.contains(&now_ns) {
             return Some(guest.nap_ns.end);
         }
-        let until_ns = guest.visit.until_ns;
-        let leave_ns = if now_ns < until_ns { until_ns } else { scene.run.span().end + PATIENCE_NS };
-        Some(guest.subscriber.poll_timeout().map_or(leave_ns, |at| leave_ns.min(at.as_nanos() as u64)))
+        let ends_ns = guest.passing.iter().map(|track| guest.visit.tracks[*track].until_ns);
+        let ends_ns = ends_ns.chain([guest.visit.until_ns]).filter(|until_ns| now_ns < *until_ns);
+        let changes_ns = ends_ns.chain(guest.asks.last().map(|ask| ask.since_ns));
+        let change_ns = changes_ns.min().unwrap_or(scene.run.span().end + PATIENCE_NS);
+        Some(guest.subscriber.poll_timeout().map_or(change_ns, |at| change_ns.min(at.as_nanos() as u64)))
     }
 
     /// Has `registry` report its connections under `token`, and its datagrams with [`DATAGRAM`] added.
@@ -122,7 +125,7 @@ impl Seat {
     /// Joins, reads a buffer from each socket that is `ready`, and leaves, as each is due. Says whether more may be waiting.
     pub fn take_turn(&mut self, turn: &mut Turn<'_>, ready: Ready, visits: &mut Vec<Visit>) -> Result<bool> {
         let (scene, now_ns) = (turn.scene, turn.scene.clock.now_ns());
-        if self.guest.is_none() && now_ns >= self.join_ns {
+        if self.guest.is_none() && now_ns >= self.booking.join_ns {
             self.guest = Some(Box::new(self.admit(scene, now_ns)?));
         }
         let Some(guest) = self.guest.as_mut().filter(|guest| !guest.nap_ns.contains(&now_ns)) else {
@@ -130,8 +133,9 @@ impl Seat {
         };
         let woke = now_ns >= guest.nap_ns.end;
         if woke {
-            guest.nap_ns = next_nap(&mut self.random, now_ns, guest.visit.until_ns);
+            guest.nap_ns = next_nap(&mut self.booking.random, now_ns, guest.visit.until_ns);
         }
+        guest.ask(now_ns)?;
         let timed_out = guest.subscriber.poll_timeout().is_some_and(|at| at.as_nanos() as u64 <= now_ns);
         // What has arrived is read before a timeout can blame the relay for the swarm's own delay.
         let more = guest.read(turn, if woke || timed_out { Ready::ALL } else { ready })?;
@@ -139,43 +143,45 @@ impl Seat {
             guest.subscriber.handle_timeout(Duration::from_nanos(scene.clock.now_ns()));
         }
         guest.drain(turn)?;
+        if guest.drop_passing(scene, now_ns) {
+            guest.drain(turn)?;
+        }
         guest.is_prompted = false;
         if guest.may_leave(scene, now_ns) {
-            self.join_ns = if guest.visit.until_ns < scene.run.span().end { now_ns } else { u64::MAX };
+            self.booking.join_ns =
+                if guest.visit.until_ns < scene.run.span().end { now_ns } else { u64::MAX };
             visits.extend(self.guest.take().map(|guest| guest.visit));
         }
         Ok(more)
     }
 
     fn admit(&mut self, scene: &Scene, now_ns: u64) -> Result<Guest> {
-        let (run, random) = (&scene.run, &mut self.random);
-        let group = &run.workload.subscribers[self.group];
-        let mut subscriber = Subscriber::new(Options::clone(&self.options), rand::random());
-        let mut tracks = Vec::new();
-        for _ in 0..group.per_connection {
-            let text = scene.templates[self.group].draw(&scene.market, run.market_ms(now_ns), random);
-            let query: Query = text.parse()?;
-            tracks.push(Track {
-                query: text,
-                step: Plan::new(&run.feed.feed, &query)?.step,
-                ..Track::default()
-            });
-            subscriber.subscribe(Arc::new(query), Start::Now, Duration::from_nanos(now_ns))?;
-        }
-        let leaves_ns = group.stay.map_or(u64::MAX, |stay| now_ns.max(run.start_ns) + stay.draw_ns(random));
-        let until_ns = leaves_ns.min(run.span().end);
-        let (seat, unanswered) = (self.number, tracks.len());
+        let Booking { group, transport, .. } = self.booking;
+        let slow_reader = scene.run.workload.subscribers[group].slow_reader;
+        let Agenda { until_ns, mut asks } = scene.agendas.visit(&mut self.booking, now_ns)?;
+        asks.reverse();
+        let options =
+            Options { datagrams: transport == Transport::Datagram, ..Options::clone(&self.options) };
         Ok(Guest {
-            subscriber,
+            subscriber: Subscriber::new(options, rand::random()),
             links: Vec::new(),
             datagrams: None,
             relay: None,
-            visit: Visit { seat, group: self.group, joined_ns: now_ns, until_ns, tracks, ..Visit::default() },
-            unanswered,
+            visit: Visit {
+                seat: self.number,
+                group,
+                transport,
+                joined_ns: now_ns,
+                until_ns,
+                ..Visit::default()
+            },
+            asks,
+            passing: Vec::new(),
+            unanswered: 0,
             bytes: 0,
             verify_ns: 0,
             is_prompted: false,
-            nap_ns: next_nap(random, now_ns, if group.slow_reader { until_ns } else { 0 }),
+            nap_ns: next_nap(&mut self.booking.random, now_ns, if slow_reader { until_ns } else { 0 }),
         })
     }
 }
@@ -192,6 +198,35 @@ fn next_nap(random: &mut Random, now_ns: u64, until_ns: u64) -> std::ops::Range<
 }
 
 impl Guest {
+    /// Subscribes the queries whose time has come.
+    fn ask(&mut self, now_ns: u64) -> Result<()> {
+        while let Some(ask) = self.asks.pop_if(|ask| ask.since_ns <= now_ns) {
+            let Ask { text, query, step, start, until_ns, .. } = ask;
+            self.subscriber.subscribe(Arc::new(query), start, Duration::from_nanos(now_ns))?;
+            self.passing.extend((until_ns < self.visit.until_ns).then_some(self.visit.tracks.len()));
+            self.unanswered += usize::from(now_ns == self.visit.joined_ns);
+            self.visit.tracks.push(Track {
+                query: text,
+                step,
+                asked_ns: now_ns,
+                until_ns,
+                ..Track::default()
+            });
+        }
+        Ok(())
+    }
+
+    /// Ends the queries whose time is up, once they have all that they are owed. Says whether there were any.
+    fn drop_passing(&mut self, scene: &Scene, now_ns: u64) -> bool {
+        let Self { passing, visit, subscriber, unanswered, .. } = self;
+        let count = passing.len();
+        for track in passing.extract_if(.., |track| is_paid(visit, &visit.tracks[*track], scene, now_ns)) {
+            subscriber.unsubscribe(QueryId(track as u32), Duration::from_nanos(scene.clock.now_ns()));
+            *unanswered -= usize::from(awaits_first(visit.joined_ns, &visit.tracks[track]));
+        }
+        passing.len() < count
+    }
+
     fn read(&mut self, turn: &mut Turn<'_>, ready: Ready) -> Result<bool> {
         let (clock, mut more) = (turn.scene.clock, false);
         for place in (0..self.links.len()).rev().filter(|_| ready.streams) {
@@ -232,7 +267,7 @@ impl Guest {
         loop {
             let now_ns = turn.scene.clock.now_ns();
             while let Some(event) = self.subscriber.poll_event(Duration::from_nanos(now_ns)) {
-                self.record(event, now_ns);
+                self.record(event, turn, now_ns);
             }
             let is_new = |relay: &&Arc<str>| self.relay.as_ref().is_none_or(|old| !Arc::ptr_eq(old, relay));
             if let Some(relay) = self.subscriber.relay().filter(is_new) {
@@ -270,8 +305,8 @@ impl Guest {
     /// A datagram that the kernel does not take is one that was lost.
     fn send(&mut self, to: SocketAddr, bytes: &[u8], turn: &Turn<'_>) -> Result<()> {
         if self.datagrams.is_none() {
-            let socket =
-                bind_datagrams(to, self.visit.seat).context("a swarm process ran out of files or ports")?;
+            let socket = bind_datagrams(to, turn.scene.run.workload.address_of(self.visit.seat))
+                .context("a swarm process ran out of files or ports")?;
             watch_datagrams(self.datagrams.insert(socket), turn.registry, turn.token)?;
         }
         self.datagrams.iter().for_each(|socket| drop(socket.send_to(bytes, to)));
@@ -285,8 +320,12 @@ impl Guest {
     fn connect(&mut self, id: LinkId, relay: &str, turn: &Turn<'_>) -> io::Result<()> {
         let (_, address) =
             turn.scene.relays.get(relay).ok_or_else(|| io::Error::other("not in the feed file"))?;
-        let mut link = Dialled::open(*address, self.visit.seat)?;
-        link.speak_as(turn.scene.tls.clone().map(Browser::new).transpose()?);
+        let mut link = Dialled::open(*address, turn.scene.run.workload.address_of(self.visit.seat))?;
+        if self.visit.transport == Transport::Browser {
+            link.speak_as(Browser::new(
+                turn.scene.tls.clone().expect("a crowd with browsers has a certificate"),
+            )?);
+        }
         link.register(turn.registry, turn.token)?;
         self.links.push((id, link));
         Ok(())
@@ -301,15 +340,16 @@ impl Guest {
         Ok(())
     }
 
-    fn record(&mut self, event: Event, now_ns: u64) {
+    fn record(&mut self, event: Event, turn: &Turn<'_>, now_ns: u64) {
         let complaint = match event {
             Event::Result { query, answer, fresh, .. } => {
                 let narrow = |value: u64| u32::try_from(value).unwrap_or(u32::MAX);
                 let track = &mut self.visit.tracks[query.0 as usize];
-                self.unanswered -= usize::from(track.seen.is_empty());
+                self.unanswered -= usize::from(awaits_first(self.visit.joined_ns, track));
                 track.seen.push(Seen::of(&answer));
                 track.arrivals.push(Arrival {
                     wait_us: narrow(now_ns.saturating_sub(answer.end_ns()) / 1000),
+                    queued_us: narrow((now_ns - turn.waiting_since_ns) / 1000),
                     bytes: narrow(std::mem::take(&mut self.bytes)),
                     bare_bytes: narrow(super::record::bare_bytes(&answer)),
                     verify_ns: narrow(std::mem::take(&mut self.verify_ns)),
@@ -326,8 +366,8 @@ impl Guest {
                 format!("rejected: {rejection}")
             }
             Event::Started { .. } | Event::CaughtUp { .. } | Event::NeverTraded { .. } => return,
-            Event::Rewritten { .. } => "was rewritten".into(),
             Event::Stale { .. } => "turned stale".into(),
+            Event::Rewritten { .. } => "was rewritten".into(),
             Event::Ended { reason, .. } => format!("ended: {reason}"),
             Event::Unreachable { reason, .. } => format!("unreachable: {reason}"),
             Event::Switched { reason, .. } => format!("switched: {reason}"),
@@ -339,15 +379,25 @@ impl Guest {
     }
 
     /// It leaves once its time is up and it has all that it is owed, or has run out of patience.
-    ///
-    /// One that was refused and never served is owed nothing. It would only take a seat that the end has freed.
     fn may_leave(&self, scene: &Scene, now_ns: u64) -> bool {
-        let (feed, until_ns) = (&scene.run.feed.feed, self.visit.until_ns);
-        let paid = |track: &Track| match track.seen.last() {
-            Some(last) => feed.end_ns(Epoch(last.epoch.0 + track.step)) >= until_ns,
-            None => !self.visit.refusals_ns.is_empty() && now_ns >= self.visit.joined_ns + LEAST_STAY_NS,
-        };
-        now_ns >= until_ns
+        let paid = |track| is_paid(&self.visit, track, scene, now_ns);
+        now_ns >= self.visit.until_ns
             && (now_ns >= scene.run.span().end + PATIENCE_NS || self.visit.tracks.iter().all(paid))
     }
+}
+
+/// Whether a query that its subscriber joined with has had no result.
+fn awaits_first(joined_ns: u64, track: &Track) -> bool {
+    track.seen.is_empty() && track.asked_ns == joined_ns
+}
+
+/// Whether a query's time is up, and it has all that it is owed.
+///
+/// One that was refused and never served is owed nothing. It would only take a seat that the end has freed.
+fn is_paid(visit: &Visit, track: &Track, scene: &Scene, now_ns: u64) -> bool {
+    now_ns >= track.until_ns
+        && match track.seen.last() {
+            Some(last) => scene.run.feed.feed.end_ns(Epoch(last.epoch.0 + track.step)) >= track.until_ns,
+            None => !visit.refusals_ns.is_empty() && now_ns >= track.asked_ns + LEAST_STAY_NS,
+        }
 }

@@ -40,6 +40,8 @@ pub struct Worker {
     /// Seats of the pair that are not finished.
     unfinished: Arc<AtomicUsize>,
     visits: Vec<Visit>,
+    /// What is read in this round came no earlier.
+    waiting_since_ns: u64,
 }
 
 struct Place {
@@ -72,6 +74,7 @@ impl Worker {
             partner,
             unfinished: unfinished.clone(),
             visits: Vec::new(),
+            waiting_since_ns: 0,
         };
         Ok([worker(false, joining, joining_inbox, to_live), worker(true, live, live_inbox, to_joining)])
     }
@@ -79,6 +82,7 @@ impl Worker {
     /// Runs until the pair's last subscriber has left.
     pub fn run(mut self, scene: &Scene) -> Result<Vec<Visit>> {
         let (mut events, mut buffer) = (Events::with_capacity(1024), vec![0; TURN_BYTES]);
+        let mut polled_ns = scene.clock.now_ns();
         while self.unfinished.load(Ordering::Relaxed) > 0 {
             while let Ok(mut seat) = self.inbox.try_recv() {
                 let entry = self.places.vacant_entry();
@@ -95,9 +99,15 @@ impl Worker {
             }
             let next_timer = self.timers.peek().map_or(IDLE, |Reverse((at_ns, _))| scene.clock.until(*at_ns));
             let timeout = if self.readable.is_empty() { next_timer.min(IDLE) } else { Duration::ZERO };
+            let (is_behind, busy_ns) =
+                (events.iter().count() == events.capacity(), scene.clock.now_ns() - polled_ns);
             match self.poll.poll(&mut events, Some(timeout)) {
                 Err(error) if error.kind() == std::io::ErrorKind::Interrupted => continue,
                 outcome => outcome?,
+            }
+            polled_ns = scene.clock.now_ns();
+            if !is_behind {
+                self.waiting_since_ns = polled_ns - busy_ns;
             }
             for event in &events {
                 let datagrams = event.token().0 & DATAGRAM != 0;
@@ -149,7 +159,8 @@ impl Worker {
     fn turn(&mut self, scene: &Scene, key: usize, buffer: &mut [u8]) -> Result<()> {
         let Some(place) = self.places.get_mut(key) else { return Ok(()) };
         let registry = self.poll.registry();
-        let turn = &mut Turn { scene, registry, token: Token(key), buffer };
+        let turn =
+            &mut Turn { scene, registry, token: Token(key), buffer, waiting_since_ns: self.waiting_since_ns };
         let started_ns = scene.clock.now_ns();
         let (ready, hung_up) = (std::mem::take(&mut place.ready), std::mem::take(&mut place.hung_up));
         let more = place.seat.take_turn(turn, ready, &mut self.visits)?;

@@ -48,7 +48,7 @@ fn report(hits: &[Hit], plant: impl FnOnce(&mut Visit)) -> Report {
     let mut visits = [Visit {
         joined_ns: 9 * SECOND,
         until_ns: 20 * SECOND,
-        tracks: vec![Track { query: QUERY.into(), step: 1, seen, arrivals }],
+        tracks: vec![Track { query: QUERY.into(), step: 1, seen, arrivals, ..Track::default() }],
         stints: vec![Stint { relay: 0, since_ns: 9 * SECOND }],
         ..Visit::default()
     }];
@@ -59,7 +59,7 @@ fn report(hits: &[Hit], plant: impl FnOnce(&mut Visit)) -> Report {
         parts: 1,
         ramp_ns: 0..0,
         threads: 1,
-        datagrams: false,
+        transport: None,
         certificate: None,
     };
     let judge = Judge { run: &run, hits, clock_error_ns: 0 };
