@@ -10,7 +10,7 @@ use crate::support::*;
 fn results_at_a_time_of_day_stay_on_time_when_the_clocks_change() {
     // The genesis is at 12:01:10.3, and this zone goes forward by 7 s at 12:01:30.
     let zone = "AAA0BBB-0:00:07,J5/12:01:30,J100";
-    for (step_s, ends_s) in [(10, &[20, 33, 43, 53][..]), (20, &[20, 33, 53])] {
+    for (step_s, ends_s) in [(10, &[20, 30, 33, 43, 53][..]), (20, &[20, 33, 53])] {
         let mut world = started(DATAGRAMS, 2);
         world.run(3000);
         let (user, now) = (world.join(NO_QUERY), world.now());
