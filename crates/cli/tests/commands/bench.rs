@@ -33,7 +33,9 @@ target = "relay"
 #[track_caller]
 fn checked_report(output: &str) -> serde_json::Value {
     let report: serde_json::Value = serde_json::from_str(output.lines().last().unwrap()).unwrap();
-    for broken in ["wrong", "skipped", "repeated", "unmarked_stale", "lost", "signed_twice", "late_signed"] {
+    for broken in
+        ["wrong", "skipped", "owed", "repeated", "unmarked_stale", "lost", "signed_twice", "late_signed"]
+    {
         assert_eq!(report[broken], 0, "{broken}");
     }
     assert!(report["results"].as_u64() > Some(0) && report["checked"] == report["results"], "{report}");
@@ -184,8 +186,8 @@ fn parts_that_ran_apart_merge_into_one_report_with_a_fault_from_outside() {
     bench("merge load swarm-1 swarm-1").refuses("repeats part 1");
 }
 
-/// Runs the workload with a cut of 1 s in place of its fault. `None` if this user may not make network namespaces.
-fn cut_off(flags: &[&str]) -> Option<serde_json::Value> {
+/// The report on 40 subscribers. `None` if this user may not make network namespaces.
+fn on_a_line(workload: &str, flags: &[&str]) -> Option<serde_json::Value> {
     let trial = "--map-root-user --net --mount sh -c"
         .split(' ')
         .chain(["ip tuntap add t mode tun && mount -t sysfs sysfs /sys"]);
@@ -194,11 +196,21 @@ fn cut_off(flags: &[&str]) -> Option<serde_json::Value> {
         return None;
     }
     let dir = tempfile::tempdir().unwrap();
-    let workload =
-        WORKLOAD.replace("\"kill\"", "\"cut\"").replace("\"relay\"", "\"subscribers\"\nlasts = \"1s\"");
     std::fs::write(dir.path().join("small.toml"), workload).unwrap();
     let args = [&["bench", "small.toml", "--subscribers", "40", "--json"], flags].concat();
-    let report = checked_report(&tickproof(dir.path(), &args).succeeds().stdout());
+    Some(checked_report(&tickproof(dir.path(), &args).succeeds().stdout()))
+}
+
+/// The workload with a cut of 1 s in place of its fault.
+fn with_a_cut() -> String {
+    WORKLOAD.replace("\"kill\"", "\"cut\"").replace("\"relay\"", "\"subscribers\"\nlasts = \"1s\"")
+}
+
+fn cut_off(flags: &[&str]) -> Option<serde_json::Value> {
+    let report = on_a_line(&with_a_cut(), flags)?;
+    for direction in ["packets_to_relays", "packets_to_subscribers"] {
+        assert!(report[direction]["mean"].as_f64() > Some(1.0), "{report}");
+    }
     let fault = &report["faults"][0];
     assert!(
         fault["failover_wait_ms"]["max"].as_f64() > Some(500.0) && fault.get("recovery_ms").is_some(),
@@ -227,4 +239,64 @@ fn subscribers_can_be_browsers() {
     let args =
         ["bench", "calm.toml", "--subscribers", "10", "--browsers", "--relay-arg=--no-datagrams", "--json"];
     checked_report(&tickproof(dir.path(), &args).succeeds().stdout());
+}
+
+#[test]
+fn a_cut_of_a_share_displaces_only_that_share_on_a_wire_and_on_a_far_line() {
+    if std::process::Command::new("nft").arg("--version").output().is_err() {
+        return crate::support::skip("it needs nft");
+    }
+    for line in ["--wire", "--round-trip=10ms"] {
+        let Some(report) = on_a_line(&(with_a_cut() + "share = 0.25"), &[line]) else { return };
+        let fault = &report["faults"][0];
+        assert!((9..=11).contains(&fault["displaced"].as_u64().unwrap()), "{report}");
+        assert!(fault["failover_wait_ms"]["max"].as_f64() > Some(500.0), "{report}");
+        assert!(fault["others_on_time"].is_number() && report["on_time"].as_f64() < Some(0.99), "{report}");
+    }
+}
+
+#[test]
+fn groups_with_their_own_paths_transports_and_changing_queries_lose_a_region() {
+    let workload = r#"
+        history = "10s"
+        duration = "6s"
+        market = { rate = 2000, symbols = 30 }
+        age = "1h"
+        regions = 3
+        arrival = [{ share = 0.25, join = ["0s", "1s"] }]
+        fault = [{ at = "3s", do = "kill", target = "region" }]
+
+        [[subscribers]]
+        share = 0.5
+        query = "SELECT vwap FROM trades WHERE symbol = {symbol} WINDOW 8s"
+        transport = { browser = 0.5, stream = 0.5 }
+        also = [{ query = "SELECT * FROM trades WHERE symbol = {symbol} WINDOW 2s", lasts = ["1s", "2s"] }]
+
+        [[subscribers]]
+        share = 0.5
+        query = "SELECT high, low FROM trades WHERE symbol = {symbol} WINDOW 5s"
+        round_trip = "200ms"
+    "#;
+    let Some(report) = on_a_line(workload, &[]) else { return };
+    assert!(report["relays"] == 3 && report["transports"].as_object().unwrap().len() == 3, "{report}");
+    assert!(report["groups"][1]["first_result_ms"]["p50"].as_f64() >= Some(200.0), "{report}");
+    assert!(report["added_query_ms"]["max"].is_number(), "{report}");
+    assert!((1..40).contains(&report["faults"][0]["displaced"].as_u64().unwrap()), "{report}");
+}
+
+#[test]
+fn nodes_of_a_named_build_are_restarted_in_turn() {
+    use std::os::unix::fs::PermissionsExt;
+    let dir = tempfile::tempdir().unwrap();
+    let (build, calls) = (dir.path().join("build"), dir.path().join("calls"));
+    let script =
+        format!("#!/bin/sh\necho $1 >> {calls:?}\nexec {:?} \"$@\"", env!("CARGO_BIN_EXE_tickproof"));
+    std::fs::write(&build, script).unwrap();
+    std::fs::set_permissions(build, PermissionsExt::from_mode(0o755)).unwrap();
+    let restarts = "lasts = '2s'\n[[fault]]\nat = '1s'\ndo = 'stop'\ntarget = 'member'\nlasts = '1s'";
+    std::fs::write(dir.path().join("small.toml"), WORKLOAD.replace("kill", "stop") + restarts).unwrap();
+    let args = "bench small.toml --subscribers 40 --history 1s --nodes build --json";
+    checked_report(&tickproof(dir.path(), &Vec::from_iter(args.split(' '))).succeeds().stdout());
+    let calls = std::fs::read_to_string(calls).unwrap();
+    assert_eq!(["init", "exchange", "relay", "bench"].map(|name| calls.matches(name).count()), [1, 4, 3, 1]);
 }

@@ -9,7 +9,7 @@ use tickproof_delivery::Start;
 
 use super::run::Run;
 use crate::market::{Market, Random};
-use crate::workload::{Group, Interest, Template, Transport};
+use crate::workload::{Group, Interest, Span, Template, Transport};
 
 /// The source of a run's agendas.
 pub struct Agendas {
@@ -75,13 +75,10 @@ impl Agendas {
         let workload = &self.run.workload;
         let group = workload.group_of(number, total);
         let mut random = Random::keyed(workload.seed.rotate_left(32) ^ 0x5ea7, number);
-        let (join_ns, age) = match workload.join_of(number, total) {
-            Some(span) => (self.run.start_ns + span.draw_ns(&mut random), None),
-            None => {
-                (random.between(ramp_ns.start, ramp_ns.end), workload.subscribers[group].age.or(workload.age))
-            }
+        let (join_ns, age_ns) = match workload.join_of(number, total) {
+            Some(span) => (self.run.start_ns + span.draw_ns(&mut random), 0),
+            None => (random.between(ramp_ns.start, ramp_ns.end), workload.age_of(group).as_nanos() as u64),
         };
-        let age_ns = age.unwrap_or_default().as_nanos() as u64;
         Booking { group, transport: workload.transport_of(number, total), join_ns, random, age_ns }
     }
 
@@ -109,10 +106,12 @@ impl Agendas {
                 continue;
             };
             let gap_ns = |random: &mut Random| interest.gap.map_or(0, |gap| gap.draw_ns(random));
-            let mut next_ns = if let Some(gap) = interest.gap.filter(|gap| {
-                let [asked, idle] = [lasts, *gap].map(|span| (span.0 + span.1).as_secs_f64());
-                stayed_ns > lasts.0.as_nanos() as u64 && random.fraction() * (asked + idle) < idle
-            }) {
+            // An aged subscriber is in a gap as often as gaps fill its time.
+            let is_in = |gap: &Span| {
+                let [asked_s, idle_s] = [lasts, *gap].map(|span| (span.0 + span.1).as_secs_f64());
+                stayed_ns > lasts.0.as_nanos() as u64 && random.fraction() * (asked_s + idle_s) < idle_s
+            };
+            let mut next_ns = if let Some(gap) = interest.gap.filter(is_in) {
                 from_ns + gap.draw_aged_ns(stayed_ns, random).1
             } else {
                 let (lasted_ns, left_ns) = lasts.draw_aged_ns(stayed_ns, random);
@@ -136,10 +135,59 @@ impl Agendas {
     fn ask(&self, text: String, span_ns: Range<u64>, age_ns: u64) -> Result<Ask> {
         let (feed, query) = (&self.run.feed.feed, text.parse::<Query>()?);
         let (step, window_ns) = (Plan::new(feed, &query)?.step, query.window.duration.as_nanos() as u64);
-        let known_ns = self.run.start_ns.saturating_sub(self.run.workload.history.as_nanos() as u64);
-        let first_ns = span_ns.start.saturating_sub(age_ns.min(window_ns)).max(known_ns).max(feed.genesis_ns);
+        let first_ns = span_ns.start.saturating_sub(age_ns.min(window_ns)).max(feed.genesis_ns);
         let matters = first_ns < span_ns.start && first_ns + window_ns < span_ns.end;
         let start = feed.epoch_at(first_ns).filter(|_| matters).map_or(Start::Now, Start::At);
         Ok(Ask { text, query, step, start, since_ns: span_ns.start, until_ns: span_ns.end })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tickproof_core::Epoch;
+
+    use super::*;
+    use crate::bench::run::SECOND;
+
+    const START_NS: u64 = 100 * SECOND;
+    const JOIN_NS: u64 = 90 * SECOND;
+
+    /// Of the first two subscribers in each of 2,000 seats, for a run of a minute.
+    fn agendas(window: &str, lines: &str) -> Vec<[Agenda; 2]> {
+        let group = format!("share = 1\nquery = 'SELECT vwap FROM trades WINDOW {window}'\n{lines}");
+        let run = Run::example(&format!("duration = '1m'\n[[subscribers]]\n{group}"), START_NS);
+        let agendas = Agendas::new(&run).unwrap();
+        let seats = (0..2000).map(|seat| agendas.seat(seat, 2000, &(JOIN_NS..JOIN_NS)));
+        seats.map(|mut booking| [(); 2].map(|()| agendas.visit(&mut booking, JOIN_NS).unwrap())).collect()
+    }
+
+    #[test]
+    fn an_aged_crowd_leaves_at_its_steady_rate_from_the_first_second() {
+        let leavers = |lines| {
+            agendas("1s", lines).iter().filter(|[first, _]| first.until_ns < START_NS + 10 * SECOND).count()
+        };
+        assert_eq!(leavers("stay = ['20s', '180s']"), 0);
+        // With a mean stay of 100 s, a tenth leave in any 10 s.
+        for lines in ["stay = ['20s', '180s']\nage = '3h'", "stay = '100s'\nage = '300days'"] {
+            assert!((160..240).contains(&leavers(lines)), "{lines}: {}", leavers(lines));
+        }
+    }
+
+    #[test]
+    fn an_aged_query_starts_one_window_back_if_that_changes_what_it_is_sent() {
+        let starts = |window, age| agendas(window, age)[0].clone().map(|agenda| agenda.asks[0].start);
+        assert_eq!(starts("30s", "age = '3h'"), [Start::At(Epoch(600)), Start::Now]);
+        assert_eq!(starts("2m", "age = '3h'"), [Start::At(Epoch(0)), Start::Now]);
+        assert_eq!(starts("24h", "age = '3h'"), [Start::Now; 2]);
+        assert_eq!(starts("30s", ""), [Start::Now; 2]);
+    }
+
+    #[test]
+    fn other_queries_follow_each_other_while_the_groups_own_stays() {
+        let also = "also = [{ query = 'SELECT low FROM trades WINDOW {seconds 1 9999}', lasts = '20s', gap = '5s' }]";
+        let [Agenda { asks, .. }, _] = &agendas("1s", also)[0];
+        let spans = Vec::from_iter(asks.iter().map(|ask| ask.since_ns / SECOND..ask.until_ns / SECOND));
+        assert_eq!(spans, [90..160, 90..120, 125..145, 150..160]);
+        assert!(asks[1].text != asks[2].text && asks[2].text.contains("low"));
     }
 }

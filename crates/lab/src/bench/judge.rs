@@ -1,13 +1,19 @@
 //! Turns what subscribers saw into waits, displacements and broken promises.
 
-use std::collections::HashSet;
-use std::ops::Range;
+mod troubles;
+
+use std::collections::HashMap;
+use std::time::Duration;
 
 use anyhow::Result;
+use derive_more::BitOrAssign;
+use rayon::prelude::*;
 use tickproof_core::Epoch;
 
+use self::troubles::{Trouble, episode};
 use super::faults::Hit;
 use super::ledger::Ledger;
+use super::limits::HOLD_UP_MS;
 use super::recovery::{Punctuality, TICK_NS};
 use super::report::MAX_SHOWN;
 use super::run::{MS, Run, SECOND};
@@ -15,20 +21,26 @@ use super::tally::{Cost, Tally};
 use super::unprompted::Unprompted;
 use super::waits::FOR_EVER_NS;
 use crate::oracle::{Delivery, Oracle};
-use crate::swarm::{Arrival, Crowd, Stint, Track, Visit};
+use crate::swarm::{Arrival, Crowd, Track, Visit};
 
 /// A class is held while its 99th percentile wait is within this.
 pub const HELD_NS: u64 = 250 * MS;
 /// The promised bound on a fresh result's age. It is also how long a subscriber may go unserved.
 const FRESH_NS: u64 = 2 * SECOND;
-/// A later result is no service, even if it is fresh. It is what a failover may take across a continent.
-const SERVED_NS: u64 = 750 * MS;
+/// A round trip of this length is allowed for in [`HELD_NS`].
+const USUAL_ROUND_TRIP: Duration = Duration::from_millis(40);
+/// For how long after a fault strikes the results of those that it spares are counted apart.
+const AFTERMATH_NS: u64 = 10 * SECOND;
 
 /// What the judge must know besides the record.
 pub struct Judge<'a> {
     /// The run.
     pub run: &'a Run,
-    /// Its faults.
+    /// This machine's subscribers.
+    pub crowd: &'a Crowd,
+    /// The round trip of them all, where that is not the workload's.
+    pub round_trip: Option<Duration>,
+    /// The run's faults.
     pub hits: &'a [Hit],
     /// How far this machine's clock may be ahead of the exchange's.
     pub clock_error_ns: u64,
@@ -39,15 +51,32 @@ pub struct Judge<'a> {
 struct Owed {
     end_ns: u64,
     wait_ns: u64,
+    /// The wait, less what is allowed for a long path.
+    judged_ns: u64,
+    /// The part of the wait that passed in the swarm's own queue.
+    queued_ns: u64,
+}
+
+impl Owed {
+    fn is_late(&self) -> bool {
+        self.judged_ns > HELD_NS
+    }
+
+    fn punctuality(&self) -> Punctuality {
+        let is_queued = self.is_late() && self.queued_ns >= (self.judged_ns - HELD_NS).min(HOLD_UP_MS * MS);
+        Punctuality { owed: 1, late: self.is_late().into(), queued: is_queued.into(), unanswered: 0 }
+    }
 }
 
 /// What went wrong for one subscriber.
-#[derive(Default)]
+#[derive(Clone, Copy, Default, BitOrAssign)]
 struct Fate {
     refused: bool,
     unserved: bool,
     /// It missed a result, or never caught up after a fault.
     dropped: bool,
+    /// It was unserved or dropped, and no relay had refused it.
+    untold: bool,
 }
 
 impl Fate {
@@ -59,38 +88,46 @@ impl Fate {
 
 impl Judge<'_> {
     /// Everything but the comparison with the oracle.
-    pub fn tally(&self, crowd: &Crowd, visits: &[Visit]) -> Tally {
+    pub fn tally(&self, visits: &[Visit]) -> Tally {
+        let judge = |visits: &[Visit]| {
+            let mut tally = self.empty_tally();
+            (Vec::from_iter(visits.iter().map(|visit| (visit.seat, self.visit(visit, &mut tally)))), tally)
+        };
+        let each = visits.len().div_ceil(rayon::current_num_threads()).max(1);
+        let (mut tally, mut fates) = (self.empty_tally(), HashMap::<u64, Fate>::new());
+        for (seats, part) in visits.par_chunks(each).map(judge).collect::<Vec<_>>() {
+            seats.into_iter().for_each(|(seat, fate)| *fates.entry(seat).or_default() |= fate);
+            tally += part;
+        }
         let workload = &self.run.workload;
-        let mut tally = Tally {
+        for seat in self.crowd.seats() {
+            let group = &mut tally.groups[workload.group_of(seat, self.crowd.subscribers)];
+            group.subscribers += 1;
+            let own = || workload.transport_of(seat, self.crowd.subscribers);
+            tally.transports.entry(self.crowd.transport.unwrap_or_else(own)).or_default().subscribers += 1;
+            let Some(fate) = fates.get(&seat) else { continue };
+            group.sound += u64::from(fate.cause().is_none());
+            tally.counts.refused += u64::from(fate.refused);
+            tally.counts.unserved += u64::from(fate.unserved);
+            tally.counts.behind += u64::from(fate.dropped);
+            tally.counts.untold += u64::from(fate.untold);
+        }
+        tally
+    }
+
+    fn empty_tally(&self) -> Tally {
+        let workload = &self.run.workload;
+        Tally {
             groups: vec![Default::default(); workload.subscribers.len()],
             faults: vec![Default::default(); workload.fault.len()],
             by_relay: vec![0; self.run.feed.relays.len()],
-            late_by_second: vec![0; workload.duration.as_secs_f64().ceil() as usize],
+            late_by_second: vec![0; self.run.seconds()],
             punctuality: vec![
                 Default::default();
                 (workload.duration.as_nanos() as u64).div_ceil(TICK_NS) as usize
             ],
             ..Tally::default()
-        };
-        let [mut refused, mut unserved, mut dropped, mut joined] = [(); 4].map(|()| HashSet::new());
-        for visit in visits {
-            let fate = self.visit(visit, &mut tally);
-            if tally.not_held.len() < MAX_SHOWN {
-                tally.not_held.extend(fate.cause().map(|cause| self.story(cause, visit)));
-            }
-            joined.insert(visit.seat);
-            refused.extend(fate.refused.then_some(visit.seat));
-            unserved.extend(fate.unserved.then_some(visit.seat));
-            dropped.extend(fate.dropped.then_some(visit.seat));
         }
-        for seat in crowd.seats() {
-            let group = &mut tally.groups[workload.group_of(seat, crowd.subscribers)];
-            let failed = [&refused, &unserved, &dropped].iter().any(|seats| seats.contains(&seat));
-            group.subscribers += 1;
-            group.sound += u64::from(joined.contains(&seat) && !failed);
-        }
-        (tally.counts.refused, tally.counts.unserved) = (refused.len() as u64, unserved.len() as u64);
-        tally
     }
 
     /// Compares every result with what follows from the seed and the acknowledgements.
@@ -132,41 +169,91 @@ impl Judge<'_> {
         let troubles = self.troubles(visit, tally);
         let timed = !self.run.workload.subscribers[visit.group].slow_reader;
         let (mut fate, mut longest_ns) = (Fate::default(), vec![None; tally.faults.len()]);
+        let mut aftermaths = vec![Punctuality::default(); tally.faults.len()];
         for track in &visit.tracks {
             self.count(visit, track, timed, tally, &mut fate);
             let mut owed = self.owed(visit, track);
             let missing = owed.iter().filter(|result| result.wait_ns == FOR_EVER_NS).count();
-            tally.counts.skipped += missing as u64;
+            tally.counts.owed += missing as u64;
             fate.dropped |= missing > 0;
+            let mut answered_ns = self.results(track).next().map_or(track.until_ns, |(end_ns, _)| end_ns);
             if fate.refused && self.was_kept_out(visit, track) {
                 // It is not held in any case, and its time outside says nothing of those who were let in.
-                owed.drain(..owed.iter().position(|result| result.wait_ns <= HELD_NS).unwrap_or(owed.len()));
+                owed.drain(..owed.iter().position(|result| !result.is_late()).unwrap_or(owed.len()));
+                answered_ns = owed.first().map_or(track.until_ns, |result| result.end_ns);
             }
             if timed {
-                for result in &owed {
-                    tally.punctuality[((result.end_ns - self.run.start_ns) / TICK_NS) as usize] +=
-                        Punctuality { owed: 1, late: u64::from(result.wait_ns > HELD_NS) };
-                }
+                self.note_punctuality(visit, track, answered_ns, &owed, tally);
+                self.note_aftermaths(&owed, &mut aftermaths);
                 let mut disturbed = vec![false; owed.len()];
-                for (fault, trouble_ns) in &troubles {
-                    let (results, recovered) = episode(&owed, trouble_ns, self.step_ns(track));
+                for Trouble { fault, span_ns, displaces } in &troubles {
+                    let (results, recovered) = episode(&owed, span_ns, self.step_ns(track));
                     let longest = owed[results.clone()].iter().map(|result| result.wait_ns).max();
-                    longest_ns[*fault] = longest_ns[*fault].max(longest);
+                    longest_ns[*fault] = longest_ns[*fault].max(longest.filter(|_| *displaces));
                     disturbed[results].fill(true);
-                    fate.dropped |= !recovered && !self.is_overtaken(trouble_ns, self.step_ns(track));
+                    fate.dropped |= !recovered && !self.is_overtaken(visit, span_ns, self.step_ns(track));
                 }
+                let group = &mut tally.groups[visit.group];
+                let transport = tally.transports.entry(visit.transport).or_default();
                 for (result, _) in owed.iter().zip(disturbed).filter(|(_, disturbed)| !disturbed) {
-                    tally.groups[visit.group].waits.record(result.wait_ns, 1);
+                    group.waits.record(result.wait_ns, 1);
+                    group.judged_waits.record(result.judged_ns, 1);
+                    transport.waits.record(result.wait_ns, 1);
                     let second = (result.end_ns - self.run.start_ns) / SECOND;
-                    tally.late_by_second[second as usize] += u64::from(result.wait_ns > HELD_NS);
+                    tally.late_by_second[second as usize] += u64::from(result.is_late());
                 }
             }
         }
-        for (fault, longest_ns) in tally.faults.iter_mut().zip(&longest_ns) {
-            longest_ns.inspect(|wait_ns| fault.longest_waits.record(*wait_ns, 1));
+        for ((fault, longest_ns), aftermath) in tally.faults.iter_mut().zip(&longest_ns).zip(aftermaths) {
+            match longest_ns {
+                Some(wait_ns) => fault.longest_waits.record(*wait_ns, 1),
+                None => fault.others += aftermath,
+            }
         }
-        longest_ns.into_iter().flatten().max().inspect(|wait_ns| tally.failover.record(*wait_ns, 1));
-        fate
+        if let Some(wait_ns) = longest_ns.into_iter().flatten().max() {
+            tally.failover.record(wait_ns, 1);
+            tally.transports.entry(visit.transport).or_default().failover.record(wait_ns, 1);
+        }
+        if tally.not_held.len() < MAX_SHOWN {
+            tally.not_held.extend(fate.cause().map(|cause| self.story(cause, visit)));
+        }
+        Fate { untold: fate.cause().is_some() && visit.refusals_ns.is_empty(), ..fate }
+    }
+
+    /// Counts a track's results as on time or not, and so too those that it went without until `answered_ns`.
+    fn note_punctuality(
+        &self,
+        visit: &Visit,
+        track: &Track,
+        answered_ns: u64,
+        owed: &[Owed],
+        tally: &mut Tally,
+    ) {
+        let (span, step_ns) = (self.run.span(), self.step_ns(track));
+        let unanswered =
+            (track.asked_ns + step_ns + FRESH_NS..answered_ns.min(track.until_ns)).step_by(step_ns as usize);
+        let unanswered =
+            unanswered.map(|end_ns| (end_ns, Punctuality { unanswered: 1, ..Punctuality::default() }));
+        let mut all = Punctuality::default();
+        for (end_ns, result) in
+            unanswered.chain(owed.iter().map(|result| (result.end_ns, result.punctuality())))
+        {
+            if span.contains(&end_ns) {
+                tally.punctuality[((end_ns - span.start) / TICK_NS) as usize] += result;
+                all += result;
+            }
+        }
+        tally.groups[visit.group].punctuality += all;
+        tally.transports.entry(visit.transport).or_default().punctuality += all;
+    }
+
+    /// Counts the results that follow each fault's strike.
+    fn note_aftermaths(&self, owed: &[Owed], aftermaths: &mut [Punctuality]) {
+        for (fault, aftermath) in self.run.workload.fault.iter().zip(aftermaths) {
+            let place =
+                |after_ns| owed.partition_point(|result| result.end_ns < self.run.at(fault.at) + after_ns);
+            owed[place(0)..place(AFTERMATH_NS)].iter().for_each(|result| *aftermath += result.punctuality());
+        }
     }
 
     /// One line on a subscriber: its stay in seconds of the run, its last relays, and its first query's last waits.
@@ -184,62 +271,16 @@ impl Judge<'_> {
         )
     }
 
-    /// When each fault was hitting this subscriber's relay or the exchange.
-    fn troubles(&self, visit: &Visit, tally: &mut Tally) -> Vec<(usize, Range<u64>)> {
-        let mut troubles = Vec::new();
-        for Hit { fault, relay, span_ns } in self.hits {
-            let ends_ns = visit.stints.iter().skip(1).map(|stint| stint.since_ns).chain([u64::MAX]);
-            for (stint, end_ns) in visit.stints.iter().zip(ends_ns) {
-                let (from_ns, to_ns) = (stint.since_ns.max(span_ns.start), end_ns.min(span_ns.end));
-                if relay.is_none_or(|relay| relay == stint.relay) && from_ns <= to_ns {
-                    troubles.push((*fault, from_ns..to_ns));
-                    tally.faults[*fault].left += u64::from(relay.is_some() && end_ns < span_ns.end);
-                }
-            }
-        }
-        troubles
-    }
-
-    /// Whether a fault that hits everyone outlasts this trouble, and began before a subscriber had to have caught up.
-    /// Catching up is then judged from the end of that fault.
-    fn is_overtaken(&self, trouble_ns: &Range<u64>, step_ns: u64) -> bool {
-        let mut everyones = self.hits.iter().filter(|hit| hit.relay.is_none()).map(|hit| &hit.span_ns);
-        everyones
-            .any(|span_ns| trouble_ns.end < span_ns.end && span_ns.start <= caught_up_by(trouble_ns, step_ns))
-    }
-
-    /// From the first fault that struck this subscriber's relay until it had a sound one or the run ended, less what it
-    /// was served meanwhile.
-    fn without_service_ns(&self, visit: &Visit) -> Option<u64> {
-        let stint_at = |at_ns: u64| visit.stints.iter().rposition(|stint| stint.since_ns < at_ns);
-        let (struck, place) = self.hits.iter().find_map(|hit| {
-            Some(hit).zip(
-                stint_at(hit.span_ns.start).filter(|place| hit.relay == Some(visit.stints[*place].relay)),
-            )
-        })?;
-        let is_sound = |stint: &&Stint| {
-            !self
-                .hits
-                .iter()
-                .any(|hit| hit.relay == Some(stint.relay) && hit.span_ns.contains(&stint.since_ns))
-        };
-        let moved_ns =
-            visit.stints[place + 1..].iter().find(is_sound).map_or(visit.until_ns, |stint| stint.since_ns);
-        let search_ns = struck.span_ns.start..struck.span_ns.end.min(moved_ns);
-        let is_service = |result: &&Owed| search_ns.contains(&result.end_ns) && result.wait_ns <= SERVED_NS;
-        let served_ns =
-            |track| self.owed(visit, track).iter().filter(is_service).count() as u64 * self.step_ns(track);
-        Some((search_ns.end - search_ns.start).saturating_sub(visit.tracks.iter().map(served_ns).min()?))
-    }
-
     /// Counts a track's results and their costs, and judges its start and its refusals.
     fn count(&self, visit: &Visit, track: &Track, timed: bool, tally: &mut Tally, fate: &mut Fate) {
         let (span, group) = (self.run.span(), &mut tally.groups[visit.group]);
+        // An aged crowd catches up on the past before the start, and nobody kept those results waiting.
+        let is_aged = !self.run.workload.age_of(visit.group).is_zero();
         let mut arrived_ns = Vec::with_capacity(track.seen.len());
         for (place, (end_ns, arrival)) in self.results(track).enumerate() {
             let wait_ns = u64::from(arrival.wait_us) * 1000;
             tally.counts.results += 1;
-            tally.counts.stale += u64::from(!arrival.fresh);
+            tally.counts.stale += u64::from(!arrival.fresh && (!is_aged || end_ns >= span.start));
             tally.counts.unmarked_stale +=
                 u64::from(arrival.fresh && wait_ns > FRESH_NS + self.clock_error_ns);
             let cost = Cost {
@@ -260,18 +301,19 @@ impl Judge<'_> {
             let deadline_ns = since_ns.max(span.start) + self.step_ns(track) + FRESH_NS;
             match arrived_ns.iter().find(|arrived_ns| **arrived_ns >= since_ns) {
                 Some(arrived_ns) => timed && *arrived_ns > deadline_ns,
-                None => arrived_ns.is_empty() || deadline_ns < visit.until_ns,
+                None => arrived_ns.is_empty() || deadline_ns < track.until_ns,
             }
         };
-        fate.refused |= visit.refusals_ns.iter().any(|refused_ns| neglected(*refused_ns));
-        if visit.joined_ns < span.start {
+        fate.refused |= refusals_ns(visit, track).any(neglected);
+        if track.asked_ns < span.start {
             // Or else the waits of the results before its first would count nowhere.
             let first_end_ns = self.results(track).next().map_or(u64::MAX, |(end_ns, _)| end_ns);
             fate.unserved |= first_end_ns > span.start + self.step_ns(track) + FRESH_NS;
         } else if timed {
             let wait_ns =
-                arrived_ns.first().map_or(FOR_EVER_NS, |first_ns| first_ns.saturating_sub(visit.joined_ns));
-            group.first_results.record(wait_ns, 1);
+                arrived_ns.first().map_or(FOR_EVER_NS, |first_ns| first_ns.saturating_sub(track.asked_ns));
+            let is_added = track.asked_ns > visit.joined_ns;
+            if is_added { &mut group.added_queries } else { &mut group.first_results }.record(wait_ns, 1);
         }
         fate.unserved |= arrived_ns.is_empty();
     }
@@ -280,17 +322,27 @@ impl Judge<'_> {
     fn was_kept_out(&self, visit: &Visit, track: &Track) -> bool {
         let first = self.results(track).next();
         let first_ns = first.map_or(u64::MAX, |(end_ns, arrival)| end_ns + u64::from(arrival.wait_us) * 1000);
-        visit.refusals_ns.first().is_some_and(|refused_ns| *refused_ns < first_ns)
+        refusals_ns(visit, track).next().is_some_and(|refused_ns| refused_ns < first_ns)
     }
 
     fn owed(&self, visit: &Visit, track: &Track) -> Vec<Owed> {
-        let delivered =
-            |(end_ns, arrival): (u64, Arrival)| Owed { end_ns, wait_ns: u64::from(arrival.wait_us) * 1000 };
+        let path = || self.run.workload.path_of(visit.seat, self.crowd.subscribers).round_trip;
+        let allowed_ns =
+            self.round_trip.unwrap_or_else(path).saturating_sub(USUAL_ROUND_TRIP).as_nanos() as u64;
+        let delivered = |(end_ns, arrival): (u64, Arrival)| {
+            let [wait_ns, queued_ns] = [arrival.wait_us, arrival.queued_us].map(|us| u64::from(us) * 1000);
+            Owed { end_ns, wait_ns, judged_ns: wait_ns.saturating_sub(allowed_ns), queued_ns }
+        };
         let mut owed: Vec<_> = self.results(track).map(delivered).collect();
         if let Some(last) = owed.last().copied() {
-            let ends_ns = (last.end_ns..visit.until_ns).step_by(self.step_ns(track) as usize).skip(1);
-            owed.extend(ends_ns.map(|end_ns| Owed { end_ns, wait_ns: FOR_EVER_NS }));
-            owed.drain(..usize::from(visit.joined_ns >= self.run.start_ns));
+            let ends_ns = (last.end_ns..track.until_ns).step_by(self.step_ns(track) as usize).skip(1);
+            owed.extend(ends_ns.map(|end_ns| Owed {
+                end_ns,
+                wait_ns: FOR_EVER_NS,
+                judged_ns: FOR_EVER_NS,
+                queued_ns: 0,
+            }));
+            owed.drain(..usize::from(track.asked_ns >= self.run.start_ns));
         }
         owed.retain(|result| self.run.span().contains(&result.end_ns));
         owed
@@ -306,26 +358,13 @@ impl Judge<'_> {
     }
 }
 
+/// When a subscriber was refused after it had asked a query.
+fn refusals_ns(visit: &Visit, track: &Track) -> impl Iterator<Item = u64> {
+    visit.refusals_ns.iter().copied().filter(|refused_ns| *refused_ns >= track.asked_ns)
+}
+
 fn last_few<T>(items: &[T], show: impl Fn(&T) -> String) -> String {
     items[items.len().saturating_sub(MAX_SHOWN)..].iter().map(show).collect::<Vec<_>>().join(", ")
-}
-
-/// One who leaves before this may not have had the time to catch up.
-fn caught_up_by(trouble_ns: &Range<u64>, step_ns: u64) -> u64 {
-    trouble_ns.end.saturating_add(step_ns + FRESH_NS)
-}
-
-/// The results that a trouble disturbed: from the first that had not arrived when it began, to the first prompt
-/// one whose window ended after it. Also whether the subscriber caught up, or left too soon to tell.
-fn episode(owed: &[Owed], trouble_ns: &Range<u64>, step_ns: u64) -> (Range<usize>, bool) {
-    let first = owed.iter().position(|result| result.end_ns + result.wait_ns >= trouble_ns.start);
-    let over_before = |result: &Owed| result.end_ns > caught_up_by(trouble_ns, step_ns);
-    let Some(first) = first.filter(|first| !over_before(&owed[*first])) else { return (0..0, true) };
-    match owed[first..].iter().position(|result| result.end_ns > trouble_ns.end && result.wait_ns <= HELD_NS)
-    {
-        Some(caught_up) => (first..first + caught_up + 1, true),
-        None => (first..owed.len(), !owed.last().is_some_and(over_before)),
-    }
 }
 
 #[cfg(test)]

@@ -1,5 +1,6 @@
 //! A whole run on one machine, against a cluster of its own.
 
+use std::path::PathBuf;
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -7,12 +8,14 @@ use anyhow::{Result, ensure};
 use tickproof_core::FeedFile;
 use tickproof_publisher::PublisherFile;
 
+use super::inject::Injector;
 use super::judge::Judge;
 use super::ledger::Ledger;
 use super::meter::{self, Metered, Role};
-use super::report::Report;
-use super::run::{Clock, MS, Run};
-use super::{disk, faults, history, publish};
+use super::other_build::{self, Load};
+use super::report::{Measured, Report};
+use super::run::{Clock, MS, Run, SECOND};
+use super::{disk, faults, history, publish, surroundings};
 use crate::cluster::{self, Cluster, Spec};
 use crate::line::{self, Line};
 use crate::market::{Market, MarketSpec};
@@ -32,20 +35,21 @@ pub struct Audience {
     pub ramp: Duration,
     /// Threads for their live updates, on each machine.
     pub threads: u64,
-    /// Whether they ask for datagrams.
-    pub datagrams: bool,
-    /// Whether their connections are WebSocket inside TLS. Only a run on one machine can arrange that.
-    pub browsers: bool,
+    /// The transport of all, in place of those that the workload gives.
+    pub transport: Option<Transport>,
 }
 
 impl Audience {
     /// One part of it, in a run that starts at `start_ns`.
     pub fn crowd(&self, start_ns: u64, part: u64, parts: u64) -> Crowd {
-        let (Self { subscribers, threads, datagrams, browsers, .. }, ramp_ns) =
-            (*self, self.ramp.as_nanos() as u64);
+        let (Self { subscribers, threads, transport, .. }, ramp_ns) = (*self, self.ramp.as_nanos() as u64);
         let ramp_ns = start_ns.saturating_sub(ramp_ns)..start_ns.saturating_sub(ramp_ns / 3);
-        let transport = browsers.then_some(Transport::Browser).or((!datagrams).then_some(Transport::Stream));
         Crowd { subscribers, part, parts, ramp_ns, threads, transport, certificate: None }
+    }
+
+    /// Whether any of them are browsers.
+    pub fn has_browsers(&self, workload: &Workload) -> bool {
+        self.transport.map_or(workload.has_browsers(), |transport| transport == Transport::Browser)
     }
 }
 
@@ -60,9 +64,12 @@ pub struct Outcome {
 }
 
 /// Starts the cluster of `spec` in an empty folder, runs the workload, stops the cluster and checks the results.
+///
+/// With `nodes`, the relays and the exchange are that program, and only the swarm is the one in `spec`.
 pub fn run(
     mut workload: Workload,
     mut spec: Spec,
+    nodes: Option<PathBuf>,
     audience: Audience,
     line: Option<&Line>,
     progress: &dyn Fn(&str),
@@ -71,38 +78,71 @@ pub fn run(
     let lying = workload.fault.iter().filter(|fault| fault.action == Action::Lie);
     spec.liars.extend(lying.flat_map(|fault| &fault.relays).map(|relay| (*relay, None)));
     let keys = tempfile::tempdir()?;
-    let (certificate, flags) = (audience.browsers || workload.has_browsers())
-        .then(|| issue_certificate(keys.path()))
-        .transpose()?
-        .unzip();
+    let issued = audience.has_browsers(&workload).then(|| issue_certificate(keys.path()));
+    let (certificate, flags) = issued.transpose()?.unzip();
     spec.relay_args.extend(flags.into_iter().flatten());
     let cores = line.and_then(Line::cores);
     spec.relay_host = line.map_or(spec.relay_host, |_| line::SERVERS);
     spec.relay_launcher.extend(cores.iter().flat_map(|cores| cores.launcher()));
     progress(&format!("writing {:?} of history and starting the cluster", workload.history));
-    let (cluster, mut ledger) = start(&workload, &spec)?;
-    let feed = cluster.feed_file();
-    await_history(&feed)?;
+    let (own_program, clock, ramp_ns) =
+        (spec.program.clone(), Clock::start(), audience.ramp.as_nanos() as u64);
+    let (cluster, mut ledger, run, load) = if let Some(program) = nodes {
+        spec.program = program;
+        let cluster = other_build::start(&spec)?;
+        // As in any other run, the first subscriber to connect finds the whole history.
+        workload.history += audience.ramp;
+        let start_ns = clock.now_ns() + SECOND + workload.history.as_nanos() as u64;
+        let run = Run::new(workload, cluster.feed_file(), start_ns.next_multiple_of(SECOND))?;
+        let load = Load::start(&spec, &cluster, &run)?;
+        clock.sleep_until(run.start_ns - ramp_ns);
+        (cluster, Ledger::default(), run, Some(load))
+    } else {
+        let (cluster, ledger) = start(&workload, &spec)?;
+        await_history(&cluster.feed_file())?;
+        let run = Run::new(workload, cluster.feed_file(), clock.now_ns() + ramp_ns)?;
+        (cluster, ledger, run, None)
+    };
 
-    let run = Run::new(workload, feed, Clock::start().now_ns() + audience.ramp.as_nanos() as u64)?;
-    let (crowd, publisher) = (
-        Crowd { certificate, ..audience.crowd(run.start_ns, 0, 1) },
-        PublisherFile::load(&cluster.publisher_path())?,
-    );
+    let crowd = Crowd { certificate, ..audience.crowd(run.start_ns, 0, 1) };
     progress(&format!(
         "connecting for {:.1?}, then measuring for {:?}",
         audience.ramp, run.workload.duration
     ));
-    let swarm = line::on_far_side(line, || Swarm::start(&spec.program, &spec.dir, &run, &crowd))?;
+    let swarm = line::on_far_side(line, || Swarm::start(&own_program, &spec.dir, &run, &crowd))?;
     let swarm_processes = swarm.metered();
     let processes = || cluster.nodes().into_iter().map(metered).chain(swarm_processes.clone()).collect();
-    let (visits, published, hits, usages, busy, syncs) = thread::scope(|scope| {
-        let published = scope.spawn(|| publish::publish(&run, &publisher, &run.feed.upstreams, 0));
-        let hits = scope.spawn(|| faults::inject(&run, &cluster, spec.exchange, line));
+    let injector = Injector {
+        run: &run,
+        cluster: &cluster,
+        members: spec.exchange,
+        line,
+        subscribers: crowd.subscribers,
+    };
+    let (visits, published, hits, usages, busy, syncs, seconds) = thread::scope(|scope| {
+        let published = scope.spawn(|| match load {
+            Some(load) => load.finish(&run),
+            None => publish::publish(
+                &run,
+                &PublisherFile::load(&cluster.publisher_path())?,
+                &run.feed.upstreams,
+                0,
+            ),
+        });
+        let hits = scope.spawn(|| injector.inject());
+        let seconds = scope.spawn(|| surroundings::watch(run.span(), line, line.map(Line::far_counters)));
         let usages = scope.spawn(|| meter::measure(run.span(), processes, |_| {}));
         let busy = scope.spawn(|| cores.map(|cores| cores.measure(run.span())).transpose());
         let syncs = scope.spawn(|| disk::measure(&run, &spec.dir));
-        (swarm.finish(), joined(published), joined(hits), joined(usages), joined(busy), joined(syncs))
+        (
+            swarm.finish(),
+            joined(published),
+            joined(hits),
+            joined(usages),
+            joined(busy),
+            joined(syncs),
+            joined(seconds),
+        )
     });
     let died: Vec<_> =
         cluster.exited().iter().map(|(name, status)| format!("{name} died: {status}")).collect();
@@ -113,12 +153,12 @@ pub fn run(
 
     progress("checking every result");
     ledger.append(live);
-    let judge = Judge { run: &run, hits: &hits, clock_error_ns: 0 };
-    let mut tally = judge.tally(&crowd, &visits);
+    let judge = Judge { run: &run, crowd: &crowd, round_trip: None, hits: &hits, clock_error_ns: 0 };
+    let mut tally = judge.tally(&visits);
     judge.check(&ledger, &visits, &mut tally)?;
-    let mut report = Report::new(&run, &published, &tally, &usages);
-    busy?.inspect(|cores| report.charge(*cores));
-    report.disk_ms = Some(syncs?.quantiles());
+    let measured =
+        Measured { published, usages, surroundings: seconds?, disk: Some(syncs?), busy_cores: busy? };
+    let mut report = Report::new(&run, &tally, &measured);
     report.failures.extend(died);
     for (place, (fault, tally)) in run.workload.fault.iter().zip(&tally.faults).enumerate() {
         let unnoticed = match fault.target {

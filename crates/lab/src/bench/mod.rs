@@ -6,18 +6,23 @@
 
 pub mod agenda;
 mod audit;
+pub(crate) mod counters;
 mod disk;
 pub mod faults;
 mod history;
+mod inject;
 mod judge;
 mod ledger;
+pub mod limits;
 pub mod local;
 pub mod meter;
+mod other_build;
 mod publish;
 mod recovery;
 pub mod report;
 pub mod run;
 pub mod spread;
+mod surroundings;
 mod tally;
 mod text;
 mod unprompted;

@@ -17,11 +17,41 @@ pub struct Punctuality {
     pub owed: u64,
     /// Those that came late, or never.
     pub late: u64,
+    /// The late ones that were held up within the swarm.
+    pub queued: u64,
+    /// Those that would have been due as well, had their queries been let in and answered.
+    pub unanswered: u64,
 }
 
-/// The share of results that were on time.
+impl Punctuality {
+    /// Of several spans together.
+    pub fn sum(spans: &[Self]) -> Self {
+        let mut sum = Self::default();
+        spans.iter().for_each(|span| sum += *span);
+        sum
+    }
+
+    /// All that were wanted and not on time.
+    pub fn missed(&self) -> u64 {
+        self.late + self.unanswered
+    }
+
+    /// The share of all that were wanted that was on time, rounded down to five decimals.
+    pub fn share(&self) -> Option<f64> {
+        ((self.owed - self.late) * 100_000)
+            .checked_div(self.owed + self.unanswered)
+            .map(|share| share as f64 / 1e5)
+    }
+
+    /// Whether that share is under 99%.
+    pub fn is_late(&self) -> bool {
+        self.share().is_some_and(|share| share < 0.99)
+    }
+}
+
+/// The share of the results that were due that was on time.
 pub fn on_time(ticks: &[Punctuality]) -> f64 {
-    let (owed, late) = ticks.iter().fold((0, 0), |(owed, late), tick| (owed + tick.owed, late + tick.late));
+    let Punctuality { owed, late, .. } = Punctuality::sum(ticks);
     1.0 - late as f64 / owed.max(1) as f64
 }
 
@@ -40,7 +70,7 @@ mod tests {
     #[test]
     fn recovery_ends_with_the_last_bad_second() {
         let recovery = |late: &[(usize, u64)]| {
-            let mut ticks = [Punctuality { owed: 100, late: 0 }; 50];
+            let mut ticks = [Punctuality { owed: 100, ..Punctuality::default() }; 50];
             late.iter().for_each(|(tick, count)| ticks[*tick].late = *count);
             recovery_ms(&ticks)
         };

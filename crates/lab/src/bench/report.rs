@@ -1,21 +1,36 @@
 //! The figures and the verdict of a run.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use serde::Serialize;
 
+use super::counters::Traffic;
+use super::disk::Syncs;
 use super::judge::HELD_NS;
-use super::meter::{Role, Usage};
+use super::limits::{self, Limit, Part};
+use super::meter::{Role, Usage, by_second};
 use super::publish::Published;
-use super::recovery::{TICK_NS, TICKS, on_time, recovery_ms};
+use super::recovery::{Punctuality, TICK_NS, TICKS, on_time, recovery_ms};
 use super::run::{MS, Run};
-use super::tally::{Cost, Counts, GroupTally, Tally};
+use super::surroundings::Second;
+use super::tally::{Cost, Counts, GroupTally, Tally, TransportTally};
 use super::waits::{Quantiles, Waits};
-use crate::workload::{Action, Fault, Target};
+use crate::workload::{Action, Fault, Target, Transport};
 
 /// Complaints and examples shown, which is enough to start looking.
 pub(super) const MAX_SHOWN: usize = 10;
+
+/// What was measured beside the subscribers.
+#[derive(Clone, Debug, Default)]
+pub(super) struct Measured {
+    pub published: Published,
+    pub usages: Vec<Usage>,
+    pub surroundings: Vec<Second>,
+    pub disk: Option<Syncs>,
+    /// Where relays have cores to themselves, how many were busy. Relays are charged that, and not their own time.
+    pub busy_cores: Option<f64>,
+}
 
 /// What `bench --json` prints. `docs/benchmarking.md` defines each field.
 #[derive(Clone, Debug, Serialize)]
@@ -23,6 +38,10 @@ pub(super) const MAX_SHOWN: usize = 10;
 pub struct Report {
     pub subscribers: u64,
     pub held: u64,
+    pub on_time: Option<f64>,
+    pub late_seconds: usize,
+    pub limited_by: Vec<Part>,
+    pub limits: Vec<Limit>,
     pub duration_s: f64,
     pub epoch_ms: u64,
     pub relays: usize,
@@ -39,8 +58,13 @@ pub struct Report {
     pub results_per_second: u64,
     pub bytes_per_subscriber_second: Option<f64>,
     pub bare_bytes_per_subscriber_second: Option<f64>,
+    pub packets_to_relays: Option<Rate>,
+    pub packets_to_subscribers: Option<Rate>,
+    pub mbit_to_subscribers: Option<Rate>,
     pub wait_ms: Quantiles,
+    pub judged_wait_ms: Quantiles,
     pub first_result_ms: Quantiles,
+    pub added_query_ms: Quantiles,
     pub failover_wait_ms: Option<Quantiles>,
     pub without_service_ms: Quantiles,
     pub late_by_second: Vec<u64>,
@@ -49,16 +73,22 @@ pub struct Report {
     pub unprompted_by_second: Vec<f64>,
     pub subscribers_by_relay: Vec<u64>,
     pub groups: Vec<GroupReport>,
+    pub transports: BTreeMap<Transport, TransportReport>,
     pub faults: Vec<FaultReport>,
+    pub relay_cores_provisioned: usize,
     pub relay_cpu_cores: f64,
+    pub relay_cpu_cores_by_second: Vec<f64>,
     pub relay_process_cores: f64,
     pub relay_kernel_cores: f64,
     pub relay_rss_mb: u64,
     pub relay_rss_mb_by_second: Vec<u64>,
     pub relay_disk_mb_by_second: Vec<u64>,
     pub subscribers_per_core: Option<f64>,
+    pub subscribers_per_provisioned_core: Option<f64>,
     pub exchange_cpu_cores: f64,
     pub exchange_rss_mb: u64,
+    pub exchange_rss_mb_by_second: Vec<u64>,
+    pub exchange_disk_mb_by_second: Vec<u64>,
     pub swarm_cpu_cores: f64,
     pub swarm_rss_mb: u64,
     pub shared: &'static str,
@@ -70,6 +100,26 @@ pub struct Report {
     pub failures: Vec<String>,
 }
 
+/// An amount a second.
+#[derive(Clone, Debug, Serialize)]
+#[allow(missing_docs, reason = "as for the report")]
+pub struct Rate {
+    pub mean: f64,
+    pub steady: Option<f64>,
+    pub peak: f64,
+    pub by_second: Vec<f64>,
+}
+
+/// The subscribers of one transport.
+#[derive(Clone, Debug, Serialize)]
+#[allow(missing_docs, reason = "as for the report")]
+pub struct TransportReport {
+    pub subscribers: u64,
+    pub on_time: Option<f64>,
+    pub wait_ms: Quantiles,
+    pub failover_wait_ms: Quantiles,
+}
+
 /// One `[[subscribers]]`.
 #[derive(Clone, Debug, Serialize)]
 #[allow(missing_docs, reason = "as for the report")]
@@ -77,7 +127,9 @@ pub struct GroupReport {
     pub query: String,
     pub subscribers: u64,
     pub held: u64,
+    pub on_time: Option<f64>,
     pub wait_ms: Quantiles,
+    pub judged_wait_ms: Quantiles,
     pub first_result_ms: Quantiles,
     pub bytes_per_result: Option<f64>,
     pub bare_bytes_per_result: Option<f64>,
@@ -97,6 +149,7 @@ pub struct FaultReport {
     pub left: u64,
     pub failover_wait_ms: Quantiles,
     pub recovery_ms: Option<u64>,
+    pub others_on_time: Option<f64>,
 }
 
 /// What it cost a broker to deliver the bare results on the same schedule.
@@ -112,7 +165,8 @@ pub struct PeerReport {
 
 impl Report {
     /// Works out the figures, and notes every broken promise as a failure.
-    pub fn new(run: &Run, published: &Published, tally: &Tally, usages: &[Usage]) -> Self {
+    pub(super) fn new(run: &Run, tally: &Tally, measured: &Measured) -> Self {
+        let Measured { published, usages, surroundings, disk, busy_cores } = measured;
         let (workload, seconds) = (&run.workload, run.workload.duration.as_secs_f64());
         let group = |(spec, group): (&crate::workload::Group, _)| GroupReport::new(&spec.query, group);
         let groups: Vec<_> = workload.subscribers.iter().zip(&tally.groups).map(group).collect();
@@ -122,19 +176,33 @@ impl Report {
         let cores =
             |role| rounded(of(role).fold(0.0, |sum, usage| sum + usage.user_s + usage.kernel_s) / seconds);
         let peak_mb = |role| of(role).map(|usage| usage.peak_rss_mb).max().unwrap_or(0);
-        let largest = |series: fn(&Usage) -> &[u64]| {
-            let at = |second| of(Role::Relay).filter_map(|usage| series(usage).get(second).copied()).max();
+        let largest = |role, series: fn(&Usage) -> &[u64]| {
+            let at = |second| of(role).filter_map(|usage| series(usage).get(second).copied()).max();
             (0..).map_while(at).collect()
         };
         let held = groups.iter().map(|group| group.held).sum();
+        let bursts = workload.market.burst.iter().map(|burst| burst.at);
+        let troubles = workload.fault.iter().map(|fault| fault.at).chain(bursts);
+        let next_trouble =
+            |after| troubles.clone().filter(|at| *at > after).fold(workload.duration, Duration::min);
+        let rate = |amount: fn(Traffic) -> f64| {
+            let whole = surroundings.iter().take(seconds as usize);
+            let by_second = whole.map(|second| second.traffic.map(amount)).collect::<Option<_>>()?;
+            Rate::new(by_second, next_trouble(Duration::ZERO).as_secs() as usize)
+        };
+        let relay_cores = busy_cores.map_or(cores(Role::Relay), rounded);
+        let relay_cores_by_second = match busy_cores {
+            Some(_) => surroundings.iter().filter_map(|second| Some(second.servers?.busy)).collect(),
+            None => by_second(usages, Role::Relay, |[user, kernel]| user + kernel),
+        };
+        let provisioned =
+            of(Role::Relay).flat_map(|usage| usage.cores.iter().map(|core| (&usage.host, *core)));
+        let provisioned = BTreeSet::from_iter(provisioned).len();
+        let results_by_second = Vec::from_iter(tally.punctuality.chunks(TICKS).map(Punctuality::sum));
+        let limits = limits::find(&results_by_second, held == all.subscribers, measured);
         let recovery = |fault: &Fault| {
             let over = fault.at + fault.lasts.unwrap_or_default();
-            let starts = workload
-                .fault
-                .iter()
-                .map(|other| other.at)
-                .chain(workload.market.burst.iter().map(|burst| burst.at));
-            let next = starts.filter(|at| *at > over).fold(workload.duration, Duration::min);
+            let next = next_trouble(over);
             let [from, to] = [over, next].map(|offset| (offset.as_nanos() as u64 / TICK_NS) as usize);
             recovery_ms(tally.punctuality.get(from..to)?)
         };
@@ -146,6 +214,7 @@ impl Report {
             left: tally.left,
             failover_wait_ms: tally.longest_waits.quantiles(),
             recovery_ms: recovery(fault),
+            others_on_time: tally.others.share(),
         });
         let for_each = |count: &u64| ratio(*count as f64, all.subscribers as f64);
         let mut complaints = Vec::from_iter(tally.complaints.clone());
@@ -153,6 +222,10 @@ impl Report {
         let mut report = Self {
             subscribers: all.subscribers,
             held,
+            on_time: all.punctuality.share(),
+            late_seconds: results_by_second.iter().filter(|second| second.is_late()).count(),
+            limited_by: limits.chunk_by(|a, b| a.part == b.part).map(|limits| limits[0].part).collect(),
+            limits,
             duration_s: seconds,
             epoch_ms: run.feed.feed.epoch_ns / MS,
             relays: run.feed.relays.len(),
@@ -160,7 +233,7 @@ impl Report {
             ack_ms: published.ack_waits.quantiles(),
             ack_gap_ms: published.ack_gap_ns.div_ceil(MS),
             head_ms: published.findings.head_waits.quantiles(),
-            disk_ms: None,
+            disk_ms: disk.as_ref().map(|disk| disk.waits.quantiles()),
             counts: tally.counts,
             lost: published.findings.lost,
             signed_twice: published.findings.signed_twice,
@@ -171,7 +244,12 @@ impl Report {
                 all.live.bare_bytes as f64 / seconds,
                 all.subscribers as f64,
             ),
+            packets_to_relays: rate(|traffic| traffic.packets_up as f64),
+            packets_to_subscribers: rate(|traffic| traffic.packets_down as f64),
+            mbit_to_subscribers: rate(|traffic| rounded(traffic.bytes_down as f64 * 8e-6)),
             wait_ms: all.waits.quantiles(),
+            judged_wait_ms: all.judged_waits.quantiles(),
+            added_query_ms: all.added_queries.quantiles(),
             first_result_ms: all.first_results.quantiles(),
             failover_wait_ms: (!workload.fault.is_empty()).then(|| tally.failover.quantiles()),
             without_service_ms: tally.without_service.quantiles(),
@@ -182,20 +260,30 @@ impl Report {
             subscribers_by_relay: tally.by_relay.clone(),
             groups,
             faults: faults.collect(),
-            relay_cpu_cores: cores(Role::Relay),
+            transports: tally
+                .transports
+                .iter()
+                .map(|(name, tally)| (*name, TransportReport::new(tally)))
+                .collect(),
+            relay_cores_provisioned: provisioned,
+            relay_cpu_cores: relay_cores,
+            relay_cpu_cores_by_second: relay_cores_by_second.into_iter().map(rounded).collect(),
             relay_process_cores: cores(Role::Relay),
             relay_kernel_cores: rounded(
                 of(Role::Relay).fold(0.0, |sum, usage| sum + usage.kernel_s) / seconds,
             ),
             relay_rss_mb: peak_mb(Role::Relay),
-            relay_rss_mb_by_second: largest(|usage| &usage.rss_mb),
-            relay_disk_mb_by_second: largest(|usage| &usage.disk_mb),
-            subscribers_per_core: ratio(held as f64, cores(Role::Relay)).map(f64::round),
+            relay_rss_mb_by_second: largest(Role::Relay, |usage| &usage.rss_mb),
+            relay_disk_mb_by_second: largest(Role::Relay, |usage| &usage.disk_mb),
+            subscribers_per_core: ratio(held as f64, relay_cores).map(f64::round),
+            subscribers_per_provisioned_core: ratio(held as f64, provisioned as f64).map(f64::round),
             exchange_cpu_cores: cores(Role::Exchange),
             exchange_rss_mb: peak_mb(Role::Exchange),
+            exchange_rss_mb_by_second: largest(Role::Exchange, |usage| &usage.rss_mb),
+            exchange_disk_mb_by_second: largest(Role::Exchange, |usage| &usage.disk_mb),
             swarm_cpu_cores: cores(Role::Swarm),
             swarm_rss_mb: peak_mb(Role::Swarm),
-            shared: "the subscribers of one process check a byte-identical signature once",
+            shared: crate::swarm::SHARED,
             complaints: complaints.into_iter().take(MAX_SHOWN).collect(),
             not_held: tally.not_held.iter().take(MAX_SHOWN).cloned().collect(),
             peers: BTreeMap::new(),
@@ -204,12 +292,6 @@ impl Report {
         report.note_failures();
         report.failures.extend(tally.examples.iter().take(MAX_SHOWN).cloned());
         report
-    }
-
-    /// Charges the relays for all the busy time of their cores, in place of their processes' own.
-    pub fn charge(&mut self, cores: f64) {
-        self.relay_cpu_cores = rounded(cores);
-        self.subscribers_per_core = ratio(self.held as f64, cores).map(f64::round);
     }
 
     /// The count of each kind of broken promise.
@@ -235,11 +317,35 @@ impl Report {
     fn note_failures(&mut self) {
         let broken = self.promises().into_iter().filter(|(_, count)| *count > 0);
         self.failures.extend(broken.map(|(name, count)| format!("a promise is broken: {name} = {count}")));
-        let Counts { results, checked, .. } = self.counts;
+        let Counts { results, checked, owed, .. } = self.counts;
+        self.failures.extend(
+            (owed > 0).then(|| format!("{owed} results were still owed when the swarm stopped waiting")),
+        );
         if self.subscribers > 0 && results == 0 {
             self.failures.push("no result was delivered".into());
         } else if checked < results {
             self.failures.push(format!("only {checked} of {results} results were checked"));
+        }
+    }
+}
+
+impl Rate {
+    /// Nothing had gone wrong in the first `calm` seconds.
+    fn new(by_second: Vec<f64>, calm: usize) -> Option<Self> {
+        let mean = |seconds: &[f64]| ratio(seconds.iter().sum(), seconds.len() as f64);
+        let (steady, peak) =
+            (by_second.get(..calm).and_then(mean), by_second.iter().copied().fold(0.0, f64::max));
+        Some(Self { mean: mean(&by_second)?, steady, peak, by_second })
+    }
+}
+
+impl TransportReport {
+    fn new(tally: &TransportTally) -> Self {
+        Self {
+            subscribers: tally.subscribers,
+            on_time: tally.punctuality.share(),
+            wait_ms: tally.waits.quantiles(),
+            failover_wait_ms: tally.failover.quantiles(),
         }
     }
 }
@@ -257,7 +363,9 @@ impl GroupReport {
         Self {
             query: query.into(),
             subscribers: tally.subscribers,
-            held: if is_prompt(&tally.waits) { tally.sound } else { 0 },
+            held: if is_prompt(&tally.judged_waits) { tally.sound } else { 0 },
+            on_time: tally.punctuality.share(),
+            judged_wait_ms: tally.judged_waits.quantiles(),
             wait_ms: tally.waits.quantiles(),
             first_result_ms: tally.first_results.quantiles(),
             bytes_per_result: mean(tally.live.bytes, tally.live),

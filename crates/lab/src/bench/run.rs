@@ -39,6 +39,11 @@ impl Run {
         self.start_ns..self.at(self.workload.duration)
     }
 
+    /// How many seconds the span has, a last part of one included.
+    pub fn seconds(&self) -> usize {
+        self.workload.duration.as_secs_f64().ceil() as usize
+    }
+
     /// The time that long after the start.
     pub fn at(&self, offset: Duration) -> u64 {
         self.start_ns + offset.as_nanos() as u64
@@ -60,6 +65,29 @@ impl Run {
     /// When a millisecond of the market is due.
     pub fn market_time_ns(&self, ms: i64) -> u64 {
         self.feed.feed.genesis_ns + ms as u64 * MS
+    }
+}
+
+#[cfg(test)]
+impl Run {
+    /// On a feed that began at time 0, with epochs of 100 ms and no relays.
+    pub fn example(workload: &str, start_ns: u64) -> Self {
+        use tickproof_core::{Digest, FORMAT_VERSION, Feed, PublicKey};
+        let feed = FeedFile {
+            version: FORMAT_VERSION,
+            list_serial: Some(0),
+            list_signature: None,
+            feed: Feed {
+                id: Digest([0; 32]),
+                root_key: PublicKey([0; 32]),
+                genesis_ns: 0,
+                epoch_ns: 100 * MS,
+            },
+            lowest_serial: 1,
+            upstreams: vec![],
+            relays: vec![],
+        };
+        Self::new(workload.parse().unwrap(), feed, start_ns).unwrap()
     }
 }
 

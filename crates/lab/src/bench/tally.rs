@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 use super::recovery::Punctuality;
 use super::unprompted::Unprompted;
 use super::waits::Waits;
+use crate::workload::Transport;
 
 /// All that is kept of some subscribers.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -17,6 +18,8 @@ pub struct Tally {
     pub counts: Counts,
     /// For each `[[subscribers]]`.
     pub groups: Vec<GroupTally>,
+    /// For each transport that was used.
+    pub transports: BTreeMap<Transport, TransportTally>,
     /// For each `[[fault]]`.
     pub faults: Vec<FaultTally>,
     /// Each displaced subscriber's longest wait, over all faults.
@@ -46,14 +49,20 @@ pub struct Counts {
     pub refused: u64,
     /// Subscribers who, refused or not, had no first result in time.
     pub unserved: u64,
+    /// Subscribers who were still owed a result at the end, or never caught up after a fault.
+    pub behind: u64,
+    /// Subscribers who were unserved or behind, and whom no relay had refused.
+    pub untold: u64,
     /// Results delivered, those before the measured span included.
     pub results: u64,
     /// Results compared with the oracle.
     pub checked: u64,
     /// Results that differ from the oracle's.
     pub wrong: u64,
-    /// Results that were due and never came.
+    /// Results that are missing between two that came.
     pub skipped: u64,
+    /// Results that were due, after the last that came.
+    pub owed: u64,
     /// Results that came twice or out of order.
     pub repeated: u64,
     /// Results marked fresh that were over 2 s old.
@@ -77,12 +86,31 @@ pub struct GroupTally {
     pub sound: u64,
     /// Undisturbed waits.
     pub waits: Waits,
+    /// The same, less what is allowed for long paths.
+    pub judged_waits: Waits,
+    /// All its results, disturbed or not.
+    pub punctuality: Punctuality,
     /// From joining during the run to a first result.
     pub first_results: Waits,
+    /// From adding a query to a connection to its first result.
+    pub added_queries: Waits,
     /// Results in the measured span, other than first ones.
     pub live: Cost,
     /// First results.
     pub first: Cost,
+}
+
+/// The subscribers of one transport.
+#[derive(Clone, Debug, Default, AddAssign, Serialize, Deserialize)]
+pub struct TransportTally {
+    /// How many there are.
+    pub subscribers: u64,
+    /// Undisturbed waits.
+    pub waits: Waits,
+    /// All their results, disturbed or not.
+    pub punctuality: Punctuality,
+    /// Each displaced one's longest wait, over all faults.
+    pub failover: Waits,
 }
 
 /// What some results cost their subscribers.
@@ -105,6 +133,8 @@ pub struct FaultTally {
     pub longest_waits: Waits,
     /// How many left a relay while it was hit.
     pub left: u64,
+    /// The results of those that it did not displace, in its first seconds.
+    pub others: Punctuality,
 }
 
 impl AddAssign for Tally {
@@ -121,12 +151,16 @@ impl AddAssign for Tally {
         for (complaint, count) in other.complaints {
             *self.complaints.entry(complaint).or_default() += count;
         }
+        for (transport, tally) in other.transports {
+            *self.transports.entry(transport).or_default() += tally;
+        }
         self.examples.extend(other.examples);
         self.not_held.extend(other.not_held);
     }
 }
 
-fn add_each<T: AddAssign + Default>(sums: &mut Vec<T>, others: Vec<T>) {
+/// Adds the items of `others` to those at the same places.
+pub fn add_each<T: AddAssign + Default>(sums: &mut Vec<T>, others: Vec<T>) {
     sums.resize_with(sums.len().max(others.len()), T::default);
     sums.iter_mut().zip(others).for_each(|(sum, other)| *sum += other);
 }

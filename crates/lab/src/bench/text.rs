@@ -2,7 +2,8 @@
 
 use std::fmt::{self, Display, Formatter};
 
-use super::report::Report;
+use super::limits::Limit;
+use super::report::{Rate, Report};
 use super::waits::{FOR_EVER_NS, Quantiles};
 
 impl Display for Report {
@@ -12,22 +13,50 @@ impl Display for Report {
         let (held, refused, unserved) = (self.held, counts.refused, counts.unserved);
         line(
             "subscribers",
-            format!("{}: {held} held, {refused} refused, {unserved} unserved", self.subscribers),
+            format!(
+                "{}: {held} held, {refused} refused, {unserved} unserved, {} behind",
+                self.subscribers, counts.behind
+            ),
         )?;
+        let (share, late) = (percent(self.on_time), self.late_seconds);
+        line("on time", format!("{share} of all results, faults included; {late} seconds had under 99%"))?;
+        for Limit { part, sign, seconds } in &self.limits {
+            let (part, count, first) = (lowercase(part), seconds.len(), seconds[0]);
+            line(
+                "LIMIT",
+                format!("the {part}: {sign} in {count} seconds with late results, from second {first}"),
+            )?;
+        }
         let (rate, acks, gap) = (self.trades_per_second, self.ack_ms, self.ack_gap_ms);
         line("trades", format!("{rate}/s, acknowledged in {acks}, at most {gap} ms apart"))?;
         let (results, checked, stale, rate) =
             (counts.results, counts.checked, counts.stale, self.results_per_second);
-        line("results", format!("{results} ({rate}/s): {checked} checked, {stale} marked stale"))?;
+        line(
+            "results",
+            format!(
+                "{results} ({rate}/s): {checked} checked, {stale} marked stale, {} still owed",
+                counts.owed
+            ),
+        )?;
         line("promises", self.promises().map(|(name, count)| format!("{count} {name}")).join(", "))?;
         line("signed head", self.head_ms.to_string())?;
         if let Some(disk) = self.disk_ms {
             line("bare fsync", disk.to_string())?;
         }
         line("wait", self.wait_ms.to_string())?;
+        if self.judged_wait_ms != self.wait_ms {
+            line("judged wait", format!("{}, without round trips' part beyond 40 ms", self.judged_wait_ms))?;
+        }
         line("first result", self.first_result_ms.to_string())?;
+        if self.added_query_ms.max.is_some() {
+            line("added query", self.added_query_ms.to_string())?;
+        }
+        for (transport, report) in self.transports.iter().filter(|_| self.transports.len() > 1) {
+            let (count, share, wait) = (report.subscribers, percent(report.on_time), report.wait_ms);
+            line(&format!("by {}", lowercase(transport)), format!("{count}: {share} on time, wait {wait}"))?;
+        }
         for fault in &self.faults {
-            let what = format!("{:?} {:?} at {} s", fault.action, fault.target, fault.at_s).to_lowercase();
+            let what = format!("{} {} at {} s", lowercase(fault.action), lowercase(fault.target), fault.at_s);
             let (displaced, longest) = (fault.displaced, fault.failover_wait_ms);
             let recovery = fault.recovery_ms.map_or("not seen".into(), |ms| format!("{ms} ms"));
             line(
@@ -37,14 +66,22 @@ impl Display for Report {
         }
         let (cores, kernel, per_core) =
             (self.relay_cpu_cores, self.relay_kernel_cores, self.subscribers_per_core);
-        let (rss, per_core) = (self.relay_rss_mb, number(per_core));
+        let (provisioned, rss, per_core) =
+            (self.relay_cores_provisioned, self.relay_rss_mb, number(per_core));
         line(
             "relays",
-            format!("{cores} cores ({kernel} in the kernel), {rss} MiB, {per_core} subscribers a core"),
+            format!(
+                "{cores} cores of {provisioned} ({kernel} in the kernel), {rss} MiB, {per_core} subscribers a core"
+            ),
         )?;
         let [bytes, bare] =
             [self.bytes_per_subscriber_second, self.bare_bytes_per_subscriber_second].map(number);
         line("bytes", format!("{bytes} a second for each subscriber, for bare results of {bare}"))?;
+        let packets = match (&self.packets_to_subscribers, &self.packets_to_relays) {
+            (Some(down), Some(up)) => format!("to subscribers {down}; to relays {up}"),
+            _ => "not counted on loopback".into(),
+        };
+        line("packets", packets)?;
         for (name, peer) in &self.peers {
             let (bytes, rate) = (number(peer.bytes_per_subscriber_second), peer.results_per_second);
             line(
@@ -80,6 +117,20 @@ impl Display for Quantiles {
         let [p50, p99, max] = [self.p50, self.p99, self.max].map(milliseconds);
         write!(f, "p50 {p50}, p99 {p99}, max {max} ms")
     }
+}
+
+impl Display for Rate {
+    fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        write!(f, "{:.0}/s, at most {:.0}", self.mean, self.peak)
+    }
+}
+
+fn lowercase(name: impl fmt::Debug) -> String {
+    format!("{name:?}").to_lowercase()
+}
+
+fn percent(share: Option<f64>) -> String {
+    share.map_or("-".into(), |share| format!("{:.3}%", share * 100.0))
 }
 
 fn milliseconds(value: Option<f64>) -> String {

@@ -1,133 +1,90 @@
-//! Carries packets between two TUN devices, as a long, lossy or narrow line would.
+//! Carries packets between two TUN devices, each at the time that a [`Shaper`] gives it.
 
-use std::sync::{Arc, mpsc};
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
-use parking_lot::Mutex;
+use rustix::event::{PollFd, PollFlags, poll};
 use tun_rs::{DeviceBuilder, SyncDevice};
 
-/// Queues of each device. The kernel keeps a flow on one, and each has a reading and a writing thread.
-const QUEUES: usize = 4;
-/// Ethernet's header, checksum, preamble and gap.
-const FRAMING_BYTES: usize = 38;
+use super::shaper::{Conditions, Direction, Shaper};
 
-/// What a line does to packets.
-#[derive(Clone, Copy, Debug)]
-pub struct Conditions {
-    /// Half of it passes each way.
-    pub round_trip: Duration,
-    /// The share that is lost each way.
-    pub loss: f64,
-    /// Megabits a second towards subscribers, if they are limited.
-    pub mbit: Option<f64>,
-    /// How long a packet may wait for that limit before it is dropped.
-    pub queue: Duration,
-}
+/// The most packets that a thread reads before it turns to those that are due.
+const READS_PER_ROUND: usize = 256;
+/// The pause after a round with work. A thread that sleeps in `poll` is woken for each packet, at its sender's expense.
+const BREATH: Duration = Duration::from_micros(200);
 
 /// Its threads end with the process.
-pub(super) struct Carrier(Arc<Shared>);
-
-struct Shared {
-    conditions: Conditions,
-    state: Mutex<State>,
-}
-
-struct State {
-    cut: bool,
-    mbit: Option<f64>,
-    /// When the last packet in the queue towards subscribers will have left it.
-    free_at: Instant,
+pub(super) struct Carrier {
+    pub shaper: Shaper,
+    /// The longest that a packet has waited for a thread since this was last taken.
+    lag_ms: AtomicU64,
 }
 
 impl Carrier {
-    pub fn start(near: &str, far: &str, conditions: Conditions) -> Result<Self> {
-        let state = State { cut: false, mbit: conditions.mbit, free_at: Instant::now() };
-        let shared = Arc::new(Shared { conditions, state: Mutex::new(state) });
-        for (near, far) in queues(near)?.into_iter().zip(queues(far)?) {
-            carry(shared.clone(), near.clone(), far.clone(), true);
-            carry(shared.clone(), far, near, false);
-        }
-        Ok(Self(shared))
-    }
-
-    pub fn set_cut(&self, cut: bool) {
-        self.0.state.lock().cut = cut;
-    }
-
-    pub fn narrow(&self, mbit: Option<f64>) {
-        self.0.state.lock().mbit = mbit.or(self.0.conditions.mbit);
-    }
-}
-
-impl Shared {
-    /// When a packet that is sent `now` arrives, if it does.
-    fn arrival(&self, bytes: usize, downstream: bool, now: Instant) -> Option<Instant> {
-        let Conditions { round_trip, loss, queue, .. } = self.conditions;
-        let mut state = self.state.lock();
-        let mut leaves_at = now;
-        if let Some(mbit) = state.mbit.filter(|_| downstream) {
-            if state.free_at > now + queue {
-                return None;
+    pub fn start(near: &str, far: &str, conditions: Conditions) -> Result<Arc<Self>> {
+        let carrier = Arc::new(Self { shaper: Shaper::new(conditions), lag_ms: AtomicU64::new(0) });
+        // The kernel keeps a flow on one queue, and each queue has a thread for each direction.
+        let count = (thread::available_parallelism()?.get() / 3).clamp(2, 16);
+        for (near, far) in queues(near, count)?.into_iter().zip(queues(far, count)?) {
+            for (from, to, direction) in
+                [(near.clone(), far.clone(), Direction::Down), (far, near, Direction::Up)]
+            {
+                let carrier = carrier.clone();
+                thread::Builder::new()
+                    .name("line".into())
+                    .spawn(move || carrier.carry(&from, &to, direction))?;
             }
-            let sending = Duration::from_secs_f64((bytes + FRAMING_BYTES) as f64 * 8e-6 / mbit);
-            state.free_at = state.free_at.max(now) + sending;
-            leaves_at = state.free_at;
         }
-        (!state.cut && !rand::random_bool(loss)).then(|| leaves_at + round_trip / 2)
+        Ok(carrier)
+    }
+
+    pub fn take_lag_ms(&self) -> u64 {
+        self.lag_ms.swap(0, Ordering::Relaxed)
+    }
+
+    fn carry(&self, from: &SyncDevice, to: &SyncDevice, direction: Direction) {
+        // A line waits for no processor, so it goes before servers and subscribers where that is allowed.
+        let _ = rustix::process::nice(-20);
+        // By when they arrive, and then in the order in which they were sent.
+        let mut in_flight = BTreeMap::<(Instant, u64), Vec<u8>>::new();
+        let (mut packet, mut sent, mut emptied_at) = ([0; 2048], 0, Instant::now());
+        loop {
+            let (now, mut read) = (Instant::now(), 0);
+            while read < READS_PER_ROUND
+                && let Ok(length) = from.recv(&mut packet)
+            {
+                (read, sent) = (read + 1, sent + 1);
+                let arrival = self.shaper.arrival(&packet[..length], direction, now);
+                in_flight.extend(arrival.map(|at| ((at, sent), packet[..length].into())));
+            }
+            let mut lag = now - emptied_at;
+            while let Some(due) = in_flight.first_entry().filter(|first| first.key().0 <= now) {
+                lag = lag.max(due.key().0.elapsed());
+                // It fails only while the device is down.
+                let _ = to.send(&due.remove());
+            }
+            self.lag_ms.fetch_max(lag.as_millis() as u64, Ordering::Relaxed);
+            if read < READS_PER_ROUND {
+                thread::sleep(BREATH);
+                let next =
+                    in_flight.keys().next().map(|(at, _)| at.saturating_duration_since(Instant::now()));
+                let timeout = next.and_then(|next| next.try_into().ok());
+                let _ = poll(&mut [PollFd::new(from, PollFlags::IN)], timeout.as_ref());
+                emptied_at = Instant::now();
+            }
+        }
     }
 }
 
-fn queues(name: &str) -> Result<Vec<Arc<SyncDevice>>> {
+fn queues(name: &str, count: usize) -> Result<Vec<Arc<SyncDevice>>> {
     let first = DeviceBuilder::new().name(name).multi_queue(true).build_sync();
     let first = first.context("cannot make a TUN device")?;
-    let mut queues = (1..QUEUES).map(|_| first.try_clone()).collect::<Result<Vec<_>, _>>()?;
+    let mut queues = (1..count).map(|_| first.try_clone()).collect::<Result<Vec<_>, _>>()?;
     queues.push(first);
+    queues.iter().try_for_each(|queue| queue.set_nonblocking(true))?;
     Ok(queues.into_iter().map(Arc::new).collect())
-}
-
-fn carry(shared: Arc<Shared>, from: Arc<SyncDevice>, to: Arc<SyncDevice>, downstream: bool) {
-    let (line, packets) = mpsc::channel::<(Instant, Vec<u8>)>();
-    spawn_urgent(move || {
-        let mut packet = [0; 2048];
-        while let Ok(length) = from.recv(&mut packet) {
-            if let Some(at) = shared.arrival(length, downstream, Instant::now()) {
-                let _ = line.send((at, packet[..length].into()));
-            }
-        }
-    });
-    spawn_urgent(move || {
-        for (at, packet) in packets {
-            thread::sleep(at.saturating_duration_since(Instant::now()));
-            // It fails only while the device is down.
-            let _ = to.send(&packet);
-        }
-    });
-}
-
-/// A line waits for no processor, so its threads go before the servers' and subscribers' where that is allowed.
-fn spawn_urgent(work: impl FnOnce() + Send + 'static) {
-    thread::spawn(|| {
-        let _ = rustix::process::nice(-20);
-        work()
-    });
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_narrow_line_queues_and_then_drops_in_one_direction() {
-        let (now, ms) = (Instant::now(), Duration::from_millis);
-        let conditions = Conditions { round_trip: ms(40), loss: 0.0, mbit: Some(8.0), queue: ms(2) };
-        let shared =
-            Shared { conditions, state: Mutex::new(State { cut: false, mbit: Some(8.0), free_at: now }) };
-        let delay = |downstream| shared.arrival(1000 - FRAMING_BYTES, downstream, now).map(|at| at - now);
-        assert_eq!([true; 4].map(delay), [Some(ms(21)), Some(ms(22)), Some(ms(23)), None]);
-        assert_eq!(delay(false), Some(ms(20)));
-        shared.state.lock().cut = true;
-        assert_eq!(delay(false), None);
-    }
 }

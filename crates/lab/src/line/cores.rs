@@ -4,24 +4,23 @@ use std::fs;
 use std::ops::Range;
 use std::process::Command;
 
-use anyhow::{Context, Result, ensure};
-use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
+use anyhow::{Result, ensure};
+use rustix::thread::{CpuSet, sched_setaffinity};
 
-use crate::bench::meter::TICKS_PER_SECOND;
+use crate::bench::counters::{CoreTimes, allowed_cores};
 use crate::bench::run::{Clock, SECOND};
 
 /// This process's cores, in two parts.
 #[derive(Clone, Debug)]
 pub struct Cores {
-    pub(super) servers: Vec<usize>,
+    pub(crate) servers: Vec<usize>,
     pub(super) others: Vec<usize>,
 }
 
 impl Cores {
     /// Gives servers the last `count`, or else a quarter up to four.
     pub fn split(count: Option<usize>) -> Result<Self> {
-        let allowed = sched_getaffinity(None)?;
-        let mut others: Vec<_> = (0..CpuSet::MAX_CPU).filter(|core| allowed.is_set(*core)).collect();
+        let mut others = allowed_cores(0)?;
         let count = count.unwrap_or((others.len() / 4).clamp(1, 4));
         ensure!((1..others.len()).contains(&count), "servers cannot have {count} of {} cores", others.len());
         Ok(Self { servers: others.split_off(others.len() - count), others })
@@ -39,20 +38,10 @@ impl Cores {
         let clock = Clock::start();
         let read = |at_ns| {
             clock.sleep_until(at_ns);
-            anyhow::Ok((clock.now_ns(), self.idle_s()?))
+            anyhow::Ok((clock.now_ns(), CoreTimes::read(&self.servers)?.idle_s))
         };
         let ((from_ns, idle_before_s), (to_ns, idle_s)) = (read(span.start)?, read(span.end)?);
         Ok(self.servers.len() as f64 - (idle_s - idle_before_s) * SECOND as f64 / (to_ns - from_ns) as f64)
-    }
-
-    fn idle_s(&self) -> Result<f64> {
-        let stat = fs::read_to_string("/proc/stat")?;
-        let idle = |core: &usize| {
-            let line = stat.lines().find_map(|line| line.strip_prefix(&format!("cpu{core} ")))?;
-            line.split(' ').skip(3).take(2).map(|ticks| ticks.parse::<f64>().ok()).sum::<Option<f64>>()
-        };
-        let ticks = self.servers.iter().map(idle).sum::<Option<f64>>();
-        Ok(ticks.context("cannot read the idle time in /proc/stat")? / TICKS_PER_SECOND)
     }
 }
 

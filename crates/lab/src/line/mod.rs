@@ -6,25 +6,28 @@
 
 mod carrier;
 mod cores;
+mod shaper;
 
-use std::fs::File;
+use std::fs::{self, File};
 use std::net::Ipv4Addr;
 use std::os::fd::AsFd;
 use std::os::unix::process::CommandExt;
+use std::path::PathBuf;
 use std::process::{Child, Command, Stdio};
+use std::sync::Arc;
 use std::{env, thread};
 
 use anyhow::{Context, Result, ensure};
 use rustix::thread::{LinkNameSpaceType, move_into_link_name_space};
 
 use self::carrier::Carrier;
-pub use self::carrier::Conditions;
 pub use self::cores::Cores;
+pub use self::shaper::Conditions;
 use crate::threads::joined;
 
 /// Where servers listen.
 pub const SERVERS: Ipv4Addr = Ipv4Addr::new(10, 200, 0, 1);
-/// The first of the subscribers' 65,536 addresses.
+/// The first of the subscribers' addresses.
 pub const SUBSCRIBERS: Ipv4Addr = Ipv4Addr::new(10, 201, 0, 0);
 /// The servers' interface.
 pub const NEAR_DEVICE: &str = "near";
@@ -41,20 +44,25 @@ const NOBODY_S_MAC: &str = "02:00:00:00:00:ff";
 /// Set in a process that [`isolate`] has started.
 const ISOLATED: &str = "TICKPROOF_ISOLATED";
 
-/// What joins the two sides.
+/// Some subscribers' addresses, by their places after [`SUBSCRIBERS`].
+pub type Addresses = foldhash::HashSet<u32>;
+
+/// What line to make.
 #[derive(Clone, Debug)]
-pub enum Kind {
-    /// A veth pair. With cores, each side's packets are received on that side's own.
-    Wire(Option<Cores>),
-    /// A carrier.
-    Carried(Conditions),
+pub struct Design {
+    /// With these a carrier joins the two sides, and otherwise a veth pair.
+    pub conditions: Option<Conditions>,
+    /// With these, each side's packets are received on that side's own cores.
+    pub cores: Option<Cores>,
+    /// The place of the subscribers' last address.
+    pub last_address: u32,
 }
 
 /// The two sides. They last as long as this, or as any process on them.
 pub struct Line {
     /// Holds the far side, and ends with its standard input.
     holder: Child,
-    carrier: Option<Carrier>,
+    carrier: Option<Arc<Carrier>>,
     cores: Option<Cores>,
 }
 
@@ -79,27 +87,23 @@ pub fn on_far_side<T: Send>(line: Option<&Line>, work: impl FnOnce() -> Result<T
 
 impl Line {
     /// Call [`isolate`] first. If there are cores, this thread and all that it starts keep off the servers'.
-    pub fn open(kind: Kind) -> Result<Self> {
+    pub fn open(Design { conditions, cores, last_address }: Design) -> Result<Self> {
         ensure!(env::var_os(ISOLATED).is_some(), "a line needs a network namespace of its own");
         let mut holder = Command::new("unshare");
         holder.args(["--net", "sh", "-c", "echo; exec cat"]).stdin(Stdio::piped()).stdout(Stdio::piped());
-        let mut line =
-            Self { holder: holder.spawn().context("cannot run unshare")?, carrier: None, cores: None };
+        let mut line = Self { holder: holder.spawn().context("cannot run unshare")?, carrier: None, cores };
         let ready = std::io::Read::read_exact(line.holder.stdout.as_mut().expect("it is piped"), &mut [0]);
         ready.context("cannot make a network namespace")?;
         let pid = line.holder.id();
-        match kind {
-            Kind::Wire(cores) => {
-                line.cores = cores;
-                ip(&format!(
-                    "link add {NEAR_DEVICE} address {NEAR_MAC} {QUEUES} type veth \
-                     peer name {FAR_DEVICE} address {FAR_MAC} {QUEUES} netns {pid}"
-                ))?;
-            }
-            Kind::Carried(conditions) => {
-                line.carrier = Some(Carrier::start(NEAR_DEVICE, FAR_DEVICE, conditions)?);
-                ip(&format!("link set {FAR_DEVICE} netns {pid}"))?;
-            }
+        line.cores.iter().try_for_each(|cores| cores::keep_to(&cores.others))?;
+        if let Some(conditions) = conditions {
+            line.carrier = Some(Carrier::start(NEAR_DEVICE, FAR_DEVICE, conditions)?);
+            ip(&format!("link set {FAR_DEVICE} netns {pid}"))?;
+        } else {
+            ip(&format!(
+                "link add {NEAR_DEVICE} address {NEAR_MAC} {QUEUES} type veth \
+                 peer name {FAR_DEVICE} address {FAR_MAC} {QUEUES} netns {pid}"
+            ))?;
         }
         let join = |device: &str, own: Ipv4Addr, routes: &[String]| {
             ip("link set lo up")?;
@@ -107,24 +111,24 @@ impl Line {
             ip(&format!("address add {own}/24 dev {device} noprefixroute"))?;
             routes.iter().try_for_each(|route| ip(&format!("route add {route}")))
         };
-        let near = [
-            format!("{GATEWAY} dev {NEAR_DEVICE} congctl cubic"),
-            format!("{SUBSCRIBERS}/16 via {GATEWAY} congctl cubic"),
-        ];
-        let far =
-            [format!("{SERVERS} dev {FAR_DEVICE} congctl cubic"), format!("local {SUBSCRIBERS}/16 dev lo")];
+        let mut near = vec![format!("{GATEWAY} dev {NEAR_DEVICE} congctl cubic")];
+        let mut far = vec![format!("{SERVERS} dev {FAR_DEVICE} congctl cubic")];
+        for first in (0..=last_address).step_by(1 << 16) {
+            let block = Ipv4Addr::from_bits(SUBSCRIBERS.to_bits() + first);
+            near.push(format!("{block}/16 via {GATEWAY} congctl cubic"));
+            far.push(format!("local {block}/16 dev lo"));
+        }
         join(NEAR_DEVICE, SERVERS, &near)?;
         line.on_far_side(|| join(FAR_DEVICE, GATEWAY, &far))?;
         line.set_cut(false)?;
         if let Some(cores) = &line.cores {
             cores::receive_on(NEAR_DEVICE, &cores.servers)?;
-            if cores::can_poll() {
+            if line.carrier.is_none() && cores::can_poll() {
                 cores::send_to_polled(NEAR_DEVICE)?;
                 line.on_far_side(|| cores::poll_on(FAR_DEVICE, &cores.others))?;
             } else {
                 line.on_far_side(|| cores::receive_on(FAR_DEVICE, &cores.others))?;
             }
-            cores::keep_to(&cores.others)?;
         }
         Ok(line)
     }
@@ -147,7 +151,7 @@ impl Line {
     /// Starts or ends a time in which every packet is lost, with no error for its sender.
     pub fn set_cut(&self, cut: bool) -> Result<()> {
         if let Some(carrier) = &self.carrier {
-            carrier.set_cut(cut);
+            carrier.shaper.set_cut(cut);
             return Ok(());
         }
         let point = |address: Ipv4Addr, mac: &str, device: &str| {
@@ -158,9 +162,49 @@ impl Line {
         self.on_far_side(|| point(SERVERS, NEAR_MAC, FAR_DEVICE))
     }
 
+    /// From now on these addresses are cut off in the same way, in place of those given before.
+    pub fn set_cut_share(&self, addresses: Addresses) -> Result<()> {
+        if let Some(carrier) = &self.carrier {
+            carrier.shaper.set_cut_share(addresses);
+            return Ok(());
+        }
+        // Both rules are on the far side, where they cost the servers nothing and raw frames pass them too.
+        let element = |place: u32| {
+            format!(
+                "add element netdev line cut {{ {} }}\n",
+                Ipv4Addr::from_bits(SUBSCRIBERS.to_bits() + place)
+            )
+        };
+        let rules = format!(
+            "add table netdev line
+             delete table netdev line
+             table netdev line {{
+                 set cut {{ type ipv4_addr; }}
+                 chain down {{ type filter hook ingress device {FAR_DEVICE} priority 0; ip daddr @cut drop; }}
+                 chain up {{ type filter hook egress device {FAR_DEVICE} priority 0; ip saddr @cut ether daddr set {NOBODY_S_MAC}; }}
+             }}\n"
+        );
+        let script = tempfile::NamedTempFile::new()?;
+        fs::write(&script, rules + &String::from_iter(addresses.into_iter().map(element)))?;
+        self.on_far_side(|| run(Command::new("nft").arg("--file").arg(script.path())))
+            .context("cutting off a share of the subscribers on a wire needs nftables")
+    }
+
     /// Limits what reaches subscribers to this many megabits a second, or with `None` to what it was at first.
-    pub fn narrow(&self, mbit: Option<f64>) -> Result<()> {
-        self.carrier.as_ref().context("only a carried line has a rate").map(|carrier| carrier.narrow(mbit))
+    /// A `share` of them gets a limit of its own, which is known by its number.
+    pub fn narrow(&self, share: Option<(usize, Addresses)>, mbit: Option<f64>) -> Result<()> {
+        self.carrier.as_ref().context("only a carried line has a rate")?.shaper.narrow(share, mbit);
+        Ok(())
+    }
+
+    /// The longest that the line itself has held a packet up, beyond its conditions, since the last call.
+    pub fn take_lag_ms(&self) -> u64 {
+        self.carrier.as_ref().map_or(0, |carrier| carrier.take_lag_ms())
+    }
+
+    /// The folder with the kernel's counters for the far side.
+    pub fn far_counters(&self) -> PathBuf {
+        format!("/proc/{}/net", self.holder.id()).into()
     }
 }
 

@@ -47,6 +47,11 @@ impl Workload {
         self.group(seat, total).join.or_else(|| holder(lot(seat, ARRIVAL_STEP), waves))
     }
 
+    /// How long a group has been coming and going before the start.
+    pub fn age_of(&self, group: usize) -> Duration {
+        self.subscribers[group].age.or(self.age).unwrap_or_default()
+    }
+
     /// A seat's path.
     pub fn path_of(&self, seat: u64, total: u64) -> NetworkPath {
         let group = self.group(seat, total);
@@ -75,12 +80,20 @@ impl Workload {
         if self.has_paths() { seat as u32 } else { (seat as u16).into() }
     }
 
-    /// Whether the fault at `place`, which is on subscribers, hits an address. Each fault takes the next share of them.
+    /// Whether the fault at `place`, which is on subscribers, hits an address.
     pub fn hits_address(&self, place: usize, address: u32) -> bool {
+        self.hits(place, lot(address.into(), FAULT_STEP))
+    }
+
+    /// Whether it hits one machine of a spread run, where a share is a run of whole machines.
+    pub fn hits_part(&self, place: usize, part: u64, parts: u64) -> bool {
+        self.hits(place, (part as f64 + 0.5) / parts as f64)
+    }
+
+    /// Each fault takes the next share of the points from 0 up to 1, and then round again.
+    fn hits(&self, place: usize, point: f64) -> bool {
         let taken: f64 = self.fault[..place].iter().filter_map(|fault| fault.share).sum();
-        self.fault[place]
-            .share
-            .is_none_or(|share| (lot(address.into(), FAULT_STEP) - taken).rem_euclid(1.0) < share)
+        self.fault[place].share.is_none_or(|share| (point - taken).rem_euclid(1.0) < share)
     }
 
     fn group(&self, seat: u64, total: u64) -> &Group {

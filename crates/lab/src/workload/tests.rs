@@ -20,11 +20,14 @@ fn draws(lines: &str) -> (Market, Vec<Query>) {
 
 #[test]
 fn every_workload_in_the_repository_is_valid() {
-    let files: Vec<_> =
-        fs::read_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/../../workloads")).unwrap().collect();
-    assert!(!files.is_empty());
-    for file in files {
-        let path = file.unwrap().path();
+    let folder = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../workloads");
+    let files =
+        [folder.join("held-back"), folder].into_iter().flat_map(|folder| fs::read_dir(folder).unwrap());
+    let paths = Vec::from_iter(
+        files.map(|file| file.unwrap().path()).filter(|path| path.extension() == Some("toml".as_ref())),
+    );
+    assert!(!paths.is_empty());
+    for path in paths {
         Workload::load(&path).unwrap().check_queries(&FEED).with_context(|| format!("{path:?}")).unwrap();
     }
 }
@@ -64,6 +67,7 @@ fn a_price_follows_the_named_symbol_on_its_ticks() {
 #[test]
 fn mistakes_are_named() {
     let good = "query = 'SELECT * FROM trades WINDOW 1s'";
+    let fault = "[[fault]]\nat = '1s'\ndo = 'kill'\ntarget = ";
     for (lines, cause) in [
         ("query = '{symbl}'".into(), "{symbl}"),
         ("query = '{seconds 9 2}'".into(), "the lower first"),
@@ -77,10 +81,87 @@ fn mistakes_are_named() {
             format!("{good}\n[[fault]]\nat = '1s'\ndo = 'lie'\ntarget = 'relay'\nmode = 'fib'"),
             "unknown variant `fib`",
         ),
+        (format!("{good}\ntransport = 'pigeon'"), "\"browser\", or shares"),
+        (format!("{good}\ntransport = {{ browser = 0.8 }}"), "transport add up to 0.8"),
+        (format!("{good}\nround_trip = 40"), "a duration such as"),
+        (format!("{good}\nround_trip = ['1s', '1h']"), "round_trip must"),
+        (format!("{good}\nloss_percent = nan"), "loss_percent must"),
+        (format!("{good}\n[[subscribers.also]]\n{good}\nlasts = '0s'"), "at least 1s"),
+        (format!("{good}\n[[subscribers.also]]\n{good}\ngap = '1s'"), "gap goes with lasts"),
+        (good.to_owned() + &"\n[[arrival]]\nshare = 0.75\njoin = '1s'".repeat(2), "add up to 1.5"),
+        (format!("{good}\n{fault}'region'"), "needs regions"),
+        (format!("{good}\n{fault}'relay'\nshare = 0.5"), "share goes with"),
+        (format!("{good}\n{fault}'relay'\ntimes = 2"), "every goes with"),
+        (format!("{good}\n{fault}'relay'\ntimes = 3\nevery = '2s'"), "comes at 5s, after the end"),
     ] {
         let error = format!("{:#}", with_group(&lines).unwrap_err());
         assert!(error.contains(cause), "{error}");
     }
     let workload = with_group("query = 'SELECT * FROM trades WINDOW 150ms'").unwrap();
     assert!(workload.check_queries(&FEED).is_err());
+}
+
+/// Two groups of 50,000 seats, of which the second has its own transport and path.
+fn mixed() -> Workload {
+    let workload = "duration = '9s'
+        transport = { browser = 0.8, datagram = 0.2 }
+        round_trip = ['20ms', '120ms']
+        regions = 3
+        arrival = [{ share = 0.25, join = '1s' }]
+        fault = [{ at = '1s', do = 'cut', target = 'subscribers', share = 0.4, times = 2, every = '3s' }]
+        subscribers = [
+            { share = 0.5, query = '' },
+            { share = 0.5, query = '', transport = 'stream', round_trip = '5ms', loss_percent = 2 },
+        ]";
+    // As a swarm's processes get it.
+    serde_json::from_value(serde_json::to_value(workload.parse::<Workload>().unwrap()).unwrap()).unwrap()
+}
+
+fn percent_of_first_group(has: impl Fn(u64) -> bool) -> usize {
+    ((0..50_000).filter(|seat| has(*seat)).count() + 250) / 500
+}
+
+#[test]
+fn transports_arrivals_paths_and_cuts_are_dealt_independently() {
+    let workload = mixed();
+    let browses = |seat| workload.transport_of(seat, 100_000) == Transport::Browser;
+    let arrives = |seat| workload.join_of(seat, 100_000).is_some();
+    let is_far = |seat| workload.path_of(seat, 100_000).round_trip > Duration::from_millis(70);
+    let is_cut = |seat| workload.hits_address(0, workload.address_of(seat));
+    let each: [&dyn Fn(u64) -> bool; 4] = [&browses, &arrives, &is_far, &is_cut];
+    assert_eq!(each.map(percent_of_first_group), [80, 25, 50, 40]);
+    assert_eq!(percent_of_first_group(|seat| each.iter().all(|has| has(seat))), 4);
+}
+
+#[test]
+fn a_groups_own_keys_replace_the_workloads() {
+    let mut workload = mixed();
+    assert_eq!(workload.transport_of(70_000, 100_000), Transport::Stream);
+    assert_eq!(
+        workload.path_of(70_000, 100_000),
+        NetworkPath { round_trip: Duration::from_millis(5), loss: 0.02 }
+    );
+    assert_eq!(workload.address_of(70_000), 70_000);
+    workload.clear_paths();
+    assert_eq!(
+        (workload.path_of(70_000, 100_000), workload.address_of(70_000)),
+        (NetworkPath::default(), 4464)
+    );
+}
+
+#[test]
+fn each_fault_takes_the_next_share_of_addresses_or_of_machines() {
+    let workload = mixed();
+    assert_eq!(Vec::from_iter(workload.fault.iter().map(|fault| fault.at.as_secs())), [1, 4]);
+    assert_eq!(
+        percent_of_first_group(|seat| (0..2).any(|place| workload.hits_address(place, seat as u32))),
+        80
+    );
+    let parts = |place| Vec::from_iter((0..10).filter(|part| workload.hits_part(place, *part, 10)));
+    assert_eq!([0, 1].map(parts), [[0, 1, 2, 3], [4, 5, 6, 7]]);
+}
+
+#[test]
+fn no_region_of_three_has_most_of_five_members() {
+    assert_eq!([0, 1, 2].map(|region| mixed().in_region(region, 5)), [vec![0, 1], vec![2, 3], vec![4]]);
 }

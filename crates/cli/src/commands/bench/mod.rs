@@ -15,7 +15,7 @@ use tickproof_lab::bench::report::Report;
 use tickproof_lab::cluster::Spec;
 use tickproof_lab::line::{Line, isolate};
 use tickproof_lab::peers::Peer;
-use tickproof_lab::workload::{Target, Workload};
+use tickproof_lab::workload::{Target, Transport, Workload};
 
 use crate::exit::{BadInput, Interrupted, bad_input};
 use crate::signals;
@@ -35,9 +35,9 @@ pub struct Args {
     workload: Option<WorkloadArgs>,
     #[command(flatten)]
     audience: Option<AudienceArgs>,
-    /// Have subscribers use only WebSocket inside TLS, as pages served by HTTPS do
-    #[arg(long)]
-    browsers: bool,
+    /// Run the relays, the exchange and the load from this build of tickproof, under this one's swarm
+    #[arg(long, value_name = "PROGRAM", value_parser = |path: &str| fs::canonicalize(path))]
+    nodes: Option<PathBuf>,
     /// Relays [default: one for each 18,000 subscribers, and one for each that a fault hits]
     #[arg(long, value_name = "N")]
     relays: Option<usize>,
@@ -95,9 +95,15 @@ struct AudienceArgs {
     /// Threads that verify live updates [default: one for each 100 subscribers up to 8, then for each 1,000]
     #[arg(long, value_name = "N")]
     threads: Option<NonZeroU64>,
-    /// Have them take every update over TCP, as browsers do
+    /// Have them all use datagrams, whatever the workload says
+    #[arg(long, conflicts_with_all = ["no_datagrams", "browsers"])]
+    datagrams: bool,
+    /// Have them all take every update over TCP
     #[arg(long)]
     no_datagrams: bool,
+    /// Have them all use only WebSocket inside TLS, as pages served by HTTPS do
+    #[arg(long)]
+    browsers: bool,
 }
 
 impl WorkloadArgs {
@@ -114,14 +120,20 @@ impl WorkloadArgs {
 impl AudienceArgs {
     /// For a machine that plays one of `parts`.
     fn audience(&self, parts: u64) -> Audience {
-        let Self { subscribers, no_datagrams, .. } = *self;
+        let Self { subscribers, datagrams, no_datagrams, browsers, .. } = *self;
         let cores = thread::available_parallelism().map_or(1, |cores| cores.get() as u64);
         // A few subscribers may have a hundred queries each, or megabytes to verify.
         let own = subscribers / parts;
         let usual = own.div_ceil(1000).max(own.div_ceil(100).min(8));
         let threads = self.threads.map_or(usual.clamp(1, cores), NonZeroU64::get);
         let ramp = self.ramp.unwrap_or(Duration::from_millis((3000 + subscribers / 2).min(60_000)));
-        Audience { subscribers, ramp, threads, datagrams: !no_datagrams, browsers: false }
+        let flags = [
+            (browsers, Transport::Browser),
+            (no_datagrams, Transport::Stream),
+            (datagrams, Transport::Datagram),
+        ];
+        let transport = flags.into_iter().find_map(|(is_set, transport)| is_set.then_some(transport));
+        Audience { subscribers, ramp, threads, transport }
     }
 }
 
@@ -132,12 +144,10 @@ pub fn run(args: Args) -> Result<()> {
     let (Some(workload), Some(audience)) = (&args.workload, &args.audience) else {
         return Err(BadInput("name a workload and --subscribers".into()).into());
     };
-    let (workload, audience) = (workload.load()?, audience.audience(1));
-    let audience =
-        Audience { browsers: args.browsers, datagrams: audience.datagrams && !args.browsers, ..audience };
+    let (mut workload, audience) = (workload.load()?, audience.audience(1));
     args.against.iter().try_for_each(|peer| peer.check_installed()).map_err(bad_input)?;
-    let kind = args.line.kind(&workload)?;
-    kind.iter().try_for_each(|_| isolate())?;
+    let design = args.line.design(&mut workload, audience.subscribers)?;
+    design.iter().try_for_each(|_| isolate())?;
     let temporary = tempfile::Builder::new().prefix("tickproof-bench-").tempdir()?;
     let dir = args.dir.unwrap_or_else(|| temporary.path().join("cluster"));
     if fs::read_dir(&dir).is_ok_and(|mut entries| entries.next().is_some()) {
@@ -154,8 +164,8 @@ pub fn run(args: Args) -> Result<()> {
     let report = until_interrupted(move || {
         let progress = |stage: &str| errln!("{stage}");
         let (program, dir) = (spec.program.clone(), spec.dir.clone());
-        let line = kind.map(Line::open).transpose()?;
-        let mut outcome = local::run(workload, spec, audience, line.as_ref(), &progress)?;
+        let line = design.map(Line::open).transpose()?;
+        let mut outcome = local::run(workload, spec, args.nodes, audience, line.as_ref(), &progress)?;
         for peer in args.against {
             errln!("measuring {peer}");
             match peer.measure(&program, &dir, &outcome, audience.threads, line.as_ref()) {
@@ -175,7 +185,9 @@ fn relays_for(workload: &Workload, subscribers: u64) -> usize {
     let for_good =
         on_relays.clone().filter(|fault| fault.lasts.is_none()).map(|fault| fault.count as usize).sum();
     let named = on_relays.flat_map(|fault| &fault.relays).max().map_or(0, |last| last + 1);
-    named.max(subscribers.div_ceil(SUBSCRIBERS_PER_RELAY).max(1) as usize + hit.max(for_good))
+    let sound = subscribers.div_ceil(SUBSCRIBERS_PER_RELAY).max(1) as usize + hit.max(for_good);
+    let lost_regions = usize::from(workload.fault.iter().any(|fault| fault.target == Target::Region));
+    named.max(sound.div_ceil(workload.regions - lost_regions) * workload.regions)
 }
 
 /// Returns early at a signal, so that temporary folders are removed. Child processes end with this one.

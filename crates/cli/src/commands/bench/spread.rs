@@ -4,13 +4,14 @@ use std::path::PathBuf;
 use std::time::Duration;
 use std::{env, fs};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use humantime::parse_duration;
 use tickproof_core::FeedFile;
 use tickproof_lab::bench::faults;
 use tickproof_lab::bench::meter::{Metered, Role};
 use tickproof_lab::bench::run::{Run, SECOND};
 use tickproof_lab::bench::spread::{self, Slack};
+use tickproof_lab::workload::Target;
 use tickproof_lab::{peers, swarm};
 use tickproof_publisher::PublisherFile;
 
@@ -52,6 +53,12 @@ pub enum Part {
         /// The --listen address of `bench load`
         #[arg(long, value_name = "ADDR")]
         ledger: String,
+        /// The round trip that you have put between this machine and the relays. A workload with paths needs it
+        #[arg(long, value_name = "T", value_parser = parse_duration)]
+        round_trip: Option<Duration>,
+        /// The certificate.der that `bench certificate` wrote. Browsers need it
+        #[arg(long, value_name = "FILE")]
+        certificate: Option<PathBuf>,
         /// How far from its time in the workload a fault may be injected
         #[arg(long, value_name = "T", default_value = "2s", value_parser = parse_duration)]
         fault_slack: Duration,
@@ -82,6 +89,11 @@ pub enum Part {
         #[arg(long)]
         json: bool,
     },
+    /// Write a certificate that a swarm's browsers can trust, and print the flags that give it to a relay
+    Certificate {
+        /// A new folder to write it in
+        dir: PathBuf,
+    },
     /// One process of a swarm
     #[command(hide = true)]
     Seats { orders: PathBuf },
@@ -104,6 +116,9 @@ pub struct RunArgs {
     /// When the measurement starts, in seconds since 1970
     #[arg(long, value_name = "TIME", value_parser = clap::value_parser!(u64).range(..10_000_000_000))]
     start: u64,
+    /// The region of the exchange's leader, from 0, for a fault that hits a region and names none
+    #[arg(long, value_name = "N")]
+    leader_region: Option<usize>,
     /// Where to write this machine's part of the report
     #[arg(long, value_name = "FILE")]
     out: PathBuf,
@@ -112,6 +127,14 @@ pub struct RunArgs {
 impl RunArgs {
     fn load(&self) -> Result<Run> {
         let mut workload = self.workload.load()?;
+        for fault in workload.fault.iter_mut().filter(|fault| fault.target == Target::Region) {
+            fault.region = fault.region.or(self.leader_region);
+            ensure!(
+                fault.region.is_some(),
+                BadInput("a fault hits the leader's region: say which with --leader-region".into())
+            );
+        }
+        workload.check().map_err(bad_input)?;
         let read = || anyhow::Ok(fs::read_to_string(&self.feed)?.parse::<FeedFile>()?);
         let feed =
             read().with_context(|| format!("cannot read {}", self.feed.display())).map_err(bad_input)?;
@@ -131,10 +154,40 @@ impl Part {
             Self::Swarm { part, parts, .. } if part >= parts => {
                 Err(BadInput("--part counts from 0, and must be less than --parts".into()).into())
             }
-            Self::Swarm { run: args, audience, part, parts, ledger, fault_slack, clock_slack } => {
-                let (run, slack) = (args.load()?, Slack { fault: fault_slack, clock: clock_slack });
-                let crowd = audience.audience(parts).crowd(run.start_ns, part, parts);
-                spread::swarm(&run, &crowd, &env::current_exe()?, &ledger, slack, &args.out)
+            Self::Swarm {
+                run: args,
+                audience,
+                part,
+                parts,
+                ledger,
+                round_trip,
+                certificate,
+                fault_slack,
+                clock_slack,
+            } => {
+                let (run, audience) = (args.load()?, audience.audience(parts));
+                ensure!(
+                    certificate.is_some() || !audience.has_browsers(&run.workload),
+                    BadInput("browsers need --certificate, which `tickproof bench certificate` makes".into())
+                );
+                ensure!(
+                    round_trip.is_some() || !run.workload.has_paths(),
+                    BadInput("the workload has paths: delay this machine's packets yourself, and say by how much with --round-trip".into())
+                );
+                let read = |path: PathBuf| {
+                    fs::read(&path).with_context(|| format!("cannot read {}", path.display()))
+                };
+                let certificate = certificate.map(read).transpose().map_err(bad_input)?;
+                let crowd = swarm::Crowd { certificate, ..audience.crowd(run.start_ns, part, parts) };
+                let (round_trip, slack) =
+                    (round_trip.unwrap_or_default(), Slack { fault: fault_slack, clock: clock_slack });
+                spread::swarm(&run, &crowd, round_trip, &env::current_exe()?, &ledger, slack, &args.out)
+            }
+            Self::Certificate { dir } => {
+                fs::create_dir(&dir)
+                    .with_context(|| format!("cannot create {}", dir.display()))
+                    .map_err(bad_input)?;
+                Ok(outln!("{}", spread::certify(&dir)?.join(" "))?)
             }
             Self::Meter { run, relay, exchange, relay_dir } => {
                 let mut dirs = relay_dir.into_iter();

@@ -1,35 +1,31 @@
-use tickproof_core::{Digest, FORMAT_VERSION, Feed, FeedFile, PublicKey};
+use std::ops::Range;
 
 use super::*;
+use crate::bench::faults::Scope;
 use crate::bench::ledger::Entry;
-use crate::bench::publish::Published;
-use crate::bench::report::Report;
+use crate::bench::report::{Measured, Report};
 use crate::oracle::Seen;
+use crate::swarm::Stint;
 
 const QUERY: &str = "SELECT count, vwap FROM trades WINDOW 1s";
+const KILL_RELAY: &str = "do = 'kill', target = 'relay'";
 
-/// Ten seconds from 10 s after the genesis, with one fault on relay 0.
-fn run() -> Run {
+/// Ten seconds from 10 s after the genesis, with one fault at 5 s.
+fn run(fault: &str, lines: &str) -> Run {
     let workload = format!(
         "duration = '10s'\nmarket.rate = 100\nsubscribers = [{{ share = 1, query = '{QUERY}' }}]
-         fault = [{{ at = '5s', do = 'kill', target = 'relay' }}]"
+         fault = [{{ at = '5s', {fault} }}]\n{lines}"
     );
-    let feed = Feed { id: Digest([0; 32]), root_key: PublicKey([0; 32]), genesis_ns: 0, epoch_ns: 100 * MS };
-    let feed = FeedFile {
-        version: FORMAT_VERSION,
-        list_serial: Some(0),
-        list_signature: None,
-        feed,
-        lowest_serial: 1,
-        upstreams: vec![],
-        relays: vec![],
-    };
-    Run::new(workload.parse().unwrap(), feed, 10 * SECOND).unwrap()
+    Run::example(&workload, 10 * SECOND)
+}
+
+fn report(hits: &[Hit], plant: impl FnOnce(&mut Visit)) -> Report {
+    report_on(run(KILL_RELAY, ""), hits, plant)
 }
 
 /// The report on one subscriber whose right and prompt results, for epochs 90 to 198, are spoilt by `plant`.
-fn report(hits: &[Hit], plant: impl FnOnce(&mut Visit)) -> Report {
-    let (run, mut ledger) = (run(), Ledger::default());
+fn report_on(run: Run, hits: &[Hit], plant: impl FnOnce(&mut Visit)) -> Report {
+    let mut ledger = Ledger::default();
     for epoch in 0..200 {
         ledger.push(Entry {
             index: epoch * 10,
@@ -48,7 +44,14 @@ fn report(hits: &[Hit], plant: impl FnOnce(&mut Visit)) -> Report {
     let mut visits = [Visit {
         joined_ns: 9 * SECOND,
         until_ns: 20 * SECOND,
-        tracks: vec![Track { query: QUERY.into(), step: 1, seen, arrivals, ..Track::default() }],
+        tracks: vec![Track {
+            query: QUERY.into(),
+            step: 1,
+            seen,
+            arrivals,
+            asked_ns: 9 * SECOND,
+            until_ns: 20 * SECOND,
+        }],
         stints: vec![Stint { relay: 0, since_ns: 9 * SECOND }],
         ..Visit::default()
     }];
@@ -62,10 +65,10 @@ fn report(hits: &[Hit], plant: impl FnOnce(&mut Visit)) -> Report {
         transport: None,
         certificate: None,
     };
-    let judge = Judge { run: &run, hits, clock_error_ns: 0 };
-    let mut tally = judge.tally(&crowd, &visits);
+    let judge = Judge { run: &run, crowd: &crowd, round_trip: None, hits, clock_error_ns: 0 };
+    let mut tally = judge.tally(&visits);
     judge.check(&ledger, &visits, &mut tally).unwrap();
-    Report::new(&run, &Published::default(), &tally, &[])
+    Report::new(&run, &tally, &Measured::default())
 }
 
 fn broken(plant: impl FnOnce(&mut Track)) -> Vec<(&'static str, u64)> {
@@ -89,7 +92,7 @@ fn fail_over(visit: &mut Visit, recovers: bool) {
 }
 
 fn hit(relay: usize) -> [Hit; 1] {
-    [Hit { fault: 0, relay: Some(relay), span_ns: 15 * SECOND..u64::MAX }]
+    [Hit { fault: 0, scope: Scope::Relay(relay), span_ns: 15 * SECOND..u64::MAX }]
 }
 
 #[test]
@@ -103,7 +106,6 @@ fn a_clean_record_passes() {
 fn each_planted_violation_fails_the_run() {
     assert_eq!(broken(|track| track.seen[50].fingerprint ^= 1), [("wrong", 1)]);
     assert_eq!(broken(|track| cut(track, 50..52)), [("skipped", 2)]);
-    assert_eq!(broken(|track| cut(track, 106..109)), [("skipped", 3)]);
     assert_eq!(broken(|track| track.arrivals[50].wait_us = 2_000_001), [("unmarked_stale", 1)]);
     let repeat = |track: &mut Track| {
         track.seen.insert(50, track.seen[50]);
@@ -113,9 +115,12 @@ fn each_planted_violation_fails_the_run() {
 }
 
 #[test]
-fn an_undelivered_result_waits_for_ever() {
+fn a_result_that_is_still_owed_waits_for_ever_and_fails_the_run_but_is_not_skipped() {
     let report = report(&[], |visit| cut(&mut visit.tracks[0], 106..109));
     assert_eq!((report.held, report.wait_ms.p99), (0, Some(1e9)));
+    let counts = report.counts;
+    assert_eq!((counts.owed, counts.skipped, counts.behind, counts.untold), (3, 0, 1, 1));
+    assert_eq!(report.failures, ["3 results were still owed when the swarm stopped waiting"]);
 }
 
 #[test]
@@ -182,14 +187,98 @@ fn the_report_says_what_happened_to_one_who_is_not_held() {
 
 #[test]
 fn a_fault_that_hits_everyone_puts_off_catching_up_only_until_its_own_end() {
-    let held_beside = |relay, span_ns| {
-        let hits = [&hit(0)[..], &[Hit { fault: 0, relay, span_ns }]].concat();
+    let held_beside = |scope, span_ns| {
+        let hits = [&hit(0)[..], &[Hit { fault: 0, scope, span_ns }]].concat();
         report(&hits, |visit| fail_over(visit, false)).held
     };
     // It moves at 15.5 s, has until 17.6 s to catch up, and is late until it leaves at 20 s.
-    assert_eq!(held_beside(None, 15 * SECOND..19 * SECOND), 1, "it moved in the middle of a cut");
-    assert_eq!(held_beside(None, 17 * SECOND..19 * SECOND), 1, "the cut came before it could catch up");
-    assert_eq!(held_beside(None, 18 * SECOND..19 * SECOND), 0, "it should have caught up before the cut");
-    assert_eq!(held_beside(None, 15 * SECOND..17 * SECOND), 0, "it should have caught up after the cut");
-    assert_eq!(held_beside(Some(1), 15 * SECOND..u64::MAX), 0, "a liar is no excuse");
+    assert_eq!(held_beside(Scope::Line, 15 * SECOND..19 * SECOND), 1, "it moved in the middle of a cut");
+    assert_eq!(
+        held_beside(Scope::Line, 17 * SECOND..19 * SECOND),
+        1,
+        "the cut came before it could catch up"
+    );
+    assert_eq!(
+        held_beside(Scope::Line, 18 * SECOND..19 * SECOND),
+        0,
+        "it should have caught up before the cut"
+    );
+    assert_eq!(
+        held_beside(Scope::Line, 15 * SECOND..17 * SECOND),
+        0,
+        "it should have caught up after the cut"
+    );
+    assert_eq!(held_beside(Scope::Relay(1), 15 * SECOND..u64::MAX), 0, "a liar is no excuse");
+}
+
+#[test]
+fn the_share_on_time_takes_in_faults_and_those_who_were_never_let_in() {
+    let displaced = report(&hit(0), |visit| fail_over(visit, true));
+    assert_eq!((displaced.held, displaced.on_time, displaced.late_seconds), (1, Some(0.92), 1));
+    let refused = report(&[], |visit| {
+        visit.refusals_ns.push(9 * SECOND);
+        cut(&mut visit.tracks[0], 0..109);
+    });
+    assert_eq!((refused.on_time, refused.counts.untold, refused.counts.owed), (Some(0.0), 0, 0));
+}
+
+#[test]
+fn a_query_that_comes_and_goes_is_judged_only_while_it_is_asked() {
+    let with_results = |places: Range<usize>| {
+        report(&[], |visit| {
+            let mut track = Track { asked_ns: 13_950 * MS, until_ns: 16 * SECOND, ..visit.tracks[0].clone() };
+            cut(&mut track, places.end..109);
+            cut(&mut track, 0..places.start);
+            visit.tracks.push(track);
+            visit.refusals_ns.push(9 * SECOND);
+        })
+    };
+    let whole = with_results(49..69);
+    assert_eq!((whole.held, whole.counts.owed, whole.counts.checked), (1, 0, 129));
+    assert_eq!((whole.added_query_ms.max, whole.first_result_ms.max), (Some(52.0), None));
+    assert_eq!(with_results(49..67).counts.owed, 2);
+}
+
+#[test]
+fn a_wait_is_judged_without_its_round_trips_part_beyond_40_ms() {
+    let judged = |lines| {
+        let slow = |visit: &mut Visit| {
+            visit.tracks[0].arrivals.iter_mut().for_each(|arrival| arrival.wait_us = 300_000)
+        };
+        let report = report_on(run(KILL_RELAY, lines), &[], slow);
+        assert_eq!(report.wait_ms.max.map(f64::round), Some(300.0));
+        (report.held, report.on_time, report.judged_wait_ms.max.map(f64::round))
+    };
+    assert_eq!(judged("round_trip = '150ms'"), (1, Some(1.0), Some(190.0)));
+    assert_eq!(judged("round_trip = '40ms'"), (0, Some(0.0), Some(300.0)));
+}
+
+#[test]
+fn a_cut_excuses_only_its_share() {
+    let held = |share| {
+        let run = run(&format!("do = 'cut', target = 'subscribers', share = {share}"), "");
+        let hits = [Hit { fault: 0, scope: Scope::Share, span_ns: 15 * SECOND..16 * SECOND }];
+        report_on(run, &hits, |visit| fail_over(visit, true)).held
+    };
+    assert_eq!([0.5, 0.01].map(held), [1, 0]);
+}
+
+#[test]
+fn a_region_displaces_those_on_its_relays_and_the_others_are_counted_apart() {
+    let figures = |relay| {
+        let exchange = Hit { fault: 0, scope: Scope::Exchange, span_ns: 15 * SECOND..15 * SECOND };
+        let run = run("do = 'kill', target = 'region'", "regions = 2");
+        let report = report_on(run, &[hit(relay), [exchange]].concat(), |visit| fail_over(visit, true));
+        (report.held, report.faults[0].displaced, report.faults[0].others_on_time)
+    };
+    assert_eq!([0, 2].map(figures), [(1, 1, None), (1, 0, Some(0.84))]);
+}
+
+#[test]
+fn the_swarm_is_the_limit_only_if_late_results_waited_in_it() {
+    let limited_by = |queued_us| {
+        let late = Arrival { wait_us: 400_000, queued_us, ..Arrival::default() };
+        report(&[], |visit| visit.tracks[0].arrivals[50..55].fill(late)).limited_by
+    };
+    assert_eq!([200_000, 5_000].map(limited_by), [vec![crate::bench::limits::Part::Swarm], vec![]]);
 }
