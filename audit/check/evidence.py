@@ -28,9 +28,9 @@ def check_recording(subscriber: Subscriber, history: History, verdict: Verdict) 
 
 
 def _offline(result: Json) -> Json:
-    return {key: value for key, value in result.items() if key not in ("relay", "repeated")} | {
-        "fresh": False
-    }
+    return {
+        key: value for key, value in result.items() if key not in ("relay", "repeated", "run")
+    } | {"fresh": False}
 
 
 def check_retired(subscriber: Subscriber, history: History, verdict: Verdict) -> None:

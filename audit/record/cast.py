@@ -24,7 +24,7 @@ def founders(desk: Desk, plan: Plan, prices: dict[str, list[int]]) -> list[Watch
     return watchers + [
         Watcher(desk, f"{RESTARTER}-{place.name.lower()}", questions.RESTART_QUERIES, place=place)
         for place in Place
-        if place is not Place.NONE
+        if place not in (Place.NONE, Place.PIPE)
     ]
 
 
@@ -59,6 +59,7 @@ def others(
         ("command", Place.SAME_FILE, True),
         ("command", Place.NEW_FILE, True),
         ("command", Place.READER, True),
+        ("command", Place.PIPE, True),
         ("python", Place.PIPE, True),
         ("asyncio", Place.PIPE, False),
         ("python", Place.READER, False),

@@ -388,7 +388,9 @@ class Recorder:
             while time.monotonic() < deadline and not (in_burst and watcher.has_printed()):
                 time.sleep(0.002)
             time.sleep(delay_s)
-            how = signal.SIGTERM if rng.random() < 0.2 else signal.SIGKILL
+            # A kill may repeat a command's whole batch, which the record does not show.
+            is_asked = rng.random() < 0.2 or watcher.runs_command
+            how = signal.SIGTERM if is_asked else signal.SIGKILL
             loses = rng.random() < 0.4 and how == signal.SIGKILL and watcher.place is not Place.PIPE
             self.log.add("client fault", what=f"{how.name} a subscriber", name=watcher.name)
             watcher.stop(how, losing=random.Random(rng.random()) if loses else None)

@@ -58,8 +58,12 @@ class Watcher:
             self._argv += ["--from", str(first_epoch)]
         if place is Place.READER and client.library:
             self._argv += ["--own-place"]
-        elif place is not Place.NONE:
+        elif place not in (Place.NONE, Place.READER):
             self._argv += ["--cursor", str(self._cursor)]
+        self.runs_command = place is Place.PIPE and not client.library
+        """`watch` refuses to follow a pipe with its cursor, and follows `--exec` instead."""
+        if self.runs_command:
+            self._argv += ["--exec", "cat"]
         self._recording = desk.folder / f"{name}.rec" if recording else None
         if recording:
             self._argv += ["--record", str(self._recording)]
@@ -109,9 +113,9 @@ class Watcher:
     def _kept_place(self) -> list[str]:
         if self._client.library:
             return ["--place", self._own_place] if self._own_place else []
-        return [
-            f"--after={at}={self._kept[n]}" for at, n in enumerate(self._asked) if n in self._kept
-        ]
+        kept = [(at, self._kept[n]) for at, n in enumerate(self._asked) if n in self._kept]
+        cursor = ["--cursor", str(self._cursor)] if len(kept) == len(self._asked) else []
+        return cursor + [f"--after={at}={epoch}" for at, epoch in kept]
 
     def stop(
         self,

@@ -91,7 +91,7 @@ test("a cursor resumes with no gap or repeat, here and in `watch`", async () => 
   const results = await takeResults(first, 2);
   first.close();
   writeFileSync(path, JSON.stringify(first.cursor()));
-  results.push(...(await cluster.watch(2, "--cursor", path, TABLE)));
+  results.push(...(await cluster.watch(2, "--cursor", path, "--exec", "cat", TABLE)));
   const last = await Client.open(feed, [TABLE], { cursor: parse(readFileSync(path, "utf8")), from: 0 });
   results.push(...(await takeResults(last, 2)));
   last.close();

@@ -27,14 +27,11 @@ pub struct Stdout;
 #[error("standard output was closed")]
 struct Closed;
 
-/// The error for a reader that has left.
-pub fn closed() -> io::Error {
-    io::Error::new(io::ErrorKind::BrokenPipe, Closed)
-}
-
 fn mark(error: io::Error) -> io::Error {
     match error.kind() {
-        io::ErrorKind::BrokenPipe | io::ErrorKind::ConnectionReset => closed(),
+        io::ErrorKind::BrokenPipe | io::ErrorKind::ConnectionReset => {
+            io::Error::new(io::ErrorKind::BrokenPipe, Closed)
+        }
         _ => error,
     }
 }

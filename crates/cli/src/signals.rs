@@ -21,26 +21,14 @@ pub fn stop() -> io::Result<impl Future<Output = ()>> {
     })
 }
 
-/// Whom a signal is likely to be stopping.
-#[derive(Clone, Copy, PartialEq)]
-pub enum Stopping {
-    /// SIGTERM.
-    Process,
-    /// Ctrl-C or a hang-up, which a terminal sends to a whole pipeline and its parent.
-    Job,
-}
-
 /// Like [`stop`], and completes at a hang-up too, unless that is ignored, as under `nohup`.
-pub fn stop_or_hang_up() -> io::Result<impl Future<Output = Stopping>> {
-    let (mut interrupt, mut terminate) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
+pub fn stop_or_hang_up() -> io::Result<impl Future<Output = ()>> {
+    let stop = stop()?;
     let mut hang_up = (!is_ignored(libc::SIGHUP)).then(|| signal(SignalKind::hangup())).transpose()?;
     Ok(async move {
         tokio::select! {
-            // A parent answers Ctrl-C with SIGTERM.
-            biased;
-            _ = interrupt.recv() => Stopping::Job,
-            Some(()) = async { hang_up.as_mut()?.recv().await } => Stopping::Job,
-            _ = terminate.recv() => Stopping::Process,
+            () = stop => {}
+            Some(()) = async { hang_up.as_mut()?.recv().await } => {}
         }
     })
 }

@@ -76,6 +76,11 @@ impl CursorFile {
         })
     }
 
+    /// Its absolute path, without links.
+    pub fn path(&self) -> &Path {
+        self.file.path()
+    }
+
     /// The place.
     pub fn cursor(&self) -> &Cursor {
         &self.cursor
@@ -146,14 +151,6 @@ impl CursorFile {
         } else {
             Ok(())
         }
-    }
-
-    /// Changes [`Cursor::printing`]. Where the file has one, that is one small write.
-    pub fn note_printing(&mut self, printing: [u64; 4]) -> io::Result<()> {
-        if self.cursor.printing.replace(printing).is_none() || self.offsets.is_empty() {
-            return self.save(self.cursor.output.clone());
-        }
-        self.overwrite(0, &self.cursor.file_head())
     }
 
     /// Replaces the file durably, with a note on the caller's own `output`. A crash leaves the old file or the new.

@@ -86,6 +86,11 @@ impl SoleFile {
         }
     }
 
+    /// Its absolute path, without links.
+    pub fn path(&self) -> &Path {
+        &self.path
+    }
+
     /// The open file.
     pub fn file(&self) -> &File {
         &self.lock.file

@@ -34,7 +34,7 @@ pub struct Cursor {
     first_count: usize,
     /// What the program that saved it knew of its output at that moment.
     pub output: Option<serde_json::Value>,
-    /// What that program has noted since, of the last result that it began to print.
+    /// What `watch` of release 0.3.0 noted of the last result that it began to print. It is read, and never stored.
     pub printing: Option<[u64; 4]>,
     proven: Option<Proven>,
 }
@@ -249,11 +249,6 @@ impl Cursor {
         self.queries.get(&query).map(|entry| entry.text.as_str())
     }
 
-    /// Whether every query is over a fixed interval.
-    pub fn is_finite(&self) -> bool {
-        self.queries.values().all(|entry| entry.is_once)
-    }
-
     /// Whether a query is over a fixed interval, and has had its result.
     pub fn is_answered(&self, query: usize) -> bool {
         let is_past =
@@ -378,21 +373,9 @@ impl Cursor {
         }
     }
 
-    /// The start of a file's JSON, with [`Self::printing`]. Whatever that holds, it has the same length, within a sector.
-    pub fn file_head(&self) -> String {
-        let mut text = format!("{{\n  \"version\": {VERSION},\n  \"feed\": {},\n", json(&self.feed.id));
-        if let Some(numbers) = self.printing {
-            text += &format!(
-                "  \"printing\": [{}],\n",
-                numbers.map(|it| format!("{it:NUMBER_WIDTH$}")).join(",")
-            );
-        }
-        text
-    }
-
     /// The JSON for a file, and where in it each query's [`Place::field`] is. No field crosses a sector's end.
     pub fn lay_out(&self) -> (String, BTreeMap<usize, u64>) {
-        let mut text = self.file_head();
+        let mut text = format!("{{\n  \"version\": {VERSION},\n  \"feed\": {},\n", json(&self.feed.id));
         text += &format!("  \"lowest_serial\": {},\n  \"queries\": [", self.lowest_serial);
         let mut offsets = Vec::new();
         for entry in self.entries() {

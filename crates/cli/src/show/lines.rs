@@ -2,7 +2,7 @@
 
 use std::io::Write;
 
-use tickproof_client::{Answer, Content, Epoch, Event, Trade};
+use tickproof_client::{Answer, Content, Cursor, Epoch, Event, Place, Trade};
 use tickproof_json::write_decimal;
 
 use super::{cell, harmless, notice, timestamp};
@@ -60,17 +60,53 @@ pub struct Printed {
     pub size: u64,
 }
 
-/// Whether a line starts as one of `watch`'s results does.
-pub fn starts_as_result(line: &[u8]) -> bool {
-    let after_time = line.iter().position(|byte| !b"0123456789-:.TZ".contains(byte)).filter(|at| *at > 0);
-    after_time.is_some_and(|at| {
-        [b" fresh query=", b" stale query="].iter().any(|mark| line[at..].starts_with(*mark))
-    })
+impl Printed {
+    pub fn place_after(&self, cursor: &Cursor) -> Place {
+        cursor.place_after_epoch(self.query, self.epoch, self.size)
+    }
 }
 
-/// For a line of a result: which result, and how many further lines it announces.
-pub fn read_line(line: &str) -> Option<(Printed, u64)> {
-    let mut fields = line.trim_end().split(' ').skip(2).map(|field| field.split_once('='));
+/// Ends each of these lines with the id of the run that prints it.
+pub fn with_run(lines: &[u8], run: &str) -> Vec<u8> {
+    let (end, mut out, mut start) = (format!(" run={run}\n"), Vec::with_capacity(lines.len() * 3 / 2), 0);
+    for at in memchr::memchr_iter(b'\n', lines) {
+        out.extend_from_slice(&lines[start..at]);
+        out.extend_from_slice(end.as_bytes());
+        start = at + 1;
+    }
+    out
+}
+
+/// Whether text agrees, as far as it goes, with how a line of one of `watch`'s events starts.
+pub fn may_start_event(text: &[u8]) -> bool {
+    let fits = |(pattern, byte): (u8, &u8)| pattern == *byte || pattern == b'0' && byte.is_ascii_digit();
+    let starts = ["# ", "0000-00-00T00:00:00.000Z fresh query=", "0000-00-00T00:00:00.000Z stale query="];
+    starts.iter().any(|start| start.bytes().zip(text).all(fits))
+}
+
+/// Whether a line names the query and the epoch of `result`.
+pub fn may_continue(line: &[u8], result: &Printed) -> bool {
+    let mut fields = line.split(|byte| *byte == b' ').skip(2).map(|field| str::from_utf8(field).ok());
+    let mut number = |name| fields.next()??.strip_prefix(name)?.parse().ok();
+    [number("query="), number("epoch=")] == [Some(result.query as u64), Some(result.epoch.0)]
+}
+
+/// Whether a line starts as a result does and ends as none does, since other text has ended it.
+pub fn is_torn(line: &str) -> bool {
+    let last = line.trim_end().rsplit(' ').next().unwrap_or_default();
+    let is_field = |(name, value): (&str, &str)| {
+        matches!(name, "symbol" | "side" | "ref" | "run") || value == "null" || value.parse::<f64>().is_ok()
+    };
+    let ends_well = last.ends_with('"') || last.split_once('=').is_some_and(is_field);
+    !ends_well && !line.starts_with('#') && may_start_event(line.as_bytes())
+}
+
+/// For a line of a result: which result, how many further lines it announces, and the id of its run.
+pub fn read_line(line: &str) -> Option<(Printed, u64, Option<&str>)> {
+    let line = line.trim_end();
+    let signed = line.rsplit_once(" run=").filter(|(_, run)| !run.contains('"'));
+    let (line, run) = signed.map_or((line, None), |(line, run)| (line, Some(run)));
+    let mut fields = line.split(' ').skip(2).map(|field| field.split_once('='));
     let (Some(("query", query)), Some(("epoch", epoch))) = (fields.next()?, fields.next()?) else {
         return None;
     };
@@ -80,7 +116,7 @@ pub fn read_line(line: &str) -> Option<(Printed, u64)> {
         _ => ("0", "0"),
     };
     let (query, epoch, size) = (query.parse().ok()?, Epoch(epoch.parse().ok()?), size.parse().ok()?);
-    Some((Printed { query, epoch, size }, announced.parse().ok()?))
+    Some((Printed { query, epoch, size }, announced.parse().ok()?, run))
 }
 
 fn write_trade(out: &mut Vec<u8>, trade: &Trade) {

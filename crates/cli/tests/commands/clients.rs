@@ -18,7 +18,8 @@ mod exactly_once;
 const COUNT: &str = "SELECT count FROM trades WINDOW 1s";
 
 fn watch(network: &Network, args: &[&str]) -> Run {
-    network.run(&[&["watch", "--feed", "feed.toml"], args].concat())
+    let exec = if args.contains(&"--cursor") { &["--exec=cat"][..] } else { &[] };
+    network.run(&[&["watch", "--feed", "feed.toml"], exec, args].concat())
 }
 
 fn epochs(run: &Run) -> Vec<u64> {
@@ -164,7 +165,9 @@ fn files_that_hold_something_else_are_refused_and_kept() {
     let mut other = network.feed_file();
     other.feed.id = Digest([1; 32]);
     fs::write(network.dir().join("other.toml"), other.to_string()).unwrap();
-    network.run(&["watch", "--feed", "other.toml", "--cursor", "place", COUNT]).refuses("another feed");
+    network
+        .run(&["watch", "--feed", "other.toml", "--exec=cat", "--cursor", "place", COUNT])
+        .refuses("another feed");
     let ended = network.run(&["watch", "--feed", "other.toml", "--json", COUNT]).ends_with(1);
     assert_eq!(ended.events().pop().unwrap()["event"], "ended");
     assert_eq!(contents(), before);

@@ -8,7 +8,8 @@ use std::process::Stdio;
 
 use rustix::fs::XattrFlags;
 use rustix::thread::{CapabilitySet, remove_capability_from_bounding_set};
-use serde_json::Value;
+use serde_json::{Value, json};
+use sha2::{Digest, Sha256};
 use tickproof_core::{Epoch, Query};
 
 use crate::support::{Network, command, results, wait_until};
@@ -55,7 +56,8 @@ impl<'a> Desk<'a> {
         let place = || serde_json::from_slice::<Value>(&fs::read(self.path("place")).ok()?).ok();
         let next = |place: &Value| place["queries"][0]["next_epoch"].as_u64();
         let is_ahead = |place: &Value| {
-            let synced = [&place["output"]["next_epochs"][0], &place["proven"]["places"][0]["next_epoch"]];
+            let synced =
+                [&place["output"]["places"][0]["next_epoch"], &place["proven"]["places"][0]["next_epoch"]];
             next(place) > Some(synced.into_iter().find_map(Value::as_u64).unwrap_or(0).max(1) + 3)
         };
         loop {
@@ -72,7 +74,7 @@ impl<'a> Desk<'a> {
     fn assert_each_once(&self, column: &str) {
         let text = self.text("out");
         let epoch = |line: &str| -> u64 {
-            assert!(line.ends_with(&format!(" {column}=0")), "{line:?}");
+            assert!(line.contains(&format!(" {column}=0 run=")), "{line:?}");
             line.split(" epoch=").nth(1).unwrap().split(' ').next().unwrap().parse().unwrap()
         };
         let epochs = Vec::from_iter(text.lines().filter(|line| line.contains(column)).map(epoch));
@@ -123,15 +125,8 @@ fn nor_are_they_if_they_follow_its_own_exactly_and_that_program_still_runs() {
     desk.assert_each_once("count");
 }
 
-fn has_attributes() -> bool {
-    rustix::fs::fsetxattr(tempfile::tempfile().unwrap(), "user.probe", &[], XattrFlags::empty()).is_ok()
-}
-
 #[test]
 fn nor_if_that_program_came_after_the_kill_and_has_gone() {
-    if !has_attributes() {
-        return crate::support::skip("it needs extended attributes");
-    }
     let network = Network::start(1);
     for flags in [&["--count", "3"][..], &["--count", "3", "--cursor", "other"]] {
         let desk = Desk::new(&network);
@@ -157,16 +152,11 @@ fn pipe_in_after(mishap: impl Fn(&Desk<'_>)) {
 
 #[test]
 fn nor_if_they_came_through_a_pipe_after_the_kill() {
-    match has_attributes() {
-        true => pipe_in_after(|_| {}),
-        false => crate::support::skip("it needs extended attributes"),
-    }
+    pipe_in_after(|_| {});
 }
 
-/// A line does not say who printed it.
 #[test]
-#[should_panic = "each once"]
-fn known_issue_nor_in_a_file_without_extended_attributes() {
+fn nor_in_a_copy_of_the_file() {
     pipe_in_after(|desk| {
         let text = desk.text("out");
         fs::remove_file(desk.path("out")).unwrap();
@@ -176,9 +166,6 @@ fn known_issue_nor_in_a_file_without_extended_attributes() {
 
 #[test]
 fn nor_if_they_take_the_place_of_results_that_a_power_cut_lost() {
-    if !has_attributes() {
-        return crate::support::skip("it needs extended attributes");
-    }
     pipe_in_after(|desk| {
         let text = desk.text("out");
         let lost = text.rmatch_indices("count").nth(3).unwrap().0;
@@ -189,9 +176,6 @@ fn nor_if_they_take_the_place_of_results_that_a_power_cut_lost() {
 /// Its earlier lines are not printed again. The last was cut short, and other text has made it look whole.
 #[test]
 fn after_a_power_cut_a_result_counts_only_if_the_file_has_its_very_bytes() {
-    if !has_attributes() {
-        return crate::support::skip("it needs extended attributes");
-    }
     let network = Network::start(1);
     let desk = Desk::new(&network);
     desk.kill(&RESUMING, || desk.append("out").into());
@@ -305,15 +289,14 @@ fn nor_has_it_if_the_reader_has_kept_results_whose_proofs_were_lost() {
 fn the_last_results_before_a_lull_are_synced_during_it() {
     let network = Network::start(1);
     let (desk, daily) = (Desk::new(&network), "SELECT count FROM trades WINDOW 1s EVERY 24h");
-    let args =
-        ["watch", "--feed", "feed.toml", "--cursor", "place", "--record", "proofs", "--from", "0", daily];
-    let run = crate::support::tickproof(desk.dir.path(), &args);
+    let args = ["--cursor", "place", "--record", "proofs", "--from", "0", daily];
+    let mut run = desk.watch(&args, Stdio::null());
     // With a recording, a sync shows in the file.
     let place = || serde_json::from_slice::<Value>(&fs::read(desk.path("place")).ok()?).ok();
     wait_until("it has synced", || {
         place().is_some_and(|it| it["proven"]["places"][0]["next_epoch"].as_u64() > Some(0))
     });
-    run.killed();
+    run.kill().and_then(|()| run.wait()).unwrap();
 }
 
 #[test]
@@ -321,7 +304,19 @@ fn an_interval_that_has_had_its_result_is_passed_over_and_keeps_its_number() {
     let network = Network::start(1);
     let [start_ns, end_ns] = [0, 2].map(|epoch| network.feed_file().feed.start_ns(Epoch(epoch)));
     let interval = Query::over("SELECT count FROM trades", start_ns, end_ns).unwrap().text;
-    let args = ["watch", "--feed", "feed.toml", "--json", "--cursor", "place", "--from", "0", "--count", "1"];
+    let args = [
+        "watch",
+        "--feed",
+        "feed.toml",
+        "--json",
+        "--cursor",
+        "place",
+        "--exec=cat",
+        "--from",
+        "0",
+        "--count",
+        "1",
+    ];
     for (answers, epoch) in [(1, 0), (0, 1)] {
         let events = network.run(&[&args[..], &[&interval, COUNT]].concat()).succeeds().events();
         assert_eq!((results(&events, 0).len(), &results(&events, 1)[0]["epoch"]), (answers, &epoch.into()));
@@ -336,8 +331,48 @@ fn a_new_key_is_saved_although_no_result_shows_it() {
     desk.finish(&[&args[..], &["--count", "1"]].concat());
     network.run(&["keys", "rotate", "--operator", "operator.toml"]).succeeds();
     network.run(&["watch", "--feed", "feed.toml", "--count", "20", COUNT]).succeeds();
-    let run =
-        crate::support::tickproof(desk.dir.path(), &[&["watch", "--feed", "feed.toml"], &args[..]].concat());
+    let run = crate::support::tickproof(
+        desk.dir.path(),
+        &[&["watch", "--feed", "feed.toml", "--exec=cat"], &args[..]].concat(),
+    );
     wait_until("the key is saved", || desk.text("place").contains("\"lowest_serial\": 2"));
     run.killed();
+}
+
+/// The files as a kill left them under earlier releases, after six results and with the cursor at `next_epoch`.
+#[test]
+fn a_killed_run_of_an_earlier_release_is_carried_on_exactly() {
+    let network = Network::start(1);
+    let line = |epoch, column| format!("2027-01-05T13:00:00.000Z stale query=0 epoch={epoch} {column}=0\n");
+    let checksum = |text: &str| u64::from_le_bytes(Sha256::digest(text).as_chunks().0[0]) >> 16;
+    for (release, next_epoch, has_stamps) in [(2, 2, false), (3, 5, false), (3, 6, false), (3, 2, true)] {
+        let (desk, own) = (Desk::new(&network), Vec::from_iter((0..6).map(|epoch| line(epoch, "count"))));
+        let others = if release == 3 { line(6, "volume") + &line(7, "volume") } else { String::new() };
+        fs::write(desk.path("out"), own.concat() + &others + &line(8, "volume")[..40]).unwrap();
+        let fingerprint = hex::encode(&Sha256::digest(&own[0])[..16]);
+        let cursor = json!({
+            "version": 1, "feed": network.feed_file().feed.id, "lowest_serial": 1,
+            "printing": (release == 3).then(|| [0, 5, checksum(&own[5]), checksum(&own[4])]),
+            "queries": [{ "query": COUNT, "next_epoch": next_epoch }],
+            "output": { "path": desk.path("out"), "length": own[0].len(), "fingerprint": fingerprint, "next_epochs": [1] },
+        });
+        fs::write(desk.path("place"), cursor.to_string()).unwrap();
+        if has_stamps {
+            let writer = checksum(fs::canonicalize(desk.path("place")).unwrap().to_str().unwrap());
+            let stamps = own.iter().flat_map(|text| (checksum(text) as u32).to_le_bytes());
+            let begun = Vec::from_iter(6u64.to_le_bytes().into_iter().chain(stamps));
+            let set =
+                |name, value: &[u8]| rustix::fs::setxattr(desk.path("out"), name, value, XattrFlags::empty());
+            if set("user.tickproof.writer", &writer.to_le_bytes())
+                .and(set("user.tickproof.begun", &begun))
+                .is_err()
+            {
+                return crate::support::skip("it needs extended attributes");
+            }
+        }
+        desk.finish(&with(&["--count", "1"]));
+        let text = desk.text("out");
+        let new = text.strip_prefix(&(own.concat() + &others)).expect(&text);
+        assert!(new.contains(" epoch=6 count=0 run=") && new.matches("query=").count() == 1, "{text}");
+    }
 }

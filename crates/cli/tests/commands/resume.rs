@@ -2,16 +2,19 @@
 
 use std::fs::{self, File};
 use std::io::{BufRead, BufReader, Read, Write};
+use std::os::fd::OwnedFd;
 use std::os::unix::fs::symlink;
+use std::os::unix::net::UnixStream;
 use std::process::{Command, Stdio};
 use std::thread;
 use std::time::Duration;
 
+use rustix::process::Signal;
 use serde_json::Value;
 use tickproof_core::Epoch;
 use tickproof_lab::market::Random;
 
-use crate::support::{Ledger, Network, PROGRAM, QUERIES, Scene, results, wait_until};
+use crate::support::{Ledger, Network, PROGRAM, QUERIES, Run, Scene, results, wait_until};
 
 /// Each query's epochs between results.
 const STEPS: [u64; 4] = [1, 1, 5, 2];
@@ -94,7 +97,7 @@ fn plain_lines_come_out_whole_and_once_through_power_cuts() {
     let text = fs::read_to_string(&path).unwrap();
     let lines_of = |text: &str, query: usize| -> Vec<String> {
         let places = text.lines().filter_map(|line| line.split_once(&format!(" query={query} ")));
-        places.map(|(_, rest)| rest.into()).collect()
+        places.map(|(_, rest)| rest.split(" run=").next().unwrap().into()).collect()
     };
     let trades = lines_of(&text, 1);
     let windows = Vec::from_iter(trades.chunk_by(|_, next| !next.contains(" size=")));
@@ -110,7 +113,7 @@ fn plain_lines_come_out_whole_and_once_through_power_cuts() {
     }
 }
 
-/// The reader dies too, with results unread in the pipe, so the cursor is ahead of it.
+/// The reader dies too, with results unread in the pipe.
 #[test]
 fn a_reader_that_names_what_it_kept_gets_each_result_once() {
     let (network, mut random) = (traded(), Random::keyed(3, 0));
@@ -136,16 +139,17 @@ fn a_reader_that_names_what_it_kept_gets_each_result_once() {
 }
 
 #[test]
-fn a_cursor_carries_on_into_a_pipe_with_none_skipped_and_at_most_one_repeated() {
-    let network = Network::start(2);
-    let mut scene = Scene::start(network.dir(), || network.watch(&[0], &["--cursor", "place"]));
+fn a_cursor_carries_on_through_another_relay_with_none_skipped_or_repeated() {
+    let (network, flags) = (Network::start(2), ["--cursor", "place", "--exec=cat"]);
+    let mut scene = Scene::start(network.dir(), || network.watch(&[0], &flags));
     let mut runs = Vec::new();
     for relay in [1, 0] {
         scene.wait_until_live();
         scene.wait_until_live();
-        runs.push(scene.watch.killed().events());
+        scene.watch.signal(Signal::TERM);
+        runs.push(scene.watch.succeeds().events());
         scene.ledger.wait_for_more();
-        scene.watch = network.watch(&[relay], &["--cursor", "place"]);
+        scene.watch = network.watch(&[relay], &flags);
     }
     let (ledger, last) = scene.finish_unchecked();
     runs.push(last);
@@ -153,25 +157,50 @@ fn a_cursor_carries_on_into_a_pipe_with_none_skipped_and_at_most_one_repeated() 
     for pair in runs.windows(2) {
         for (query, step) in STEPS.into_iter().enumerate() {
             let (last, next) = (*results(&pair[0], query).last().unwrap(), results(&pair[1], query)[0]);
-            let repeats = Some(last) == pair[0].last() && next["epoch"] == last["epoch"];
-            assert!(
-                repeats || next["epoch"] == last["epoch"].as_u64().unwrap() + step,
-                "{last}, then {next}"
-            );
+            assert_eq!(next["epoch"], last["epoch"].as_u64().unwrap() + step);
         }
     }
 }
 
 #[test]
-fn a_cursor_holds_the_place_of_a_first_result_that_could_not_be_printed() {
+fn a_cursor_holds_the_place_of_a_first_result_that_was_not_acknowledged() {
     let network = Network::start(1);
-    let args = ["watch", "--feed", "feed.toml", "--json", "--cursor", "place", "--count", "1", QUERIES[0]];
-    let (reader, writer) = std::io::pipe().unwrap();
-    drop(reader);
-    Command::new(PROGRAM).current_dir(network.dir()).args(args).stdout(writer).status().unwrap();
-    let epoch = |args: &[&str]| results(&network.run(args).succeeds().events(), 0)[0]["epoch"].as_u64();
-    let later = epoch(&[&args[..4], &args[6..]].concat());
-    assert!(epoch(&args) < later);
+    let run = |flags: &[&str]| network.watch(&[0], &[&["--count", "1"], flags].concat());
+    run(&["--cursor", "place", "--exec=false"]).ends_with(1);
+    let epoch = |flags: &[&str]| results(&run(flags).succeeds().events(), 0)[0]["epoch"].as_u64();
+    let later = epoch(&[]);
+    assert!(epoch(&["--cursor", "place", "--exec=cat"]) < later);
+}
+
+#[test]
+fn a_pipe_or_a_socket_never_moves_a_cursor() {
+    let network = Network::start(1);
+    let after =
+        ["--cursor", "place", "--count", "3", "--after=0=4", "--after=1=4", "--after=2=0", "--after=3=4"];
+    for remedy in ["--exec CMD", ">> FILE", "--after QUERY=EPOCH"] {
+        network.watch(&[0], &after[..7]).refuses(remedy);
+    }
+    let (socket, _reader) = UnixStream::pair().unwrap();
+    assert_eq!(
+        watch(&network, &after[..4]).stdout(OwnedFd::from(socket)).output().unwrap().status.code(),
+        Some(2)
+    );
+    assert!(!network.dir().join("place").exists());
+
+    for flags in [&after[..], &["--cursor", "place", "--count", "1", "--exec=cat"]] {
+        assert_eq!(results(&network.watch(&[0], flags).succeeds().events(), 0)[0]["epoch"], 5);
+    }
+}
+
+#[test]
+fn a_hang_up_that_is_ignored_stays_so() {
+    let (network, mut command) = (Network::start(1), Command::new("env"));
+    command.current_dir(network.dir()).args(["--ignore-signal=HUP", PROGRAM]);
+    let mut run =
+        Run::start(command.args(["watch", "--feed", "feed.toml", "--json", "--count", "10", QUERIES[0]]));
+    run.wait_for_event("a result", |event| event["event"] == "result");
+    run.signal(Signal::HUP);
+    assert_eq!(results(&run.succeeds().events(), 0).len(), 10);
 }
 
 #[test]
@@ -182,7 +211,7 @@ fn a_cursor_holds_the_place_of_a_first_result_that_is_not_due_yet() {
         let place: Value = serde_json::from_slice(&fs::read(network.dir().join("place")).ok()?).ok()?;
         place["queries"][0]["next_epoch"].as_u64()
     };
-    let run = network.run(&["watch", "--feed", "feed.toml", "--cursor", "place", query]);
+    let run = network.run(&["watch", "--feed", "feed.toml", "--cursor", "place", "--exec=cat", query]);
     wait_until("the place is saved", || saved().is_some());
     run.killed();
     assert_eq!(network.feed_file().feed.end_ns(Epoch(saved().unwrap())) % (86_400 * 1_000_000_000), 0);
@@ -194,8 +223,19 @@ fn a_resumed_window_says_which_trades_it_repeats_whatever_queries_come_and_go() 
     let trades = "SELECT * FROM trades WINDOW 1h EVERY 200ms";
     let (mut seqs, mut repeats) = (Vec::new(), 0);
     for queries in [&[trades][..], &[QUERIES[0], trades], &[trades, QUERIES[2]]].into_iter().cycle() {
-        let flags =
-            ["watch", "--feed", "feed.toml", "--json", "--cursor", "place", "--from", "0", "--count", "1"];
+        let flags = [
+            "watch",
+            "--feed",
+            "feed.toml",
+            "--json",
+            "--cursor",
+            "place",
+            "--exec=cat",
+            "--from",
+            "0",
+            "--count",
+            "1",
+        ];
         let events = network.run(&[&flags, queries].concat()).succeeds().events();
         let result = results(&events, queries.iter().position(|query| *query == trades).unwrap())[0];
         let repeated = result["repeated"].as_u64().unwrap_or(0) as usize;
@@ -214,7 +254,7 @@ fn a_resumed_window_says_which_trades_it_repeats_whatever_queries_come_and_go() 
 #[test]
 fn a_second_writer_is_refused() {
     let network = Network::start(1);
-    let watch = |flags: &[&str]| network.watch(&[0], flags);
+    let watch = |flags: &[&str]| network.watch(&[0], &[flags, &["--exec=cat"]].concat());
     let mut first = watch(&["--cursor", "place", "--record", "proofs"]);
     first.wait_for_event("a result", |event| event["event"] == "result");
     symlink("place", network.dir().join("link")).unwrap();
@@ -232,7 +272,7 @@ fn a_full_pipe_that_does_not_block_is_waited_for() {
     let (mut reader, mut writer) = std::io::pipe().unwrap();
     rustix::io::ioctl_fionbio(&writer, true).unwrap();
     while writer.write(b"\n").is_ok() {}
-    let flags = ["--json", "--count", "30", "--cursor", "place"];
+    let flags = ["--json", "--count", "30"];
     let mut child = watch(&network, &flags).stdout(writer).spawn().unwrap();
     thread::sleep(Duration::from_secs(1));
     let mut text = String::new();

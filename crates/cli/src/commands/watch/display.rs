@@ -1,74 +1,89 @@
 //! Standard output in the form that suits it: JSON, a live screen or plain lines.
 
-use std::io::{self, Write};
+use std::collections::BTreeSet;
+use std::io;
 use std::time::Duration;
 
-use anyhow::Result;
 use tickproof_client::{Client, Event, Overlap};
 use tokio::time::Instant;
 
+use super::{Args, Taken};
 use crate::output::is_terminal;
 use crate::show::{Screen, lines, notice};
 
 /// The shortest time between two drawings.
 const FRAME: Duration = Duration::from_millis(50);
 
+/// Results carry the id of their `run`, if it has one.
 pub enum Display {
-    Json,
-    Lines,
+    Json { run: Option<String> },
+    Lines { run: Option<String> },
     Live { screen: Screen, drawn_at: Instant, changed: bool },
 }
 
 impl Display {
-    pub fn new(json: bool, queries: &[String]) -> Self {
-        if json {
-            Self::Json
-        } else if is_terminal() {
-            Self::Live { screen: Screen::new(queries), drawn_at: Instant::now(), changed: true }
+    pub fn new(args: &Args, run: Option<&str>) -> Self {
+        let run = run.map(String::from);
+        if args.json {
+            Self::Json { run }
+        } else if args.exec.is_none() && is_terminal() {
+            Self::Live { screen: Screen::new(&args.queries), drawn_at: Instant::now(), changed: true }
         } else {
-            Self::Lines
+            Self::Lines { run }
         }
     }
 
     /// Returns the text to print at once, if any. A result's freshness is judged last, since the disk or its text may have
-    /// taken long. `announce` is given the text first, and again if it changes.
-    pub fn show(
-        &mut self,
-        mut event: Event,
-        overlap: Option<Overlap>,
-        client: &Client,
-        mut announce: impl FnMut(&[u8]) -> Result<()>,
-    ) -> Result<Vec<u8>> {
-        let mut out = Vec::new();
+    /// taken long.
+    pub fn show(&mut self, mut event: Event, overlap: Option<Overlap>, client: &Client) -> Vec<u8> {
+        let (mut out, is_result) = (Vec::new(), matches!(event, Event::Result { .. }));
         match self {
             Self::Live { screen, changed, .. } => {
                 unmark_if_aged(&mut event, client);
                 screen.note(event);
                 *changed = true;
-                return Ok(out);
+                return out;
             }
             // It changes nothing for a reader of the results, and is for whoever wonders why there are none.
             _ if matches!(event, Event::Unreachable { .. }) => {
-                errln!("{}", notice(&event).unwrap_or_default());
-                return Ok(out);
+                errln!("{}", notice(&event).unwrap_or_default())
             }
-            Self::Json => {
+            Self::Json { run } => {
                 tickproof_json::write_event(&mut out, &event);
+                out.pop();
                 if let Some(Overlap { repeated, .. }) = overlap {
-                    out.pop();
-                    write!(out, r#","repeated":{repeated}}}"#)?;
+                    out.extend(format!(r#","repeated":{repeated}"#).bytes());
                 }
-                out.push(b'\n');
+                if let Some(run) = run.as_ref().filter(|_| is_result) {
+                    out.extend(format!(r#","run":"{run}""#).bytes());
+                }
+                out.extend(b"}\n");
             }
-            Self::Lines => {
+            Self::Lines { run } => {
                 lines::write_event(&mut out, &event);
                 if let Some(Overlap { repeated, .. }) = overlap {
                     lines::note_repeated(&mut out, repeated);
                 }
+                if let Some(run) = run.as_ref().filter(|_| is_result) {
+                    out = lines::with_run(&out, run);
+                }
             }
         }
-        announce(&out)?;
-        if unmark_if_aged(&mut event, client) { self.show(event, overlap, client, announce) } else { Ok(out) }
+        if unmark_if_aged(&mut event, client) { self.show(event, overlap, client) } else { out }
+    }
+
+    /// The text of events that have waited. The client could not see them age, so this says which queries turned stale.
+    pub fn show_batch(&mut self, batch: Vec<Taken>, client: &Client) -> Vec<u8> {
+        let (mut out, mut stale) = (Vec::new(), BTreeSet::new());
+        for Taken { mut event, overlap, .. } in batch {
+            if unmark_if_aged(&mut event, client)
+                && let Some(query) = event.query().filter(|query| stale.insert(*query))
+            {
+                out.extend(self.show(Event::Stale { query }, None, client));
+            }
+            out.extend(self.show(event, overlap, client));
+        }
+        out
     }
 
     /// See [`Screen::finish`].

@@ -2,13 +2,13 @@
 
 mod bookmark;
 mod display;
-mod pipe;
+mod exec;
 mod printed;
 mod tail;
 mod unproven;
-mod writers;
+mod upgrade;
 
-use std::future::poll_fn;
+use std::future::{poll_fn, ready};
 use std::num::NonZeroU64;
 use std::path::PathBuf;
 use std::pin::pin;
@@ -16,21 +16,22 @@ use std::task::Poll;
 
 use anyhow::{Context, Result, bail};
 use futures_util::{FutureExt, StreamExt};
-use tickproof_client::{Client, Cursor, Epoch, Event, First, RecordFile, Start, start_of};
+use tickproof_client::{Client, Cursor, Epoch, Event, First, Overlap, RecordFile, Start, start_of};
 
-use self::bookmark::Bookmark;
+use self::bookmark::{Bookmark, Step};
 use self::display::Display;
-use self::pipe::Step;
+use self::exec::Exec;
 use crate::connect::{self, UNRECORDED, start_recording};
 use crate::exit::{BadInput, Interrupted, bad_input};
-use crate::output;
-use crate::signals::{self, Stopping};
+use crate::show::lines::Printed;
+use crate::{output, signals};
 
 /// Subscribe to queries and print their verified results
 #[derive(clap::Args)]
 #[command(after_help = "Examples:
   tickproof watch --feed D/feed.toml \"SELECT * FROM trades WHERE symbol = 'COPPER' AND price > 9100 WINDOW 5m\"
-  tickproof watch --feed D/feed.toml --json \"SELECT symbol, vwap FROM trades GROUP BY symbol WINDOW 60s EVERY 1s\"")]
+  tickproof watch --feed D/feed.toml --json \"SELECT symbol, vwap FROM trades GROUP BY symbol WINDOW 60s EVERY 1s\"
+  tickproof watch --feed D/feed.toml --json --cursor place --exec ./store.py \"SELECT * FROM trades WINDOW 1s\"")]
 pub struct Args {
     #[command(flatten)]
     connect: connect::Args,
@@ -40,12 +41,15 @@ pub struct Args {
     /// The first result: an epoch, `newest`, or when its window ends, as 2027-01-05T13:00:00Z or in Unix nanoseconds
     #[arg(long, value_name = "EPOCH|TIME")]
     from: Option<First>,
-    /// Save the place in this file, and resume from it if it exists
+    /// Save the place in this file, and resume from it if it exists. Results must then go to a file, a terminal or --exec
     #[arg(long, value_name = "FILE")]
     cursor: Option<PathBuf>,
+    /// Give the waiting results to this shell command's standard input, again and again. Exit code 0 acknowledges them
+    #[arg(long, value_name = "CMD", value_parser = shell_command)]
+    exec: Option<String>,
     /// The last result that the reader kept of a query, as 0=41. Resumes after it, whatever --cursor or --from says
     #[arg(long, value_name = "QUERY=EPOCH", value_parser = kept_result)]
-    after: Vec<(usize, Epoch)>,
+    after: Vec<Printed>,
     /// End after this many results of each query
     #[arg(long, value_name = "N")]
     count: Option<NonZeroU64>,
@@ -57,12 +61,25 @@ pub struct Args {
     queries: Vec<String>,
 }
 
-fn kept_result(text: &str) -> Result<(usize, Epoch), &'static str> {
+fn kept_result(text: &str) -> Result<Printed, &'static str> {
     let numbers = || {
         let (query, epoch) = text.split_once('=')?;
-        Some((query.parse().ok()?, Epoch(epoch.parse().ok()?)))
+        Some(Printed { query: query.parse().ok()?, epoch: Epoch(epoch.parse().ok()?), size: 0 })
     };
     numbers().ok_or("expected a query's number, counted from 0, and an epoch, as 0=41")
+}
+
+/// An unset variable gives an empty command, which would acknowledge every result.
+fn shell_command(text: &str) -> Result<String, &'static str> {
+    if text.trim().is_empty() { Err("expected a command") } else { Ok(text.into()) }
+}
+
+/// An event that the client has handed over, and that the reader has yet to get.
+struct Taken {
+    event: Event,
+    overlap: Option<Overlap>,
+    /// For a result, the place after it.
+    after: Option<Step>,
 }
 
 struct Watch {
@@ -79,20 +96,19 @@ struct Watch {
 
 #[tokio::main(flavor = "current_thread")]
 pub async fn run(args: Args) -> Result<()> {
-    let has_cursor = args.cursor.is_some();
-    let unblock = move |_: &Stopping| _ = has_cursor.then(pipe::unblock);
-    let mut stopped = pin!(signals::or_exit(|| Ok(signals::stop_or_hang_up()?.inspect(unblock)))?);
-    let _in_use = args.cursor.is_none().then(writers::show_use);
+    let mut stopped = pin!(match args.exec {
+        Some(_) => signals::stop_or_hang_up()?.left_future(),
+        None => signals::or_exit(signals::stop_or_hang_up)?.right_future(),
+    });
     let mut watch = tokio::select! {
         biased;
         watch = Watch::new(&args) => watch?,
-        _ = &mut stopped => bail!(Interrupted),
+        () = &mut stopped => bail!(Interrupted),
     };
-    let mut interrupted = watch.follow(stopped).await;
-    if let Some(bookmark) = &mut watch.bookmark {
-        interrupted = bookmark.part_from_reader(interrupted).await;
-    }
-    let interrupted = interrupted?.is_some();
+    let interrupted = match &args.exec {
+        Some(command) => watch.feed(Exec::new(command), stopped).await?,
+        None => watch.print_all(stopped).await?,
+    };
     watch.display.refresh()?;
     watch.record.as_ref().map(RecordFile::sync).transpose().context(UNRECORDED)?;
     watch.bookmark.map(Bookmark::close).transpose()?;
@@ -104,9 +120,6 @@ pub async fn run(args: Args) -> Result<()> {
 
 /// The next event. The client wakes at least twice a second meanwhile, and the cursor keeps up each time.
 async fn next(client: &mut Client, bookmark: &mut Option<Bookmark>) -> Result<Option<Event>> {
-    if let Some(bookmark) = bookmark {
-        bookmark.follow_reader(None).await?;
-    }
     poll_fn(|context| {
         let event = client.poll_next_unpin(context);
         bookmark.iter_mut().try_for_each(|bookmark| bookmark.keep_up(client.lowest_serial()))?;
@@ -120,12 +133,12 @@ impl Watch {
     async fn new(args: &Args) -> Result<Self> {
         let mut file = args.connect.feed_file()?;
         let mut cursor = Cursor::new(&file.feed, &args.queries).map_err(bad_input)?;
-        if let Some((query, _)) = args.after.iter().find(|(query, _)| *query >= args.queries.len()) {
+        if let Some(Printed { query, .. }) = args.after.iter().find(|kept| kept.query >= args.queries.len()) {
             bail!(BadInput(format!("--after: there is no query {query}; queries count from 0")));
         }
         let from = args.from.map_or(Ok(Start::Now), |from| start_of(from, &file.feed));
         let from = from.map_err(|error| BadInput(format!("--from: {error}")))?;
-        let open = |path| Bookmark::open(path, &file.feed, &args.queries, args.count.is_some());
+        let open = |path| Bookmark::open(path, &file.feed, args);
         let mut bookmark = args.cursor.as_deref().map(open).transpose()?;
         file.lowest_serial =
             file.lowest_serial.max(bookmark.as_ref().map_or(0, |at| at.cursor().lowest_serial()));
@@ -144,7 +157,7 @@ impl Watch {
         }
 
         let overrule = |cursor: &mut Cursor| {
-            args.after.iter().for_each(|(query, epoch)| cursor.advance(*query, *epoch));
+            args.after.iter().for_each(|kept| cursor.seek(kept.query, kept.place_after(cursor)));
             (0..args.queries.len()).for_each(|query| _ = cursor.start(query, from));
         };
         match &mut bookmark {
@@ -154,7 +167,7 @@ impl Watch {
             }
             None => overrule(&mut cursor),
         }
-        let mut display = Display::new(args.json, &args.queries);
+        let mut display = Display::new(args, bookmark.as_ref().and_then(Bookmark::run));
         for (number, query) in args.queries.iter().enumerate() {
             client.subscribe_from(query, cursor.start(number, from)).map_err(bad_input)?;
             if cursor.is_answered(number) {
@@ -166,60 +179,97 @@ impl Watch {
         Ok(Self { client, display, cursor, bookmark, record, owed, ended: 0 })
     }
 
-    /// Delivers events until there are no more, or it is `stopped`. Returns how it was.
-    async fn follow(
-        &mut self,
-        mut stopped: impl Future<Output = Stopping> + Unpin,
-    ) -> Result<Option<Stopping>> {
+    /// Prints events until there are no more, or it is `stopped`. Returns whether it was.
+    async fn print_all(&mut self, mut stopped: impl Future<Output = ()> + Unpin) -> Result<bool> {
         loop {
             tokio::select! {
                 biased;
-                stopping = &mut stopped => return Ok(Some(stopping)),
+                () = &mut stopped => return Ok(true),
                 () = self.display.wants_refresh() => self.display.refresh()?,
                 event = next(&mut self.client, &mut self.bookmark) => match event? {
-                    Some(event) => self.deliver(event)?,
-                    None => return Ok(None),
+                    Some(event) => self.take(event)?.map_or(Ok(()), |taken| self.print(taken))?,
+                    None => return Ok(false),
                 },
             }
         }
     }
 
-    /// A result's proof is written before it, and the cursor moves after it. So a kill at any line skips nothing.
-    fn deliver(&mut self, event: Event) -> Result<()> {
+    /// Like [`Self::print_all`], but gives them to a command.
+    async fn feed(
+        &mut self,
+        mut exec: Exec<'_>,
+        mut stopped: impl Future<Output = ()> + Unpin,
+    ) -> Result<bool> {
+        let mut has_more = true;
+        while has_more || exec.has_waiting() || exec.is_running() {
+            let (is_running, takes, has_waiting) =
+                (exec.is_running(), has_more && exec.has_room(), exec.has_waiting());
+            tokio::select! {
+                biased;
+                () = &mut stopped => return self.await_last(exec).await.map(|()| true),
+                steps = exec.finish(), if is_running => self.acknowledge(steps?)?,
+                event = next(&mut self.client, &mut self.bookmark), if takes => match event? {
+                    Some(event) => self.take(event)?.into_iter().for_each(|taken| exec.push(taken)),
+                    None => has_more = false,
+                },
+                () = ready(()), if has_waiting && !is_running => {
+                    exec.start(|batch| self.display.show_batch(batch, &self.client))?
+                }
+            }
+        }
+        Ok(false)
+    }
+
+    /// Lets a running command finish, so that a stop repeats nothing. A second signal ends the wait.
+    async fn await_last(&mut self, mut exec: Exec<'_>) -> Result<()> {
+        let again = signals::stop()?;
+        if exec.is_running() {
+            errln!("waiting for the command of --exec; a second signal leaves its results unacknowledged");
+        }
+        tokio::select! {
+            biased;
+            steps = exec.finish() => self.acknowledge(steps.context(Interrupted)?),
+            () = again => bail!(Interrupted),
+        }
+    }
+
+    /// A result's proof is written before the reader gets it, and the cursor moves after that. So a kill at any line
+    /// skips nothing.
+    fn take(&mut self, event: Event) -> Result<Option<Taken>> {
         self.account(&event);
         match &event {
             Event::Started { query, first } => {
-                self.bookmark.iter_mut().try_for_each(|bookmark| bookmark.anchor(query.0 as usize, *first))
+                self.bookmark
+                    .iter_mut()
+                    .try_for_each(|bookmark| bookmark.anchor(query.0 as usize, *first))?;
+                Ok(None)
             }
             Event::Result { query, answer, .. } => {
                 if let Some(record) = &mut self.record {
                     record.append(&self.client.take_recording()).context(UNRECORDED)?;
                 }
-                let (query, epoch) = (query.0 as usize, answer.epoch());
+                let query = query.0 as usize;
                 let (overlap, after) =
                     (self.cursor.overlap(query, answer), self.cursor.place_after(query, answer));
                 self.cursor.seek(query, after);
-                self.bookmark.iter_mut().try_for_each(Bookmark::prepare)?;
-                let announce =
-                    |text: &[u8]| self.bookmark.iter_mut().try_for_each(|it| it.announce(query, epoch, text));
-                let text = self.display.show(event, overlap, &self.client, announce)?;
-                if self.owed[query] == 0 || self.cursor.is_answered(query) {
-                    self.display.finish(query);
-                }
-                self.print(&text, Some((query, after)))
+                Ok(Some(Taken { event, overlap, after: Some((query, after)) }))
             }
-            _ => {
-                let text = self.display.show(event, None, &self.client, |_| Ok(()))?;
-                self.print(&text, None)
-            }
+            _ => Ok(Some(Taken { event, overlap: None, after: None })),
         }
     }
 
-    fn print(&mut self, text: &[u8], after: Option<Step>) -> Result<()> {
-        match &mut self.bookmark {
-            Some(bookmark) => bookmark.print(text, after, self.client.lowest_serial()),
-            None => Ok(output::print(text)?),
+    fn print(&mut self, Taken { event, overlap, after }: Taken) -> Result<()> {
+        self.bookmark.iter_mut().try_for_each(Bookmark::prepare)?;
+        output::print(&self.display.show(event, overlap, &self.client))?;
+        let Some(step @ (query, _)) = after else { return Ok(()) };
+        if self.owed[query] == 0 || self.cursor.is_answered(query) {
+            self.display.finish(query);
         }
+        self.bookmark.iter_mut().try_for_each(|bookmark| bookmark.printed(step, self.client.lowest_serial()))
+    }
+
+    fn acknowledge(&mut self, steps: Vec<Step>) -> Result<()> {
+        self.bookmark.as_mut().map_or(Ok(()), |bookmark| bookmark.acknowledge(steps))
     }
 
     fn account(&mut self, event: &Event) {

@@ -1,115 +1,83 @@
-//! What an output file holds beyond its mark, in either form.
+//! Finds one run's results in an output file, as JSON or plain lines, and what a crash has spoilt there.
 
 use std::io::{self, BufRead};
 use std::ops::Range;
 
+use serde::Deserialize;
 use serde::de::IgnoredAny;
-use sha2::{Digest, Sha256};
 
 use crate::show::lines::{self, Printed};
 
-/// Its bytes count from the mark.
-#[derive(Default)]
-pub struct Tail {
-    /// The results that look whole, up to any hole.
-    pub results: Vec<Found>,
-    /// Where the first result starts that was left unfinished, although more text follows.
-    pub torn_at: Option<u64>,
-    /// Where an unfinished event starts, if the text ends in one.
-    pub unfinished_at: Option<u64>,
-    /// Where the first event starts that has zeros, as a power cut leaves them.
-    pub hole_at: Option<u64>,
-    /// Whole lines that are no part of a result, such as those of standard error.
-    pub others: Vec<Range<u64>>,
+const JSON_START: &[u8] = br#"{"event""#;
+
+/// Whatever is in no piece is some other event, or another program's text.
+pub struct Piece {
+    pub bytes: Range<u64>,
+    /// `None` for a torn event, or for lines with zeros, as a power cut leaves them.
+    pub result: Option<Printed>,
 }
 
-pub struct Found {
-    pub at: u64,
-    pub result: Printed,
-    /// For plain lines, which look whole wherever they are cut once something ends them.
-    pub is_plain: bool,
-    pub checksum: u64,
+enum Line {
+    /// A whole line of one of the run's results, and how many further lines it announces.
+    Own(Printed, u64),
+    Spoilt,
+    Other,
 }
 
-/// A result of which some lines have been read.
-struct Open {
-    found: Found,
-    lines_left: u64,
-    hash: Sha256,
-}
-
-/// What [`Found::checksum`] is for a result with these bytes.
-pub fn checksum(bytes: &[u8]) -> u64 {
-    finish(Sha256::new_with_prefix(bytes))
-}
-
-/// It has 48 bits, so that it survives being read as a float.
-fn finish(hash: Sha256) -> u64 {
-    u64::from_le_bytes(hash.finalize().as_chunks().0[0]) >> 16
-}
-
-impl Tail {
-    pub fn read(mut text: impl BufRead) -> io::Result<Self> {
-        let (mut tail, mut at, mut line, mut open) = (Self::default(), 0, Vec::new(), None::<Open>);
-        while text.read_until(b'\n', &mut line)? > 0 {
-            let start = open.as_ref().map_or(at, |open| open.found.at);
-            if line.contains(&0) {
-                tail.hole_at.get_or_insert(start);
-                open = None;
-            } else if !line.ends_with(b"\n") {
-                tail.unfinished_at = matches!(line[0], b'{' | b'#' | b'0'..=b'9').then_some(start);
-                break;
-            } else {
-                open = tail.read_line(&line, at, open);
+/// Reads the text that starts at byte `at` of its file.
+pub fn read(mut text: impl BufRead, mut at: u64, run: Option<&str>) -> io::Result<Vec<Piece>> {
+    let (mut pieces, mut line) = (Vec::<Piece>::new(), Vec::new());
+    // The result of the last piece, while it lacks this many lines.
+    let mut open = None::<(Printed, u64)>;
+    while text.read_until(b'\n', &mut line)? > 0 {
+        let (bytes, kind) = (at..at + line.len() as u64, classify(&line, run));
+        at = bytes.end;
+        let continued = open.take().filter(|(result, _)| lines::may_continue(&line, result));
+        match (continued.zip(pieces.last_mut()), kind) {
+            (Some(((result, lacking), piece)), kind) => {
+                piece.bytes.end = bytes.end;
+                if let Line::Own(_, 0) = kind {
+                    piece.result = (lacking == 1).then_some(result);
+                    open = (lacking > 1).then_some((result, lacking - 1));
+                }
             }
-            at += line.len() as u64;
-            line.clear();
+            (None, Line::Own(result, lacking)) => {
+                pieces.push(Piece { bytes, result: (lacking == 0).then_some(result) });
+                open = (lacking > 0).then_some((result, lacking));
+            }
+            (None, Line::Spoilt) => pieces.push(Piece { bytes, result: None }),
+            (None, Line::Other) => {}
         }
-        tail.unfinished_at = open.map(|open| open.found.at).or(tail.unfinished_at);
-        Ok(tail)
+        line.clear();
     }
-
-    fn read_line(&mut self, line: &[u8], at: u64, open: Option<Open>) -> Option<Open> {
-        // No other event has an epoch.
-        let json = serde_json::from_slice(line).ok().map(|result| (result, 0));
-        let read = json.or_else(|| lines::read_line(str::from_utf8(line).ok()?));
-        let place = |result: &Printed| (result.query, result.epoch);
-        let continues =
-            |open: &Open| read.is_some_and(|(it, more)| (place(&it), more) == (place(&open.found.result), 0));
-        let mut open = match (open, read) {
-            (Some(open), _) if continues(&open) => Open { lines_left: open.lines_left - 1, ..open },
-            (Some(open), _) => {
-                self.torn_at.get_or_insert(open.found.at);
-                return self.read_line(line, at, None);
-            }
-            (None, Some((result, lines_left))) => {
-                let found = Found { at, result, is_plain: json.is_none(), checksum: 0 };
-                Open { found, lines_left, hash: Sha256::new() }
-            }
-            (None, None) if is_torn(line) => {
-                self.torn_at.get_or_insert(at);
-                return None;
-            }
-            (None, None) => {
-                self.others.push(at..at + line.len() as u64);
-                return None;
-            }
-        };
-        open.hash.update(line);
-        if open.lines_left > 0 {
-            return Some(open);
-        } else if self.hole_at.is_none() {
-            self.results.push(Found { checksum: finish(open.hash), ..open.found });
-        }
-        None
-    }
+    Ok(pieces)
 }
 
-/// Whether a line that is no result starts as an event does, and ends as none does.
-fn is_torn(line: &[u8]) -> bool {
-    match line.starts_with(br#"{"event""#) {
-        true => serde_json::from_slice::<IgnoredAny>(line).is_err(),
-        false => lines::starts_as_result(line),
+/// The id ends a line, so a line that has it is whole.
+fn classify(line: &[u8], run: Option<&str>) -> Line {
+    #[derive(Deserialize)]
+    struct Signed<'a> {
+        run: Option<&'a str>,
+    }
+    let spoilt_if = |is_spoilt| if is_spoilt { Line::Spoilt } else { Line::Other };
+    if line.contains(&0) {
+        Line::Spoilt
+    } else if !line.ends_with(b"\n") {
+        spoilt_if(JSON_START.iter().zip(line).all(|(a, b)| a == b) || lines::may_start_event(line))
+    } else if line.starts_with(JSON_START) {
+        let is_own = serde_json::from_slice(line).is_ok_and(|it: Signed<'_>| it.run == run);
+        let is_result = is_own && line[JSON_START.len()..].starts_with(br#":"result""#);
+        match is_result.then(|| serde_json::from_slice(line).ok()).flatten() {
+            Some(result) => Line::Own(result, 0),
+            None => spoilt_if(serde_json::from_slice::<IgnoredAny>(line).is_err()),
+        }
+    } else {
+        let line = String::from_utf8_lossy(line);
+        match lines::read_line(&line) {
+            _ if lines::is_torn(&line) => Line::Spoilt,
+            Some((result, announced, its_run)) if its_run == run => Line::Own(result, announced),
+            _ => Line::Other,
+        }
     }
 }
 
@@ -117,43 +85,74 @@ fn is_torn(line: &[u8]) -> bool {
 mod tests {
     use super::*;
 
-    #[test]
-    fn output_cut_at_any_byte_gives_its_whole_results_and_where_the_rest_starts() {
-        let events = [
-            ("{\"event\":\"result\",\"query\":0,\"epoch\":7,\"rows\":[]}\n", Some((0, 7, 0))),
-            ("{\"event\":\"stale\",\"query\":0}\n", None),
-            ("2027 fresh query=1 epoch=7 rows=0\n", Some((1, 7, 0))),
-            ("# stale: query 1 has no fresh result\n", None),
-            ("2027 stale query=2 epoch=7 count=5\n", Some((2, 7, 0))),
-            (
-                "2027 fresh query=1 epoch=8 rows=2\n2027 fresh query=1 epoch=8 symbol=A\n\
-                 2027 fresh query=1 epoch=8 symbol=\"B rows=9\"\n",
-                Some((1, 8, 0)),
-            ),
-            (
-                "2027 fresh query=3 epoch=8 size=4 expired=0 added=1\n2027 fresh query=3 epoch=8 seq=1\n",
-                Some((3, 8, 4)),
-            ),
-        ];
-        let (mut before, mut results) = (String::from("cannot reach a relay\n"), Vec::new());
-        for (event, result) in events {
-            for cut in 0..event.len() {
-                let text = before.clone() + &event[..cut];
-                let tail = Tail::read(text.as_bytes()).unwrap();
-                let found = tail
-                    .results
-                    .iter()
-                    .map(|Found { result: it, checksum, .. }| ((it.query, it.epoch.0, it.size), *checksum));
-                assert_eq!(Vec::from_iter(found), results, "{text}");
-                assert_eq!(
-                    (tail.unfinished_at, tail.torn_at),
-                    ((cut > 0).then_some(before.len() as u64), None),
-                    "{text}"
-                );
-            }
-            before += event;
-            results.extend(result.map(|result| (result, checksum(event.as_bytes()))));
+    /// Each with its query, epoch and size, if it is a result of the run `a1`. `T` stands for a time.
+    const EVENTS: [(&str, Option<[u64; 3]>); 12] = [
+        ("{\"event\":\"result\",\"query\":0,\"epoch\":7,\"rows\":[],\"run\":\"a1\"}\n", Some([0, 7, 0])),
+        ("{\"event\":\"result\",\"query\":0,\"epoch\":8,\"rows\":[],\"run\":\"b2\"}\n", None),
+        ("{\"event\":\"result\",\"query\":0,\"epoch\":8,\"rows\":[]}\n", None),
+        ("{\"event\":\"rewritten\",\"query\":0,\"epoch\":8}\n", None),
+        ("T fresh query=1 epoch=7 rows=0 run=a1\n", Some([1, 7, 0])),
+        ("# stale: query 1 has no fresh result\n", None),
+        ("T stale query=2 epoch=7 count=5\n", None),
+        ("T stale query=2 epoch=7 count=5 run=b2\n", None),
+        ("T stale query=2 epoch=7 symbol=\"A run=a1\"\n", None),
+        ("T stale query=2 epoch=7 count=5 run=a1\n", Some([2, 7, 0])),
+        (
+            "T fresh query=1 epoch=8 rows=2 run=a1\nT fresh query=1 epoch=8 symbol=A run=a1\n\
+             T fresh query=1 epoch=8 symbol=\"B rows=9\" run=a1\n",
+            Some([1, 8, 0]),
+        ),
+        (
+            "T fresh query=3 epoch=8 size=4 expired=0 added=1 run=a1\nT fresh query=3 epoch=8 seq=1 run=a1\n",
+            Some([3, 8, 4]),
+        ),
+    ];
+
+    fn timed(event: &str) -> String {
+        event.replace("T ", "2027-01-05T13:00:00.000Z ")
+    }
+
+    /// The run's results, and the text without what is spoilt.
+    fn settle(text: &str) -> (Vec<[u64; 3]>, String) {
+        let (pieces, mut rest) = (read(text.as_bytes(), 0, Some("a1")).unwrap(), text.to_owned());
+        for Piece { bytes, .. } in pieces.iter().rev().filter(|piece| piece.result.is_none()) {
+            rest.replace_range(bytes.start as usize..bytes.end as usize, "");
         }
-        assert_eq!(Tail::read((before + "somebody's own").as_bytes()).unwrap().unfinished_at, None);
+        (
+            pieces
+                .iter()
+                .filter_map(|it| it.result)
+                .map(|it| [it.query as u64, it.epoch.0, it.size])
+                .collect(),
+            rest,
+        )
+    }
+
+    #[test]
+    fn output_cut_at_any_byte_gives_its_whole_results_and_loses_the_rest() {
+        let (mut before, mut results) = (String::from("cannot reach a relay\n"), Vec::new());
+        for (event, result) in EVENTS {
+            let event = timed(event);
+            for cut in 0..event.len() {
+                assert_eq!(settle(&(before.clone() + &event[..cut])), (results.clone(), before.clone()));
+            }
+            before += &event;
+            results.extend(result);
+        }
+        for own in ["somebody's own", "12 of 30 done", "{\"level\":"] {
+            assert_eq!(settle(&(before.clone() + own)), (results.clone(), before.clone() + own));
+        }
+    }
+
+    #[test]
+    fn no_text_of_another_program_makes_a_torn_result_whole() {
+        let others = EVENTS.iter().filter(|(_, result)| result.is_none()).map(|(event, _)| *event);
+        for other in others.chain(["\n", "7\n", "Killed\n"]).map(timed) {
+            for event in EVENTS.iter().filter(|(_, result)| result.is_some()).map(|(event, _)| timed(event)) {
+                for cut in 0..event.len() - 1 {
+                    assert!(settle(&[&event[..cut], &other].concat()).0.is_empty(), "{event} at {cut}");
+                }
+            }
+        }
     }
 }

@@ -11,13 +11,13 @@ use crate::show::notice;
 /// that the run's first results are whole windows as ever. `heir` learns of any key that is retired meanwhile.
 pub async fn record(args: &Args, file: &FeedFile, record: &mut RecordFile, heir: &mut Client) -> Result<()> {
     let mut places = Cursor::new(&file.feed, &args.queries)?;
-    for &(query, _) in &args.after {
+    for query in args.after.iter().map(|kept| kept.query) {
         let last = record.last_result(&file.feed, &args.queries[query]);
         last.into_iter().for_each(|epoch| places.advance(query, epoch));
     }
     let lacks_one = |places: &Cursor, query: usize| {
-        let kept = args.after.iter().rfind(|(number, _)| *number == query);
-        places.next_epoch(query).zip(kept).is_some_and(|(next, (_, kept))| next <= *kept)
+        let kept = args.after.iter().rfind(|kept| kept.query == query);
+        places.next_epoch(query).zip(kept).is_some_and(|(next, kept)| next <= kept.epoch)
     };
     if !(0..args.queries.len()).any(|query| lacks_one(&places, query)) {
         return Ok(());

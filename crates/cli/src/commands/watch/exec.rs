@@ -1,0 +1,86 @@
+//! The command of `--exec`, which acknowledges results by exiting with 0.
+//!
+//! One runs at a time. Events that come meanwhile wait for the next, so a slow command gets larger batches and keeps up.
+
+use std::fs::File;
+use std::io::{Seek, Write};
+use std::mem;
+
+use anyhow::{Context, Result, ensure};
+use rustix::fs::{MemfdFlags, memfd_create};
+use tickproof_client::{Content, Event};
+use tokio::process::{Child, Command};
+
+use super::Taken;
+use super::bookmark::Step;
+
+/// How many events, rows and trades may wait, at about 150 bytes each. Further results wait at the relay.
+const MAX_WAITING_LINES: usize = 100_000;
+
+pub struct Exec<'a> {
+    command: &'a str,
+    waiting: Vec<Taken>,
+    waiting_lines: usize,
+    /// With the places after the results that it was given.
+    running: Option<(Child, Vec<Step>)>,
+}
+
+impl<'a> Exec<'a> {
+    pub fn new(command: &'a str) -> Self {
+        Self { command, waiting: Vec::new(), waiting_lines: 0, running: None }
+    }
+
+    pub fn has_room(&self) -> bool {
+        self.waiting_lines < MAX_WAITING_LINES
+    }
+
+    pub fn has_waiting(&self) -> bool {
+        !self.waiting.is_empty()
+    }
+
+    pub fn is_running(&self) -> bool {
+        self.running.is_some()
+    }
+
+    pub fn push(&mut self, taken: Taken) {
+        self.waiting_lines += 1;
+        if let Event::Result { answer, .. } = &taken.event {
+            self.waiting_lines += match answer.content() {
+                Content::Rows(rows) => rows.iter().len(),
+                Content::Trades(change) => change.added.len(),
+            };
+        }
+        self.waiting.push(taken);
+    }
+
+    /// Runs the command on the text that `show` makes of the waiting events, unless there is none.
+    pub fn start(&mut self, show: impl FnOnce(Vec<Taken>) -> Vec<u8>) -> Result<()> {
+        let steps = self.waiting.iter().filter_map(|taken| taken.after).collect();
+        let text = show(mem::take(&mut self.waiting));
+        self.waiting_lines = 0;
+        if !text.is_empty() {
+            self.running = Some((self.spawn(&text).context("cannot start the command of --exec")?, steps));
+        }
+        Ok(())
+    }
+
+    /// Waits for the command, and returns the places that it has acknowledged. Cancelling loses nothing.
+    pub async fn finish(&mut self) -> Result<Vec<Step>> {
+        let Some((child, _)) = &mut self.running else { return Ok(Vec::new()) };
+        let status = child.wait().await?;
+        // The command is not quoted, since it may hold a password.
+        ensure!(
+            status.success(),
+            "the command of --exec failed ({status}), so its results are not acknowledged"
+        );
+        Ok(self.running.take().map(|(_, steps)| steps).unwrap_or_default())
+    }
+
+    /// The input is a whole file in memory. A pipe would end early if `watch` were killed, in the middle of a number.
+    fn spawn(&self, text: &[u8]) -> Result<Child> {
+        let mut input = File::from(memfd_create("results", MemfdFlags::CLOEXEC)?);
+        input.write_all(text)?;
+        input.rewind()?;
+        Ok(Command::new("/bin/sh").args(["-c", self.command]).stdin(input).spawn()?)
+    }
+}
