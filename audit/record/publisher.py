@@ -40,7 +40,7 @@ class Publisher:
 
     def _start(self, *flags: str) -> None:
         argv = [*self._client.argv, "publish", "--to", str(self._desk.publisher), *flags]
-        argv += [] if self._client.library else ["--decimal", "point"]
+        argv += [] if self._client.library else ["--decimal", "point", "--stream", self.name]
         argv += ["--acks", str(self._acks), str(self._source)]
         self._process = self._desk.children.start(argv, self._errors)
 

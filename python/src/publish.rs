@@ -1,6 +1,6 @@
 //! One stream of trades to the exchange. No call waits for long, so that Python can act on Ctrl-C between them.
 
-use std::collections::VecDeque;
+use std::collections::{HashSet, VecDeque};
 use std::path::PathBuf;
 use std::process;
 use std::sync::Arc;
@@ -10,8 +10,9 @@ use parking_lot::{Condvar, Mutex};
 use pyo3::create_exception;
 use pyo3::exceptions::{PyException, PyValueError};
 use pyo3::prelude::*;
+use pyo3::types::PyTuple;
 use tickproof_publisher::{
-    Ack, Mismatch, Published, Publisher, PublisherFile, RowNotes, Start, Totals, TradeBatch,
+    Ack, Mismatch, Published, Publisher, PublisherFile, RowNotes, RowRules, Start, TradeBatch,
 };
 use tokio::runtime::{Builder, Runtime};
 use tokio::sync::Notify;
@@ -42,6 +43,7 @@ pub struct Outbox {
     shared: Arc<Shared>,
     runtime: Mutex<Option<Runtime>>,
     process: u32,
+    rules: RowRules,
 }
 
 #[derive(Default)]
@@ -61,8 +63,6 @@ struct State {
     unacknowledged: u64,
     queue: VecDeque<TradeBatch>,
     acks: Vec<Acked>,
-    /// As the last table that was sent has left them.
-    totals: Totals,
     /// It takes no more rows, and still sends those that it has.
     is_ending: bool,
     failure: Option<String>,
@@ -71,7 +71,16 @@ struct State {
 #[pymethods]
 impl Outbox {
     #[new]
-    fn new(py: Python<'_>, to: PathBuf, stream: String, resume: bool) -> PyResult<Self> {
+    fn new(
+        py: Python<'_>,
+        to: PathBuf,
+        stream: String,
+        resume: bool,
+        no_totals: bool,
+        symbols: Option<HashSet<String>>,
+        new_actions: Vec<String>,
+    ) -> PyResult<Self> {
+        let rules = RowRules { no_totals, symbols, new_actions };
         let (file, shared) = (PublisherFile::load(&to)?, Arc::<Shared>::default());
         let runtime =
             Builder::new_multi_thread().worker_threads(1).thread_name("tickproof").enable_all().build()?;
@@ -79,9 +88,15 @@ impl Outbox {
         let (own, name) = (shared.clone(), stream.clone());
         runtime.spawn(async move {
             let Err(error) = own.run(&file, &name, start).await else { return };
-            own.change(|state| state.failure = Some(error.to_string()));
+            let remedy = match error {
+                tickproof_publisher::PublishError::StreamExists(_) => {
+                    "; pass resume=True to continue it, or name another stream to publish the rows as new trades"
+                }
+                _ => "",
+            };
+            own.change(|state| state.failure = Some(format!("{error}{remedy}")));
         });
-        let outbox = Self { shared, runtime: Mutex::new(Some(runtime)), process: process::id() };
+        let outbox = Self { shared, runtime: Mutex::new(Some(runtime)), process: process::id(), rules };
         outbox.wait(py, |state| state.published.is_some())?;
         outbox.shared.change(|state| {
             state.notes = RowNotes::open(&to, &stream, state.published.as_ref().expect("the stream is open"));
@@ -101,25 +116,18 @@ impl Outbox {
     }
 
     /// Queues all of the rows or, with an error, none.
-    fn send(
-        &self,
-        py: Python<'_>,
-        rows: &Bound<'_, PyAny>,
-        is_table: bool,
-        has_side_column: bool,
-    ) -> PyResult<Vec<Acked>> {
+    fn send(&self, py: Python<'_>, rows: &Bound<'_, PyAny>) -> PyResult<Vec<Acked>> {
         self.wait(py, |_| true)?;
-        let last_totals = || self.shared.state.lock().totals.for_next_table(has_side_column);
-        let (mut checked, mut totals) = (TradeBatch::default(), is_table.then(last_totals));
+        let (mut checked, mut fields) = (TradeBatch::default(), Vec::new());
         for (index, row) in rows.try_iter()?.enumerate() {
-            submission::push(&mut checked, totals.as_mut(), &row?.extract::<Vec<_>>()?).map_err(|fault| {
-                match fault {
-                    Fault::Bad(cause) => PyValueError::new_err(format!(
-                        "row {} of these: {cause}; none of them was sent",
-                        index + 1
-                    )),
-                    Fault::Raised(error) => error,
-                }
+            fields.clear();
+            fields.extend(row?.cast::<PyTuple>()?);
+            submission::push(&mut checked, &self.rules, &fields).map_err(|fault| match fault {
+                Fault::Bad(cause) => PyValueError::new_err(format!(
+                    "row {} of these: {cause}; none of them was sent",
+                    index + 1
+                )),
+                Fault::Raised(error) => error,
             })?;
         }
         self.wait(py, |state| state.queue.len() < QUEUED_BATCHES)?;
@@ -130,10 +138,9 @@ impl Outbox {
         if let Some(failure) = state.failure.as_deref().or(state.is_ending.then_some(CLOSED)) {
             return Err(PublishError::new_err(failure.to_owned()));
         }
-        totals.into_iter().for_each(|totals| state.totals = totals);
         let published = state.published.as_mut().expect("the stream is open");
         let rows = checked.into_rows(state.given + 1);
-        if state.notes.contradict(&rows) {
+        if state.given < published.rows() && state.notes.contradict(&rows) {
             published.refute();
         }
         for trade in rows.submissions().flatten() {
@@ -162,7 +169,12 @@ impl Outbox {
         self.wait(py, |state| state.unacknowledged == 0)?;
         let state = &mut *self.shared.state.lock();
         match state.published.as_ref().map(Published::finish) {
-            // A source that repeats the published rows may flush among them.
+            Some(Err(Mismatch::Short { given: given @ 1.., published })) if !state.notes.confirm() => {
+                Err(PublishError::new_err(format!(
+                    "these {given} rows cannot be confirmed until all {published} published ones have been sent and \
+                     compared; flush after those, or call skip_published() first and send only the rest"
+                )))
+            }
             None | Some(Ok(()) | Err(Mismatch::Short { .. })) => Ok(std::mem::take(&mut state.acks)),
             Some(Err(other)) => Err(mismatch(other)),
         }
@@ -237,6 +249,9 @@ impl Shared {
                 self.filled.notified().await;
                 tokio::time::sleep(GATHER).await;
                 while let Some(batch) = self.change(|state| state.queue.pop_front()) {
+                    // New rows contradict nothing, and are noted here so that small sends share one write.
+                    let rows = batch.clone().into_rows(publisher.next_row());
+                    self.state.lock().notes.contradict(&rows);
                     publisher.send(batch).await?;
                 }
             }

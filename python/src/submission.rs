@@ -6,8 +6,8 @@ use std::str::FromStr;
 use pyo3::exceptions::PyArithmeticError;
 use pyo3::prelude::*;
 use pyo3::types::{PyBool, PyFloat, PyInt, PyString};
-use tickproof_core::{NumberError, Side, Submission};
-use tickproof_publisher::{Totals, TradeBatch, check_reference, check_trade, clean_symbol};
+use tickproof_core::{NumberError, Price, Qty, Side, Submission};
+use tickproof_publisher::{RowError, RowRules, TradeBatch};
 
 /// The significant digits that a float is sure to keep. Any beyond them come from its arithmetic.
 const FLOAT_DIGITS: usize = 15;
@@ -25,16 +25,33 @@ impl From<String> for Fault {
     }
 }
 
-/// Appends a row, or says what is wrong with it. The row has its symbol, price, quantity, side and ref, and then any
-/// labels. `totals` has the rows before it, if they are a table's.
-pub fn push(
-    batch: &mut TradeBatch,
-    totals: Option<&mut Totals>,
-    row: &[Bound<'_, PyAny>],
-) -> Result<(), Fault> {
-    let [symbol, price, qty, side, reference, labels @ ..] = row else {
-        return Err(Fault::Bad("it is short".into()));
-    };
+impl From<RowError> for Fault {
+    fn from(error: RowError) -> Self {
+        let remedy = match error {
+            RowError::Total(_) => "; drop the row, or give Publisher no_totals=True if every row is a trade",
+            RowError::Unlisted(_) => "; drop the row, or add the symbol to the Publisher's symbols",
+            RowError::Action(_) => {
+                "; drop the row and any that it undoes. If it is a trade, give Publisher actions={'new': 'T'} with \
+                 that value, or rename the column to side if it holds sides"
+            }
+            _ => "",
+        };
+        Self::Bad(format!("{error}{remedy}"))
+    }
+}
+
+/// Appends a row, or says what is wrong with it. The row has its symbol, price, quantity, side, ref and action, and then
+/// its ignored fields. It may stop after the quantity.
+pub fn push(batch: &mut TradeBatch, rules: &RowRules, row: &[Bound<'_, PyAny>]) -> Result<(), Fault> {
+    let [symbol, price, qty, rest @ ..] = row else { return Err(Fault::Bad("it is short".into())) };
+    let none = symbol.py().None().into_bound(symbol.py());
+    // A frame has NaN for a missing value.
+    let is_given =
+        |value: &&Bound<'_, PyAny>| !value.cast::<PyFloat>().is_ok_and(|float| float.value().is_nan());
+    let [side, reference, action] = [0, 1, 2].map(|at| rest.get(at).filter(is_given).unwrap_or(&none));
+    if !action.is_none() {
+        rules.check_action(&action.str().map_err(Fault::Raised)?.to_string_lossy())?;
+    }
     let symbol = text(symbol).ok_or_else(|| format!("the symbol {symbol:?} is no text"))?;
     let is_side =
         |known: &Side| text(side).is_some_and(|word| word.eq_ignore_ascii_case(known.name().unwrap_or("")));
@@ -47,21 +64,23 @@ pub fn push(
         .map(std::borrow::Cow::from)
         .or_else(digits)
         .ok_or_else(|| format!("the ref {reference:?} is no text or integer"))?;
-    let trade = Submission {
-        symbol: clean_symbol(symbol).map_err(|error| error.to_string())?,
-        price: number("price", price)?,
-        qty: number("qty", qty)?,
-        side,
-        reference: &reference,
-    };
-    check_reference(&reference).map_err(|error| error.to_string())?;
-    let labels = labels.iter().map(|label| text(label).unwrap_or_default().as_bytes());
-    if totals.is_some_and(|totals| totals.is_total(&trade, trade.symbol.as_bytes(), labels)) {
-        return Err(Fault::Bad(
-            "it looks like a total; drop it, or send the frame's to_records() if it is a trade".into(),
-        ));
+    let price = billionths(price).map(Price).map_or_else(|| number("price", price), Ok)?;
+    let unsigned = billionths(qty).and_then(|qty| qty.try_into().ok());
+    let qty = unsigned.map(Qty).map_or_else(|| number("qty", qty), Ok)?;
+    let others = rest.iter().skip(3).filter_map(text).map(str::as_bytes);
+    batch.push(&rules.admit(Submission { symbol, price, qty, side, reference: &reference }, others)?);
+    Ok(())
+}
+
+/// What [`number`] gives for most integers and floats, without writing them out.
+fn billionths(value: &Bound<'_, PyAny>) -> Option<i64> {
+    if value.is_exact_instance_of::<PyInt>() {
+        return value.extract::<i64>().ok()?.checked_mul(1_000_000_000);
     }
-    check_trade(&trade).map(|()| batch.push(&trade)).map_err(|error| error.to_string().into())
+    let float = value.cast::<PyFloat>().ok()?.value();
+    let units = (float * 1e9).round();
+    // No two numbers of so few digits have the same float, so these are its shortest digits.
+    (units.abs() < 10_f64.powi(FLOAT_DIGITS as i32) && units / 1e9 == float).then_some(units as i64)
 }
 
 /// `None` is the empty text.

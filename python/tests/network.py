@@ -44,6 +44,7 @@ class Network:
             with file.open("w", encoding="utf-8", newline="") as out:
                 csv.writer(out).writerows([("symbol", "price", "qty", "side", "ref"), *rows])
             to = self.folder / "publisher.toml"
+            flags = ("--stream", Path(scratch).name, *flags)
             subprocess.run([PROGRAM, "publish", "--to", to, "--acks", acks, *flags, file], check=True)
             acked = [json.loads(line) for line in acks.read_text().splitlines()]
         return [

@@ -2,13 +2,15 @@
 
 import csv
 import ctypes
+import random
 import shutil
 import signal
 import sqlite3
 import subprocess
 import sys
+from collections import namedtuple
 from collections.abc import Generator
-from contextlib import closing, suppress
+from contextlib import closing
 from decimal import Decimal
 from functools import partial
 from pathlib import Path
@@ -21,6 +23,8 @@ from network import Network
 
 import tickproof
 from tickproof import Publisher, PublishError
+
+Fill = namedtuple("Fill", "symbol qty price Side")
 
 
 def published(network: Network, symbol: str) -> list[tuple[Any, ...]]:
@@ -110,8 +114,7 @@ def test_rows_that_have_names_are_read_by_them(network: Network) -> None:
         database.row_factory = sqlite3.Row
         sources: list[Any] = [
             frame,
-            frame.itertuples(),
-            [row for _, row in frame.iterrows()],
+            [Fill("PY5", 2, 9101.5, "buy")],
             database.execute("SELECT * FROM fills"),
             frame.to_records(index=False),
             frame.to_dict("records"),
@@ -139,12 +142,44 @@ def test_a_narrow_float_with_two_readings_is_refused(network: Network) -> None:
     assert [price for price, *_ in published(network, "PY6")] == ["110.50781", "110.5078125"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="pandas has widened it already")
-def test_nor_is_it_signed_with_other_digits_by_itertuples(network: Network) -> None:
-    frame = pandas.DataFrame({"symbol": "PY18", "price": numpy.array([65432.1], "float32"), "qty": 1})
-    with Publisher(network.folder / "publisher.toml", "widened") as publisher, suppress(ValueError):
-        publisher.send(frame.itertuples())
-    assert "65432.1015625" not in [price for price, *_ in published(network, "PY18")]
+def test_rows_that_have_lost_their_frame_s_index_and_types_are_refused(network: Network) -> None:
+    price = numpy.array([65432.1], "float32")
+    frame = pandas.DataFrame({"symbol": "PY17", "price": price, "qty": 1, "ref": [7001]}).set_index("ref")
+    sources: list[Any] = [
+        frame.itertuples(),
+        frame.itertuples(False, "Fill"),
+        dict(frame.iterrows()).values(),
+    ]
+    with Publisher(network.folder / "publisher.toml", "index") as publisher:
+        for rows in sources:
+            with pytest.raises(ValueError, match=r"send\(frame\)"):
+                publisher.send(rows)
+        publisher.send(frame.astype({"price": str}))
+    assert published(network, "PY17") == [("65432.1", "1", None, "7001")]
+
+
+def test_a_float_or_an_integer_is_signed_as_it_shows(network: Network) -> None:
+    rng = random.Random(1)
+    prices = [round(rng.uniform(-1, 1) * 10 ** rng.randrange(10), rng.randrange(10)) for _ in range(20_000)]
+    prices += [-0.0, 1e-9, 999999.999999999, 1000000.000000001, 9223372036, -9223372036]
+    with Publisher(network.folder / "publisher.toml", "numbers") as publisher:
+        publisher.send(("PY18", price, 18446744073) for price in prices)
+        for price, qty in [(9223372037, 1), (1, -1), (1, -0.5), (1e-10, 1), (1.0000000001, 1), (10**30, 1)]:
+            with pytest.raises(ValueError, match=r"outside|decimals"):
+                publisher.send([("PY18", price, qty)])
+    assert [Decimal(price) for price, *_ in published(network, "PY18")] == [
+        Decimal(repr(it)) for it in prices
+    ]
+
+
+def test_a_second_start_of_a_stream_is_refused_and_leaves_the_first_running(network: Network) -> None:
+    with Publisher(network.folder / "publisher.toml", "twice") as publisher:
+        publisher.send([("PY22", 1, 1)])
+        publisher.flush()
+        with pytest.raises(PublishError, match=r"resume=True .* another stream"):
+            Publisher(network.folder / "publisher.toml", "twice")
+        publisher.send([("PY22", 2, 1)])
+    assert len(published(network, "PY22")) == 2
 
 
 def test_ctrl_c_while_a_number_is_read_is_not_taken_for_a_bad_row(network: Network) -> None:
@@ -214,14 +249,14 @@ def test_a_send_that_ctrl_c_has_interrupted_cannot_be_doubled_by_a_retry(network
 def test_a_block_that_is_left_without_an_error_loses_nothing(network: Network) -> None:
     def leave(stream: str, how: BaseException | None) -> Generator[None, None, None]:
         with Publisher(network.folder / "publisher.toml", stream) as publisher:
-            publisher.send([(stream, 1, 1)] * 100)
+            publisher.send([("PY7", 1, 1)] * 100)
             if how:
                 raise how
             yield
 
     with pytest.raises(SystemExit):
-        next(leave("PY7", SystemExit(0)))
-    unfinished = leave("PY7", None)
+        next(leave("exited", SystemExit(0)))
+    unfinished = leave("dropped", None)
     next(unfinished)
     unfinished.close()
     assert len(published(network, "PY7")) == 200
@@ -253,17 +288,14 @@ def test_flush_does_not_confirm_other_rows_than_the_published_ones(network: Netw
         publisher.close()
 
 
-WITHOUT_NOTES = pytest.mark.xfail(strict=True, reason="the exchange compares only a few rows")
-
-
-@pytest.mark.parametrize("has_notes", [True, pytest.param(False, marks=WITHOUT_NOTES)])
+@pytest.mark.parametrize("notes", ["kept", "lost", "of other rows"])
 def test_flush_does_not_confirm_a_row_that_differs_between_two_comparisons(
-    network: Network, has_notes: bool
+    network: Network, notes: str
 ) -> None:
     to, rows = network.folder / "publisher.toml", [("PY9", 1, 1)] * 10
-    with Publisher(to, "between") as publisher:
+    with Publisher(to, notes) as publisher:
         publisher.send(rows)
-    if not has_notes:
+    if notes != "kept":
         shutil.rmtree(to.with_suffix(".rows"))
 
     def flush_other_rows(publisher: Publisher) -> None:
@@ -271,8 +303,11 @@ def test_flush_does_not_confirm_a_row_that_differs_between_two_comparisons(
         publisher.flush()
         raise AssertionError("the fifth row is no trade")
 
-    with pytest.raises(PublishError), Publisher(to, "between", resume=True) as publisher:
-        flush_other_rows(publisher)
+    cause = "not the ones" if notes == "kept" else r"cannot be confirmed.* skip_published\(\)"
+    # A first attempt leaves notes of its own rows.
+    for _ in range(2 if notes == "of other rows" else 1):
+        with pytest.raises(PublishError, match=cause), Publisher(to, notes, resume=True) as publisher:
+            flush_other_rows(publisher)
 
 
 @pytest.mark.filterwarnings("ignore:ignoring the columns")
@@ -291,6 +326,9 @@ def test_nothing_of_a_table_is_shifted_or_dropped_unseen(network: Network) -> No
         refused: list[tuple[Any, str]] = [
             (csv.DictReader(["symbol,price,qty", "PY11,1,250.5,3"]), "more fields than"),
             (report, "row 3 .* total"),
+            (report.to_dict("records"), "row 3 .* no_totals=True"),
+            ([("TOTAL", 1, 7)], "row 1 .* total"),
+            ([{"symbol": "PY11", "price": 1, "qty": 7, "desk": "Total"}], "row 1 .* total"),
             (report.assign(symbol="PY11", desk=["A", "B", "Grand Total"]), "row 3 .* total"),
             (report.assign(symbol="PY11").set_axis([0, 1, "Total"]), "row 3 .* total"),
             ([("PY11", 1, 1, None, "\ufffd")], "undecodable"),
@@ -298,45 +336,37 @@ def test_nothing_of_a_table_is_shifted_or_dropped_unseen(network: Network) -> No
         for rows, cause in refused:
             with pytest.raises(ValueError, match=cause):
                 publisher.send(rows)
-        publisher.send(report.rename_axis("ref").to_records())
     assert published(network, "PY11") == [("1.5", "2", None, "r1")] * 3
 
 
 @pytest.mark.filterwarnings("ignore:ignoring the columns")
-def test_a_label_that_trades_have_had_is_no_total_in_a_later_frame(network: Network) -> None:
-    frame = pandas.DataFrame({"symbol": "PY13", "price": 1, "qty": 1, "fill": ["Total", "Partial", "Total"]})
-    with Publisher(network.folder / "publisher.toml", "chunks") as publisher:
-        publisher.send(frame[:1])
-        publisher.send(frame[1:])
-    assert len(published(network, "PY13")) == 3
+def test_a_total_s_label_is_a_trade_s_only_if_the_user_says_so(network: Network) -> None:
+    to = network.folder / "publisher.toml"
+    with Publisher(to, "fills", no_totals=True) as publisher:
+        publisher.send(pandas.DataFrame({"symbol": "SUM", "price": 1, "qty": 1, "fill": ["Total"]}))
+    with Publisher(to, "listed", symbols=["SUM"]) as publisher:
+        publisher.send([("SUM", 2, 1)])
+        with pytest.raises(ValueError, match=r'row 2 .*"Net" is not listed'):
+            publisher.send([("SUM", 3, 1), ("Net", 3, 1)])
+    assert [price for price, *_ in published(network, "SUM")] == ["1", "2"]
 
 
-def test_a_total_sums_the_earlier_pieces_of_its_frame_too(network: Network) -> None:
-    frame = pandas.DataFrame({"symbol": ["PY14"] * 3 + ["TOTAL"], "price": 1, "qty": [1, 2, 3, 6]})
-    with Publisher(network.folder / "publisher.toml", "pieces") as publisher:
-        publisher.send(frame[:2])
-        with pytest.raises(ValueError, match=r"row 2 .* total"):
-            publisher.send(frame[2:])
-
-
-def test_a_missing_side_marks_a_total_only_in_a_frame_that_has_sides(network: Network) -> None:
-    frame = pandas.DataFrame({"symbol": ["PY16", "SUM"], "price": 1, "qty": [5, 2], "side": ["buy", None]})
-    with Publisher(network.folder / "publisher.toml", "sides") as publisher:
-        publisher.send(frame[:1])
-        with pytest.raises(ValueError, match="total"):
-            publisher.send(frame[1:])
-        publisher.send(frame[1:].drop(columns="side"))
-    assert len(published(network, "SUM")) == 1
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="itertuples() calls every index Index")
-def test_integer_refs_in_an_index_outlast_itertuples(network: Network) -> None:
-    frame = pandas.DataFrame({"symbol": "PY17", "price": 1, "qty": 1, "ref": [7001]}).set_index("ref")
-    with Publisher(network.folder / "publisher.toml", "index") as publisher:
-        publisher.send(frame)
-        publisher.send(frame.itertuples())
-    whole, by_rows = published(network, "PY17")
-    assert by_rows == whole
+def test_a_column_of_actions_is_never_ignored(network: Network) -> None:
+    to = network.folder / "publisher.toml"
+    frame = pandas.DataFrame({"symbol": "PY13", "price": 1, "qty": 1, "Action": ["New", None, "T", "cancel"]})
+    sources: list[Any] = [
+        frame,
+        frame.set_index("Action"),
+        frame.to_dict("records"),
+        frame.to_records(index=False),
+    ]
+    for actions, row in [(None, 3), ({"new": "T"}, 4)]:
+        with Publisher(to, f"actions {row}", actions=actions) as publisher:
+            for rows in sources:
+                with pytest.raises(ValueError, match=f"row {row} .* actions="):
+                    publisher.send(rows)
+            publisher.send(frame[: row - 1])
+    assert len(published(network, "PY13")) == 5
 
 
 def test_only_a_frame_of_pandas_is_read_as_one(network: Network) -> None:
@@ -356,8 +386,6 @@ def test_rows_of_odbc_and_spark_are_read_by_name(network: Network) -> None:
         publisher.send([row(cursor_description=[(name, str) for name in names]), row(__fields__=names)])
         with pytest.raises(ValueError, match="cannot be listed"):
             publisher.send([row(price=9101.5)])
-        with pytest.warns(UserWarning, match="Index"):
-            publisher.send(pandas.DataFrame({"symbol": "PY12B", "price": 1, "qty": 1}, ["r1"]).itertuples())
     assert [trade[:2] for trade in published(network, "PY12")] == [("9101.5", "2")] * 2
 
 

@@ -6,7 +6,7 @@ import os
 import warnings
 from collections.abc import Iterable, Iterator, Mapping, Sequence, Set
 from functools import lru_cache
-from itertools import repeat, starmap
+from itertools import repeat
 from os import PathLike
 from typing import TYPE_CHECKING, Any, NamedTuple
 
@@ -17,7 +17,8 @@ if TYPE_CHECKING:
 
 _REQUIRED = ("symbol", "price", "qty")
 _OPTIONAL = ("side", "ref")
-_PARTS = _REQUIRED + _OPTIONAL
+_PARTS = (*_REQUIRED, *_OPTIONAL, "action")
+_PLAIN_LENGTHS = range(len(_REQUIRED), len(_PARTS))
 
 
 class Ack(NamedTuple):
@@ -34,15 +35,32 @@ class Publisher:
     """One stream of trades to the exchange that `to`, a publisher.toml, names.
 
     With `resume`, send the stream's rows again from the first: those that the exchange has are compared
-    and skipped. Without it, all rows become new trades. Leaving a `with` block waits for every
+    and skipped. Without it, a stream that has rows is refused. Leaving a `with` block waits for every
     acknowledgement, unless an error ends it.
+
+    A row that may be no trade is refused. `no_totals` says that a field such as "Total" or "SUM" labels no
+    row of totals. `actions`, as in `{"new": "T"}`, says which values of a column named `action` mean a new
+    trade, besides "new" and an empty one. `symbols` lists the only symbols that may trade.
     """
 
-    def __init__(self, to: str | PathLike[str], stream: str, *, resume: bool = False) -> None:
+    def __init__(
+        self,
+        to: str | PathLike[str],
+        stream: str,
+        *,
+        resume: bool = False,
+        no_totals: bool = False,
+        actions: Mapping[str, str | Iterable[str]] | None = None,
+        symbols: Iterable[str] | None = None,
+    ) -> None:
         self._outbox: Outbox | None = None
         self._was_send_interrupted = False
         self._was_cut_short, self._process = False, os.getpid()
-        self._outbox = self._open = Outbox(to, stream, resume)
+        if actions and set(actions) != {"new"}:
+            raise ValueError(f"actions has only the key 'new', as in {{'new': 'T'}}, not {list(actions)}")
+        listed = None if symbols is None else set(_words(symbols))
+        new_actions = _words(actions["new"]) if actions else []
+        self._outbox = self._open = Outbox(to, stream, resume, no_totals, listed, new_actions)
 
     def skip_published(self) -> int:
         """For a source that can seek: returns how many rows the stream has. Send those after them."""
@@ -56,7 +74,7 @@ class Publisher:
         A row has `symbol`, `price`, `qty` and optionally `side` and `ref`: by name, in any case, if it has
         names, and otherwise in that order. A float that has more than 9 decimals is read at 15 significant
         digits, so 0.00031099999999999997 is 0.000311. A number that still has more is refused, never rounded.
-        So is a float32 that shows one number and equals another, and a frame's row of totals.
+        So is a float32 that shows one number and equals another. Send a frame itself, and not its rows.
 
         If Ctrl-C comes too late to hold the rows back, later sends are refused, lest they double them.
         """
@@ -70,11 +88,11 @@ class Publisher:
             raise TypeError(
                 f"a {type(rows).__name__} that is not pandas' cannot be read; send its to_pandas()"
             )
-        fields, has_side_column = _columns(rows) if is_frame else (_rows(rows), False)
+        fields = _columns(rows) if is_frame else _rows(rows)
         returned: list[list[tuple[int, int, int, int, int]]] = []
         try:
             # No signal's handler can run between the call and the keeping of its result.
-            returned.extend(starmap(self._open.send, [(fields, is_frame, has_side_column)]))
+            returned.extend(map(self._open.send, [fields]))
             return [Ack(*ack) for ack in returned[0]]
         except BaseException:
             self._was_send_interrupted |= bool(returned)
@@ -84,8 +102,8 @@ class Publisher:
         """Waits until every row is acknowledged, and returns the acknowledgements not yet returned.
 
         While a resumed stream is being given its published rows, those are compared with notes beside
-        publisher.toml. Without those, as on another machine, they are compared at rows 1, 2, 4, 8… and at the
-        last, and a flush among them confirms the rows only that far.
+        publisher.toml. Without those, as on another machine, they are certain only once all have been given,
+        so a flush among them raises PublishError. `skip_published` avoids that.
         """
         return [Ack(*ack) for ack in self._open.flush()]
 
@@ -134,38 +152,53 @@ class Publisher:
             self.close()
 
 
+def _words(given: str | Iterable[str]) -> list[str]:
+    return [given] if isinstance(given, str) else list(given)
+
+
 def _rows(rows: Iterable[Any]) -> Iterator[tuple[Any, ...]]:
-    known, keys = None, _PARTS
+    """Each row's parts, and then its ignored fields."""
+    known, keys = None, tuple[Any, ...]()
     for row in rows:
-        names = _names(row)
+        if type(row) in (tuple, list) and len(row) in _PLAIN_LENGTHS:
+            yield tuple(row)
+            continue
+        names = tuple(row) if type(row) is dict else _names(row)
         if names is None:
-            if isinstance(row, str | bytes | Set) or not len(_REQUIRED) <= len(row) <= len(_PARTS):
+            if isinstance(row, str | bytes | Set) or len(row) not in _PLAIN_LENGTHS:
                 raise ValueError(
                     f"a row is (symbol, price, qty[, side[, ref]]), not {row!r}; send takes many rows"
                 )
-            yield (*row, None, None)[:5]
+            yield tuple(row)
             continue
         if names != known:
             # That is where `csv.DictReader` puts them.
             if None in names:
                 raise ValueError(f"{row!r} has more fields than names; a number with a comma needs quotes")
-            known, keys = names, _find(names)
-            # `itertuples` adds the index by itself. One of text may have been the ref.
-            is_counted = isinstance(row, tuple) and names[0] == "Index" and not isinstance(row[0], str)
-            _warn_of([name for name in names[is_counted:] if name not in keys])
-        named = row._asdict() if hasattr(row, "_asdict") else row
-        # A row of SQLite's would look a name up in any case.
-        if type(row).__module__ == "sqlite3" or (not hasattr(named, "keys") and _listed(row)):
-            named = dict(zip(names, row, strict=True))
-        symbol, price, qty, *rest = (None if key is None else named[key] for key in keys)
-        # A frame's row has NaN for a missing value.
-        yield (symbol, price, qty, *(None if isinstance(it, float) and it != it else it for it in rest))
+            ignored = [name for name in names if name not in _find(names)]
+            _warn_of(ignored)
+            known, keys = names, (*_find(names), *ignored)
+        named = row if type(row) is dict else _by_name(row, names)
+        yield tuple([None if key is None else named[key] for key in keys])
+
+
+def _by_name(row: Any, names: tuple[Any, ...]) -> Any:
+    named = row._asdict() if hasattr(row, "_asdict") else row
+    # A row of SQLite's would look a name up in any case.
+    if type(row).__module__ == "sqlite3" or (not hasattr(named, "keys") and _listed(row)):
+        return dict(zip(names, row, strict=True))
+    return named
 
 
 def _names(row: Any) -> tuple[Any, ...] | None:
     """The names of a row's fields, unless it has only their positions."""
-    if type(row) in (tuple, list):
-        return None
+    if type(row).__module__.partition(".")[0] == "pandas" and (
+        isinstance(row, tuple) or getattr(row, "name", None) is not None
+    ):
+        raise ValueError(
+            "the rows of itertuples() and iterrows() have lost their frame's index and types, which can "
+            "change refs and prices; use send(frame), or send(frame.iloc[start:end]) for some rows"
+        )
     if hasattr(row, "_asdict"):
         return tuple(row._asdict())
     if hasattr(row, "keys"):
@@ -186,8 +219,8 @@ def _listed(row: Any) -> tuple[str, ...]:
     return tuple(getattr(row, "__fields__", None) or getattr(row, "_fields", None) or ())
 
 
-def _columns(frame: Any) -> tuple[Iterator[tuple[Any, ...]], bool]:
-    """A frame's rows, and whether it has a column of sides."""
+def _columns(frame: Any) -> Iterator[tuple[Any, ...]]:
+    """Like `_rows`, for a frame."""
     lacking = set(_PARTS) - {str(name).strip().lower() for name in frame.columns}
     if levels := [name for name in frame.index.names if str(name).strip().lower() in lacking]:
         frame = frame.reset_index(levels)
@@ -211,7 +244,7 @@ def _columns(frame: Any) -> tuple[Iterator[tuple[Any, ...]], bool]:
     others = [column for name, column in frame.items() if name not in keys]
     others += map(frame.index.get_level_values, range(frame.index.nlevels))
     labels = [other.tolist() for other in others if other.dtype.kind in "OU"]
-    return zip(*map(values, keys), *labels, strict=True), keys[_PARTS.index("side")] is not None
+    return zip(*map(values, keys), *labels, strict=True)
 
 
 @lru_cache(maxsize=64)
@@ -220,7 +253,7 @@ def _find(names: tuple[Any, ...]) -> tuple[Any, ...]:
 
     def find(part: str) -> Any:
         alike = [name for name in names if isinstance(name, str) and name.strip().lower() == part]
-        found = [name for name in alike if name == part] or alike
+        found = [name for name in alike if name == part != "action"] or alike
         if len(found) > 1:
             raise ValueError(f"{part} is named twice, as {found}; drop one")
         return next(iter(found), None)

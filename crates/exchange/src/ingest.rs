@@ -174,7 +174,6 @@ async fn open_stream(
     open: &Open,
     link: &mut Link,
 ) -> Result<(Summary, Option<u64>), End> {
-    shared.ledger.lock().streams.may_open(publisher, open).map_err(End::Refused)?;
     let writer = || shared.ledger.lock().streams.writer_of(publisher, &open.stream);
     // Noted before the publisher shows that it is alive, so it replaces no writer that came after its death.
     let replaces = writer();
@@ -182,8 +181,8 @@ async fn open_stream(
         link.outgoing.send(&Reply::Repeat).await?;
         timeout(GREETING_TIME, link.incoming.receive::<Open>()).await.map_err(io::Error::from)??;
     }
-    let starts = open.mode == Mode::Resume && shared.ledger.lock().streams.is_unused(publisher, &open.stream);
-    let logged = Open { mode: if starts { Mode::New } else { open.mode }, ..open.clone() };
+    let mode = shared.ledger.lock().streams.may_open(publisher, open).map_err(End::Refused)?;
+    let logged = Open { mode, ..open.clone() };
     let commit = shared.consensus.commit(Command::Open { publisher, open: logged, replaces });
     let outcome = keep_told(&mut link.outgoing, commit).await?;
     if let Outcome::Refused(reason) = outcome.map_err(|_| End::Dropped)? {
@@ -192,6 +191,7 @@ async fn open_stream(
     let (summary, last_seen_seq, last_epoch) = {
         let ledger = shared.ledger.lock();
         let stream = ledger.streams.get(publisher, open.writer).map_err(End::Refused)?;
+        stream.admits(open.mode).map_err(End::Refused)?;
         let kept_from = stream.first_kept_row();
         if open.first_unseen_row < kept_from {
             let last = kept_from - 1;

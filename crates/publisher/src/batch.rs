@@ -19,7 +19,7 @@ pub struct TradeBatch {
 impl TradeBatch {
     /// Appends a trade. If it fails [`check_trade`], the exchange refuses the batch and all after it.
     ///
-    /// The symbol is signed byte for byte, so pass another program's through [`clean_symbol`](crate::clean_symbol).
+    /// It is signed as it is, so pass a row of another program's through [`RowRules`](crate::RowRules) first.
     pub fn push(&mut self, trade: &Submission<'_>) {
         self.trades.put_blob(trade.symbol.as_bytes());
         // Varints of billionths are hardly shorter, and slow for every node to decode.
@@ -56,6 +56,15 @@ impl Rows {
     pub fn submissions(&self) -> impl Iterator<Item = Result<Submission<'_>, Malformed>> {
         let mut reader = Reader::new(&self.trades);
         std::iter::from_fn(move || (!reader.is_empty()).then(|| read_trade(&mut reader)))
+    }
+
+    /// Each trade's bytes, up to the first that is malformed.
+    pub(crate) fn encoded(&self) -> impl Iterator<Item = &[u8]> {
+        let mut reader = Reader::new(&self.trades);
+        std::iter::from_fn(move || {
+            let from = reader.rest();
+            read_trade(&mut reader).ok().map(|_| &from[..from.len() - reader.rest().len()])
+        })
     }
 
     /// Checks that these are exactly `count` trades, at least one, that the feed can carry.

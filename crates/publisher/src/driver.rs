@@ -10,7 +10,7 @@ use tokio::sync::{OwnedSemaphorePermit, mpsc};
 use tokio::time::{Instant, sleep_until};
 
 use crate::link::Link;
-use crate::protocol::{Ack, Evidence, Greeting, Mode, Open, Reply, Rows, Summary};
+use crate::protocol::{Ack, Evidence, Greeting, Mode, Open, Reply, Rows, STREAM_EXISTS, Summary};
 use crate::search::{Answer, Search};
 use crate::{PublishError, Published, PublisherFile};
 
@@ -73,6 +73,9 @@ impl Driver {
         match reply {
             Reply::Opened { next_row, fingerprint, evidence: Evidence { trail, last_seen_seq } } => {
                 Ok((link, Published::new(Summary { rows: next_row - 1, fingerprint, trail }, last_seen_seq)))
+            }
+            Reply::Refused(reason) if reason.ends_with(STREAM_EXISTS) => {
+                Err(PublishError::StreamExists(reason))
             }
             Reply::Refused(reason) => Err(PublishError::Refused(reason)),
             other => Err(PublishError::Refused(format!("unexpected {other:?}"))),

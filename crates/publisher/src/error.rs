@@ -10,6 +10,9 @@ pub enum PublishError {
     /// The exchange said no, and would say it again.
     #[error("the exchange refused: {0}")]
     Refused(String),
+    /// [`Start::New`](crate::Start::New) named a stream that has rows, or may have had. Resume it, or choose another name.
+    #[error("{0}")]
+    StreamExists(String),
     /// No node took trades within the file's `patience_s`.
     #[error("no exchange node took trades for {seconds} s: {reasons}")]
     Unavailable {

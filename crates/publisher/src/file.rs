@@ -28,7 +28,31 @@ impl PublisherFile {
         let text =
             std::fs::read_to_string(path).map_err(|error| failure(error.kind(), &error.to_string()))?;
         toml::from_str(&text).map_err(|error| {
-            failure(io::ErrorKind::InvalidData, &format!("not a publisher file: {}", error.message()))
+            let line = 1 + text[..error.span().unwrap_or_default().start].matches('\n').count();
+            // The parser puts a misplaced text in double quotes, and it may be the key.
+            let cause = error.message().split('"').next().unwrap_or_default().trim_end();
+            failure(io::ErrorKind::InvalidData, &format!("not a publisher file: line {line}: {cause}"))
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::tls::{Caller, Identity};
+
+    #[test]
+    fn no_error_shows_a_damaged_file_s_key() {
+        let (file, secret) = (tempfile::NamedTempFile::new().unwrap(), "MIGHAgEAMBMG");
+        let key = format!("'-----BEGIN PRIVATE KEY----- {secret} -----END PRIVATE KEY-----'");
+        for tls in
+            [format!("tls = {key}"), format!("[tls]\nauthority = {key}\ncertificate = {key}\nkey = {key}")]
+        {
+            std::fs::write(&file, format!("id = 1\nnodes = []\npatience_s = 1\n{tls}")).unwrap();
+            let caller =
+                PublisherFile::load(file.path()).and_then(|it| Caller::new(&it.tls, Identity::Publisher(1)));
+            let (error, as_bytes) = (caller.err().unwrap().to_string(), format!("{:?}", secret.as_bytes()));
+            assert!(!error.contains(secret) && !error.contains(as_bytes.trim_matches(['[', ']'])), "{error}");
+        }
     }
 }

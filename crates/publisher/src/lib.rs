@@ -14,6 +14,9 @@
 //! # Ok(()) }
 //! ```
 //!
+//! A second run of this fails with [`PublishError::StreamExists`], and [`Start::Resume`] continues the stream. Pass the
+//! rows of another program's table through [`RowRules`], as the command and the Python package do.
+//!
 //! [`link`], [`protocol`] and [`tls`] are what the exchange shares with its publishers.
 
 mod batch;
@@ -21,6 +24,7 @@ mod congestion;
 mod driver;
 mod error;
 mod file;
+mod file_name;
 mod fingerprint;
 mod limits;
 pub mod link;
@@ -28,6 +32,7 @@ pub mod protocol;
 mod published;
 mod publisher;
 mod row_notes;
+mod row_rules;
 mod search;
 mod survey;
 mod symbol;
@@ -38,13 +43,14 @@ mod trail;
 pub use batch::TradeBatch;
 pub use error::PublishError;
 pub use file::PublisherFile;
+pub use file_name::FileName;
 pub use fingerprint::Fingerprint;
 pub use limits::{TradeError, check_trade};
 pub use protocol::Ack;
 pub use published::{Mismatch, Published};
 pub use publisher::{Acks, Publisher, Start};
 pub use row_notes::RowNotes;
-pub use survey::{Lookalike, Lookalikes, survey};
+pub use row_rules::{RowError, RowRules, quoted};
+pub use survey::survey;
 pub use symbol::{Invisible, Undecodable, check_reference, clean_symbol};
-pub use totals::Totals;
 pub use trail::Trail;

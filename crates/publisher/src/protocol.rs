@@ -24,16 +24,6 @@ pub const KEPT_ACKS: usize = 2 * WINDOW_BATCHES;
 /// A stream's name is kept in replicated state, so it is short.
 pub const MAX_STREAM_NAME_BYTES: usize = 128;
 
-/// Follows the [family](is_family) in the name that `publish` gives a file's stream.
-pub const FAMILY_END: char = '~';
-
-/// Whether this is `file-` and a hash, as earlier versions of `publish` name a file's stream. Resuming such a name is
-/// refused where it would start at row 1 beside a stream of that family, even a forgotten one.
-pub fn is_family(name: &str) -> bool {
-    name.strip_prefix("file-")
-        .is_some_and(|hash| hash.len() == 32 && hash.bytes().all(|byte| byte.is_ascii_hexdigit()))
-}
-
 /// The most that one batch may hold. Larger ones would delay the entry that closes an epoch.
 pub const MAX_BATCH_BYTES: usize = 512 << 10;
 
@@ -42,6 +32,9 @@ pub const KEEPALIVE: Duration = Duration::from_millis(50);
 
 /// How the refusal ends of an [`Open`] that could succeed without asking for earlier acknowledgements.
 pub const ACKS_GONE: &str = "their acknowledgements are no longer kept";
+
+/// How the refusal ends of a [`Mode::New`] whose stream has rows, or may have had.
+pub const STREAM_EXISTS: &str = ", so it cannot be started again";
 
 /// Reads the last part of a message, which a peer of an earlier version leaves out.
 fn if_sent<'de, D: Deserializer<'de>, T: Deserialize<'de> + Default>(from: D) -> Result<T, D::Error> {
@@ -74,7 +67,7 @@ pub struct Open {
 /// How a stream is opened. Repeating an [`Open`] with the same writer changes nothing.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Mode {
-    /// Start again at row 1.
+    /// Start at row 1. The leader refuses if the stream has rows. In the log it starts the stream whatever it had.
     New,
     /// Take over from an earlier writer.
     Resume,
@@ -161,7 +154,7 @@ pub struct Evidence {
 /// What the exchange knows of a publisher's streams.
 #[derive(Clone, Debug, Default)]
 pub struct Survey {
-    /// Those that it remembers. More of their rows may be on their way, even from a writer that has died, until the stream
+    /// Those that it remembers, the last used first. More of their rows may be on their way, even from a writer that has died, until the stream
     /// is opened again.
     pub streams: Vec<Listed>,
     /// Those of the names asked for under which rows may have been published, remembered or not.

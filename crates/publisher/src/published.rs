@@ -26,10 +26,10 @@ pub enum Mismatch {
     Unknown(u64),
 }
 
-/// A source's first rows, to be compared with streams.
+/// A source's first rows, to be compared with a stream.
 #[derive(Clone, Debug, Default)]
-pub(crate) struct Given {
-    pub(crate) rows: u64,
+struct Given {
+    rows: u64,
     fingerprint: Fingerprint,
     trail: Trail,
     /// The rows that those two have yet to take in.
@@ -37,7 +37,7 @@ pub(crate) struct Given {
 }
 
 impl Given {
-    pub(crate) fn push(&mut self, trade: &Submission<'_>) {
+    fn push(&mut self, trade: &Submission<'_>) {
         self.rows += 1;
         self.batch.push(trade);
         if self.batch.is_full() {
@@ -52,7 +52,7 @@ impl Given {
     }
 
     /// Whether these are the stream's first rows. `None` if it has nothing to compare so many with.
-    pub(crate) fn begin(&mut self, stream: &Summary) -> Option<bool> {
+    fn begin(&mut self, stream: &Summary) -> Option<bool> {
         let is_whole = self.rows == stream.rows;
         if !is_whole && !self.rows.is_power_of_two() {
             return None;
@@ -91,11 +91,6 @@ impl Published {
     /// The sequence number of the row before `first_unseen_row`, if the exchange still knows it.
     pub fn last_seen_seq(&self) -> Option<u64> {
         self.last_seen_seq
-    }
-
-    /// Whether the exchange keeps a [`Trail`] of them. Earlier versions did not.
-    pub fn has_trail(&self) -> bool {
-        self.stream.trail.is_some()
     }
 
     pub(crate) fn fingerprint(&self) -> Option<Fingerprint> {

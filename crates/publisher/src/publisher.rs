@@ -11,7 +11,7 @@ use crate::{PublishError, Published, PublisherFile, TradeBatch};
 /// Where a stream starts.
 #[derive(Clone, Copy, Debug)]
 pub enum Start {
-    /// At row 1, whatever was published under this name before.
+    /// At row 1. It fails with [`PublishError::StreamExists`] if rows were published under this name before.
     New,
     /// After the last row that the exchange has under this name, or at row 1 if there is none.
     Resume {

@@ -8,7 +8,7 @@ use std::io::{self, BufReader, Read, Seek, SeekFrom, Write};
 use std::path::Path;
 
 use crate::protocol::Rows;
-use crate::{Fingerprint, Published, TradeBatch};
+use crate::{Fingerprint, Published};
 
 /// An encoded row's length, and its CRC-32.
 type Note = [u8; 5];
@@ -24,6 +24,8 @@ pub struct RowNotes {
     file: Option<File>,
     /// How many rows the stream had when it was opened, and their fingerprint. None once the notes have proved false.
     published: Option<(u64, Fingerprint)>,
+    /// Whether they have been found to give that fingerprint.
+    are_true: bool,
 }
 
 impl RowNotes {
@@ -38,7 +40,11 @@ impl RowNotes {
             remove_oldest(&folder).ok();
             io::Result::Ok(file)
         };
-        Self { file: open().ok(), published: published.fingerprint().map(|it| (published.rows(), it)) }
+        Self {
+            file: open().ok(),
+            published: published.fingerprint().map(|it| (published.rows(), it)),
+            are_true: false,
+        }
     }
 
     /// Notes the source's next rows, unless one is known to differ from the published row in its place. Returns whether
@@ -50,16 +56,22 @@ impl RowNotes {
         })
     }
 
+    /// Whether the notes are those of the published rows. A row that they did not contradict is then a published one.
+    pub fn confirm(&mut self) -> bool {
+        if let (false, Some(file), Some((rows, fingerprint))) = (self.are_true, &self.file, self.published) {
+            self.are_true = add_up(file, rows).is_ok_and(|sum| sum == fingerprint);
+            self.published.take_if(|_| !self.are_true);
+        }
+        self.are_true && self.file.is_some()
+    }
+
     fn try_contradict(&mut self, rows: &Rows) -> io::Result<bool> {
         let (Some(mut file), before) = (self.file.as_ref(), rows.first_row - 1) else { return Ok(false) };
         if before + u64::from(rows.count) > MOST_ROWS {
             return file.set_len(0).and(Err(io::ErrorKind::FileTooLarge.into()));
         }
-        let notes = Vec::from_iter(rows.submissions().flatten().map(|trade| {
-            let mut one = TradeBatch::default();
-            one.push(&trade);
-            let row = one.into_rows(0).trades;
-            let [a, b, c, d] = crc32fast::hash(&row).to_le_bytes();
+        let notes = Vec::from_iter(rows.encoded().map(|row| {
+            let [a, b, c, d] = crc32fast::hash(row).to_le_bytes();
             [row.len() as u8, a, b, c, d]
         }));
         if let Some((published, fingerprint)) = self.published.filter(|(published, _)| before < *published) {
@@ -104,6 +116,7 @@ fn remove_oldest(folder: &Path) -> io::Result<()> {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::TradeBatch;
     use crate::published::tests::{numbers, summary, trade};
 
     /// Gives `source` row by row to a stream that has `published`. Returns the row at which it is refused.

@@ -93,9 +93,13 @@ type Parsed = (RootCertStore, Vec<CertificateDer<'static>>, PrivateKeyDer<'stati
 
 impl Credentials {
     fn parse(&self) -> io::Result<Parsed> {
+        // The parser's own error quotes the text, which may be the key.
         let bad = |field: &'static str| {
-            move |error| {
-                io::Error::new(io::ErrorKind::InvalidData, format!("tls.{field} is not valid: {error}"))
+            move |_| {
+                io::Error::new(
+                    io::ErrorKind::InvalidData,
+                    format!("tls.{field} is not valid PEM; check its line ends"),
+                )
             }
         };
         let authority =

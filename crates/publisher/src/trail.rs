@@ -3,9 +3,7 @@
 use serde::{Deserialize, Serialize};
 use sha2::block_api::compress256;
 
-use crate::TradeBatch;
 use crate::protocol::Rows;
-use crate::survey::TELLING_ROWS;
 
 /// The same for the same rows, however they were cut into batches.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -27,10 +25,8 @@ impl Trail {
         if end < (self.rows + 1).next_power_of_two() {
             self.absorb(&rows.trades);
         } else {
-            for (row, trade) in (self.rows + 1..).zip(rows.submissions().flatten()) {
-                let mut one = TradeBatch::default();
-                one.push(&trade);
-                self.absorb(&one.into_rows(row).trades);
+            for (row, trade) in (self.rows + 1..).zip(rows.encoded()) {
+                self.absorb(trade);
                 if row.is_power_of_two() {
                     let state = self.state.map(u32::to_le_bytes);
                     self.marks.push(crc32fast::hash(&[state.as_flattened(), &self.rest].concat()));
@@ -50,12 +46,6 @@ impl Trail {
             self.rest.clear();
             self.rest.extend(rest);
         }
-    }
-
-    /// Stands for the first rows, once they are enough to tell a source by. When the exchange forgets a stream, it
-    /// remembers this as it does the stream's name.
-    pub fn opening(&self) -> Option<String> {
-        self.marks.get(TELLING_ROWS.ilog2() as usize).map(|mark| format!("opening-{mark:08x}"))
     }
 
     /// Whether nothing shows that these rows are not the first of `whole`.

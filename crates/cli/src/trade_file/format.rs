@@ -1,20 +1,29 @@
 //! What a file cannot say about itself, and the user says with flags.
 
+use std::collections::HashSet;
 use std::path::Path;
 use std::str::FromStr;
 
 use encoding_rs::Encoding;
 use tickproof_core::Side;
+use tickproof_publisher::{RowRules, clean_symbol};
 
 use super::numbers::Mark;
 
-/// The parts of a trade.
-pub const PARTS: [&str; 5] = ["symbol", "price", "qty", "side", "ref"];
+/// The parts of a trade, and then what says whether the row is one.
+pub const PARTS: [&str; 6] = ["symbol", "price", "qty", "side", "ref", RowRules::ACTION];
+
+/// Places among [`PARTS`].
+pub const SYMBOL: usize = 0;
+pub const NUMBERS: [usize; 2] = [1, 2];
+pub const SIDE: usize = 3;
+pub const REF: usize = 4;
+pub const ACTION: usize = 5;
 
 #[derive(Clone, Debug, Default, clap::Args)]
 #[command(next_help_heading = "Reading the file")]
 pub struct Format {
-    /// The header's names for symbol, price, qty, side and ref, where they differ. `side=` ignores a column
+    /// The header's names for symbol, price, qty, side, ref and action, where they differ. `side=` ignores a column
     #[arg(long, value_name = "symbol=A,price=B,...", default_value = "", hide_default_value = true)]
     pub(super) columns: ColumnNames,
     /// The first line is a trade. --columns then takes positions, from 1 [default: symbol=1,price=2,qty=3]
@@ -26,6 +35,12 @@ pub struct Format {
     /// What the side column's other words mean. A side is that of the party who took the other's price
     #[arg(long, value_name = "buy=B,sell=A,none=N", default_value = "", hide_default_value = true)]
     pub(super) sides: Sides,
+    /// The values of the action column that mean a new trade, besides `new` and an empty one. Any other is refused
+    #[arg(long, value_name = "new=T,...", default_value = "", hide_default_value = true)]
+    pub(super) actions: Actions,
+    /// Refuse any symbol that this file does not list. It has one on each line
+    #[arg(long, value_name = "FILE", value_parser = read_symbols)]
+    pub(super) symbols: Option<HashSet<String>>,
     /// Prices are integers in units of 10^-N
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u8).range(..=18))]
     pub(super) price_scale: Option<u8>,
@@ -41,12 +56,33 @@ pub struct Format {
     /// How the text is packed [default: by the name's ending, .gz or .zst]
     #[arg(long, value_name = "KIND")]
     pub compression: Option<Compression>,
-    /// Every row is a trade, even one that looks like a total of those above
+    /// No row is a total, so a field such as Total or SUM belongs to a trade
     #[arg(long)]
     pub(super) no_totals: bool,
     /// The last line is whole, even without a line end
     #[arg(long)]
-    pub finished: bool,
+    pub(super) finished: bool,
+    /// Whether the rest of a line that is cut may still come.
+    #[arg(skip)]
+    pub may_grow: bool,
+}
+
+impl Format {
+    pub(super) fn rules(&self) -> RowRules {
+        RowRules {
+            no_totals: self.no_totals,
+            symbols: self.symbols.clone(),
+            new_actions: self.actions.0.clone(),
+        }
+    }
+}
+
+fn read_symbols(path: &str) -> Result<HashSet<String>, String> {
+    let text = std::fs::read_to_string(path).map_err(|error| error.to_string())?;
+    let clean = |(line, symbol)| {
+        clean_symbol(symbol).map(String::from).map_err(|error| format!("line {line}: {error}"))
+    };
+    (1..).zip(text.lines()).map(clean).collect()
 }
 
 fn parse_encoding(name: &str) -> Result<&'static Encoding, &'static str> {
@@ -82,7 +118,7 @@ fn pairs<'a>(text: &'a str, keys: &[&str], example: &str) -> Result<Vec<(usize, 
 
 /// `--columns`: for each of [`PARTS`], the column's name if it has another. An empty name is no column.
 #[derive(Clone, Debug, Default)]
-pub(super) struct ColumnNames(pub [Option<String>; 5]);
+pub(super) struct ColumnNames(pub [Option<String>; PARTS.len()]);
 
 impl FromStr for ColumnNames {
     type Err = String;
@@ -98,6 +134,18 @@ impl FromStr for ColumnNames {
             }
         }
         Ok(names)
+    }
+}
+
+/// `--actions`: the words for a new trade.
+#[derive(Clone, Debug, Default)]
+pub(super) struct Actions(Vec<String>);
+
+impl FromStr for Actions {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Self, String> {
+        Ok(Self(pairs(text, &["new"], "new=T")?.into_iter().map(|(_, word)| word.into()).collect()))
     }
 }
 
@@ -121,9 +169,20 @@ impl FromStr for Sides {
 }
 
 impl Sides {
-    pub fn side(&self, word: &str) -> Option<Side> {
+    fn words(&self) -> impl Iterator<Item = (&str, Side)> {
         let given = self.0.iter().map(|(word, side)| (word.as_str(), *side));
-        let mut words = given.chain(Side::ALL.map(|side| (side.name().unwrap_or(""), side)));
-        words.find(|(known, _)| known.eq_ignore_ascii_case(word)).map(|(_, side)| side)
+        given.chain(Side::ALL.map(|side| (side.name().unwrap_or(""), side)))
+    }
+
+    pub fn side(&self, word: &str) -> Option<Side> {
+        self.words().find(|(known, _)| known.eq_ignore_ascii_case(word)).map(|(_, side)| side)
+    }
+
+    /// Whether `word` is a side, and not the beginning of another.
+    pub fn is_whole(&self, word: &str) -> bool {
+        let begins =
+            |known: &str| known.get(..word.len()).is_some_and(|start| start.eq_ignore_ascii_case(word));
+        let side = self.side(word);
+        side.is_some() && self.words().all(|(known, _)| !begins(known) || self.side(known) == side)
     }
 }

@@ -2,11 +2,11 @@
 
 use anyhow::{Result, bail};
 
-use super::format::{Format, PARTS};
+use super::format::{ACTION, Format, NUMBERS, PARTS, SYMBOL};
 use super::numbers::is_number;
 use super::records::{Lines, Record};
 use super::{OPEN_QUOTE, bad_line, quoted, unpadded};
-use crate::exit::{BadInput, UnendedLine};
+use crate::exit::BadInput;
 
 /// How far down a header is looked for.
 const MAX_TITLE_LINES: u64 = 100;
@@ -14,17 +14,17 @@ const MAX_TITLE_LINES: u64 = 100;
 const MAX_HEADING_BYTES: usize = 1 << 16;
 const SEPARATORS: [u8; 4] = *b",;\t|";
 
-/// Places among [`PARTS`].
-const SYMBOL: usize = 0;
-const NUMBERS: [usize; 2] = [1, 2];
+/// For each of [`PARTS`], its field.
+type Columns = [Option<usize>; PARTS.len()];
 
 const NO_HEADER: &str = "this looks like a trade, so the file has no header; give --no-header, and the \
                          columns' positions as in --columns symbol=1,price=2,qty=3";
 
 pub struct Header {
     pub separator: u8,
-    /// For each of [`PARTS`], its field.
-    pub columns: [Option<usize>; 5],
+    pub columns: Columns,
+    /// The fields that say whether a row is a new trade.
+    pub actions: Vec<usize>,
     /// The other fields, as they are to be shown.
     pub ignored: Vec<String>,
     /// The fields up to the last one that has a name.
@@ -67,7 +67,7 @@ impl Candidate {
     }
 
     /// Whether it has a trade, perhaps behind a stray quote.
-    fn holds_trade(&self, columns: &[Option<usize>; 5]) -> bool {
+    fn holds_trade(&self, columns: &Columns) -> bool {
         let bare = self.text.iter().copied().filter(|byte| *byte != b'"').collect();
         self.is_trade(columns)
             || self.is_open
@@ -84,7 +84,7 @@ impl Candidate {
         self.filled() > 2 && filled.enumerate().all(|(at, field)| *field == at.to_string())
     }
 
-    fn is_trade(&self, columns: &[Option<usize>; 5]) -> bool {
+    fn is_trade(&self, columns: &Columns) -> bool {
         let field = |part: usize| columns[part].and_then(|column| self.fields.get(column));
         NUMBERS.into_iter().all(|part| field(part).is_some_and(|text| is_number(text)))
             && !self.counts_columns()
@@ -149,14 +149,11 @@ impl Header {
         if let Some(header) = above.iter().find(|it| it.is_open && it.missing(format).is_empty()) {
             bail!(bad_line(header.line, OPEN_QUOTE));
         }
-        match lines.unended {
-            Some(1) => Err(UnendedLine(1).into()),
-            _ => Err(not_found(&above, format)),
-        }
+        Err(not_found(&above, format))
     }
 
     fn by_name(header: &Candidate, above: &[Candidate], format: &Format) -> Result<Self> {
-        let mut columns = [None; 5];
+        let mut columns = [None; PARTS.len()];
         for (part, column) in columns.iter_mut().enumerate() {
             let places = header.places(part, format);
             if places.len() > 1 {
@@ -190,7 +187,7 @@ impl Header {
     }
 
     fn by_position(first_row: &[Candidate], format: &Format) -> Result<Self> {
-        let mut columns = [None; 5];
+        let mut columns = [None; PARTS.len()];
         let unnamed = format.columns.0.iter().all(Option::is_none) && format.symbol.is_none();
         for part in (0..PARTS.len()).filter(|part| is_needed(*part, format)) {
             let position = if unnamed { Some(part + 1) } else { name(part, format).parse().ok() };
@@ -220,7 +217,7 @@ impl Header {
 
     fn new(
         line: &Candidate,
-        columns: [Option<usize>; 5],
+        columns: Columns,
         format: &Format,
         show: impl Fn(usize) -> String,
     ) -> Result<Self> {
@@ -232,8 +229,24 @@ impl Header {
         }
         let Candidate { separator, padded, ref fields, .. } = *line;
         let named_width = fields.iter().rposition(|field| !field.is_empty()).map_or(0, |last| last + 1);
-        let ignored = (0..named_width).filter(|at| !columns.contains(&Some(*at))).map(show).collect();
-        Ok(Self { separator, columns, ignored, named_width, width: fields.len(), padded, title: Vec::new() })
+        // No flag gets a column of this name ignored, but it may hold a part of the trade, such as its side.
+        let is_action = |at: &usize| {
+            fields[*at].eq_ignore_ascii_case(PARTS[ACTION]) && !columns[..ACTION].contains(&Some(*at))
+                || is_needed(ACTION, format) && columns[ACTION] == Some(*at)
+        };
+        let actions = Vec::from_iter((0..fields.len()).filter(is_action));
+        let is_ignored = |at: &usize| !columns.contains(&Some(*at)) && !actions.contains(at);
+        let ignored = (0..named_width).filter(is_ignored).map(show).collect();
+        Ok(Self {
+            separator,
+            columns,
+            actions,
+            ignored,
+            named_width,
+            width: fields.len(),
+            padded,
+            title: Vec::new(),
+        })
     }
 }
 

@@ -16,21 +16,19 @@ use std::borrow::Cow;
 use std::fmt::Display;
 use std::io::Read;
 use std::str::FromStr;
-use std::sync::Arc;
 
 use anyhow::Result;
 use encoding_rs_io::DecodeReaderBytesBuilder;
 use tickproof_core::{NumberError, Qty, Submission};
-use tickproof_publisher::{Totals, check_reference, check_trade, clean_symbol};
+use tickproof_publisher::{RowError, RowRules, quoted};
 
-use self::format::PARTS;
+use self::format::{ACTION, NUMBERS, PARTS, REF, SIDE, SYMBOL};
 pub use self::format::{Compression, Format};
 use self::header::Header;
 use self::numbers::{Notation, Problem};
-pub use self::records::IsFinished;
 use self::records::{Lines, Record};
 pub use self::writer::Writer;
-use crate::exit::BadInput;
+use crate::exit::{BadInput, UnendedLine};
 
 const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
 
@@ -50,12 +48,9 @@ impl<'a> Row<'a> {
     pub fn others(&self) -> impl Iterator<Item = &'a [u8]> + use<'a> {
         let columns = self.header.columns;
         let fields = self.record.fields().enumerate();
-        fields.filter(move |(at, _)| !columns.contains(&Some(*at))).map(|(_, field)| field.trim_ascii())
-    }
-
-    /// All its fields, one after another.
-    pub fn text(&self) -> impl Iterator<Item = &'a [u8]> + use<'a> {
-        self.record.fields().map(<[u8]>::trim_ascii)
+        fields
+            .filter(move |(at, _)| !columns[..ACTION].contains(&Some(*at)))
+            .map(|(_, field)| field.trim_ascii())
     }
 
     /// The symbol with its byte-order mark and NULs.
@@ -84,16 +79,14 @@ pub struct Reader {
     /// Whether the last row began with a byte-order mark.
     marked: bool,
     digits: String,
-    totals: Totals,
+    rules: RowRules,
+    /// The last line, if it was left out because it may have been cut.
+    unended: Option<u64>,
 }
 
 impl Reader {
     /// Reads as far as the header.
-    pub fn new(
-        source: impl Read + Send + 'static,
-        format: &Format,
-        is_finished: &IsFinished,
-    ) -> Result<Self> {
+    pub fn new(source: impl Read + Send + 'static, format: &Format) -> Result<Self> {
         let source: Box<dyn Read + Send> = match format.compression {
             None => Box::new(source),
             Some(Compression::Gzip) => Box::new(flate2::read::MultiGzDecoder::new(source)),
@@ -103,9 +96,11 @@ impl Reader {
         let encoding = format.encoding.filter(|encoding| *encoding != encoding_rs::UTF_8);
         let mut decoder = DecodeReaderBytesBuilder::new();
         decoder.encoding(encoding).utf8_passthru(true).strip_bom(true).bom_override(true);
-        let is_finished = if format.finished { Arc::new(|| true) } else { is_finished.clone() };
-        let mut lines = Lines::new(Box::new(decoder.build(source)), is_finished);
-        let header = Header::find(&mut lines, format)?;
+        let mut lines = Lines::new(Box::new(decoder.build(source)));
+        let header = Header::find(&mut lines, format).map_err(|error| {
+            let may_be_cut = format.may_grow && lines.is_unended && lines.number == 1 && !format.finished;
+            if may_be_cut { UnendedLine(1).into() } else { error }
+        })?;
         Ok(Self {
             format: format.clone(),
             lines,
@@ -118,7 +113,8 @@ impl Reader {
             undecided: false,
             marked: false,
             digits: String::new(),
-            totals: Totals::default(),
+            rules: format.rules(),
+            unended: None,
         })
     }
 
@@ -127,10 +123,9 @@ impl Reader {
     pub fn check<R: Read + Send + 'static, T: Default>(
         open: impl Fn() -> Result<R>,
         format: &Format,
-        is_finished: &IsFinished,
         mut add: impl FnMut(&mut T, &Row<'_>),
     ) -> Result<(T, Self)> {
-        let mut reader = Self::new(open()?, format, is_finished)?;
+        let mut reader = Self::new(open()?, format)?;
         let mut last_pass = false;
         loop {
             let (mut sum, mut passed_over) = (T::default(), false);
@@ -153,8 +148,8 @@ impl Reader {
 
     /// A reader at the first row of the same text, which knows what this one has learnt.
     pub fn restart(&self, source: impl Read + Send + 'static) -> Result<Self> {
-        let Self { notation, has_own_surplus, .. } = *self;
-        Ok(Self { notation, has_own_surplus, ..Self::new(source, &self.format, &self.lines.is_finished)? })
+        let Self { notation, has_own_surplus, unended, .. } = *self;
+        Ok(Self { notation, has_own_surplus, unended, ..Self::new(source, &self.format)? })
     }
 
     /// The text above the header.
@@ -167,9 +162,10 @@ impl Reader {
         &self.header.ignored
     }
 
-    /// At the end, the number of a last line that was left out because it has no line end.
-    pub fn unended(&self) -> Option<u64> {
-        self.lines.unended
+    /// Fails if the last line was left out because it may have been cut. That is known at the end, or after
+    /// [`check`](Self::check).
+    pub fn finish(&self) -> Result<(), UnendedLine> {
+        self.unended.map_or(Ok(()), |line| Err(UnendedLine(line)))
     }
 
     /// The next trade, or `None` at the end.
@@ -177,39 +173,49 @@ impl Reader {
         Ok(self.next_row()?.map(|row| row.trade))
     }
 
-    pub fn next_row(&mut self) -> Result<Option<Row<'_>>> {
+    fn next_row(&mut self) -> Result<Option<Row<'_>>> {
         let Some(line) = self.next_record()? else { return Ok(None) };
         self.check_shift(line)?;
+        for at in &self.header.actions {
+            let action = String::from_utf8_lossy(self.record.field(*at));
+            self.rules.check_action(unpadded(&action)).map_err(|error| bad_row(line, &error))?;
+        }
         let (price, qty) = (
             self.number(line, 1, self.format.price_scale),
             self.number::<Qty>(line, 2, self.format.qty_scale),
         );
         let (price, qty) = (price?, qty?);
         let text = |part| text(&self.record, &self.header, line, part);
-        let word = unpadded(text(3)?);
+        let word = unpadded(text(SIDE)?);
         let side = self.format.sides.side(word).ok_or_else(|| {
             let advice =
                 "say what it means, as in --sides buy=B,sell=A,none=N, or ignore it with --columns side=";
             bad_line(line, format!("side {} is not buy, sell or empty; {advice}", quoted(word)))
         })?;
-        let reference = if self.header.padded { unpadded(text(4)?) } else { text(4)? };
-        check_reference(reference).map_err(|error| bad_line(line, error))?;
-        let written = self.format.symbol.as_deref().map_or_else(|| text(0).map(unpadded), Ok)?;
-        let symbol = clean_symbol(written).map_err(|error| bad_line(line, error))?;
+        let reference = if self.header.padded { unpadded(text(REF)?) } else { text(REF)? };
+        let symbol = self.format.symbol.as_deref().map_or_else(|| text(SYMBOL).map(unpadded), Ok)?;
         let trade = Submission { symbol, price, qty, side, reference };
-        check_trade(&trade).map_err(|error| bad_line(line, error))?;
-        let written = (written, self.marked && self.header.columns[0] == Some(0));
+        let written = (symbol, self.marked && self.header.columns[SYMBOL] == Some(0));
         let row = Row { trade, record: &self.record, header: &self.header, written };
-        let heading =
-            if self.format.symbol.is_some() { self.record.field(0).trim_ascii() } else { symbol.as_bytes() };
-        if !self.format.no_totals && self.totals.is_total(&row.trade, heading, row.others()) {
-            let advice = "remove it, or give --no-totals if it is a trade";
-            return Err(bad_line(
-                line,
-                format!("this looks like the total of the rows above, or of others; {advice}"),
-            ));
+        let trade = self.rules.admit(trade, row.others()).map_err(|error| bad_row(line, &error))?;
+        Ok(Some(Row { trade, ..row }))
+    }
+
+    /// Whether no longer line could give another trade than this record, which has no line end.
+    fn is_whole(&self) -> bool {
+        let Self { record, header, .. } = self;
+        if record.width() < self.width.unwrap_or(header.named_width) {
+            return false;
         }
-        Ok(Some(row))
+        let last = record.width() - 1;
+        let (holds, word) =
+            (|part: usize| header.columns[part] == Some(last), String::from_utf8_lossy(record.field(last)));
+        // In text, what looks like the closing quote may be the first of two that stand for one.
+        let is_text = holds(SYMBOL) || holds(REF);
+        let may_go_on = NUMBERS.into_iter().any(holds)
+            || holds(SIDE) && !self.format.sides.is_whole(unpadded(&word))
+            || header.actions.contains(&last) && !unpadded(&word).eq_ignore_ascii_case("new");
+        !is_text && (self.line.ends_with(b"\"\n") || !may_go_on) || record.fields().all(is_blank)
     }
 
     /// Refuses a row that is another trade if its numbers have commas in them. All rows have one width, so if that is
@@ -254,19 +260,20 @@ impl Reader {
                     && memchr::memchr_iter(*separator, field).count() + 1 >= *named_width
                     && numbers.count() >= 2
             };
-            if !closed && self.lines.unended.is_some() && !self.record.fields().any(hides_rows) {
-                self.lines.unended = Some(line);
+            let hides_rows = self.lines.number > line && self.record.fields().any(hides_rows);
+            let may_be_cut = self.lines.is_unended && !self.format.finished;
+            if may_be_cut && !hides_rows && !(closed && self.is_whole()) {
+                self.unended = Some(line);
                 return Ok(None);
             }
-            if !closed || self.lines.number > line && self.record.fields().any(hides_rows) {
+            if !closed || hides_rows {
                 return Err(bad_line(line, OPEN_QUOTE));
             }
-            let blank = |field: &[u8]| field.trim_ascii().is_empty();
-            if self.record.fields().all(blank) {
+            if self.record.fields().all(is_blank) {
                 continue;
             }
             let found = self.record.width();
-            let fits = found >= *named_width && self.record.fields().skip(*width).all(blank);
+            let fits = found >= *named_width && self.record.fields().skip(*width).all(is_blank);
             if fits && found == *self.width.get_or_insert(found) {
                 return Ok(Some(line));
             }
@@ -328,10 +335,21 @@ fn unpadded(field: &str) -> &str {
     if field.starts_with(' ') { unquoted().unwrap_or(trimmed) } else { trimmed }
 }
 
-/// A file's text, made short and safe for a terminal.
-fn quoted(text: &str) -> String {
-    let shown: String = text.chars().take(40).collect();
-    format!("{shown:?}{}", if shown.len() < text.len() { "…" } else { "" })
+fn is_blank(field: &[u8]) -> bool {
+    field.trim_ascii().is_empty()
+}
+
+fn bad_row(line: u64, error: &RowError) -> anyhow::Error {
+    let remedy = match error {
+        RowError::Total(_) => "; remove the row, or give --no-totals if every row is a trade",
+        RowError::Unlisted(_) => "; remove the row, or add the symbol to the --symbols file",
+        RowError::Action(_) => {
+            "; remove the row and any that it undoes. If it is a trade, say so as in --actions new=T, or give \
+             --columns side=action if that column holds sides"
+        }
+        _ => "",
+    };
+    bad_line(line, format!("{error}{remedy}"))
 }
 
 fn bad_line(line: u64, cause: impl Display) -> anyhow::Error {

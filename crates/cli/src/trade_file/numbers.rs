@@ -181,11 +181,17 @@ fn all_digits(text: &str) -> bool {
     text.bytes().all(|byte| byte.is_ascii_digit())
 }
 
-/// Whether `whole` is in thousands, like `12,345`, `12 345` or `12'345`.
+/// Whether `whole` is in thousands, like `12,345`, `12 345` or `12'345`, or in lakhs, like `1,23,456`.
 fn is_grouped(whole: &str, decimal: Mark) -> bool {
     let separators = [decimal.other().char(), ' ', '\u{a0}', '\u{202f}', APOSTROPHES[0], APOSTROPHES[1]];
     let Some(separator) = whole.chars().find(|c| separators.contains(c)) else { return false };
-    let mut groups = whole.split(separator);
-    let leads = |first: &str| (1..=3).contains(&first.len()) && all_digits(first) && !first.starts_with('0');
-    groups.next().is_some_and(leads) && groups.all(|group| group.len() == 3 && all_digits(group))
+    let Some((front, last)) = whole.rsplit_once(separator) else { return false };
+    let mut groups = front.split(separator);
+    let first = groups.next().unwrap_or_default();
+    let are_of =
+        |size: usize| (1..=size).contains(&first.len()) && groups.clone().all(|group| group.len() == size);
+    whole.split(separator).all(all_digits)
+        && !first.starts_with('0')
+        && last.len() == 3
+        && (are_of(3) || separator == ',' && are_of(2))
 }

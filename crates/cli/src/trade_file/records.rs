@@ -1,7 +1,6 @@
 //! Splits text into lines and fields, as it arrives, and knows which line each record starts on.
 
 use std::io::{BufRead, BufReader, Read};
-use std::sync::Arc;
 
 use anyhow::Result;
 use csv_core::{ReadRecordResult, ReaderBuilder};
@@ -12,9 +11,6 @@ use crate::exit::bad_input;
 /// Far more than any trade file's row. It bounds what a binary file or an unclosed quote makes us hold.
 const MAX_RECORD_BYTES: usize = 1 << 20;
 
-/// Asked when a text ends within a line: whether that line is whole.
-pub type IsFinished = Arc<dyn Fn() -> bool + Send + Sync>;
-
 /// Lines that end in LF, CRLF or CR.
 pub struct Lines {
     source: BufReader<Box<dyn Read + Send>>,
@@ -22,17 +18,16 @@ pub struct Lines {
     pub number: u64,
     /// The last line ended in CR, so a LF that follows is no line. Looking ahead for it would stall a pipe.
     after_cr: bool,
-    pub is_finished: IsFinished,
-    /// The number of a last line that was left out for want of its end.
-    pub unended: Option<u64>,
+    /// The text ended within the last line read.
+    pub is_unended: bool,
     /// A line that was read, and is to come again.
     pub again: Option<Vec<u8>>,
 }
 
 impl Lines {
-    pub fn new(source: Box<dyn Read + Send>, is_finished: IsFinished) -> Self {
+    pub fn new(source: Box<dyn Read + Send>) -> Self {
         let source = BufReader::with_capacity(1 << 16, source);
-        Self { source, number: 0, after_cr: false, is_finished, unended: None, again: None }
+        Self { source, number: 0, after_cr: false, is_unended: false, again: None }
     }
 
     /// Replaces `line` with the next one, ended by LF whatever ended it. False at the end of the text.
@@ -42,12 +37,12 @@ impl Lines {
             return Ok(true);
         }
         line.clear();
-        loop {
+        while !self.is_unended {
             let available = self.source.fill_buf().map_err(bad_input)?;
-            if available.is_empty() && (line.trim_ascii().is_empty() || !(self.is_finished)()) {
-                self.unended = self.unended.or((!line.trim_ascii().is_empty()).then_some(self.number + 1));
-                return Ok(false);
+            if available.is_empty() && line.trim_ascii().is_empty() {
+                break;
             }
+            self.is_unended = available.is_empty();
             if std::mem::take(&mut self.after_cr) && available.starts_with(b"\n") {
                 self.source.consume(1);
                 continue;
@@ -66,6 +61,7 @@ impl Lines {
                 return Ok(true);
             }
         }
+        Ok(false)
     }
 }
 

@@ -11,7 +11,7 @@ impl<W: Write> Writer<W> {
     /// Writes the header.
     pub fn new(out: W) -> io::Result<Self> {
         let mut out = BufWriter::with_capacity(1 << 16, out);
-        writeln!(out, "{}", super::PARTS.join(","))?;
+        writeln!(out, "{}", super::PARTS[..super::ACTION].join(","))?;
         Ok(Self(out))
     }
 

@@ -129,8 +129,8 @@ fn a_quiet_pipe_stays_open_and_a_new_file_can_be_resumed_after_any_number_of_str
         }
     });
     fs::write(network.dir().join("trades.csv"), "symbol,price,qty\nTIN,10,1\n").unwrap();
-    for _ in 0..2 {
-        network.run(&["publish", "--to", "publisher.toml", "--resume", "trades.csv"]).succeeds();
+    for flags in [&[][..], &["--resume"]] {
+        network.run(&[&["publish", "--to", "publisher.toml", "trades.csv"], flags].concat()).succeeds();
     }
     pipe.write("TIN,11,1\n");
     pipe.succeeds();

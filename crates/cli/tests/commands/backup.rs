@@ -165,7 +165,7 @@ fn a_publisher_that_runs_through_a_restore_is_told_and_no_result_is_taken_back()
         .run(&["publishers", "add", "second", "--out", "second.toml", "--operator", "operator.toml"])
         .succeeds();
     fs::write(network.dir().join("trades.csv"), ledger.csv(10)).unwrap();
-    network.run(&["publish", "--to", "second.toml", "--resume", "trades.csv"]).succeeds();
+    network.run(&["publish", "--to", "second.toml", "--stream", "rest", "--resume", "trades.csv"]).succeeds();
 }
 
 #[test]

@@ -92,7 +92,9 @@ async fn the_librarys_example_counts_each_trade_once_however_often_it_is_stopped
     fs::write(network.dir().join("trades.csv"), format!("symbol,price,qty\n{}", "COPPER,1,1\n".repeat(7)))
         .unwrap();
     for round in 1..=4 {
-        network.run(&["publish", "--to", "publisher.toml", "trades.csv"]).succeeds();
+        network
+            .run(&["publish", "--to", "publisher.toml", "--stream", &round.to_string(), "trades.csv"])
+            .succeeds();
         run_until(&|state| state["trades"].as_u64() >= Some(7 * round)).await;
         assert_eq!(stored().unwrap()["trades"], 7 * round);
     }

@@ -1,7 +1,5 @@
 mod known_issues;
-mod overlapping;
 mod resuming;
-mod upgrading;
 mod whole_lines;
 
 use std::fs;
@@ -34,17 +32,17 @@ fn a_bad_row_anywhere_in_a_file_publishes_nothing() {
 fn a_pipe_is_published_as_it_arrives_and_stops_at_a_bad_row() {
     let network = Network::start(1);
     let ledger = Ledger::new(network.dir(), 100);
-    let mut publish = ledger.publish(&["-"]);
+    let mut publish = ledger.publish(&["--stream", "day", "-"]);
     publish.write(&ledger.csv(1));
     wait_until("the first row is acknowledged", || ledger.acks().len() == 1);
     publish.write(&(ledger.csv(60)[ledger.csv(1).len()..].to_string() + "TIN,x,1,,\nTIN,1,1,,\n"));
     publish.refuses("line 62: price \"x\"");
     check_feed(&network, &ledger, 60);
 
-    let mut short = ledger.publish(&["--resume", "-"]);
+    let mut short = ledger.publish(&["--stream", "day", "--resume", "-"]);
     short.write(&ledger.csv(10));
     short.refuses("give it from its first row");
-    let mut mended = ledger.publish(&["--resume", "-"]);
+    let mut mended = ledger.publish(&["--stream", "day", "--resume", "-"]);
     mended.write(&ledger.csv(100));
     mended.succeeds();
     check_feed(&network, &ledger, 100);
@@ -55,7 +53,9 @@ fn resuming_after_any_interruption_loses_and_repeats_nothing() {
     let network = Network::start(1);
     let ledger = Ledger::new(network.dir(), 60_000);
     let acks = network.dir().join("acks.jsonl");
-    // The first run has nothing to resume, as after a kill before it reached the exchange.
+    let first = ledger.publish(&["--rate", "2000", "trades.csv"]);
+    ledger.wait_for_more();
+    first.killed();
     let resume = || ledger.publish(&["--resume", "--rate", "2000", "trades.csv"]);
     for cut_bytes in [0, 17, 3000] {
         let run = resume();
@@ -91,21 +91,21 @@ fn resuming_an_edited_file_is_refused_until_the_user_vouches_for_it() {
     run.killed();
 
     fs::write(network.dir().join("trades.csv"), ledger.csv(20_000)).unwrap();
-    let message =
-        network.run(&["publish", "--to", "publisher.toml", "--resume", "trades.csv"]).ends_with(2).stderr();
-    let (_, stream) = message.trim_end().split_once("--stream ").unwrap();
-    fs::copy(network.dir().join("trades.csv"), network.dir().join("copy.csv")).unwrap();
-    ledger.publish(&["--resume", "copy.csv"]).refuses(&format!("add --stream {stream}"));
-    ledger.publish(&["--resume", "--stream", stream, "trades.csv"]).succeeds();
+    let stream = resuming::offered(ledger.publish(&["--resume", "trades.csv"]));
+    ledger.publish(&["--resume", "--stream", &stream, "trades.csv"]).succeeds();
     check_feed(&network, &ledger, 20_000);
 }
 
 #[test]
-fn publishing_a_file_again_makes_new_trades() {
+fn a_file_is_published_again_only_under_a_new_name() {
     let network = Network::start(0);
     let ledger = Ledger::new(network.dir(), 10);
     ledger.publish(&["trades.csv"]).succeeds();
-    ledger.publish(&["trades.csv"]).succeeds();
+    ledger.publish(&["trades.csv"]).refuses("10 of this file's 10 rows have been published");
+    assert!(ledger.publish(&["--resume", "trades.csv"]).succeeds().stderr().contains("nothing was new"));
+    assert_eq!(ledger.trades().len(), 10);
+    ledger.publish(&["--stream", "again", "trades.csv"]).succeeds();
+    ledger.publish(&["--stream", "again", "trades.csv"]).refuses("add --resume");
     let seqs: Vec<_> = ledger.acks().iter().map(|ack| ack["seq"].as_u64().unwrap()).collect();
     assert_eq!(seqs, Vec::from_iter(11..=20));
 }
@@ -166,12 +166,12 @@ fn a_growing_file_s_unfinished_line_waits() {
 fn a_pipe_s_last_line_is_not_published_without_its_end() {
     let network = Network::start(1);
     let ledger = Ledger::new(network.dir(), 12);
-    let mut cut = ledger.publish(&["-"]);
+    let mut cut = ledger.publish(&["--stream", "day", "-"]);
     cut.write(ledger.csv(12).strip_suffix("2\n").unwrap());
     let message = cut.ends_with(3).stderr();
     assert!(message.contains("line 13 has no line end") && message.contains("--resume"), "{message}");
     assert_eq!(ledger.acks().len(), 11);
-    let mut whole = ledger.publish(&["--resume", "-"]);
+    let mut whole = ledger.publish(&["--stream", "day", "--resume", "-"]);
     whole.write(&ledger.csv(12));
     whole.succeeds();
     check_feed(&network, &ledger, 12);
@@ -192,7 +192,7 @@ fn resuming_skips_only_the_rows_that_were_published() {
     let only_new = ledger.csv(0) + &ledger.csv(7)[ledger.csv(3).len()..];
     pipe(&only_new, &["--resume"]).refuses("first 3 rows are not the ones that were published");
     fs::write(network.dir().join("day.csv"), ledger.csv(7).replace("row 2", "row X")).unwrap();
-    ledger.publish(&["--stream", "day", "--resume", "day.csv"]).refuses("leave out --resume");
+    ledger.publish(&["--stream", "day", "--resume", "day.csv"]).refuses("name another --stream");
     pipe(&ledger.csv(7), &["--resume"]).succeeds();
     check_feed(&network, &ledger, 7);
 }

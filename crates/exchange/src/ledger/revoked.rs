@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use serde::{Deserialize, Serialize};
 use tickproof_publisher::protocol::Listed;
 
-use super::streams::{MAX_FORGOTTEN, MAX_STREAMS, checksum, checksums};
+use super::streams::{MAX_FORGOTTEN, MAX_STREAMS, Past, START_THE_REST, checksum, checksums};
 
 /// The streams of all the revoked publishers of one name.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -23,8 +23,7 @@ impl Revoked {
     pub(super) fn add(&mut self, streams: Vec<Listed>, forgotten: Option<BTreeSet<u32>>) {
         self.streams.splice(..0, streams.into_iter().filter(|stream| stream.summary.rows > 0));
         let surplus = self.streams.drain(self.streams.len().min(MAX_STREAMS)..);
-        self.forgotten
-            .extend(surplus.flat_map(|stream| checksums(&stream.name, stream.summary.trail.as_ref())));
+        self.forgotten.extend(surplus.flat_map(|stream| checksums(&stream.name)));
         self.has_unknown |= forgotten.is_none();
         self.forgotten.extend(forgotten.into_iter().flatten());
         if self.forgotten.len() > MAX_FORGOTTEN {
@@ -32,25 +31,27 @@ impl Revoked {
         }
     }
 
-    /// Publishers of this name may have had any stream, with any number of rows.
+    /// Publishers of this name may have had any other stream too, and any number of rows in each.
     pub(super) fn forget(&mut self) {
-        *self = Self { has_unknown: true, ..Self::default() };
+        self.forgotten.extend(self.streams.drain(..).flat_map(|stream| checksums(&stream.name)));
+        self.has_unknown = true;
     }
 
-    /// Refuses to resume a stream that may be one of these.
-    pub(super) fn check(&self, name: &str) -> Result<(), String> {
-        match self.streams.iter().find(|stream| stream.name == name).map(|stream| stream.summary.rows) {
-            Some(rows) => Err(format!(
+    pub(super) fn past(&self, name: &str) -> Option<Past> {
+        if let Some(rows) = self.streams.iter().find(|it| it.name == name).map(|stream| stream.summary.rows) {
+            let why_not_resumed = format!(
                 "this stream had {rows} rows when its publisher was revoked, and cannot be resumed; to go on, give \
-                 only the rows after the first {rows}, under another stream's name. If all are new, start it anew"
-            )),
-            None if self.has_unknown || self.forgotten.contains(&checksum(name)) => Err(
-                "an earlier publisher of the same name, which was revoked or lost in a restore, may have published this \
-                 stream, so it cannot be resumed; if none of it was published, start it anew, or as a publisher of \
-                 another name"
-                    .into(),
-            ),
-            None => Ok(()),
+                 only the rows after the first {rows}, under another stream's name"
+            );
+            return Some(Past { is_certain: true, why_not_resumed });
         }
+        let is_certain = self.forgotten.contains(&checksum(name));
+        (is_certain || self.has_unknown).then(|| Past {
+            is_certain,
+            why_not_resumed: format!(
+                "an earlier publisher of the same name, which was revoked or lost in a restore, may have published this \
+                 stream, so it cannot be resumed; {START_THE_REST}. A publisher of another name can resume new streams"
+            ),
+        })
     }
 }

@@ -5,9 +5,9 @@ use std::collections::{BTreeMap, BTreeSet, BinaryHeap, VecDeque};
 
 use serde::{Deserialize, Serialize};
 use tickproof_publisher::protocol::{
-    Ack, FAMILY_END, KEPT_ACKS, Listed, MAX_STREAM_NAME_BYTES, Mode, Open, Rows, Summary, Survey, is_family,
+    Ack, KEPT_ACKS, Listed, MAX_STREAM_NAME_BYTES, Mode, Open, Rows, STREAM_EXISTS, Summary, Survey,
 };
-use tickproof_publisher::{Fingerprint, Trail};
+use tickproof_publisher::{FileName, Fingerprint, Trail};
 
 use super::revoked::Revoked;
 
@@ -29,9 +29,22 @@ pub(super) const MAX_FORGOTTEN: usize = 1 << 20;
 
 const TAKEN_OVER: &str = "another process has opened this stream since";
 
+const REVOKED: &str = "this publisher is unknown or revoked. Recovering a restored exchange also revokes its \
+    publishers. The operator makes a new file with `tickproof publishers add`";
+
 const RESTORED: &str = "the exchange was restored from a copy that is older than the feed, so it cannot know which \
-    rows this publisher published since, under any stream's name. Look in the feed for what is missing, and publish \
-    that and all later streams as a new publisher, which the operator makes with `tickproof publishers add`";
+    rows this publisher published since, under any stream's name. Look in the feed for what is missing, and start a \
+    stream of a new name with that, without resuming. Only a publisher of a new name, which the operator makes with \
+    `tickproof publishers add`, can start streams by resuming them";
+
+pub(super) const START_THE_REST: &str = "look at the feed's last trades, and start a stream of a new name with the rows that it lacks, without resuming";
+
+/// A name that no stream has now, but under which rows may have been published.
+pub(super) struct Past {
+    /// The name is known to have been used. Otherwise the record of names is incomplete.
+    pub(super) is_certain: bool,
+    pub(super) why_not_resumed: String,
+}
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Stream {
@@ -92,15 +105,9 @@ pub(super) fn checksum(name: &str) -> u32 {
     crc32fast::hash(name.as_bytes())
 }
 
-/// Only the names that `publish` gives to files have one.
-fn family(name: &str) -> Option<&str> {
-    name.split_once(FAMILY_END).map(|(family, _)| family).filter(|family| is_family(family))
-}
-
-/// Those of a forgotten stream's name, of its family, and of its [opening](Trail::opening).
-pub(super) fn checksums(name: &str, trail: Option<&Trail>) -> [u32; 3] {
-    let opening = trail.and_then(Trail::opening);
-    [Some(name), family(name), opening.as_deref()].map(|other| checksum(other.unwrap_or(name)))
+/// Those of a forgotten stream's name, and of the hashes in it.
+pub(super) fn checksums(name: &str) -> Vec<u32> {
+    FileName::parse(name).into_iter().flat_map(FileName::hashes).chain([name]).map(checksum).collect()
 }
 
 impl Streams {
@@ -131,17 +138,22 @@ impl Streams {
     }
 
     pub(crate) fn revoke_publisher(&mut self, name: &str) -> Result<(), String> {
-        let removed = self.accounts.extract_if(.., |_, account| account.name == name).next();
-        let (id, account) = removed.ok_or_else(|| format!("there is no publisher {name:?}"))?;
-        let forgotten = self.hints.forgotten.remove(&id).or((!account.forgot_a_stream).then(BTreeSet::new));
-        let streams = self.list(id).collect();
-        self.records.revoked.entry(account.name).or_default().add(streams, forgotten);
+        let id = self.numbers().remove(name).ok_or_else(|| format!("there is no publisher {name:?}"))?;
+        self.keep_names(id);
+        self.accounts.remove(&id);
         self.by_writer.retain(|_, stream| stream.publisher != id);
         self.hints.fingerprints.retain(|writer, _| self.by_writer.contains_key(writer));
         self.records.trails.retain(|writer, _| self.by_writer.contains_key(writer));
         self.records.last_trades_ns.remove(&id);
         self.hints.restored.remove(&id);
         Ok(())
+    }
+
+    /// Files a publisher's streams under its name, where they outlast it and them.
+    fn keep_names(&mut self, id: u64) {
+        let (streams, account) = (self.list(id).collect(), &self.accounts[&id]);
+        let forgotten = self.hints.forgotten.remove(&id).or((!account.forgot_a_stream).then(BTreeSet::new));
+        self.records.revoked.entry(account.name.clone()).or_default().add(streams, forgotten);
     }
 
     pub(crate) fn publishers(&self) -> Vec<String> {
@@ -162,29 +174,55 @@ impl Streams {
         self.accounts.iter().filter_map(|(id, account)| Some((account.name.clone(), last(*id)?))).collect()
     }
 
-    /// Checks what can be checked before an [`Open`] takes room in the log.
-    pub(crate) fn may_open(&self, publisher: u64, open: &Open) -> Result<(), String> {
+    /// The leader's decision on an [`Open`]: the mode to log it in, or why it is refused. Applying the log decides none
+    /// of this, so the logs of releases with other rules replay as they ran.
+    pub(crate) fn may_open(&self, publisher: u64, open: &Open) -> Result<Mode, String> {
         self.account(publisher)?;
         if open.stream.len() > MAX_STREAM_NAME_BYTES {
             return Err("the stream's name is too long".into());
         }
-        let writer = self.writer_of(publisher, &open.stream);
-        if open.mode == Mode::Resume && writer.is_none() {
-            self.revoked_before(publisher).map_or(Ok(()), |revoked| revoked.check(&open.stream))?;
+        if open.mode == Mode::Reconnect {
+            return Ok(Mode::Reconnect);
         }
-        if open.mode == Mode::Resume && writer.is_none_or(|writer| self.by_writer[&writer].next_row == 1) {
-            let is_of_family = |stream: &&Stream| {
-                stream.publisher == publisher
-                    && stream.next_row > 1
-                    && family(&stream.name) == Some(&open.stream)
-            };
-            if let Some(Stream { name, .. }) = self.by_writer.values().find(is_of_family) {
-                return Err(format!(
-                    "these trades may be those of the stream {name}; resume that, or start anew"
-                ));
+        if let Some(writer) = self.writer_of(publisher, &open.stream) {
+            // An empty stream may have rows on their way, which starting it anew would leave uncounted.
+            return self.by_writer[&writer].admits(open.mode).map(|()| Mode::Resume);
+        }
+        let is_of_a_file = FileName::parse(&open.stream).is_some();
+        match (open.mode, self.past(publisher, &open.stream)) {
+            (Mode::Resume, Some(past)) => Err(past.why_not_resumed),
+            (Mode::Resume, None) if is_of_a_file => {
+                Err("it has no run of this file to resume; if none of its rows was published, start it anew"
+                    .into())
             }
+            (_, Some(past)) if past.is_certain => {
+                Err(format!("a stream of this name has been published before{STREAM_EXISTS}"))
+            }
+            (_, Some(_)) if is_of_a_file => {
+                Err(format!("this file may have been published before{STREAM_EXISTS}"))
+            }
+            _ => Ok(Mode::New),
         }
-        Ok(())
+    }
+
+    /// `None` if no stream that is gone can have had this name.
+    fn past(&self, publisher: u64, name: &str) -> Option<Past> {
+        let forgotten = self.hints.forgotten.get(&publisher).map(|names| names.contains(&checksum(name)));
+        let revoked = self.revoked_before(publisher).and_then(|revoked| revoked.past(name));
+        if !self.accounts.get(&publisher)?.forgot_a_stream || forgotten == Some(false) {
+            return revoked;
+        }
+        let is_certain = forgotten == Some(true) || revoked.is_some_and(|past| past.is_certain);
+        Some(Past { is_certain, why_not_resumed: self.why_forgotten(publisher) })
+    }
+
+    fn why_forgotten(&self, publisher: u64) -> String {
+        match self.hints.restored.contains(&publisher) {
+            true => RESTORED.into(),
+            false => format!(
+                "this stream is not among the publisher's last {MAX_STREAMS}, so it cannot be resumed; {START_THE_REST}"
+            ),
+        }
     }
 
     /// The streams of those who had this publisher's name.
@@ -197,7 +235,7 @@ impl Streams {
     }
 
     fn account(&self, publisher: u64) -> Result<&Account, String> {
-        self.accounts.get(&publisher).ok_or_else(|| "this publisher is unknown or revoked".into())
+        self.accounts.get(&publisher).ok_or_else(|| REVOKED.into())
     }
 
     /// The stream, if `writer` still writes it for `publisher`.
@@ -212,6 +250,7 @@ impl Streams {
 
     /// The feed has trades that these streams do not account for, under any name.
     pub(crate) fn forget_all(&mut self) {
+        self.numbers().into_values().for_each(|id| self.keep_names(id));
         self.by_writer.clear();
         self.records.trails.clear();
         self.accounts.values_mut().for_each(|account| account.forgot_a_stream = true);
@@ -226,13 +265,9 @@ impl Streams {
         named.map(|(writer, _)| *writer)
     }
 
-    /// Whether nothing can have been published under this name. Resuming it is then starting it.
-    pub(crate) fn is_unused(&self, publisher: u64, name: &str) -> bool {
-        let may_be_forgotten = self.account(publisher).is_ok_and(|account| account.forgot_a_stream)
-            && self.hints.forgotten.get(&publisher).is_none_or(|names| names.contains(&checksum(name)));
-        !may_be_forgotten
-            && self.writer_of(publisher, name).is_none()
-            && self.revoked_before(publisher).is_none_or(|revoked| revoked.check(name).is_ok())
+    /// Whether nothing can have been published under this name.
+    fn is_unused(&self, publisher: u64, name: &str) -> bool {
+        self.writer_of(publisher, name).is_none() && self.past(publisher, name).is_none()
     }
 
     /// Of a writer that has a stream.
@@ -244,9 +279,12 @@ impl Streams {
         }
     }
 
+    /// The last used first.
     fn list(&self, publisher: u64) -> impl Iterator<Item = Listed> {
-        let own = self.by_writer.iter().filter(move |(_, stream)| stream.publisher == publisher);
-        own.map(|(writer, stream)| Listed {
+        let mut own =
+            Vec::from_iter(self.by_writer.iter().filter(|(_, stream)| stream.publisher == publisher));
+        own.sort_unstable_by_key(|(_, stream)| Reverse(stream.used));
+        own.into_iter().map(|(writer, stream)| Listed {
             name: stream.name.clone(),
             first_kept_row: stream.first_kept_row(),
             summary: self.summary(*writer),
@@ -278,13 +316,7 @@ impl Streams {
         let trail = replaces.and_then(|writer| self.records.trails.remove(&writer));
         let (next_row, acks) = match (open.mode, replaces.and_then(|writer| self.by_writer.remove(&writer))) {
             (Mode::Resume, Some(earlier)) => (earlier.next_row, earlier.acks),
-            (Mode::Resume, None) if self.hints.restored.contains(&publisher) => return Err(RESTORED.into()),
-            (Mode::Resume, None) if forgot_a_stream => {
-                return Err(format!(
-                    "this stream is not among the publisher's last {MAX_STREAMS}, so it cannot be resumed; \
-                     if none of it was published, start it anew"
-                ));
-            }
+            (Mode::Resume, None) if forgot_a_stream => return Err(self.why_forgotten(publisher)),
             _ => (1, VecDeque::new()),
         };
         let fingerprint = if next_row == 1 { Some(Fingerprint::default()) } else { fingerprint };
@@ -305,7 +337,7 @@ impl Streams {
         own.sort_unstable_by_key(|(_, stream)| Reverse(stream.used));
         drop_oldest_acks(own.iter_mut().map(|(_, stream)| &mut stream.acks).collect());
         let Some((oldest, stream)) = own.get(MAX_STREAMS) else { return };
-        let (oldest, name) = (**oldest, checksums(&stream.name, self.records.trails.get(oldest)));
+        let (oldest, name) = (**oldest, checksums(&stream.name));
         self.by_writer.remove(&oldest);
         self.hints.fingerprints.remove(&oldest);
         self.records.trails.remove(&oldest);
@@ -349,6 +381,16 @@ fn drop_oldest_acks(mut streams: Vec<&mut VecDeque<Ack>>) {
 }
 
 impl Stream {
+    /// Refuses to start a stream that has rows.
+    pub(crate) fn admits(&self, mode: Mode) -> Result<(), String> {
+        match (mode, self.next_row - 1) {
+            (Mode::New, rows @ 1..) => {
+                Err(format!("the stream {:?} is at row {rows}{STREAM_EXISTS}", self.name))
+            }
+            _ => Ok(()),
+        }
+    }
+
     /// The sequence number of a row whose acknowledgement is kept.
     pub(crate) fn seq_of(&self, row: u64) -> Option<u64> {
         let ack = self.acks.get(self.acks.partition_point(|ack| ack.end_row() <= row))?;
@@ -406,18 +448,15 @@ mod tests {
         assert_eq!(open(&mut streams, "a", 12, Mode::New), Ok(1));
     }
 
+    /// So no later release can tell which streams a publisher had when release 0.2.0 revoked it.
     #[test]
-    #[should_panic(expected = "it starts at row 1")]
-    fn a_stream_whose_publisher_the_release_before_has_revoked_is_not_published_again() {
-        let mut streams = with_a_publisher();
-        open(&mut streams, "a", 10, Mode::New).unwrap();
-        assert!(publish(&mut streams, 10, 1));
-        streams.revoke_publisher("desk").unwrap();
-        // These fields are all that its snapshots hold.
-        let mut streams: Streams = postcard::from_bytes(&postcard::to_stdvec(&streams).unwrap()).unwrap();
-        streams.add_publisher("desk".into(), 2).unwrap();
-        let again = Open { stream: "a".into(), writer: 11, mode: Mode::Resume, first_unseen_row: 1 };
-        assert!(streams.may_open(2, &again).is_err(), "it starts at row 1");
+    fn the_fields_of_release_0_2_keep_no_trace_of_a_revoked_publisher_s_names() {
+        let snapshot = |name| {
+            let mut streams = with_rows_in(name);
+            streams.revoke_publisher("desk").unwrap();
+            postcard::to_stdvec(&(&streams, &streams.hints)).unwrap()
+        };
+        assert_eq!(snapshot("monday"), snapshot("tuesday"));
     }
 
     #[test]
@@ -462,7 +501,7 @@ mod tests {
     }
 
     #[test]
-    fn a_forgotten_stream_s_family_is_not_taken_for_unused() {
+    fn a_forgotten_file_s_hash_is_not_taken_for_unused() {
         let mut streams = with_a_publisher();
         for writer in 0..=MAX_STREAMS as u64 {
             open(&mut streams, &file(writer, "~title"), writer, Mode::New).unwrap();
@@ -473,57 +512,68 @@ mod tests {
         );
     }
 
-    #[test]
-    fn nor_is_its_opening() {
-        let (mut streams, mut batch) = (with_a_publisher(), tickproof_publisher::TradeBatch::default());
-        let (price, qty, side) = Default::default();
-        let trade = tickproof_core::Submission { symbol: "TIN", price, qty, side, reference: "" };
-        (0..9).for_each(|_| batch.push(&trade));
-        open(&mut streams, "old", 5000, Mode::New).unwrap();
-        streams.took(5000, &batch.into_rows(1), 0);
-        let opening = streams.summary(5000).trail.unwrap().opening().unwrap();
-        for writer in 0..MAX_STREAMS as u64 {
-            assert!(streams.is_unused(1, &opening));
-            open(&mut streams, &writer.to_string(), writer, Mode::New).unwrap();
-        }
-        assert!(!streams.is_unused(1, &opening));
-    }
-
-    #[test]
-    fn resuming_a_family_s_name_does_not_repeat_one_of_its_streams() {
+    fn with_rows_in(name: &str) -> Streams {
         let mut streams = with_a_publisher();
-        for (name, writer) in [&file(0, "~title"), "eu~a", "file-eu~a"].into_iter().zip(3..) {
-            open(&mut streams, name, writer, Mode::New).unwrap();
-            assert!(publish(&mut streams, writer, 1));
+        open(&mut streams, name, 5000, Mode::New).unwrap();
+        assert!(publish(&mut streams, 5000, 1));
+        streams
+    }
+
+    fn may_open(streams: &Streams, name: &str, mode: Mode) -> Result<Mode, String> {
+        let open = Open { stream: name.into(), writer: 9000, mode, first_unseen_row: 1 };
+        streams.may_open(streams.numbers()["desk"], &open)
+    }
+
+    fn readmit(streams: &mut Streams) {
+        streams.revoke_publisher("desk").unwrap();
+        streams.add_publisher("desk".into(), 1).unwrap();
+    }
+
+    fn crowd_out(streams: &mut Streams) {
+        (0..MAX_STREAMS as u64).for_each(|writer| _ = open(streams, &writer.to_string(), writer, Mode::New));
+    }
+
+    #[test]
+    fn a_name_with_rows_is_never_started_again_whatever_befalls_its_record() {
+        let events: [fn(&mut Streams); 4] = [|_| {}, readmit, crowd_out, Streams::forget_all];
+        for (first, second) in
+            events.iter().flat_map(|first| events.iter().map(move |second| (first, second)))
+        {
+            let mut streams = with_rows_in("monday");
+            first(&mut streams);
+            second(&mut streams);
+            assert!(may_open(&streams, "monday", Mode::New).unwrap_err().ends_with(STREAM_EXISTS));
+            assert_ne!(may_open(&streams, "monday", Mode::Resume), Ok(Mode::New));
+            assert_eq!(may_open(&streams, "tuesday", Mode::New), Ok(Mode::New));
         }
-        let may_open = |name: &str, mode| {
-            streams.may_open(1, &Open { stream: name.into(), writer: 2, mode, first_unseen_row: 1 })
-        };
-        assert_eq!(["eu", "file-eu"].map(|name| may_open(name, Mode::Resume)), [Ok(()), Ok(())]);
-        assert!(may_open(&file(0, ""), Mode::Resume).unwrap_err().contains("0~title"));
-        assert_eq!(may_open(&file(0, ""), Mode::New), Ok(()));
-        assert_eq!(may_open(&file(0, "~other"), Mode::Resume), Ok(()));
     }
 
-    /// Whether the command of the release before may resume its empty stream beside one of the same trades.
-    fn may_resume_beside(has_rows: bool) -> bool {
+    #[test]
+    fn rows_that_overtake_a_second_start_are_counted_and_get_it_refused() {
         let mut streams = with_a_publisher();
-        open(&mut streams, &file(0, ""), 3, Mode::New).unwrap();
-        open(&mut streams, &file(0, "~title"), 4, Mode::New).unwrap();
-        assert!(!has_rows || publish(&mut streams, 4, 1));
-        let again = Open { stream: file(0, ""), writer: 5, mode: Mode::Resume, first_unseen_row: 1 };
-        streams.may_open(1, &again).is_ok()
+        open(&mut streams, "a", 10, Mode::New).unwrap();
+        let logged = may_open(&streams, "a", Mode::New).unwrap();
+        assert!(publish(&mut streams, 10, 1));
+        assert_eq!(open(&mut streams, "a", 11, logged), Ok(2));
+        assert!(streams.get(1, 11).unwrap().admits(Mode::New).is_err());
     }
 
     #[test]
-    fn nor_does_resuming_its_empty_stream() {
-        assert!(!may_resume_beside(true));
+    fn resuming_starts_a_named_stream_and_never_a_file_s() {
+        let resumed = |name: &str| may_open(&with_a_publisher(), name, Mode::Resume).ok();
+        assert_eq!(
+            [resumed("file-eu"), resumed(&file(0, "")), resumed(&file(0, "~title"))],
+            [Some(Mode::New), None, None]
+        );
     }
 
     #[test]
-    #[should_panic(expected = "both start at row 1")]
-    fn known_issue_nor_while_the_other_s_first_rows_are_on_their_way() {
-        assert!(!may_resume_beside(false), "both start at row 1");
+    fn a_file_needs_a_name_once_a_restore_has_lost_the_record() {
+        for events in [[readmit, Streams::forget_all], [Streams::forget_all, readmit]] {
+            let mut streams = with_a_publisher();
+            events.iter().for_each(|event| event(&mut streams));
+            assert!(may_open(&streams, &file(0, ""), Mode::New).is_err());
+        }
     }
 
     /// The leader decides, and other openings may be logged before this one.

@@ -13,7 +13,7 @@ use tempfile::TempDir;
 use tickproof_core::FeedFile;
 use tickproof_exchange::{Node, NodeAddresses, NodeFile, NodeId, NodeStatus, Operator, Options, Topology};
 use tickproof_forest::{Archive, FileId, Forest, Retention};
-use tickproof_publisher::{Ack, Acks, Publisher, PublisherFile, Start};
+use tickproof_publisher::{Ack, Acks, PublishError, Publisher, PublisherFile, Start};
 use tokio::runtime::{Builder, Runtime};
 use tokio::time::timeout;
 
@@ -345,19 +345,26 @@ impl Cluster {
         assert_eq!(self.witness.lock().heads.len(), signed, "epochs were signed");
     }
 
+    /// A new stream. If this name has been used, it gets the first number that makes it new.
     pub fn stream(&self, name: &str) -> Stream {
-        self.open(&self.publisher_file(), name, Start::New)
+        let names = [name.to_string()].into_iter().chain((2..).map(|number| format!("{name} {number}")));
+        let mut opened = names.map(|name| self.try_open(&self.publisher_file(), &name, Start::New));
+        opened.find(|it| !matches!(it, Err(PublishError::StreamExists(_)))).unwrap().unwrap()
     }
 
     pub fn open(&self, file: &PublisherFile, name: &str, start: Start) -> Stream {
-        let (publisher, acks) = self.runtime.block_on(Publisher::open(file, name, start)).unwrap();
-        Stream {
+        self.try_open(file, name, start).unwrap()
+    }
+
+    fn try_open(&self, file: &PublisherFile, name: &str, start: Start) -> Result<Stream, PublishError> {
+        let (publisher, acks) = self.runtime.block_on(Publisher::open(file, name, start))?;
+        Ok(Stream {
             name: name.into(),
             publisher,
             acks,
             witness: self.witness.clone(),
             runtime: self.runtime.clone(),
-        }
+        })
     }
 
     /// Requires progress on every running node, one history, and exactly `trades` trades in it.

@@ -133,7 +133,7 @@ fn a_publisher_has_no_file_before_its_name_is_recorded() {
 fn a_publisher_s_last_trade_outlives_its_stream() {
     let cluster = Cluster::start(1);
     let time_ns = cluster.stream("engine").publish(1).time_ns;
-    let _restarted = cluster.stream("engine");
+    (0..1024).for_each(|number| drop(cluster.stream(&number.to_string())));
     cluster.wait_until_all_serve();
     assert_eq!(Vec::from_iter(cluster.status(0).last_trades_ns.into_values()), [time_ns]);
 }

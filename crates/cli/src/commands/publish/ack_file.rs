@@ -32,6 +32,8 @@ pub struct AckFile {
     on_disk: bool,
     /// Its last line when it was opened.
     last: Last,
+    /// Whether it still holds something after `last`.
+    has_leftovers: bool,
     unsynced: usize,
     text: Vec<u8>,
 }
@@ -46,7 +48,7 @@ struct Last {
 }
 
 impl AckFile {
-    /// Keeps the file's whole lines if `resume`, and otherwise empties it. Never harms another kind of file.
+    /// Refuses another kind of file, and changes nothing in this one. Its whole lines count only if `resume`.
     pub fn open(path: &Path, resume: bool, trades: &Path) -> Result<Self> {
         let identity = |path| fs::metadata(path).map(|metadata| (metadata.dev(), metadata.ino())).ok();
         if identity(path).is_some() && identity(path) == identity(trades) {
@@ -58,7 +60,7 @@ impl AckFile {
     fn try_open(path: &Path, resume: bool) -> Result<Self> {
         let on_disk = path.is_file() || !path.exists();
         let file = File::options().read(on_disk).append(true).create(true).open(path)?;
-        let mut last = Last::default();
+        let (mut last, mut has_leftovers) = (Last::default(), false);
         if on_disk {
             if let Err(fs::TryLockError::WouldBlock) = file.try_lock() {
                 bail!("another run is writing it");
@@ -70,17 +72,20 @@ impl AckFile {
                 bail!(BadInput("it holds something other than acknowledgements".into()));
             };
             last = if resume { found } else { last };
-            if last.end < length {
-                file.set_len(last.end)?;
-                // A power cut must not bring back lines that would pass for this run's.
-                file.sync_all()?;
-            }
+            has_leftovers = last.end < length;
         }
-        Ok(Self { path: path.into(), file, on_disk, last, unsynced: 0, text: Vec::new() })
+        Ok(Self { path: path.into(), file, on_disk, last, has_leftovers, unsynced: 0, text: Vec::new() })
     }
 
-    pub fn path(&self) -> &Path {
-        &self.path
+    /// Removes the lines of an earlier stream, or a torn one of this stream.
+    pub fn drop_leftovers(&mut self) -> Result<()> {
+        if self.has_leftovers {
+            // A power cut must not bring back lines that would pass for this run's.
+            let cut = self.file.set_len(self.last.end).and_then(|()| self.file.sync_all());
+            cut.with_context(|| format!("cannot write {}", self.path.display()))?;
+            self.has_leftovers = false;
+        }
+        Ok(())
     }
 
     pub fn is_on_disk(&self) -> bool {
@@ -98,6 +103,7 @@ impl AckFile {
     }
 
     pub fn append(&mut self, ack: &Ack) -> Result<()> {
+        self.drop_leftovers()?;
         let end = format!(", \"time_ns\": \"{}\", \"epoch\": {}}}\n", ack.time_ns, ack.epoch);
         let most = if self.on_disk { usize::MAX } else { PIPE_BYTES - TAIL_BYTES as usize };
         for (row, seq) in (ack.first_row..ack.end_row()).zip(ack.first_seq..) {

@@ -1,13 +1,13 @@
 //! A file that is read several times, and gives the same bytes each time or fails.
 
 use std::fs::File;
-use std::hash::{DefaultHasher, Hasher};
 use std::io::{self, Cursor, Read};
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
+use sha2::{Digest, Sha256};
 
 const BLOCK_BYTES: u64 = 1 << 16;
 
@@ -16,12 +16,17 @@ pub struct Frozen {
     file: Arc<File>,
     range: Range<u64>,
     /// Of each block, as it was first read.
-    hashes: Mutex<Vec<u64>>,
+    hashes: Mutex<Vec<[u8; 32]>>,
 }
 
 impl Frozen {
     pub fn new(file: Arc<File>, range: Range<u64>) -> Arc<Self> {
         Arc::new(Self { file, range, hashes: Mutex::default() })
+    }
+
+    /// Of all the bytes, once they have been read.
+    pub fn hash(&self) -> Sha256 {
+        Sha256::new_with_prefix(self.hashes.lock().as_flattened())
     }
 
     /// From the start.
@@ -47,12 +52,11 @@ impl Read for Pass {
             let is_short = |error: &io::Error| error.kind() == io::ErrorKind::UnexpectedEof;
             file.read_exact_at(&mut block, start)
                 .map_err(|error| if is_short(&error) { changed() } else { error })?;
-            let (mut hasher, mut hashes) = (DefaultHasher::new(), hashes.lock());
-            hasher.write(&block);
+            let (hash, mut hashes) = (<[u8; 32]>::from(Sha256::digest(&block)), hashes.lock());
             match hashes.get(self.blocks) {
-                Some(first) if *first != hasher.finish() => return Err(changed()),
+                Some(first) if *first != hash => return Err(changed()),
                 Some(_) => {}
-                None => hashes.push(hasher.finish()),
+                None => hashes.push(hash),
             }
             (self.blocks, self.block) = (self.blocks + 1, Cursor::new(block));
         }

@@ -4,20 +4,15 @@
 //! resuming needs no local record of what was sent, and it does not matter where a run was cut.
 
 mod ack_file;
-mod finished;
 mod frozen;
 mod input;
 mod names;
 mod outbox;
-mod rest;
-mod rivals;
-mod samples;
 mod stdin;
 mod stream;
-mod unfinished;
 
 use std::num::NonZeroU64;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -29,11 +24,9 @@ use tokio::runtime::Builder;
 use tokio::sync::oneshot;
 
 use self::ack_file::AckFile;
-use self::finished::Finished;
 use self::input::Input;
 use self::outbox::OtherRows;
-use self::stream::{Origin, Stream};
-use self::unfinished::{Turn, Unfinished};
+use self::stream::{AS_NEW, BY_NAME, TO_CONTINUE, refusal};
 use crate::exit::{BadInput, Interrupted, bad_input};
 use crate::trade_file::{Format, Writer};
 use crate::{output, progress, signals};
@@ -45,7 +38,7 @@ const LAST_WRITE: Duration = Duration::from_millis(500);
 ///
 /// The header names the columns symbol, price, qty and optionally side and ref. A file is checked whole
 /// before anything is published. A pipe is published as it arrives, and stops at a bad row. Exits 0 only
-/// when every row is acknowledged.
+/// when every row is acknowledged. A file or a stream that has been published is never started again.
 #[derive(clap::Args)]
 pub struct Args {
     /// The trades, or - for standard input
@@ -59,10 +52,10 @@ pub struct Args {
     /// Write one JSON line for each acknowledged trade
     #[arg(long, value_name = "FILE")]
     acks: Option<PathBuf>,
-    /// Continue an interrupted run of the same command, without duplicates
+    /// Continue an interrupted run, without duplicates. With --stream, start it if it has not begun
     #[arg(long, overrides_with = "resume")]
     resume: bool,
-    /// The name by which --resume finds the run. Give one for a file that is still growing [default: a hash of the file's rows]
+    /// Names the run. Give one for a pipe, a file that grows, or a job that is retried [default: a hash of the file]
     #[arg(long, value_name = "NAME")]
     stream: Option<String>,
     /// Publish nothing, and print the trades as they are understood
@@ -73,37 +66,26 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> Result<()> {
-    let may_grow = args.stream.as_ref().is_some_and(|name| !names::is_of_a_file(name));
-    let open_input = || Input::open(&args.file, &args.format, may_grow);
+    let open_input = || Input::open(&args.file, &args.format, args.stream.is_some() && args.resume);
     let Some(to) = args.to.as_ref().filter(|_| !args.dry_run) else { return print(open_input()?) };
     let (started, credentials) = (Instant::now(), PublisherFile::load(to)?);
-    // It comes first, so that no run that is stopped leaves an earlier one's lines in it.
-    let ack_file = args.acks.as_ref().map(|path| AckFile::open(path, args.resume, &args.file)).transpose()?;
-    let mut input = open_input()?;
-    let naming = if input.contents().is_some() {
-        Some(&args.file)
-    } else {
-        args.acks.as_ref().filter(|_| args.stream.is_none())
-    };
-    let unfinished = Unfinished::new(to, naming.map(PathBuf::as_path).filter(|path| path.is_file()));
-    let is_named_by_rows = input.contents().is_some() && args.stream.is_none();
-    let patience = Duration::from_secs(credentials.patience_s);
-    let turn = if is_named_by_rows { unfinished.await_turn(patience)? } else { None };
-    let short = input.contents().filter(|contents| contents.is_short() && !may_grow);
-    let finished = short.and_then(|_| args.file.metadata().ok()).map(|file| Finished::new(to, &file));
+    let ack_file = args.open_acks(Path::exists)?;
+    let input = open_input()?;
     let runtime = Builder::new_current_thread().enable_all().build()?;
-    let note = unfinished.read();
-    if let Some(note) = note.as_ref().filter(|_| args.resume && is_named_by_rows) {
-        runtime.block_on(rivals::settle(&credentials, std::slice::from_ref(&note.stream)))?;
-    }
-    let ask = |names: &[String]| runtime.block_on(survey(&credentials, names));
-    let stream = stream::choose(&args, &mut input, ack_file.as_ref(), note, finished.as_ref(), ask)?;
-    let trades = runtime.block_on(publish(&args, &credentials, input, &stream, ack_file, &unfinished, turn));
+    let trades = runtime.block_on(publish(&args, &credentials, input, ack_file));
     // A write to `--acks` may be stuck.
     runtime.shutdown_background();
-    errln!("published {}", progress::summary(trades?, started.elapsed()));
-    finished.iter().for_each(|finished| finished.record(&stream.name));
+    let trades = trades?;
+    let note = if trades == 0 && args.resume { "; nothing was new" } else { "" };
+    errln!("published {}{note}", progress::summary(trades, started.elapsed()));
     Ok(())
+}
+
+impl Args {
+    fn open_acks(&self, is_wanted: impl Fn(&Path) -> bool) -> Result<Option<AckFile>> {
+        let path = self.acks.as_deref().filter(|path| is_wanted(path));
+        path.map(|path| AckFile::open(path, self.resume, &self.file)).transpose()
+    }
 }
 
 fn print(mut input: Input) -> Result<()> {
@@ -120,45 +102,34 @@ async fn publish(
     args: &Args,
     credentials: &PublisherFile,
     input: Input,
-    stream: &Stream,
     ack_file: Option<AckFile>,
-    unfinished: &Unfinished,
-    mut turn: Option<Turn>,
 ) -> Result<u64> {
-    let (mut publisher, mut acks) = open(credentials, stream, unfinished).await?;
-    // The last version's leader would let that version's `--resume` repeat a file that has any other name.
-    if !args.resume && stream.origin == Origin::Contents && !publisher.published().has_trail() {
-        drop((publisher, acks));
-        let plain = Stream { name: names::plain(&stream.name).into(), compared: None, ..*stream };
-        (publisher, acks) = open(credentials, &plain, unfinished).await?;
-    }
+    let name = choose_stream(args, credentials, &input).await?;
+    let (publisher, acks) = open(args, credentials, &name, ack_file.as_ref()).await?;
     let (mut published, earlier) = (publisher.published(), publisher.next_row() - 1);
-    turn.take_if(|_| earlier > 0);
-    if let (0, Some(contents), Some(compared)) = (earlier, input.contents(), &stream.compared) {
-        rivals::check(credentials, &input, contents, compared).await?;
-    }
-    match stream.origin {
-        Origin::Contents => published.vouch(),
-        Origin::UncleanContents => published.vouch_respelt(),
+    match input.contents() {
+        Some(contents) if contents.unclean_name().as_ref() == Some(&name) => published.vouch_respelt(),
+        Some(contents) if contents.is_named(&name) => published.vouch(),
         _ => {}
     }
+    let is_random = args.stream.is_none() && input.contents().is_none();
+    let ack_file = args.open_acks(|_| ack_file.is_none())?.or(ack_file);
     ack_file.iter().try_for_each(|file| check_recorded(file, &published))?;
     if args.resume {
         errln!("resuming at row {}", earlier + 1);
     }
 
     let stop = signals::stop_or_exit()?;
-    let mut acknowledged = match stream.start {
-        Start::Resume { first_unseen_row } => earlier.min(first_unseen_row - 1),
-        Start::New => 0,
-    };
+    let mut acknowledged = ack_file.as_ref().filter(|file| file.is_on_disk()).map_or(earlier, AckFile::rows);
     let bar = progress::acknowledged(acknowledged, input.contents().map(|contents| contents.rows));
     let (ack_file, (compared, is_compared)) =
         (ack_file.map(|file| Arc::new(Mutex::new(file))), oneshot::channel());
-    let sending = async { Ok(outbox::send(input, publisher, published, compared, args.rate).await) };
+    let drop_leftovers = || ack_file.iter().try_for_each(|file| file.lock().drop_leftovers());
+    // A resumed stream's leftovers go with its first acknowledgement, which may hold the lock by now.
+    let begin = || if earlier == 0 { drop_leftovers() } else { Ok(()) };
+    let sending = async { Ok(outbox::send(input, publisher, published, compared, args.rate, begin).await) };
     let receiving = receive(acks, is_compared, ack_file.as_ref(), |rows| {
         acknowledged = rows;
-        turn.take();
         bar.set_position(rows);
     });
     // A bad row ends the sending alone, so that the rows before it get their acknowledgements.
@@ -167,6 +138,7 @@ async fn publish(
         () = stop => Err(Interrupted.into()),
     };
     drop(bar);
+    let outcome = outcome.and_then(|()| drop_leftovers());
     let synced = ack_file
         .as_ref()
         .and_then(|file| file.try_lock_for(LAST_WRITE))
@@ -175,39 +147,55 @@ async fn publish(
         return outcome.map(|()| 0).map_err(bad_input);
     }
     outcome.and(synced).with_context(|| {
-        let name = if stream.origin == Origin::Chance {
-            format!(" --stream {}", stream.name)
-        } else {
-            String::new()
-        };
+        let name = if is_random { format!(" --stream {name}") } else { String::new() };
         format!("stopped with {acknowledged} rows acknowledged (add --resume{name} to continue)")
     })?;
-    unfinished.forget();
     Ok(acknowledged - earlier)
 }
 
+async fn choose_stream(args: &Args, credentials: &PublisherFile, input: &Input) -> Result<String> {
+    match (&args.stream, input.contents()) {
+        (Some(name), _) => Ok(name.clone()),
+        (None, Some(contents)) => stream::of_file(
+            input,
+            contents,
+            args.resume,
+            &survey(credentials, &stream::hashes(contents)).await?,
+        ),
+        (None, None) if args.resume => {
+            let streams = survey(credentials, &[]).await?.streams;
+            Err(refusal("a pipe is resumed only by its stream's name", &[BY_NAME, AS_NEW], &streams))
+        }
+        (None, None) => Ok(format!("pipe-{:016x}", rand::random::<u64>())),
+    }
+}
+
 async fn open(
+    args: &Args,
     credentials: &PublisherFile,
-    stream: &Stream,
-    unfinished: &Unfinished,
+    name: &str,
+    acks: Option<&AckFile>,
 ) -> Result<(Publisher, Acks)> {
-    let Stream { name, start, origin, .. } = stream;
-    unfinished.record(name, matches!(start, Start::New));
-    let opened = patiently(credentials, Publisher::open(credentials, name, *start)).await.map_err(
-        |error| match error {
-            PublishError::Refused(reason) if reason.ends_with(ACKS_GONE) => {
-                let name = if *origin == Origin::AckFile {
-                    format!(" and add --stream {name}")
-                } else {
-                    String::new()
-                };
-                anyhow!("{reason}; to publish the rest, leave out --acks{name}")
-            }
-            error => unstarted(error),
-        },
-    )?;
-    unfinished.record(name, false);
-    Ok(opened)
+    let first_unseen_row = match acks.filter(|_| args.resume) {
+        None if args.acks.is_some() => 1,
+        None => u64::MAX,
+        Some(acks) if acks.is_on_disk() => acks.rows() + 1,
+        // What a pipe's reader has had is not known.
+        Some(_) => {
+            let streams = survey(credentials, &[]).await?.streams;
+            streams.iter().find(|stream| stream.name == name).map_or(1, |stream| stream.first_kept_row)
+        }
+    };
+    let start = if args.resume { Start::Resume { first_unseen_row } } else { Start::New };
+    match patiently(credentials, Publisher::open(credentials, name, start)).await {
+        Err(PublishError::StreamExists(cause)) => {
+            Err(refusal(&cause, &[TO_CONTINUE, AS_NEW], &survey(credentials, &[]).await?.streams))
+        }
+        Err(PublishError::Refused(reason)) if reason.ends_with(ACKS_GONE) => {
+            bail!("{reason}; to publish the rest, leave out --acks")
+        }
+        opened => opened.map_err(unstarted),
+    }
 }
 
 async fn survey(credentials: &PublisherFile, names: &[String]) -> Result<Survey> {
@@ -236,7 +224,7 @@ fn check_recorded(file: &AckFile, published: &Published) -> Result<()> {
         _ => return Ok(()),
     };
     bail!(BadInput(format!(
-        "--acks {problem}; the file or the feed is not the interrupted run's. Give that run's own --acks, or for a \
+        "--acks {problem}; the file, the publisher or the feed is not the interrupted run's. Give that run's own --acks, or for a \
          new run leave out --resume"
     )))
 }

@@ -34,7 +34,7 @@ impl OtherRows {
             }
             _ => {
                 "to continue that run, give it from its first row. To publish rows as new trades, give only \
-                  those, and leave out --resume or name another --stream"
+                  those, and name another --stream"
                     .into()
             }
         }
@@ -56,14 +56,17 @@ struct State {
 }
 
 /// Sends the rows that the exchange lacks. If the input fails, the rows before that are sent first.
-/// `compared` is told once the input has shown all the `published` rows.
+/// `compared` is told once the input has shown all the `published` rows, and `begin` is called before the first new one
+/// is sent.
 pub async fn send(
     input: Input,
     mut publisher: Publisher,
     published: Published,
     compared: oneshot::Sender<()>,
     rate: Option<NonZeroU64>,
+    begin: impl FnOnce() -> Result<()>,
 ) -> Result<()> {
+    let mut begin = Some(begin);
     let outbox = Arc::new(Outbox::default());
     let shared = outbox.clone();
     // Never joined: it may be blocked on a pipe when the command ends.
@@ -82,6 +85,7 @@ pub async fn send(
         }
         let State { batch, end } = std::mem::take(&mut *outbox.state.lock());
         outbox.emptied.notify_one();
+        begin.take_if(|_| !batch.is_empty()).map_or(Ok(()), |begin| begin())?;
         publisher.send(batch).await?;
         if let Some(end) = end {
             return end;

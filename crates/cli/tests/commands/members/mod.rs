@@ -251,7 +251,7 @@ fn a_leader_gives_way_if_its_line_is_too_narrow_only_for_publishers() {
     fs::remove_file(members.network.dir().join("acks.jsonl")).unwrap();
     members.lines.lock().narrow_for_others = Some(leader);
     let began = Instant::now();
-    let publish = ledger.publish(&["trades.csv"]);
+    let publish = ledger.publish(&["--stream", "again", "trades.csv"]);
     wait_until("four seconds pass, or all is published", || {
         began.elapsed().as_secs() >= 4 || ledger.acks().len() == 8000
     });

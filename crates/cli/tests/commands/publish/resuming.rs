@@ -1,8 +1,7 @@
-//! `--resume` skips rows, or starts at the first, only on evidence, and a run that stopped can be continued as it says.
+//! Only a name or a file's hash identifies a run, and a run that stopped can be continued as it says.
 
 use std::fs;
 use std::io::Read;
-use std::net::TcpListener;
 use std::process::Stdio;
 
 use rustix::process::{Pid, Signal, kill_process};
@@ -13,7 +12,7 @@ use tickproof_publisher::{Publisher, PublisherFile, Start, TradeBatch};
 use super::check_feed;
 use crate::support::{Ledger, Network, Run, command, preload, wait_until};
 
-pub fn publish(network: &Network, args: &[&str]) -> Run {
+fn publish(network: &Network, args: &[&str]) -> Run {
     network.run(&[&["publish", "--to", "publisher.toml"], args].concat())
 }
 
@@ -23,7 +22,7 @@ fn pipe(network: &Network, args: &[&str], text: &str) -> Run {
     run
 }
 
-pub fn write(network: &Network, name: &str, text: &str) {
+fn write(network: &Network, name: &str, text: &str) {
     fs::write(network.dir().join(name), text).unwrap();
 }
 
@@ -37,36 +36,39 @@ fn seqs(network: &Network, name: &str) -> Vec<u64> {
 pub fn offered(run: Run) -> String {
     let message = run.ends_with(2).stderr();
     assert!(message.contains("leave out --resume"), "{message}");
-    message.trim_end().rsplit_once("--stream ").unwrap().1.into()
-}
-
-/// Starts a run that finds no exchange, and waits for it to give up.
-pub fn in_an_outage(network: &Network, start: impl FnOnce() -> Run) {
-    let (path, silent) = (network.publisher_path(), TcpListener::bind("127.0.0.1:0").unwrap());
-    let working = fs::read_to_string(&path).unwrap();
-    let nodes = PublisherFile::load(&path).unwrap().nodes;
-    let lost = nodes.iter().fold(working.replace("patience_s = 120", "patience_s = 1"), |text, node| {
-        text.replace(node, &silent.local_addr().unwrap().to_string())
-    });
-    fs::write(&path, lost).unwrap();
-    start().ends_with(1);
-    fs::write(&path, working).unwrap();
+    message.split('"').nth(1).unwrap().into()
 }
 
 #[test]
-fn a_file_that_only_looks_like_an_earlier_one_is_not_taken_for_it() {
+fn the_same_trades_from_another_file_are_neither_repeated_nor_skipped_unasked() {
     let network = Network::start(0);
     write(&network, "first.csv", "id,symbol,price,qty\nT-1,TIN,25000,1\n");
     write(&network, "other.csv", "id,symbol,price,qty\nT-2,TIN,25000,1\n");
+    write(&network, "saved.csv", "id;symbol;price;qty\r\nT-1;TIN;25000,0;1\r\n");
     publish(&network, &["first.csv"]).succeeds();
-    offered(publish(&network, &["--resume", "--acks", "acks", "other.csv"]));
-    publish(&network, &["--acks", "acks", "other.csv"]).succeeds();
-    publish(&network, &["--resume", "--acks", "acks", "other.csv"]).succeeds();
+    for args in [&["other.csv"][..], &["--resume", "other.csv"], &["saved.csv"]] {
+        offered(publish(&network, args));
+    }
+    publish(&network, &["--resume", "--acks", "acks", "saved.csv"]).succeeds();
+    assert_eq!(seqs(&network, "acks"), [1]);
+    publish(&network, &["--stream", "tuesday", "--acks", "acks", "other.csv"]).succeeds();
     assert_eq!(seqs(&network, "acks"), [2]);
+}
 
-    fs::copy(network.dir().join("first.csv"), network.dir().join("same.csv")).unwrap();
-    in_an_outage(&network, || publish(&network, &["same.csv"]));
-    offered(publish(&network, &["--resume", "same.csv"]));
+#[test]
+fn resuming_never_starts_a_file_however_it_was_edited() {
+    let network = Network::start(0);
+    let export = |first: u32, flags: &[&str]| {
+        let rows = String::from_iter((first..40).map(|row| format!("{},TIN,{row},1\n", row - first)));
+        write(&network, "day.csv", &format!("n,symbol,price,qty\n{rows}"));
+        publish(&network, &[flags, &["--acks", "acks", "day.csv"]].concat())
+    };
+    export(0, &["--resume"]).refuses("no run of this file");
+    assert!(!network.dir().join("acks").exists());
+    export(0, &[]).succeeds();
+    assert_eq!(seqs(&network, "acks"), Vec::from_iter(1..=40));
+    write(&network, "acks", "");
+    export(1, &["--resume"]).refuses("no run of this file");
 }
 
 #[test]
@@ -75,184 +77,53 @@ fn a_file_that_was_extended_and_moved_is_continued_and_not_repeated() {
     let ledger = Ledger::new(network.dir(), 100);
     write(&network, "early.csv", &ledger.csv(70));
     publish(&network, &["early.csv"]).succeeds();
+    let stream = offered(ledger.publish(&["--resume", "trades.csv"]));
     write(&network, "edited.csv", &ledger.csv(100).replace("row 50", "row X"));
-    offered(publish(&network, &["--resume", "edited.csv"]));
-    // The name that is offered does not make a finished file's last line wait for its end.
-    write(&network, "late.csv", ledger.csv(100).trim_end());
-    let stream = offered(ledger.publish(&["--resume", "late.csv"]));
-    ledger.publish(&["--resume", "--stream", &stream, "late.csv"]).succeeds();
+    publish(&network, &["--resume", "--stream", &stream, "edited.csv"]).refuses("not the ones");
+    ledger.publish(&["--resume", "--stream", &stream, "trades.csv"]).succeeds();
+    assert_eq!(offered(ledger.publish(&["trades.csv"])), stream);
     check_feed(&network, &ledger, 100);
 }
 
 #[test]
-fn a_file_that_was_moved_and_edited_in_its_first_rows_is_not_repeated() {
-    let network = Network::start(0);
-    for rows in [3, 20, 63, 64, 5000] {
-        let text = |rows_now: usize| {
-            let row = |row| format!("TIN{rows},{row},1\n");
-            format!("symbol,price,qty\n{}", String::from_iter((1..=rows_now).map(row)))
-        };
-        write(&network, "day.csv", &text(rows));
-        publish(&network, &["--resume", "day.csv"]).succeeds();
-        let first = format!("TIN{rows},1,1\n");
-        for instead in ["", "LEAD,1,1\n", &format!("LEAD,1,1\n{first}")] {
-            for rows_now in [rows, rows * 3 / 2] {
-                write(&network, "moved.csv", &text(rows_now).replace(&first, instead));
-                offered(publish(&network, &["--resume", "moved.csv"]));
-            }
-        }
-    }
-}
-
-/// The note is out of reach wherever `publisher.toml`'s folder cannot be written.
-#[test]
-fn an_interrupted_file_that_is_read_with_other_flags_is_not_repeated_although_it_has_no_note() {
+fn a_file_is_not_repeated_with_other_flags_from_standard_input_or_without_its_name() {
     let network = Network::start(0);
     let ledger = Ledger::new(network.dir(), 2000);
     let run = ledger.publish(&["--rate", "100", "trades.csv"]);
     ledger.wait_for_more();
     run.killed();
     fs::rename(network.dir().join("trades.csv"), network.dir().join("moved.csv")).unwrap();
-    let other_flags = ["--resume", "--columns", "ref=", "moved.csv"];
-    publish(&network, &other_flags).refuses("with other flags");
-    publish(&network, &["--resume", "moved.csv"]).succeeds();
-    // A run can also be interrupted when the exchange has all its rows.
-    publish(&network, &other_flags).refuses("with other flags");
-}
-
-#[test]
-fn a_file_with_refs_is_not_repeated_however_it_is_corrected_sorted_or_extended() {
-    let network = Network::start(0);
-    let text = |symbol: &str, rows: &mut dyn Iterator<Item = u32>, corrected: u32| {
-        let row = |(at, row)| format!("{at},{symbol},{},1,r{row}\n", u32::from(row % 10 == corrected));
-        format!("n,symbol,price,qty,ref\n{}", String::from_iter(rows.enumerate().map(row)))
-    };
-    for (symbol, rows) in [("TIN", 40), ("LEAD", 5000)] {
-        write(&network, "day.csv", &text(symbol, &mut (0..rows), 10));
-        publish(&network, &["day.csv"]).succeeds();
-        let sorted = text(symbol, &mut (0..rows).rev(), 10);
-        for edited in [text(symbol, &mut (0..rows), 0), text(symbol, &mut (1..rows * 5), 10), sorted] {
-            write(&network, "day.csv", &edited);
-            offered(publish(&network, &["--resume", "day.csv"]));
-        }
+    for _interrupted_and_then_finished in 0..2 {
+        publish(&network, &["moved.csv"]).refuses("add --resume");
+        publish(&network, &["--columns", "ref=", "moved.csv"]).refuses("with other flags");
+        publish(&network, &["--columns", "ref=", "--resume", "moved.csv"]).refuses("with other flags");
+        let mut redirected = command(network.dir(), &["publish", "--to", "publisher.toml", "-"]);
+        redirected.stdin(fs::File::open(network.dir().join("moved.csv")).unwrap());
+        assert_eq!(redirected.output().unwrap().status.code(), Some(2));
+        ledger.publish(&["--resume", "moved.csv"]).succeeds();
     }
+    assert_eq!(ledger.trades().len(), 2000);
+    write(&network, "named.csv", &ledger.csv(5));
+    publish(&network, &["--stream", "monday", "named.csv"]).succeeds();
+    assert_eq!(offered(publish(&network, &["named.csv"])), "monday");
 }
 
 #[test]
-fn a_short_export_with_its_newest_trade_first_is_not_repeated_however_it_has_grown() {
-    let network = Network::start(0);
-    for (symbol, id, [before, after]) in
-        [("TIN", "id", [3, 30]), ("LEAD", "id", [40, 5000]), ("ZINC", "ref", [10, 60_000])]
-    {
-        let export = |rows: u32| {
-            let rows = String::from_iter((0..rows).rev().map(|row| format!("{row},{symbol},1,1\n")));
-            write(&network, "day.csv", &format!("{id},symbol,price,qty\n{rows}"));
-            publish(&network, &["--resume", "day.csv"])
-        };
-        export(before).succeeds();
-        offered(export(after));
-    }
-}
-
-#[test]
-fn a_ref_that_many_trades_share_still_tells_a_sorted_file_from_another_day() {
-    let network = Network::start(0);
-    let export = |seconds: &mut dyn Iterator<Item = u32>| {
-        let rows = String::from_iter(seconds.map(|second| format!("TIN,1,1,{second}\n").repeat(3)));
-        write(&network, "day.csv", &format!("symbol,price,qty,ref\n{rows}"));
-        publish(&network, &["--resume", "day.csv"])
-    };
-    export(&mut (0..500)).succeeds();
-    offered(export(&mut (0..500).rev()));
-    export(&mut (500..1000)).succeeds();
-}
-
-#[test]
-fn a_short_file_that_was_continued_as_it_grew_is_recognised_after_an_edit() {
-    let network = Network::start(0);
-    let export = |rows: std::ops::Range<u32>, flags: &[&str]| {
-        let rows = String::from_iter(rows.map(|row| format!("TIN,{},1\n", row % 100)));
-        write(&network, "day.csv", &format!("symbol,price,qty\n{rows}"));
-        publish(&network, &[flags, &["--resume", "day.csv"]].concat())
-    };
-    export(0..30, &[]).succeeds();
-    let stream = offered(export(0..600, &[]));
-    export(0..600, &["--stream", &stream]).succeeds();
-    offered(export(1..600, &[]));
-}
-
-/// Its samples are single trades, which recur.
-#[test]
-#[should_panic = "another day is refused"]
-fn known_issue_nor_is_another_day_taken_for_such_a_file() {
-    let network = Network::start(0);
-    let export = |rows: u32, step: u32, flags: &[&str]| {
-        let rows = String::from_iter((1..=rows).map(|row| format!("TIN,{},1\n", row * step % 100)));
-        write(&network, "day.csv", &format!("symbol,price,qty\n{rows}"));
-        publish(&network, &[flags, &["--resume", "day.csv"]].concat())
-    };
-    export(30, 1, &[]).succeeds();
-    export(600, 3, &[]).succeeds();
-    let stream = offered(export(600, 1, &[]));
-    export(600, 1, &["--stream", &stream]).succeeds();
-    assert_ne!(export(600, 7, &[]).exit_code(), Some(2), "another day is refused");
-}
-
-/// Its ignored columns may be all that tells it from another day's.
-#[test]
-#[should_panic = "it is published again"]
-fn known_issue_a_short_file_is_repeated_if_an_early_row_and_its_ignored_column_have_changed() {
-    let network = Network::start(0);
-    let export = |first: u32| {
-        let rows = String::from_iter((first..40).map(|row| format!("{},TIN,{row},1\n", row - first)));
-        write(&network, "day.csv", &format!("n,symbol,price,qty\n{rows}"));
-        publish(&network, &["--resume", "day.csv"])
-    };
-    export(0).succeeds();
-    assert_ne!(export(1).exit_code(), Some(0), "it is published again");
-}
-
-/// Otherwise two runs that overlap would both find no rows, and both publish.
-#[test]
-fn two_exports_of_a_short_file_are_one_stream() {
-    let network = Network::start(0);
-    let stream = |export| {
-        write(&network, export, "symbol,price,qty\nTIN,1,1\n");
-        publish(&network, &[export]).succeeds();
-    };
-    ["first.csv", "second.csv"].into_iter().for_each(stream);
-    let file = PublisherFile::load(&network.publisher_path()).unwrap();
-    let survey = tokio::runtime::Runtime::new().unwrap().block_on(tickproof_publisher::survey(&file, &[]));
-    assert_eq!(survey.unwrap().streams.len(), 1);
-}
-
-#[test]
-fn a_short_file_with_exactly_an_earlier_one_s_rows_is_not_taken_for_it() {
-    let network = Network::start(0);
-    let text = Ledger::new(network.dir(), 3).csv(3);
-    let publishes_nothing =
-        |name| publish(&network, &["--resume", name]).succeeds().stderr().contains("published 0 trades");
-    publish(&network, &["trades.csv"]).succeeds();
-    write(&network, "next.csv", &text);
-    let stream = offered(publish(&network, &["--resume", "next.csv"]));
-    publish(&network, &["--resume", "--stream", &stream, "next.csv"]).succeeds();
-    fs::rename(network.dir().join("trades.csv"), network.dir().join("moved.csv")).unwrap();
-    assert!(publishes_nothing("moved.csv"));
-    write(&network, "moved.csv", &text);
-    offered(publish(&network, &["--resume", "moved.csv"]));
-
-    // So many rows are evidence enough, as when a job fetches its file again.
-    let text = Ledger::new(network.dir(), 64).csv(64);
-    publish(&network, &["trades.csv"]).succeeds();
-    write(&network, "copy.csv", &text);
-    assert!(publishes_nothing("copy.csv"));
+fn runs_of_one_file_that_start_together_make_each_row_one_trade() {
+    let network = Network::start(1);
+    let ledger = Ledger::new(network.dir(), 2000);
+    let runs = [(); 4].map(|()| publish(&network, &["trades.csv"]));
+    runs.into_iter().for_each(|mut run| _ = run.exit_code());
+    ledger.publish(&["--resume", "trades.csv"]).succeeds();
+    check_feed(&network, &ledger, 2000);
 }
 
 #[test]
 fn streams_that_earlier_versions_named_are_resumed() {
     let network = Network::start(0);
-    // One version kept a symbol's mark, and the next did not. Neither took other columns into the name.
-    for (published, price) in [("\u{feff}TIN", 1), ("TIN", 2)] {
+    let third = format!("~{}.0a1b2c3d+0102030403", hex::encode(&Sha256::digest("a\nb\nc\n")[..8]));
+    // One version kept a symbol's mark, and the next did not. Only the third took other columns into the name.
+    for (published, price, rest) in [("\u{feff}TIN", 1, ""), ("TIN", 2, ""), ("TIN", 3, &third)] {
         let (price, qty) = (Price(price * 1_000_000_000), Qty(1_000_000_000));
         let trades = ["TIN", published, "TIN"].map(|symbol| Submission {
             symbol,
@@ -274,7 +145,7 @@ fn streams_that_earlier_versions_named_are_resumed() {
             );
         }
         trades[..2].iter().for_each(|trade| batch.push(trade));
-        let name = format!("file-{}", hex::encode(&hash.finalize()[..16]));
+        let name = format!("file-{}{rest}", hex::encode(&hash.finalize()[..16]));
         let file = PublisherFile::load(&network.publisher_path()).unwrap();
         tokio::runtime::Runtime::new().unwrap().block_on(async {
             let (mut publisher, mut acks) = Publisher::open(&file, &name, Start::New).await.unwrap();
@@ -286,32 +157,15 @@ fn streams_that_earlier_versions_named_are_resumed() {
             "day.csv",
             &format!("symbol,price,qty,id\nTIN,{price},1,a\n\u{feff}TIN,{price},1,b\nTIN,{price},1,c\n"),
         );
+        publish(&network, &["day.csv"]).refuses("add --resume");
         assert!(
             publish(&network, &["--resume", "day.csv"]).succeeds().stderr().contains("published 1 trade in")
         );
-        // That name says nothing of the ids, which may now be another day's.
-        offered(publish(&network, &["--resume", "day.csv"]));
     }
 }
 
 #[test]
-fn a_pipe_that_never_started_is_not_given_the_last_run_s_acknowledgements() {
-    let network = Network::start(0);
-    let day = |symbol: &str| format!("symbol,price,qty\nOPEN,1,1\n{symbol},2,1\n{symbol},3,1\n");
-    pipe(&network, &["--acks", "acks"], &day("MON")).succeeds();
-    in_an_outage(&network, || pipe(&network, &["--acks", "acks"], &day("TUE")));
-    pipe(&network, &["--acks", "acks", "--resume"], &day("TUE")).refuses("leave out --resume");
-    assert_eq!(seqs(&network, "acks"), [0; 0]);
-    // An empty file alone does not show that a run never started: this one was left by a refusal.
-    pipe(&network, &["--acks", "acks", "--resume"], &day("MON").replace("OPEN,1,1\n", ""))
-        .refuses("first row");
-    in_an_outage(&network, || pipe(&network, &["--acks", "acks"], &day("TUE").replace("OPEN", "TUE")));
-    pipe(&network, &["--acks", "acks", "--resume"], &day("TUE").replace("OPEN", "TUE")).succeeds();
-    assert_eq!(seqs(&network, "acks"), [4, 5, 6]);
-}
-
-#[test]
-fn acknowledgements_of_another_run_are_never_kept() {
+fn acknowledgements_of_another_run_are_neither_continued_nor_erased_by_a_refusal() {
     let network = Network::start(0);
     write(&network, "long.csv", "symbol,price,qty\nTIN,1,1\nTIN,2,1\n");
     write(&network, "short.csv", "symbol,price,qty\nLEAD,1,1\n");
@@ -320,19 +174,24 @@ fn acknowledgements_of_another_run_are_never_kept() {
     publish(&network, &["--acks", "acks", "short.csv"]).succeeds();
     publish(&network, &["--acks", "acks", "--resume", "long.csv"]).refuses("not the interrupted run's");
     write(&network, "new.csv", "symbol,price,qty\nZINC,1,1\n");
-    publish(&network, &["--acks", "acks", "--resume", "new.csv"]).refuses("not the interrupted run's");
-    // Like a run that is stopped while it checks its file.
+    publish(&network, &["--acks", "acks", "--resume", "new.csv"]).refuses("no run of this file");
+    let stranger = ["--acks", "acks", "--stream", "new", "--resume", "new.csv"];
+    publish(&network, &stranger).refuses("not the interrupted run's");
     publish(&network, &["--acks", "acks", "bad.csv"]).refuses("line 2");
-    assert_eq!(seqs(&network, "acks"), [0; 0]);
+    pipe(&network, &["--acks", "acks"], "symbol,price,qty\nLEAD,x,1\n").refuses("line 2");
+    publish(&network, &["--acks", "acks", "long.csv"]).refuses("published already");
+    assert_eq!(seqs(&network, "acks"), [3]);
 }
 
 #[test]
-fn a_pipe_whose_acks_are_a_link_to_a_new_file_is_resumed() {
+fn a_pipe_is_resumed_only_by_its_name_which_the_refusal_lists() {
     let network = Network::start(0);
-    std::os::unix::fs::symlink("monday", network.dir().join("current")).unwrap();
-    pipe(&network, &["--acks", "current"], "symbol,price,qty\nTIN,1,1\nTIN,2").ends_with(3);
-    pipe(&network, &["--acks", "current", "--resume"], "symbol,price,qty\nTIN,1,1\nTIN,2,1\n").succeeds();
-    assert_eq!(seqs(&network, "monday"), [1, 2]);
+    pipe(&network, &["--stream", "sunday"], "symbol,price,qty\nTIN,1,1\n").succeeds();
+    pipe(&network, &["--acks", "acks"], "symbol,price,qty\nTIN,1,1\nTIN,2").ends_with(3);
+    let whole = "symbol,price,qty\nTIN,1,1\nTIN,2,1\n";
+    let stream = offered(pipe(&network, &["--acks", "acks", "--resume"], whole));
+    pipe(&network, &["--acks", "acks", "--resume", "--stream", &stream], whole).succeeds();
+    assert_eq!(seqs(&network, "acks"), [2, 3]);
 }
 
 #[test]
@@ -341,7 +200,8 @@ fn a_run_whose_acks_pipe_is_full_ends_at_a_signal_and_says_how_to_go_on() {
     let ledger = Ledger::new(network.dir(), 20_000);
     let mut run =
         command(network.dir(), &["publish", "--to", "publisher.toml", "--acks", "/dev/stdout", "-"]);
-    let trades = fs::File::open(network.dir().join("trades.csv")).unwrap();
+    let ((trades, mut engine), text) = (std::io::pipe().unwrap(), ledger.csv(20_000));
+    std::thread::spawn(move || std::io::Write::write_all(&mut engine, text.as_bytes()));
     let mut run = run.stdin(trades).stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
     wait_until("the pipe fills", || rustix::io::ioctl_fionread(run.stdout.as_ref().unwrap()).unwrap() > 0);
     kill_process(Pid::from_child(&run), Signal::TERM).unwrap();
@@ -396,9 +256,11 @@ fn nothing_is_published_until_the_emptying_of_acks_is_on_the_disk() {
         #[unsafe(no_mangle)] extern "C" fn fsync(_: i32) -> i32 { close(-1) }
         #[unsafe(no_mangle)] extern "C" fn fdatasync(_: i32) -> i32 { close(-1) }
     "#;
-    let mut unsynced =
-        command(network.dir(), &["publish", "--to", "publisher.toml", "--acks", "acks.jsonl", "trades.csv"]);
+    let mut unsynced = command(
+        network.dir(),
+        &["publish", "--to", "publisher.toml", "--acks", "acks.jsonl", "--stream", "next", "trades.csv"],
+    );
     Run::start(unsynced.env("LD_PRELOAD", preload(network.dir(), "failing", failing))).ends_with(1);
-    ledger.publish(&["trades.csv"]).succeeds();
+    ledger.publish(&["--stream", "next", "trades.csv"]).succeeds();
     assert_eq!(seqs(&network, "acks.jsonl"), [2]);
 }

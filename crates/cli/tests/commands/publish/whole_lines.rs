@@ -4,7 +4,6 @@ use std::fs::{self, File};
 use std::io::Write;
 use std::path::Path;
 use std::process::Output;
-use std::time::{Duration, SystemTime};
 
 use flate2::write::GzEncoder;
 
@@ -39,7 +38,7 @@ fn a_growing_file_s_rows_count_although_its_last_quote_is_still_open() {
     let run = |end: &str| {
         fs::write(dir.path().join("day.csv"), format!("symbol,price,qty,note\nTIN,1,2,\nTIN,1,3,{end}"))
             .unwrap();
-        tickproof(dir.path(), &["publish", "--dry-run", "--stream", "day", "day.csv"])
+        tickproof(dir.path(), &["publish", "--dry-run", "--stream", "day", "--resume", "day.csv"])
     };
     let growing = run("\"first line\nsec").ends_with(3);
     assert!(growing.stdout().ends_with("\nTIN,1,2,,\n") && growing.stderr().contains("line 3 "));
@@ -52,42 +51,27 @@ fn a_packed_file_gives_no_row_until_it_is_ended() {
     let (dir, mut packed) = (tempfile::tempdir().unwrap(), GzEncoder::new(Vec::new(), Default::default()));
     packed.write_all(CUT.as_bytes()).and_then(|()| packed.flush()).unwrap();
     fs::write(dir.path().join("day.gz"), packed.get_ref()).unwrap();
-    let run = tickproof(dir.path(), &["publish", "--dry-run", "--stream", "day", "day.gz"]);
+    let run = tickproof(dir.path(), &["publish", "--dry-run", "--stream", "day", "--resume", "day.gz"]);
     assert_eq!(run.ends_with(2).stdout(), "");
 }
 
 #[test]
-fn a_last_line_without_its_end_counts_only_once_its_writer_has_closed_the_file() {
+fn a_file_whose_last_line_may_be_cut_gives_no_trade_until_the_user_says_that_it_is_whole() {
     let dir = tempfile::tempdir().unwrap();
-    let mut writer = File::create(dir.path().join("day.csv")).unwrap();
-    writer.write_all(CUT.as_bytes()).unwrap();
+    fs::write(dir.path().join("day.csv"), CUT).unwrap();
     let by_path =
         |flags: &[&str]| tickproof(dir.path(), &[&["publish", "--dry-run", "day.csv"], flags].concat());
-    let hour = Duration::from_secs(3600);
-    for changed in [SystemTime::now() - hour, SystemTime::now() + hour] {
-        writer.set_modified(changed).unwrap();
-        by_path(&[]).refuses("it is being written");
-        let Output { status, stdout, .. } = redirected(dir.path());
-        assert!(status.code() == Some(3) && stdout.ends_with(b"\nTIN,1,2,,\n"));
+    for flags in [&[][..], &["--stream", "day"]] {
+        let run = by_path(flags).ends_with(2);
+        assert!(
+            run.stdout().is_empty()
+                && run.stderr().contains("line 3 ")
+                && run.stderr().contains("--finished")
+        );
     }
+    let Output { status, stdout, .. } = redirected(dir.path());
+    assert!(status.code() == Some(2) && stdout.is_empty());
     assert!(by_path(&["--finished"]).succeeds().stdout().ends_with("TIN,1,25,,\n"));
-    drop(writer);
-    assert!(redirected(dir.path()).status.success());
-    assert!(by_path(&[]).succeeds().stdout().ends_with("TIN,1,25,,\n"));
-}
-
-#[test]
-fn a_line_that_stops_where_a_dead_writer_s_buffer_did_is_held_back() {
-    let dir = tempfile::tempdir().unwrap();
-    let text = format!("symbol,price,qty\n{}", "TINS,1,25000000\n".repeat(300));
-    let by_path =
-        |flags: &[&str]| tickproof(dir.path(), &[&["publish", "--dry-run", "day.csv"], flags].concat());
-    fs::write(dir.path().join("day.csv"), &text.replacen("TINS", "COPPER", 1)[..4096]).unwrap();
-    by_path(&[]).refuses("may have been cut");
-    assert_eq!(redirected(dir.path()).status.code(), Some(3));
-    assert!(by_path(&["--finished"]).succeeds().stdout().ends_with("TINS,1,250000,,\n"));
-    fs::write(dir.path().join("day.csv"), &text.replacen("TINS", "TIN", 1)[..4096]).unwrap();
-    assert!(by_path(&[]).succeeds().stdout().ends_with("TINS,1,25000000,,\n"));
 }
 
 #[test]
