@@ -85,13 +85,30 @@ impl Injector<'_> {
                 open.for_each(|hit| hit.span_ns.end = now_ns);
             }
         }
-        Ok(())
+        if fault.target == Target::Region { self.take_cores(active) } else { Ok(()) }
+    }
+
+    /// A lost region takes its cores with it. Otherwise the other relays would have all the room that there was before.
+    fn take_cores(&self, active: &Active) -> Result<()> {
+        let (workload, Some(line)) = (&self.run.workload, self.line) else { return Ok(()) };
+        let lost = active.keys().filter(|place| workload.fault[**place].target == Target::Region).count();
+        let relays =
+            (0..self.run.feed.relays.len()).map(Node::Relay).filter(|relay| self.is_running(*relay, active));
+        line.leave_cores(
+            relays.map(|relay| self.cluster.node(relay).pid),
+            workload.regions.saturating_sub(lost),
+            workload.regions,
+        )
+    }
+
+    fn is_running(&self, node: Node, active: &Active) -> bool {
+        let stops = |place: &usize| self.run.workload.fault[*place].action != Action::Lie;
+        !active.iter().any(|(place, nodes)| stops(place) && nodes.contains(&node))
     }
 
     fn choose(&self, place: usize, active: &Active) -> Result<Vec<Node>> {
         let (workload, fault) = (&self.run.workload, &self.run.workload.fault[place]);
-        let is_running =
-            |member: &usize| !active.values().flatten().any(|node| *node == Node::Exchange(*member));
+        let is_running = |member: &usize| self.is_running(Node::Exchange(*member), active);
         let leader = || self.cluster.leader().map(|(Node::Exchange(number) | Node::Relay(number))| number);
         let members: Vec<_> = match fault.target {
             Target::Relay | Target::Subscribers => {
@@ -102,8 +119,8 @@ impl Injector<'_> {
                 let region = fault.region.map_or_else(leaders, Ok)?;
                 let relays =
                     workload.in_region(region, self.run.feed.relays.len()).into_iter().map(Node::Relay);
-                let members = workload.in_region(region, self.members).into_iter().filter(is_running);
-                return Ok(relays.chain(members.map(Node::Exchange)).collect());
+                let members = workload.in_region(region, self.members).into_iter().map(Node::Exchange);
+                return Ok(relays.chain(members).filter(|node| self.is_running(*node, active)).collect());
             }
             Target::Member => {
                 let earlier = workload.fault[..place].iter().filter(|other| other.target == Target::Member);

@@ -40,7 +40,8 @@ pub struct Limit {
     pub seconds: Vec<usize>,
 }
 
-/// The limits of a run. With `is_held`, seconds that have 99% of their results on time need no explanation.
+/// The limits of a run. Seconds with 99% of their results on time need no explanation, unless someone is not held and
+/// most late results are in such seconds, as when one small group is always late.
 pub(super) fn find(seconds: &[Punctuality], is_held: bool, measured: &Measured) -> Vec<Limit> {
     let relay_cores = by_second(&measured.usages, Role::Relay, |[user, kernel]| user + kernel);
     let relay_user = by_second(&measured.usages, Role::Relay, |[user, _]| user);
@@ -69,7 +70,9 @@ pub(super) fn find(seconds: &[Punctuality], is_held: bool, measured: &Measured) 
         ]
     };
     let mut limits = Vec::from(signs(0).map(|(part, sign, _)| Limit { part, sign, seconds: Vec::new() }));
-    let any_counts = !is_held && !seconds.iter().any(Punctuality::is_late);
+    let missed =
+        |is_late| seconds.iter().filter(move |second| second.is_late() == is_late).map(Punctuality::missed);
+    let any_counts = !is_held && missed(false).sum::<u64>() > missed(true).sum();
     for (second, results) in seconds.iter().enumerate() {
         if results.is_late() || (any_counts && results.missed() > 0) {
             // A result belongs to the second in which its window ended, and may be held up in the next.

@@ -5,7 +5,8 @@ use std::ops::Range;
 use std::process::Command;
 
 use anyhow::{Result, ensure};
-use rustix::thread::{CpuSet, sched_setaffinity};
+use rustix::io::Errno;
+use rustix::thread::{CpuSet, Pid, sched_setaffinity};
 
 use crate::bench::counters::{CoreTimes, allowed_cores};
 use crate::bench::run::{Clock, SECOND};
@@ -47,9 +48,25 @@ impl Cores {
 
 /// Binds this thread, and those that it starts.
 pub(super) fn keep_to(cores: &[usize]) -> Result<()> {
+    Ok(sched_setaffinity(None, &set_of(cores))?)
+}
+
+/// Binds every thread of a process. One that ends meanwhile needs no cores.
+pub(super) fn move_process(pid: u32, cores: &[usize]) -> Result<()> {
+    for thread in fs::read_dir(format!("/proc/{pid}/task")).into_iter().flatten().flatten() {
+        let thread = Pid::from_raw(thread.file_name().to_string_lossy().parse()?);
+        match sched_setaffinity(thread, &set_of(cores)) {
+            Err(Errno::SRCH) => {}
+            outcome => outcome?,
+        }
+    }
+    Ok(())
+}
+
+fn set_of(cores: &[usize]) -> CpuSet {
     let mut set = CpuSet::new();
     cores.iter().for_each(|core| set.set(*core));
-    Ok(sched_setaffinity(None, &set)?)
+    set
 }
 
 /// Whether devices can be [polled](poll_on): that takes `ethtool`, and the machine's own root.

@@ -138,6 +138,15 @@ impl Line {
         self.cores.as_ref()
     }
 
+    /// If servers have cores of their own, leaves these processes and the kernel's work for them only `kept` of
+    /// `parts` equal parts of those.
+    pub fn leave_cores(&self, pids: impl Iterator<Item = u32>, kept: usize, parts: usize) -> Result<()> {
+        let Some(Cores { servers, .. }) = &self.cores else { return Ok(()) };
+        let left = &servers[..(servers.len() * kept / parts).max(1)];
+        pids.into_iter().try_for_each(|pid| cores::move_process(pid, left))?;
+        cores::receive_on(NEAR_DEVICE, left)
+    }
+
     fn on_far_side<T: Send>(&self, work: impl FnOnce() -> Result<T> + Send) -> Result<T> {
         let namespace = File::open(format!("/proc/{}/ns/net", self.holder.id()))?;
         thread::scope(|scope| {

@@ -134,6 +134,11 @@ impl Workload {
         Ok(())
     }
 
+    /// Whether any fault hits a region.
+    pub fn loses_a_region(&self) -> bool {
+        self.fault.iter().any(|fault| fault.target == Target::Region)
+    }
+
     /// The places of a region's nodes in a list of `count`.
     pub fn in_region(&self, region: usize, count: usize) -> Vec<usize> {
         (0..count).filter(|place| self.region_of(*place, count) == region).collect()

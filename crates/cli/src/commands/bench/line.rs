@@ -71,7 +71,16 @@ impl LineArgs {
             vec![NetworkPath { round_trip: round_trip.unwrap_or_default(), loss }]
         };
         let conditions = is_carried.then_some(Conditions { paths, mbit: self.link, queue: self.queue });
-        let cores = (self.wire || self.server_cores.is_some()).then(|| Cores::split(self.server_cores));
+        let regions = workload.loses_a_region().then_some(workload.regions);
+        ensure!(
+            self.server_cores.zip(regions).is_none_or(|(cores, regions)| cores.is_multiple_of(regions)),
+            BadInput(
+                "a lost region takes its cores with it, so --server-cores must be a multiple of regions"
+                    .into()
+            )
+        );
+        let cores =
+            (self.wire || self.server_cores.is_some()).then(|| Cores::split(self.server_cores.or(regions)));
         let cores = cores.transpose().map_err(bad_input)?;
         Ok((is_carried || cores.is_some() || has(Action::Cut)).then_some(Design {
             conditions,

@@ -186,7 +186,7 @@ fn relays_for(workload: &Workload, subscribers: u64) -> usize {
         on_relays.clone().filter(|fault| fault.lasts.is_none()).map(|fault| fault.count as usize).sum();
     let named = on_relays.flat_map(|fault| &fault.relays).max().map_or(0, |last| last + 1);
     let sound = subscribers.div_ceil(SUBSCRIBERS_PER_RELAY).max(1) as usize + hit.max(for_good);
-    let lost_regions = usize::from(workload.fault.iter().any(|fault| fault.target == Target::Region));
+    let lost_regions = usize::from(workload.loses_a_region());
     named.max(sound.div_ceil(workload.regions - lost_regions) * workload.regions)
 }
 
