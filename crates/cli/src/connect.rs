@@ -1,7 +1,6 @@
 //! The flags of every command that subscribes.
 
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
 use std::{fs, io};
 
 use anyhow::{Context, Result};
@@ -24,8 +23,8 @@ pub struct Args {
     #[arg(long = "relay", value_name = "ADDR")]
     relays: Vec<String>,
     /// A relay, listed or not, to use whenever it serves on time
-    #[arg(long, value_name = "ADDR", value_parser = check_relay)]
-    prefer: Option<Arc<str>>,
+    #[arg(long, value_name = "ADDR")]
+    prefer: Option<String>,
     /// Trust these PEM certificates for TLS, in place of the system's
     #[arg(long, value_name = "FILE")]
     tls_ca: Option<PathBuf>,
@@ -47,7 +46,9 @@ impl Args {
             }
             RelaysError::Malformed(_) => BadInput(format!("--relay: {error}")),
         })?;
-        let (datagrams, prefer) = (!self.no_datagrams, self.prefer.clone());
+        let prefer = self.prefer.as_deref().map(check_relay).transpose();
+        let prefer = prefer.map_err(|error| BadInput(format!("--prefer: {error}")))?;
+        let datagrams = !self.no_datagrams;
         let mut client = Client::with(Options { datagrams, record, prefer, ..options });
         if let Some(path) = &self.tls_ca {
             let trusted =

@@ -3,6 +3,9 @@
 use std::fmt::Display;
 use std::process::ExitCode;
 
+use clap::error::{ContextKind, ContextValue};
+use tickproof_core::secret::hide_urls;
+
 use crate::output;
 
 /// The user's arguments or input are wrong, so running the command again cannot help. Exits with 2, as
@@ -28,6 +31,16 @@ pub struct Interrupted;
      it will be once it has its end, or with --finished if it is whole"
 )]
 pub struct UnendedLine(pub u64);
+
+/// The parser's error quotes the argument that it refuses, which may be a URL.
+pub fn without_secrets(mut error: clap::Error) -> clap::Error {
+    for kind in [ContextKind::InvalidArg, ContextKind::InvalidValue, ContextKind::InvalidSubcommand] {
+        if let Some(ContextValue::String(text)) = error.get(kind) {
+            error.insert(kind, ContextValue::String(hide_urls(text).into_owned()));
+        }
+    }
+    error
+}
 
 /// Prints an error with its causes. Errors of no special type exit with 1.
 pub fn report(outcome: anyhow::Result<()>) -> ExitCode {

@@ -13,6 +13,9 @@ use crate::exit::BadInput;
 /// A server's lines that may wait to be written. Further ones are dropped.
 const WAITING_LINES: usize = 16_384;
 
+/// These print a WebSocket's request as bytes, with any token in its path.
+const SILENCED: [&str; 2] = ["tungstenite::handshake::client=off", "tungstenite::handshake::machine=off"];
+
 static DETACHED: OnceLock<NonBlocking> = OnceLock::new();
 
 #[derive(clap::Args)]
@@ -35,6 +38,8 @@ pub struct Args {
 
 pub fn start(args: &Args) -> Result<()> {
     let filter = EnvFilter::try_new(&args.log).map_err(|error| BadInput(format!("--log: {error}")))?;
+    let filter =
+        SILENCED.iter().fold(filter, |filter, it| filter.add_directive(it.parse().expect("it is valid")));
     let writer = || DETACHED.get().cloned().map_or_else(|| EitherWriter::A(io::stderr()), EitherWriter::B);
     let logs = tracing_subscriber::fmt().with_env_filter(filter).with_writer(writer);
     let logs = logs.log_internal_errors(false).with_ansi(io::stderr().is_terminal());

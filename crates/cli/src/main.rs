@@ -35,7 +35,7 @@ struct Cli {
 
 fn main() -> ExitCode {
     allocator::start();
-    let cli = Cli::parse();
+    let cli = Cli::try_parse().unwrap_or_else(|error| exit::without_secrets(error).exit());
     tickproof_lab::cluster::lifeline::hold();
     exit::report(logging::start(&cli.logging).and_then(|()| cli.command.run()))
 }

@@ -12,11 +12,16 @@ macro_rules! outln {
     };
 }
 
-/// `eprintln!` that carries on when nobody is listening.
+/// `eprintln!` that carries on when nobody is listening, and hides the secrets in URLs.
 macro_rules! errln {
     ($($arg:tt)*) => {
-        drop(std::io::Write::write_all(&mut std::io::stderr(), (format!($($arg)*) + "\n").as_bytes()))
+        $crate::output::note_exactly(&tickproof_core::secret::hide_urls(&format!($($arg)*)))
     };
+}
+
+/// Writes a line to standard error, with nothing hidden.
+pub fn note_exactly(line: &str) {
+    drop(io::stderr().write_all([line, "\n"].concat().as_bytes()));
 }
 
 /// Standard output, flushed at each line end. Its errors tell a closed pipe from a broken socket, so that

@@ -13,7 +13,7 @@ pub enum LoadError {
     Read(PathBuf, io::Error),
     /// It holds something else.
     #[error("{0} is not a feed file: {1}")]
-    Parse(PathBuf, Box<FeedFileError>),
+    Parse(PathBuf, FeedFileError),
 }
 
 /// Reads `feed.toml`. It holds the key that every result is checked against, so get it from the exchange's
@@ -21,5 +21,5 @@ pub enum LoadError {
 pub fn load_feed(path: impl AsRef<Path>) -> Result<FeedFile, LoadError> {
     let path = path.as_ref();
     let text = fs::read_to_string(path).map_err(|error| LoadError::Read(path.into(), error))?;
-    text.parse().map_err(|error| LoadError::Parse(path.into(), Box::new(error)))
+    text.parse().map_err(|error| LoadError::Parse(path.into(), error))
 }

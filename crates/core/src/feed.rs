@@ -5,7 +5,7 @@ use std::{fmt, str::FromStr};
 use serde::{Deserialize, Serialize};
 
 use crate::codec::{Encoded, Put};
-use crate::{Digest, Epoch, PublicKey, Tag};
+use crate::{Digest, Epoch, PublicKey, Tag, secret};
 
 /// The version of the feed file, and of how signed strings start. Each head states its own [`crate::Format`].
 pub const FORMAT_VERSION: u8 = 1;
@@ -84,7 +84,7 @@ pub struct ListSignature(#[serde(with = "hex")] pub [u8; 64]);
 pub enum FeedFileError {
     /// It is not the expected TOML.
     #[error("{0}")]
-    Toml(#[from] toml::de::Error),
+    Toml(#[from] secret::TomlError),
     /// It was written by a later release.
     #[error("the feed has format version {0}, and this program reads version {FORMAT_VERSION}")]
     Version(u8),
@@ -97,7 +97,7 @@ impl FromStr for FeedFile {
     type Err = FeedFileError;
 
     fn from_str(text: &str) -> Result<Self, FeedFileError> {
-        let file: Self = toml::from_str(text)?;
+        let file: Self = secret::from_toml(text)?;
         if file.version != FORMAT_VERSION {
             Err(FeedFileError::Version(file.version))
         } else if file.feed.epoch_ns < 1_000_000 || !file.feed.genesis_ns.is_multiple_of(file.feed.epoch_ns) {

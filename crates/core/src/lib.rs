@@ -23,6 +23,7 @@ mod public_key;
 pub mod query;
 pub mod recording;
 mod rejection;
+pub mod secret;
 mod series;
 mod time_proof;
 mod timeline;

@@ -1,8 +1,10 @@
 //! The operator's signed list of relays.
 
+use std::fmt;
 use std::sync::Arc;
 
 use tickproof_core::codec::{Encoded, Malformed, Put, Reader};
+use tickproof_core::secret::Addresses;
 use tickproof_core::{Feed, FeedFile, ListSignature, Rejection, RootKey, Tag};
 
 /// Where a feed's relays listen. It says nothing about their honesty.
@@ -59,7 +61,7 @@ impl RelayList {
 }
 
 /// The relays that a subscriber may ask. Its list only moves forward.
-#[derive(Clone, Debug)]
+#[derive(Clone)]
 pub struct KnownRelays {
     relays: Arc<[Arc<str>]>,
     /// Only a signed list with a higher serial is taken. `None` takes none.
@@ -68,6 +70,16 @@ pub struct KnownRelays {
     undated: usize,
     /// Those of them that the signed list lacks.
     unlisted: Arc<[Arc<str>]>,
+}
+
+impl fmt::Debug for KnownRelays {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { relays, serial, .. } = self;
+        f.debug_struct("KnownRelays")
+            .field("relays", &Addresses(relays))
+            .field("serial", serial)
+            .finish_non_exhaustive()
+    }
 }
 
 impl KnownRelays {

@@ -1,7 +1,11 @@
 //! A relay's address, as feed files and people write it.
 
+use std::fmt;
+
+use tickproof_core::secret::hide_address;
+
 /// `host:port`, `tls://host:port`, or a WebSocket's `ws://` or `wss://` URL.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, PartialEq, Eq)]
 pub struct Address {
     /// A name or an IP address. One of IPv6 is in brackets.
     pub host: String,
@@ -13,7 +17,7 @@ pub struct Address {
     pub path: Option<String>,
 }
 
-/// This text is no address.
+/// This text, which is shown without its secrets, is no address.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("expected HOST:PORT, tls://HOST:PORT, or a ws:// or wss:// URL, not {0:?}")]
 pub struct AddressError(pub String);
@@ -44,11 +48,21 @@ impl Address {
     }
 }
 
+/// The path may hold a token.
+impl fmt::Debug for Address {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.debug_struct("Address")
+            .field("endpoint", &self.endpoint())
+            .field("tls", &self.tls)
+            .finish_non_exhaustive()
+    }
+}
+
 impl std::str::FromStr for Address {
     type Err = AddressError;
 
     fn from_str(text: &str) -> Result<Self, AddressError> {
-        Self::parse(text).ok_or_else(|| AddressError(text.into()))
+        Self::parse(text).ok_or_else(|| AddressError(hide_address(text).into()))
     }
 }
 
@@ -70,7 +84,7 @@ mod tests {
         for text in
             ["7101", "host", ":1", "host:65536", "tls://host:1/a", "http://host:1", "a@b:1", "a\r\nb:1"]
         {
-            assert_eq!(text.parse::<Address>(), Err(AddressError(text.into())));
+            assert!(text.parse::<Address>().is_err(), "{text}");
         }
     }
 }

@@ -11,7 +11,7 @@ use tickproof_core::{Feed, Query};
 use tickproof_session::recording::{Entry, Extent, RecordingError, Replay};
 
 use crate::exit::{BadInput, bad_input};
-use crate::output::Stdout;
+use crate::output::{Stdout, note_exactly};
 use crate::show::{harmless, lines, timestamp};
 
 /// Small, since a few bytes of proof can yield many results, and those of one piece wait in memory.
@@ -61,7 +61,7 @@ pub fn run(args: Args) -> Result<()> {
     }
     let (place, results) = (replay.checked_bytes(), printer.results);
     let extents = replay.finish().map_err(|error| failure(&args.recording, error, place, results))?;
-    extents.iter().for_each(|extent| errln!("{}", describe(extent, &file.feed)));
+    extents.iter().for_each(|extent| note_exactly(&describe(extent, &file.feed)));
     errln!("verified {results} result{}", if results == 1 { "" } else { "s" });
     Ok(())
 }
@@ -95,7 +95,7 @@ impl Printer {
                     // Joined recordings use the same numbers, so a name must follow the results of the last to bear it.
                     Stdout.write_all(&std::mem::take(&mut out))?;
                     let name = format!("query {number}: {}", harmless(&query.text));
-                    errln!("{name}");
+                    note_exactly(&name);
                     if !self.json && self.queries.get(&number).is_some_and(|last| last.text != query.text) {
                         outln!("# from here on, {name}")?;
                     }

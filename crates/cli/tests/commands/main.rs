@@ -22,6 +22,7 @@ mod relay;
 mod restores;
 mod resume;
 mod routes;
+mod secrets;
 mod status;
 mod up;
 mod usage;

@@ -29,6 +29,7 @@ pub use knowledge::Knowledge;
 pub use options::{Action, Choice, Counts, LinkId, Options, Shunned, Stats};
 use rand::Rng;
 use rand::rngs::SmallRng;
+use tickproof_core::secret::{Addresses, hide_in_place};
 use tickproof_core::{Epoch, Event, NEVER, Nanos, Query, QueryError, QueryId, Start, Verifier, nanos};
 use tickproof_protocol::{Backoff, TokenBucket};
 
@@ -180,7 +181,7 @@ impl Subscriber {
         let was_full = self.verifier.is_full();
         let event = self.verifier.poll_event(nanos(now));
         self.resume(was_full, nanos(now));
-        event
+        event.map(Event::without_secrets)
     }
 
     /// Whether a result for `epoch` is fresh at `now`, for an application that has held one for a while.
@@ -238,9 +239,11 @@ impl Subscriber {
             let progress = self.verifier.progress(query.id).filter(|progress| !progress.is_joining())?;
             self.age(Epoch(progress.due.0.saturating_sub(progress.step)), now)
         };
+        let (mut relay, mut shunned) = (self.announced.clone(), self.relays.shunned(nanos(now)));
+        shunned.iter_mut().map(|it| &mut it.relay).chain(&mut relay).for_each(hide_in_place);
         Stats {
-            relay: self.announced.clone(),
-            shunned: self.relays.shunned(nanos(now)),
+            relay,
+            shunned,
             ages: self.queries.iter().map(|query| (query.id, age(query))).collect(),
             counts: self.counts,
         }
@@ -273,10 +276,10 @@ impl fmt::Debug for Subscriber {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Self { queries, contacts, home, search, nonces, .. } = self;
         f.debug_struct("Subscriber")
-            .field("queries", queries)
-            .field("contacts", contacts)
-            .field("home", home)
-            .field("search", search)
+            .field("queries", &Addresses(queries))
+            .field("contacts", &Addresses(contacts))
+            .field("home", &Addresses(home))
+            .field("search", &Addresses(search))
             .field("nonces", nonces)
             .finish_non_exhaustive()
     }

@@ -1,13 +1,15 @@
 //! What a subscriber starts from, and what it tells its driver.
 
+use std::fmt;
 use std::sync::Arc;
 use std::time::Duration;
 
+use tickproof_core::secret::Addresses;
 use tickproof_core::{FeedFile, Keyring, QueryId};
 use tickproof_protocol::KnownRelays;
 
 /// What a [`Subscriber`](super::Subscriber) starts from.
-#[derive(Clone, Debug)]
+#[derive(Clone)]
 pub struct Options {
     /// The feed and the keys to trust.
     pub keyring: Keyring,
@@ -21,6 +23,20 @@ pub struct Options {
     pub datagrams: bool,
     /// Whether to keep evidence for [`Subscriber::take_recording`](super::Subscriber::take_recording).
     pub record: bool,
+}
+
+impl fmt::Debug for Options {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { keyring, relays, choice, prefer, datagrams, record } = self;
+        f.debug_struct("Options")
+            .field("keyring", keyring)
+            .field("relays", relays)
+            .field("choice", choice)
+            .field("prefer", &Addresses(prefer))
+            .field("datagrams", datagrams)
+            .field("record", record)
+            .finish()
+    }
 }
 
 impl Options {
