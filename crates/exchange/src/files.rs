@@ -192,12 +192,7 @@ pub(crate) fn check_creatable(path: &Path) -> Result<()> {
 /// Errors name the file and the line, and never quote it, since it may be secret.
 pub(crate) fn read_toml<T: DeserializeOwned>(path: &Path) -> Result<T> {
     let text = fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?;
-    toml::from_str(&text).map_err(|error| {
-        let line = error
-            .span()
-            .map_or(0, |span| text.bytes().take(span.start).filter(|byte| *byte == b'\n').count());
-        anyhow!("{}, line {}: {}", path.display(), line + 1, error.message())
-    })
+    tickproof_core::secret::from_toml(&text).map_err(|error| anyhow!("{}, {error}", path.display()))
 }
 
 /// Writes a new file that only its owner can read. It never overwrites one.

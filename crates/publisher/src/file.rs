@@ -27,12 +27,8 @@ impl PublisherFile {
         let failure = |kind, cause: &str| io::Error::new(kind, format!("{}: {cause}", path.display()));
         let text =
             std::fs::read_to_string(path).map_err(|error| failure(error.kind(), &error.to_string()))?;
-        toml::from_str(&text).map_err(|error| {
-            let line = 1 + text[..error.span().unwrap_or_default().start].matches('\n').count();
-            // The parser puts a misplaced text in double quotes, and it may be the key.
-            let cause = error.message().split('"').next().unwrap_or_default().trim_end();
-            failure(io::ErrorKind::InvalidData, &format!("not a publisher file: line {line}: {cause}"))
-        })
+        tickproof_core::secret::from_toml(&text)
+            .map_err(|error| failure(io::ErrorKind::InvalidData, &format!("not a publisher file: {error}")))
     }
 }
 

@@ -283,6 +283,7 @@ fn not_found(candidates: &[Candidate], format: &Format) -> anyhow::Error {
     } else {
         ""
     };
+    let shown = tickproof_core::secret::hide_keys(&shown);
     bad_line(
         closest.line,
         format!("no column is named {wanted} among {shown}; {one}choose with --columns {flag}"),

@@ -73,7 +73,8 @@ impl Workload {
     /// Reads and checks a file. If it names a `base` file, it takes from that each top-level key that it lacks.
     pub fn load(path: &Path) -> Result<Self> {
         let read = |path: &Path| {
-            let table = || anyhow::Ok(fs::read_to_string(path)?.parse::<toml::Table>()?);
+            let table =
+                || anyhow::Ok(tickproof_core::secret::from_toml::<toml::Table>(&fs::read_to_string(path)?)?);
             table().with_context(|| format!("cannot read {}", path.display()))
         };
         let mut table = read(path)?;
@@ -87,7 +88,8 @@ impl Workload {
     }
 
     fn checked(parsed: Result<Self, toml::de::Error>) -> Result<Self> {
-        let mut workload = parsed?;
+        let mut workload = parsed
+            .map_err(|error| anyhow::Error::msg(tickproof_core::secret::hide_keys(&error.to_string())))?;
         workload.check_faults()?;
         workload.fault = workload.fault.iter().flat_map(Fault::repetitions).collect();
         workload.check().map(|()| workload)
