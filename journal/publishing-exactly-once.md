@@ -1,5 +1,7 @@
 # Resuming a publish, and reading files without guessing
 
+[Publishing by name](publishing-by-name.md) has since replaced the notes and the naming of pipes that are described here.
+
 ## What names a run
 
 `publish --resume` must make each row one trade, wherever the last run was cut. The `--acks` file cannot say how

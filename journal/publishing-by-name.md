@@ -1,0 +1,73 @@
+# Publishing: a name or a hash, and no likeness
+
+## The problem
+
+Release 0.3.0 signed wrong trades under its default settings. On real processes, the same command run twice signed 200 trades of 100, a row with `action=cancel` was signed as one more
+trade, and a file that was refused for a bad price left 0 of the earlier run's 100 acknowledgements. Its README listed eight more ways.
+
+Most came from two promises that cannot both be kept: that a run without `--resume` always starts, and that `--resume` is always safe, even for a run that never began. The second made
+`publish` decide whether an unknown file was new or an edited old one. It sampled rows, compared first rows, kept notes beside `publisher.toml`, and waited for rival runs. Each
+threshold had a case on both sides of it: an edited file that was published again, and an honest new day that was refused. Cut lines (a sleep, a lease, multiples of 4,096) and
+totals (sums within 2%) were guessed in the same way.
+
+## Which run is this?
+
+| Option | Outcome |
+|---|---|
+| Keep tuning likeness | This is 0.3.0. Its tests of known issues show failures in both directions |
+| Require `--stream` always | Not built. It is the simplest rule, but it breaks every plain `publish day.csv`, which is safe |
+| Name a file by its trades alone | Not built. Two days with one equal trade and different ids would be one stream, so `--resume` would skip the second day and exit with 0 |
+| **Name a file by its trades, its ignored columns, its length and its bytes** | Chosen. Equal trades and ignored columns are the same file. Equal trades alone, or equal bytes alone, have two readings and are refused |
+
+`--resume` never starts a file that has no name, and nothing starts a stream that has rows. The hash of the bytes was an afterthought: without it, the same file under `--columns ref=`
+has other trades and is signed twice. So was the comparison with named streams of the same length, for a file that is published once with `--stream` and once without.
+
+An edited or grown file with no name and no `--resume` is a new file. Refusing one that begins with all of a stream's rows would be exact, but one stream of a single row would then
+block every later day that opens with the same trade. A growing file needs a name.
+
+## Where the rule lives
+
+The leader decides before it logs an opening, and applying the log is unchanged. Putting the refusal in the state machine would have been atomic for free, but earlier logs contain
+restarts of streams, and would have replayed to other heads.
+
+That leaves a race: the stream is empty when the leader looks, and has rows when the opening is applied. So a start of an existing empty stream is logged as a resume, which keeps
+the count, and is refused afterwards if the count is not zero. Both racing runs may then fail, but no row is doubled. Four runs that start together and one resume give 2,000
+trades of 2,000. Checking in the client, by resuming and looking at the count, was rejected because a mistaken second run would always stop the first.
+
+A restore used to erase the names of streams with their counts. It now keeps the names, since a name in the backup was certainly used.
+
+## Rows with two readings
+
+- **Totals.** Looking for labels only in the symbol, or only at the end of other fields, would let `Total SA` pass in a column of company names. It would also sign `TIN,16,8,Total buys`, which
+  0.3.0 refused by its sum. So every field counts, and such files need `--no-totals`.
+- **A quoted last field** looked whole, and is for a number. It is not for text: `"12"` can go on as `"12"" bar"`. A test cuts 13 kinds of row at every byte.
+- **The cost.** A finished file that ends in a number or a ref with no line end now needs `--finished`. Of 143 generated respellings of two small files, that was the one ordinary form refused, and none
+  was misread. Six files of real trades (COMEX, two of B3, Gemini, Bitstamp and NYSE) read exactly as before.
+
+## Python's checksums
+
+Deleting the per-row checksums in `publisher.rows` would have been simplest, with `flush()` raising whenever it comes among a resumed stream's published rows. But a loop that sends and flushes
+each chunk would then never resume. They stay, and `flush()` raises only where they cannot vouch for the rows.
+
+They were also much of Python's cost. With the folder made unwritable, 0.3.0 took 0.65 to 0.89 s of CPU for a frame of a million rows, against 1.10 to 1.58 s with it. Each row was encoded again
+into a buffer of its own, and each `send` made two system calls. The checksums are now taken from the batch's bytes, once for each batch, and their cost is within the noise (0.61 to 0.73 s with
+them, and 0.65 to 0.75 s without). The rest of the gain, which was not measured change by change, comes from reading floats and integers without writing them out, from computing no sums, and from a short path for plain
+tuples and dicts.
+
+## Times
+
+Each release ran three times in turn, with one member, one relay and the client on three cores of a 32-core machine whose load was about 60. Symbols followed a Zipf law. Ranges cover all runs.
+
+| Input | 0.3.0, seconds | Now | 0.3.0, client's CPU | Now |
+|---|---|---|---|---|
+| Command, 100 rows | 0.09 to 0.10 | 0.09 to 0.11 | 0.008 to 0.015 | 0.013 to 0.014 |
+| Command, 2 million rows | 3.56 to 4.51 | 3.17 to 3.51 | 2.97 to 3.05 | 2.20 to 2.48 |
+| The same, resumed with nothing new | 2.61 to 3.48 | 1.74 to 1.91 | 2.60 to 3.05 | 1.72 to 1.82 |
+| Pipe, 2 million rows | 2.51 to 3.18 | 2.31 to 2.49 | 1.42 to 1.59 | 1.17 to 1.28 |
+| Python, a frame of 100 | 0.05 to 0.11 | 0.02 to 0.12 | 0.005 to 0.007 | 0.005 to 0.006 |
+| Python, a frame of a million | 2.03 to 2.60 | 1.31 to 1.87 | 1.10 to 1.58 | 0.61 to 0.73 |
+| Python, a million tuples | 2.51 to 3.11 | 1.05 to 1.28 | 1.64 to 2.35 | 0.39 to 0.69 |
+| Python, 300,000 dicts | 1.04 to 1.58 | 0.46 to 0.87 | 0.82 to 1.19 | 0.26 to 0.52 |
+| Python, 100,000 sends of one row | 0.65 to 1.05 | 0.38 to 0.56 | 0.56 to 0.79 | 0.30 to 0.44 |
+
+Python's tuples were the worst gap, at about twice a pipe's time for each row, and now match it. Small inputs wait for one epoch. A file still costs about twice a pipe's CPU, because it is read once to be checked and once to be sent.
