@@ -73,9 +73,13 @@ pub struct TomlError {
 pub fn from_toml<T: DeserializeOwned>(text: &str) -> Result<T, TomlError> {
     toml::from_str(text).map_err(|error| {
         let before = text.bytes().take(error.span().map_or(0, |span| span.start));
+        // A string of the wrong type or value is quoted whole.
+        let around =
+            error.message().split_once('"').and_then(|(start, rest)| Some([start, rest.rsplit_once('"')?.1]));
+        let message = around.map_or_else(|| error.message().into(), |parts| parts.join(HIDDEN));
         TomlError {
             line: before.filter(|byte| *byte == b'\n').count() + 1,
-            message: hide_keys(&hide_urls(error.message())),
+            message: hide_keys(&hide_urls(&message)),
         }
     })
 }
