@@ -68,6 +68,7 @@ async fn a_result_does_not_wait_for_the_long_proofs_behind_it() {
         relays,
         list_serial: Some(0),
         list_signature: None,
+        archive: None,
     };
     let (mut client, mut replies) = (Client::direct(Options::new(&file)), Vec::new());
     let mut ends = BTreeMap::new();

@@ -68,6 +68,8 @@ pub struct FeedFile {
     pub upstreams: Vec<String>,
     /// Where subscribers connect, as `host:port`.
     pub relays: Vec<String>,
+    /// The operator's relay that keeps all history, if there is one. Subscribers ask it for what the others have deleted.
+    pub archive: Option<String>,
     /// The serial of the signed list that `relays` was copied from, or 0 before the first. Files from release 0.1
     /// do not say.
     pub list_serial: Option<u64>,

@@ -15,6 +15,7 @@ use tokio::task::spawn_blocking;
 use tokio::time::timeout;
 
 use crate::command::{Command, Outcome};
+use crate::consensus::NOT_LEADING;
 use crate::holding::{Holding, own_holding};
 use crate::inventory::Inventory;
 use crate::member::{Member, Members, NodeId};
@@ -244,7 +245,10 @@ async fn add_publisher(shared: &Shared, is_again: bool, name: String, id: u64) -
 /// Heads under an earlier key are ignored, so a new key gives up whatever has not been taken back from the relays.
 async fn rotate(shared: &Shared, key: WrappedKey, other: OtherHistory) -> Result<()> {
     // Once committed, a key that does not open or verify would stop every node.
-    let delegation = *key.signer(&shared.vault)?.delegation();
+    let signer = key.signer(&shared.vault);
+    // A replaced member that a restore has brought back gets no new key, so another must commit it.
+    ensure!(signer.is_ok() || !shared.consensus.hand_over().await, NOT_LEADING);
+    let delegation = *signer?.delegation();
     Keyring::new(shared.feed, 0).admit(&delegation)?;
     if shared.ledger.lock().key.as_ref() == Some(&key) {
         return Ok(());

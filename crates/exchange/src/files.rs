@@ -67,10 +67,12 @@ impl NodeFile {
         &self.feed.feed
     }
 
-    /// The feed's upstreams that are no exchange nodes.
+    /// The feed's upstreams that are no exchange nodes, and its archive.
     pub(crate) fn own_relays(&self) -> Vec<String> {
         let is_node = |address: &String| self.members.values().any(|member| member.feed == *address);
-        self.feed.upstreams.iter().filter(|address| !is_node(address)).cloned().collect()
+        let archive =
+            self.feed.archive.as_deref().map(|address| tickproof_feed::wire::endpoint(address).into());
+        self.feed.upstreams.iter().filter(|address| !is_node(address)).cloned().chain(archive).collect()
     }
 
     pub(crate) fn retention(&self) -> Retention {
@@ -116,9 +118,18 @@ pub(crate) struct OperatorFile {
     /// The names that `publishers add` has given out, which a restore may make the exchange forget.
     #[serde(default)]
     pub(crate) publishers: BTreeSet<String>,
+    /// Whether the operator has chosen to do without an archive. `feed.toml` has the address of one.
+    #[serde(default)]
+    pub(crate) archive_declined: bool,
+    /// The members that have left for good. One stays in `members` too until its replacement has finished.
+    #[serde(default)]
+    pub(crate) replaced: BTreeSet<NodeId>,
     pub(crate) authority: Authority,
     pub(crate) feed: Feed,
     pub(crate) members: BTreeMap<NodeId, Member>,
+    /// Each member's [own key](crate::vault). Files of earlier releases gain them as they are needed.
+    #[serde(default)]
+    pub(crate) own_keys: BTreeMap<NodeId, Secret>,
 }
 
 pub(crate) fn node_dir(dir: &Path, id: NodeId) -> PathBuf {
@@ -157,17 +168,20 @@ impl OperatorFile {
 
     /// Writes new credentials for the relay at `address`.
     pub(crate) fn write_relay(&self, address: &str, holder: Holder, path: &Path) -> Result<()> {
+        self.relay_credentials(address, holder)?
+            .save(path)
+            .with_context(|| format!("cannot create {}", path.display()))
+    }
+
+    pub(crate) fn relay_credentials(
+        &self,
+        address: &str,
+        holder: Holder,
+    ) -> Result<tickproof_feed::Credentials> {
         let (address, issued_ms) =
             (tickproof_feed::wire::endpoint(address), SystemTime::UNIX_EPOCH.elapsed()?.as_millis());
-        tickproof_feed::Credentials::issue(
-            &self.feed,
-            &RootKey::new(&self.root_key.0),
-            address,
-            holder,
-            issued_ms as u64,
-        )
-        .save(path)
-        .with_context(|| format!("cannot create {}", path.display()))
+        let root = RootKey::new(&self.root_key.0);
+        Ok(tickproof_feed::Credentials::issue(&self.feed, &root, address, holder, issued_ms as u64))
     }
 
     /// Writes the file of the publisher with this number.

@@ -13,21 +13,24 @@ use tickproof_forest::{Forest, PAGE_EPOCHS, Retention};
 
 use crate::authority::Authority;
 use crate::consensus::{Consensus, Folder};
-use crate::files::{self, FEED_FILE, NodeFiles, OperatorFile};
+use crate::files::{self, FEED_FILE, NodeFile, NodeFiles, OperatorFile};
 use crate::host::{Host, RealHost};
 use crate::ledger::{Ledger, OpenEpoch};
 use crate::sealer::FOREST_DIR;
 use crate::topology::Topology;
-use crate::vault::{Secret, WrappedKey};
+use crate::vault::{Secret, Vault, WrappedKey};
 
 /// How long a signing key may sign, unless the operator says otherwise: a year, with time to spare.
 pub const DEFAULT_KEY_LIFE: Duration = Duration::from_secs(400 * 24 * 3600);
 
+/// The file that makes a relay the archive.
+pub const ARCHIVE_FILE: &str = "archive.toml";
+
 /// The name of the publisher that `publisher.toml` is for.
 const FIRST_PUBLISHER: &str = "first";
 
-/// Writes `feed.toml`, `publisher.toml`, `operator.toml`, a folder for each node and credentials for each relay into `dir`.
-/// Nothing else starts a history, and no existing file is overwritten.
+/// Writes `feed.toml`, `publisher.toml`, `operator.toml`, a folder for each node and credentials for each relay and
+/// the archive into `dir`. Nothing else starts a history, and no existing file is overwritten.
 pub fn init(dir: &Path, topology: &Topology) -> Result<Vec<NodeFiles>> {
     init_with_history(dir, topology, |_, _, _| Ok(()))
 }
@@ -50,8 +53,10 @@ pub fn init_with_history(
             .enumerate()
             .map(move |(number, address)| (address, holder, dir.join(format!("{stem}-{number}.toml"))))
     }));
+    let archive = topology.archive_address().map(|address| (address, dir.join(ARCHIVE_FILE)));
     let paths =
         [dir.join(FEED_FILE), operator_path.clone(), publisher_path.clone()].into_iter().chain(node_dirs);
+    let paths = paths.chain(archive.iter().map(|(_, path)| path.clone()));
     for path in paths.chain(relays.iter().map(|(_, _, path)| path.clone())) {
         ensure!(
             !path.exists(),
@@ -68,13 +73,16 @@ pub fn init_with_history(
         genesis_ns,
         epoch_ns,
     };
-    let operator = OperatorFile {
+    let mut operator = OperatorFile {
         root_key,
         vault_key: Secret::random(),
         retention_s: topology.retention_s,
         key_serial: 1,
         revoked: Default::default(),
         publishers: Default::default(),
+        archive_declined: archive.is_none(),
+        replaced: Default::default(),
+        own_keys: Default::default(),
         authority: Authority::generate()?,
         feed,
         members: (0..).zip(topology.exchange.iter().map(|node| node.member())).collect(),
@@ -85,6 +93,7 @@ pub fn init_with_history(
         version: FORMAT_VERSION,
         list_serial: Some(0),
         list_signature: None,
+        archive: topology.archive_address().map(String::from),
         feed,
         lowest_serial: 1,
         upstreams,
@@ -94,6 +103,9 @@ pub fn init_with_history(
         .zip(&topology.exchange)
         .map(|(id, addresses)| operator.write_node(dir, id, addresses, feed_file.clone()));
     let nodes = nodes.collect::<Result<Vec<_>>>()?;
+    for (id, node) in (0..).zip(&nodes) {
+        operator.own_keys.insert(id, Vault::of(&NodeFile::load(&node.config)?).own);
+    }
 
     let vault_key = std::slice::from_ref(&operator.vault_key);
     let key = operator.new_signing_key(1, Epoch(0), now_ns, DEFAULT_KEY_LIFE, vault_key);
@@ -128,6 +140,7 @@ pub fn init_with_history(
     }
 
     relays.iter().try_for_each(|(address, holder, path)| operator.write_relay(address, *holder, path))?;
+    archive.map(|(address, path)| operator.write_archive(address, &path)).transpose()?;
     files::create_secret(&operator_path, &operator)?;
     // Written last, so that its presence means that all the rest is there.
     let feed_path = dir.join(FEED_FILE);

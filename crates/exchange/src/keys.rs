@@ -1,6 +1,5 @@
 //! Changes the signing key. Serials only rise, although a restored exchange has forgotten the later ones.
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
 use anyhow::Result;
@@ -10,7 +9,6 @@ use tokio::time::{Instant, sleep};
 use crate::admin::{NOT_YET, NodeStatus, Order};
 use crate::files::NodeFile;
 use crate::host::{Host, RealHost};
-use crate::member::NodeId;
 use crate::operator::Operator;
 use crate::orders::POLL;
 use crate::vault::{Secret, Vault, WrappedKey};
@@ -30,11 +28,6 @@ impl Operator {
         self.rotate(life, Order::RotateGivingUp).await
     }
 
-    /// Makes `feed.toml` refuse every signing key below `serial`, besides those that it refuses already.
-    pub fn retire_keys_below(&self, serial: u32) -> Result<()> {
-        self.edit_feed_file(|feed| feed.lowest_serial = serial.max(feed.lowest_serial))
-    }
-
     async fn rotate(&self, life: Duration, order: fn(WrappedKey) -> Order) -> Result<u32> {
         let (deadline, mut made) = (Instant::now() + RECOVERY_TIME, None);
         loop {
@@ -42,7 +35,7 @@ impl Operator {
             // No serial is given to two keys.
             let (serial, key) = match made.take().filter(|(serial, _)| *serial >= status.unused_key_serial) {
                 Some(made) => made,
-                None => self.make_key(&status, life, &self.keys_to_wrap_under(&status).await)?,
+                None => self.make_key(&status, life, &self.keys_to_wrap_under(&status).await?)?,
             };
             match self.tell_leader(&order(key.clone())).await {
                 Err(error) if error.to_string().starts_with(NOT_YET) && Instant::now() < deadline => {}
@@ -51,29 +44,6 @@ impl Operator {
             made = Some((serial, key));
             sleep(POLL).await;
         }
-    }
-
-    /// Those that no replaced member has, if each of the others says what its own is. One that could not open a key would stop.
-    async fn keys_to_wrap_under(&self, leader: &NodeStatus) -> Vec<Secret> {
-        let common = vec![self.file.vault_key.clone()];
-        // A restore forgets replacements.
-        let is_agreed = leader.settled && leader.members.keys().eq(self.file.members.keys());
-        if is_agreed && leader.members.keys().copied().eq(0..leader.unused_node_id) {
-            return common;
-        }
-        let answers =
-            self.ask_each::<(NodeId, Secret)>(&Order::OwnKey, |id| leader.members.contains_key(&id));
-        let own = BTreeMap::from_iter(answers.await);
-        if is_agreed && own.keys().eq(leader.members.keys()) {
-            let heir = Secret::heir(&self.file.root_key, leader.unused_node_id);
-            return own.into_values().chain([heir]).collect();
-        }
-        tracing::warn!(
-            "a member is down, not upgraded or being replaced, or operator.toml has other members, so the node.toml of \
-             a replaced one opens this key in a backup. If such a file may have leaked, rotate again once `status` has \
-             no warning"
-        );
-        common
     }
 
     /// Fails if a node would stop at the present key. A leader of the release before hangs up, and has no such key.

@@ -162,7 +162,7 @@ impl Operator {
         let (leader, mut status) = self.wait_for_leader().await?;
         status.members.retain(|id, _| *id != status.id && status.voters.contains(id));
         // A replacement may have the address of the member that it replaces.
-        let link = |id, address| OrderLink { node: Some(id), patience, ..self.link(address) };
+        let link = |id, address| OrderLink { patience, ..self.link_to(id, address) };
         let others = status.members.iter().map(async |(id, member)| {
             let status = link(*id, &member.address).status_within(GREETING_TIME).await;
             OrderLink { is_silent: !status.is_ok_and(|status| status.serving), ..link(*id, &member.address) }
@@ -172,6 +172,11 @@ impl Operator {
 
     pub(crate) fn link(&self, address: &str) -> OrderLink<'_> {
         OrderLink::new(&self.caller, address)
+    }
+
+    /// The same, if the node there has the certificate of `id`.
+    pub(crate) fn link_to(&self, id: NodeId, address: &str) -> OrderLink<'_> {
+        OrderLink { node: Some(id), ..self.link(address) }
     }
 }
 

@@ -79,15 +79,33 @@ impl Operator {
         self.check_opens_key(&file).await.with_context(|| format!("exchange-{new} cannot join"))?;
         let status = self.tell_leader(&Order::AdmitMember { old, new, member }).await?;
         ensure!(old < status.unused_node_id, "exchange-{old} is not a member");
+        // Every later rotation needs these, whoever is down then.
+        let is_unknown = |id: &NodeId| *id == new || (*id != old && !self.file.own_keys.contains_key(id));
+        for (id, member) in status.members.iter().filter(|(id, _)| is_unknown(id)) {
+            self.record_own_key(*id, member).await?;
+        }
         Ok(())
     }
 
     async fn hand_over(&mut self, old: NodeId, new: NodeId) -> Result<()> {
         self.wait_until_ready(new).await?;
+        self.record_replacement(old, new).await?;
         self.tell_leader(&Order::ReplaceMember { old, new }).await?;
         self.wait_until_settled(old, new).await?;
-        self.write_members().await?;
+        self.write_members(old).await?;
         self.wait_for_history(new, None).await
+    }
+
+    /// Writes a replacement into `operator.toml` before it takes effect, since a restore may make the exchange forget it.
+    async fn record_replacement(&self, old: NodeId, new: NodeId) -> Result<()> {
+        let (_, leader) = self.wait_for_leader().await?;
+        // Otherwise it has begun already, or the leader is about to refuse it.
+        let is_due = leader.voters.contains(&old) && !leader.voters.contains(&new);
+        let Some(member) = leader.members.get(&new).filter(|_| is_due) else { return Ok(()) };
+        self.edit_operator_file(|file| {
+            file.members.insert(new, member.clone());
+            file.replaced.insert(old);
+        })
     }
 
     /// Gives `new` a moment to end its [doubt](crate::recovery::doubt) beside the working members. If the others no longer made a
@@ -178,7 +196,7 @@ impl Operator {
     }
 
     /// Writes the running members into the operator's files, whatever other commands have done meanwhile.
-    async fn write_members(&mut self) -> Result<()> {
+    async fn write_members(&mut self, old: NodeId) -> Result<()> {
         let (dir, lock) = (self.dir(), FolderLock::take(&self.path)?);
         let (_, NodeStatus { mut members, voters, .. }) = self.wait_for_leader().await?;
         members.retain(|id, _| voters.contains(id));
@@ -190,6 +208,8 @@ impl Operator {
             feed.upstreams.splice(..0, members.values().map(|member| member.feed.clone()));
             lock.replace_feed_file(&dir, &feed)?;
         }
+        file.replaced.insert(old);
+        file.own_keys.retain(|id, _| !file.replaced.contains(id));
         file.members = members;
         lock.replace_secret(&self.path, &file)?;
         self.file = file;

@@ -1,10 +1,12 @@
 //! `topology.toml`: what an operator decides before a feed starts.
 
 use std::collections::BTreeSet;
+use std::net::SocketAddr;
 use std::path::Path;
 
 use anyhow::{Result, ensure};
 use serde::{Deserialize, Serialize};
+use tickproof_feed::wire::endpoint;
 
 use crate::addresses::{NodeAddresses, check_address};
 use crate::files;
@@ -14,6 +16,9 @@ const EPOCH_MS: std::ops::RangeInclusive<u64> = 10..=1000;
 
 /// Each further member slows every commit, and a restart must hear from all of them.
 const MAX_NODES: usize = 9;
+
+/// The value of `archive` that declines one.
+const NO_ARCHIVE: &str = "none";
 
 /// The machines and settings of a new feed.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -29,6 +34,9 @@ pub struct Topology {
     pub relays: Vec<String>,
     /// The operator's own relays, which feed the others in place of the exchange nodes; by default there are none.
     pub upstreams: Vec<String>,
+    /// The operator's relay that keeps all history, as `host:port`, or `none`. A file may leave it out only if every
+    /// exchange node is on a loopback address.
+    pub archive: Option<String>,
     /// The exchange nodes, which are numbered from 0.
     pub exchange: Vec<NodeAddresses>,
 }
@@ -41,6 +49,7 @@ impl Default for Topology {
             retention_s: None,
             relays: Vec::new(),
             upstreams: Vec::new(),
+            archive: None,
             exchange: Vec::new(),
         }
     }
@@ -50,7 +59,19 @@ impl Topology {
     /// Reads and checks a topology file.
     pub fn load(path: &Path) -> Result<Self> {
         let topology: Self = files::read_toml(path)?;
-        topology.check().map(|()| topology)
+        topology.check()?;
+        ensure!(
+            topology.archive.is_some() || topology.exchange.iter().all(|node| is_loopback(&node.feed)),
+            "{} names no archive, which is a relay of yours that keeps all history so that a restore loses none. Add \
+             archive = \"HOST:PORT\" above the first [[exchange]], or archive = \"{NO_ARCHIVE}\" to do without",
+            path.display()
+        );
+        Ok(topology)
+    }
+
+    /// Where the archive is, if there is one.
+    pub fn archive_address(&self) -> Option<&str> {
+        self.archive.as_deref().filter(|archive| *archive != NO_ARCHIVE)
     }
 
     pub(crate) fn check(&self) -> Result<()> {
@@ -65,18 +86,24 @@ impl Topology {
             "list 1 to {MAX_NODES} [[exchange]] nodes; 3 or 5 are usual"
         );
         self.exchange.iter().try_for_each(NodeAddresses::check)?;
-        self.relays.iter().try_for_each(|address| check_address(tickproof_feed::wire::endpoint(address)))?;
+        let relays = self.relays.iter().map(String::as_str).chain(self.archive_address()).map(endpoint);
+        relays.clone().try_for_each(check_address)?;
         self.upstreams.iter().try_for_each(|address| check_address(address))?;
         let mut seen = BTreeSet::new();
         for address in self
             .exchange
             .iter()
             .flat_map(|node| [&node.address, &node.feed])
-            .chain(&self.relays)
             .chain(&self.upstreams)
+            .map(String::as_str)
+            .chain(relays)
         {
             ensure!(seen.insert(address), "{address} is listed twice");
         }
         Ok(())
     }
+}
+
+fn is_loopback(address: &str) -> bool {
+    address.starts_with("localhost:") || address.parse().is_ok_and(|it: SocketAddr| it.ip().is_loopback())
 }

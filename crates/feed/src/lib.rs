@@ -4,6 +4,7 @@
 //! in the same way. What the two ends of a link decide is in [`sender`] and [`receiver`], which do no I/O.
 //! `docs/feed.md` has the protocol.
 
+mod archive;
 mod caller;
 mod fill;
 mod follow;
@@ -24,6 +25,7 @@ mod server;
 mod visit;
 pub mod wire;
 
+pub use archive::{ArchiveFile, inspect_archive};
 pub use caller::{MAX_DATA_BYTES, decode, inspect, offer_relays, read_epochs, show_credentials};
 pub use fill::{Filler, Prospect};
 pub use follow::{Config, Event, Follower, StartError};

@@ -5,7 +5,7 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tickproof_core::{Feed, FeedFile};
+use tickproof_core::{Epoch, Feed, FeedFile};
 use tickproof_forest::View;
 use tokio::net::TcpStream;
 use tokio::sync::{Notify, watch};
@@ -18,7 +18,7 @@ use crate::nonces::Batcher;
 use crate::roster::Roster;
 use crate::sender::Line;
 use crate::wire::credentials::Credentials;
-use crate::wire::{self, CallError, Fork, KeyedHead, Report};
+use crate::wire::{self, ArchiveState, CallError, Fork, KeyedHead, Report};
 
 pub(crate) struct Node {
     pub feed: Feed,
@@ -55,6 +55,8 @@ pub(crate) struct Standing {
     pub floor: Option<KeyedHead>,
     /// Whether it expects more history from an upstream that no list names.
     pub is_catching_up: bool,
+    /// At the archive, the first epoch that is not synced.
+    pub synced_end: Option<Epoch>,
 }
 
 impl Node {
@@ -130,6 +132,20 @@ impl Node {
     pub fn newest(&self) -> Option<KeyedHead> {
         let latest = self.view().and_then(|view| view.latest().map(|signed| KeyedHead::of(signed)));
         latest.into_iter().chain(self.standing.lock().floor).max_by_key(KeyedHead::epoch)
+    }
+
+    /// At the archive, notes that a loss of power would take no epoch before `end`.
+    pub fn note_synced(&self, end: Epoch) {
+        self.standing.lock().synced_end.iter_mut().for_each(|synced| *synced = end.max(*synced));
+    }
+
+    pub fn archive_state(&self) -> Option<ArchiveState> {
+        let synced_end = self.standing.lock().synced_end?;
+        let filling = self.filling.lock().upgrade();
+        Some(ArchiveState {
+            synced_end,
+            has_all_that_is_left: filling.is_some_and(|it| it.lacks_only_what_is_gone()),
+        })
     }
 
     pub fn report(&self) -> Report {

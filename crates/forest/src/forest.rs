@@ -11,7 +11,8 @@ use crate::outages::Outages;
 use crate::state::State;
 use crate::store::{MAX_UNSYNCED_BYTES, MAX_UNSYNCED_FILES, Writer};
 use crate::{
-    Archive, Body, Checkpoint, Draft, ForestError, Location, Retention, SignedBody, SignedEpoch, Spared, View,
+    Archive, Body, Checkpoint, Draft, Flusher, ForestError, Location, Retention, SignedBody, SignedEpoch,
+    Spared, View,
 };
 
 /// Grows by one epoch at a time. A restart resumes at the last stored checkpoint, which is at a page's end.
@@ -166,6 +167,11 @@ impl Forest {
     /// After a write has failed this is an error for good, although later pages are still written.
     pub fn durable(&self) -> io::Result<Epoch> {
         self.writer.durable()
+    }
+
+    /// For a thread that does not own the forest.
+    pub fn flusher(&self) -> Flusher {
+        self.writer.flusher()
     }
 
     /// Waits until every finished page is on disk, and returns [`Self::durable`].

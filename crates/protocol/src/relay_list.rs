@@ -70,6 +70,8 @@ pub struct KnownRelays {
     undated: usize,
     /// Those of them that the signed list lacks.
     unlisted: Arc<[Arc<str>]>,
+    /// The operator's archive, which is asked only for history that those have deleted.
+    archive: Option<Arc<str>>,
 }
 
 impl fmt::Debug for KnownRelays {
@@ -92,11 +94,22 @@ impl KnownRelays {
     /// [`Self::new`] for those of `file`.
     pub fn listed(file: &FeedFile) -> Self {
         Self::new(file.relays.iter().map(|relay| relay.as_str().into()).collect(), file.list_serial)
+            .with_archive(file.archive.as_deref())
+    }
+
+    /// The same with this archive.
+    pub fn with_archive(self, archive: Option<&str>) -> Self {
+        Self { archive: archive.map(Arc::from), ..self }
+    }
+
+    /// Where the archive is.
+    pub fn archive(&self) -> Option<&Arc<str>> {
+        self.archive.as_ref()
     }
 
     /// These, and never any other.
     pub fn fixed(relays: Arc<[Arc<str>]>) -> Self {
-        Self { relays, serial: None, undated: 0, unlisted: Arc::default() }
+        Self { relays, serial: None, undated: 0, unlisted: Arc::default(), archive: None }
     }
 
     /// Their addresses.

@@ -27,6 +27,9 @@ pub struct Config {
     pub upstreams: Vec<String>,
     /// How its upstreams know it. Without them it is a stranger there.
     pub credentials: Option<tickproof_feed::Credentials>,
+    /// Makes it the archive of the members with these feed addresses. It then follows them in place of the feed file's
+    /// upstreams, keeps all history whatever the settings below say, and syncs each epoch.
+    pub archive_of: Option<Vec<String>>,
     /// What it gives to relays that follow it.
     pub feed_limits: tickproof_feed::Limits,
     /// The UDP port from which it sends them epochs, or 0 for any.
@@ -111,6 +114,7 @@ impl Config {
             dir,
             upstreams: Vec::new(),
             credentials: None,
+            archive_of: None,
             feed_limits: tickproof_feed::Limits::RELAY,
             feed_port: 0,
             keep_trades: Duration::from_secs(75 * 60),
@@ -126,13 +130,21 @@ impl Config {
         }
     }
 
-    /// Fails if the settings contradict each other.
+    /// Fails if the settings contradict each other, or the folder.
     pub fn check(&self) -> Result<()> {
         ensure!(self.threads > 0, "a relay needs a thread");
         ensure!(self.linger <= MAX_LINGER, "a relay lingers for at most {MAX_LINGER:?}");
         ensure!(self.certificate.is_some() || !self.tls_only, "a relay needs a certificate to use only TLS");
         ensure!(self.uses_datagrams() || self.raw.is_none(), "only datagrams leave as raw frames");
-        Ok(())
+        ensure!(
+            !self.is_archive() || self.limits.disk_bytes.is_none(),
+            "the archive deletes nothing, so it takes no limit on disk"
+        );
+        crate::archive::check_folder(self)
+    }
+
+    pub(crate) fn is_archive(&self) -> bool {
+        self.archive_of.is_some()
     }
 
     pub(crate) fn uses_datagrams(&self) -> bool {
@@ -177,6 +189,9 @@ impl Config {
     }
 
     pub(crate) fn retention(&self) -> Retention {
+        if self.is_archive() {
+            return Retention::FOR_EVER;
+        }
         let epochs =
             |span: Duration| self.epochs_in(span.saturating_add(self.epoch() - Duration::from_nanos(1)));
         Retention {

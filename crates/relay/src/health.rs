@@ -58,7 +58,7 @@ impl Health {
         let soon = epoch_bytes.history(view.end().0 + config.epochs_in(DISK_NOTICE), kept) as u64;
         let soon = soon.min(config.limits.disk_bytes.unwrap_or(u64::MAX));
         let growth = soon.saturating_sub(view.archive().bytes_on_disk());
-        let advice = "make room, or lower --max-disk";
+        let advice = if config.is_archive() { "make room" } else { "make room, or lower --max-disk" };
         self.disk_is_full = free < SPARE_BYTES + 2 * epoch_bytes.history(PAGE_EPOCHS, kept) as u64;
         if self.disk_is_full {
             self.faults.push(format!("its disk is full: {advice}"));

@@ -3,6 +3,7 @@
 //! Each `worker` runs one of its state machines, with a UDP socket of its own and the connections that the `listener`
 //! deals it. Whatever may take long, such as a first window, is proven in the `backlog`.
 
+mod archive;
 mod backlog;
 mod certificate;
 mod config;

@@ -21,7 +21,7 @@ use crate::mailbox::{Mail, Mailbox};
 use crate::priority::Priority;
 use crate::shared::Shared;
 use crate::worker::Worker;
-use crate::{Config, metrics, prover, upkeep};
+use crate::{Config, archive, metrics, prover, upkeep};
 
 /// A running relay, on threads of its own. Dropping it stops it at once.
 pub struct Relay {
@@ -43,6 +43,7 @@ impl Relay {
         let _lock = fs::create_dir_all(&config.dir)
             .and_then(|()| Lock::folder(&config.dir))
             .with_context(|| format!("cannot use {}", config.dir.display()))?;
+        archive::mark_folder(&config)?;
         let address = listener.local_addr()?;
         let ports = bind_ports(&config, address)?;
         let polls = ports.iter().map(|_| Poll::new()).collect::<Result<Vec<_>, _>>()?;
@@ -164,6 +165,7 @@ fn follow(shared: &Arc<Shared>, address: SocketAddr) -> Result<Follower> {
     let disk = config.limits.disk_bytes.map(|bytes| Mutex::new(DiskLimit::new(bytes, config.retention())));
     let following = tickproof_feed::Config {
         retention: config.retention(),
+        archive_of: config.archive_of.clone(),
         upstreams: config.upstreams.clone(),
         credentials: config.credentials.clone(),
         datagrams: SocketAddr::new(address.ip(), config.feed_port),

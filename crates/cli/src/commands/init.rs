@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use anyhow::Result;
-use tickproof_exchange::Topology;
+use tickproof_exchange::{ARCHIVE_FILE, Topology};
 
 use crate::exit::bad_input;
 
@@ -12,6 +12,7 @@ use crate::exit::bad_input;
 /// The topology file lists the machines:
 ///
 ///   relays = ["relay-a.example.com:7100"]
+///   archive = "archive.example.com:7100"      # your relay that keeps all history, or "none"
 ///   upstreams = ["edge-0.example.com:7100"]   # optional: the operator's own relays, which feed the others
 ///
 ///   [[exchange]]                              # once for each node; 3 or 5 are usual
@@ -54,5 +55,7 @@ pub fn run(Args { topology, dir }: Args) -> Result<()> {
             )?;
         }
     }
-    Ok(())
+    topology
+        .archive_address()
+        .map_or(Ok(()), |address| super::archive::explain_file(&dir.join(ARCHIVE_FILE), address))
 }

@@ -25,8 +25,11 @@ enum Action {
         /// How long the new key may sign. The feed halts if it is not replaced by then
         #[arg(long, default_value_t = DEFAULT_KEY_LIFE.as_secs() / DAY_S, value_parser = clap::value_parser!(u64).range(1..=36_500))]
         days: u64,
-        /// Also make the feed.toml beside operator.toml refuse all earlier keys, as after a leak
+        /// Leave feed.toml as it is, so that a new subscriber still accepts the earlier keys. Never do so after a leak
         #[arg(long)]
+        no_retire: bool,
+        /// Make the feed.toml beside operator.toml refuse all earlier keys, which is the default
+        #[arg(long, conflicts_with = "no_retire")]
         retire: bool,
         /// Go on although a relay has shown signed history that the exchange cannot take back. Its trades are lost
         #[arg(long)]
@@ -36,7 +39,7 @@ enum Action {
 
 #[tokio::main(flavor = "current_thread")]
 pub async fn run(args: Args) -> Result<()> {
-    let Action::Rotate { operator, days, retire, give_up_other_history } = args.action;
+    let Action::Rotate { operator, days, no_retire, retire: _, give_up_other_history } = args.action;
     let (operator, life) = (Operator::load(operator)?, Duration::from_secs(days * DAY_S));
     let serial = if give_up_other_history {
         operator.rotate_key_giving_up_other_history(life).await?
@@ -44,10 +47,11 @@ pub async fn run(args: Args) -> Result<()> {
         operator.rotate_key(life).await?
     };
     // Before anything is printed, since a closed output ends the command.
-    retire.then(|| operator.retire_keys_below(serial)).transpose()?;
+    let former = if no_retire { None } else { operator.retire_keys_below(serial)? };
     outln!("key {serial} signs from now on, for up to {days} days")?;
-    if retire {
+    if let Some(former) = former {
         outln!("feed.toml now refuses earlier keys: hand it to relays and subscribers")?;
+        outln!("{} still verifies the recordings that you have from before", former.display())?;
     }
     Ok(())
 }

@@ -1,6 +1,7 @@
 //! The subcommands. Each module has `Args`, whose doc comment is its help, and `run(Args) -> Result<()>`,
 //! which starts the runtime that suits it.
 
+mod archive;
 mod backup;
 mod bench;
 mod demo;
@@ -56,6 +57,7 @@ commands! {
     Exchange => exchange,
     Status => status,
     Relays => relays,
+    Archive => archive,
     Keys => keys,
     Publishers => publishers,
     Members => members,

@@ -1,16 +1,16 @@
 //! `tickproof relay`.
 
 use std::io::ErrorKind;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result, anyhow};
+use anyhow::{Context, Result, anyhow, ensure};
 use bytesize::ByteSize;
 use rustix::thread::{CapabilitySet, capabilities, set_capabilities};
 use tickproof_exchange::check_address;
-use tickproof_feed::Credentials;
 use tickproof_feed::wire::endpoint;
+use tickproof_feed::{ArchiveFile, Credentials};
 use tickproof_ops::{Endpoint, Registry};
 use tickproof_relay::{Certificate, Config, Relay};
 use tickproof_udp::Interface;
@@ -32,7 +32,8 @@ pub struct Args {
     /// Where subscribers and downstream relays connect
     #[arg(long, value_name = "ADDR", value_parser = listen::parse)]
     pub listen: String,
-    /// The relay's secret file from the operator. Without it the relay shares a small allowance with all strangers
+    /// The relay's secret file from the operator. Without it the relay shares a small allowance with all strangers.
+    /// With archive.toml it is the archive, which keeps all history
     #[arg(long, value_name = "FILE")]
     credentials: Option<PathBuf>,
     /// Take the feed only from these nodes [default: the feed file's upstreams]
@@ -110,8 +111,9 @@ impl Args {
             Config::new(tickproof_client::load_feed(&self.feed).map_err(bad_input)?, self.dir.clone());
         self.upstream.iter().try_for_each(|address| check_address(endpoint(address))).map_err(bad_input)?;
         config.upstreams = self.upstream.clone();
-        let credentials = self.credentials.as_ref().map(|path| Credentials::load(path, &config.feed.feed));
-        config.credentials = credentials.transpose().map_err(bad_input)?;
+        if let Some(path) = &self.credentials {
+            self.take_credentials(path, &mut config).map_err(bad_input)?;
+        }
         config.feed_limits.slots = self.feed_slots.unwrap_or(config.feed_limits.slots);
         config.feed_limits.bytes_per_s = self.feed_bytes;
         config.feed_port = self.feed_port.unwrap_or(0);
@@ -135,6 +137,20 @@ impl Args {
             (pace.unwrap_or(limits.packets_per_second), !self.no_admission);
         config.check().map_err(bad_input)?;
         Ok(config)
+    }
+
+    fn take_credentials(&self, path: &Path, config: &mut Config) -> Result<()> {
+        let Some(ArchiveFile { members, credentials }) = ArchiveFile::load(path, &config.feed.feed)? else {
+            config.credentials = Some(Credentials::load(path, &config.feed.feed)?);
+            return Ok(());
+        };
+        ensure!(
+            self.keep_trades.or(self.keep_summaries).is_none(),
+            "{} is the archive's, which keeps all history: leave out --keep-trades and --keep-summaries",
+            path.display()
+        );
+        (config.credentials, config.archive_of) = (Some(credentials), Some(members));
+        Ok(())
     }
 
     /// Serves the relay's metrics until a signal asks it to stop, and drains it if that was SIGTERM.

@@ -3,6 +3,7 @@
 mod support;
 
 mod ageing;
+mod archive;
 mod backup;
 mod bench;
 mod changes;
@@ -12,6 +13,7 @@ mod demo;
 mod exec;
 mod faults;
 mod generate;
+mod keys;
 mod lies;
 mod members;
 mod operator;

@@ -59,7 +59,7 @@ fn the_signing_key_changes_under_a_live_subscriber() {
     let network = Network::start(1);
     let mut scene = Scene::start(network.dir(), || network.watch(&[0], &[]));
     scene.wait_until_live();
-    for flags in [&[][..], &["--retire"]] {
+    for flags in [&["--no-retire"][..], &[]] {
         operate(network.dir(), &[&["keys", "rotate"], flags].concat());
         scene.wait_until_live();
         scene.wait_until_live();

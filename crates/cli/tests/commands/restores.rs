@@ -89,17 +89,6 @@ fn trades_once_working(network: &Network) -> Value {
 }
 
 #[test]
-fn a_rotation_warns_if_the_exchange_has_forgotten_a_replacement() {
-    let network = Network::start(0);
-    let warns = || network.operate(&["keys", "rotate"]).succeeds().stderr().contains("a replaced one opens");
-    assert!(!warns());
-    let path = network.dir().join("operator.toml");
-    let replaced = std::fs::read_to_string(&path).unwrap().replace("[members.0]", "[members.3]");
-    std::fs::write(path, replaced).unwrap();
-    assert!(warns());
-}
-
-#[test]
 fn a_rotation_retires_old_keys_even_if_nobody_reads_its_output() {
     let network = Network::start(0);
     let (_, closed) = io::pipe().unwrap();

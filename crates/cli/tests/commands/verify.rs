@@ -62,7 +62,7 @@ fn the_receipt_of_a_fixed_interval_shows_its_query_and_its_ends() {
 fn recordings_from_both_sides_of_a_new_key_can_be_joined_newest_first() {
     let network = Network::start(1);
     let early = record(&network, &["--from", "2", "--count", "3", COUNT]);
-    network.run(&["keys", "rotate", "--operator", "operator.toml"]).succeeds();
+    network.run(&["keys", "rotate", "--no-retire", "--operator", "operator.toml"]).succeeds();
     let late = record(&network, &["--count", "20", "SELECT volume FROM trades WINDOW 1s"]);
     assert_eq!(verify(&network, &[&late, &early], &[]).succeeds().events().len(), 23);
     assert_eq!(verify(&network, &[&early], &["--lowest-serial", "2"]).ends_with(1).events().len(), 0);

@@ -228,7 +228,7 @@ impl Subscriber {
     pub(super) fn move_to(&mut self, contact: usize, reason: &str, now: Nanos) {
         // A search may end at the relay that was to be left, or at one that was asked before the list changed.
         let relay = &self.contacts[contact].relay;
-        let is_leaving = self.relays.all().all(|listed| listed != relay)
+        let is_leaving = !self.may_be_home(relay)
             || (self.home.is_leaving && self.home().is_some_and(|home| self.contacts[home].relay == *relay));
         if let Some(home) = self.home() {
             if self.contacts[home].relay != self.contacts[contact].relay {

@@ -31,8 +31,9 @@ impl Subscriber {
     }
 
     pub(super) fn leave_if_unlisted(&mut self, now: Nanos) {
+        self.note_caught_up(now);
         let Some(home) = self.home().map(|home| &self.contacts[home].relay) else { return };
-        if self.relays.is_unlisted(home) || self.relays.all().all(|relay| relay != home) {
+        if self.relays.is_unlisted(home) || !self.may_be_home(home) {
             self.plan_to_leave("it is no longer on the operator's list", now);
         }
     }

@@ -1,6 +1,7 @@
 //! The subscriber's end: one home relay, a deadline, and a search of the others when that passes.
 
 mod alarms;
+mod archive;
 mod blame;
 mod contact;
 mod deadline;

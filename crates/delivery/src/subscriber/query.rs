@@ -33,6 +33,8 @@ pub(super) struct Tracked {
     advanced_at: Nanos,
     /// The relays that have said, since its last update, that waiting will not help.
     pub refused_by: Vec<Arc<str>>,
+    /// Whether a relay has said that it has deleted history which the query needs, until the query has caught up.
+    pub needs_old_history: bool,
 }
 
 /// What home has of a query.
@@ -60,6 +62,7 @@ impl Tracked {
             grace: 0,
             advanced_at: now,
             refused_by: Vec::new(),
+            needs_old_history: false,
         }
     }
 

@@ -362,7 +362,10 @@ impl Subscriber {
             Refusal::Invalid => "the request is invalid",
         };
         refused_by.push(relay.clone());
-        if self.relays.all().all(|relay| refused_by.contains(relay)) {
+        self.queries[index].needs_old_history |= refusal == Refusal::HistoryGone;
+        let tracked = &self.queries[index];
+        if self.relays.all().chain(self.archive_for(tracked)).all(|relay| tracked.refused_by.contains(relay))
+        {
             self.verifier
                 .end(query, format!("every relay refused the query; {relay} says that {why}: {reason}"));
             self.forget(query);

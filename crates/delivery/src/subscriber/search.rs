@@ -193,7 +193,8 @@ impl Subscriber {
                     if transport == Transport::Stream { self.search.stream_steps } else { self.search.steps };
                 let avoid = home.map(|home| &home.relay).or(self.announced.as_ref());
                 let avoid = avoid.filter(|_| (steps as usize) < self.relays.count()).cloned();
-                self.relays.next(transport, avoid.as_ref(), steps, now)
+                self.archives_turn(steps, now)
+                    .or_else(|| self.relays.next(transport, avoid.as_ref(), steps, now))
             }
         };
 

@@ -191,6 +191,14 @@ impl Work {
         self.state.lock().is_gone(id)
     }
 
+    /// Whether files are missing, and each that could be checked has been denied.
+    pub fn lacks_only_what_is_gone(&self) -> bool {
+        let State { untried, fetching, setbacks, .. } = &*self.state.lock();
+        !setbacks.is_empty()
+            && untried.iter().chain(fetching).all(|id| setbacks.contains_key(id))
+            && setbacks.values().all(|setback| setback.outcome != Outcome::Later)
+    }
+
     /// Brings the list of missing files up to date.
     fn look(&self, view: &View) {
         let losses = view.archive().losses();

@@ -1,17 +1,18 @@
 //! The epochs of a relay's newest two pages, written as they come, so that a kill loses none.
 //!
-//! The exchange may lose its disks at that same moment. Nothing here is synced, and each file is deleted within seconds,
-//! so little of it ever reaches the disk. The [tail](super::tail) is for a loss of power.
+//! The exchange may lose its disks at that same moment. An ordinary relay syncs nothing here, and deletes each file within
+//! seconds, so little of it ever reaches the disk: its [tail](super::tail) is for a loss of power. The archive syncs each
+//! epoch, and deletes a file only once the forest has synced its page.
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
-use std::io::{self, Write};
+use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use tickproof_core::Epoch;
 use tickproof_core::codec::{Encoded, Put, Reader};
-use tickproof_forest::{PAGE_EPOCHS, SignedEpoch, View};
+use tickproof_forest::{Flusher, Location, PAGE_EPOCHS, SignedEpoch, View};
 
 /// The first bytes of each file, which end in its version. Then come the epochs.
 const MAGIC: &[u8] = b"TPJ1";
@@ -33,20 +34,23 @@ pub(super) fn load(dir: &Path) -> BTreeMap<Epoch, Arc<SignedEpoch>> {
 }
 
 pub(super) struct Journal {
-    dir: PathBuf,
+    location: Location,
+    /// The forest's, at the archive.
+    flusher: Option<Flusher>,
     /// The first epoch that it lacks.
-    next: Epoch,
-    /// That epoch's file, unless it is the first of its page.
-    file: Option<File>,
+    pub next: Epoch,
+    /// The file of the epoch before that, unless that could not be written.
+    file: Option<(PathBuf, File)>,
 }
 
 impl Journal {
     /// It begins with the page in which the forest ends.
-    pub fn new(dir: &Path, end: Epoch) -> Self {
-        Self { dir: dir.into(), next: page_start(end), file: None }
+    pub fn new(location: Location, flusher: Option<Flusher>, end: Epoch) -> Self {
+        Self { location, flusher, next: page_start(end), file: None }
     }
 
-    /// Adds the epochs up to `view`'s. Says whether they follow on from the last, as they do not after a jump. Blocks.
+    /// Adds the epochs up to `view`'s. Says whether they follow on from the last, as they do not after a jump or a
+    /// failed write. Blocks.
     pub fn extend(&mut self, view: &View) -> bool {
         let oldest = Epoch(page_start(view.end()).0.saturating_sub(PAGE_EPOCHS));
         let mut follows_on = self.next >= oldest;
@@ -55,28 +59,40 @@ impl Journal {
             let epoch = self.next;
             self.next = epoch.next();
             match view.epoch(epoch) {
+                Ok(signed) if self.append(&signed).is_ok() => {}
                 // The forest reports a disk that fails.
-                Ok(signed) => _ = self.append(&signed).inspect_err(|_| self.file = None),
-                Err(_) => (follows_on, self.file) = (false, None),
+                _ => (follows_on, self.file) = (false, None),
             }
         }
         follows_on
     }
 
+    /// Makes its epochs survive a loss of power, and says whether that has worked. Blocks.
+    pub fn sync(&mut self) -> bool {
+        // After a failure, another sync of the same file would prove nothing.
+        self.file.take_if(|(path, file)| self.location.disk.sync(path, file).is_err());
+        self.file.is_some()
+    }
+
     fn append(&mut self, signed: &SignedEpoch) -> io::Result<()> {
-        let mut bytes = Vec::new();
+        let (Location { dir, disk }, mut bytes) = (&self.location, Vec::new());
         if signed.epoch() == page_start(signed.epoch()) {
-            let path = path(&self.dir, signed.epoch().0 / PAGE_EPOCHS);
+            let path = path(dir, signed.epoch().0 / PAGE_EPOCHS);
+            if let Some(flusher) = &self.flusher {
+                self.file.iter().try_for_each(|(path, file)| disk.sync(path, file))?;
+                flusher.sync_until(Epoch(signed.epoch().0.saturating_sub(PAGE_EPOCHS)));
+            }
             // Some file systems write out a file that was emptied, as soon as it is closed.
             fs::remove_file(&path).ok();
-            self.file = Some(File::create_new(path)?);
+            self.file = Some((path.clone(), File::create_new(path)?));
+            self.flusher.iter().try_for_each(|_| disk.sync_folder(dir))?;
             bytes.extend(MAGIC);
         }
         bytes.put_blob(&signed.to_bytes());
-        self.file.as_mut().map_or(Ok(()), |file| file.write_all(&bytes))
+        self.file.iter().try_for_each(|(path, file)| disk.write(path, file, &bytes))
     }
 }
 
-fn page_start(epoch: Epoch) -> Epoch {
+pub(super) fn page_start(epoch: Epoch) -> Epoch {
     Epoch(epoch.0 / PAGE_EPOCHS * PAGE_EPOCHS)
 }

@@ -24,7 +24,8 @@ use driver::Driver;
 use rebuild::Rebuilder;
 use tail::Tail;
 use tickproof_core::{FeedFile, Keyring, Nonce};
-use tickproof_forest::{FileId, Forest, ForestError, Retention};
+use tickproof_disk::{Disk, RealDisk};
+use tickproof_forest::{FileId, Forest, ForestError, Location, Retention};
 use tickproof_ops::{Registry, gauge};
 use tokio::sync::mpsc;
 
@@ -45,12 +46,14 @@ use crate::wire::{KeyedHead, Parcel};
 const READY_WITHIN: Duration = Duration::from_secs(1);
 
 /// What a [`Follower`] needs.
-#[derive(Clone, Debug)]
+#[derive(Clone)]
 pub struct Config {
     /// The feed.
     pub feed: FeedFile,
     /// Where history and the relay list are kept.
     pub dir: PathBuf,
+    /// The disk under the history.
+    pub disk: Arc<dyn Disk>,
     /// How upstreams know the relay. Without them it is a stranger.
     pub credentials: Option<Credentials>,
     /// The nodes to follow, in place of the feed file's.
@@ -59,6 +62,9 @@ pub struct Config {
     pub datagrams: SocketAddr,
     /// How much history to keep.
     pub retention: Retention,
+    /// Makes this the archive, which syncs each epoch. Unless there are `upstreams`, it follows the members at these
+    /// addresses and their successors.
+    pub archive_of: Option<Vec<String>>,
     /// What downstream relays get.
     pub limits: Limits,
 }
@@ -68,7 +74,17 @@ impl Config {
     pub fn new(feed: FeedFile, dir: impl Into<PathBuf>) -> Self {
         let (datagrams, retention, limits) =
             ((Ipv4Addr::UNSPECIFIED, 0).into(), Retention::FOR_EVER, Limits::RELAY);
-        Self { feed, dir: dir.into(), credentials: None, upstreams: Vec::new(), datagrams, retention, limits }
+        Self {
+            feed,
+            dir: dir.into(),
+            credentials: None,
+            upstreams: Vec::new(),
+            datagrams,
+            retention,
+            archive_of: None,
+            disk: Arc::new(RealDisk),
+            limits,
+        }
     }
 }
 
@@ -113,7 +129,20 @@ impl Follower {
         config: Config,
         on_event: impl Fn(Event) + Send + Sync + 'static,
     ) -> Result<Self, StartError> {
-        let Config { feed: file, dir, credentials, upstreams, datagrams, retention, limits } = config;
+        let Config {
+            feed: file,
+            dir,
+            credentials,
+            upstreams,
+            datagrams,
+            retention,
+            archive_of,
+            disk,
+            limits,
+        } = config;
+        let (is_archive, location) = (archive_of.is_some(), Location { dir: dir.clone(), disk });
+        let members = archive_of.filter(|_| upstreams.is_empty()).unwrap_or_default();
+        let upstreams = [upstreams, members.clone()].concat();
         let follows_file = upstreams.is_empty();
         let upstreams = if follows_file { file.upstreams.clone() } else { upstreams };
         if upstreams.is_empty() {
@@ -121,18 +150,21 @@ impl Follower {
         }
         // One that may be chained may have put off deleting when it stopped.
         let at_first = if follows_file { retention } else { Retention::FOR_EVER };
-        let mut forest = Forest::open(&dir, file.feed, at_first)
-            .and_then(|opened| opened.map_or_else(|| Forest::create(&dir, file.feed, at_first), Ok))
+        let mut forest = Forest::open(location.clone(), file.feed, at_first)
+            .and_then(|opened| {
+                opened.map_or_else(|| Forest::create(location.clone(), file.feed, at_first), Ok)
+            })
             .map_err(|cause| StartError::Folder { dir: dir.clone(), cause })?;
         forest.archive().defer_deleting(at_first != retention);
         forest.archive().set_retention(retention);
-        let tail = Tail::open(&dir, &mut forest);
+        let tail = Tail::open(location, &mut forest, is_archive);
         let (latest, floor) = (forest.view().latest().cloned(), floor::load(&dir, file.feed));
 
         let server = Server::new(Node::new(&file, &dir, limits, credentials))?;
         let (node, history, followers) = (&server.node, server.history.handle(), server.door.links.clone());
         node.standing.lock().floor =
             floor.into_iter().chain(latest.as_deref().map(KeyedHead::of)).max_by_key(|head| head.epoch());
+        node.standing.lock().synced_end = is_archive.then(|| tail.end());
         if at_first != retention {
             motion::delete_once_moving(node, forest.archive().clone());
         }
@@ -160,7 +192,7 @@ impl Follower {
             unshown_since: Default::default(),
             signed_live: Default::default(),
         });
-        history.spawn(successors::keep(context.clone(), dir, follows_file));
+        history.spawn(successors::keep(context.clone(), dir, members));
         if !follows_file {
             history.spawn(chained::watch(context.clone()));
         }

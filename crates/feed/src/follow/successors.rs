@@ -57,11 +57,15 @@ impl Peers {
     }
 }
 
-/// If the relay `follows_file`, any of its upstreams can have a successor. Otherwise only members can.
-pub(super) async fn keep(context: Arc<Context>, dir: PathBuf, follows_file: bool) {
-    let Context { node, sources, .. } = &*context;
+/// If the relay `follows_file`, any of its upstreams can have a successor. Otherwise only members can, and
+/// `members` are those that are known to be such from the start.
+pub(super) async fn keep(context: Arc<Context>, dir: PathBuf, members: Vec<String>) {
+    let Context { ref node, ref sources, follows_file, .. } = *context;
     let path = dir.join(if follows_file { "upstreams.txt" } else { "members.txt" });
     let mut known = Peers::parse(&std::fs::read_to_string(&path).unwrap_or_default());
+    if !members.is_empty() {
+        known.members = members;
+    }
     let is_known =
         |source: &Source| known.current.iter().chain(&known.members).any(|it| it == source.given());
     if follows_file && !known.members.is_empty() && !sources.iter().any(is_known) {

@@ -4,15 +4,17 @@
 //! open page, is synced at a clean stop, after a jump and while the feed stands still. The [journal] has the rest.
 
 use std::fs;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use tickproof_core::codec::{Encoded, Put, Reader};
 use tickproof_core::{Epoch, Keyring};
-use tickproof_disk::{Readers, RealDisk, replace};
-use tickproof_forest::{Checkpoint, Forest, ForestError, PAGE_EPOCHS, SignedEpoch, Spared, View};
+use tickproof_disk::{Readers, replace};
+use tickproof_forest::{
+    Checkpoint, Flusher, Forest, ForestError, Location, PAGE_EPOCHS, SignedEpoch, Spared, View,
+};
 use tokio::task::spawn_blocking;
 use tokio::time::timeout;
 
@@ -55,38 +57,68 @@ fn follow(bytes: &[u8], forest: &mut Forest) -> Result<(), ForestError> {
 
 /// Stores a node's tail.
 pub(super) struct Tail {
-    dir: PathBuf,
-    /// Where the stored one ends.
-    stored: Mutex<Epoch>,
+    location: Location,
+    /// The forest's, at the archive.
+    flusher: Option<Flusher>,
+    stored: Mutex<Stored>,
+}
+
+struct Stored {
+    /// Where the stored tail ends.
+    end: Epoch,
+    /// Whether the last try to store one failed, which has been logged.
+    is_failing: bool,
 }
 
 impl Tail {
     /// Moves the forest on as far as the folder goes.
-    pub fn open(dir: &Path, forest: &mut Forest) -> Arc<Self> {
-        load(dir, forest);
-        let stored = forest.view().end().into();
+    pub fn open(location: Location, forest: &mut Forest, is_archive: bool) -> Arc<Self> {
+        load(&location.dir, forest);
+        let stored = Stored { end: forest.view().end(), is_failing: false }.into();
         forest.spare_outages(Spared::Fetched);
-        forest.replay(journal::load(dir));
-        Arc::new(Self { dir: dir.into(), stored })
+        forest.replay(journal::load(&location.dir));
+        Arc::new(Self { location, flusher: is_archive.then(|| forest.flusher()), stored })
+    }
+
+    /// Where the stored tail ends.
+    pub fn end(&self) -> Epoch {
+        self.stored.lock().end
     }
 
     /// Writes each view after `end` to the journal, and only then its head: one without its epochs halts a restore.
     pub async fn record(self: Arc<Self>, node: Arc<Node>, end: Epoch) {
-        let (mut views, mut journal) = (node.views.subscribe(), Journal::new(&self.dir, end));
+        let (mut views, mut journal) = (node.views.subscribe(), None);
         views.mark_changed();
         while views.changed().await.is_ok() {
             let (Some(newest), Some(view)) = (node.newest(), node.view()) else { continue };
             let (tail, node) = (self.clone(), node.clone());
             let write = move || {
-                if !journal.extend(&view) {
-                    tail.store(&node);
-                }
+                let mut journal = journal.unwrap_or_else(|| tail.start_journal(&node, end));
+                tail.extend(&mut journal, &node, &view);
                 // The forest reports a disk that fails.
-                floor::store(&tail.dir, &newest).ok();
+                floor::store(&tail.location.dir, &newest).ok();
                 journal
             };
             let Ok(written) = spawn_blocking(write).await else { return };
-            journal = written;
+            journal = Some(written);
+        }
+    }
+
+    /// A new journal overwrites the last run's, so the archive first stores what that held.
+    fn start_journal(&self, node: &Node, end: Epoch) -> Journal {
+        if self.flusher.is_some() {
+            self.store(node);
+        }
+        Journal::new(self.location.clone(), self.flusher.clone(), end)
+    }
+
+    /// The journal is of use only while it follows on from what is stored. Otherwise the tail makes a new beginning.
+    fn extend(&self, journal: &mut Journal, node: &Node, view: &View) {
+        let (from, synced_end) = (journal.next, node.standing.lock().synced_end);
+        match (journal.extend(view), synced_end) {
+            (true, None) => {}
+            (true, Some(synced_end)) if synced_end >= from && journal.sync() => node.note_synced(view.end()),
+            _ => self.store(node),
         }
     }
 
@@ -104,9 +136,16 @@ impl Tail {
     /// Blocks.
     pub fn store(&self, node: &Node) {
         let mut stored = self.stored.lock();
-        let Some(view) = node.view().filter(|view| view.end() > *stored) else { return };
-        match replace(&RealDisk, &self.dir.join(FILE), &encoded(&view), Readers::All) {
-            Ok(_) => *stored = view.end(),
+        let Some(view) = node.view().filter(|view| view.end() > stored.end) else { return };
+        // A start jumps to the tail's checkpoint, and so would not rebuild the pages before it from the journal.
+        self.flusher.iter().for_each(|flusher| flusher.sync_until(journal::page_start(view.end())));
+        let Location { dir, disk } = &self.location;
+        match replace(&**disk, &dir.join(FILE), &encoded(&view), Readers::All) {
+            Ok(_) => {
+                *stored = Stored { end: view.end(), is_failing: false };
+                node.note_synced(view.end());
+            }
+            Err(_) if std::mem::replace(&mut stored.is_failing, true) => {}
             Err(error) => tracing::warn!(%error, "cannot store the open page"),
         }
     }

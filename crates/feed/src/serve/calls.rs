@@ -116,6 +116,7 @@ pub(super) async fn serve(
                 node.roster.lineup.offer(offered.map(|it| *it)).await;
                 call.reply(Reply::Lineup(node.roster.lineup.get().map(Box::new))).await?;
             }
+            Request::Archive => call.reply(Reply::Archive(node.archive_state())).await?,
             _ => return Err(invalid("a request that only a link carries")),
         }
     }

@@ -120,9 +120,11 @@ impl Credentials {
         let bytes = fs::read(path).map_err(|error| CredentialsError::Read(path.into(), error))?;
         let credentials: Self =
             toml::from_slice(&bytes).map_err(|_| CredentialsError::Format(path.into()))?;
-        let Self { certificate, secret } = &credentials;
-        let genuine = certificate.verify(feed).is_ok() && certificate.key == PublicKey::of(secret);
-        genuine.then_some(credentials).ok_or_else(|| CredentialsError::Foreign(path.into()))
+        credentials.are_for(feed).then_some(credentials).ok_or_else(|| CredentialsError::Foreign(path.into()))
+    }
+
+    pub(crate) fn are_for(&self, feed: &Feed) -> bool {
+        self.certificate.verify(feed).is_ok() && self.certificate.key == PublicKey::of(&self.secret)
     }
 
     /// Writes a new file that only its owner can read. It never overwrites one.

@@ -55,6 +55,8 @@ pub enum Request {
     FinalReport,
     /// Offers a lineup, and calls for the server's.
     Lineup(Option<Box<SignedLineup>>),
+    /// Calls for the server's state as the archive.
+    Archive,
 }
 
 /// Who is connecting, and what for.
@@ -103,6 +105,17 @@ pub enum Reply {
     Upstreams(Vec<String>),
     /// Answers [`Request::Lineup`].
     Lineup(Option<Box<SignedLineup>>),
+    /// Answers [`Request::Archive`], with nothing from any node but the archive.
+    Archive(Option<ArchiveState>),
+}
+
+/// How the archive is doing, beyond what its [`Report`] says.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct ArchiveState {
+    /// The first epoch that a loss of power could take from it.
+    pub synced_end: Epoch,
+    /// Whether it lacks files, and the members have said that they lack those too.
+    pub has_all_that_is_left: bool,
 }
 
 /// Why a server ends a connection.
@@ -171,12 +184,13 @@ pub struct Time {
 
 variants!(Request: 0 Hello(hello), 1 Answer(answer), 2 Receipt(receipt), 3 Follow(range), 4 Repair(label, pieces),
     5 Nonces(roots), 6 Relays(list), 7 Checkpoint, 8 File(id), 9 Report, 10 Epochs(range),
-    11 Revocations(revocations), 12 Upstreams, 13 FinalReport, 14 Lineup(lineup));
+    11 Revocations(revocations), 12 Upstreams, 13 FinalReport, 14 Lineup(lineup), 20 Archive);
 variants!(Reply: 0 Refused(refusal), 1 Challenge(challenge), 2 Welcome(welcome), 3 Beat(beat), 4 Sent(label),
     5 Epoch(label, packed), 6 Time(time), 7 NoSlot, 8 Data(packed), 9 Lacking(lack), 10 Report(report), 11 Part(packed),
-    12 Revocations(revocations), 13 Upstreams(addresses), 14 Lineup(lineup));
+    12 Revocations(revocations), 13 Upstreams(addresses), 14 Lineup(lineup), 20 Archive(state));
 variants!(Refusal: 0 OtherFeed, 1 Full, 2 Itself, 3 Version, 4 Replaced);
 variants!(Lack: 0 Expired, 1 Missing, 2 Busy);
+fields!(ArchiveState: synced_end, has_all_that_is_left);
 fields!(Hello: feed, node, link, certified);
 fields!(Receipt: received, through);
 fields!(Welcome: key, port, stranger);

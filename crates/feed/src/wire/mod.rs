@@ -19,7 +19,8 @@ pub(crate) use codec::{Field, field};
 pub use datagram::{Channel, Datagram, MAX_DATAGRAM_BYTES, Receipt, key_of};
 pub use lineup::{Lineup, Place, Seat, SignedLineup};
 pub use messages::{
-    Beat, Hello, Lack, MAX_LIST_BYTES, MAX_REQUEST_BYTES, MAX_ROOTS, Refusal, Reply, Request, Time, Welcome,
+    ArchiveState, Beat, Hello, Lack, MAX_LIST_BYTES, MAX_REQUEST_BYTES, MAX_ROOTS, Refusal, Reply, Request,
+    Time, Welcome,
 };
 pub use parcel::{
     Assembly, Label, MAX_EPOCH_BYTES, MAX_REST_BYTES, Packed, Parcel, Piece, Portion, Signed, pack, unpack,

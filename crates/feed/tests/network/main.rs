@@ -1,5 +1,6 @@
 //! Servers and followers on real sockets, with faults between them.
 
+mod archive;
 mod credentials;
 mod history;
 mod limits;

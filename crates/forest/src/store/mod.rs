@@ -24,6 +24,7 @@ pub(crate) use record::{PageRecord, Record};
 pub use shelf::Retention;
 use tickproof_core::codec::Malformed;
 pub(crate) use trades_file::TradesFile;
+pub use writer::Flusher;
 pub(crate) use writer::{MAX_UNSYNCED_BYTES, MAX_UNSYNCED_FILES, Writer};
 
 use crate::{FileId, Kind};

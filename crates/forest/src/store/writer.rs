@@ -46,6 +46,27 @@ pub(crate) struct Writer {
     shared: Arc<Shared>,
 }
 
+/// Lets another thread wait for a forest's pages to be on disk, without holding the forest up.
+#[derive(Clone)]
+pub struct Flusher(Arc<Shared>);
+
+impl Flusher {
+    /// Waits until the pages that the forest has finished before `end` are synced, and hurries them. One that cannot be
+    /// stored is not waited for.
+    pub fn sync_until(&self, end: Epoch) {
+        let (backlog, pages) = (&mut self.0.backlog.lock(), end.0 / PAGE_EPOCHS);
+        backlog.hurried_pages = pages.max(backlog.hurried_pages);
+        self.0.changed.notify_all();
+        self.0.changed.wait_while(backlog, |backlog| {
+            backlog
+                .unwritten
+                .iter()
+                .chain(backlog.files.iter().map(|(id, _)| &id.page))
+                .any(|page| *page < pages)
+        });
+    }
+}
+
 struct Shared {
     backlog: Mutex<Backlog>,
     changed: Condvar,
@@ -54,12 +75,16 @@ struct Shared {
 
 #[derive(Default)]
 struct Backlog {
+    /// The pages that have been handed over, and are not yet written.
+    unwritten: Vec<u64>,
     /// The files that are written and not yet synced, oldest first.
     files: Vec<Written>,
     /// The view of the newest of them, unless its sync has begun.
     newest: Option<Arc<View>>,
     /// Whether somebody waits for all of them to be synced.
     flushing: bool,
+    /// Somebody has waited for the pages before this one.
+    hurried_pages: u64,
     closed: bool,
 }
 
@@ -72,7 +97,8 @@ impl Backlog {
 
     /// Large pages are not put off, since an exchange node holds their entries in memory until they are synced.
     fn may_wait(&self) -> bool {
-        !self.is_awaited() && !self.fills(4)
+        let is_hurried = self.files.first().is_some_and(|(id, _)| id.page < self.hurried_pages);
+        !self.is_awaited() && !is_hurried && !self.fills(4)
     }
 
     fn is_awaited(&self) -> bool {
@@ -106,7 +132,12 @@ impl Writer {
 
     /// Stores the page that `view` has just finished.
     pub fn write(&self, view: Arc<View>) {
+        self.shared.backlog.lock().unwritten.push(view.pages() - 1);
         self.send(Job::Write(view));
+    }
+
+    pub fn flusher(&self) -> Flusher {
+        Flusher(self.shared.clone())
     }
 
     pub fn flush(&self) {
@@ -145,6 +176,8 @@ impl Shared {
                 Job::Write(view) => {
                     self.changed.wait_while(&mut self.backlog.lock(), |backlog| backlog.fills(1));
                     self.note(self.write(view));
+                    self.backlog.lock().unwritten.remove(0);
+                    self.changed.notify_all();
                 }
                 Job::Flush(_done) => {
                     let backlog = &mut self.backlog.lock();

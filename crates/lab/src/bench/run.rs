@@ -77,6 +77,7 @@ impl Run {
             version: FORMAT_VERSION,
             list_serial: Some(0),
             list_signature: None,
+            archive: None,
             feed: Feed {
                 id: Digest([0; 32]),
                 root_key: PublicKey([0; 32]),

@@ -60,6 +60,7 @@ impl Layout {
             retention_s: spec.retention_s,
             relays,
             upstreams: Vec::new(),
+            archive: None,
             exchange: exchange.collect::<Result<_>>()?,
         };
         let relative = |path: &Path| path.strip_prefix(dir).unwrap_or(path).into();

@@ -68,6 +68,7 @@ impl Source {
             version: FORMAT_VERSION,
             list_serial: Some(0),
             list_signature: None,
+            archive: None,
             feed,
             lowest_serial: 0,
             upstreams,

@@ -13,6 +13,7 @@ mod support;
 mod by_datagram {
     const DATAGRAMS: bool = true;
 
+    mod archive;
     mod budgets;
     mod failover;
     mod freshness;
@@ -27,6 +28,7 @@ mod by_datagram {
 mod by_stream {
     const DATAGRAMS: bool = false;
 
+    mod archive;
     mod budgets;
     mod failover;
     mod freshness;

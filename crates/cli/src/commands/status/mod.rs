@@ -1,5 +1,6 @@
 //! `tickproof status`
 
+mod archive;
 mod members;
 
 use std::collections::BTreeMap;
@@ -23,7 +24,7 @@ use crate::trial::{Failure, try_relay};
 const MAX_LAG: Duration = Duration::from_secs(2);
 const DAY: Duration = Duration::from_secs(24 * 3600);
 
-/// Show how the exchange nodes and the relays are doing. Exits with 1 if there is a warning
+/// Show how the exchange nodes, the relays and the archive are doing. Exits with 1 if there is a warning
 #[derive(clap::Args)]
 pub struct Args {
     /// The feed's public file
@@ -97,20 +98,27 @@ pub async fn run(args: Args) -> Result<()> {
     let (_, relays) = newest_relays(&file, &first);
 
     // All are asked at one moment, so that their epochs compare.
-    let (addresses, now_ns) =
-        ([&file.upstreams[..], &relays].concat(), jiff::Timestamp::now().as_nanosecond());
+    let roles = [("exchange", &file.upstreams[..]), ("relay", &relays), ("archive", file.archive.as_slice())];
+    let (roles, addresses): (Vec<_>, Vec<_>) =
+        roles.into_iter().flat_map(|(role, all)| all.iter().map(move |it| (role, it.clone()))).unzip();
+    let now_ns = jiff::Timestamp::now().as_nanosecond();
     let reports = survey(file.feed, &addresses, None).await;
-    let node = |(index, (address, report))| {
-        Node::new(if index < file.upstreams.len() { "exchange" } else { "relay" }, address, report, &file)
-    };
+    let node = |((role, address), report)| Node::new(role, address, report, &file);
     let mut status = Status {
         warnings: members.warnings,
         gap: members.gap,
-        nodes: addresses.into_iter().zip(reports).enumerate().map(node).collect(),
+        nodes: roles.into_iter().zip(addresses).zip(reports).map(node).collect(),
         members: members.rows,
         ..Status::default()
     };
     status.judge(&file, u64::try_from(now_ns)?, DAY * args.warn_days);
+    match status.nodes.iter_mut().find(|node| node.role == "archive") {
+        Some(node) => archive::examine(node, &file.feed).await,
+        None if operator.is_some_and(|it| !it.has_declined_archive()) => {
+            status.warnings.push(archive::ABSENT.into())
+        }
+        None => {}
+    }
     if !args.quick {
         let read = |path: PathBuf| std::fs::read(&path).with_context(|| path.display().to_string());
         status.try_relays(&file, args.tls_ca.map(read).transpose()?.as_deref()).await;
@@ -190,7 +198,7 @@ impl Status {
     /// What a relay does counts for more than what it says of itself.
     async fn try_relays(&mut self, file: &FeedFile, authority: Option<&[u8]>) {
         let halted = self.halted;
-        let relays = stream::iter(self.nodes.iter_mut().filter(|node| node.role == "relay"));
+        let relays = stream::iter(self.nodes.iter_mut().filter(|node| node.role != "exchange"));
         let trial =
             async |node: &mut Node| match try_relay(file, &node.address, authority, node.followers.is_some())
                 .await

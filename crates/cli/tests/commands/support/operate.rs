@@ -41,6 +41,14 @@ impl Network {
         wait_until("pages end", || page() >= target);
     }
 
+    /// A query for the trades from the genesis until the last epoch that has ended.
+    pub fn trades_until_now(&self) -> String {
+        let (feed, now_ns) = (self.feed_file().feed, jiff::Timestamp::now().as_nanosecond() as u64);
+        let [start, end] = [feed.genesis_ns, now_ns - now_ns % feed.epoch_ns]
+            .map(|ns| jiff::Timestamp::from_nanosecond(ns.into()).unwrap());
+        format!("SELECT * FROM trades DURING '{start}' TO '{end}'")
+    }
+
     /// Prepares the node `exchange-NUMBER`, and starts it once `edit` has had its `node.toml`.
     pub fn start_successor(
         &self,

@@ -63,6 +63,7 @@ impl Exchange {
             version: FORMAT_VERSION,
             list_serial: Some(0),
             list_signature: None,
+            archive: None,
             feed,
             lowest_serial: 1,
             upstreams,

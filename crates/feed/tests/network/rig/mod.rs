@@ -1,6 +1,7 @@
 //! A stand-in exchange, bare relays, and a proxy that misbehaves.
 
 mod exchange;
+mod power;
 mod proxy;
 mod relay;
 
@@ -8,6 +9,7 @@ use std::net::TcpListener;
 use std::time::{Duration, Instant};
 
 pub use exchange::{Exchange, MEMBERS_SECRET, Market, signer};
+pub use power::Synced;
 pub use proxy::{Fault, Proxy};
 pub use relay::Relay;
 use tickproof_ops::Registry;

@@ -1,0 +1,144 @@
+//! The archive, from `init` to a restore.
+
+use std::fs;
+
+use tickproof_lab::cluster::{Node, Ports};
+
+use crate::support::{Ledger, Network, Run, tickproof, wait_until};
+
+/// A network whose one relay keeps about two pages, and an address for its archive, which `init` knows if it `has_one`.
+fn forgetful(ports: &mut Ports, has_one: bool) -> (Network, String) {
+    let address = ports.take().unwrap();
+    let relay_args = ["--keep-trades=1s", "--keep-summaries=1s"].map(String::from).into();
+    let network = Network::with_topology(
+        |spec| (spec.relays, spec.epoch_ms, spec.relay_args) = (1, 20, relay_args),
+        |topology| topology.archive = has_one.then(|| address.clone()),
+    );
+    (network, address)
+}
+
+fn relay(network: &Network, address: &str, flags: &[&str]) -> Run {
+    network.run(&[&["relay", "--feed", "feed.toml", "--dir", "archive", "--listen", address], flags].concat())
+}
+
+fn archive(network: &Network, address: &str) -> Run {
+    let archive = relay(network, address, &["--credentials", "archive.toml"]);
+    wait_until("the archive has all history", || !warnings(network).contains("archive"));
+    archive
+}
+
+fn warnings(network: &Network) -> String {
+    network.report()["warnings"].to_string()
+}
+
+/// Publishes 100 trades, waits until the relay has deleted them, and returns a query for all trades so far.
+fn publish_and_outlive(network: &Network, stream: &str) -> String {
+    Ledger::new(network.dir(), 100);
+    network.run(&["publish", "--to", "publisher.toml", "--stream", stream, "trades.csv"]).succeeds();
+    let query = network.trades_until_now();
+    wait_until("the relay has deleted them", || {
+        let mut asked = network.run(&["query", "--feed", "feed.toml", "--relay", &network.relay(0), &query]);
+        asked.exit_code() == Some(1) && asked.stderr().contains("gone")
+    });
+    query
+}
+
+/// How many trades an ordinary client gets for such a query, and has a receipt for.
+fn count(network: &Network, query: &str) -> usize {
+    fs::remove_file(network.dir().join("receipt")).ok();
+    network.run(&["query", "--feed", "feed.toml", "--record", "receipt", query]).succeeds();
+    let verified = network.run(&["verify", "--feed", "feed.toml", "--json", "receipt"]).succeeds();
+    verified.events()[0]["added"].as_array().unwrap().len()
+}
+
+#[test]
+fn a_restore_from_a_backup_that_is_older_than_every_other_relays_history_leaves_no_gap() {
+    let mut ports = Ports::new(None);
+    let (network, address) = forgetful(&mut ports, true);
+    let archive = archive(&network, &address);
+    network.operate(&["backup", "--to", "backup"]).succeeds();
+    network.pass_pages(2);
+    let query = publish_and_outlive(&network, "only");
+    network.restore_all("backup");
+    wait_until("all is well", || warnings(&network) == "[]");
+    assert!(network.report()["gap"].is_null());
+
+    // Only the members have the trades now.
+    drop(archive);
+    fs::remove_dir_all(network.dir().join("archive")).unwrap();
+    let _archive = self::archive(&network, &address);
+    assert_eq!(count(&network, &query), 100);
+}
+
+#[test]
+fn a_feed_of_an_earlier_release_adds_an_archive_which_fills_in_whatever_it_has_missed() {
+    let mut ports = Ports::new(None);
+    let (network, address) = forgetful(&mut ports, false);
+    let path = network.dir().join("operator.toml");
+    assert!(!warnings(&network).contains("archive"));
+    fs::write(&path, fs::read_to_string(&path).unwrap().replace("archive_declined = true", "")).unwrap();
+    assert!(warnings(&network).contains("the feed has no archive"));
+    let before_it = publish_and_outlive(&network, "first");
+
+    network.operate(&["archive", "set", &address, "--out", "archive.toml"]).succeeds();
+    assert!(warnings(&network).contains(&format!("archive {address}: no answer")));
+    archive(&network, &address).killed();
+    let while_down = publish_and_outlive(&network, "second");
+    // Its next start does not accept the key that signed what it has missed.
+    network.operate(&["keys", "rotate"]).succeeds();
+    let _archive = archive(&network, &address);
+    assert_eq!([&before_it, &while_down].map(|query| count(&network, query)), [100, 200]);
+    assert_eq!(network.report()["nodes"][4]["missing_files"], 0);
+
+    network.operate(&["archive", "decline"]).succeeds();
+    assert!(!network.report().to_string().contains("archive"));
+}
+
+#[test]
+fn history_that_the_members_had_deleted_is_no_warning_and_ends_a_query() {
+    let mut ports = Ports::new(None);
+    let network = Network::with(|spec| (spec.relays, spec.epoch_ms, spec.retention_s) = (1, 20, Some(1)));
+    Ledger::new(network.dir(), 100).publish(&["trades.csv"]).succeeds();
+    let (address, query) = (ports.take().unwrap(), network.trades_until_now());
+    network.pass_pages(6);
+    network.kill(Node::Relay(0)).and_then(|()| network.wipe(Node::Relay(0))).unwrap();
+    network.restart(Node::Relay(0)).unwrap();
+    network.operate(&["archive", "set", &address, "--out", "archive.toml"]).succeeds();
+    let _archive = archive(&network, &address);
+    assert_ne!(network.report()["nodes"][4]["missing_files"], 0);
+    assert!(network.run(&["query", "--feed", "feed.toml", &query]).ends_with(1).stderr().contains("gone"));
+}
+
+#[test]
+fn no_slip_on_the_command_line_makes_the_archive_delete_history() {
+    let mut ports = Ports::new(None);
+    let (network, address) = forgetful(&mut ports, true);
+    let ordinary = relay(&network, &address, &[]);
+    wait_until("status says so", || warnings(&network).contains("it runs as an ordinary relay"));
+    drop(ordinary);
+    drop(archive(&network, &address));
+    relay(&network, &address, &[]).refuses("is the archive's folder");
+    relay(&network, &address, &["--credentials", "relay-0.toml"]).refuses("is the archive's folder");
+    for flag in ["--keep-trades=1h", "--keep-summaries=1h", "--max-disk=1GB"] {
+        relay(&network, &address, &["--credentials", "archive.toml", flag]).refuses("archive");
+    }
+}
+
+#[test]
+fn off_loopback_a_topology_names_an_archive_or_declines_one() {
+    let dir = tempfile::tempdir().unwrap();
+    let init = |name: &str, line: &str| {
+        let nodes = "[[exchange]]\naddress = \"a.invalid:1\"\nfeed = \"a.invalid:2\"\n";
+        fs::write(dir.path().join("topology.toml"), format!("{line}\n{nodes}")).unwrap();
+        tickproof(dir.path(), &["init", "--topology", "topology.toml", "--dir", name])
+    };
+    init("bad", "").refuses("names no archive");
+    init("bad", "archive = \"no\"").refuses("not an address");
+    init("bad", "archive = \"tls://a.invalid:2\"").refuses("twice");
+    init("without", "archive = \"none\"").succeeds();
+    assert!(init("with", "archive = \"b.invalid:3\"").succeeds().stdout().contains("archive.toml"));
+    assert_eq!(
+        ["without", "with"].map(|name| dir.path().join(name).join("archive.toml").exists()),
+        [false, true]
+    );
+}

@@ -1,0 +1,44 @@
+//! When to ask the operator's archive. It is one machine, so it serves only what the relays have deleted.
+
+use std::sync::Arc;
+
+use tickproof_core::Nanos;
+
+use super::Subscriber;
+use super::query::Tracked;
+
+/// The archive has one turn after this many of the list's, so that one relay's word sends nobody there.
+const LISTED_TURNS: usize = 3;
+
+impl Subscriber {
+    /// The archive, if `query` has need of it.
+    pub(super) fn archive_for(&self, query: &Tracked) -> Option<&Arc<str>> {
+        self.relays.known().archive().filter(|_| query.needs_old_history)
+    }
+
+    /// The archive, if a search is to ask it after so many `steps`.
+    pub(super) fn archives_turn(&self, steps: u32, now: Nanos) -> Option<Arc<str>> {
+        let listed_turns = self.relays.count().clamp(1, LISTED_TURNS);
+        if steps as usize % (listed_turns + 1) != listed_turns {
+            return None;
+        }
+        let mut refused = self.queries.iter().filter(|query| !query.refused_by.is_empty());
+        let archive =
+            refused.find_map(|query| self.archive_for(query).filter(|it| !query.refused_by.contains(it)));
+        archive.filter(|archive| !self.relays.is_shunned(archive, now)).cloned()
+    }
+
+    /// Whether `relay` is listed or preferred, or is the archive and still needed.
+    pub(super) fn may_be_home(&self, relay: &Arc<str>) -> bool {
+        let archive = self.queries.iter().filter_map(|query| self.archive_for(query));
+        self.relays.all().chain(archive).any(|it| it == relay)
+    }
+
+    /// Any relay can serve a query whose results are on time.
+    pub(super) fn note_caught_up(&mut self, now: Nanos) {
+        let Some(timetable) = self.timetable(now) else { return };
+        for query in self.queries.iter_mut().filter(|query| !query.is_joining) {
+            query.needs_old_history &= query.late_at(Some(timetable)) <= now;
+        }
+    }
+}

@@ -1,0 +1,54 @@
+//! The operator's side of the *archive*: a relay of the operator's that keeps all history, and syncs each epoch.
+
+use std::path::Path;
+
+use anyhow::{Result, ensure};
+use futures_util::future::join_all;
+use tickproof_feed::wire::endpoint;
+use tickproof_feed::{ArchiveFile, Holder, show_credentials};
+
+use crate::files::{self, OperatorFile};
+use crate::operator::Operator;
+
+impl OperatorFile {
+    /// Writes the file that makes the relay at `address` the archive.
+    pub(crate) fn write_archive(&self, address: &str, path: &Path) -> Result<ArchiveFile> {
+        let members = self.members.iter().filter(|(id, _)| !self.replaced.contains(id));
+        let file = ArchiveFile {
+            members: members.map(|(_, member)| member.feed.clone()).collect(),
+            credentials: self.relay_credentials(address, Holder::Operator)?,
+        };
+        files::create_secret(path, &file).map(|()| file)
+    }
+}
+
+impl Operator {
+    /// Names the relay at `address` as the archive in `feed.toml`, in place of any other, and writes its file to `path`.
+    pub async fn set_archive(&self, address: &str, path: &Path) -> Result<()> {
+        let is_taken = |taken: &String| endpoint(taken) == endpoint(address);
+        let members = self.members().values().flat_map(|member| [&member.address, &member.feed]);
+        ensure!(!members.into_iter().any(is_taken), "{address} is an exchange node's address");
+        files::check_creatable(path)?;
+        self.edit_feed_file(|feed| feed.archive = Some(address.into()))?;
+        self.edit_operator_file(|file| file.archive_declined = false)?;
+        let ArchiveFile { members, credentials } = self.file.write_archive(address, path)?;
+        let shown = members.iter().map(|member| show_credentials(self.feed(), member, &credentials));
+        for (member, shown) in members.iter().zip(join_all(shown).await) {
+            if let Err(error) = shown {
+                tracing::warn!("{member} learns of the archive only once the archive calls it: {error}");
+            }
+        }
+        Ok(())
+    }
+
+    /// Records that the feed is to have no archive.
+    pub fn decline_archive(&self) -> Result<()> {
+        self.edit_feed_file(|feed| feed.archive = None)?;
+        self.edit_operator_file(|file| file.archive_declined = true)
+    }
+
+    /// Whether the operator has chosen to do without an archive.
+    pub fn has_declined_archive(&self) -> bool {
+        self.file.archive_declined
+    }
+}

@@ -1,0 +1,63 @@
+//! What the archive does that other relays do not.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tempfile::TempDir;
+use tickproof_core::Epoch;
+use tickproof_feed::{Limits, inspect_archive};
+
+use crate::rig::{Exchange, Market, Relay, Synced, eventually, listener};
+
+fn archive(exchange: &Exchange, dir: TempDir, disk: &Arc<Synced>) -> Relay {
+    Relay::start(&exchange.file, listener().0, dir, |config| {
+        (config.archive_of, config.disk) = (Some(exchange.file.upstreams.clone()), disk.clone());
+    })
+}
+
+#[tokio::main(flavor = "current_thread")]
+async fn synced_end(exchange: &Exchange, archive: &Relay) -> Epoch {
+    inspect_archive(&exchange.file.feed, &archive.address).await.unwrap().unwrap().synced_end
+}
+
+/// Checks that a relay with this folder, which nobody feeds, has every epoch before `end`.
+#[track_caller]
+fn check_holds(exchange: &Exchange, dir: TempDir, end: Epoch) {
+    let view = (Relay::in_folder(exchange, &[&listener().1], dir), exchange.view());
+    for epoch in (0..end.0).map(Epoch) {
+        let [held, signed] = [&view.0.view(), &view.1].map(|view| view.epoch(epoch).ok().map(|it| it.head));
+        assert_eq!(held, Some(signed.unwrap()), "epoch {epoch} of {end}");
+    }
+}
+
+#[test]
+fn a_loss_of_power_takes_no_epoch_that_the_archive_has_had_a_moment_to_sync() {
+    let exchange = Exchange::new(1, Limits::EXCHANGE, Market::SMALL, Vec::new());
+    // The forest is pages behind with its own syncs.
+    let disk = Arc::new(Synced::new(Duration::from_millis(200)));
+    let (mut relay, mut cuts) = (archive(&exchange, TempDir::new().unwrap(), &disk), Vec::new());
+    // The feed never stands still, which is when any relay would sync.
+    exchange.run(true);
+    for turn in 1..=16 {
+        exchange.advance(13);
+        let end = exchange.view().end();
+        eventually("it has synced all that it has", || synced_end(&exchange, &relay) >= end);
+        cuts.push((disk.cut_power(), end));
+        if turn == 10 {
+            relay = archive(&exchange, relay.stop(), &disk);
+        }
+    }
+    cuts.into_iter().for_each(|(dir, end)| check_holds(&exchange, dir, end));
+}
+
+#[test]
+fn an_archive_with_an_old_file_finds_the_successor_of_a_member_that_it_never_met() {
+    let exchange = Exchange::small(2);
+    let (nodes, gone) = (&exchange.file.upstreams, listener().1);
+    let relay = Relay::start(&exchange.file, listener().0, TempDir::new().unwrap(), |config| {
+        config.archive_of = Some(vec![nodes[0].clone(), gone]);
+    });
+    eventually("it has heard who the members are", || relay.dir().join("members.txt").exists());
+    exchange.kill(0);
+    relay.passes(&exchange, 10);
+}

@@ -1,0 +1,65 @@
+//! A disk that remembers what was synced in one folder, which is all that the harshest loss of power leaves.
+
+use std::collections::BTreeMap;
+use std::ffi::OsString;
+use std::fs::{self, File};
+use std::io;
+use std::os::unix::fs::MetadataExt;
+use std::path::Path;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tempfile::TempDir;
+use tickproof_disk::Disk;
+
+#[derive(Default)]
+pub struct Synced {
+    /// How long each sync of a pack takes.
+    pack_time: Duration,
+    state: Mutex<State>,
+}
+
+#[derive(Default)]
+struct State {
+    inodes: BTreeMap<OsString, u64>,
+    /// Holding a file open keeps its inode from being used again.
+    contents: BTreeMap<u64, (File, Vec<u8>)>,
+}
+
+impl Synced {
+    pub fn new(pack_time: Duration) -> Self {
+        Self { pack_time, ..Self::default() }
+    }
+
+    /// The folder as it would be after a loss of power now.
+    pub fn cut_power(&self) -> TempDir {
+        let (left, state) = (TempDir::new().unwrap(), self.state.lock());
+        for (name, inode) in &state.inodes {
+            fs::write(left.path().join(name), &state.contents[inode].1).unwrap();
+        }
+        left
+    }
+}
+
+impl Disk for Synced {
+    fn sync(&self, path: &Path, file: &File) -> io::Result<()> {
+        let bytes = fs::read(path)?;
+        if path.extension().is_some_and(|it| it == "pack") {
+            std::thread::sleep(self.pack_time);
+        }
+        self.state.lock().contents.insert(file.metadata()?.ino(), (file.try_clone()?, bytes));
+        Ok(())
+    }
+
+    fn sync_folder(&self, path: &Path) -> io::Result<()> {
+        let mut state = self.state.lock();
+        state.inodes.clear();
+        for entry in fs::read_dir(path)?.flatten() {
+            let Ok(file) = File::open(entry.path()) else { continue };
+            let inode = file.metadata()?.ino();
+            state.contents.entry(inode).or_insert((file, Vec::new()));
+            state.inodes.insert(entry.file_name(), inode);
+        }
+        Ok(())
+    }
+}
