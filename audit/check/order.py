@@ -76,6 +76,8 @@ def check_notices(subscriber: Subscriber, history: History, verdict: Verdict) ->
                 verdict.broken(Promise.HONEST, evidence)
             elif kind == "rejected":
                 verdict.counts[f"lies rejected through: {subscriber.client}"] += 1
+            elif kind == "rewritten":  # no fault of the audit gives up an epoch that a relay has
+                verdict.broken(Promise.ONE_HISTORY, evidence)
             elif kind == "ended":
                 verdict.broken(Promise.PROGRESS, evidence)
             else:

@@ -14,6 +14,7 @@ class Promise(Enum):
     SIGNED_FIRST = "a trade is signed before it is acknowledged"
     NOT_BACKDATED = "no trade is dated before it was sent"
     ONE_HEAD = "no epoch is signed two ways"
+    ONE_HISTORY = "no subscriber is told of a rewrite when nothing was given up"
     IN_ORDER = "no result is skipped or repeated"
     FRESH = "no result is falsely fresh"
     STALE = "staleness is marked in time"

@@ -99,6 +99,10 @@ def never_traded(symbol: str) -> Plant:
     return lambda s: s.desk.append((1, {"event": "never_traded", "query": 1, "symbols": [symbol]}))
 
 
+def rewritten(epoch: int | None) -> Plant:
+    return lambda s: s.desk.append((1, {"event": "rewritten", "query": 1, "epoch": epoch}))
+
+
 def heard_at(ms: int) -> Plant:
     """The head of epoch 2, whose trade is acknowledged at 310 ms."""
 
@@ -254,6 +258,8 @@ PLANTS: dict[str, tuple[Promise, Plant]] = {
         ),
     ),
     "a trade given twice by a resume": (Promise.EXACT, census_resets(0)),
+    "a rewrite by a restore that lost nothing": (Promise.ONE_HISTORY, rewritten(3)),
+    "a rewrite from no known epoch": (Promise.ONE_HISTORY, rewritten(None)),
     "a symbol denied": (Promise.EXACT, never_traded("COPPER")),
     "places mixed up": (Promise.IN_ORDER, skip_when_reordered),
     "a library's row lost": (Promise.KEPT, lose_unheard),
@@ -316,9 +322,9 @@ class Planted(unittest.TestCase):
         self.assertEqual(verdict.counts["results checked in full"], 17)
 
     def test_a_promise_that_was_not_put_to_the_test_has_not_passed(self) -> None:
-        self.assertIn("20 passed, 0 failed", judged(lambda _: None).report())
+        self.assertIn("21 passed, 0 failed", judged(lambda _: None).report())
         self.assertIn(
-            "19 passed, 0 failed", judged(lambda s: s.events.remove(s.event("barred"))).report()
+            "20 passed, 0 failed", judged(lambda s: s.events.remove(s.event("barred"))).report()
         )
 
     def test_sound_variations_pass(self) -> None:

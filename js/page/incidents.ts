@@ -29,7 +29,13 @@ export class Incidents {
           `${this.name(event.from)} → ${this.name(event.to)}: ${event.reason}`,
         );
       case "stale":
-        return this.#log("warn", "Stale", "no relay has delivered in time");
+        return this.#log("warn", "Stale", "the page holds no result that is provably recent");
+      case "rewritten":
+        return this.#log(
+          "bad",
+          "Rewritten",
+          `the exchange gave up ${event.epoch === null ? "part of its history" : `its history from epoch ${event.epoch} on`}, so the window is proven anew`,
+        );
       case "refused":
         return this.#log("warn", "Refused", `${this.name(event.relay)} says: ${event.reason}`);
       case "unreachable":

@@ -16,11 +16,13 @@ const EXAMPLES = {
   "Large buys": "SELECT count, volume FROM trades WHERE side = 'buy' AND qty >= 100 WINDOW 10s",
 };
 const FRAME_MS = 100;
+/** A relay whose results come within this time of each other is in use, however old they are. */
+const BACKLOG_MS = 1000;
 
 class App {
   readonly #incidents = new Incidents((address) => this.panel.name(address));
   readonly #table = new Table((symbol) => (this.#symbol = symbol));
-  readonly #points = new Paced<Point[]>();
+  readonly #points = new Paced<Point>();
   #results: Results | undefined;
   #symbol: string | undefined;
 
@@ -58,7 +60,8 @@ class App {
     // Judged last, since drawing a large window takes time.
     const stats = this.client.stats();
     const running = stats.queries.find(({ query }) => query === results?.query.id);
-    const isServed = running && !results?.stale && stats.relay && !this.panel.isDead(stats.relay);
+    const isDelivering = results && (!results.stale || performance.now() < results.takenAtMs + BACKLOG_MS);
+    const isServed = running && isDelivering && stats.relay && !this.panel.isDead(stats.relay);
     const used = isServed ? (stats.relay ?? undefined) : undefined;
     this.panel.draw(used, stats.shunned);
     this.#drawAge("chart-age", chart, running?.age_s);
@@ -73,9 +76,9 @@ class App {
     const column = byId<HTMLSelectElement>("column").value as Column;
     const symbol = (this.#symbol ??= results?.defaultSymbol());
     const { value: points, from } = this.#points.get(
-      [results, symbol, column],
+      [results, results?.rewrites, symbol, column],
       results?.last,
-      () => results?.points(symbol, column) ?? [],
+      () => results!.points(symbol, column),
     );
     fill(byId("chart-title"), results ? `${symbol ?? ""} ${dots ? "trades" : column}` : "Chart");
     const groups = results?.rows.length ?? 0;
@@ -106,6 +109,7 @@ class App {
         results.ended ||= event.event === "ended";
       }
       this.#incidents.add(event, endMs(results?.last));
+      if (event.event === "rewritten") results?.rewrite();
     }
   }
 
@@ -125,7 +129,8 @@ class App {
     const say = (value: string, note: string, tone?: string) => tile("freshness", value, note, tone);
     if (!results) say("–", "no query is running");
     else if (results.ended) say("Ended", "no relay serves this query", "bad");
-    else if (!shown) say("Waiting", "for the first result");
+    else if (!results.last) say("Waiting", "for the first result");
+    else if (!shown) say("Working", "on a large window");
     else if (results.final) say("Final", "exact, over a fixed interval", "good");
     else if (results.stale) say("Stale", `exact, as of epoch ${count(shown.epoch)}`, "warn");
     else if (this.client.isFresh(shown)) say("Fresh", "proven under 2 s old", "good");

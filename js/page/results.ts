@@ -1,5 +1,6 @@
 import { type Column, type Query, type Result, type Row, type Trade, TradeWindow } from "../dist/index.js";
 import { toMs } from "./dom.js";
+import { byRuns, type Work } from "./work.js";
 
 /** How far back the chart of an aggregate goes. */
 const HISTORY_MS = 60_000;
@@ -21,6 +22,10 @@ export class Results {
   /** Whether the verifier has said so since the last result. */
   stale = false;
   ended = false;
+  /** When the page last took a result. */
+  takenAtMs = -Infinity;
+  /** How often the exchange has given up what was shown. */
+  rewrites = 0;
   count = 0;
   outOfStep = 0;
   firstBytes = 0;
@@ -52,11 +57,18 @@ export class Results {
     else this.#laterBytes = [...this.#laterBytes, result.bytes].slice(-MEAN_OF);
     if (this.last && result.epoch !== this.last.epoch + this.query.step) this.outOfStep++;
     [this.last, this.stale] = [result, !result.fresh];
+    this.takenAtMs = performance.now();
     this.count++;
     if ("added" in result) return this.trades.apply(result);
     const ms = toMs(result.end_ns);
     this.#history.push({ ms, rows: result.rows });
     while ((this.#history[1]?.ms ?? ms) < ms - HISTORY_MS) this.#history.shift();
+  }
+
+  /** Drops all that came from a history which the exchange has given up. */
+  rewrite(): void {
+    [this.last, this.#history] = [undefined, []];
+    this.rewrites++;
   }
 
   /** The symbol to chart until the user picks one. */
@@ -66,10 +78,13 @@ export class Results {
   }
 
   /** The prices of a symbol's trades over the whole window, or one column of its rows. */
-  points(symbol: string | undefined, column: Column): Point[] {
+  *points(symbol: string | undefined, column: Column): Work<Point[]> {
     if (this.selectsTrades) {
-      const trades = this.trades.slice().filter((trade) => trade.symbol === symbol);
-      return outline(trades).map((trade) => ({ ms: toMs(trade.time_ns), value: Number(trade.price) }));
+      const trades = yield* byRuns(this.trades.slice(), (run) => run.filter((it) => it.symbol === symbol));
+      return (yield* outline(trades)).map((trade) => ({
+        ms: toMs(trade.time_ns),
+        value: Number(trade.price),
+      }));
     }
     return this.#history.map(({ ms, rows }) => {
       const value = rows.find((row) => row.symbol === symbol)?.[column] ?? undefined;
@@ -81,12 +96,11 @@ export class Results {
 /** Looks for keywords outside a query's quoted text. */
 export const hasClause = (text: string, keywords: RegExp) => keywords.test(text.replace(/'[^']*'/g, ""));
 
-function outline(trades: Trade[]): Trade[] {
+function* outline(trades: Trade[]): Work<Trade[]> {
   if (trades.length <= CHARTED_TRADES) return trades;
-  const length = Math.ceil((2 * trades.length) / CHARTED_TRADES);
-  return Array.from({ length: Math.ceil(trades.length / length) }).flatMap((_, index) => {
-    const run = trades.slice(index * length, (index + 1) * length);
+  const extremes = (run: Trade[]): Trade[] => {
     const prices = run.map((trade) => Number(trade.price));
     return [Math.min(...prices), Math.max(...prices)].map((price) => run[prices.indexOf(price)]!);
-  });
+  };
+  return yield* byRuns(trades, extremes, Math.ceil((2 * trades.length) / CHARTED_TRADES));
 }

@@ -2,6 +2,7 @@ import type { Result, Row, Trade } from "../dist/index.js";
 import { byId, count, fill, make, timeOfDay, toMs } from "./dom.js";
 import { Paced } from "./paced.js";
 import type { Results } from "./results.js";
+import { byRuns, sorted, type Work } from "./work.js";
 
 /** More rows than this would make each redraw slow. */
 const PAGE_ROWS = 100;
@@ -15,7 +16,7 @@ type Cells = Partial<Record<string, string | number | null>>;
 export class Table {
   readonly #table = byId<HTMLTableElement>("table");
   readonly #search = byId<HTMLInputElement>("search");
-  readonly #listed = new Paced<(Row | Trade)[]>();
+  readonly #listed = new Paced<Row | Trade>();
   #columns: readonly string[] = [];
   #order: { column: string; sign: 1 | -1 } | undefined;
   #page = 0;
@@ -45,7 +46,7 @@ export class Table {
 
   /** Returns the result that it now shows. */
   draw(results: Results, chosen: string | undefined): Result | undefined {
-    const choices = [results, this.#search.value, this.#order];
+    const choices = [results, results.rewrites, this.#search.value, this.#order];
     const { value: listed, from } = this.#listed.get(choices, results.last, () => this.#list(results));
     const lastPage = Math.max(Math.ceil(listed.length / PAGE_ROWS) - 1, 0);
     this.#page = Math.min(this.#page, lastPage);
@@ -55,7 +56,10 @@ export class Table {
     const noun = (results.selectsTrades ? "trade" : "row") + (listed.length === 1 ? "" : "s");
     const part = lastPage ? `${count(first + 1)}–${count(first + rows.length)} of ` : "";
     const found = this.#search.value ? " found" : "";
-    fill(byId("table-note"), results.last ? `${part}${count(listed.length)} ${noun}${found}` : "");
+    fill(
+      byId("table-note"),
+      from ? `${part}${count(listed.length)} ${noun}${found}` : results.last ? "working…" : "",
+    );
     // Disabling a button would take the keyboard's focus from it.
     byId("previous").ariaDisabled = String(this.#page === 0);
     byId("next").ariaDisabled = String(this.#page === lastPage);
@@ -86,20 +90,21 @@ export class Table {
     }
   }
 
-  #list(results: Results): (Row | Trade)[] {
+  *#list(results: Results): Work<(Row | Trade)[]> {
     const all: (Row | Trade)[] = results.selectsTrades ? results.trades.slice().reverse() : results.rows;
     const sought = this.#search.value.trim().toLowerCase();
     const matches = (row: Row | Trade) =>
       row.symbol?.toLowerCase().includes(sought) || ("ref" in row && row.ref?.toLowerCase().includes(sought));
-    const listed = sought ? all.filter(matches) : all;
+    const listed = sought ? yield* byRuns(all, (run) => run.filter(matches)) : all;
     if (!this.#order) return listed;
     const { sign, column } = this.#order;
     const key = (row: Row | Trade) => {
       const value = (row as Cells)[column === "time" ? "seq" : column];
       return TEXT_COLUMNS.has(column) ? String(value ?? "") : Number(value ?? -Infinity);
     };
-    const keyed = listed.map((row) => ({ row, key: key(row) }));
-    return keyed.sort((a, b) => sign * (a.key < b.key ? -1 : Number(a.key > b.key))).map(({ row }) => row);
+    const keyed = yield* byRuns(listed, (run) => run.map((row) => ({ row, key: key(row) })));
+    const ordered = yield* sorted(keyed, (a, b) => sign * (a.key < b.key ? -1 : Number(a.key > b.key)));
+    return yield* byRuns(ordered, (run) => run.map(({ row }) => row));
   }
 }
 

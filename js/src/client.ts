@@ -11,6 +11,8 @@ import { type Step, TAKEN_OVER, Wait } from "./wait.js";
 
 /** How long reading goes ahead of the timers and the application, so that a long proof holds up neither. */
 const READ_AHEAD_MS = 50;
+/** A timer that is this late shows that the thread was busy. */
+const LONG_ABSENCE_MS = 20;
 /** Timers stop while the machine is suspended, so none is trusted for longer than this. */
 const LONGEST_SLEEP_MS = 500;
 
@@ -24,8 +26,8 @@ const sizeBefore = ({ size, expired, added }: TradesResult): number => size + ex
  * The verifier makes every decision. This adds sockets and timers. An application that pauses loses nothing, and
  * results that have aged meanwhile are marked as not fresh.
  *
- * Each event is handed over at the end of a task of its own. So no other code runs between its being judged and
- * the application's seeing it, and all that a script does in one turn counts as one change.
+ * A result's freshness is judged as its step's `value` is read. Each event is handed over at the end of a task of its
+ * own, so all that a script does in one turn counts as one change.
  */
 export class Client implements AsyncIterableIterator<ClientEvent, undefined> {
   /** Until it is closed. */
@@ -36,6 +38,8 @@ export class Client implements AsyncIterableIterator<ClientEvent, undefined> {
   readonly #queries: Map<number, Query>;
   /** For each `SELECT *`: the epoch of its very first result, if that has been taken here, and of its last. */
   readonly #taken = new Map<number, { first?: number; last: number; sizeBefore: number }>();
+  /** Where each query was when its history was rewritten, for a cursor that is to go back to before that. */
+  readonly #rewrites: { id: number; place: Cursor["queries"][number] | undefined }[] = [];
   readonly #keepOpen: boolean;
   readonly #life = new AbortController();
   #waiter: Wait | undefined;
@@ -47,6 +51,8 @@ export class Client implements AsyncIterableIterator<ClientEvent, undefined> {
   #isScheduled = false;
   #timer: ReturnType<typeof setTimeout> | undefined;
   #timerAtMs = Infinity;
+  /** When it found its timers long overdue, until they have run. */
+  #returnedAtMs: number | undefined;
 
   /**
    * Subscribes to `queries`, whose events have their index as `query`. It returns before any relay has answered.
@@ -116,12 +122,17 @@ export class Client implements AsyncIterableIterator<ClientEvent, undefined> {
    * Given only by `query` and `epoch`, a `SELECT *` result that is not the last one taken resumes with `expired` 0.
    */
   cursor(pending?: Result | Pick<Result, "query" | "epoch">): Cursor {
-    const [cursor, ids] = this.#last ? structuredClone(this.#last.cursor) : this.#open().cursor();
+    const [cursor, ids, marks] = this.#last ? structuredClone(this.#last.cursor) : this.#open().cursor();
     const goBefore = (result: NonNullable<typeof pending>) => {
       const place = cursor.queries[ids.indexOf(result.query)];
       if (!place) return;
       const taken = this.#taken.get(result.query);
+      if (place.last_epoch === result.epoch) place.mark = marks[result.query];
       place.next_epoch = result.epoch;
+      const undone = this.#rewrites.find(
+        (it) => it.id === result.query && result.epoch <= (it.place?.next_epoch ?? -1),
+      );
+      if (undone) place.mark = undone.place?.mark;
       if ("added" in result) place.size = result.reset ? null : sizeBefore(result);
       else if (result.epoch === taken?.first) place.size = null;
       else if (result.epoch === taken?.last) place.size = taken.sizeBefore;
@@ -192,6 +203,11 @@ export class Client implements AsyncIterableIterator<ClientEvent, undefined> {
     return this;
   }
 
+  readonly #judge = (event: ClientEvent): ClientEvent => {
+    if (event.event === "result" && event.fresh && !this.isFresh(event)) event.fresh = false;
+    return event;
+  };
+
   #open(): Verifier {
     if (!this.#verifier) throw this.#failure ?? new Error("the client is closed");
     return this.#verifier;
@@ -230,22 +246,34 @@ export class Client implements AsyncIterableIterator<ClientEvent, undefined> {
         this.#schedule();
         break;
       }
-      verifier.handleTimeout();
+      const pauseMs = this.#pauseOfTimers(verifier);
+      if (pauseMs <= 0) verifier.handleTimeout();
       const event = this.#waiter && (this.#takeUnseen() ?? verifier.pollEvent());
       this.#act(verifier);
-      this.#setTimer(verifier.timeoutMs());
-      // Judged last, since building a large result may have held it up.
-      if (event?.event === "result") event.fresh &&= verifier.isFresh(event.epoch);
+      this.#setTimer(Math.max(verifier.timeoutMs(), pauseMs));
+      if (event?.event === "rewritten") {
+        const [{ queries }, ids] = verifier.cursor();
+        this.#rewrites.push({ id: event.query, place: queries[ids.indexOf(event.query)] });
+      }
       if (event && "added" in event) {
         const first = event.reset ? event.epoch : this.#taken.get(event.query)?.first;
         this.#taken.set(event.query, { first, last: event.epoch, sizeBefore: sizeBefore(event) });
       }
-      if (event) (this.#served = this.#endWait())?.give(event);
+      if (event) (this.#served = this.#endWait())?.give(event, this.#judge);
       else if (!this.#keepOpen && verifier.isIdle()) this.#endWait()?.resolve(DONE);
     } catch (cause) {
       this.#failure = new Error("the verifier failed", { cause });
       this.close();
     }
+  }
+
+  /** How long the timers still wait. After a busy thread they do so once, since sockets have yet to show what came. */
+  #pauseOfTimers(verifier: Verifier): number {
+    const nowMs = performance.now();
+    if (verifier.timeoutMs() < -LONG_ABSENCE_MS) this.#returnedAtMs ??= nowMs;
+    const pauseMs = (this.#returnedAtMs ?? -Infinity) + READ_AHEAD_MS - nowMs;
+    if (pauseMs <= 0) this.#returnedAtMs = undefined;
+    return pauseMs;
   }
 
   /** Passes on one piece from each connection, and returns whether there was any. */

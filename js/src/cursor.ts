@@ -13,5 +13,7 @@ export interface Cursor {
     size?: number | null;
     /** The epoch of its last result, or null if it has had none. */
     last_epoch?: number | null;
+    /** Identifies the history that its last result came from. Keep it as it is. */
+    mark?: number[] | null;
   }[];
 }

@@ -44,6 +44,8 @@ interface AnyResult {
   end_ns: Nanoseconds;
   /** Whether the window provably ended at most 2 s before this event was taken. */
   fresh: boolean;
+  /** Which of the feed's histories proved it, once the operator's recovery has started a second. */
+  timeline?: number;
   relay: string;
   /** The bytes of proof since the query's last result. */
   bytes: number;
@@ -97,6 +99,14 @@ export interface Stale {
   query: number;
 }
 
+/** The exchange has given up a history that some of a query's earlier results came from. The next is exact again. */
+export interface Rewritten {
+  event: "rewritten";
+  query: number;
+  /** The results from this epoch on may no longer hold, or any of them if it is null. */
+  epoch: number | null;
+}
+
 /** No relay will serve a query. `reason` is partly in a relay's untrusted words. */
 export interface Ended {
   event: "ended";
@@ -136,6 +146,6 @@ export interface Switched {
 }
 
 export type Notice =
-  Started | CaughtUp | NeverTraded | Stale | Ended | Rejected | Refused | Unreachable | Switched;
+  Started | CaughtUp | NeverTraded | Stale | Rewritten | Ended | Rejected | Refused | Unreachable | Switched;
 
 export type ClientEvent = Result | Notice;

@@ -2,7 +2,7 @@
 
 import { Client } from "./client.js";
 import { EndedError } from "./errors.js";
-import type { Nanoseconds, Notice, Result, RowsResult } from "./events.js";
+import type { Nanoseconds, Notice, Result, Rewritten, RowsResult } from "./events.js";
 import { Module, type Wasm } from "./module.js";
 import { checkOptions, fromText, type Options } from "./options.js";
 
@@ -29,7 +29,12 @@ export type Reply = Result & { text: string; receipt?: Uint8Array<ArrayBuffer> }
 type Proven<R> = R extends Result ? Omit<R, "relay" | "bytes"> : never;
 
 /** A result that a recording proves. Check that its `text` and times are those that you mean. */
-export type Recorded = Proven<Result> & { text: string; start_ns: Nanoseconds };
+export type Recorded = Proven<Result> & {
+  text: string;
+  start_ns: Nanoseconds;
+  /** Set if the exchange had given up some of its history since the query's last result. */
+  rewritten?: Rewritten;
+};
 
 /**
  * One verified result: over the trades from `start` until `end`, or else the newest. It waits until `signal` aborts,

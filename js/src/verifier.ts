@@ -11,8 +11,8 @@ export type Action =
   | { kind: "send"; link: number; bytes: Uint8Array<ArrayBuffer> }
   | { kind: "close"; link: number };
 
-/** With the id of each of its queries, if this client has followed it. */
-export type NumberedCursor = [Cursor, (number | null)[]];
+/** With the id of each of its queries, if this client has followed it, and each id's mark before its last result. */
+export type NumberedCursor = [Cursor, (number | null)[], Record<number, number[] | null>];
 
 /** A query that a client answers. */
 export interface Query {

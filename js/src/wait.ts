@@ -61,13 +61,21 @@ export class Wait {
     return this.#unseen;
   }
 
-  give(event: ClientEvent): void {
-    if (!this.#mayBeRaced) return this.resolve({ done: false, value: event });
+  /** `judge` runs whenever the step is read, since a promise can be kept for any time before that. */
+  give(event: ClientEvent, judge: (event: ClientEvent) => ClientEvent): void {
+    if (!this.#mayBeRaced) {
+      return this.resolve({
+        done: false,
+        get value(): ClientEvent {
+          return judge(event);
+        },
+      });
+    }
     const see = () => (this.#unseen = undefined);
     const read = () => {
       if (this.#isTakenOver) throw new Error(TAKEN_OVER);
       see();
-      return event;
+      return judge(event);
     };
     // A promise that is still open looks for `then` on whatever it is resolved with.
     const step = Object.defineProperties(

@@ -42,11 +42,24 @@ test("work that comes between a result's delivery and its taking counts", async 
   await sleep(500);
   const taking = client.next();
   Atomics.wait(new Int32Array(new SharedArrayBuffer(4)), 0, 0, 2100);
-  const { value } = await taking;
+  const [{ value: notice }, { value }] = [await taking, await client.next()];
   client.close();
-  assert.ok(value?.event === "result");
+  assert.ok(notice?.event === "stale" && value?.event === "result");
   assert.deepEqual([value.epoch, value.fresh], [last.epoch + 1, false]);
 });
+
+for (const raced of [false, true]) {
+  test(`a promise that is kept ${raced ? "and raced " : ""}is judged when its result is read`, async () => {
+    const { client, last } = await openFresh();
+    const kept = client.next();
+    if (raced) await Promise.race([kept, Promise.resolve()]);
+    await sleep(2500);
+    const { value } = await (raced ? Promise.race([kept]) : kept);
+    client.close();
+    assert.ok(value?.event === "result");
+    assert.deepEqual([value.epoch, value.fresh], [last.epoch + 1, false]);
+  });
+}
 
 test("a suspend that `performance.now()` misses makes nothing fresh", async (t) => {
   const { client, last } = await openFresh();

@@ -146,7 +146,41 @@ test("a table that takes long to sort is judged by its own age", async () => {
   await restore.evaluate((undo) => void undo());
 });
 
-test("a page that is behind its verifier gives the age of what it shows", async () => {
+test("sorting a large window never freezes the page", async () => {
+  await ask("SELECT * FROM trades WINDOW 20s EVERY 1s");
+  await shows("#table-note", /of \d{2,3},\d{3} trades/);
+  await shows("#freshness", "Fresh");
+  const size = Number(/of ([\d,]+)/.exec(await page.innerText("#table-note"))?.[1]?.replace(",", ""));
+  // As on a slow machine, where sorting all of it takes 5 s.
+  const longestFreezeMs = await page.evaluateHandle((size) => {
+    /** @type {{ length: number, sort: (...args: never[]) => unknown }} */
+    const arrays = Array.prototype;
+    const { sort } = arrays;
+    arrays.sort = function (...args) {
+      for (const untilMs = performance.now() + (5000 * this.length) / size; performance.now() < untilMs;);
+      return sort.apply(this, args);
+    };
+    let [lastMs, longestMs] = [performance.now(), 0];
+    const timer = setInterval(() => {
+      [longestMs, lastMs] = [Math.max(longestMs, performance.now() - lastMs), performance.now()];
+    }, 10);
+    return () => {
+      arrays.sort = sort;
+      clearInterval(timer);
+      return Math.max(longestMs, performance.now() - lastMs);
+    };
+  }, size);
+  await page.locator("th button", { hasText: "price" }).click();
+  await page.waitForFunction(() => {
+    const prices = Array.from(document.querySelectorAll("td:nth-child(2)"), (cell) =>
+      Number(cell.textContent),
+    );
+    return prices.length === 100 && prices.every((price, at) => price >= (prices[at - 1] ?? price));
+  });
+  assert.ok((await longestFreezeMs.evaluate((end) => end())) < 2000);
+});
+
+test("a page that is behind its verifier gives the age of what it shows, and names its relay", async () => {
   await ask("SELECT count FROM trades WINDOW 1s");
   await shows("#freshness", "Fresh");
   // The client gives one event a task, and reads all that has come in each.
@@ -159,7 +193,10 @@ test("a page that is behind its verifier gives the age of what it shows", async 
     };
     return () => (ports.postMessage = postMessage);
   });
-  await shows("#table-age", /^Stale: [3-9] s old$/).finally(() => restore.evaluate((undo) => void undo()));
+  const relay = await shows("#table-age", /^Stale: [3-9] s old$/)
+    .then(() => page.innerText("#relay"))
+    .finally(() => restore.evaluate((undo) => void undo()));
+  assert.match(relay, /^relay-/);
 });
 
 test("an answered interval is final, and a symbol that never traded is named", async () => {

@@ -14,7 +14,18 @@
 
 from ._client import Client, Closed, Event, Subscription, SubscriptionEnded, subscribe
 from ._native import PublishError, QueryError, RecordingError
-from ._notices import CaughtUp, Ended, NeverTraded, Refused, Rejected, Stale, Started, Switched, Unreachable
+from ._notices import (
+    CaughtUp,
+    Ended,
+    NeverTraded,
+    Refused,
+    Rejected,
+    Rewritten,
+    Stale,
+    Started,
+    Switched,
+    Unreachable,
+)
 from ._once import Recorded, query, symbols, verify
 from ._publisher import Ack, Publisher
 from ._results import Aggregate, Result, Row, Trade, Trades
@@ -37,6 +48,7 @@ __all__ = [
     "Refused",
     "Rejected",
     "Result",
+    "Rewritten",
     "Row",
     "Shunned",
     "Stale",

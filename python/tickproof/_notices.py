@@ -38,6 +38,17 @@ class Stale:
 
 
 @dataclass(frozen=True)
+class Rewritten:
+    """The exchange has given up a history that some of a query's earlier results came from.
+
+    Those from `epoch` on may no longer hold, or any of them if it is None. The next result is exact again.
+    """
+
+    query: int
+    epoch: int | None
+
+
+@dataclass(frozen=True)
 class Ended:
     """No relay will serve a query. This is its last event."""
 
@@ -80,7 +91,9 @@ class Switched:
     reason: str
 
 
-Notice = Started | CaughtUp | NeverTraded | Stale | Ended | Rejected | Refused | Unreachable | Switched
+Notice = (
+    Started | CaughtUp | NeverTraded | Stale | Rewritten | Ended | Rejected | Refused | Unreachable | Switched
+)
 _CLASSES: dict[str, type[Notice]] = {kind.__name__.lower(): kind for kind in get_args(Notice)}
 
 

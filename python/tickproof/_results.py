@@ -10,6 +10,7 @@ from functools import cached_property
 from typing import TYPE_CHECKING, Literal, NamedTuple, TypedDict
 
 from ._native import Table, Tape, Witness
+from ._notices import Rewritten
 from ._pickled import PickledTable
 
 if TYPE_CHECKING:
@@ -61,7 +62,19 @@ class _Result:
     """The first instant after the window, in nanoseconds since 1970."""
     relay: str | None
     """Who delivered it, unless it comes from a recording."""
+    _history: tuple[int, bool, int | None]
     _witness: Witness | None = field(default=None, kw_only=True)
+
+    @property
+    def timeline(self) -> int:
+        """Which of the feed's histories proved it. Each of the operator's recoveries starts a later one."""
+        return self._history[0]
+
+    @property
+    def rewritten(self) -> Rewritten | None:
+        """Set if the exchange has given up some of its history since the query's last result."""
+        _, is_rewritten, epoch = self._history
+        return Rewritten(self.query, epoch) if is_rewritten else None
 
     @property
     def end(self) -> datetime:
@@ -74,6 +87,10 @@ class _Result:
             "_witness": None,
             "fresh": False,
         }
+
+    def __setstate__(self, state: dict[str, object]) -> None:
+        """A result that an earlier release pickled names no history."""
+        self.__dict__.update({"_history": (0, False, None)} | state)
 
     def _title(self) -> str:
         end, mark = self.end.isoformat(timespec="milliseconds"), "fresh" if self.fresh else "not fresh"
@@ -112,8 +129,8 @@ class Trades(_Result):
     reset: bool
     """Whether `added` is the whole window, since no earlier result is known to lead up to this one.
 
-    A subscriber has that only with a query's very first result. `verify` also gives it wherever the
-    proofs start afresh, as after a resume or a change of clocks.
+    A subscriber has that with a query's very first result, and with `rewritten`. `verify` also gives it
+    wherever the proofs start afresh, as after a resume or a change of clocks.
     """
     expired: int
     """How many of the oldest trades left since the last result."""

@@ -43,8 +43,8 @@ pub use feed_file::{LoadError, load_feed};
 pub use once::{NoReply, Reply};
 pub use record_file::RecordFile;
 pub use tickproof_core::{
-    Answer, Change, Column, Content, Decimal, Epoch, Feed, FeedFile, Query, QueryError, Refusal, Rejection,
-    Row, Rows, Trade, Value,
+    Answer, Change, Column, Content, Decimal, Epoch, Feed, FeedFile, HistoryMark, Query, QueryError, Refusal,
+    Rejection, Rewrite, Row, Rows, Timeline, Trade, Value,
 };
 use tickproof_delivery::{Action, Subscriber};
 pub use tickproof_delivery::{Choice, Counts, Event, Knowledge, Options, QueryId, Shunned, Start, Stats};

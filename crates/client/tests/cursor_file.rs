@@ -3,7 +3,9 @@
 use std::path::{Path, PathBuf};
 use std::{fs, io};
 
-use tickproof_client::{Cursor, CursorError, CursorFile, Epoch, Feed, First, FirstError, Start, load_feed};
+use tickproof_client::{
+    Cursor, CursorError, CursorFile, Epoch, Feed, First, FirstError, HistoryMark, Start, Timeline, load_feed,
+};
 
 const TRADES: &str = "SELECT * FROM trades WHERE symbol = 'COPPER' WINDOW 5m";
 const VWAP: &str = "SELECT vwap FROM trades WINDOW 60s EVERY 1s";
@@ -133,7 +135,10 @@ fn a_query_keeps_its_place_when_others_come_and_go_and_while_it_is_left_out() {
     assert_eq!((epochs(&cursor), Vec::from_iter(cursor.resting())), (vec![None, Some(23)], vec![TRADES]));
     assert_eq!(
         [0, 1].map(|query| cursor.start(query, Start::At(Epoch(40)))),
-        [40, 23].map(Epoch).map(Start::Resume)
+        [
+            Start::Resume(Epoch(40), None),
+            Start::Resume(Epoch(23), Some(HistoryMark::new(Epoch(13), Timeline(0))))
+        ]
     );
     assert_eq!(
         epochs(&stored_again(&cursor, &[VWAP, TRADES, COUNT, VWAP])),

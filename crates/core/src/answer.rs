@@ -6,7 +6,7 @@ use ethnum::I256;
 
 use crate::number::DECIMALS;
 use crate::proof::stats::{Stats, Sums};
-use crate::{Column, Decimal, Epoch, Feed, Price, Symbol, Trade};
+use crate::{Column, Decimal, Epoch, Feed, HistoryMark, Price, Rewrite, Symbol, Trade};
 
 /// A group's symbol, if the query has groups, and its stats.
 pub(crate) type Group = (Option<Symbol>, Stats);
@@ -20,17 +20,31 @@ pub(crate) enum Groups {
     Table { names: Arc<Vec<Symbol>>, rows: Vec<(usize, Sums, [Price; 4])> },
 }
 
-/// One result of one query. Only the verifier makes one.
-#[derive(Clone, Debug, PartialEq, Eq)]
+/// One result of one query. Only the verifier makes one. Two are equal if they say the same of one window.
+#[derive(Clone, Debug, Eq)]
 pub struct Answer {
     epoch: Epoch,
     end_ns: u64,
     content: Content,
+    mark: HistoryMark,
+    rewrite: Option<Rewrite>,
+}
+
+impl PartialEq for Answer {
+    fn eq(&self, other: &Self) -> bool {
+        (self.epoch, self.end_ns, &self.content) == (other.epoch, other.end_ns, &other.content)
+    }
 }
 
 impl Answer {
-    pub(crate) fn new(feed: &Feed, epoch: Epoch, content: Content) -> Self {
-        Self { epoch, end_ns: feed.end_ns(epoch), content }
+    pub(crate) fn new(
+        feed: &Feed,
+        epoch: Epoch,
+        content: Content,
+        mark: HistoryMark,
+        rewrite: Option<Rewrite>,
+    ) -> Self {
+        Self { epoch, end_ns: feed.end_ns(epoch), content, mark, rewrite }
     }
 
     /// The last epoch of its window.
@@ -41,6 +55,16 @@ impl Answer {
     /// The first instant after its window.
     pub fn end_ns(&self) -> u64 {
         self.end_ns
+    }
+
+    /// The history that it came from.
+    pub fn mark(&self) -> HistoryMark {
+        self.mark
+    }
+
+    /// If it is the first result since its query's history was rewritten, how that was.
+    pub fn follows_rewrite(&self) -> Option<Rewrite> {
+        self.rewrite
     }
 
     /// What the window holds.

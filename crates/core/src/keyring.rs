@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::sync::{Arc, Mutex, PoisonError};
 
-use crate::{Delegation, Digest, Epoch, Feed, Head, PublicKey, Rejection, SignedHead, SignedNode};
+use crate::{Delegation, Digest, Epoch, Feed, Head, PublicKey, Rejection, SignedHead, SignedNode, Timeline};
 
 /// Delegations kept: the one in use and a few announced ahead of their first epoch.
 const MAX_DELEGATIONS: usize = 8;
@@ -62,6 +62,8 @@ pub struct Keyring {
     feed: Feed,
     lowest_serial: u32,
     delegations: Vec<Delegation>,
+    /// The newest that starts a timeline. It tells the branch even once its key is retired.
+    branch: Option<Box<Delegation>>,
     cache: Option<Arc<SignatureCache>>,
     /// The last head that verified, since the updates of many queries bear the same.
     last: Option<SignedHead>,
@@ -70,7 +72,7 @@ pub struct Keyring {
 impl Keyring {
     /// Trusts the feed's root key, and its signing keys from `lowest_serial` on.
     pub fn new(feed: Feed, lowest_serial: u32) -> Self {
-        Self { feed, lowest_serial, delegations: Vec::new(), cache: None, last: None }
+        Self { feed, lowest_serial, delegations: Vec::new(), branch: None, cache: None, last: None }
     }
 
     /// Shares signature checks with the other users of `cache`.
@@ -99,13 +101,37 @@ impl Keyring {
             return Err(Rejection::RetiredKey(delegation.serial));
         }
         if !self.delegations.contains(delegation) {
-            self.check(self.feed.root_key, delegation.message(&self.feed), delegation.signature)?;
+            self.check_delegation(delegation)?;
             // The lowest serial makes room, so that old grants cannot push out the one in use.
             self.delegations.sort_by_key(|grant| std::cmp::Reverse(grant.serial));
             self.delegations.truncate(MAX_DELEGATIONS - 1);
             self.delegations.push(*delegation);
         }
         Ok(())
+    }
+
+    /// Fails unless the root key signed it.
+    pub fn check_delegation(&self, delegation: &Delegation) -> Result<(), Rejection> {
+        if self.delegations.contains(delegation) {
+            return Ok(());
+        }
+        self.check(self.feed.root_key, delegation.message(&self.feed), delegation.signature)
+    }
+
+    /// Remembers a delegation if it starts a newer timeline than any before.
+    pub(crate) fn note_branch(&mut self, delegation: &Delegation) -> Result<(), Rejection> {
+        if delegation.starts_timeline() && self.branch.as_ref().is_none_or(|it| it.serial < delegation.serial)
+        {
+            self.check_delegation(delegation)?;
+            self.branch = Some(Box::new(*delegation));
+        }
+        Ok(())
+    }
+
+    /// The earliest known delegation of the timeline in which key `serial` has signed `epoch`.
+    pub(crate) fn first_grant(&self, serial: u32, epoch: Epoch) -> Result<Delegation, Rejection> {
+        let branch = self.branch.as_deref().filter(|it| Timeline::of(it.serial) == Timeline::of(serial));
+        self.grant(serial, epoch).map(|own| *branch.filter(|it| it.serial < serial).unwrap_or(own))
     }
 
     /// Checks a head, and retires every key older than its own.

@@ -3,7 +3,7 @@
 use ed25519_dalek::{Signer as _, SigningKey};
 
 use crate::codec::{Encoded, Malformed, Put, Reader};
-use crate::{Digest, Epoch, Feed, Head, PublicKey, SignedHead, SignedNode, Tag};
+use crate::{Digest, Epoch, Feed, Head, PublicKey, SignedHead, SignedNode, Tag, Timeline};
 
 /// The root key's grant: `key` may sign the epochs from `first` to `last`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -27,6 +27,11 @@ impl Delegation {
         self.encode(&mut out);
         out.truncate(out.len() - self.signature.len());
         out
+    }
+
+    /// Whether it has the first serial of a recovery's [`Timeline`], so that `first` is the branch.
+    pub fn starts_timeline(&self) -> bool {
+        self.serial > 0 && self.serial.is_multiple_of(Timeline::SERIALS)
     }
 
     /// Whether the key may sign `epoch`.

@@ -58,4 +58,4 @@ pub use verifier::{
     Clock, Event, FRESH_FOR, MS, NEVER, Nanos, Outcome, Progress, Refusal, SECOND, Start, Stopwatch,
     Verifier, nanos,
 };
-pub use window::Subscription;
+pub use window::{HistoryMark, Rewrite, Subscription};

@@ -5,9 +5,9 @@
 //! recording proves its results, and neither when they arrived nor that no more followed. Recordings
 //! of one feed may be joined end to end, in any order.
 
-use crate::codec::{Encoded, Put};
+use crate::codec::{Encoded, Malformed, Put, Reader};
 use crate::evidence::{Anchor, Evidence, Update, put_frame};
-use crate::{Delegation, Digest, Epoch, Feed, Tag};
+use crate::{Delegation, Digest, Epoch, Feed, Rewrite, Tag};
 
 /// A recording's first bytes, which end in the format's version.
 pub const MAGIC: [u8; 4] = *b"TPR1";
@@ -15,6 +15,11 @@ pub const MAGIC: [u8; 4] = *b"TPR1";
 pub const QUERY: u8 = 131;
 /// The kind that says that a result was taken.
 pub const DELIVERED: u8 = 129;
+/// The kind that has a query's window proven anew. After the query's number comes 0, or 1 if its history was rewritten
+/// from an unknown epoch, or else that epoch plus 2.
+pub const ANEW: u8 = 134;
+/// The kind that takes a query to a later timeline, by a delegation.
+pub const CROSSED: u8 = 135;
 
 /// How a recording of `feed` starts.
 pub fn header(feed: &Feed) -> Vec<u8> {
@@ -33,6 +38,17 @@ pub(crate) struct Recorder {
 /// What ends a query's frame. Any query may be proven, so an edited one can verify too. This only catches damage.
 pub fn checksum(id: u32, first: Epoch, text: &str) -> Digest {
     Digest::of(Tag::Name, &[&id.to_le_bytes(), &first.to_bytes()[..], text.as_bytes()].concat())
+}
+
+impl Encoded for Option<Rewrite> {
+    fn encode(&self, out: &mut Vec<u8>) {
+        out.put_varint(self.map_or(0, |rewrite| rewrite.from.map_or(1, |from| from.0 + 2)));
+    }
+
+    fn decode(reader: &mut Reader<'_>) -> Result<Self, Malformed> {
+        let Epoch(code) = Epoch::decode(reader)?;
+        Ok((code > 0).then(|| Rewrite { from: code.checked_sub(2).map(Epoch) }))
+    }
 }
 
 impl Recorder {
@@ -62,6 +78,20 @@ impl Recorder {
             anchor.encode(&mut self.out);
         }
         Evidence::Update(update).encode(&mut self.out);
+    }
+
+    pub fn anew(&mut self, id: u32, rewrite: Option<Rewrite>) {
+        put_frame(&mut self.out, ANEW, |out| {
+            out.put_varint(id.into());
+            rewrite.encode(out);
+        });
+    }
+
+    pub fn crossed(&mut self, id: u32, grant: &Delegation) {
+        put_frame(&mut self.out, CROSSED, |out| {
+            out.put_varint(id.into());
+            grant.encode(out);
+        });
     }
 
     pub fn delivered(&mut self, id: u32, epoch: Epoch) {

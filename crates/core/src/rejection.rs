@@ -34,6 +34,10 @@ pub enum Rejection {
     /// The proof leads to something that the exchange did not sign.
     #[error("the proof does not match the signed root")]
     WrongRoot,
+    /// The proof is signed, but for a history other than that of the query's earlier results. A
+    /// [`Verifier`](crate::Verifier) blames no relay for that, and goes on in the new history.
+    #[error("the proof is of another history than the results before it")]
+    OtherHistory,
     /// A time proof is for another nonce.
     #[error("the time proof is not for this subscriber's nonce")]
     WrongNonce,

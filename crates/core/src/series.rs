@@ -1,7 +1,10 @@
 //! A query's results by its [`Timetable`], where that is not one step after another for ever.
 
 use crate::evidence::{Anchor, Update};
-use crate::{Answer, Epoch, Feed, Keyring, Query, QueryError, Rejection, Subscription, Symbol, Timetable};
+use crate::{
+    Answer, Delegation, Epoch, Feed, HistoryMark, Keyring, Query, QueryError, Rejection, Rewrite,
+    Subscription, Symbol, Timeline, Timetable,
+};
 
 /// A subscription, which begins anew where a change of clocks moves its results or a renewal would be too long, and ends
 /// after its last.
@@ -9,7 +12,7 @@ use crate::{Answer, Epoch, Feed, Keyring, Query, QueryError, Rejection, Subscrip
 pub struct Series {
     /// `None` after the last result.
     subscription: Option<Subscription>,
-    irregular: Option<Box<(Feed, Query, Timetable)>>,
+    irregular: Option<Box<Timetable>>,
 }
 
 impl Series {
@@ -35,7 +38,7 @@ impl Series {
                 format!("its one result is from before epoch {first}, where it was to start or resume");
             QueryError::new(&query.text, &query.window.place, message)
         })?;
-        let irregular = (!timetable.is_regular()).then(|| Box::new((*feed, query.clone(), timetable)));
+        let irregular = (!timetable.is_regular()).then(|| Box::new(timetable));
         Ok(Self { subscription: Some(Subscription::new(feed, query, first)?), irregular })
     }
 
@@ -44,10 +47,42 @@ impl Series {
         self.subscription.as_ref()
     }
 
+    pub(crate) fn subscription_mut(&mut self) -> Option<&mut Subscription> {
+        self.subscription.as_mut()
+    }
+
+    /// Has a new series carry on from a result with this mark.
+    pub(crate) fn following(mut self, mark: Option<HistoryMark>) -> Self {
+        self.subscription
+            .iter_mut()
+            .zip(mark)
+            .for_each(|(subscription, mark)| subscription.follow_mark(mark));
+        self
+    }
+
+    /// Whether it is on an earlier timeline than the key with this serial.
+    pub(crate) fn is_before(&self, serial: u32) -> bool {
+        self.subscription().and_then(Subscription::timeline).is_some_and(|ours| ours < Timeline::of(serial))
+    }
+
+    /// Moves on to the timeline of a delegation that has verified, and says if that undoes a result.
+    pub fn cross(&mut self, grant: &Delegation) -> Option<Rewrite> {
+        self.subscription.as_mut()?.cross(grant)
+    }
+
+    /// Has its next result proven from nothing, perhaps in another history.
+    pub fn begin_anew(&mut self, rewrite: Option<Rewrite>) {
+        match (&mut self.subscription, rewrite) {
+            (Some(subscription), Some(rewrite)) => subscription.rewrite(rewrite, Epoch(0)),
+            (Some(subscription), None) => subscription.begin_anew(subscription.due()),
+            (None, _) => {}
+        }
+    }
+
     /// The epoch of the result that follows the one for `epoch`, unless that was the last.
     pub fn after(&self, epoch: Epoch) -> Option<Epoch> {
         match self.irregular.as_deref() {
-            Some((.., timetable)) => timetable.after(epoch),
+            Some(timetable) => timetable.after(epoch),
             None => Some(Epoch(epoch.0 + self.subscription.as_ref()?.plan().step)),
         }
     }
@@ -65,16 +100,21 @@ impl Series {
         let mut answers = subscription.accept(keyring, anchor, update)?;
         let never_traded = subscription.take_never_traded();
         subscription.avoid_long_renewal(anchor.head().map_or(0, |signed| signed.head.lanes));
-        if let Some((feed, query, timetable)) = self.irregular.as_deref() {
+        if let Some(timetable) = self.irregular.as_deref() {
             let is_due = |answer: &&Answer| {
                 due.take_if(|due| *due == answer.epoch())
                     .inspect(|epoch| due = timetable.after(*epoch))
                     .is_some()
             };
             answers.truncate(answers.iter().take_while(is_due).count());
-            if due != Some(subscription.due()) {
-                self.subscription =
-                    due.map(|due| Subscription::new(feed, query, due).expect("its plan was made before"));
+            match due {
+                Some(due) if due == subscription.due() => {}
+                Some(due) => {
+                    // It may have proven results that the timetable does not have.
+                    answers.last().inspect(|last| subscription.follow_mark(last.mark()));
+                    subscription.begin_anew(due);
+                }
+                None => self.subscription = None,
             }
         }
         Ok((answers, never_traded))

@@ -8,7 +8,7 @@ mod text;
 pub use text::{is_harmless, write_decimal, write_integer, write_string};
 use tickproof_core::Event;
 use tickproof_core::Refusal;
-use tickproof_core::{Answer, Change, Content, Query, Rows, Trade, Value};
+use tickproof_core::{Answer, Change, Content, Query, Rows, Timeline, Trade, Value};
 
 /// Appends an event as one JSON object.
 pub fn write_event(out: &mut Vec<u8>, event: &Event) {
@@ -103,6 +103,9 @@ pub fn write_result_with(
     out.extend_from_slice(br#","end_ns":""#);
     write_integer(out, answer.end_ns());
     out.extend_from_slice(if fresh { br#"","fresh":true"# } else { br#"","fresh":false"# });
+    if let Timeline(timeline @ 1..) = answer.mark().timeline() {
+        integer_field(out, "timeline", timeline.into());
+    }
     if let Some(relay) = relay {
         string_field(out, "relay", relay);
     }

@@ -45,6 +45,8 @@ pub struct Proving {
     config: Config,
     budget: Budget,
     newest: Option<(Arc<View>, Delegation)>,
+    /// The last delegation that started a timeline. It tells a subscriber who has missed its key where the branch is.
+    branch: Option<Delegation>,
     end: Epoch,
     relays: Option<Arc<RelayList>>,
     prover: Prover,
@@ -61,6 +63,7 @@ impl Proving {
             budget: Budget::new(&config.feed, config.query_bytes_per_second),
             config,
             newest: None,
+            branch: None,
             end: Epoch(0),
             relays: None,
             prover: Prover::default(),
@@ -82,6 +85,7 @@ impl Proving {
         if let Some(delegation) = delegation.filter(|delegation| delegation.serial >= self.key_serial()) {
             self.tamper.iter_mut().for_each(|tamper| tamper.observe(&view));
             self.shared.clear();
+            self.branch = Some(delegation).filter(Delegation::starts_timeline).or(self.branch);
             (self.end, self.newest) = (view.end(), Some((view, delegation)));
         }
     }
@@ -134,7 +138,9 @@ impl Source for Proving {
     }
 
     fn put_key(&self, out: &mut Vec<u8>) {
-        self.newest.iter().for_each(|(_, delegation)| Evidence::Delegation(*delegation).encode(out));
+        let branch = self.branch.filter(|branch| branch.serial < self.key_serial());
+        let delegations = self.newest.iter().map(|(_, delegation)| *delegation).chain(branch);
+        delegations.for_each(|delegation| Evidence::Delegation(delegation).encode(out));
     }
 
     #[inline]

@@ -4,7 +4,9 @@ use std::collections::{BTreeMap, VecDeque};
 use std::{fmt, io};
 
 use serde::{Deserialize, Serialize};
-use tickproof_core::{Answer, Content, Digest, Epoch, Feed, Query, QueryError, Start, Timetable};
+use tickproof_core::{
+    Answer, Content, Digest, Epoch, Feed, HistoryMark, Query, QueryError, Start, Timeline, Timetable,
+};
 
 use crate::meaning::Meaning;
 use crate::recording::Outline;
@@ -15,6 +17,8 @@ const VERSION: u32 = 1;
 const SECTOR_BYTES: usize = 512;
 /// Room for any 64-bit number.
 const NUMBER_WIDTH: usize = 20;
+/// Room for any [`HistoryMark`], which is a list of six.
+const MARK_WIDTH: usize = 6 * (NUMBER_WIDTH + 1) + 1;
 
 /// The [`Place`] of each of a client's queries, which it numbers as the client does. It prints as JSON, which
 /// [`Self::resume`] reads.
@@ -48,6 +52,8 @@ pub struct Place {
     pub size: Option<u64>,
     /// The epoch of its last result, which the timetable cannot tell once a zone's rules have changed.
     pub last_epoch: Option<Epoch>,
+    /// The history that its last result came from, if that is known.
+    pub mark: Option<HistoryMark>,
 }
 
 /// How the first result of a resumed `SELECT *`, which carries its whole window, follows the last run's last.
@@ -90,10 +96,12 @@ struct StoredQuery {
     query: String,
     next_epoch: Option<Epoch>,
     /// The first release stored none, and a place of its may come before any result. So its window comes whole again.
-    #[serde(default)]
-    size: Option<u64>,
+    #[serde(default, deserialize_with = "stated")]
+    size: Option<Option<u64>>,
     #[serde(default)]
     last_epoch: Option<Epoch>,
+    #[serde(default)]
+    mark: Option<HistoryMark>,
 }
 
 /// The places whose results were in a recording when that was last synced.
@@ -188,9 +196,18 @@ impl Cursor {
         let first_count = queries.len();
         let mut cursor =
             Self { lowest_serial, first_count, output, printing, proven, ..Self::new(feed, &[""; 0])? };
-        for StoredQuery { query, next_epoch, size, last_epoch } in queries {
-            let place = Place { next_epoch, size: next_epoch.and(size), last_epoch };
-            cursor.push(Entry { place, ..Entry::new(feed, &query)? });
+        for StoredQuery { query, next_epoch, size, last_epoch, mark } in queries {
+            let place = Place { next_epoch, size: next_epoch.and(size.flatten()), last_epoch, mark };
+            let mut entry = Entry { place, ..Entry::new(feed, &query)? };
+            entry.place.mark = next_epoch.and_then(|next| match mark {
+                Some(mark) if mark.is_before(next) => Some(mark),
+                // An application has taken the place back.
+                Some(mark) => Some(mark.at(entry.result_before(next)?)),
+                None if size == Some(None) => None,
+                // Earlier releases stored only the key.
+                None => Some(HistoryMark::new(entry.result_before(next)?, Timeline::of(lowest_serial))),
+            });
+            cursor.push(entry);
         }
         Ok(cursor)
     }
@@ -295,7 +312,7 @@ impl Cursor {
         } else if let Start::At(first) = wanted {
             self.anchor(query, first);
         }
-        self.next_epoch(query).map_or(wanted, Start::Resume)
+        self.next_epoch(query).map_or(wanted, |next| Start::Resume(next, self.place(query).mark))
     }
 
     /// Notes the first epoch that was chosen for a query, and says whether it was news.
@@ -327,7 +344,7 @@ impl Cursor {
             Content::Trades(change) => change.size,
             Content::Rows(_) => 0,
         };
-        self.place_after_epoch(query, answer.epoch(), size)
+        Place { mark: Some(answer.mark()), ..self.place_after_epoch(query, answer.epoch(), size) }
     }
 
     /// A query's place after its result for `epoch`, which listed `size` trades.
@@ -337,6 +354,7 @@ impl Cursor {
             next_epoch: next.or(Some(Epoch(epoch.0.saturating_add(1)))),
             size: Some(size),
             last_epoch: Some(epoch),
+            mark: self.place(query).mark.map(|mark| mark.at(epoch)),
         }
     }
 
@@ -345,8 +363,8 @@ impl Cursor {
         let (Content::Trades(change), entry) = (answer.content(), self.queries.get(&query)?) else {
             return None;
         };
-        let size =
-            entry.place.size.filter(|_| change.reset && entry.place.next_epoch == Some(answer.epoch()))?;
+        let goes_on = change.reset && answer.follows_rewrite().is_none();
+        let size = entry.place.size.filter(|_| goes_on && entry.place.next_epoch == Some(answer.epoch()))?;
         let last_end_ns = entry.result_before(answer.epoch()).map_or(0, |last| self.feed.end_ns(last));
         let repeated = change.added.partition_point(|trade| trade.time_ns < last_end_ns);
         Some(Overlap { repeated, expired: size.saturating_sub(repeated as u64) })
@@ -406,11 +424,19 @@ impl Cursor {
 }
 
 impl Place {
+    /// The same place, whose last result is known to be of `timeline`.
+    pub fn on(self, timeline: Timeline) -> Self {
+        let known = self.mark.filter(|mark| mark.timeline() == timeline);
+        Self { mark: known.or(self.last_epoch.map(|last| HistoryMark::new(last, timeline))), ..self }
+    }
+
     /// Its part of a cursor's JSON, always of the same length, so that a file can be changed in place.
     pub fn field(&self) -> String {
         let (next, size, last) = (json(&self.next_epoch), json(&self.size), json(&self.last_epoch));
+        let mark = json(&self.mark);
         format!(
-            "\"next_epoch\": {next:NUMBER_WIDTH$}, \"size\": {size:NUMBER_WIDTH$}, \"last_epoch\": {last:NUMBER_WIDTH$}"
+            "\"next_epoch\": {next:NUMBER_WIDTH$}, \"size\": {size:NUMBER_WIDTH$}, \"last_epoch\": {last:NUMBER_WIDTH$}, \
+             \"mark\": {mark:MARK_WIDTH$}"
         )
     }
 }
@@ -420,7 +446,8 @@ impl Serialize for Cursor {
         let stored = |Entry { text, place, .. }: &Entry| StoredQuery {
             query: text.clone(),
             next_epoch: place.next_epoch,
-            size: place.size,
+            size: Some(place.size),
+            mark: place.mark,
             last_epoch: place.last_epoch,
         };
         let (queries, output) = (self.entries().map(stored).collect(), self.output.clone());
@@ -434,6 +461,11 @@ impl fmt::Display for Cursor {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.write_str(&json(self))
     }
+}
+
+/// Tells a field that is null from one that is missing.
+fn stated<'de, D: serde::Deserializer<'de>>(field: D) -> Result<Option<Option<u64>>, D::Error> {
+    Option::deserialize(field).map(Some)
 }
 
 fn json(value: &impl Serialize) -> String {

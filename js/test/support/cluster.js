@@ -50,7 +50,7 @@ export function start(args) {
 export async function startCluster(args, market) {
   const dir = mkdtempSync(join(tmpdir(), "tickproof-js-"));
   const [feedPath, publisher] = [join(dir, "feed.toml"), join(dir, "publisher.toml")];
-  const up = start(["up", "--dir", dir, ...args]);
+  let up = start(["up", "--dir", dir, ...args]);
   await up.line(/^ready/);
   const generator = market && start(["generate", "--to", publisher, ...market]);
   /** @type {{ role: string, pid: number, address: string }[]} */
@@ -72,6 +72,12 @@ export async function startCluster(args, market) {
       const options = ["--feed", feedPath, "--relay", relays[0]?.address ?? "", "--count", String(count)];
       const lines = (await run(PROGRAM, ["watch", "--json", ...options, ...args])).trim().split("\n");
       return resultsOf(lines.map((line) => /** @type {ClientEvent} */ (parse(line))));
+    },
+    /** @type {(meanwhile: () => void) => Promise<void>} Stops every node, and starts it again. */
+    restart: async (meanwhile) => {
+      await up.stop();
+      meanwhile();
+      await (up = start(["up", "--dir", dir, ...args])).line(/^ready/);
     },
     stop: async () => {
       await generator?.stop();

@@ -17,7 +17,7 @@ use std::time::Duration;
 
 use serde::Deserialize;
 use tickproof_core::proof::plan::Plan;
-use tickproof_core::{Epoch, Event, Feed, FeedFile, Query, QueryId, Start, Stopwatch};
+use tickproof_core::{Epoch, Event, Feed, FeedFile, HistoryMark, Query, QueryId, Start, Stopwatch};
 use tickproof_delivery::{Action, LinkId, Options, Subscriber};
 use tickproof_session::{
     Cursor, CursorError, First, Overlap, RelaysError, Replays, check_relay, choose_relays, stats_json,
@@ -35,6 +35,8 @@ struct Client {
     replays: Replays,
     /// The place after the last event that was polled.
     cursor: Cursor,
+    /// Each query's mark as it was before its last result.
+    marks: BTreeMap<u32, Option<HistoryMark>>,
 }
 
 #[derive(Deserialize)]
@@ -87,7 +89,13 @@ pub extern "C" fn open(client: u32, now_ms: f64, wall_ms: f64) -> bool {
         let prefer =
             prefer.as_deref().map(check_relay).transpose().map_err(|error| throw("TypeError", error))?;
         let subscriber = Subscriber::new(Options { prefer, record, ..options }, seed);
-        let mut opened = Client { subscriber, feed: file.feed, replays: Replays::default(), cursor };
+        let mut opened = Client {
+            subscriber,
+            feed: file.feed,
+            replays: Replays::default(),
+            cursor,
+            marks: BTreeMap::new(),
+        };
         let started = queries.iter().enumerate().map(|(id, query)| opened.start(id, query, first, now_ms));
         write!(output, "[{}]", started.collect::<Result<Vec<_>, _>>()?.join(","))?;
         CLIENTS.with_borrow_mut(|clients| clients.insert(client, opened));
@@ -121,18 +129,21 @@ pub extern "C" fn subscribe(client: u32, now_ms: f64, wall_ms: f64) -> bool {
 pub extern "C" fn unsubscribe(client: u32, query: u32, now_ms: f64) {
     with(client, |client| {
         client.cursor.remove(query as usize);
+        if !client.cursor.numbers().any(|number| number == Some(query as usize)) {
+            client.marks.remove(&query);
+        }
         client.replays.remove(QueryId(query));
         client.subscriber.unsubscribe(QueryId(query), time(now_ms));
     });
 }
 
-/// The output is a pair: the place after the last event that was polled, and [`Cursor::numbers`].
+/// The output lists the place after the last event that was polled, [`Cursor::numbers`] and [`Client::marks`].
 #[unsafe(no_mangle)]
 pub extern "C" fn cursor(client: u32) -> bool {
-    with(client, |Client { subscriber, cursor, .. }| {
+    with(client, |Client { subscriber, cursor, marks, .. }| {
         cursor.retire_keys(subscriber.lowest_serial());
         let numbers = serde_json::Value::from_iter(cursor.numbers());
-        attempt(|_, output| Ok(write!(output, "[{cursor},{numbers}]")?))
+        attempt(|_, output| Ok(write!(output, "[{cursor},{numbers},{}]", serde_json::to_string(marks)?)?))
     })
 }
 
@@ -178,7 +189,7 @@ pub extern "C" fn handle_clock_jump(client: u32, now_ms: f64) {
 /// `bytes`, and one that follows an earlier run's its `overlap`: the trades repeated, and those expired.
 #[unsafe(no_mangle)]
 pub extern "C" fn poll_event(client: u32, now_ms: f64) -> bool {
-    with(client, |Client { subscriber, replays, cursor, .. }| {
+    with(client, |Client { subscriber, replays, cursor, marks, .. }| {
         let Some(event) = replays.poll_event(subscriber, time(now_ms)) else { return false };
         if let Event::Started { query, first } = event {
             cursor.anchor(query.0 as usize, first);
@@ -193,6 +204,7 @@ pub extern "C" fn poll_event(client: u32, now_ms: f64) -> bool {
             if let Some(Overlap { repeated, expired }) = cursor.overlap(query.0 as usize, answer) {
                 write!(output, r#","overlap":[{repeated},{expired}]"#)?;
             }
+            marks.insert(query.0, cursor.place(query.0 as usize).mark);
             cursor.pass(query.0 as usize, answer);
             Ok(write!(output, r#","bytes":{bytes}}}"#)?)
         })

@@ -4,8 +4,8 @@ use std::cell::RefCell;
 use std::collections::{BTreeMap, VecDeque};
 use std::io::Write;
 
-use tickproof_core::Query;
 use tickproof_core::query::SYMBOLS;
+use tickproof_core::{Query, QueryId};
 use tickproof_session::recording::{Entry, Replay};
 use tickproof_session::{IntervalError, query_over};
 
@@ -81,6 +81,12 @@ pub extern "C" fn poll_checked() -> bool {
                     return attempt(|_, output| {
                         trades::write_result(output, number, &answer, false, None);
                         tickproof_json::add_query(output, &queries[&number], &answer);
+                        if let Some(rewrite) = answer.follows_rewrite() {
+                            output.pop();
+                            output.extend_from_slice(br#","rewritten":"#);
+                            tickproof_json::write_event(output, &rewrite.event(QueryId(number)));
+                            output.push(b'}');
+                        }
                         Ok(())
                     });
                 }

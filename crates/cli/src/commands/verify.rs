@@ -7,12 +7,12 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Result, anyhow};
 use tickproof_client::load_feed;
-use tickproof_core::{Feed, Query};
+use tickproof_core::{Feed, Query, QueryId, Timeline};
 use tickproof_session::recording::{Entry, Extent, RecordingError, Replay};
 
 use crate::exit::{BadInput, bad_input};
 use crate::output::{Stdout, note_exactly};
-use crate::show::{harmless, lines, timestamp};
+use crate::show::{harmless, lines, notice, timestamp};
 
 /// Small, since a few bytes of proof can yield many results, and those of one piece wait in memory.
 const PIECE_BYTES: u64 = 4096;
@@ -90,6 +90,15 @@ impl Printer {
         let mut out = Vec::new();
         for entry in entries {
             self.results += u64::from(matches!(entry, Entry::Result(..)));
+            if let Entry::Result(number, answer) = &entry
+                && let Some(event) = answer.follows_rewrite().map(|rewrite| rewrite.event(QueryId(*number)))
+            {
+                match notice(&event).filter(|_| !self.json) {
+                    Some(text) => write!(out, "# {text}")?,
+                    None => tickproof_json::write_event(&mut out, &event),
+                }
+                out.push(b'\n');
+            }
             match entry {
                 Entry::Query(number, query) => {
                     // Joined recordings use the same numbers, so a name must follow the results of the last to bear it.
@@ -112,11 +121,16 @@ impl Printer {
     }
 }
 
-fn describe(Extent { query, results, epochs, keeps_timetable }: &Extent, feed: &Feed) -> String {
+fn describe(Extent { query, results, epochs, keeps_timetable, timelines }: &Extent, feed: &Feed) -> String {
     let text = harmless(&query.text);
     let Some((first, last)) = *epochs else { return format!("no result of: {text}") };
     let (start, end) = (timestamp(query.start_ns(feed.end_ns(first))), timestamp(feed.end_ns(last)));
-    let note = if *keeps_timetable { "" } else { OTHER_RULES };
+    let mut note = String::from(if *keeps_timetable { "" } else { OTHER_RULES });
+    for (Timeline(timeline), last) in timelines.iter().take(timelines.len() - 1) {
+        note += &format!(
+            "\n  its results of timeline {timeline} end at epoch {last}; the recovery that followed may have given up some of them"
+        );
+    }
     format!(
         "epochs {first} to {last}, {results} in all, with trades from {start} until {end}, of: {text}{note}"
     )

@@ -6,7 +6,7 @@ use super::Verifier;
 use super::clock::{Nanos, SECOND};
 use super::event::Event;
 use crate::evidence::{Anchor, Claim, Update};
-use crate::{Epoch, Format, QueryId, Rejection, TimeProof};
+use crate::{Cursor, Epoch, Format, QueryId, Rejection, TimeProof};
 
 /// What came of a claim that was not found to be false.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -22,6 +22,8 @@ pub enum Outcome {
         /// The first epoch that the query lacks.
         known: Epoch,
     },
+    /// An update is of another history than its query, whose cursor has changed. Ask again, with the new one.
+    AskAgain,
     /// An update was not checked, since too many events wait for the application.
     Full,
     /// An outstanding nonce was answered.
@@ -40,8 +42,12 @@ impl Verifier {
     pub fn accept(&mut self, claim: &Claim<'_>, relay: &Arc<str>, now: Nanos) -> Result<Outcome, Rejection> {
         let now = self.clock.advance(now);
         match claim {
-            Claim::Delegation(old) if old.serial < self.keyring.lowest_serial() => Ok(Outcome::Ignored),
-            Claim::Delegation(delegation) => self.keyring.admit(delegation).map(|()| Outcome::Ignored),
+            Claim::Delegation(delegation) => {
+                if delegation.serial >= self.keyring.lowest_serial() {
+                    self.keyring.admit(delegation)?;
+                }
+                self.keyring.note_branch(delegation).map(|()| Outcome::Ignored)
+            }
             Claim::Update { anchor, update, bytes } => self.accept_update(anchor, update, *bytes, relay, now),
             Claim::Time { spread, proof } => self.accept_time(*spread, proof, now),
         }
@@ -74,9 +80,7 @@ impl Verifier {
             self.keyring.verify(signed)?;
             self.saw_signed(anchor.epoch(), now);
         }
-        let Some(known) = self.progress(query).map(|progress| progress.cursor.known) else {
-            return Ok(Outcome::Ignored);
-        };
+        let Some(cursor @ Cursor { known, .. }) = self.cursor(query) else { return Ok(Outcome::Ignored) };
         if update.from != known {
             return Ok(Outcome::OutOfPlace { known });
         } else if self.queue.is_full() {
@@ -85,11 +89,19 @@ impl Verifier {
             return Err(Rejection::Shape("its head is from before the feed's upgrade"));
         }
         let slot = self.queries.get_mut(query).expect("it has progress");
-        let (answers, symbols) =
-            match slot.series.as_mut().expect("it has progress").accept(&mut self.keyring, anchor, update) {
-                Err(Rejection::OutOfPlace { .. }) => return Ok(Outcome::OutOfPlace { known }),
-                accepted => accepted?,
-            };
+        let series = slot.series.as_mut().expect("it has progress");
+        let (answers, symbols) = match series.accept(&mut self.keyring, anchor, update) {
+            Ok(accepted) => accepted,
+            Err(Rejection::OutOfPlace { .. }) => return Ok(Outcome::OutOfPlace { known }),
+            Err(Rejection::OtherHistory) if series.is_before(anchor.serial()) => {
+                self.cross(anchor.serial(), anchor.epoch())?;
+                return match self.cursor(query) == Some(cursor) {
+                    true => self.accept_update(anchor, update, bytes, relay, now),
+                    false => Ok(Outcome::AskAgain),
+                };
+            }
+            Err(rejection) => return self.handle_misfit(query, anchor, update.method, rejection),
+        };
 
         if let Some(recorder) = &mut self.recorder {
             let grant = self.keyring.grant(anchor.serial(), anchor.epoch()).expect("it has just verified");
@@ -99,6 +111,7 @@ impl Verifier {
             self.queue.push(Event::NeverTraded { query, symbols });
         }
         let results = answers.len();
+        answers.first().inspect(|first| slot.note_arrival(self.clock.age(first.epoch(), now)));
         slot.bytes = slot.bytes.saturating_add(bytes as u32);
         self.queue.push_results(answers.into_iter().map(|answer| {
             let bytes = std::mem::take(&mut slot.bytes);
@@ -115,6 +128,7 @@ impl Verifier {
     fn accept_time(&mut self, spread: u8, proof: &TimeProof, now: Nanos) -> Result<Outcome, Rejection> {
         let Some((nonce, made)) = self.nonces.find(proof) else { return Ok(Outcome::Ignored) };
         let epoch = proof.verify(&mut self.keyring, nonce)?.epoch();
+        self.cross(proof.head.head.serial, epoch)?;
         self.nonces.answered(nonce);
         self.clock.saw_nonce(epoch, made);
         if self.clock.has_stood_still() {

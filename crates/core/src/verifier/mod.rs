@@ -3,6 +3,7 @@
 mod accept;
 mod clock;
 mod event;
+mod histories;
 mod nonces;
 mod queries;
 mod queue;
@@ -21,7 +22,7 @@ use self::queries::Queries;
 use self::queue::Queue;
 use crate::recording::Recorder;
 use crate::series::Series;
-use crate::{Epoch, Keyring, Nonce, Query, QueryError, QueryId, Timetable};
+use crate::{Epoch, HistoryMark, Keyring, Nonce, Query, QueryError, QueryId, Timetable};
 
 /// Where a query's results begin.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -32,15 +33,16 @@ pub enum Start {
     Newest,
     /// At this epoch, or at the next that `ALIGNED` allows.
     At(Epoch),
-    /// At a saved place, which is kept even if the rules of the query's zone have changed since.
-    Resume(Epoch),
+    /// At a saved place, which is kept even if the rules of the query's zone have changed since. With the mark of the
+    /// result before it, the query is told if that history has been [rewritten](Event::Rewritten).
+    Resume(Epoch, Option<HistoryMark>),
 }
 
 impl Start {
     /// The epoch that it names, if any.
     pub fn epoch(&self) -> Option<Epoch> {
         match self {
-            Self::At(epoch) | Self::Resume(epoch) => Some(*epoch),
+            Self::At(epoch) | Self::Resume(epoch, _) => Some(*epoch),
             Self::Now | Self::Newest => None,
         }
     }
@@ -62,6 +64,9 @@ pub struct Verifier {
     queries: Queries,
     queue: Queue,
     recorder: Option<Box<Recorder>>,
+    restarts: u32,
+    /// The last query to reject an update that built on what it holds.
+    misfit: Option<QueryId>,
 }
 
 impl Verifier {
@@ -75,6 +80,8 @@ impl Verifier {
             queue: Queue::default(),
             recorder: record.then(|| Box::new(Recorder::new(keyring.feed()))),
             keyring,
+            restarts: 0,
+            misfit: None,
         }
     }
 
@@ -86,7 +93,7 @@ impl Verifier {
         let step = Timetable::new(feed, &query)?.step();
         let series = match start {
             Start::At(first) => Some(Series::new(feed, &query, first)?),
-            Start::Resume(place) => Some(Series::resume(feed, &query, place)?),
+            Start::Resume(place, mark) => Some(Series::resume(feed, &query, place)?.following(mark)),
             _ if query.interval.is_some() => Some(Series::new(feed, &query, Epoch(0))?),
             _ => None,
         };
@@ -180,16 +187,22 @@ impl Verifier {
             if self.queue.is_empty() {
                 self.handle_timeout(now);
             }
-            let next = self.queue.first()?.query();
-            let outlived = self.queries.outlived(now).filter(|query| next != Some(*query));
-            match outlived.map(|query| Event::Stale { query }).or_else(|| self.queue.pop())? {
+            let stale = match self.queue.first()? {
+                Event::Result { query, answer, .. }
+                    if self.queries.lags(*query, answer.epoch(), &self.clock, now) =>
+                {
+                    Some(*query)
+                }
+                next => self.queries.outlived(now).filter(|query| next.query() != Some(*query)),
+            };
+            match stale.map(|query| Event::Stale { query }).or_else(|| self.queue.pop())? {
                 Event::Stale { query } if !self.queries.took_stale(query) => {}
                 event => break event,
             }
         };
         if let Event::Result { query, answer, fresh, .. } = &mut event {
             *fresh = self.clock.is_fresh(answer.epoch(), now);
-            self.queries.took_result(*query, fresh.then(|| answer.epoch()), &self.clock, now);
+            self.queries.took_result(*query, answer.epoch(), &self.clock, now);
             if let Some(recorder) = &mut self.recorder {
                 recorder.delivered(query.0, answer.epoch());
             }

@@ -3,12 +3,15 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use super::clock::{Clock, FRESH_FOR, Nanos, SECOND};
+use super::clock::{Clock, FRESH_FOR, NEVER, Nanos, SECOND};
 use crate::series::Series;
 use crate::{Cursor, Epoch, Query, QueryId};
 
 /// How long a query with a long step may be overdue before it is stale.
 const STALE_PAST_STEP: Nanos = SECOND;
+
+/// How much older than a query's youngest result so far another must be, to show that the application falls behind.
+const FALLS_BEHIND: Nanos = SECOND;
 
 /// How far a started query has come.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -40,6 +43,12 @@ pub(super) struct Slot {
     pub looks_back: bool,
     /// The bytes of its updates since its last result.
     pub bytes: u32,
+    /// Whether its first result came fresh, or a fresh one has been taken. Otherwise it is a replay.
+    is_live: Option<bool>,
+    /// The least age at which the application has taken a result.
+    youngest: Nanos,
+    /// Whether it has been told that the query is stale since its last fresh result.
+    is_warned: bool,
     added_at: Nanos,
     stale_at: Nanos,
     known: Known,
@@ -60,6 +69,11 @@ impl Slot {
         let (subscription, step, stale_at) =
             (self.series.as_ref()?.subscription()?, self.step, self.stale_at);
         Some(Progress { cursor: subscription.cursor(), due: subscription.due(), step, stale_at })
+    }
+
+    /// Notes that a result has come, at this age.
+    pub fn note_arrival(&mut self, age: Option<Nanos>) {
+        self.is_live.get_or_insert(age.is_some_and(|age| age <= FRESH_FOR));
     }
 
     /// Whether the answer to a nonce that was `made` then is to start it. A relay could keep back the answer to an
@@ -104,6 +118,9 @@ impl Queries {
                 step,
                 looks_back,
                 bytes: 0,
+                is_live: None,
+                youngest: NEVER,
+                is_warned: false,
                 added_at: now,
                 stale_at,
                 known: Known::Neither,
@@ -153,8 +170,23 @@ impl Queries {
         }
     }
 
-    /// Notes that the application has taken a query's result, and its epoch if it was fresh.
-    pub fn took_result(&mut self, id: QueryId, fresh: Option<Epoch>, clock: &Clock, now: Nanos) {
+    /// Whether the application has fallen behind, and is to hear so before it takes the result for `epoch`. A replay
+    /// that gains on the present has not.
+    pub fn lags(&self, id: QueryId, epoch: Epoch, clock: &Clock, now: Nanos) -> bool {
+        let age = clock.age(epoch, now).filter(|age| *age > FRESH_FOR);
+        age.and_then(|age| Some((age, self.get(id)?))).is_some_and(|(age, slot)| {
+            !slot.is_warned && (slot.is_live == Some(true) || age >= slot.youngest + FALLS_BEHIND)
+        })
+    }
+
+    /// Notes that the application has taken a query's result for `epoch`.
+    pub fn took_result(&mut self, id: QueryId, epoch: Epoch, clock: &Clock, now: Nanos) {
+        let Some(slot) = self.get_mut(id) else { return };
+        let fresh = clock.is_fresh(epoch, now).then_some(epoch);
+        slot.youngest = slot.youngest.min(clock.age(epoch, now).unwrap_or(NEVER));
+        if fresh.is_some() {
+            (slot.is_live, slot.is_warned) = (Some(true), false);
+        }
         let life = |slot: &Slot| {
             let due = slot.series.as_ref()?.after(fresh?)?;
             Some(Known::FreshUntil(slot.overdue_at(due, clock, now), due))
@@ -164,6 +196,7 @@ impl Queries {
 
     /// Notes that it is being told that a query is stale. Returns whether that is news.
     pub fn took_stale(&mut self, id: QueryId) -> bool {
+        self.get_mut(id).into_iter().for_each(|slot| slot.is_warned = true);
         self.learn(id, Known::Stale) != Some(Known::Stale)
     }
 

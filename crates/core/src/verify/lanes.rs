@@ -41,6 +41,17 @@ pub(crate) struct Lanes {
     pub siblings: Vec<Digest>,
 }
 
+impl Lanes {
+    /// How many trades the symbols of `scope` have had.
+    pub fn trades(&self, scope: Scope<'_>) -> u64 {
+        let counts = |lane: &&Lane| match scope {
+            Scope::Named(names) => names.binary_search(&lane.name).is_ok(),
+            Scope::Market | Scope::Every => lane.name.is_empty(),
+        };
+        self.lanes.iter().filter(counts).fold(0, |sum, lane| sum.saturating_add(lane.totals.sums.count))
+    }
+}
+
 /// Checks the lanes of the walk's scope against `root`, and returns them. `held` are those where the walk starts.
 pub(crate) fn open_lanes<'a>(
     walk: &mut Walk<'a, '_>,
@@ -98,6 +109,8 @@ fn read_lane<'a>(
             if name.len().max(next.len()) > MAX_SYMBOL_BYTES {
                 return Err(Rejection::Shape("a name is too long"));
             }
+            // Nothing else ties these totals to the history that is held.
+            walk.counts = true;
             (name, Lane::new(name, next))
         }
         _ => return Err(Rejection::Shape("a lane has no such form")),

@@ -32,6 +32,15 @@ impl<'a> Root<'a> {
         }
     }
 
+    /// The key that signs it.
+    pub fn serial(&self) -> u32 {
+        match self {
+            Self::Head(head) => head.serial,
+            Self::Shared(shared) => shared.signed().head.serial,
+            Self::Node(node, _) => node.serial,
+        }
+    }
+
     /// The most lanes that a true proof of `scope` has. No signed node but the first lane's is above all of them.
     pub fn most_lanes(&self, scope: Scope<'_>) -> usize {
         match scope {

@@ -36,6 +36,8 @@ pub(crate) struct Finding<'a> {
 pub(crate) enum Found<'a> {
     /// The matching trades of a bar or beneath a closed node, and the digest of its child if the node is to be held.
     Stats(Stats, Option<Digest>),
+    /// How many other trades are beneath a closed node, if the walk [counts](Walk::counts) them.
+    Unmatched(u64),
     Leaf(&'a [u8]),
     /// Those that the query does not read are empty.
     Columns([&'a [u8]; COLUMNS]),
@@ -45,6 +47,8 @@ pub(crate) enum Found<'a> {
 pub(crate) struct Walk<'a, 'r> {
     pub pass: Pass<'a>,
     pub reader: &'r mut Reader<'a>,
+    /// Whether it also notes the trades that do not match.
+    pub counts: bool,
     /// In the order of the proof, which for one symbol is the order of time.
     findings: Vec<Finding<'a>>,
     /// The most findings to keep.
@@ -71,6 +75,7 @@ impl<'a, 'r> Walk<'a, 'r> {
         let mut walk = Self {
             pass,
             reader,
+            counts: false,
             findings: Vec::new(),
             work,
             room: MAX_UNPROVEN_FINDINGS,
@@ -238,7 +243,8 @@ impl<'a, 'r> Walk<'a, 'r> {
         summary: &'a [u8],
         depth: u32,
     ) -> Result<Digest, Rejection> {
-        let (digest, counted) = match self.pass.verdict(usable, summary)? {
+        let verdict = self.pass.verdict(usable, summary)?;
+        let (digest, counted) = match verdict {
             Verdict::Skip => (self.closed()?, None),
             Verdict::Count(stats) => (self.closed()?, Some(stats)),
             Verdict::Open => {
@@ -247,6 +253,16 @@ impl<'a, 'r> Walk<'a, 'r> {
                 (digest, self.climbed.take().filter(|_| usable != Use::Begun))
             }
         };
+        let is_settled = counted.is_some() || matches!(verdict, Verdict::Skip);
+        if self.counts
+            && is_settled
+            && self.pass.epochs().start <= epochs.start
+            && epochs.end <= self.pass.to()
+        {
+            let all = Summary::from_bytes(summary)?.total().sums.count;
+            let others = all.saturating_sub(counted.map_or(0, |stats| stats.sums.count));
+            self.note(Finding { symbol, epochs: epochs.clone(), found: Found::Unmatched(others) });
+        }
         if let Some(stats) = counted {
             let found = Found::Stats(stats, (usable == Use::Hold).then_some(digest));
             self.note(Finding { symbol, epochs, found });

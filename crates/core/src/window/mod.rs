@@ -1,8 +1,10 @@
 //! Slides one query's window by verified updates.
 //!
-//! Each kind of window first checks a whole update and only then changes, so a rejection leaves no trace.
+//! Each kind of window first checks a whole update and only then changes, so a rejection leaves no trace. Only
+//! after [`Rejection::OtherHistory`] may a window be of no more use.
 
 mod aggregate;
+mod history;
 mod pieces;
 mod table;
 mod trades;
@@ -10,6 +12,9 @@ mod trades;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
+pub use history::{HistoryMark, Rewrite};
+
+use self::history::{Counted, History};
 use crate::advance::Advance;
 use crate::answer::{Answer, Content, Groups, Rows};
 use crate::evidence::{Anchor, Method, Update};
@@ -17,8 +22,13 @@ use crate::proof::plan::Plan;
 use crate::proof::schedule::Schedule;
 use crate::verify::{Lanes, Root, Walk, open_lanes};
 use crate::{
-    Column, Cursor, Epoch, Feed, Format, Keyring, Query, QueryError, Rejection, Symbol, VerifiedHead, format1,
+    Column, Cursor, Delegation, Epoch, Feed, Format, Keyring, Query, QueryError, Rejection, Symbol, Timeline,
+    VerifiedHead, format1,
 };
+
+/// After so many updates in a row whose lanes are signed and whose leaving edge is not what is held, the window is
+/// proven anew. One may be a lie, but after a rollback no relay can open the held nodes.
+const MAX_UNOPENED: u8 = 2;
 
 /// One query's verified state.
 #[derive(Clone, Debug)]
@@ -35,6 +45,11 @@ pub struct Subscription {
     held: Option<Lanes>,
     never_traded: Box<[Symbol]>,
     window: Window,
+    history: History,
+    /// Whether the next update is to build on nothing that is held.
+    asks_whole: bool,
+    /// See [`MAX_UNOPENED`].
+    unopened: u8,
 }
 
 #[derive(Clone, Debug)]
@@ -45,16 +60,18 @@ enum Window {
     Format1Table(Box<format1::TableWindow>),
 }
 
+impl Window {
+    fn new(plan: &Plan) -> Self {
+        if plan.lists_trades { Self::Trades(Default::default()) } else { Self::Aggregate(Default::default()) }
+    }
+}
+
 impl Subscription {
     /// A subscription whose first result is for `first`, or for the next epoch that `ALIGNED` allows.
     pub fn new(feed: &Feed, query: &Query, first: Epoch) -> Result<Self, QueryError> {
         let plan = Plan::new(feed, query)?;
         let schedule = plan.schedule(plan.align(first.min(Epoch::MAX)));
-        let window = if plan.lists_trades {
-            Window::Trades(Default::default())
-        } else {
-            Window::Aggregate(Default::default())
-        };
+        let window = Window::new(&plan);
         let (columns, known) = (query.columns.as_slice().into(), schedule.start_of(schedule.first));
         Ok(Self {
             feed: *feed,
@@ -66,7 +83,61 @@ impl Subscription {
             held: None,
             never_traded: [].into(),
             window,
+            history: History::default(),
+            asks_whole: false,
+            unopened: 0,
         })
+    }
+
+    /// Takes the result with this mark for its last. Its window must be new.
+    pub(crate) fn follow_mark(&mut self, mark: HistoryMark) {
+        self.history = History::after(mark);
+    }
+
+    /// The timeline of what it has verified, if it has verified anything.
+    pub(crate) fn timeline(&self) -> Option<Timeline> {
+        self.history.timeline()
+    }
+
+    /// Moves on to the timeline of `grant`, if that is a later one. It keeps its window only if all of that is from
+    /// before the branch, which only the first key of the very next timeline tells.
+    pub(crate) fn cross(&mut self, grant: &Delegation) -> Option<Rewrite> {
+        let ours = self.timeline().filter(|ours| *ours < Timeline::of(grant.serial))?;
+        let from = (ours.next_serial() == Some(grant.serial)).then_some(grant.first);
+        let branch = from.unwrap_or(Epoch(0));
+        self.history.follow(grant.serial);
+        if self.history.has_passed(branch) {
+            self.rewrite(Rewrite { from }, Epoch(0));
+            return Some(Rewrite { from });
+        } else if self.known.max(self.schedule.first) > branch.0 {
+            // A piece of the first window can hold nodes up to that window's end.
+            self.begin_anew(self.due());
+        }
+        None
+    }
+
+    /// Drops all that came from a history that was given up. `oldest_head` has shown that, unless a timeline did.
+    pub(crate) fn rewrite(&mut self, rewrite: Rewrite, oldest_head: Epoch) {
+        self.history.give_up(rewrite, oldest_head);
+        self.begin_anew(self.due());
+    }
+
+    /// Drops its window, to have that of the result for `first` proven from nothing.
+    pub(crate) fn begin_anew(&mut self, first: Epoch) {
+        self.schedule = self.plan.schedule(first);
+        self.known = self.schedule.start_of(self.schedule.first);
+        (self.window, self.held, self.unopened) = (Window::new(&self.plan), None, 0);
+        self.history.rewind();
+    }
+
+    /// Asks for an update that states its lanes or tables in full. Only that tells another history from a lie.
+    pub(crate) fn ask_whole(&mut self) {
+        self.asks_whole = true;
+    }
+
+    /// See [`MAX_UNOPENED`].
+    pub(crate) fn cannot_slide(&self) -> bool {
+        self.unopened >= MAX_UNOPENED
     }
 
     /// The query on the feed's grid.
@@ -76,6 +147,14 @@ impl Subscription {
 
     /// What a relay needs to carry on from here.
     pub fn cursor(&self) -> Cursor {
+        if self.asks_whole && self.known >= self.schedule.first {
+            self.schedule.cursor(self.known, false)
+        } else {
+            self.holdings()
+        }
+    }
+
+    fn holdings(&self) -> Cursor {
         if matches!(self.window, Window::Table(_)) {
             return Cursor { siblings: Cursor::RENEWABLE, ..self.schedule.cursor(self.known, true) };
         }
@@ -97,9 +176,7 @@ impl Subscription {
     pub(crate) fn avoid_long_renewal(&mut self, lanes: u32) {
         let is_on_lanes = self.format == Some(Format::Two) && matches!(self.window, Window::Aggregate(_));
         if is_on_lanes && self.plan.begins_anew(&self.schedule, self.known, lanes) {
-            self.schedule.first = self.schedule.next_end(self.known);
-            self.known = self.schedule.start_of(self.schedule.first);
-            self.window = Window::Aggregate(Default::default());
+            self.begin_anew(self.due());
         }
     }
 
@@ -137,12 +214,17 @@ impl Subscription {
             return Err(Rejection::Shape("its head has another format"));
         }
         self.check_place(root, update)?;
-        if update.method == Method::Held && !self.cursor().held && format == Format::Two {
-            // Its relay expected an update of its own to bring the subscriber here, and another's did.
+        // A relay may have expected an update of its own to bring the subscriber here, where another's did.
+        let is_unheld = update.method == Method::Held && !self.holdings().held && format == Format::Two;
+        if is_unheld || self.history.has_left(root) {
             return Err(Rejection::OutOfPlace { expected: Epoch(self.known), got: update.from });
         }
+        if root.head().is_some() {
+            self.history.check_timeline(root)?;
+        }
         let Update { method, proof, from: Epoch(from), to: Epoch(to), .. } = *update;
-        let Self { feed, plan, schedule, columns, held, never_traded, window, .. } = self;
+        let Self { feed, plan, schedule, columns, held, never_traded, window, history, unopened, .. } = self;
+        let mut counted = Counted::default();
         let mut advance = Advance { feed, plan, format, schedule: *schedule, from, to, proof };
         let old_head = root.head().filter(|_| format == Format::One);
         let rows = |groups| Content::Rows(Rows::new(columns.clone(), groups));
@@ -163,11 +245,18 @@ impl Subscription {
                 let mut table =
                     table::TableWindow::new(advance.from, advance.schedule.first > schedule.first);
                 let groups = table.apply(&advance, root)?;
+                if groups.is_some() {
+                    counted = history.count_table(table.count())?;
+                }
                 *window = Window::Table(Box::new(table));
                 groups.into_iter().map(rows).collect()
             }
             (Window::Table(table), Method::Held, None) => {
-                table.apply(&advance, root)?.into_iter().map(rows).collect()
+                let groups = table.apply(&advance, root)?;
+                if groups.is_some() {
+                    counted = history.count_table(table.count())?;
+                }
+                groups.into_iter().map(rows).collect()
             }
             (Window::Trades(_) | Window::Aggregate(_), Method::Trees | Method::Held, _)
                 if !(plan.uses_table() && plan.columns == 1) =>
@@ -178,11 +267,22 @@ impl Subscription {
                 }
                 let (mut reader, pass, none) = (advance.reader(), advance.entering(), Lanes::default());
                 let before = held.as_ref().filter(|_| method == Method::Held && !renews);
-                let (lanes, findings) =
-                    Walk::proven(pass, root.most_lanes(pass.scope), &mut reader, |walk| match old_head {
-                        Some(head) => format1::open_lanes(walk, head, method, before),
-                        None => open_lanes(walk, root, before.unwrap_or(&none)),
+                let ((lanes, is_counted), findings) =
+                    Walk::proven(pass, root.most_lanes(pass.scope), &mut reader, |walk| {
+                        // A live step leads from the held totals to signed ones, so its trades need no counting.
+                        walk.counts = to <= root.epoch().0;
+                        let lanes = match old_head {
+                            Some(head) => format1::open_lanes(walk, head, method, before),
+                            None => open_lanes(walk, root, before.unwrap_or(&none)),
+                        };
+                        Ok((lanes?, walk.counts))
                     })?;
+                // Only now has the signature of a node been checked.
+                history.check_timeline(root)?;
+                if old_head.is_none() {
+                    let shown = if is_counted { &findings[..] } else { &[] };
+                    counted = history.count_lanes(&advance, shown, lanes.trades(pass.scope), root)?;
+                }
                 let contents = if let Window::Trades(window) = window {
                     reader.finish()?;
                     window.apply(&advance, findings)?.into_iter().map(Content::Trades).collect()
@@ -192,7 +292,9 @@ impl Subscription {
                         Window::Aggregate(aggregate) if !renews => aggregate,
                         _ => &mut renewed,
                     };
-                    let results = aggregate.apply(&advance, findings, reader)?;
+                    let results = aggregate.apply(&advance, findings, reader).inspect_err(|_| {
+                        *unopened = unopened.saturating_add(u8::from(from >= schedule.first));
+                    })?;
                     if renews {
                         *window = Window::Aggregate(renewed);
                     }
@@ -208,9 +310,9 @@ impl Subscription {
             }
             _ => return Err(Rejection::Shape("the method is another query's")),
         };
-        let answer = |(end, content)| Answer::new(feed, Epoch(end - 1), content);
-        let answers = advance.ends().zip(contents).map(answer).collect();
+        let answers = history.answers(&advance, root, counted, contents)?;
         (self.schedule, self.known, self.format) = (advance.schedule, to, Some(format));
+        (self.asks_whole, self.unopened) = (false, 0);
         Ok(answers)
     }
 

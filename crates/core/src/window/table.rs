@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 use std::sync::Arc;
 
+use super::history::Count;
 use crate::advance::Advance;
 use crate::answer::Groups;
 use crate::proof::node::PAGE_EPOCHS;
@@ -97,6 +98,12 @@ impl TableWindow {
             self.forget_idle();
         }
         Ok((to >= schedule.first).then(|| self.rows()))
+    }
+
+    /// The trades in the table at the window's end.
+    pub fn count(&self) -> Count {
+        let trades = self.end.rows.iter().fold(0, |sum: u64, row| sum.saturating_add(row.sums.count));
+        Count { era: self.end.heading.era.unwrap_or(0), trades }
     }
 
     fn verify<'a>(&self, advance: &Advance<'a>, root: &mut Root<'_>) -> Result<Verified<'a>, Rejection> {

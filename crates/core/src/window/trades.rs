@@ -59,8 +59,10 @@ fn read_trades(advance: &Advance<'_>, findings: Vec<Finding<'_>>) -> Result<Vec<
     let mut trades = Vec::new();
     let mut last_symbol: Option<Symbol> = None;
     for Finding { symbol, epochs, found } in findings {
-        let Found::Leaf(label) = found else {
-            return Err(Rejection::Shape("a summary stands in for trades"));
+        let label = match found {
+            Found::Leaf(label) => label,
+            Found::Unmatched(_) => continue,
+            _ => return Err(Rejection::Shape("a summary stands in for trades")),
         };
         let symbol = last_symbol.take().filter(|last| **last == *symbol).unwrap_or_else(|| symbol.into());
         let start_ns = advance.feed.start_ns(Epoch(epochs.start));

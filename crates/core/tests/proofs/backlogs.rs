@@ -28,10 +28,8 @@ fn another_querys_backlog_does_not_hold_back_the_news_that_a_result_is_too_old()
     }
 }
 
-/// A replay looks the same, and is not late.
 #[test]
-#[should_panic = "it is not told"]
-fn known_issue_an_application_that_lags_behind_a_prompt_relay_is_told_that_it_is_stale() {
+fn an_application_that_lags_behind_a_prompt_relay_is_told_that_it_is_stale() {
     let mut exchange = Exchange::new(10);
     let mut user = User::timed(&mut exchange);
     let query = user.subscribe_at(COUNT, 10);
@@ -41,6 +39,21 @@ fn known_issue_an_application_that_lags_behind_a_prompt_relay_is_told_that_it_is
         user.hear(&exchange, query, epoch);
     }
     let told = user.told();
-    assert!(told.starts_with("10! 11!"), "{told}");
-    assert!(told.contains("stale"), "it is not told");
+    assert!(told.starts_with("stale 10! 11!") && told.matches("stale").count() == 1, "{told}");
+}
+
+#[test]
+fn a_replay_is_stale_only_once_it_has_lost_a_second_on_the_present() {
+    for (each, stale_before) in [(50 * MS, &[][..]), (350 * MS, &[14])] {
+        let mut exchange = Exchange::new(100);
+        let mut user = User::timed(&mut exchange);
+        let query = user.subscribe_at(COUNT, 10);
+        user.hear(&exchange, query, 100);
+        let is_told_first = |_: &u64| {
+            user.now += each;
+            let is_stale = user.verifier.poll_event(user.now) == Some(Event::Stale { query });
+            is_stale && user.verifier.poll_event(user.now).is_some()
+        };
+        assert_eq!(Vec::from_iter((10..90).filter(is_told_first)), stale_before);
+    }
 }

@@ -20,7 +20,7 @@ fn a_result_is_fresh_for_two_seconds_by_the_bound_when_it_is_taken() {
     user.now = end(10) + FRESH_FOR - MARGIN;
     assert_eq!(user.verifier.clock().age(Epoch(10), user.now), Some(FRESH_FOR));
     assert!(!user.verifier.clock().is_fresh(Epoch(10), user.now + 1));
-    assert_eq!(user.told(), "9! 10 stale");
+    assert_eq!(user.told(), "stale 9! 10 stale");
     assert!(!user.verifier.clock().is_fresh(Epoch(9), 0), "an earlier time counts as the latest");
 }
 

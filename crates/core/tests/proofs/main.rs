@@ -8,6 +8,7 @@ mod cuts;
 mod damage;
 mod eras;
 mod exact;
+mod forks;
 mod frames;
 mod freshness;
 mod history;

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use tempfile::TempDir;
-use tickproof_core::evidence::{Bundle, Evidence};
+use tickproof_core::evidence::{Anchor, Bundle, Evidence};
 use tickproof_core::proof::plan::Plan;
 use tickproof_core::{
     Epoch, Event, Feed, Keyring, MS, Nanos, Nonce, Outcome, Price, Qty, QueryId, Rejection, Seq, Side,
@@ -19,6 +19,12 @@ pub const COUNT: &str = "SELECT count, close FROM trades WHERE symbol = 'A' WIND
 /// When `epoch` ends, on a right local clock.
 pub fn end(epoch: u64) -> Nanos {
     (epoch as Nanos + 1) * 100 * MS
+}
+
+/// The one trade of `epoch`, at a price in billionths.
+pub fn trade(feed: &Feed, epoch: Epoch, price: i64) -> Trade {
+    let (seq, time_ns, price) = (Seq(epoch.0 + 1), feed.start_ns(epoch), Price(price));
+    Trade { seq, time_ns, symbol: "A".into(), price, qty: Qty(1), side: Side::Buy, reference: "".into() }
 }
 
 /// Trades `A` once in each epoch.
@@ -64,18 +70,9 @@ impl Exchange {
 
     fn sign(&mut self, nonces: Vec<Nonce>) {
         let epoch = Epoch(self.views.len() as u64);
-        let (seq, time_ns, price) = (Seq(epoch.0 + 1), self.feed.start_ns(epoch), Price(self.price));
-        let trade = Trade {
-            seq,
-            time_ns,
-            symbol: "A".into(),
-            price,
-            qty: Qty(1),
-            side: Side::Buy,
-            reference: "".into(),
-        };
-        let mut batch = Batch::new(seq);
-        batch.push(time_ns, &trade.submission());
+        let trade = trade(&self.feed, epoch, self.price);
+        let mut batch = Batch::new(trade.seq);
+        batch.push(trade.time_ns, &trade.submission());
         self.views.push(self.forest.extend(batch.index(&self.feed, epoch), nonces, &self.signer).unwrap());
     }
 }
@@ -90,11 +87,11 @@ pub struct User {
 impl User {
     /// It records.
     pub fn new(exchange: &Exchange) -> Self {
-        Self {
-            verifier: Verifier::new(Keyring::new(exchange.feed, 0), [9; 32], true),
-            relay: "relay".into(),
-            now: 0,
-        }
+        Self::of(exchange.feed)
+    }
+
+    pub fn of(feed: Feed) -> Self {
+        Self { verifier: Verifier::new(Keyring::new(feed, 0), [9; 32], true), relay: "relay".into(), now: 0 }
     }
 
     /// One whose nonce was made as the exchange's next epoch began, and answered as it ended.
@@ -122,17 +119,30 @@ impl User {
 
     /// What a relay that has got to `head` sends for the query's cursor. It is empty if nothing is due.
     pub fn bundle(&self, exchange: &Exchange, query: QueryId, head: u64) -> Vec<u8> {
-        let Some(progress) = self.verifier.progress(query) else { return Vec::new() };
-        let plan = Plan::new(&exchange.feed, self.verifier.query(query).unwrap()).unwrap();
-        let (mut stream, mut bundle) = (Stream::new(plan, progress.cursor).unwrap(), Vec::new());
-        let packing = Packing { budget_bytes: usize::MAX, delegation: true };
-        Prover::default().bundle(
-            &exchange.views[head as usize],
-            [(query.0, &mut stream)],
-            packing,
-            &mut bundle,
-        );
+        self.bundle_from(&exchange.views[head as usize], query, usize::MAX)
+    }
+
+    pub fn bundle_from(&self, view: &View, query: QueryId, budget_bytes: usize) -> Vec<u8> {
+        let (Some(mut stream), mut bundle) = (self.stream(query), Vec::new()) else { return Vec::new() };
+        let packing = Packing { budget_bytes, delegation: true };
+        Prover::default().bundle(view, [(query.0, &mut stream)], packing, &mut bundle);
         bundle
+    }
+
+    /// A bundle of one update, which its relay chooses to end at `cut`.
+    pub fn piece(&self, view: &View, query: QueryId, cut: Epoch) -> Vec<u8> {
+        let (latest, mut bundle) = (view.latest().unwrap(), Vec::new());
+        Evidence::Delegation(latest.delegation).encode(&mut bundle);
+        Anchor::Head(latest.head).encode(&mut bundle);
+        Prover::default()
+            .advance_to(view, &mut self.stream(query).unwrap(), query.0, cut, &mut bundle)
+            .unwrap();
+        bundle
+    }
+
+    fn stream(&self, query: QueryId) -> Option<Stream> {
+        let plan = Plan::new(self.verifier.keyring().feed(), self.verifier.query(query)?).unwrap();
+        Some(Stream::new(plan, self.verifier.progress(query)?.cursor).unwrap())
     }
 
     /// The outcome of the bundle's last claim.

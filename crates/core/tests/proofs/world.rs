@@ -41,7 +41,13 @@ impl World {
 
     /// A feed whose epochs before `upgrade` have format 1.
     pub fn upgraded(feed: Feed, trades: &[Trade], epochs: u64, upgrade: u64) -> Self {
-        let (dir, signer) = (tempfile::tempdir().unwrap(), signer(&feed, 1, Epoch(0), Epoch::MAX));
+        Self::signed_by(feed, trades, epochs, upgrade, &[(1, 0)])
+    }
+
+    /// `keys` has each serial and the epoch from which it signs, in order.
+    pub fn signed_by(feed: Feed, trades: &[Trade], epochs: u64, upgrade: u64, keys: &[(u32, u64)]) -> Self {
+        let signers = keys.iter().map(|(serial, first)| signer(&feed, *serial, Epoch(*first), Epoch::MAX));
+        let (dir, signers) = (tempfile::tempdir().unwrap(), Vec::from_iter(signers));
         let mut forest = Forest::create(dir.path(), feed, Retention::FOR_EVER).unwrap();
         let mut rest = trades;
         let mut extend = |epoch: Epoch| {
@@ -53,7 +59,9 @@ impl World {
                 .for_each(|trade| batch.push(trade.time_ns, &trade.submission()));
             let mut tip = forest.view().tip();
             tip.format = if epoch.0 < upgrade { Format::One } else { Format::Two };
-            forest.sign(tip.draft(batch.index(&feed, epoch), Vec::new(), 1).unwrap(), &signer).unwrap()
+            let signer = signers.iter().rfind(|signer| signer.delegation().covers(epoch)).unwrap();
+            let draft = tip.draft(batch.index(&feed, epoch), Vec::new(), signer.delegation().serial);
+            forest.sign(draft.unwrap(), signer).unwrap()
         };
         let views: Vec<Arc<View>> = (0..epochs).map(Epoch).map(&mut extend).collect();
         forest.flush().unwrap();

@@ -56,7 +56,20 @@ impl Subscriber {
             let first = place
                 .and_then(|place| self.verifier.progress(place.query))
                 .map(|progress| progress.cursor.first);
-            match (self.verifier.accept(&claim, &relay, now)?, place) {
+            let restarts = self.verifier.restarts();
+            let outcome = self.verifier.accept(&claim, &relay, now);
+            if self.verifier.restarts() != restarts || outcome == Ok(Outcome::AskAgain) {
+                self.note_new_cursors(now);
+            }
+            match (outcome?, place) {
+                (Outcome::AskAgain, Some(place)) => {
+                    if self.note_service(origin, advice, &place, now) {
+                        self.note_gap(origin, &place, now);
+                    } else {
+                        self.dismiss(origin.contact, now);
+                    }
+                    effect = Effect::Useful;
+                }
                 (Outcome::Advanced { results }, Some(place)) => {
                     self.counts.results += results as u64;
 
@@ -242,6 +255,20 @@ impl Subscriber {
         if first != Some(progress.cursor.first) && progress.is_joining() {
             self.contacts.iter_mut().for_each(|contact| contact.has_old_cursor = true);
             self.note_gap(origin, place, now);
+        }
+    }
+
+    /// Call when the verifier has changed cursors by itself. No relay is to blame for answering the old ones.
+    fn note_new_cursors(&mut self, now: Nanos) {
+        self.contacts.iter_mut().for_each(|contact| contact.has_old_cursor = true);
+        for query in &mut self.queries {
+            query.rewound_to = None;
+            if let Some(progress) =
+                self.verifier.progress(query.id).filter(|it| it.is_joining() && !query.is_joining)
+            {
+                query.follow(&progress);
+                query.grace = now + PIECE_TIME;
+            }
         }
     }
 

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::hash::{BuildHasher, Hash, Hasher, RandomState};
 
 use tickproof_core::codec::Malformed;
-use tickproof_core::{Answer, Content, Epoch, Feed, Query, QueryError, Timetable};
+use tickproof_core::{Answer, Content, Epoch, Feed, Query, QueryError, Timeline, Timetable};
 
 use super::RecordingError;
 use crate::meaning::Meaning;
@@ -21,6 +21,8 @@ pub struct Extent {
     /// False if they end at other instants than this release's zone rules give, as they do when those rules have changed
     /// since. Each result is still proven for the window that ends at its own instant.
     pub keeps_timetable: bool,
+    /// The timelines that they are of, each with the epoch of its last.
+    pub timelines: BTreeMap<Timeline, Epoch>,
 }
 
 /// A query is known by its meaning, so that neither another number nor another spelling hides a gap.
@@ -38,7 +40,7 @@ pub(super) struct Extents {
 struct Results {
     query: Query,
     timetable: Timetable,
-    fingerprints: BTreeMap<Epoch, u64>,
+    fingerprints: BTreeMap<(Epoch, Timeline), u64>,
 }
 
 impl Extents {
@@ -51,7 +53,7 @@ impl Extents {
         }))
     }
 
-    /// Fails if the query has had another result for that epoch, or can have none.
+    /// Fails if the query has had another result for that epoch and timeline, or can have none.
     pub fn add(&mut self, place: usize, answer: &Answer, feed: &Feed) -> Result<(), RecordingError> {
         let (results, hasher) = (&mut self.queries[place], &mut self.hasher.build_hasher());
         if !results.timetable.fits_some_rules(answer.epoch()) {
@@ -77,7 +79,9 @@ impl Extents {
             }
         }
         let fingerprint = hasher.finish();
-        if *results.fingerprints.entry(answer.epoch()).or_insert(fingerprint) != fingerprint {
+        if *results.fingerprints.entry((answer.epoch(), answer.mark().timeline())).or_insert(fingerprint)
+            != fingerprint
+        {
             return Err(RecordingError::Fork(answer.epoch()));
         }
         Ok(())
@@ -108,7 +112,8 @@ impl Extents {
 impl Results {
     fn finish(self) -> Result<Extent, RecordingError> {
         let Self { query, timetable, fingerprints } = self;
-        let mut epochs = fingerprints.keys().copied();
+        let all = BTreeSet::from_iter(fingerprints.keys().map(|(epoch, _)| *epoch));
+        let mut epochs = all.iter().copied();
         let mut pairs = epochs.clone().zip(epochs.clone().skip(1));
         if let Some((after, before)) = pairs.clone().find(|(after, before)| timetable.is_gap(*after, *before))
         {
@@ -118,7 +123,8 @@ impl Results {
             keeps_timetable: epochs.clone().all(|epoch| timetable.has(epoch))
                 && pairs.all(|(after, before)| timetable.after(after) >= Some(before)),
             query,
-            results: fingerprints.len() as u64,
+            results: all.len() as u64,
+            timelines: fingerprints.keys().map(|(epoch, timeline)| (*timeline, *epoch)).collect(),
             epochs: epochs.clone().next().zip(epochs.next_back()),
         })
     }

@@ -5,6 +5,7 @@ mod error;
 mod extents;
 mod outline;
 mod replay;
+mod replayed;
 
 pub use error::RecordingError;
 pub use extents::Extent;

@@ -1,26 +1,25 @@
 //! Reads a recording's frames, and has the verifier prove each result.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 
 use tickproof_core::codec::{Encoded, Malformed, Reader};
 use tickproof_core::evidence::{Anchor, Evidence, MAX_FRAME_BYTES, split_frame};
-use tickproof_core::recording::{DELIVERED, MAGIC, QUERY, checksum};
-use tickproof_core::{Answer, Digest, Epoch, Feed, Keyring, Query, Series};
+use tickproof_core::recording::{ANEW, CROSSED, DELIVERED, MAGIC, QUERY, checksum};
+use tickproof_core::{Answer, Digest, Epoch, Feed, Keyring, Query, Timeline};
 
 use super::extents::{Extent, Extents};
+use super::replayed::Replayed;
 use super::{HEADER_BYTES, RecordingError};
 
 /// In place of [`QUERY`], for one whose proofs have the [old shape](Query::has_old_shape).
 const OLD_QUERY: u8 = 128;
-/// Results that may be proven ahead of their delivery: more than a subscriber ever holds.
-const MAX_UNDELIVERED: usize = 8192;
 
 /// What a recording holds, in the order in which its subscriber met it.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Entry {
     /// The query with this number. Whoever checks a recording must see that it is the one they mean.
     Query(u32, Query),
-    /// A verified result of the query with this number.
+    /// A verified result of the query with this number. It may [follow a rewrite](Answer::follows_rewrite).
     Result(u32, Answer),
 }
 
@@ -33,52 +32,11 @@ pub struct Replay {
     /// The first retired key that has signed a head. No entry is given from then on.
     retired: Option<u32>,
     anchor: Option<Anchor>,
-    heads: BTreeMap<Epoch, Digest>,
+    heads: BTreeMap<(Timeline, Epoch), Digest>,
     queries: BTreeMap<u32, Replayed>,
     extents: Extents,
     unread: Vec<u8>,
     checked_bytes: u64,
-}
-
-#[derive(Debug)]
-struct Replayed {
-    series: Series,
-    undelivered: VecDeque<Answer>,
-    /// Its place among the extents.
-    place: usize,
-    zoned: Option<Zoned>,
-}
-
-/// For `ALIGNED TO`. The subscriber's zone rules may not be this release's, so only its next delivery says which window
-/// its updates are for. They wait for that.
-#[derive(Debug)]
-struct Zoned {
-    /// The query without that clause.
-    sliding: Query,
-    /// Each update's frame, with the keys and the anchor of its moment.
-    waiting: VecDeque<(Keyring, Anchor, Vec<u8>)>,
-}
-
-impl Replayed {
-    /// Checks the updates that wait, until they prove a result. Returns the lowest serial that they needed.
-    fn check_waiting(&mut self, feed: &Feed, delivered: Epoch) -> Result<Option<u32>, RecordingError> {
-        let Some(Zoned { sliding, waiting }) = &mut self.zoned else { return Ok(None) };
-        let due =
-            self.undelivered.front().map(Answer::epoch).or(self.series.subscription().map(|it| it.due()));
-        if due != Some(delivered) {
-            self.series = Series::new(feed, sliding, delivered)?;
-            self.undelivered.clear();
-        }
-        let mut serial = None;
-        while self.undelivered.is_empty()
-            && let Some((mut keyring, anchor, frame)) = waiting.pop_front()
-            && let Evidence::Update(update) = Evidence::decode(&frame)?
-        {
-            self.undelivered.extend(self.series.accept(&mut keyring, &anchor, &update)?.0);
-            serial.get_or_insert(keyring.lowest_serial());
-        }
-        Ok(serial)
-    }
 }
 
 impl Replay {
@@ -153,6 +111,9 @@ impl Replay {
                 Some(self.read_query(kind, &mut Reader::new(payload))?)
             }
             Some((&DELIVERED, payload)) => Some(self.read_delivery(&mut Reader::new(payload))?),
+            Some((&(ANEW | CROSSED), payload)) => {
+                self.read_step(Reader::new(payload).varint32()?, frame).map(|()| None)?
+            }
             _ => self.read_evidence(frame).map(|()| None)?,
         };
         entries.extend(entry.filter(|_| self.retired.is_none()));
@@ -167,22 +128,25 @@ impl Replay {
         let query: Query = text.parse()?;
         let mut proven = query.clone();
         proven.has_old_shape = kind == OLD_QUERY;
-        let zoned = proven.anchor.take().map(|_| Zoned { sliding: proven.clone(), waiting: VecDeque::new() });
-        let series = Series::new(self.keyring.feed(), &proven, first)?;
         let place = self.extents.place(&query, self.keyring.feed())?;
-        self.queries.insert(id, Replayed { series, undelivered: VecDeque::new(), place, zoned });
+        self.queries.insert(id, Replayed::new(self.keyring.feed(), proven, first, place)?);
         Ok(Entry::Query(id, query))
     }
 
     fn read_delivery(&mut self, reader: &mut Reader<'_>) -> Result<Entry, RecordingError> {
         let (id, epoch) = (reader.varint32()?, Epoch::from_bytes(reader.rest())?);
         let query = self.queries.get_mut(&id).ok_or(Malformed("no such query"))?;
-        let serial = query.check_waiting(self.keyring.feed(), epoch)?;
-        self.retired = self.retired.or(serial.filter(|serial| *serial < self.lowest_serial));
-        let answer = query.undelivered.pop_front().filter(|answer| answer.epoch() == epoch);
-        let answer = answer.ok_or(Malformed("a result without proof"))?;
+        let answer = query.deliver(self.keyring.feed(), epoch)?;
+        self.retired = self.retired.or(query.first_serial.filter(|serial| *serial < self.lowest_serial));
         self.extents.add(query.place, &answer, self.keyring.feed())?;
         Ok(Entry::Result(id, answer))
+    }
+
+    fn read_step(&mut self, id: u32, frame: &[u8]) -> Result<(), RecordingError> {
+        let query = self.queries.get_mut(&id).ok_or(Malformed("no such query"))?;
+        query.step(&mut self.keyring, self.anchor.as_ref(), frame)?;
+        self.retired = self.retired.or(query.first_serial.filter(|serial| *serial < self.lowest_serial));
+        Ok(())
     }
 
     fn read_evidence(&mut self, frame: &[u8]) -> Result<(), RecordingError> {
@@ -192,27 +156,15 @@ impl Replay {
                 if let Some(signed) = anchor.head() {
                     let (epoch, digest) =
                         (self.keyring.verify(signed)?.epoch(), signed.head.digest(self.keyring.feed()));
-                    if *self.heads.entry(epoch).or_insert(digest) != digest {
+                    if *self.heads.entry((Timeline::of(signed.head.serial), epoch)).or_insert(digest)
+                        != digest
+                    {
                         return Err(RecordingError::Fork(epoch));
                     }
                 }
                 self.anchor = Some(anchor);
             }
-            Evidence::Update(update) => {
-                let anchor = self.anchor.as_ref().ok_or(Malformed("an update before any head"))?;
-                let query = self.queries.get_mut(&update.id).ok_or(Malformed("no such query"))?;
-                if let Some(zoned) = &mut query.zoned {
-                    zoned.waiting.push_back((self.keyring.clone(), anchor.clone(), frame.into()));
-                    return Ok(());
-                }
-                query.undelivered.extend(query.series.accept(&mut self.keyring, anchor, &update)?.0);
-                if self.keyring.lowest_serial() < self.lowest_serial {
-                    self.retired.get_or_insert(self.keyring.lowest_serial());
-                }
-                if query.undelivered.len() > MAX_UNDELIVERED {
-                    return Err(Malformed("too many results that were never delivered").into());
-                }
-            }
+            Evidence::Update(update) => self.read_step(update.id, frame)?,
             Evidence::Time { .. } => return Err(Malformed("a proof of time in a recording").into()),
         }
         Ok(())

@@ -1,0 +1,380 @@
+//! An exchange gives up the end of its history and signs another. No result mixes the two, and only those who had a
+//! result of the lost part are told.
+
+use std::collections::BTreeMap;
+
+use rand::prelude::*;
+use tickproof_core::evidence::{Anchor, Bundle, Claim, Evidence};
+use tickproof_core::{
+    Answer, Content, Epoch, Event, Outcome, QueryId, Rejection, Seq, Start, Timeline, Trade,
+};
+use tickproof_session::Cursor;
+use tickproof_session::recording::Entry;
+
+use crate::properties::Seed;
+use crate::random;
+use crate::recordings::replay;
+use crate::rig::{COUNT, Exchange, User, end};
+use crate::world::{World, signer};
+
+const QUERY: QueryId = QueryId(0);
+
+struct Fork {
+    lost: World,
+    kept: World,
+    branch: u64,
+    restart: u64,
+}
+
+impl Fork {
+    /// The lost history ends before `halt`. The other has no trades from `branch` until `restart`, and then these keys.
+    fn new(trades: &[Trade], [branch, halt, restart, epochs]: [u64; 4], keys: &[(u32, u64)]) -> Self {
+        let feed = random::feed();
+        let at = |epoch| trades.partition_point(|trade| trade.time_ns < feed.start_ns(Epoch(epoch)));
+        let kept = trades[..at(branch)].iter().chain(&trades[at(restart)..]).zip(1..);
+        let kept = Vec::from_iter(kept.map(|(trade, seq)| Trade { seq: Seq(seq), ..trade.clone() }));
+        Self {
+            lost: World::new(&trades[..at(halt)], halt),
+            kept: World::signed_by(feed, &kept, epochs, 0, &[&[(1, 0)], keys].concat()),
+            branch,
+            restart,
+        }
+    }
+
+    /// One trade of `A` in each epoch, of which those from 40 to 49 are lost. Trading starts again at 70.
+    fn simple(keys: &[(u32, u64)]) -> Self {
+        let trades =
+            Vec::from_iter((0..400).map(|epoch| crate::rig::trade(&random::feed(), Epoch(epoch), 1)));
+        Self::new(&trades, [40, 50, 70, 400], keys)
+    }
+}
+
+/// A subscriber of one query, with a cursor and a recording that outlive it.
+struct Follower<'a> {
+    query: &'a str,
+    user: User,
+    cursor: Cursor,
+    recording: Vec<u8>,
+    answers: Vec<Answer>,
+    /// Each `Rewritten`, after how many results.
+    told: Vec<(usize, Option<Epoch>)>,
+    rejections: usize,
+}
+
+impl<'a> Follower<'a> {
+    fn new(query: &'a str, first: u64) -> Self {
+        let (mut user, mut cursor) =
+            (User::of(random::feed()), Cursor::new(&random::feed(), &[query]).unwrap());
+        user.subscribe(query, cursor.start(0, Start::At(Epoch(first))));
+        Self {
+            query,
+            user,
+            cursor,
+            recording: Vec::new(),
+            answers: Vec::new(),
+            told: Vec::new(),
+            rejections: 0,
+        }
+    }
+
+    fn restart(&mut self) {
+        self.resume(&self.cursor.lay_out().0);
+    }
+
+    fn resume(&mut self, stored: &str) {
+        self.recording.extend(self.user.verifier.take_recording());
+        self.cursor = Cursor::resume(stored.as_bytes(), &random::feed(), &[self.query]).unwrap();
+        self.user = User::of(random::feed());
+        self.user.subscribe(self.query, self.cursor.start(0, Start::Now));
+    }
+
+    fn due(&self) -> u64 {
+        self.user.verifier.progress(QUERY).unwrap().due.0
+    }
+
+    fn receive(&mut self, bundle: &[u8]) -> Result<Outcome, Rejection> {
+        let outcome = self.user.receive(bundle);
+        if outcome.is_err() {
+            self.rejections += 1;
+            self.user.verifier.doubt_what_is_held();
+        }
+        for event in self.user.events() {
+            match event {
+                Event::Rewritten { from, .. } => self.told.push((self.answers.len(), from)),
+                Event::Result { answer, .. } => {
+                    assert!(answer.follows_rewrite().and(self.cursor.overlap(0, &answer)).is_none());
+                    self.cursor.pass(0, &answer);
+                    self.answers.push(answer);
+                }
+                _ => {}
+            }
+        }
+        outcome
+    }
+
+    /// Takes one bundle from a relay that knows only the cursor.
+    fn hear(&mut self, world: &World, head: u64, budget_bytes: usize) -> Result<Outcome, Rejection> {
+        self.receive(&self.user.bundle_from(&world.views[head as usize], QUERY, budget_bytes))
+    }
+
+    /// Takes the results up to `last`, from relays that are as far ahead as `ahead` says.
+    fn follow(&mut self, world: &World, last: u64, mut ahead: impl FnMut() -> u64) {
+        let rejections = self.rejections;
+        while self.due() <= last {
+            _ = self.hear(world, (self.due() + ahead()).min(last), usize::MAX);
+            assert!(self.rejections < rejections + 5, "it is stuck: {}", self.query);
+        }
+    }
+
+    /// Checks that the first `old` results are the lost history's and the rest the other's, each once and in order, and
+    /// that the recording proves as much.
+    #[track_caller]
+    fn assert_exact(&mut self, fork: &Fork, old: usize) {
+        let (query, step) = (self.query, fork.kept.oracle.step(self.query).unwrap());
+        let goes_on = |_: &Answer, next: &Answer| !matches!(next.content(), Content::Trades(it) if it.reset);
+        let expected = |world: &World| {
+            let epochs =
+                self.answers.chunk_by(goes_on).map(|run| Vec::from_iter(run.iter().map(Answer::epoch)));
+            Vec::from_iter(epochs.flat_map(|epochs| world.oracle.expected(query, &epochs).unwrap()))
+        };
+        let [lost, kept] = [&fork.lost, &fork.kept].map(expected);
+        for (answer, expected) in self.answers.iter().zip(lost[..old].iter().chain(&kept[old..])) {
+            assert_eq!(tickproof_oracle::Outcome::of(answer), *expected, "epoch {}: {query}", answer.epoch());
+        }
+        assert!(self.answers.windows(2).all(|pair| pair[0].epoch().0 + step == pair[1].epoch().0), "{query}");
+
+        self.recording.extend(self.user.verifier.take_recording());
+        let (entries, outcome) = replay(random::feed(), 0, &self.recording);
+        assert!(outcome.is_ok() || self.answers.is_empty(), "{outcome:?}: {query}");
+        let result = |entry| if let Entry::Result(_, answer) = entry { Some(answer) } else { None };
+        let proven = Vec::from_iter(entries.into_iter().filter_map(result));
+        assert!(proven == self.answers, "{query}");
+        let told =
+            proven.iter().enumerate().filter_map(|(at, answer)| Some((at, answer.follows_rewrite()?.from)));
+        assert!(told.eq(self.told.iter().copied().filter(|(at, _)| *at < proven.len())), "{query}");
+    }
+}
+
+/// Has followers of random queries come some way in the lost history, and perhaps restart, before `test`.
+fn for_forks(count: u64, recovers: bool, mut test: impl FnMut(&mut StdRng, &Fork, Follower<'_>)) {
+    for seed in random::seeds(count).map(Seed) {
+        let rng = &mut StdRng::seed_from_u64(seed.0);
+        let epochs = *[70, 150, 250].choose(rng).unwrap();
+        let (trades, branch) = (random::market(rng, epochs), rng.random_range(5..epochs / 2));
+        let halt = branch + rng.random_range(1..epochs / 3);
+        let edges = [branch, halt, halt + rng.random_range(0..5), epochs];
+        let fork = Fork::new(&trades, edges, &[(Timeline::SERIALS, branch)][..usize::from(recovers)]);
+        for _ in 0..40 {
+            let query = random::query(rng, &trades, epochs);
+            let mut follower = Follower::new(&query, rng.random_range(0..halt));
+            let last = *[halt - 1, branch - 1, branch, rng.random_range(0..halt)].choose(rng).unwrap();
+            follower.follow(
+                &fork.lost,
+                last,
+                || if recovers { *[0, 0, 1, 9].choose(rng).unwrap() } else { 0 },
+            );
+            if recovers && rng.random_bool(0.3) {
+                // A piece of a first window, or of a step.
+                let cut =
+                    follower.user.verifier.progress(QUERY).unwrap().cursor.known.0 + rng.random_range(1..40);
+                let piece = follower.user.piece(fork.lost.views.last().unwrap(), QUERY, Epoch(cut));
+                follower.receive(&piece).unwrap();
+            }
+            if rng.random_bool(0.3) {
+                follower.restart();
+            }
+            test(rng, &fork, follower);
+        }
+    }
+}
+
+#[test]
+fn a_recovery_tells_just_those_who_passed_its_branch_and_blames_no_relay() {
+    let mut cases = BTreeMap::<bool, usize>::new();
+    for_forks(16, true, |rng, fork, mut follower| {
+        let (old, last) = (follower.answers.len(), fork.kept.last());
+        if follower.due() > last {
+            return;
+        }
+        let has_passed = follower.answers.last().is_some_and(|answer| answer.epoch().0 >= fork.branch);
+        follower.follow(&fork.kept, last, || *[0, 0, 1, 9, 200].choose(rng).unwrap());
+        let told = Vec::from_iter(has_passed.then_some((old, Some(Epoch(fork.branch)))));
+        assert_eq!((&follower.told, follower.rejections), (&told, 0), "{}", follower.query);
+        follower.assert_exact(fork, old);
+        *cases.entry(has_passed).or_default() += 1;
+    });
+    assert_eq!(cases.len(), 2);
+}
+
+#[test]
+fn a_rollback_that_is_met_before_new_trades_is_told_if_a_result_is_undone_and_never_before_its_branch() {
+    let mut told = 0;
+    for_forks(16, false, |_, fork, mut follower| {
+        let (old, last) = (follower.answers.len(), fork.kept.last());
+        let has_passed = follower.answers.last().is_some_and(|answer| answer.epoch().0 >= fork.branch);
+        let is_prompt = follower.due() < fork.restart;
+        follower.follow(&fork.kept, last, || 0);
+        assert!(
+            follower.told.is_empty() || (has_passed && follower.told == [(old, None)]),
+            "{}",
+            follower.query
+        );
+        if is_prompt || !has_passed {
+            follower.assert_exact(fork, if follower.told.is_empty() { 0 } else { old });
+        }
+        told += follower.told.len();
+    });
+    assert!(told > 0);
+}
+
+const SHAPES: [&str; 6] = [
+    "SELECT count FROM trades WHERE symbol = 'A' WINDOW 30s",
+    "SELECT count, high FROM trades WINDOW 3s EVERY 500ms",
+    "SELECT count FROM trades WHERE side = 'buy' WINDOW 3s",
+    "SELECT symbol, count FROM trades GROUP BY symbol WINDOW 3s",
+    "SELECT symbol, count FROM trades WHERE side = 'buy' GROUP BY symbol WINDOW 3s",
+    "SELECT * FROM trades WINDOW 100ms",
+];
+
+/// One that has had the lost history's results up to `last`.
+fn until<'a>(fork: &Fork, query: &'a str, last: u64) -> Follower<'a> {
+    let mut follower = Follower::new(query, 29);
+    follower.follow(&fork.lost, last, || 0);
+    follower
+}
+
+#[test]
+fn a_rollback_is_told_before_any_mixed_result_even_once_new_trades_outnumber_the_lost() {
+    let fork = Fork::simple(&[]);
+    for (query, restarts) in SHAPES.into_iter().flat_map(|query| [(query, false), (query, true)]) {
+        let mut follower = until(&fork, query, 49);
+        let old = follower.answers.len();
+        if restarts {
+            follower.restart();
+        }
+        follower.follow(&fork.kept, 200, || 200);
+        // A resumed query proves its first window from nothing, so that one is exact in any case.
+        assert!(matches!(follower.told[..], [(at, None)] if at <= old + usize::from(restarts)), "{query}");
+        follower.assert_exact(&fork, old);
+    }
+}
+
+/// Its first update ends before the new trades, and the signed totals have room for the lost ones.
+#[test]
+#[should_panic = "it is told late"]
+fn known_issue_a_rollback_is_told_before_any_result_of_a_long_catch_up() {
+    let fork = Fork::simple(&[]);
+    let mut follower = until(&fork, SHAPES[0], 49);
+    follower.follow(&fork.kept, 399, || 399);
+    let [(at, None)] = follower.told[..] else { panic!("it is never told") };
+    assert_eq!(at, 21, "it is told late");
+}
+
+#[test]
+fn no_sequence_number_comes_twice_untold_even_to_a_cursor_that_never_reaches_the_present() {
+    let fork = Fork::simple(&[]);
+    let mut follower = Follower::new(SHAPES[5], 45);
+    follower.hear(&fork.lost, 49, 1).unwrap();
+    assert_eq!(follower.answers.len(), 1);
+    follower.restart();
+    follower.follow(&fork.kept, 399, || 399);
+    // The result between lists no trade.
+    assert_eq!(follower.told, [(2, None)]);
+    follower.assert_exact(&fork, 1);
+}
+
+#[test]
+fn a_relay_with_the_lost_history_leads_nobody_back_and_causes_no_notice() {
+    for keys in [&[(1024, 40)][..], &[]] {
+        let fork = Fork::simple(keys);
+        for (query, restarts) in SHAPES.into_iter().flat_map(|query| [(query, false), (query, true)]) {
+            let mut follower = until(&fork, query, 44);
+            let old = follower.answers.len();
+            while follower.told.is_empty() || (restarts && follower.answers.len() == old) {
+                _ = follower.hear(&fork.kept, 60, 1);
+            }
+            if restarts {
+                follower.restart();
+            }
+            (0..3).for_each(|_| _ = follower.hear(&fork.lost, 49, usize::MAX));
+            follower.follow(&fork.kept, 100, || 100);
+            assert_eq!(follower.told.len(), 1, "{query}");
+            follower.assert_exact(&fork, old);
+        }
+    }
+}
+
+#[test]
+fn a_delegation_whose_key_has_signed_nothing_rewrites_nothing() {
+    let fork = Fork::simple(&[(1024, 40)]);
+    for query in SHAPES {
+        let mut follower = until(&fork, query, 44);
+        let bundle = follower.user.bundle_from(&fork.kept.views[49], QUERY, usize::MAX);
+        let Some(Ok(Claim::Update { anchor, .. })) = Bundle::new(&bundle).nth(1) else {
+            panic!("an update follows the delegation")
+        };
+        let signature = match &anchor {
+            Anchor::Node(node) => node.signature,
+            _ => anchor.head().unwrap().signature,
+        };
+        let mut forged = bundle.clone();
+        forged[bundle.windows(64).position(|bytes| bytes == signature).unwrap()] ^= 1;
+        _ = follower.receive(&forged);
+        assert!(follower.receive(&forged).is_err(), "{query}");
+        follower.follow(&fork.lost, 49, || 0);
+        assert_eq!(follower.told, [], "{query}");
+        follower.assert_exact(&fork, follower.answers.len());
+    }
+}
+
+#[test]
+fn after_a_further_key_only_the_delegation_of_the_branch_spares_a_subscriber() {
+    for (keys, shows_branch, told) in [
+        ([(1024, 40), (1025, 60)], true, &[][..]),
+        ([(1024, 40), (1025, 60)], false, &[(11, None)]),
+        ([(1024, 40), (2048, 60)], true, &[(11, None)]),
+    ] {
+        let (fork, mut branch) = (Fork::simple(&keys), Vec::new());
+        let mut follower = until(&fork, SHAPES[0], 39);
+        follower.user.verifier.retire_keys(keys[1].0);
+        if shows_branch {
+            Evidence::Delegation(fork.kept.views[40].latest().unwrap().delegation).encode(&mut branch);
+        }
+        follower.receive(&branch).unwrap();
+        follower.follow(&fork.kept, 100, || 100);
+        assert_eq!(follower.told, told);
+        follower.assert_exact(&fork, 11);
+    }
+}
+
+#[test]
+fn a_cursor_of_an_earlier_release_is_told_if_it_had_a_result_past_the_branch() {
+    let (fork, query) = (Fork::simple(&[(1024, 40)]), SHAPES[5]);
+    for (next, size, is_told) in [
+        (41, r#","size":1"#, true),
+        (41, "", true),
+        (40, r#","size":1"#, false),
+        (41, r#","size":null"#, false),
+    ] {
+        let (mut follower, feed) =
+            (Follower::new(query, 0), serde_json::to_string(&fork.kept.feed.id).unwrap());
+        let queries = format!(r#"[{{"query":"{query}","next_epoch":{next}{size}}}]"#);
+        follower.resume(&format!(r#"{{"version":1,"feed":{feed},"lowest_serial":1,"queries":{queries}}}"#));
+        follower.follow(&fork.kept, 100, || 100);
+        assert_eq!(follower.told, Vec::from_iter(is_told.then_some((0, Some(Epoch(40))))), "{queries}");
+        assert_eq!(follower.answers[0].epoch(), Epoch(next));
+    }
+}
+
+#[test]
+fn a_query_with_no_result_due_is_told_by_the_answer_to_a_nonce() {
+    let (lost, mut kept) = (Exchange::new(20), Exchange::new(10));
+    let mut user = User::new(&lost);
+    let query = user.subscribe_at(&format!("{COUNT} EVERY 1h"), 19);
+    user.hear(&lost, query, 19);
+    kept.signer = signer(&kept.feed, 1024, Epoch(10), Epoch::MAX);
+    kept.run(20);
+    user.now = end(29);
+    user.renew(&mut kept, 0);
+    assert_eq!(user.told(), "19 rewritten");
+}

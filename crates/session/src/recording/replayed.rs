@@ -1,0 +1,95 @@
+//! One query of a recording, which takes the steps that its subscriber took.
+
+use std::collections::VecDeque;
+
+use tickproof_core::codec::{Encoded, Malformed, Reader};
+use tickproof_core::evidence::{Anchor, Evidence};
+use tickproof_core::recording::{ANEW, CROSSED};
+use tickproof_core::{Answer, Delegation, Epoch, Feed, Keyring, Query, Rewrite, Series};
+
+use super::RecordingError;
+
+/// Results that may be proven ahead of their delivery: more than a subscriber ever holds.
+const MAX_UNDELIVERED: usize = 8192;
+
+#[derive(Debug)]
+pub(super) struct Replayed {
+    series: Series,
+    undelivered: VecDeque<Answer>,
+    /// Its place among the extents.
+    pub place: usize,
+    /// The key of its first update, which is its oldest.
+    pub first_serial: Option<u32>,
+    /// For `ALIGNED TO`, the query without that clause. The subscriber's zone rules may not be this release's, so only
+    /// its next delivery says which window its steps are for.
+    sliding: Option<Query>,
+    /// The frames of the steps that wait for that, each with the keys and the anchor of its moment.
+    waiting: VecDeque<(Keyring, Option<Anchor>, Vec<u8>)>,
+}
+
+impl Replayed {
+    pub fn new(feed: &Feed, mut query: Query, first: Epoch, place: usize) -> Result<Self, RecordingError> {
+        let sliding = query.anchor.take().map(|_| query.clone());
+        let (series, undelivered) = (Series::new(feed, &query, first)?, VecDeque::new());
+        Ok(Self { series, undelivered, place, first_serial: None, sliding, waiting: VecDeque::new() })
+    }
+
+    /// Takes the frame of an update, a new window or a change of timeline.
+    pub fn step(
+        &mut self,
+        keyring: &mut Keyring,
+        anchor: Option<&Anchor>,
+        frame: &[u8],
+    ) -> Result<(), RecordingError> {
+        if self.sliding.is_none() {
+            return self.check(keyring, anchor, frame);
+        }
+        self.waiting.push_back((keyring.clone(), anchor.cloned(), frame.into()));
+        Ok(())
+    }
+
+    /// Its next result, which must be proven and for `epoch`.
+    pub fn deliver(&mut self, feed: &Feed, epoch: Epoch) -> Result<Answer, RecordingError> {
+        let due =
+            self.undelivered.front().map(Answer::epoch).or(self.series.subscription().map(|it| it.due()));
+        if let Some(sliding) = self.sliding.as_ref().filter(|_| due != Some(epoch)) {
+            self.series = Series::new(feed, sliding, epoch)?;
+            self.undelivered.clear();
+        }
+        while self.undelivered.is_empty()
+            && let Some((mut keyring, anchor, frame)) = self.waiting.pop_front()
+        {
+            self.check(&mut keyring, anchor.as_ref(), &frame)?;
+        }
+        let answer = self.undelivered.pop_front().filter(|answer| answer.epoch() == epoch);
+        Ok(answer.ok_or(Malformed("a result without proof"))?)
+    }
+
+    fn check(
+        &mut self,
+        keyring: &mut Keyring,
+        anchor: Option<&Anchor>,
+        frame: &[u8],
+    ) -> Result<(), RecordingError> {
+        let reader = &mut Reader::new(frame);
+        match (reader.byte()?, reader.varint32()?) {
+            (ANEW, _) => self.series.begin_anew(Option::<Rewrite>::from_bytes(reader.rest())?),
+            (CROSSED, _) => {
+                let grant = Delegation::from_bytes(reader.rest())?;
+                keyring.check_delegation(&grant)?;
+                self.series.cross(&grant);
+            }
+            _ => {
+                let (Evidence::Update(update), Some(anchor)) = (Evidence::decode(frame)?, anchor) else {
+                    return Err(Malformed("an update before any head").into());
+                };
+                self.undelivered.extend(self.series.accept(keyring, anchor, &update)?.0);
+                self.first_serial.get_or_insert(keyring.lowest_serial());
+            }
+        }
+        if self.undelivered.len() > MAX_UNDELIVERED {
+            return Err(Malformed("too many results that were never delivered").into());
+        }
+        Ok(())
+    }
+}
