@@ -43,6 +43,9 @@ pub async fn count(feed: &Path, state: &Path) -> Result<(), Box<dyn Error>> {
                 }
                 cursor.pass(0, &answer);
             }
+            Event::Rewritten { .. } => {
+                return Err("the count has trades that the exchange has given up".into());
+            }
             _ => continue,
         }
         cursor.retire_keys(client.lowest_serial());

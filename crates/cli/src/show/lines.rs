@@ -2,7 +2,7 @@
 
 use std::io::Write;
 
-use tickproof_client::{Answer, Content, Cursor, Epoch, Event, Place, Trade};
+use tickproof_client::{Answer, Content, Cursor, Epoch, Event, Place, Timeline, Trade};
 use tickproof_json::write_decimal;
 
 use super::{cell, harmless, notice, timestamp};
@@ -23,6 +23,7 @@ pub fn write_event(out: &mut Vec<u8>, event: &Event) {
 /// result is one row.
 pub fn write_result(out: &mut Vec<u8>, query: u32, answer: &Answer, mark: &str) {
     let prefix = format!("{:.3} {mark} query={query} epoch={}", timestamp(answer.end_ns()), answer.epoch());
+    let start = out.len();
     match answer.content() {
         Content::Rows(rows) => {
             if rows.iter().len() != 1 {
@@ -43,6 +44,10 @@ pub fn write_result(out: &mut Vec<u8>, query: u32, answer: &Answer, mark: &str) 
             }
         }
     }
+    if let Timeline(timeline @ 1..) = answer.mark().timeline() {
+        let end = start + memchr::memchr(b'\n', &out[start..]).expect("a result has a line");
+        out.splice(end..end, format!(" timeline={timeline}").into_bytes());
+    }
 }
 
 /// Adds to the lines of one `SELECT *` result how many of its trades an earlier run has printed.
@@ -58,11 +63,14 @@ pub struct Printed {
     pub epoch: Epoch,
     #[serde(default)]
     pub size: u64,
+    /// `None` if it is not stated.
+    pub timeline: Option<Timeline>,
 }
 
 impl Printed {
     pub fn place_after(&self, cursor: &Cursor) -> Place {
-        cursor.place_after_epoch(self.query, self.epoch, self.size)
+        let place = cursor.place_after_epoch(self.query, self.epoch, self.size);
+        self.timeline.map_or(place, |timeline| place.on(timeline))
     }
 }
 
@@ -103,9 +111,8 @@ pub fn is_torn(line: &str) -> bool {
 
 /// For a line of a result: which result, how many further lines it announces, and the id of its run.
 pub fn read_line(line: &str) -> Option<(Printed, u64, Option<&str>)> {
-    let line = line.trim_end();
-    let signed = line.rsplit_once(" run=").filter(|(_, run)| !run.contains('"'));
-    let (line, run) = signed.map_or((line, None), |(line, run)| (line, Some(run)));
+    let (line, run) = split_last(line.trim_end(), " run=");
+    let (line, timeline) = split_last(line, " timeline=");
     let mut fields = line.split(' ').skip(2).map(|field| field.split_once('='));
     let (Some(("query", query)), Some(("epoch", epoch))) = (fields.next()?, fields.next()?) else {
         return None;
@@ -116,7 +123,14 @@ pub fn read_line(line: &str) -> Option<(Printed, u64, Option<&str>)> {
         _ => ("0", "0"),
     };
     let (query, epoch, size) = (query.parse().ok()?, Epoch(epoch.parse().ok()?), size.parse().ok()?);
-    Some((Printed { query, epoch, size }, announced.parse().ok()?, run))
+    let timeline = timeline.map(str::parse).transpose().ok()?.map(Timeline);
+    Some((Printed { query, epoch, size, timeline }, announced.parse().ok()?, run))
+}
+
+/// Splits off the value of a line's last field, if that field starts with `name`.
+fn split_last<'a>(line: &'a str, name: &str) -> (&'a str, Option<&'a str>) {
+    let split = line.rsplit_once(name).filter(|(_, value)| !value.contains('"'));
+    split.map_or((line, None), |(line, value)| (line, Some(value)))
 }
 
 fn write_trade(out: &mut Vec<u8>, trade: &Trade) {

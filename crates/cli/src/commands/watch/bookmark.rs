@@ -39,7 +39,7 @@ pub struct Bookmark {
     file: CursorFile,
     receipt: Receipt,
     mark_at: Instant,
-    /// Whether a query has started since the last mark, which therefore cannot account for its results.
+    /// Whether the next event must wait for a mark, as when the last cannot account for a query that has started since.
     unmarked: bool,
 }
 
@@ -128,6 +128,11 @@ impl Bookmark {
     /// See [`CursorFile::keep_up`].
     pub fn keep_up(&mut self, lowest_serial: u32) -> Result<()> {
         self.file.keep_up(lowest_serial).context(UNSAVED)
+    }
+
+    /// Makes sure that no power cut keeps a later result and loses what has been printed so far.
+    pub fn sync_before_next(&mut self) {
+        self.unmarked = self.receipt.output().is_some();
     }
 
     /// Call before printing an event.

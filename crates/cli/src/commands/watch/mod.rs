@@ -16,7 +16,7 @@ use std::task::Poll;
 
 use anyhow::{Context, Result, bail};
 use futures_util::{FutureExt, StreamExt};
-use tickproof_client::{Client, Cursor, Epoch, Event, First, Overlap, RecordFile, Start, start_of};
+use tickproof_client::{Client, Cursor, Epoch, Event, First, Overlap, RecordFile, Start, Timeline, start_of};
 
 use self::bookmark::{Bookmark, Step};
 use self::display::Display;
@@ -47,8 +47,8 @@ pub struct Args {
     /// Give the waiting results to this shell command's standard input, again and again. Exit code 0 acknowledges them
     #[arg(long, value_name = "CMD", value_parser = shell_command)]
     exec: Option<String>,
-    /// The last result that the reader kept of a query, as 0=41. Resumes after it, whatever --cursor or --from says
-    #[arg(long, value_name = "QUERY=EPOCH", value_parser = kept_result)]
+    /// The last result that the reader kept of a query, as 0=41, or as 0=41@1 with its timeline. Resumes after it, whatever --cursor or --from says
+    #[arg(long, value_name = "QUERY=EPOCH[@TIMELINE]", value_parser = kept_result)]
     after: Vec<Printed>,
     /// End after this many results of each query
     #[arg(long, value_name = "N")]
@@ -64,9 +64,15 @@ pub struct Args {
 fn kept_result(text: &str) -> Result<Printed, &'static str> {
     let numbers = || {
         let (query, epoch) = text.split_once('=')?;
-        Some(Printed { query: query.parse().ok()?, epoch: Epoch(epoch.parse().ok()?), size: 0 })
+        let (epoch, timeline) = match epoch.split_once('@') {
+            Some((epoch, timeline)) => (epoch, Some(Timeline(timeline.parse().ok()?))),
+            None => (epoch, None),
+        };
+        Some(Printed { query: query.parse().ok()?, epoch: Epoch(epoch.parse().ok()?), size: 0, timeline })
     };
-    numbers().ok_or("expected a query's number, counted from 0, and an epoch, as 0=41")
+    numbers().ok_or(
+        "expected a query's number, counted from 0, and an epoch, as 0=41, or as 0=41@1 with a timeline",
+    )
 }
 
 /// An unset variable gives an empty command, which would acknowledge every result.
@@ -260,7 +266,9 @@ impl Watch {
 
     fn print(&mut self, Taken { event, overlap, after }: Taken) -> Result<()> {
         self.bookmark.iter_mut().try_for_each(Bookmark::prepare)?;
+        let must_last = matches!(event, Event::Rewritten { .. });
         output::print(&self.display.show(event, overlap, &self.client))?;
+        self.bookmark.iter_mut().filter(|_| must_last).for_each(Bookmark::sync_before_next);
         let Some(step @ (query, _)) = after else { return Ok(()) };
         if self.owed[query] == 0 || self.cursor.is_answered(query) {
             self.display.finish(query);

@@ -9,11 +9,12 @@ use std::path::PathBuf;
 
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
-use tickproof_client::{Cursor, CursorFile, Place};
+use tickproof_client::{Cursor, CursorFile, Place, Timeline};
 use tickproof_disk::Lock;
 
 use super::tail::{self, Piece};
 use super::upgrade::{OldPlaces, OldRun};
+use crate::show::lines::Printed;
 
 /// Leads to standard output's file, under whatever name it has by now.
 const STDOUT: &str = "/proc/self/fd/1";
@@ -111,7 +112,11 @@ impl Mark {
             if saved.lacks_proof(result.query, result.epoch) || !is_due && !spoilt.is_empty() {
                 spoilt.push(bytes);
             } else if is_due {
-                cursor.seek(result.query, result.place_after(&cursor));
+                let timeline = result.timeline.or(self.run.is_some().then_some(Timeline(0)));
+                let (read, noted) =
+                    (Printed { timeline, ..result }.place_after(&cursor), saved.cursor().place(result.query));
+                // A saved place knows more of its history than a line shows.
+                cursor.seek(result.query, if noted.last_epoch == read.last_epoch { noted } else { read });
             }
         }
         *saved.cursor_mut() = cursor;

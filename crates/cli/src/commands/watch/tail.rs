@@ -103,7 +103,7 @@ mod tests {
             Some([1, 8, 0]),
         ),
         (
-            "T fresh query=3 epoch=8 size=4 expired=0 added=1 run=a1\nT fresh query=3 epoch=8 seq=1 run=a1\n",
+            "T fresh query=3 epoch=8 size=4 expired=0 added=1 timeline=2 run=a1\nT fresh query=3 epoch=8 seq=1 run=a1\n",
             Some([3, 8, 4]),
         ),
     ];
