@@ -52,7 +52,7 @@ class Children:
             self._processes.append(process)
             return process
 
-    def thread(self, work: Callable[[], None]) -> threading.Thread:
+    def thread(self, work: Callable[[], object]) -> threading.Thread:
         def guarded() -> None:
             try:
                 work()

@@ -80,7 +80,8 @@ def _mishaps(publication: Publication, trades: dict[int, Trade]) -> Iterator[str
         yield f"has {len(acked)} acknowledgements of {count} rows"
     for ending in publication.endings:
         if ending["exit_code"] != 0 and not (
-            ending["in_disaster"] and "restored" in ending["said"]
+            ending["in_disaster"]
+            and any(word in ending["said"] for word in ("restored", "revoked"))
         ):
             yield f"ended with {ending['exit_code']}: {ending['said']}"
 

@@ -15,7 +15,7 @@ from audit.faults.kinds import Blow
 from audit.folder import Json
 from audit.processes import AuditError
 from audit.record.plan import Plan
-from audit.record.recorder import Recorder
+from audit.record.recorder import PROGRESS_TIMEOUT_S, Recorder
 
 ATTEMPT_S = 20
 BACKUP_S = 60
@@ -40,8 +40,13 @@ class Changes:
 
     def _command(self, *words: str, timeout_s: float = ATTEMPT_S) -> str | None:
         """What it printed, or None if it failed, as it may for want of a leader, or was killed."""
+        with self._turn:
+            return self._run(*words, timeout_s=timeout_s)
+
+    def _run(self, *words: str, timeout_s: float) -> str | None:
+        """The same beside any other command, as from a second terminal."""
         argv = [str(self._plan.program), *words, f"--operator={self._plan.cluster}/operator.toml"]
-        with self._turn, (self._plan.folder / "operator.err").open("a") as errors:
+        with (self._plan.folder / "operator.err").open("a") as errors:
             print(time.time_ns(), *words, file=errors, flush=True)
             try:
                 return subprocess.check_output(argv, stderr=errors, timeout=timeout_s, text=True)
@@ -62,6 +67,18 @@ class Changes:
             done = self._succeeds("backup", "--to", str(self.backup), timeout_s=BACKUP_S)
             self._recorder.log.add("backup", started=started, done=done)
         return done
+
+    def recover(self) -> int | None:
+        """Ends a restore, and admits the publisher again. Gives the new timeline's first epoch."""
+        said = self._run("recover", timeout_s=PROGRESS_TIMEOUT_S)
+        if not (first := re.search(r"from epoch (\d+)", said or "")):
+            self._recorder.log.add("stuck", what=f"recover started no timeline: {said}")
+            return None
+        file = self._plan.cluster / "publisher.toml"
+        file.unlink()
+        words = "publishers", "add", "first", "--out", str(file)
+        self._recorder.wait_for(lambda: self._succeeds(*words), "a publisher after the recovery")
+        return int(first[1])
 
     def list_relays(self, action: str, addresses: list[str]) -> None:
         """The action is `add` or `remove`."""

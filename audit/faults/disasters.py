@@ -1,7 +1,7 @@
 """Most members lose what they have signed lately, and only the relays or a backup still hold it.
 
-A restored exchange ends its publishers' streams, and the generator cannot resume. So these come
-after the market, each with a publisher of its own.
+A recovery revokes the publishers, and the generator cannot resume. So these come after the market,
+each with a publisher of its own. Subscribers run through them all.
 """
 
 import random
@@ -67,8 +67,10 @@ class Disasters:
                 recorder.wait_for(self._changes.rotate, "a new key after the restore")
 
             rotation = stale.children.thread(rotate)
+            recovery = stale.children.thread(self._changes.recover)
             time.sleep(LATE_S)
             _signal(late, signal.SIGCONT)
+            recovery.join()
             rotation.join()
 
     def _restore_by_fronts(self) -> None:
@@ -92,6 +94,7 @@ class Disasters:
                 sandbox.mend(f"relays{member.host.group}")
             time.sleep(KEPT_S)
             self._restore(self._members)
+            self._changes.recover()
             since = time.time_ns()
             recorder.wait_for(lambda: recorder.prober.members_work(since), "the members to work")
             self._changes.list_relays("remove", [web_server, forger])
@@ -111,7 +114,7 @@ class Disasters:
     def _restore_what_no_relay_has(self) -> None:
         """A backup holds every trade that was acknowledged before it, even just before.
 
-        The epochs after it have no trades or nonces, so they must be signed the same way again.
+        The epochs after it have no trades, and only the members had them. A new key signs them.
         """
         recorder, started, what = self._recorder, time.time_ns(), "restore what no relay has"
         recorder.wait_for(self._changes.back_up, "a backup")  # so that the next is quick
@@ -125,8 +128,12 @@ class Disasters:
         for member in self._members:
             member.kill()
         dropped = sum(sandbox.mend(f"cut{member.host.group}") for member in self._members)
+        killed = time.time_ns()
         self._restore(self._members)
-        self._recover(what, started, hit=dropped > 0 and publisher.acknowledged_bytes() > 0)
+        if (first := self._changes.recover()) is not None:
+            members = [member.feed_address for member in self._members]
+            recorder.log.add("lost heads", first=first, before=killed, nodes=members)
+        self._settle(what, started, hit=dropped > 0 and publisher.acknowledged_bytes() > 0)
 
     def _restore(self, members: list[Node]) -> None:
         """Also starts them."""
@@ -153,6 +160,7 @@ class Disasters:
                 disks.restore(member.data, member.backup)
             for member in self._members:
                 member.start()
+            self._changes.recover()
 
     @contextmanager
     def _disaster(self, what: str) -> Iterator[Callable[[list[Node]], None]]:
@@ -175,9 +183,9 @@ class Disasters:
             sizes.append(publisher.acknowledged_bytes())
 
         yield strike
-        self._recover(what, started, hit=sizes[1] > sizes[0])
+        self._settle(what, started, hit=sizes[1] > sizes[0])
 
-    def _recover(self, what: str, started: int, hit: bool) -> None:
+    def _settle(self, what: str, started: int, hit: bool) -> None:
         recorder = self._recorder
         recorder.log.add("fault", what=what, role="exchange", started=started, hit=hit)
         recorder.wait_until_whole(f"the exchange to recover from: {what}")

@@ -242,6 +242,23 @@ class Rig:
         need(done.returncode == 0, f"{words[0]} to succeed ({done.returncode}): {done.stderr}")
         return done
 
+    def restore(self, backup: Path) -> None:
+        """Kills every member, and starts it from the backup."""
+        for node in self.members:
+            node.kill()
+        for node in self.members:
+            node.wipe()
+            self.must("restore", "--config", node.config, "--from", backup)
+        for node in self.members:
+            node.start()
+
+    def recover(self, *flags: object) -> Done:
+        """Ends a restore, and gives the first publisher a new file."""
+        done = self.must("recover", "--operator", self.operator, *flags, timeout=90)
+        self.publisher.unlink()
+        self.must("publishers", "add", "first", "--operator", self.operator, "--out", self.publisher)
+        return done
+
     def status(self) -> Json:
         done = self.run("status", "--operator", self.operator, "--quick", "--json", timeout=15)
         return dict(json.loads(done.stdout)) if done.stdout.startswith("{") else {}
@@ -265,7 +282,7 @@ class Rig:
     def publish(self, refs: Sequence[object], to: Path | None = None, timeout: float = 30) -> list[Json]:
         """The acknowledgements of one trade for each of `refs`."""
         path, acks = self.csv(f"{refs[0]}.csv", refs), self.dir / f"{refs[0]}.acks"
-        self.must("publish", "--to", to or self.publisher, "--acks", acks, path, timeout=timeout)
+        self.must("publish", "--to", to or self.publisher, "--stream", refs[0], "--acks", acks, path, timeout=timeout)
         return [json.loads(line) for line in acks.read_text().splitlines()]
 
     def end_ns(self, epoch: int) -> int:

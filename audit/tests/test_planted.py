@@ -86,6 +86,17 @@ def repeat_unheard(story: Story) -> None:
     story.census[7][1]["added"].append(story.census[6][1]["added"][0] | {"seq": 6})
 
 
+def lose_heads(**loss: object) -> Plant:
+    """Two heads for one epoch, and a loss that excuses neither."""
+
+    def plant(story: Story) -> None:
+        story.events[5].update(head="01ff")
+        lost = {"kind": "lost heads", "first": 1, "before": 300 * MILLISECOND, "nodes": ["one"]}
+        story.events.append(lost | loss)
+
+    return plant
+
+
 def forgotten(said: str) -> Plant:
     return lambda s: s.event("published").update(exit_code=1, in_disaster=True, said=said)
 
@@ -189,6 +200,9 @@ PLANTS: dict[str, tuple[Promise, Plant]] = {
         Promise.SIGNED_FIRST,
         lambda s: s.events[3]["nodes"][0].update(epoch=1),
     ),
+    "two heads before a branch": (Promise.ONE_HEAD, lose_heads(first=2)),
+    "two heads after a loss": (Promise.ONE_HEAD, lose_heads(before=0)),
+    "two heads at nodes that lost none": (Promise.ONE_HEAD, lose_heads(nodes=[])),
     "two heads announced": (Promise.ONE_HEAD, lambda s: s.events[5].update(head="01ff")),
     "a result skipped": (Promise.IN_ORDER, lambda s: s.desk.pop(1)),
     "a result repeated": (Promise.IN_ORDER, lambda s: s.desk.append(s.desk[1])),

@@ -1,14 +1,13 @@
 //! What a node does for its operator.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use anyhow::{Result, anyhow, bail, ensure};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tickproof_core::codec::Encoded;
-use tickproof_core::{Epoch, Keyring};
+use tickproof_core::{Epoch, Keyring, Timeline};
 use tickproof_feed::Revocation;
 use tickproof_forest::FileId;
 use tokio::task::spawn_blocking;
@@ -18,8 +17,13 @@ use crate::command::{Command, Outcome};
 use crate::consensus::NOT_LEADING;
 use crate::holding::{Holding, own_holding};
 use crate::inventory::Inventory;
+use crate::ledger::Publishers;
 use crate::member::{Member, Members, NodeId};
-use crate::recovery::revocation::{Publishers, is_spent, revoke};
+use crate::recovery::branch::{self, RECOVERING};
+use crate::recovery::own_relays::OwnRelays;
+use crate::recovery::plan::{Plan, Progress};
+use crate::recovery::publishers::{is_spent, revoke};
+use crate::recovery::relay_heads::all_agree;
 use crate::replica::page_end;
 use crate::shared::Shared;
 use crate::vault::{Secret, WrappedKey};
@@ -32,15 +36,6 @@ const REPORT_TIME: Duration = Duration::from_secs(1);
 
 /// Begins a refusal of a new key that may pass, as when the relays have been heard.
 pub(crate) const NOT_YET: &str = "the key cannot be changed yet";
-
-/// What a new key is to do about signed history that a relay has shown, and that the exchange cannot take back.
-#[derive(PartialEq, Eq)]
-enum OtherHistory {
-    /// The key is refused.
-    Keep,
-    /// The feed goes on without it. Its trades are lost, and its epochs have two heads.
-    GiveUp,
-}
 
 /// Orders that change something are for the leader, and are answered by the [`NodeStatus`] after them.
 #[derive(Clone, Serialize, Deserialize)]
@@ -74,9 +69,9 @@ pub(crate) enum Order {
     CopyHead(Epoch),
     /// Answered by the node's [`Inventory`].
     Inventory,
-    /// As `Rotate`, with [`OtherHistory::GiveUp`].
+    /// From the command of 0.3.0, and refused.
     RotateGivingUp(WrappedKey),
-    /// Answered by [`Publishers`].
+    /// Answered by the publishers' numbers, by name.
     Publishers,
     Revoke(Vec<Revocation>),
     /// As `AddPublisher`, under a name that the operator has given out before.
@@ -90,6 +85,18 @@ pub(crate) enum Order {
     OwnKey,
     /// Answered by the signing key as the log has it.
     WrappedKey,
+    /// Answered by the node's [`Progress`].
+    Plan(Plan),
+    /// Halts the log until a `Branch`.
+    Halt(Publishers),
+    /// Answered by the epoch at which a new timeline may start.
+    BranchEpoch,
+    /// Starts that timeline.
+    Branch(WrappedKey),
+    /// Answered by the node's record, once it has stored this one in it.
+    SwapOwnRelays(OwnRelays),
+    /// Answered by whether every relay confirms the node's history.
+    RelaysAgree,
 }
 
 /// Sent as the value inside, since the asker knows its type.
@@ -99,13 +106,17 @@ pub(crate) enum Answer {
     Status(Box<NodeStatus>),
     Log(Bytes),
     File(Holding),
-    Publishers(Publishers),
+    Publishers(BTreeMap<String, u64>),
     Relays(Option<(u64, Vec<u8>)>),
     Head(Option<[u8; 32]>),
     Inventory(Inventory),
     OwnRelays(Vec<String>),
     OwnKey((NodeId, Secret)),
     WrappedKey(Option<WrappedKey>),
+    Progress(Progress),
+    BranchEpoch(Epoch),
+    OwnRelaysRecord(OwnRelays),
+    RelaysAgree(bool),
 }
 
 /// One node's view of itself and of the exchange.
@@ -162,7 +173,8 @@ impl NodeStatus {
         let behind = (behind_s >= BEHIND_S).then(|| format!("the newest signed epoch is {behind_s} s old"));
         let fork = shared.ledger.lock().fork.clone().map(|(_, reason)| reason);
         let recorded = shared.ledger.lock().recorded;
-        let waiting = consensus.waiting().or(fork).or(shared.agreement.doubt.reason());
+        let recovery = shared.ledger.lock().recovery.map(|_| RECOVERING.into());
+        let waiting = consensus.waiting().or(fork).or(shared.agreement.doubt.reason()).or(recovery);
         let waiting = waiting.or(shared.agreement.complaint(recorded)).or(obstacle).or(behind);
         let Members { addresses: members, voters, .. } = consensus.members().borrow().clone();
         // Read first: a node that serves has counted its missing files.
@@ -170,7 +182,8 @@ impl NodeStatus {
         let (next_epoch, missing_files) = (shared.outlet.signed().borrow().0, shared.outlet.missing_files());
         let (term, log_bytes) = (consensus.elections(), consensus.log_bytes() as u64);
         let settled = consensus.is_settled();
-        let shown_serial = shared.shown.lock().values().map(|head| head.serial).max().unwrap_or(0);
+        let shown_serial =
+            shared.recovery.relays.ever_shown().values().map(|head| head.serial).max().unwrap_or(0);
         let ledger = shared.ledger.lock();
         let key_serial = ledger.delegation.map_or(0, |key| key.serial);
         Self {
@@ -198,15 +211,30 @@ impl NodeStatus {
 }
 
 pub(crate) async fn obey(shared: &Shared, order: Order) -> Result<Answer> {
+    let recovery = &shared.recovery;
     match order {
         Order::Status => {}
-        Order::AddPublisher { name, id } => add_publisher(shared, is_spent(shared, &name), name, id).await?,
+        Order::AddPublisher { name, id } => {
+            add_publisher(shared, is_spent(recovery, &name), name, id).await?
+        }
         Order::AddPublisherAgain { name, id } => add_publisher(shared, true, name, id).await?,
         Order::RevokePublisher { name } => commit(shared, Command::RevokePublisher { name }).await?,
         Order::Publishers => return Ok(Answer::Publishers(shared.ledger.lock().streams.numbers())),
-        Order::Revoke(revocations) => revoke(shared, revocations).await?,
-        Order::Rotate(key) => rotate(shared, key, OtherHistory::Keep).await?,
-        Order::RotateGivingUp(key) => rotate(shared, key, OtherHistory::GiveUp).await?,
+        Order::Revoke(revocations) => revoke(recovery, revocations).await?,
+        Order::Rotate(key) => rotate(shared, key).await?,
+        Order::RotateGivingUp(_) => bail!("only `tickproof recover --without` gives a history up"),
+        Order::Plan(plan) => return branch::follow_plan(recovery, plan).await.map(Answer::Progress),
+        Order::Halt(publishers) => branch::halt(recovery, publishers).await?,
+        Order::BranchEpoch => return branch::first_epoch(recovery).await.map(Answer::BranchEpoch),
+        Order::Branch(key) => {
+            check_key(shared, &key).await?;
+            branch::start_timeline(recovery, key).await?;
+        }
+        Order::SwapOwnRelays(record) => {
+            recovery.relays.learn_own(&record).await?;
+            return Ok(Answer::OwnRelaysRecord(recovery.relays.own()));
+        }
+        Order::RelaysAgree => return Ok(Answer::RelaysAgree(all_agree(recovery).await)),
         Order::AdmitMember { old, new, member } => {
             ensure!(old != new && !shared.ledger.lock().is_retired(new), "exchange-{new} cannot join again");
             shared.consensus.admit_member(old, new, member).await?;
@@ -217,7 +245,8 @@ pub(crate) async fn obey(shared: &Shared, order: Order) -> Result<Answer> {
         Order::OwnKey => return Ok(Answer::OwnKey((shared.id, shared.vault.own.clone()))),
         Order::WrappedKey => return Ok(Answer::WrappedKey(shared.ledger.lock().key.clone())),
         Order::CopyLog => {
-            ensure!(shared.agreement.is_current(), "{}", shared.cold_start.lock());
+            ensure!(shared.agreement.is_current(), "{}", recovery.cold_start.lock());
+            ensure!(shared.ledger.lock().recovery.is_none(), RECOVERING);
             finish_page(shared).await;
             let (log, feed) = (shared.consensus.copy_log().await?, shared.feed);
             return Ok(Answer::Log(spawn_blocking(move || log.to_bytes(&feed.id.0)).await??.into()));
@@ -225,7 +254,9 @@ pub(crate) async fn obey(shared: &Shared, order: Order) -> Result<Answer> {
         Order::CopyHead(epoch) => {
             return Ok(Answer::Head(shared.outlet.signed_head(epoch).await.map(|head| head.0)));
         }
-        Order::Inventory => return Inventory::of(shared).await.map(Answer::Inventory),
+        Order::Inventory => {
+            return Inventory::of(&shared.outlet, recovery.retentions.own_s).await.map(Answer::Inventory);
+        }
         Order::CopyFile(id) => {
             return own_holding(&shared.outlet, FileId::from_bytes(&id)?).await.map(Answer::File);
         }
@@ -242,28 +273,36 @@ async fn add_publisher(shared: &Shared, is_again: bool, name: String, id: u64) -
     commit(shared, command).await
 }
 
-/// Heads under an earlier key are ignored, so a new key gives up whatever has not been taken back from the relays.
-async fn rotate(shared: &Shared, key: WrappedKey, other: OtherHistory) -> Result<()> {
-    // Once committed, a key that does not open or verify would stop every node.
+/// Once committed, a key that does not open or verify would stop every node.
+async fn check_key(shared: &Shared, key: &WrappedKey) -> Result<()> {
     let signer = key.signer(&shared.vault);
     // A replaced member that a restore has brought back gets no new key, so another must commit it.
     ensure!(signer.is_ok() || !shared.consensus.hand_over().await, NOT_LEADING);
     let delegation = *signer?.delegation();
     Keyring::new(shared.feed, 0).admit(&delegation)?;
+    let unused = NodeStatus::of(shared).unused_key_serial;
+    ensure!(delegation.serial >= unused, "{NOT_YET}: serial {} has been used", delegation.serial);
+    Ok(())
+}
+
+/// Heads under an earlier key are ignored, so a new key would give up whatever has not been taken back from the relays.
+async fn rotate(shared: &Shared, key: WrappedKey) -> Result<()> {
     if shared.ledger.lock().key.as_ref() == Some(&key) {
         return Ok(());
     }
+    let serial = key.delegation()?.serial;
+    ensure!(
+        !serial.is_multiple_of(Timeline::SERIALS),
+        "serial {serial} would pass for a recovery's; repeat this"
+    );
     let fork = shared.ledger.lock().fork.clone();
-    if other == OtherHistory::Keep || (fork.is_none() && !shared.is_withheld.load(Ordering::SeqCst)) {
-        fork.map_or(Ok(()), |(_, reason)| Err(anyhow!("the key was not changed, since {reason}")))?;
-        let is_sound = timeout(REPORT_TIME, shared.agreement.doubt.sound_majority()).await.is_ok();
-        if !is_sound || !shared.agreement.is_current() {
-            let reason = NodeStatus::of(shared).waiting;
-            bail!("{NOT_YET}: {}", reason.as_deref().unwrap_or("most members are not in touch"));
-        }
+    fork.map_or(Ok(()), |(_, reason)| Err(anyhow!("the key was not changed, since {reason}")))?;
+    let is_sound = timeout(REPORT_TIME, shared.agreement.doubt.sound_majority()).await.is_ok();
+    if !is_sound || !shared.agreement.is_current() || shared.ledger.lock().is_halted() {
+        let reason = NodeStatus::of(shared).waiting;
+        bail!("{NOT_YET}: {}", reason.as_deref().unwrap_or("most members are not in touch"));
     }
-    let unused = NodeStatus::of(shared).unused_key_serial;
-    ensure!(delegation.serial >= unused, "{NOT_YET}: serial {} has been used", delegation.serial);
+    check_key(shared, &key).await?;
     commit(shared, Command::Rotate(key)).await
 }
 

@@ -90,7 +90,8 @@ pub(crate) struct Recorded {
     pub(crate) end: Epoch,
     /// The last of them.
     pub(crate) head: Digest,
-    /// The index in the log at which history was last taken back, which dropped the epochs after it.
+    /// The index in the log at which history was last taken back or a timeline started. Either voids the heads that
+    /// were built and not recorded.
     pub(crate) taken_back_at: u64,
 }
 
@@ -112,12 +113,13 @@ pub(crate) struct Agreement {
     changed: Notify,
     caught_up: AtomicBool,
     current: AtomicBool,
+    has_been_current: AtomicBool,
     pub(crate) doubt: Doubt,
 }
 
 impl Agreement {
     pub(crate) fn new(id: NodeId, members: watch::Receiver<Members>) -> Self {
-        let (own, others, round, changed, caught_up, current) = Default::default();
+        let (own, others, round, changed, caught_up, current, has_been_current) = Default::default();
         Self {
             id,
             doubt: Doubt::new(id, members.clone()),
@@ -128,6 +130,7 @@ impl Agreement {
             changed,
             caught_up,
             current,
+            has_been_current,
         }
     }
 
@@ -193,7 +196,13 @@ impl Agreement {
         self.doubt.note_taking_back(0);
         if self.caught_up.load(Ordering::SeqCst) && !self.doubt.blocks() {
             self.set_current(true);
+            self.has_been_current.store(true, Ordering::SeqCst);
         }
+    }
+
+    /// Whether the exchange has signed since this node started.
+    pub(crate) fn has_been_current(&self) -> bool {
+        self.has_been_current.load(Ordering::SeqCst)
     }
 
     /// The newest head past `recorded` that a majority of each set of voters has built while following this node, which

@@ -29,7 +29,8 @@ impl Operator {
         let members = self.members().values().flat_map(|member| [&member.address, &member.feed]);
         ensure!(!members.into_iter().any(is_taken), "{address} is an exchange node's address");
         files::check_creatable(path)?;
-        self.edit_feed_file(|feed| feed.archive = Some(address.into()))?;
+        self.add_own_relay(address).await?;
+        self.name_archive(Some(address)).await?;
         self.edit_operator_file(|file| file.archive_declined = false)?;
         let ArchiveFile { members, credentials } = self.file.write_archive(address, path)?;
         let shown = members.iter().map(|member| show_credentials(self.feed(), member, &credentials));
@@ -42,9 +43,19 @@ impl Operator {
     }
 
     /// Records that the feed is to have no archive.
-    pub fn decline_archive(&self) -> Result<()> {
-        self.edit_feed_file(|feed| feed.archive = None)?;
+    pub async fn decline_archive(&self) -> Result<()> {
+        self.name_archive(None).await?;
         self.edit_operator_file(|file| file.archive_declined = true)
+    }
+
+    /// Changes `feed.toml`, and has the members forget an archive at another address.
+    async fn name_archive(&self, address: Option<&str>) -> Result<()> {
+        if let Some(former) =
+            self.feed_file()?.archive.filter(|it| Some(endpoint(it)) != address.map(endpoint))
+        {
+            self.remove_own_relay(&former).await?;
+        }
+        self.edit_feed_file(|feed| feed.archive = address.map(String::from))
     }
 
     /// Whether the operator has chosen to do without an archive.

@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 use tickproof_core::{Epoch, Nonce};
 use tickproof_publisher::protocol::{Open, Rows};
 
+use crate::ledger::Publishers;
 use crate::member::NodeId;
 use crate::vault::WrappedKey;
 
@@ -38,6 +39,10 @@ pub(crate) enum Command {
     Upgrade,
     /// As `AddPublisher`, in the place of a publisher of this name that a restore has lost.
     ReadmitPublisher { name: String, id: u64 },
+    /// Halts the feed until a `Branch`, since the members may have lost entries.
+    Halt(Publishers),
+    /// Revokes these publishers and starts a timeline. The key signs every epoch whose head is not recorded yet.
+    Branch { key: WrappedKey, revoked: Vec<String> },
 }
 
 /// A publisher's batch with its exchange time.

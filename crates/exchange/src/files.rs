@@ -18,6 +18,7 @@ use tickproof_publisher::tls::{Credentials, Identity};
 use crate::addresses::NodeAddresses;
 use crate::authority::Authority;
 use crate::member::{Member, NodeId};
+use crate::recovery::own_relays::OwnRelays;
 use crate::vault::Secret;
 
 pub(crate) const FEED_FILE: &str = "feed.toml";
@@ -124,6 +125,15 @@ pub(crate) struct OperatorFile {
     /// The members that have left for good. One stays in `members` too until its replacement has finished.
     #[serde(default)]
     pub(crate) replaced: BTreeSet<NodeId>,
+    /// Relays that are being added or removed, or were removed while the exchange took no trades. A recovery waits for them.
+    #[serde(default)]
+    pub(crate) changing_relays: BTreeSet<String>,
+    /// When each relay last got new credentials.
+    #[serde(default)]
+    pub(crate) issued_ms: BTreeMap<String, u64>,
+    /// Changes to the operator's own relays. Those that `feed.toml` names count too.
+    #[serde(default)]
+    pub(crate) own_relays: OwnRelays,
     pub(crate) authority: Authority,
     pub(crate) feed: Feed,
     pub(crate) members: BTreeMap<NodeId, Member>,

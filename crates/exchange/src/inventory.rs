@@ -6,7 +6,7 @@ use tickproof_forest::{Kind, PAGE_EPOCHS};
 use tokio::task::spawn_blocking;
 
 use crate::file_set::FileSet;
-use crate::shared::Shared;
+use crate::outlet::Outlet;
 
 /// One member's history.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -22,9 +22,8 @@ pub struct Inventory {
 }
 
 impl Inventory {
-    pub(crate) async fn of(shared: &Shared) -> Result<Self> {
-        let view = shared.outlet.view().filter(|_| shared.outlet.is_serving()).context("starting")?;
-        let retention_s = shared.retentions.own_s;
+    pub(crate) async fn of(outlet: &Outlet, retention_s: Option<u64>) -> Result<Self> {
+        let view = outlet.view().filter(|_| outlet.is_serving()).context("starting")?;
         let list = move || {
             let ([mut due, mut finished], archive) = (<[FileSet; 2]>::default(), view.archive());
             for kind in [Kind::Page, Kind::Trades] {

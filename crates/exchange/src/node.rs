@@ -26,9 +26,11 @@ use crate::host::{Host, RealHost};
 use crate::open_files::Caps;
 use crate::outlet::Outlet;
 use crate::peer::Dialer;
+use crate::recovery::known_relays::KnownRelays;
 use crate::recovery::retentions::Retentions;
-use crate::recovery::unproven_files::{self, Unproven};
-use crate::recovery::{history_guard, lineup, missing_files, own_relays, resume};
+use crate::recovery::state::Recovery;
+use crate::recovery::unproven_files::Unproven;
+use crate::recovery::{history_guard, lineup, missing_files, resume};
 use crate::replica::Replica;
 use crate::sealer::{FOREST_DIR, Sealer, Surroundings};
 use crate::shared::Shared;
@@ -86,37 +88,46 @@ impl Node {
 
         let (halt, mark) = (Halt::default(), Mark(folder.clone()));
         folder.is_copy().then(|| mark.set()).transpose()?;
-        let consensus = Consensus::open(id, folder, dialer.clone(), halt.clone())?;
-        let agreement = Agreement::new(id, consensus.members());
+        let consensus = Arc::new(Consensus::open(id, folder, dialer.clone(), halt.clone())?);
+        let agreement = Arc::new(Agreement::new(id, consensus.members()));
         options.vouch.then(|| agreement.doubt.note_vouch());
         consensus.has_lost_something().then(|| mark.set()).transpose()?;
         mark.0.renew_birth();
         mark.is_set()?.then(|| agreement.doubt.note_mark());
         let (outlet, roots) = Outlet::start(&file, caps.feed)?;
-        if mark.is_set()? {
-            outlet.server.note_own_relays(own_relays::read(data_dir)?);
-        }
-        let shared = Arc::new(Shared {
-            id,
+        let (outlet, ledger) = (Arc::new(outlet), Arc::<Mutex<_>>::default());
+        let recovery = Recovery {
             feed,
             vault: Vault::of(&file),
+            dialer: dialer.clone(),
+            consensus: consensus.clone(),
+            ledger: ledger.clone(),
+            agreement: agreement.clone(),
+            outlet: outlet.clone(),
+            is_vouched: options.vouch,
+            relays: KnownRelays::open(outlet.clone(), data_dir.clone(), file.own_relays())?,
             retentions: Retentions::new(file.retention_s),
-            clock: Clock::new(dialer.clone(), consensus.members()),
-            agreement: agreement.into(),
-            dialer,
-            consensus,
-            ledger: Arc::default(),
-            listings: Arc::default(),
-            outlet: outlet.into(),
-            door: watch::Sender::new(Err("starting".into())),
-            upstreams: file.own_relays(),
-            own_relay_tellers: Mutex::default(),
-            cold_start: Mutex::new(history_guard::HEARING.into()),
-            shown: Mutex::default(),
-            is_withheld: Default::default(),
             unproven: Unproven::open(location.clone(), &feed.id.0)?.into(),
             left: Arc::default(),
             files_came: Default::default(),
+            cold_start: Mutex::new(history_guard::HEARING.into()),
+            missing_witnesses: Mutex::default(),
+            is_ready: Default::default(),
+            steering: Default::default(),
+        };
+        let shared = Arc::new(Shared {
+            id,
+            feed,
+            vault: recovery.vault.clone(),
+            clock: Clock::new(dialer.clone(), consensus.members()),
+            agreement,
+            dialer,
+            consensus,
+            ledger,
+            listings: Arc::default(),
+            outlet,
+            door: watch::Sender::new(Err("starting".into())),
+            recovery,
             warnings: Mutex::default(),
             seats: Default::default(),
         });
@@ -129,8 +140,8 @@ impl Node {
             retention: file.retention(),
             agreement: shared.agreement.clone(),
             outlet: shared.outlet.clone(),
-            unproven: shared.unproven.clone(),
-            left: shared.left.clone(),
+            unproven: shared.recovery.unproven.clone(),
+            left: shared.recovery.left.clone(),
             host: options.host,
             on_view: options.on_view,
         };
@@ -144,12 +155,16 @@ impl Node {
         let node = shared.clone();
         membership.spawn(async move {
             let spares = node.dialer.keep_spares(node.consensus.members());
-            let retentions = node.retentions.learn(&node.dialer, node.consensus.members());
+            let retentions = node.recovery.retentions.learn(&node.dialer, node.consensus.members());
             let reports = node.agreement.listen(&node.dialer);
-            tokio::join!(spares, retentions, reports, node.clock.keep_reading(), lineup::learn(&node));
+            tokio::join!(
+                spares,
+                retentions,
+                reports,
+                node.clock.keep_reading(),
+                lineup::learn(&node.recovery)
+            );
         });
-        let (node, dir) = (shared.clone(), data_dir.clone());
-        membership.spawn(halt.clone().on_error(async move { own_relays::learn(&node, dir).await }));
         let (node, seeds) = (shared.clone(), file.members.clone());
         membership.spawn(halt.clone().on_error(async move {
             node.consensus
@@ -158,7 +173,7 @@ impl Node {
         }));
 
         let (mut work, node) = (JoinSet::new(), shared.clone());
-        work.spawn(halt.clone().on_error(async move { resume::run(&node, mark).await }));
+        work.spawn(halt.clone().on_error(async move { resume::run(&node.recovery, mark).await }));
         let (data_dir, retention) = (data_dir.clone(), file.retention_s.map(Duration::from_secs));
         let (node, feed_listen) =
             (shared.clone(), addresses.feed_listen.as_ref().unwrap_or(&addresses.feed).clone());
@@ -168,11 +183,12 @@ impl Node {
             node.outlet.listen(&feed_listen)?;
             tokio::join!(
                 sequencer::run(&node),
-                history_guard::guard(&node),
+                history_guard::guard(&node.recovery, &node.door),
+                resume::forget_finished_plans(&node.recovery),
                 warnings::watch(&node, &data_dir, retention),
                 nonce_roots::forward(&node, roots),
-                missing_files::fill(&node),
-                unproven_files::keep_checking(&node),
+                missing_files::fill(&node.recovery),
+                missing_files::keep_checking(&node.recovery),
             );
             Ok(())
         }));

@@ -66,16 +66,6 @@ impl Operator {
         self.file.write_publisher(id, path)
     }
 
-    /// Writes new credentials for the relay at `address` to `path`. They replace any that it had.
-    pub fn issue_credentials(
-        &self,
-        address: &str,
-        holder: tickproof_feed::Holder,
-        path: &Path,
-    ) -> Result<()> {
-        self.file.write_relay(address, holder, path)
-    }
-
     pub(crate) fn dir(&self) -> PathBuf {
         self.path.with_file_name("")
     }

@@ -8,7 +8,7 @@ use anyhow::{Context, Result};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tickproof_core::codec::Encoded;
-use tickproof_core::{Delegation, Digest, Epoch, Feed, Format, Nonce, Seq, Signer};
+use tickproof_core::{Delegation, Digest, Epoch, Feed, Format, Nonce, Seq, Signer, Timeline};
 use tickproof_forest::{Batch, Checkpoint, PAGE_EPOCHS, SignedEpoch, View};
 use tokio::sync::watch;
 
@@ -122,6 +122,12 @@ impl Replica {
             Command::Record { epoch, head } => self.record(epoch, Digest(head)).await?,
             Command::TakeBack { checkpoint, epochs } => self.take_back(index, checkpoint, &epochs).await?,
             Command::Fork { serial, reason } => self.fork(serial, reason),
+            Command::Halt(publishers) => {
+                let recovery = &mut self.ledger.lock().recovery;
+                *recovery = Some(publishers).max(*recovery);
+                Outcome::Done
+            }
+            Command::Branch { key, revoked } => self.branch(index, key, &revoked).await?,
             Command::Upgrade => {
                 self.ledger.lock().upgraded = true;
                 self.choose_format();
@@ -259,6 +265,11 @@ impl Replica {
         if ledger.key.as_ref() == Some(&key) {
             return Ok(Outcome::Done);
         }
+        if ledger.recovery.is_some() {
+            return Ok(Outcome::Refused(
+                "a recovery is under way; finish it with `tickproof recover`".into(),
+            ));
+        }
         if ledger.delegation.is_some_and(|old| old.serial >= new.serial) || !new.covers(ledger.open.epoch) {
             return Ok(Outcome::Refused(
                 "the new key needs a higher serial, and must cover the open epoch".into(),
@@ -267,6 +278,30 @@ impl Replica {
         tracing::info!(serial = new.serial, first_epoch = ledger.open.epoch.0, "the signing key changed");
         ledger.fork.take_if(|(serial, _)| *serial < new.serial);
         (ledger.key, ledger.delegation, self.signer) = (Some(key), Some(new), Some(Arc::new(signer)));
+        Ok(Outcome::Done)
+    }
+
+    /// The epochs that are closed and not signed may differ from those of the lost history, so they get the new key too.
+    async fn branch(&mut self, index: u64, key: WrappedKey, revoked: &[String]) -> Result<Outcome> {
+        let signer = Arc::new(key.signer(&self.vault)?);
+        let new = *signer.delegation();
+        let fits = |ledger: &Ledger| {
+            let is_later =
+                ledger.delegation.is_none_or(|old| Timeline::of(old.serial) < Timeline::of(new.serial));
+            ledger.recovery.is_some()
+                && is_later
+                && new.first == ledger.recorded.end
+                && new.covers(ledger.open.epoch)
+        };
+        if !fits(&self.ledger.lock()) {
+            return Ok(Outcome::Refused("the log has moved on since the new timeline's key was made".into()));
+        }
+        self.sealer.branch(index, signer.clone()).await?;
+        tracing::warn!(serial = new.serial, first_epoch = new.first.0, ?revoked, "a new timeline starts");
+        let mut ledger = self.ledger.lock();
+        revoked.iter().for_each(|name| drop(ledger.streams.revoke_publisher(name)));
+        (ledger.recovery, ledger.fork, ledger.recorded.taken_back_at) = (None, None, index);
+        (ledger.key, ledger.delegation, self.signer) = (Some(key), Some(new), Some(signer));
         Ok(Outcome::Done)
     }
 

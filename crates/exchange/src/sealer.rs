@@ -5,10 +5,11 @@ use std::sync::Arc;
 use std::thread;
 
 use anyhow::{Context, Result, anyhow, ensure};
+use parking_lot::Mutex;
 use rayon::ThreadPoolBuilder;
 use tickproof_core::{Digest, Epoch, Feed, Format, Keyring, Nonce, Signer};
 use tickproof_forest::{
-    Batch, Checkpoint, Draft, Forest, Location, PAGE_EPOCHS, Retention, SignedEpoch, Spared, Tip, View,
+    Batch, Body, Checkpoint, Draft, Forest, Location, PAGE_EPOCHS, Retention, SignedEpoch, Spared, Tip, View,
 };
 use tokio::sync::{mpsc, oneshot, watch};
 
@@ -16,7 +17,6 @@ use crate::agreement::Agreement;
 use crate::halt::Halt;
 use crate::host::{Host, RealHost};
 use crate::outlet::Outlet;
-use crate::recovery::rebuild_pages::Left;
 use crate::recovery::unproven_files::Unproven;
 
 /// The forest's place in a data folder.
@@ -28,6 +28,9 @@ const QUEUE: usize = 4;
 
 /// Threads that index and hash an epoch. More only wait for each other, as the busiest symbol takes longest.
 const INDEX_THREADS: usize = 4;
+
+/// The view from which this node first leapt to history that was taken back, as far as it has been followed since.
+pub(crate) type Left = Mutex<Option<Arc<View>>>;
 
 /// A committed epoch that takes no more trades.
 pub(crate) struct ClosedEpoch {
@@ -61,6 +64,8 @@ pub(crate) enum Origin {
 enum Job {
     Commit(Step),
     Restore(Box<SignedPlace>, oneshot::Sender<Arc<View>>),
+    /// With its index in the log.
+    Branch(u64, Arc<Signer>, oneshot::Sender<()>),
 }
 
 /// What moves an epoch on.
@@ -111,10 +116,20 @@ impl Sealer {
 
     /// Moves the forest to `place`, and drops the epochs that are not signed.
     pub(crate) async fn restore(&self, place: SignedPlace) -> Result<Arc<View>> {
-        let (done, view) = oneshot::channel();
-        self.queue(Job::Restore(place.into(), done)).await?;
-        if let Ok(view) = view.await {
-            return Ok(view);
+        self.finish(|done| Job::Restore(place.into(), done)).await
+    }
+
+    /// Builds the epochs that are not signed anew, for another key. The log has that at `index`.
+    pub(crate) async fn branch(&self, index: u64, signer: Arc<Signer>) -> Result<()> {
+        self.finish(|done| Job::Branch(index, signer, done)).await
+    }
+
+    /// Queues a job, and waits for its outcome.
+    async fn finish<T>(&self, job: impl FnOnce(oneshot::Sender<T>) -> Job) -> Result<T> {
+        let (done, outcome) = oneshot::channel();
+        self.queue(job(done)).await?;
+        if let Ok(outcome) = outcome.await {
+            return Ok(outcome);
         }
         // The queue outlasts the thread's own report of the cause, which must come first.
         self.0.closed().await;
@@ -137,6 +152,13 @@ fn work(around: &Surroundings, queue: &mut mpsc::Receiver<Job>) -> Result<()> {
             Job::Commit(step) => {
                 worker.as_mut().context("an entry was applied before any snapshot")?.commit(step)?;
             }
+            Job::Branch(index, signer, done) => {
+                worker
+                    .as_mut()
+                    .context("an entry was applied before any snapshot")?
+                    .branch(index, &signer)?;
+                done.send(()).ok();
+            }
             Job::Restore(place, done) => {
                 let restored = Worker::restore(around, worker.take().map(|worker| worker.forest), *place)?;
                 done.send(worker.insert(restored).forest.view()).ok();
@@ -150,6 +172,8 @@ fn work(around: &Surroundings, queue: &mut mpsc::Receiver<Job>) -> Result<()> {
 struct Unsigned {
     draft: Draft,
     head: Digest,
+    /// What it was built from.
+    contents: (Body, Vec<Nonce>),
     signer: Arc<Signer>,
     checkpoint: Option<watch::Sender<Option<Checkpoint>>>,
     /// When its `Seal` was applied, and when it was built.
@@ -187,7 +211,7 @@ impl<'a> Worker<'a> {
             Step::Recorded(epoch, head) => self.covered_by(epoch, head)?,
         };
         for _ in 0..recorded {
-            let Unsigned { draft, head, signer, checkpoint, times_ns } =
+            let Unsigned { draft, head, signer, checkpoint, times_ns, .. } =
                 self.unsigned.pop_front().expect("only unsigned epochs are counted");
             // Held until after the offer, since freeing what only it holds takes milliseconds at a page end.
             let (_previous, recorded_ns) = (self.forest.view(), RealHost.wall_ns());
@@ -224,10 +248,27 @@ impl<'a> Worker<'a> {
         self.tip.format = format;
         let body = trades.index(feed, epoch);
         self.around.outlet.server.publish_body(epoch, &body, &signer);
+        let contents = (body.clone(), nonce_roots.clone());
         let draft = self.tip.draft(body, nonce_roots, signer.delegation().serial)?;
         let (head, times_ns) = (draft.head().digest(feed), [closed_ns, RealHost.wall_ns()]);
-        self.unsigned.push_back(Unsigned { draft, head, signer, checkpoint, times_ns });
+        self.unsigned.push_back(Unsigned { draft, head, contents, signer, checkpoint, times_ns });
         Ok(head)
+    }
+
+    fn branch(&mut self, index: u64, signer: &Arc<Signer>) -> Result<()> {
+        let (Surroundings { feed, agreement, .. }, view) = (self.around, self.forest.view());
+        self.tip = view.tip();
+        agreement.start_from(index, view.end(), view.head());
+        for epoch in &mut self.unsigned {
+            let (body, nonce_roots) = epoch.contents.clone();
+            self.tip.format = epoch.draft.head().format;
+            epoch.draft = self.tip.draft(body, nonce_roots, signer.delegation().serial)?;
+            // The snapshot that waits for a page end among them would hold the old key, so none is saved.
+            (epoch.head, epoch.signer, epoch.checkpoint) =
+                (epoch.draft.head().digest(feed), signer.clone(), None);
+            agreement.announce(&[epoch.head]);
+        }
+        Ok(())
     }
 
     /// How many of the unsigned epochs a recorded head stands for. It is an error if this node has built another.

@@ -19,6 +19,7 @@ use crate::clock::NO_TIME;
 use crate::command::{Command, Outcome, Stamped};
 use crate::consensus::{MAX_LOG_BYTES, Term};
 use crate::ledger::OpenEpoch;
+use crate::recovery::branch::RECOVERING;
 use crate::replica::page_end;
 use crate::shared::{Door, Shared};
 use crate::symbols::EpochSymbols;
@@ -299,7 +300,7 @@ fn exchange_time(shared: &Shared, open: Epoch) -> Result<u64, String> {
         return Err(format!("epoch {open} is next, and by the members' clocks it has not begun"));
     }
     if !shared.agreement.is_current() {
-        return Err(shared.cold_start.lock().clone());
+        return Err(shared.recovery.cold_start.lock().clone());
     }
     if !signing_keeps_up(shared, open) {
         let recorded = shared.ledger.lock().recorded;
@@ -308,6 +309,7 @@ fn exchange_time(shared: &Shared, open: Epoch) -> Result<u64, String> {
     let ledger = shared.ledger.lock();
     match (ledger.delegation, &ledger.fork) {
         (_, Some((_, reason))) => Err(reason.clone()),
+        _ if ledger.is_halted() => Err(RECOVERING.into()),
         (Some(key), _) if key.covers(open) => Ok(now_ns),
         _ => Err("the signing key's delegation has ended: run `tickproof keys rotate`".into()),
     }

@@ -148,7 +148,8 @@ async fn serve_member(shared: &Shared, from: NodeId, mut link: Link) -> io::Resu
             answer_each(shared, from, link, |roots| ready(nonce_roots::take(shared, roots))).await
         }
         Service::Gaps => {
-            answer_each(shared, from, link, |question| missing_files::answer(shared, question)).await
+            answer_each(shared, from, link, |question| missing_files::answer(&shared.recovery, question))
+                .await
         }
         Service::Heads => {
             shared.agreement.report(&mut link.outgoing, || shared.consensus.votes_for(from)).await
@@ -172,6 +173,7 @@ async fn answer_each<R: DeserializeOwned, T: Serialize, F: Future<Output = Resul
 }
 
 async fn serve_operator(shared: &Shared, mut link: Link) -> io::Result<()> {
+    link.incoming.allow(MAX_MESSAGE_BYTES);
     loop {
         let order = timeout(IDLE_TIME, link.incoming.receive()).await??;
         tokio::select! {

@@ -102,6 +102,10 @@ impl WrappedKey {
         Self { delegation: delegation.to_bytes(), nonce, ciphertext: under.iter().flat_map(copy).collect() }
     }
 
+    pub(crate) fn delegation(&self) -> Result<Delegation> {
+        Ok(Delegation::from_bytes(&self.delegation)?)
+    }
+
     pub(crate) fn signer(&self, vault: &Vault) -> Result<Signer> {
         self.signer_under([&vault.common, &vault.own].into_iter().chain(&vault.heirs))
     }
@@ -117,7 +121,6 @@ impl WrappedKey {
             "node.toml does not open the signing key: it was edited, or its member was replaced, or it has yet to \
              join and needs `members prepare` again",
         )?;
-        Signer::new(&secret, Delegation::from_bytes(&self.delegation)?)
-            .context("the delegation is for another key")
+        Signer::new(&secret, self.delegation()?).context("the delegation is for another key")
     }
 }

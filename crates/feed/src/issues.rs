@@ -36,9 +36,13 @@ impl Issues {
         if certificate.holder == Holder::Operator {
             self.own.send_if_modified(|own| own.insert(certificate.address.clone()));
         }
+        self.note_issue(&certificate.address, certificate.issued_ms);
+    }
+
+    pub fn note_issue(&self, address: &str, issued_ms: u64) {
         let mut newest = self.newest.lock();
-        if newest.get(&certificate.address).is_none_or(|at| *at < certificate.issued_ms) {
-            newest.insert(certificate.address.clone(), certificate.issued_ms);
+        if newest.get(address).is_none_or(|at| *at < issued_ms) {
+            newest.insert(address.into(), issued_ms);
             self.changed.notify_one();
         }
     }

@@ -1,4 +1,4 @@
-//! The revocations of publishers, which every node keeps, so that an exchange restored from before one learns of it.
+//! The names that publishers have had, as revocations. Every node keeps them, so that a restored exchange learns of them.
 
 use std::collections::BTreeMap;
 use std::io;

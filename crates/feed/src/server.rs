@@ -119,9 +119,9 @@ impl Server {
         self.node.set_view(view);
     }
 
-    /// Fetches whatever the last published view's archive lacks: from `members`, or failing them from relays.
-    pub fn fill(&self, members: Vec<String>) -> Filler {
-        let [members, relays] = [(members, false), ([self.relays(), self.own_relays()].concat(), true)]
+    /// Fetches whatever the last published view's archive lacks: from `members`, or failing them from `relays`.
+    pub fn fill(&self, members: Vec<String>, relays: Vec<String>) -> Filler {
+        let [members, relays] = [(members, false), (relays, true)]
             .map(|(addresses, spare)| addresses.into_iter().map(move |address| Source::new(address, spare)));
         Filler::start(self.node.clone(), self.history.handle(), members.chain(relays).collect(), || {})
     }
@@ -151,15 +151,6 @@ impl Server {
         self.node.issues.own.borrow().iter().cloned().collect()
     }
 
-    /// Counts these among them.
-    pub fn note_own_relays(&self, relays: impl IntoIterator<Item = String>) {
-        self.node.issues.own.send_if_modified(|own| {
-            let before = own.len();
-            own.extend(relays);
-            own.len() > before
-        });
-    }
-
     /// Waits until either may differ from what it was at this call.
     pub fn relays_changed(&self) -> impl Future<Output = ()> + use<> {
         let (mut listed, mut own) = (self.node.roster.watch(), self.node.issues.own.subscribe());
@@ -170,6 +161,11 @@ impl Server {
                 _ = own.changed() => {}
             }
         }
+    }
+
+    /// Refuses from now on the credentials for `address` that were issued before this time.
+    pub fn note_issue(&self, address: &str, issued_ms: u64) {
+        self.node.issues.note_issue(address, issued_ms);
     }
 
     /// Takes a list that verifies and is newer than its own.

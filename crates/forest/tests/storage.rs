@@ -407,37 +407,25 @@ fn only_the_files_at_a_gaps_edge_are_taken_on_a_members_word() {
 }
 
 #[test]
-fn trades_without_their_page_are_taken_on_the_next_head_or_else_on_a_trusted_key() {
+fn trades_without_their_page_are_taken_only_on_the_next_head() {
     let (origin, fork, dir) =
         (origin(), origin_of(|random| random.random_range(0..3)), TempDir::new().unwrap());
     let (view, _) = lacking_trades(&origin.forest.view(), &dir);
     let trades = |of: &Origin, page| of.forest.archive().export(FileId { kind: Kind::Trades, page }).unwrap();
-    let salvage = |page, bytes: Vec<u8>, serial| {
-        view.archive().salvage(&view, page, &bytes, serial).map_err(|error| match error {
-            ForestError::Rejected(rejection) => rejection,
-            other => panic!("{other}"),
-        })
-    };
-    assert_eq!(salvage(4, trades(&origin, 4), 2), Err(Rejection::RetiredKey(1)));
-    assert_eq!(salvage(4, trades(&origin, 3), 1), Err(Rejection::WrongRoot));
-    assert_eq!(salvage(4, trades(&origin, 4), 1), Ok(()));
-    assert_eq!(salvage(3, trades(&fork, 3), 1), Err(Rejection::WrongRoot));
-    assert_eq!(salvage(3, trades(&origin, 3), 2), Ok(()));
+    let import = |page, bytes: Vec<u8>| view.archive().import_linked(&view, page, &bytes);
+    let is_rejected =
+        |page, bytes| matches!(import(page, bytes), Err(ForestError::Rejected(Rejection::WrongRoot)));
+    // Another history under the same key would keep the true trades out.
+    for of in [&fork, &origin] {
+        assert!(matches!(import(4, trades(of, 4)), Err(ForestError::Unavailable(_))));
+    }
+    view.archive()
+        .import_from_member(&view, FileId { kind: Kind::Trades, page: 4 }, &trades(&origin, 4))
+        .unwrap();
+    assert!(is_rejected(3, trades(&origin, 2)) && is_rejected(3, trades(&fork, 3)));
+    import(3, trades(&origin, 3)).unwrap();
     let held = view.archive().export(FileId { kind: Kind::Trades, page: 3 });
     assert!(held.unwrap() == trades(&origin, 3));
-}
-
-#[test]
-#[should_panic(expected = "the true trades are refused")]
-fn known_issue_another_history_under_that_key_keeps_no_true_trades_out() {
-    let (origin, fork, dir) =
-        (origin(), origin_of(|random| random.random_range(0..3)), TempDir::new().unwrap());
-    let (view, _) = lacking_trades(&origin.forest.view(), &dir);
-    let [_, sound] = [(&fork, 4), (&origin, 3)].map(|(of, page)| {
-        let trades = of.forest.archive().export(FileId { kind: Kind::Trades, page }).unwrap();
-        view.archive().salvage(&view, page, &trades, 1)
-    });
-    assert!(sound.is_ok(), "the true trades are refused");
 }
 
 #[test]

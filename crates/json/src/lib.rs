@@ -158,7 +158,8 @@ fn write_change(out: &mut Vec<u8>, change: &Change, write_added: impl FnOnce(&mu
     write_added(out, &change.added);
 }
 
-fn write_trade(out: &mut Vec<u8>, trade: &Trade) {
+/// Appends one trade, as a result lists it.
+pub fn write_trade(out: &mut Vec<u8>, trade: &Trade) {
     out.extend_from_slice(br#"{"seq":"#);
     write_integer(out, trade.seq.0);
     out.extend_from_slice(br#","time_ns":""#);

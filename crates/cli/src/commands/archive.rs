@@ -52,7 +52,7 @@ pub async fn run(args: Args) -> Result<()> {
             )?)
         }
         Action::Decline { operator } => {
-            Operator::load(operator)?.decline_archive()?;
+            Operator::load(operator)?.decline_archive().await?;
             Ok(outln!(
                 "feed.toml now names no archive: hand it to subscribers, and stop any archive that runs"
             )?)

@@ -22,7 +22,7 @@ pub async fn run(Args { operator, to }: Args) -> Result<()> {
     let Copied { files, missing, gap, kept_log, fork } = operator.backup(&to).await?;
     let kept = kept_log.map(|kept| {
         format!(
-            "\nthe earlier log is now {}, since it may hold trades that no history file does",
+            "\nthe earlier log is now {}, since it may hold trades that no history file does, or be needed to mend a fork",
             kept.display()
         )
     });

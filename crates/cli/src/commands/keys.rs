@@ -31,21 +31,14 @@ enum Action {
         /// Make the feed.toml beside operator.toml refuse all earlier keys, which is the default
         #[arg(long, conflicts_with = "no_retire")]
         retire: bool,
-        /// Go on although a relay has shown signed history that the exchange cannot take back. Its trades are lost
-        #[arg(long)]
-        give_up_other_history: bool,
     },
 }
 
 #[tokio::main(flavor = "current_thread")]
 pub async fn run(args: Args) -> Result<()> {
-    let Action::Rotate { operator, days, no_retire, retire: _, give_up_other_history } = args.action;
+    let Action::Rotate { operator, days, no_retire, retire: _ } = args.action;
     let (operator, life) = (Operator::load(operator)?, Duration::from_secs(days * DAY_S));
-    let serial = if give_up_other_history {
-        operator.rotate_key_giving_up_other_history(life).await?
-    } else {
-        operator.rotate_key(life).await?
-    };
+    let serial = operator.rotate_key(life).await?;
     // Before anything is printed, since a closed output ends the command.
     let former = if no_retire { None } else { operator.retire_keys_below(serial)? };
     outln!("key {serial} signs from now on, for up to {days} days")?;

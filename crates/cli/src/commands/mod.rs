@@ -14,9 +14,11 @@ mod members;
 mod publish;
 mod publishers;
 mod query;
+mod recover;
 mod relay;
 mod relays;
 mod restore;
+mod salvage;
 mod status;
 mod symbols;
 mod up;
@@ -63,5 +65,7 @@ commands! {
     Members => members,
     Backup => backup,
     Restore => restore,
+    Recover => recover,
+    Salvage => salvage,
     Liar => liar,
 }

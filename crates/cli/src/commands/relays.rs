@@ -24,7 +24,7 @@ pub struct Args {
 enum Action {
     /// List relays, so that subscribers use them and the exchange owes them the feed
     Add(Addition),
-    /// Take relays off the list
+    /// Take relays off the list, or forget relays of the operator's own
     Remove(Change),
     /// Write new credentials for a listed relay, which replace any that it had, or for one of the operator's own
     Issue(Issue),
@@ -47,7 +47,8 @@ struct Issue {
     /// The new file, for `relay --credentials`
     #[arg(long, value_name = "FILE")]
     out: PathBuf,
-    /// The relay is the operator's own, and feeds others as one of the `upstreams` in their feed.toml
+    /// The relay is the operator's own, and feeds others as one of the `upstreams` in their feed.toml.
+    /// Every restore and cold start then waits for it, until `relays remove`
     #[arg(long)]
     own: bool,
     /// Where the relay listens
@@ -84,7 +85,7 @@ pub async fn run(args: Args) -> Result<()> {
                 "a relay without credentials is fed as a stranger; `tickproof relays issue` writes them"
             )?)
         }
-        Action::Remove(change) => apply(&change, false).await,
+        Action::Remove(change) => remove(change).await,
         Action::Issue(request) => issue(request).await,
     }
 }
@@ -94,6 +95,12 @@ async fn issue(Issue { operator, out, own, relay }: Issue) -> Result<()> {
     check_address(address).map_err(|error| BadInput(error.to_string()))?;
     if !own && place(&operator.feed_file()?.relays, &relay).is_none() {
         bail!(BadInput(format!("{relay:?} is not on the list; use `tickproof relays add --out`")));
+    }
+    if out.exists() {
+        bail!(BadInput(format!("{} exists already", out.display())));
+    }
+    if own {
+        operator.add_own_relay(address).await?;
     }
     operator.issue_credentials(address, if own { Holder::Operator } else { Holder::Company }, &out)?;
     let (credentials, upstreams) =
@@ -105,6 +112,31 @@ async fn issue(Issue { operator, out, own, relay }: Issue) -> Result<()> {
         }
     }
     Ok(outln!("{}\n    secret: move it to {address}, for `tickproof relay --credentials`", out.display())?)
+}
+
+async fn remove(Change { operator: path, relays }: Change) -> Result<()> {
+    let operator = Operator::load(&path)?;
+    let (file, own) = (operator.feed_file()?, operator.own_relays().await?);
+    let is_own = |relay: &String| place(&own, relay).is_some() && place(&file.relays, relay).is_none();
+    let (own, listed): (Vec<_>, Vec<_>) = relays.into_iter().partition(is_own);
+    for relay in &own {
+        if place(&file.upstreams, relay).is_some() {
+            bail!(BadInput(format!(
+                "{relay:?} feeds other relays; take it out of `upstreams` in feed.toml first"
+            )));
+        }
+        if place(file.archive.as_slice(), relay).is_some() {
+            bail!(BadInput(format!("{relay:?} is the archive; use `tickproof archive`")));
+        }
+    }
+    if !listed.is_empty() {
+        apply(&Change { operator: path, relays: listed }, false).await?;
+    }
+    for relay in own {
+        operator.remove_own_relay(&relay).await?;
+        outln!("{relay} no longer counts as a relay of your own")?;
+    }
+    Ok(())
 }
 
 async fn apply(change: &Change, adding: bool) -> Result<()> {
@@ -136,7 +168,11 @@ async fn apply(change: &Change, adding: bool) -> Result<()> {
         list.copy_into(file);
         Ok(())
     };
-    operator.revise_feed_file(revise).await?;
+    // Only an address that is or can be listed is worth waiting for.
+    let listed = operator.feed_file()?.relays;
+    let is_valid = |relay: &&String| edit(&mut listed.clone(), relay, adding).is_ok();
+    let changing = Vec::from_iter(change.relays.iter().filter(is_valid).cloned());
+    operator.changing_relays(&changing, operator.revise_feed_file(revise)).await?;
     Ok(outln!("the list now has {count} relay{}, and so has feed.toml", if count == 1 { "" } else { "s" })?)
 }
 

@@ -36,10 +36,10 @@ pub async fn run(Args { config, from }: Args) -> Result<()> {
     let (mut lacks, mut remedies) = (Vec::new(), Vec::new());
     if lacks_relays {
         lacks.push("its list of relays".into());
-        remedies.push(format!("see that one of {} runs with the newest feed.toml", relays.join(", ")));
+        remedies.push("see that the feed.toml beside operator.toml is the newest");
     }
     lacks.extend((!missing.is_empty()).then(|| missing.describe(node.feed())));
-    remedies.push("start the node as it is, and it asks the members and relays for the rest".into());
+    remedies.push("start the node as it is, and it asks the members and relays for the rest");
     ensure!(
         lacks.is_empty(),
         "the backup is not whole: it lacks {}. Erase {} and restore from a whole copy. If there is none, {}",
@@ -48,9 +48,11 @@ pub async fn run(Args { config, from }: Args) -> Result<()> {
         remedies.join("; then ")
     );
     outln!("{} has the backup's log and {files} history files", node.data_dir.display())?;
-    outln!("Relays hold what was signed after the backup. Once started, the node waits for these:")?;
+    outln!("Start this node and the other members, and then run `tickproof recover`.")?;
+    outln!(
+        "Relays hold what was signed after the backup, so that waits for these, and for any added since:"
+    )?;
     relays.iter().chain(&own_relays).try_for_each(|relay| outln!("    {relay}"))?;
-    outln!("If others were listed since, first give one of these the newest feed.toml.")?;
     Ok(())
 }
 

@@ -60,6 +60,7 @@ fn a_restore_from_a_backup_that_is_older_than_every_other_relays_history_leaves_
     network.pass_pages(2);
     let query = publish_and_outlive(&network, "only");
     network.restore_all("backup");
+    network.recover(&[]);
     wait_until("all is well", || warnings(&network) == "[]");
     assert!(network.report()["gap"].is_null());
 

@@ -60,10 +60,11 @@ fn a_restore_under_load_keeps_what_relays_hold_and_tells_the_publisher_what_cann
 
     lose_every_disk_and_restore(&network);
     start_exchange(&network);
+    network.recover(&[]);
     network.wait_ready().unwrap();
     fs::write(network.dir().join("trades.csv"), ledger.csv(acked())).unwrap();
     let retry = ledger.publish(&["--resume", "--stream", "day", "trades.csv"]).ends_with(1);
-    assert!(retry.stderr().contains("cannot know which rows"), "{}", retry.stderr());
+    assert!(retry.stderr().contains("lost in a restore"), "{}", retry.stderr());
 
     // Relays hold the history that they checked, so a fresh result shows that the exchange goes on from it.
     let restored = watch.events().iter().filter_map(|event| event["epoch"].as_u64()).max().map(|it| it + 50);
@@ -100,6 +101,7 @@ fn a_publisher_that_a_restore_has_lost_does_not_resume_at_row_1_when_it_is_added
 
     lose_every_disk_and_restore(&network);
     start_exchange(&network);
+    network.recover(&[]);
     network.wait_ready().unwrap();
     for name in ["replaced", "added"] {
         publishers(&["add", name, "--out", &format!("{name}.again")]);
@@ -129,6 +131,7 @@ fn nor_does_it_if_the_operators_file_is_as_old_as_the_backup() {
     lose_every_disk_and_restore(&network);
     fs::write(network.dir().join("operator.toml"), kept).unwrap();
     start_exchange(&network);
+    network.recover(&[]);
     network.wait_ready().unwrap();
     let refused = add_and_resume("again").ends_with(1).stderr();
     assert!(refused.contains("lost in a restore"), "{refused}");
@@ -148,8 +151,9 @@ fn a_publisher_that_runs_through_a_restore_is_told_and_no_result_is_taken_back()
     lose_every_disk_and_restore(&network);
     let shown = watch.events().iter().filter_map(count).max();
     start_exchange(&network);
+    network.recover(&[]);
     let told = publish.ends_with(1).stderr();
-    assert!(told.contains("cannot know which rows"), "{told}");
+    assert!(told.contains("restored"), "{told}");
 
     let restored = ledger.acks().last().unwrap()["epoch"].as_u64().map(|epoch| epoch + 50);
     watch.wait_for_event("results are fresh", |event| {
@@ -158,7 +162,7 @@ fn a_publisher_that_runs_through_a_restore_is_told_and_no_result_is_taken_back()
     let events = watch.events();
     let counts = Vec::from_iter(events.iter().filter_map(count));
     assert!(counts.is_sorted() && counts.last().copied() >= shown, "{counts:?}");
-    assert!(events.iter().all(|event| event["event"] != "rejected"));
+    assert!(events.iter().all(|event| event["event"] != "rejected" && event["event"] != "rewritten"));
 
     assert!(told.contains("publishers add"));
     network
@@ -169,7 +173,7 @@ fn a_publisher_that_runs_through_a_restore_is_told_and_no_result_is_taken_back()
 }
 
 #[test]
-fn status_reports_the_fork_of_an_exchange_that_was_restored_without_a_relay_that_returns() {
+fn status_reports_the_other_history_of_a_relay_that_was_given_up_and_returns() {
     let network = Network::start(2);
     network.kill(Node::Relay(1)).unwrap();
     network.wipe(Node::Relay(1)).unwrap();
@@ -182,35 +186,37 @@ fn status_reports_the_fork_of_an_exchange_that_was_restored_without_a_relay_that
     start_exchange(&network);
     network.restart(Node::Relay(1)).unwrap();
     let (paused, advice) = (network.relay(0), format!("no answer from relay {},", network.relay(0)));
+    let waiting = network.operate(&["recover"]);
     wait_until("status names the relay", || {
         network.report()["members"].as_array().unwrap().iter().all(|it| it.to_string().contains(&advice))
     });
-    network.operate(&["relays", "remove", &paused]).succeeds();
-    network.run(&["publish", "--to", "publisher.toml", "trades.csv"]).succeeds();
+    waiting.killed();
+    network.recover(&[&paused]);
+    let publish =
+        |stream| network.run(&["publish", "--to", "publisher.toml", "--stream", stream, "trades.csv"]);
+    publish("before").succeeds();
     network.resume(Node::Relay(0)).unwrap();
-    network.operate(&["relays", "add", &paused]).succeeds();
-    wait_until("status shows both heads, and why the exchange has halted", || {
+    wait_until("status shows both heads", || {
         let mut status = network.run(&["status", "--operator", "operator.toml", "--quick"]);
         let (code, text) = (status.exit_code(), status.stdout());
-        code == Some(1)
-            && text.contains("has signed two histories")
-            && text.contains("is not in this exchange's history")
+        code == Some(1) && text.contains("has signed two histories")
     });
+    publish("after").succeeds();
 }
 
 #[test]
 fn a_backup_alone_has_every_trade_acknowledged_before_it_and_a_retry_makes_no_second() {
     let network = Network::with(|spec| (spec.relays, spec.epoch_ms) = (1, 20));
-    let ledger = Ledger::new(network.dir(), 4000);
-    fs::write(network.dir().join("trades.csv"), ledger.csv(3000)).unwrap();
+    let ledger = Ledger::new(network.dir(), 3000);
     ledger.publish(&["--rate", "2000", "--stream", "day", "trades.csv"]).succeeds();
     backup(&network);
     lose_every_disk_and_restore(&network);
     network.wipe(Node::Relay(0)).and_then(|()| network.restart(Node::Relay(0))).unwrap();
     start_exchange(&network);
+    network.recover(&[]);
 
-    fs::write(network.dir().join("trades.csv"), ledger.csv(4000)).unwrap();
-    ledger.publish(&["--resume", "--stream", "day", "trades.csv"]).succeeds();
+    let retry = ledger.publish(&["--resume", "--stream", "day", "trades.csv"]).ends_with(1);
+    assert!(retry.stderr().contains("only the rows after the first 3000"), "{}", retry.stderr());
     ledger.check_watch(&mut network.watch(&[0], &[]));
 }
 

@@ -59,7 +59,8 @@ fn nor_one_that_was_made_after_a_restore_had_undone_its_replacement() {
         network.restore(member, "backup").succeeds();
         network.restart(node).unwrap();
     }
-    Ledger::new(network.dir(), 10).publish(&["trades.csv"]).succeeds();
+    network.recover(&[]);
+    Ledger::new(network.dir(), 10).publish(&["--stream", "after", "trades.csv"]).succeeds();
     network.operate(&["keys", "rotate"]).succeeds();
     network.operate(&["members", "replace", "2", "4"]).succeeds();
     assert_eq!(opens(&network, [0, 1, 2, 3, 4]), [true, true, false, false, true]);
@@ -89,7 +90,8 @@ fn so_it_is_if_most_members_would_stop_at_the_new_key() {
         .unwrap();
     let refusal = network.operate(&["keys", "rotate"]).ends_with(1).stderr();
     assert!(refusal.contains("no majority without exchange-0 and exchange-1"), "{refusal}");
-    Ledger::new(network.dir(), 10).publish(&["trades.csv"]).succeeds();
+    network.recover(&[]);
+    Ledger::new(network.dir(), 10).publish(&["--stream", "after", "trades.csv"]).succeeds();
 }
 
 #[test]

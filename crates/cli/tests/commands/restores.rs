@@ -74,6 +74,7 @@ fn restore_from_the_relay_listed_as(network: &Network, address: &str) {
     ledger.publish(&["--rate", "2000", "trades.csv"]).succeeds();
     ledger.wait_for_end(&mut network.watch(&[0], &[]));
     network.restore_all("backup");
+    network.recover(&[]);
     assert_eq!(trades_once_working(network), 6000);
     wait_until("every member has every file", || {
         network.report()["members"].as_array().unwrap().iter().all(|it| it["missing_files"] == 0)
@@ -116,9 +117,12 @@ fn a_relay_that_was_listed_after_the_backup_is_awaited_although_the_others_have_
         assert!(network.restore(member, "backup").succeeds().stdout().contains(&network.relay(0)));
         network.restart(node).unwrap();
     }
+    let recover = network.operate(&["recover"]);
     let advice = format!("no answer from relay {added},");
+    wait_until("the command names it", || recover.stderr().contains(&advice));
     wait_until("the members name it", || network.report()["members"].to_string().contains(&advice));
     network.resume(Node::Relay(1)).unwrap();
+    assert!(recover.succeeds().stdout().contains("has recovered 100 trades"));
     assert_eq!(trades_once_working(&network), 100);
 }
 
@@ -161,6 +165,7 @@ fn put_back_copies(age: impl Fn(&Path)) {
         age(&data.join("raft"));
         network.restart(node).unwrap();
     }
+    let recover = network.operate(&["recover"]);
     wait_until("the members name the relay", || {
         let members = network.report()["members"].clone();
         assert!(
@@ -170,5 +175,6 @@ fn put_back_copies(age: impl Fn(&Path)) {
         members.to_string().contains("no answer from relay")
     });
     network.resume(Node::Relay(0)).unwrap();
+    assert!(recover.succeeds().stdout().contains("has recovered 100 trades"));
     assert_eq!(trades_once_working(&network), 100);
 }

@@ -52,7 +52,6 @@ fn copy(network: &Network, from: impl AsRef<Path>, to: impl AsRef<Path>) {
     copy_folder(&network.dir().join(from), &network.dir().join(to)).unwrap();
 }
 
-/// The feed waits for a new key, so no page ends, and the log's snapshot stays the backup's.
 #[test]
 fn a_backup_just_after_a_restore_has_what_was_taken_back() {
     let network = Network::brisk(1);
@@ -64,6 +63,7 @@ fn a_backup_just_after_a_restore_has_what_was_taken_back() {
     let relay_page = |page| network.report()["nodes"][3]["epoch"].as_u64() > Some(page * PAGE_EPOCHS);
     wait_until("the relay has filed the trades", || relay_page(trades.page + 2));
     network.restore_all("first");
+    network.recover(&[]);
     backup(&network, "second").succeeds();
     assert!(holds(&network, "second", trades));
 }
@@ -78,6 +78,7 @@ fn a_folder_with_files_of_a_history_that_was_given_up_is_refused() {
     fs::copy(network.dir().join("early/log"), network.dir().join("backup/log")).unwrap();
 
     network.restore_all("early");
+    network.recover(&[]);
     network.wait_ready().unwrap();
     publish_and_file(&network, "other");
     network.pass_pages(4);
@@ -98,6 +99,7 @@ fn a_restore_from_such_a_folder_replaces_those_files_before_it_signs() {
     network.kill(Node::Relay(0)).and_then(|()| network.wipe(Node::Relay(0))).unwrap();
     network.restore_all("early");
     network.restart(Node::Relay(0)).unwrap();
+    network.recover(&[]);
     network.wait_ready().unwrap();
     publish_and_file(&network, "other");
     let relay = || network.report()["nodes"][3].clone();
@@ -107,6 +109,7 @@ fn a_restore_from_such_a_folder_replaces_those_files_before_it_signs() {
     });
 
     network.restore_all("backup");
+    network.recover(&[]);
     network.wait_ready().unwrap();
     network.kill_together(&MEMBERS).unwrap();
     let read = |folder: &str| [first, first.prover()].map(|id| archive(&network, folder).export(id).ok());
@@ -126,13 +129,15 @@ fn a_backup_of_a_forked_exchange_leaves_the_earlier_one_as_it_is() {
     for member in 0..3 {
         rename(data(member), format!("old-{member}"));
         copy(&network, format!("old-{member}"), data(member));
+        // A disk's image has no sign of being a copy.
+        fs::remove_file(network.dir().join(data(member)).join("raft/birth")).ok();
     }
     MEMBERS.into_iter().for_each(|node| network.restart(node).unwrap());
     let ledger = Ledger::new(network.dir(), 100);
     ledger.publish(&["trades.csv"]).succeeds();
     ledger.wait_for_end(&mut network.watch(&[0], &[]));
 
-    // Old disks that are put back look like any restart, which a silent relay cannot hold up.
+    // Old disks that are put back look like any restart, which needs no witness in a feed's first minute.
     network.pause(Node::Relay(0)).unwrap();
     network.kill_together(&MEMBERS).unwrap();
     for member in 0..3 {

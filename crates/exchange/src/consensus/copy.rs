@@ -11,7 +11,7 @@ use super::local::Consensus;
 use super::log::Log;
 use super::mark::Mark;
 use super::snapshots::Snapshots;
-use super::types::{Entry, SnapshotMeta, Vote};
+use super::types::{Entry, LogId, SnapshotMeta, Vote};
 use crate::command::Command;
 use crate::halt::Halt;
 
@@ -45,6 +45,15 @@ impl LogCopy {
         folder::unwrap(feed_id, bytes)?.context("it is damaged")
     }
 
+    fn last(&self) -> Option<LogId> {
+        self.entries.last().map(|entry| entry.log_id).or(self.meta.last_log_id)
+    }
+
+    /// The term of the leader that it was copied from.
+    pub(crate) fn term(&self) -> Option<u64> {
+        self.last().map(|last| last.leader_id.term)
+    }
+
     /// The commands after the snapshot.
     pub(crate) fn commands(&self) -> impl DoubleEndedIterator<Item = &Command> {
         self.entries.iter().filter_map(|entry| match &entry.payload {
@@ -56,7 +65,7 @@ impl LogCopy {
     /// Fills an empty folder. Until the last step, a node would take it for a lost disk.
     pub(crate) async fn install(self, folder: Folder) -> Result<()> {
         let (snapshot, halt) = (self.meta.last_log_id, Halt::default());
-        let last = self.entries.last().map(|entry| entry.log_id).or(snapshot).context("it has no history")?;
+        let last = self.last().context("it has no history")?;
         Mark(folder.clone()).set_for_restore(last)?;
         Snapshots::open(folder.clone())?.save(self.meta, self.image)?;
         let mut log = Log::open(folder, snapshot, halt.clone())?;

@@ -55,6 +55,14 @@ impl OpenEpoch {
     }
 }
 
+/// What a recovery does with the publishers, as far as is known at its halt.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) enum Publishers {
+    /// A member's own log has survived.
+    Keep,
+    Revoke,
+}
+
 /// Its default stands in until a snapshot is installed.
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Ledger {
@@ -72,6 +80,9 @@ pub(crate) struct Ledger {
     /// meanwhile, so no snapshot holds it.
     #[serde(skip)]
     pub(crate) fork: Option<(u32, String)>,
+    /// Set from a recovery's halt until its new timeline starts. No snapshot holds this either.
+    #[serde(skip)]
+    pub(crate) recovery: Option<Publishers>,
     /// Whether each page that starts from now on has format 2.
     #[serde(skip)]
     pub(crate) upgraded: bool,
@@ -119,9 +130,14 @@ impl Ledger {
         Some(time_ns)
     }
 
+    /// Whether the feed waits for `tickproof recover`.
+    pub(crate) fn is_halted(&self) -> bool {
+        self.fork.is_some() || self.recovery.is_some()
+    }
+
     /// The first epoch that cannot be closed as things stand.
     pub(crate) fn signable(&self) -> Epoch {
-        self.delegation.filter(|_| self.fork.is_none()).map_or(Epoch(0), |key| key.last.next())
+        self.delegation.filter(|_| !self.is_halted()).map_or(Epoch(0), |key| key.last.next())
     }
 
     pub(crate) fn set_members(&mut self, members: BTreeSet<NodeId>) {

@@ -9,7 +9,7 @@ use std::{fs, io};
 use anyhow::{Context, Error, Result, anyhow, bail, ensure};
 use bytes::Bytes;
 use tickproof_core::codec::Encoded;
-use tickproof_core::{Digest, Epoch, Feed};
+use tickproof_core::{Digest, Epoch, Feed, Timeline};
 use tickproof_disk::{Disk, RealDisk};
 use tickproof_feed::{RELAYS_FILE, stored_relays};
 use tickproof_forest::{FileId, ForestError, Kind, PAGE_EPOCHS, SignedEpoch, View};
@@ -23,9 +23,9 @@ use crate::holding::{Holder, Holding, seek};
 use crate::operator::Operator;
 use crate::orders::OrderLink;
 use crate::recovery::backup_folder::{
-    GONE_FILE, Gone, LOG_FILE, LOST_AND_FOUND, filed_until, lock, open_forest, read_log, store,
+    GONE_FILE, Gone, LOG_FILE, LOST_AND_FOUND, filed_until, lock, open_forest, read_log, signing_keys, store,
 };
-use crate::recovery::own_relays::{self, OWN_RELAYS_FILE};
+use crate::recovery::own_relays::{OWN_RELAYS_FILE, OwnRelays};
 use crate::replica::checkpoint_in;
 use crate::sealer::FOREST_DIR;
 
@@ -50,7 +50,7 @@ pub struct Copied {
     pub missing: FileSet,
     /// Those that every member has said it lacks, unless they had expired before any backup here could copy them.
     pub gap: FileSet,
-    /// Where the folder's earlier log was put, since it may hold trades that nothing else there does.
+    /// Where the folder's earlier log was put, since it may hold trades that nothing else there does, or mend a fork.
     pub kept_log: Option<PathBuf>,
     /// Why the feed has halted, if a relay holds another history. The backup lacks that one's trades.
     pub fork: Option<String>,
@@ -94,7 +94,8 @@ impl Tail {
 impl Operator {
     /// Copies into `dir` every trade that was acknowledged before this call and has not expired. An earlier backup
     /// there is read back, repaired and extended, and stays good if this is interrupted. It loses no trade: a folder
-    /// with another history is refused, and a log that the new backup is not shown to cover is kept.
+    /// with another history is refused, and a log that the new backup is not shown to cover is kept. So is
+    /// one from which a relay's other history could still be restored.
     pub async fn backup(&self, dir: &Path) -> Result<Copied> {
         let (feed, _lock) = (*self.feed(), lock(dir)?);
         check_names(dir)?;
@@ -103,6 +104,7 @@ impl Operator {
         let earlier = has_log.then(|| read_log(dir, &feed)).transpose()?;
         let tail = earlier.as_ref().map(|log| Tail::of(log, &feed)).transpose()?.flatten();
         let filed = earlier.as_ref().map(filed_until).transpose()?.flatten();
+        let last_filed = filed.as_ref().map(|at| at.epoch());
 
         let log: Bytes = self.ask_leader(&Order::CopyLog, |_| true).await?;
         let copy = LogCopy::from_bytes(&feed.id.0, &log)?;
@@ -143,8 +145,12 @@ impl Operator {
                 FileSet::from_iter(view.archive().missing(&view)).without(&gone.expired).without(&gone.gap);
             (gone.missing, copied.gap) = (copied.missing.clone(), gone.gap.clone());
         }
-        let uncovered = tail.filter(|_| !is_covered).map(|tail| format!("{KEPT_LOG}{}", tail.last));
-        if let Some(name) = uncovered.or(damaged) {
+        let is_needed = match &earlier {
+            Some(earlier) => (tail.is_some() && !is_covered) || self.may_have_forked(earlier, &copy).await?,
+            None => false,
+        };
+        let last = tail.map(|tail| tail.last).or(last_filed).unwrap_or_default();
+        if let Some(name) = is_needed.then(|| format!("{KEPT_LOG}{last}")).or(damaged) {
             store(copied.kept_log.insert(dir.join(name)), &fs::read(dir.join(LOG_FILE))?)?;
         }
         // A restored exchange may have an older list than the folder.
@@ -153,9 +159,21 @@ impl Operator {
         if let Some((_, relays)) = relays.filter(|(serial, _)| Some(*serial) > held) {
             store(&dir.join(RELAYS_FILE), &relays)?;
         }
-        own_relays::write(dir, &self.own_relays().await)?;
+        let called = self.ask_each::<Vec<String>>(&Order::OwnRelays, |_| true).await.concat();
+        OwnRelays::default().with(called).store(dir)?;
+        self.swap_own_relays().await?.iter().try_for_each(|record| record.store(dir))?;
         gone.write(dir, &feed)?;
         store(&dir.join(LOG_FILE), &log).map(|()| copied)
+    }
+
+    /// Whether some relay may hold another history that leads on from the `earlier` log, and not from the `later`. That
+    /// takes a recovery in between, or an election after disks were rolled back.
+    async fn may_have_forked(&self, earlier: &LogCopy, later: &LogCopy) -> Result<bool> {
+        if timeline_of(earlier)? != timeline_of(later)? {
+            return Ok(true);
+        }
+        Ok(earlier.term() != later.term()
+            && !self.ask_each(&Order::RelaysAgree, |_| true).await.contains(&true))
     }
 
     /// Fetches the files that the archive lacks. A member may be starting, or fetching them itself, so they are asked for
@@ -179,6 +197,11 @@ impl Operator {
             (nodes, is_repeat) = (self.links_to_members(READ_TIME[1]).await?, true);
         }
     }
+}
+
+fn timeline_of(log: &LogCopy) -> Result<Timeline> {
+    let key = signing_keys(log)?.pop().context("the log has no signing key")?;
+    Ok(Timeline::of(key.delegation()?.serial))
 }
 
 fn given_up(dir: &Path) -> Error {
@@ -235,7 +258,10 @@ fn damaged_log(dir: &Path, feed: &Feed) -> Result<Option<String>> {
 
 /// Why the log has halted the feed, unless a new key has ended that. No page ends meanwhile, so no snapshot hides it.
 fn fork_in(log: &LogCopy) -> Option<String> {
-    let mut since_key = log.commands().rev().take_while(|command| !matches!(command, Command::Rotate(_)));
+    let mut since_key = log
+        .commands()
+        .rev()
+        .take_while(|command| !matches!(command, Command::Rotate(_) | Command::Branch { .. }));
     since_key.find_map(|command| match command {
         Command::Fork { reason, .. } => Some(reason.clone()),
         _ => None,

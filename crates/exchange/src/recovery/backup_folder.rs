@@ -14,8 +14,9 @@ use tickproof_forest::{Checkpoint, Forest, Retention};
 use crate::command::Command;
 use crate::consensus::{LogCopy, unwrap, wrap};
 use crate::file_set::FileSet;
-use crate::replica::checkpoint_in;
+use crate::replica::{checkpoint_in, ledger_in};
 use crate::sealer::FOREST_DIR;
+use crate::vault::WrappedKey;
 
 pub(crate) const LOG_FILE: &str = "log";
 pub(crate) const GONE_FILE: &str = "gone";
@@ -73,6 +74,15 @@ pub(crate) fn read_log(dir: &Path, feed: &Feed) -> Result<LogCopy> {
     let log =
         fs::read(&path).map_err(|error| anyhow!(error)).and_then(|it| LogCopy::from_bytes(&feed.id.0, &it));
     log.with_context(|| format!("cannot read {}", path.display()))
+}
+
+/// The snapshot's signing key, and then each that the log changes to.
+pub(crate) fn signing_keys(log: &LogCopy) -> Result<Vec<WrappedKey>> {
+    let later = log.commands().filter_map(|command| match command {
+        Command::Rotate(key) | Command::Branch { key, .. } => Some(key.clone()),
+        _ => None,
+    });
+    Ok(ledger_in(&log.image)?.key.into_iter().chain(later).collect())
 }
 
 /// The last page end that the log does not build itself, so that only files hold the epochs before it.

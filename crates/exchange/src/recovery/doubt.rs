@@ -20,7 +20,8 @@ const REPORT_LIFE: Duration = Duration::from_secs(3);
 /// How often a wait looks again. Reports end by age, which nothing signals.
 const POLL: Duration = Duration::from_millis(20);
 
-const STARTING: &str = "this node's log may be an old one, as after a restore, so it first asks the members and the relays for more";
+pub(crate) const IN_DOUBT: &str = "this node's log may be an old one, as after a restore. Unless a majority of the members \
+    has kept its data, run `tickproof recover`";
 
 pub(crate) struct Doubt {
     id: NodeId,
@@ -66,7 +67,7 @@ impl Doubt {
     /// What it waits for, if so.
     pub(crate) fn reason(&self) -> Option<String> {
         let state = self.state.lock();
-        state.is_in_doubt().then(|| state.reason.as_deref().unwrap_or(STARTING).into())
+        state.is_in_doubt().then(|| state.reason.as_deref().unwrap_or(IN_DOUBT).into())
     }
 
     /// Says whether that is news.
@@ -77,11 +78,6 @@ impl Doubt {
     /// Whether it has more cause for doubt than a `--vouch` for a disk that seems whole.
     pub(crate) fn knows_of_loss(&self) -> bool {
         self.state.lock().knows_of_loss()
-    }
-
-    /// Whether a restart would leave it in doubt about its own disk.
-    pub(crate) fn is_marked(&self) -> bool {
-        self.state.lock().is_marked
     }
 
     pub(crate) fn is_vouched(&self) -> bool {

@@ -4,6 +4,7 @@
 //! of one only after it has left the backup's generation, it stays in [doubt](crate::recovery::doubt) until that one shows that it
 //! has no log.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
@@ -12,37 +13,36 @@ use tickproof_feed::Visit;
 use tickproof_feed::wire::{Lineup, Seat};
 use tokio::time::{sleep, timeout};
 
-use crate::member::Member;
-use crate::recovery::relay_heads::{HEARING_TIME, REDIAL, known_relays};
-use crate::recovery::resume::trusted_serial;
-use crate::shared::Shared;
+use crate::member::{Member, NodeId};
+use crate::recovery::relay_heads::{HEARING_TIME, REDIAL, how_to_give_up};
+use crate::recovery::state::Recovery;
 
 /// How often the leader looks for a change of the members or the key.
 const LOOK_EVERY: Duration = Duration::from_millis(50);
 
 /// Signs a lineup whenever the newest is untrue. Relays that are silent then get it when they are next heard.
-pub(crate) async fn publish(shared: &Shared) -> Result<()> {
-    let (server, mut signed) = (&shared.outlet.server, None);
+pub(crate) async fn publish(node: &Recovery) -> Result<()> {
+    let (server, mut signed) = (&node.outlet.server, None);
     loop {
-        let members = shared.consensus.members().borrow().clone();
+        let members = node.consensus.members().borrow().clone();
         let seat = |id| {
             let Member { address, feed } = members.addresses.get(id)?.clone();
             Some(Seat { id: *id, address, feed })
         };
         let seats = Vec::from_iter(members.sets.last().into_iter().flatten().filter_map(seat));
-        let present = (shared.ledger.lock().delegation.map(|key| key.serial), seats, server.upstreams());
+        let present = (node.ledger.lock().delegation.map(|key| key.serial), seats, server.upstreams());
         let known = server.lineup().map(|it| (Some(it.serial()), it.lineup.members, it.lineup.upstreams));
         // One from a lost history may outrank any that this leader can sign.
         let state = Some((present.clone(), known.clone()));
         if known.as_ref() != Some(&present) && signed != state {
-            let ((_, members, upstreams), place) = (present, shared.consensus.commit_place().await?);
-            let key = shared.ledger.lock().key.clone().context("there is no key")?;
-            let lineup = Lineup { place, members, upstreams }.sign(&shared.feed, &key.signer(&shared.vault)?);
+            let ((_, members, upstreams), place) = (present, node.consensus.commit_place().await?);
+            let key = node.ledger.lock().key.clone().context("there is no key")?;
+            let lineup = Lineup { place, members, upstreams }.sign(&node.feed, &key.signer(&node.vault)?);
             server.offer_lineup(Some(lineup)).await;
             signed = state;
-            let mut changes = shared.consensus.members();
+            let mut changes = node.consensus.members();
             tokio::select! {
-                _ = join_all(known_relays(shared).into_iter().map(|relay| swap(shared, relay))) => {}
+                _ = join_all(node.relays.awaited().into_iter().map(|relay| swap(node, relay))) => {}
                 _ = changes.changed() => {}
             }
         }
@@ -51,51 +51,61 @@ pub(crate) async fn publish(shared: &Shared) -> Result<()> {
 }
 
 /// Hands this node's lineup to a relay and takes its own. Says whether it has answered.
-async fn swap(shared: &Shared, relay: String) -> bool {
-    let server = &shared.outlet.server;
-    let call = async { Visit::start(&shared.feed, &relay).await?.swap_lineups(server.lineup()).await };
+async fn swap(node: &Recovery, relay: String) -> bool {
+    let server = &node.outlet.server;
+    let call = async { Visit::start(&node.feed, &relay).await?.swap_lineups(server.lineup()).await };
     let Ok(Ok(its)) = timeout(HEARING_TIME, call).await else { return false };
     server.offer_lineup(its).await;
     true
 }
 
 /// Asks each relay until it answers or this node has its floor, if this node knows that it has lost its log.
-pub(crate) async fn learn(shared: &Shared) {
-    if !shared.agreement.doubt.knows_of_loss() {
+pub(crate) async fn learn(node: &Recovery) {
+    if !node.agreement.doubt.knows_of_loss() {
         return;
     }
     let tell =
-        || shared.outlet.server.lineup().into_iter().for_each(|it| shared.consensus.note_lineup(&it.lineup));
+        || node.outlet.server.lineup().into_iter().for_each(|it| node.consensus.note_lineup(&it.lineup));
     let ask = async |relay: String| {
-        while !shared.consensus.has_floor() && !swap(shared, relay.clone()).await {
+        while !node.consensus.has_floor() && !swap(node, relay.clone()).await {
             sleep(5 * REDIAL).await;
         }
         tell();
     };
     tell();
-    join_all(known_relays(shared).into_iter().map(ask)).await;
+    join_all(node.relays.awaited().into_iter().map(ask)).await;
+}
+
+/// The members of the relays' lineup, if it may be later than this node's log. One under an earlier key than the log's own
+/// does not count, since that key may have leaked.
+async fn named_by_relays(node: &Recovery) -> Option<BTreeMap<NodeId, Member>> {
+    let key = node.ledger.lock().key.clone()?;
+    let serial = key.signer(&node.vault).ok()?.delegation().serial;
+    let lineup = node.outlet.server.lineup().filter(|it| it.serial() >= serial)?.lineup;
+    let is_later = !node.consensus.was_restored_past(lineup.place).await;
+    let member = |Seat { id, address, feed }| (id, Member { address, feed });
+    is_later.then(|| lineup.members.into_iter().map(member).collect())
 }
 
 /// Says so while a member that this node's log has never named may hold a later one. A `--vouch` answers for the silent.
-pub(crate) async fn unknown_member(shared: &Shared) -> Option<String> {
-    let serial = trusted_serial(shared).ok()?;
-    let lineup = shared.outlet.server.lineup().filter(|it| it.serial() >= serial)?.lineup;
-    if shared.consensus.was_restored_past(lineup.place).await {
-        return None;
-    }
-    for Seat { id, address, feed } in lineup.members {
-        let is_named = shared.consensus.members().borrow().addresses.contains_key(&id);
-        if is_named || shared.ledger.lock().is_retired(id) {
+pub(crate) async fn unknown_member(node: &Recovery) -> Option<String> {
+    let mut members = named_by_relays(node).await.unwrap_or_default();
+    members.extend(node.relays.plan().into_iter().flat_map(|plan| plan.members.clone()));
+    for (id, member) in members {
+        let (address, is_named) =
+            (&member.address, node.consensus.members().borrow().addresses.contains_key(&id));
+        if is_named || node.ledger.lock().is_retired(id) {
             continue;
         }
         let joined = format!("exchange-{id} at {address} joined after this node's log ends");
-        match shared.consensus.has_own_log(id, &Member { address, feed }).await {
+        match node.consensus.has_own_log(id, &member).await {
             Some(false) => {}
-            None if shared.agreement.doubt.is_vouched() => {}
+            None if node.agreement.doubt.is_vouched() || node.relays.is_given_up(address) => {}
             None => {
                 return Some(format!(
                     "{joined}, and may hold trades that no relay has. Start it, with an empty folder if its disk is \
-                     lost; or, to give those up, restart each node with --vouch"
+                     lost; or {}",
+                    how_to_give_up(address)
                 ));
             }
             Some(true) => {

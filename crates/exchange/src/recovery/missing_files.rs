@@ -9,10 +9,10 @@ use std::future::ready;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
 use futures_util::future::join_all;
-use serde::{Deserialize, Serialize};
+use serde::Serialize;
 use tickproof_core::codec::Encoded;
 use tickproof_core::{MS, SECOND};
 use tickproof_feed::Filler;
@@ -24,8 +24,9 @@ use tokio::time::sleep;
 use crate::holding::{Holder, Holding, own_holding, seek};
 use crate::member::{Member, Members, NodeId};
 use crate::peer::{GREETING_TIME, Peer, Service};
-use crate::recovery::own_relays;
-use crate::shared::Shared;
+use crate::recovery::own_relays::OwnRelays;
+use crate::recovery::questions::Question;
+use crate::recovery::state::Recovery;
 
 /// The pause between two looks while files are missing. A gap may last for ever, and finding its edges takes time in
 /// proportion to its length. The longest is well within the time for which `members replace` waits.
@@ -37,18 +38,8 @@ const FILE_TIME: Duration = Duration::from_secs(100);
 /// How long the members' feeds have to supply a file, before it is asked for over the members' own links.
 const FEED_TIME: Duration = Duration::from_secs(5);
 
-/// What a member is asked, with each [`FileId`] encoded.
-#[derive(Serialize, Deserialize)]
-pub(crate) enum Question {
-    /// Answered by the encoded list of the files that it holds without their provers.
-    Stranded,
-    /// Answered by its [`Holding`] of that file.
-    File(Vec<u8>),
-    /// Answered by its `retention_s`.
-    Retention,
-    /// Answered by the operator's own relays that it knows of.
-    OwnRelays,
-}
+/// The pause after a check of unproven files that settled nothing. A file before a gap may never be proven.
+const CHECK_EVERY: Backoff = Backoff { first: 10 * MS, longest: 5 * SECOND };
 
 /// Sent as the value inside, since the asker knows its type.
 #[derive(Serialize)]
@@ -57,22 +48,23 @@ pub(crate) enum Answer {
     Stranded(Bytes),
     File(Holding),
     Retention(Option<u64>),
-    OwnRelays(Vec<String>),
+    Witnesses((bool, OwnRelays)),
 }
 
-pub(crate) async fn answer(shared: &Shared, question: Question) -> Result<Answer> {
-    let outlet = &shared.outlet;
+pub(crate) async fn answer(node: &Recovery, question: Question) -> Result<Answer> {
+    let outlet = &node.outlet;
     match question {
         Question::Stranded => {
-            let may_prove_false = shared.agreement.doubt.is_own() && !shared.unproven.is_empty();
+            let may_prove_false = node.agreement.doubt.is_own() && !node.unproven.is_empty();
             ensure!(!may_prove_false, "it has files that the relays' may yet contradict");
             let view = outlet.view().context("starting")?;
             let list = spawn_blocking(move || view.archive().stranded(&view).to_bytes()).await?;
             Ok(Answer::Stranded(list.into()))
         }
         Question::File(id) => own_holding(outlet, FileId::from_bytes(&id)?).await.map(Answer::File),
-        Question::OwnRelays => Ok(Answer::OwnRelays(own_relays::known(shared))),
-        Question::Retention => Ok(Answer::Retention(shared.retentions.own_s)),
+        Question::Withdrawn => bail!("only `tickproof recover` ends a restore"),
+        Question::Witnesses => Ok(Answer::Witnesses((node.needs_no_witness(), node.relays.own()))),
+        Question::Retention => Ok(Answer::Retention(node.retentions.own_s)),
     }
 }
 
@@ -85,35 +77,41 @@ impl Holder for Peer {
 
 /// Keeps the node's history complete, from whoever the other members are and the operator's own relays, and failing them
 /// from the listed relays. It also tells the feed who the members are.
-pub(crate) async fn fill(shared: &Shared) {
-    let (server, mut members) = (&shared.outlet.server, shared.consensus.members());
-    let members_feed_relays = server.upstreams() != shared.upstreams;
+pub(crate) async fn fill(node: &Recovery) {
+    let (server, mut members) = (&node.outlet.server, node.consensus.members());
+    let members_feed_relays = server.upstreams() != node.relays.configured;
     loop {
         let Members { addresses: mut others, voters, .. } = members.borrow_and_update().clone();
         if !voters.is_empty() {
             // In the order in which a replacement writes them to the feed file.
             let feeds = others.iter().filter(|(id, _)| voters.contains(id)).map(|(_, member)| &member.feed);
             if members_feed_relays {
-                server.set_upstreams(feeds.chain(&shared.upstreams).cloned().collect());
+                server.set_upstreams(feeds.chain(&node.relays.configured).cloned().collect());
             } else {
                 server.set_members(feeds.cloned().collect());
             }
         }
-        others.remove(&shared.id);
-        let sources = others.values().map(|member| &member.feed).chain(&shared.upstreams).cloned();
-        let (relays_changed, filler) = (server.relays_changed(), server.fill(sources.collect()));
+        others.remove(&node.dialer.id);
+        let (relays_changed, relays) = (node.relays.changed(), node.relays.awaited());
+        let own = node.relays.configured.iter().filter(|relay| relays.contains(*relay));
+        let sources = others.values().map(|member| &member.feed).chain(own).cloned().collect();
+        let filler = server.fill(sources, relays.into_iter().collect());
         others.retain(|id, _| voters.contains(id));
         tokio::select! {
             changed = members.changed() => if changed.is_err() { return },
             () = relays_changed => {}
-            () = shared.files_came.notified() => {}
-            () = bridge(shared, &others, &filler) => {}
+            () = node.files_came.notified() => {}
+            () = bridge(node, &others, &filler) => {}
         }
     }
 }
 
 /// Fetches the files at the edges of gaps, and leaves the rest to `filler`. It never ends.
-async fn bridge(Shared { outlet, dialer, .. }: &Shared, others: &BTreeMap<NodeId, Member>, filler: &Filler) {
+async fn bridge(
+    Recovery { outlet, dialer, .. }: &Recovery,
+    others: &BTreeMap<NodeId, Member>,
+    filler: &Filler,
+) {
     let (mut looks, mut moved) = (0u32, (0, Instant::now()));
     loop {
         sleep(Duration::from_nanos(LOOK_EVERY.pause(looks, rand::random()) as u64)).await;
@@ -186,4 +184,32 @@ async fn take(view: &Arc<View>, id: FileId, peers: &mut [Peer]) -> Result<bool> 
         tracing::info!(%id, "copied a file from before a gap, on a member's word");
     }
     Ok(is_taken)
+}
+
+/// Checks some of the node's files that can be checked now, and says whether there were any.
+pub(crate) async fn check_unproven(node: &Recovery, view: Arc<View>) -> Result<bool> {
+    if node.unproven.is_empty() {
+        return Ok(false);
+    }
+    let unproven = node.unproven.clone();
+    let [sound, foreign] = spawn_blocking(move || unproven.look(&view)).await?;
+    if foreign > 0 {
+        node.files_came.notify_one();
+    }
+    Ok(sound + foreign > 0)
+}
+
+/// Does so for as long as the node runs.
+pub(crate) async fn keep_checking(node: &Recovery) {
+    let mut looks = 0u32;
+    loop {
+        if let Some(view) = node.outlet.view()
+            && check_unproven(node, view).await.unwrap_or(false)
+        {
+            looks = 0;
+        } else {
+            sleep(Duration::from_nanos(CHECK_EVERY.pause(looks, rand::random()) as u64)).await;
+            looks = looks.saturating_add(1);
+        }
+    }
 }

@@ -6,12 +6,11 @@ use std::time::Duration;
 
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
-use tickproof_core::{Epoch, Head, Keyring};
+use tickproof_core::{Head, Keyring};
 use tickproof_feed::{CallError, Report, Visit};
 use tokio::time::{Instant, sleep, timeout_at};
 
-use crate::recovery::own_relays;
-use crate::shared::Shared;
+use crate::recovery::state::Recovery;
 
 /// How long the relays have to answer in one round, and how long one that is not on this node's list has to call.
 pub(crate) const HEARING_TIME: Duration = Duration::from_secs(3);
@@ -19,28 +18,14 @@ pub(crate) const HEARING_TIME: Duration = Duration::from_secs(3);
 /// The pause before a relay is called again at a cold start, when it may be starting too.
 pub(crate) const REDIAL: Duration = Duration::from_millis(50);
 
-/// A genuine head that each relay has shown.
-pub(crate) type Shown = BTreeMap<String, Head>;
-
-/// Orders heads, across keys too.
-pub(crate) fn rank(head: &Head) -> (u32, Epoch) {
-    (head.serial, head.epoch)
-}
-
-/// The listed relays, and the operator's own.
-pub(crate) fn known_relays(shared: &Shared) -> BTreeSet<String> {
-    shared.outlet.server.relays().into_iter().chain(own_relays::known(shared)).collect()
-}
-
-/// Asks the known relays, and gives the genuine head, if any, of each that answers. The newest of each is also kept in
-/// [`Shared::shown`]. This node's list may be old, so it takes theirs meanwhile, and swaps revocations and lineups.
-/// If it must `insist` and knows of none,
-/// it gives them the same time to call: each hands its list to its upstreams.
-pub(crate) async fn hear_relays(shared: &Shared, insist: bool) -> BTreeMap<String, Option<Head>> {
-    let (server, deadline) = (&shared.outlet.server, Instant::now() + HEARING_TIME);
+/// Asks the awaited relays, and gives the genuine head, if any, of each that answers. This node's list may be old, so it
+/// takes theirs meanwhile, and swaps spent names and lineups. If it must `insist` and has neither a relay nor a plan, it
+/// gives them the same time to call: each hands its list to its upstreams.
+pub(crate) async fn hear_relays(node: &Recovery, insist: bool) -> BTreeMap<String, Option<Head>> {
+    let deadline = Instant::now() + HEARING_TIME;
     let ask = |relay: String| async move {
         loop {
-            match hear(shared, &relay, insist).await {
+            match hear(node, &relay, insist).await {
                 Err(_) if insist => sleep(REDIAL).await,
                 answer => return (relay, answer),
             }
@@ -48,10 +33,15 @@ pub(crate) async fn hear_relays(shared: &Shared, insist: bool) -> BTreeMap<Strin
     };
     let (mut asked, mut answers, mut heard) = (BTreeSet::new(), FuturesUnordered::new(), BTreeMap::new());
     loop {
-        let relays_changed = server.relays_changed();
-        answers.extend(known_relays(shared).into_iter().filter(|relay| asked.insert(relay.clone())).map(ask));
+        let relays_changed = node.relays.changed();
+        answers
+            .extend(node.relays.awaited().into_iter().filter(|relay| asked.insert(relay.clone())).map(ask));
         let next = async {
-            if insist && asked.is_empty() { std::future::pending().await } else { answers.next().await }
+            if insist && asked.is_empty() && node.relays.plan().is_none() {
+                std::future::pending().await
+            } else {
+                answers.next().await
+            }
         };
         let answer = tokio::select! {
             answer = timeout_at(deadline, next) => answer,
@@ -63,8 +53,8 @@ pub(crate) async fn hear_relays(shared: &Shared, insist: bool) -> BTreeMap<Strin
 }
 
 /// The genuine head, if any, that one relay shows. If this must `insist`, one that expects more has not answered yet.
-async fn hear(shared: &Shared, relay: &str, insist: bool) -> Result<Option<Head>, CallError> {
-    let (mut visit, server) = (Visit::start(&shared.feed, relay).await?, &shared.outlet.server);
+async fn hear(node: &Recovery, relay: &str, insist: bool) -> Result<Option<Head>, CallError> {
+    let (mut visit, server) = (Visit::start(&node.feed, relay).await?, &node.outlet.server);
     let finished = match visit.swap_revocations(server.revocations()).await {
         Ok(revocations) => {
             server.offer_revocations(revocations).await.ok();
@@ -78,14 +68,10 @@ async fn hear(shared: &Shared, relay: &str, insist: bool) -> Result<Option<Head>
     };
     let Report { newest, relays, .. } = visit.report;
     relays.into_iter().for_each(|list| server.offer_relays(list));
-    let mut keyring = Keyring::new(shared.feed, 0);
+    let mut keyring = Keyring::new(node.feed, 0);
     let head = newest.and_then(|(key, head)| keyring.admit(&key).and_then(|()| keyring.verify(&head)).ok());
     let head = head.map(|verified| *verified.head());
-    if let Some(head) = head {
-        let mut shown = shared.shown.lock();
-        let kept = shown.entry(relay.into()).or_insert(head);
-        *kept = std::cmp::max_by_key(*kept, head, rank);
-    }
+    head.inspect(|head| node.relays.note_shown(relay, *head));
     finished.err().filter(|_| insist).map_or(Ok(head), Err)
 }
 
@@ -101,17 +87,17 @@ pub(crate) enum Finding {
     Contradicted,
 }
 
-pub(crate) async fn compare(shared: &Shared, head: &Head) -> Finding {
+pub(crate) async fn compare(node: &Recovery, head: &Head) -> Finding {
     // An earlier key may have been replaced for leaking, and its holder must not be able to halt or move the feed.
-    if shared.ledger.lock().delegation.is_some_and(|key| head.serial < key.serial) {
+    if node.ledger.lock().delegation.is_some_and(|key| head.serial < key.serial) {
         return Finding::Nothing;
     }
-    let is_signed = shared.outlet.view().is_some_and(|view| head.epoch < view.end());
-    let own = match shared.agreement.own_head(head.epoch) {
-        None if is_signed => shared.outlet.signed_head(head.epoch).await,
+    let is_signed = node.outlet.view().is_some_and(|view| head.epoch < view.end());
+    let own = match node.agreement.own_head(head.epoch) {
+        None if is_signed => node.outlet.signed_head(head.epoch).await,
         recent => recent,
     };
-    match (own.map(|own| own == head.digest(&shared.feed)), is_signed) {
+    match (own.map(|own| own == head.digest(&node.feed)), is_signed) {
         (None | Some(true), true) => Finding::Nothing,
         (Some(true), false) => Finding::Unrecorded,
         (Some(false), true) => Finding::Contradicted,
@@ -119,13 +105,38 @@ pub(crate) async fn compare(shared: &Shared, head: &Head) -> Finding {
     }
 }
 
+/// Whether every relay answers, and none shows a head that is not this history's.
+pub(crate) async fn all_agree(node: &Recovery) -> bool {
+    let heard = hear_relays(node, false).await;
+    for head in heard.values().flatten() {
+        if matches!(compare(node, head).await, Finding::Lacking | Finding::Contradicted) {
+            return false;
+        }
+    }
+    heard.keys().eq(&node.relays.awaited())
+}
+
+pub(crate) fn how_to_give_up(address: &str) -> String {
+    format!("give up what only {address} holds with `tickproof recover --without {address}`")
+}
+
 /// What to tell the operator while `head` is [`Finding::Lacking`].
 pub(crate) fn of_lacking(relay: &str, head: &Head) -> String {
     format!(
         "relay {relay} holds epoch {}, signed by this exchange, whose log lacks it, as after a restore. It goes on \
-         once a relay has handed that history over. If none can, `tickproof keys rotate --give-up-other-history` \
-         signs those epochs a second time, without their trades, and the relays that hold \
-         them must be erased",
-        head.epoch
+         once a relay has handed that history over. If none can, {}",
+        head.epoch,
+        how_to_give_up(relay)
+    )
+}
+
+/// The same for one that is [`Finding::Contradicted`].
+pub(crate) fn of_fork(relay: &str, head: &Head) -> String {
+    format!(
+        "relay {relay} holds a signed head for epoch {} that is not in this exchange's history, as when the members' \
+         disks were rolled back. To keep the relay's history, erase every relay that has followed the exchange since, \
+         and restore a backup from before the two parted. To keep the exchange's, {}, and erase that relay",
+        head.epoch,
+        how_to_give_up(relay)
     )
 }

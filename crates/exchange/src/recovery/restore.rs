@@ -10,14 +10,14 @@ use anyhow::{Context, Result, ensure};
 use tickproof_feed::{RELAYS_FILE, listed_relays, stored_relays};
 use tickproof_forest::{Archive, Kind};
 
-use crate::command::Command;
 use crate::consensus::{Folder, LogCopy};
 use crate::file_set::FileSet;
 use crate::files::NodeFile;
 use crate::host::RealHost;
-use crate::recovery::backup_folder::{Gone, LOST_AND_FOUND, lock, open_forest, read_log, store};
-use crate::recovery::own_relays;
-use crate::replica::ledger_in;
+use crate::recovery::backup_folder::{
+    Gone, LOST_AND_FOUND, lock, open_forest, read_log, signing_keys, store,
+};
+use crate::recovery::own_relays::OwnRelays;
 use crate::sealer::FOREST_DIR;
 use crate::vault::Vault;
 
@@ -59,8 +59,8 @@ pub async fn restore(node: &NodeFile, from: &Path) -> Result<Restored> {
     } else {
         restored.lacks_relays = should_list;
     }
-    let own = own_relays::read(from)?;
-    own_relays::write(dir, &own)?;
+    let own = OwnRelays::read(from)?;
+    own.store(dir)?;
     if source.exists() {
         tickproof_disk::copy_folder(&source, &dir.join(FOREST_DIR))
             .with_context(|| format!("cannot copy {}", source.display()))?;
@@ -80,17 +80,17 @@ pub async fn restore(node: &NodeFile, from: &Path) -> Result<Restored> {
         };
     }
     log.install(Folder::open(dir, &feed.id.0, Arc::new(RealHost))?).await?;
-    Ok(Restored { relays: listed_relays(&node.feed, dir), own_relays: own, ..restored })
+    Ok(Restored {
+        relays: listed_relays(&node.feed, dir),
+        own_relays: own.present().cloned().collect(),
+        ..restored
+    })
 }
 
 /// The node would stop at a signing key that it cannot open.
 fn check_keys(node: &NodeFile, log: &LogCopy) -> Result<()> {
-    let (first, vault) = (ledger_in(&log.image)?.key, Vault::of(node));
-    let later = log.commands().filter_map(|command| match command {
-        Command::Rotate(key) => Some(key),
-        _ => None,
-    });
-    first.iter().chain(later).try_for_each(|key| key.signer(&vault).map(drop))
+    let vault = Vault::of(node);
+    signing_keys(log)?.iter().try_for_each(|key| key.signer(&vault).map(drop))
 }
 
 /// For a backup without a record. Under a retention, its oldest files went on expiring while it was made.

@@ -12,7 +12,7 @@ use tokio::time::sleep;
 
 use crate::member::{Members, NodeId};
 use crate::peer::{Dialer, GREETING_TIME, Peer, Service};
-use crate::recovery::missing_files::Question;
+use crate::recovery::questions::Question;
 
 /// How often each is asked, since it may have restarted with another.
 const ASK_EVERY: Duration = Duration::from_millis(500);

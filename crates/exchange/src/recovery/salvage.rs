@@ -1,81 +1,139 @@
-//! Keeps the trades since a restore's backup whose pages nothing proves any more.
+//! Copies the trades that relays hold from within a gap into the operator's folder.
 //!
-//! Those lie before a page that is damaged at every relay, or within a gap at a relay that has since caught up. Their
-//! summaries cannot be made anew, but a trades file is a chain of signed epochs, and so needs no page to be checked.
+//! No head of the present history proves them. They bear a signature, but so would those of a history that was given up,
+//! or of a stolen key. So no member takes them, and every distinct version is kept for a person to judge.
 
-use std::collections::BTreeSet;
-use std::sync::Arc;
+use std::collections::{BTreeMap, BTreeSet};
+use std::fs;
+use std::path::{Path, PathBuf};
 
-use anyhow::Result;
+use anyhow::{Context, Result, ensure};
+use bytes::Bytes;
 use futures_util::{StreamExt, stream};
+use parking_lot::Mutex;
+use ring::digest::{SHA256, digest};
+use tickproof_core::Feed;
+use tickproof_disk::{Readers, RealDisk};
 use tickproof_feed::wire::unpack;
-use tickproof_feed::{CallError, MAX_DATA_BYTES, Visit};
-use tickproof_forest::{FileId, ForestError, Kind, PAGE_EPOCHS, View};
+use tickproof_feed::{MAX_DATA_BYTES, Visit};
+use tickproof_forest::{FileId, Kind, SignedEpoch};
 use tokio::task::spawn_blocking;
 
-use crate::recovery::resume::{ASKED_AT_ONCE, trusted_serial};
-use crate::shared::Shared;
+use crate::file_set::FileSet;
+use crate::recovery::relay_files::ASKED_AT_ONCE;
 
-/// Stores those of the `lacked` trades files that any relay has. Gives a relay that does not answer.
-pub(crate) async fn run(
-    shared: &Shared,
-    relays: &BTreeSet<String>,
-    view: &Arc<View>,
-    lacked: &BTreeSet<FileId>,
-) -> Result<Option<String>> {
-    let Some(left) = shared.left.lock().clone() else { return Ok(None) };
-    let is_cut_off = |id: &FileId| {
-        id.kind == Kind::Trades && id.page >= left.end().0 / PAGE_EPOCHS && lacked.contains(&id.prover())
-    };
-    // Newest first, since each names the one before.
-    let files = &Vec::from_iter(lacked.iter().rev().copied().filter(is_cut_off));
-    let ask = |relay: String| async move { (from_first_held(shared, &relay, files).await, relay) };
-    let answers: Vec<_> = stream::iter(relays.clone()).map(ask).buffered(ASKED_AT_ONCE).collect().await;
-    let mut silent = None;
-    for (rest, relay) in answers {
-        match async { take(shared, &relay, view, rest?).await }.await {
-            Err(error) if error.is::<CallError>() => silent = Some(relay),
-            taken => taken?,
-        }
-    }
-    let (unproven, view, mut held) = (shared.unproven.clone(), view.clone(), files.clone());
-    held.retain(|id| view.archive().has(*id));
-    if let Some((last, first)) = held.first().zip(held.last()).map(|(last, first)| (last.page, first.page)) {
-        spawn_blocking(move || unproven.note(view.archive(), first..last + 1)).await??;
-        shared.files_came.notify_one();
-    }
-    Ok(silent)
+/// The folder, beside `operator.toml`.
+pub(crate) const SALVAGE_DIR: &str = "salvage";
+
+/// One version of one page's trades.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Salvaged {
+    /// The file, which holds the page's signed epochs.
+    pub path: PathBuf,
+    /// The page's number.
+    pub page: u64,
+    /// The relays that hold this version.
+    pub relays: BTreeSet<String>,
 }
 
-/// The `files` from the first that the relay does not deny having.
-async fn from_first_held<'a>(
-    shared: &Shared,
-    relay: &str,
-    files: &'a [FileId],
-) -> Result<&'a [FileId], CallError> {
-    if files.is_empty() {
-        return Ok(files);
-    }
-    Ok(&files[Visit::start(&shared.feed, relay).await?.denied(files).await?..])
+/// What one relay has done so far.
+#[derive(Default)]
+struct Account {
+    /// The files that it has handed over or denied.
+    settled: FileSet,
+    bytes: u64,
 }
 
-/// Stores each of `files` that is still absent, and that the relay has a true copy of.
-async fn take(shared: &Shared, relay: &str, view: &Arc<View>, mut files: &[FileId]) -> Result<()> {
-    let serial = trusted_serial(shared)?;
-    while let Some(&id) = files.split_off_first() {
-        if view.archive().has(id) {
-            continue;
-        }
-        let Some(packed) = Visit::start(&shared.feed, relay).await?.packed_file(id).await? else {
-            files = from_first_held(shared, relay, files).await?;
-            continue;
+pub(crate) struct Salvage {
+    feed: Feed,
+    dir: PathBuf,
+    most_bytes: u64,
+    accounts: BTreeMap<String, Account>,
+    files: Mutex<BTreeMap<PathBuf, Salvaged>>,
+}
+
+impl Salvage {
+    pub(crate) fn new(feed: Feed, dir: PathBuf, most_bytes: u64) -> Self {
+        Self { feed, dir, most_bytes, accounts: BTreeMap::new(), files: Mutex::default() }
+    }
+
+    pub(crate) fn files(&self) -> Vec<Salvaged> {
+        self.files.lock().values().cloned().collect()
+    }
+
+    /// Fails unless each relay has handed over or denied each trades file of the gap. A later call goes on from there.
+    pub(crate) async fn copy(&mut self, gap: &FileSet, relays: &BTreeSet<String>) -> Result<()> {
+        let accounts =
+            relays.iter().map(|relay| (relay.clone(), self.accounts.remove(relay).unwrap_or_default()));
+        let (accounts, this) = (Vec::from_iter(accounts), &*self);
+        let ask = |(relay, mut account): (String, Account)| async move {
+            let outcome = this.copy_from(&relay, gap, &mut account).await.with_context(|| {
+                format!(
+                    "copying trades from relay {relay} into {}, unless `--without` gives it up",
+                    this.dir.display()
+                )
+            });
+            ((relay, account), outcome)
         };
-        let view = view.clone();
-        let store = move || view.archive().salvage(&view, id.page, &unpack(&packed, MAX_DATA_BYTES)?, serial);
-        // What is false is no worse than a denial.
-        if let Err(ForestError::Io(error)) = spawn_blocking(store).await? {
-            return Err(error.into());
-        }
+        let (accounts, outcomes): (Vec<_>, Vec<_>) =
+            stream::iter(accounts).map(ask).buffer_unordered(ASKED_AT_ONCE).unzip().await;
+        self.accounts.extend(accounts);
+        outcomes.into_iter().collect()
     }
-    Ok(())
+
+    async fn copy_from(&self, relay: &str, gap: &FileSet, account: &mut Account) -> Result<()> {
+        let wanted =
+            Vec::from_iter(gap.without(&account.settled).newest_first().filter(|id| id.kind == Kind::Trades));
+        let (feed, mut rest) = (self.feed, &wanted[..]);
+        while let Some((&id, later)) = rest.split_first() {
+            ensure!(
+                account.bytes <= self.most_bytes,
+                "it has more than one relay may send; raise --salvage-gib"
+            );
+            let settled = match Visit::start(&feed, relay).await?.packed_file(id).await? {
+                Some(packed) => {
+                    if let Some((name, bytes)) =
+                        spawn_blocking(move || signed_trades(&feed, id, &packed)).await?
+                    {
+                        self.store(self.dir.join(name), &bytes, id.page, relay)?;
+                        account.bytes += bytes.len() as u64;
+                    }
+                    1
+                }
+                None => 1 + Visit::start(&feed, relay).await?.denied(later).await?,
+            };
+            rest[..settled].iter().for_each(|id| account.settled.insert(*id));
+            rest = &rest[settled..];
+        }
+        Ok(())
+    }
+
+    fn store(&self, path: PathBuf, bytes: &[u8], page: u64, relay: &str) -> Result<()> {
+        let mut files = self.files.lock();
+        if !files.contains_key(&path) {
+            write(&self.dir, &path, bytes).with_context(|| format!("cannot write {}", path.display()))?;
+        }
+        let file = files.entry(path.clone()).or_insert(Salvaged { path, page, relays: BTreeSet::new() });
+        file.relays.insert(relay.into());
+        let (holders, lines) =
+            (file.path.with_extension("relays"), file.relays.iter().map(|it| format!("{it}\n")));
+        write(&self.dir, &holders, String::from_iter(lines).as_bytes())
+            .with_context(|| format!("cannot write {}", holders.display()))
+    }
+}
+
+fn write(dir: &Path, path: &Path, bytes: &[u8]) -> std::io::Result<()> {
+    fs::create_dir_all(dir)?;
+    tickproof_disk::replace(&RealDisk, path, bytes, Readers::All).map(drop)
+}
+
+/// The name and contents of the file to keep, if the exchange's key has signed these epochs and they hold any trade.
+fn signed_trades(feed: &Feed, id: FileId, packed: &Bytes) -> Option<(String, Vec<u8>)> {
+    let bytes = unpack(packed, MAX_DATA_BYTES).ok()?;
+    let epochs = SignedEpoch::in_trades_file(feed, &bytes).ok()?;
+    let has_trades = epochs.iter().any(|epoch| !epoch.body.trades(feed, epoch.epoch()).is_empty());
+    let is_its_page = epochs.first()?.epoch().0 == id.page * tickproof_forest::PAGE_EPOCHS;
+    let heads = Vec::from_iter(epochs.iter().flat_map(|epoch| epoch.head.head.digest(feed).0));
+    let name = format!("{:010}-{}.trades", id.page, hex::encode(&digest(&SHA256, &heads).as_ref()[..16]));
+    (has_trades && is_its_page).then_some((name, bytes))
 }

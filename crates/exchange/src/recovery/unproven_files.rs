@@ -6,27 +6,17 @@
 use std::fs;
 use std::io::ErrorKind;
 use std::ops::Range;
-use std::sync::Arc;
-use std::time::Duration;
 
 use anyhow::{Context, Result};
 use parking_lot::Mutex;
-use tickproof_core::{MS, SECOND};
 use tickproof_disk::Readers;
 use tickproof_forest::{Archive, FileId, ForestError, Kind, Location, PAGE_EPOCHS, View};
-use tickproof_protocol::Backoff;
-use tokio::task::spawn_blocking;
-use tokio::time::sleep;
 
 use crate::consensus::{unwrap, wrap};
 use crate::file_set::FileSet;
-use crate::shared::Shared;
 
 /// Their list, in the forest's folder.
 const FILE: &str = "unproven";
-
-/// The pause after a look that settled nothing. A file before a gap may never be proven.
-const LOOK_EVERY: Backoff = Backoff { first: 10 * MS, longest: 5 * SECOND };
 
 /// The files that one look reads, so that a node can stop between two.
 const FILES_A_LOOK: usize = 64;
@@ -86,7 +76,7 @@ impl Unproven {
     }
 
     /// Checks some of those that `view` can prove, newest first. Says how many were sound, and how many false. Blocks.
-    fn look(&self, view: &View) -> [usize; 2] {
+    pub(crate) fn look(&self, view: &View) -> [usize; 2] {
         let (_alone, archive, end) = (self.looking.lock(), view.archive(), view.end().0 / PAGE_EPOCHS);
         let (files, [mut sound, mut foreign]) = (self.files.lock().clone(), [0; 2]);
         for id in files.newest_first().filter(|id| id.page < end) {
@@ -123,33 +113,5 @@ impl Unproven {
             tracing::warn!("files that are checked will be checked again: {error:#}");
         }
         [sound, foreign]
-    }
-}
-
-/// Checks some of the node's files that can be checked now, and says whether there were any.
-pub(crate) async fn check(shared: &Shared, view: Arc<View>) -> Result<bool> {
-    if shared.unproven.is_empty() {
-        return Ok(false);
-    }
-    let unproven = shared.unproven.clone();
-    let [sound, foreign] = spawn_blocking(move || unproven.look(&view)).await?;
-    if foreign > 0 {
-        shared.files_came.notify_one();
-    }
-    Ok(sound + foreign > 0)
-}
-
-/// Does so for as long as the node runs.
-pub(crate) async fn keep_checking(shared: &Shared) {
-    let mut looks = 0u32;
-    loop {
-        if let Some(view) = shared.outlet.view()
-            && check(shared, view).await.unwrap_or(false)
-        {
-            looks = 0;
-        } else {
-            sleep(Duration::from_nanos(LOOK_EVERY.pause(looks, rand::random()) as u64)).await;
-            looks = looks.saturating_add(1);
-        }
     }
 }

@@ -23,6 +23,7 @@ fn restore(cluster: &mut Cluster, from: &Path) -> u64 {
         missing = restored.unwrap().missing.len();
     }
     ALL.into_iter().for_each(|id| cluster.restart(id));
+    cluster.recover(&[]);
     missing
 }
 
@@ -197,6 +198,7 @@ fn a_backup_after_a_false_vouch_leaves_the_lost_trades_where_they_are() {
     [a, b].into_iter().for_each(|id| cluster.wipe(id));
     cluster.heal();
     ALL.into_iter().for_each(|id| cluster.launch(id, true));
+    cluster.recover(&[]);
     cluster.wait_until_all_serve();
     assert_eq!(cluster.status(behind).trades, 0);
     let again = cluster.runtime.block_on(operator.backup(&backup));
@@ -241,7 +243,6 @@ fn the_file_of_a_replaced_member_opens_no_later_key_in_a_backup() {
 }
 
 #[test]
-#[should_panic(expected = "it has opened the new key")]
 fn nor_if_a_member_is_down_at_the_rotation() {
     rotate_after_two_replacements(Some(2));
 }

@@ -19,6 +19,7 @@ use tokio::time::timeout;
 
 use crate::machine::{Disk, Machine, Network, names};
 use crate::platter::Names;
+use crate::recoveries::RunningRecovery;
 use crate::witness::{Witness, batch};
 
 /// How long anything that must happen may take, on however slow a machine.
@@ -72,6 +73,8 @@ pub struct Cluster {
     pub witness: Arc<Mutex<Witness>>,
     pub runtime: Arc<Runtime>,
     pub dir: TempDir,
+    /// The operator's `recover`, while it runs.
+    pub recovery: Mutex<Option<RunningRecovery>>,
 }
 
 impl Cluster {
@@ -109,8 +112,8 @@ impl Cluster {
     /// With no node running.
     pub fn of(dir: TempDir) -> Self {
         let runtime = Arc::new(Builder::new_multi_thread().worker_threads(1).enable_all().build().unwrap());
-        let (running, machines, signing, network, witness) = Default::default();
-        Self { running, machines, signing, network, witness, runtime, dir }
+        let (running, machines, signing, network, witness, recovery) = Default::default();
+        Self { running, machines, signing, network, witness, runtime, dir, recovery }
     }
 
     pub fn node_file(&self, id: NodeId) -> NodeFile {
@@ -158,7 +161,9 @@ impl Cluster {
         fs::read_to_string(self.dir.path().join("feed.toml")).unwrap().parse().unwrap()
     }
 
+    /// It first waits for any recovery, which may replace the file.
     pub fn publisher_file(&self) -> PublisherFile {
+        self.recovered();
         PublisherFile::load(&self.dir.path().join("publisher.toml")).unwrap()
     }
 
@@ -369,6 +374,7 @@ impl Cluster {
 
     /// Requires progress on every running node, one history, and exactly `trades` trades in it.
     pub fn finish(self, trades: u64) {
+        self.recovered();
         self.wait_until_all_serve();
         self.witness.lock().check();
         assert_eq!(self.witness.lock().trades.len() as u64, trades);

@@ -214,7 +214,8 @@ fn a_vouch_after_a_damaged_vote_goes_on_above_the_log() {
     edit(raft_file(&cluster, 0, "vote"), flip_a_middle_bit);
     cluster.launch(0, true);
     assert!(eventually("it leads", || Some(cluster.status(0)).filter(|status| status.leading)).term > term);
-    stream.publish(5);
+    cluster.recover(&[]);
+    cluster.stream("b").publish(5);
     cluster.stop(0);
     cluster.restart(0);
     cluster.finish(15);

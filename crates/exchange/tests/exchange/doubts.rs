@@ -9,16 +9,15 @@ use std::thread;
 use std::time::Instant;
 
 use parking_lot::Mutex;
-use tickproof_core::{Epoch, FeedFile};
+use tickproof_core::Epoch;
 use tickproof_exchange::{DEFAULT_KEY_LIFE, NodeId, NodeStatus};
 use tickproof_feed::wire::{
     Lack, MAX_LIST_BYTES, PREAMBLE, Reply, Request, connect, read_frame, write_frame,
 };
 use tickproof_feed::{
     Config, Credentials, Follower, Holder, MAX_DATA_BYTES, Revocation, Visit, inspect, offer_relays,
-    show_credentials,
 };
-use tickproof_forest::{FileId, Kind, PAGE_EPOCHS, Retention};
+use tickproof_forest::{FileId, Kind, PAGE_EPOCHS, Retention, SignedEpoch};
 use tickproof_protocol::RelayList;
 use tickproof_publisher::link::connect_tcp;
 use tickproof_publisher::tls::{self, Caller, Identity};
@@ -160,13 +159,14 @@ impl Scene {
         relay.follower = Some(follow(cluster, &relay.listed, &relay.inner, Retention::FOR_EVER));
     }
 
-    /// Starts these erased members from the backup.
+    /// Starts these erased members from the backup, and then `recover`.
     pub fn restore(&mut self, members: &[NodeId]) {
         let Self { cluster, backup, .. } = self;
         for id in members {
             cluster.runtime.block_on(tickproof_exchange::restore(&cluster.node_file(*id), backup)).unwrap();
             cluster.restart(*id);
         }
+        cluster.recover(&[]);
     }
 
     /// Hands a new list to the node at each of these addresses.
@@ -180,7 +180,7 @@ impl Scene {
     }
 
     /// Publishes five more trades, of which one member never hears. Returns the other two, and that one.
-    fn leave_one_behind(&mut self) -> [NodeId; 3] {
+    pub fn leave_one_behind(&mut self) -> [NodeId; 3] {
         let roles @ [_, _, behind] = self.cluster.roles();
         self.cluster.isolate(&[behind]);
         self.cluster.stream("after").publish(5);
@@ -200,10 +200,11 @@ fn stale_relay(cluster: &Cluster, address: &str) -> tickproof_feed::Server {
 }
 
 #[test]
-fn a_silent_relay_is_waited_for_through_restarts_although_a_stale_one_answers() {
-    let stale = fresh_addresses().address;
-    let mut scene = Scene::start(std::slice::from_ref(&stale));
-    let _stale = stale_relay(&scene.cluster, &stale);
+fn a_silent_relay_is_waited_for_through_restarts_although_stale_ones_answer() {
+    // They are a majority, which is enough for a cold start and not for a restore.
+    let stale = [(); 2].map(|()| fresh_addresses().address);
+    let mut scene = Scene::start(&stale);
+    let _stale = stale.map(|address| stale_relay(&scene.cluster, &address));
     scene.cluster.stream("after").publish(5);
     scene.lose(&ALL);
     scene.relay.is_silent.store(true, Ordering::SeqCst);
@@ -232,6 +233,7 @@ fn a_relay_that_only_a_newer_list_names_is_heard_although_all_on_the_old_one_hav
         (fresh_addresses().address, Fronted::start(&scene.cluster, &fresh_addresses().address));
     let members = scene.cluster.feed_file().upstreams;
     scene.list(&[&stale], &members);
+    scene.cluster.operator().edit_feed_file(|file| file.relays = vec![stale.clone()]).unwrap();
     let _stale = stale_relay(&scene.cluster, &stale);
     scene.cluster.runtime.block_on(scene.cluster.operator().backup(&scene.backup)).unwrap();
     scene.cluster.stream("after").publish(5);
@@ -256,14 +258,16 @@ fn a_relay_that_only_a_newer_list_names_is_heard_although_all_on_the_old_one_hav
 }
 
 #[test]
-fn a_dead_relay_is_given_up_by_taking_it_off_the_list() {
+fn a_dead_relay_is_given_up_by_name_and_not_by_taking_it_off_the_list() {
     let dead = fresh_addresses().address;
     let mut scene = Scene::start(std::slice::from_ref(&dead));
     scene.cluster.stream("after").publish(5);
     scene.lose(&ALL);
     scene.restore(&ALL);
-    ALL.into_iter().for_each(|id| scene.cluster.wait_for_reason(id, &format!("relays remove {dead}")));
+    ALL.into_iter().for_each(|id| scene.cluster.wait_for_reason(id, &format!("recover --without {dead}")));
     scene.list(&[&scene.relay.listed], &scene.cluster.feed_file().upstreams);
+    (0..2).for_each(|_| scene.cluster.assert_halted());
+    scene.cluster.recover(&[&dead]);
     scene.cluster.finish(10);
 }
 
@@ -312,8 +316,7 @@ fn a_relay_that_is_busy_after_its_checkpoint_is_asked_again_for_the_open_page() 
 }
 
 #[test]
-#[should_panic(expected = "it had all the time that an epoch may take")]
-fn one_that_is_taken_off_the_list_meanwhile_is_not_waited_for() {
+fn one_that_is_given_up_meanwhile_is_not_waited_for() {
     let mut scene = Scene::start(&[]);
     scene.cluster.wait_for_compaction();
     scene.lose(&ALL);
@@ -325,9 +328,8 @@ fn one_that_is_taken_off_the_list_meanwhile_is_not_waited_for() {
         let mut refusals = refusals.lock();
         (!refusals.is_empty()).then(|| refusals.extend([Lack::Busy; 10_000]))
     });
-    scene.list(&[], &scene.cluster.feed_file().upstreams);
-    let operator = scene.cluster.operator();
-    scene.cluster.runtime.block_on(operator.rotate_key_giving_up_other_history(DEFAULT_KEY_LIFE)).unwrap();
+    scene.cluster.recover(&[&scene.relay.listed]);
+    scene.cluster.recovered().unwrap();
     assert!(began.elapsed().as_secs() < 25, "it had all the time that an epoch may take");
 }
 
@@ -468,6 +470,7 @@ fn so_it_is_by_empty_members_beside_one_that_is_restored_and_after_they_restart_
     let mut down = OwnRelayDown::after_restoring(true, &[0]);
     down.cluster.kill(&ALL);
     [1, 2].into_iter().for_each(|id| down.cluster.launch(id, true));
+    down.cluster.recover(&[]);
     down.assert_waiting(&[1, 2], &format!("no answer from relay {},", down.address));
     down.finish();
 }
@@ -511,29 +514,15 @@ fn a_damaged_member_beside_a_survivor_waits_until_the_restored_one_has_named_its
         .hold_calls(&cluster.machines[&damaged].address, &cluster.machines[&restored].address);
     scene.restore(&[restored]);
     let down = OwnRelayDown::new(scene, own);
-    down.assert_waiting(&[damaged], &format!("no answer from exchange-{restored}, whose backup"));
+    down.assert_waiting(&[damaged], &format!("no answer from relay {},", down.address));
     down.cluster.heal();
     down.assert_waiting(&[damaged], "no answer from relay");
     down.finish();
 }
 
 #[test]
-#[should_panic(expected = "they went on without it")]
 fn so_is_one_that_came_later() {
     OwnRelayDown::after_restoring(false, &ALL).finish();
-}
-
-/// `relays issue` shows new credentials to the members.
-#[test]
-#[should_panic(expected = "a restore would wait for it")]
-fn a_backup_names_no_own_relay_that_has_never_run() {
-    let (cluster, spare) = (Cluster::start(1), fresh_addresses().address);
-    let (FeedFile { feed, upstreams, .. }, operator) = (cluster.feed_file(), cluster.operator());
-    let credentials = Credentials::issue(&feed, &operator.root_key(), &spare, Holder::Operator, 1);
-    cluster.runtime.block_on(show_credentials(&feed, &upstreams[0], &credentials)).unwrap();
-    let backup = cluster.dir.path().join("backup");
-    cluster.runtime.block_on(operator.backup(&backup)).unwrap();
-    assert!(!backup.join("own-relays.txt").exists(), "a restore would wait for it");
 }
 
 /// Only an own relay that no `node.toml` names, and that is down, holds the last five trades.
@@ -556,7 +545,11 @@ impl OwnRelayDown {
         let (scene, _) = with_an_unlisted_relay(&[], |Scene { cluster, backup, .. }| {
             let relay = own_relay(cluster, &own);
             eventually("it has the feed", || relay.ready().ok());
-            backs_up_beside_it.then(|| cluster.runtime.block_on(cluster.operator().backup(backup)).unwrap());
+            // Only the backup knows of it, or only the operator's folder.
+            match backs_up_beside_it {
+                true => drop(cluster.runtime.block_on(cluster.operator().backup(backup)).unwrap()),
+                false => cluster.runtime.block_on(cluster.operator().add_own_relay(&own)).unwrap(),
+            }
             relay
         });
         let (backup, mut down) = (scene.backup.clone(), Self::new(scene, own));
@@ -567,6 +560,7 @@ impl OwnRelayDown {
             restored.contains(&id).then(restore).transpose().unwrap();
             cluster.launch(id, restored != ALL);
         }
+        cluster.recover(&[]);
         down.assert_waiting(&ALL, &format!("no answer from relay {},", down.address));
         down
     }
@@ -582,10 +576,6 @@ impl OwnRelayDown {
     fn finish(self) {
         let relay = own_relay(&self.cluster, &self.address);
         relay.listen(TcpListener::bind(self.address).unwrap()).unwrap();
-        self.cluster.wait_until_all_serve();
-        // A later doubt, as at a move to another disk, would wait for it after its retirement.
-        let is_kept = |id| self.cluster.data_dir(id).join("own-relays.txt").exists();
-        eventually("members no longer keep it", || (![1, 2].into_iter().any(is_kept)).then_some(()));
         self.cluster.finish(10);
     }
 }
@@ -630,6 +620,7 @@ fn nor_with_one_that_was_falsely_vouched_for() {
     let [a, b, _] = scene.leave_one_behind();
     scene.lose(&[a, b]);
     scene.cluster.launch(a, true);
+    scene.cluster.recover(&[]);
     scene.cluster.finish(10);
 }
 
@@ -667,7 +658,7 @@ fn a_new_key_waits_for_the_relays_and_then_follows_the_lost_one() {
     ALL.into_iter().for_each(|id| cluster.wait_for_reason(id, "no answer from relay"));
     assert!(!rotation.is_finished());
     relay.is_silent.store(false, Ordering::SeqCst);
-    assert_eq!(cluster.runtime.block_on(rotation).unwrap().unwrap(), 3);
+    assert_eq!(cluster.runtime.block_on(rotation).unwrap().unwrap(), 1025);
     cluster.finish(10);
 }
 
@@ -682,8 +673,8 @@ fn serials_and_the_lowest_that_counts_rise_although_no_relay_remembers_them() {
     scene.relay.is_silent.store(true, Ordering::SeqCst);
     scene.restore(&ALL);
     ALL.into_iter().for_each(|id| scene.cluster.wait_for_reason(id, "no answer from relay"));
-    scene.list(&[], &scene.cluster.feed_file().upstreams);
-    assert_eq!(rotate(), 4);
+    scene.cluster.recover(&[&scene.relay.listed]);
+    assert_eq!([scene.cluster.recovered().unwrap().serial, rotate()], [1024, 1025]);
     operator.retire_keys_below(1).unwrap();
     assert_eq!(scene.cluster.feed_file().lowest_serial, 2);
 }
@@ -720,6 +711,7 @@ fn so_does_one_that_was_stopped_while_another_was_vouched_for() {
     scene.lose(&[lost]);
     scene.cluster.kill(&[stopped]);
     scene.cluster.launch(lost, true);
+    scene.cluster.recover(&[]);
     scene.cluster.wait_until_all_serve();
     scene.cluster.restart(stopped);
     scene.cluster.finish(10);
@@ -747,7 +739,8 @@ fn a_replaced_leader_that_was_left_running_is_named() {
         scene.restore(&[old]);
     }
     eventually("they go on", || scene.cluster.status(a).waiting.is_none().then_some(()));
-    scene.cluster.kill(&[3]);
+    // A replaced member that was restored stops at the new key.
+    scene.cluster.kill(&Vec::from_iter([3].into_iter().chain(is_stuck.then_some(old))));
     scene.cluster.finish(10);
 }
 
@@ -781,7 +774,6 @@ fn a_revocation_outlasts_a_restore_and_a_restart_of_the_relay() {
 }
 
 #[test]
-#[should_panic(expected = "it may publish again")]
 fn so_does_one_that_the_command_of_the_release_before_has_made() {
     let mut scene = Scene::start(&[]);
     let [leader, _, _] = scene.cluster.roles();
@@ -794,7 +786,6 @@ fn so_does_one_that_the_command_of_the_release_before_has_made() {
 }
 
 #[test]
-#[should_panic(expected = "it may publish again")]
 fn so_does_one_after_thousands_of_publishers() {
     let mut scene = Scene::start(&[]);
     let (operator, runtime) = (scene.cluster.operator(), scene.cluster.runtime.clone());
@@ -841,21 +832,19 @@ fn revoke_as_the_release_before(cluster: &Cluster, leader: NodeId, name: &str) {
 }
 
 #[test]
-fn one_that_no_relay_remembers_is_reported() {
+fn so_does_one_that_neither_a_relay_nor_the_operators_file_remembers() {
     let mut scene = Scene::start(&[]);
     scene.relay.is_silent.store(true, Ordering::SeqCst);
     let runtime = scene.cluster.runtime.clone();
+    let path = scene.cluster.dir.path().join("operator.toml");
+    let as_old_as_the_backup = std::fs::read(&path).unwrap();
     runtime.block_on(scene.cluster.operator().revoke_publisher("first")).unwrap();
+    std::fs::write(&path, as_old_as_the_backup).unwrap();
     scene.lose(&ALL);
     scene.relay.is_silent.store(false, Ordering::SeqCst);
     scene.restore(&ALL);
-    let ([leader, _, _], operator) = (scene.cluster.roles(), scene.cluster.operator());
-    let address = scene.cluster.node_file(leader).addresses.address;
-    assert_eq!(runtime.block_on(operator.revived_publishers(&address)).unwrap(), ["first"]);
-    runtime.block_on(operator.revoke_publisher("first")).unwrap();
-    eventually("it is revoked", || {
-        runtime.block_on(operator.revived_publishers(&address)).ok()?.is_empty().then_some(())
-    });
+    let [leader, _, _] = scene.cluster.roles();
+    assert!(scene.cluster.status(leader).publishers.is_empty(), "it may publish again");
 }
 
 #[test]
@@ -879,20 +868,18 @@ fn a_relay_that_restarts_during_the_outage_still_hands_over_its_open_page() {
 
 #[test]
 fn trades_that_only_a_relay_which_stopped_long_ago_holds_are_kept() {
-    assert!(copies_from_within_a_gap(Trouble::None) >= 2);
+    salvage_from_within_a_gap(Trouble::None);
 }
 
 #[test]
 fn so_they_are_if_it_follows_an_unlisted_one() {
-    let copies = copies_from_within_a_gap(Trouble::Chained);
-    assert!(copies >= 2, "it has moved on from the checkpoint that proves them");
+    salvage_from_within_a_gap(Trouble::Chained);
 }
 
 /// Whoever has stolen that key could have made them.
 #[test]
-#[should_panic(expected = "a retired key vouches for history")]
-fn but_not_if_their_key_was_retired_since() {
-    assert_eq!(copies_from_within_a_gap(Trouble::RetiredKey), 0, "a retired key vouches for history");
+fn no_member_takes_them_if_their_key_was_retired_since() {
+    salvage_from_within_a_gap(Trouble::RetiredKey);
 }
 
 #[derive(PartialEq)]
@@ -902,8 +889,8 @@ enum Trouble {
     RetiredKey,
 }
 
-/// How many restored members hold trades that only a relay's old checkpoint proves, under the backup's key.
-fn copies_from_within_a_gap(trouble: Trouble) -> usize {
+/// Five trades have only the signature of the backup's key for their proof. They must reach `salvage/`, and no member.
+fn salvage_from_within_a_gap(trouble: Trouble) {
     let stopped = fresh_addresses().address;
     let mut scene = Scene::start(std::slice::from_ref(&stopped));
     let (listed, inner) = (scene.relay.listed.clone(), scene.relay.inner.clone());
@@ -941,11 +928,14 @@ fn copies_from_within_a_gap(trouble: Trouble) -> usize {
     let early = Follower::start(Config { upstreams, ..config }, |_| {}).unwrap();
     early.listen(TcpListener::bind(&stopped).unwrap()).unwrap();
     scene.restore(&ALL);
-    scene.cluster.runtime.block_on(scene.cluster.operator().rotate_key(DEFAULT_KEY_LIFE)).unwrap();
-    scene.cluster.wait_until_all_serve();
+    let salvaged = scene.cluster.recovered().unwrap().salvaged;
+    let file = salvaged.iter().find(|file| file.page == page).expect("the trades are given up");
+    let epochs = SignedEpoch::in_trades_file(&feed, &std::fs::read(&file.path).unwrap()).unwrap();
+    let trades = epochs.iter().flat_map(|epoch| epoch.body.trades(&feed, epoch.epoch()));
+    assert!(trades.map(|trade| trade.seq.0).eq(6..=10) && file.relays.contains(&stopped));
     let has_them =
         |id: &NodeId| scene.cluster.history(*id).contains_key(&FileId { kind: Kind::Trades, page });
-    ALL.into_iter().filter(has_them).count()
+    assert_eq!(ALL.into_iter().filter(has_them).count(), 0, "a signature alone vouches for history");
 }
 
 #[test]
@@ -971,6 +961,7 @@ fn return_after_a_false_vouch(crashes: bool) {
     cluster.witness.lock().heads.retain(|epoch, _| *epoch < first);
     cluster.witness.lock().trades.clear();
     cluster.launch(lost, true);
+    cluster.recover(&[]);
     cluster.wait_until_all_serve();
     let files = [Kind::Page, Kind::Trades].map(|kind| FileId { kind, page });
     let held = |cluster: &Cluster, id| files.map(|file| cluster.history(id).remove(&file));
@@ -1043,6 +1034,7 @@ fn a_vouch_for_an_old_copy_beside_a_survivor_asks_the_relays() {
     scene.lose(&Vec::from_iter(ALL.into_iter().filter(|id| *id != behind)));
     copy_folder(&copy, &scene.cluster.data_dir(old));
     scene.cluster.launch(old, true);
+    scene.cluster.recover(&[]);
     scene.cluster.finish(10);
 }
 
@@ -1063,16 +1055,4 @@ fn members_that_set_their_logs_aside_do_not_keep_the_holder_of_the_newest_from_s
     assert!(scene.cluster.data_dir(1).join("raft/damaged/snapshot").exists());
     *scene.cluster.machines[&0].muzzle.lock() = None;
     scene.cluster.finish(5);
-}
-
-#[test]
-fn a_relay_that_missed_a_revocation_gets_it_from_the_next_leader() {
-    let Scene { mut cluster, relay, .. } = Scene::start(&[]);
-    relay.is_silent.store(true, Ordering::SeqCst);
-    cluster.runtime.block_on(cluster.operator().revoke_publisher("first")).unwrap();
-    let [leader, _, _] = cluster.roles();
-    cluster.kill(&[leader]);
-    relay.is_silent.store(false, Ordering::SeqCst);
-    let file = cluster.dir.path().join(&relay.listed).join("revoked.bin");
-    eventually("the relay has it", || file.exists().then_some(()));
 }

@@ -184,6 +184,7 @@ fn an_outage_that_outlasts_the_retention_expires_nothing_even_after_a_restore() 
     let backup = cluster.dir.path().join("backup");
     cluster.runtime.block_on(tickproof_exchange::restore(&cluster.node_file(0), &backup)).unwrap();
     cluster.restart(0);
+    cluster.recover(&[]);
     cluster.stream("restored").publish(1);
     assert!(holds(&cluster, page), "the restore has forgotten the outage");
 }

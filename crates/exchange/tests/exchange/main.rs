@@ -17,6 +17,7 @@ mod platter;
 mod power;
 mod publishing;
 mod pulse;
+mod recoveries;
 mod relay;
 mod replacement;
 mod reports;

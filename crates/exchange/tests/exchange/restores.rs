@@ -19,15 +19,15 @@ use crate::relay::{Relay, relay_with_checkpoint, stalling_relay, stuck_relay};
 
 const ALL: [u64; 3] = [0, 1, 2];
 
-fn start_all(cluster: &mut Cluster) {
+pub fn start_all(cluster: &mut Cluster) {
     ALL.into_iter().for_each(|id| cluster.restart(id));
 }
 
-fn copy(cluster: &Cluster, id: u64) {
+pub fn copy(cluster: &Cluster, id: u64) {
     copy_folder(&cluster.data_dir(id), &cluster.dir.path().join(format!("copy-{id}")));
 }
 
-fn put_back(cluster: &Cluster, id: u64) {
+pub fn put_back(cluster: &Cluster, id: u64) {
     cluster.wipe(id);
     copy_folder(&cluster.dir.path().join(format!("copy-{id}")), &cluster.data_dir(id));
 }
@@ -49,7 +49,7 @@ fn copied(relay_answers: bool) -> (Cluster, Relay) {
 }
 
 /// Stops the exchange once the relay has all that it signed, and puts the copies back.
-fn put_copies_back(cluster: &mut Cluster, relay: &Relay) {
+pub fn put_copies_back(cluster: &mut Cluster, relay: &Relay) {
     cluster.join_only(&[]);
     cluster.assert_halted();
     relay.catch_up(cluster);
@@ -58,10 +58,11 @@ fn put_copies_back(cluster: &mut Cluster, relay: &Relay) {
     ALL.into_iter().for_each(|id| put_back(cluster, id));
 }
 
-/// With one relay, and no node running.
-fn made_over_a_minute_ago() -> Cluster {
+/// With no node running.
+pub fn made_over_a_minute_ago(relays: usize) -> Cluster {
     let (dir, exchange) = (tempfile::TempDir::new().unwrap(), ALL.map(|_| fresh_addresses()).into());
-    let (genesis_ns, relays) = (Some(RealHost.wall_ns() - 61_000_000_000), vec![fresh_addresses().address]);
+    let genesis_ns = Some(RealHost.wall_ns() - 61_000_000_000);
+    let relays = (0..relays).map(|_| fresh_addresses().address).collect();
     let topology = Topology { genesis_ns, exchange, relays, ..Topology::default() };
     tickproof_exchange::init(dir.path(), &topology).unwrap();
     Cluster::of(dir)
@@ -69,7 +70,7 @@ fn made_over_a_minute_ago() -> Cluster {
 
 #[test]
 fn the_folders_of_init_sign_nothing_before_a_relay_answers_if_they_are_deployed_again() {
-    let mut cluster = made_over_a_minute_ago();
+    let mut cluster = made_over_a_minute_ago(1);
     ALL.into_iter().for_each(|id| copy(&cluster, id));
     let relay = Relay::start(&cluster, 0);
     relay.listen();
@@ -82,16 +83,20 @@ fn the_folders_of_init_sign_nothing_before_a_relay_answers_if_they_are_deployed_
     eventually("they wait for a relay", || {
         let statuses = ALL.map(|id| cluster.status(id));
         assert!(statuses.iter().all(|status| status.next_epoch == 0), "they sign again");
-        statuses.into_iter().filter_map(|status| status.waiting).find(|why| why.contains("`init` made"))
+        statuses
+            .into_iter()
+            .filter_map(|status| status.waiting)
+            .find(|why| why.contains("are not old copies"))
     });
     let relay = Relay::start(&cluster, 0);
     relay.listen();
+    cluster.recover(&[]);
     cluster.finish(5);
 }
 
 #[test]
 fn they_ask_for_the_relay_that_feeds_the_listed_one_too() {
-    let (mut cluster, feeder) = (made_over_a_minute_ago(), fresh_addresses().address);
+    let (mut cluster, feeder) = (made_over_a_minute_ago(1), fresh_addresses().address);
     let (file, dir) = (cluster.feed_file(), cluster.dir.path().to_owned());
     let start = |address: &str, upstreams| {
         let config = Config { upstreams, ..Config::new(file.clone(), dir.join(address)) };
@@ -102,9 +107,11 @@ fn they_ask_for_the_relay_that_feeds_the_listed_one_too() {
     let _listed = start(&file.relays[0], vec![feeder.clone()]);
     start_all(&mut cluster);
     let advice = eventually("they wait for a relay", || {
-        ALL.into_iter().filter_map(|id| cluster.status(id).waiting).find(|why| why.contains("`init` made"))
+        ALL.into_iter()
+            .filter_map(|id| cluster.status(id).waiting)
+            .find(|why| why.contains("are not old copies"))
     });
-    assert!(advice.contains("any unlisted relay that feeds it"), "{advice}");
+    assert!(advice.contains("any unlisted relay that feeds them"), "{advice}");
     let _feeder = start(&feeder, Vec::new());
     cluster.stream("first").publish(5);
     cluster.finish(5);
@@ -121,12 +128,12 @@ fn a_restored_exchange_takes_back_what_a_relay_holds() {
         }
         put_copies_back(&mut cluster, &relay);
         start_all(&mut cluster);
+        cluster.recover(&[]);
 
-        let refusal = stream.next(PATIENCE).unwrap().unwrap_err();
-        assert!(refusal.contains("cannot know which rows"), "{refusal}");
+        assert!(stream.next(PATIENCE).unwrap().is_err());
         let (file, resume) = (cluster.publisher_file(), Start::Resume { first_unseen_row: u64::MAX });
         let resumed = cluster.runtime.block_on(Publisher::open(&file, "after", resume));
-        assert!(resumed.err().unwrap().to_string().contains("cannot know which rows"));
+        assert!(resumed.err().unwrap().to_string().contains("restore"));
         assert_eq!(cluster.stream("new").publish(5).first_seq, 11);
 
         let trades = FileId { kind: Kind::Trades, page: lost.epoch / PAGE_EPOCHS };
@@ -151,15 +158,15 @@ fn a_key_that_was_lost_in_a_restore_is_replaced_by_a_later_one() {
     cluster.stream("after").publish(5);
     put_copies_back(&mut cluster, &relay);
     start_all(&mut cluster);
-    cluster.wait_until_any_says("delegation has ended");
-    assert_eq!(cluster.runtime.block_on(operator.rotate_key(DEFAULT_KEY_LIFE)).unwrap(), 3);
+    cluster.recover(&[]);
+    assert_eq!(cluster.recovered().unwrap().serial, 1024);
     assert_eq!(cluster.stream("new").publish(5).first_seq, 11);
     relay.catch_up(&cluster);
     cluster.finish(15);
 }
 
 #[test]
-fn silence_only_delays_a_start_and_another_history_that_is_shown_later_halts_the_feed() {
+fn silence_only_delays_the_start_of_a_new_feed_and_another_history_that_is_shown_later_halts_the_feed() {
     let (mut cluster, relay) = copied(false);
     cluster.stream("after").publish(5);
     put_copies_back(&mut cluster, &relay);
@@ -178,8 +185,10 @@ fn silence_only_delays_a_start_and_another_history_that_is_shown_later_halts_the
     }
     let operator = cluster.operator();
     let refusal = cluster.runtime.block_on(operator.rotate_key(DEFAULT_KEY_LIFE)).unwrap_err();
-    assert!(refusal.to_string().contains("--give-up-other-history"), "{refusal}");
-    cluster.runtime.block_on(operator.rotate_key_giving_up_other_history(DEFAULT_KEY_LIFE)).unwrap();
+    assert!(refusal.to_string().contains("recover --without"), "{refusal}");
+    cluster.recover(&[]);
+    cluster.assert_halted();
+    cluster.recover(&[&cluster.feed_file().relays[0]]);
     cluster.wait_until_all_serve();
 }
 
@@ -265,6 +274,7 @@ fn a_node_that_is_the_last_to_take_history_back_is_not_taken_for_faulty() {
     eventually("it has applied the copies' logs", || cluster.status(late).serving.then_some(()));
     cluster.cut(&[leader], &[late]);
     let _relay = stuck_relay(&cluster, &cluster.feed_file().relays[0], view);
+    cluster.recover(&[]);
     cluster.wait_for_compaction();
     cluster.heal();
     cluster.finish(trades);
@@ -297,8 +307,8 @@ fn relays_that_stall_hold_up_no_other_that_hands_history_back() {
     let _honest = stuck_relay(&cluster, &relays[3], view);
     relays[..3].iter().for_each(|address| stalling_relay(&cluster, address, &relays[3]));
     start_all(&mut cluster);
-    cluster.wait_until_any_says("delegation has ended");
-    cluster.runtime.block_on(cluster.operator().rotate_key(DEFAULT_KEY_LIFE)).unwrap();
+    cluster.recover(&[]);
+    cluster.recovered().unwrap();
     cluster.finish(5);
 }
 
@@ -313,9 +323,8 @@ fn a_key_that_gives_a_history_up_is_later_than_any_that_a_relay_has_shown() {
     // The operator's file may be as old as the copies.
     let path = cluster.dir.path().join("operator.toml");
     std::fs::write(&path, std::fs::read_to_string(&path).unwrap().replace("key_serial = 2", "")).unwrap();
-    let operator = cluster.operator();
-    let rotation = operator.rotate_key_giving_up_other_history(DEFAULT_KEY_LIFE);
-    assert_eq!(cluster.runtime.block_on(rotation).unwrap(), 3);
+    cluster.recover(&[&listed[0]]);
+    assert_eq!(cluster.recovered().unwrap().serial, 1024);
 }
 
 /// A false checkpoint may have unpacked to gigabytes, and the relay could keep those in memory by stalling on its epochs.
@@ -329,9 +338,9 @@ fn a_relay_whose_checkpoint_is_false_is_asked_for_nothing_more() {
     let _honest = stuck_relay(&cluster, &relays[1], view);
     let asked = relay_with_checkpoint(&cluster, &relays[0], &relays[1], &checkpoint);
     start_all(&mut cluster);
-    cluster.wait_until_any_says("delegation has ended");
+    cluster.recover(&[]);
+    cluster.recovered().unwrap();
     let asked = asked.lock().clone();
     assert!(asked.contains(&Request::Checkpoint) && !asked.iter().any(|it| matches!(it, Request::Epochs(_))));
-    cluster.runtime.block_on(cluster.operator().rotate_key(DEFAULT_KEY_LIFE)).unwrap();
     cluster.finish(5);
 }

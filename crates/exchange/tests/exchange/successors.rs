@@ -78,6 +78,7 @@ fn one_that_they_went_on_without_is_not_admitted_before_it_has_set_its_log_aside
         cluster.runtime.block_on(tickproof_exchange::restore(&cluster.node_file(id), backup)).unwrap();
         cluster.launch(id, true);
     }
+    cluster.recover(&[]);
     scene.cluster.stream("after").publish(5);
     scene.cluster.heal();
     let cluster = &mut scene.cluster;
@@ -125,8 +126,7 @@ fn restored_members_wait_for_one_that_their_backup_does_not_name_while_it_is_dow
 }
 
 #[test]
-#[should_panic(expected = "the members went on without the trades")]
-fn known_issue_they_do_not_if_no_relay_knows_of_it() {
+fn so_they_do_if_only_the_operator_knows_of_it() {
     let mut cluster = Cluster::start(3);
     let backup = cluster.dir.path().join("backup");
     cluster.runtime.block_on(cluster.operator().backup(&backup)).unwrap();
@@ -138,6 +138,7 @@ fn known_issue_they_do_not_if_no_relay_knows_of_it() {
         cluster.runtime.block_on(tickproof_exchange::restore(&cluster.node_file(id), &backup)).unwrap();
         cluster.restart(id);
     }
+    cluster.recover(&[]);
     assert_waits_for_the_new_member(&cluster, a);
 }
 
@@ -220,16 +221,21 @@ fn a_replaced_member_that_several_refuse_keeps_naming_one() {
 #[test]
 fn a_lineup_of_a_history_that_was_given_up_holds_no_restore_of_a_later_backup() {
     let mut scene = Scene::start(&[]);
+    let folder = ["operator.toml", "feed.toml"].map(|name| scene.cluster.dir.path().join(name));
+    let folder = folder.map(|path| (std::fs::read(&path).unwrap(), path));
     let first @ [a, b, _] = replace_a_follower(&mut scene.cluster);
     scene.wait_for_lineup(NEW);
     let file = scene.cluster.dir.path().join(&scene.relay.listed).join("lineup.bin");
     let given_up = std::fs::read(&file).unwrap();
+    // The operator gives the replacement up too.
+    folder.iter().for_each(|(bytes, path)| std::fs::write(path, bytes).unwrap());
     scene.lose(&[a, b, NEW]);
     let Scene { cluster, backup, .. } = &mut scene;
     for id in first {
         cluster.runtime.block_on(tickproof_exchange::restore(&cluster.node_file(id), backup)).unwrap();
         cluster.launch(id, true);
     }
+    cluster.recover(&[]);
     cluster.stream("after").publish(5);
     cluster.runtime.block_on(cluster.operator().backup(backup)).unwrap();
     scene.lose(&first);
@@ -280,6 +286,8 @@ fn it_need_not_run_together_with_the_member_that_it_replaced() {
     [a, b].into_iter().for_each(|id| scene.cluster.wait_for_reason(id, &format!("from exchange-{old},")));
     scene.cluster.kill(&[NEW]);
     scene.restore(&[old]);
+    assert!(scene.cluster.failure(old).contains("does not open the signing key"));
+    scene.cluster.kill(&[old]);
     scene.cluster.finish(5);
 }
 
@@ -301,6 +309,7 @@ fn a_backup_is_restored_although_most_of_its_members_are_replaced() {
         cluster.runtime.block_on(tickproof_exchange::restore(&cluster.node_file(id), backup)).unwrap();
         cluster.launch(id, true);
     }
+    cluster.recover(&[]);
     cluster.stream("later").publish(5);
     cluster.wait_until_all_serve();
     assert_eq!(Vec::from_iter(cluster.status(2).voters), [2, 3, 4]);
@@ -331,6 +340,7 @@ fn restored_members_hear_of_a_survivor_that_knows_none_of_them_from_one_that_it_
         cluster.runtime.block_on(tickproof_exchange::restore(&cluster.node_file(id), &backup)).unwrap();
         cluster.restart(id);
     }
+    cluster.recover(&[]);
     let waiting = eventually("it goes on, or waits for the survivor's members", || {
         Some(cluster.status(0).waiting)
             .filter(|why| why.as_ref().is_none_or(|why| why.contains("exchange-4")))
@@ -379,8 +389,10 @@ fn restore_only_a_new_member() -> (Cluster, PathBuf) {
     cluster.runtime.block_on(operator.replace_member(0, 1)).unwrap();
     cluster.kill(&[0, 1]);
     [0, 1].into_iter().for_each(|id| cluster.wipe(id));
+    cluster.witness.lock().may_branch = true;
     cluster.runtime.block_on(tickproof_exchange::restore(&cluster.node_file(1), &backup)).unwrap();
     cluster.launch(1, true);
+    cluster.recover(&[]);
     (cluster, backup)
 }
 

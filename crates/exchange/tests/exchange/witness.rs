@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use tickproof_core::{Price, Qty, Side, SignedHead, Submission, Trade};
+use tickproof_core::{Price, Qty, Side, SignedHead, Submission, Timeline, Trade};
 use tickproof_exchange::{Host, RealHost};
 use tickproof_forest::View;
 use tickproof_publisher::{Ack, TradeBatch};
@@ -25,6 +25,8 @@ pub struct Witness {
     pub trades: BTreeMap<u64, (u64, Trade)>,
     /// An epoch, and its view once that is signed.
     pub wanted: Option<(u64, Option<Arc<View>>)>,
+    /// Whether the test loses signed epochs for good, so that a later timeline may sign them anew.
+    pub may_branch: bool,
     broken: Vec<String>,
 }
 
@@ -34,6 +36,12 @@ impl Witness {
         let epoch = latest.head.head.epoch;
         if view.feed().end_ns(epoch) > RealHost.wall_ns() + 250_000_000 {
             self.broken.push(format!("epoch {epoch} was signed in the future"));
+        }
+        let timeline = |signed: &SignedHead| Timeline::of(signed.head.serial);
+        if self.may_branch && self.heads.get(&epoch.0).is_some_and(|it| timeline(it) < timeline(&latest.head))
+        {
+            self.heads.split_off(&epoch.0);
+            self.trades.retain(|_, (its, _)| *its < epoch.0);
         }
         if *self.heads.entry(epoch.0).or_insert(latest.head) != latest.head {
             self.broken.push(format!("epoch {epoch} was signed two ways"));

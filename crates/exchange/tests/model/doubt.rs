@@ -1,4 +1,4 @@
-//! Recovering after any members have lost their disks (`doubt.rs`, `clearance.rs`), with relays that answer when they like.
+//! Recovering after any members have lost their disks (`doubt.rs`, `checklist.rs`), with relays that answer when they like.
 //!
 //! A log is the number of epochs that it holds, and Raft is taken as right: whoever leads has the longest log of a
 //! majority. A member may lose its disk at any moment, and comes back empty or with any older backup. An empty one may be
@@ -7,6 +7,8 @@
 //! Some members may keep so little that their files count for nothing.
 
 use rustc_hash::FxHashSet;
+
+use crate::checklist::{Case, Check, Checklist};
 
 const RELAYS: usize = 2;
 
@@ -128,7 +130,19 @@ fn work<const N: usize>(rule: Rule, state: State<N>, i: usize, next: &mut Vec<St
     let is_next = !node.keeps_less
         || rule == Rule::ShortGoFirst
         || state.nodes.iter().any(|other| !other.keeps_less && !other.is_in_doubt);
-    if sound > N / 2 || (has_heard && has_heads && has_files && has_applied && is_next) {
+    let passes = |check: &Check| match check {
+        Check::Answers => has_heard,
+        Check::Heads => has_heads,
+        Check::Files => has_files,
+        Check::Turn => is_next,
+        // `timelines` and `successors` model these.
+        Check::Plan | Check::Halt | Check::Members => true,
+    };
+    let mut list = Checklist::default();
+    while list.next(Case::Restore, ()).filter(passes).is_some() {
+        list.note(true);
+    }
+    if sound > N / 2 || (list.next(Case::Restore, ()).is_none() && has_applied) {
         next.push(state.with(i, Node { is_in_doubt: false, heard: Default::default(), ..node }));
     }
 }

@@ -64,11 +64,11 @@ fn a_member_that_refills_its_disk_denies_a_file_only_once_the_others_have() {
     let forest =
         Forest::restore(dir.path().join("forest"), Retention::FOR_EVER, &checkpoint, keyring).unwrap();
     member.publish(forest.view());
-    let filler = member.fill(exchange.file.upstreams.clone());
+    let filler = member.fill(exchange.file.upstreams.clone(), member.relays());
     member.listen(socket).unwrap();
     let relay = Relay::of(&exchange, &[&address]);
     comes_to_expect(&relay, Prospect::Late);
-    let _without_the_dead = member.fill(exchange.file.upstreams[..1].to_vec());
+    let _without_the_dead = member.fill(exchange.file.upstreams[..1].to_vec(), member.relays());
     drop(filler);
     comes_to_expect(&relay, Prospect::Gone);
 }

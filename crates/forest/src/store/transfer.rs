@@ -3,7 +3,7 @@
 use std::borrow::Cow;
 use std::sync::Arc;
 
-use tickproof_core::{Epoch, Keyring, Rejection};
+use tickproof_core::{Epoch, Feed, Keyring, Rejection};
 
 use super::{Archive, FileId, Kind, PageFile, TradesFile};
 use crate::{ForestError, PAGE_EPOCHS, SignedEpoch, Unavailable, View};
@@ -69,16 +69,13 @@ impl Archive {
     }
 
     /// Stores from anybody the `trades` file of a page whose own file is lost. Each of its heads must be the one that the
-    /// next names. Where the view lacks the epoch after it, a signature by a key from `serial` on stands in for that.
-    pub fn salvage(&self, view: &View, page: u64, trades: &[u8], serial: u32) -> Result<(), ForestError> {
+    /// next names, so the view must have the epoch after it.
+    pub fn import_linked(&self, view: &View, page: u64, trades: &[u8]) -> Result<(), ForestError> {
         let (id, epochs) = (FileId { kind: Kind::Trades, page }, self.signed_epochs(page, trades)?);
-        let after = view.epoch(Epoch((page + 1) * PAGE_EPOCHS)).ok();
-        let mut links = epochs.iter().zip(epochs.iter().skip(1).chain(&after));
+        let after = view.epoch(Epoch((page + 1) * PAGE_EPOCHS))?;
+        let mut links = epochs.iter().zip(epochs.iter().skip(1).chain([&after]));
         if !links.all(|(epoch, next)| epoch.head.head.digest(self.feed()) == next.details.previous) {
             return Err(Rejection::WrongRoot.into());
-        }
-        if let Some(last) = epochs.last().filter(|last| after.is_none() && last.delegation.serial < serial) {
-            return Err(Rejection::RetiredKey(last.delegation.serial).into());
         }
         Ok(self.write_imported(id, &TradesFile::build(&epochs)).map(|()| self.settle_import(view, id))?)
     }
@@ -86,12 +83,18 @@ impl Archive {
     /// The epochs in a trades file, if they are signed and are those of `page`. Old epochs bear retired keys, so this
     /// alone does not prove them.
     fn signed_epochs(&self, page: u64, bytes: &[u8]) -> Result<Vec<Arc<SignedEpoch>>, Rejection> {
-        let (epochs, mut keyring) = (TradesFile::parse(bytes)?, Keyring::new(*self.feed(), 0));
-        for (number, epoch) in (page * PAGE_EPOCHS..).zip(&epochs) {
-            if epoch.check(&mut keyring)?.epoch().0 != number {
-                return Err(Rejection::WrongRoot);
-            }
-        }
+        let epochs = SignedEpoch::in_trades_file(self.feed(), bytes)?;
+        let is_its_page =
+            (page * PAGE_EPOCHS..).zip(&epochs).all(|(number, epoch)| epoch.epoch().0 == number);
+        is_its_page.then_some(epochs).ok_or(Rejection::WrongRoot)
+    }
+}
+
+impl SignedEpoch {
+    /// The epochs in an exported trades file, if some key of the feed has signed each. They may be of any history.
+    pub fn in_trades_file(feed: &Feed, bytes: &[u8]) -> Result<Vec<Arc<Self>>, Rejection> {
+        let (epochs, mut keyring) = (TradesFile::parse(bytes)?, Keyring::new(*feed, 0));
+        epochs.iter().try_for_each(|epoch| epoch.check(&mut keyring).map(drop))?;
         Ok(epochs)
     }
 }

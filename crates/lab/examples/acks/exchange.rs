@@ -185,6 +185,7 @@ impl Exchange {
         }
         let started_ns = RealHost.wall_ns();
         nodes.iter().try_for_each(|node| self.cluster.restart(*node))?;
+        self.runtime.block_on(self.operator.recover(&Default::default(), |_| {}))?;
         self.wait_until_all(|status| status.waiting.is_none())?;
         println!("every node was on time {:.1} s after the start", seconds_since(started_ns));
         self.wait_until_all(|status| status.missing_files == 0)?;

@@ -71,10 +71,19 @@ impl Network {
         self.run(&["restore", "--config", &format!("exchange-{member}/node.toml"), "--from", from])
     }
 
-    /// Does so for every member, and starts them.
+    /// Does so for every member, and starts them. They then wait for [`recover`](Self::recover).
     pub fn restore_all(&self, from: &str) {
         self.kill_together(&MEMBERS).unwrap();
         (0..MEMBERS.len()).for_each(|member| drop(self.restore(member, from).succeeds()));
         MEMBERS.into_iter().for_each(|node| self.restart(node).unwrap());
+    }
+
+    /// Ends a restore without these relays, and gives the first publisher a new `publisher.toml`.
+    pub fn recover(&self, without: &[&str]) {
+        let args =
+            Vec::from_iter(["recover"].into_iter().chain(without.iter().flat_map(|it| ["--without", it])));
+        assert!(self.operate(&args).succeeds().stdout().contains("\n    first\n"));
+        fs::remove_file(self.dir().join("publisher.toml")).unwrap();
+        self.operate(&["publishers", "add", "first", "--out", "publisher.toml"]).succeeds();
     }
 }

@@ -1,13 +1,13 @@
 """A relay is added after the backup and alone has the last trades. It is silent when the exchange is restored.
 
-The only other relay was down since before that change, and has the old feed.toml. So nobody can tell the nodes
-of the newer list. In the control the new relay answers.
+The only other relay was down since before that change, and has the old feed.toml. So only the operator's folder
+has the newer list.
 """
 
 import shutil
 import signal
 
-from audit.scenes.rig import CONTROL, Rig, main, need, say, until
+from audit.scenes.rig import OVERSTAYED, Rig, main, need, say, until
 
 
 def scene():
@@ -21,12 +21,14 @@ def scene():
         (ack,) = rig.publish(["acknowledged"])
         need(rig.trades(ack["epoch"], ack["epoch"], "--relay", added.address), "the trade at the new relay")
         [node.kill() for node in rig.members]
-        added.send(signal.SIGCONT if CONTROL else signal.SIGSTOP)
+        added.send(signal.SIGSTOP)
         stale.start()
-        for node in rig.members:
-            node.wipe()
-            rig.must("restore", "--config", node.config, "--from", rig.dir / "backup")
-        [node.start() for node in rig.members]
+        rig.restore(rig.dir / "backup")
+        waiting = rig.run("recover", "--operator", rig.operator, timeout=15)
+        if waiting.returncode != OVERSTAYED or added.address not in waiting.stderr:
+            return f"the recovery does not wait for the new relay: {waiting.stdout} {waiting.stderr}"
+        added.send(signal.SIGCONT)
+        rig.recover()
         (later,) = rig.publish(["later"])
         say("acknowledged before:", ack, "and afterwards:", later)
         if later["seq"] == ack["seq"]:

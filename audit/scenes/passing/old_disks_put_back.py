@@ -1,29 +1,36 @@
 """Every member's disk is rolled back to an image, while the relay is silent for longer than 3 s.
 
-The image is the folder itself, which is set aside while the members run on a copy.
-The control leaves the relay running.
+The feed is over a minute old. An image keeps no sign of being a copy, so these copies leave out `birth`.
 """
 
 import shutil
 import signal
+import time
 
-from audit.scenes.rig import CONTROL, Rig, main, need, say
+from audit.scenes.rig import Rig, main, need, say
 
 
 def scene():
-    with Rig(relays=1) as rig:
+    with Rig(relays=1, settings=f"genesis_ns = {time.time_ns() - 61 * 10**9}") as rig:
         rig.up()
         [node.kill() for node in rig.members]
-        [shutil.copytree(node.data.rename(rig.dir / f"old-{node.name}"), node.data) for node in rig.members]
+        for node in rig.members:
+            shutil.copytree(node.data, rig.dir / f"old-{node.name}", copy_function=shutil.copy)
+            (rig.dir / f"old-{node.name}/raft/birth").unlink(missing_ok=True)
         [node.start() for node in rig.members]
         (relay,), (ack,) = rig.relays, rig.publish(["acknowledged"])
         need(rig.trades(ack["epoch"], ack["epoch"]), "the trade at the relay")
         [node.kill() for node in rig.members]
-        relay.send(signal.SIGCONT if CONTROL else signal.SIGSTOP)
+        relay.send(signal.SIGSTOP)
         for node in rig.members:
             shutil.rmtree(node.data)
             (rig.dir / f"old-{node.name}").rename(node.data)
         [node.start() for node in rig.members]
+        time.sleep(10)
+        if any(node.ready() for node in rig.members):
+            return "the members sign again, although their only witness is silent"
+        relay.send(signal.SIGCONT)
+        rig.recover()
         (later,) = rig.publish(["later"])
         say("acknowledged before:", ack, "and afterwards:", later)
         if later["seq"] == ack["seq"]:

@@ -1,0 +1,86 @@
+//! `tickproof recover`
+
+use std::collections::BTreeMap;
+use std::path::PathBuf;
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+use tickproof_exchange::{Operator, RecoverOptions, Recovered, UnknownAddress, check_address};
+use tickproof_feed::wire::endpoint;
+
+use crate::exit::bad_input;
+
+/// A reason to wait is printed again after this long.
+const REPEAT_TIME: Duration = Duration::from_secs(30);
+
+/// End a restore: wait for the relays, take back what they hold, and let the exchange sign again. It can be interrupted
+/// and repeated, and changes nothing if the exchange signs already
+#[derive(clap::Args)]
+pub struct Args {
+    /// operator.toml, from `init`. Use the newest copy, with its feed.toml beside it
+    #[arg(long, value_name = "FILE")]
+    operator: PathBuf,
+    /// Go on without the relay or member at this address. Trades that only it holds are lost. Can be given several times
+    #[arg(long, value_name = "HOST:PORT")]
+    without: Vec<String>,
+    /// The most that one relay may put into the folder `salvage`, which is beside operator.toml
+    #[arg(long, value_name = "GIB", default_value_t = (RecoverOptions::default().salvage_bytes >> 30) as u32)]
+    salvage_gib: u32,
+}
+
+#[tokio::main(flavor = "current_thread")]
+pub async fn run(Args { operator, without, salvage_gib }: Args) -> Result<()> {
+    without.iter().try_for_each(|address| check_address(endpoint(address))).map_err(bad_input)?;
+    let (operator, mut printed) = (Operator::load(operator)?, BTreeMap::<String, Instant>::new());
+    for address in &without {
+        errln!(
+            "warning: acknowledged trades that only {address} holds will be lost, if the exchange needs a recovery"
+        );
+    }
+    let waiting = |reasons: &str| {
+        printed.retain(|_, at| at.elapsed() < REPEAT_TIME);
+        for reason in reasons.lines() {
+            printed.entry(reason.into()).or_insert_with(|| {
+                errln!("waiting: {reason}");
+                Instant::now()
+            });
+        }
+    };
+    let options = RecoverOptions { without, salvage_bytes: u64::from(salvage_gib) << 30 };
+    match operator.recover(&options, waiting).await {
+        Ok(Some(recovered)) => report(&operator, &options.without, recovered),
+        Ok(None) => Ok(outln!("the exchange signs, so there is nothing to recover")?),
+        Err(error) if error.is::<UnknownAddress>() => Err(bad_input(error)),
+        Err(error) => Err(error),
+    }
+}
+
+fn report(operator: &Operator, without: &[String], recovered: Recovered) -> Result<()> {
+    let Recovered { serial, first, trades, revoked, gap, salvaged } = recovered;
+    let time = jiff::Timestamp::from_nanosecond(operator.feed().start_ns(first).into())?;
+    outln!(
+        "The exchange has recovered {trades} trades. Key {serial} signs from epoch {first} on, which began at {time}."
+    )?;
+    if !without.is_empty() {
+        outln!(
+            "It went on without {}. Any later trades there are lost: keep a copy of such a relay's folder, and erase it.",
+            without.join(", ")
+        )?;
+    }
+    if !gap.is_empty() {
+        errln!("warning: the history has a gap: no member has {}", gap.describe(operator.feed()));
+    }
+    if let Some(dir) = salvaged.first().and_then(|file| file.path.parent()) {
+        let (files, dir) = (salvaged.len(), dir.display());
+        outln!(
+            "{dir} has {files} files of signed trades from the gap, which nothing proves. `tickproof salvage` prints them."
+        )?;
+    }
+    if !revoked.is_empty() {
+        outln!(
+            "These publishers are revoked. Give each that may still publish a new file with `tickproof publishers add`:"
+        )?;
+        revoked.iter().try_for_each(|name| outln!("    {name}"))?;
+    }
+    Ok(outln!("Make a new backup now.")?)
+}

@@ -1,0 +1,39 @@
+//! `tickproof salvage`
+
+use std::fs;
+use std::path::PathBuf;
+
+use anyhow::{Context, Result};
+use tickproof_exchange::Operator;
+use tickproof_forest::SignedEpoch;
+
+use crate::exit::bad_input;
+
+/// Print, as JSON lines, the trades in files that `recover` has salvaged. A key of the feed has signed them, but nothing
+/// proves that they belong to the present history
+#[derive(clap::Args)]
+pub struct Args {
+    /// operator.toml, from `init`
+    #[arg(long, value_name = "FILE")]
+    operator: PathBuf,
+    /// Files from the folder `salvage`, whose names end in `.trades`
+    #[arg(required = true, value_name = "FILE")]
+    files: Vec<PathBuf>,
+}
+
+pub fn run(Args { operator, files }: Args) -> Result<()> {
+    let feed = *Operator::load(operator)?.feed();
+    for path in files {
+        let bytes =
+            fs::read(&path).with_context(|| format!("cannot read {}", path.display())).map_err(bad_input)?;
+        let epochs = SignedEpoch::in_trades_file(&feed, &bytes)
+            .with_context(|| format!("{} holds no signed trades of this feed", path.display()))
+            .map_err(bad_input)?;
+        for trade in epochs.iter().flat_map(|epoch| epoch.body.trades(&feed, epoch.epoch())) {
+            let mut line = Vec::new();
+            tickproof_json::write_trade(&mut line, &trade);
+            outln!("{}", String::from_utf8_lossy(&line))?;
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,129 @@
+//! A member's part in `tickproof recover`: it reports its stage, and as the leader it halts the log and starts the new
+//! timeline.
+//!
+//! The halt comes first, and no member in doubt trusts its log again before it has applied that. So nothing is signed
+//! under an old key, whoever crashes in between. `tests/model/timelines.rs` checks the order.
+
+use std::collections::BTreeSet;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use tickproof_core::Epoch;
+use tickproof_feed::wire::endpoint;
+use tokio::time::timeout;
+
+use crate::command::{Command, Outcome};
+use crate::ledger::Publishers;
+use crate::recovery::checklist::Case;
+use crate::recovery::checks::{Checks, Verdict};
+use crate::recovery::plan::{Plan, Progress, Stage};
+use crate::recovery::state::Recovery;
+use crate::vault::WrappedKey;
+
+/// How long the members have to report that they are not in doubt.
+const REPORT_TIME: Duration = Duration::from_secs(1);
+
+pub(crate) const RECOVERING: &str =
+    "a recovery has begun, and nothing is signed until `tickproof recover` finishes it";
+
+fn stage(node: &Recovery) -> Stage {
+    let doubt = &node.agreement.doubt;
+    let (is_halted, is_forked) = {
+        let ledger = node.ledger.lock();
+        (ledger.recovery.is_some(), ledger.fork.is_some())
+    };
+    if !node.outlet.is_serving() {
+        Stage::Starting
+    } else if doubt.is_own() {
+        if node.is_ready.load(Ordering::SeqCst) { Stage::Ready } else { Stage::Checking }
+    } else if is_halted {
+        Stage::Halted
+    } else if doubt.blocks() {
+        Stage::Outnumbered
+    } else if is_forked || node.missing_witnesses.lock().iter().any(|relay| node.relays.is_given_up(relay)) {
+        Stage::Stuck
+    } else if node.is_signing() {
+        Stage::Signing
+    } else {
+        Stage::Starting
+    }
+}
+
+/// Takes the plan, unless there is nothing to recover.
+pub(crate) async fn follow_plan(node: &Recovery, plan: Plan) -> Result<Progress> {
+    let Recovery { relays, .. } = node;
+    if !node.is_signing() && relays.plan().as_deref() != Some(&plan) {
+        relays.adopt(plan).await?;
+        node.set_ready(false);
+    }
+    let joined =
+        node.outlet.server.lineup().into_iter().flat_map(|it| it.lineup.members).map(|seat| seat.address);
+    let addresses = relays.all().into_iter().chain(relays.ever_shown().into_keys()).chain(joined);
+    Ok(Progress {
+        stage: stage(node),
+        is_vouched: node.is_vouched,
+        own_relays: relays.own(),
+        relays: relays.awaited(),
+        addresses: BTreeSet::from_iter(addresses.map(|address| endpoint(&address).into())),
+    })
+}
+
+/// Halts the log until a new timeline starts.
+pub(crate) async fn halt(node: &Recovery, publishers: Publishers) -> Result<()> {
+    if stage(node) == Stage::Stuck {
+        check_relays(node).await?;
+    } else {
+        ensure!(
+            node.agreement.doubt.blocks(),
+            "the members are still finding out whether they need a recovery"
+        );
+    }
+    node.consensus.commit(Command::Halt(publishers)).await.map(drop)
+}
+
+async fn check_relays(node: &Recovery) -> Result<()> {
+    match Checks::new(node).run(|| Case::Branch).await? {
+        Verdict::Passed { .. } => Ok(()),
+        Verdict::Failed(_, reason) => bail!(reason),
+    }
+}
+
+/// The epoch at which the new timeline starts, once it may.
+pub(crate) async fn first_epoch(node: &Recovery) -> Result<Epoch> {
+    let is_sound = timeout(REPORT_TIME, node.agreement.doubt.sound_majority()).await.is_ok();
+    ensure!(is_sound && node.agreement.is_current(), "{}", node.cold_start.lock());
+    check_relays(node).await?;
+    Ok(node.ledger.lock().recorded.end)
+}
+
+/// Starts the timeline whose first key this is. Heads under earlier keys are ignored from then on.
+pub(crate) async fn start_timeline(node: &Recovery, key: WrappedKey) -> Result<()> {
+    let _steering = node.steering.try_lock().ok().with_context(|| node.cold_start.lock().clone())?;
+    let term = node.consensus.lead().await?;
+    first_epoch(node).await?;
+    let plan = node.relays.plan().context("the leader has lost the plan")?;
+    let revoked = {
+        let ledger = node.ledger.lock();
+        // Otherwise the entries that were lost may have revoked anyone.
+        let has_whole_log = ledger.recovery == Some(Publishers::Keep)
+            && ledger.fork.is_none()
+            && node.agreement.doubt.taken_back_at() == 0
+            && plan.without.is_empty();
+        let publishers = ledger.streams.numbers().into_iter();
+        publishers
+            .filter(|(_, id)| !has_whole_log || plan.revoked.contains(id))
+            .map(|(name, _)| name)
+            .collect()
+    };
+    match node
+        .consensus
+        .propose(term, Command::Branch { key, revoked })
+        .await
+        .await
+        .context("the lead was lost")?
+    {
+        Outcome::Done => Ok(()),
+        Outcome::Refused(reason) => bail!(reason),
+    }
+}

@@ -1,0 +1,132 @@
+//! Which relays a member waits for, and the newest head that each has shown it.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use anyhow::Result;
+use parking_lot::Mutex;
+use tickproof_core::codec::Encoded;
+use tickproof_core::{Epoch, Head};
+use tickproof_feed::wire::endpoint;
+use tickproof_protocol::RelayList;
+use tokio::sync::watch;
+use tokio::task::spawn_blocking;
+
+use crate::outlet::Outlet;
+use crate::recovery::own_relays::OwnRelays;
+use crate::recovery::plan::Plan;
+
+/// Orders heads, across keys too.
+pub(crate) fn rank(head: &Head) -> (u32, Epoch) {
+    (head.serial, head.epoch)
+}
+
+pub(crate) struct KnownRelays {
+    outlet: Arc<Outlet>,
+    /// The data folder, locked while the record of own relays is written there.
+    dir: Arc<Mutex<PathBuf>>,
+    /// The operator's own relays that `node.toml` names.
+    pub(crate) configured: Vec<String>,
+    own: watch::Sender<OwnRelays>,
+    plan: watch::Sender<Option<Arc<Plan>>>,
+    /// A relay that leaves the list, or is erased, cannot take its head back.
+    shown: Mutex<BTreeMap<String, Head>>,
+}
+
+impl KnownRelays {
+    pub(crate) fn open(outlet: Arc<Outlet>, dir: PathBuf, configured: Vec<String>) -> Result<Self> {
+        let (own, (plan, shown)) = (watch::Sender::new(OwnRelays::read(&dir)?), Default::default());
+        Ok(Self { outlet, dir: Arc::new(dir.into()), configured, own, plan, shown })
+    }
+
+    /// The operator's own: those on record, in `node.toml`, or that have called this node.
+    pub(crate) fn own(&self) -> OwnRelays {
+        self.own.borrow().clone().with(self.configured.clone()).with(self.outlet.server.own_relays())
+    }
+
+    /// Merges another copy of that record into this node's, and stores it.
+    pub(crate) async fn learn_own(&self, other: &OwnRelays) -> Result<()> {
+        self.own.send_if_modified(|own| {
+            let before = own.clone();
+            own.merge(other);
+            *own != before
+        });
+        let (own, dir) = (self.own.borrow().clone(), self.dir.clone());
+        spawn_blocking(move || own.store(&dir.lock())).await?
+    }
+
+    /// The listed relays, the plan's and the operator's own, whether or not they are given up.
+    pub(crate) fn all(&self) -> BTreeSet<String> {
+        let planned = self.plan().into_iter().flat_map(|plan| plan.relays.clone());
+        let (own, mut seen) = (self.own(), BTreeSet::new());
+        let all = self.outlet.server.relays().into_iter().chain(planned).chain(own.present().cloned());
+        all.filter(|relay| seen.insert(endpoint(relay).to_owned())).collect()
+    }
+
+    /// Those of them that are not given up.
+    pub(crate) fn awaited(&self) -> BTreeSet<String> {
+        self.all().into_iter().filter(|relay| !self.is_given_up(relay)).collect()
+    }
+
+    /// Waits until they may differ from what they were at this call.
+    pub(crate) fn changed(&self) -> impl Future<Output = ()> + use<> {
+        let (listed, mut own, plan) =
+            (self.outlet.server.relays_changed(), self.own.subscribe(), self.plan_changed());
+        async move {
+            tokio::select! {
+                () = listed => {}
+                _ = own.changed() => {}
+                () = plan => {}
+            }
+        }
+    }
+
+    pub(crate) fn plan(&self) -> Option<Arc<Plan>> {
+        self.plan.borrow().clone()
+    }
+
+    pub(crate) fn is_given_up(&self, address: &str) -> bool {
+        self.plan().is_some_and(|plan| plan.gives_up(address))
+    }
+
+    /// Takes the operator's plan, in place of any earlier one.
+    pub(crate) async fn adopt(&self, plan: Plan) -> Result<()> {
+        let server = &self.outlet.server;
+        self.learn_own(&plan.own_relays).await?;
+        if let Some(list) = &plan.list {
+            server.offer_relays(RelayList::from_bytes(list)?);
+        }
+        plan.issued_ms.iter().for_each(|(address, issued_ms)| server.note_issue(address, *issued_ms));
+        let plan = Arc::new(plan);
+        self.plan.send_if_modified(|known| known.replace(plan.clone()) != Some(plan));
+        Ok(())
+    }
+
+    pub(crate) fn forget_plan(&self) {
+        self.plan.send_if_modified(|plan| plan.take().is_some());
+    }
+
+    /// Waits until the plan differs from what it was at this call.
+    pub(crate) fn plan_changed(&self) -> impl Future<Output = ()> + use<> {
+        let mut plan = self.plan.subscribe();
+        async move { _ = plan.changed().await }
+    }
+
+    /// Notes a genuine head.
+    pub(crate) fn note_shown(&self, relay: &str, head: Head) {
+        let mut shown = self.shown.lock();
+        let kept = shown.entry(relay.into()).or_insert(head);
+        *kept = std::cmp::max_by_key(*kept, head, rank);
+    }
+
+    /// The newest head of each relay that has shown one, whether or not it is given up.
+    pub(crate) fn ever_shown(&self) -> BTreeMap<String, Head> {
+        self.shown.lock().clone()
+    }
+
+    /// The same without those that are given up.
+    pub(crate) fn shown(&self) -> BTreeMap<String, Head> {
+        self.ever_shown().into_iter().filter(|(relay, _)| !self.is_given_up(relay)).collect()
+    }
+}

@@ -1,0 +1,63 @@
+//! What `tickproof recover` and the members tell each other.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::{Deserialize, Serialize};
+use tickproof_feed::wire::endpoint;
+
+use crate::member::{Member, NodeId};
+use crate::recovery::own_relays::OwnRelays;
+
+/// What the operator's folder knows and a backup may not. A member adds it to its own knowledge.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Plan {
+    /// The listed relays, and those that were removed while the exchange signed nothing.
+    pub(crate) relays: BTreeSet<String>,
+    /// The encoded signed list of relays, if there is one.
+    pub(crate) list: Option<Vec<u8>>,
+    pub(crate) own_relays: OwnRelays,
+    /// A relay's credentials from before this time have been replaced.
+    pub(crate) issued_ms: BTreeMap<String, u64>,
+    pub(crate) members: BTreeMap<NodeId, Member>,
+    /// The numbers of the publishers that were revoked.
+    pub(crate) revoked: BTreeSet<u64>,
+    /// The relays and members that are given up, each as `host:port`.
+    pub(crate) without: BTreeSet<String>,
+}
+
+impl Plan {
+    pub(crate) fn gives_up(&self, address: &str) -> bool {
+        self.without.contains(endpoint(address))
+    }
+}
+
+/// Where one member stands.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Stage {
+    /// It has not caught up, or it waits for something that needs no recovery.
+    Starting,
+    /// It is in doubt, and a check has yet to pass.
+    Checking,
+    /// It is in doubt, and lacks only the halt in the log.
+    Ready,
+    /// It trusts its own log, but too many members are in doubt.
+    Outnumbered,
+    /// It trusts its log, but a relay holds another history, or a cold start lacks a witness that is given up.
+    Stuck,
+    /// It trusts its log, which waits for a new timeline.
+    Halted,
+    /// It knows of nothing that keeps the exchange from signing.
+    Signing,
+}
+
+/// A member's answer to a [`Plan`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Progress {
+    pub(crate) stage: Stage,
+    pub(crate) is_vouched: bool,
+    pub(crate) own_relays: OwnRelays,
+    /// The relays that it waits for, as they are listed.
+    pub(crate) relays: BTreeSet<String>,
+    /// Every relay and member that it knows of, given up or not, each as `host:port`.
+    pub(crate) addresses: BTreeSet<String>,
+}

@@ -1,0 +1,273 @@
+//! The operator's side of ending a restore. Each round looks at where the members stand and takes the next step, so it can
+//! be interrupted and repeated at any moment.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use futures_util::future::join_all;
+use tickproof_core::{Epoch, Keyring, Timeline};
+use tickproof_feed::Visit;
+use tickproof_feed::wire::endpoint;
+use tokio::time::{sleep, timeout};
+
+use crate::admin::{NodeStatus, Order};
+use crate::file_set::FileSet;
+use crate::ledger::Publishers;
+use crate::member::NodeId;
+use crate::operator::Operator;
+use crate::recovery::own_relays::OwnRelays;
+use crate::recovery::plan::{Plan, Progress, Stage};
+use crate::recovery::relay_heads::HEARING_TIME;
+use crate::recovery::salvage::{SALVAGE_DIR, Salvage, Salvaged};
+use crate::vault::WrappedKey;
+
+/// The pause between two rounds.
+const ROUND_PAUSE: Duration = Duration::from_millis(200);
+
+/// How long a member has to store the plan.
+const PLAN_TIME: Duration = Duration::from_secs(10);
+
+/// How a recovery is to go.
+#[derive(Clone, Debug)]
+pub struct RecoverOptions {
+    /// The addresses of the relays and members to give up. Trades that only they hold are lost.
+    pub without: Vec<String>,
+    /// The most that one relay may put into `salvage/`.
+    pub salvage_bytes: u64,
+}
+
+impl Default for RecoverOptions {
+    fn default() -> Self {
+        Self { without: Vec::new(), salvage_bytes: 16 << 30 }
+    }
+}
+
+/// What a recovery has done.
+#[derive(Clone, Debug)]
+pub struct Recovered {
+    /// The serial of the key that signs the new timeline.
+    pub serial: u32,
+    /// The timeline's first epoch. Every earlier epoch stands as it was signed.
+    pub first: Epoch,
+    /// The trades since the genesis.
+    pub trades: u64,
+    /// The names of the publishers that it has revoked.
+    pub revoked: Vec<String>,
+    /// The history files that no member holds.
+    pub gap: FileSet,
+    /// The signed trades from that gap which relays held, and which nothing proves.
+    pub salvaged: Vec<Salvaged>,
+}
+
+/// An address in [`RecoverOptions::without`] that belongs to no relay and no member.
+#[derive(Debug, thiserror::Error)]
+#[error("{0} is the address of no relay and no member, so nothing was given up")]
+pub struct UnknownAddress(String);
+
+/// A member's answers in one round.
+struct Answer {
+    address: String,
+    status: NodeStatus,
+    progress: Progress,
+}
+
+struct Run<'a> {
+    operator: &'a Operator,
+    without: BTreeSet<String>,
+    /// What the members have said, since their backups may know more than the operator's folder.
+    own_relays: OwnRelays,
+    salvage: Salvage,
+    /// The leader's next epoch in the last round, if it knew of no obstacle then.
+    signing_at: Option<u64>,
+    /// The last key that this run has made, with its serial.
+    key: Option<(u32, WrappedKey)>,
+    /// Each timeline that this run has proposed, by its serial. An order can be carried out and its answer lost.
+    proposed: BTreeMap<u32, Recovered>,
+}
+
+impl Operator {
+    /// Ends a restore, and returns once the exchange signs. Gives `None` if it needed no recovery. Until then this calls
+    /// `waiting` with what it waits for, several times a second.
+    pub async fn recover(
+        &self,
+        options: &RecoverOptions,
+        mut waiting: impl FnMut(&str),
+    ) -> Result<Option<Recovered>> {
+        let mut run = Run {
+            operator: self,
+            without: options.without.iter().map(|address| endpoint(address).into()).collect(),
+            own_relays: OwnRelays::default(),
+            salvage: Salvage::new(*self.feed(), self.dir().join(SALVAGE_DIR), options.salvage_bytes),
+            signing_at: None,
+            key: None,
+            proposed: BTreeMap::new(),
+        };
+        loop {
+            // Other commands may change the folder meanwhile.
+            let mut plan = Plan { without: run.without.clone(), ..self.plan()? };
+            plan.own_relays.merge(&run.own_relays);
+            match run.round(&plan).await {
+                Ok(Some(leader)) => {
+                    self.forget_changing_relays()?;
+                    let admitted =
+                        BTreeSet::from_iter(run.proposed.values().flat_map(|it| it.revoked.clone()));
+                    let revoked =
+                        admitted.into_iter().filter(|name| !leader.publishers.contains(name)).collect();
+                    let started =
+                        run.proposed.remove(&(leader.key_serial - leader.key_serial % Timeline::SERIALS));
+                    return Ok(started.map(|recovered| Recovered { revoked, ..recovered }));
+                }
+                Ok(None) => {}
+                Err(error) if error.is::<UnknownAddress>() => return Err(error),
+                Err(error) => waiting(&format!("{error:#}")),
+            }
+            sleep(ROUND_PAUSE).await;
+        }
+    }
+}
+
+impl Run<'_> {
+    /// Gives the leader's status once it signs. An error says what is in the way.
+    async fn round(&mut self, plan: &Plan) -> Result<Option<NodeStatus>> {
+        let signing_at = self.signing_at.take();
+        let answers = self.hand_out(plan).await?;
+        let leaders = answers.values().filter(|it| it.status.leading && it.status.serving);
+        let leader = leaders.max_by_key(|it| (it.status.term, it.status.next_epoch));
+        let leader = leader.with_context(|| reasons(&answers))?;
+        if leader.progress.stage == Stage::Signing {
+            self.signing_at = Some(leader.status.next_epoch);
+            if signing_at.is_some_and(|earlier| earlier < leader.status.next_epoch) {
+                return Ok(Some(leader.status.clone()));
+            }
+            ensure!(leader.status.waiting.is_none(), reasons(&answers));
+            return Ok(None);
+        }
+
+        self.own_relays = plan.own_relays.clone();
+        answers.values().for_each(|it| self.own_relays.merge(&it.progress.own_relays));
+        if self.own_relays != plan.own_relays {
+            return Ok(None);
+        }
+        check_addresses(plan, &answers)?;
+        // A replaced member that the restore has brought back counts for nothing.
+        let newest = plan.members.keys().max();
+        let is_present = |id: &&NodeId| plan.members.contains_key(id) || Some(*id) > newest;
+        let voters = Vec::from_iter(leader.status.voters.iter().filter(is_present));
+        for id in voters.iter().filter(|id| !answers.contains_key(id)) {
+            let address = &leader.status.members[id].address;
+            ensure!(
+                plan.gives_up(address) || answers.values().any(|it| it.progress.is_vouched),
+                "no answer from exchange-{id}, whose folder may name relays of your own that nothing else does. Start it, \
+                 or go on without it by `--without {address}`"
+            );
+        }
+
+        let any_is = |stage| answers.values().any(|it| it.progress.stage == stage);
+        if any_is(Stage::Halted) {
+            let halted = voters
+                .iter()
+                .filter_map(|id| answers.get(id))
+                .filter(|it| it.progress.stage == Stage::Halted);
+            let needed = voters.len().min(leader.status.voters.len() / 2 + 1);
+            ensure!(halted.count() >= needed, reasons(&answers));
+            self.start_timeline(leader, &answers).await?;
+        } else if any_is(Stage::Ready) || leader.progress.stage == Stage::Stuck {
+            // Before the halt, since relays may delete files once a member trusts its log.
+            self.salvage(&answers).await?;
+            let publishers = if any_is(Stage::Outnumbered) { Publishers::Keep } else { Publishers::Revoke };
+            self.operator.link(&leader.address).ask::<NodeStatus>(&Order::Halt(publishers)).await?;
+        } else {
+            bail!(reasons(&answers));
+        }
+        Ok(None)
+    }
+
+    /// Gives the plan to each member that runs.
+    async fn hand_out(&self, plan: &Plan) -> Result<BTreeMap<NodeId, Answer>> {
+        let (operator, order) = (self.operator, &Order::Plan(plan.clone()));
+        let running =
+            operator.status().await.into_iter().filter_map(|(address, it)| Some((address, it.ok()?)));
+        let ask = |(address, status): (String, NodeStatus)| async move {
+            let progress = async { timeout(PLAN_TIME, operator.link(&address).ask(order)).await? };
+            let progress = progress.await.with_context(|| {
+                format!(
+                    "exchange-{} has not taken the plan, which needs a release as new as this command",
+                    status.id
+                )
+            })?;
+            Ok((status.id, Answer { address, status, progress }))
+        };
+        join_all(Vec::from_iter(running.map(ask))).await.into_iter().collect()
+    }
+
+    /// Copies what relays hold of the files that no member has, and returns those files.
+    async fn salvage(&mut self, answers: &BTreeMap<NodeId, Answer>) -> Result<FileSet> {
+        let mut inventories = Vec::new();
+        for answer in answers.values() {
+            if answer.progress.stage != Stage::Starting {
+                inventories.push(self.operator.inventory(&answer.address).await?);
+            }
+        }
+        let gap =
+            inventories.iter().map(|it| it.gap(&inventories)).max_by_key(FileSet::len).unwrap_or_default();
+        let relays = answers.values().flat_map(|it| it.progress.relays.clone()).collect();
+        self.salvage.copy(&gap, &relays).await.map(|()| gap)
+    }
+
+    async fn start_timeline(&mut self, leader: &Answer, answers: &BTreeMap<NodeId, Answer>) -> Result<()> {
+        let mut link = self.operator.link(&leader.address);
+        let first = link.ask(&Order::BranchEpoch).await?;
+        let (gap, given_up) = (self.salvage(answers).await?, self.highest_serial_given_up().await);
+        let status: NodeStatus = link.ask(&Order::Status).await?;
+        // A serial that is made in vain would make every subscriber prove its windows anew.
+        ensure!(link.ask::<Epoch>(&Order::BranchEpoch).await? == first, "more history has come from a relay");
+        let fits = |key: &WrappedKey| {
+            key.delegation().is_ok_and(|it| it.first == first && it.serial >= status.unused_key_serial)
+        };
+        let (serial, key) = match self.key.take().filter(|(_, key)| fits(key)) {
+            Some(made) => made,
+            None => self.operator.make_timeline_key(&status, first, given_up).await?,
+        };
+        self.key = Some((serial, key.clone()));
+        let (NodeStatus { trades, publishers: revoked, .. }, salvaged) = (status, self.salvage.files());
+        self.proposed.insert(serial, Recovered { serial, first, trades, revoked, gap, salvaged });
+        link.ask::<NodeStatus>(&Order::Branch(key)).await.map(drop)
+    }
+
+    /// A relay that is given up may still answer, and alone know of a key.
+    async fn highest_serial_given_up(&self) -> u32 {
+        let feed = self.operator.feed();
+        let ask = |relay: String| async move {
+            let (key, _) =
+                timeout(HEARING_TIME, Visit::start(feed, &relay)).await.ok()?.ok()?.report.newest?;
+            Keyring::new(*feed, 0).admit(&key).ok().map(|()| key.serial)
+        };
+        join_all(self.without.clone().into_iter().map(ask)).await.into_iter().flatten().max().unwrap_or(0)
+    }
+}
+
+/// Refuses a mistyped address.
+fn check_addresses(plan: &Plan, answers: &BTreeMap<NodeId, Answer>) -> Result<(), UnknownAddress> {
+    let members = plan.members.values().chain(answers.values().flat_map(|it| it.status.members.values()));
+    let others = answers.values().flat_map(|it| &it.progress.addresses);
+    let known = BTreeSet::from_iter(members.map(|member| &member.address).chain(others));
+    plan.without.iter().find(|it| !known.contains(it)).map_or(Ok(()), |it| Err(UnknownAddress(it.clone())))
+}
+
+/// What the members wait for, with one line for each distinct reason.
+fn reasons(answers: &BTreeMap<NodeId, Answer>) -> String {
+    let mut reasons = BTreeMap::<&str, Vec<String>>::new();
+    for (id, answer) in answers {
+        answer
+            .status
+            .waiting
+            .iter()
+            .for_each(|why| reasons.entry(why).or_default().push(format!("exchange-{id}")));
+    }
+    if reasons.is_empty() {
+        return if answers.is_empty() { "no member answers; start them" } else { "no member leads yet" }
+            .into();
+    }
+    Vec::from_iter(reasons.iter().map(|(why, names)| format!("{}: {why}", names.join(", ")))).join("\n")
+}

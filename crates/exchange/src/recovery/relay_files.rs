@@ -1,0 +1,88 @@
+//! Finds out whether any relay holds a provable history file that this node lacks.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use futures_util::{StreamExt, stream};
+use tickproof_feed::Visit;
+use tickproof_forest::FileId;
+use tokio::task::spawn_blocking;
+use tokio::time::{Instant, sleep};
+
+use crate::recovery::relay_heads::how_to_give_up;
+use crate::recovery::state::Recovery;
+use crate::recovery::{linked_trades, missing_files, rebuild_pages};
+
+/// The pause between two counts of the missing files.
+const POLL: Duration = Duration::from_millis(50);
+
+/// Once no file has come for this long, the relays are asked whether they have any of the rest.
+const STALL_TIME: Duration = Duration::from_secs(2);
+
+/// Relays that are asked that at once. Each that has a file answers by sending it.
+pub(crate) const ASKED_AT_ONCE: usize = 8;
+
+/// Says so unless each of these relays denies having every file that this node lacks and could check. `missing_files` fetches
+/// the files.
+pub(crate) async fn lacking(node: &Recovery, relays: &BTreeSet<String>) -> Result<Option<String>> {
+    const FETCHING: &str = "fetching the history that relays hold, before it can expire there";
+    let view = node.outlet.view().context("this node serves without any history")?;
+    let missing = || {
+        let view = view.clone();
+        spawn_blocking(move || BTreeSet::from_iter(view.archive().missing(&view)))
+    };
+    let lacked = missing().await?;
+    if !lacked.is_empty() {
+        if !is_stalled(node).await {
+            return Ok(Some(FETCHING.into()));
+        }
+        let provable = Vec::from_iter(lacked.iter().copied().filter(|id| !lacked.contains(&id.prover())));
+        let mut holder = holder(node, relays, &provable).await;
+        if holder.is_none() {
+            holder = linked_trades::run(node, relays, &view, &lacked).await?;
+        }
+        if holder.is_none() && missing().await? == lacked {
+            rebuild_pages::run(node, &view, &lacked).await?;
+        }
+        if let Some(relay) = holder {
+            return Ok(Some(format!(
+                "{FETCHING}. Relay {relay} has neither handed over nor denied some of it. If that lasts, {}",
+                how_to_give_up(&relay)
+            )));
+        }
+    }
+    // A file that has come meanwhile proves others, which nobody was asked for. So does one that has been checked.
+    if missing_files::check_unproven(node, view.clone()).await? || missing().await? != lacked {
+        return Ok(Some(FETCHING.into()));
+    }
+    spawn_blocking(move || view.archive().sync_imported()).await?.context("cannot store history")?;
+    Ok(None)
+}
+
+/// Waits for the count of missing files to change, and says if it does not.
+async fn is_stalled(node: &Recovery) -> bool {
+    let (before, until) = (node.outlet.missing_files(), Instant::now() + STALL_TIME);
+    while Instant::now() < until {
+        sleep(POLL).await;
+        if node.outlet.missing_files() != before {
+            return false;
+        }
+    }
+    true
+}
+
+/// A relay that has not denied having each of these files.
+async fn holder(node: &Recovery, relays: &BTreeSet<String>, files: &[FileId]) -> Option<String> {
+    let ask = |relay: String| async move {
+        let lacks_all = async { Visit::start(&node.feed, &relay).await?.lacks_all(files).await };
+        (!lacks_all.await.unwrap_or(false)).then_some(relay)
+    };
+    let mut answers = stream::iter(relays.clone()).map(ask).buffered(ASKED_AT_ONCE);
+    while let Some(answer) = answers.next().await {
+        if answer.is_some() {
+            return answer;
+        }
+    }
+    None
+}

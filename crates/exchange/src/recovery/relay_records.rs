@@ -1,0 +1,105 @@
+//! Keeps in `operator.toml` what a recovery must know about relays. Each change is recorded before it takes effect.
+
+use std::path::Path;
+
+use anyhow::Result;
+use tickproof_core::codec::Encoded;
+use tickproof_feed::Holder;
+use tickproof_feed::wire::endpoint;
+use tickproof_protocol::RelayList;
+
+use crate::admin::Order;
+use crate::files::{self, OperatorFile};
+use crate::host::{Host, RealHost};
+use crate::operator::Operator;
+use crate::recovery::own_relays::OwnRelays;
+use crate::recovery::plan::Plan;
+
+fn now_ms() -> u64 {
+    RealHost.wall_ns() / 1_000_000
+}
+
+impl Operator {
+    /// Writes new credentials for the relay at `address` to `path`. They replace any that it had, also after a restore.
+    pub fn issue_credentials(&self, address: &str, holder: Holder, path: &Path) -> Result<()> {
+        files::check_creatable(path)?;
+        self.edit_operator_file(|file| file.issued_ms.insert(endpoint(address).into(), now_ms()))?;
+        self.file.write_relay(address, holder, path)
+    }
+
+    /// The operator's own relays, the archive among them, as this folder and the running members have them.
+    pub async fn own_relays(&self) -> Result<Vec<String>> {
+        let mut all = self.plan()?.own_relays;
+        self.swap_own_relays().await?.iter().for_each(|record| all.merge(record));
+        Ok(all.present().cloned().collect())
+    }
+
+    /// Makes every restore and cold start wait for this relay of the operator's.
+    pub async fn add_own_relay(&self, address: &str) -> Result<()> {
+        self.change_own_relay(address, false).await
+    }
+
+    /// Ends that, even if a `node.toml` names the relay.
+    pub async fn remove_own_relay(&self, address: &str) -> Result<()> {
+        self.changing_relays(&[address.into()], self.change_own_relay(address, true)).await
+    }
+
+    async fn change_own_relay(&self, address: &str, removed: bool) -> Result<()> {
+        self.edit_operator_file(|file| file.own_relays.change(address, removed, now_ms()))?;
+        if self.swap_own_relays().await?.is_empty() {
+            tracing::warn!("no member has taken note of {address}; the next `tickproof backup` tells them");
+        }
+        Ok(())
+    }
+
+    /// Gives the folder's record to each running member, and returns theirs.
+    pub(crate) async fn swap_own_relays(&self) -> Result<Vec<OwnRelays>> {
+        Ok(self.ask_each(&Order::SwapOwnRelays(self.plan()?.own_relays), |_| true).await)
+    }
+
+    /// Carries out a `change` that adds or removes these relays. A recovery waits for them even if that is interrupted. It
+    /// also waits for one that is removed while the exchange takes no trades, which may hold some that were lost.
+    pub async fn changing_relays(
+        &self,
+        relays: &[String],
+        change: impl Future<Output = Result<()>>,
+    ) -> Result<()> {
+        self.edit_operator_file(|file| file.changing_relays.extend(relays.iter().cloned()))?;
+        change.await?;
+        let (is_signing, listed) = (self.leader().await.is_some(), self.feed_file()?.relays);
+        let is_listed = |relay: &String| listed.iter().any(|it| endpoint(it) == endpoint(relay));
+        let is_done = |relay: &String| relays.contains(relay) && (is_signing || is_listed(relay));
+        self.edit_operator_file(|file| file.changing_relays.retain(|relay| !is_done(relay)))?;
+        for relay in relays.iter().filter(|relay| !is_done(relay)) {
+            tracing::warn!(
+                "the exchange takes no trades at present, so a recovery still waits for {relay}: only `tickproof \
+                 recover --without` gives up what a relay holds"
+            );
+        }
+        Ok(())
+    }
+
+    /// The exchange signs, so it has what they hold.
+    pub(crate) fn forget_changing_relays(&self) -> Result<()> {
+        if files::read_toml::<OperatorFile>(&self.path)?.changing_relays.is_empty() {
+            return Ok(());
+        }
+        self.edit_operator_file(|file| file.changing_relays.clear())
+    }
+
+    /// What the folder says at present, with nothing given up.
+    pub(crate) fn plan(&self) -> Result<Plan> {
+        let (file, feed): (OperatorFile, _) = (files::read_toml(&self.path)?, self.feed_file()?);
+        let is_relay = |address: &&String| !file.members.values().any(|member| member.feed == **address);
+        let named = feed.upstreams.iter().filter(is_relay).chain(&feed.archive).cloned();
+        Ok(Plan {
+            relays: feed.relays.iter().cloned().chain(file.changing_relays).collect(),
+            list: RelayList::of_file(&feed).map(|list| list.to_bytes()),
+            own_relays: file.own_relays.with(named),
+            issued_ms: file.issued_ms,
+            members: file.members.into_iter().filter(|(id, _)| !file.replaced.contains(id)).collect(),
+            revoked: file.revoked,
+            without: Default::default(),
+        })
+    }
+}

@@ -1,0 +1,62 @@
+//! What recovery works with on one node.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use parking_lot::Mutex;
+use tickproof_core::Feed;
+use tokio::sync::Notify;
+
+use crate::agreement::Agreement;
+use crate::consensus::Consensus;
+use crate::ledger::Ledger;
+use crate::outlet::Outlet;
+use crate::peer::Dialer;
+use crate::recovery::known_relays::KnownRelays;
+use crate::recovery::retentions::Retentions;
+use crate::recovery::unproven_files::Unproven;
+use crate::sealer::Left;
+use crate::vault::Vault;
+
+pub(crate) struct Recovery {
+    pub(crate) feed: Feed,
+    pub(crate) vault: Vault,
+    pub(crate) dialer: Dialer,
+    pub(crate) consensus: Arc<Consensus>,
+    pub(crate) ledger: Arc<Mutex<Ledger>>,
+    pub(crate) agreement: Arc<Agreement>,
+    pub(crate) outlet: Arc<Outlet>,
+    /// Whether this run was started with `--vouch`.
+    pub(crate) is_vouched: bool,
+    pub(crate) relays: KnownRelays,
+    pub(crate) retentions: Retentions,
+    pub(crate) unproven: Arc<Unproven>,
+    pub(crate) left: Arc<Left>,
+    /// Signals a file of history that has come or gone without the feed's filler.
+    pub(crate) files_came: Notify,
+    /// What a leader that started from cold is waiting for, until it is current.
+    pub(crate) cold_start: Mutex<String>,
+    /// The silent relays that such a leader waits for.
+    pub(crate) missing_witnesses: Mutex<Vec<String>>,
+    /// Whether this node is in doubt, and lacks only the halt in the log.
+    pub(crate) is_ready: AtomicBool,
+    /// Held by the leader while it takes history back or starts a timeline. Each would spoil what the other proposes.
+    pub(crate) steering: tokio::sync::Mutex<()>,
+}
+
+impl Recovery {
+    /// Whether this node knows of nothing that keeps the exchange from signing.
+    pub(crate) fn is_signing(&self) -> bool {
+        self.agreement.is_current() && !self.agreement.doubt.is_own() && !self.ledger.lock().is_halted()
+    }
+
+    /// Whether this node shows that a start is not from cold, or has the operator's word that it needs no witness. A
+    /// running process cannot have been rolled back.
+    pub(crate) fn needs_no_witness(&self) -> bool {
+        self.is_vouched || self.agreement.has_been_current()
+    }
+
+    pub(crate) fn set_ready(&self, is_ready: bool) {
+        self.is_ready.store(is_ready, Ordering::SeqCst);
+    }
+}

@@ -1,0 +1,268 @@
+//! `recover`, the timelines that it starts, and the witnesses of a cold start.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+
+use parking_lot::Mutex;
+use tickproof_core::Epoch;
+use tickproof_exchange::{DEFAULT_KEY_LIFE, RecoverOptions, Recovered, UnknownAddress};
+use tickproof_feed::Holder;
+use tokio::task::JoinHandle;
+use tokio::time::timeout;
+
+use crate::cluster::{Cluster, PATIENCE, eventually, fresh_addresses};
+use crate::doubts::{ALL, Scene};
+use crate::relay::Relay;
+use crate::restores::{copy, made_over_a_minute_ago, put_copies_back, start_all};
+
+pub struct RunningRecovery {
+    task: JoinHandle<anyhow::Result<Option<Recovered>>>,
+    waiting: Arc<Mutex<String>>,
+}
+
+impl Drop for RunningRecovery {
+    fn drop(&mut self) {
+        if std::thread::panicking() {
+            eprintln!("recover: {}", self.waiting.lock());
+        }
+        self.task.abort();
+    }
+}
+
+impl Cluster {
+    /// Starts `recover` in the background, in place of any that runs.
+    pub fn recover(&self, without: &[&str]) {
+        let without = without.iter().map(|address| address.to_string()).collect();
+        let (operator, options) = (self.operator(), RecoverOptions { without, ..RecoverOptions::default() });
+        let waiting = Arc::<Mutex<String>>::default();
+        let said = waiting.clone();
+        let task = self
+            .runtime
+            .spawn(async move { operator.recover(&options, |why| *said.lock() = why.into()).await });
+        *self.recovery.lock() = Some(RunningRecovery { task, waiting });
+    }
+
+    /// Waits for it to end, and then gives the first publisher a new file if it needs one.
+    pub fn recovered(&self) -> Option<Recovered> {
+        let mut running = self.recovery.lock().take()?;
+        let ended = self.runtime.block_on(async { timeout(PATIENCE, &mut running.task).await });
+        let recovered = ended.expect("the recovery ends").unwrap().unwrap()?;
+        if recovered.revoked.contains(&"first".into()) {
+            let path = self.dir.path().join("publisher.toml");
+            std::fs::remove_file(&path).unwrap();
+            self.runtime.block_on(self.operator().add_publisher("first", &path)).unwrap();
+        }
+        Some(recovered)
+    }
+}
+
+#[test]
+fn restored_members_sign_nothing_before_recover_and_then_branch_where_the_relay_ends() {
+    let mut scene = Scene::start(&[]);
+    scene.cluster.stream("after").publish(5);
+    scene.lose(&ALL);
+    let end = scene.cluster.witness.lock().heads.len() as u64;
+    scene.restore(&ALL);
+    let cluster = scene.cluster;
+    cluster.recovery.lock().take();
+    ALL.into_iter().for_each(|id| cluster.wait_for_reason(id, "run `tickproof recover`"));
+    (0..2).for_each(|_| cluster.assert_halted());
+
+    let mistyped = RecoverOptions { without: vec![fresh_addresses().address], ..RecoverOptions::default() };
+    let refusal = cluster.runtime.block_on(cluster.operator().recover(&mistyped, |_| {})).unwrap_err();
+    assert!(refusal.is::<UnknownAddress>(), "{refusal}");
+
+    cluster.recover(&[]);
+    let Recovered { serial, first, trades, revoked, .. } = cluster.recovered().unwrap();
+    assert_eq!((serial, first, trades, revoked), (1024, Epoch(end), 10, vec!["first".into()]));
+    let heads = cluster.witness.lock().heads.clone();
+    assert!(heads.iter().all(|(epoch, it)| it.head.serial == if *epoch < end { 1 } else { 1024 }));
+
+    // Repeating it changes nothing, whatever it would give up.
+    cluster.recover(&[&scene.relay.listed]);
+    assert!(cluster.recovered().is_none());
+    assert_eq!(cluster.status(0).key_serial, 1024);
+    cluster.stream("later").publish(5);
+    cluster.finish(15);
+}
+
+/// A deposed leader's last entries were never committed, so the lost history has other epochs in their place.
+#[test]
+fn epochs_that_were_closed_and_not_signed_are_signed_only_in_the_new_timeline() {
+    let mut scene = Scene::start(&[]);
+    let (mut stream, [leader, a, b]) = (scene.cluster.stream("unsigned"), scene.cluster.roles());
+    scene.cluster.kill(&[b]);
+    *scene.cluster.machines[&a].miscomputes_from.lock() = Some(Epoch(0));
+    stream.send(5);
+    scene.cluster.wait_for_reason(leader, "has built another head");
+    // More than a page is closed meanwhile.
+    stream.assert_unacknowledged();
+    scene.cluster.wipe(b);
+    scene.lose(&[a]);
+    *scene.cluster.machines[&a].miscomputes_from.lock() = None;
+    let end = scene.cluster.witness.lock().heads.len() as u64;
+    scene.restore(&[a, b]);
+    let mut cluster = scene.cluster;
+    let Recovered { first, revoked, .. } = cluster.recovered().unwrap();
+    assert_eq!((first, cluster.witness.lock().heads[&end].head.serial), (Epoch(end), 1024));
+    // The leader's log has survived, and no relay had more, so its publisher goes on.
+    assert_eq!((revoked.len(), stream.ack().first_seq), (0, 6));
+    cluster.kill(&ALL);
+    start_all(&mut cluster);
+    cluster.finish(10);
+}
+
+#[test]
+fn a_survivor_that_missed_a_revocation_does_not_undo_it() {
+    let mut scene = Scene::start(&[]);
+    scene.stop_relay();
+    let [a, b, _] = scene.leave_one_behind();
+    let cluster = &mut scene.cluster;
+    cluster.runtime.block_on(cluster.operator().revoke_publisher("first")).unwrap();
+    cluster.kill(&[a, b]);
+    [a, b].into_iter().for_each(|id| cluster.wipe(id));
+    cluster.heal();
+    scene.restart_relay();
+    scene.restore(&[a, b]);
+    assert_eq!(scene.cluster.recovered().unwrap().revoked, ["first"]);
+}
+
+#[test]
+fn a_second_restore_of_one_backup_does_not_pass_for_a_branch_of_the_first() {
+    let mut scene = Scene::start(&[]);
+    scene.cluster.stream("after").publish(5);
+    scene.lose(&ALL);
+    scene.stop_relay();
+    let (earlier, heads) =
+        (std::fs::read(scene.backup.join("log")).unwrap(), scene.cluster.witness.lock().heads.clone());
+    scene.restore(&ALL);
+    scene.cluster.recover(&[&scene.relay.listed]);
+    let Scene { cluster, backup, .. } = &mut scene;
+    let Recovered { serial, trades, .. } = cluster.recovered().unwrap();
+    assert_eq!((serial, trades), (1024, 5));
+
+    // The relay turns out to be alive, after the next backup.
+    cluster.wait_for_compaction();
+    let kept = cluster.runtime.block_on(cluster.operator().backup(backup)).unwrap().kept_log;
+    let kept = kept.expect("the log that could mend the fork is gone");
+    assert!(std::fs::read(&kept).unwrap() == earlier);
+    std::fs::rename(kept, backup.join("log")).unwrap();
+    cluster.kill(&ALL);
+    ALL.into_iter().for_each(|id| cluster.wipe(id));
+    scene.restart_relay();
+    scene.restore(&ALL);
+    let Recovered { serial, trades, first, .. } = scene.cluster.recovered().unwrap();
+    assert_eq!((serial, trades, first), (3072, 10, Epoch(heads.len() as u64)));
+}
+
+#[test]
+fn a_relays_replaced_credentials_stay_replaced() {
+    let mut scene = Scene::start(&[]);
+    let (operator, dir) = (scene.cluster.operator(), scene.cluster.dir.path().to_owned());
+    operator.issue_credentials(&scene.relay.listed, Holder::Company, &dir.join("new.toml")).unwrap();
+    scene.lose(&ALL);
+    scene.restore(&ALL);
+    scene.cluster.recovered();
+    // The relay has shown no credentials, and a member takes any that are older than this record for a stranger's.
+    for id in ALL {
+        let record = || std::fs::read_to_string(scene.cluster.data_dir(id).join("issued.txt")).ok();
+        eventually("it knows of the newer", || record().filter(|it| it.contains(&scene.relay.listed)));
+    }
+}
+
+#[test]
+fn an_interrupted_recovery_lets_no_old_key_sign_after_a_restart() {
+    let mut scene = Scene::start(&[]);
+    scene.lose(&ALL);
+    // With nothing to take back, a restart puts no member in doubt again.
+    scene.stop_relay();
+    std::fs::remove_dir_all(scene.cluster.dir.path().join(&scene.relay.listed)).unwrap();
+    scene.restart_relay();
+    scene.cluster.witness.lock().may_branch = true;
+    // The command cannot record a serial, so it gets no further than the halt.
+    let draft = tickproof_disk::draft(&scene.cluster.dir.path().join("operator.toml"));
+    std::fs::create_dir(&draft).unwrap();
+    scene.restore(&ALL);
+    let (mut cluster, mut end) = (scene.cluster, None);
+    for _ in 0..2 {
+        ALL.into_iter().for_each(|id| cluster.wait_for_reason(id, "a recovery has begun"));
+        cluster.recovery.lock().take();
+        cluster.assert_halted();
+        assert_eq!(*end.get_or_insert(cluster.status(0).next_epoch), cluster.status(0).next_epoch);
+        cluster.kill(&ALL);
+        start_all(&mut cluster);
+    }
+    std::fs::remove_dir(draft).unwrap();
+    let refusal = cluster.runtime.block_on(cluster.operator().rotate_key(DEFAULT_KEY_LIFE)).unwrap_err();
+    assert!(refusal.to_string().contains("tickproof recover"), "{refusal}");
+    // The relays are heard again, although the members are no longer in doubt.
+    scene.relay.is_silent.store(true, Ordering::SeqCst);
+    cluster.recover(&[]);
+    cluster.assert_halted();
+    scene.relay.is_silent.store(false, Ordering::SeqCst);
+    let Recovered { serial, revoked, .. } = cluster.recovered().unwrap();
+    assert_eq!((serial, revoked), (1024, vec!["first".into()]));
+    cluster.finish(5);
+}
+
+/// The disks are rolled back to before five trades, which only the one relay holds. It is silent.
+fn rolled_back() -> (Cluster, Relay) {
+    let mut cluster = made_over_a_minute_ago(1);
+    let relay = Relay::start(&cluster, 0);
+    relay.listen();
+    start_all(&mut cluster);
+    cluster.stream("before").publish(5);
+    cluster.kill(&ALL);
+    ALL.into_iter().for_each(|id| copy(&cluster, id));
+    start_all(&mut cluster);
+    cluster.stream("after").publish(5);
+    put_copies_back(&mut cluster, &relay);
+    drop(relay);
+    let (relay, signed) = (Relay::start(&cluster, 0), cluster.witness.lock().heads.len());
+    start_all(&mut cluster);
+    cluster.wait_until_any_says(&format!("no answer from {}.", cluster.feed_file().relays[0]));
+    assert_eq!(cluster.witness.lock().heads.len(), signed);
+    (cluster, relay)
+}
+
+#[test]
+fn disks_that_were_rolled_back_sign_nothing_while_their_witness_is_silent() {
+    let (cluster, relay) = rolled_back();
+    relay.listen();
+    cluster.recover(&[]);
+    cluster.finish(10);
+}
+
+#[test]
+fn giving_that_witness_up_starts_a_timeline() {
+    let (cluster, _relay) = rolled_back();
+    cluster.recover(&[&cluster.feed_file().relays[0]]);
+    let Recovered { serial, trades, .. } = cluster.recovered().unwrap();
+    assert_eq!((serial, trades), (1024, 5));
+}
+
+#[test]
+fn a_cold_start_waits_for_own_relays_and_for_no_minority_of_the_listed() {
+    let (mut cluster, own) = (made_over_a_minute_ago(3), fresh_addresses().address);
+    let relays = [0, 1].map(|index| Relay::start(&cluster, index));
+    relays.iter().for_each(Relay::listen);
+    start_all(&mut cluster);
+    cluster.stream("a").publish(5);
+    cluster.runtime.block_on(cluster.operator().add_own_relay(&own)).unwrap();
+    let start_from_cold = |cluster: &mut Cluster| {
+        cluster.kill(&ALL);
+        start_all(cluster);
+        cluster.wait_until_any_says(&format!("no answer from {own}."));
+    };
+    start_from_cold(&mut cluster);
+    let follower = ALL.into_iter().find(|id| !cluster.status(*id).leading).unwrap();
+    cluster.kill(&[follower]);
+    cluster.launch(follower, true);
+    cluster.wait_until_all_serve();
+
+    start_from_cold(&mut cluster);
+    cluster.runtime.block_on(cluster.operator().remove_own_relay(&own)).unwrap();
+    cluster.wait_until_all_serve();
+    assert_eq!(cluster.status(0).key_serial, 1);
+    cluster.finish(5);
+}
