@@ -12,12 +12,12 @@ use crate::{Column, Decimal, Epoch, Feed, HistoryMark, Price, Rewrite, Symbol, T
 pub(crate) type Group = (Option<Symbol>, Stats);
 
 /// The rows of one result.
-#[derive(Clone)]
+#[derive(Clone, Debug)]
 pub(crate) enum Groups {
     /// Exact only in what the query selects, since running totals carry no single prices.
     Listed(Vec<Group>),
     /// Each row has its symbol's place in `names`, so that a thousand rows share one count of references.
-    Table { names: Arc<Vec<Symbol>>, rows: Vec<(usize, Sums, [Price; 4])> },
+    Table { names: Arc<Vec<Symbol>>, rows: Arc<Vec<(usize, Sums, [Price; 4])>> },
 }
 
 /// One result of one query. Only the verifier makes one. Two are equal if they say the same of one window.
@@ -139,6 +139,13 @@ impl Rows {
     /// The selected columns, in order.
     pub fn columns(&self) -> &[Column] {
         &self.columns
+    }
+
+    /// Whether both show the same columns of one table in memory, as results from a [`TableCache`](crate::TableCache)
+    /// do. They are then equal.
+    pub fn is_copy_of(&self, other: &Self) -> bool {
+        matches!((&self.groups, &other.groups), (Groups::Table { rows, .. }, Groups::Table { rows: theirs, .. })
+            if Arc::ptr_eq(rows, theirs) && self.columns == other.columns)
     }
 
     /// The rows.

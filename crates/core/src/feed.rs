@@ -46,7 +46,9 @@ impl Feed {
 
     /// How every signed string starts.
     pub fn signing_prefix(&self, tag: Tag) -> Vec<u8> {
-        let mut out = vec![tag as u8, FORMAT_VERSION];
+        // Room for a head, so that no update's message has to grow.
+        let mut out = Vec::with_capacity(128);
+        out.extend([tag as u8, FORMAT_VERSION]);
         self.id.encode(&mut out);
         out.put_varint(self.genesis_ns);
         out.put_varint(self.epoch_ns);

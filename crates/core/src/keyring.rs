@@ -1,14 +1,14 @@
 //! Checks heads against the pinned root key.
 
-use std::collections::BTreeSet;
-use std::sync::{Arc, Mutex, PoisonError};
+use std::sync::Arc;
 
-use crate::{Delegation, Digest, Epoch, Feed, Head, PublicKey, Rejection, SignedHead, SignedNode, Timeline};
+use crate::{
+    Delegation, Digest, Epoch, Feed, Head, PublicKey, Rejection, SignatureCache, SignedHead, SignedNode,
+    TableCache, Timeline,
+};
 
 /// Delegations kept: the one in use and a few announced ahead of their first epoch.
 const MAX_DELEGATIONS: usize = 8;
-/// Signatures that a [`SignatureCache`] remembers at least: a second of heads and their cuts.
-const CACHED_SIGNATURES: usize = 4096;
 
 /// A head that the exchange signed. Only a [`Keyring`] makes one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -34,37 +34,16 @@ impl VerifiedHead {
     }
 }
 
-/// Lets the subscribers of one process check a byte-identical key, message and signature once.
-#[derive(Debug, Default)]
-pub struct SignatureCache(Mutex<[BTreeSet<Checked>; 2]>);
-
-type Checked = ([u8; 64], [u8; 32], Vec<u8>);
-
-impl SignatureCache {
-    fn verify(&self, key: PublicKey, message: Vec<u8>, signature: [u8; 64]) -> Result<(), Rejection> {
-        let (lock, entry) =
-            (|| self.0.lock().unwrap_or_else(PoisonError::into_inner), (signature, key.0, message));
-        if !lock().iter().any(|valid| valid.contains(&entry)) {
-            key.verify(&entry.2, &signature)?;
-            let [newer, older] = &mut *lock();
-            if newer.len() == CACHED_SIGNATURES {
-                *older = std::mem::take(newer);
-            }
-            newer.insert(entry);
-        }
-        Ok(())
-    }
-}
-
 /// The signing keys that a subscriber or relay accepts.
 #[derive(Clone, Debug)]
 pub struct Keyring {
     feed: Feed,
     lowest_serial: u32,
-    delegations: Vec<Delegation>,
+    pub(crate) delegations: Vec<Delegation>,
     /// The newest that starts a timeline. It tells the branch even once its key is retired.
     branch: Option<Box<Delegation>>,
     cache: Option<Arc<SignatureCache>>,
+    pub(crate) tables: Option<Arc<TableCache>>,
     /// The last head that verified, since the updates of many queries bear the same.
     last: Option<SignedHead>,
 }
@@ -72,12 +51,25 @@ pub struct Keyring {
 impl Keyring {
     /// Trusts the feed's root key, and its signing keys from `lowest_serial` on.
     pub fn new(feed: Feed, lowest_serial: u32) -> Self {
-        Self { feed, lowest_serial, delegations: Vec::new(), branch: None, cache: None, last: None }
+        Self {
+            feed,
+            lowest_serial,
+            delegations: Vec::new(),
+            branch: None,
+            cache: None,
+            tables: None,
+            last: None,
+        }
     }
 
     /// Shares signature checks with the other users of `cache`.
     pub fn sharing(self, cache: Arc<SignatureCache>) -> Self {
         Self { cache: Some(cache), ..self }
+    }
+
+    /// Shares the checks of tables with the other users of `tables`.
+    pub fn sharing_tables(self, tables: Arc<TableCache>) -> Self {
+        Self { tables: Some(tables), ..self }
     }
 
     /// The feed.

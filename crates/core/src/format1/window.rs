@@ -59,6 +59,6 @@ impl TableWindow {
             let sums = totals[index].sums.minus(&self.start.totals.get(index).unwrap_or(&Totals::ZERO).sums);
             (sums.count > 0).then_some((index, sums, [Price(0); 4]))
         }));
-        Groups::Table { names: names.clone(), rows }
+        Groups::Table { names: names.clone(), rows: rows.into() }
     }
 }

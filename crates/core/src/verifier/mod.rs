@@ -22,7 +22,7 @@ use self::queries::Queries;
 use self::queue::Queue;
 use crate::recording::Recorder;
 use crate::series::Series;
-use crate::{Epoch, HistoryMark, Keyring, Nonce, Query, QueryError, QueryId, Timetable};
+use crate::{Epoch, Fetch, HistoryMark, Keyring, Nonce, Query, QueryError, QueryId, Timetable};
 
 /// Where a query's results begin.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -208,6 +208,15 @@ impl Verifier {
             }
         }
         Some(event)
+    }
+
+    /// See [`Fetch`]. Of many queries, few are due at once, so it names only the first.
+    #[inline]
+    pub fn fetch_ahead<F: Fetch>(&self, depth: u8) {
+        if depth == 0 {
+            F::all(&self.keyring.delegations);
+        }
+        self.queries.fetch_ahead::<F>(depth);
     }
 
     /// Whether so many events wait that updates are turned away, until half have been taken.

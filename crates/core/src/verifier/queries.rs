@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use super::clock::{Clock, FRESH_FOR, NEVER, Nanos, SECOND};
 use crate::series::Series;
-use crate::{Cursor, Epoch, Query, QueryId};
+use crate::{Cursor, Epoch, Fetch, Query, QueryId};
 
 /// How long a query with a long step may be overdue before it is stale.
 const STALE_PAST_STEP: Nanos = SECOND;
@@ -215,6 +215,23 @@ impl Queries {
             self.lives.insert((until, id));
         }
         Some(before)
+    }
+
+    #[inline]
+    pub fn fetch_ahead<F: Fetch>(&self, depth: u8) {
+        let Some((_, slot)) = self.slots.first_key_value() else { return };
+        match depth {
+            0 => {
+                F::one(slot);
+                self.timers.first().into_iter().chain(self.lives.first()).for_each(F::one);
+            }
+            1 => F::one::<Slot>(slot),
+            _ => slot
+                .series
+                .iter()
+                .flat_map(Series::subscription)
+                .for_each(|it| it.fetch_ahead::<F>(depth - 2)),
+        }
     }
 
     pub fn next_timer(&self) -> Option<Nanos> {

@@ -13,7 +13,7 @@ use crate::proof::pass::Pass;
 use crate::proof::plan::{Plan, Scope};
 use crate::proof::stats::Stats;
 use crate::verify::{Finding, Found, Walk};
-use crate::{Format, Price, Rejection, Seq, Symbol};
+use crate::{Fetch, Format, Price, Rejection, Seq, Symbol};
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct AggregateWindow {
@@ -131,6 +131,19 @@ impl AggregateWindow {
             !lane.pieces.is_empty()
         });
         if plan.grouped { rows } else { vec![(None, total)] }
+    }
+
+    #[inline]
+    pub fn fetch_ahead<F: Fetch>(&self, depth: u8) {
+        for (name, lane) in &self.lanes {
+            if depth == 0 {
+                F::one(name);
+                F::one(lane);
+            } else {
+                F::all(name.as_bytes());
+                lane.pieces.fetch_ahead::<F>();
+            }
+        }
     }
 
     fn lane(&mut self, name: &str) -> &mut Share {

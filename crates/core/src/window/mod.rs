@@ -7,12 +7,14 @@ mod aggregate;
 mod history;
 mod pieces;
 mod table;
+mod table_cache;
 mod trades;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
 pub use history::{HistoryMark, Rewrite};
+pub use table_cache::TableCache;
 
 use self::history::{Counted, History};
 use crate::advance::Advance;
@@ -22,8 +24,8 @@ use crate::proof::plan::Plan;
 use crate::proof::schedule::Schedule;
 use crate::verify::{Lanes, Root, Walk, open_lanes};
 use crate::{
-    Column, Cursor, Delegation, Epoch, Feed, Format, Keyring, Query, QueryError, Rejection, Symbol, Timeline,
-    VerifiedHead, format1,
+    Column, Cursor, Delegation, Epoch, Feed, Fetch, Format, Keyring, Query, QueryError, Rejection, Symbol,
+    Timeline, VerifiedHead, format1,
 };
 
 /// After so many updates in a row whose lanes are signed and whose leaving edge is not what is held, the window is
@@ -56,7 +58,7 @@ pub struct Subscription {
 enum Window {
     Trades(trades::TradeWindow),
     Aggregate(aggregate::AggregateWindow),
-    Table(Box<table::TableWindow>),
+    Table(Arc<table::TableWindow>),
     Format1Table(Box<format1::TableWindow>),
 }
 
@@ -182,7 +184,7 @@ impl Subscription {
 
     /// Verifies the next update against `head`, and returns the results that it completes, in order.
     pub fn apply(&mut self, head: &VerifiedHead, update: &Update<'_>) -> Result<Vec<Answer>, Rejection> {
-        self.advance(*head.feed(), &mut Root::Head(head.head()), update)
+        self.advance(*head.feed(), &mut Root::Head(head.head()), update, None)
     }
 
     /// The same against any anchor, whose signature `keyring` checks.
@@ -193,11 +195,17 @@ impl Subscription {
         update: &Update<'_>,
     ) -> Result<Vec<Answer>, Rejection> {
         match anchor {
-            Anchor::Head(signed) => self.apply(&keyring.verify(signed)?, update),
-            Anchor::Shared(shared) => {
-                self.advance(*keyring.verify(shared.signed())?.feed(), &mut Root::Shared(shared), update)
+            Anchor::Head(signed) => {
+                let head = keyring.verify(signed)?;
+                self.advance(*head.feed(), &mut Root::Head(head.head()), update, keyring.tables.as_deref())
             }
-            Anchor::Node(node) => self.advance(*keyring.feed(), &mut Root::Node(node, keyring), update),
+            Anchor::Shared(shared) => self.advance(
+                *keyring.verify(shared.signed())?.feed(),
+                &mut Root::Shared(shared),
+                update,
+                None,
+            ),
+            Anchor::Node(node) => self.advance(*keyring.feed(), &mut Root::Node(node, keyring), update, None),
         }
     }
 
@@ -206,6 +214,7 @@ impl Subscription {
         signed_for: Feed,
         root: &mut Root<'_>,
         update: &Update<'_>,
+        tables: Option<&TableCache>,
     ) -> Result<Vec<Answer>, Rejection> {
         let format = root.head().map_or(Format::Two, |head| head.format);
         if signed_for != self.feed {
@@ -243,16 +252,16 @@ impl Subscription {
             (Window::Aggregate(_) | Window::Table(_), Method::Table, None) if plan.uses_table() => {
                 advance = advance.anew();
                 let mut table =
-                    table::TableWindow::new(advance.from, advance.schedule.first > schedule.first);
-                let groups = table.apply(&advance, root)?;
+                    Arc::new(table::TableWindow::new(advance.from, advance.schedule.first > schedule.first));
+                let groups = table_cache::apply(tables, &mut table, &advance, root)?;
                 if groups.is_some() {
                     counted = history.count_table(table.count())?;
                 }
-                *window = Window::Table(Box::new(table));
+                *window = Window::Table(table);
                 groups.into_iter().map(rows).collect()
             }
             (Window::Table(table), Method::Held, None) => {
-                let groups = table.apply(&advance, root)?;
+                let groups = table_cache::apply(tables, table, &advance, root)?;
                 if groups.is_some() {
                     counted = history.count_table(table.count())?;
                 }
@@ -314,6 +323,27 @@ impl Subscription {
         (self.schedule, self.known, self.format) = (advance.schedule, to, Some(format));
         (self.asks_whole, self.unopened) = (false, 0);
         Ok(answers)
+    }
+
+    /// See [`Fetch`].
+    #[inline]
+    pub(crate) fn fetch_ahead<F: Fetch>(&self, depth: u8) {
+        let names = self.plan.symbols.as_deref().unwrap_or_default();
+        let Some(Lanes { lanes, siblings }) = &self.held else { return };
+        if depth == 0 {
+            F::all(names);
+            F::all(lanes);
+            F::all(siblings);
+            F::all(&self.columns);
+        } else {
+            let held = lanes.iter().flat_map(|lane| [&lane.name, &lane.next]);
+            held.chain(names).for_each(|name| F::all(name.as_bytes()));
+        }
+        match &self.window {
+            Window::Trades(window) if depth == 0 => window.fetch_ahead::<F>(),
+            Window::Aggregate(window) => window.fetch_ahead::<F>(depth),
+            _ => {}
+        }
     }
 
     fn check_place(&self, root: &Root<'_>, update: &Update<'_>) -> Result<(), Rejection> {

@@ -3,8 +3,8 @@
 
 use std::ops::Range;
 
-use crate::Digest;
 use crate::proof::stats::Stats;
+use crate::{Digest, Fetch};
 
 /// The matching trades of some epochs.
 #[derive(Clone, Debug)]
@@ -32,6 +32,13 @@ impl Pieces {
     pub fn push(&mut self, piece: Piece, next_start: impl Fn(u64) -> u64) {
         self.newer_total.get_or_insert(Stats::EMPTY).merge(&piece.stats);
         append(&mut self.newer, piece, next_start);
+    }
+
+    #[inline]
+    pub fn fetch_ahead<F: Fetch>(&self) {
+        F::all(&self.older[self.older.len().saturating_sub(2)..]);
+        self.older_totals.iter().nth_back(1).map(F::one);
+        self.newer.last().map(F::one);
     }
 
     pub fn is_empty(&self) -> bool {

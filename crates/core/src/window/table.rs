@@ -14,7 +14,7 @@ use crate::proof::table::SPARE_ROWS;
 use crate::proof::tile::{Bar, tiling};
 use crate::proof::totals::Totals;
 use crate::verify::{Heading, Hop, Root, Trail};
-use crate::{Epoch, Price, Rejection, Symbol};
+use crate::{Digest, Epoch, Price, Rejection, Symbol};
 
 /// The bars of some epochs.
 type Tile = (Range<u64>, Arc<[Bar]>);
@@ -23,10 +23,12 @@ type Tile = (Range<u64>, Arc<[Bar]>);
 pub(super) struct TableWindow {
     start: Table,
     end: Table,
+    /// That of `end`, as it was signed.
+    digest: Digest,
     symbols: Symbols,
     tiles: Vec<Tile>,
     /// The moves of `end` that will move `start`, oldest first.
-    moves: VecDeque<Vec<Hop<'static>>>,
+    moves: VecDeque<Arc<[Hop<'static>]>>,
     /// The slots in the order of their names.
     sorted: Vec<usize>,
     /// Whether it began after the subscription's first result.
@@ -58,6 +60,8 @@ struct Verified<'a> {
     /// To the table that a first window starts with, unless an era starts there.
     opening: Option<Hop<'a>>,
     end: Vec<Hop<'a>>,
+    /// That of the table which `end` leads to.
+    digest: Digest,
     /// `None` if a move of the end is replayed.
     start: Option<Vec<Hop<'a>>>,
     tiles: Vec<Tile>,
@@ -73,7 +77,7 @@ impl TableWindow {
 
     /// Returns the rows of the update's one result. A piece of a first window has none.
     pub fn apply(&mut self, advance: &Advance<'_>, root: &mut Root<'_>) -> Result<Option<Groups>, Rejection> {
-        let Verified { opening, end, start, tiles } = self.verify(advance, root)?;
+        let Verified { opening, end, digest, start, tiles } = self.verify(advance, root)?;
 
         // Nothing below fails.
         let (Advance { schedule, to, .. }, era) = (*advance, self.start.heading.era);
@@ -90,10 +94,11 @@ impl TableWindow {
         if schedule.keeps_changes() && to > schedule.first {
             self.moves.push_back(end.into_iter().map(Hop::into_owned).collect());
         }
-        for hop in start.unwrap_or_else(|| self.moves.pop_front().expect("a move was kept for each end")) {
-            self.start.take(&hop, &mut self.symbols, Sums::minus);
+        let start = start.map(Arc::from).or_else(|| self.moves.pop_front());
+        for hop in &*start.expect("a move was kept for each end") {
+            self.start.take(hop, &mut self.symbols, Sums::minus);
         }
-        self.tiles = tiles;
+        (self.digest, self.tiles) = (digest, tiles);
         if to > schedule.first && self.start.heading.era != era {
             self.forget_idle();
         }
@@ -123,6 +128,7 @@ impl TableWindow {
             leaves.push(end.hop(true, reader)?);
         }
         end.move_to(to, reader, &mut leaves)?;
+        let digest = leaves.last().copied().unwrap_or_default();
         // Only where an era may end, so that no relay can draw out a window that needs no pieces.
         let may_end = to > from && to % PAGE_EPOCHS == 0 && end.at.rows > SPARE_ROWS;
         if is_piece && !(may_end && schedule.first <= root.epoch().0 + 1) {
@@ -154,7 +160,12 @@ impl TableWindow {
             });
         }
         let opening = opens.then(|| end.hops.remove(0));
-        Ok(Verified { opening, end: end.hops, start: (!replays).then_some(start.hops), tiles })
+        Ok(Verified { opening, end: end.hops, digest, start: (!replays).then_some(start.hops), tiles })
+    }
+
+    /// What tells it from another window of the same plan and schedule, at the same edge.
+    pub fn identity(&self) -> (Digest, bool) {
+        (self.digest, self.is_renewed)
     }
 
     /// Fails unless `first` is where this subscriber's first window ended, as far as that still matters.
@@ -201,7 +212,7 @@ impl TableWindow {
             let [open, high, low] = ranges[slot];
             (slot, window[slot].sums, [open, high, low, window[slot].close])
         }));
-        Groups::Table { names: names.clone(), rows }
+        Groups::Table { names: names.clone(), rows: Arc::new(rows) }
     }
 }
 

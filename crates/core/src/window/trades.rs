@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use crate::advance::Advance;
 use crate::proof::leaf::read_leaf;
 use crate::verify::{Finding, Found};
-use crate::{Change, Epoch, Rejection, Symbol, Trade};
+use crate::{Change, Epoch, Fetch, Rejection, Symbol, Trade};
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct TradeWindow {
@@ -30,6 +30,11 @@ impl TradeWindow {
             self.pending.append(&mut entered);
         }
         Ok(advance.ends().map(|end| self.slide(advance, end)).collect())
+    }
+
+    #[inline]
+    pub fn fetch_ahead<F: Fetch>(&self) {
+        self.counts.front().into_iter().chain(self.counts.back()).for_each(F::one);
     }
 
     fn slide(&mut self, advance: &Advance<'_>, end: u64) -> Change {

@@ -77,7 +77,7 @@ fn a_feed_file_reads_back_if_its_epochs_lie_on_a_grid() {
 #[test]
 fn a_keyring_keeps_the_newest_eight_delegations_and_shares_what_it_has_checked() {
     let cache = Arc::<SignatureCache>::default();
-    let (empty, mut keyring) = (format!("{cache:?}"), Keyring::new(feed(), 0).sharing(cache.clone()));
+    let mut keyring = Keyring::new(feed(), 0).sharing(cache.clone());
     let signers = Vec::from_iter((1..=9).map(|serial| signer(&feed(), serial, Epoch(0), Epoch::MAX)));
     signers.iter().for_each(|signer| keyring.admit(signer.delegation()).unwrap());
     let mut verify = |serial: u32| {
@@ -86,7 +86,7 @@ fn a_keyring_keeps_the_newest_eight_delegations_and_shares_what_it_has_checked()
             .map(drop)
     };
     assert_eq!([verify(1), verify(2)], [Err(Rejection::UnknownKey(1)), Ok(())]);
-    assert!(format!("{cache:?}").len() > empty.len() + 10 * 96, "it holds all ten signatures and their keys");
+    assert_eq!(format!("{cache:?}"), "SignatureCache { signatures: 10 }");
 }
 
 /// A checkpoint of the first release is read by this too, and its scale decides every later label.

@@ -3,6 +3,7 @@
 mod answers;
 mod backlogs;
 mod bundles;
+mod caches;
 mod cousins;
 mod cuts;
 mod damage;

@@ -16,6 +16,8 @@ impl Subscriber {
         let contact = &mut self.contacts[origin.contact];
         let lacks_key = matches!(rejection, Rejection::UnknownKey(_) | Rejection::KeyOutsideSpan(..));
         self.has_key &= !lacks_key;
+        let is_excused = lacks_key || contact.has_old_cursor || matches!(rejection, Rejection::RetiredKey(_));
+        self.counts.unverified += u64::from(!is_excused);
         if matches!(rejection, Rejection::RetiredKey(serial) if serial >= contact.key_serial) {
             // Another relay has shown a new key since this one was first asked, which it cannot know.
             return self.leave(origin.contact, "it is behind a change of key", now);

@@ -31,7 +31,7 @@ pub use options::{Action, Choice, Counts, LinkId, Options, Shunned, Stats};
 use rand::Rng;
 use rand::rngs::SmallRng;
 use tickproof_core::secret::{Addresses, hide_in_place};
-use tickproof_core::{Epoch, Event, NEVER, Nanos, Query, QueryError, QueryId, Start, Verifier, nanos};
+use tickproof_core::{Epoch, Event, Fetch, NEVER, Nanos, Query, QueryError, QueryId, Start, Verifier, nanos};
 use tickproof_protocol::{Backoff, TokenBucket};
 
 use self::contact::{Contact, Role};
@@ -232,6 +232,16 @@ impl Subscriber {
     /// The next bytes of the [recording](tickproof_core::recording), which prove every result taken so far.
     pub fn take_recording(&mut self) -> Vec<u8> {
         self.verifier.take_recording()
+    }
+
+    /// See [`Fetch`].
+    #[inline]
+    pub fn fetch_ahead<F: Fetch>(&self, depth: u8) {
+        if depth == 0 {
+            F::all(&self.queries);
+            F::all(&self.contacts);
+        }
+        self.verifier.fetch_ahead::<F>(depth);
     }
 
     /// How it stands, and what it has done.

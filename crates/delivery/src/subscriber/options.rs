@@ -129,6 +129,8 @@ pub struct Counts {
     pub bytes: u64,
     /// Results verified.
     pub results: u64,
+    /// Messages that failed verification, unless for want of the right key or for an old cursor.
+    pub unverified: u64,
     /// Requests for what was lost or late.
     pub repairs: u64,
     /// Changes of relay.
