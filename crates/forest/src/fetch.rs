@@ -18,7 +18,7 @@ pub(crate) fn fetch<T: ?Sized>(value: &T) {
 
 /// Fetches items that will be read in any order, unless they are many.
 #[inline]
-pub(crate) fn fetch_all<T>(items: &[T]) {
+pub fn fetch_all<T>(items: &[T]) {
     if size_of_val(items) <= ALL_BYTES {
         fetch_lines(items.as_ptr().cast(), size_of_val(items));
     }
@@ -26,7 +26,7 @@ pub(crate) fn fetch_all<T>(items: &[T]) {
 
 /// Fetches the place where the next item would be pushed.
 #[inline]
-pub(crate) fn fetch_end<T>(items: &[T]) {
+pub fn fetch_end<T>(items: &[T]) {
     fetch_lines(items.as_ptr_range().end.cast(), 1);
 }
 

@@ -12,7 +12,7 @@ mod cut;
 mod directory;
 mod draft;
 mod error;
-mod fetch;
+pub mod fetch;
 mod file_id;
 mod forest;
 mod index;

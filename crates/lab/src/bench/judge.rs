@@ -153,6 +153,7 @@ impl Judge<'_> {
 
     fn visit(&self, visit: &Visit, tally: &mut Tally) -> Fate {
         tally.counts.rejections += visit.rejections;
+        tally.counts.unverified += visit.unverified;
         tally.counts.refusals += visit.refusals_ns.len() as u64;
         tally.counts.switches += visit.stints.len().saturating_sub(1) as u64;
         for complaint in &visit.complaints {

@@ -290,6 +290,12 @@ impl Report {
             failures: Vec::new(),
         };
         report.note_failures();
+        if tally.counts.unverified > 0 && workload.fault.iter().all(|fault| fault.action != Action::Lie) {
+            let count = tally.counts.unverified;
+            report
+                .failures
+                .push(format!("{count} messages failed verification, though no relay was told to lie"));
+        }
         report.failures.extend(tally.examples.iter().take(MAX_SHOWN).cloned());
         report
     }

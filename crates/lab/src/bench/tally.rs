@@ -69,8 +69,11 @@ pub struct Counts {
     pub unmarked_stale: u64,
     /// Results delivered late and marked so.
     pub stale: u64,
-    /// Messages that failed verification.
+    /// Times that a subscriber blamed a relay for what failed verification.
     pub rejections: u64,
+    /// Messages that failed verification, whoever was blamed.
+    #[serde(default)]
+    pub unverified: u64,
     /// Refusals, whatever came of them.
     pub refusals: u64,
     /// Moves from one relay to another.

@@ -3,18 +3,20 @@
 use std::collections::BTreeMap;
 use std::io::{self, Write};
 use std::net::TcpStream;
+use std::sync::Arc;
 use std::thread;
 
 use anyhow::{Context, Result};
 use mio::net::UdpSocket;
 use mio::{Events, Interest, Poll, Registry, Token};
+use rustls::ClientConfig;
 use serde::{Deserialize, Serialize};
 
 use super::dialect::{self, Item};
-use super::{CONNECT_EVERY_NS, Orders, Peer};
+use super::{Orders, Peer};
 use crate::bench::run::{Clock, MS};
 use crate::bench::waits::{FOR_EVER_NS, Waits};
-use crate::swarm::{BREATH, Dialled, bind_datagrams};
+use crate::swarm::{BREATH, Browser, Dialled, bind_datagrams, trusting};
 use crate::threads::joined;
 
 /// How long before its first frame a subscription starts, and after its last it ends.
@@ -27,6 +29,13 @@ pub struct Heard {
     pub bytes: u64,
     /// From each frame's tick.
     pub waits: Waits,
+}
+
+/// What a subscriber does at some time. It opens its connection first.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Change {
+    Open { seat: usize },
+    Topic { topic: u32, starts: bool },
 }
 
 struct Listener {
@@ -62,14 +71,15 @@ pub fn play(orders: &Orders) -> Result<Heard> {
 /// Sends each tick's frames in one pipelined write, made ready before the tick.
 fn publish(orders: &Orders, clock: Clock) -> io::Result<()> {
     clock.sleep_until(orders.connect_ns);
-    let mut socket = TcpStream::connect(orders.address)?;
+    let mut socket = TcpStream::connect(orders.publisher)?;
     socket.set_nodelay(true)?;
     socket.write_all(&dialect::greeting(orders.peer, 0))?;
     let mut replies = socket.try_clone()?;
     thread::spawn(move || io::copy(&mut replies, &mut io::sink()));
     for (tick, frames) in (0..).zip(&orders.script.ticks) {
         // NATS drops a client that leaves its pings unanswered.
-        let mut out = if orders.peer == Peer::Nats { b"PONG\r\n".into() } else { Vec::new() };
+        let mut out =
+            if matches!(orders.peer, Peer::Nats | Peer::NatsWss) { b"PONG\r\n".into() } else { Vec::new() };
         frames
             .iter()
             .for_each(|(topic, length)| dialect::put_frame(&mut out, orders.peer, *topic, tick, *length));
@@ -82,15 +92,11 @@ fn publish(orders: &Orders, clock: Clock) -> io::Result<()> {
 /// Plays one thread's share of the seats.
 fn listen(orders: &Orders, clock: Clock, thread: usize) -> Result<Heard> {
     let (mut poll, mut listeners, mut changes, mut owed) = (Poll::new()?, Vec::new(), Vec::new(), 0);
-    for (seat, interests) in
-        orders.script.seats.iter().enumerate().skip(thread).step_by(orders.threads as usize)
-    {
-        clock.sleep_until(orders.connect_ns + seat as u64 * CONNECT_EVERY_NS);
-        let (place, mut link) = (listeners.len(), Ear::open(orders, (seat as u16).into())?);
-        link.register(poll.registry(), Token(place))?;
-        link.send(&dialect::greeting(orders.peer, seat as u32))?;
-        listeners.push(Listener { seat, link, partial: Vec::new() });
-        for interest in interests {
+    let seats = (thread..orders.script.seats.len()).step_by(orders.threads as usize);
+    for (place, seat) in seats.enumerate() {
+        let opens_ns = orders.connect_ns + seat as u64 * orders.peer.connect_every_ns();
+        changes.push((opens_ns, place, Change::Open { seat }));
+        for interest in &orders.script.seats[seat] {
             // A subscription starts before the measured span and outlasts it, unless that would bring it others' frames.
             let ticks = &orders.script.ticks;
             let is_used =
@@ -98,24 +104,38 @@ fn listen(orders: &Orders, clock: Clock, thread: usize) -> Result<Heard> {
             let from_ns = if is_used(&ticks[..interest.first as usize]) {
                 orders.time_ns(interest.first) - MARGIN_NS
             } else {
-                0
+                opens_ns
             };
-            changes.push((from_ns, place, interest.topic, true));
+            changes.push((from_ns, place, Change::Topic { topic: interest.topic, starts: true }));
             if is_used(&ticks[interest.last as usize + 1..]) {
-                changes.push((orders.time_ns(interest.last) + MARGIN_NS, place, interest.topic, false));
+                changes.push((
+                    orders.time_ns(interest.last) + MARGIN_NS,
+                    place,
+                    Change::Topic { topic: interest.topic, starts: false },
+                ));
             }
             owed += orders.script.frames(*interest).count() as u64;
         }
     }
-    changes.sort_unstable_by_key(|change| std::cmp::Reverse(change.0));
+    changes.sort_unstable_by_key(|change| std::cmp::Reverse(*change));
+    let tls = orders.certificate.as_deref().map(trusting).transpose()?;
 
     let (mut heard, mut events, mut buffer) =
         (Heard::default(), Events::with_capacity(1024), vec![0; 64 << 10]);
     let end_ns = orders.time_ns(orders.script.ticks.len() as u32);
     let last_ns = |heard: &Heard| if heard.frames < owed { orders.deadline_ns() } else { end_ns };
     while clock.now_ns() < last_ns(&heard) {
-        while let Some((_, place, topic, starts)) = changes.pop_if(|change| change.0 <= clock.now_ns()) {
-            listeners[place].link.send(dialect::subscription(orders.peer, topic, starts).as_bytes())?;
+        while let Some((_, place, change)) = changes.pop_if(|change| change.0 <= clock.now_ns()) {
+            let request = match change {
+                Change::Open { seat } => {
+                    let mut link = Ear::open(orders, (seat as u16).into(), tls.clone())?;
+                    link.register(poll.registry(), Token(place))?;
+                    listeners.push(Listener { seat, link, partial: Vec::new() });
+                    dialect::greeting(orders.peer, seat as u32)
+                }
+                Change::Topic { topic, starts } => dialect::subscription(orders.peer, topic, starts).into(),
+            };
+            listeners[place].link.send(&request)?;
         }
         let wake_ns = changes.last().map_or(u64::MAX, |change| change.0).min(last_ns(&heard));
         match poll.poll(&mut events, Some(clock.until(wake_ns))) {
@@ -161,9 +181,11 @@ impl Listener {
 }
 
 impl Ear {
-    fn open(orders: &Orders, place: u32) -> io::Result<Self> {
+    fn open(orders: &Orders, place: u32, tls: Option<Arc<ClientConfig>>) -> io::Result<Self> {
         if !orders.peer.uses_datagrams() {
-            return Dialled::open(orders.address, place).map(Self::Stream);
+            let mut link = Dialled::open(orders.address, place)?;
+            tls.map(Browser::new).transpose()?.into_iter().for_each(|browser| link.speak_as(browser));
+            return Ok(Self::Stream(link));
         }
         let socket = bind_datagrams(orders.address, place)?;
         socket.connect(orders.address).map(|()| Self::Datagrams(socket))

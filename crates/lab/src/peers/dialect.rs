@@ -1,4 +1,4 @@
-//! As much of NATS's and Valkey's protocols as publishing and subscribing take. A bare loop sends Valkey's strings.
+//! As much of NATS's and Valkey's protocols as publishing and subscribing take. The others send Valkey's strings.
 
 use std::io::Write;
 
@@ -23,8 +23,8 @@ pub enum Item {
 pub fn greeting(peer: Peer, seat: u32) -> Vec<u8> {
     match peer {
         Peer::Floor | Peer::Datagrams | Peer::Frames => seat.to_le_bytes().into(),
-        Peer::Nats => b"CONNECT {\"verbose\":false,\"pedantic\":false}\r\n".into(),
-        Peer::Valkey => Vec::new(),
+        Peer::Nats | Peer::NatsWss => b"CONNECT {\"verbose\":false,\"pedantic\":false}\r\n".into(),
+        Peer::Valkey | Peer::Uws => Vec::new(),
     }
 }
 
@@ -32,8 +32,10 @@ pub fn greeting(peer: Peer, seat: u32) -> Vec<u8> {
 pub fn subscription(peer: Peer, topic: u32, starts: bool) -> String {
     match (peer, starts) {
         (Peer::Floor | Peer::Datagrams | Peer::Frames, _) => String::new(),
-        (Peer::Nats, true) => format!("SUB {topic} {topic}\r\n"),
-        (Peer::Nats, false) => format!("UNSUB {topic}\r\n"),
+        (Peer::Nats | Peer::NatsWss, true) => format!("SUB {topic} {topic}\r\n"),
+        (Peer::Nats | Peer::NatsWss, false) => format!("UNSUB {topic}\r\n"),
+        (Peer::Uws, true) => format!("+{topic}\n"),
+        (Peer::Uws, false) => format!("-{topic}\n"),
         (Peer::Valkey, true) => format!("SUBSCRIBE {topic}\r\n"),
         (Peer::Valkey, false) => format!("UNSUBSCRIBE {topic}\r\n"),
     }
@@ -44,7 +46,12 @@ pub fn put_frame(out: &mut Vec<u8>, peer: Peer, topic: u32, tick: u32, length: u
     let length = HEADER_BYTES.max(length as usize);
     let _ = match peer {
         Peer::Floor | Peer::Datagrams | Peer::Frames => write!(out, "${length}\r\n"),
-        Peer::Nats => write!(out, "PUB {topic} {length}\r\n"),
+        Peer::Uws => {
+            let line = format!("${length}\r\n");
+            out.extend([topic, (line.len() + length + 2) as u32].map(u32::to_le_bytes).as_flattened());
+            write!(out, "{line}")
+        }
+        Peer::Nats | Peer::NatsWss => write!(out, "PUB {topic} {length}\r\n"),
         Peer::Valkey => {
             write!(out, "*3\r\n$7\r\nPUBLISH\r\n${}\r\n{topic}\r\n${length}\r\n", topic.to_string().len())
         }

@@ -23,12 +23,15 @@ use crate::bench::report::{PeerReport, ratio, rounded};
 use crate::bench::run::{Clock, MS, SECOND};
 use crate::cluster::lifeline;
 use crate::line::{self, Cores, Line};
+use crate::swarm::{CERTIFICATE_FILE, KEY_FILE, issue_certificate};
 use crate::threads::joined;
 use audience::Heard;
 use script::Script;
 
 /// The time between new connections to one server, slow enough for its backlog.
 const CONNECT_EVERY_NS: u64 = 200_000;
+/// The same with a handshake of TLS, which one thread must keep up with.
+const HANDSHAKE_EVERY_NS: u64 = 1_500_000;
 /// Time for a server to start before the first connection, and to settle after the last.
 const SETTLE_NS: u64 = 1500 * MS;
 
@@ -45,13 +48,32 @@ pub enum Peer {
     Nats,
     /// Valkey's publish and subscribe, without persistence.
     Valkey,
+    /// Core NATS, whose subscribers use WebSocket inside TLS.
+    NatsWss,
+    /// uWebSockets as Bun embeds it, by WebSocket inside TLS.
+    Uws,
 }
+
+const NAMES: [(Peer, &str); 7] = [
+    (Peer::Floor, "floor"),
+    (Peer::Datagrams, "datagrams"),
+    (Peer::Frames, "frames"),
+    (Peer::Nats, "nats"),
+    (Peer::Valkey, "valkey"),
+    (Peer::NatsWss, "nats-wss"),
+    (Peer::Uws, "uws"),
+];
 
 /// What one server's processes are to do.
 #[derive(Serialize, Deserialize)]
 struct Orders {
     peer: Peer,
+    /// Where subscribers connect.
     address: SocketAddr,
+    /// Where the publisher does, always by plain TCP.
+    publisher: SocketAddr,
+    /// If subscribers use WebSocket inside TLS, the certificate that they trust.
+    certificate: Option<Vec<u8>>,
     script: Script,
     /// When the first subscriber connects.
     connect_ns: u64,
@@ -86,16 +108,20 @@ impl Peer {
         let dir = tempfile::tempdir_in(scratch)?;
         let (servers, subscribers) = (outcome.run.feed.relays.len() as u64, outcome.report.subscribers);
         let scripts: Vec<_> = (0..servers).map(|server| Script::new(outcome, server, servers)).collect();
+        let issued = self.uses_tls().then(|| issue_certificate(dir.path())).transpose()?;
         let connect_ns = Clock::start().now_ns() + SETTLE_NS;
-        let start_ns = connect_ns + subscribers.div_ceil(servers) * CONNECT_EVERY_NS + SETTLE_NS;
+        let start_ns = connect_ns + subscribers.div_ceil(servers) * self.connect_every_ns() + SETTLE_NS;
         let (mut running, cores) = (Vec::new(), line.and_then(Line::cores));
         let (host, launcher) =
             (line.map_or(Ipv4Addr::LOCALHOST, |_| line::SERVERS), cores.map(Cores::launcher));
         for (number, script) in scripts.into_iter().enumerate() {
-            let address = TcpListener::bind((host, 0))?.local_addr()?;
+            let (address, other) =
+                (TcpListener::bind((host, 0))?.local_addr()?, TcpListener::bind((host, 0))?.local_addr()?);
             let orders = Orders {
                 peer: self,
                 address,
+                publisher: if self.uses_tls() { other } else { address },
+                certificate: issued.clone().map(|(certificate, _)| certificate),
                 script,
                 connect_ns,
                 start_ns,
@@ -124,6 +150,7 @@ impl Peer {
             ensure!(lifeline::wait(listeners)?.success(), "the subscribers of {self} failed");
             heard += postcard::from_bytes(&fs::read(heard_path(path))?)?;
         }
+        ensure!(heard.frames > 0 || heard.waits.count() == 0, "it delivered nothing");
         let seconds = duration.as_secs_f64();
         Ok(PeerReport {
             cpu_cores: rounded(
@@ -141,9 +168,18 @@ impl Peer {
     fn server_name(self) -> Option<&'static str> {
         match self {
             Self::Floor | Self::Datagrams | Self::Frames => None,
-            Self::Nats => Some("nats-server"),
+            Self::Nats | Self::NatsWss => Some("nats-server"),
+            Self::Uws => Some("bun"),
             Self::Valkey => Some("valkey-server"),
         }
+    }
+
+    fn uses_tls(self) -> bool {
+        matches!(self, Self::NatsWss | Self::Uws)
+    }
+
+    fn connect_every_ns(self) -> u64 {
+        if self.uses_tls() { HANDSHAKE_EVERY_NS } else { CONNECT_EVERY_NS }
     }
 
     fn uses_datagrams(self) -> bool {
@@ -155,28 +191,37 @@ impl Peer {
 pub fn serve(path: &Path) -> Result<()> {
     let orders: Orders = postcard::from_bytes(&fs::read(path)?)?;
     let (host, port, clients) = (orders.address.ip(), orders.address.port(), orders.script.seats.len() + 8);
-    let (flag, settings) = match orders.peer {
+    let (config, publisher) =
+        (path.with_extension(if orders.peer == Peer::Uws { "ts" } else { "conf" }), orders.publisher);
+    let mut server = Command::new(orders.peer.server_name().unwrap_or_default());
+    let settings = match orders.peer {
         Peer::Floor => return floor::serve_streams(&orders),
         Peer::Datagrams | Peer::Frames => return floor::serve_datagrams(&orders),
-        Peer::Nats => (Some("-c"), format!("listen: \"{host}:{port}\"\nmax_payload: 64MB\n")),
-        Peer::Valkey => (
-            None,
+        Peer::Nats | Peer::NatsWss => {
+            server.arg("-c").arg(&config);
+            let tls = format!("cert_file: \"{CERTIFICATE_FILE}\", key_file: \"{KEY_FILE}\"");
+            let websocket = orders
+                .peer
+                .uses_tls()
+                .then(|| format!("websocket {{ listen: \"{host}:{port}\", tls {{ {tls} }} }}"));
+            format!("listen: \"{publisher}\"\nmax_payload: 64MB\n{}\n", websocket.unwrap_or_default())
+        }
+        Peer::Valkey => {
+            server.arg(&config);
             format!(
                 "bind {host}\nprotected-mode no\nport {port}\nsave \"\"\nmaxclients {clients}\ntcp-backlog 4096\n"
-            ),
-        ),
+            )
+        }
+        Peer::Uws => {
+            server.arg(&config).args([host.to_string(), port.to_string(), publisher.port().to_string()]);
+            server.args([CERTIFICATE_FILE, KEY_FILE]).env("DO_NOT_TRACK", "1");
+            include_str!("uws.ts").into()
+        }
     };
-    let config = path.with_extension("conf");
     fs::write(&config, settings)?;
     // Another program holds no lifeline.
     set_parent_process_death_signal(Some(Signal::KILL))?;
-    let mut server = Command::new(orders.peer.server_name().unwrap_or_default());
-    server
-        .args(flag)
-        .arg(config)
-        .current_dir(path.with_file_name(""))
-        .stdout(Stdio::null())
-        .stderr(Stdio::null());
+    server.current_dir(path.with_file_name("")).stdout(Stdio::null()).stderr(Stdio::null());
     Err(server.exec().into())
 }
 
@@ -216,16 +261,15 @@ impl Drop for Running {
 
 impl fmt::Display for Peer {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.pad(["floor", "datagrams", "frames", "nats", "valkey"][*self as usize])
+        f.pad(NAMES.iter().find(|(peer, _)| peer == self).expect("each has a name").1)
     }
 }
 
 impl FromStr for Peer {
-    type Err = &'static str;
+    type Err = String;
 
     fn from_str(text: &str) -> Result<Self, Self::Err> {
-        let all = [Self::Floor, Self::Datagrams, Self::Frames, Self::Nats, Self::Valkey];
-        let peer = all.into_iter().find(|peer| peer.to_string() == text);
-        peer.ok_or("the peers are floor, datagrams, frames, nats and valkey")
+        let peer = NAMES.iter().find(|(_, name)| *name == text).map(|(peer, _)| *peer);
+        peer.ok_or_else(|| format!("the peers are {}", NAMES.map(|(_, name)| name).join(", ")))
     }
 }

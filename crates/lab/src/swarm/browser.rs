@@ -10,6 +10,9 @@ use rustls::{ClientConfig, ClientConnection, NamedGroup, RootCertStore, Stream};
 use tungstenite::protocol::{Role, WebSocketConfig, WebSocketContext};
 use tungstenite::{Bytes, Message};
 
+/// The files that [`issue_certificate`] writes.
+pub const CERTIFICATE_FILE: &str = "tls-cert";
+pub const KEY_FILE: &str = "tls-key";
 const NAME: &str = "relay";
 const REQUEST: &[u8] = b"GET / HTTP/1.1\r\nHost: relay\r\nUpgrade: websocket\r\nConnection: Upgrade\r\n\
     Sec-WebSocket-Version: 13\r\nSec-WebSocket-Key: AAAAAAAAAAAAAAAAAAAAAA==\r\n\r\n";
@@ -19,8 +22,10 @@ pub fn issue_certificate(dir: &Path) -> Result<(Vec<u8>, Vec<String>)> {
     // P-256, as most sites that do not use RSA have.
     let (key, mut flags) = (rcgen::KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256)?, Vec::new());
     let certificate = rcgen::CertificateParams::new([NAME.into()])?.self_signed(&key)?;
-    for (flag, pem) in [("--tls-cert", certificate.pem()), ("--tls-key", key.serialize_pem())] {
-        let path = dir.join(flag.trim_start_matches('-'));
+    for (flag, file, pem) in
+        [("--tls-cert", CERTIFICATE_FILE, certificate.pem()), ("--tls-key", KEY_FILE, key.serialize_pem())]
+    {
+        let path = dir.join(file);
         std::fs::write(&path, pem)?;
         flags.push(format!("{flag}={}", path.display()));
     }

@@ -36,7 +36,7 @@ impl Dialled {
     }
 
     /// Has it speak as a browser does. Call it before anything is sent.
-    pub(super) fn speak_as(&mut self, browser: Browser) {
+    pub fn speak_as(&mut self, browser: Browser) {
         self.browser = Some(Box::new(browser));
     }
 
@@ -82,14 +82,14 @@ impl Dialled {
     }
 }
 
-/// One subscriber's socket for datagrams. It has its own, since a shared one would flatter the relay's cost on loopback.
+/// A socket for one subscriber's datagrams alone.
 pub fn bind_datagrams(relay: SocketAddr, place: u32) -> io::Result<UdpSocket> {
     let any = if relay.is_ipv4() { Ipv4Addr::UNSPECIFIED.into() } else { Ipv6Addr::UNSPECIFIED.into() };
     UdpSocket::bind(source(relay, place).unwrap_or(SocketAddr::new(any, 0)))
 }
 
 /// A seat's own address on loopback or a line. One address has 28,000 ports, and finding a free one slows down when half are taken.
-fn source(relay: SocketAddr, place: u32) -> Option<SocketAddr> {
+pub fn source(relay: SocketAddr, place: u32) -> Option<SocketAddr> {
     let first = match relay.ip() {
         ip if ip == Ipv4Addr::LOCALHOST => Ipv4Addr::new(127, 1, 0, 0),
         ip if ip == crate::line::SERVERS => crate::line::SUBSCRIBERS,

@@ -1,39 +1,47 @@
-//! Many simulated subscribers, each the real state machine with its own sockets.
-//!
-//! Those of one process share only the check of byte-identical signatures.
+//! Many simulated subscribers, each the product's state machine. `docs/swarm.md` says what they share.
 
 mod browser;
+mod deal;
+mod guest;
 mod link;
 mod processes;
 mod record;
 mod seat;
+mod signatures;
+mod sockets;
+mod summaries;
 mod worker;
 
 use std::collections::HashMap;
-use std::net::{SocketAddr, ToSocketAddrs};
+use std::net::{IpAddr, SocketAddr, ToSocketAddrs};
 use std::ops::Range;
 use std::sync::{Arc, mpsc};
 use std::thread;
 
 use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
-use tickproof_core::SignatureCache;
+use tickproof_core::{SignatureCache, TableCache};
 use tickproof_delivery::Options;
 use tickproof_protocol::KnownRelays;
 
 use crate::bench::agenda::Agendas;
 use crate::bench::run::{Clock, Run};
+use crate::market::Random;
 use crate::workload::{Transport, Workload};
-pub(crate) use browser::issue_certificate;
+pub(crate) use browser::{Browser, CERTIFICATE_FILE, KEY_FILE, issue_certificate, trusting};
 pub(crate) use link::{Dialled, bind_datagrams};
 pub use processes::{Swarm, serve_orders};
 pub use record::{Arrival, Stint, Track, Visit};
 use seat::Seat;
+use sockets::SharedSockets;
 pub(crate) use worker::BREATH;
 use worker::Worker;
 
 /// What subscribers share, for the report.
-pub const SHARED: &str = "the subscribers of one process check a byte-identical signature once";
+pub const SHARED: &str = "a signature is checked once; nine in ten share sockets, and compare a board's update with one that was verified";
+
+/// Each relay's place in the feed file, and its address.
+type Relays = HashMap<Arc<str>, (usize, SocketAddr)>;
 
 /// Some or all of a run's subscribers.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -64,15 +72,29 @@ impl Crowd {
         self.transport.unwrap_or_else(|| workload.transport_of(seat, self.subscribers))
     }
 
-    fn split(&self, pieces: u64) -> impl Iterator<Item = Self> {
-        let (parts, threads) = (self.parts * pieces, self.threads.div_ceil(pieces));
-        (0..pieces).map(move |piece| Self {
-            part: self.part + piece * self.parts,
-            parts,
-            threads,
-            ..self.clone()
-        })
+    /// A seat's address, if it is to share a socket. Without an address of its own it needs a port of its own, and a slow
+    /// reader needs a buffer of its own to overflow.
+    fn shared_address(&self, workload: &Workload, relays: &Relays, seat: u64) -> Option<IpAddr> {
+        let shares = self.transport_of(workload, seat) == Transport::Datagram
+            && !is_whole(workload, seat)
+            && !workload.subscribers[workload.group_of(seat, self.subscribers)].slow_reader;
+        let place = shares.then(|| workload.address_of(seat))?;
+        let sources = relays.values().map(|(_, relay)| link::source(*relay, place));
+        sources.reduce(|all, next| all.filter(|_| all == next))?.map(|source| source.ip())
     }
+}
+
+/// Whether a seat is of the random tenth that has its own socket and verifies every update itself.
+fn is_whole(workload: &Workload, seat: u64) -> bool {
+    Random::keyed(workload.seed.rotate_left(32) ^ 0x7e47, seat).below(10) == 0
+}
+
+fn resolve(run: &Run) -> Result<Relays> {
+    let resolve = |(place, relay): (usize, &String)| {
+        let address = relay.to_socket_addrs().ok().and_then(|mut addresses| addresses.next());
+        Ok((relay.as_str().into(), (place, address.with_context(|| format!("cannot resolve {relay}"))?)))
+    };
+    run.feed.relays.iter().enumerate().map(resolve).collect()
 }
 
 /// What the threads of one process share.
@@ -81,35 +103,37 @@ struct Scene {
     crowd: Crowd,
     clock: Clock,
     agendas: Agendas,
-    /// Each relay's place in the feed file, and its address.
-    relays: HashMap<Arc<str>, (usize, SocketAddr)>,
+    span: Range<u64>,
+    relays: Relays,
+    tables: Arc<TableCache>,
     tls: Option<Arc<rustls::ClientConfig>>,
 }
 
-/// Plays a crowd in this process until the run is over.
-fn play(run: Run, crowd: Crowd) -> Result<Vec<Visit>> {
-    let resolve = |(place, relay): (usize, &String)| {
-        let address = relay.to_socket_addrs().ok().and_then(|mut addresses| addresses.next());
-        Ok((relay.as_str().into(), (place, address.with_context(|| format!("cannot resolve {relay}"))?)))
-    };
+/// Plays some of a crowd's seats in this process until the run is over.
+fn play(run: Run, crowd: Crowd, seats: &[u64], signatures: SignatureCache) -> Result<Vec<Visit>> {
     let scene = Arc::new(Scene {
         agendas: Agendas::new(&run)?,
-        relays: run.feed.relays.iter().enumerate().map(resolve).collect::<Result<_>>()?,
+        relays: resolve(&run)?,
+        tables: Arc::default(),
+        span: run.span(),
         tls: crowd.certificate.as_deref().map(browser::trusting).transpose()?,
         clock: Clock::start(),
         run,
         crowd,
     });
     let (outcomes_in, outcomes) = mpsc::channel();
-    let signatures = Arc::<SignatureCache>::default();
-    for share in scene.crowd.split(scene.crowd.threads) {
+    let (signatures, threads) = (Arc::new(signatures), scene.crowd.threads as usize);
+    for thread in 0..threads {
         // Each pair has its own list of relays, since every result counts a reference in it.
         let options = Options::new(&scene.run.feed);
         let keyring = options.keyring.sharing(signatures.clone());
         let relays = KnownRelays::fixed(options.relays.relays().clone());
         let options = Arc::new(Options { keyring, relays, ..options });
-        let seats = share.seats().map(|number| Seat::new(&scene, options.clone(), number));
-        for worker in Worker::pair(seats.collect())? {
+        let (mut sockets, numbers) = (SharedSockets::default(), seats.iter().skip(thread).step_by(threads));
+        let seat =
+            |(index, number): (usize, &u64)| Seat::new(&scene, options.clone(), *number, index, &mut sockets);
+        let seats = numbers.enumerate().map(seat).collect::<Result<_, _>>()?;
+        for worker in Worker::pair(seats, sockets)? {
             let (scene, outcomes) = (scene.clone(), outcomes_in.clone());
             thread::Builder::new().name("swarm".into()).spawn(move || outcomes.send(worker.run(&scene)))?;
         }

@@ -6,16 +6,18 @@ use std::path::{Path, PathBuf};
 use std::process::{Child, Command};
 
 use anyhow::{Context, Result, ensure};
+use serde::{Deserialize, Serialize};
 use tempfile::TempDir;
 
-use super::{Crowd, Visit, play};
+use super::deal::deal;
+use super::{Crowd, Visit, play, resolve, signatures};
 use crate::bench::meter::{Metered, Role};
 use crate::bench::run::Run;
 use crate::cluster::lifeline;
 use crate::workload::Transport;
 
-/// Files that a subscriber may hold at once, on average: a datagram socket and two connections.
-const FILES_PER_SEAT: u64 = 3;
+/// The connections that a subscriber with datagrams may hold at once, on average.
+const FILES_PER_SEAT: u64 = 2;
 /// The connections that one without datagrams holds while it searches.
 const FILES_PER_SEARCH: u64 = 9;
 
@@ -23,6 +25,17 @@ const FILES_PER_SEARCH: u64 = 9;
 pub struct Swarm {
     children: Vec<(Child, PathBuf)>,
     _dir: TempDir,
+    _signatures: File,
+}
+
+/// What one process is to do.
+#[derive(Serialize, Deserialize)]
+struct Orders {
+    run: Run,
+    /// With this process's share of the threads.
+    crowd: Crowd,
+    seats: Vec<u64>,
+    signatures: PathBuf,
 }
 
 impl Swarm {
@@ -34,18 +47,26 @@ impl Swarm {
             "browsers need the relays' certificate, which only a run on one machine has; use --no-datagrams"
         );
         let dir = tempfile::tempdir_in(scratch)?;
+        let relays = resolve(run)?;
         let files = |seat| match crowd.transport_of(&run.workload, seat) {
-            Transport::Datagram => FILES_PER_SEAT,
+            Transport::Datagram => {
+                FILES_PER_SEAT + u64::from(crowd.shared_address(&run.workload, &relays, seat).is_none())
+            }
             Transport::Stream | Transport::Browser => FILES_PER_SEARCH,
         };
         let processes = crowd.seats().map(files).sum::<u64>().div_ceil(files_per_process()).max(1);
-        let start = |share: Crowd| {
-            let orders = dir.path().join(format!("{}.json", share.part));
-            fs::write(&orders, serde_json::to_vec(&(run, &share))?)?;
+        let (memory, signatures) = signatures::create()?;
+        let start = |(number, seats)| {
+            let orders = dir.path().join(format!("{number}.json"));
+            let crowd = Crowd { threads: crowd.threads.div_ceil(processes), ..crowd.clone() };
+            let content = Orders { run: run.clone(), crowd, seats, signatures: signatures.clone() };
+            fs::write(&orders, serde_json::to_vec(&content)?)?;
             let child = lifeline::attach(Command::new(program).args(["bench", "seats"]).arg(&orders)).spawn();
             Ok((child.with_context(|| format!("cannot run {}", program.display()))?, visits_path(&orders)))
         };
-        Ok(Self { children: crowd.split(processes).map(start).collect::<Result<_>>()?, _dir: dir })
+        let hands = deal(run, crowd, processes as usize)?;
+        let children = hands.into_iter().enumerate().map(start).collect::<Result<_>>()?;
+        Ok(Self { children, _dir: dir, _signatures: memory })
     }
 
     /// Its processes, for the meter.
@@ -70,8 +91,8 @@ impl Swarm {
 
 /// The child's side: plays the crowd that the file `orders` names, and writes what it saw beside it.
 pub fn serve_orders(orders: &Path) -> Result<()> {
-    let (run, crowd) = serde_json::from_slice(&fs::read(orders)?)?;
-    let visits = play(run, crowd)?;
+    let Orders { run, crowd, seats, signatures } = serde_json::from_slice(&fs::read(orders)?)?;
+    let visits = play(run, crowd, &seats, signatures::open(&signatures)?)?;
     Ok(postcard::to_io(&visits, BufWriter::new(File::create(visits_path(orders))?))?.flush()?)
 }
 

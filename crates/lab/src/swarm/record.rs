@@ -27,8 +27,10 @@ pub struct Visit {
     pub refusals_ns: Vec<u64>,
     /// When it sent a packet though none had just come.
     pub unprompted_ns: Vec<u64>,
-    /// How many messages failed verification.
+    /// How often it blamed a relay for what failed verification.
     pub rejections: u64,
+    /// How many messages failed verification, those included that it put down to the path and asked for again.
+    pub unverified: u64,
     /// The first few things that it complained of, in words that are the same for the same trouble.
     pub complaints: Vec<String>,
 }

@@ -1,25 +1,35 @@
 //! One thread's event loop over its seats.
 //!
 //! Workers come in pairs. One verifies first windows, which can take many milliseconds, and the other live
-//! updates, so that the swarm's own queueing does not show as a relay's delay. Seats pass between the two.
+//! updates, so that the swarm's own queueing does not show as a relay's delay. Seats pass between the two. The live
+//! worker reads the shared sockets for both.
 
-use std::cmp::Reverse;
-use std::collections::{BinaryHeap, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
 use anyhow::Result;
 use mio::{Events, Poll, Token, Waker};
-use slab::Slab;
+use parking_lot::Mutex;
+use tickproof_udp::Inbox;
 
 use super::Scene;
+use super::guest::{Prefetch, Ready, Turn};
 use super::link::DATAGRAM;
 use super::record::Visit;
-use super::seat::{Ready, Seat, Turn};
+use super::seat::Seat;
+use super::sockets::{SHARED_SOCKET, SharedSockets};
+use super::summaries::Summaries;
+use crate::bench::run::MS;
+use tickproof_core::Fetch;
 
 /// The most that one subscriber reads before the others get a turn.
 const TURN_BYTES: usize = 32 << 10;
+/// How long a round may last before the shared sockets are emptied again.
+const ROUND_NS: u64 = 5 * MS;
+/// Seats whose memory is fetched together. They fit a core's own cache.
+const BATCH: usize = 16;
 /// How soon an idle worker notices that the run is over.
 const IDLE: Duration = Duration::from_millis(100);
 /// The pause after a round with work. A thread that sleeps in `poll` must be woken for each write on loopback,
@@ -31,163 +41,243 @@ pub struct Worker {
     /// Whether it keeps the seats that are live, or the rest.
     keeps_live: bool,
     poll: Poll,
-    places: Slab<Place>,
-    timers: BinaryHeap<Reverse<(u64, usize)>>,
-    /// Seats that may have something to read, each once.
-    readable: VecDeque<usize>,
-    inbox: mpsc::Receiver<Seat>,
-    partner: (mpsc::Sender<Seat>, Waker),
-    /// Seats of the pair that are not finished.
-    unfinished: Arc<AtomicUsize>,
+    /// One for each seat of the pair.
+    places: Vec<Place>,
+    /// Seats by the millisecond in which they need a turn.
+    timers: BTreeMap<u64, Vec<usize>>,
+    /// Seats that wait for a turn, each once, with the earliest time from which they may have done so.
+    waiting: VecDeque<(usize, u64)>,
+    /// Whatever came to the shared sockets before this has been given to its seat.
+    emptied_ns: u64,
+    parcels: mpsc::Receiver<Parcel>,
+    partner: Partner,
+    pair: Arc<Pair>,
+    summaries: Summaries,
     visits: Vec<Visit>,
-    /// What is read in this round came no earlier.
-    waiting_since_ns: u64,
 }
 
+/// What two workers have in common.
+struct Pair {
+    /// Seats that are not finished.
+    unfinished: AtomicUsize,
+    sockets: SharedSockets,
+    /// For each seat, what came while the live worker did not have it. So a move changes no order.
+    mail: Vec<Mutex<Vec<Box<[u8]>>>>,
+}
+
+struct Partner {
+    parcels: mpsc::Sender<Parcel>,
+    waker: Waker,
+    has_news: bool,
+}
+
+/// A seat's index, with the seat itself unless it only has mail.
+type Parcel = (usize, Option<Box<Seat>>);
+
+#[derive(Default)]
 struct Place {
-    seat: Seat,
+    /// `None` while the partner has it.
+    seat: Option<Box<Seat>>,
     /// The earliest of its entries in `timers`. The others are void.
-    armed_ns: u64,
+    armed_ms: u64,
     /// When it needs a turn. Results put that off, and its entry follows without a look at the seat.
-    deadline_ns: u64,
+    deadline_ms: u64,
     ready: Ready,
+    is_waiting: bool,
     /// Whether a relay has hung up. That shows only to a read after its last bytes, and is announced once.
     hung_up: bool,
 }
 
+impl Partner {
+    /// A partner that has ended has either reported its error or has no seat left.
+    fn send(&mut self, parcel: Parcel) {
+        self.has_news |= self.parcels.send(parcel).is_ok();
+    }
+}
+
 impl Worker {
     /// Two workers that share `seats`.
-    pub fn pair(seats: Vec<Seat>) -> Result<[Self; 2]> {
-        let unfinished = Arc::new(AtomicUsize::new(seats.len()));
-        let (joining, live) = (Poll::new()?, Poll::new()?);
-        let ((to_joining, joining_inbox), (to_live, live_inbox)) = (mpsc::channel(), mpsc::channel());
-        seats.into_iter().for_each(|seat| drop(to_joining.send(seat)));
+    pub fn pair(seats: Vec<Seat>, sockets: SharedSockets) -> Result<[Self; 2]> {
+        let (joining, live, count) = (Poll::new()?, Poll::new()?, seats.len());
+        sockets.register(live.registry())?;
+        let mail = (0..count).map(|_| Mutex::default()).collect();
+        let pair = Arc::new(Pair { unfinished: count.into(), sockets, mail });
+        let ((to_joining, for_joining), (to_live, for_live)) = (mpsc::channel(), mpsc::channel());
+        seats
+            .into_iter()
+            .map(|seat| Some(Box::new(seat)))
+            .enumerate()
+            .for_each(|parcel| drop(to_joining.send(parcel)));
         let to_joining = (to_joining, Waker::new(joining.registry(), WAKER)?);
         let to_live = (to_live, Waker::new(live.registry(), WAKER)?);
-        let worker = |keeps_live, poll, inbox, partner| Self {
+        let worker = |keeps_live, poll, parcels, (to_partner, waker)| Self {
             keeps_live,
             poll,
-            places: Slab::new(),
-            timers: BinaryHeap::new(),
-            readable: VecDeque::new(),
-            inbox,
-            partner,
-            unfinished: unfinished.clone(),
+            places: (0..count).map(|_| Place::default()).collect(),
+            timers: BTreeMap::new(),
+            waiting: VecDeque::new(),
+            emptied_ns: 0,
+            parcels,
+            partner: Partner { parcels: to_partner, waker, has_news: false },
+            pair: pair.clone(),
+            summaries: Summaries::default(),
             visits: Vec::new(),
-            waiting_since_ns: 0,
         };
-        Ok([worker(false, joining, joining_inbox, to_live), worker(true, live, live_inbox, to_joining)])
+        Ok([worker(false, joining, for_joining, to_live), worker(true, live, for_live, to_joining)])
     }
 
     /// Runs until the pair's last subscriber has left.
     pub fn run(mut self, scene: &Scene) -> Result<Vec<Visit>> {
-        let (mut events, mut buffer) = (Events::with_capacity(1024), vec![0; TURN_BYTES]);
-        let mut polled_ns = scene.clock.now_ns();
-        while self.unfinished.load(Ordering::Relaxed) > 0 {
-            while let Ok(mut seat) = self.inbox.try_recv() {
-                let entry = self.places.vacant_entry();
-                let key = entry.key();
-                seat.register(self.poll.registry(), Token(key))?;
-                entry.insert(Place {
-                    seat,
-                    armed_ns: u64::MAX,
-                    deadline_ns: 0,
-                    ready: Ready::default(),
-                    hung_up: false,
-                });
-                self.mark(key, Ready::ALL, false);
-            }
-            let next_timer = self.timers.peek().map_or(IDLE, |Reverse((at_ns, _))| scene.clock.until(*at_ns));
-            let timeout = if self.readable.is_empty() { next_timer.min(IDLE) } else { Duration::ZERO };
-            let (is_behind, busy_ns) =
-                (events.iter().count() == events.capacity(), scene.clock.now_ns() - polled_ns);
+        let (mut events, mut inbox, mut buffer) =
+            (Events::with_capacity(1024), Inbox::default(), vec![0; TURN_BYTES]);
+        let (clock, mut is_behind, mut since_ns) = (scene.clock, false, 0);
+        self.emptied_ns = clock.now_ns();
+        self.take_parcels(self.emptied_ns)?;
+        while self.pair.unfinished.load(Ordering::Relaxed) > 0 {
+            let next_timer = self.timers.keys().next().map_or(IDLE, |at_ms| clock.until(at_ms * MS));
+            let timeout = if self.waiting.is_empty() { next_timer.min(IDLE) } else { Duration::ZERO };
+            let busy_ns = clock.now_ns() - self.emptied_ns;
             match self.poll.poll(&mut events, Some(timeout)) {
                 Err(error) if error.kind() == std::io::ErrorKind::Interrupted => continue,
                 outcome => outcome?,
             }
-            polled_ns = scene.clock.now_ns();
-            if !is_behind {
-                self.waiting_since_ns = polled_ns - busy_ns;
+            self.emptied_ns = clock.now_ns();
+            since_ns = if is_behind { since_ns } else { self.emptied_ns - busy_ns };
+            is_behind = events.iter().count() == events.capacity();
+            self.take_parcels(since_ns)?;
+            self.take_events(&events, &mut inbox, since_ns);
+            if is_behind && self.keeps_live {
+                (0..self.pair.sockets.count()).for_each(|socket| self.empty(socket, &mut inbox, since_ns));
             }
-            for event in &events {
-                let datagrams = event.token().0 & DATAGRAM != 0;
-                let ready = Ready { streams: !datagrams, datagrams };
-                self.mark(event.token().0 & !DATAGRAM, ready, event.is_read_closed());
+            self.take_timers();
+            self.give_turns(scene, &mut buffer)?;
+            if std::mem::take(&mut self.partner.has_news) {
+                self.partner.waker.wake()?;
             }
-            for _ in 0..self.readable.len() {
-                let Some(key) = self.readable.pop_front() else { break };
-                self.turn(scene, key, &mut buffer)?;
-            }
-            self.fire_timers(scene, &mut buffer)?;
-            if self.readable.is_empty() && (1..events.capacity()).contains(&events.iter().count()) {
+            if self.waiting.is_empty() && !events.is_empty() && !is_behind {
                 std::thread::sleep(BREATH);
             }
         }
         Ok(self.visits)
     }
 
-    fn mark(&mut self, key: usize, ready: Ready, hung_up: bool) {
-        let Some(place) = self.places.get_mut(key) else { return };
-        if place.ready == Ready::default() {
-            self.readable.push_back(key);
+    /// Puts a seat in line for a turn, if it is here.
+    fn call(&mut self, index: usize, since_ns: u64) -> Option<&mut Place> {
+        let place = Some(&mut self.places[index]).filter(|place| place.seat.is_some())?;
+        if !std::mem::replace(&mut place.is_waiting, true) {
+            self.waiting.push_back((index, since_ns));
         }
-        place.ready.streams |= ready.streams;
-        place.ready.datagrams |= ready.datagrams;
-        place.hung_up |= hung_up;
+        Some(place)
     }
 
-    fn fire_timers(&mut self, scene: &Scene, buffer: &mut [u8]) -> Result<()> {
-        let now_ns = scene.clock.now_ns();
-        while let Some(Reverse((at_ns, key))) =
-            self.timers.peek().copied().filter(|timer| timer.0.0 <= now_ns)
-        {
-            self.timers.pop();
-            if let Some(place) = self.places.get_mut(key).filter(|place| place.armed_ns == at_ns) {
-                if place.deadline_ns > now_ns {
-                    place.armed_ns = place.deadline_ns;
-                    self.timers.push(Reverse((place.deadline_ns, key)));
-                } else {
-                    place.armed_ns = u64::MAX;
-                    self.turn(scene, key, buffer)?;
-                }
+    fn take_parcels(&mut self, since_ns: u64) -> Result<()> {
+        let pair = self.pair.clone();
+        while let Ok((index, seat)) = self.parcels.try_recv() {
+            if let Some(mut seat) = seat {
+                seat.register(self.poll.registry(), Token(index))?;
+                self.places[index] =
+                    Place { seat: Some(seat), armed_ms: u64::MAX, ready: Ready::all(), ..Place::default() };
+            }
+            if let Some(place) = self.call(index, since_ns) {
+                place.ready.received.append(&mut std::mem::take(&mut pair.mail[index].lock()));
             }
         }
         Ok(())
     }
 
-    /// Gives a seat its turn, then retires it, hands it over or sets its timer.
-    fn turn(&mut self, scene: &Scene, key: usize, buffer: &mut [u8]) -> Result<()> {
-        let Some(place) = self.places.get_mut(key) else { return Ok(()) };
-        let registry = self.poll.registry();
-        let turn =
-            &mut Turn { scene, registry, token: Token(key), buffer, waiting_since_ns: self.waiting_since_ns };
-        let started_ns = scene.clock.now_ns();
-        let (ready, hung_up) = (std::mem::take(&mut place.ready), std::mem::take(&mut place.hung_up));
-        let more = place.seat.take_turn(turn, ready, &mut self.visits)?;
-        match place.seat.deadline_ns(scene, started_ns) {
+    fn take_events(&mut self, events: &Events, inbox: &mut Inbox, since_ns: u64) {
+        for event in events.iter().filter(|event| event.token() != WAKER) {
+            let Token(token) = event.token();
+            if token & SHARED_SOCKET != 0 {
+                self.empty(token & !SHARED_SOCKET, inbox, since_ns);
+            } else if let Some(place) = self.call(token & !DATAGRAM, since_ns) {
+                place.ready.streams |= token & DATAGRAM == 0;
+                place.ready.socket |= token & DATAGRAM != 0;
+                place.hung_up |= event.is_read_closed();
+            }
+        }
+    }
+
+    fn empty(&mut self, socket: usize, inbox: &mut Inbox, since_ns: u64) {
+        let pair = self.pair.clone();
+        pair.sockets.receive(socket, inbox, |index, bytes| match self.call(index, since_ns) {
+            Some(place) => place.ready.received.push(bytes.into()),
             None => {
-                self.places.remove(key);
-                self.unfinished.fetch_sub(1, Ordering::Relaxed);
+                pair.mail[index].lock().push(bytes.into());
+                self.partner.send((index, None));
             }
-            Some(_) if place.seat.is_live() != self.keeps_live => {
-                place.seat.deregister(registry)?;
-                self.partner
-                    .0
-                    .send(self.places.remove(key).seat)
-                    .map_err(|_| anyhow::anyhow!("a worker died"))?;
-                self.partner.1.wake()?;
-            }
-            Some(deadline_ns) => {
-                place.deadline_ns = deadline_ns;
-                if deadline_ns < place.armed_ns {
-                    place.armed_ns = deadline_ns;
-                    self.timers.push(Reverse((deadline_ns, key)));
-                }
-                if more || hung_up {
-                    self.mark(key, Ready::ALL, more && hung_up);
+        });
+    }
+
+    fn take_timers(&mut self) {
+        let now_ms = self.emptied_ns / MS;
+        while let Some(due) = self.timers.first_entry().filter(|due| *due.key() <= now_ms) {
+            let (at_ms, seats) = due.remove_entry();
+            seats.iter().for_each(|index| Prefetch::one(&self.places[*index]));
+            for index in seats {
+                let place = &mut self.places[index];
+                if place.armed_ms == at_ms && place.seat.is_some() {
+                    place.armed_ms = u64::MAX;
+                    self.arm(index);
                 }
             }
         }
+    }
+
+    /// Sees to it that a seat has a turn at its deadline.
+    fn arm(&mut self, index: usize) {
+        let Place { deadline_ms, ref mut armed_ms, .. } = self.places[index];
+        if deadline_ms * MS <= self.emptied_ns {
+            self.call(index, self.emptied_ns);
+        } else if deadline_ms < *armed_ms {
+            *armed_ms = deadline_ms;
+            self.timers.entry(deadline_ms).or_default().push(index);
+        }
+    }
+
+    /// Serves those who wait, for at most a round.
+    fn give_turns(&mut self, scene: &Scene, buffer: &mut [u8]) -> Result<()> {
+        for served in 0..self.waiting.len() {
+            for depth in (0..=Prefetch::DEPTHS).take_while(|_| served % BATCH == 0) {
+                let batch = self.waiting.iter().take(BATCH);
+                batch
+                    .flat_map(|(index, _)| &self.places[*index].seat)
+                    .for_each(|seat| seat.fetch_ahead(depth));
+            }
+            let (now_ns, emptied_ns) = (scene.clock.now_ns(), self.emptied_ns);
+            let is_in_time = served == 0 || now_ns < emptied_ns + ROUND_NS;
+            let Some((index, waiting_since_ns)) = self.waiting.pop_front_if(|_| is_in_time) else { break };
+            let (registry, summaries, token) = (self.poll.registry(), &mut self.summaries, Token(index));
+            let mut turn =
+                Turn { scene, registry, token, buffer, summaries, now_ns, emptied_ns, waiting_since_ns };
+            let place = &mut self.places[index];
+            let seat = place.seat.as_mut().expect("a seat stays while it waits");
+            let has_more = seat.take_turn(&mut turn, std::mem::take(&mut place.ready), &mut self.visits)?;
+            let deadline_ns = seat.deadline_ns(scene, now_ns);
+            self.end_turn(index, deadline_ns, has_more)?;
+        }
+        Ok(())
+    }
+
+    /// Retires a seat, hands it over or sets its timer.
+    fn end_turn(&mut self, index: usize, deadline_ns: Option<u64>, has_more: bool) -> Result<()> {
+        let place = &mut self.places[index];
+        place.is_waiting = false;
+        let Some(deadline_ns) = deadline_ns else {
+            place.seat = None;
+            self.pair.unfinished.fetch_sub(1, Ordering::Relaxed);
+            return Ok(());
+        };
+        if let Some(mut seat) = place.seat.take_if(|seat| seat.is_live() != self.keeps_live) {
+            seat.deregister(self.poll.registry())?;
+            self.partner.send((index, Some(seat)));
+            return Ok(());
+        }
+        place.deadline_ms = deadline_ns.div_ceil(MS);
+        if has_more || place.hung_up {
+            (place.ready, place.hung_up, place.deadline_ms) = (Ready::all(), has_more && place.hung_up, 0);
+        }
+        self.arm(index);
         Ok(())
     }
 }

@@ -41,7 +41,7 @@ pub struct Args {
     /// Relays [default: one for each 18,000 subscribers, and one for each that a fault hits]
     #[arg(long, value_name = "N")]
     relays: Option<usize>,
-    /// Afterwards, send the bare results on the same schedule through these: floor, datagrams, frames, nats, valkey
+    /// Afterwards, send the bare results on the same schedule through these: floor, datagrams, frames, nats, valkey, nats-wss, uws
     #[arg(long, value_name = "PEERS", value_delimiter = ',')]
     against: Vec<Peer>,
     /// Exchange nodes

@@ -1,0 +1,388 @@
+//! One subscriber: the product's state machine, its sockets, and the record of what it saw.
+
+use std::io;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use mio::net::UdpSocket;
+use mio::{Interest, Registry, Token};
+use tickproof_core::{Epoch, Fetch, QueryId};
+use tickproof_delivery::{Action, Event, LinkId, Options, Subscriber};
+
+use super::Scene;
+use super::browser::Browser;
+use super::link::{DATAGRAM, Dialled, bind_datagrams};
+use super::record::{Arrival, Stint, Track, Visit};
+use super::sockets::Outlet;
+use super::summaries::Summaries;
+use crate::bench::agenda::Ask;
+use crate::bench::run::{Clock, SECOND};
+use crate::workload::Transport;
+use tickproof_forest::fetch::{fetch_all, fetch_end};
+
+/// How long after the run a subscriber waits for the results that it is owed.
+const PATIENCE_NS: u64 = 15 * SECOND;
+/// How long one that joins just before the end keeps trying after a refusal, as any other would.
+const LEAST_STAY_NS: u64 = 2 * SECOND;
+/// Complaints kept for each subscriber: enough to show why it was not served.
+const MAX_COMPLAINTS: usize = 4;
+
+/// A worker's means, lent to a seat for one turn.
+pub struct Turn<'a> {
+    pub scene: &'a Scene,
+    pub registry: &'a Registry,
+    pub token: Token,
+    pub buffer: &'a mut [u8],
+    pub summaries: &'a mut Summaries,
+    /// When the turn began.
+    pub now_ns: u64,
+    /// When the shared sockets were last emptied.
+    pub emptied_ns: u64,
+    /// What is read in this turn came no earlier.
+    pub waiting_since_ns: u64,
+}
+
+/// What a subscriber may have to read.
+#[derive(Default)]
+pub struct Ready {
+    pub streams: bool,
+    /// Its own socket for datagrams.
+    pub socket: bool,
+    /// What has come to its address on a shared socket.
+    pub received: Vec<Box<[u8]>>,
+}
+
+impl Ready {
+    /// Every socket of its own.
+    pub fn all() -> Self {
+        Self { streams: true, socket: true, received: Vec::new() }
+    }
+}
+
+/// Fetches as a relay does.
+pub struct Prefetch;
+
+impl Fetch for Prefetch {
+    #[inline]
+    fn all<T>(items: &[T]) {
+        fetch_all(items);
+    }
+}
+
+pub struct Guest {
+    subscriber: Subscriber,
+    links: Vec<(LinkId, Dialled)>,
+    /// Its own socket, which it binds at its first datagram unless it has an `outlet`.
+    datagrams: Option<UdpSocket>,
+    outlet: Option<Outlet>,
+    relay: Option<Arc<str>>,
+    pub visit: Visit,
+    /// The queries that are still to come, the next one last.
+    asks: Vec<Ask>,
+    /// The tracks that end before the visit does, until they have.
+    passing: Vec<usize>,
+    /// The queries that it joined with and that have had no result yet.
+    unanswered: usize,
+    /// Spent since the last result.
+    bytes: u64,
+    verify_ns: u64,
+    /// Whether something has come in this turn.
+    is_prompted: bool,
+}
+
+fn watch_datagrams(socket: &mut UdpSocket, registry: &Registry, token: Token) -> io::Result<()> {
+    registry.register(socket, Token(token.0 | DATAGRAM), Interest::READABLE)
+}
+
+impl Guest {
+    pub fn new(options: Options, visit: Visit, mut asks: Vec<Ask>, outlet: Option<Outlet>) -> Self {
+        asks.reverse();
+        Self {
+            subscriber: Subscriber::new(options, rand::random()),
+            links: Vec::new(),
+            datagrams: None,
+            outlet,
+            relay: None,
+            visit: Visit { tracks: Vec::with_capacity(asks.len()), ..visit },
+            asks,
+            passing: Vec::new(),
+            unanswered: 0,
+            bytes: 0,
+            verify_ns: 0,
+            is_prompted: false,
+        }
+    }
+
+    pub fn is_live(&self) -> bool {
+        self.unanswered == 0
+    }
+
+    /// When it next needs a turn if nothing arrives.
+    pub fn deadline_ns(&self, scene: &Scene, now_ns: u64) -> u64 {
+        let ends_ns = self.passing.iter().map(|track| self.visit.tracks[*track].until_ns);
+        let ends_ns = ends_ns.chain([self.visit.until_ns]).filter(|until_ns| now_ns < *until_ns);
+        let changes_ns = ends_ns.chain(self.asks.last().map(|ask| ask.since_ns));
+        let change_ns = changes_ns.min().unwrap_or(scene.span.end + PATIENCE_NS);
+        self.subscriber.poll_timeout().map_or(change_ns, |at| change_ns.min(at.as_nanos() as u64))
+    }
+
+    /// Has `registry` report its connections under `token`, and its datagrams with [`DATAGRAM`] added.
+    pub fn register(&mut self, registry: &Registry, token: Token) -> io::Result<()> {
+        self.datagrams.iter_mut().try_for_each(|socket| watch_datagrams(socket, registry, token))?;
+        self.links.iter_mut().try_for_each(|(_, link)| link.register(registry, token))
+    }
+
+    pub fn deregister(&mut self, registry: &Registry) -> io::Result<()> {
+        self.datagrams.iter_mut().try_for_each(|socket| registry.deregister(socket))?;
+        self.links.iter_mut().try_for_each(|(_, link)| link.deregister(registry))
+    }
+
+    #[inline]
+    pub fn fetch_ahead(&self, depth: u8) {
+        match (depth, self.visit.tracks.first()) {
+            (0, Some(track)) => Prefetch::one(track),
+            (1, Some(track)) => {
+                fetch_end(&track.seen);
+                fetch_end(&track.arrivals);
+            }
+            _ => {}
+        }
+        self.subscriber.fetch_ahead::<Prefetch>(depth);
+    }
+
+    /// Reads a buffer from each socket that is `ready`, and does what is due. Says whether more may be waiting.
+    pub fn take_turn(&mut self, turn: &mut Turn<'_>, ready: Ready) -> Result<bool> {
+        self.ask(turn.now_ns)?;
+        // What has arrived is read before a timeout can blame the relay for the swarm's own delay.
+        let known_ns = if self.outlet.is_some() { turn.emptied_ns } else { turn.now_ns };
+        let timed_out = self.subscriber.poll_timeout().is_some_and(|at| at.as_nanos() as u64 <= known_ns);
+        let ready = if timed_out { Ready { received: ready.received, ..Ready::all() } } else { ready };
+        let has_more = self.read(turn, ready)?;
+        if timed_out {
+            self.subscriber.handle_timeout(Duration::from_nanos(turn.scene.clock.now_ns()));
+        }
+        self.drain(turn)?;
+        if self.drop_passing(turn.scene, turn.now_ns) {
+            self.drain(turn)?;
+        }
+        self.is_prompted = false;
+        Ok(has_more)
+    }
+
+    /// Closes its sockets without a word, and returns the record.
+    pub fn leave(self, now_ns: u64) -> Visit {
+        Visit {
+            unverified: self.subscriber.stats(Duration::from_nanos(now_ns)).counts.unverified,
+            ..self.visit
+        }
+    }
+
+    /// Subscribes the queries whose time has come.
+    fn ask(&mut self, now_ns: u64) -> Result<()> {
+        while let Some(ask) = self.asks.pop_if(|ask| ask.since_ns <= now_ns) {
+            let Ask { text, query, step, start, until_ns, .. } = ask;
+            self.subscriber.subscribe(Arc::new(query), start, Duration::from_nanos(now_ns))?;
+            self.passing.extend((until_ns < self.visit.until_ns).then_some(self.visit.tracks.len()));
+            self.unanswered += usize::from(now_ns == self.visit.joined_ns);
+            self.visit.tracks.push(Track {
+                query: text,
+                step,
+                asked_ns: now_ns,
+                until_ns,
+                ..Track::default()
+            });
+        }
+        Ok(())
+    }
+
+    /// Ends the queries whose time is up, once they have all that they are owed. Says whether there were any.
+    fn drop_passing(&mut self, scene: &Scene, now_ns: u64) -> bool {
+        let Self { passing, visit, subscriber, unanswered, .. } = self;
+        let count = passing.len();
+        for track in passing.extract_if(.., |track| is_paid(visit, &visit.tracks[*track], scene, now_ns)) {
+            subscriber.unsubscribe(QueryId(track as u32), Duration::from_nanos(scene.clock.now_ns()));
+            *unanswered -= usize::from(awaits_first(visit.joined_ns, &visit.tracks[track]));
+        }
+        passing.len() < count
+    }
+
+    fn read(&mut self, turn: &mut Turn<'_>, ready: Ready) -> Result<bool> {
+        let (clock, mut more) = (turn.scene.clock, false);
+        for place in (0..self.links.len()).rev().filter(|_| ready.streams) {
+            let (id, link) = &mut self.links[place];
+            let id = *id;
+            match link.send(&[]).and_then(|()| link.receive(turn.buffer)) {
+                Ok(0) => {}
+                Ok(count) => {
+                    self.hand_over(Some(id), &turn.buffer[..count], clock);
+                    more |= count == turn.buffer.len();
+                }
+                Err(error) => self.lose(id, &error, clock.now_ns())?,
+            }
+        }
+        ready.received.iter().for_each(|bytes| self.hand_over(None, bytes, clock));
+        while ready.socket
+            && let Some(count) = self.datagrams.as_ref().and_then(|socket| socket.recv(turn.buffer).ok())
+        {
+            self.hand_over(None, &turn.buffer[..count], clock);
+        }
+        Ok(more)
+    }
+
+    /// Passes on the bytes of a `link`, or else a datagram.
+    fn hand_over(&mut self, link: Option<LinkId>, bytes: &[u8], clock: Clock) {
+        let before_ns = clock.now_ns();
+        match link {
+            Some(link) => self.subscriber.handle_bytes(link, bytes, Duration::from_nanos(before_ns)),
+            None => _ = self.subscriber.handle_datagram(bytes, Duration::from_nanos(before_ns)),
+        }
+        self.verify_ns += clock.now_ns() - before_ns;
+        self.bytes += bytes.len() as u64;
+        self.is_prompted = true;
+    }
+
+    /// Records every event and carries out every action.
+    fn drain(&mut self, turn: &mut Turn<'_>) -> Result<()> {
+        let mut opened = Vec::new();
+        loop {
+            let now_ns = turn.scene.clock.now_ns();
+            while let Some(event) = self.subscriber.poll_event(Duration::from_nanos(now_ns)) {
+                self.record(event, turn, now_ns);
+            }
+            let is_new = |relay: &&Arc<str>| self.relay.as_ref().is_none_or(|old| !Arc::ptr_eq(old, relay));
+            if let Some(relay) = self.subscriber.relay().filter(is_new) {
+                let place = turn.scene.relays.get(relay).map_or(usize::MAX, |(place, _)| *place);
+                self.visit.stints.push(Stint { relay: place, since_ns: now_ns });
+                self.relay = Some(relay.clone());
+            }
+            let Some(action) = self.subscriber.poll_action() else { return Ok(()) };
+            // A connection's first write waits for the handshake, whose answer prompts it.
+            let is_first_write = matches!(action, Action::Send { link, .. } if opened.contains(&link));
+            if !self.is_prompted && !is_first_write {
+                self.visit.unprompted_ns.push(now_ns);
+            }
+            let (id, outcome) = match action {
+                Action::Connect { link, relay } => {
+                    opened.push(link);
+                    (link, self.connect(link, &relay, turn))
+                }
+                Action::Send { link, bytes } => {
+                    (link, self.link(link).map_or(Ok(()), |link| link.send(&bytes)))
+                }
+                Action::Datagram { relay, bytes } => {
+                    turn.scene.relays.get(&relay).map_or(Ok(()), |(_, to)| self.send(*to, &bytes, turn))?;
+                    continue;
+                }
+                Action::Close { link } => {
+                    self.links.retain(|(id, _)| *id != link);
+                    continue;
+                }
+            };
+            outcome.or_else(|error| self.lose(id, &error, now_ns))?;
+        }
+    }
+
+    /// A datagram that the kernel does not take is one that was lost.
+    fn send(&mut self, to: SocketAddr, bytes: &[u8], turn: &Turn<'_>) -> Result<()> {
+        if let Some(outlet) = &self.outlet {
+            outlet.send(to, bytes);
+        } else if self.datagrams.is_none() {
+            let socket = bind_datagrams(to, turn.scene.run.workload.address_of(self.visit.seat))
+                .context("a swarm process ran out of files or ports")?;
+            watch_datagrams(self.datagrams.insert(socket), turn.registry, turn.token)?;
+        }
+        self.datagrams.iter().for_each(|socket| drop(socket.send_to(bytes, to)));
+        Ok(())
+    }
+
+    fn link(&mut self, id: LinkId) -> Option<&mut Dialled> {
+        self.links.iter_mut().find(|(open, _)| *open == id).map(|(_, link)| link)
+    }
+
+    fn connect(&mut self, id: LinkId, relay: &str, turn: &Turn<'_>) -> io::Result<()> {
+        let (_, address) =
+            turn.scene.relays.get(relay).ok_or_else(|| io::Error::other("not in the feed file"))?;
+        let mut link = Dialled::open(*address, turn.scene.run.workload.address_of(self.visit.seat))?;
+        if self.visit.transport == Transport::Browser {
+            link.speak_as(Browser::new(
+                turn.scene.tls.clone().expect("a crowd with browsers has a certificate"),
+            )?);
+        }
+        link.register(turn.registry, turn.token)?;
+        self.links.push((id, link));
+        Ok(())
+    }
+
+    /// Running out of files is the swarm's failure, and must not pass for the relay's.
+    fn lose(&mut self, id: LinkId, error: &io::Error, now_ns: u64) -> Result<()> {
+        anyhow::ensure!(error.raw_os_error() != Some(libc::EMFILE), "a swarm process ran out of files");
+        self.links.retain(|(link, _)| *link != id);
+        self.is_prompted = true;
+        self.subscriber.handle_closed(id, &error.to_string(), Duration::from_nanos(now_ns));
+        Ok(())
+    }
+
+    fn record(&mut self, event: Event, turn: &mut Turn<'_>, now_ns: u64) {
+        let complaint = match event {
+            Event::Result { query, answer, fresh, .. } => {
+                let narrow = |value: u64| u32::try_from(value).unwrap_or(u32::MAX);
+                let track = &mut self.visit.tracks[query.0 as usize];
+                self.unanswered -= usize::from(awaits_first(self.visit.joined_ns, track));
+                let (seen, bare_bytes) = turn.summaries.of(&answer);
+                track.seen.push(seen);
+                track.arrivals.push(Arrival {
+                    wait_us: narrow(now_ns.saturating_sub(answer.end_ns()) / 1000),
+                    queued_us: narrow((now_ns - turn.waiting_since_ns) / 1000),
+                    bytes: narrow(std::mem::take(&mut self.bytes)),
+                    bare_bytes: narrow(bare_bytes),
+                    verify_ns: narrow(std::mem::take(&mut self.verify_ns)),
+                    fresh,
+                });
+                return;
+            }
+            Event::Refused { reason, .. } => {
+                self.visit.refusals_ns.push(now_ns);
+                format!("refused: {reason}")
+            }
+            Event::Rejected { rejection, .. } => {
+                self.visit.rejections += 1;
+                format!("rejected: {rejection}")
+            }
+            Event::Started { .. } | Event::CaughtUp { .. } | Event::NeverTraded { .. } => return,
+            Event::Stale { .. } => "turned stale".into(),
+            Event::Rewritten { .. } => "was rewritten".into(),
+            Event::Ended { reason, .. } => format!("ended: {reason}"),
+            Event::Unreachable { reason, .. } => format!("unreachable: {reason}"),
+            Event::Switched { reason, .. } => format!("switched: {reason}"),
+        };
+        let complaint = complaint.replace(|c: char| c.is_ascii_digit() || c.is_control(), "#");
+        if self.visit.complaints.len() < MAX_COMPLAINTS && !self.visit.complaints.contains(&complaint) {
+            self.visit.complaints.push(complaint);
+        }
+    }
+
+    /// It leaves once its time is up and it has all that it is owed, or has run out of patience.
+    pub fn may_leave(&self, scene: &Scene, now_ns: u64) -> bool {
+        let paid = |track| is_paid(&self.visit, track, scene, now_ns);
+        now_ns >= self.visit.until_ns
+            && (now_ns >= scene.span.end + PATIENCE_NS || self.visit.tracks.iter().all(paid))
+    }
+}
+
+/// Whether a query that its subscriber joined with has had no result.
+fn awaits_first(joined_ns: u64, track: &Track) -> bool {
+    track.seen.is_empty() && track.asked_ns == joined_ns
+}
+
+/// Whether a query's time is up, and it has all that it is owed.
+///
+/// One that was refused and never served is owed nothing. It would only take a seat that the end has freed.
+fn is_paid(visit: &Visit, track: &Track, scene: &Scene, now_ns: u64) -> bool {
+    now_ns >= track.until_ns
+        && match track.seen.last() {
+            Some(last) => scene.run.feed.feed.end_ns(Epoch(last.epoch.0 + track.step)) >= track.until_ns,
+            None => !visit.refusals_ns.is_empty() && now_ns >= track.asked_ns + LEAST_STAY_NS,
+        }
+}
