@@ -280,3 +280,12 @@ fn a_full_pipe_that_does_not_block_is_waited_for() {
     assert!(child.wait().unwrap().success());
     assert_each_once(text.trim_start());
 }
+
+/// A run that is refused leaves the cursor as another program, or a kill, could find it while any run starts.
+#[test]
+fn a_new_cursor_is_whole_from_its_first_moment() {
+    let network = Network::start(1);
+    network.watch(&[0], &["--cursor", "place", "--exec=cat", "--record", "feed.toml"]).refuses("exists");
+    let place: Value = serde_json::from_slice(&fs::read(network.dir().join("place")).unwrap()).unwrap();
+    assert_eq!(place["queries"][0]["query"], QUERIES[0]);
+}

@@ -1,6 +1,8 @@
 //! The file of `--cursor`, which moves only when a result has been acknowledged.
 
-use std::io;
+use std::fs::Permissions;
+use std::io::{self, Write};
+use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 use std::time::{Duration, Instant};
 
@@ -74,6 +76,10 @@ impl Bookmark {
     pub fn open(path: &Path, feed: &Feed, args: &Args) -> Result<Self> {
         let receipt = Receipt::choose(args)?;
         let refuse = |error: CursorError| BadInput(format!("--cursor {}: {error}", path.display()));
+        if !path.exists() {
+            // Opening it reports whatever stands in the way.
+            create_whole(path, &Cursor::new(feed, &args.queries)?).ok();
+        }
         let file = CursorFile::read(path, feed).map_err(refuse)?;
         file.cursor().follow(&args.queries).map_err(refuse)?;
         Ok(Self { file, receipt, mark_at: Instant::now(), unmarked: false })
@@ -182,4 +188,14 @@ impl Bookmark {
         (self.mark_at, self.unmarked) = (Instant::now() + lasts, false);
         Ok(())
     }
+}
+
+/// Makes a new file that nobody can find empty. It never overwrites one.
+fn create_whole(path: &Path, cursor: &Cursor) -> io::Result<()> {
+    let mut draft = tempfile::Builder::new()
+        .permissions(Permissions::from_mode(0o666))
+        .tempfile_in(path.with_file_name("."))?;
+    draft.write_all(cursor.to_string().as_bytes())?;
+    draft.as_file().sync_data()?;
+    Ok(draft.persist_noclobber(path).map(drop)?)
 }
