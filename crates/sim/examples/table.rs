@@ -1,190 +1,140 @@
-//! Prints how the delivery layer fares in each kind of trouble, in simulated time.
-//!
-//! A cell is the median of its runs, one for each seed and each kind of limit, with the worst in brackets.
+//! Prints how delivery fares against its targets, in simulated time. `docs/simulation.md` explains the rows.
 
-use std::time::Duration;
+use std::ops::Range;
 
-use clap::Parser;
-use tickproof_sim::cases::passing::{self, Aftermath};
-use tickproof_sim::cases::search::{self, TRICKS};
-use tickproof_sim::cases::{Crowd, Limit, Setup, overload};
-use tickproof_sim::judge::quantile;
+use clap::builder::RangedU64ValueParser;
+use clap::error::ErrorKind;
+use clap::{CommandFactory, Parser};
+use tickproof_sim::cases::targets::{self, Row};
+use tickproof_sim::cases::{Bottleneck, Setup, overload, passing, search};
+use tickproof_sim::judge::{Figure, Score, quantile, seconds};
 use tickproof_sim::net::Paths;
-use tickproof_sim::{World, in_parallel};
+use tickproof_sim::{Transport, in_parallel, parse_seeds};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
-const LINKS: &[Limit] =
-    &[Limit::Packets, Limit::ShortQueue, Limit::Bytes, Limit::SharedBytes, Limit::Policer];
-const LIMITS: &[Limit] =
-    &[Limit::Packets, Limit::ShortQueue, Limit::Bytes, Limit::SharedBytes, Limit::Policer, Limit::Processor];
-const PROCESSOR: &[Limit] = &[Limit::Processor];
-const NO_LIMIT: &[Limit] = &[Limit::None];
-
+/// Prints a table of delivery's targets. Each figure is the worst of the seeds, and times are in seconds
 #[derive(Parser)]
 struct Args {
-    /// Runs only the cases whose names contain one of these
-    cases: Vec<String>,
-    /// How many are in before the trouble
-    #[arg(long, default_value_t = 12_000)]
-    subscribers: usize,
-    /// How many are listed
-    #[arg(long, default_value_t = 60)]
-    relays: usize,
-    /// How many trade
-    #[arg(long, default_value_t = 1000)]
-    symbols: u32,
-    /// The share of capacity that they take
-    #[arg(long, default_value_t = 0.5)]
-    load: f64,
-    /// Puts a near network, as on loopback, in the place of the far one
+    /// Runs only the rows whose names contain one of these
+    rows: Vec<String>,
+    /// The seeds, as START..END
+    #[arg(long, default_value = "0..5", value_parser = parse_seeds)]
+    seeds: Range<u64>,
+    /// The columns
+    #[arg(long, value_delimiter = ',', default_value = "datagram,browser")]
+    transports: Vec<Transport>,
+    /// How many relays are listed, in place of each row's own number
+    #[arg(long, value_parser = RangedU64ValueParser::<usize>::new().range(3..=256))]
+    relays: Option<usize>,
+    /// How many subscribers they serve, in place of each row's own number
+    #[arg(long, value_parser = RangedU64ValueParser::<usize>::new().range(100..=1_000_000))]
+    subscribers: Option<usize>,
+    /// The percentage of the bottleneck that those take, in place of each row's own
+    #[arg(long, value_parser = clap::value_parser!(u8).range(1..=100))]
+    load: Option<u8>,
+    /// The network, in place of each row's own
     #[arg(long)]
-    near: bool,
-    /// How many seeds to run
-    #[arg(long, default_value_t = 1)]
-    seeds: u64,
-    /// Runs only the settings whose names contain this, such as `Far datagram Bytes`
-    #[arg(long, default_value = "")]
-    only: String,
-    /// Prints each run
+    paths: Option<Paths>,
+    /// Runs troubles that have no target, in place of the usual rows
+    #[arg(long)]
+    others: bool,
+    /// Prints each run to the standard error
     #[arg(long)]
     verbose: bool,
 }
 
 impl Args {
-    fn uniform(&self) -> Paths {
-        if self.near { Paths::Near } else { Paths::Far }
-    }
-}
-
-/// A name, the limits under which it runs, and its figure. A higher one is worse, unless the name ends in `%`.
-type Case = (String, &'static [Limit], Box<dyn Fn(Setup) -> f64 + Sync>);
-
-fn case(name: &str, limits: &'static [Limit], run: impl Fn(Setup) -> f64 + Sync + 'static) -> Case {
-    (name.into(), limits, Box::new(run))
-}
-
-fn seconds(span: Duration) -> f64 {
-    if span == Duration::MAX { f64::INFINITY } else { span.as_secs_f64() }
-}
-
-fn recovery(aftermath: Aftermath) -> f64 {
-    seconds(aftermath.recovery)
-}
-
-fn cases() -> Vec<Case> {
-    let near = |setup| Setup { paths: Paths::Near, ..setup };
-    let mut cases = vec![
-        case("undisturbed: wait p99, s", LIMITS, |setup| {
-            seconds(quantile(&Crowd::settle(setup).waits(10_000).all, 0.99))
-        }),
-        case("undisturbed: packets a second", NO_LIMIT, |setup| {
-            Crowd::settle(setup).demand[0] / setup.subscribers as f64
-        }),
-        case("near cut 5 s: recovery, s", NO_LIMIT, move |setup| {
-            recovery(passing::cut(near(setup), 5000, (true, true)))
-        }),
-        case("cut 5 s: recovery, s", LIMITS, |setup| recovery(passing::cut(setup, 5000, (true, true)))),
-        case("cut 30 s: recovery, s", LIMITS, |setup| recovery(passing::cut(setup, 30_000, (true, true)))),
-        case("narrow 15 s: recovery, s", LINKS, |setup| recovery(passing::narrow(setup))),
-        case("halt 3 s: recovery, s", LIMITS, |setup| recovery(passing::halt(setup, 3000, 0))),
-        case("halt 20 s: recovery, s", LIMITS, |setup| recovery(passing::halt(setup, 20_000, 0))),
-        case("hiccups: recovery, s", LIMITS, |setup| recovery(passing::hiccups(setup))),
-        case("stalls: recovery, s", LIMITS, |setup| recovery(passing::stalls(setup))),
-        case("relay off: longest wait p99, s", LIMITS, |setup| {
-            seconds(passing::lose(Crowd::settle(setup), 1, World::switch_off).p99)
-        }),
-        case("near relay of four off: longest wait p99, s", NO_LIMIT, move |setup| {
-            seconds(
-                passing::lose(Crowd::settle(Setup { relays: 4, ..near(setup) }), 1, World::switch_off).p99,
-            )
-        }),
-        case("twice, slowly: link held, %", LINKS, |setup| 100.0 * overload::twice(setup, 15_000).held),
-        case("twice, in 2 s: link held, %", LINKS, |setup| 100.0 * overload::twice(setup, 2000).held),
-        case("twice, slowly: processor held, %", PROCESSOR, |setup| {
-            100.0 * overload::twice(setup, 15_000).held
-        }),
-        case("twice, in 2 s: processor held, %", PROCESSOR, |setup| {
-            100.0 * overload::twice(setup, 2000).held
-        }),
-        case("returns empty: share, %", &[Limit::Bytes], |setup| 100.0 * passing::return_empty(setup).0),
-        case("downloads: wait p99, s", &[Limit::Bytes], |setup| {
-            seconds(quantile(&passing::downloads(setup, 4).all, 0.99))
-        }),
-        case("10,000 queries: stale", NO_LIMIT, |setup| {
-            overload::many_queries(Setup { subscribers: 600, ..setup }, 10_000).0 as f64
-        }),
-    ];
-    for (name, trick) in TRICKS {
-        let few = |setup: Setup| Setup { subscribers: setup.subscribers.min(1200), symbols: 30, ..setup };
-        cases.extend([
-            case(&format!("one honest, {name}: unserved p99, s"), NO_LIMIT, move |setup| {
-                seconds(quantile(&search::find(few(setup), 1, trick, 200_000).unserved, 0.99))
-            }),
-            case(&format!("half honest, {name}: longest wait p99, s"), NO_LIMIT, move |setup| {
-                seconds(quantile(&search::find(few(setup), setup.relays / 2, trick, 30_000).longest, 0.99))
-            }),
-            case(&format!("joiner, {name}: first result p99, s"), NO_LIMIT, move |setup| {
-                seconds(quantile(&search::join(few(setup), trick), 0.99))
-            }),
-        ]);
-    }
-    cases
-}
-
-fn cell(name: &str, mut figures: Vec<f64>) -> String {
-    figures.sort_by(|a, b| if name.ends_with('%') { b.total_cmp(a) } else { a.total_cmp(b) });
-    let show =
-        |figure: f64| format!("{figure:.*}", [10.0, 1.0].iter().filter(|limit| figure < **limit).count());
-    match figures[..] {
-        [] => String::new(),
-        [only] => show(only),
-        [.., worst] => format!("{} ({})", show(figures[figures.len() / 2]), show(worst)),
-    }
-    .replace("inf", "never")
-}
-
-fn row(args: &Args, (name, limits, run): &Case) -> String {
-    let Args { subscribers, relays, symbols, load, .. } = *args;
-    let settings =
-        [(args.uniform(), true), (args.uniform(), false), (Paths::Mixed, true), (Paths::Mixed, false)];
-    let describe = |Setup { paths, datagrams, limit, .. }: Setup| {
-        format!("{paths:?} {} {limit:?}", if datagrams { "datagram" } else { "stream" })
-    };
-    let runs = limits.iter().flat_map(|limit| (0..args.seeds).map(|seed| (*limit, seed)));
-    let setups = runs.flat_map(|(limit, seed)| {
-        settings.map(|(paths, datagrams)| Setup {
-            paths,
-            datagrams,
-            limit,
-            relays,
-            subscribers,
-            load,
-            symbols,
+    fn setup(&self, own: Setup, transport: Transport, seed: u64) -> Setup {
+        Setup {
+            relays: self.relays.unwrap_or(own.relays),
+            subscribers: self.subscribers.unwrap_or(own.subscribers),
+            load: self.load.map_or(own.load, |percent| f64::from(percent) / 100.0),
+            paths: self.paths.unwrap_or(own.paths),
+            transport,
             seed,
-        })
-    });
-    let figures = in_parallel(setups.filter(|setup| describe(*setup).contains(&args.only)), |setup| {
-        let figure = run(setup);
-        if args.verbose {
-            eprintln!("{name}, {}, seed {}: {figure:.3}", describe(setup), setup.seed);
+            ..own
         }
-        ((setup.paths, setup.datagrams), figure)
+    }
+}
+
+fn others() -> Vec<Row> {
+    use Bottleneck::{Bytes, Packets, Policer, Processor, SharedBytes, ShortQueue};
+    let mut rows = Vec::new();
+    for bottleneck in [Processor, Packets, ShortQueue, Bytes, SharedBytes, Policer] {
+        let (name, setup) = (|name| format!("{name}, {bottleneck:?}"), Setup { bottleneck, ..Setup::USUAL });
+        let recovery = |what, trouble: fn(&mut _) -> passing::Aftermath| {
+            Row::new(name(what), setup, move |crowd, score| {
+                score.report("seconds to recover", seconds(trouble(crowd).recovery))
+            })
+        };
+        let twice = |what, ramp_ms| {
+            Row::new(name(what), setup, move |crowd, score| {
+                score.report("share of capacity not held", 1.0 - overload::twice(crowd, ramp_ms).held)
+            })
+        };
+        rows.extend([
+            Row::new(name("undisturbed"), setup, |crowd, score| {
+                score.report("wait p99", seconds(quantile(&crowd.waits(10_000).all, 0.99)))
+            }),
+            recovery("cut of 30 s", |crowd| passing::cut(crowd, 30_000, passing::Ways::Both)),
+            recovery("halt of 20 s", |crowd| passing::halt(crowd, 20_000, 0)),
+            recovery("hiccups", passing::hiccups),
+            recovery("stalls", passing::stalls),
+            twice("twice capacity in 15 s", 15_000),
+            twice("twice capacity in 2 s", 2000),
+        ]);
+        rows.extend((bottleneck != Processor).then(|| recovery("narrow link", passing::narrow)));
+    }
+    rows.push(Row::of_tricks("joiners meet bad relays", |crowd, score, trick| {
+        score.report("first result p99", seconds(quantile(&search::join(crowd, trick), 0.99)));
+    }));
+    rows
+}
+
+/// The worst value of each figure, with the variant that gave it.
+fn cell(runs: &[(&str, Score)]) -> String {
+    let show = |worst: &Figure| {
+        let gave_it =
+            |(_, score): &&(_, Score)| score.get(worst.name).is_some_and(|it| it.value == worst.value);
+        match runs.iter().find(gave_it) {
+            Some((variant, _)) if !variant.is_empty() => format!("{worst}, by `{variant}`"),
+            _ => worst.to_string(),
+        }
+    };
+    Vec::from_iter(Score::worst(runs.iter().map(|(_, score)| score)).figures().iter().map(show)).join("; ")
+}
+
+fn line(args: &Args, row: &Row) -> String {
+    let column = Vec::from_iter(
+        row.variants.iter().flat_map(|variant| args.seeds.clone().map(move |seed| (variant, seed))),
+    );
+    let runs = args.transports.iter().flat_map(|transport| column.iter().map(move |run| (*transport, *run)));
+    let scores = in_parallel(runs, |(transport, ((variant, play), seed))| {
+        let score = args.setup(row.setup, transport, seed).play(&**play);
+        if args.verbose {
+            eprintln!("{} {variant} {transport:?}, seed {seed}: {score}", row.name);
+        }
+        (variant.as_str(), score)
     });
-    let column =
-        |setting| figures.iter().filter(|(other, _)| *other == setting).map(|(_, figure)| *figure).collect();
-    format!("| {name} | {} |", settings.map(|setting| cell(name, column(setting))).join(" | "))
+    format!("| {} | {} |", row.name, Vec::from_iter(scores.chunks(column.len()).map(cell)).join(" | "))
 }
 
 fn main() {
     let args = Args::parse();
-    let is_wanted =
-        |case: &&Case| args.cases.is_empty() || args.cases.iter().any(|part| case.0.contains(part));
-    println!(
-        "| Case | {0:?}, by datagram | {0:?}, by stream | Mixed, by datagram | Mixed, by stream |",
-        args.uniform()
-    );
-    println!("|---|---|---|---|---|");
-    cases().iter().filter(is_wanted).for_each(|case| println!("{}", row(&args, case)));
+    let rows = if args.others { others() } else { targets::rows() };
+    if let Some(part) = args.rows.iter().find(|part| !rows.iter().any(|row| row.name.contains(*part))) {
+        let names = Vec::from_iter(rows.iter().map(|row| row.name.as_str())).join("\n  ");
+        Args::command()
+            .error(
+                ErrorKind::InvalidValue,
+                format!("no row's name contains {part:?}. The rows are:\n  {names}"),
+            )
+            .exit();
+    }
+    let heads = Vec::from_iter(args.transports.iter().map(|transport| format!("{transport:?}")));
+    println!("| Case | {} |\n|---|{}", heads.join(" | "), "---|".repeat(heads.len()));
+    let is_wanted = |row: &&Row| args.rows.is_empty() || args.rows.iter().any(|part| row.name.contains(part));
+    rows.iter().filter(is_wanted).for_each(|row| println!("{}", line(&args, row)));
 }

@@ -129,10 +129,13 @@ impl Exchange {
         of_root.nested(self.nonces[epoch.0 as usize].1.path(index))
     }
 
+    pub(crate) fn signed_at(&self, epoch: Epoch) -> Option<Duration> {
+        self.signed.get(epoch.0 as usize).map(|(at, _)| *at)
+    }
+
     /// The newest view that had been signed by `time`, if it reaches past `end`.
     pub(crate) fn view_after(&self, end: Epoch, time: Duration) -> Option<&Arc<View>> {
-        let newer =
-            self.signed[end.0 as usize..].iter().take_while(|(signed_at, _)| *signed_at <= time).count();
+        let newer = self.signed[end.0 as usize..].partition_point(|(signed_at, _)| *signed_at <= time);
         let age = self.signed.len() - end.0 as usize - newer;
         self.views.iter().nth_back(age).filter(|_| newer > 0)
     }

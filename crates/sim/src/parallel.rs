@@ -3,6 +3,15 @@
 use std::sync::Mutex;
 use std::thread;
 
+/// Has the oracle and the forest work on this thread from now on. Other worlds use the other cores.
+pub(crate) fn keep_to_this_thread() {
+    if rayon::current_thread_index().is_none() {
+        let pool = rayon::ThreadPoolBuilder::new().num_threads(1).use_current_thread().build();
+        // A thread cannot leave its pool.
+        std::mem::forget(pool.expect("this thread is in no pool yet"));
+    }
+}
+
 /// The outcomes of `run` for each of `inputs`, in their order, from a thread for each core.
 ///
 /// A thread of rayon's would start another world on its own stack whenever one waited for the forest or the oracle.

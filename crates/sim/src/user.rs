@@ -1,6 +1,6 @@
 //! A subscriber with its driver, and an application that notes all that it is told.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -9,10 +9,10 @@ use tickproof_delivery::{Action, Event, LinkId, QueryId, Start, Subscriber};
 use tickproof_oracle::Seen;
 use tickproof_protocol::Request;
 
-use crate::end_of;
 use crate::judge::Packets;
 use crate::net::{ConnectionId, End, Line, Net, Notice};
 use crate::trace::{self, trace};
+use crate::{browser, end_of};
 
 /// The datagrams that a socket's default buffer holds.
 const SOCKET_PACKETS: usize = 92;
@@ -52,8 +52,12 @@ pub struct User {
     pub(crate) attentive: bool,
     number: usize,
     links: Vec<(LinkId, ConnectionId)>,
+    /// A browser's connections that are not open yet, each with the answers that it has had and what waits to be written.
+    opening: BTreeMap<ConnectionId, (usize, Vec<u8>)>,
     socket: VecDeque<Notice>,
+    /// The earliest alarm that is set, and when the subscriber really needs one.
     alarm: Option<Duration>,
+    due_at: Duration,
     connected_at: Option<Duration>,
 }
 
@@ -120,14 +124,17 @@ impl User {
             attentive: true,
             number,
             links: Vec::new(),
+            opening: BTreeMap::new(),
             socket: VecDeque::new(),
             alarm: None,
+            due_at: Duration::ZERO,
             connected_at: None,
         }
     }
 
     /// Adds a query that is said to have `step`. [`World::subscribe`](crate::World::subscribe) asks the oracle.
     pub fn subscribe(&mut self, text: &str, step: u32, start: Start, now: Duration) -> QueryId {
+        self.due_at = now;
         let (results, stales) = (Vec::new(), Vec::new());
         self.queries.push(Asked { text: text.into(), since: now, until: None, results, stales, step });
         let query = Arc::new(text.parse().expect("the query is sound"));
@@ -136,10 +143,12 @@ impl User {
 
     pub(crate) fn unsubscribe(&mut self, query: QueryId, now: Duration) {
         self.queries[query.0 as usize].until.get_or_insert(now);
+        self.due_at = now;
         self.subscriber.unsubscribe(query, self.clock(now));
     }
 
     pub(crate) fn set_activity(&mut self, activity: Activity) {
+        self.due_at = Duration::ZERO;
         (self.activity, self.attentive) = (activity, self.attentive && activity == Activity::Reading);
     }
 
@@ -155,12 +164,17 @@ impl User {
         self.drive(net);
     }
 
-    pub(crate) fn drive(&mut self, net: &mut Net) {
+    /// Most alarms are for a deadline that a result has since put off. Those leave the subscriber's memory untouched.
+    pub(crate) fn wake(&mut self, net: &mut Net) {
+        if self.due_at <= net.now() { self.drive(net) } else { self.set_alarm(net) }
+    }
+
+    fn drive(&mut self, net: &mut Net) {
         if self.activity == Activity::Stopped {
             return;
         }
         let (now, mut prompted) = (self.clock(net.now()), false);
-        loop {
+        let timeout = loop {
             while self.activity == Activity::Reading
                 && let Some(event) = self.subscriber.poll_event(now)
             {
@@ -172,18 +186,23 @@ impl User {
             if let Some(notice) = self.socket.pop_front_if(|_| self.subscriber.wants_bytes()) {
                 prompted = true;
                 self.read(notice, now, net);
-            } else if self.subscriber.poll_timeout().is_some_and(|at| at <= now) {
-                self.subscriber.handle_timeout(now);
-                assert!(self.subscriber.poll_timeout().is_none_or(|at| at > now), "a timer spins");
-            } else {
-                break;
+                continue;
             }
-        }
-        let Some(at) = self.subscriber.poll_timeout() else { return };
-        let at = net.now() + (at - now).div_f64(1.0 + self.drift / 1e6) + Duration::from_micros(1);
-        if self.alarm.is_none_or(|alarm| alarm <= net.now() || at < alarm) {
-            self.alarm = Some(at);
-            net.set_alarm(self.number, at);
+            match self.subscriber.poll_timeout() {
+                Some(at) if at <= now => self.subscriber.handle_timeout(now),
+                later => break later,
+            }
+            assert!(self.subscriber.poll_timeout().is_none_or(|at| at > now), "a timer spins");
+        };
+        let Some(at) = timeout else { return };
+        self.due_at = net.now() + (at - now).div_f64(1.0 + self.drift / 1e6) + Duration::from_micros(1);
+        self.set_alarm(net);
+    }
+
+    fn set_alarm(&mut self, net: &mut Net) {
+        if self.alarm.is_none_or(|alarm| alarm <= net.now() || self.due_at < alarm) {
+            self.alarm = Some(self.due_at);
+            net.set_alarm(self.number, self.due_at);
         }
     }
 
@@ -194,8 +213,21 @@ impl User {
                 trace(self.number, net.now(), || format!("<- {from} {}", trace::datagram(&bytes)));
                 self.subscriber.handle_datagram(&bytes, now);
             }
+            Notice::Readable(id) if let Some((answers, unsent)) = self.opening.remove(&id) => {
+                net.read(id, End::User, browser::ANSWERS[answers].len());
+                if let Some(request) = browser::REQUESTS.get(answers + 1) {
+                    net.write(id, End::User, request);
+                    self.opening.insert(id, (answers + 1, unsent));
+                } else {
+                    net.write(id, End::User, &unsent);
+                    self.socket.push_front(notice);
+                }
+            }
             Notice::Readable(id) if let Some(link) = link(id) => {
                 let bytes = net.read(id, End::User, READ_BYTES);
+                if bytes.is_empty() {
+                    return;
+                }
                 trace(self.number, net.now(), || format!("<- {link:?} {}", trace::replies(&bytes)));
                 if bytes.len() == READ_BYTES {
                     self.socket.push_front(notice);
@@ -248,13 +280,28 @@ impl User {
         match action {
             Action::Connect { link, relay } => {
                 (self.connections, self.connected_at) = (self.connections + 1, Some(net.now()));
-                self.links.push((link, net.connect(self.number, Line::number_of(&relay))));
+                let id = net.connect(self.number, Line::number_of(&relay));
+                self.links.push((link, id));
+                if net.is_browsers(id) {
+                    net.write(id, End::User, browser::REQUESTS[0]);
+                    self.opening.insert(id, (0, Vec::new()));
+                }
             }
-            Action::Send { link, bytes } => _ = net.write(self.links[place(link)?].1, End::User, &bytes),
+            Action::Send { link, bytes } => {
+                let id = self.links[place(link)?].1;
+                match self.opening.get_mut(&id) {
+                    Some((_, unsent)) => unsent.extend(bytes),
+                    None => _ = net.write(id, End::User, &bytes),
+                }
+            }
             Action::Datagram { bytes, .. }
                 if self.is_mute && matches!(Request::from_datagram(&bytes), Ok((_, Request::Echo(_)))) => {}
             Action::Datagram { relay, bytes } => net.send_up(self.number, Line::number_of(&relay), bytes),
-            Action::Close { link } => net.reset(self.links.remove(place(link)?).1, End::User),
+            Action::Close { link } => {
+                let (_, id) = self.links.remove(place(link)?);
+                self.opening.remove(&id);
+                net.reset(id, End::User);
+            }
         }
         Some(())
     }

@@ -9,8 +9,20 @@ use tickproof_market::Random;
 use tickproof_protocol::KnownRelays;
 
 use crate::net::{Arrival, Kernel, Line, Net, Paths};
+use crate::parallel::keep_to_this_thread;
 use crate::processor::TICK;
-use crate::{Activity, Conduct, Exchange, Relay, User};
+use crate::{Activity, Conduct, EPOCH, Exchange, Relay, User};
+
+/// How a subscriber gets its updates.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum Transport {
+    /// By datagram where those pass, and else by stream.
+    Datagram,
+    /// By plain TCP.
+    Stream,
+    /// By WebSocket inside TLS.
+    Browser,
+}
 
 /// One run.
 pub struct World {
@@ -26,11 +38,15 @@ pub struct World {
     pub options: Options,
     /// For whoever stages the run.
     pub random: Random,
+    /// At the start of each epoch, the packets that had been sent in either direction.
+    pub(crate) packets: Vec<u64>,
+    are_browsers: bool,
 }
 
 impl World {
     /// At the feed's genesis.
     pub fn new(paths: Paths, relays: usize, seed: u64) -> Self {
+        keep_to_this_thread();
         let exchange = Exchange::new(seed);
         let options = Options {
             keyring: Keyring::new(exchange.feed, 0).sharing(Arc::new(SignatureCache::default())),
@@ -42,7 +58,16 @@ impl World {
         };
         let (net, random) = (Net::new(paths, relays, seed), Random::keyed(seed, 3));
         let relays = (0..relays).map(Relay::new).collect();
-        let mut world = Self { net, exchange, relays, users: Vec::new(), options, random };
+        let mut world = Self {
+            net,
+            exchange,
+            relays,
+            users: Vec::new(),
+            options,
+            random,
+            packets: vec![0],
+            are_browsers: false,
+        };
         (0..world.relays.len()).for_each(|relay| world.restart(relay));
         world
     }
@@ -60,6 +85,12 @@ impl World {
         self.net.now()
     }
 
+    /// Chooses for the next subscribers.
+    pub fn set_transport(&mut self, transport: Transport) {
+        (self.options.datagrams, self.are_browsers) =
+            (transport == Transport::Datagram, transport == Transport::Browser);
+    }
+
     /// How a relay behaves.
     pub fn conduct(&mut self, relay: usize) -> &mut Conduct {
         &mut self.relays[relay].conduct
@@ -68,6 +99,7 @@ impl World {
     /// Adds a subscriber whose queries start now, and returns its number.
     pub fn join(&mut self, queries: &[impl AsRef<str>]) -> usize {
         let (user, seed) = (self.net.add_access(), std::array::from_fn(|_| self.random.word() as u8));
+        self.net.accesses[user].is_browser = self.are_browsers;
         self.users.push(User::new(user, Subscriber::new(self.options.clone(), seed)));
         queries.iter().for_each(|query| _ = self.subscribe(user, query.as_ref(), Start::Now));
         user
@@ -119,18 +151,25 @@ impl World {
 
     /// Lets this many milliseconds pass.
     pub fn run(&mut self, milliseconds: u64) {
-        let Self { net, exchange, relays, users, .. } = self;
+        let Self { net, exchange, relays, users, packets, .. } = self;
         relays.iter_mut().for_each(Relay::obey);
         for _ in 0..milliseconds {
+            let end = exchange.end();
             exchange.step(net.now());
+            if exchange.end() > end {
+                relays.iter_mut().for_each(Relay::wake);
+            }
             relays.iter_mut().for_each(|relay| relay.tick(exchange, net));
             let until = net.now() + TICK;
             while let Some(arrival) = net.next(until) {
                 match arrival {
                     Arrival::Relay(relay, notice) => relays[relay].receive(notice, net),
                     Arrival::User(user, notice) => users[user].receive(notice, net),
-                    Arrival::Alarm(user) => users[user].drive(net),
+                    Arrival::Alarm(user) => users[user].wake(net),
                 }
+            }
+            if until >= EPOCH * packets.len() as u32 {
+                packets.push(net.accesses.iter().map(|access| access.packets).sum());
             }
         }
     }

@@ -7,49 +7,16 @@ use std::time::Duration;
 use tickproof_delivery::Choice;
 use tickproof_market::{Burst, Market, MarketSpec};
 
-use crate::judge::{Waits, assert_safe};
-use crate::net::{End, Link, Paths, Unit};
-use crate::{Mix, Trading, World, ms};
+use super::{Bottleneck, Setup};
+use crate::judge::Waits;
+use crate::net::{Link, Unit};
+use crate::{EPOCH, Mix, Trading, World, ms};
 
-/// What holds the relays back.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Limit {
-    /// Each has a core, and its link has no limit.
-    None,
-    /// Packets in both directions, behind a queue of 100 ms.
-    Packets,
-    /// The same behind 13 ms, on one link that all relays share.
-    ShortQueue,
-    /// Bytes outwards, behind a queue of 300 ms.
-    Bytes,
-    /// The same behind 100 ms, on one link that all relays share, as under `tickproof bench --link`.
-    SharedBytes,
-    /// Bytes outwards, with no queue and a burst of 5 ms or at least 64 KB.
-    Policer,
-    /// The processor.
-    Processor,
-}
-
-/// The conditions of a run.
-#[derive(Clone, Copy, Debug)]
-pub struct Setup {
-    /// The kind of network.
-    pub paths: Paths,
-    /// Whether subscribers may take datagrams, or only streams.
-    pub datagrams: bool,
-    /// What holds the relays back.
-    pub limit: Limit,
-    /// How many relays are listed.
-    pub relays: usize,
-    /// How many subscribers are in before the trouble.
-    pub subscribers: usize,
-    /// The share of capacity that they take.
-    pub load: f64,
-    /// How many symbols trade, each 20 times a second on average.
-    pub symbols: u32,
-    /// Decides all else.
-    pub seed: u64,
-}
+/// How long a crowd calms down or is measured, and how long so many of it take to join.
+const STAGE_MS: u64 = 2000;
+const STAGE_JOINERS: usize = 3000;
+/// How long the crowd then has to get used to its bottleneck. That ends with an epoch in which `ALIGNED` queries are due.
+const LIMITED_MS: u64 = 2700;
 
 /// A world with a crowd in it.
 pub struct Crowd {
@@ -57,45 +24,56 @@ pub struct Crowd {
     pub world: World,
     /// Its conditions.
     pub setup: Setup,
-    /// The packets, bytes and seconds of a processor that it takes in a second, undisturbed.
-    pub demand: [f64; 3],
+    /// What it takes in a second, undisturbed.
+    pub demand: Usage,
     /// Draws its queries.
     pub mix: Mix,
+    /// When the trouble starts.
+    pub settled_at: Duration,
+}
+
+/// What all relays take together.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Usage {
+    /// Packets in both directions.
+    pub packets: f64,
+    /// Those of the [ninth](Crowd::ninth).
+    pub packets_of_ninth: f64,
+    /// Bytes outwards.
+    pub bytes: f64,
+    /// Seconds of a core.
+    pub core_s: f64,
 }
 
 impl Crowd {
-    /// When the trouble starts: at the end of an epoch in which `ALIGNED` queries are due.
-    pub const SETTLED_AT: Duration = ms(13_700);
-
-    /// Lets the crowd join, measures what it takes, and sets the limit from that.
+    /// Lets the crowd join, measures what it takes, and sizes the bottleneck from that.
     pub fn settle(setup: Setup) -> Self {
-        Self::settle_in(setup, |_| {})
-    }
-
-    /// The same, with three times the trades from a second before the trouble until two seconds after.
-    pub fn settle_before_burst(setup: Setup) -> Self {
-        let (at, lasts) = (Self::SETTLED_AT - ms(1000), ms(3000));
-        let burst = Burst { at, lasts, factor: 3.0, symbol_rank: None, price_move: 0.002 };
-        Self::settle_in(setup, |world| world.exchange.trading = Trading::Market(market(setup, vec![burst])))
-    }
-
-    /// The same, in a world that `prepare` has seen before anybody joined.
-    pub fn settle_in(setup: Setup, prepare: impl FnOnce(&mut World)) -> Self {
-        let market = market(setup, Vec::new());
+        let history_ms = 1000 * setup.history_s;
+        let joining_ms = STAGE_MS * setup.subscribers.div_ceil(STAGE_JOINERS).max(1) as u64;
+        let settled_at = ms(history_ms + joining_ms + (1 + setup.steps) * STAGE_MS + LIMITED_MS);
+        let market = market(setup, settled_at);
         let mut world = World::new(setup.paths, setup.relays, setup.seed);
         world.exchange.trading = Trading::Market(market.clone());
-        (world.options.choice, world.options.datagrams) = (Choice::Spread, setup.datagrams);
-        prepare(&mut world);
-        world.run(5000);
-        let mut crowd = Self { world, setup, demand: [0.0; 3], mix: Mix::new(market) };
-        crowd.join(setup.subscribers, 2000);
-        crowd.world.run(2000);
-        let before = crowd.usage();
-        crowd.world.run(2000);
-        let after = crowd.usage();
-        crowd.demand = [0, 1, 2].map(|kind| (after[kind] - before[kind]) / 2.0);
-        crowd.limit(crowd.demand.map(|demand| demand / setup.load));
-        crowd.world.run((Self::SETTLED_AT - crowd.world.now()).as_millis() as u64);
+        world.options.choice = Choice::Spread;
+        world.set_transport(setup.transport);
+        (setup.prepare)(&mut world);
+        world.run(history_ms);
+        let mix = Mix::new(market, ms(history_ms));
+        let mut crowd = Self { world, setup, demand: Usage::default(), mix, settled_at };
+        crowd.join(setup.subscribers, joining_ms);
+        crowd.world.run(STAGE_MS);
+        for step in 1..=setup.steps {
+            let usage = crowd.measure(STAGE_MS);
+            // Later on, the bottleneck may already disturb the crowd.
+            if step <= setup.steps.div_ceil(2) {
+                crowd.demand = usage;
+            }
+            crowd.limit(setup.load * step as f64 / setup.steps as f64);
+            if setup.is_even {
+                crowd.even_out();
+            }
+        }
+        crowd.world.run(LIMITED_MS);
         crowd
     }
 
@@ -104,31 +82,66 @@ impl Crowd {
         0..self.setup.subscribers
     }
 
+    /// Those of them who may share a small gateway.
+    pub fn ninth(&self) -> impl Iterator<Item = usize> + Clone + use<> {
+        self.settled().step_by(9)
+    }
+
+    /// Those of them whom a relay of these served last.
+    pub fn served_by(&self, relays: impl IntoIterator<Item = usize>) -> Vec<usize> {
+        let relays = Vec::from_iter(relays);
+        self.settled()
+            .filter(|user| self.world.users[*user].relay().is_some_and(|relay| relays.contains(&relay)))
+            .collect()
+    }
+
+    /// How many of these have been refused since the trouble began.
+    pub fn refused(&self, users: impl IntoIterator<Item = usize>) -> usize {
+        users.into_iter().filter(|user| self.world.users[*user].was_refused_since(self.settled_at)).count()
+    }
+
+    /// How many of these have turned stale since then.
+    pub fn staled(&self, users: &[usize]) -> usize {
+        users
+            .iter()
+            .filter(|user| self.world.users[**user].stales(0).iter().any(|at| *at > self.settled_at))
+            .count()
+    }
+
+    /// How long each of these waited for its first result.
+    pub fn first_waits(&self, users: impl IntoIterator<Item = usize>) -> Vec<Duration> {
+        users.into_iter().map(|user| self.world.users[user].queries[0].first_wait()).collect()
+    }
+
     /// Lets `count` more join evenly over so many milliseconds, and returns their numbers.
     pub fn join(&mut self, count: usize, milliseconds: u64) -> Range<usize> {
+        let queries =
+            Vec::from_iter((0..count).map(|_| (self.setup.query)(&self.mix, &mut self.world.random)));
+        self.join_with(&queries, milliseconds)
+    }
+
+    /// The same, with one for each of these queries.
+    pub fn join_with(&mut self, queries: &[String], milliseconds: u64) -> Range<usize> {
         let first = self.world.users.len();
-        for passed in 1..=milliseconds as usize {
-            while self.world.users.len() < first + count * passed / milliseconds as usize {
-                let query = self.mix.draw(&mut self.world.random);
-                self.world.join(&[query]);
-            }
+        let joined = |passed: u64| queries.len() * passed as usize / milliseconds as usize;
+        for passed in 0..milliseconds {
+            queries[joined(passed)..joined(passed + 1)]
+                .iter()
+                .for_each(|query| _ = self.world.join(&[query]));
             self.world.run(1);
         }
-        first..first + count
+        first..first + queries.len()
+    }
+
+    /// Cuts every subscriber off, or lets it through: towards the relays, and from them.
+    pub fn set_cut(&mut self, up: bool, down: bool) {
+        self.world.net.accesses.iter_mut().for_each(|access| (access.cut_up, access.cut_down) = (up, down));
     }
 
     /// The waits of those who were in before the trouble, over the next so many milliseconds.
     pub fn waits(&mut self, milliseconds: u64) -> Waits {
         let span = self.watch(milliseconds);
-        assert_safe(&self.world);
         Waits::of(&self.world, span, self.settled())
-    }
-
-    /// Those of them whom a relay of these served last.
-    pub fn served_by(&self, relays: Range<usize>) -> Vec<usize> {
-        self.settled()
-            .filter(|user| self.world.users[*user].relay().is_some_and(|relay| relays.contains(&relay)))
-            .collect()
     }
 
     /// Lets so many milliseconds pass and one second more, and returns the span without that second.
@@ -138,44 +151,106 @@ impl Crowd {
         start..start + ms(milliseconds)
     }
 
-    /// The packets, bytes and processor's seconds that all relays have taken.
-    pub fn usage(&self) -> [f64; 3] {
-        let lines = || self.world.net.lines.iter();
-        [
-            lines()
-                .map(|line| line.packets[End::User as usize] + line.packets[End::Relay as usize])
-                .sum::<u64>() as f64,
-            lines().map(|line| line.bytes).sum::<u64>() as f64,
-            self.world.relays.iter().map(|relay| relay.processor.used).sum::<Duration>().as_secs_f64(),
-        ]
+    /// What the relays have taken so far.
+    pub fn usage(&self) -> Usage {
+        let World { net, relays, .. } = &self.world;
+        Usage {
+            packets: net.lines.iter().flat_map(|line| line.packets).sum::<u64>() as f64,
+            packets_of_ninth: self.ninth().map(|user| net.accesses[user].packets).sum::<u64>() as f64,
+            bytes: net.lines.iter().map(|line| line.bytes).sum::<u64>() as f64,
+            core_s: relays.iter().map(|relay| relay.processor.used).sum::<Duration>().as_secs_f64(),
+        }
     }
 
-    fn limit(&mut self, capacity: [f64; 3]) {
-        let World { net, relays, .. } = &mut self.world;
-        let [packets, bytes, cores] = capacity.map(|all| all / relays.len() as f64);
-        for (number, relay) in relays.iter_mut().enumerate() {
-            let link = match self.setup.limit {
-                Limit::None => continue,
-                Limit::Processor => {
-                    relay.processor.cores = cores;
-                    continue;
-                }
-                Limit::ShortQueue | Limit::SharedBytes if number > 0 => {
-                    net.lines[number].link = net.lines[0].link;
-                    continue;
-                }
-                Limit::ShortQueue => Link::queueing(Unit::Packets, capacity[0], ms(13)),
-                Limit::Packets => Link::queueing(Unit::Packets, packets, ms(100)),
-                Limit::Bytes => Link::queueing(Unit::Bytes, bytes, ms(300)),
-                Limit::SharedBytes => Link::queueing(Unit::Bytes, capacity[1], ms(100)),
-                Limit::Policer => Link::policing(bytes, (bytes * 0.005).max(64e3)),
-            };
-            net.lines[number].link = Some(net.add_link(link));
+    /// Lets so many milliseconds pass, and says what the relays took in the average second, rebuilding left out.
+    fn measure(&mut self, milliseconds: u64) -> Usage {
+        let before = self.usage();
+        self.world.run(milliseconds);
+        let after = self.usage();
+        let rebuilding = self.world.relays.iter().map(|relay| relay.rebuild_cost);
+        let rate = |of: fn(Usage) -> f64| (of(after) - of(before)) / ms(milliseconds).as_secs_f64();
+        Usage {
+            packets: rate(|usage| usage.packets),
+            packets_of_ninth: rate(|usage| usage.packets_of_ninth),
+            bytes: rate(|usage| usage.bytes),
+            core_s: rate(|usage| usage.core_s) - rebuilding.sum::<Duration>().div_duration_f64(EPOCH),
+        }
+    }
+
+    fn even_out(&mut self) {
+        let World { net, relays, users, .. } = &mut self.world;
+        let mut results = vec![0.0; relays.len()];
+        for user in users.iter() {
+            user.relay().inspect(|relay| results[*relay] += 1.0 / f64::from(user.queries[0].step));
+        }
+        let (mean, have_own_links) =
+            (results.iter().sum::<f64>() / relays.len() as f64, net.links.len() == relays.len());
+        for (number, relay) in relays.iter_mut().enumerate().filter(|(number, _)| results[*number] > 0.0) {
+            let size = results[number] / mean;
+            (relay.processor.cores, relay.rebuild_cost) =
+                (relay.processor.cores * size, relay.rebuild_cost.mul_f64(size));
+            if have_own_links {
+                net.links[number].rate *= size;
+            }
+        }
+    }
+
+    fn limit(&mut self, load: f64) {
+        let (Setup { bottleneck, relays, .. }, demand, ninth) = (self.setup, self.demand, self.ninth());
+        if let Some(rebuilding) = bottleneck.rebuilding() {
+            let cores = demand.core_s / relays as f64 / (1.0 - rebuilding);
+            for relay in &mut self.world.relays {
+                (relay.processor.cores, relay.rebuild_cost) =
+                    (cores / load, EPOCH.mul_f64(cores * rebuilding));
+            }
+        }
+        let (net, packets, bytes) = (&mut self.world.net, demand.packets / load, demand.bytes / load);
+        let [own_packets, own_bytes] = [packets, bytes].map(|all| all / relays as f64);
+        let link = match bottleneck {
+            Bottleneck::Nothing | Bottleneck::Processor | Bottleneck::Rebuilding => return,
+            Bottleneck::Packets => Link::queueing(Unit::Packets, own_packets, ms(100)),
+            Bottleneck::ShortQueue => Link::queueing(Unit::Packets, packets, ms(13)),
+            Bottleneck::Bytes => Link::queueing(Unit::Bytes, own_bytes, ms(300)),
+            Bottleneck::SharedBytes => Link::queueing(Unit::Bytes, bytes, ms(100)),
+            Bottleneck::Policer => Link::policing(own_bytes, (own_bytes * 0.005).max(64e3)),
+            Bottleneck::Gateway(queue_ms) | Bottleneck::RebuildingAndGateway(queue_ms) => {
+                Link::queueing(Unit::Packets, packets, ms(queue_ms))
+            }
+            Bottleneck::SmallGateway(queue_ms) => {
+                Link::queueing(Unit::Packets, demand.packets_of_ninth / load, ms(queue_ms))
+            }
+        };
+        net.links.clear();
+        let first = Some(net.add_link(link.clone()));
+        match bottleneck {
+            Bottleneck::ShortQueue | Bottleneck::SharedBytes => {
+                net.lines.iter_mut().for_each(|line| line.link = first)
+            }
+            Bottleneck::Gateway(_) | Bottleneck::RebuildingAndGateway(_) => {
+                net.accesses.iter_mut().for_each(|access| access.link = first);
+            }
+            Bottleneck::SmallGateway(_) => ninth.for_each(|user| net.accesses[user].link = first),
+            _ => {
+                net.lines[0].link = first;
+                (1..relays).for_each(|relay| net.lines[relay].link = Some(net.add_link(link.clone())));
+            }
         }
     }
 }
 
-fn market(Setup { symbols, seed, .. }: Setup, burst: Vec<Burst>) -> Arc<Market> {
-    let spec = MarketSpec { rate: 20 * u64::from(symbols), symbols, burst, ..MarketSpec::default() };
-    Arc::new(Market::new(&spec, seed).expect("the market is sound"))
+fn market(setup: Setup, settled_at: Duration) -> Arc<Market> {
+    let burst = Burst {
+        at: settled_at - ms(1000),
+        lasts: ms(3000),
+        factor: 3.0,
+        symbol_rank: None,
+        price_move: 0.002,
+    };
+    let spec = MarketSpec {
+        rate: setup.trades_per_symbol * u64::from(setup.symbols),
+        symbols: setup.symbols,
+        burst: Vec::from_iter(setup.has_burst.then_some(burst)),
+        ..MarketSpec::default()
+    };
+    Arc::new(Market::new(&spec, setup.seed).expect("the market is sound"))
 }

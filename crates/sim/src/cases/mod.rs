@@ -1,10 +1,12 @@
-//! Troubles that are staged on a crowd with the standard mix of queries. Each checks the promises, and gives figures.
+//! Troubles that are staged on a crowd. [`Setup::play`] runs one, checks the promises, and gives its figures.
 
 mod crowd;
 pub mod overload;
 pub mod passing;
 pub mod search;
+mod setup;
 pub mod shaky;
-pub mod tipping;
+pub mod targets;
 
-pub use crowd::{Crowd, Limit, Setup};
+pub use crowd::{Crowd, Usage};
+pub use setup::{Bottleneck, Setup};

@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use super::{Crowd, Setup};
-use crate::judge::{Waits, assert_safe, quantile};
+use super::{Bottleneck, Crowd};
+use crate::judge::{Score, Waits, quantile};
 use crate::net::{End, Link, Unit};
 use crate::{World, ms};
 
@@ -19,8 +19,6 @@ pub struct Aftermath {
     pub refused: usize,
     /// Those that still lacked a result of the time of trouble when the run ended.
     pub stuck: usize,
-    /// The largest burst of unprompted packets that any needed on top of 4 a second.
-    pub burst: f64,
 }
 
 /// What the subscribers of a lost relay went through.
@@ -32,8 +30,27 @@ pub struct Failover {
     pub stale: f64,
 }
 
+/// Which packets a cut drops.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Ways {
+    /// Those to the relays.
+    Up,
+    /// Those from the relays.
+    Down,
+    /// All.
+    Both,
+}
+
+impl Aftermath {
+    /// Everyone should be on time again within so many milliseconds, and nobody refused.
+    pub fn score(self, score: &mut Score, most_ms: u64) {
+        score.within("seconds to recover", self.recovery, most_ms);
+        score.none("refused", self.refused);
+        score.none("stuck", self.stuck);
+    }
+}
+
 /// Watches `watched` until all has been well with them for a while.
-#[track_caller]
 pub fn aftermath(crowd: &mut Crowd, watched: impl Iterator<Item = usize> + Clone) -> Aftermath {
     let (start, mut recovery) = (crowd.world.now(), Duration::MAX);
     let is_stuck = |world: &World, user: usize| {
@@ -47,42 +64,53 @@ pub fn aftermath(crowd: &mut Crowd, watched: impl Iterator<Item = usize> + Clone
         let end = crowd.watch(1000).end;
         recovery = Waits::of(&crowd.world, start..end, watched.clone()).recovery();
     }
-    assert_safe(&crowd.world);
-    let users = || watched.clone().map(|user| &crowd.world.users[user]);
-    Aftermath {
-        recovery,
-        refused: users().filter(|user| user.was_refused_since(Crowd::SETTLED_AT)).count(),
-        stuck: stuck(&crowd.world),
-        burst: users().map(|user| user.packets.burst).fold(0.0, f64::max),
-    }
+    Aftermath { recovery, refused: crowd.refused(watched.clone()), stuck: stuck(&crowd.world) }
 }
 
-/// Makes sure that the trouble so far has made results late, and then watches everybody.
+/// Makes sure that the trouble so far has made results late, and watches all who are behind the bottleneck.
 #[track_caller]
-fn after_harm(mut crowd: Crowd) -> Aftermath {
-    let (everyone, trouble) = (crowd.settled(), Crowd::SETTLED_AT..crowd.world.now());
-    let aftermath = aftermath(&mut crowd, everyone.clone());
-    assert!(!Waits::of(&crowd.world, trouble, everyone).is_normal(), "the trouble hit nothing");
+fn after_harm(crowd: &mut Crowd, start: Duration) -> Aftermath {
+    let watched: Vec<_> = match crowd.setup.bottleneck {
+        Bottleneck::SmallGateway(_) => crowd.ninth().collect(),
+        _ => crowd.settled().collect(),
+    };
+    let trouble = start..crowd.world.now();
+    let aftermath = aftermath(crowd, watched.iter().copied());
+    assert!(!Waits::of(&crowd.world, trouble, watched).is_normal(), "the trouble hit nothing");
     aftermath
 }
 
-/// Every subscriber is cut off: towards the relays, and from them.
-pub fn cut(setup: Setup, milliseconds: u64, ways: (bool, bool)) -> Aftermath {
-    let mut crowd = Crowd::settle(setup);
-    crowd.world.net.accesses.iter_mut().for_each(|access| (access.cut_up, access.cut_down) = ways);
+/// Every subscriber is cut off.
+pub fn cut(crowd: &mut Crowd, milliseconds: u64, ways: Ways) -> Aftermath {
+    let start = crowd.world.now();
+    crowd.set_cut(ways != Ways::Down, ways != Ways::Up);
     crowd.world.run(milliseconds);
-    crowd.world.net.accesses.iter_mut().for_each(|access| (access.cut_up, access.cut_down) = (false, false));
+    crowd.set_cut(false, false);
     assert!(crowd.world.net.accesses.iter().any(|access| access.dropped > 0), "the cut hit nothing");
-    let everyone = crowd.settled();
-    aftermath(&mut crowd, everyone)
+    if ways == Ways::Up { aftermath(crowd, crowd.settled()) } else { after_harm(crowd, start) }
+}
+
+/// An epoch comes late to every relay, by half to one and a half times so many milliseconds. The trouble counts as over
+/// after twice as many.
+pub fn late_feed(crowd: &mut Crowd, milliseconds: u64) -> Aftermath {
+    let (start, world) = (crowd.world.now(), &mut crowd.world);
+    let delays =
+        Vec::from_iter((0..crowd.setup.relays).map(|_| milliseconds / 2 + world.random.below(milliseconds)));
+    world.run(25);
+    for passed in 0..2 * milliseconds {
+        for (relay, delay) in delays.iter().enumerate() {
+            world.conduct(relay).cut_off_at = (passed < *delay).then_some(start);
+        }
+        world.run(1);
+    }
+    after_harm(crowd, start)
 }
 
 /// A tenth are behind a link of their own, which for 15 s carries this share of their demand. Also gives the others'
 /// waits meanwhile.
-pub fn tenth(setup: Setup, share: f64) -> (Aftermath, Waits) {
-    let mut crowd = Crowd::settle(setup);
+pub fn tenth(crowd: &mut Crowd, share: f64) -> (Aftermath, Waits) {
     let (tenth, net) = (crowd.settled().step_by(10), &mut crowd.world.net);
-    let demand = crowd.demand[1] / 10.0;
+    let demand = crowd.demand.bytes / 10.0;
     let link = net.add_link(Link::queueing(Unit::Bytes, demand * 4.0, ms(25)));
     net.links[link].rate = (demand * share).max(1.0);
     for user in tenth.clone() {
@@ -90,107 +118,96 @@ pub fn tenth(setup: Setup, share: f64) -> (Aftermath, Waits) {
         (access.link, access.cut_up, access.cut_down) = (Some(link), share == 0.0, share == 0.0);
     }
     crowd.world.run(15_000);
-    let (trouble, net) = (Crowd::SETTLED_AT..crowd.world.now(), &mut crowd.world.net);
-    net.links[link].rate = demand * 4.0;
-    net.accesses.iter_mut().for_each(|access| (access.cut_up, access.cut_down) = (false, false));
-    let aftermath = aftermath(&mut crowd, tenth.clone());
+    let trouble = crowd.settled_at..crowd.world.now();
+    crowd.world.net.links[link].rate = demand * 4.0;
+    crowd.set_cut(false, false);
+    let aftermath = aftermath(crowd, tenth.clone());
     assert!(!Waits::of(&crowd.world, trouble.clone(), tenth).is_normal(), "the trouble hit nothing");
     (aftermath, Waits::of(&crowd.world, trouble, crowd.settled().filter(|user| user % 10 > 0)))
 }
 
 /// The links carry a third of the demand for 15 s.
-pub fn narrow(setup: Setup) -> Aftermath {
-    let (mut crowd, share) = (Crowd::settle(setup), setup.load / 3.0);
+pub fn narrow(crowd: &mut Crowd) -> Aftermath {
+    let share = crowd.setup.load / 3.0;
     crowd.world.net.links.iter_mut().for_each(|link| link.rate *= share);
     crowd.world.run(15_000);
     crowd.world.net.links.iter_mut().for_each(|link| link.rate /= share);
-    after_harm(crowd)
+    after_harm(crowd, crowd.settled_at)
 }
 
 /// Every relay's machine stalls for 200 ms in every 700, for 7 s.
-pub fn stalls(setup: Setup) -> Aftermath {
-    let mut crowd = Crowd::settle(setup);
+pub fn stalls(crowd: &mut Crowd) -> Aftermath {
     for turn in 0..10 {
         crowd.world.run(if turn > 0 { 500 } else { 0 });
         let now = crowd.world.now();
         crowd.world.relays.iter_mut().for_each(|relay| relay.processor.stall(ms(200), now));
         crowd.world.run(200);
     }
-    let (everyone, trouble) = (crowd.settled(), Crowd::SETTLED_AT..crowd.world.now());
-    let aftermath = aftermath(&mut crowd, everyone.clone());
+    let trouble = crowd.settled_at..crowd.world.now();
+    let aftermath = aftermath(crowd, crowd.settled());
     assert!(
-        quantile(&Waits::of(&crowd.world, trouble, everyone).all, 0.9) > ms(150),
+        quantile(&Waits::of(&crowd.world, trouble, crowd.settled()).all, 0.9) > ms(150),
         "the stalls hit nothing"
     );
     aftermath
 }
 
 /// The exchange signs nothing for a while, and halfway so many relays lose their power.
-pub fn halt(setup: Setup, milliseconds: u64, lost: usize) -> Aftermath {
-    let mut crowd = Crowd::settle(setup);
+pub fn halt(crowd: &mut Crowd, milliseconds: u64, lost: usize) -> Aftermath {
     crowd.world.exchange.down = true;
     crowd.world.run(milliseconds / 2);
     (0..lost).for_each(|relay| crowd.world.switch_off(relay));
     crowd.world.run(milliseconds / 2);
     crowd.world.exchange.down = false;
-    after_harm(crowd)
+    after_harm(crowd, crowd.settled_at)
 }
 
 /// For 3 s the exchange stops for 200 ms in every 400, and a relay is killed.
-pub fn hiccups(setup: Setup) -> Aftermath {
-    let mut crowd = Crowd::settle(setup);
+pub fn hiccups(crowd: &mut Crowd) -> Aftermath {
     crowd.world.kill(0);
     for turn in 0..16 {
         crowd.world.exchange.down = turn % 2 == 0;
         crowd.world.run(200);
     }
-    after_harm(crowd)
+    after_harm(crowd, crowd.settled_at)
 }
 
 /// A relay is lost just as an epoch with `ALIGNED` queries is about to leave, and a second later the next, `count` in all.
-pub fn lose(mut crowd: Crowd, count: usize, strike: fn(&mut World, usize)) -> Failover {
+pub fn lose(crowd: &mut Crowd, count: usize, strike: fn(&mut World, usize)) -> Failover {
     let displaced = crowd.served_by(0..count);
     crowd.world.run(20);
     for relay in 0..count {
         strike(&mut crowd.world, relay);
         crowd.world.run(1000);
     }
-    let end = crowd.watch(2000).end;
-    assert_safe(&crowd.world);
-    let has_staled =
-        |user: &&usize| crowd.world.users[**user].stales(0).iter().any(|at| *at > Crowd::SETTLED_AT);
+    let span = crowd.settled_at..crowd.watch(2000).end;
     Failover {
-        p99: quantile(
-            &Waits::of(&crowd.world, Crowd::SETTLED_AT..end, displaced.iter().copied()).longest,
-            0.99,
-        ),
-        stale: displaced.iter().filter(has_staled).count() as f64 / displaced.len() as f64,
+        p99: quantile(&Waits::of(&crowd.world, span, displaced.iter().copied()).longest, 0.99),
+        stale: crowd.staled(&displaced) as f64 / displaced.len() as f64,
     }
 }
 
 /// A relay dies and returns empty. Gives its part of an even share a minute later, and the waits of that minute.
-pub fn return_empty(setup: Setup) -> (f64, Waits) {
-    let mut crowd = Crowd::settle(setup);
+pub fn return_empty(crowd: &mut Crowd) -> (f64, Waits) {
     crowd.world.kill(0);
     crowd.world.run(4000);
     assert_eq!(crowd.served_by(0..1), []);
     crowd.world.restart(0);
     let waits = crowd.waits(59_000);
-    ((crowd.served_by(0..1).len() * setup.relays) as f64 / setup.subscribers as f64, waits)
+    ((crowd.served_by(0..1).len() * crowd.setup.relays) as f64 / crowd.setup.subscribers as f64, waits)
 }
 
 /// So many downloads by TCP share each relay's link. Gives the waits of ten seconds, after ten for them to grow.
-pub fn downloads(setup: Setup, count: usize) -> Waits {
-    let mut crowd = Crowd::settle(setup);
+pub fn downloads(crowd: &mut Crowd, count: usize) -> Waits {
     let mut flows = Vec::new();
-    for relay in (0..setup.relays).flat_map(|relay| std::iter::repeat_n(relay, count)) {
+    for relay in (0..crowd.setup.relays).flat_map(|relay| std::iter::repeat_n(relay, count)) {
         let user = crowd.world.join(&[""; 0]);
         flows.push((user, relay, crowd.world.net.compete(user, relay)));
     }
     crowd.world.run(10_000);
     // The others' queue may drop all of one's first packets, and TCP then backs off for a minute.
     while let Some((user, relay, flow)) = flows.iter_mut().find(|it| crowd.world.net.downloaded(it.2) == 0) {
-        assert!(crowd.world.now() < Crowd::SETTLED_AT + LONGEST_RECOVERY, "a download has not started");
+        assert!(crowd.world.now() < crowd.settled_at + LONGEST_RECOVERY, "a download has not started");
         crowd.world.net.reset(*flow, End::User);
         *flow = crowd.world.net.compete(*user, *relay);
         crowd.world.run(3000);

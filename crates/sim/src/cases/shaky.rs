@@ -3,8 +3,8 @@
 
 use std::ops::Range;
 
-use super::{Crowd, Limit, Setup};
-use crate::judge::{Waits, assert_safe};
+use super::Crowd;
+use crate::judge::Waits;
 use crate::ms;
 use crate::net::{Link, Unit};
 
@@ -17,18 +17,18 @@ const STALL_MS: Range<u64> = 10..60;
 const QUEUE_MS: u64 = 300;
 
 /// A crowd whose own machines, and whose relays', stall over and over.
-pub struct Shaky {
+pub struct Shaky<'a> {
     /// The crowd.
-    pub crowd: Crowd,
+    pub crowd: &'a mut Crowd,
     /// The packets a second that the subscribers of one machine take.
     demand: f64,
 }
 
-impl Shaky {
-    /// The relays' processors are the limit. A link stands for each machine's forwarding: the subscribers' first.
-    pub fn settle(setup: Setup) -> Self {
-        let mut crowd = Crowd::settle(Setup { limit: Limit::Processor, ..setup });
-        let (net, packets) = (&mut crowd.world.net, crowd.demand[0]);
+impl<'a> Shaky<'a> {
+    /// Lets five seconds of that pass. A link stands for each machine's forwarding: the subscribers' first.
+    pub fn settle(crowd: &'a mut Crowd) -> Self {
+        let setup = crowd.setup;
+        let (net, packets) = (&mut crowd.world.net, crowd.demand.packets);
         let link = |rate: f64| Link::queueing(Unit::Packets, rate, ms(QUEUE_MS));
         let demand = packets / MACHINES as f64;
         net.links.extend((0..MACHINES).map(|machine| link(demand * if machine == 0 { 0.7 } else { 3.0 })));
@@ -80,12 +80,11 @@ impl Shaky {
     pub fn waits(&mut self, milliseconds: u64) -> Waits {
         let start = self.crowd.world.now();
         self.run(milliseconds + 1000);
-        assert_safe(&self.crowd.world);
         Waits::of(&self.crowd.world, start..start + ms(milliseconds), self.watched())
     }
 
     /// How many subscribers, early or late, have been refused since the machines began to stall.
     pub fn refused(&self) -> usize {
-        self.crowd.world.users.iter().filter(|user| user.was_refused_since(Crowd::SETTLED_AT)).count()
+        self.crowd.refused(0..self.crowd.world.users.len())
     }
 }

@@ -1,6 +1,8 @@
-//! The packets that a subscriber sends when nothing has come that asks for one.
+//! Packets: those that a subscriber sends when nothing has come that asks for one, and all that relays handle.
 
 use std::time::Duration;
+
+use crate::{EPOCH, World};
 
 /// The budget's rate, in packets a second.
 const RATE: f64 = 4.0;
@@ -23,4 +25,12 @@ impl Packets {
         (self.count, self.burst, self.last_at) =
             (self.count + 1, self.burst.max((self.level * 100.0).round() / 100.0), now);
     }
+}
+
+/// The most packets that relays and subscribers have sent in any second since `start`, lost ones included.
+pub fn busiest_second(world: &World, start: Duration) -> f64 {
+    let [first, second] =
+        [start, Duration::from_secs(1)].map(|span| (span.as_nanos() / EPOCH.as_nanos()) as usize);
+    let seconds = world.packets[first..].windows(second + 1).map(|counts| counts[second] - counts[0]);
+    seconds.max().expect("a second has passed") as f64
 }

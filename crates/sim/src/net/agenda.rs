@@ -1,39 +1,42 @@
 //! Events in the order of their times.
 
-use std::cmp::Reverse;
-use std::collections::BinaryHeap;
+use std::collections::VecDeque;
 use std::time::Duration;
 
+use rustc_hash::FxHashMap;
+
 /// Events with equal times come in the order in which they were added.
+///
+/// Only the current millisecond is kept in order. A heap of all events misses the cache at every level.
 pub(super) struct Agenda<T> {
-    /// The time in nanoseconds, the order of adding, and the place in `events`.
-    order: BinaryHeap<Reverse<(u64, u64, u32)>>,
-    events: Vec<Option<T>>,
-    vacant: Vec<u32>,
-    added: u64,
+    millisecond: u64,
+    current: VecDeque<(Duration, T)>,
+    later: FxHashMap<u64, Vec<(Duration, T)>>,
 }
 
 impl<T> Agenda<T> {
     pub fn new() -> Self {
-        Self { order: BinaryHeap::new(), events: Vec::new(), vacant: Vec::new(), added: 0 }
+        Self { millisecond: 0, current: VecDeque::new(), later: FxHashMap::default() }
     }
 
     pub fn add(&mut self, at: Duration, event: T) {
-        let place = self.vacant.pop().unwrap_or_else(|| {
-            self.events.push(None);
-            self.events.len() as u32 - 1
-        });
-        self.events[place as usize] = Some(event);
-        self.added += 1;
-        self.order.push(Reverse((at.as_nanos() as u64, self.added, place)));
+        let millisecond = at.as_millis() as u64;
+        if millisecond > self.millisecond {
+            self.later.entry(millisecond).or_default().push((at, event));
+        } else {
+            self.current.insert(self.current.partition_point(|(other, _)| *other <= at), (at, event));
+        }
     }
 
     /// The first event, unless it comes after `until`.
     pub fn pop(&mut self, until: Duration) -> Option<(Duration, T)> {
-        let Reverse((at, _, place)) = *self.order.peek()?;
-        let at = Some(Duration::from_nanos(at)).filter(|at| *at <= until)?;
-        self.order.pop();
-        self.vacant.push(place);
-        Some((at, self.events[place as usize].take()?))
+        while self.current.is_empty() && self.millisecond < until.as_millis() as u64 {
+            self.millisecond += 1;
+            if let Some(mut events) = self.later.remove(&self.millisecond) {
+                events.sort_by_key(|(at, _)| *at);
+                self.current = events.into();
+            }
+        }
+        self.current.pop_front_if(|(at, _)| *at <= until)
     }
 }

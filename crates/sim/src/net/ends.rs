@@ -4,7 +4,11 @@ use std::collections::BTreeMap;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::time::Duration;
 
+use tickproof_market::Random;
+
+use super::End;
 use super::paths::Place;
+use crate::EPOCH;
 
 /// Subscribers' addresses start here. The next 24 bits are their number.
 const FIRST_NETWORK: u32 = 20;
@@ -33,11 +37,17 @@ pub struct Access {
     pub link: Option<usize>,
     /// Whether it has the one address that all such share, as one party with many sockets has.
     pub shares_address: bool,
+    /// Whether its connections are a browser's.
+    pub is_browser: bool,
+    /// The packets that have set out from it or towards it.
+    pub packets: u64,
     /// Packets that a cut, the firewall, the MTU or the NAT dropped.
     pub dropped: u64,
     pub(super) place: Place,
-    /// By [`super::End`], when the last packet arrives and the relay of its path. A path keeps packets in order.
+    /// By [`End`], when the last packet arrives and the relay of its path. A path keeps packets in order.
     pub(super) last: [(Duration, usize); 2],
+    /// By [`End`], the epoch in which the last packet set out, and how many did then.
+    launched: [(u32, u32); 2],
     number: u32,
     moves: u8,
     port: u16,
@@ -78,8 +88,14 @@ pub struct Line {
     pub impairment: Impairment,
     /// Its bottleneck, by its place in [`super::Net::links`].
     pub link: Option<usize>,
-    /// By [`super::End`], the packets of any kind that it has sent to subscribers, and that have reached the relay.
+    /// By [`End`], the packets of any kind that it has sent to subscribers, and that have reached the relay.
     pub packets: [u64; 2],
+    /// Those that reached it, but which its card dropped before they cost anything.
+    pub overruns: u64,
+    /// Those that it has sent with TCP's data.
+    pub(crate) segments: u64,
+    /// Whether the kernel is so far behind that the card drops what comes.
+    pub(crate) is_overrun: bool,
     /// The bytes that it has sent, headers included.
     pub bytes: u64,
     /// By subscriber, its datagrams that had a byte changed and passed their checksum.
@@ -104,7 +120,10 @@ impl Access {
             nat_timeout: None,
             link: None,
             shares_address: false,
+            is_browser: false,
+            packets: 0,
             dropped: 0,
+            launched: [(0, 0); 2],
             place,
             last: [(Duration::ZERO, 0); 2],
             number: number as u32,
@@ -136,6 +155,18 @@ impl Access {
         })
     }
 
+    /// Counts a packet that sets out, and gives the dice for its loss and delay.
+    ///
+    /// They depend only on its place among this subscriber's packets of this epoch. So a change that adds a packet
+    /// leaves the luck of all others as it was, and two builds can be compared on one seed.
+    pub(super) fn launch(&mut self, to: End, now: Duration) -> Random {
+        let (epoch, last) =
+            ((now.as_millis() as u64 / EPOCH.as_millis() as u64) as u32, &mut self.launched[to as usize]);
+        *last = (epoch, if last.0 == epoch { last.1 + 1 } else { 0 });
+        self.packets += 1;
+        Random::keyed(self.place.key, u64::from(epoch) << 32 | u64::from(last.1) << 1 | to as u64)
+    }
+
     /// The source of a datagram that leaves now.
     pub(super) fn bind(&mut self, now: Duration) -> SocketAddr {
         self.port += u16::from(!self.is_bound(now));
@@ -155,6 +186,9 @@ impl Line {
             impairment,
             link: None,
             packets: [0; 2],
+            overruns: 0,
+            segments: 0,
+            is_overrun: false,
             bytes: 0,
             damaged: BTreeMap::new(),
             ignores_connections: false,
@@ -164,14 +198,21 @@ impl Line {
         }
     }
 
+    /// Its region, on a network that has them.
+    pub fn region(&self) -> usize {
+        self.place.region
+    }
+
     /// Where the relay with this number listens.
     pub fn address(relay: usize) -> SocketAddr {
-        ([RELAY_NETWORK, 0, 0, relay as u8], RELAY_PORT).into()
+        ([RELAY_NETWORK, 0, 0, u8::try_from(relay).expect("there are at most 256 relays")], RELAY_PORT).into()
     }
 
     /// The relay that listens at an address, given as text.
     pub fn number_of(address: &str) -> usize {
-        let host = address.rsplit_once(':').and_then(|(host, _)| host.rsplit('.').next()?.parse().ok());
+        let host = address.as_bytes().rsplit(|byte| !byte.is_ascii_digit()).nth(1);
         host.expect("only relays' addresses are listed")
+            .iter()
+            .fold(0, |number, digit| 10 * number + usize::from(digit - b'0'))
     }
 }

@@ -5,6 +5,7 @@
 //! acknowledgement could have told it.
 
 use std::collections::VecDeque;
+use std::io::Read;
 use std::time::Duration;
 
 use crate::ms;
@@ -25,7 +26,7 @@ pub(super) struct Data {
     index: u64,
     pub bytes: usize,
     /// The last that the sender can send for now, which is acknowledged at once.
-    push: bool,
+    pub push: bool,
 }
 
 /// Reports every segment that had come by `at`.
@@ -141,7 +142,8 @@ impl Flow {
     pub fn read(&mut self, most: usize, now: Duration) -> (Vec<u8>, Option<Ack>) {
         let count = self.unread().min(most);
         self.read += count as u64;
-        let bytes = self.buffer.drain(..count.min(self.buffer.len())).collect();
+        let mut bytes = vec![0; count.min(self.buffer.len())];
+        self.buffer.read_exact(&mut bytes).expect("the buffer has so many");
         (bytes, (self.advertised < self.read + RECEIVE_BUFFER_BYTES / 2).then(|| self.ack(now)))
     }
 

@@ -13,7 +13,7 @@ use std::time::Duration;
 
 pub use ends::{Access, Impairment, Kernel, Line};
 pub use link::{Link, Unit};
-pub use paths::Paths;
+pub use paths::{Paths, REGIONS};
 use rustc_hash::FxHashMap;
 pub use tcp::ConnectionId;
 use tickproof_market::Random;
@@ -138,7 +138,7 @@ impl Net {
         let mut random = Random::keyed(seed, 1);
         Self {
             accesses: Vec::new(),
-            lines: (0..relays).map(|_| Line::new(Place::of_relay(&mut random))).collect(),
+            lines: (0..relays).map(|number| Line::new(Place::of_relay(number, &mut random))).collect(),
             links: Vec::new(),
             tap: None,
             paths,
@@ -152,6 +152,7 @@ impl Net {
     }
 
     /// True time, from the feed's genesis.
+    #[inline]
     pub fn now(&self) -> Duration {
         self.now
     }
@@ -164,7 +165,8 @@ impl Net {
     /// Attaches a subscriber, and returns its number.
     pub fn add_access(&mut self) -> usize {
         let number = self.accesses.len();
-        self.accesses.push(Access::new(number, Place::of_subscriber(&mut self.random), self.now));
+        let place = Place::of_subscriber(number, &mut self.random);
+        self.accesses.push(Access::new(number, place, self.now));
         number
     }
 
@@ -254,8 +256,10 @@ impl Net {
 
     fn launch(&mut self, user: usize, relay: usize, to: End, payload: Payload) -> Option<()> {
         let (line, access, mut at) = (&mut self.lines[relay], &mut self.accesses[user], self.now);
+        let (is_datagram, mut dice) = (matches!(payload, Payload::Datagram(..)), access.launch(to, at));
         if to == End::User {
             line.packets[End::User as usize] += 1;
+            line.segments += u64::from(matches!(payload, Payload::Segment(_, Segment::Data(_))));
             line.bytes += payload.wire_bytes() as u64;
             at += line
                 .link
@@ -263,7 +267,6 @@ impl Net {
         } else if let Some(link) = access.link.filter(|link| self.links[*link].unit == Unit::Packets) {
             at += self.links[link].pass(payload.wire_bytes(), at)?;
         }
-        let is_datagram = matches!(payload, Payload::Datagram(..));
         let is_cut = if to == End::User { access.cut_down } else { access.cut_up };
         let is_blocked = if is_datagram {
             access.blocks_datagrams || payload.wire_bytes() > access.mtu
@@ -274,7 +277,7 @@ impl Net {
             access.dropped += 1;
             return None;
         }
-        at += self.paths.cross(&access.place, &line.place, at, &mut self.random)? + line.impairment.delay;
+        at += self.paths.cross(&access.place, &line.place, at, &mut dice)? + line.impairment.delay;
         let last = &mut access.last[to as usize];
         at = if last.1 == relay { at.max(last.0) } else { at };
         *last = (at, relay);
@@ -306,6 +309,10 @@ impl Net {
                 return;
             }
             line.packets[End::Relay as usize] += 1;
+            if line.is_overrun {
+                line.overruns += 1;
+                return;
+            }
         }
         match (payload, to) {
             (Payload::Segment(id, segment), _) => self.receive_segment(id, to, segment),

@@ -13,8 +13,11 @@ const SINGLE: f64 = 0.2;
 /// Where the continents lie on a line, in milliseconds of round trip.
 const CONTINENTS: [f64; 3] = [0.0, 80.0, 185.0];
 
+/// How many regions there are.
+pub const REGIONS: usize = 3;
+
 /// The kind of network.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
 pub enum Paths {
     /// Round trips of 2 ms, and no loss.
     Near,
@@ -23,6 +26,9 @@ pub enum Paths {
     /// Round trips of 5 to 250 ms on three continents. A third of the subscribers are wireless, with a long tail
     /// of jitter. Most of the 0.5% of loss comes in bursts.
     Mixed,
+    /// Three regions, which take the relays and the subscribers in turn. Paths are far ones, with round trips of 20 ms
+    /// within a region and 70 ms between two.
+    Regions,
 }
 
 /// Where a subscriber or a relay is on a mixed network.
@@ -32,22 +38,23 @@ pub(super) struct Place {
     access_ms: f64,
     jitter_ms: f64,
     wireless: bool,
-    key: u64,
+    pub region: usize,
+    pub key: u64,
 }
 
 impl Place {
     /// Half of the subscribers live where a fifth of the relays are.
-    pub fn of_subscriber(random: &mut Random) -> Self {
+    pub fn of_subscriber(number: usize, random: &mut Random) -> Self {
         let wireless = random.below(3) == 0;
         let jitter_ms = if wireless { random.within(10.0, 30.0) } else { random.within(1.0, 7.0) };
-        Self { jitter_ms, wireless, ..Self::draw([0.5, 0.8], random) }
+        Self { jitter_ms, wireless, ..Self::draw(number, [0.5, 0.8], random) }
     }
 
-    pub fn of_relay(random: &mut Random) -> Self {
-        Self::draw([0.2, 0.6], random)
+    pub fn of_relay(number: usize, random: &mut Random) -> Self {
+        Self::draw(number, [0.2, 0.6], random)
     }
 
-    fn draw(borders: [f64; 2], random: &mut Random) -> Self {
+    fn draw(number: usize, borders: [f64; 2], random: &mut Random) -> Self {
         let draw = random.fraction();
         let continent = CONTINENTS[borders.iter().filter(|border| draw > **border).count()];
         Self {
@@ -55,6 +62,7 @@ impl Place {
             access_ms: random.within(0.0, 10.0),
             jitter_ms: 0.0,
             wireless: false,
+            region: number % REGIONS,
             key: random.word(),
         }
     }
@@ -63,6 +71,10 @@ impl Place {
     fn weather(&self, kind: u64, span_ms: u64, now: Duration) -> f64 {
         let spell = (now.as_millis() as u64 + self.key % span_ms) / span_ms;
         Random::keyed(self.key ^ kind, spell).fraction()
+    }
+
+    fn regional_round_trip_ms(&self, relay: &Self) -> f64 {
+        if self.region == relay.region { 20.0 } else { 70.0 }
     }
 
     fn least_round_trip_ms(&self, relay: &Self) -> f64 {
@@ -77,6 +89,7 @@ impl Paths {
         millis(match self {
             Self::Near => 2.0,
             Self::Far => 41.0,
+            Self::Regions => subscriber.regional_round_trip_ms(relay) + 1.0,
             Self::Mixed => subscriber.least_round_trip_ms(relay) + subscriber.jitter_ms,
         })
     }
@@ -92,6 +105,8 @@ impl Paths {
         match self {
             Self::Near => Some(millis(1.0)),
             Self::Far => (random.fraction() >= LOSS).then(|| millis(random.within(20.0, 21.0))),
+            Self::Regions => (random.fraction() >= LOSS)
+                .then(|| millis(subscriber.regional_round_trip_ms(relay) / 2.0 + random.fraction())),
             Self::Mixed => {
                 let loss = LOSS * if subscriber.wireless { 2.0 } else { 0.5 };
                 let in_gap =

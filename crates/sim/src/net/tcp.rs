@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use super::flow::{Ack, Data, Flow};
 use super::{Arrival, End, Event, Kernel, Net, Notice, Payload};
+use crate::browser::FRAMING_BYTES;
 use crate::ms;
 
 /// The first wait for an answer to a SYN, which doubles.
@@ -81,6 +82,11 @@ impl Net {
         id
     }
 
+    /// Whether a browser opened it.
+    pub(crate) fn is_browsers(&self, id: ConnectionId) -> bool {
+        self.connections.get(&id).is_some_and(|connection| self.accesses[connection.user].is_browser)
+    }
+
     /// The bytes that have reached the subscriber's end.
     pub fn downloaded(&self, id: ConnectionId) -> u64 {
         self.connections.get(&id).map_or(0, |connection| connection.flows[End::Relay as usize].arrived())
@@ -147,8 +153,14 @@ impl Net {
         }
     }
 
-    fn transmit(&mut self, id: ConnectionId, from: End, segment: Segment) {
+    fn transmit(&mut self, id: ConnectionId, from: End, mut segment: Segment) {
         let Connection { user, relay, .. } = *self.connections[&id];
+        if let Segment::Data(data) = &mut segment
+            && data.push
+            && self.accesses[user].is_browser
+        {
+            data.bytes += FRAMING_BYTES;
+        }
         self.launch(user, relay, from.other(), Payload::Segment(id, segment));
     }
 

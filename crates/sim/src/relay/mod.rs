@@ -1,37 +1,36 @@
 //! A relay's machine and prover, driven as its sockets and threads would drive them, on a modelled processor.
 
+mod backlog;
 mod conduct;
+mod cost;
+mod handshakes;
 mod nonces;
+mod process;
 
-use std::collections::VecDeque;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 pub use conduct::{Conduct, Pick};
-use tickproof_core::{Feed, Nanos, nanos};
-use tickproof_delivery::relay::{self, Limits, Path, Source, Stats, StreamId, Wire};
-use tickproof_forest::{Prover, View};
+use tickproof_core::{Feed, nanos};
+use tickproof_delivery::relay::{self, Limits, Source, Stats};
 use tickproof_liar::{Liar, Orders};
 use tickproof_market::Random;
-use tickproof_proving::{Errand, Proving, Task};
+use tickproof_proving::Proving;
 
 use self::conduct::Misconduct;
-use self::nonces::Nonces;
-use crate::net::{ConnectionId, End, Net, Notice};
-use crate::processor::{TICK, cost};
+use self::process::Process;
+use crate::net::{Line, Net, Notice};
+use crate::processor::Thread;
 use crate::{Exchange, Processor, ms};
 
-/// From an epoch's signature until a relay has it, if rebuilding is free.
-const REBUILD: Duration = ms(10);
-/// What rebuilding gets of a processor that is short, beside the four threads that serve at a third of its weight.
-const REBUILDING_SHARE: f64 = 0.75;
+/// From an epoch's signature until a relay can start to rebuild it.
+const FEED_DELAY: Duration = ms(10);
+/// The packets that wait for the kernel at a relay with a whole core, and at the smallest. The card drops any more.
+const CARD_PACKETS: [f64; 2] = [2048.0, 64.0];
 /// The datagrams that wait in the socket of a relay with a whole core, and of the smallest.
 const SOCKET_PACKETS: [f64; 2] = [8192.0, 64.0];
 /// With so much unread at a relay with a whole core, and at the smallest, it takes no new connection.
 const UNREAD_CONNECTIONS: [f64; 2] = [1000.0, 8.0];
-/// What is read or sent before the other gets its turn.
-const READ_BYTES: usize = 64 << 10;
-const TURN_PACKETS: usize = 1;
 /// The relay's default.
 const QUERY_BYTES_PER_SECOND: u64 = 2 << 20;
 
@@ -53,45 +52,10 @@ pub struct Relay {
     /// The copy of `conduct` that its source of evidence reads.
     shared: Arc<Mutex<Conduct>>,
     has_swapped: bool,
-    /// The packets out and in that the processor has been charged for.
-    charged: [u64; 2],
-}
-
-/// All that is lost when a relay stops.
-struct Process {
-    machine: relay::Relay<Proving>,
-    view: Option<Arc<View>>,
-    socket: VecDeque<Notice>,
-    tasks: Vec<Task>,
-    nonces: Nonces,
-    prover: Prover,
-    /// What the last task cost, and about what the machine has had since.
-    proving: Duration,
-    serving: Duration,
-    /// The work that has gone into epochs that are not served yet, and what the processor had done by its last slice.
-    rebuilt: Duration,
-    used_at_slice: Duration,
-    /// When the machine next has work.
-    wake_at: Option<Nanos>,
-}
-
-struct Sockets<'a> {
-    relay: usize,
-    net: &'a mut Net,
-}
-
-impl Wire for Sockets<'_> {
-    fn datagrams(&mut self, path: &Path, bytes: &[u8], segment_bytes: usize) {
-        self.net.send_batch(self.relay, path.remote, bytes, segment_bytes);
-    }
-
-    fn write(&mut self, stream: StreamId, bytes: &[u8]) -> bool {
-        self.net.write(ConnectionId(stream.0), End::Relay, bytes)
-    }
-
-    fn close(&mut self, stream: StreamId) {
-        self.net.close(ConnectionId(stream.0), End::Relay);
-    }
+    /// The line's packets when the processor was last charged, and what they had cost.
+    charged: ([u64; 2], Duration),
+    /// Until then it has nothing to do, unless a packet or an epoch comes or its conduct changes.
+    rests_until: Duration,
 }
 
 impl Relay {
@@ -107,7 +71,8 @@ impl Relay {
             orders: Arc::default(),
             shared: Arc::default(),
             has_swapped: false,
-            charged: [0; 2],
+            charged: Default::default(),
+            rests_until: Duration::ZERO,
         }
     }
 
@@ -138,19 +103,7 @@ impl Relay {
             Proving::new(config).tampered(Some(Box::new(Misconduct { liar, conduct: self.shared.clone() })));
         let seed = std::array::from_fn(|_| random.word() as u8);
         let config = relay::Config { feed, limits: self.limits, census: Arc::default(), seed };
-        self.process = Some(Process {
-            machine: relay::Relay::new(config, source, nanos(now)),
-            view: None,
-            socket: VecDeque::new(),
-            tasks: Vec::new(),
-            nonces: Nonces::default(),
-            prover: Prover::default(),
-            proving: Duration::ZERO,
-            serving: Duration::ZERO,
-            rebuilt: Duration::ZERO,
-            used_at_slice: Duration::ZERO,
-            wake_at: None,
-        });
+        self.process = Some(Process::new(relay::Relay::new(config, source, nanos(now))));
     }
 
     pub(crate) fn stop(&mut self) {
@@ -167,6 +120,7 @@ impl Relay {
     /// Puts a changed [`Conduct`] into effect.
     pub(crate) fn obey(&mut self) {
         self.shared.lock().expect("one thread uses it").clone_from(&self.conduct);
+        self.wake();
         self.orders.set(self.conduct.lie);
         self.has_swapped |= self.conduct.swaps_nonces;
         if let Some((process, list)) = self.process.as_mut().zip(self.conduct.list.clone()) {
@@ -174,149 +128,113 @@ impl Relay {
         }
     }
 
+    /// Has it look for work at the next tick.
+    pub(crate) fn wake(&mut self) {
+        self.rests_until = Duration::ZERO;
+    }
+
     pub(crate) fn receive(&mut self, notice: Notice, net: &mut Net) {
-        let room = (SOCKET_PACKETS[0] * self.processor.cores).max(SOCKET_PACKETS[1]) as usize;
+        let room = self.scaled(SOCKET_PACKETS) as usize;
         if let Some(process) = &mut self.process
             && (process.socket.len() < room || !matches!(notice, Notice::Datagram(..)))
         {
             process.socket.push_back(notice);
-            self.work(net);
+            self.run_kernel(net);
+            self.run_threads(net);
+            self.wake();
         }
     }
 
     /// Takes the epochs and time proofs that have come, and works.
+    #[inline]
     pub(crate) fn tick(&mut self, exchange: &mut Exchange, net: &mut Net) {
-        let now = net.now();
-        let Some(process) = self.process.as_mut().filter(|_| !self.conduct.frozen) else { return };
-        let seen_at =
-            now.saturating_sub(self.conduct.lag + REBUILD).min(self.conduct.cut_off_at.unwrap_or(now));
-        let end = process.machine.source().end();
-        let mut view = exchange.view_after(end, seen_at);
-        if view.is_some() && !self.rebuild_cost.is_zero() {
-            let is_rebuilt = process.rebuild(self.rebuild_cost, &mut self.processor, now);
-            view = exchange.view_of(end).filter(|_| is_rebuilt);
-        } else {
-            process.used_at_slice = self.processor.used;
+        if net.now() >= self.rests_until || net.lines[self.number].packets != self.charged.0 {
+            self.run_kernel(net);
+            let epoch_at = self.follow(exchange, net.now());
+            self.run_threads(net);
+            self.rest(epoch_at, net);
         }
-        if let Some(view) = view {
-            process.machine.source_mut().set_view(view.clone());
-            process.machine.handle_epoch(nanos(now));
-            (process.view, process.wake_at) = (Some(view.clone()), Some(0));
-            while let Some((asker, proof)) =
-                process.nonces.poll(process.machine.source(), &self.conduct, exchange)
-            {
-                process.machine.handle_time(asker, &proof, nanos(now));
-            }
-        }
-        process.nonces.commit(&self.conduct, exchange, now);
-        let is_backed_up = process.machine.backed_up_at().is_some_and(|at| at < nanos(now));
-        let unread = (UNREAD_CONNECTIONS[0] * self.processor.cores).max(UNREAD_CONNECTIONS[1]) as usize;
-        net.lines[self.number].ignores_connections = is_backed_up || process.socket.len() > unread;
-        self.work(net);
     }
 
-    /// Reads, sends and proves in turn, while the processor has time in this tick.
-    fn work(&mut self, net: &mut Net) {
-        let now = net.now();
+    /// The size of one of its queues, from those at a relay with a whole core and at the smallest.
+    fn scaled(&self, [whole, least]: [f64; 2]) -> f64 {
+        (whole * self.processor.cores).max(least)
+    }
+
+    /// Charges for the packets that have come, and for those that TCP has sent by itself.
+    fn run_kernel(&mut self, net: &mut Net) {
+        self.processor.advance(net.now());
+        let line = &mut net.lines[self.number];
+        self.processor.interrupt(new_cost(&mut self.charged, line));
+        line.is_overrun = self.processor.kernel_owes(self.scaled(CARD_PACKETS) * cost::RECEIVE.as_secs_f64());
+    }
+
+    /// Passes nonces on, and rebuilds one epoch after another. Says when the next comes, if it is signed.
+    fn follow(&mut self, exchange: &mut Exchange, now: Duration) -> Option<Duration> {
+        let Self { conduct, processor, .. } = self;
+        let process = self.process.as_mut().filter(|_| !conduct.frozen)?;
+        let delay = conduct.lag + FEED_DELAY;
+        let seen_at = now.saturating_sub(delay).min(conduct.cut_off_at.unwrap_or(now));
+        while let Some(newest) = exchange.view_after(process.machine.source().end(), seen_at) {
+            // A relay that starts has the past on its disk.
+            if self.rebuild_cost.is_zero() || process.view.is_none() {
+                process.set_view(newest, conduct, exchange, now);
+            } else if !processor.is_free(Thread::Feed, now) {
+                break;
+            } else if std::mem::take(&mut process.is_rebuilding) {
+                process.set_view(exchange.view_of(process.machine.source().end())?, conduct, exchange, now);
+            } else {
+                process.is_rebuilding = true;
+                processor.spend(Thread::Feed, self.rebuild_cost);
+            }
+        }
+        process.nonces.commit(conduct, exchange, now);
+        Some(exchange.signed_at(process.machine.source().end())? + delay)
+    }
+
+    /// Reads, sends, proves and shakes hands, while the processor has time for any of them in this tick.
+    fn run_threads(&mut self, net: &mut Net) {
+        let (now, processor) = (net.now(), &mut self.processor);
         let Some(process) = self.process.as_mut().filter(|_| !self.conduct.frozen) else { return };
         loop {
-            let [sent, received] = net.lines[self.number].packets;
-            let [new_sent, new_received] =
-                [sent - self.charged[0], received - self.charged[1]].map(|new| new as u32);
-            if new_sent + new_received > 0 {
-                self.charged = [sent, received];
-                self.processor.interrupt(cost::SEND * new_sent + cost::RECEIVE * new_received, now);
-            }
-            let is_due = process.wake_at.is_some_and(|at| at <= nanos(now));
-            let can_prove = !process.tasks.is_empty() && !self.conduct.lacks_files;
-            if (!is_due && process.socket.is_empty() && !can_prove) || !self.processor.is_free(now + TICK) {
-                return;
-            }
-            let (before, mut spent) = (process.machine.stats(), process.read(net));
-            // Threads that prove have a lower priority, and get a third of a processor that is short.
-            let is_its_turn = (!is_due && spent.is_zero()) || process.proving <= process.serving / 2;
-            if is_its_turn && !self.conduct.lacks_files {
-                let proving = process.run_task(now);
-                (spent, process.proving, process.serving) = (spent + proving, proving, Duration::ZERO);
-            }
-            process.serving += cost::SEND;
-            let has_more =
-                process.machine.work(nanos(now), &mut Sockets { relay: self.number, net }, TURN_PACKETS);
-            while let Some(errand) = process.machine.source_mut().poll_errand() {
-                match errand {
-                    Errand::Prove(task) => process.tasks.push(*task),
-                    Errand::Cancel(job) => process.tasks.retain(|task| task.job.id != job),
-                    Errand::Time(asker, nonce) => {
-                        self.nonces += 1;
-                        process.nonces.push(asker, nonce, now);
-                    }
-                }
-            }
-
-            let after = process.machine.stats();
-            spent += cost::PROOF * (after.bundles - before.bundles) as u32
-                + cost::PROOF_PER_KILOBYTE * (after.bytes - before.bytes) as u32 / 1000
-                + cost::LEASE * (after.admitted - before.admitted) as u32;
-            self.processor.spend(spent, now);
-            process.wake_at = if has_more {
-                Some(0)
+            let can_prove = !process.backlog.is_empty() && !self.conduct.lacks_files;
+            let (thread, spent) = if can_prove && processor.is_free(Thread::Backlog, now) {
+                (Thread::Backlog, process.prove(now))
+            } else if process.handshakes.are_waiting() && processor.is_free(Thread::Handshakes, now) {
+                (Thread::Handshakes, cost::HANDSHAKE * process.handshakes.answer(net).into())
+            } else if process.has_live_work(now) && processor.is_free(Thread::Live, now) {
+                let (spent, nonces) = process.serve(self.number, net);
+                self.nonces += nonces as usize;
+                processor.spend(Thread::Feed, cost::NONCE * nonces);
+                (Thread::Live, spent)
             } else {
-                process.machine.poll_timeout().map(|at| at.max(nanos(now) + 1))
+                return;
             };
+            processor.spend(thread, spent + new_cost(&mut self.charged, &net.lines[self.number]));
         }
+    }
+
+    /// Opens or shuts the listening socket, and works out when there is next something to do.
+    fn rest(&mut self, epoch_at: Option<Duration>, net: &mut Net) {
+        let (now, line) = (net.now(), &mut net.lines[self.number]);
+        self.rests_until = if line.is_overrun { now } else { epoch_at.unwrap_or(Duration::MAX) };
+        let Some(process) = self.process.as_ref().filter(|_| !self.conduct.frozen) else { return };
+        let backed_up_at = process.machine.backed_up_at();
+        line.ignores_connections = backed_up_at.is_some_and(|at| at < nanos(now))
+            || process.handshakes.are_backed_up(now)
+            || process.socket.len() > self.scaled(UNREAD_CONNECTIONS) as usize;
+        let has_work = !process.socket.is_empty()
+            || !process.backlog.is_empty()
+            || process.handshakes.are_waiting()
+            || process.nonces.are_held();
+        let times = [backed_up_at, process.wake_at, has_work.then_some(0)].into_iter().flatten();
+        self.rests_until =
+            times.map(|at| Duration::from_nanos(at.max(0) as u64)).fold(self.rests_until, Duration::min);
     }
 }
 
-impl Process {
-    /// Gives the next epoch its share of the processor, and says whether it has had all of its `cost`.
-    fn rebuild(&mut self, cost: Duration, processor: &mut Processor, now: Duration) -> bool {
-        let is_idle = self.socket.is_empty() && self.wake_at.is_none_or(|at| at > nanos(now));
-        let share = (processor.used - self.used_at_slice).mul_f64(REBUILDING_SHARE);
-        let spare = if is_idle && processor.is_free(now + TICK) {
-            TICK.mul_f64(processor.cores)
-        } else {
-            Duration::ZERO
-        };
-        let slice = share.max(spare).min(cost - self.rebuilt);
-        processor.spend(slice, now);
-        self.used_at_slice = processor.used;
-        self.rebuilt = Some(self.rebuilt + slice).filter(|done| *done < cost).unwrap_or_default();
-        !slice.is_zero() && self.rebuilt.is_zero()
-    }
-
-    /// Takes one thing from the sockets, and says what that cost.
-    fn read(&mut self, net: &mut Net) -> Duration {
-        let (Some(notice), now) = (self.socket.pop_front(), nanos(net.now())) else { return Duration::ZERO };
-        match notice {
-            Notice::Datagram(remote, bytes) => {
-                self.machine.handle_datagram(Path { remote, local: None }, &bytes, now)
-            }
-            Notice::Opened(id, remote) => {
-                self.machine.handle_connect(StreamId(id.0), remote.ip(), now);
-                return cost::CONNECTION;
-            }
-            Notice::Readable(id) => {
-                let bytes = net.read(id, End::Relay, READ_BYTES);
-                self.socket.extend((bytes.len() == READ_BYTES).then_some(notice));
-                self.machine.handle_bytes(StreamId(id.0), &bytes, now);
-            }
-            Notice::Writable(id) => self.machine.handle_writable(StreamId(id.0), now),
-            Notice::Closed(id, _) => {
-                net.reset(id, End::Relay);
-                self.machine.handle_closed(StreamId(id.0));
-            }
-        }
-        cost::READ
-    }
-
-    /// Runs the most urgent task of the lightest user, and says what that cost beside its bytes.
-    fn run_task(&mut self, now: Duration) -> Duration {
-        let rank = |place: &usize| (self.tasks[*place].job.urgency, self.tasks[*place].job.weight as u32);
-        let (Some(place), Some(view)) = ((0..self.tasks.len()).min_by_key(rank), &self.view) else {
-            return Duration::ZERO;
-        };
-        let proved = self.tasks.remove(place).run(view, &mut self.prover).expect("all history is kept");
-        Proving::finish(&mut self.machine, proved, nanos(now));
-        cost::TASK
-    }
+/// What a line's packets have cost since this was last asked.
+fn new_cost(charged: &mut ([u64; 2], Duration), line: &Line) -> Duration {
+    let total = cost::of_packets(line);
+    total - std::mem::replace(charged, (line.packets, total)).1
 }

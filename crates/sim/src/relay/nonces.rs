@@ -23,6 +23,10 @@ impl Nonces {
         self.waiting.push_back((asker, nonce, now));
     }
 
+    pub fn are_held(&self) -> bool {
+        !self.waiting.is_empty()
+    }
+
     /// Passes on those that it has held for long enough.
     pub fn commit(&mut self, conduct: &Conduct, exchange: &mut Exchange, now: Duration) {
         while let Some(&(asker, nonce, _)) =

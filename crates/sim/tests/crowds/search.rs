@@ -4,103 +4,115 @@ use std::time::Duration;
 
 use tickproof_liar::Mode;
 use tickproof_protocol::RelayList;
-use tickproof_sim::cases::search::{self, TRICKS, Trick};
+use tickproof_sim::Transport::Datagram;
+use tickproof_sim::cases::Bottleneck::Nothing;
+use tickproof_sim::cases::search::{self, Trick};
 use tickproof_sim::cases::{Crowd, Setup};
-use tickproof_sim::judge::{Waits, quantile};
-use tickproof_sim::ms;
+use tickproof_sim::judge::{Score, Waits, quantile};
 use tickproof_sim::net::{Line, Paths};
+use tickproof_sim::{User, ms};
 
-use crate::misses::at_most;
-use crate::{NO_LIMIT, each};
+use crate::runs::{each, judge, judge_with};
 
-const CROWD: usize = 120;
+fn runs(subscribers: usize) -> [Setup; 4] {
+    each(Setup { subscribers, symbols: 30, ..Setup::USUAL }, [Nothing; 4])
+}
 
-/// Runs `case` for each trick. Of the times that it gives, 95% keep to the first of `limits_ms`, and 99% to the second.
-fn each_trick(limits_ms: fn(Setup) -> [u64; 2], case: fn(Setup, Trick) -> Vec<Duration>) {
-    each(2 * CROWD, NO_LIMIT, |setup| {
-        let [p95, p99] = limits_ms(setup).map(ms);
-        for (name, trick) in TRICKS {
-            let times = case(Setup { symbols: 30, ..setup }, trick);
-            assert!(quantile(&times, 0.95) <= p95, "{name}: {:?}", quantile(&times, 0.95));
-            at_most(name, quantile(&times, 0.99).as_secs_f64(), p99.as_secs_f64());
-        }
-    });
+/// `Any` stands for the lies that fail verification. The liar's other modes have tests of their own below.
+fn tricks() -> Vec<Trick> {
+    let lies = [Mode::Full, Mode::Heads, Mode::Stall, Mode::Any, Mode::Late, Mode::Refuse];
+    Trick::FAULTS.into_iter().chain(lies.map(Trick::Lie)).collect()
+}
+
+/// Of these times, 95% keep to the first limit and 99% to the second.
+fn most_within(score: &mut Score, times: &[Duration], [p95_ms, p99_ms]: [u64; 2]) {
+    score.within("seconds p95", quantile(times, 0.95), p95_ms);
+    score.within("seconds p99", quantile(times, 0.99), p99_ms);
+}
+
+fn nearly_all_at_the_first(crowd: &Crowd, score: &mut Score) {
+    let all = crowd.setup.subscribers;
+    score.at_most("not at the honest relay", (all - crowd.served_by(0..1).len()) as f64, (all / 100) as f64);
 }
 
 #[test]
+#[ignore = "sweep"]
 fn one_relay_of_sixty_is_honest() {
-    let limits_ms = |setup: Setup| if setup.datagrams { [20_000, 30_000] } else { [90_000; 2] };
-    each_trick(limits_ms, |setup, trick| {
-        let search = search::find(setup, 1, trick, 200_000);
-        assert!(search.burst <= 8.0, "a burst of {}", search.burst);
-        search.unserved
+    judge_with(&runs(240), &tricks(), |crowd, score, trick| {
+        let limits_ms = if crowd.setup.transport == Datagram { [20_000, 30_000] } else { [90_000; 2] };
+        most_within(score, &search::find(crowd, 1, trick, 200_000).unserved, limits_ms);
     });
 }
 
 /// One subscriber in a hundred draws seven bad relays in a row.
+pub fn half_are_honest(crowd: &mut Crowd, score: &mut Score, trick: Trick) {
+    let most_ms = if crowd.setup.paths == Paths::Far { 2000 } else { 2500 };
+    most_within(score, &search::find(crowd, 30, trick, 30_000).longest, [most_ms; 2]);
+}
+
 #[test]
+#[ignore = "sweep"]
 fn half_of_the_relays_are_honest() {
-    let limits_ms = |setup: Setup| [if setup.paths == Paths::Far { 2000 } else { 2500 }; 2];
-    each_trick(limits_ms, |setup, trick| search::find(setup, 30, trick, 30_000).longest);
+    judge_with(&runs(240), &tricks(), half_are_honest);
 }
 
 #[test]
+#[ignore = "sweep"]
 fn a_joiner_gets_past_half_of_the_relays() {
-    each_trick(|_| [5000; 2], search::join);
+    judge_with(&runs(240), &tricks(), |crowd, score, trick| {
+        let waits = search::join(crowd, trick);
+        assert!(!waits.contains(&Duration::MAX), "a joiner never got in");
+        most_within(score, &waits, [5000; 2]);
+    });
 }
 
 #[test]
+#[ignore = "sweep"]
 fn relays_that_slip_by_20_ms_a_second_are_left_before_anything_is_stale() {
-    each(CROWD, NO_LIMIT, |setup| {
-        let mut crowd = Crowd::settle(Setup { symbols: 30, ..setup });
+    judge(&runs(120), |crowd, score| {
         for tenths in 0..600 {
             (30..45).for_each(|relay| crowd.world.conduct(relay).lag = ms(2 * tenths));
             (45..60).for_each(|relay| crowd.world.conduct(relay).lie = Some(Mode::Slip));
             crowd.world.run(100);
         }
-        let end = crowd.world.now();
-        crowd.waits(0);
-        let p99 = quantile(&Waits::of(&crowd.world, Crowd::SETTLED_AT..end, crowd.settled()).all, 0.99);
-        assert!(p99 <= ms(1000) && crowd.served_by(30..45).is_empty(), "{p99:?}");
+        let span = crowd.settled_at..crowd.watch(0).end;
+        score.within("wait p99", quantile(&Waits::of(&crowd.world, span, crowd.settled()).all, 0.99), 1000);
+        score.none("still at a lagging relay", crowd.served_by(30..45).len());
         assert!(crowd.world.relays[45..].iter().any(|relay| relay.lies() > 0));
     });
 }
 
 #[test]
+#[ignore = "sweep"]
 fn all_relays_but_one_slip_by_20_ms_a_second() {
-    each(CROWD, NO_LIMIT, |setup| {
-        let mut crowd = Crowd::settle(Setup { symbols: 30, ..setup });
+    judge(&runs(120), |crowd, score| {
         // Half a second late after 25 s, and then the search has its usual time.
-        for tenths in 0..if setup.datagrams { 250 + 450 } else { 250 + 900 } {
+        for tenths in 0..if crowd.setup.transport == Datagram { 250 + 450 } else { 250 + 900 } {
             (1..60).for_each(|relay| crowd.world.conduct(relay).lag = ms(2 * tenths));
             crowd.world.run(100);
         }
-        crowd.waits(0);
-        let found = crowd.served_by(0..1).len();
-        assert!(found * 100 >= setup.subscribers * 99, "{found}");
+        crowd.world.run(1000);
+        nearly_all_at_the_first(crowd, score);
     });
 }
 
+/// The variants are the numbers of honest relays.
 #[test]
+#[ignore = "sweep"]
 fn relays_that_hold_nonces_make_nobody_stale() {
-    each(60, NO_LIMIT, |setup| {
-        for honest in [30, 1] {
-            let mut crowd = Crowd::settle(Setup { symbols: 30, ..setup });
-            (honest..60).for_each(|relay| crowd.world.conduct(relay).lie = Some(Mode::HoldNonces));
-            let waits = crowd.waits(240_000);
-            let is_stale =
-                |user: &&tickproof_sim::User| user.results(0).iter().rev().take(60).any(|taken| !taken.fresh);
-            let stale = crowd.world.users.iter().filter(is_stale).count();
-            assert!(waits.is_normal() && stale <= 1, "{honest} honest: {stale} stale, {} late", waits.late());
-            assert!(crowd.world.relays.iter().any(|relay| relay.lies() > 0));
-        }
+    judge_with(&runs(60), &[30, 1], |crowd, score, honest| {
+        (honest..60).for_each(|relay| crowd.world.conduct(relay).lie = Some(Mode::HoldNonces));
+        score.few_late("share late", &crowd.waits(240_000));
+        let is_stale = |user: &&User| user.results(0).iter().rev().take(60).any(|taken| !taken.fresh);
+        score.at_most("stale", crowd.world.users.iter().filter(is_stale).count() as f64, 1.0);
+        assert!(crowd.world.relays.iter().any(|relay| relay.lies() > 0));
     });
 }
 
 #[test]
+#[ignore = "sweep"]
 fn an_old_list_of_relays_hides_no_new_one() {
-    each(CROWD, NO_LIMIT, |setup| {
-        let mut crowd = Crowd::settle(Setup { symbols: 30, ..setup });
+    judge(&runs(120), |crowd, score| {
         for (serial, listed) in [(1, 1..60), (2, 0..60)] {
             let (exchange, relays) =
                 (&crowd.world.exchange, listed.map(|relay| Line::address(relay).to_string()));
@@ -112,11 +124,7 @@ fn an_old_list_of_relays_hides_no_new_one() {
         crowd.world.run(2000);
         assert!(crowd.world.relays.iter().any(|relay| relay.lies() > 0));
         (1..60).for_each(|relay| crowd.world.kill(relay));
-        crowd.waits(if setup.datagrams { 30_000 } else { 90_000 });
-        assert!(
-            crowd.served_by(0..1).len() * 100 >= setup.subscribers * 99,
-            "{}",
-            crowd.served_by(0..1).len()
-        );
+        crowd.watch(if crowd.setup.transport == Datagram { 30_000 } else { 90_000 });
+        nearly_all_at_the_first(crowd, score);
     });
 }

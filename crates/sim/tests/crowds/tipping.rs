@@ -1,41 +1,81 @@
-//! At 60% of what is short, a moment's trouble for everybody does not tip the network over.
+//! On a network that is well used throughout, what subscribers do about a trouble must not become the next trouble.
 
-use tickproof_sim::cases::tipping::{self, Jolt, Short};
-use tickproof_sim::cases::{Limit, Setup};
-use tickproof_sim::net::Paths;
-use tickproof_sim::{in_parallel, ms};
+use tickproof_sim::Transport::{Browser, Datagram};
+use tickproof_sim::cases::Bottleneck::{self, *};
+use tickproof_sim::cases::passing::{self, Ways, aftermath};
+use tickproof_sim::cases::{Crowd, Setup, targets};
+use tickproof_sim::judge::Score;
+use tickproof_sim::net::Paths::Near;
 
-/// After each jolt, with 60 and with 180 relays, all are on time within so many milliseconds and none was refused.
-#[track_caller]
-fn assert_stable(short: Short, jolts: &[(Jolt, u64)]) {
-    let seed = crate::seed();
-    let runs = jolts.iter().flat_map(|run| [60, 180].map(|relays| (relays, *run)));
-    let complaints = in_parallel(runs, |(relays, (jolt, most_ms))| {
-        let (paths, limit) = (Paths::Far, Limit::None);
-        let setup =
-            Setup { paths, datagrams: true, limit, relays, subscribers: 2700, load: 0.6, symbols: 200, seed };
-        let aftermath = tipping::jolt(setup, short, jolt);
-        (aftermath.recovery > ms(most_ms) || aftermath.refused + aftermath.stuck > 0)
-            .then(|| format!("{relays} relays, {jolt:?}: {aftermath:?}"))
-    });
-    assert_eq!(Vec::from_iter(complaints.into_iter().flatten()), [""; 0]);
+use crate::runs::{judge, judge_with, on};
+
+/// A moment's trouble for everybody, of so many milliseconds.
+#[derive(Clone, Copy, Debug)]
+pub enum Jolt {
+    Feed(u64),
+    Cut(u64),
+}
+
+/// After three more seconds to get used to the bottleneck, a jolt, from which all recover within so many milliseconds.
+pub fn jolt(crowd: &mut Crowd, score: &mut Score, (jolt, most_ms): (Jolt, u64)) {
+    crowd.world.run(3000);
+    match jolt {
+        Jolt::Feed(milliseconds) => passing::late_feed(crowd, milliseconds).score(score, most_ms),
+        Jolt::Cut(milliseconds) => passing::cut(crowd, milliseconds, Ways::Both).score(score, most_ms),
+    }
+}
+
+/// At 60%, with 60 and with 180 relays.
+fn long_lists(bottleneck: Bottleneck) -> [Setup; 2] {
+    [60, 180].map(|relays| Setup { bottleneck, relays, subscribers: 2700, load: 0.6, ..Setup::USUAL })
 }
 
 #[test]
+#[ignore = "sweep"]
 fn relays_that_also_rebuild_get_clear() {
-    assert_stable(Short::Processors, &[(Jolt::Feed(160), 2000), (Jolt::Feed(3000), 8000)]);
+    judge_with(&long_lists(Rebuilding), &[(Jolt::Feed(160), 2000), (Jolt::Feed(3000), 8000)], jolt);
 }
 
 #[test]
+#[ignore = "sweep"]
 fn so_do_they_and_a_machine_that_all_subscribers_share() {
-    assert_stable(Short::Both(200), &[(Jolt::Feed(400), 4000)]);
+    judge_with(&long_lists(RebuildingAndGateway(200)), &[(Jolt::Feed(400), 4000)], jolt);
 }
 
-/// Each of these kept it swamped for 15 s or for good.
 #[test]
+#[ignore = "sweep"]
 fn a_shared_machine_for_which_no_relay_slows_down_gets_clear() {
-    assert_stable(
-        Short::Ninth(200),
-        &[(Jolt::Feed(400), 3000), (Jolt::Feed(1000), 8000), (Jolt::Cut(5000), 20_000)],
+    let jolts = [(Jolt::Feed(400), 3000), (Jolt::Feed(1000), 8000), (Jolt::Cut(5000), 20_000)];
+    judge_with(&long_lists(SmallGateway(200)), &jolts, jolt);
+}
+
+/// Release 0.2.0 failed from the second of these seeds.
+#[test]
+#[ignore = "sweep"]
+fn the_searches_of_those_behind_a_deep_queue_let_it_drain() {
+    let setup = Setup { bottleneck: SmallGateway(600), subscribers: 900, load: 0.6, ..Setup::USUAL };
+    judge_with(
+        &[0, 400].map(|seed| Setup { seed, ..setup }),
+        &[(Jolt::Cut(300), 17_000), (Jolt::Cut(5000), 17_000)],
+        jolt,
     );
+}
+
+/// The same leases lose the end of every burst. Suspicion of them returns after 10 s, so the run goes on past that.
+/// Release 0.2.0 failed on all but the first of these seeds.
+#[test]
+#[ignore = "sweep"]
+fn a_policer_cannot_hide_its_losses_from_the_survivors_of_a_dead_site() {
+    let setup = Setup { bottleneck: Policer, relays: 4, subscribers: 1600, load: 0.375, ..Setup::USUAL };
+    judge(&[0, 101, 401, 406, 411].map(|seed| Setup { seed, ..setup }), |crowd, score| {
+        (0..2).for_each(|relay| crowd.world.switch_off(relay));
+        aftermath(crowd, crowd.settled()).score(score, 6000);
+        score.few_late("share late afterwards", &crowd.waits(20_000));
+    });
+}
+
+#[test]
+#[ignore = "sweep"]
+fn the_feed_pauses_at_80_percent() {
+    judge(&on(targets::TIPPING, [(Near, Datagram, Processor), (Near, Browser, Processor)]), targets::pause);
 }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tickproof_core::{Cursor, Epoch, Subscription};
 use tickproof_protocol::{Datagram, Entry, FeedPrefix, Holes, Intent, PREAMBLE, Reply, Request, Tag, Want};
-use tickproof_sim::cases::{Crowd, Limit, Setup};
+use tickproof_sim::cases::{Crowd, Setup};
 use tickproof_sim::judge::{assert_current, assert_safe};
 use tickproof_sim::net::{End, Link, Overheard, Paths, Unit};
 use tickproof_sim::{EPOCH, World, ms};
@@ -304,9 +304,7 @@ fn fill_a_proxys_link(monitors: usize) {
 #[test]
 fn costly_requests_wait_behind_live_updates() {
     const BOARD: &str = "SELECT symbol, vwap FROM trades WHERE side = 'buy' GROUP BY symbol WINDOW 5s";
-    let (paths, limit) = (Paths::Near, Limit::None);
-    let setup =
-        Setup { paths, datagrams: true, limit, relays: 1, subscribers: 20, load: 0.5, symbols: 100, seed: 0 };
+    let setup = Setup { paths: Paths::Near, relays: 1, subscribers: 20, symbols: 100, ..Setup::USUAL };
     let mut crowd = Crowd::settle(setup);
     let world = &mut crowd.world;
     let mut party = Party::open(world, 1000, Vec::new());

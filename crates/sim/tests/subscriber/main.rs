@@ -9,6 +9,9 @@ mod storms;
 mod strangers;
 mod support;
 
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 #[path = "."]
 mod by_datagram {
     const DATAGRAMS: bool = true;

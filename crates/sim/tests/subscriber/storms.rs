@@ -3,6 +3,7 @@
 //! `TICKPROOF_SEEDS=START..END` replaces the seeds, for a longer search.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 
 use rand::prelude::*;
 use tickproof_core::{Epoch, QueryId, Refusal, Start};
@@ -10,10 +11,12 @@ use tickproof_delivery::Choice;
 use tickproof_liar::Mode;
 use tickproof_sim::judge::{assert_current, assert_safe};
 use tickproof_sim::net::{Impairment, Link, Paths, Unit};
-use tickproof_sim::{Activity, Conduct, User, World, end_of, in_parallel, ms};
+use tickproof_sim::{Activity, Conduct, User, World, end_of, in_parallel, ms, seeds_or};
 
 use crate::support::*;
 
+const FIRST_SEEDS: Range<u64> = 0..8;
+const MORE_SEEDS: Range<u64> = 8..40;
 const USERS: usize = 6;
 const MORE_QUERIES: [&str; 4] = [
     "SELECT symbol, high, volume FROM trades WHERE side = 'buy' GROUP BY symbol WINDOW 3s EVERY 700ms",
@@ -186,11 +189,9 @@ fn run_with_one_good_relay(seed: u64) -> [usize; 3] {
     storm.tally()
 }
 
-fn run_all(run: fn(u64) -> [usize; 3]) {
-    let seeds = std::env::var("TICKPROOF_SEEDS").unwrap_or("0..40".into());
-    let (start, end) = seeds.split_once("..").expect("TICKPROOF_SEEDS is START..END");
-    let seeds = start.parse::<u64>().unwrap()..end.parse().unwrap();
-    let outcomes = in_parallel(seeds, |seed| std::panic::catch_unwind(|| run(seed)).map_err(|_| seed));
+fn run_all(seeds: Range<u64>, run: fn(u64) -> [usize; 3]) {
+    let outcomes =
+        in_parallel(seeds_or(seeds), |seed| std::panic::catch_unwind(|| run(seed)).map_err(|_| seed));
     let failed: Vec<u64> = outcomes.iter().filter_map(|outcome| outcome.err()).collect();
     assert!(failed.is_empty(), "seeds {failed:?} failed");
     let totals = [0, 1, 2].map(|index| outcomes.iter().flatten().map(|counts| counts[index]).sum::<usize>());
@@ -199,17 +200,25 @@ fn run_all(run: fn(u64) -> [usize; 3]) {
 
 #[test]
 fn storms_break_no_promise_and_all_recover() {
-    run_all(|seed| run(seed, false));
+    run_all(FIRST_SEEDS, |seed| run(seed, false));
 }
 
 #[test]
 fn so_do_storms_that_also_cut_paths_and_change_addresses() {
-    run_all(|seed| run(seed, true));
+    run_all(FIRST_SEEDS, |seed| run(seed, true));
 }
 
 #[test]
 fn one_good_relay_is_enough() {
-    run_all(run_with_one_good_relay);
+    run_all(FIRST_SEEDS, run_with_one_good_relay);
+}
+
+#[test]
+#[ignore = "sweep"]
+fn so_it_is_in_more_storms() {
+    run_all(MORE_SEEDS, |seed| run(seed, false));
+    run_all(MORE_SEEDS, |seed| run(seed, true));
+    run_all(MORE_SEEDS, run_with_one_good_relay);
 }
 
 #[test]

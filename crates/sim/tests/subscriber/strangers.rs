@@ -101,7 +101,8 @@ fn a_flood_on_one_lease_draws_few_nonces_and_delays_nobody() {
         join(&mut world, 100, &[VWAP]);
         world.run(2000);
         world.set_activity(0, tickproof_sim::Activity::Stopped);
-        world.relays[0].processor.cores = 0.02;
+        // The flood and the subscribers take 55% of this by datagram, and 90% by stream.
+        world.relays[0].processor.cores = if by_datagram { 0.034 } else { 0.04 };
         let nonces = world.relays[0].nonces;
         flood(&mut world, wants.last().unwrap(), by_datagram, 5000);
         let nonces = world.relays[0].nonces - nonces;

@@ -1,0 +1,33 @@
+//! What a relay's work costs on one core. `journal/simulator-costs.md` has the measurements.
+
+use std::time::Duration;
+
+use crate::net::Line;
+
+/// The kernel's part of a packet that comes in, whether or not it is read.
+pub const RECEIVE: Duration = Duration::from_micros(6);
+/// Sending a datagram or an empty TCP segment, and sending a segment with data.
+const SEND_DATAGRAM: Duration = Duration::from_micros(5);
+const SEND_SEGMENT: Duration = Duration::from_micros(11);
+/// Waking for a request, reading it and deciding what to do.
+pub const READ: Duration = Duration::from_micros(6);
+/// Accepting a connection and closing it later, its packets left out.
+pub const CONNECTION: Duration = Duration::from_micros(30);
+pub const HANDSHAKE: Duration = Duration::from_micros(200);
+pub const LEASE: Duration = Duration::from_micros(15);
+/// Passing a nonce upstream, and its proof back.
+pub const NONCE: Duration = Duration::from_micros(10);
+/// An update, beside its packets.
+pub const PROOF: Duration = Duration::from_nanos(1750);
+pub const PROOF_PER_KILOBYTE: Duration = Duration::from_nanos(500);
+/// A piece of a first window, a catch-up or a costly step, which another thread proves from history.
+pub const TASK: Duration = Duration::from_micros(40);
+pub const TASK_PER_KILOBYTE: Duration = Duration::from_micros(10);
+
+/// The kernel's work so far on all that a line has sent and taken in.
+pub fn of_packets(line: &Line) -> Duration {
+    let [sent, received] = line.packets;
+    SEND_DATAGRAM * (sent - line.segments) as u32
+        + SEND_SEGMENT * line.segments as u32
+        + RECEIVE * (received - line.overruns) as u32
+}

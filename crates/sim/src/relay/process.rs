@@ -1,0 +1,161 @@
+//! A running relay: the production machine and prover, and a turn of each of its threads.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tickproof_core::{Nanos, nanos};
+use tickproof_delivery::relay::{Path, Relay, StreamId, Wire};
+use tickproof_forest::{Prover, View};
+use tickproof_proving::{Errand, Proving};
+
+use super::backlog::Backlog;
+use super::handshakes::Handshakes;
+use super::nonces::Nonces;
+use super::{Conduct, cost};
+use crate::Exchange;
+use crate::net::{ConnectionId, End, Net, Notice};
+
+/// What is read or sent before the other gets its turn.
+const READ_BYTES: usize = 64 << 10;
+const TURN_PACKETS: usize = 1;
+
+/// All that is lost when a relay stops.
+pub(super) struct Process {
+    pub machine: Relay<Proving>,
+    pub view: Option<Arc<View>>,
+    pub socket: VecDeque<Notice>,
+    pub backlog: Backlog,
+    pub handshakes: Handshakes,
+    pub nonces: Nonces,
+    /// Whether the processor has been charged for the next epoch.
+    pub is_rebuilding: bool,
+    /// When the machine next has work.
+    pub wake_at: Option<Nanos>,
+    prover: Prover,
+    /// What the machine's proofs and leases have cost so far.
+    charged: Duration,
+}
+
+struct Sockets<'a> {
+    relay: usize,
+    net: &'a mut Net,
+    handshakes: &'a mut Handshakes,
+}
+
+impl Wire for Sockets<'_> {
+    fn datagrams(&mut self, path: &Path, bytes: &[u8], segment_bytes: usize) {
+        self.net.send_batch(self.relay, path.remote, bytes, segment_bytes);
+    }
+
+    fn write(&mut self, StreamId(id): StreamId, bytes: &[u8]) -> bool {
+        self.handshakes.is_opening(ConnectionId(id)) || self.net.write(ConnectionId(id), End::Relay, bytes)
+    }
+
+    fn close(&mut self, StreamId(id): StreamId) {
+        self.handshakes.forget(ConnectionId(id));
+        self.net.close(ConnectionId(id), End::Relay);
+    }
+}
+
+impl Process {
+    pub fn new(machine: Relay<Proving>) -> Self {
+        Self {
+            machine,
+            view: None,
+            socket: VecDeque::new(),
+            backlog: Backlog::default(),
+            handshakes: Handshakes::default(),
+            nonces: Nonces::default(),
+            is_rebuilding: false,
+            wake_at: None,
+            prover: Prover::default(),
+            charged: Duration::ZERO,
+        }
+    }
+
+    /// Serves from a later view, and hands over the time proofs that waited for it.
+    pub fn set_view(&mut self, view: &Arc<View>, conduct: &Conduct, exchange: &Exchange, now: Duration) {
+        self.machine.source_mut().set_view(view.clone());
+        self.machine.handle_epoch(nanos(now));
+        (self.view, self.wake_at) = (Some(view.clone()), Some(0));
+        while let Some((asker, proof)) = self.nonces.poll(self.machine.source(), conduct, exchange) {
+            self.machine.handle_time(asker, &proof, nanos(now));
+        }
+    }
+
+    /// Whether the live thread has something to read or send.
+    pub fn has_live_work(&self, now: Duration) -> bool {
+        !self.socket.is_empty() || self.wake_at.is_some_and(|at| at <= nanos(now))
+    }
+
+    /// Reads one thing and sends one. Says what that cost beside its packets, and how many nonces it passed on.
+    pub fn serve(&mut self, relay: usize, net: &mut Net) -> (Duration, u32) {
+        let (now, reading, mut nonces) = (net.now(), self.read(net), 0);
+        let sockets = &mut Sockets { relay, net, handshakes: &mut self.handshakes };
+        let has_more = self.machine.work(nanos(now), sockets, TURN_PACKETS);
+        while let Some(errand) = self.machine.source_mut().poll_errand() {
+            match errand {
+                Errand::Prove(task) => self.backlog.push(task, now),
+                Errand::Cancel(job) => self.backlog.cancel(job),
+                Errand::Time(asker, nonce) => {
+                    nonces += 1;
+                    self.nonces.push(asker, nonce, now);
+                }
+            }
+        }
+        self.wake_at =
+            if has_more { Some(0) } else { self.machine.poll_timeout().map(|at| at.max(nanos(now) + 1)) };
+        let stats = self.machine.stats();
+        let total = cost::PROOF * stats.bundles as u32
+            + cost::PROOF_PER_KILOBYTE * (stats.bytes / 1000) as u32
+            + cost::LEASE * stats.admitted as u32;
+        (reading + total - std::mem::replace(&mut self.charged, total), nonces)
+    }
+
+    /// Runs the most urgent task, and says what that cost.
+    pub fn prove(&mut self, now: Duration) -> Duration {
+        let (Some(task), Some(view)) = (self.backlog.pop(), &self.view) else {
+            panic!("a task waits, and its machine had a view");
+        };
+        let proved = task.run(view, &mut self.prover).expect("all history is kept");
+        let before = self.machine.stats().buffered_bytes;
+        Proving::finish(&mut self.machine, proved, nanos(now));
+        self.wake_at = Some(0);
+        let bytes = self.machine.stats().buffered_bytes.saturating_sub(before);
+        cost::TASK + cost::TASK_PER_KILOBYTE * bytes as u32 / 1000
+    }
+
+    /// Takes one thing from the sockets, and says what that cost.
+    fn read(&mut self, net: &mut Net) -> Duration {
+        let (Some(notice), now) = (self.socket.pop_front(), nanos(net.now())) else { return Duration::ZERO };
+        match notice {
+            Notice::Datagram(remote, bytes) => {
+                self.machine.handle_datagram(Path { remote, local: None }, &bytes, now)
+            }
+            Notice::Opened(id, remote) => {
+                if net.is_browsers(id) {
+                    self.handshakes.begin(id);
+                }
+                self.machine.handle_connect(StreamId(id.0), remote.ip(), now);
+                return cost::CONNECTION;
+            }
+            Notice::Readable(id) => {
+                let bytes = net.read(id, End::Relay, READ_BYTES);
+                self.socket.extend((bytes.len() == READ_BYTES).then_some(notice));
+                if self.handshakes.is_opening(id) {
+                    self.handshakes.hear(id, net);
+                } else {
+                    self.machine.handle_bytes(StreamId(id.0), &bytes, now);
+                }
+            }
+            Notice::Writable(id) => self.machine.handle_writable(StreamId(id.0), now),
+            Notice::Closed(id, _) => {
+                net.reset(id, End::Relay);
+                self.handshakes.forget(id);
+                self.machine.handle_closed(StreamId(id.0));
+            }
+        }
+        cost::READ
+    }
+}
