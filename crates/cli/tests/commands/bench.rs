@@ -184,6 +184,9 @@ fn parts_that_ran_apart_merge_into_one_report_with_a_fault_from_outside() {
     assert!(report["subscribers"] == 40 && report["relay_rss_mb"].as_u64() > Some(0), "{report}");
     assert!(bench("merge load swarm-1").ends_with(1).stdout().contains("swarm parts are missing: [0]"));
     bench("merge load swarm-1 swarm-1").refuses("repeats part 1");
+    play("swarm", format!("--subscribers 1 --part 0 --parts 1 --ledger {ledger} --out x --browsers"))
+        .refuses("--certificate");
+    assert!(bench("certificate tls").succeeds().stdout().contains("--tls-key=tls/"));
 }
 
 /// The report on 40 subscribers. `None` if this user may not make network namespaces.

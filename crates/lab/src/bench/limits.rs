@@ -17,6 +17,9 @@ const TAKEN: f64 = 0.15;
 /// As much as a far path loses. Fewer drops are repaired in time.
 const DROPPED: f64 = 0.005;
 
+/// Relays are charged for such programs, so this sign counts even where no result is late.
+const INTRUDED: &str = "other programs ran on the relays' cores";
+
 /// A part of the test rig.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
 #[serde(rename_all = "lowercase")]
@@ -63,7 +66,7 @@ pub(super) fn find(seconds: &[Punctuality], is_held: bool, measured: &Measured) 
             (Part::Line, "it delivered packets late", seen.line_lag_ms >= HOLD_UP_MS),
             (Part::Line, "its device dropped packets", many(traffic.device_drops)),
             (Part::Machine, "its cores were full", seen.busy > FULL && !relays_fill),
-            (Part::Machine, "other programs ran on the relays' cores", intruded),
+            (Part::Machine, INTRUDED, intruded),
             (Part::Machine, "its host took its cores", seen.stolen > TAKEN),
             (Part::Machine, "it stalled", seen.stall_ms >= HOLD_UP_MS),
             (Part::Machine, "its disk was slow", sync_ms >= HOLD_UP_MS + seen.stall_ms),
@@ -74,11 +77,13 @@ pub(super) fn find(seconds: &[Punctuality], is_held: bool, measured: &Measured) 
         |is_late| seconds.iter().filter(move |second| second.is_late() == is_late).map(Punctuality::missed);
     let any_counts = !is_held && missed(false).sum::<u64>() > missed(true).sum();
     for (second, results) in seconds.iter().enumerate() {
-        if results.is_late() || (any_counts && results.missed() > 0) {
-            // A result belongs to the second in which its window ended, and may be held up in the next.
-            for ((limit, now), next) in limits.iter_mut().zip(signs(second)).zip(signs(second + 1)) {
-                limit.seconds.extend((now.2 || next.2).then_some(second));
-            }
+        let is_late = results.is_late() || (any_counts && results.missed() > 0);
+        // A result belongs to the second in which its window ended, and may be held up in the next.
+        for ((limit, (_, sign, now)), (.., next)) in
+            limits.iter_mut().zip(signs(second)).zip(signs(second + 1))
+        {
+            let counts = if is_late { now || next } else { now && sign == INTRUDED };
+            limit.seconds.extend(counts.then_some(second));
         }
     }
     limits.retain(|limit| !limit.seconds.is_empty());
@@ -117,7 +122,7 @@ mod tests {
         assert_eq!(found(1, |_, seen, _| seen.traffic = drops(1, 10)), [(Part::Line, vec![1])]);
         assert_eq!(found(2, |_, seen, _| seen.line_lag_ms = 300), [(Part::Line, vec![1])]);
         assert_eq!(found(1, |_, seen, _| seen.busy = 1.0), [(Part::Machine, vec![1])]);
-        assert_eq!(found(1, |_, seen, _| seen.servers = intruder), [(Part::Machine, vec![1])]);
+        assert_eq!(found(4, |_, seen, _| seen.servers = intruder), [(Part::Machine, vec![4])]);
     }
 
     #[test]

@@ -24,7 +24,7 @@ impl Display for Report {
             let (part, count, first) = (lowercase(part), seconds.len(), seconds[0]);
             line(
                 "LIMIT",
-                format!("the {part}: {sign} in {count} seconds with late results, from second {first}"),
+                format!("the {part}: {sign} in {count} of the run's seconds, first in second {first}"),
             )?;
         }
         let (rate, acks, gap) = (self.trades_per_second, self.ack_ms, self.ack_gap_ms);

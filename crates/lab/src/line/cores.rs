@@ -115,3 +115,19 @@ fn with_sysfs(script: &str, device: &str, cores: &str) -> Result<()> {
 fn list(cores: &[usize]) -> String {
     cores.iter().map(usize::to_string).collect::<Vec<_>>().join(",")
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_running_process_is_moved_and_one_that_has_ended_is_passed_over() {
+        let (mut child, last) =
+            (Command::new("sleep").arg("60").spawn().unwrap(), allowed_cores(0).unwrap().pop().unwrap());
+        let moved = move_process(child.id(), &[last]).and_then(|()| allowed_cores(child.id()));
+        child.kill().unwrap();
+        child.wait().unwrap();
+        assert_eq!(moved.unwrap(), [last]);
+        move_process(child.id(), &[last]).unwrap();
+    }
+}

@@ -1,5 +1,6 @@
 //! The subcommands of `tickproof bench`, each of which plays one machine's part in a run.
 
+use std::os::unix::fs::DirBuilderExt;
 use std::path::PathBuf;
 use std::time::Duration;
 use std::{env, fs};
@@ -184,7 +185,9 @@ impl Part {
                 spread::swarm(&run, &crowd, round_trip, &env::current_exe()?, &ledger, slack, &args.out)
             }
             Self::Certificate { dir } => {
-                fs::create_dir(&dir)
+                fs::DirBuilder::new()
+                    .mode(0o700)
+                    .create(&dir)
                     .with_context(|| format!("cannot create {}", dir.display()))
                     .map_err(bad_input)?;
                 Ok(outln!("{}", spread::certify(&dir)?.join(" "))?)
