@@ -4,6 +4,7 @@ use std::fs::{self, File};
 use std::thread;
 use std::time::Duration;
 
+use rustix::process::Signal;
 use serde_json::Value;
 use tickproof_core::FeedFile;
 use tickproof_exchange::{Operator, Topology};
@@ -98,13 +99,24 @@ fn two_replacements_that_overlap_both_reach_the_files() {
     file.upstreams.push(own_relay.clone());
     fs::write(network.feed_path(), file.to_string()).unwrap();
     network.operate(&["members", "replace", "7", "1"]).ends_with(1);
-    let lock = lock_folder(&network);
     let first = network.operate(&["members", "replace", "0", "3"]);
-    wait_for_warning(&network, "the members are exchange-1, exchange-2, exchange-3,");
-    let second = network.operate(&["members", "replace", "1", "4"]);
-    wait_for_warning(&network, "the members are exchange-2, exchange-3, exchange-4,");
+    let is_listed =
+        |id| Operator::load(network.dir().join("operator.toml")).unwrap().members().contains_key(&id);
+    wait_until("the first has recorded what it is about to do", || is_listed(3));
+    // It is held after its handover, and writes the files only after the second's.
+    let lock = lock_folder(&network);
+    if is_listed(0) {
+        wait_for_warning(&network, "the members are exchange-1, exchange-2, exchange-3,");
+    }
+    first.signal(Signal::STOP);
+    let stat = format!("/proc/{}/stat", first.pid());
+    wait_until("it stands still", || {
+        [") T ", ") Z "].iter().any(|it| fs::read_to_string(&stat).unwrap().contains(it))
+    });
     drop(lock);
-    [first, second].into_iter().for_each(|run| drop(run.succeeds()));
+    network.operate(&["members", "replace", "1", "4"]).succeeds();
+    first.signal(Signal::CONT);
+    first.succeeds();
 
     let operator = Operator::load(network.dir().join("operator.toml")).unwrap();
     assert!(operator.members().keys().eq(&[2, 3, 4]));
