@@ -2,6 +2,7 @@
 
 use std::fs;
 
+use rustix::process::Signal;
 use tickproof_lab::cluster::{Node, Ports};
 
 use crate::support::{Ledger, Network, Run, tickproof, wait_until};
@@ -59,6 +60,8 @@ fn a_restore_from_a_backup_that_is_older_than_every_other_relays_history_leaves_
     network.operate(&["backup", "--to", "backup"]).succeeds();
     network.pass_pages(2);
     let query = publish_and_outlive(&network, "only");
+    assert_eq!(count(&network, &query), 100);
+    wait_until("the archive is level", || warnings(&network) == "[]");
     network.restore_all("backup");
     network.recover(&[]);
     wait_until("all is well", || warnings(&network) == "[]");
@@ -108,6 +111,31 @@ fn history_that_the_members_had_deleted_is_no_warning_and_ends_a_query() {
     let _archive = archive(&network, &address);
     assert_ne!(network.report()["nodes"][4]["missing_files"], 0);
     assert!(network.run(&["query", "--feed", "feed.toml", &query]).ends_with(1).stderr().contains("gone"));
+}
+
+#[test]
+fn a_gap_in_the_archive_does_not_hide_the_history_before_it() {
+    let mut ports = Ports::new(None);
+    let network = Network::with(|spec| (spec.relays, spec.epoch_ms, spec.retention_s) = (1, 20, Some(1)));
+    let address = ports.take().unwrap();
+    network.operate(&["archive", "set", &address, "--out", "archive.toml"]).succeeds();
+    let first = archive(&network, &address);
+    Ledger::new(network.dir(), 100).publish(&["trades.csv"]).succeeds();
+    let query = network.trades_until_now();
+    let ask =
+        || network.run(&["query", "--feed", "feed.toml", "--relay", &address, &query]).succeeds().stdout();
+    let before = ask();
+    network.pass_pages(2);
+    network
+        .run(&["query", "--feed", "feed.toml", "--relay", &address, &network.trades_until_now()])
+        .succeeds();
+    first.signal(Signal::TERM);
+    first.succeeds();
+    network.run(&["publish", "--to", "publisher.toml", "--stream", "lost", "trades.csv"]).succeeds();
+    network.pass_pages(6);
+    let _second = archive(&network, &address);
+    assert_ne!(network.report()["nodes"][4]["missing_files"], 0);
+    assert_eq!(ask(), before);
 }
 
 #[test]

@@ -19,6 +19,7 @@ pub struct StreamKey {
     known: u64,
     holds: bool,
     siblings: u32,
+    is_fixed: bool,
 }
 
 /// A guess at what it takes to bring a stream up to date, made without proving anything.
@@ -45,6 +46,8 @@ pub struct Stream {
     pub(super) siblings: u32,
     /// Whether its subscriber [begins anew](Plan::begins_anew) here. Nothing more is due until it has said so.
     pub(super) is_left: bool,
+    /// Whether it ends with its first result.
+    pub(super) is_fixed: bool,
     pub(super) lanes: Lanes,
     pub(super) held: Held,
 }
@@ -68,26 +71,32 @@ impl Stream {
             holds,
             siblings,
             is_left: false,
+            is_fixed: false,
             lanes: Lanes::default(),
             held: Held::default(),
         })
     }
 
+    /// The same, but ending with its first result if it `is_fixed`. It then reads none of the history after that.
+    pub fn fixed_if(self, is_fixed: bool) -> Self {
+        Self { is_fixed, ..self }
+    }
+
     /// Goes back or ahead to where the subscriber says that it is. On an error nothing changes.
     pub fn rewind(&mut self, cursor: Cursor) -> Result<(), Malformed> {
         if cursor != self.cursor() {
-            *self = Self::new(self.plan.clone(), cursor)?;
+            *self = Self::new(self.plan.clone(), cursor)?.fixed_if(self.is_fixed);
         }
         Ok(())
     }
 
     /// What its next bundle depends on.
     pub fn key(&self) -> StreamKey {
-        let Self { schedule, known, holds, siblings, .. } = *self;
+        let Self { schedule, known, holds, siblings, is_fixed, .. } = *self;
         let is_past = self.plan.lists_trades || schedule.shaping_first(known) == 0;
         let passed = known >= schedule.first && is_past;
         let first = (passed, if passed { schedule.next_end(known) } else { schedule.first });
-        StreamKey { plan: self.plan.clone(), first, known, holds, siblings }
+        StreamKey { plan: self.plan.clone(), first, known, holds, siblings, is_fixed }
     }
 
     /// Moves as `proven` has, which had the same [key](Self::key) before the bundle that both subscribers get.
@@ -166,7 +175,8 @@ impl Stream {
 
     /// The epoch of the next result. A view that holds it has something to send.
     pub fn due(&self) -> Epoch {
-        if self.is_left { Epoch::MAX } else { self.schedule.due(self.known) }
+        let is_over = self.is_fixed && self.known >= self.schedule.first;
+        if self.is_left || is_over { Epoch::MAX } else { self.schedule.due(self.known) }
     }
 
     /// Where the subscriber will be once it has all that was sent.
