@@ -131,7 +131,8 @@ class Relay(Node):
         self.orders = rig.dir / f"{name}.orders"
         self.argv = [PROGRAM, *(["liar", "--orders", self.orders] if liar else ["relay"])]
         self.argv += ["--feed", rig.feed, "--dir", self.data, "--listen", self.address]
-        self.argv += ["--metrics", self.metrics, "--threads", 1, *rig.relay_flags]
+        self.argv += ["--metrics", self.metrics, "--threads", 1]
+        self.argv += [] if name == "archive" else rig.relay_flags
         if listed:
             self.argv += ["--credentials", rig.home / f"{name}.toml"]
         if liar:
@@ -173,7 +174,13 @@ class Rig:
     """A new feed in a temporary folder. With $RIG_LOGS, its logs are copied there at the end."""
 
     def __init__(
-        self, members: int = 3, relays: int = 2, liars: int = 0, settings: str = "", relay_flags: Sequence[object] = ()
+        self,
+        members: int = 3,
+        relays: int = 2,
+        liars: int = 0,
+        settings: str = "",
+        relay_flags: Sequence[object] = (),
+        archive: bool = False,
     ) -> None:
         self._folder = tempfile.TemporaryDirectory(prefix="tickproof-", ignore_cleanup_errors=True)
         self._children, self._port, self.relay_flags = Children(), BASE_PORT, relay_flags
@@ -185,6 +192,9 @@ class Rig:
         self.relays = [self.relay(f"relay-{n}", liar=n >= relays) for n in range(relays + liars)]
 
         text = f"{settings}\nrelays = {json.dumps([relay.address for relay in self.relays])}\n"
+        if archive:
+            self.relays.append(self.relay("archive"))
+            text += f'archive = "{self.relays[-1].address}"\n'
         for node in self.members:
             text += f'[[exchange]]\naddress = "{node.address}"\n'
             text += f'feed = "{node.feed}"\nmetrics = "{node.metrics}"\n'
