@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tickproof_core::{Epoch, Feed, FeedFile};
-use tickproof_forest::View;
+use tickproof_forest::{View, count_files};
 use tokio::net::TcpStream;
 use tokio::sync::{Notify, watch};
 
@@ -97,7 +97,7 @@ impl Node {
         let follows_on = self.view().is_some_and(|last| last.end().next() == view.end());
         if !follows_on {
             // The history must not pass for whole until the filler next looks.
-            self.meters.missing_files.set(view.archive().missing(&view).len() as u64);
+            self.meters.missing_files.set(count_files(&view.archive().missing_runs(&view)));
         }
         // The old view is freed after the lock is.
         let _old = self.views.send_replace(Some(view));

@@ -1,7 +1,9 @@
 //! The names of history files.
 
 use std::fmt;
+use std::ops::Range;
 
+use rangemap::RangeSet;
 use tickproof_core::Epoch;
 use tickproof_core::codec::{Encoded, Malformed, Reader};
 
@@ -23,7 +25,24 @@ pub struct FileId {
     pub page: u64,
 }
 
+impl Kind {
+    /// The run of this kind's files of these pages.
+    pub fn run(self, pages: Range<u64>) -> Range<FileId> {
+        FileId { kind: self, page: pages.start }..FileId { kind: self, page: pages.end }
+    }
+}
+
+/// How many files there are in these runs, each of which is of one kind.
+pub fn count_files(runs: &RangeSet<FileId>) -> u64 {
+    runs.iter().map(|run| run.end.page - run.start.page).sum()
+}
+
 impl FileId {
+    /// The run of files that holds only this one.
+    pub fn alone(self) -> Range<Self> {
+        self.kind.run(self.page..self.page + 1)
+    }
+
     /// The file that it is checked against: for a page file the next, and for trades their page file.
     pub fn prover(self) -> Self {
         Self { kind: Kind::Page, page: self.page + u64::from(self.kind == Kind::Page) }

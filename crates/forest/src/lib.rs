@@ -41,7 +41,7 @@ pub use checkpoint::Checkpoint;
 pub use cut::Cut;
 pub use draft::{Draft, Tip};
 pub use error::{ForestError, Unavailable, Unproven};
-pub use file_id::{FileId, Kind};
+pub use file_id::{FileId, Kind, count_files};
 pub use forest::Forest;
 pub use prove::{Estimate, Packed, Packing, Prover, Room, Stream, StreamKey};
 pub use signed_body::SignedBody;

@@ -3,12 +3,13 @@
 mod fetch;
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
-use std::ops::RangeInclusive;
+use std::ops::Range;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
+use rangemap::RangeSet;
 use tickproof_core::{MS, Nanos, SECOND};
-use tickproof_forest::{FileId, Kind, PAGE_EPOCHS, View};
+use tickproof_forest::{FileId, Kind, PAGE_EPOCHS, View, count_files};
 use tickproof_protocol::Backoff;
 use tokio::sync::Notify;
 use tokio::task::{AbortHandle, JoinSet};
@@ -55,12 +56,12 @@ pub(crate) struct Work {
     stirred: Notify,
 }
 
-/// [`FileId`]s sort pages before trades.
+/// [`FileId`]s sort pages before trades. A new archive lacks millions of files, so those are kept as runs.
 #[derive(Default)]
 struct State {
-    missing: BTreeSet<FileId>,
+    missing: RangeSet<FileId>,
     /// Those of them that could be checked now, as their provers are here, and that have not been asked for.
-    untried: BTreeSet<FileId>,
+    untried: RangeSet<FileId>,
     /// With when each was first wanted.
     wanted: BTreeMap<FileId, Nanos>,
     fetching: BTreeSet<FileId>,
@@ -125,9 +126,7 @@ impl State {
 
     /// How the last tries failed: of the file itself, and of the newest of the missing files by which it is checked.
     fn failures(&self, id: FileId) -> impl Iterator<Item = Outcome> {
-        let provers = (id.prover().page..).zip(self.missing.range(id.prover()..=*all(Kind::Page).end()));
-        let newest =
-            provers.take_while(|(page, prover)| *page == prover.page).last().map(|(_, prover)| *prover);
+        let newest = self.missing.get(&id.prover()).map(last);
         newest.into_iter().chain([id]).filter_map(|id| Some(self.setbacks.get(&id)?.outcome))
     }
 
@@ -135,12 +134,16 @@ impl State {
         self.failures(id).any(|outcome| outcome != Outcome::Later)
     }
 
-    fn set_missing(&mut self, missing: BTreeSet<FileId>) {
+    fn set_missing(&mut self, missing: RangeSet<FileId>) {
         self.missing = missing;
         self.setbacks.retain(|id, _| self.missing.contains(id));
-        let is_untried = |id: &FileId| !self.setbacks.contains_key(id) && !self.fetching.contains(id);
-        self.untried =
-            self.missing.iter().copied().filter(|id| self.is_provable(*id) && is_untried(id)).collect();
+        self.untried = self.missing.clone();
+        for run in self.missing.iter().filter(|run| run.start.kind == Kind::Page) {
+            self.untried.remove(Kind::Trades.run(run.start.page..run.end.page));
+            self.untried.remove(run.clone());
+            self.untried.insert(last(run).alone());
+        }
+        self.setbacks.keys().chain(&self.fetching).for_each(|id| self.untried.remove(id.alone()));
     }
 
     /// The next file to fetch. However many files nobody has, each of the others gets its turn.
@@ -153,16 +156,16 @@ impl State {
             };
             self.is_provable(**id) && !self.fetching.contains(id) && self.setbacks.get(id).is_none_or(rested)
         };
-        let untried = |kind| self.untried.range(all(kind)).next_back();
+        let untried = |kind| self.untried.overlapping(Kind::run(kind, 0..u64::MAX)).next_back().map(last);
         let again = |kind| {
             let due = self.setbacks.iter().filter(|(id, _)| id.kind == kind && ready(id));
-            due.min_by_key(|(_, setback)| setback.at).map(|(id, _)| id)
+            due.min_by_key(|(_, setback)| setback.at).map(|(id, _)| *id)
         };
         // Pages are small, and everything older waits for them, so they go before unwanted trades.
         let by_kind =
             || [Kind::Page, Kind::Trades].into_iter().find_map(|kind| untried(kind).or_else(|| again(kind)));
-        let id = *self.wanted.keys().rev().find(ready).or_else(by_kind)?;
-        self.untried.remove(&id);
+        let id = self.wanted.keys().rev().find(ready).copied().or_else(by_kind)?;
+        self.untried.remove(id.alone());
         self.fetching.insert(id);
         Some(id)
     }
@@ -171,19 +174,19 @@ impl State {
         self.fetching.remove(&id);
         let tries = self.setbacks.remove(&id).map_or(0, |last| last.tries + 1);
         if matches!(outcome, Outcome::Filled) {
-            self.missing.remove(&id);
-            self.untried.remove(&id);
+            self.missing.remove(id.alone());
+            self.untried.remove(id.alone());
             self.wanted.remove(&id);
             let proven = id.proves().filter(|id| self.missing.contains(id) && !self.fetching.contains(id));
-            self.untried.extend(proven);
+            self.untried.extend(proven.map(FileId::alone));
         } else if self.missing.contains(&id) {
             self.setbacks.insert(id, Setback { at: now(), tries, outcome: *outcome });
         }
     }
 }
 
-fn all(kind: Kind) -> RangeInclusive<FileId> {
-    FileId { kind, page: 0 }..=FileId { kind, page: u64::MAX }
+fn last(run: &Range<FileId>) -> FileId {
+    FileId { page: run.end.page - 1, ..run.end }
 }
 
 impl Work {
@@ -195,7 +198,8 @@ impl Work {
     pub fn lacks_only_what_is_gone(&self) -> bool {
         let State { untried, fetching, setbacks, .. } = &*self.state.lock();
         !setbacks.is_empty()
-            && untried.iter().chain(fetching).all(|id| setbacks.contains_key(id))
+            && untried.is_empty()
+            && fetching.iter().all(|id| setbacks.contains_key(id))
             && setbacks.values().all(|setback| setback.outcome != Outcome::Later)
     }
 
@@ -211,16 +215,17 @@ impl Work {
             state.scanned.replace(losses) != Some(losses)
                 || left.any(|id| view.archive().is_missing(view, id))
         };
-        let scan = is_due.then(|| view.archive().missing(view));
+        let scan = is_due.then(|| view.archive().missing_runs(view));
         let state = &mut *self.state.lock();
         if let Some(missing) = scan {
-            state.set_missing(missing.into_iter().collect());
+            state.set_missing(missing);
         }
         for kind in [Kind::Page, Kind::Trades] {
-            let expired = FileId { kind, page: 0 }..FileId { kind, page: view.archive().oldest(kind) };
-            for id in state.missing.extract_if(expired, |_| true) {
-                state.setbacks.remove(&id);
-                state.untried.remove(&id);
+            let expired = kind.run(0..view.archive().oldest(kind));
+            if !expired.is_empty() && state.missing.overlaps(&expired) {
+                state.setbacks.retain(|id, _| !expired.contains(id));
+                state.untried.remove(expired.clone());
+                state.missing.remove(expired);
             }
         }
         // One that is held, and cannot be read just now, must become late too.
@@ -234,7 +239,7 @@ async fn run(node: Arc<Node>, work: Arc<Work>, sources: Arc<[Source]>, on_filled
         if let Some(view) = node.view() {
             work.look(&view);
             let mut state = work.state.lock();
-            node.meters.missing_files.set(state.missing.len() as u64);
+            node.meters.missing_files.set(count_files(&state.missing));
             while fetches.len() < MAX_FETCHES
                 && let Some(id) = state.pick(now())
             {
@@ -263,7 +268,8 @@ mod tests {
 
     #[test]
     fn files_that_nobody_has_hide_no_older_one() {
-        let missing = (0..MAX_WANTED as u64 + 2).map(|page| FileId { kind: Kind::Trades, page }).collect();
+        let missing =
+            (0..MAX_WANTED as u64 + 2).map(|page| FileId { kind: Kind::Trades, page }.alone()).collect();
         let mut state = State::default();
         state.set_missing(missing);
         for page in (0..MAX_WANTED as u64 + 2).rev() {
@@ -279,7 +285,7 @@ mod tests {
         let both = |page| [Kind::Page, Kind::Trades].map(|kind| FileId { kind, page });
         let (mut state, gap, mut filled) = (State::default(), 10..100_000, BTreeSet::new());
         let wanted = BTreeSet::from_iter((0..9).flat_map(both).chain([both(9)[1]]));
-        state.set_missing(gap.clone().flat_map(both).chain(wanted.clone()).collect());
+        state.set_missing(gap.clone().flat_map(both).chain(wanted.clone()).map(FileId::alone).collect());
         while let Some(id) = state.pick(0) {
             filled.extend((id.page < gap.start).then_some(id));
             state.finished(id, if id.page < gap.start { &Outcome::Filled } else { &Outcome::Later });

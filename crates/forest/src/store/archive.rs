@@ -10,6 +10,7 @@ use std::{fs, io};
 
 use parking_lot::Mutex;
 use quick_cache::sync::Cache;
+use rangemap::RangeSet;
 use tickproof_core::Feed;
 use tickproof_core::codec::Encoded;
 
@@ -113,10 +114,17 @@ impl Archive {
 
     /// The files within the retention that are absent or known to be damaged, in the order to import them.
     pub fn missing(&self, view: &View) -> Vec<FileId> {
-        let mut ids = self.shelf.lock().lacking(view.pages());
-        ids.retain(|id| view.recent_page(id.page).is_none());
+        let each =
+            |run: Range<FileId>| (run.start.page..run.end.page).map(move |page| FileId { page, ..run.start });
+        let mut ids = Vec::from_iter(self.missing_runs(view).into_iter().flat_map(each));
         ids.sort_unstable_by_key(|id| (std::cmp::Reverse(id.page), id.kind));
         ids
+    }
+
+    /// The same as runs of pages, which are small however many files are missing.
+    pub fn missing_runs(&self, view: &View) -> RangeSet<FileId> {
+        let in_memory = (0..view.pages()).rev().take_while(|page| view.recent_page(*page).is_some()).count();
+        self.shelf.lock().lacking(view.pages() - in_memory as u64)
     }
 
     /// Whether a file is among those.

@@ -5,6 +5,7 @@ use std::ops::Range;
 use std::path::Path;
 use std::{fs, io};
 
+use rangemap::RangeSet;
 use tickproof_core::proof::node::PAGE_EPOCHS;
 
 use super::pack::{self, PACK_PAGES, PackId, TABLE_BYTES};
@@ -213,21 +214,20 @@ impl Shelf {
         )
     }
 
-    /// The files before page `end` that are within the retention and not held, in no order.
-    pub fn lacking(&self, end: u64) -> Vec<FileId> {
-        let (held, mut lacking) = (self.held(), Vec::from_iter(self.damaged.iter().copied()));
-        for kind in [Kind::Page, Kind::Trades] {
-            let first = PackId::first_for(FileId { kind, page: self.oldest(kind) });
-            for first_page in (first.first_page..end).step_by(PACK_PAGES as usize) {
-                let pages = held.get(&PackId { first_page, ..first }).copied().unwrap_or_default();
-                if pages.count() < PACK_PAGES {
-                    let absent = (first_page..first_page + PACK_PAGES).filter(|page| !pages.has(*page));
-                    lacking.extend(absent.map(|page| FileId { kind, page }));
-                }
+    /// The files before page `end` that are within the retention and not held.
+    pub fn lacking(&self, end: u64) -> RangeSet<FileId> {
+        let mut held = RangeSet::new();
+        for (PackId { kind, first_page, .. }, pages) in self.held() {
+            let all = first_page..first_page + PACK_PAGES;
+            if pages.count() == PACK_PAGES {
+                held.insert(kind.run(all));
+            } else {
+                held.extend(all.filter(|page| pages.has(*page)).map(|page| FileId { kind, page }.alone()));
             }
         }
-        lacking.retain(|id| (self.oldest(id.kind)..end).contains(&id.page));
-        lacking
+        self.damaged.iter().for_each(|id| held.remove(id.alone()));
+        let due = [Kind::Page, Kind::Trades].map(|kind| kind.run(self.oldest(kind).min(end)..end));
+        due.iter().flat_map(|due| held.gaps(due)).collect()
     }
 
     /// How many files of one kind are held, and their size.
