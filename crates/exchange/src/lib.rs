@@ -63,5 +63,5 @@ pub use operator::Operator;
 pub use recovery::backup::Copied;
 pub use recovery::recover::{RecoverOptions, Recovered, UnknownAddress};
 pub use recovery::restore::{Restored, restore};
-pub use recovery::salvage::Salvaged;
+pub use recovery::salvage::{Salvaged, salvaged_trades};
 pub use topology::Topology;

@@ -57,9 +57,10 @@ pub async fn run(Args { operator, without, salvage_gib }: Args) -> Result<()> {
 
 fn report(operator: &Operator, without: &[String], recovered: Recovered) -> Result<()> {
     let Recovered { serial, first, trades, revoked, gap, salvaged } = recovered;
+    let plural = if trades == 1 { "" } else { "s" };
     let time = jiff::Timestamp::from_nanosecond(operator.feed().start_ns(first).into())?;
     outln!(
-        "The exchange has recovered {trades} trades. Key {serial} signs from epoch {first} on, which began at {time}."
+        "The exchange has recovered {trades} trade{plural}. Key {serial} signs from epoch {first} on, which began at {time}."
     )?;
     if !without.is_empty() {
         outln!(
@@ -71,9 +72,9 @@ fn report(operator: &Operator, without: &[String], recovered: Recovered) -> Resu
         errln!("warning: the history has a gap: no member has {}", gap.describe(operator.feed()));
     }
     if let Some(dir) = salvaged.first().and_then(|file| file.path.parent()) {
-        let (files, dir) = (salvaged.len(), dir.display());
+        let dir = dir.display();
         outln!(
-            "{dir} has {files} files of signed trades from the gap, which nothing proves. `tickproof salvage` prints them."
+            "{dir} has signed trades from the gap, which nothing proves. `tickproof salvage` prints them."
         )?;
     }
     if !revoked.is_empty() {

@@ -4,8 +4,7 @@ use std::fs;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result};
-use tickproof_exchange::Operator;
-use tickproof_forest::SignedEpoch;
+use tickproof_exchange::{Operator, salvaged_trades};
 
 use crate::exit::bad_input;
 
@@ -26,10 +25,10 @@ pub fn run(Args { operator, files }: Args) -> Result<()> {
     for path in files {
         let bytes =
             fs::read(&path).with_context(|| format!("cannot read {}", path.display())).map_err(bad_input)?;
-        let epochs = SignedEpoch::in_trades_file(&feed, &bytes)
+        let trades = salvaged_trades(&feed, &bytes)
             .with_context(|| format!("{} holds no signed trades of this feed", path.display()))
             .map_err(bad_input)?;
-        for trade in epochs.iter().flat_map(|epoch| epoch.body.trades(&feed, epoch.epoch())) {
+        for trade in trades {
             let mut line = Vec::new();
             tickproof_json::write_trade(&mut line, &trade);
             outln!("{}", String::from_utf8_lossy(&line))?;

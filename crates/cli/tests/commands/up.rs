@@ -42,6 +42,24 @@ fn a_folder_reopens_with_its_trades_and_addresses() {
 }
 
 #[test]
+fn a_copy_of_a_folder_recovers_by_itself() {
+    let [dir, copy] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    let (first, _) = up(dir.path(), &["--relays", "1"]);
+    let ledger = Ledger::new(dir.path(), 100);
+    ledger.publish(&["trades.csv"]).succeeds();
+    first.signal(Signal::INT);
+    first.succeeds();
+    assert!(
+        Command::new("cp").arg("-a").arg(dir.path().join(".")).arg(copy.path()).status().unwrap().success()
+    );
+
+    let _second = up(copy.path(), &[]);
+    ledger.check_watch(&mut watch(copy.path(), &[], &[]));
+    tickproof(copy.path(), &["publish", "--to", "publisher.toml", "--stream", "next", "trades.csv"])
+        .succeeds();
+}
+
+#[test]
 fn a_dead_node_stays_dead_until_its_argv_is_run() {
     let dir = tempfile::tempdir().unwrap();
     let (mut cluster, nodes) = up(dir.path(), &["--relays", "1"]);

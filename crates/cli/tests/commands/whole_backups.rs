@@ -146,6 +146,12 @@ fn a_backup_of_a_forked_exchange_leaves_the_earlier_one_as_it_is() {
         network.restart(Node::Exchange(member)).unwrap();
     }
     publish(&network);
+    // Nothing shows the fork yet, and this needs no feed.toml.
+    copy(&network, "backup", "hourly");
+    fs::create_dir(network.dir().join("alone")).unwrap();
+    fs::copy(network.dir().join("operator.toml"), network.dir().join("alone/operator.toml")).unwrap();
+    let hourly = network.run(&["backup", "--operator", "alone/operator.toml", "--to", "hourly"]).succeeds();
+    assert!(hourly.stdout().contains("log-until-"), "the log that could mend the fork is gone");
     network.resume(Node::Relay(0)).unwrap();
     let fork = "is not in this exchange's history";
     wait_until("the feed halts", || network.report()["members"].to_string().contains(fork));

@@ -107,7 +107,18 @@ impl Operator {
             // Other commands may change the folder meanwhile.
             let mut plan = Plan { without: run.without.clone(), ..self.plan()? };
             plan.own_relays.merge(&run.own_relays);
-            match run.round(&plan).await {
+            let copying = run.salvage.doing.clone();
+            let tell = async {
+                loop {
+                    sleep(ROUND_PAUSE).await;
+                    copying.lock().iter().for_each(|line| waiting(line));
+                }
+            };
+            let outcome = tokio::select! {
+                outcome = run.round(&plan) => outcome,
+                never = tell => never,
+            };
+            match outcome {
                 Ok(Some(leader)) => {
                     self.forget_changing_relays()?;
                     let admitted =

@@ -54,7 +54,8 @@ impl Operator {
 
     /// Gives the folder's record to each running member, and returns theirs.
     pub(crate) async fn swap_own_relays(&self) -> Result<Vec<OwnRelays>> {
-        Ok(self.ask_each(&Order::SwapOwnRelays(self.plan()?.own_relays), |_| true).await)
+        let file: OperatorFile = files::read_toml(&self.path)?;
+        Ok(self.ask_each(&Order::SwapOwnRelays(file.own_relays), |_| true).await)
     }
 
     /// Carries out a `change` that adds or removes these relays. A recovery waits for them even if that is interrupted. It

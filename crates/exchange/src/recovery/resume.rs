@@ -65,6 +65,9 @@ async fn pass_checks(node: &Recovery) -> Result<u64> {
     if !doubt.knows_of_loss() {
         hear_relays(node, true).await;
     }
+    if node.relays.plan().is_some() {
+        doubt.set_reason("asking the relays for what was signed after this node's log ends");
+    }
     let mut checks = Checks::new(node);
     loop {
         match checks.run(|| if doubt.knows_of_loss() { Case::Restore } else { Case::Vouch }).await? {

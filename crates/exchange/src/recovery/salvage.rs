@@ -6,24 +6,31 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use futures_util::{StreamExt, stream};
 use parking_lot::Mutex;
 use ring::digest::{SHA256, digest};
-use tickproof_core::Feed;
+use tickproof_core::codec::Encoded;
+use tickproof_core::{Epoch, Feed, Keyring, Trade};
 use tickproof_disk::{Readers, RealDisk};
-use tickproof_feed::wire::unpack;
+use tickproof_feed::wire::{Signed, unpack};
 use tickproof_feed::{MAX_DATA_BYTES, Visit};
-use tickproof_forest::{FileId, Kind, SignedEpoch};
+use tickproof_forest::{FileId, Kind, PAGE_EPOCHS, SignedEpoch};
 use tokio::task::spawn_blocking;
 
+use crate::consensus::{unwrap, wrap};
 use crate::file_set::FileSet;
 use crate::recovery::relay_files::ASKED_AT_ONCE;
 
 /// The folder, beside `operator.toml`.
 pub(crate) const SALVAGE_DIR: &str = "salvage";
+
+/// How long a relay has to hand over one epoch.
+const EPOCH_TIME: Duration = Duration::from_secs(60);
 
 /// One version of one page's trades.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -50,11 +57,20 @@ pub(crate) struct Salvage {
     most_bytes: u64,
     accounts: BTreeMap<String, Account>,
     files: Mutex<BTreeMap<PathBuf, Salvaged>>,
+    /// One line for each relay that is being asked.
+    pub(crate) doing: Arc<Mutex<BTreeSet<String>>>,
 }
 
 impl Salvage {
     pub(crate) fn new(feed: Feed, dir: PathBuf, most_bytes: u64) -> Self {
-        Self { feed, dir, most_bytes, accounts: BTreeMap::new(), files: Mutex::default() }
+        Self {
+            feed,
+            dir,
+            most_bytes,
+            accounts: BTreeMap::new(),
+            files: Mutex::default(),
+            doing: Arc::default(),
+        }
     }
 
     pub(crate) fn files(&self) -> Vec<Salvaged> {
@@ -67,13 +83,14 @@ impl Salvage {
             relays.iter().map(|relay| (relay.clone(), self.accounts.remove(relay).unwrap_or_default()));
         let (accounts, this) = (Vec::from_iter(accounts), &*self);
         let ask = |(relay, mut account): (String, Account)| async move {
-            let outcome = this.copy_from(&relay, gap, &mut account).await.with_context(|| {
-                format!(
-                    "copying trades from relay {relay} into {}, unless `--without` gives it up",
-                    this.dir.display()
-                )
-            });
-            ((relay, account), outcome)
+            let doing = format!(
+                "copying trades from relay {relay} into {}, unless `--without` gives it up",
+                this.dir.display()
+            );
+            this.doing.lock().insert(doing.clone());
+            let outcome = this.copy_from(&relay, gap, &mut account).await;
+            this.doing.lock().remove(&doing);
+            ((relay, account), outcome.context(doing))
         };
         let (accounts, outcomes): (Vec<_>, Vec<_>) =
             stream::iter(accounts).map(ask).buffer_unordered(ASKED_AT_ONCE).unzip().await;
@@ -85,6 +102,9 @@ impl Salvage {
         let wanted =
             Vec::from_iter(gap.without(&account.settled).newest_first().filter(|id| id.kind == Kind::Trades));
         let (feed, mut rest) = (self.feed, &wanted[..]);
+        if !wanted.is_empty() {
+            self.copy_open_page(relay, &wanted).await?;
+        }
         while let Some((&id, later)) = rest.split_first() {
             ensure!(
                 account.bytes <= self.most_bytes,
@@ -92,12 +112,11 @@ impl Salvage {
             );
             let settled = match Visit::start(&feed, relay).await?.packed_file(id).await? {
                 Some(packed) => {
-                    if let Some((name, bytes)) =
-                        spawn_blocking(move || signed_trades(&feed, id, &packed)).await?
-                    {
-                        self.store(self.dir.join(name), &bytes, id.page, relay)?;
-                        account.bytes += bytes.len() as u64;
-                    }
+                    let open = move || {
+                        SignedEpoch::in_trades_file(&feed, &unpack(&packed, MAX_DATA_BYTES).ok()?).ok()
+                    };
+                    account.bytes +=
+                        self.keep(relay, id.page, &spawn_blocking(open).await?.unwrap_or_default())?;
                     1
                 }
                 None => 1 + Visit::start(&feed, relay).await?.denied(later).await?,
@@ -108,17 +127,44 @@ impl Salvage {
         Ok(())
     }
 
-    fn store(&self, path: PathBuf, bytes: &[u8], page: u64, relay: &str) -> Result<()> {
+    /// A relay that stopped within a page has that page's epochs, and no file of them.
+    async fn copy_open_page(&self, relay: &str, wanted: &[FileId]) -> Result<()> {
+        let mut visit = Visit::start(&self.feed, relay).await?;
+        let page = visit.report.newest.map(|(_, newest)| newest.head.epoch.0 / PAGE_EPOCHS);
+        let Some(page) = page.filter(|page| wanted.iter().any(|id| id.page == *page)) else { return Ok(()) };
+        let packed = visit
+            .packed_epochs(Epoch(page * PAGE_EPOCHS)..Epoch((page + 1) * PAGE_EPOCHS), EPOCH_TIME)
+            .await?;
+        let mut keyring = Keyring::new(self.feed, 0);
+        let open =
+            |packed| SignedEpoch::unpack(packed).ok().filter(|epoch| epoch.check(&mut keyring).is_ok());
+        self.keep(relay, page, &Vec::from_iter(packed.iter().map(|it| &it[..]).map_while(open).map(Arc::new)))
+            .map(drop)
+    }
+
+    /// Stores signed epochs, if they are of this page and hold any trade. Returns the bytes that they take.
+    fn keep(&self, relay: &str, page: u64, epochs: &[Arc<SignedEpoch>]) -> Result<u64> {
+        let is_its_page = (page * PAGE_EPOCHS..).zip(epochs).all(|(number, epoch)| epoch.epoch().0 == number);
+        if !is_its_page || epochs.iter().all(|epoch| epoch.body.trades(&self.feed, epoch.epoch()).is_empty())
+        {
+            return Ok(0);
+        }
+        let bytes =
+            wrap(&self.feed.id.0, &Vec::from_iter(epochs.iter().map(|epoch| Bytes::from(epoch.to_bytes()))))?;
+        let path = self
+            .dir
+            .join(format!("{page:010}-{}.trades", hex::encode(&digest(&SHA256, &bytes).as_ref()[..16])));
         let mut files = self.files.lock();
         if !files.contains_key(&path) {
-            write(&self.dir, &path, bytes).with_context(|| format!("cannot write {}", path.display()))?;
+            write(&self.dir, &path, &bytes).with_context(|| format!("cannot write {}", path.display()))?;
         }
         let file = files.entry(path.clone()).or_insert(Salvaged { path, page, relays: BTreeSet::new() });
         file.relays.insert(relay.into());
         let (holders, lines) =
             (file.path.with_extension("relays"), file.relays.iter().map(|it| format!("{it}\n")));
         write(&self.dir, &holders, String::from_iter(lines).as_bytes())
-            .with_context(|| format!("cannot write {}", holders.display()))
+            .with_context(|| format!("cannot write {}", holders.display()))?;
+        Ok(bytes.len() as u64)
     }
 }
 
@@ -127,13 +173,15 @@ fn write(dir: &Path, path: &Path, bytes: &[u8]) -> std::io::Result<()> {
     tickproof_disk::replace(&RealDisk, path, bytes, Readers::All).map(drop)
 }
 
-/// The name and contents of the file to keep, if the exchange's key has signed these epochs and they hold any trade.
-fn signed_trades(feed: &Feed, id: FileId, packed: &Bytes) -> Option<(String, Vec<u8>)> {
-    let bytes = unpack(packed, MAX_DATA_BYTES).ok()?;
-    let epochs = SignedEpoch::in_trades_file(feed, &bytes).ok()?;
-    let has_trades = epochs.iter().any(|epoch| !epoch.body.trades(feed, epoch.epoch()).is_empty());
-    let is_its_page = epochs.first()?.epoch().0 == id.page * tickproof_forest::PAGE_EPOCHS;
-    let heads = Vec::from_iter(epochs.iter().flat_map(|epoch| epoch.head.head.digest(feed).0));
-    let name = format!("{:010}-{}.trades", id.page, hex::encode(&digest(&SHA256, &heads).as_ref()[..16]));
-    (has_trades && is_its_page).then_some((name, bytes))
+/// The trades in the contents of a [`Salvaged`] file, once their signatures are checked.
+pub fn salvaged_trades(feed: &Feed, contents: &[u8]) -> Result<Vec<Trade>> {
+    let epochs: Vec<Bytes> =
+        unwrap(&feed.id.0, contents)?.context("it is damaged, or another kind of file")?;
+    let (mut keyring, mut trades) = (Keyring::new(*feed, 0), Vec::new());
+    for epoch in epochs {
+        let epoch = SignedEpoch::from_bytes(&epoch)?;
+        epoch.check(&mut keyring)?;
+        trades.extend(epoch.body.trades(feed, epoch.epoch()));
+    }
+    Ok(trades)
 }

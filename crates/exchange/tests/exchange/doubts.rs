@@ -17,7 +17,7 @@ use tickproof_feed::wire::{
 use tickproof_feed::{
     Config, Credentials, Follower, Holder, MAX_DATA_BYTES, Revocation, Visit, inspect, offer_relays,
 };
-use tickproof_forest::{FileId, Kind, PAGE_EPOCHS, Retention, SignedEpoch};
+use tickproof_forest::{FileId, Kind, PAGE_EPOCHS, Retention};
 use tickproof_protocol::RelayList;
 use tickproof_publisher::link::connect_tcp;
 use tickproof_publisher::tls::{self, Caller, Identity};
@@ -930,8 +930,8 @@ fn salvage_from_within_a_gap(trouble: Trouble) {
     scene.restore(&ALL);
     let salvaged = scene.cluster.recovered().unwrap().salvaged;
     let file = salvaged.iter().find(|file| file.page == page).expect("the trades are given up");
-    let epochs = SignedEpoch::in_trades_file(&feed, &std::fs::read(&file.path).unwrap()).unwrap();
-    let trades = epochs.iter().flat_map(|epoch| epoch.body.trades(&feed, epoch.epoch()));
+    let trades =
+        tickproof_exchange::salvaged_trades(&feed, &std::fs::read(&file.path).unwrap()).unwrap().into_iter();
     assert!(trades.map(|trade| trade.seq.0).eq(6..=10) && file.relays.contains(&stopped));
     let has_them =
         |id: &NodeId| scene.cluster.history(*id).contains_key(&FileId { kind: Kind::Trades, page });

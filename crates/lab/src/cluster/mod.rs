@@ -2,6 +2,7 @@
 //!
 //! Every call blocks. Nodes end with the [`Cluster`], or with this process if that ends first.
 
+mod copied;
 mod layout;
 pub mod lifeline;
 mod ports;
@@ -69,7 +70,11 @@ impl Cluster {
         spec: &Spec,
         init: impl FnOnce(&Path, Topology) -> Result<Vec<NodeFiles>>,
     ) -> Result<Self> {
+        let is_reopened = Layout::load(&spec.dir)?.is_some();
         let cluster = Self::launch(spec, init)?;
+        if is_reopened {
+            cluster.recover_if_copied()?;
+        }
         cluster.wait_ready()?;
         Ok(cluster)
     }
