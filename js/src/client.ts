@@ -11,8 +11,6 @@ import { type Step, TAKEN_OVER, Wait } from "./wait.js";
 
 /** How long reading goes ahead of the timers and the application, so that a long proof holds up neither. */
 const READ_AHEAD_MS = 50;
-/** A timer that is this late shows that the thread was busy. */
-const LONG_ABSENCE_MS = 20;
 /** Timers stop while the machine is suspended, so none is trusted for longer than this. */
 const LONGEST_SLEEP_MS = 500;
 
@@ -51,8 +49,6 @@ export class Client implements AsyncIterableIterator<ClientEvent, undefined> {
   #isScheduled = false;
   #timer: ReturnType<typeof setTimeout> | undefined;
   #timerAtMs = Infinity;
-  /** When it found its timers long overdue, until they have run. */
-  #returnedAtMs: number | undefined;
 
   /**
    * Subscribes to `queries`, whose events have their index as `query`. It returns before any relay has answered.
@@ -246,11 +242,10 @@ export class Client implements AsyncIterableIterator<ClientEvent, undefined> {
         this.#schedule();
         break;
       }
-      const pauseMs = this.#pauseOfTimers(verifier);
-      if (pauseMs <= 0) verifier.handleTimeout();
+      verifier.handleTimeout();
       const event = this.#waiter && (this.#takeUnseen() ?? verifier.pollEvent());
       this.#act(verifier);
-      this.#setTimer(Math.max(verifier.timeoutMs(), pauseMs));
+      this.#setTimer(verifier.timeoutMs());
       if (event?.event === "rewritten") {
         const [{ queries }, ids] = verifier.cursor();
         this.#rewrites.push({ id: event.query, place: queries[ids.indexOf(event.query)] });
@@ -265,15 +260,6 @@ export class Client implements AsyncIterableIterator<ClientEvent, undefined> {
       this.#failure = new Error("the verifier failed", { cause });
       this.close();
     }
-  }
-
-  /** How long the timers still wait. After a busy thread they do so once, since sockets have yet to show what came. */
-  #pauseOfTimers(verifier: Verifier): number {
-    const nowMs = performance.now();
-    if (verifier.timeoutMs() < -LONG_ABSENCE_MS) this.#returnedAtMs ??= nowMs;
-    const pauseMs = (this.#returnedAtMs ?? -Infinity) + READ_AHEAD_MS - nowMs;
-    if (pauseMs <= 0) this.#returnedAtMs = undefined;
-    return pauseMs;
   }
 
   /** Passes on one piece from each connection, and returns whether there was any. */

@@ -3,6 +3,7 @@ import { readFileSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { after, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
+import { inspect } from "node:util";
 
 import {
   Client,
@@ -316,4 +317,17 @@ test("a replay says when it has caught up, and its recording proves it", async (
   const proven = await verify(feed, client.takeRecording());
   const trades = (/** @type {object} */ result) => "added" in result && result.added;
   assert.deepEqual(proven.map(trades), results.map(trades));
+});
+
+test("no event, statistic or error shows the secret in a relay's URL", async () => {
+  const [relay] = cluster.addresses(0);
+  // The second is refused by the WebSocket, and the third by the verifier.
+  for (const url of [`ws://${relay}/?key=hush`, `ws://${relay}/#hush`, `ws://me:hush@${relay}`]) {
+    const shown = await Client.open(feed, [TRADES], { relays: [url] }).then(async (client) => {
+      const all = [await takeUntil(client, (event) => "relay" in event), client.stats(), client];
+      client.close();
+      return inspect(all, { depth: null });
+    }, inspect);
+    assert.ok(shown.includes(String(relay)) && !shown.includes("hush"), shown);
+  }
 });

@@ -1,5 +1,4 @@
 import assert from "node:assert/strict";
-import { Socket } from "node:net";
 import { after, afterEach, test } from "node:test";
 
 import { Client } from "../dist/index.js";
@@ -85,22 +84,4 @@ test("a frozen relay is left, or with no other the query turns stale and later c
   events.push(...(await takeUntil(alone, isFreshResult)), ...(await takeResults(alone, 30)));
   alone.close();
   await assertExact(cluster, QUERY, resultsOf(events));
-});
-
-test("a relay is not left for the time that the application kept the thread busy", async (t) => {
-  const client = await Client.open(cluster.feed, [QUERY], {
-    relays: cluster.addresses(0, 1),
-    signal: t.signal,
-  });
-  await takeUntil(client, isFreshResult);
-  const connect = t.mock.method(Socket.prototype, "connect");
-  for (let round = 0; round < 3; round++) {
-    await new Promise(setImmediate);
-    Atomics.wait(new Int32Array(new SharedArrayBuffer(4)), 0, 0, 2500);
-    // The timers of this turn come before its sockets.
-    await new Promise((resolve) => setTimeout(resolve));
-    assert.equal(connect.mock.callCount(), 0);
-    await takeUntil(client, isFreshResult);
-    connect.mock.resetCalls();
-  }
 });

@@ -1,11 +1,14 @@
 // Every disk of a network is put back to an earlier state, under a client that has seen later trades.
 
 import assert from "node:assert/strict";
-import { cpSync, renameSync, rmSync, writeFileSync } from "node:fs";
-import { join } from "node:path";
+import { once } from "node:events";
+import { cpSync, readFileSync, renameSync, rmSync, writeFileSync } from "node:fs";
+import { createServer } from "node:http";
+import { extname, join } from "node:path";
 import { after, test } from "node:test";
 
 import { Client, TradeWindow, verify } from "../dist/index.js";
+import { launchBrowser } from "./support/browser.js";
 import { PROGRAM, resultsOf, run, startCluster } from "./support/cluster.js";
 import { takeUntil } from "./support/events.js";
 
@@ -23,11 +26,32 @@ async function publish(/** @type {string[]} */ ...refs) {
 const takeUntilRef = (/** @type {Client} */ client, /** @type {string} */ ref) =>
   takeUntil(client, (event) => "added" in event && event.added.some((trade) => trade.ref === ref));
 
-test("a client, a cursor from before and a recording are told", async (t) => {
+/** The demo's page, on this network. */
+async function openPage(/** @type {import("node:test").TestContext} */ t) {
+  const built = new URL("../../crates/cli/src/commands/demo/page/built/", import.meta.url);
+  const relays = JSON.stringify([{ name: "relay-0", address: cluster.addresses(0)[0], conduct: "honest" }]);
+  /** @type {Record<string, string | Buffer>} */
+  const files = { "/feed.toml": cluster.feed, "/relays": relays };
+  for (const name of ["index.html", "page.js", "tickproof.wasm"])
+    files[`/${name}`] = readFileSync(new URL(name, built));
+  const server = createServer(({ url = "" }, reply) => {
+    const type = { ".js": "text/javascript", ".wasm": "application/wasm" }[extname(url)] ?? "text/html";
+    reply.setHeader("content-type", type).end(files[url.replace(/\?.*/, "")]);
+  }).listen(0, "127.0.0.1");
+  const [browser] = await Promise.all([launchBrowser(), once(server, "listening")]);
+  t.after(() => browser.close().then(() => server.close()));
+  const [page, { port }] = [await browser.newPage(), /** @type {{ port: number }} */ (server.address())];
+  await page.goto(`http://127.0.0.1:${port}/index.html?q=${encodeURIComponent(QUERY)}`);
+  return page;
+}
+
+test("a client, a cursor from before, a recording and the page are told", async (t) => {
   const image = `${cluster.dir}-image`;
   await publish("kept");
   await cluster.restart(() => cpSync(cluster.dir, image, { recursive: true }));
   await publish("lost", "also lost");
+  const page = await openPage(t);
+  await page.getByText("also lost").waitFor();
   const running = await Client.open(cluster.feed, [QUERY], { record: true, signal: t.signal });
   await takeUntilRef(running, "also lost");
   const [pending] = resultsOf(await takeUntil(running, ({ event }) => event === "result"));
@@ -54,6 +78,9 @@ test("a client, a cursor from before and a recording are told", async (t) => {
       ["kept", "new"],
     );
   }
+  await page.getByText("new", { exact: true }).waitFor();
+  assert.deepEqual(await page.locator("td:last-child").allTextContents(), ["new", "kept"]);
+  assert.match(await page.innerText("#log"), /Rewritten/);
   const recorded = await verify(cluster.feed, running.takeRecording());
   assert.deepEqual(
     recorded.flatMap(({ rewritten }) => rewritten ?? []),

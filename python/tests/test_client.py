@@ -387,3 +387,13 @@ assert [next(parent).epoch - first.epoch for _ in range(60)] == list(range(1, 61
     command = [sys.executable, "-c", program, str(network.feed), network.relays[0]]
     greetings = subprocess.run(command, check=True, stdout=subprocess.PIPE).stdout.split()
     assert len(set(greetings)) == 2
+
+
+def test_no_repr_or_error_shows_the_secret_in_a_relays_url(network: Network) -> None:
+    query, relay = "SELECT count FROM trades WINDOW 1s", network.relays[0]
+    with tickproof.subscribe(network.feed, query, relays=[f"ws://{relay}/?key=hush"]) as results:
+        shown = repr([results.get(30).relay, results.stats(), vars(results)])
+    with pytest.raises(ValueError, match=relay) as refusal:
+        tickproof.subscribe(network.feed, query, relays=[f"ws://me:hush@{relay}"])
+    assert relay in shown
+    assert "hush" not in shown + repr(refusal.value)

@@ -1,0 +1,45 @@
+# One history for each result
+
+## The problem
+
+After a restore that gave up three trades, a running subscriber verified a count of 4 and called it fresh. A new subscriber verified 1 for the same epoch, and the lost history had 3.
+The verifier assumed that history never changes, so it added updates from the new history to a window from the old. Each half was signed.
+
+A live update is a change from the totals that the subscriber holds, and fails across a fork. But a relay that no longer remembers that edge states its lanes in full, and nothing tied those to the window.
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| A timeline in the key's serial, with the delegation's first epoch as the branch | Chosen for recoveries. No format changes, the root key signs the branch, and a live update costs one comparison |
+| A proof of consistency between heads, as in a transparency log | Not built. It would catch every fork, but most live updates rest on a signed node and hold no head, and relays and proofs would need a new format |
+| Prove the last result again at each resume, and compare | Not built. `WINDOW 1h EVERY 1h` would need two hours of trades, and relays keep 75 minutes. Equal last results also say nothing of earlier ones |
+| Prove the window anew whenever an update builds on nothing held | Not built. Every late failover would become a join, and joins yield first under overload |
+| Compare signed counts of trades with those seen | Chosen for a rollback that starts no timeline |
+
+Counts work because a rolled-back exchange fills the lost epochs with nothing. The check is one inequality: trades counted before, plus trades shown since, may not exceed the signed total.
+Both terms are lower bounds, so a relay that cuts its updates oddly can only weaken the check, and can never cause a false notice.
+
+The check is not complete. It misses a rollback while new trades that the update does not show make up for the lost ones: in the first update of a long catch-up, beside a filter that skips a span across the old edge,
+or within one step of a query that follows totals. `known_issue_a_rollback_is_told_before_any_result_of_a_long_catch_up` shows the first. Only a proof of consistency would end that.
+
+## What it costs
+
+@COST@
+
+## What failed
+
+- **Counting only for updates of the method `Trees`.** A relay also sends `Held` with every lane stated in full. The test with more new trades than lost ones was never told. A lane's own form now decides.
+- **Asking for whole lanes after any failed `Held` update.** Five simulations of lying relays failed, because liars were no longer blamed by datagram: the repair asked for something else. The subscriber now asks only once it has blamed a relay.
+  The price is one `rejected` event against an honest relay after a rollback. A recovery blames nobody.
+- **Keeping the count across a change of clocks.** An update can prove results that a zone's timetable drops, and the count ran ahead of the last result delivered. An existing test stopped after four of seven results.
+- **Taking a JavaScript cursor back by one result.** The mark lost its counts, so the resumed client was not told. The client now keeps each query's previous mark.
+
+## An unknown branch
+
+A subscriber that sleeps through a recovery and a change of key never meets the delegation of the branch. Sparing it when its held edge is proven again would rarely help, since a resumed query's first update ends long before the head.
+So a relay repeats the last delegation that started a timeline, from memory. If the relay has restarted or withholds it, or after two recoveries, the subscriber gets `rewritten` with no epoch. That errs towards telling.
+
+## Tests
+
+`crates/core/tests/proofs/forks.rs` forks random markets under random queries, with restarts from a cursor and updates cut anywhere, and checks each result and the recording against the oracle of its own history. Seeds 0 to 199 pass.
