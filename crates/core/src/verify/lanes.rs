@@ -110,7 +110,7 @@ fn read_lane<'a>(
                 return Err(Rejection::Shape("a name is too long"));
             }
             // Nothing else ties these totals to the history that is held.
-            walk.counts = true;
+            walk.counts |= walk.compares;
             (name, Lane::new(name, next))
         }
         _ => return Err(Rejection::Shape("a lane has no such form")),

@@ -49,6 +49,8 @@ pub(crate) struct Walk<'a, 'r> {
     pub reader: &'r mut Reader<'a>,
     /// Whether it also notes the trades that do not match.
     pub counts: bool,
+    /// Whether it starts to at a lane that is stated in full. A newcomer has nothing to compare that with.
+    pub compares: bool,
     /// In the order of the proof, which for one symbol is the order of time.
     findings: Vec<Finding<'a>>,
     /// The most findings to keep.
@@ -76,6 +78,7 @@ impl<'a, 'r> Walk<'a, 'r> {
             pass,
             reader,
             counts: false,
+            compares: false,
             findings: Vec::new(),
             work,
             room: MAX_UNPROVEN_FINDINGS,

@@ -279,7 +279,7 @@ impl Subscription {
                 let ((lanes, is_counted), findings) =
                     Walk::proven(pass, root.most_lanes(pass.scope), &mut reader, |walk| {
                         // A live step leads from the held totals to signed ones, so its trades need no counting.
-                        walk.counts = to <= root.epoch().0;
+                        (walk.counts, walk.compares) = (to <= root.epoch().0, history.timeline().is_some());
                         let lanes = match old_head {
                             Some(head) => format1::open_lanes(walk, head, method, before),
                             None => open_lanes(walk, root, before.unwrap_or(&none)),
