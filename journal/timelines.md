@@ -25,7 +25,15 @@ or within one step of a query that follows totals. `known_issue_a_rollback_is_to
 
 ## What it costs
 
-@COST@
+No byte is added to an update, and a live step counts nothing. These are alternate runs of `cargo run --release --example proofs -- workloads/desks.toml 100 5`, on a machine with a load average above 50.
+
+| Verifying | Before | After |
+|---|---|---|
+| A subscriber's second, after its first result (µs) | 361, 377, 426 | 464, 389, 410 |
+| The largest first window, a filtered `SELECT *` of 433 kB (ms) | 6.1, 7.3, 7.1 | 8.0, 9.3, 6.0 |
+
+The ranges overlap, so a cost of a tenth or so is neither shown nor ruled out. While a newcomer's first window was counted too, that window took 6.9, 7.1 and 9.5 ms beside 4.8, 6.4 and 5.8, and was slower in each pair.
+A newcomer has nothing to compare, so it now takes the signed total.
 
 ## What failed
 
