@@ -99,7 +99,9 @@ class Node:
         """Puts its data on a disk of its own, and gives it a clock of its own."""
         self._cleanup = cleanup
         _make_disk(self.disk, self._sandboxed, cleanup)
-        shutil.move(self.home / "data", self.data)
+        # As an image of the disk. Members whose folders are all copies would wait for `recover`.
+        (self.home / "data/raft/birth").unlink(missing_ok=True)
+        shutil.move(self.home / "data", self.data, copy_function=shutil.copy)
         (self.home / "data").symlink_to(self.data)
         if self._sandboxed and self.role == "exchange":
             processes.replace_text(self.clock, "+0")

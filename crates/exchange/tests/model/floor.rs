@@ -1,4 +1,4 @@
-//! Explores every interleaving of a small model of Raft with the recovery of `consensus/recovery.rs`.
+//! Explores every interleaving of a small model of Raft with the recovery of `consensus/floor.rs`.
 //!
 //! Requests stay deliverable for ever, and so do the votes and acknowledgements of a node's earlier
 //! runs. A leader may replicate an entry that its own disk lacks. A node may restart with any older log
