@@ -67,7 +67,7 @@ impl Consensus {
                 encoded(self.raft()?.install_full_snapshot(vote, Snapshot { meta, snapshot }).await?)
             }
             Message::Boot(boot) => {
-                let written = self.raft()?.client_write(Command::Boot { node: from, boot }).await;
+                let written = self.writer()?.client_write(Command::Boot { node: from, boot }).await;
                 encoded(written.context("the boot id was not committed")?.log_id)
             }
         }

@@ -26,7 +26,7 @@ pub(crate) struct LogCopy {
 impl Consensus {
     /// Everything that was committed before this call, which only a leader in touch with a majority can know.
     pub(crate) async fn copy_log(&self) -> Result<LogCopy> {
-        let last = self.raft()?.write_blank().await.context("the lead was lost; try again")?.log_id;
+        let last = self.writer()?.write_blank().await.context("the lead was lost; try again")?.log_id;
         let snapshot = self.snapshots.current().context("this node has no history yet")?;
         let first = snapshot.meta.last_log_id.next_index();
         let end = first.max(last.index + 1);

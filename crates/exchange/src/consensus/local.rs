@@ -11,7 +11,7 @@ use openraft::async_runtime::WatchReceiver;
 use openraft::errors::{ClientWriteError, RaftError};
 use openraft::impls::ProgressResponder;
 use parking_lot::Mutex;
-use tokio::sync::watch;
+use tokio::sync::{RwLock, watch};
 
 use super::folder::Folder;
 use super::log::Log;
@@ -46,6 +46,8 @@ pub(crate) struct Consensus {
     pub(super) snapshots: Snapshots,
     /// Set once the floor is known.
     pub(super) raft: OnceLock<Raft>,
+    /// Shared by all who [write](Self::writer) to the log, and held alone while this node removes itself.
+    pub(super) writing: Arc<RwLock<()>>,
     /// The floor's log position, until the log has reached it.
     pub(super) floor: Mutex<Option<LogId>>,
     waiting: Mutex<Option<String>>,
@@ -94,6 +96,7 @@ impl Consensus {
             log,
             snapshots,
             raft: OnceLock::new(),
+            writing: Arc::default(),
             floor: Mutex::default(),
             waiting: Mutex::new(Some("starting".into())),
             introduced: Mutex::default(),
@@ -227,7 +230,7 @@ impl Consensus {
 
     /// Starts a term, if this node leads a majority. Every earlier entry is applied when it returns.
     pub(crate) async fn lead(&self) -> Result<Term> {
-        Ok(Term(self.raft()?.write_blank().await?.log_id.leader_id))
+        Ok(Term(self.writer()?.write_blank().await?.log_id.leader_id))
     }
 
     /// Appends `command` after those proposed before. The inner future gives its outcome, or `None` if
@@ -238,7 +241,7 @@ impl Consensus {
         command: Command,
     ) -> impl Future<Output = Option<Outcome>> + use<> {
         let (responder, outcome) = ProgressResponder::complete_only();
-        if let Ok(raft) = self.raft() {
+        if let Ok(raft) = self.writer() {
             raft.write(command).responder(responder).with_leader(term.0).await.ok();
         }
         async { Some(outcome.await.ok()?.ok()?.data) }
@@ -246,7 +249,7 @@ impl Consensus {
 
     /// Commits a command whose order among the trades does not matter.
     pub(crate) async fn commit(&self, command: Command) -> Result<Outcome> {
-        match self.raft()?.client_write(command).await {
+        match self.writer()?.client_write(command).await {
             Ok(written) => Ok(written.data),
             Err(RaftError::APIError(ClientWriteError::ForwardToLeader(_))) => bail!(NOT_LEADING),
             Err(error) => Err(error).context("the order was interrupted, and may have been carried out"),

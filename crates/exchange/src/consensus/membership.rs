@@ -1,14 +1,22 @@
 //! Replaces a member, and keeps the members known to each other.
+//!
+//! A starting node waits for the newest entry that any node has, and only a voter can be elected to pass that on. So no
+//! entry may be left with a node that has no vote: a leader writes nothing after its own removal, and
+//! [sends](super::network) a node that joins or leaves only what it has stored itself.
 
 use std::collections::BTreeSet;
+use std::ops::Deref;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use openraft::ChangeMembers;
+use openraft::async_runtime::WatchReceiver;
+use tokio::sync::RwLockReadGuard;
 use tokio::time::{Instant, sleep};
 
 use super::generation::may_conflict;
-use super::local::Consensus;
+use super::local::{Consensus, NOT_LEADING};
+use super::machine::Raft;
 use super::messages::{ANSWER_TIME, Message, Standing, ask};
 use crate::member::{Member, Members, NodeId};
 use crate::peer::Service;
@@ -22,10 +30,32 @@ const START_TIME: Duration = Duration::from_secs(3);
 /// Begins every refusal that an election or a change in progress can cause, which the operator's side waits out.
 pub(crate) const UNFINISHED: &str = "the change of members is unfinished; repeat the command";
 
+/// Raft, for writing to the log. This node does not begin to remove itself while one exists.
+pub(super) struct Writer<'a> {
+    raft: &'a Raft,
+    _writing: RwLockReadGuard<'a, ()>,
+}
+
+impl Deref for Writer<'_> {
+    type Target = Raft;
+
+    fn deref(&self) -> &Raft {
+        self.raft
+    }
+}
+
 impl Consensus {
+    /// Fails while this node removes itself from the members, and afterwards.
+    pub(super) fn writer(&self) -> Result<Writer<'_>> {
+        let (raft, _writing) = (self.raft()?, self.writing.try_read().ok().context(NOT_LEADING)?);
+        let members = raft.server_metrics().borrow_watched().membership_config.clone();
+        ensure!(members.voter_ids().any(|id| id == self.id), NOT_LEADING);
+        Ok(Writer { raft, _writing })
+    }
+
     /// Replicates to `new`, which is to replace `old`, and waits until its log has caught up. Can be repeated.
     pub(crate) async fn admit_member(&self, old: NodeId, new: NodeId, member: Member) -> Result<()> {
-        let raft = self.raft()?;
+        let raft = self.writer()?;
         let Members { voters, addresses, .. } = self.members.borrow().clone();
         if !voters.contains(&new) {
             ensure!(voters.contains(&old), "exchange-{old} is not a member");
@@ -71,7 +101,14 @@ impl Consensus {
             "that would change the number of members; replace exchange-{old} by a node from `members prepare`, after \
              any replacement that is under way"
         );
-        self.raft()?.change_membership(voters, false).await.context(UNFINISHED)?;
+        let raft = self.writer()?.clone();
+        let alone = if old == self.id { Some(self.writing.clone().write_owned().await) } else { None };
+        // In a task, so that the lock outlasts the change even if the operator hangs up.
+        let change = tokio::spawn(async move {
+            let _alone = alone;
+            raft.change_membership(voters, false).await
+        });
+        change.await?.context(UNFINISHED)?;
         Ok(())
     }
 

@@ -1,5 +1,6 @@
 //! openraft's way to the other members.
 
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -14,27 +15,41 @@ use openraft::raft::{
 };
 use openraft::{AnyError, RaftNetworkFactory, RaftNetworkV2};
 use serde::de::DeserializeOwned;
-use tokio::sync::mpsc;
+use tokio::sync::{mpsc, watch};
 
+use super::log::Log;
 use super::messages::{DISK_TIME, Message, ask};
 use super::replication::{self, Append, Brakes, time_for};
 use super::types::{Snapshot, Types, Vote};
-use crate::member::{Member, NodeId};
+use crate::member::{Member, Members, NodeId};
 use crate::peer::{Dialer, Peer, Service};
 
 /// What a snapshot is given once its last byte is sent, to leave the socket's buffer and to be stored.
 const INSTALL_TIME: Duration = Duration::from_secs(30);
 
+#[derive(Clone)]
 pub(super) struct Network {
     pub(super) dialer: Dialer,
     pub(super) brakes: Arc<Brakes>,
+    pub(super) log: Log,
+    pub(super) members: watch::Receiver<Members>,
+}
+
+impl Network {
+    /// Holds back entries for a node that joins or leaves until this one has stored them. After a crash, that node could
+    /// otherwise have their only copy.
+    async fn release(&self, request: Append, to: NodeId) -> Option<Append> {
+        let stays = self.members.borrow().sets.iter().all(|voters| voters.contains(&to));
+        let last = request.entries.last().map(|entry| entry.log_id);
+        (stays || self.log.has_stored(last).await).then_some(request)
+    }
 }
 
 /// Entries, heartbeats, snapshots and each vote get a client, and so a connection, of their own.
 pub(super) struct Client {
     calls: Peer,
     entries: Peer,
-    brakes: Arc<Brakes>,
+    network: Network,
     misses: u32,
 }
 
@@ -44,7 +59,7 @@ impl RaftNetworkFactory<Types> for Network {
     async fn new_client(&mut self, target: NodeId, member: &Member) -> Client {
         let [calls, entries] =
             [Service::Consensus, Service::Entries].map(|it| self.dialer.peer(target, member, it));
-        Client { calls, entries, brakes: self.brakes.clone(), misses: 0 }
+        Client { calls, entries, network: self.clone(), misses: 0 }
     }
 }
 
@@ -81,7 +96,9 @@ impl RaftNetworkV2<Types> for Client {
         let (answer, mut answers) = mpsc::unbounded_channel();
         let session = async move {
             let pass_on = |result| _ = answer.send(Ok(result));
-            let Self { entries, brakes, misses, .. } = self;
+            let Self { entries, network, misses, .. } = self;
+            let (to, brakes) = (entries.id, &network.brakes);
+            let requests = pin!(requests.filter_map(|request| network.release(request, to)));
             if let Err(error) = replication::stream(entries, brakes, misses, requests, pass_on).await {
                 answer.send(Err(unreachable(error).into())).ok();
             }

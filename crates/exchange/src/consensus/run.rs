@@ -59,7 +59,12 @@ impl Consensus {
         let (page_end, page_ends) = watch::channel(None);
         let machine = Machine::new(replica, self.snapshots.clone(), page_end);
         let config = Arc::new(Timing::raft_config()?);
-        let network = Network { dialer: self.dialer.clone(), brakes: self.brakes.clone() };
+        let network = Network {
+            dialer: self.dialer.clone(),
+            brakes: self.brakes.clone(),
+            log: self.log.clone(),
+            members: self.members(),
+        };
         let raft = Raft::new(self.id, config, network, self.log.clone(), machine).await?;
         let raft = self.raft.get_or_init(|| raft);
         tokio::try_join!(

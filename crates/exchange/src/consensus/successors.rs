@@ -28,7 +28,7 @@ pub(super) fn is_replaced(error: &anyhow::Error) -> bool {
 impl Consensus {
     /// Commits an entry, which is later than all that this node's members were changed by.
     pub(crate) async fn commit_place(&self) -> Result<Place> {
-        let LogId { leader_id, index } = self.raft()?.write_blank().await?.log_id;
+        let LogId { leader_id, index } = self.writer()?.write_blank().await?.log_id;
         Ok(Place { term: leader_id.term, leader: leader_id.node_id, index })
     }
 

@@ -10,10 +10,11 @@ use tickproof_exchange::{NodeId, Topology};
 use tickproof_forest::{FileId, Kind, PAGE_EPOCHS};
 use tickproof_publisher::link::{Link, connect_tcp};
 use tickproof_publisher::tls::{Caller, Identity};
+use tokio::task::JoinHandle;
 use tokio::time::timeout;
 
 use crate::cluster::{Cluster, PATIENCE, QUIET, eventually, fresh_addresses};
-use crate::machine::names;
+use crate::machine::{Disk, names};
 
 /// Cuts `id` off from all as it logs a membership with `with` and no `without`, which it then cannot confirm.
 fn cut_at_membership(cluster: &Cluster, id: NodeId, with: NodeId, without: Option<NodeId>) -> Receiver<()> {
@@ -40,13 +41,7 @@ fn cut_at_membership(cluster: &Cluster, id: NodeId, with: NodeId, without: Optio
 /// what a voter has since forgotten.
 #[test]
 fn a_replaced_leader_is_waited_for_while_it_can_commit_on_a_forgotten_copy() {
-    assert!((0..3).any(|_| replace_a_leader_and_lose_its_only_copy()), "the old leader never committed");
-}
-
-/// Checks every promise, and returns whether the old leader committed on the lost copy. It has nothing to commit if the
-/// machine stalls from the last cut to the end of its lease.
-fn replace_a_leader_and_lose_its_only_copy() -> bool {
-    let (mut cluster, mut has_committed) = (Cluster::start(3), false);
+    let mut cluster = Cluster::start(3);
     let (mut operator, mut stream, new) = (cluster.operator(), cluster.stream("a"), 3);
     cluster.runtime.block_on(operator.prepare_member(&fresh_addresses())).unwrap();
     cluster.restart(new);
@@ -64,7 +59,7 @@ fn replace_a_leader_and_lose_its_only_copy() -> bool {
         replacing.abort();
         cluster.machines.values().for_each(|machine| *machine.muzzle.lock() = None);
 
-        // Trades and seals reach `forgetful` alone, which confirms and loses them.
+        // Only `forgetful` confirms the removal, and then loses it.
         thread::sleep(QUIET);
         cluster.kill(&[forgetful]);
         cluster.wipe(forgetful);
@@ -82,7 +77,7 @@ fn replace_a_leader_and_lose_its_only_copy() -> bool {
         cluster.join_only(&[[old, late], [forgetful, new]]);
         eventually("`late` catches up", || (!cluster.status(late).members.contains_key(&old)).then_some(()));
         thread::sleep(QUIET);
-        has_committed = cluster.status(old).trades > committed;
+        assert_eq!(cluster.status(old).trades, committed, "it took trades after its removal");
         thread::sleep(QUIET);
         cluster.witness.lock().check();
         assert!(reason.starts_with(&format!("no answer from exchange-{old},")), "{reason}");
@@ -92,7 +87,6 @@ fn replace_a_leader_and_lose_its_only_copy() -> bool {
         cluster.stop(old);
     });
     cluster.finish(rows);
-    has_committed
 }
 
 #[test]
@@ -236,4 +230,48 @@ fn the_only_member_is_replaced_while_a_listed_relay_is_down() {
     replacing.abort();
     cluster.kill(&[0]);
     cluster.finish(5);
+}
+
+/// An exchange of one member with five trades, and the task that replaces that member by node 1.
+fn replacing_the_only_member() -> (Cluster, JoinHandle<anyhow::Result<()>>) {
+    let mut cluster = Cluster::start(1);
+    cluster.stream("before").publish(5);
+    let mut operator = cluster.operator();
+    cluster.runtime.block_on(operator.prepare_member(&fresh_addresses())).unwrap();
+    cluster.restart(1);
+    let replacing = cluster.runtime.spawn(async move { operator.replace_member(0, 1).await });
+    (cluster, replacing)
+}
+
+/// The new node's floor takes in whatever the old one has written, and the old one can no longer pass it on.
+#[test]
+fn the_only_members_successor_restarts_as_it_takes_over() {
+    let (mut cluster, _replacing) = replacing_the_only_member();
+    // Several epochs end while it stores the old member's removal. It is killed before it campaigns.
+    *cluster.machines[&1].sync_delay.lock() = Duration::from_millis(80);
+    eventually("it is the only voter", || cluster.status(1).voters.into_iter().eq([1]).then_some(()));
+    thread::sleep(Duration::from_millis(220));
+    cluster.kill(&[1]);
+    thread::sleep(QUIET / 3);
+    cluster.restart(1);
+    cluster.stream("after").publish(5);
+    cluster.stop(0);
+    cluster.finish(10);
+}
+
+/// The member's floor takes in whatever the new node has stored, and that one cannot lead yet.
+#[test]
+fn the_only_member_loses_unsynced_entries_while_its_successor_catches_up() {
+    let (mut cluster, replacing) = replacing_the_only_member();
+    eventually("it is admitted", || cluster.status(0).members.contains_key(&1).then_some(()));
+    replacing.abort();
+    cluster.wait_until_all_serve();
+    *cluster.machines[&0].disk.lock() = Disk::Hangs;
+    thread::sleep(QUIET / 3);
+    cluster.kill(&[0]);
+    cluster.restart(0);
+    cluster.stream("after").publish(5);
+    cluster.runtime.block_on(cluster.operator().replace_member(0, 1)).unwrap();
+    cluster.stop(0);
+    cluster.finish(10);
 }

@@ -3,7 +3,8 @@
 //! Requests stay deliverable for ever, and so do the votes and acknowledgements of a node's earlier
 //! runs. A leader may replicate an entry that its own disk lacks. A node may restart with any older log
 //! and vote, as long as only a minority has not caught up from such a loss. One member may be
-//! replaced through a joint membership, by a node that is already known to all as a learner.
+//! replaced through a joint membership, by a node that is already known to all as a learner. The model allows more than the
+//! code does: a leader may write after its own removal, and send a learner what its own disk lacks.
 //!
 //! A node that stops cleanly may leave its position with any keepers, if no other is kept. A keeper ties it to the
 //! first run that asks. That run may get it from all of them at any later instant, however many answers were lost.

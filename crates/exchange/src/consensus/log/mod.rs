@@ -19,7 +19,7 @@ use openraft::storage::{IOFlushed, RaftLogStorage};
 use openraft::{EntryPayload, LogIdOptionExt, LogState, RaftLogReader};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tokio::sync::oneshot;
+use tokio::sync::{oneshot, watch};
 
 use self::segments::{Record, Scan, Segments};
 use self::stopwatch::Stopwatch;
@@ -124,6 +124,8 @@ pub(super) struct Log {
     /// Bounded by the log's own size, which [`Log::bytes`] lets callers limit.
     work: mpsc::Sender<Work>,
     writer: Arc<Mutex<Option<thread::JoinHandle<()>>>>,
+    /// The entry that last became durable.
+    stored: watch::Receiver<Option<LogId>>,
     pub(super) stopwatch: Arc<Stopwatch>,
 }
 
@@ -156,14 +158,15 @@ impl Log {
 
         let (work, queue) = mpsc::channel();
         let stopwatch = Arc::new(Stopwatch::new(folder.path.clone()));
-        let timing = stopwatch.clone();
+        let (timing, (storing, stored)) = (stopwatch.clone(), watch::channel(memory.last()));
         let writer = thread::Builder::new().name("raft-log".into()).spawn(move || {
-            write_behind(&queue, segments, &folder, &timing, &halt);
+            write_behind(&queue, segments, &folder, &timing, &storing, &halt);
         })?;
         Ok(Self {
             memory: Arc::new(Mutex::new(memory)),
             work,
             writer: Arc::new(Mutex::new(Some(writer))),
+            stored,
             stopwatch,
         })
     }
@@ -201,6 +204,11 @@ impl Log {
     /// The last entry, durable or not.
     pub(super) fn last(&self) -> Option<LogId> {
         self.memory.lock().last()
+    }
+
+    /// Waits until the entries up to `last` are durable. False if the disk has failed.
+    pub(super) async fn has_stored(&self, last: Option<LogId>) -> bool {
+        self.stored.clone().wait_for(|stored| *stored >= last).await.is_ok()
     }
 
     /// The memory that the entries take.
@@ -260,6 +268,7 @@ fn write_behind(
     mut segments: Segments,
     folder: &Folder,
     stopwatch: &Stopwatch,
+    stored: &watch::Sender<Option<LogId>>,
     halt: &Halt,
 ) {
     let fail = |error: anyhow::Error| {
@@ -268,18 +277,24 @@ fn write_behind(
     let mut removal: Option<thread::JoinHandle<VecDeque<PathBuf>>> = None;
     while let Ok(first) = queue.recv() {
         let mut flushed = Vec::new();
-        let mut other = None;
+        let (mut other, mut last) = (None, *stored.borrow());
         for work in std::iter::once(first).chain(queue.try_iter()) {
             let Work::Write(records, callback) = work else {
                 other = Some(work);
                 break;
             };
-            records.iter().for_each(|record| segments.push(record));
+            for record in &records {
+                segments.push(record);
+                if let Record::Entry(entry) = record {
+                    last = Some(entry.log_id);
+                }
+            }
             flushed.push(callback);
         }
         if let Err(error) = stopwatch.time(|| segments.sync()) {
             return fail(error);
         }
+        stored.send_replace(last);
         flushed.into_iter().for_each(|callback| callback.io_completed(Ok(())));
         match other {
             Some(Work::SaveVote(file, done)) => {
