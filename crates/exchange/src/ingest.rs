@@ -2,13 +2,15 @@
 
 use std::convert::Infallible;
 use std::io;
+use std::time::{Duration, Instant};
 
+use bytes::Bytes;
 use parking_lot::Mutex;
 use tickproof_core::Epoch;
 use tickproof_publisher::TradeBatch;
 use tickproof_publisher::link::{Incoming, Link, Outgoing};
 use tickproof_publisher::protocol::{
-    ACKS_GONE, Evidence, Greeting, KEEPALIVE, MAX_BATCH_BYTES, Mode, Open, Reply, Rows, Summary,
+    ACKS_GONE, Evidence, Greeting, KEEPALIVE, MAX_BATCH_BYTES, Mode, Open, Reply, Rows, Summary, Update,
 };
 use tokio::time::timeout;
 
@@ -49,8 +51,11 @@ pub(crate) async fn serve(shared: &Shared, publisher: u64, mut link: Link) {
 }
 
 async fn converse(shared: &Shared, publisher: u64, link: &mut Link) -> Result<Infallible, End> {
-    let Greeting { open, survey } =
+    let Greeting { open, survey, is_trial } =
         timeout(GREETING_TIME, link.incoming.receive()).await.map_err(io::Error::from)??;
+    if is_trial {
+        return take_padding(shared, publisher, &mut link.incoming).await;
+    }
     // A running stream has its seat before this node leads, and so before any that has yet to start.
     let is_running = open.mode == Mode::Reconnect && survey.is_none();
     let place = if is_running { shared.seats.take(publisher, &open) } else { shared.seats.wait(publisher) };
@@ -74,16 +79,35 @@ async fn converse(shared: &Shared, publisher: u64, link: &mut Link) -> Result<In
             open_stream(shared, publisher, &open, link).await?;
         let (next_row, evidence) = (rows + 1, Evidence { trail, last_seen_seq });
         link.outgoing.send(&Reply::Opened { next_row, fingerprint, evidence }).await?;
-        let acknowledger =
-            Acknowledger { shared, door: &door, publisher, writer: open.writer, invalid: &invalid };
+        let reading = Mutex::new(Reading { next_row, arrived: None, busy_until: Instant::now() });
+        let acknowledger = Acknowledger {
+            shared,
+            door: &door,
+            publisher,
+            writer: open.writer,
+            invalid: &invalid,
+            reading: &reading,
+        };
+        let pacer = Pacer::new(shared, publisher);
         tokio::select! {
-            end = take_rows(Pacer::new(shared, publisher), &mut link.incoming, &door, open.writer, &invalid) => end,
+            end = take_rows(pacer, &mut link.incoming, &door, open.writer, &invalid, &reading) => end,
             end = acknowledger.run(&mut link.outgoing, open.first_unseen_row.min(next_row), members) => end,
         }
     };
     tokio::select! {
         end = session => end,
         () = door.rows.closed() => Err(End::Dropped),
+    }
+}
+
+/// Counts what a publisher sends to try this node's line.
+async fn take_padding(shared: &Shared, publisher: u64, incoming: &mut Incoming) -> Result<Infallible, End> {
+    loop {
+        let padding: Bytes = timeout(GREETING_TIME, incoming.receive()).await.map_err(io::Error::from)??;
+        let is_admitted = shared.ledger.lock().streams.is_admitted(publisher);
+        if !is_admitted || !shared.consensus.trials.take_padding(publisher, padding.len(), Instant::now()) {
+            return Err(End::Dropped);
+        }
     }
 }
 
@@ -221,15 +245,51 @@ async fn open_stream(
 /// The first row of a batch that failed its check, and what was wrong.
 type Invalid = Mutex<Option<(u64, String)>>;
 
+/// Tells a stream that waits for its line from one that waits for the exchange, which a wider line would not help.
+struct Reading {
+    next_row: u64,
+    /// When the batch arrived that is waiting to be taken.
+    arrived: Option<Instant>,
+    /// Runs ahead of the clock if batches wait for more than one part in [`Self::PARTS`] of the time.
+    busy_until: Instant,
+}
+
+impl Reading {
+    const PARTS: u32 = 4;
+
+    /// The exchange holds the stream back while `busy_until` is further ahead than this.
+    const SLACK: Duration = Duration::from_millis(200);
+
+    /// The furthest ahead that it gets.
+    const MEMORY: Duration = Duration::from_secs(2);
+
+    fn note_taken(&mut self, arrived: Instant, next_row: u64) {
+        let now = Instant::now();
+        self.busy_until =
+            (self.busy_until.max(arrived) + Self::PARTS * (now - arrived)).min(now + Self::MEMORY);
+        (self.next_row, self.arrived) = (next_row, None);
+    }
+
+    /// The next row, unless the exchange holds the stream back.
+    fn waits_for_line(&self) -> Option<u64> {
+        let now = Instant::now();
+        let waiting = self.arrived.map_or(Duration::ZERO, |arrived| Self::PARTS * (now - arrived));
+        (self.busy_until.max(now) + waiting <= now + Self::SLACK).then_some(self.next_row)
+    }
+}
+
 async fn take_rows(
     mut pacer: Pacer<'_>,
     incoming: &mut Incoming,
     door: &Door,
     writer: u64,
     invalid: &Invalid,
+    reading: &Mutex<Reading>,
 ) -> Result<Infallible, End> {
     loop {
         let rows: Rows = incoming.receive().await?;
+        let (arrived, next_row) = (Instant::now(), rows.first_row.saturating_add(rows.count.into()));
+        reading.lock().arrived = Some(arrived);
         let checked = if rows.trades.len() > MAX_BATCH_BYTES {
             Err("a batch is too large".into())
         } else {
@@ -243,6 +303,7 @@ async fn take_rows(
             // The stream's later batches are ignored, as they follow a gap.
             Err(reason) => drop(invalid.lock().get_or_insert((rows.first_row, reason))),
         }
+        reading.lock().note_taken(arrived, next_row);
     }
 }
 
@@ -252,6 +313,7 @@ struct Acknowledger<'a> {
     publisher: u64,
     writer: u64,
     invalid: &'a Invalid,
+    reading: &'a Mutex<Reading>,
 }
 
 impl Acknowledger<'_> {
@@ -290,7 +352,8 @@ impl Acknowledger<'_> {
                 unsent.take_while(|ack| ack.epoch < end.0).copied().collect()
             };
             row = acks.last().map_or(row, |ack| ack.end_row());
-            outgoing.send(&Reply::Acks(acks)).await?;
+            let awaited = self.reading.lock().waits_for_line().zip(self.shared.consensus.trial());
+            outgoing.send(&Update { reply: Reply::Acks(acks), awaited }).await?;
             timeout(KEEPALIVE, self.shared.outlet.until_announced(end)).await.ok();
         }
     }

@@ -15,6 +15,7 @@ use tickproof_publisher::tls::{Answerer, Identity};
 use tokio::net::TcpListener;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
+use tokio_util::io::InspectReader;
 
 use crate::consensus::REPLACED;
 use crate::ledger::MAX_LIVE_STREAMS;
@@ -54,6 +55,8 @@ pub(crate) async fn listen(shared: Arc<Shared>, listener: TcpListener, answerer:
                 Ok((socket, from)) => {
                     let (answerer, socket) = (answerer.clone(), Connection::new(socket));
                     socket.give_up_after(UNANSWERED_TIME);
+                    let trials = shared.consensus.trials.clone();
+                    let socket = InspectReader::new(socket, move |bytes| trials.received.add(bytes.len()));
                     let handshake = async move { (from, answerer.answer(Box::new(socket)).await) };
                     recent.push_back(handshakes.spawn(timeout(GREETING_TIME, handshake)));
                     // The oldest goes, so that strangers who connect and say nothing cannot keep members out.

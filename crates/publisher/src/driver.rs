@@ -4,14 +4,18 @@
 use std::collections::VecDeque;
 use std::convert::Infallible;
 use std::io;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use tokio::sync::{OwnedSemaphorePermit, mpsc};
 use tokio::time::{Instant, sleep_until};
 
 use crate::link::Link;
-use crate::protocol::{Ack, Evidence, Greeting, Mode, Open, Reply, Rows, STREAM_EXISTS, Summary};
+use crate::protocol::{
+    Ack, Evidence, Greeting, Mode, Open, Reply, Rows, STREAM_EXISTS, Summary, Trial, Update,
+};
 use crate::search::{Answer, Search};
+use crate::trial::Padder;
 use crate::{PublishError, Published, PublisherFile};
 
 /// A leader that is silent this long is left. It is about what the others need to replace it, and
@@ -22,6 +26,10 @@ const LEADER_SILENCE: Duration = Duration::from_millis(300);
 /// On a slow line, a publisher's own rows hold up the leader's signs of life. So each connection that falls silent with
 /// nothing acknowledged doubles that time, at most this often.
 const MAX_DOUBLINGS: u32 = 6;
+
+/// A stream is behind once a batch has been on its way to the leader for this long, beyond the handshake's time. That is
+/// more than one lost packet costs.
+const BEHIND: Duration = Duration::from_millis(300);
 
 /// A place in the window, held from sending a batch until the application takes its acknowledgement.
 pub(crate) type Slot = OwnedSemaphorePermit;
@@ -63,7 +71,7 @@ impl Driver {
 
     /// Opens the stream. Returns the leader's link and the rows that it has.
     pub(crate) async fn find_leader(&mut self) -> Result<(Link, Published), PublishError> {
-        let greeting = Greeting { open: self.open.clone(), survey: None };
+        let greeting = Greeting { open: self.open.clone(), survey: None, is_trial: false };
         let since = self.stuck_since.unwrap_or_else(Instant::now);
         let Answer { address, handshake, link, reply, .. } = self.search.ask(&greeting, since).await?;
         if address != self.leader.0 {
@@ -119,7 +127,10 @@ impl Driver {
             }
             std::future::pending::<io::Result<Infallible>>().await
         });
+        // The first row of each unacknowledged batch, and when it was queued on this link.
+        let (mut sent, mut padder) = (VecDeque::new(), None::<Padder>);
         for (rows, _) in self.unacknowledged.iter().filter(|(rows, _)| rows.first_row >= next_row) {
+            sent.push_back((rows.first_row, Instant::now()));
             queue.send(rows.clone()).ok();
         }
         let (mut more, mut heard) = (true, Instant::now());
@@ -128,14 +139,19 @@ impl Driver {
             tokio::select! {
                 biased;
                 reply = incoming.receive() => match reply {
-                    Ok(Reply::Acks(acks)) => {
+                    Ok(Update { reply: Reply::Acks(acks), awaited }) => {
                         heard = Instant::now();
                         acks.into_iter().try_for_each(|ack| self.deliver(ack))?;
+                        while sent.pop_front_if(|(row, _)| *row < self.open.first_unseen_row).is_some() {}
+                        let trial = awaited.filter(|(row, _)| self.is_behind(&sent, *row));
+                        padder = trial.map(|(_, trial)| self.pad(padder, trial));
                     }
-                    Ok(Reply::Waiting { members, .. }) => {
+                    Ok(Update { reply: Reply::Waiting { members, .. }, .. }) => {
                         members.iter().for_each(|member| self.search.note(member, "no answer".into()));
                     }
-                    Ok(Reply::Refused(reason)) => return Err(PublishError::Refused(reason)),
+                    Ok(Update { reply: Reply::Refused(reason), .. }) => {
+                        return Err(PublishError::Refused(reason));
+                    }
                     Ok(other) => return Ok(Some(io::Error::other(format!("unexpected {other:?}")))),
                     Err(cause) => return Ok(Some(cause)),
                 },
@@ -143,6 +159,7 @@ impl Driver {
                 batch = self.batches.recv(), if more => match batch {
                     Some((rows, slot)) => {
                         self.end_row += u64::from(rows.count);
+                        sent.push_back((rows.first_row, Instant::now()));
                         queue.send(rows.clone()).ok();
                         self.unacknowledged.push_back((rows, slot));
                     }
@@ -152,6 +169,20 @@ impl Driver {
             }
         }
         Ok(None)
+    }
+
+    /// Whether the batch that the leader awaits was `sent` long ago.
+    fn is_behind(&self, sent: &VecDeque<(u64, Instant)>, awaited_row: u64) -> bool {
+        let batch = sent.get(sent.partition_point(|(row, _)| *row < awaited_row));
+        batch.is_some_and(|(_, at)| at.elapsed() >= BEHIND + self.leader.1)
+    }
+
+    /// Takes part in `trial`, on the connection of `running` if that leads to the same member.
+    fn pad(&self, running: Option<Padder>, trial: Trial) -> Padder {
+        let start = || Padder::start(self.search.caller.clone(), self.open.clone(), &trial);
+        let padder = running.filter(|it| it.address == trial.address).unwrap_or_else(start);
+        padder.bytes_per_s.store(trial.bytes_per_s, Ordering::Relaxed);
+        padder
     }
 
     /// Hands the application the part of `ack` that it has not seen.

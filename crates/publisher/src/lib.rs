@@ -39,6 +39,7 @@ mod symbol;
 pub mod tls;
 mod totals;
 mod trail;
+mod trial;
 
 pub use batch::TradeBatch;
 pub use error::PublishError;

@@ -30,6 +30,9 @@ pub const MAX_BATCH_BYTES: usize = 512 << 10;
 /// A node says something at least this often, so that silence means a frozen or cut-off node.
 pub const KEEPALIVE: Duration = Duration::from_millis(50);
 
+/// The size of each message of padding in a [`Trial`].
+pub const PADDING_BYTES: usize = 4 << 10;
+
 /// How the refusal ends of an [`Open`] that could succeed without asking for earlier acknowledgements.
 pub const ACKS_GONE: &str = "their acknowledgements are no longer kept";
 
@@ -49,6 +52,9 @@ pub struct Greeting {
     /// Asks for a [`Survey`] that covers these names, instead. `open` then reconnects a writer that never was.
     #[serde(deserialize_with = "if_sent")]
     pub survey: Option<Vec<String>>,
+    /// Says that nothing is to be opened, and that only the padding of a [`Trial`] follows.
+    #[serde(deserialize_with = "if_sent")]
+    pub is_trial: bool,
 }
 
 /// A request for a stream.
@@ -140,6 +146,27 @@ pub enum Reply {
     Surveyed(Result<Vec<String>, String>),
     /// Part of that answer. Each stream comes by itself, so that a slow line is not taken for a silent one.
     Listed(Listed),
+}
+
+/// A [`Reply`] on an open stream, with what may follow it.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Update {
+    /// All that a publisher of an earlier version reads.
+    pub reply: Reply,
+    /// The row that the leader is waiting to receive, and what to do if that was sent long ago. There is none while the
+    /// leader itself holds the stream back.
+    #[serde(deserialize_with = "if_sent")]
+    pub awaited: Option<(u64, Trial)>,
+}
+
+/// Asks a publisher that is behind to send padding to another member. The leader hands over to that member if its line
+/// proves much wider.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Trial {
+    /// The member's address.
+    pub address: String,
+    /// How fast to send.
+    pub bytes_per_s: u64,
 }
 
 /// What a new writer can hold its own records against.

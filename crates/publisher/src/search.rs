@@ -20,7 +20,7 @@ const CALL_TIMEOUT: Duration = Duration::from_secs(2);
 const REDIAL: Duration = Duration::from_millis(50);
 
 pub(crate) struct Search {
-    caller: Caller,
+    pub(crate) caller: Caller,
     patience: Duration,
     /// Each known node, with the reason that it last gave or was for not taking trades.
     nodes: BTreeMap<String, String>,

@@ -10,7 +10,7 @@ use crate::{PublishError, PublisherFile};
 pub async fn survey(file: &PublisherFile, names: &[String]) -> Result<Survey, PublishError> {
     let open =
         Open { stream: String::new(), writer: rand::random(), mode: Mode::Reconnect, first_unseen_row: 1 };
-    let greeting = Greeting { open, survey: Some(names.to_vec()) };
+    let greeting = Greeting { open, survey: Some(names.to_vec()), is_trial: false };
     let Answer { reply, listed: streams, .. } = Search::new(file)?.ask(&greeting, Instant::now()).await?;
     match reply {
         Reply::Surveyed(used) => Ok(Survey { streams, used: used.map_err(PublishError::Refused)? }),

@@ -1,6 +1,7 @@
 //! Answers the other members' requests about the log.
 
 use std::io;
+use std::time::Instant;
 
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
@@ -10,7 +11,7 @@ use std::sync::atomic::Ordering;
 use tickproof_publisher::link::{Incoming, Link};
 
 use super::local::{Consensus, MAX_LOG_BYTES};
-use super::messages::{Message, Surveyed};
+use super::messages::{Message, Pace, Surveyed};
 use super::replication::{Appended, unpacked};
 use super::types::Snapshot;
 use crate::command::Command;
@@ -49,7 +50,10 @@ impl Consensus {
                 self.keeper.lock().keep(from, ticket, position);
                 encoded(())
             }
-            Message::KeepsUp => encoded(self.keeps_up.load(Ordering::Relaxed)),
+            Message::KeepsUp => encoded(Pace {
+                keeps_up: self.keeps_up.load(Ordering::Relaxed),
+                padding: Some(self.trials.padding(Instant::now())),
+            }),
             Message::Vote(request) => {
                 let raft = self.raft_above(request.last_log_id)?;
                 self.admit_campaign(raft, false).await?;

@@ -1,5 +1,5 @@
-//! A leader gives way when it stops, when it alone is slow, or when it has lost its majority. Raft would keep it
-//! for as long as its heartbeats flow.
+//! A leader gives way when it stops, when it alone is slow, when another member wins a [trial](super::trials), or when it
+//! has lost its majority. Raft would keep it for as long as its heartbeats flow.
 
 use std::collections::VecDeque;
 use std::sync::atomic::Ordering;
@@ -7,12 +7,14 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use openraft::async_runtime::WatchReceiver;
+use tickproof_publisher::protocol::Trial;
 use tokio::time::{sleep, timeout};
 
 use super::local::{Consensus, MAX_LOG_BYTES};
 use super::machine::Raft;
-use super::messages::{Message, ask};
+use super::messages::{Message, Pace, ask};
 use super::timing::Timing;
+use super::trials::Winner;
 use super::types::LogId;
 use crate::member::NodeId;
 use crate::peer::Service;
@@ -40,6 +42,11 @@ fn longest_silence() -> Duration {
     3 * Timing::FARTHEST.lease()
 }
 
+/// Whether a member has lately said that it keeps up.
+fn keeps_up((at, pace): &(Instant, Pace)) -> bool {
+    pace.keeps_up && at.elapsed() < ANSWER_LIFE
+}
+
 /// How long one position in the log has trailed another.
 #[derive(Default)]
 struct Lag(VecDeque<(Option<LogId>, Instant)>);
@@ -65,9 +72,9 @@ impl Consensus {
             loop {
                 sleep(2 * LOOK_EVERY).await;
                 if raft.is_leader()
-                    && let Ok(keeps_up) = ask(&mut peer, Message::KeepsUp, ANSWER_LIFE).await
+                    && let Ok(pace) = ask(&mut peer, Message::KeepsUp, ANSWER_LIFE).await
                 {
-                    self.keeping_up.lock().insert(peer.id, bool::then(keeps_up, Instant::now));
+                    self.paces.lock().insert(peer.id, (Instant::now(), pace));
                 }
             }
         });
@@ -124,7 +131,29 @@ impl Consensus {
                 self.giving_way.send_replace(false);
                 alone_since = None;
             }
+            if let Some(Winner { member, publishers }) = self.judge_trials(raft) {
+                tracing::warn!(
+                    member,
+                    ?publishers,
+                    "handing over the lead, since publishers are behind and have a wider line to another member"
+                );
+                self.giving_way.send_replace(true);
+                self.hand_over_to(raft, member).await;
+                self.giving_way.send_replace(false);
+            }
         }
+    }
+
+    fn judge_trials(&self, raft: &Raft) -> Option<Winner> {
+        let (leads, members, paces) = (raft.is_leader(), self.members.borrow(), self.paces.lock());
+        let able = paces.iter().filter(|(id, word)| leads && members.voters.contains(id) && keeps_up(word));
+        let reports = able.filter_map(|(id, (_, pace))| Some((*id, pace.padding.as_ref()?)));
+        self.trials.judge(&reports.collect(), Instant::now())
+    }
+
+    /// What a publisher that is behind should do.
+    pub(crate) fn trial(&self) -> Option<Trial> {
+        self.trials.offer(&self.members.borrow())
     }
 
     /// A leader that has lost its majority falls silent now and then, or those who still hear it would vote for no
@@ -158,7 +187,7 @@ impl Consensus {
     }
 
     fn has_kept_up(&self, id: NodeId) -> bool {
-        matches!(self.keeping_up.lock().get(&id), Some(Some(at)) if at.elapsed() < ANSWER_LIFE)
+        self.paces.lock().get(&id).is_some_and(keeps_up)
     }
 
     /// If this node leads, makes the most advanced follower that keeps up lead, which spares the feed an election
@@ -172,6 +201,10 @@ impl Consensus {
         else {
             return true;
         };
+        self.hand_over_to(raft, successor).await
+    }
+
+    async fn hand_over_to(&self, raft: &Raft, successor: NodeId) -> bool {
         raft.trigger().transfer_leader(successor).await.ok();
         self.successor_within(self.timing().allow(500, 3.0)).await
     }

@@ -16,11 +16,12 @@ use tokio::sync::{RwLock, watch};
 use super::folder::Folder;
 use super::log::Log;
 use super::machine::Raft;
-use super::messages::Standing;
+use super::messages::{Pace, Standing};
 use super::replication::Brakes;
 use super::snapshots::Snapshots;
 use super::stop_positions::Keeper;
 use super::timing::Timing;
+use super::trials::Trials;
 use super::types::{Ballot, LogId, Membership, SnapshotMeta, StoredMembership};
 use crate::command::{Command, Outcome};
 use crate::halt::Halt;
@@ -64,8 +65,9 @@ pub(crate) struct Consensus {
     pub(super) keeper: Mutex<Keeper>,
     /// Whether this node's disk and signing keep up with the log.
     pub(super) keeps_up: AtomicBool,
-    /// When each member told this leader that it keeps up, unless it has said otherwise since.
-    pub(super) keeping_up: Mutex<BTreeMap<NodeId, Option<Instant>>>,
+    /// What each member last told this leader of its pace, and when.
+    pub(super) paces: Mutex<BTreeMap<NodeId, (Instant, Pace)>>,
+    pub(crate) trials: Arc<Trials>,
     pub(super) commit_time: Mutex<Duration>,
     pub(super) giving_way: watch::Sender<bool>,
     pub(super) brakes: Arc<Brakes>,
@@ -107,7 +109,8 @@ impl Consensus {
             caught_up: watch::Sender::default(),
             keeper: Mutex::new(Keeper::new(boot)),
             keeps_up: AtomicBool::new(false),
-            keeping_up: Mutex::default(),
+            paces: Mutex::default(),
+            trials: Arc::default(),
             commit_time: Mutex::default(),
             giving_way: watch::Sender::default(),
             brakes: Arc::default(),

@@ -9,6 +9,7 @@ use openraft::raft::{TransferLeaderRequest, VoteRequest};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use super::trials::Padding;
 use super::types::{Ballot, LogId, SnapshotMeta, Types, Vote};
 use crate::member::{Member, Members, NodeId};
 use crate::peer::{Peer, if_sent};
@@ -40,7 +41,7 @@ pub(crate) enum Message {
     Ticket(Members),
     /// Nothing. Leaves a stopping node's position.
     Keep(Ticket, Position),
-    /// `bool`: whether the member has the time, and its disk and signing keep up.
+    /// [`Pace`].
     KeepsUp,
 }
 
@@ -51,6 +52,16 @@ pub(super) async fn ask<T: DeserializeOwned>(
 ) -> Result<T> {
     let answer: Bytes = peer.call(&message, limit).await?;
     Ok(postcard::from_bytes(&answer)?)
+}
+
+/// What a leader needs to know of a member before handing over to it.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Pace {
+    /// Whether the member has the time, and its disk and signing keep up.
+    pub(super) keeps_up: bool,
+    /// `None` from a member of the release before, which takes no part in trials.
+    #[serde(deserialize_with = "if_sent")]
+    pub(super) padding: Option<Padding>,
 }
 
 /// The answer to a survey.

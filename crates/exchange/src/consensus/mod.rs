@@ -21,6 +21,7 @@ mod snapshots;
 mod stop_positions;
 mod successors;
 mod timing;
+mod trials;
 mod types;
 
 pub(crate) use self::copy::LogCopy;

@@ -3,8 +3,11 @@
 use std::time::Duration;
 
 use tickproof_exchange::NodeId;
+use tickproof_publisher::link::connect_tcp;
+use tickproof_publisher::protocol::{Greeting, Mode, Open, PADDING_BYTES};
+use tickproof_publisher::tls::{Caller, Identity};
 
-use crate::cluster::{Cluster, EPOCH_MS, eventually};
+use crate::cluster::{Cluster, EPOCH_MS, QUIET, eventually};
 
 /// Fewer than a row of [`crate::witness::batch`] takes in the log.
 const ROW_BYTES: u64 = 24;
@@ -99,4 +102,35 @@ fn two_slow_nodes_of_five_do_not_hand_the_lead_to_each_other() {
     });
     assert!(leader.term - term <= 2, "it took {} elections", leader.term - term);
     stream.publish(5);
+}
+
+/// It sends each follower far more padding than the leader receives, whether or not a trial is offered.
+#[test]
+fn a_publisher_that_feigns_to_be_behind_does_not_send_the_lead_round() {
+    let cluster = Cluster::start(3);
+    let (file, term) = (cluster.publisher_file(), cluster.status(0).term);
+    let caller = Caller::new(&file.tls, Identity::Publisher(file.id)).unwrap();
+    let open = Open { stream: String::new(), writer: 0, mode: Mode::Reconnect, first_unseen_row: 1 };
+    let greeting = Greeting { open, survey: None, is_trial: true };
+    let pad = async |id: NodeId| {
+        let mut link = caller.call(connect_tcp(&cluster.machines[&id].address).await?, None).await?;
+        link.outgoing.send(&greeting).await?;
+        link.outgoing.send(&vec![0u8; 100 * PADDING_BYTES]).await?;
+        tokio::time::sleep(Duration::from_millis(50)).await;
+        std::io::Result::Ok(())
+    };
+    let elections_after_padding = || {
+        (0..3)
+            .filter(|id| !cluster.status(*id).leading)
+            .for_each(|id| drop(cluster.runtime.block_on(pad(id))));
+        cluster.status(0).term - term
+    };
+    let rows = cluster.stream("a").during(|| {
+        eventually("every member has led", || (elections_after_padding() >= 2).then_some(()));
+        let began = std::time::Instant::now();
+        while began.elapsed() < 3 * QUIET {
+            assert_eq!(elections_after_padding(), 2);
+        }
+    });
+    cluster.finish(rows);
 }

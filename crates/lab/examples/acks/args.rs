@@ -59,6 +59,10 @@ pub struct Args {
 pub enum Slow {
     /// 6 MB/s each way
     Link,
+    /// The same for every node
+    EveryLink,
+    /// The same for the one link that the publishers share, and for no node
+    PublishersLink,
     /// Each sync takes 700 ms, by strace
     Disk,
     /// It runs for 2 ms in 50

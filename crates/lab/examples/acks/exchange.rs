@@ -139,8 +139,12 @@ impl Exchange {
         let Node::Exchange(leader) = self.cluster.leader()? else { unreachable!("only exchange nodes lead") };
         let (number, began_ns) = ((leader + usize::from(!args.leader)) % args.nodes, RealHost.wall_ns());
         let node = Node::Exchange(number);
+        let narrow =
+            |host| self.lines.as_ref().map(|it| it.narrow(host, 6e6)).context("a link needs --round-trip");
         match slow {
-            Slow::Link => self.lines.as_ref().context("--slow link needs --round-trip")?.narrow(number, 6e6),
+            Slow::Link => narrow(number)?,
+            Slow::EveryLink => (0..args.nodes).try_for_each(narrow)?,
+            Slow::PublishersLink => narrow(args.nodes)?,
             Slow::Disk => {
                 let mut strace = Command::new("strace");
                 strace.args(["-e", "inject=fsync,fdatasync:delay_exit=700ms", "-e", "trace=fsync,fdatasync"]);

@@ -1,5 +1,6 @@
 //! Puts each node in a network namespace of its own, and carries all packets between them and the publishers.
 
+use std::collections::BTreeMap;
 use std::io::Read;
 use std::net::Ipv4Addr;
 use std::process::{Child, Command, Stdio};
@@ -25,7 +26,6 @@ pub struct Distance {
 
 /// One host's link, which carries this many bytes a second each way.
 struct Narrow {
-    host: usize,
     bytes_per_s: f64,
     free_at: [Instant; 2],
 }
@@ -34,7 +34,8 @@ struct Narrow {
 pub struct Lines {
     /// Each holds a node's namespace, and ends with its standard input.
     holders: Vec<Child>,
-    narrow: Arc<Mutex<Option<Narrow>>>,
+    /// By host.
+    narrow: Arc<Mutex<BTreeMap<usize, Narrow>>>,
 }
 
 pub fn address(host: usize) -> Ipv4Addr {
@@ -98,18 +99,20 @@ impl Lines {
     }
 
     pub fn narrow(&self, host: usize, bytes_per_s: f64) {
-        *self.narrow.lock() = Some(Narrow { host, bytes_per_s, free_at: [Instant::now(); 2] });
+        self.narrow.lock().insert(host, Narrow { bytes_per_s, free_at: [Instant::now(); 2] });
     }
 }
 
-/// When a packet between these hosts has passed the narrow link, unless its queue is full.
-fn leaves_at(narrow: &mut Option<Narrow>, ends: [usize; 2], bytes: usize) -> Option<Instant> {
+/// When a packet between these hosts has passed the narrow links at either end, unless a queue is full.
+fn leaves_at(narrow: &mut BTreeMap<usize, Narrow>, ends: [usize; 2], bytes: usize) -> Option<Instant> {
     let now = Instant::now();
-    let Some(narrow) = narrow.as_mut().filter(|narrow| ends.contains(&narrow.host)) else { return Some(now) };
-    let free_at = &mut narrow.free_at[usize::from(ends[0] == narrow.host)];
-    (*free_at <= now + QUEUE).then(|| {
-        *free_at = now.max(*free_at) + Duration::from_secs_f64(bytes as f64 / narrow.bytes_per_s);
-        *free_at
+    ends.iter().enumerate().try_fold(now, |at, (way, host)| {
+        let Some(link) = narrow.get_mut(host) else { return Some(at) };
+        let free_at = &mut link.free_at[way];
+        (*free_at <= now + QUEUE).then(|| {
+            *free_at = now.max(*free_at) + Duration::from_secs_f64(bytes as f64 / link.bytes_per_s);
+            at.max(*free_at)
+        })
     })
 }
 

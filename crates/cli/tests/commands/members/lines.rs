@@ -28,8 +28,8 @@ pub struct Conditions {
     /// Pairs between which nothing passes, either way, and no connection ends.
     pub cut: BTreeSet<[usize; 2]>,
     pub narrow: Option<usize>,
-    /// The node to which only their lines are narrow.
-    pub narrow_for_others: Option<usize>,
+    /// The nodes to which only their lines are narrow.
+    pub narrow_for_others: BTreeSet<usize>,
 }
 
 pub type Lines = Arc<Mutex<Conditions>>;
@@ -77,7 +77,7 @@ async fn one_way(
             while ends.is_some_and(is_cut) {
                 sleep(Duration::from_millis(10)).await;
             }
-            if ends.map_or_else(|| lines.lock().narrow_for_others == Some(called), is_narrow) {
+            if ends.map_or_else(|| lines.lock().narrow_for_others.contains(&called), is_narrow) {
                 sleep(Duration::from_secs(1) * bytes.len() as u32 / NARROW_BYTES).await;
             }
             to.write_all(&bytes).await?;

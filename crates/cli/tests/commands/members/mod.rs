@@ -243,21 +243,36 @@ fn a_slow_link() {
 }
 
 #[test]
-#[should_panic(expected = "it kept the lead")]
 fn a_leader_gives_way_if_its_line_is_too_narrow_only_for_publishers() {
     let members = Members::start(3, 100, Duration::ZERO);
     let ([leader, _, _], ledger) = (members.roles(), Ledger::new(members.network.dir(), 8000));
     ledger.publish(&["trades.csv"]).succeeds();
     fs::remove_file(members.network.dir().join("acks.jsonl")).unwrap();
-    members.lines.lock().narrow_for_others = Some(leader);
+    members.lines.lock().narrow_for_others = [leader].into();
     let began = Instant::now();
     let publish = ledger.publish(&["--stream", "again", "trades.csv"]);
     wait_until("four seconds pass, or all is published", || {
         began.elapsed().as_secs() >= 4 || ledger.acks().len() == 8000
     });
     let published = ledger.acks().len();
-    publish.killed();
     assert!(published == 8000, "it kept the lead, and took {published} trades in four seconds");
+    publish.succeeds();
+}
+
+#[test]
+fn the_lead_stays_while_every_line_is_narrow_and_goes_to_the_one_that_widens() {
+    let members = Members::start(3, 100, Duration::ZERO);
+    let ([leader, _, wide], ledger) = (members.roles(), Ledger::new(members.network.dir(), 80_000));
+    let hand_overs = |node| members.network.log(Node::Exchange(node)).matches("have a wider line").count();
+    members.lines.lock().narrow_for_others = [0, 1, 2].into();
+    let publish = ledger.publish(&["trades.csv"]);
+    // Long enough to try both of the others.
+    sleep(Duration::from_secs(5));
+    assert_eq!([0, 1, 2].map(hand_overs), [0; 3]);
+    members.lines.lock().narrow_for_others.remove(&wide);
+    publish.succeeds();
+    assert_eq!([0, 1, 2].map(hand_overs), [0, 1, 2].map(|node| usize::from(node == leader)));
+    assert_eq!((members.roles::<3>()[0], ledger.trades().len()), (wide, 80_000));
 }
 
 #[test]
