@@ -95,6 +95,13 @@ impl Offer {
     fn needed_bytes_per_s(&self) -> u64 {
         2 * self.own_bytes_per_s + MARGIN_BYTES_PER_S
     }
+
+    /// Whether the padding only takes the place of rows, as it does when the publishers' own lines are the limit. A
+    /// little padding shows nothing, since a far publisher's rows come unevenly.
+    fn shares_a_line(&self, own_bytes_per_s: u64, padding_bytes_per_s: u64) -> bool {
+        padding_bytes_per_s > self.own_bytes_per_s * 2 / 5
+            && own_bytes_per_s + padding_bytes_per_s < self.own_bytes_per_s * 9 / 8
+    }
 }
 
 #[derive(Default)]
@@ -169,7 +176,12 @@ impl Trials {
         offer.own_bytes_per_s = own_bytes_per_s.max(if offer.has_begun { offer.own_bytes_per_s } else { 0 });
         let enough = padding.filter(|padding| padding.bytes_per_s > offer.needed_bytes_per_s());
         let winner = enough.map(|it| Winner { member: offer.member, publishers: it.publishers.clone() });
-        if winner.is_none() && now < offer.ends {
+        let is_futile = padding.is_some_and(|it| offer.shares_a_line(own_bytes_per_s, it.bytes_per_s));
+        // Publishers that have caught up by themselves are no reason to pause.
+        if offer.has_begun && padding.is_none() {
+            return None;
+        }
+        if winner.is_none() && !is_futile && now < offer.ends {
             *slot = Some(offer);
         } else if offer.has_begun {
             *paused_until = Some(now + Duration::from_secs(step(PAUSES_S, *trials)));
@@ -215,9 +227,13 @@ mod tests {
 
         /// `line` is given the leader and the member that is tried.
         fn run(&mut self, seconds: u64, publisher: u64, line: impl Fn(NodeId, Option<NodeId>) -> Rates) {
+            self.look(seconds * LOOKS_PER_S, publisher, line);
+        }
+
+        fn look(&mut self, times: u64, publisher: u64, line: impl Fn(NodeId, Option<NodeId>) -> Rates) {
             let member = |id: NodeId| (id, Member { address: id.to_string(), feed: String::new() });
             let members = Members { addresses: (0..9).map(member).collect(), ..Members::default() };
-            for _ in 0..seconds * LOOKS_PER_S {
+            for _ in 0..times {
                 self.now += Duration::from_millis(1000 / LOOKS_PER_S);
                 let (now, id) = (self.now, self.leaders[self.leaders.len() - 1]);
                 let leader = &self.nodes[id as usize];
@@ -260,6 +276,18 @@ mod tests {
     }
 
     #[test]
+    fn neither_brief_lags_before_nor_a_slow_start_beside_uneven_rows_hold_it_up() {
+        let mut exchange = Exchange::new(3);
+        for _ in 0..9 {
+            exchange.look(3, 7, lines([6; 3]));
+            exchange.run(2, 7, |_, _| (6 * MB, 0));
+        }
+        exchange.look(8, 7, |_, _| (4 * MB, MB));
+        exchange.look(5, 7, lines([6, 100, 100]));
+        assert_eq!(exchange.leaders.len(), 2);
+    }
+
+    #[test]
     fn it_stays_if_every_line_is_narrow() {
         let mut exchange = Exchange::new(3);
         exchange.run(3600, 7, lines([6, 7, 11]));
@@ -272,7 +300,7 @@ mod tests {
         exchange.run(1, 7, |_, _| (6 * MB, 0));
         exchange.run(3600, 7, |_, tried| if tried.is_some() { (0, 6 * MB) } else { (6 * MB, 0) });
         assert_eq!(exchange.leaders, [0]);
-        assert!((1..3600 * LOOKS_PER_S / 18).contains(&exchange.padded_looks));
+        assert!((1..3600 * LOOKS_PER_S / 100).contains(&exchange.padded_looks));
     }
 
     #[test]
