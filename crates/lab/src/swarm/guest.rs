@@ -24,6 +24,8 @@ use tickproof_forest::fetch::{fetch_all, fetch_end};
 
 /// How long after the run a subscriber waits for the results that it is owed.
 const PATIENCE_NS: u64 = 15 * SECOND;
+/// How long after the run those who are served stay, so that the work of their leaving delays nobody's last result.
+const LINGER_NS: u64 = SECOND / 2;
 /// How long one that joins just before the end keeps trying after a refusal, as any other would.
 const LEAST_STAY_NS: u64 = 2 * SECOND;
 /// Complaints kept for each subscriber: enough to show why it was not served.
@@ -122,7 +124,7 @@ impl Guest {
     /// When it next needs a turn if nothing arrives.
     pub fn deadline_ns(&self, scene: &Scene, now_ns: u64) -> u64 {
         let ends_ns = self.passing.iter().map(|track| self.visit.tracks[*track].until_ns);
-        let ends_ns = ends_ns.chain([self.visit.until_ns]).filter(|until_ns| now_ns < *until_ns);
+        let ends_ns = ends_ns.chain([self.leaves_ns(scene)]).filter(|until_ns| now_ns < *until_ns);
         let changes_ns = ends_ns.chain(self.asks.last().map(|ask| ask.since_ns));
         let change_ns = changes_ns.min().unwrap_or(scene.span.end + PATIENCE_NS);
         self.subscriber.poll_timeout().map_or(change_ns, |at| change_ns.min(at.as_nanos() as u64))
@@ -363,10 +365,15 @@ impl Guest {
         }
     }
 
+    fn leaves_ns(&self, scene: &Scene) -> u64 {
+        let lingers = self.visit.until_ns == scene.span.end && self.is_live();
+        self.visit.until_ns + if lingers { LINGER_NS } else { 0 }
+    }
+
     /// It leaves once its time is up and it has all that it is owed, or has run out of patience.
     pub fn may_leave(&self, scene: &Scene, now_ns: u64) -> bool {
         let paid = |track| is_paid(&self.visit, track, scene, now_ns);
-        now_ns >= self.visit.until_ns
+        now_ns >= self.leaves_ns(scene)
             && (now_ns >= scene.span.end + PATIENCE_NS || self.visit.tracks.iter().all(paid))
     }
 }
