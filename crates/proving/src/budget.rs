@@ -169,7 +169,7 @@ impl Budget {
         let first = end.checked_sub(epochs / sample.step * sample.step + 1)?;
         let cursor =
             sample.schedule(Epoch(first)).cursor(first + 1, sample.uses_table() || !sample.is_board());
-        let (mut stream, mut out) = (Stream::new(sample, cursor).ok()?, Vec::new());
+        let (mut stream, mut out) = (Stream::new(sample, cursor).ok()?.until(Epoch(end)), Vec::new());
         let budget_bytes = self.bytes_per_epoch.saturating_mul(SAMPLE_EPOCHS) as usize;
         prover.bundle(view, [(0, &mut stream)], Packing { budget_bytes, delegation: false }, &mut out);
         let epochs = stream.cursor().known.0 - cursor.known.0;

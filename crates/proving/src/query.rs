@@ -30,7 +30,8 @@ pub struct OpenQuery {
 
 impl OpenQuery {
     pub(crate) fn new(stream: Stream, opened: Epoch, is_fixed: bool) -> Self {
-        let stream = stream.fixed_if(is_fixed);
+        let stop = if is_fixed { stream.cursor().first.next() } else { Epoch::MAX };
+        let stream = stream.until(stop);
         let Cursor { first, known, .. } = stream.cursor();
         let schedule = stream.plan().schedule(first);
         let is_unweighed = known.0 <= schedule.start_of(schedule.first);

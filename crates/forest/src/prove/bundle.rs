@@ -149,13 +149,7 @@ impl Prover {
     ) -> Result<bool, Unproven> {
         // An update that runs to the head leaves the subscriber holding its lanes, which makes the next one small.
         let last_result = stream.schedule.last_end(view.state.end).expect("a result is due");
-        let limit = if stream.is_fixed {
-            stream.schedule.first
-        } else if stream.plan.is_board() {
-            last_result
-        } else {
-            view.state.end
-        };
+        let limit = if stream.plan.is_board() { last_result } else { view.state.end }.min(stream.stop);
         Ok(self.replay(view, stream, id)? || self.prove(view, stream, id, limit, target_bytes)?)
     }
 

@@ -19,7 +19,7 @@ pub struct StreamKey {
     known: u64,
     holds: bool,
     siblings: u32,
-    is_fixed: bool,
+    stop: u64,
 }
 
 /// A guess at what it takes to bring a stream up to date, made without proving anything.
@@ -46,8 +46,8 @@ pub struct Stream {
     pub(super) siblings: u32,
     /// Whether its subscriber [begins anew](Plan::begins_anew) here. Nothing more is due until it has said so.
     pub(super) is_left: bool,
-    /// Whether it ends with its first result.
-    pub(super) is_fixed: bool,
+    /// The edge from which nothing more is due.
+    pub(super) stop: u64,
     pub(super) lanes: Lanes,
     pub(super) held: Held,
 }
@@ -71,32 +71,32 @@ impl Stream {
             holds,
             siblings,
             is_left: false,
-            is_fixed: false,
+            stop: u64::MAX,
             lanes: Lanes::default(),
             held: Held::default(),
         })
     }
 
-    /// The same, but ending with its first result if it `is_fixed`. It then reads none of the history after that.
-    pub fn fixed_if(self, is_fixed: bool) -> Self {
-        Self { is_fixed, ..self }
+    /// The same, but ending before the epoch `stop`. It then reads none of the history from there to the present.
+    pub fn until(self, stop: Epoch) -> Self {
+        Self { stop: stop.0, ..self }
     }
 
     /// Goes back or ahead to where the subscriber says that it is. On an error nothing changes.
     pub fn rewind(&mut self, cursor: Cursor) -> Result<(), Malformed> {
         if cursor != self.cursor() {
-            *self = Self::new(self.plan.clone(), cursor)?.fixed_if(self.is_fixed);
+            *self = Self::new(self.plan.clone(), cursor)?.until(Epoch(self.stop));
         }
         Ok(())
     }
 
     /// What its next bundle depends on.
     pub fn key(&self) -> StreamKey {
-        let Self { schedule, known, holds, siblings, is_fixed, .. } = *self;
+        let Self { schedule, known, holds, siblings, stop, .. } = *self;
         let is_past = self.plan.lists_trades || schedule.shaping_first(known) == 0;
         let passed = known >= schedule.first && is_past;
         let first = (passed, if passed { schedule.next_end(known) } else { schedule.first });
-        StreamKey { plan: self.plan.clone(), first, known, holds, siblings, is_fixed }
+        StreamKey { plan: self.plan.clone(), first, known, holds, siblings, stop }
     }
 
     /// Moves as `proven` has, which had the same [key](Self::key) before the bundle that both subscribers get.
@@ -175,8 +175,7 @@ impl Stream {
 
     /// The epoch of the next result. A view that holds it has something to send.
     pub fn due(&self) -> Epoch {
-        let is_over = self.is_fixed && self.known >= self.schedule.first;
-        if self.is_left || is_over { Epoch::MAX } else { self.schedule.due(self.known) }
+        if self.is_left || self.known >= self.stop { Epoch::MAX } else { self.schedule.due(self.known) }
     }
 
     /// Where the subscriber will be once it has all that was sent.
