@@ -177,3 +177,55 @@ impl Budget {
         exceeds.then(|| out.len() as f64 * SECOND as f64 / (epochs * self.epoch_ns) as f64)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::os::unix::fs::FileExt;
+
+    use tickproof_core::*;
+    use tickproof_forest::{Batch, FileId, Forest, Kind, PAGE_EPOCHS, Retention};
+
+    use super::*;
+    use crate::OpenQuery;
+
+    #[test]
+    fn an_old_interval_is_weighed_and_proven_without_reading_later_trades() {
+        let (dir, root) = (tempfile::tempdir().unwrap(), RootKey::new(&[1; 32]));
+        let feed =
+            Feed { id: Digest([2; 32]), root_key: root.public(), genesis_ns: 0, epoch_ns: 100_000_000 };
+        let grant = root.delegate(&feed, 1, PublicKey::of(&[3; 32]), Epoch(0), Epoch::MAX);
+        let signer = Signer::new(&[3; 32], grant).unwrap();
+        let mut forest = Forest::create(&dir, feed, Retention::FOR_EVER).unwrap();
+        for epoch in (0..10 * PAGE_EPOCHS).map(Epoch) {
+            let mut batch = Batch::new(Seq(1 + epoch.0));
+            let trade =
+                Submission { symbol: "A", price: Price(5), qty: Qty(1), side: Side::Buy, reference: "" };
+            batch.push(feed.start_ns(epoch), &trade);
+            forest.backfill(batch.index(&feed, epoch), &signer).unwrap();
+        }
+        let view = forest.flush().map(|_| forest.view()).unwrap();
+        // Reading this file would find it damaged.
+        let later = FileId { kind: Kind::Trades, page: 3 };
+        let (path, place) = view.archive().place(later).unwrap();
+        std::fs::File::options()
+            .write(true)
+            .open(path)
+            .unwrap()
+            .write_all_at(b"damage", place.start)
+            .unwrap();
+
+        let query =
+            Query::over("SELECT * FROM trades", feed.start_ns(Epoch(20)), feed.end_ns(Epoch(39))).unwrap();
+        let (plan, prover) = (Plan::new(&feed, &query).unwrap(), &mut Prover::default());
+        assert!(Budget::new(&feed, 2 << 20).weigh(&plan, (Epoch(39), true), &view, prover).is_ok());
+        let cursor = plan.schedule(Epoch(39)).cursor(20, false);
+        let mut stream = OpenQuery::new(Stream::new(plan, cursor).unwrap(), view.end(), true).stream;
+        prover.bundle(
+            &view,
+            [(0, &mut stream)],
+            Packing { budget_bytes: 1 << 20, delegation: false },
+            &mut Vec::new(),
+        );
+        assert_eq!((stream.cursor().known, view.archive().has(later)), (Epoch(40), true));
+    }
+}
