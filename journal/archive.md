@@ -65,6 +65,7 @@ market that is many hours of pages. Ordinary relays hid this, as they have only 
 | The same, in a development build with six hours of history | 0.87, 1.11, 0.85 s |
 | There, the samples that weigh a query also stop at their ends | 0.02, 0.03, 0.02 s |
 
+Back on the week, in a development build, an hour's list took 0.11 to 0.12 s where it had taken 2.1 to 2.6, and the twelve queries left 116 MiB.
 So the first guess was the smaller part. We also guessed that reading ahead made a later gap refuse the query. A trial showed that it did not, although the commit says so.
 
 Not changed: the disk takes 570 MB a day with next to no trades, since each epoch stores its delegation and signed head. That is the stored format of every node.
