@@ -175,6 +175,7 @@ pub fn hiccups(crowd: &mut Crowd) -> Aftermath {
 /// A relay is lost just as an epoch with `ALIGNED` queries is about to leave, and a second later the next, `count` in all.
 pub fn lose(crowd: &mut Crowd, count: usize, strike: fn(&mut World, usize)) -> Failover {
     let displaced = crowd.served_by(0..count);
+    assert!(!displaced.is_empty(), "the lost relays served nobody; use more subscribers or fewer relays");
     crowd.world.run(20);
     for relay in 0..count {
         strike(&mut crowd.world, relay);
