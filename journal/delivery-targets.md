@@ -51,5 +51,6 @@ So each relay is now sized for its own subscribers, and its link counts packets.
 | bell.toml at 70% | refused: **958**; first result p99: **23.3**; share late afterwards: 0.0158 | refused: **40**; first result p99: 6.18; share late afterwards: 0 |
 | heavy.toml | light wait p99: 0.059; refused: 0; costly with no result: 0; light wait p99 alone: 0.041; share of the processors used: 0.907 | light wait p99: 0.05; refused: 0; costly with no result: 0; light wait p99 alone: 0.039; share of the processors used: 0.595 |
 | half of the relays are bad | longest wait p99: 2.52, by `Behind(3000)` | longest wait p99: 2.77, by `Frozen` |
+| all relays but one are bad | seconds unserved p99: 30.7, by `Behind(1700)` | seconds unserved p99: 51.9, by `Lie(Late)` |
 
 `heavy.toml` is not met by real processes, so its row proves nothing. With 240 relays and 7,200 subscribers, the loss of a region gave a longest wait p99 of 6.9 s by datagram, on one seed.
