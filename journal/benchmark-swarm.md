@@ -62,3 +62,5 @@ first run of all three peers, each delivered the relay's 5,600 results a second 
 
 Where there was a choice it favours the peer. It sends no first windows, its subscribers keep their connections
 when they change query, and it has its frames at the epoch's end, 5 to 14 ms (median) before the exchange has signed.
+
+Most subscribers have since come to share sockets and some checks: see [A cheaper swarm](cheaper-swarm.md).

@@ -1,0 +1,77 @@
+# A cheaper swarm
+
+**Problem.** A simulated subscriber of the standard mix cost 110 to 127 µs a second, several times what it cost its relay. The aim was a third of that, so that 32 cores could hold 500,000,
+with every byte still checked and every subscriber still the product's own state machine.
+
+**Result.** Side by side with the old swarm, the new one takes 0.59 to 0.69 of the CPU. **The aim of a third is missed** at the sizes that four cores allow, and 500,000 of the standard mix were not run.
+
+## Where the time went
+
+A profile of 6400c78, with 12,000 subscribers and 100,000 trades/s, at 103 µs a subscriber-second:
+
+| Part | Share |
+|---|---|
+| The kernel, of which 5 points zero new pages | 27% |
+| Checking signatures, once in each process | 11% |
+| Reading results' rows for their fingerprints, most of which are boards' | 7% |
+| SHA-256 | 4% |
+| The heap of timers | 2% |
+| The rest, spread thinly over the verifier, delivery, the allocator and the swarm | 49% |
+
+## How it was measured
+
+The first runs were made one after another, on four cores of a machine at a load of 30 to 200. They were useless: the old swarm cost 61 µs in one run and 99 in another (at 100,000 and 400,000 trades/s), and switching a gain off
+seemed to save a third. So two swarms ran **at the same time**, on the same cores and against one relay, with `bench swarm`. Each had two pairs of threads, 12 s of history and 10 s of measurement. Trust the ratios only.
+
+## What each change gains by itself
+
+Each row switches off one change, with 12,000 subscribers in each swarm and 50,000 trades/s. Figures are µs a subscriber-second.
+
+| Change | With it | Without it |
+|---|---|---|
+| A board's update is verified and fingerprinted once for all at the same place | 34.6, 36.8 | 41.7, 43.7 |
+| The memory of 16 subscribers is fetched ahead of their turns, five pointers deep | 33.8, 31.0 | 40.6, 38.3 |
+| Up to 512 seats share a socket, each with its own address | 38.5, 32.9 | 41.8, 37.3 |
+| Processes share their checked signatures (two processes) | 41.2 | 43.9 |
+
+A map of timers by the millisecond replaced the heap, and was not measured alone.
+
+**Signatures** cost each process up to 0.15 core, however few subscribers it has. With 20,000 files for each process, 500,000 subscribers need 53 processes, since all may open connections at once after a cut.
+Allowing fewer files would fail the swarm in just the overloads that it is meant to test. So the cache became a table of SHA-256 digests in shared memory, without a lock.
+
+**Boards** are sent the same bytes only if they began in the same epoch, until their first window has left. Dealt in turn to 53 processes, hardly two would meet, so they are dealt in runs by their time of joining.
+The cache lies inside the verifier, around the one function that moves a table. Its key is that function's inputs, and each subscriber still checks the signature, the place and the history.
+
+## All together
+
+| Subscribers in each swarm | Trades/s | New | 6400c78 |
+|---|---|---|---|
+| 18,000 by datagram | 50,000 | 35.7, 44.6, 31.7 | 59.4, 65.0, 53.6 |
+| 12,000 by datagram, with four pairs of threads for the old swarm | 400,000 | 56.2, 64.1, 54.7 | 91.2, 98.8, 90.8 |
+| 8,000 by TCP | 50,000 | 69.9, 62.9, 64.0 | 97.9, 89.6, 88.9 |
+
+Alone with their relay and exchange on the four cores, 44,907 of 45,000 were held at 44.5 µs each (50,000 trades/s, one run). That profile is flat: the kernel takes 23%, SHA-256 10%, the allocator 8% and fetching ahead 5%.
+At that cost 500,000 take 22 cores, and their relays about 12 more.
+
+With one result in 20 s each, 140,000 were held on the four cores. With 500,000 such subscribers the processes started and every result was checked, but the cores were full and nobody was held.
+
+## What was not kept, and wrong guesses
+
+- **Sharing every query's updates.** Four fifths of all updates are byte for byte another's, but often another *query's*: the same symbol with another window or threshold. Bytes that are true for one threshold can be a lie for
+  another, so that comparison would let lies pass. With the same query and place, lists share nothing, and aggregates little while their first windows leave. The gain was estimated from the profile at 2 to 4 µs, for a far larger change
+  to the verifier. It was not built. A subscriber that hashes its own updates mostly waits for memory, which fetching ahead shortens for everyone.
+- **A longer pause between rounds.** 2 ms in place of 0.5 gave 33.2 and 34.4 µs against 34.8 and 35.4. It would add to every measured wait.
+- **Fewer threads by default.** Two pairs for 18,000 took 38.9 and 44.8 µs, and six pairs 46.2 and 55.1. The default stays, since heavy workloads need the threads. Pass `--threads` for light ones.
+- **Browsers** took 88 µs in one run of 8,000, of which the kernel had 38%. No function of TLS or WebSocket reached 1%, so they were left alone.
+
+## Two faults that this found
+
+One false datagram could not fail a run. A subscriber treats it as a loss, asks again and tells nobody. Subscribers now count such messages, and a run without a liar fails on the first.
+Six honest runs with crashes, freezes, cuts and up to 3% loss counted none. A test changes one bit for one board, after the others have had the true copy. It fails if the cache compares only the proof's length.
+
+In the run of 140,000, only the last second had late results, and they had waited for the swarm. All subscribers left at that moment, so those who are served now stay half a second longer. That run was not repeated.
+
+## WebSocket peers
+
+uWebSockets itself is in neither Debian 12 nor the conda-forge packages that could be reached, so the peer is the copy that Bun embeds. With 4,000 browsers on `--wire`, at 50,000 trades/s, every server delivered all 11,199 results a second.
+The relay took 0.29 and 0.31 core, `uws` 0.30 and 0.62, `nats-wss` 0.40 and 0.43, and Valkey by plain TCP 0.15 and 0.18. Other programs ran on the servers' core and were charged to them, so these figures show only that the peers work.
