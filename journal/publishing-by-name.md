@@ -22,8 +22,13 @@ totals (sums within 2%) were guessed in the same way.
 `--resume` never starts a file that has no name, and nothing starts a stream that has rows. The hash of the bytes was an afterthought: without it, the same file under `--columns ref=`
 has other trades and is signed twice. So was the comparison with named streams of the same length, for a file that is published once with `--stream` and once without.
 
-An edited or grown file with no name and no `--resume` is a new file. Refusing one that begins with all of a stream's rows would be exact, but one stream of a single row would then
-block every later day that opens with the same trade. A growing file needs a name.
+At first only streams of the same length were compared, for fear that one stream of a single row would block every later day that opens with the same trade. That was the wrong way round.
+Eight kinds of first run were each followed by four kinds of run with no name, and 14 of the 32 pairs doubled rows. Among them were a named run that was killed and repeated without its name,
+and a file that was published at noon and again in the evening. A file is now refused if it begins with all the rows of any stream, which the exchange's hash shows exactly. A false refusal costs a `--stream`, and a doubled trade cannot be undone.
+A longer stream can be compared only at rows 1, 2, 4, 8 and so on, and agreeing there is also a refusal. One pass over the file serves all streams, and ends at the first row for an unrelated file.
+
+Six pairs still double. In each, the second run has flags that give other trades, and the first left no hash of the same bytes. Recording that hash for named runs needs a new field in the log and snapshots.
+An empty stream as a marker would need none, but a growing file that is published every minute would push every real stream out of the 1,024 within a day.
 
 ## Where the rule lives
 
@@ -34,12 +39,17 @@ That leaves a race: the stream is empty when the leader looks, and has rows when
 the count, and is refused afterwards if the count is not zero. Both racing runs may then fail, but no row is doubled. Four runs that start together and one resume give 2,000
 trades of 2,000. Checking in the client, by resuming and looking at the count, was rejected because a mistaken second run would always stop the first.
 
+Two runs of one file have different streams if one reads a compressed copy or has other flags. Started together, both found no earlier run, and 8 of 10 such races signed every row twice. A run now looks again after it has
+opened its stream, and takes over any other that shares a hash, which fails if that has rows. None of 10 races then doubled a row, but in 7 both runs stopped and one had to be repeated.
+Creating `--acks` late had a race too: a resumed run repeated the lines that another had written since it looked (10 of 12 trials, and none now that it skips them).
+
 A restore used to erase the names of streams with their counts. It now keeps the names, since a name in the backup was certainly used.
 
 ## Rows with two readings
 
 - **Totals.** Looking for labels only in the symbol, or only at the end of other fields, would let `Total SA` pass in a column of company names. It would also sign `TIN,16,8,Total buys`, which
-  0.3.0 refused by its sum. So every field counts, and such files need `--no-totals`.
+  0.3.0 refused by its sum. So every field counts. That also refused a counterparty `Total Gas` and a product `Total Return Swap`, which would stop a live pipe, and whose only remedy turns the whole check off.
+  Beside a row's own symbol, such a name now passes. The price is that a subtotal labelled `Total Desk A`, with a symbol, a price and a quantity, passes too.
 - **A quoted last field** looked whole, and is for a number. It is not for text: `"12"` can go on as `"12"" bar"`. A test cuts 13 kinds of row at every byte.
 - **The cost.** A finished file that ends in a number or a ref with no line end now needs `--finished`. Of 143 generated respellings of two small files, that was the one ordinary form refused, and none
   was misread. Six files of real trades (COMEX, two of B3, Gemini, Bitstamp and NYSE) read exactly as before.

@@ -48,7 +48,7 @@ pub use file_name::FileName;
 pub use fingerprint::Fingerprint;
 pub use limits::{TradeError, check_trade};
 pub use protocol::Ack;
-pub use published::{Mismatch, Published};
+pub use published::{Mismatch, Overlap, Published};
 pub use publisher::{Acks, Publisher, Start};
 pub use row_notes::RowNotes;
 pub use row_rules::{RowError, RowRules, quoted};

@@ -1,8 +1,10 @@
 //! Tells whether the rows given to a resumed stream are the ones that it has published.
 
+use std::cmp::Reverse;
+
 use tickproof_core::Submission;
 
-use crate::protocol::Summary;
+use crate::protocol::{Listed, Summary};
 use crate::{Fingerprint, TradeBatch, Trail};
 
 /// Why a source cannot continue a stream. Nothing of it has been published.
@@ -64,6 +66,46 @@ impl Given {
                 stream.fingerprint.filter(|_| is_whole).map(|fingerprint| fingerprint == self.fingerprint)
             }
         }
+    }
+}
+
+/// Compares a source's first rows with many streams at once, to find one whose rows it would repeat.
+pub struct Overlap<'a> {
+    given: Given,
+    /// The streams that have more rows than were given and have not differed, the longest first.
+    longer: Vec<&'a Listed>,
+    /// The longest stream whose rows have all been given.
+    contained: Option<&'a Listed>,
+}
+
+impl<'a> Overlap<'a> {
+    /// Before the source's first row.
+    pub fn new(streams: impl IntoIterator<Item = &'a Listed>) -> Self {
+        let mut longer = Vec::from_iter(streams.into_iter().filter(|stream| stream.summary.rows > 0));
+        longer.sort_by_key(|stream| Reverse(stream.summary.rows));
+        Self { given: Given::default(), longer, contained: None }
+    }
+
+    /// Takes the source's next trade, and returns whether later ones matter.
+    pub fn push(&mut self, trade: &Submission<'_>) -> bool {
+        self.given.push(trade);
+        let rows = self.given.rows;
+        while let Some(stream) = self.longer.pop_if(|stream| stream.summary.rows == rows) {
+            if self.given.begin(&stream.summary) == Some(true) {
+                self.contained = Some(stream);
+            }
+        }
+        if rows.is_power_of_two() {
+            self.longer.retain(|stream| self.given.begin(&stream.summary) != Some(false));
+        }
+        !self.longer.is_empty()
+    }
+
+    /// A stream with all of whose rows the source begins. Failing that, a longer one that agrees with the source as far
+    /// as its [`Trail`] can show, which is beyond half of the source.
+    pub fn finish(self) -> Option<&'a Listed> {
+        let was_compared = |stream: &&Listed| self.given.rows > 0 && stream.summary.trail.is_some();
+        self.contained.or(self.longer.iter().copied().find(was_compared))
     }
 }
 

@@ -265,6 +265,27 @@ fn a_total_is_refused_wherever_its_label_is_and_a_ticker_is_not() {
 }
 
 #[test]
+fn a_name_that_begins_with_total_is_no_label_beside_the_row_s_own_symbol() {
+    let read = |note| read_with(format!("note,symbol,price,qty\n{note},TIN,1,2\n"), "");
+    for name in ["Total Gas & Power Ltd", "TOTAL SE", "Total Return Swap", "Summa Equity", "Sum Wing Trading"]
+    {
+        assert_eq!(read(name), "TIN,1,2,,\n");
+        assert!(read_with(format!("note,price,qty\n{name},1,2\n"), "--symbol TIN").contains("--no-totals"));
+    }
+    for label in [
+        "Total TIN",
+        "TOTAL BUYS",
+        "Total for Monday",
+        "Total 2027-01-04",
+        "Total: Desk A",
+        "Subtotal Desk A",
+        "Desk A Total",
+    ] {
+        assert!(read(label).contains("--no-totals"), "{label}");
+    }
+}
+
+#[test]
 fn a_list_of_symbols_admits_its_own_and_no_other() {
     let list = tempfile::NamedTempFile::new().unwrap();
     std::fs::write(&list, "\u{feff}TIN \r\n\r\nSUM").unwrap();

@@ -5,7 +5,7 @@ use std::io::{self, BufRead, BufReader, Write};
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use tickproof_publisher::Ack;
 use tickproof_publisher::protocol::WINDOW_BATCHES;
 
@@ -102,11 +102,16 @@ impl AckFile {
         self.last.seq
     }
 
+    /// Adds the rows that it did not list when it was opened. Another run may have written those since this one began.
     pub fn append(&mut self, ack: &Ack) -> Result<()> {
         self.drop_leftovers()?;
         let end = format!(", \"time_ns\": \"{}\", \"epoch\": {}}}\n", ack.time_ns, ack.epoch);
         let most = if self.on_disk { usize::MAX } else { PIPE_BYTES - TAIL_BYTES as usize };
         for (row, seq) in (ack.first_row..ack.end_row()).zip(ack.first_seq..) {
+            if row <= self.last.row {
+                ensure!(row < self.last.row || seq == self.last.seq, "another run has written --acks");
+                continue;
+            }
             write!(self.text, "{LINE_START}{row}, \"seq\": {seq}{end}")?;
             if self.text.len() >= most || row + 1 == ack.end_row() {
                 self.file

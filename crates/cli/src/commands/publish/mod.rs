@@ -25,6 +25,7 @@ use tokio::sync::oneshot;
 
 use self::ack_file::AckFile;
 use self::input::Input;
+use self::names::Contents;
 use self::outbox::OtherRows;
 use self::stream::{AS_NEW, BY_NAME, TO_CONTINUE, refusal};
 use crate::exit::{BadInput, Interrupted, bad_input};
@@ -107,6 +108,9 @@ async fn publish(
     let name = choose_stream(args, credentials, &input).await?;
     let (publisher, acks) = open(args, credentials, &name, ack_file.as_ref()).await?;
     let (mut published, earlier) = (publisher.published(), publisher.next_row() - 1);
+    if let (None, Some(contents), 0) = (&args.stream, input.contents(), earlier) {
+        stop_twins(credentials, contents, &name).await?;
+    }
     match input.contents() {
         Some(contents) if contents.unclean_name().as_ref() == Some(&name) => published.vouch_respelt(),
         Some(contents) if contents.is_named(&name) => published.vouch(),
@@ -196,6 +200,25 @@ async fn open(
         }
         opened => opened.map_err(unstarted),
     }
+}
+
+/// Stops any run of the same file that began meanwhile under another hash, or fails if that has rows. Each run calls this
+/// between opening its stream and sending its first row, so of any two at least one sees the other.
+async fn stop_twins(credentials: &PublisherFile, contents: &Contents, own: &str) -> Result<()> {
+    let streams = survey(credentials, &[]).await?.streams;
+    for twin in stream::twins(contents, &streams).filter(|twin| twin.name != own) {
+        match patiently(credentials, Publisher::open(credentials, &twin.name, Start::New)).await {
+            Err(PublishError::StreamExists(_)) => {
+                return Err(refusal(
+                    "another run has begun to publish this file",
+                    &[BY_NAME, AS_NEW],
+                    &streams,
+                ));
+            }
+            opened => drop(opened.map_err(unstarted)?),
+        }
+    }
+    Ok(())
 }
 
 async fn survey(credentials: &PublisherFile, names: &[String]) -> Result<Survey> {

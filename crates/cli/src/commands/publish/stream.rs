@@ -4,7 +4,7 @@ use std::fmt::Write;
 
 use anyhow::Result;
 use tickproof_publisher::protocol::{Listed, Survey};
-use tickproof_publisher::{FileName, Published};
+use tickproof_publisher::{FileName, Overlap};
 
 use super::input::Input;
 use super::names::Contents;
@@ -29,7 +29,7 @@ pub fn hashes(contents: &Contents) -> Vec<String> {
 
 /// The stream of a file that has no `--stream`: a new one, or with `resume` the one that this file began.
 pub fn of_file(input: &Input, contents: &Contents, resume: bool, survey: &Survey) -> Result<String> {
-    let (name, hashes, Survey { streams, used }) = (contents.name(), hashes(contents), survey);
+    let (name, Survey { streams, used }) = (contents.name(), survey);
     let refuse = |cause: &str, ways: &[&str]| Err(refusal(cause, ways, streams));
     let has_rows = |stream: &&Listed| stream.summary.rows > 0;
     let mut own = streams.iter().filter(|stream| contents.is_named(&stream.name));
@@ -39,15 +39,19 @@ pub fn of_file(input: &Input, contents: &Contents, resume: bool, survey: &Survey
             format!("{} of this file's {} rows have been published already", summary.rows, contents.rows);
         return if resume { Ok(name.clone()) } else { refuse(&cause, &[TO_CONTINUE, AS_NEW]) };
     }
-    let shares_a_hash = |stream: &&Listed| {
-        let mut theirs = FileName::parse(&stream.name).into_iter().flat_map(FileName::hashes);
-        theirs.any(|hash| hashes.iter().any(|own| own == hash))
-    };
-    let twin = streams.iter().filter(has_rows).find(shares_a_hash);
-    if let Some(Listed { name, summary, .. }) = twin.or(with_same_rows(input, contents, streams)?) {
+    let repeated = twins(contents, streams)
+        .find(has_rows)
+        .map_or_else(|| overlapping(input, contents, streams), |twin| Ok(Some(twin)))?;
+    if let Some(Listed { name, summary, .. }) = repeated {
+        if summary.rows > contents.rows {
+            let cause = format!(
+                "the stream {name:?} begins like this file and has more rows, so it may hold all of these"
+            );
+            return refuse(&cause, &[AS_NEW]);
+        }
         let cause = format!(
-            "{} of these rows have been published already, under another name, with other flags, or from a file \
-             with another title or other ignored columns",
+            "this file's first {} rows have been published already, under another name, with other flags, or from \
+             another version of the file",
             summary.rows
         );
         return refuse(
@@ -74,25 +78,33 @@ pub fn of_file(input: &Input, contents: &Contents, resume: bool, survey: &Survey
     }
 }
 
-/// A stream of any name that holds exactly the file's trades.
-fn with_same_rows<'a>(
-    input: &Input,
-    contents: &Contents,
-    streams: &'a [Listed],
-) -> Result<Option<&'a Listed>> {
-    let as_long = streams.iter().filter(|stream| stream.summary.rows == contents.rows && contents.rows > 0);
-    let mut same = Vec::from_iter(as_long.map(|stream| (stream, Published::from(stream.summary.clone()))));
-    input.scan(|trade| {
-        same.retain_mut(|(_, published)| published.skips(trade).is_ok());
-        !same.is_empty()
-    })?;
-    Ok(same.first().map(|(stream, _)| *stream))
+/// The streams of files that had the same trades or the same bytes.
+pub fn twins<'a>(contents: &Contents, streams: &'a [Listed]) -> impl Iterator<Item = &'a Listed> + use<'a> {
+    let hashes = hashes(contents);
+    streams.iter().filter(move |stream| {
+        let mut theirs = FileName::parse(&stream.name).into_iter().flat_map(FileName::hashes);
+        theirs.any(|hash| hashes.iter().any(|own| own == hash))
+    })
+}
+
+/// A stream of any name whose rows the file would repeat. One that is named for a longer file is no run of this one.
+fn overlapping<'a>(input: &Input, contents: &Contents, streams: &'a [Listed]) -> Result<Option<&'a Listed>> {
+    let may_be_repeated = |stream: &&Listed| {
+        stream.summary.rows <= contents.rows || length(stream).is_none_or(|rows| rows < contents.rows)
+    };
+    let mut overlap = Overlap::new(streams.iter().filter(may_be_repeated));
+    input.scan(|trade| overlap.push(trade))?;
+    Ok(overlap.finish())
+}
+
+/// How many rows the file had that a stream is named for.
+fn length(stream: &Listed) -> Option<u64> {
+    FileName::parse(&stream.name)?.rows
 }
 
 /// Gives the ways on, and lists the streams that the user may have meant. Only a file's name says where its stream ends.
 pub fn refusal(cause: &str, ways: &[&str], streams: &[Listed]) -> anyhow::Error {
     let mut text = format!("{cause}. This run published nothing.\n{}", ways.join("\n"));
-    let length = |stream: &Listed| FileName::parse(&stream.name)?.rows;
     let unfinished = Vec::from_iter(
         streams
             .iter()

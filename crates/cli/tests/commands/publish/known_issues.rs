@@ -2,7 +2,18 @@
 
 use std::fs;
 
-use crate::support::tickproof;
+use crate::support::{Network, tickproof};
+
+/// The exchange keeps the hash of a file's bytes only in the name of its stream.
+#[test]
+#[should_panic(expected = "it is published again")]
+fn a_file_that_had_a_name_is_refused_without_it_when_other_flags_change_its_trades() {
+    let network = Network::start(0);
+    fs::write(network.dir().join("day.csv"), "symbol,price,qty,ref\nTIN,1,1,a\n").unwrap();
+    let publish = |flag, value| network.run(&["publish", "--to", "publisher.toml", flag, value, "day.csv"]);
+    publish("--stream", "monday").succeeds();
+    assert_ne!(publish("--columns", "ref=").exit_code(), Some(0), "it is published again");
+}
 
 #[test]
 #[should_panic(expected = "it needs --encoding")]

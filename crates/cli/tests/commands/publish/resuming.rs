@@ -1,7 +1,7 @@
 //! Only a name or a file's hash identifies a run, and a run that stopped can be continued as it says.
 
 use std::fs;
-use std::io::Read;
+use std::io::{Read, Write};
 use std::process::Stdio;
 
 use rustix::process::{Pid, Signal, kill_process};
@@ -119,6 +119,72 @@ fn runs_of_one_file_that_start_together_make_each_row_one_trade() {
 }
 
 #[test]
+fn a_file_is_not_repeated_after_a_run_of_another_name_that_stopped_sooner_or_later() {
+    let network = Network::start(1);
+    let ledger = Ledger::new(network.dir(), 100);
+    write(&network, "noon.csv", &ledger.csv(50));
+    pipe(&network, &["--stream", "monday"], &ledger.csv(30)).succeeds();
+    assert_eq!(offered(ledger.publish(&["trades.csv"])), "monday");
+    ledger.publish(&["--stream", "monday", "--resume", "trades.csv"]).succeeds();
+    assert_eq!(offered(ledger.publish(&["noon.csv"])), "monday");
+    check_feed(&network, &ledger, 100);
+}
+
+#[test]
+fn a_file_that_has_grown_is_refused_and_a_day_that_only_opens_alike_is_not() {
+    let network = Network::start(0);
+    let day = |rows: &str| {
+        write(&network, "day.csv", &format!("symbol,price,qty\nTIN,1,1\n{rows}"));
+        publish(&network, &["--acks", "acks", "day.csv"])
+    };
+    day("TIN,2,1\nTIN,3,1\n").succeeds();
+    day("TIN,2,1\nTIN,3,1\nTIN,4,1\n").refuses("first 3 rows have been published already");
+    day("TIN,2,1\nTIN,5,1\n").succeeds();
+    day("").succeeds();
+    assert_eq!(seqs(&network, "acks"), [7]);
+}
+
+/// The other run has opened its stream, and its rows are still on their way.
+#[test]
+fn a_run_that_starts_stops_one_that_reads_the_same_file_in_another_way() {
+    let network = Network::start(0);
+    write(&network, "day.csv", "symbol,price,qty,ref\nTIN,1,1,a\n");
+    publish(&network, &["--acks", "absent/acks", "day.csv"]).ends_with(1);
+    let file = PublisherFile::load(&network.publisher_path()).unwrap();
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let streams = tickproof_publisher::survey(&file, &[]).await.unwrap().streams;
+        let (mut other, mut acks) = Publisher::open(&file, &streams[0].name, Start::New).await.unwrap();
+        publish(&network, &["--columns", "ref=", "day.csv"]).succeeds();
+        let mut batch = TradeBatch::default();
+        batch.push(&Submission {
+            symbol: "TIN",
+            price: Price(1),
+            qty: Qty(1),
+            side: Side::Buy,
+            reference: "a",
+        });
+        other.send(batch).await.ok();
+        assert!(acks.next().await.unwrap_err().to_string().contains("another process"));
+    });
+}
+
+#[test]
+fn acknowledgements_that_another_run_wrote_meanwhile_are_not_written_again() {
+    let network = Network::start(0);
+    let (args, rows) = (["--stream", "day", "--resume", "--acks", "acks"], "symbol,price,qty\nTIN,1,1\n");
+    let mut slow = command(network.dir(), &[&["publish", "--to", "publisher.toml", "-"][..], &args].concat());
+    let mut slow = slow.stdin(Stdio::piped()).spawn().unwrap();
+    // More blank lines than a pipe holds, so the run has looked for `--acks` once they are written.
+    let mut engine = slow.stdin.take().unwrap();
+    engine.write_all((" ".repeat(30_000) + "\n").repeat(5).as_bytes()).unwrap();
+    pipe(&network, &args, rows).succeeds();
+    engine.write_all(rows.as_bytes()).unwrap();
+    drop(engine);
+    assert!(slow.wait().unwrap().success());
+    assert_eq!(seqs(&network, "acks"), [1]);
+}
+
+#[test]
 fn streams_that_earlier_versions_named_are_resumed() {
     let network = Network::start(0);
     let third = format!("~{}.0a1b2c3d+0102030403", hex::encode(&Sha256::digest("a\nb\nc\n")[..8]));
@@ -201,7 +267,7 @@ fn a_run_whose_acks_pipe_is_full_ends_at_a_signal_and_says_how_to_go_on() {
     let mut run =
         command(network.dir(), &["publish", "--to", "publisher.toml", "--acks", "/dev/stdout", "-"]);
     let ((trades, mut engine), text) = (std::io::pipe().unwrap(), ledger.csv(20_000));
-    std::thread::spawn(move || std::io::Write::write_all(&mut engine, text.as_bytes()));
+    std::thread::spawn(move || engine.write_all(text.as_bytes()));
     let mut run = run.stdin(trades).stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
     wait_until("the pipe fills", || rustix::io::ioctl_fionread(run.stdout.as_ref().unwrap()).unwrap() > 0);
     kill_process(Pid::from_child(&run), Signal::TERM).unwrap();
