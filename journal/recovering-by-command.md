@@ -31,6 +31,8 @@ The first guess was the log's open epoch. That is wrong for a deposed leader tha
 The branch is therefore the first epoch without a `Record`, and the sealed epochs from there on are built again for the new key, with their trades.
 This had two side effects. A snapshot that waited for a page end among those epochs would hold the old key, so it is dropped. And the leader must stop counting heads that were built before the branch, since recording one would stop every node.
 
+The first version also named a branch when it ended a fork. But subscribers of the other history had parted earlier, and would not be told. Such a recovery now leaves a timeline out, which tells everyone.
+
 ### Which publishers to revoke
 
 Revoking only those in `operator.toml` fails when that file is as old as the backup. So all are revoked, unless a member's log survived, no relay had more, and nothing was given up.

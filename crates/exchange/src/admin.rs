@@ -89,7 +89,7 @@ pub(crate) enum Order {
     Plan(Plan),
     /// Halts the log until a `Branch`.
     Halt(Publishers),
-    /// Answered by the epoch at which a new timeline may start.
+    /// Answered by the epoch at which a new timeline may start, and whether the present one has forked.
     BranchEpoch,
     /// Starts that timeline.
     Branch(WrappedKey),
@@ -114,7 +114,7 @@ pub(crate) enum Answer {
     OwnKey((NodeId, Secret)),
     WrappedKey(Option<WrappedKey>),
     Progress(Progress),
-    BranchEpoch(Epoch),
+    BranchEpoch((Epoch, bool)),
     OwnRelaysRecord(OwnRelays),
     RelaysAgree(bool),
 }
@@ -225,7 +225,12 @@ pub(crate) async fn obey(shared: &Shared, order: Order) -> Result<Answer> {
         Order::RotateGivingUp(_) => bail!("only `tickproof recover --without` gives a history up"),
         Order::Plan(plan) => return branch::follow_plan(recovery, plan).await.map(Answer::Progress),
         Order::Halt(publishers) => branch::halt(recovery, publishers).await?,
-        Order::BranchEpoch => return branch::first_epoch(recovery).await.map(Answer::BranchEpoch),
+        Order::BranchEpoch => {
+            return Ok(Answer::BranchEpoch((
+                branch::first_epoch(recovery).await?,
+                branch::has_forked(recovery).await,
+            )));
+        }
         Order::Branch(key) => {
             check_key(shared, &key).await?;
             branch::start_timeline(recovery, key).await?;

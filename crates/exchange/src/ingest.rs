@@ -16,7 +16,7 @@ use tokio::time::timeout;
 
 use crate::command::{Command, Outcome};
 use crate::ledger::MAX_LIVE_STREAMS;
-use crate::listings::Pacer;
+use crate::listings::pacer::Pacer;
 use crate::peer::GREETING_TIME;
 use crate::shared::{Door, Shared};
 

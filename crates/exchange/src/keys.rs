@@ -55,6 +55,13 @@ impl Operator {
         keys.iter().flatten().try_for_each(|key| key.signer(&Vault::of(node)).map(drop))
     }
 
+    /// Records that two histories were signed in this timeline. No branch is true of both, so the next timeline counts as
+    /// used, and a recovery tells every subscriber.
+    pub(crate) fn note_fork(&self, timeline: Timeline) -> Result<()> {
+        let next = timeline.next_serial().context("the keys' serials have run out")?;
+        self.edit_operator_file(|file| file.key_serial = next.max(file.key_serial))
+    }
+
     /// Makes the key of a timeline that starts at `first`. Some relay has shown the serial `seen`.
     pub(crate) async fn make_timeline_key(
         &self,

@@ -162,6 +162,7 @@ fn a_backup_of_a_forked_exchange_leaves_the_earlier_one_as_it_is() {
         assert!(backup(&network, folder).ends_with(1).stderr().contains(fork));
     }
     assert!(log() == earlier && network.dir().join("new/log").exists());
+    assert!(fs::read_to_string(network.dir().join("operator.toml")).unwrap().contains("key_serial = 1024"));
 }
 
 #[test]

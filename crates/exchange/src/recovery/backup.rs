@@ -109,6 +109,14 @@ impl Operator {
         let log: Bytes = self.ask_leader(&Order::CopyLog, |_| true).await?;
         let copy = LogCopy::from_bytes(&feed.id.0, &log)?;
         let mut copied = Copied { fork: fork_in(&copy), ..Copied::default() };
+        // If the fork is mended by a restore, only the operator's folder remembers it.
+        if copied.fork.is_some()
+            && let Err(error) = self.note_fork(timeline_of(&copy)?)
+        {
+            tracing::warn!(
+                "the fork is not recorded, so repeat this where operator.toml can be written: {error:#}"
+            );
+        }
         if let Some(reason) =
             copied.fork.as_ref().filter(|_| earlier.as_ref().is_some_and(|it| fork_in(it).is_none()))
         {

@@ -18,6 +18,7 @@ use crate::ledger::Publishers;
 use crate::recovery::checklist::Case;
 use crate::recovery::checks::{Checks, Verdict};
 use crate::recovery::plan::{Plan, Progress, Stage};
+use crate::recovery::relay_heads::{Finding, compare};
 use crate::recovery::state::Recovery;
 use crate::vault::WrappedKey;
 
@@ -95,6 +96,16 @@ pub(crate) async fn first_epoch(node: &Recovery) -> Result<Epoch> {
     ensure!(is_sound && node.agreement.is_current(), "{}", node.cold_start.lock());
     check_relays(node).await?;
     Ok(node.ledger.lock().recorded.end)
+}
+
+/// Whether two histories have been signed in the present timeline.
+pub(crate) async fn has_forked(node: &Recovery) -> bool {
+    for head in node.relays.ever_shown().values() {
+        if compare(node, head).await == Finding::Contradicted {
+            return true;
+        }
+    }
+    node.ledger.lock().fork.is_some()
 }
 
 /// Starts the timeline whose first key this is. Heads under earlier keys are ignored from then on.

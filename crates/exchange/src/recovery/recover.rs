@@ -228,11 +228,18 @@ impl Run<'_> {
 
     async fn start_timeline(&mut self, leader: &Answer, answers: &BTreeMap<NodeId, Answer>) -> Result<()> {
         let mut link = self.operator.link(&leader.address);
-        let first = link.ask(&Order::BranchEpoch).await?;
+        let (first, has_forked) = link.ask(&Order::BranchEpoch).await?;
         let (gap, given_up) = (self.salvage(answers).await?, self.highest_serial_given_up().await);
         let status: NodeStatus = link.ask(&Order::Status).await?;
         // A serial that is made in vain would make every subscriber prove its windows anew.
-        ensure!(link.ask::<Epoch>(&Order::BranchEpoch).await? == first, "more history has come from a relay");
+        ensure!(
+            link.ask::<(Epoch, bool)>(&Order::BranchEpoch).await? == (first, has_forked),
+            "more history has come from a relay"
+        );
+        if has_forked {
+            self.operator.note_fork(Timeline::of(status.key_serial))?;
+            self.key = None;
+        }
         let fits = |key: &WrappedKey| {
             key.delegation().is_ok_and(|it| it.first == first && it.serial >= status.unused_key_serial)
         };

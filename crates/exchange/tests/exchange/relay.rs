@@ -88,19 +88,22 @@ pub fn relay_with_checkpoint(
     let requests = asked.clone();
     cluster.runtime.spawn(async move {
         while let Ok((mut caller, _)) = listener.accept().await {
-            caller.read_exact(&mut [0; PREAMBLE.len()]).await.ok();
-            while let Ok(frame) = read_frame(&mut caller, MAX_REQUEST_BYTES).await {
-                let request = Request::decode(&frame).unwrap();
-                requests.lock().push(request.clone());
-                let reply = match request {
-                    Request::Hello(_) => continue,
-                    Request::Report => &report,
-                    Request::Checkpoint => &data,
-                    Request::File(_) => &Reply::Lacking(Lack::Missing).frame(),
-                    _ => break,
-                };
-                write_frame(&mut caller, reply).await.ok();
-            }
+            let (requests, report, data) = (requests.clone(), report.clone(), data.clone());
+            tokio::spawn(async move {
+                caller.read_exact(&mut [0; PREAMBLE.len()]).await.ok();
+                while let Ok(frame) = read_frame(&mut caller, MAX_REQUEST_BYTES).await {
+                    let request = Request::decode(&frame).unwrap();
+                    requests.lock().push(request.clone());
+                    let reply = match request {
+                        Request::Hello(_) => continue,
+                        Request::Report => &report,
+                        Request::Checkpoint => &data,
+                        Request::File(_) => &Reply::Lacking(Lack::Missing).frame(),
+                        _ => break,
+                    };
+                    write_frame(&mut caller, reply).await.ok();
+                }
+            });
         }
     });
     asked

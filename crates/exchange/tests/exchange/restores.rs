@@ -189,6 +189,7 @@ fn silence_only_delays_the_start_of_a_new_feed_and_another_history_that_is_shown
     cluster.recover(&[]);
     cluster.assert_halted();
     cluster.recover(&[&cluster.feed_file().relays[0]]);
+    assert_eq!(cluster.recovered().unwrap().serial, 3072, "it passes for a branch of both histories");
     cluster.wait_until_all_serve();
 }
 
