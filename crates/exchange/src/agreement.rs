@@ -6,6 +6,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::io;
+use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
@@ -111,7 +112,8 @@ pub(crate) struct Agreement {
     /// Changes, while `others` is locked, whenever those are to be asked anew.
     round: watch::Sender<()>,
     changed: Notify,
-    caught_up: AtomicBool,
+    /// The epoch that was open when this node had caught up.
+    caught_up: OnceLock<Epoch>,
     current: AtomicBool,
     has_been_current: AtomicBool,
     pub(crate) doubt: Doubt,
@@ -186,15 +188,16 @@ impl Agreement {
         self.current.store(is_current, Ordering::SeqCst);
     }
 
-    /// All that was logged before this node started has been applied.
-    pub(crate) fn declare_caught_up(&self) {
-        self.caught_up.store(true, Ordering::SeqCst);
+    /// All that was logged before this node started has been applied, and has left this epoch `open`.
+    pub(crate) fn declare_caught_up(&self, open: Epoch) {
+        self.caught_up.get_or_init(|| open);
     }
 
-    /// The log has recorded a head. Only a current leader does that, so a record since this start makes all current.
-    pub(crate) fn note_record(&self) {
+    /// The log has recorded the head of `epoch`. Only a current leader closes epochs, so one that was closed since this
+    /// start makes all current. An earlier one may be recorded on a single relay's word.
+    pub(crate) fn note_record(&self, epoch: Epoch) {
         self.doubt.note_taking_back(0);
-        if self.caught_up.load(Ordering::SeqCst) && !self.doubt.blocks() {
+        if self.caught_up.get().is_some_and(|open| *open <= epoch) && !self.doubt.blocks() {
             self.set_current(true);
             self.has_been_current.store(true, Ordering::SeqCst);
         }

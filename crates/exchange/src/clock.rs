@@ -3,7 +3,6 @@
 use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::ops::RangeInclusive;
-use std::pin::pin;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow};
@@ -134,15 +133,21 @@ impl Clock {
     pub(crate) async fn ask(dialer: Dialer, members: Members) -> u64 {
         let members = watch::Sender::new(members);
         let clock = Self::new(dialer, members.subscribe());
-        let (mut reading, mut readings) = (pin!(clock.keep_reading()), clock.readings());
+        tokio::select! {
+            now_ns = clock.agreed() => now_ns,
+            () = clock.keep_reading() => clock.agreed().await,
+        }
+    }
+
+    /// Waits for exchange time.
+    pub(crate) async fn agreed(&self) -> u64 {
+        let mut readings = self.readings();
         loop {
-            if let Some(now_ns) = clock.now() {
+            if let Some(now_ns) = self.now() {
                 return now_ns;
             }
-            tokio::select! {
-                () = &mut reading => {}
-                _ = readings.changed() => {}
-            }
+            // A change of members can bring agreement too.
+            timeout(READ_EVERY, readings.changed()).await.ok();
         }
     }
 

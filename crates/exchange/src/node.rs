@@ -179,11 +179,11 @@ impl Node {
             (shared.clone(), addresses.feed_listen.as_ref().unwrap_or(&addresses.feed).clone());
         work.spawn(halt.clone().on_error(async move {
             node.consensus.caught_up().await;
-            node.agreement.declare_caught_up();
+            node.agreement.declare_caught_up(node.ledger.lock().open.epoch);
             node.outlet.listen(&feed_listen)?;
             tokio::join!(
                 sequencer::run(&node),
-                history_guard::guard(&node.recovery, &node.door),
+                history_guard::guard(&node.recovery, &node.clock, &node.door),
                 resume::forget_finished_plans(&node.recovery),
                 warnings::watch(&node, &data_dir, retention),
                 nonce_roots::forward(&node, roots),

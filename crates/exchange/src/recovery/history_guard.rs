@@ -15,6 +15,7 @@ use tickproof_feed::wire::endpoint;
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
+use crate::clock::Clock;
 use crate::command::Command;
 use crate::consensus::Term;
 use crate::peer::Service;
@@ -44,7 +45,7 @@ const MEMBER_TIME: Duration = Duration::from_secs(2);
 pub(crate) const HEARING: &str = "asking the relays for their newest heads, as after every start from cold";
 
 /// Guards the history whenever this node leads. `door` is `Ok` while it takes trades.
-pub(crate) async fn guard<T>(node: &Recovery, door: &watch::Sender<Result<T, String>>) {
+pub(crate) async fn guard<T>(node: &Recovery, clock: &Clock, door: &watch::Sender<Result<T, String>>) {
     let mut leader = node.consensus.leader();
     loop {
         if *leader.borrow_and_update() != Some(node.dialer.id) {
@@ -53,19 +54,19 @@ pub(crate) async fn guard<T>(node: &Recovery, door: &watch::Sender<Result<T, Str
         }
         tokio::select! {
             _ = leader.changed() => {}
-            _ = lead(node, door) => sleep(REDIAL).await,
+            _ = lead(node, clock, door) => sleep(REDIAL).await,
         }
         node.missing_witnesses.lock().clear();
     }
 }
 
 /// Ends once members are in doubt, or with an error once this node is out of touch with a majority.
-async fn lead<T>(node: &Recovery, door: &watch::Sender<Result<T, String>>) -> Result<()> {
+async fn lead<T>(node: &Recovery, clock: &Clock, door: &watch::Sender<Result<T, String>>) -> Result<()> {
     let steering = node.steering.lock().await;
     let term = node.consensus.lead().await?;
     node.agreement.ask_anew();
     if !node.agreement.is_current() {
-        start_from_cold(node, term, door).await?;
+        start_from_cold(node, clock, term, door).await?;
         node.agreement.set_current(true);
     }
     drop(steering);
@@ -83,6 +84,7 @@ async fn lead<T>(node: &Recovery, door: &watch::Sender<Result<T, String>>) -> Re
 /// Returns once the witnesses have answered, the log has all that any relay has shown, and a majority trusts its log.
 async fn start_from_cold<T>(
     node: &Recovery,
+    clock: &Clock,
     term: Term,
     door: &watch::Sender<Result<T, String>>,
 ) -> Result<()> {
@@ -90,7 +92,7 @@ async fn start_from_cold<T>(
     *node.cold_start.lock() = HEARING.into();
     loop {
         node.agreement.set_current(false);
-        let needs_witnesses = needs_witnesses(node).await?;
+        let needs_witnesses = needs_witnesses(node, clock).await?;
         heard.extend(hear_relays(node, true).await.keys().map(|relay| endpoint(relay).to_owned()));
         // No publisher may be waiting for epochs that are about to be dropped.
         door.subscribe().wait_for(Result::is_err).await.map(drop)?;
@@ -134,8 +136,8 @@ async fn start_from_cold<T>(
 }
 
 /// Whether all members may have come back with old disks. If so, this node also learns every own relay that they know of.
-async fn needs_witnesses(node: &Recovery) -> Result<bool> {
-    let age_ns = node.dialer.host.wall_ns().saturating_sub(node.feed.genesis_ns);
+async fn needs_witnesses(node: &Recovery, clock: &Clock) -> Result<bool> {
+    let age_ns = clock.agreed().await.saturating_sub(node.feed.genesis_ns);
     if node.needs_no_witness() || Duration::from_nanos(age_ns) <= DEPLOYING_TIME {
         return Ok(false);
     }

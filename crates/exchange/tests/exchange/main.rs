@@ -4,6 +4,7 @@ mod agreement;
 mod backups;
 mod clocks;
 mod cluster;
+mod cold_starts;
 mod crowding;
 mod disks;
 mod distance;

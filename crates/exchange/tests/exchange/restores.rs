@@ -194,7 +194,7 @@ fn silence_only_delays_the_start_of_a_new_feed_and_another_history_that_is_shown
 }
 
 /// Stops the nodes once they have signed the witness's wanted epoch, and gives up what they signed after it.
-fn stop_and_keep_only_the_wanted(cluster: &mut Cluster, running: &[u64]) -> Arc<View> {
+pub fn stop_and_keep_only_the_wanted(cluster: &mut Cluster, running: &[u64]) -> Arc<View> {
     let view = eventually("it is signed", || cluster.witness.lock().wanted.as_mut()?.1.take());
     cluster.kill(running);
     let mut witness = cluster.witness.lock();
