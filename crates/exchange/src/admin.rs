@@ -91,8 +91,11 @@ pub(crate) enum Order {
     Halt(Publishers),
     /// Answered by the epoch at which a new timeline may start, and whether the present one has forked.
     BranchEpoch,
-    /// Starts that timeline.
-    Branch(WrappedKey),
+    /// Starts that timeline, without the members that have been replaced.
+    Branch {
+        key: WrappedKey,
+        replaced: BTreeSet<NodeId>,
+    },
     /// Answered by the node's record, once it has stored this one in it.
     SwapOwnRelays(OwnRelays),
     /// Answered by whether every relay confirms the node's history.
@@ -231,9 +234,9 @@ pub(crate) async fn obey(shared: &Shared, order: Order) -> Result<Answer> {
                 branch::has_forked(recovery).await,
             )));
         }
-        Order::Branch(key) => {
+        Order::Branch { key, replaced } => {
             check_key(shared, &key).await?;
-            branch::start_timeline(recovery, key).await?;
+            branch::start_timeline(recovery, key, replaced).await?;
         }
         Order::SwapOwnRelays(record) => {
             recovery.relays.learn_own(&record).await?;

@@ -1,5 +1,6 @@
 //! What the replicated log says.
 
+use std::collections::BTreeSet;
 use std::fmt;
 
 use bytes::Bytes;
@@ -41,8 +42,9 @@ pub(crate) enum Command {
     ReadmitPublisher { name: String, id: u64 },
     /// Halts the feed until a `Branch`, since the members may have lost entries.
     Halt(Publishers),
-    /// Revokes these publishers and starts a timeline. The key signs every epoch whose head is not recorded yet.
-    Branch { key: WrappedKey, revoked: Vec<String> },
+    /// Starts a timeline, and refuses these publishers and members from then on. The key signs every epoch whose head is
+    /// not recorded yet.
+    Branch { key: WrappedKey, revoked: Vec<String>, replaced: BTreeSet<NodeId> },
 }
 
 /// A publisher's batch with its exchange time.

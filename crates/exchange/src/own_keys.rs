@@ -58,6 +58,11 @@ impl Operator {
         Ok(keys)
     }
 
+    /// The nodes that get no new key.
+    pub(crate) fn replaced_members(&self, leader: &NodeStatus) -> Result<BTreeSet<NodeId>> {
+        replaced(&files::read_toml(&self.path)?, leader)
+    }
+
     /// Learns a node's own key and writes it into `operator.toml`. It asks the node, and failing that reads the node's
     /// file in the operator's folder.
     pub(crate) async fn record_own_key(&self, id: NodeId, member: &Member) -> Result<Option<Secret>> {

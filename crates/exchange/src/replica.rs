@@ -127,7 +127,7 @@ impl Replica {
                 *recovery = Some(publishers).max(*recovery);
                 Outcome::Done
             }
-            Command::Branch { key, revoked } => self.branch(index, key, &revoked).await?,
+            Command::Branch { key, revoked, replaced } => self.branch(index, key, &revoked, replaced).await?,
             Command::Upgrade => {
                 self.ledger.lock().upgraded = true;
                 self.choose_format();
@@ -282,7 +282,13 @@ impl Replica {
     }
 
     /// The epochs that are closed and not signed may differ from those of the lost history, so they get the new key too.
-    async fn branch(&mut self, index: u64, key: WrappedKey, revoked: &[String]) -> Result<Outcome> {
+    async fn branch(
+        &mut self,
+        index: u64,
+        key: WrappedKey,
+        revoked: &[String],
+        replaced: BTreeSet<NodeId>,
+    ) -> Result<Outcome> {
         let signer = Arc::new(key.signer(&self.vault)?);
         let new = *signer.delegation();
         let fits = |ledger: &Ledger| {
@@ -300,6 +306,7 @@ impl Replica {
         tracing::warn!(serial = new.serial, first_epoch = new.first.0, ?revoked, "a new timeline starts");
         let mut ledger = self.ledger.lock();
         revoked.iter().for_each(|name| drop(ledger.streams.revoke_publisher(name)));
+        ledger.retire(replaced);
         (ledger.recovery, ledger.fork, ledger.recorded.taken_back_at) = (None, None, index);
         (ledger.key, ledger.delegation, self.signer) = (Some(key), Some(new), Some(signer));
         Ok(Outcome::Done)

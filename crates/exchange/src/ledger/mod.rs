@@ -145,6 +145,11 @@ impl Ledger {
         self.members = members;
     }
 
+    /// Refuses nodes that were replaced in entries that are lost. The log may still count them among the members.
+    pub(crate) fn retire(&mut self, replaced: BTreeSet<NodeId>) {
+        self.retired.extend(replaced);
+    }
+
     pub(crate) fn is_retired(&self, node: NodeId) -> bool {
         self.retired.contains(&node)
     }

@@ -15,6 +15,7 @@ use tokio::time::timeout;
 
 use crate::command::{Command, Outcome};
 use crate::ledger::Publishers;
+use crate::member::NodeId;
 use crate::recovery::checklist::Case;
 use crate::recovery::checks::{Checks, Verdict};
 use crate::recovery::plan::{Plan, Progress, Stage};
@@ -109,7 +110,11 @@ pub(crate) async fn has_forked(node: &Recovery) -> bool {
 }
 
 /// Starts the timeline whose first key this is. Heads under earlier keys are ignored from then on.
-pub(crate) async fn start_timeline(node: &Recovery, key: WrappedKey) -> Result<()> {
+pub(crate) async fn start_timeline(
+    node: &Recovery,
+    key: WrappedKey,
+    replaced: BTreeSet<NodeId>,
+) -> Result<()> {
     let _steering = node.steering.try_lock().ok().with_context(|| node.cold_start.lock().clone())?;
     let term = node.consensus.lead().await?;
     first_epoch(node).await?;
@@ -129,7 +134,7 @@ pub(crate) async fn start_timeline(node: &Recovery, key: WrappedKey) -> Result<(
     };
     match node
         .consensus
-        .propose(term, Command::Branch { key, revoked })
+        .propose(term, Command::Branch { key, revoked, replaced })
         .await
         .await
         .context("the lead was lost")?

@@ -248,9 +248,10 @@ impl Run<'_> {
             None => self.operator.make_timeline_key(&status, first, given_up).await?,
         };
         self.key = Some((serial, key.clone()));
+        let replaced = self.operator.replaced_members(&status)?;
         let (NodeStatus { trades, publishers: revoked, .. }, salvaged) = (status, self.salvage.files());
         self.proposed.insert(serial, Recovered { serial, first, trades, revoked, gap, salvaged });
-        link.ask::<NodeStatus>(&Order::Branch(key)).await.map(drop)
+        link.ask::<NodeStatus>(&Order::Branch { key, replaced }).await.map(drop)
     }
 
     /// A relay that is given up may still answer, and alone know of a key.

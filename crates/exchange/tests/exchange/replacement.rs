@@ -154,29 +154,34 @@ fn a_member_cannot_take_the_place_of_another() {
     assert_eq!(cluster.status(0).members.len(), 3);
 }
 
+/// Calls member `to` with the certificate of node `from`.
+pub async fn call_as(cluster: &Cluster, from: NodeId, to: NodeId) -> Link {
+    let file = fs::read_to_string(cluster.dir.path().join(format!("exchange-{from}/node.toml"))).unwrap();
+    let credentials = file.parse::<toml::Table>().unwrap()["tls"].clone().try_into().unwrap();
+    let caller = Caller::new(&credentials, Identity::Node(from)).unwrap();
+    caller.call(connect_tcp(&cluster.machines[&to].address).await.unwrap(), None).await.unwrap()
+}
+
+/// Sends so many nonce roots, as only a member may, and gives the answer.
+pub async fn send_roots(mut link: Link, roots: usize) -> Option<Result<(), String>> {
+    /// The number of the service whose requests are lists of nonce roots.
+    const NONCE_ROOTS: u8 = 3;
+    link.outgoing.send(&NONCE_ROOTS).await.ok()?;
+    link.outgoing.send(&vec![Nonce::default(); roots]).await.ok()?;
+    link.incoming.receive().await.ok()
+}
+
 /// Its certificate still passes the handshake, and its machine may have been broken into.
 #[test]
 fn a_replaced_member_has_a_publishers_limits() {
-    /// The number of the service whose requests are lists of nonce roots.
-    const NONCE_ROOTS: u8 = 3;
     let mut cluster = Cluster::start(1);
     let mut operator = cluster.operator();
     cluster.runtime.block_on(operator.prepare_member(&fresh_addresses())).unwrap();
     cluster.restart(1);
     cluster.runtime.block_on(operator.replace_member(0, 1)).unwrap();
     cluster.stop(0);
-    let file = fs::read_to_string(cluster.dir.path().join("exchange-0/node.toml")).unwrap();
-    let credentials = file.parse::<toml::Table>().unwrap()["tls"].clone().try_into().unwrap();
-    let caller = Caller::new(&credentials, Identity::Node(0)).unwrap();
-    let call = || async {
-        caller.call(connect_tcp(&cluster.machines[&1].address).await.unwrap(), None).await.unwrap()
-    };
-    let answer_to = |roots: usize| async move {
-        let mut link = call().await;
-        link.outgoing.send(&NONCE_ROOTS).await.ok()?;
-        link.outgoing.send(&vec![Nonce::default(); roots]).await.ok()?;
-        link.incoming.receive::<Result<(), String>>().await.ok()
-    };
+    let call = || call_as(&cluster, 0, 1);
+    let answer_to = async |roots| send_roots(call().await, roots).await;
     cluster.runtime.block_on(async {
         assert_eq!(answer_to(1).await, Some(Err("exchange-0 has been replaced".into())));
         assert_eq!(answer_to(1 << 15).await, None, "it read a message of 2 MiB");

@@ -12,6 +12,7 @@ use tickproof_feed::wire::{Lineup, Place, Seat};
 
 use crate::cluster::{Cluster, copy_folder, eventually, fresh_addresses};
 use crate::doubts::{ALL, Scene};
+use crate::replacement::{call_as, send_roots};
 
 const NEW: NodeId = 3;
 
@@ -89,6 +90,28 @@ fn one_that_they_went_on_without_is_not_admitted_before_it_has_set_its_log_aside
     cluster.restart(NEW);
     cluster.runtime.block_on(cluster.operator().replace_member(old, NEW)).unwrap();
     scene.cluster.finish(10);
+}
+
+#[test]
+fn a_replaced_members_certificate_stays_refused_although_the_restored_log_names_it() {
+    let mut scene = Scene::start(&[]);
+    let [a, b, old] = replace_a_follower(&mut scene.cluster);
+    scene.lose(&[a, b, NEW]);
+    let Scene { cluster, backup, .. } = &mut scene;
+    for id in [a, b] {
+        cluster.runtime.block_on(tickproof_exchange::restore(&cluster.node_file(id), backup)).unwrap();
+        cluster.launch(id, true);
+    }
+    cluster.recover(&[]);
+    cluster.recovered().unwrap();
+    cluster.wait_until_all_serve();
+    for id in [a, b] {
+        let answer = cluster.runtime.block_on(async { send_roots(call_as(cluster, old, id).await, 1).await });
+        assert_eq!(answer, Some(Err(format!("exchange-{old} has been replaced"))));
+    }
+    cluster.restart(NEW);
+    cluster.runtime.block_on(cluster.operator().replace_member(old, NEW)).unwrap();
+    scene.cluster.finish(5);
 }
 
 /// A relay that has followed the feed until `NEW` joined, which alone holds five later trades and is down.
