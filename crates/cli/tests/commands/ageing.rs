@@ -61,6 +61,7 @@ fn warnings(mut status: Run) -> String {
 const STATUS: [&str; 5] = ["status", "--operator", "operator.toml", "--quick", "--json"];
 
 #[test]
+#[ignore = "long"]
 fn many_symbols_outlast_an_outage_which_leaves_few_files_and_an_idle_one_trades_again() {
     let ageing = Ageing::start(100);
     ageing.publish(&String::from_iter((0..60_000).map(|number| format!("S{number},10,1\n"))));
@@ -84,6 +85,7 @@ fn many_symbols_outlast_an_outage_which_leaves_few_files_and_an_idle_one_trades_
 }
 
 #[test]
+#[ignore = "long"]
 fn a_key_that_ends_is_logged_and_a_silent_publisher_is_named() {
     let ageing = Ageing::start(1000);
     ageing.run(&["keys", "rotate", "--operator", "operator.toml", "--days", "1"]).succeeds();
@@ -112,6 +114,7 @@ fn status_warns_of_a_node_s_small_disk() {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_quiet_pipe_stays_open_and_a_new_file_can_be_resumed_after_any_number_of_streams() {
     let network = Network::with(|spec| (spec.exchange, spec.relays) = (1, 0));
     let file = PublisherFile::load(&network.publisher_path()).unwrap();

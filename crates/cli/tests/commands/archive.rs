@@ -53,6 +53,7 @@ fn count(network: &Network, query: &str) -> usize {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_restore_from_a_backup_that_is_older_than_every_other_relays_history_leaves_no_gap() {
     let mut ports = Ports::new(None);
     let (network, address) = forgetful(&mut ports, true);
@@ -75,6 +76,7 @@ fn a_restore_from_a_backup_that_is_older_than_every_other_relays_history_leaves_
 }
 
 #[test]
+#[ignore = "long"]
 fn a_feed_of_an_earlier_release_adds_an_archive_which_fills_in_whatever_it_has_missed() {
     let mut ports = Ports::new(None);
     let (network, address) = forgetful(&mut ports, false);
@@ -99,6 +101,7 @@ fn a_feed_of_an_earlier_release_adds_an_archive_which_fills_in_whatever_it_has_m
 }
 
 #[test]
+#[ignore = "long"]
 fn history_that_the_members_had_deleted_is_no_warning_and_ends_a_query() {
     let mut ports = Ports::new(None);
     let network = Network::with(|spec| (spec.relays, spec.epoch_ms, spec.retention_s) = (1, 20, Some(1)));
@@ -114,6 +117,7 @@ fn history_that_the_members_had_deleted_is_no_warning_and_ends_a_query() {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_gap_in_the_archive_does_not_hide_the_history_before_it() {
     let mut ports = Ports::new(None);
     let network = Network::with(|spec| (spec.relays, spec.epoch_ms, spec.retention_s) = (1, 20, Some(1)));
@@ -139,6 +143,7 @@ fn a_gap_in_the_archive_does_not_hide_the_history_before_it() {
 }
 
 #[test]
+#[ignore = "long"]
 fn no_slip_on_the_command_line_makes_the_archive_delete_history() {
     let mut ports = Ports::new(None);
     let (network, address) = forgetful(&mut ports, true);

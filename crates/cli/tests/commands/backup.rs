@@ -35,6 +35,7 @@ fn wait_until_the_relay_has_all(network: &Network, ledger: &Ledger) {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_restore_under_load_keeps_what_relays_hold_and_tells_the_publisher_what_cannot_be_known() {
     let network = Network::with(|spec| (spec.relays, spec.epoch_ms) = (2, 20));
     let ledger = Ledger::new(network.dir(), 600_000);
@@ -80,6 +81,7 @@ fn a_restore_under_load_keeps_what_relays_hold_and_tells_the_publisher_what_cann
 }
 
 #[test]
+#[ignore = "long"]
 fn a_publisher_that_a_restore_has_lost_does_not_resume_at_row_1_when_it_is_added_again() {
     let network = Network::with(|spec| (spec.relays, spec.epoch_ms) = (1, 20));
     let ledger = Ledger::new(network.dir(), 10);
@@ -116,6 +118,7 @@ fn a_publisher_that_a_restore_has_lost_does_not_resume_at_row_1_when_it_is_added
 }
 
 #[test]
+#[ignore = "long"]
 fn nor_does_it_if_the_operators_file_is_as_old_as_the_backup() {
     let network = Network::with(|spec| (spec.relays, spec.epoch_ms) = (1, 20));
     let ledger = Ledger::new(network.dir(), 10);
@@ -138,6 +141,7 @@ fn nor_does_it_if_the_operators_file_is_as_old_as_the_backup() {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_publisher_that_runs_through_a_restore_is_told_and_no_result_is_taken_back() {
     let network = Network::with(|spec| (spec.relays, spec.epoch_ms) = (1, 20));
     let ledger = Ledger::new(network.dir(), 400_000);
@@ -173,6 +177,7 @@ fn a_publisher_that_runs_through_a_restore_is_told_and_no_result_is_taken_back()
 }
 
 #[test]
+#[ignore = "long"]
 fn status_reports_the_other_history_of_a_relay_that_was_given_up_and_returns() {
     let network = Network::start(2);
     network.kill(Node::Relay(1)).unwrap();
@@ -205,6 +210,7 @@ fn status_reports_the_other_history_of_a_relay_that_was_given_up_and_returns() {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_backup_alone_has_every_trade_acknowledged_before_it_and_a_retry_makes_no_second() {
     let network = Network::with(|spec| (spec.relays, spec.epoch_ms) = (1, 20));
     let ledger = Ledger::new(network.dir(), 3000);

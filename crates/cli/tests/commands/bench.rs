@@ -43,6 +43,7 @@ fn checked_report(output: &str) -> serde_json::Value {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_workload_with_a_fault_is_run_checked_and_reported() {
     let dir = tempfile::tempdir().unwrap();
     std::fs::write(dir.path().join("small.toml"), WORKLOAD).unwrap();
@@ -54,6 +55,7 @@ fn a_workload_with_a_fault_is_run_checked_and_reported() {
 }
 
 #[test]
+#[ignore = "long"]
 fn honest_results_verify_through_bursts_and_prices_that_fall_below_zero() {
     let (calm, _) = WORKLOAD.split_once("[[fault]]").unwrap();
     let bursts = r#"
@@ -77,6 +79,7 @@ fn honest_results_verify_through_bursts_and_prices_that_fall_below_zero() {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_liar_is_caught_on_every_transport() {
     let dir = tempfile::tempdir().unwrap();
     let lying = WORKLOAD.replace("do = \"kill\"", "do = \"lie\"\nmode = \"forge\"");
@@ -109,6 +112,7 @@ fn a_liar_of_every_kind_outlasts_a_market_of_mostly_idle_symbols() {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_run_whose_fault_hits_nobody_or_whose_liar_tells_no_lie_fails() {
     // Where no trade matches none can be dropped.
     let truthful = WORKLOAD.replace("{symbol}", "'NONE'").replace("{price -0.001 0.001}", "0");
@@ -123,6 +127,7 @@ fn a_run_whose_fault_hits_nobody_or_whose_liar_tells_no_lie_fails() {
 }
 
 #[test]
+#[ignore = "long"]
 fn the_floor_delivers_what_the_relay_did() {
     let dir = tempfile::tempdir().unwrap();
     std::fs::write(dir.path().join("calm.toml"), WORKLOAD.split("[[fault]]").next().unwrap()).unwrap();
@@ -139,6 +144,7 @@ fn the_floor_delivers_what_the_relay_did() {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_run_goes_on_after_its_processes_are_stopped_and_continued() {
     let dir = tempfile::tempdir().unwrap();
     std::fs::write(dir.path().join("calm.toml"), WORKLOAD.split("[[fault]]").next().unwrap()).unwrap();
@@ -156,6 +162,7 @@ fn a_run_goes_on_after_its_processes_are_stopped_and_continued() {
 }
 
 #[test]
+#[ignore = "long"]
 fn parts_that_ran_apart_merge_into_one_report_with_a_fault_from_outside() {
     let network = Network::start(2);
     std::fs::write(network.dir().join("small.toml"), WORKLOAD).unwrap();
@@ -223,6 +230,7 @@ fn cut_off(flags: &[&str]) -> Option<serde_json::Value> {
 }
 
 #[test]
+#[ignore = "long"]
 fn subscribers_who_are_cut_off_on_a_wire_lose_nothing() {
     let Some(report) = cut_off(&["--wire", "--against", "floor"]) else { return };
     let bytes = |report: &serde_json::Value| report["bytes_per_subscriber_second"].as_f64().unwrap();
@@ -230,12 +238,14 @@ fn subscribers_who_are_cut_off_on_a_wire_lose_nothing() {
 }
 
 #[test]
+#[ignore = "long"]
 fn far_subscribers_who_are_cut_off_lose_nothing() {
     let Some(report) = cut_off(&["--far"]) else { return };
     assert!(report["wait_ms"]["p50"].as_f64().is_none_or(|ms| ms >= 20.0), "{report}");
 }
 
 #[test]
+#[ignore = "long"]
 fn subscribers_can_be_browsers() {
     let dir = tempfile::tempdir().unwrap();
     std::fs::write(dir.path().join("calm.toml"), WORKLOAD.split_once("[[fault]]").unwrap().0).unwrap();
@@ -245,6 +255,7 @@ fn subscribers_can_be_browsers() {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_cut_of_a_share_displaces_only_that_share_on_a_wire_and_on_a_far_line() {
     if std::process::Command::new("nft").arg("--version").output().is_err() {
         return crate::support::skip("it needs nft");
@@ -259,6 +270,7 @@ fn a_cut_of_a_share_displaces_only_that_share_on_a_wire_and_on_a_far_line() {
 }
 
 #[test]
+#[ignore = "long"]
 fn groups_with_their_own_paths_transports_and_changing_queries_lose_a_region() {
     let workload = r#"
         history = "10s"
@@ -288,6 +300,7 @@ fn groups_with_their_own_paths_transports_and_changing_queries_lose_a_region() {
 }
 
 #[test]
+#[ignore = "long"]
 fn nodes_of_a_named_build_are_restarted_in_turn() {
     use std::os::unix::fs::PermissionsExt;
     let dir = tempfile::tempdir().unwrap();

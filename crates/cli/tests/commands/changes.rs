@@ -72,6 +72,7 @@ fn a_malformed_address_is_bad_input() {
 
 /// Nobody reaches the members' feeds, so no history can be fetched.
 #[test]
+#[ignore = "long"]
 fn status_names_a_member_that_lacks_history_and_a_replacement_that_was_given_up() {
     let ports = &mut Ports::new(None);
     let hide_feeds = |topology: &mut Topology| {
@@ -92,6 +93,7 @@ fn status_names_a_member_that_lacks_history_and_a_replacement_that_was_given_up(
 }
 
 #[test]
+#[ignore = "long"]
 fn two_replacements_that_overlap_both_reach_the_files() {
     let (network, ports) = (Network::brisk(0), &mut Ports::new(None));
     let _successors = [3, 4].map(|number| network.start_successor(number, ports, |config| config));

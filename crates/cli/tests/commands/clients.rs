@@ -27,6 +27,7 @@ fn epochs(run: &Run) -> Vec<u64> {
 }
 
 #[tokio::test]
+#[ignore = "long"]
 async fn the_library_loses_nothing_to_cancelling_and_takes_queries_at_any_time() {
     let network = Network::start(2);
     let mut client = Client::new(&network.feed_file());
@@ -176,6 +177,7 @@ fn files_that_hold_something_else_are_refused_and_kept() {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_tls_relay_is_used_only_if_its_certificate_is_trusted() {
     let keys = tempfile::tempdir().unwrap();
     let save = |name: &str, pem: String| {

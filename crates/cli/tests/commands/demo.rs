@@ -3,6 +3,7 @@ use rustix::process::Signal;
 use crate::support::tickproof;
 
 #[test]
+#[ignore = "long"]
 fn it_shows_both_queries_a_lie_and_failovers_and_cleans_up() {
     let dir = tempfile::tempdir().unwrap();
     let mut demo = tickproof(dir.path(), &["demo", "--seconds", "600"]);

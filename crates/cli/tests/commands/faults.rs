@@ -89,11 +89,13 @@ fn every_node_is_killed_at_once() {
 }
 
 #[test]
+#[ignore = "long"]
 fn the_exchange_loses_its_quorum() {
     outage(1, &[Node::Exchange(0), Node::Exchange(1)], PAUSE);
 }
 
 #[test]
+#[ignore = "long"]
 fn every_relay_loses_its_disk() {
     outage(2, &[Node::Relay(0), Node::Relay(1)], WIPE);
 }

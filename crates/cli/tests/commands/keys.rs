@@ -37,6 +37,7 @@ fn age_operator_file(network: &Network) {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_replaced_member_opens_no_key_that_was_made_while_another_was_down() {
     let (network, mut ports) = (Network::brisk(0), Ports::new(None));
     let _new = replace(&network, &mut ports, 2, 3);
@@ -47,6 +48,7 @@ fn a_replaced_member_opens_no_key_that_was_made_while_another_was_down() {
 }
 
 #[test]
+#[ignore = "long"]
 fn nor_one_that_was_made_after_a_restore_had_undone_its_replacement() {
     let (network, mut ports) = (Network::brisk(1), Ports::new(None));
     network.operate(&["backup", "--to", "backup"]).succeeds();
@@ -67,6 +69,7 @@ fn nor_one_that_was_made_after_a_restore_had_undone_its_replacement() {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_rotation_is_refused_while_a_members_own_key_is_unknown() {
     let (network, mut ports) = (Network::brisk(0), Ports::new(None));
     let _new = replace(&network, &mut ports, 2, 3);
@@ -95,6 +98,7 @@ fn so_it_is_if_most_members_would_stop_at_the_new_key() {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_leader_whose_replacement_only_an_earlier_releases_file_shows_gets_no_key_either() {
     let network = Network::brisk(0);
     let leader =
@@ -111,6 +115,7 @@ fn a_leader_whose_replacement_only_an_earlier_releases_file_shows_gets_no_key_ei
 }
 
 #[test]
+#[ignore = "long"]
 fn a_rotation_retires_the_old_key_and_leaves_its_history_and_its_receipts_of_use() {
     let network = Network::brisk(1);
     let ledger = Ledger::new(network.dir(), 100);

@@ -23,6 +23,7 @@ fn relay(dir: &Path, address: &str, flags: &[&str]) -> Run {
 }
 
 #[test]
+#[ignore = "long"]
 fn init_exchange_and_relay_make_a_network_by_hand() {
     let (folder, mut ports) = (tempfile::tempdir().unwrap(), Ports::new(None));
     let (dir, mut address) = (folder.path(), || ports.take().unwrap());
@@ -55,6 +56,7 @@ fn init_exchange_and_relay_make_a_network_by_hand() {
 }
 
 #[test]
+#[ignore = "long"]
 fn the_signing_key_changes_under_a_live_subscriber() {
     let network = Network::start(1);
     let mut scene = Scene::start(network.dir(), || network.watch(&[0], &[]));
@@ -69,6 +71,7 @@ fn the_signing_key_changes_under_a_live_subscriber() {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_publisher_publishes_until_it_is_revoked() {
     let network = Network::start(0);
     Ledger::new(network.dir(), 10);
@@ -81,6 +84,7 @@ fn a_publisher_publishes_until_it_is_revoked() {
 }
 
 #[test]
+#[ignore = "long"]
 fn the_operators_files_stay_where_their_links_lead() {
     let network = Network::start(0);
     let files = ["operator.toml", "feed.toml"].map(|name| {
@@ -111,6 +115,7 @@ fn a_command_through_a_link_waits_for_one_that_holds_the_operators_folder() {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_dead_member_is_replaced_and_then_counts() {
     let (network, mut ports) = (Network::start(1), Ports::new(None));
     let mut scene = Scene::start(network.dir(), || network.watch(&[0], &[]));
@@ -128,6 +133,7 @@ fn a_dead_member_is_replaced_and_then_counts() {
 }
 
 #[test]
+#[ignore = "long"]
 fn subscribers_follow_the_signed_list_of_relays() {
     let (network, mut ports) = (Network::start(1), Ports::new(None));
     let mut scene = Scene::start(network.dir(), || network.watch(&[], &[]));
@@ -143,6 +149,7 @@ fn subscribers_follow_the_signed_list_of_relays() {
 }
 
 #[test]
+#[ignore = "long"]
 fn status_names_a_dead_node_and_a_key_that_ends_soon() {
     let network = Network::start(2);
     let status = |flags: &[&str]| -> (Option<i32>, Value) {

@@ -156,6 +156,7 @@ fn nor_if_they_came_through_a_pipe_after_the_kill() {
 }
 
 #[test]
+#[ignore = "long"]
 fn nor_in_a_copy_of_the_file() {
     pipe_in_after(|desk| {
         let text = desk.text("out");
@@ -324,6 +325,7 @@ fn an_interval_that_has_had_its_result_is_passed_over_and_keeps_its_number() {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_new_key_is_saved_although_no_result_shows_it() {
     let network = Network::start(1);
     let desk = Desk::new(&network);
@@ -341,6 +343,7 @@ fn a_new_key_is_saved_although_no_result_shows_it() {
 
 /// The files as a kill left them under earlier releases, after six results and with the cursor at `next_epoch`.
 #[test]
+#[ignore = "long"]
 fn a_killed_run_of_an_earlier_release_is_carried_on_exactly() {
     let network = Network::start(1);
     let line = |epoch, column| format!("2027-01-05T13:00:00.000Z stale query=0 epoch={epoch} {column}=0\n");

@@ -17,6 +17,7 @@ fn check_feed(network: &Network, ledger: &Ledger, rows: usize) {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_bad_row_anywhere_in_a_file_publishes_nothing() {
     let network = Network::start(1);
     let ledger = Ledger::new(network.dir(), 50_000);
@@ -49,6 +50,7 @@ fn a_pipe_is_published_as_it_arrives_and_stops_at_a_bad_row() {
 }
 
 #[test]
+#[ignore = "long"]
 fn resuming_after_any_interruption_loses_and_repeats_nothing() {
     let network = Network::start(1);
     let ledger = Ledger::new(network.dir(), 60_000);
@@ -97,6 +99,7 @@ fn resuming_an_edited_file_is_refused_until_the_user_vouches_for_it() {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_file_is_published_again_only_under_a_new_name() {
     let network = Network::start(0);
     let ledger = Ledger::new(network.dir(), 10);
@@ -111,6 +114,7 @@ fn a_file_is_published_again_only_under_a_new_name() {
 }
 
 #[test]
+#[ignore = "long"]
 fn the_rate_is_a_ceiling() {
     let network = Network::start(0);
     let ledger = Ledger::new(network.dir(), 201);

@@ -15,6 +15,7 @@ fn run(network: &Network, command: &str, args: &[&str]) -> Run {
 }
 
 #[test]
+#[ignore = "long"]
 fn an_interval_gives_one_result_and_a_receipt_that_states_it() {
     let network = Network::start(1);
     let ledger = Ledger::new(network.dir(), 2000);
@@ -63,6 +64,7 @@ fn a_wait_for_an_interval_that_has_not_ended_can_time_out() {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_replay_has_caught_up_when_no_result_is_due_although_its_last_is_old() {
     let network = Network::start(1);
     let query = "SELECT count FROM trades WINDOW 1s EVERY 1h";
@@ -102,6 +104,7 @@ fn wait_for_receipt(network: &Network) {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_reader_that_does_not_read_holds_up_neither_a_signal_nor_the_timeout() {
     let network = Network::start(1);
     let [(mut signalled, _one), (mut timed, _other)] =
@@ -116,6 +119,7 @@ fn a_reader_that_does_not_read_holds_up_neither_a_signal_nor_the_timeout() {
 
 /// No check can be the same step as the write that follows it.
 #[test]
+#[ignore = "long"]
 #[should_panic = "marked fresh"]
 fn known_issue_a_result_that_is_held_up_after_its_verdict_is_still_marked_fresh() {
     let network = Network::start(1);

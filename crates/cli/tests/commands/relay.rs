@@ -94,6 +94,7 @@ fn a_bad_feed_file_or_certificate_is_not_worth_a_restart() {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_second_relay_on_a_folder_is_refused_and_touches_nothing() {
     let network = Network::with(|spec| (spec.relays, spec.epoch_ms) = (1, 20));
     let dir = network.node(Node::Relay(0)).data_dir;
@@ -106,6 +107,7 @@ fn a_second_relay_on_a_folder_is_refused_and_touches_nothing() {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_restarted_relay_does_not_fetch_what_its_limit_on_disk_let_go() {
     const LIMIT: u64 = 4 << 20;
     let network = Network::with(|spec| (spec.exchange, spec.relays, spec.epoch_ms) = (1, 0, 20));
@@ -129,6 +131,7 @@ fn a_restarted_relay_does_not_fetch_what_its_limit_on_disk_let_go() {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_certificate_is_renewed_and_watched_while_subscribers_stay() {
     let network = Network::start(1);
     issue(network.dir(), "first.pem", 4000);
@@ -170,6 +173,7 @@ fn status_names_a_listed_relay_whose_certificate_has_expired() {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_filling_disk_is_foreseen_and_a_full_one_is_named_to_the_operator_and_to_subscribers() {
     let private = || {
         let mut command = Command::new("unshare");
@@ -216,6 +220,7 @@ fn every_metric_has_help_and_the_alerts_name_only_real_ones() {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_second_address_gets_datagrams_and_its_heavy_user_is_named() {
     let network = Network::start(1);
     let relay = OwnRelay::start_by(Command::new(PROGRAM), &network, "0.0.0.0", &[]);
@@ -241,6 +246,7 @@ fn a_websocket_frame_with_a_reserved_bit_is_answered_with_a_code() {
 
 /// Only a pause longer than nginx's patience shows anything, so this takes 40 s, nearly all of them idle.
 #[test]
+#[ignore = "long"]
 fn nginx_as_the_manual_sets_it_up_passes_results_and_cuts_no_slow_query() {
     if Command::new("nginx").arg("-v").output().is_err() {
         return crate::support::skip("it needs nginx");
@@ -269,6 +275,7 @@ fn nginx_as_the_manual_sets_it_up_passes_results_and_cuts_no_slow_query() {
 }
 
 #[test]
+#[ignore = "long"]
 fn raw_frames_take_only_the_capability_of_the_systemd_unit_and_give_it_up() {
     const INSIDE: &str = "TICKPROOF_TEST_INSIDE";
     if std::env::var_os(INSIDE).is_none() {
@@ -283,7 +290,8 @@ fn raw_frames_take_only_the_capability_of_the_systemd_unit_and_give_it_up() {
             return crate::support::skip("raw frames need AF_XDP, user namespaces, setpriv and iproute2");
         }
         let mut test = inside();
-        test.arg(std::env::current_exe().unwrap()).args(["--exact", std::thread::current().name().unwrap()]);
+        test.arg(std::env::current_exe().unwrap());
+        test.args(["--include-ignored", "--exact", std::thread::current().name().unwrap()]);
         return assert!(test.status().unwrap().success());
     }
     let wire = "mount -t tmpfs run /run; ip netns add far; ip link set lo up

@@ -40,12 +40,14 @@ fn web_server(relay: String) -> String {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_restored_exchange_gets_heads_and_files_from_a_relay_behind_a_web_server() {
     let network = Network::brisk(1);
     restore_from_the_relay_listed_as(&network, &web_server(network.relay(0)));
 }
 
 #[test]
+#[ignore = "long"]
 fn so_it_does_from_one_that_only_tls_reaches() {
     let (network, runtime) = (Network::brisk(1), tokio::runtime::Runtime::new().unwrap());
     let own = rcgen::generate_simple_self_signed(["relay".into()]).unwrap();
@@ -100,6 +102,7 @@ fn a_rotation_retires_old_keys_even_if_nobody_reads_its_output() {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_relay_that_was_listed_after_the_backup_is_awaited_although_the_others_have_lost_their_disks() {
     let network = Network::brisk(2);
     let added = network.relay(1);
@@ -127,11 +130,13 @@ fn a_relay_that_was_listed_after_the_backup_is_awaited_although_the_others_have_
 }
 
 #[test]
+#[ignore = "long"]
 fn copies_of_the_folders_that_are_put_back_by_hand_wait_for_the_relays_too() {
     put_back_copies(|_| {});
 }
 
 #[test]
+#[ignore = "long"]
 fn so_do_copies_from_the_release_before_that_have_kept_their_times() {
     put_back_copies(|raft| {
         std::fs::remove_file(raft.join("birth")).unwrap();

@@ -57,6 +57,7 @@ pub fn assert_each_once(json: &str) {
 }
 
 #[test]
+#[ignore = "long"]
 fn files_hold_each_result_once_through_kills_at_random_moments() {
     let (network, mut random) = (traded(), Random::keyed(1, 0));
     let (flags, mut paths) = (["--json", "--cursor", "place"], Vec::new());
@@ -77,6 +78,7 @@ fn files_hold_each_result_once_through_kills_at_random_moments() {
 
 /// All runs share one descriptor, as in a shell's loop. After each kill, any part of what was not synced is lost.
 #[test]
+#[ignore = "long"]
 fn plain_lines_come_out_whole_and_once_through_power_cuts() {
     let (network, mut random) = (traded(), Random::keyed(2, 0));
     let (flags, path) = (["--cursor", "place"], network.dir().join("out"));
@@ -115,6 +117,7 @@ fn plain_lines_come_out_whole_and_once_through_power_cuts() {
 
 /// The reader dies too, with results unread in the pipe.
 #[test]
+#[ignore = "long"]
 fn a_reader_that_names_what_it_kept_gets_each_result_once() {
     let (network, mut random) = (traded(), Random::keyed(3, 0));
     let first = network.watch(&[0], &["--from", "0", "--count", "2"]).succeeds();
@@ -139,6 +142,7 @@ fn a_reader_that_names_what_it_kept_gets_each_result_once() {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_cursor_carries_on_through_another_relay_with_none_skipped_or_repeated() {
     let (network, flags) = (Network::start(2), ["--cursor", "place", "--exec=cat"]);
     let mut scene = Scene::start(network.dir(), || network.watch(&[0], &flags));
@@ -163,6 +167,7 @@ fn a_cursor_carries_on_through_another_relay_with_none_skipped_or_repeated() {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_cursor_holds_the_place_of_a_first_result_that_was_not_acknowledged() {
     let network = Network::start(1);
     let run = |flags: &[&str]| network.watch(&[0], &[&["--count", "1"], flags].concat());
@@ -173,6 +178,7 @@ fn a_cursor_holds_the_place_of_a_first_result_that_was_not_acknowledged() {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_pipe_or_a_socket_never_moves_a_cursor() {
     let network = Network::start(1);
     let after =
@@ -193,6 +199,7 @@ fn a_pipe_or_a_socket_never_moves_a_cursor() {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_hang_up_that_is_ignored_stays_so() {
     let (network, mut command) = (Network::start(1), Command::new("env"));
     command.current_dir(network.dir()).args(["--ignore-signal=HUP", PROGRAM]);
@@ -218,6 +225,7 @@ fn a_cursor_holds_the_place_of_a_first_result_that_is_not_due_yet() {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_resumed_window_says_which_trades_it_repeats_whatever_queries_come_and_go() {
     let network = traded();
     let trades = "SELECT * FROM trades WINDOW 1h EVERY 200ms";
@@ -252,6 +260,7 @@ fn a_resumed_window_says_which_trades_it_repeats_whatever_queries_come_and_go() 
 }
 
 #[test]
+#[ignore = "long"]
 fn a_second_writer_is_refused() {
     let network = Network::start(1);
     let watch = |flags: &[&str]| network.watch(&[0], &[flags, &["--exec=cat"]].concat());
@@ -267,6 +276,7 @@ fn a_second_writer_is_refused() {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_full_pipe_that_does_not_block_is_waited_for() {
     let network = traded();
     let (mut reader, mut writer) = std::io::pipe().unwrap();
@@ -283,6 +293,7 @@ fn a_full_pipe_that_does_not_block_is_waited_for() {
 
 /// A run that is refused leaves the cursor as another program, or a kill, could find it while any run starts.
 #[test]
+#[ignore = "long"]
 fn a_new_cursor_is_whole_from_its_first_moment() {
     let network = Network::start(1);
     network.watch(&[0], &["--cursor", "place", "--exec=cat", "--record", "feed.toml"]).refuses("exists");

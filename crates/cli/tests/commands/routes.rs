@@ -75,6 +75,7 @@ fn a_relay_is_reached_by_name_as_a_websocket_and_behind_a_web_server() {
 
 /// Go's does that, and so Caddy and Traefik. A request's nonce may hold a line end by chance, but hardly each time.
 #[test]
+#[ignore = "long"]
 fn a_web_server_that_answers_only_after_a_whole_line_is_noticed_at_once() {
     let network = Network::start(1);
     let relay = network.relay(0);
@@ -89,6 +90,7 @@ fn a_web_server_that_answers_only_after_a_whole_line_is_noticed_at_once() {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_proxy_is_used_unless_the_relay_is_exempt() {
     let network = Network::start(1);
     let (address, asked) = proxy(network.relay(0));
@@ -111,6 +113,7 @@ fn a_proxy_is_used_unless_the_relay_is_exempt() {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_preferred_relay_is_left_when_it_dies_and_used_again_when_it_returns() {
     let network = Network::start(2);
     let [named, preferred] = [0, 1].map(|relay| network.relay(relay));
@@ -132,6 +135,7 @@ fn a_preferred_relay_is_left_when_it_dies_and_used_again_when_it_returns() {
 }
 
 #[test]
+#[ignore = "long"]
 fn proxy_variables_are_read_as_curl_reads_them() {
     let network = Network::start(1);
     let (proxy, asked) = proxy(network.relay(0));

@@ -57,6 +57,7 @@ async fn a_url_is_shown_as_its_scheme_host_and_port() {
 
 /// Each file of keys, whole and damaged at each line that has key material, is given to each reader of files.
 #[test]
+#[ignore = "long"]
 fn no_error_quotes_a_file_of_keys() {
     let network = Network::start(1);
     let dir = tempfile::tempdir().unwrap();

@@ -20,6 +20,7 @@ fn relays_in(status: &Value) -> Vec<&str> {
 }
 
 #[test]
+#[ignore = "long"]
 fn status_shows_every_node_and_member() {
     let network = Network::start(2);
     let mut healthy = None;
@@ -33,6 +34,7 @@ fn status_shows_every_node_and_member() {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_changed_relay_list_reaches_those_with_the_old_feed_file() {
     let network = Network::start(2);
     let (first, second) = (network.relay(0), network.relay(1));
@@ -63,6 +65,7 @@ fn a_changed_relay_list_reaches_those_with_the_old_feed_file() {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_real_query_names_the_relays_that_lie_lag_or_cannot_serve() {
     let modes = [Mode::Garbage, Mode::Lag, Mode::Refuse];
     let network = Network::with(|spec| {
@@ -84,6 +87,7 @@ fn a_real_query_names_the_relays_that_lie_lag_or_cannot_serve() {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_relay_that_takes_only_datagrams_is_warned_of() {
     let (network, front) = (Network::start(1), UdpSocket::bind("127.0.0.1:0").unwrap());
     let (address, relay) = (front.local_addr().unwrap().to_string(), network.relay(0).parse().unwrap());

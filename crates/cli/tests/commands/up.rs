@@ -42,6 +42,7 @@ fn a_folder_reopens_with_its_trades_and_addresses() {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_copy_of_a_folder_recovers_by_itself() {
     let [dir, copy] = [(); 2].map(|()| tempfile::tempdir().unwrap());
     let (first, _) = up(dir.path(), &["--relays", "1"]);

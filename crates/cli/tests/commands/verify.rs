@@ -37,6 +37,7 @@ fn it_states_each_range_and_fails_on_a_gap_or_a_retired_key() {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_file_that_is_no_recording_is_wrong_input() {
     verify(&Network::start(1), &[b"symbol,price,qty\n"], &[]).refuses("it is no recording");
 }
@@ -59,6 +60,7 @@ fn the_receipt_of_a_fixed_interval_shows_its_query_and_its_ends() {
 }
 
 #[test]
+#[ignore = "long"]
 fn recordings_from_both_sides_of_a_new_key_can_be_joined_newest_first() {
     let network = Network::start(1);
     let early = record(&network, &["--from", "2", "--count", "3", COUNT]);

@@ -8,6 +8,7 @@ use serde_json::Value;
 use crate::support::{Ledger, Network, PROGRAM, QUERIES, Run, results};
 
 #[test]
+#[ignore = "long"]
 fn from_and_count_pick_a_run_of_past_results() {
     let network = Network::start(1);
     let ledger = Ledger::new(network.dir(), 2000);

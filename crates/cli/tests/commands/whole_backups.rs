@@ -53,6 +53,7 @@ fn copy(network: &Network, from: impl AsRef<Path>, to: impl AsRef<Path>) {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_backup_just_after_a_restore_has_what_was_taken_back() {
     let network = Network::brisk(1);
     backup(&network, "first").succeeds();
@@ -69,6 +70,7 @@ fn a_backup_just_after_a_restore_has_what_was_taken_back() {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_folder_with_files_of_a_history_that_was_given_up_is_refused() {
     let network = Network::brisk(0);
     backup(&network, "backup").succeeds();
@@ -89,6 +91,7 @@ fn a_folder_with_files_of_a_history_that_was_given_up_is_refused() {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_restore_from_such_a_folder_replaces_those_files_before_it_signs() {
     let network = Network::brisk(1);
     backup(&network, "backup").succeeds();
@@ -119,6 +122,7 @@ fn a_restore_from_such_a_folder_replaces_those_files_before_it_signs() {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_backup_of_a_forked_exchange_leaves_the_earlier_one_as_it_is() {
     let network = Network::brisk(1);
     let data = |member: usize| format!("exchange-{member}/data");
@@ -166,6 +170,7 @@ fn a_backup_of_a_forked_exchange_leaves_the_earlier_one_as_it_is() {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_restore_from_part_of_a_backup_says_so() {
     let network = Network::brisk(0);
     publish_and_file(&network, "whole");
@@ -187,6 +192,7 @@ fn a_restore_from_part_of_a_backup_says_so() {
 }
 
 #[test]
+#[ignore = "long"]
 fn history_that_is_gone_everywhere_fails_no_backup_and_no_restore() {
     let network =
         Network::with_topology(|spec| (spec.relays, spec.epoch_ms) = (0, 20), |it| it.retention_s = Some(1));
@@ -228,6 +234,7 @@ fn history_that_is_gone_everywhere_fails_no_backup_and_no_restore() {
 }
 
 #[test]
+#[ignore = "long"]
 fn damage_to_a_file_that_only_the_backup_holds_is_reported() {
     let network =
         Network::with_topology(|spec| (spec.relays, spec.epoch_ms) = (0, 20), |it| it.retention_s = Some(10));
@@ -247,6 +254,7 @@ fn damage_to_a_file_that_only_the_backup_holds_is_reported() {
 }
 
 #[test]
+#[ignore = "long"]
 fn so_is_its_loss_with_a_whole_pack() {
     let network =
         Network::with_topology(|spec| (spec.relays, spec.epoch_ms) = (0, 20), |it| it.retention_s = Some(3));
@@ -262,6 +270,7 @@ fn so_is_its_loss_with_a_whole_pack() {
 
 /// The backup begins with a page of 3.2 s, and so is still waiting for its end when the leader fails.
 #[test]
+#[ignore = "long"]
 fn a_backup_outlasts_its_leader() {
     let network = Network::start(0);
     let trades = publish_and_file(&network, "first");
@@ -279,6 +288,7 @@ fn a_backup_outlasts_its_leader() {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_damaged_log_is_kept_and_replaced_in_a_folder_that_is_a_whole_disk() {
     let network = Network::brisk(0);
     backup(&network, "backup").succeeds();
@@ -310,6 +320,7 @@ fn a_restore_says_when_the_list_of_relays_is_damaged_or_absent() {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_backup_and_a_restore_that_are_not_whole_fail_although_nobody_reads_their_output() {
     let network =
         Network::with_topology(|spec| (spec.relays, spec.epoch_ms) = (0, 20), |it| it.retention_s = Some(1));
@@ -329,6 +340,7 @@ fn a_backup_and_a_restore_that_are_not_whole_fail_although_nobody_reads_their_ou
 }
 
 #[test]
+#[ignore = "long"]
 fn a_restore_by_root_leaves_the_files_to_the_nodes_user() {
     const USER: u32 = 4321;
     fn is_users(path: &Path) -> bool {

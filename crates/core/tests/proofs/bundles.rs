@@ -30,6 +30,7 @@ fn anchors(bundle: &[u8]) -> Vec<Anchor> {
 }
 
 #[test]
+#[ignore = "long"]
 fn results_are_exact_from_bundles_of_one_query_or_several() {
     for_markets(24, |rng, world, queries| {
         let mut rest = queries;
@@ -42,6 +43,7 @@ fn results_are_exact_from_bundles_of_one_query_or_several() {
 }
 
 #[test]
+#[ignore = "long"]
 fn streams_with_one_key_get_one_bundle_and_end_up_alike() {
     let mut shared = 0;
     for_markets(8, |rng, world, queries| {
@@ -70,6 +72,7 @@ fn streams_with_one_key_get_one_bundle_and_end_up_alike() {
 }
 
 #[test]
+#[ignore = "long"]
 fn every_byte_of_a_bundle_is_checked_under_each_kind_of_anchor() {
     let (world, mut kinds) = (World::new(&busy_history(), EPOCHS), HashSet::new());
     let sets: [&[usize]; 8] = [&[0], &[4], &[10], &[11], &[12], &[14], &[8], &[0, 2, 4]];
@@ -150,6 +153,7 @@ fn a_failover_or_a_catch_up_takes_no_more_bytes_than_the_updates_that_it_replace
 }
 
 #[test]
+#[ignore = "long"]
 fn the_updates_of_a_bundle_account_for_each_of_its_bytes_once() {
     let world = World::new(&busy_history(), EPOCHS);
     let mut clients = [0, 2, 7].map(|query| world.subscribe(QUERIES[query], FIRST));

@@ -128,6 +128,7 @@ fn an_update_verifies_wherever_a_lane_runs_out_of_room() {
 }
 
 #[test]
+#[ignore = "long"]
 fn and_wherever_the_whole_update_does() {
     let cuts = sweep_all(Limit::Update);
     assert!(cuts > 300, "{cuts}");

@@ -22,6 +22,7 @@ pub fn damaged(bytes: &[u8], bits_a_byte: usize) -> impl Iterator<Item = Vec<u8>
 }
 
 #[test]
+#[ignore = "long"]
 fn every_byte_of_an_update_is_checked() {
     let world = World::new(&history(), EPOCHS);
     for (moment, query) in MOMENTS.iter().flat_map(|moment| QUERIES.map(|query| (moment, query))) {

@@ -45,6 +45,7 @@ fn methods(client: &Client<'_>) -> Vec<Method> {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_first_window_comes_in_pieces_from_any_relays_and_then_slides() {
     // They start at the genesis, inside an era and with one, and the last two slide past their first result.
     for (columns, window, first) in [
@@ -67,6 +68,7 @@ fn a_first_window_comes_in_pieces_from_any_relays_and_then_slides() {
 }
 
 #[test]
+#[ignore = "long"]
 fn history_that_expires_between_the_pieces_gives_the_result_or_a_true_refusal() {
     let (full, mut outcomes) = (WORLD.views.last().unwrap(), Vec::new());
     let queries = ["count", "count, high"].map(|columns| board(columns, "32s EVERY 1h"));
@@ -114,6 +116,7 @@ fn one_that_fits_a_frame_comes_whole() {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_step_that_passes_a_frame_starts_a_first_window() {
     for window in ["32s EVERY 32s", "28s EVERY 32s", "33s EVERY 32s"] {
         let query = board("count, close", window);
@@ -131,6 +134,7 @@ fn no_piece_ends_with_the_small_era_before_an_upgrade() {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_piece_that_is_changed_cut_short_or_repeated_is_rejected_and_leaves_no_trace() {
     let query = board("count, high", "256s EVERY 4s");
     let mut client = WORLD.subscribe(&query, 319);
@@ -155,6 +159,7 @@ fn a_piece_that_is_changed_cut_short_or_repeated_is_rejected_and_leaves_no_trace
 
 /// Each of these is a true proof of the window that ends there, and a subscriber is patient with a first window.
 #[test]
+#[ignore = "long"]
 fn a_piece_ends_only_with_a_page_and_a_large_table_and_once_its_result_is_due() {
     let query = board("count", "1h");
     let outcome = |end: u64, head: u64| {
@@ -181,6 +186,7 @@ fn a_piece_ends_only_with_a_page_and_a_large_table_and_once_its_result_is_due() 
 
 /// A known issue, at a smaller scale: a cursor cannot go back, so the first piece must reach past the last result.
 #[test]
+#[ignore = "long"]
 #[should_panic(expected = "the step is refused")]
 fn a_step_that_passes_a_frame_is_served_if_the_windows_overlap_by_as_much() {
     let (query, room) = (board("count", "1h EVERY 19s"), Room { frame_bytes: 400_000, ..ROOM });
@@ -192,6 +198,7 @@ fn a_step_that_passes_a_frame_is_served_if_the_windows_overlap_by_as_much() {
 
 /// A known issue, at a smaller scale: no piece is shorter than an era, and a feed may have four million long names.
 #[test]
+#[ignore = "long"]
 #[should_panic(expected = "TooManyBytes")]
 fn a_board_is_served_if_one_era_passes_a_frame() {
     let query = board("count", "1s EVERY 1h");

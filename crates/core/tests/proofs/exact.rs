@@ -284,6 +284,7 @@ fn a_veteran_and_a_newcomer_agree() {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_large_first_window_and_a_long_catch_up_come_in_bounded_pieces() {
     let line = |index: u64| {
         format!("{} S{} {} {}.5", index / 1000, index % 7 / 3, index * 7919 % 10_007, index % 997)

@@ -91,6 +91,7 @@ fn quiet_market(rng: &mut StdRng, epochs: u64) -> Vec<Trade> {
 }
 
 #[test]
+#[ignore = "long"]
 fn the_spans_of_quiet_lanes_have_ladders_that_are_exact_also_after_an_upgrade_or_a_restart() {
     for seed in random::seeds(2).map(Seed) {
         let (rng, epochs) = (&mut StdRng::seed_from_u64(seed.0), 140 * PAGE_EPOCHS);

@@ -48,6 +48,7 @@ fn for_subscribers(markets: u64, mut run: impl FnMut(&mut StdRng, &mut Client<'_
 }
 
 #[test]
+#[ignore = "long"]
 fn live_results_are_exact_by_every_method_and_scope() {
     let mut used = HashSet::new();
     for_subscribers(24, |_, client| {
@@ -68,11 +69,13 @@ fn live_results_are_exact_by_every_method_and_scope() {
 }
 
 #[test]
+#[ignore = "long"]
 fn one_late_head_proves_a_first_window_and_all_results_since() {
     for_subscribers(24, |_, _| {});
 }
 
 #[test]
+#[ignore = "long"]
 fn any_relay_at_any_head_resumes_from_the_cursor() {
     for_subscribers(24, |rng, client| {
         while client.subscription.due().0 <= client.world.last() {
@@ -87,6 +90,7 @@ fn any_relay_at_any_head_resumes_from_the_cursor() {
 }
 
 #[test]
+#[ignore = "long"]
 fn an_honest_relay_carries_on_wherever_another_cut_its_updates() {
     for_subscribers(40, |rng, client| {
         let (first, last) = (client.first.0, client.world.last());

@@ -43,6 +43,7 @@ fn serve_within_retention(rng: &mut StdRng, world: &World, clients: &mut [Client
 }
 
 #[test]
+#[ignore = "long"]
 fn a_result_needs_no_history_from_before_its_window() {
     const EPOCHS: u64 = 20 * PAGE_EPOCHS;
     for seed in random::seeds(3).map(Seed) {

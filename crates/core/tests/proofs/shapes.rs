@@ -106,6 +106,7 @@ fn following_lanes_does_not_tell_which_of_several_symbols_traded_last() {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_false_lane_under_a_signed_node_is_a_wrong_root_and_a_missing_key_is_not() {
     let world = World::new(&Vec::from_iter(busy_history().into_iter().take(3000)), 2);
     let client = world.subscribe("SELECT count FROM trades WHERE symbol = 'B' WINDOW 1s", 1);

@@ -82,6 +82,7 @@ fn restarts_of_a_board(symbols: u64, upgrade: u64, trades_in: impl Fn(u64) -> bo
 }
 
 #[test]
+#[ignore = "long"]
 fn only_a_board_of_very_many_lanes_begins_anew_in_place_of_a_renewal() {
     let restarts = |(symbols, upgrade)| restarts_of_a_board(symbols, upgrade, |epoch| epoch % 300 == 20);
     assert_eq!([(8191, 640), (8192, 640), (8192, 0)].map(restarts), [0, 1, 0]);

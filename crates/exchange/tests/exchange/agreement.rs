@@ -14,6 +14,7 @@ fn miscompute(cluster: &Cluster, id: NodeId, does: bool) {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_node_that_builds_another_head_stops_and_is_repaired_by_a_sound_build() {
     let mut cluster = Cluster::start(3);
     let rows = cluster.stream("a").during(|| {
@@ -38,6 +39,7 @@ fn a_node_that_builds_another_head_stops_and_is_repaired_by_a_sound_build() {
 }
 
 #[test]
+#[ignore = "long"]
 fn two_nodes_that_differ_sign_nothing_until_the_third_decides() {
     let mut cluster = Cluster::start(3);
     let mut stream = cluster.stream("a");
@@ -60,6 +62,7 @@ fn two_nodes_that_differ_sign_nothing_until_the_third_decides() {
 }
 
 #[test]
+#[ignore = "long"]
 fn nodes_that_all_restart_on_another_build_sign_no_epoch_again() {
     for nodes in [&[0][..], &[0, 1, 2]] {
         let mut cluster = Cluster::start(nodes.len() as u64);
@@ -110,11 +113,13 @@ fn restart_on_another_build_just_after_signing(all_lose_power: bool) {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_head_that_was_only_just_signed_outlives_a_power_cut_and_another_build() {
     restart_on_another_build_just_after_signing(true);
 }
 
 #[test]
+#[ignore = "long"]
 fn a_head_that_was_only_just_signed_outlives_a_wiped_disk_and_another_build() {
     restart_on_another_build_just_after_signing(false);
 }

@@ -73,16 +73,19 @@ fn restore_with_a_relay_that_was_listed_after_init(is_backup_older: bool) {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_restored_exchange_hears_a_relay_that_was_listed_after_init() {
     restore_with_a_relay_that_was_listed_after_init(false);
 }
 
 #[test]
+#[ignore = "long"]
 fn a_restored_exchange_hears_a_relay_that_was_listed_after_its_backup() {
     restore_with_a_relay_that_was_listed_after_init(true);
 }
 
 #[test]
+#[ignore = "long"]
 fn a_member_that_is_behind_does_not_turn_a_backup_back() {
     let mut cluster = Cluster::start(3);
     let (operator, backup) = (cluster.operator(), cluster.dir.path().join("backup"));
@@ -102,6 +105,7 @@ fn a_member_that_is_behind_does_not_turn_a_backup_back() {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_backup_that_succeeds_has_no_damaged_file() {
     let mut cluster = Cluster::start(3);
     let (operator, backup) = (cluster.operator(), cluster.dir.path().join("backup"));
@@ -152,6 +156,7 @@ fn restored_across_a_gap(back_up: impl FnOnce(&Cluster, &Path)) -> (Cluster, Fol
 }
 
 #[test]
+#[ignore = "long"]
 fn what_lies_before_a_gap_outlives_every_member_and_reaches_a_new_backup() {
     let (mut cluster, _relay, trades) = restored_across_a_gap(|cluster, backup| {
         drop(cluster.runtime.block_on(cluster.operator().backup(backup)).unwrap())
@@ -181,6 +186,7 @@ fn what_lies_before_a_gap_outlives_every_member_and_reaches_a_new_backup() {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_backup_after_a_false_vouch_leaves_the_lost_trades_where_they_are() {
     let mut cluster = Cluster::start(3);
     let (operator, backup) = (cluster.operator(), cluster.dir.path().join("backup"));
@@ -211,6 +217,7 @@ fn a_backup_after_a_false_vouch_leaves_the_lost_trades_where_they_are() {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_backup_keeps_the_earlier_log_only_if_no_file_has_its_epochs() {
     let set_clocks = |cluster: &Cluster, apart_s: i64| {
         for (id, machine) in &cluster.machines {
@@ -238,11 +245,13 @@ fn a_backup_keeps_the_earlier_log_only_if_no_file_has_its_epochs() {
 }
 
 #[test]
+#[ignore = "long"]
 fn the_file_of_a_replaced_member_opens_no_later_key_in_a_backup() {
     rotate_after_two_replacements(None);
 }
 
 #[test]
+#[ignore = "long"]
 fn nor_if_a_member_is_down_at_the_rotation() {
     rotate_after_two_replacements(Some(2));
 }
@@ -302,6 +311,7 @@ fn rotate_after_two_replacements(down: Option<NodeId>) {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_backup_passes_over_a_member_whose_reads_hang() {
     let mut cluster = Cluster::start(3);
     cluster.stream("before").publish(5);

@@ -15,6 +15,7 @@ fn set_clock(cluster: &Cluster, id: NodeId, offset_ns: i64) {
 }
 
 #[test]
+#[ignore = "long"]
 fn one_clock_an_hour_off_moves_nothing() {
     let cluster = Cluster::start(3);
     let mut stream = cluster.stream("a");
@@ -38,11 +39,13 @@ fn with_good_clocks_no_trade_is_stamped_before_it_was_sent() {
 }
 
 #[test]
+#[ignore = "long"]
 fn nor_is_one_when_the_members_are_far_apart() {
     assert_exact_stamps(Cluster::far_apart(Duration::from_millis(60)));
 }
 
 #[test]
+#[ignore = "long"]
 fn nor_after_the_round_trips_rise() {
     let cluster = Cluster::far_apart(Duration::from_millis(1));
     cluster.machines.values().for_each(|machine| *machine.answer_delay.lock() = Duration::from_millis(70));
@@ -50,6 +53,7 @@ fn nor_after_the_round_trips_rise() {
 }
 
 #[test]
+#[ignore = "long"]
 fn nor_by_a_leader_whose_own_clock_is_slow() {
     // The first is within a round trip of the others, so the leader cannot tell that it is wrong.
     for offset_ns in [-30_000_000, -HOUR_NS] {
@@ -60,6 +64,7 @@ fn nor_by_a_leader_whose_own_clock_is_slow() {
 }
 
 #[test]
+#[ignore = "long"]
 fn nor_after_a_pause_that_only_the_wall_clocks_count() {
     let cluster = Cluster::start(3);
     let mut stream = cluster.stream("a");
@@ -76,6 +81,7 @@ fn nor_after_a_pause_that_only_the_wall_clocks_count() {
 }
 
 #[test]
+#[ignore = "long"]
 fn nor_after_a_pause_that_none_of_the_leaders_clocks_count() {
     let cluster = Cluster::start(3);
     let mut stream = cluster.stream("a");
@@ -102,6 +108,7 @@ fn assert_exact_stamps(cluster: Cluster) {
 }
 
 #[test]
+#[ignore = "long"]
 fn two_clocks_that_disagree_halt_the_feed() {
     let mut cluster = Cluster::start(3);
     let mut stream = cluster.stream("a");
@@ -121,6 +128,7 @@ fn two_clocks_that_disagree_halt_the_feed() {
 
 /// A log from between two restores must not outrank the one after them.
 #[test]
+#[ignore = "long"]
 fn a_fast_clock_numbers_no_generation() {
     let mut scene = Scene::start(&[]);
     scene.lose(&ALL);

@@ -15,6 +15,7 @@ use tokio::time::timeout;
 use crate::cluster::{Cluster, EPOCH_MS, eventually, fresh_addresses};
 
 #[test]
+#[ignore = "long"]
 fn a_mass_of_new_or_idle_symbols_waits_for_signing_and_holds_up_no_other_publisher() {
     let cluster = Cluster::start(1);
     let path = cluster.dir.path().join("other.toml");
@@ -75,6 +76,7 @@ fn a_revoked_certificate_holds_next_to_no_connections() {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_member_gets_history_back_although_it_cannot_reach_the_others_feeds() {
     let walled = |_| NodeAddresses { feed_listen: Some(fresh_addresses().feed), ..fresh_addresses() };
     let (dir, exchange) = (TempDir::new().unwrap(), (0..3).map(walled).collect());

@@ -78,18 +78,21 @@ fn the_only_copy_is_awaited<const N: usize>(older_disk: bool) {
 }
 
 #[test]
+#[ignore = "long"]
 fn an_empty_disk_waits_for_the_only_copy() {
     the_only_copy_is_awaited::<3>(false);
     the_only_copy_is_awaited::<5>(false);
 }
 
 #[test]
+#[ignore = "long"]
 fn an_older_disk_waits_for_the_only_copy() {
     the_only_copy_is_awaited::<3>(true);
     the_only_copy_is_awaited::<5>(true);
 }
 
 #[test]
+#[ignore = "long"]
 fn a_leader_that_returns_with_an_older_disk_of_its_own_term_does_not_campaign() {
     let mut cluster = Cluster::start(3);
     let mut stream = cluster.stream("a");
@@ -118,6 +121,7 @@ fn a_leader_that_returns_with_an_older_disk_of_its_own_term_does_not_campaign() 
 }
 
 #[test]
+#[ignore = "long"]
 fn an_entry_in_flight_survives_the_loss_of_its_first_copy() {
     let mut cluster = Cluster::start(5);
     let mut stream = cluster.stream("a");
@@ -142,6 +146,7 @@ fn an_entry_in_flight_survives_the_loss_of_its_first_copy() {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_leader_admits_a_wiped_node_while_another_is_down() {
     let mut cluster = Cluster::start(5);
     let [_, down, wiped, ..] = cluster.roles::<5>();
@@ -155,6 +160,7 @@ fn a_leader_admits_a_wiped_node_while_another_is_down() {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_wiped_node_gets_a_snapshot_and_then_all_history() {
     let mut cluster = Cluster::start(3);
     let ([_, b, _], mut before) = (cluster.roles(), BTreeMap::new());
@@ -175,6 +181,7 @@ fn a_wiped_node_gets_a_snapshot_and_then_all_history() {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_majority_of_lost_disks_waits_for_an_operator() {
     let mut cluster = Cluster::start(3);
     cluster.stream("a").publish(5);
@@ -187,6 +194,7 @@ fn a_majority_of_lost_disks_waits_for_an_operator() {
 }
 
 #[test]
+#[ignore = "long"]
 fn an_operator_vouches_for_a_disk() {
     let mut cluster = Cluster::start(3);
     let mut stream = cluster.stream("a");
@@ -201,6 +209,7 @@ fn an_operator_vouches_for_a_disk() {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_vouch_after_a_damaged_vote_goes_on_above_the_log() {
     let mut cluster = Cluster::start(1);
     let mut stream = cluster.stream("a");
@@ -222,6 +231,7 @@ fn a_vouch_after_a_damaged_vote_goes_on_above_the_log() {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_node_that_stopped_cleanly_returns_although_a_minority_is_dead() {
     fn run<const N: usize>() {
         let mut cluster = Cluster::start(N as u64);
@@ -242,6 +252,7 @@ fn a_node_that_stopped_cleanly_returns_although_a_minority_is_dead() {
 }
 
 #[test]
+#[ignore = "long"]
 fn the_position_of_a_clean_stop_serves_one_start_and_covers_an_older_disk() {
     let mut cluster = Cluster::start(3);
     let mut stream = cluster.stream("a");
@@ -273,6 +284,7 @@ fn the_position_of_a_clean_stop_serves_one_start_and_covers_an_older_disk() {
 }
 
 #[test]
+#[ignore = "long"]
 fn only_init_starts_a_history() {
     let mut cluster = Cluster::start(1);
     cluster.kill(&[0]);
@@ -283,6 +295,7 @@ fn only_init_starts_a_history() {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_torn_last_record_is_dropped() {
     let mut cluster = Cluster::start(1);
     let mut stream = cluster.stream("a");
@@ -299,6 +312,7 @@ fn a_torn_last_record_is_dropped() {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_flipped_bit_is_repaired_from_the_others() {
     let mut cluster = Cluster::start(3);
     let rows = cluster.stream("a").during(|| {
@@ -314,6 +328,7 @@ fn a_flipped_bit_is_repaired_from_the_others() {
 }
 
 #[test]
+#[ignore = "long"]
 fn an_unreadable_sector_is_repaired_from_the_others() {
     let mut cluster = Cluster::start(3);
     let rows = cluster.stream("a").during(|| {
@@ -330,6 +345,7 @@ fn an_unreadable_sector_is_repaired_from_the_others() {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_second_node_on_a_folder_in_use_is_refused() {
     let cluster = Cluster::start(1);
     let (mut stream, mut file) = (cluster.stream("a"), cluster.node_file(0));
@@ -341,6 +357,7 @@ fn a_second_node_on_a_folder_in_use_is_refused() {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_lone_node_never_goes_on_from_a_damaged_log() {
     let last_record = |bytes: &mut Vec<u8>| *bytes.iter_mut().nth_back(8).unwrap() ^= 1;
     for damage in [flip_a_middle_bit, last_record] {
@@ -359,6 +376,7 @@ fn a_lone_node_never_goes_on_from_a_damaged_log() {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_failing_disk_stops_acknowledgements_with_a_clear_error() {
     for (fault, cause) in [(Disk::Full, "no storage space"), (Disk::SyncFails, "input/output error")] {
         let mut cluster = Cluster::start(3);
@@ -380,6 +398,7 @@ fn a_failing_disk_stops_acknowledgements_with_a_clear_error() {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_node_that_cannot_store_history_stops_and_keeps_its_log() {
     let mut cluster = Cluster::start(1);
     let (forest, aside) = (cluster.data_dir(0).join("forest"), cluster.dir.path().join("aside"));
@@ -421,6 +440,7 @@ fn a_node_that_cannot_open_its_history_names_the_cause() {
 }
 
 #[test]
+#[ignore = "long"]
 fn another_feeds_data_is_refused_and_left_alone() {
     let (mut cluster, mut other) = (Cluster::start(1), Cluster::start(1));
     cluster.stop(0);

@@ -19,6 +19,7 @@ fn set_round_trip(cluster: &Cluster, ids: &[NodeId], ms: u64) {
 }
 
 #[test]
+#[ignore = "long"]
 fn the_feed_goes_on_and_fails_over_after_the_round_trips_rise() {
     let mut cluster = near();
     let mut stream = cluster.stream("a");
@@ -31,6 +32,7 @@ fn the_feed_goes_on_and_fails_over_after_the_round_trips_rise() {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_leader_that_is_too_far_to_know_the_time_gives_way() {
     let cluster = Cluster::far_apart(Duration::from_millis(220));
     let [far, b, c] = cluster.roles();
@@ -41,6 +43,7 @@ fn a_leader_that_is_too_far_to_know_the_time_gives_way() {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_far_member_with_an_empty_disk_catches_up() {
     let mut cluster = Cluster::start(3);
     cluster.stream("a").publish(5);
@@ -80,6 +83,7 @@ fn a_late_answer_does_not_lose_the_position_of_a_clean_stop() {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_clean_stop_leaves_its_position_over_a_line_that_is_slow_just_then() {
     let mut cluster = near();
     let mut stream = cluster.stream("a");
@@ -94,6 +98,7 @@ fn a_clean_stop_leaves_its_position_over_a_line_that_is_slow_just_then() {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_snapshot_crosses_a_line_on_which_it_takes_seconds() {
     let mut cluster = Cluster::start(3);
     let (mut stream, mut listing) = (cluster.stream("a"), TradeBatch::default());

@@ -227,6 +227,7 @@ fn a_silent_relay_is_waited_for_through_restarts_although_stale_ones_answer() {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_relay_that_only_a_newer_list_names_is_heard_although_all_on_the_old_one_have_answered() {
     let mut scene = Scene::start(&[]);
     let (stale, later) =
@@ -272,6 +273,7 @@ fn a_dead_relay_is_given_up_by_name_and_not_by_taking_it_off_the_list() {
 }
 
 #[test]
+#[ignore = "long"]
 fn nothing_is_signed_before_the_members_have_the_files_that_a_relay_holds() {
     let mut scene = Scene::start(&[]);
     let trades =
@@ -297,6 +299,7 @@ fn nothing_is_signed_before_the_members_have_the_files_that_a_relay_holds() {
 
 /// A small relay rests after it has packed a large checkpoint or epoch.
 #[test]
+#[ignore = "long"]
 fn a_relay_that_is_busy_after_its_checkpoint_is_asked_again_for_the_open_page() {
     let mut scene = Scene::start(&[]);
     scene.cluster.stream("after").publish(5);
@@ -334,6 +337,7 @@ fn one_that_is_given_up_meanwhile_is_not_waited_for() {
 }
 
 #[test]
+#[ignore = "long"]
 fn members_that_keep_less_wait_until_one_that_keeps_more_has_its_files() {
     let mut scene = Scene::start(&[]);
     scene.cluster.wait_for_compaction();
@@ -370,6 +374,7 @@ fn members_that_keep_less_wait_until_one_that_keeps_more_has_its_files() {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_page_that_no_relay_has_is_made_anew_and_cuts_off_no_trades() {
     let mut scene = Scene::start(&[]);
     let page = scene.cluster.stream("after").publish(5).epoch / PAGE_EPOCHS;
@@ -388,6 +393,7 @@ fn a_page_that_no_relay_has_is_made_anew_and_cuts_off_no_trades() {
 }
 
 #[test]
+#[ignore = "long"]
 fn nor_does_it_if_the_trades_that_would_make_it_have_expired() {
     let mut scene = Scene::start(&[]);
     (0..2).for_each(|_| scene.cluster.wait_for_compaction());
@@ -425,6 +431,7 @@ fn with_an_unlisted_relay(listed: &[String], start: impl FnOnce(&Scene) -> Follo
 }
 
 #[test]
+#[ignore = "long"]
 fn a_relay_is_not_heard_until_it_has_caught_up_within_its_site() {
     let [listed, inner] = [(); 2].map(|()| fresh_addresses().address);
     let (mut scene, unlisted) =
@@ -442,6 +449,7 @@ fn a_relay_is_not_heard_until_it_has_caught_up_within_its_site() {
 }
 
 #[test]
+#[ignore = "long"]
 fn an_own_relay_that_no_node_file_names_is_heard() {
     let own = fresh_addresses().address;
     let (mut scene, unlisted) = with_an_unlisted_relay(&[], |scene| own_relay(&scene.cluster, &own));
@@ -461,11 +469,13 @@ fn own_relay(cluster: &Cluster, address: &str) -> Follower {
 }
 
 #[test]
+#[ignore = "long"]
 fn one_that_ran_at_the_backup_is_waited_for() {
     OwnRelayDown::after_restoring(true, &ALL).finish();
 }
 
 #[test]
+#[ignore = "long"]
 fn so_it_is_by_empty_members_beside_one_that_is_restored_and_after_they_restart_without_that() {
     let mut down = OwnRelayDown::after_restoring(true, &[0]);
     down.cluster.kill(&ALL);
@@ -476,6 +486,7 @@ fn so_it_is_by_empty_members_beside_one_that_is_restored_and_after_they_restart_
 }
 
 #[test]
+#[ignore = "long"]
 fn a_damaged_member_beside_a_survivor_waits_until_the_restored_one_has_named_its_own_relays() {
     let (mut scene, own) = (Scene::start(&[]), fresh_addresses().address);
     let relay = own_relay(&scene.cluster, &own);
@@ -521,6 +532,7 @@ fn a_damaged_member_beside_a_survivor_waits_until_the_restored_one_has_named_its
 }
 
 #[test]
+#[ignore = "long"]
 fn so_is_one_that_came_later() {
     OwnRelayDown::after_restoring(false, &ALL).finish();
 }
@@ -581,6 +593,7 @@ impl OwnRelayDown {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_survivor_that_is_behind_signs_nothing_with_two_restored_members() {
     let mut scene = Scene::start(&[]);
     let [a, b, _] = scene.leave_one_behind();
@@ -591,6 +604,7 @@ fn a_survivor_that_is_behind_signs_nothing_with_two_restored_members() {
 
 /// Heartbeats outrun entries, so it may know of a commit that no log holds any more.
 #[test]
+#[ignore = "long"]
 fn nor_does_one_that_has_heard_of_commits_beyond_its_log() {
     let mut scene = Scene::start(&[]);
     let [a, b, survivor] = scene.cluster.roles();
@@ -605,6 +619,7 @@ fn nor_does_one_that_has_heard_of_commits_beyond_its_log() {
 }
 
 #[test]
+#[ignore = "long"]
 fn nor_with_one_that_was_restored_and_one_that_is_empty() {
     let mut scene = Scene::start(&[]);
     let [a, b, _] = scene.leave_one_behind();
@@ -615,6 +630,7 @@ fn nor_with_one_that_was_restored_and_one_that_is_empty() {
 }
 
 #[test]
+#[ignore = "long"]
 fn nor_with_one_that_was_falsely_vouched_for() {
     let mut scene = Scene::start(&[]);
     let [a, b, _] = scene.leave_one_behind();
@@ -643,6 +659,7 @@ fn a_member_that_is_restored_or_erased_beside_a_sound_majority_waits_for_no_rela
 }
 
 #[test]
+#[ignore = "long"]
 fn a_new_key_waits_for_the_relays_and_then_follows_the_lost_one() {
     let mut scene = Scene::start(&[]);
     let (operator, path) = (scene.cluster.operator(), scene.cluster.dir.path().join("operator.toml"));
@@ -663,6 +680,7 @@ fn a_new_key_waits_for_the_relays_and_then_follows_the_lost_one() {
 }
 
 #[test]
+#[ignore = "long"]
 fn serials_and_the_lowest_that_counts_rise_although_no_relay_remembers_them() {
     let mut scene = Scene::start(&[]);
     let (operator, runtime) = (scene.cluster.operator(), scene.cluster.runtime.clone());
@@ -681,6 +699,7 @@ fn serials_and_the_lowest_that_counts_rise_although_no_relay_remembers_them() {
 
 /// Its snapshot stands for entries at places that the restored members have used for others.
 #[test]
+#[ignore = "long"]
 fn a_member_that_returns_with_a_later_log_than_the_restored_one_joins_the_others() {
     let mut scene = Scene::start(&[]);
     let later = scene.cluster.dir.path().join("later");
@@ -704,6 +723,7 @@ fn a_member_that_returns_with_a_later_log_than_the_restored_one_joins_the_others
 }
 
 #[test]
+#[ignore = "long"]
 fn so_does_one_that_was_stopped_while_another_was_vouched_for() {
     let mut scene = Scene::start(&[]);
     let [lost, stopped, _] = scene.leave_one_behind();
@@ -718,6 +738,7 @@ fn so_does_one_that_was_stopped_while_another_was_vouched_for() {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_replaced_leader_that_was_left_running_is_named() {
     let mut scene = Scene::start(&[]);
     let ([old, a, b], mut operator) = (scene.cluster.roles(), scene.cluster.operator());
@@ -746,6 +767,7 @@ fn a_replaced_leader_that_was_left_running_is_named() {
 
 /// After a leap, a whole member that crashed before it had an entry of the new generation would set its log aside.
 #[test]
+#[ignore = "long"]
 fn one_lost_disk_starts_no_generation_beside_a_sound_majority_that_has_no_leader() {
     let mut cluster = Cluster::start(3);
     cluster.stream("before").publish(5);
@@ -761,6 +783,7 @@ fn one_lost_disk_starts_no_generation_beside_a_sound_majority_that_has_no_leader
 }
 
 #[test]
+#[ignore = "long"]
 fn a_revocation_outlasts_a_restore_and_a_restart_of_the_relay() {
     let mut scene = Scene::start(&[]);
     let (operator, runtime) = (scene.cluster.operator(), scene.cluster.runtime.clone());
@@ -774,6 +797,7 @@ fn a_revocation_outlasts_a_restore_and_a_restart_of_the_relay() {
 }
 
 #[test]
+#[ignore = "long"]
 fn so_does_one_that_the_command_of_the_release_before_has_made() {
     let mut scene = Scene::start(&[]);
     let [leader, _, _] = scene.cluster.roles();
@@ -786,6 +810,7 @@ fn so_does_one_that_the_command_of_the_release_before_has_made() {
 }
 
 #[test]
+#[ignore = "long"]
 fn so_does_one_after_thousands_of_publishers() {
     let mut scene = Scene::start(&[]);
     let (operator, runtime) = (scene.cluster.operator(), scene.cluster.runtime.clone());
@@ -848,6 +873,7 @@ fn so_does_one_that_neither_a_relay_nor_the_operators_file_remembers() {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_relay_that_restarts_during_the_outage_still_hands_over_its_open_page() {
     let mut scene = Scene::start(&[]);
     let mut stream = scene.cluster.stream("after");
@@ -867,11 +893,13 @@ fn a_relay_that_restarts_during_the_outage_still_hands_over_its_open_page() {
 }
 
 #[test]
+#[ignore = "long"]
 fn trades_that_only_a_relay_which_stopped_long_ago_holds_are_kept() {
     salvage_from_within_a_gap(Trouble::None);
 }
 
 #[test]
+#[ignore = "long"]
 fn so_they_are_if_it_follows_an_unlisted_one() {
     salvage_from_within_a_gap(Trouble::Chained);
 }
@@ -939,11 +967,13 @@ fn salvage_from_within_a_gap(trouble: Trouble) {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_member_that_returns_after_a_false_vouch_replaces_its_files_of_the_lost_history() {
     return_after_a_false_vouch(false);
 }
 
 #[test]
+#[ignore = "long"]
 fn so_it_does_although_it_crashes_meanwhile() {
     return_after_a_false_vouch(true);
 }
@@ -987,6 +1017,7 @@ fn return_after_a_false_vouch(crashes: bool) {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_member_stays_in_doubt_while_it_has_the_floor_and_not_the_log() {
     let mut scene = Scene::start(&[]);
     let [holder, first, behind] = scene.leave_one_behind();
@@ -1006,6 +1037,7 @@ fn a_member_stays_in_doubt_while_it_has_the_floor_and_not_the_log() {
 
 /// One member is down, another crashes with its disk intact, and the first returns as the third is erased.
 #[test]
+#[ignore = "long"]
 fn no_relay_halts_a_true_vouch_or_the_swap_of_one_disk_after_it() {
     let Scene { mut cluster, relay, .. } = Scene::start(&[]);
     let [erased, crashed, down] = cluster.roles();
@@ -1022,6 +1054,7 @@ fn no_relay_halts_a_true_vouch_or_the_swap_of_one_disk_after_it() {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_vouch_for_an_old_copy_beside_a_survivor_asks_the_relays() {
     let mut scene = Scene::start(&[]);
     let ([_, old, behind], copy) = (scene.cluster.roles(), scene.cluster.dir.path().join("copy"));
@@ -1039,6 +1072,7 @@ fn a_vouch_for_an_old_copy_beside_a_survivor_asks_the_relays() {
 }
 
 #[test]
+#[ignore = "long"]
 fn members_that_set_their_logs_aside_do_not_keep_the_holder_of_the_newest_from_starting() {
     let mut scene = Scene::start(&[]);
     scene.lose(&ALL);

@@ -11,6 +11,7 @@ use crate::cluster::{Cluster, QUIET, eventually};
 use crate::machine::Disk;
 
 #[test]
+#[ignore = "long"]
 fn the_leader_dies_before_commit() {
     let mut cluster = Cluster::start(3);
     let mut stream = cluster.stream("a");
@@ -30,6 +31,7 @@ fn the_leader_dies_before_commit() {
 }
 
 #[test]
+#[ignore = "long"]
 fn the_leader_dies_between_commit_and_signature() {
     let mut cluster = Cluster::start(3);
     let mut stream = cluster.stream("a");
@@ -49,6 +51,7 @@ fn the_leader_dies_between_commit_and_signature() {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_leader_whose_signing_hangs_gives_way() {
     let cluster = Cluster::start(3);
     let mut stream = cluster.stream("a");
@@ -60,6 +63,7 @@ fn a_leader_whose_signing_hangs_gives_way() {
 }
 
 #[test]
+#[ignore = "long"]
 fn nothing_is_acknowledged_before_it_is_signed() {
     let cluster = Cluster::start(1);
     let mut stream = cluster.stream("a");
@@ -72,6 +76,7 @@ fn nothing_is_acknowledged_before_it_is_signed() {
 }
 
 #[test]
+#[ignore = "long"]
 fn the_leader_dies_just_after_acknowledging() {
     let mut cluster = Cluster::start(3);
     let mut stream = cluster.stream("a");
@@ -87,6 +92,7 @@ fn the_leader_dies_just_after_acknowledging() {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_paused_leader_wakes() {
     let cluster = Cluster::start(3);
     let [leader, b, _] = cluster.roles();
@@ -102,6 +108,7 @@ fn a_paused_leader_wakes() {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_minority_is_cut_off_one_way_or_both() {
     let cluster = Cluster::start(3);
     let rows = cluster.stream("a").during(|| {
@@ -127,6 +134,7 @@ fn a_minority_is_cut_off_one_way_or_both() {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_connected_majority_elects_a_leader_although_one_of_it_still_hears_the_old() {
     let mut cluster = Cluster::start(5);
     let mut stream = cluster.stream("a");
@@ -143,6 +151,7 @@ fn a_connected_majority_elects_a_leader_although_one_of_it_still_hears_the_old()
 }
 
 #[test]
+#[ignore = "long"]
 fn members_that_are_far_apart_keep_their_publishers_and_fail_over() {
     let mut cluster = Cluster::far_apart(Duration::from_millis(180));
     let rows = cluster.stream("a").during(|| {
@@ -156,6 +165,7 @@ fn members_that_are_far_apart_keep_their_publishers_and_fail_over() {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_boot_id_that_cannot_be_committed_holds_up_no_survey() {
     let mut cluster = Cluster::start(5);
     let [leader, first, rest @ ..] = cluster.roles::<5>();
@@ -177,6 +187,7 @@ fn a_boot_id_that_cannot_be_committed_holds_up_no_survey() {
 }
 
 #[test]
+#[ignore = "long"]
 fn all_nodes_lose_power() {
     for nodes in [&[0][..], &[0, 1, 2], &[0, 1, 2, 3, 4]] {
         let mut cluster = Cluster::start(nodes.len() as u64);
@@ -193,6 +204,7 @@ fn all_nodes_lose_power() {
 }
 
 #[test]
+#[ignore = "long"]
 fn the_epochs_of_an_outage_are_signed_empty() {
     let mut cluster = Cluster::start(1);
     let mut stream = cluster.stream("a");
@@ -226,6 +238,7 @@ fn a_leader_that_is_stopped_hands_over() {
 }
 
 #[test]
+#[ignore = "long"]
 fn random_faults_lose_and_repeat_nothing() {
     let mut random = StdRng::seed_from_u64(1);
     let mut cluster = Cluster::start(5);

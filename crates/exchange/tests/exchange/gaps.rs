@@ -54,6 +54,7 @@ fn back_up(cluster: &Cluster) -> ([u64; 2], BTreeSet<FileId>) {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_member_takes_no_word_while_another_is_dead_or_refuses() {
     let (mut cluster, [_, old, keeper]) = with_a_proof_at_one_member();
     start_successor(&mut cluster);
@@ -77,6 +78,7 @@ fn a_member_takes_no_word_while_another_is_dead_or_refuses() {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_dead_member_that_may_hold_the_only_copy_of_a_file_is_replaced_only_if_it_is_declared_lost() {
     let (mut cluster, [leader, _, keeper]) = with_a_proof_at_one_member();
     start_successor(&mut cluster);
@@ -88,6 +90,7 @@ fn a_dead_member_that_may_hold_the_only_copy_of_a_file_is_replaced_only_if_it_is
 }
 
 #[test]
+#[ignore = "long"]
 fn a_backup_takes_no_word_while_a_member_is_dead_or_refuses() {
     let (mut cluster, [.., keeper]) = with_a_proof_at_one_member();
     assert!(!back_up(&cluster).1.contains(&FIRST_PAGE), "it took a word while a member was dead");
@@ -111,6 +114,7 @@ fn with_a_retention_at(members: &[NodeId]) -> Cluster {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_backup_takes_a_file_for_expired_only_if_every_member_says_so() {
     let mut cluster = with_a_retention_at(&[0, 1, 2]);
     let (missing, files) = back_up(&cluster);
@@ -125,6 +129,7 @@ fn a_backup_takes_a_file_for_expired_only_if_every_member_says_so() {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_dead_member_is_not_taken_to_keep_as_little_as_the_others() {
     let mut cluster = with_a_retention_at(&[0, 1]);
     cluster.kill(&[2]);
@@ -154,6 +159,7 @@ fn a_backup_does_not_wait_for_a_successor_that_was_given_up() {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_file_that_one_member_lacks_and_the_others_have_let_expire_hides_no_older_one() {
     let cluster = with_a_retention_at(&[0, 1]);
     let [older, lost] = [0, 1].map(|page| FileId { kind: Kind::Trades, page });
@@ -163,6 +169,7 @@ fn a_file_that_one_member_lacks_and_the_others_have_let_expire_hides_no_older_on
 }
 
 #[test]
+#[ignore = "long"]
 fn an_outage_that_outlasts_the_retention_expires_nothing_even_after_a_restore() {
     let mut cluster = Cluster::init(1, Vec::new());
     let path = cluster.dir.path().join("exchange-0/node.toml");

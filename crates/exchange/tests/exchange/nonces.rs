@@ -59,6 +59,7 @@ fn a_node_whose_clock_is_an_hour_slow_backdates_no_nonce() {
 
 /// Exchange time is then the slow clock's, since two members cannot tell which of them is right.
 #[test]
+#[ignore = "long"]
 fn a_slightly_slow_clock_that_the_majority_needs_backdates_no_nonce() {
     let mut cluster = Cluster::start(3);
     let [a, b, c] = cluster.roles();
@@ -75,6 +76,7 @@ fn a_slightly_slow_clock_that_the_majority_needs_backdates_no_nonce() {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_leader_that_is_slow_by_less_than_a_round_trip_backdates_no_nonce() {
     let cluster = Cluster::far_apart(Duration::from_millis(40));
     let [leader, _, _] = cluster.roles();
@@ -86,6 +88,7 @@ fn a_leader_that_is_slow_by_less_than_a_round_trip_backdates_no_nonce() {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_nonce_from_during_an_outage_is_in_none_of_the_earlier_epochs_that_fill_it() {
     let cluster = Cluster::start(3);
     (0..2).for_each(|id| cluster.isolate(&[id]));

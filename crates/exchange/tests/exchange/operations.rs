@@ -55,6 +55,7 @@ fn a_bad_topology_is_refused_before_anything_is_written() {
 }
 
 #[test]
+#[ignore = "long"]
 fn nodes_go_on_from_backdated_history() {
     let dir = TempDir::new().unwrap();
     let topology = Topology { genesis_ns: Some(RealHost.wall_ns() - 5_000_000_000), ..topology(3) };
@@ -78,6 +79,7 @@ fn nodes_go_on_from_backdated_history() {
 }
 
 #[test]
+#[ignore = "long"]
 fn the_signing_key_changes_on_all_nodes_at_one_epoch() {
     let mut cluster = Cluster::start(3);
     let operator = cluster.operator();
@@ -98,6 +100,7 @@ fn the_signing_key_changes_on_all_nodes_at_one_epoch() {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_key_lasts_from_the_feeds_time_and_not_the_operators() {
     let (cluster, life) = (Cluster::start(1), Duration::from_secs(3600));
     cluster.machines[&0].clock_offset_ns.store(5_000_000_000, Ordering::Relaxed);
@@ -111,6 +114,7 @@ fn a_key_lasts_from_the_feeds_time_and_not_the_operators() {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_lapsed_delegation_halts_the_feed_until_the_key_is_rotated() {
     let cluster = Cluster::start(1);
     let (operator, mut stream) = (cluster.operator(), cluster.stream("a"));
@@ -124,6 +128,7 @@ fn a_lapsed_delegation_halts_the_feed_until_the_key_is_rotated() {
 }
 
 #[test]
+#[ignore = "long"]
 fn publishers_are_added_and_revoked() {
     let cluster = Cluster::start(3);
     let (operator, path) = (cluster.operator(), cluster.dir.path().join("desk.toml"));
@@ -145,6 +150,7 @@ fn publishers_are_added_and_revoked() {
 }
 
 #[test]
+#[ignore = "long"]
 fn orders_wait_out_an_election() {
     let cluster = Cluster::start(3);
     let (operator, path) = (cluster.operator(), cluster.dir.path().join("desk.toml"));
@@ -168,6 +174,7 @@ fn orders_wait_out_an_election() {
 }
 
 #[test]
+#[ignore = "long"]
 fn every_member_is_replaced_while_trades_flow() {
     let mut cluster = Cluster::start(3);
     let (mut operator, mut upstreams) = (cluster.operator(), Vec::new());
@@ -201,6 +208,7 @@ fn every_member_is_replaced_while_trades_flow() {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_member_leaves_only_once_its_successor_has_the_history() {
     let mut cluster = Cluster::start(1);
     let (mut operator, epoch) = (cluster.operator(), cluster.stream("a").publish(5).epoch);

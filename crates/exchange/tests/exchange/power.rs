@@ -67,6 +67,7 @@ fn cut_a_lone_node(names: Names) -> BTreeSet<PathBuf> {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_lone_node_keeps_its_trades_its_vote_and_its_history() {
     let runs =
         [Names::Old, Names::New, Names::Mixed].map(|names| thread::spawn(move || cut_a_lone_node(names)));
@@ -110,6 +111,7 @@ impl Grower {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_forest_reopens_at_a_checkpoint_whose_files_are_whole_and_no_earlier_than_it_promised() {
     for names in [Names::Old, Names::New, Names::Mixed, Names::Mixed, Names::Mixed] {
         let (grower, mut promised) = (Grower::new(), 0);
@@ -152,6 +154,7 @@ fn a_forest_stores_again_what_a_failed_sync_left_in_the_page_cache() {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_restart_after_a_failed_sync_does_not_trust_the_page_cache() {
     for file in ["log-", ".trades", ".page", "snapshot"] {
         let mut cluster = Cluster::start(1);

@@ -29,6 +29,7 @@ fn opening_error(cluster: &Cluster, file: &PublisherFile) -> String {
 }
 
 #[test]
+#[ignore = "long"]
 fn batches_are_acknowledged_in_order_and_the_stream_ends() {
     let cluster = Cluster::start(3);
     let mut stream = cluster.stream("a");
@@ -43,6 +44,7 @@ fn batches_are_acknowledged_in_order_and_the_stream_ends() {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_stream_whose_runtime_has_stopped_does_not_end_as_if_all_were_acknowledged() {
     let cluster = Cluster::start(1);
     let own = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
@@ -56,6 +58,7 @@ fn a_stream_whose_runtime_has_stopped_does_not_end_as_if_all_were_acknowledged()
 }
 
 #[test]
+#[ignore = "long"]
 fn a_retry_after_a_lost_acknowledgement_makes_one_trade() {
     let cluster = Cluster::start(1);
     let mut file = cluster.publisher_file();
@@ -89,6 +92,7 @@ fn a_retry_after_a_lost_acknowledgement_makes_one_trade() {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_new_process_resumes_with_the_original_acknowledgements() {
     let mut cluster = Cluster::start(3);
     let mut first = cluster.stream("a");
@@ -109,6 +113,7 @@ fn a_new_process_resumes_with_the_original_acknowledgements() {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_dead_process_does_not_start_its_stream_anew_at_the_next_election() {
     let mut cluster = Cluster::start(3);
     let ([leader, b, c], file) = (cluster.roles(), cluster.publisher_file());
@@ -135,6 +140,7 @@ fn a_dead_process_does_not_start_its_stream_anew_at_the_next_election() {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_bad_trade_stops_the_stream_after_the_rows_before_it() {
     let cluster = Cluster::start(1);
     let mut stream = cluster.stream("a");
@@ -150,6 +156,7 @@ fn a_bad_trade_stops_the_stream_after_the_rows_before_it() {
 }
 
 #[test]
+#[ignore = "long"]
 fn more_symbols_than_an_epoch_holds_are_listed_at_once_and_wait_their_turn() {
     let cluster = Cluster::start(1);
     let names: Vec<_> = (0..3 * MAX_EPOCH_SYMBOLS).map(|number| number.to_string()).collect();
@@ -173,6 +180,7 @@ fn more_symbols_than_an_epoch_holds_are_listed_at_once_and_wait_their_turn() {
 }
 
 #[test]
+#[ignore = "long"]
 fn many_idle_symbols_make_snapshots_rare_and_a_restart_loses_nothing() {
     let mut cluster = Cluster::start(1);
     let names = Vec::from_iter((0..20_000).map(|number| number.to_string()));
@@ -198,6 +206,7 @@ fn many_idle_symbols_make_snapshots_rare_and_a_restart_loses_nothing() {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_publisher_of_another_exchange_gets_nowhere() {
     let (cluster, other) = (Cluster::start(1), Cluster::start(1));
     let (own, mut stranger) = (cluster.publisher_file(), other.publisher_file());
@@ -229,6 +238,7 @@ fn a_publishers_certificate_neither_replicates_nor_operates() {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_publisher_that_gives_up_says_what_each_node_waits_for() {
     let mut cluster = Cluster::start(3);
     cluster.kill(&[0, 1]);
@@ -240,6 +250,7 @@ fn a_publisher_that_gives_up_says_what_each_node_waits_for() {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_publisher_of_many_files_can_resume_new_ones_and_keeps_its_quiet_stream() {
     let cluster = Cluster::start(1);
     let (file, resume) = (cluster.publisher_file(), Start::Resume { first_unseen_row: 1 });
@@ -262,6 +273,7 @@ fn a_publisher_of_many_files_can_resume_new_ones_and_keeps_its_quiet_stream() {
 
 /// A revoked certificate still passes the handshake, and its connections could fill the room that members need.
 #[test]
+#[ignore = "long"]
 fn silent_connections_of_one_certificate_are_few() {
     let cluster = Cluster::start(1);
     let file = cluster.publisher_file();

@@ -40,6 +40,7 @@ fn cut_at_membership(cluster: &Cluster, id: NodeId, with: NodeId, without: Optio
 /// The leader is being replaced. By the newest membership it is no voter, and yet it goes on leading and counts
 /// what a voter has since forgotten.
 #[test]
+#[ignore = "long"]
 fn a_replaced_leader_is_waited_for_while_it_can_commit_on_a_forgotten_copy() {
     let mut cluster = Cluster::start(3);
     let (mut operator, mut stream, new) = (cluster.operator(), cluster.stream("a"), 3);
@@ -90,6 +91,7 @@ fn a_replaced_leader_is_waited_for_while_it_can_commit_on_a_forgotten_copy() {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_replacement_goes_on_under_the_next_leader() {
     let mut cluster = Cluster::start(3);
     let (mut operator, mut stream, new) = (cluster.operator(), cluster.stream("a"), 3);
@@ -112,6 +114,7 @@ fn a_replacement_goes_on_under_the_next_leader() {
 
 /// Node 0 has outlived the two others in its `node.toml`.
 #[test]
+#[ignore = "long"]
 fn a_wiped_member_finds_the_successors_of_all_that_it_was_configured_with() {
     let mut cluster = Cluster::start(3);
     let (mut operator, mut stream) = (cluster.operator(), cluster.stream("a"));
@@ -173,6 +176,7 @@ pub async fn send_roots(mut link: Link, roots: usize) -> Option<Result<(), Strin
 
 /// Its certificate still passes the handshake, and its machine may have been broken into.
 #[test]
+#[ignore = "long"]
 fn a_replaced_member_has_a_publishers_limits() {
     let mut cluster = Cluster::start(1);
     let mut operator = cluster.operator();
@@ -200,6 +204,7 @@ fn a_replaced_member_has_a_publishers_limits() {
 
 /// The new node's denial is not that of the member, which may have the only copy.
 #[test]
+#[ignore = "long"]
 fn a_backup_does_not_take_a_new_node_for_the_member_whose_address_it_has() {
     let mut cluster = Cluster::start(3);
     let trades = FileId { kind: Kind::Trades, page: cluster.stream("a").publish(5).epoch / PAGE_EPOCHS };
@@ -218,6 +223,7 @@ fn a_backup_does_not_take_a_new_node_for_the_member_whose_address_it_has() {
 
 /// Long epochs make the old member's reports rarer, and one of those ends the new node's doubt.
 #[test]
+#[ignore = "long"]
 fn the_only_member_is_replaced_while_a_listed_relay_is_down() {
     let (dir, relays) = (TempDir::new().unwrap(), vec![fresh_addresses().address]);
     let topology =

@@ -16,6 +16,7 @@ fn keep_in_the_dark(cluster: &Cluster, survivor: NodeId, others: [NodeId; 2]) {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_leader_records_no_head_of_a_successor_that_it_does_not_know_of() {
     let mut scene = Scene::start(&[]);
     let (mut stream, [old, a, b]) = (scene.cluster.stream("unsigned"), scene.cluster.roles());

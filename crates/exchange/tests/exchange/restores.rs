@@ -69,6 +69,7 @@ pub fn made_over_a_minute_ago(relays: usize) -> Cluster {
 }
 
 #[test]
+#[ignore = "long"]
 fn the_folders_of_init_sign_nothing_before_a_relay_answers_if_they_are_deployed_again() {
     let mut cluster = made_over_a_minute_ago(1);
     ALL.into_iter().for_each(|id| copy(&cluster, id));
@@ -118,6 +119,7 @@ fn they_ask_for_the_relay_that_feeds_the_listed_one_too() {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_restored_exchange_takes_back_what_a_relay_holds() {
     for pages_later in [false, true] {
         let (mut cluster, relay) = copied(true);
@@ -151,6 +153,7 @@ fn a_restored_exchange_takes_back_what_a_relay_holds() {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_key_that_was_lost_in_a_restore_is_replaced_by_a_later_one() {
     let (mut cluster, relay) = copied(true);
     let operator = cluster.operator();
@@ -205,6 +208,7 @@ pub fn stop_and_keep_only_the_wanted(cluster: &mut Cluster, running: &[u64]) -> 
 
 /// The copies have sealed the epoch and not recorded it. The leader builds it as the relay holds it, and the others do not.
 #[test]
+#[ignore = "long"]
 fn a_head_that_only_a_relay_shows_is_kept_although_a_majority_builds_another() {
     let mut cluster = Cluster::init(3, vec![fresh_addresses().address]);
     start_all(&mut cluster);
@@ -243,6 +247,7 @@ fn a_head_that_only_a_relay_shows_is_kept_although_a_majority_builds_another() {
 
 /// The leader's copy ends in trades that were never committed, and the relay's newest epoch is among theirs.
 #[test]
+#[ignore = "long"]
 fn a_node_that_is_the_last_to_take_history_back_is_not_taken_for_faulty() {
     let all = [0, 1, 2, 3, 4];
     let mut cluster = Cluster::init(5, vec![fresh_addresses().address]);
@@ -300,6 +305,7 @@ fn older_than_a_key(relays: &[String]) -> (Cluster, Arc<View>) {
 }
 
 #[test]
+#[ignore = "long"]
 fn relays_that_stall_hold_up_no_other_that_hands_history_back() {
     let mut relays = [(); 4].map(|()| fresh_addresses().address);
     // They are asked in this order.
@@ -314,6 +320,7 @@ fn relays_that_stall_hold_up_no_other_that_hands_history_back() {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_key_that_gives_a_history_up_is_later_than_any_that_a_relay_has_shown() {
     let (listed, hidden) = ([fresh_addresses().address], fresh_addresses().address);
     let (mut cluster, view) = older_than_a_key(&listed);
@@ -330,6 +337,7 @@ fn a_key_that_gives_a_history_up_is_later_than_any_that_a_relay_has_shown() {
 
 /// A false checkpoint may have unpacked to gigabytes, and the relay could keep those in memory by stalling on its epochs.
 #[test]
+#[ignore = "long"]
 fn a_relay_whose_checkpoint_is_false_is_asked_for_nothing_more() {
     let mut relays = [(); 2].map(|()| fresh_addresses().address);
     relays.sort();

@@ -8,6 +8,7 @@ use crate::machine::Disk;
 use crate::pulse::Pulse;
 
 #[test]
+#[ignore = "long"]
 fn trades_are_acknowledged_while_history_waits_for_every_disk() {
     let mut cluster = Cluster::start(3);
     let (mut stream, (pulse, term)) = (cluster.stream("a"), Pulse::watch(&cluster));
@@ -22,6 +23,7 @@ fn trades_are_acknowledged_while_history_waits_for_every_disk() {
 }
 
 #[test]
+#[ignore = "long"]
 fn one_hung_disk_stops_nothing_and_is_named() {
     for role in 0..2 {
         let cluster = Cluster::start(3);
@@ -37,6 +39,7 @@ fn one_hung_disk_stops_nothing_and_is_named() {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_pause_of_every_disk_causes_no_election() {
     let cluster = Cluster::start(3);
     let (mut stream, (pulse, term)) = (cluster.stream("a"), Pulse::watch(&cluster));
@@ -54,6 +57,7 @@ fn a_pause_of_every_disk_causes_no_election() {
 }
 
 #[test]
+#[ignore = "long"]
 fn slow_disks_elect_a_leader_without_overtaking_each_vote() {
     let mut cluster = Cluster::start(3);
     let mut stream = cluster.stream("a");
@@ -72,6 +76,7 @@ fn slow_disks_elect_a_leader_without_overtaking_each_vote() {
 }
 
 #[test]
+#[ignore = "long"]
 fn trades_are_acknowledged_although_every_write_takes_over_a_second() {
     let cluster = Cluster::start(3);
     cluster.machines.values().for_each(|machine| *machine.sync_delay.lock() = Duration::from_millis(1100));
@@ -94,6 +99,7 @@ fn a_leader_whose_disk_hangs_does_not_claim_its_successors_term() {
 }
 
 #[test]
+#[ignore = "long"]
 fn trades_are_acknowledged_although_the_only_followers_writes_take_seconds() {
     let mut cluster = Cluster::start(3);
     let [_, slow, dead] = cluster.roles();

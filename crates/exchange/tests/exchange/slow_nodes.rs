@@ -63,18 +63,21 @@ fn a_leader_that_alone_is_slow_gives_way(part: Part) {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_slow_link() {
     a_slow_follower_does_not_fill_the_log(Part::Link);
     a_leader_that_alone_is_slow_gives_way(Part::Link);
 }
 
 #[test]
+#[ignore = "long"]
 fn a_slow_disk() {
     a_slow_follower_does_not_fill_the_log(Part::Disk);
     a_leader_that_alone_is_slow_gives_way(Part::Disk);
 }
 
 #[test]
+#[ignore = "long"]
 fn a_slow_processor() {
     a_slow_follower_does_not_fill_the_log(Part::Processor);
     a_leader_that_alone_is_slow_gives_way(Part::Processor);

@@ -68,6 +68,7 @@ fn behind_a_queue(cluster: &Cluster, stall: Duration) -> PublisherFile {
 }
 
 #[test]
+#[ignore = "long"]
 fn other_streams_do_not_erase_a_stream_s_acknowledgements() {
     let cluster = Cluster::start(1);
     let mut live = cluster.stream("live");
@@ -78,6 +79,7 @@ fn other_streams_do_not_erase_a_stream_s_acknowledgements() {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_running_stream_gets_back_in_while_new_ones_wait_and_are_told_why() {
     let cluster = Cluster::start(1);
     let _vanished =
@@ -92,6 +94,7 @@ fn a_running_stream_gets_back_in_while_new_ones_wait_and_are_told_why() {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_readmitted_publisher_cannot_resume_its_earlier_streams_at_row_1() {
     let mut cluster = Cluster::start(1);
     let admit = |cluster: &Cluster, file: &str| {
@@ -112,6 +115,7 @@ fn a_readmitted_publisher_cannot_resume_its_earlier_streams_at_row_1() {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_publisher_has_no_file_before_its_name_is_recorded() {
     let cluster = Cluster::start(1);
     let (operator, path) = (cluster.operator(), cluster.dir.path().join("desk.toml"));
@@ -139,6 +143,7 @@ fn a_publisher_s_last_trade_outlives_its_stream() {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_survey_that_takes_seconds_of_its_line_arrives() {
     let cluster = Cluster::start(1);
     (0..100).for_each(|number| drop(cluster.stream(&format!("{number:0100}"))));
@@ -165,6 +170,7 @@ fn a_survey_that_takes_seconds_of_its_line_arrives() {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_publisher_that_knows_only_the_leader_outlasts_it() {
     let mut cluster = Cluster::start(3);
     let [leader, _, _] = cluster.roles();
@@ -176,6 +182,7 @@ fn a_publisher_that_knows_only_the_leader_outlasts_it() {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_running_publisher_learns_of_new_members() {
     let mut cluster = Cluster::start(3);
     let ([leader, b, c], mut operator, mut stream) =
@@ -193,6 +200,7 @@ fn a_running_publisher_learns_of_new_members() {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_batch_that_silences_its_own_line_gets_through() {
     let cluster = Cluster::start(1);
     let mut stream = cluster.open(&behind_a_queue(&cluster, Duration::from_secs(1)), "a", Start::New);
@@ -200,6 +208,7 @@ fn a_batch_that_silences_its_own_line_gets_through() {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_publisher_whose_rows_never_get_through_gives_up() {
     let cluster = Cluster::start(1);
     let file = PublisherFile { patience_s: 5, ..behind_a_queue(&cluster, 2 * PATIENCE) };

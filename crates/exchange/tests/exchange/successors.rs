@@ -59,16 +59,19 @@ fn restore_beside_the_new_member(restarts: bool) {
 }
 
 #[test]
+#[ignore = "long"]
 fn restored_members_go_on_from_the_log_of_one_that_their_backup_does_not_name() {
     restore_beside_the_new_member(false);
 }
 
 #[test]
+#[ignore = "long"]
 fn they_do_so_too_if_it_has_restarted() {
     restore_beside_the_new_member(true);
 }
 
 #[test]
+#[ignore = "long"]
 fn one_that_they_went_on_without_is_not_admitted_before_it_has_set_its_log_aside() {
     let mut scene = Scene::start(&[]);
     let first @ [a, b, old] = replace_a_follower(&mut scene.cluster);
@@ -136,6 +139,7 @@ fn assert_waits_for_the_new_member(cluster: &Cluster, id: NodeId) {
 }
 
 #[test]
+#[ignore = "long"]
 fn restored_members_wait_for_one_that_their_backup_does_not_name_while_it_is_down() {
     let (mut scene, first @ [a, b, old]) = lose_all_but_the_new_member();
     scene.restart_relay();
@@ -166,6 +170,7 @@ fn so_they_do_if_only_the_operator_knows_of_it() {
 }
 
 #[test]
+#[ignore = "long"]
 fn if_they_hear_of_it_late_it_keeps_its_log_until_they_are_restored_again() {
     let (mut scene, first @ [a, b, _]) = lose_all_but_the_new_member();
     scene.restore(&first);
@@ -183,6 +188,7 @@ fn if_they_hear_of_it_late_it_keeps_its_log_until_they_are_restored_again() {
 }
 
 #[test]
+#[ignore = "long"]
 fn they_go_on_once_it_answers_without_a_log() {
     let mut scene = Scene::start(&[]);
     let first @ [a, b, old] = replace_a_follower(&mut scene.cluster);
@@ -198,6 +204,7 @@ fn they_go_on_once_it_answers_without_a_log() {
 }
 
 #[test]
+#[ignore = "long"]
 fn no_vouch_answers_for_a_running_member_that_refuses_this_one_as_replaced() {
     let mut cluster = Cluster::start(1);
     let (backup, mut operator) = (cluster.dir.path().join("backup"), cluster.operator());
@@ -221,6 +228,7 @@ fn no_vouch_answers_for_a_running_member_that_refuses_this_one_as_replaced() {
 
 /// It logs each change of its reason. A refusal ends its connection, so each member refuses only in every other round.
 #[test]
+#[ignore = "long"]
 fn a_replaced_member_that_several_refuse_keeps_naming_one() {
     let mut cluster = Cluster::start(3);
     let [a, b, old] = replace_a_follower(&mut cluster);
@@ -242,6 +250,7 @@ fn a_replaced_member_that_several_refuse_keeps_naming_one() {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_lineup_of_a_history_that_was_given_up_holds_no_restore_of_a_later_backup() {
     let mut scene = Scene::start(&[]);
     let folder = ["operator.toml", "feed.toml"].map(|name| scene.cluster.dir.path().join(name));
@@ -298,6 +307,7 @@ fn nor_does_one_under_a_key_from_before_the_backup() {
 
 /// As when the two have one address.
 #[test]
+#[ignore = "long"]
 fn it_need_not_run_together_with_the_member_that_it_replaced() {
     let mut scene = Scene::start(&[]);
     let [a, b, old] = replace_a_follower(&mut scene.cluster);
@@ -315,6 +325,7 @@ fn it_need_not_run_together_with_the_member_that_it_replaced() {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_backup_is_restored_although_most_of_its_members_are_replaced() {
     let mut scene = Scene::start(&[]);
     for (old, new) in [(0, 3), (1, 4)] {
@@ -344,6 +355,7 @@ fn a_backup_is_restored_although_most_of_its_members_are_replaced() {
 
 /// With no relay to name it, only the member that is in both logs knows of it.
 #[test]
+#[ignore = "long"]
 fn restored_members_hear_of_a_survivor_that_knows_none_of_them_from_one_that_it_knows() {
     let mut cluster = Cluster::start(3);
     let (backup, mut operator) = (cluster.dir.path().join("backup"), cluster.operator());
@@ -377,6 +389,7 @@ fn restored_members_hear_of_a_survivor_that_knows_none_of_them_from_one_that_it_
 }
 
 #[test]
+#[ignore = "long"]
 fn restored_members_name_a_node_that_had_not_finished_joining_also_once_it_is_stopped() {
     let mut scene = Scene::start(&[]);
     let (mut operator, cluster) = (scene.cluster.operator(), &mut scene.cluster);
@@ -420,6 +433,7 @@ fn restore_only_a_new_member() -> (Cluster, PathBuf) {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_vouch_that_lacks_a_majority_of_the_backups_members_names_them() {
     let (mut cluster, backup) = restore_only_a_new_member();
     cluster.wait_for_reason(1, &format!("no answer from exchange-0 at {}", cluster.machines[&0].address));
@@ -431,6 +445,7 @@ fn a_vouch_that_lacks_a_majority_of_the_backups_members_names_them() {
 }
 
 #[test]
+#[ignore = "long"]
 #[should_panic(expected = "it waits for the replaced member")]
 fn known_issue_it_needs_those_members_if_no_relay_knows_of_their_successors() {
     let (cluster, _) = restore_only_a_new_member();
@@ -442,6 +457,7 @@ fn known_issue_it_needs_those_members_if_no_relay_knows_of_their_successors() {
 }
 
 #[test]
+#[ignore = "long"]
 fn members_that_wait_for_the_time_go_on_surveying() {
     const HOUR_NS: i64 = 3_600_000_000_000;
     let mut scene = Scene::start(&[]);

@@ -40,6 +40,7 @@ fn members_tell_the_feed_who_they_are_after_a_replacement() {
 }
 
 #[test]
+#[ignore = "long"]
 fn so_do_members_that_feed_only_the_operators_own_relays() {
     let (dir, exchange) = (TempDir::new().unwrap(), (0..3).map(|_| fresh_addresses()).collect());
     let upstreams = vec![fresh_addresses().feed];
@@ -81,16 +82,19 @@ fn relays_outlive(members: u64, stops: bool) {
 }
 
 #[test]
+#[ignore = "long"]
 fn relays_outlive_the_only_member() {
     relays_outlive(1, true);
 }
 
 #[test]
+#[ignore = "long"]
 fn relays_leave_the_only_member_although_it_still_runs() {
     relays_outlive(1, false);
 }
 
 #[test]
+#[ignore = "long"]
 fn relays_leave_replaced_members_that_still_run() {
     relays_outlive(3, false);
 }

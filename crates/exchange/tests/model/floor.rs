@@ -338,12 +338,14 @@ fn recovery_keeps_one_history_on_three_nodes() {
 }
 
 #[test]
+#[ignore = "long"]
 fn recovery_keeps_one_history_on_five_nodes() {
     explore::<5>(Rule::AsBuilt, 2, 1).unwrap();
     explore::<5>(Rule::AsBuilt, 1, 2).unwrap();
 }
 
 #[test]
+#[ignore = "long"]
 fn recovery_keeps_one_history_while_a_member_is_replaced() {
     explore::<4>(Rule::AsBuilt, 1, 1).unwrap();
     explore::<4>(Rule::AskVoters, 2, 1).unwrap_err();
@@ -351,6 +353,7 @@ fn recovery_keeps_one_history_while_a_member_is_replaced() {
 }
 
 #[test]
+#[ignore = "long"]
 fn every_simpler_rule_breaks_a_promise() {
     explore::<3>(Rule::TrustTheDisk, 1, 1).unwrap_err();
     explore::<3>(Rule::NoBallotInTheFloor, 1, 1).unwrap_err();

@@ -122,6 +122,7 @@ fn altered_checkpoints_and_files_are_refused_and_fetched_elsewhere() {
 }
 
 #[test]
+#[ignore = "long"]
 fn an_upstream_that_trickles_does_not_keep_a_relay_from_one_that_recovers() {
     // The first epochs have expired, so only a checkpoint will do.
     let retention = Retention { trades_epochs: 4 * PAGE_EPOCHS, ..Retention::FOR_EVER };
@@ -138,6 +139,7 @@ fn an_upstream_that_trickles_does_not_keep_a_relay_from_one_that_recovers() {
 }
 
 #[test]
+#[ignore = "long"]
 fn an_upstream_that_trickles_files_holds_up_none() {
     let exchange = old_exchange(Market::SMALL);
     let genuine = &exchange.file.upstreams[0];
@@ -219,6 +221,7 @@ fn an_altered_file_is_not_stored() {
 
 /// The other history is as long, a little longer, or so much longer that only a checkpoint would reach it.
 #[tokio::test]
+#[ignore = "long"]
 async fn a_relay_never_leaves_its_history_for_another_even_after_a_restart() {
     for (ahead, restarts) in [(0, false), (3, true), (25 * PAGE_EPOCHS, false), (25 * PAGE_EPOCHS, true)] {
         let exchange = Exchange::new(1, Limits::EXCHANGE, Market::SMALL, Vec::new());

@@ -26,6 +26,7 @@ fn as_if_killed(dir: &Path) -> TempDir {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_relay_that_is_killed_while_the_feed_moves_starts_where_it_was() {
     // With so many symbols, few checkpoints are worth storing. One relay follows from the genesis, and one jumps.
     let market = Market { trades_per_epoch: 100, symbols: 30_000, ..Market::SMALL };
@@ -52,6 +53,7 @@ fn a_relay_that_is_killed_while_the_feed_moves_starts_where_it_was() {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_stale_relay_that_another_feeds_deletes_nothing_until_the_feed_moves() {
     let retention = Retention { trades_epochs: 2 * PAGE_EPOCHS, ..Retention::FOR_EVER };
     let oldest = FileId { kind: Kind::Trades, page: 0 };

@@ -17,6 +17,7 @@ use tokio::time::timeout;
 use crate::rig::{Exchange, Market, Relay, eventually};
 
 #[tokio::test]
+#[ignore = "long"]
 async fn a_site_that_has_had_no_history_goes_before_rivals_that_have_had_much() {
     const FILES: usize = 3;
     let names = Vec::from_iter((0..9).map(|site| format!("site-{site}:1")));

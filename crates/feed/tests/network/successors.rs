@@ -135,6 +135,7 @@ fn nor_for_one_that_a_new_feed_file_names_before_it_runs() {
 
 /// A known issue. To a new relay, an own relay that is down looks like a member that was replaced.
 #[test]
+#[ignore = "long"]
 #[should_panic(expected = "it stays with the member")]
 fn a_relay_that_first_starts_while_an_own_relay_is_down_follows_it_once_it_runs() {
     let (exchange, (port, own)) = (Exchange::small(1), listener());

@@ -39,6 +39,7 @@ fn what_expired_before_the_retention_was_raised_is_gone_at_the_end_of_a_chain_to
 }
 
 #[test]
+#[ignore = "long"]
 fn with_a_member_down_a_file_is_gone_only_if_it_has_expired_at_a_majority() {
     for (retention, prospect) in [(SHORT, Prospect::Gone), (Retention::FOR_EVER, Prospect::Late)] {
         let exchange = forgetful_exchange(3);

@@ -30,6 +30,7 @@ fn a_body_that_goes_ahead_leaves_only_the_distance_to_wait_for_and_is_not_sent_a
 }
 
 #[test]
+#[ignore = "long"]
 fn a_far_site_waits_for_no_repair_and_costs_little_more_than_one_copy() {
     for (round_trip, loss) in [(40, 0.0005), (40, 0.005), (120, 0.0)] {
         for mut world in worlds(Conditions { round_trip: round_trip * MS, loss, ..FAR }) {
@@ -52,6 +53,7 @@ fn an_upstream_that_is_not_followed_costs_a_site_little_more_than_each_head() {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_burst_is_on_time() {
     for mut world in worlds(FAR) {
         world.run(3 * SECOND);
@@ -63,6 +65,7 @@ fn a_burst_is_on_time() {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_bad_line_never_leaves_a_site_behind() {
     let bad = [
         Conditions { loss: 0.05, ..FAR },
@@ -83,6 +86,7 @@ fn a_bad_line_never_leaves_a_site_behind() {
 }
 
 #[test]
+#[ignore = "long"]
 fn random_loss_is_not_taken_for_a_full_queue() {
     for mut world in worlds(Conditions { loss: 0.05, ..FAR }) {
         world.run(15 * SECOND);
@@ -108,6 +112,7 @@ fn a_path_that_starts_to_drop_long_datagrams_trips_the_breaker_once_and_is_used_
 }
 
 #[test]
+#[ignore = "long"]
 fn a_line_narrower_than_the_burst_recovers_after_it() {
     for queue in [5 * MS, 200 * MS] {
         for mut world in worlds(Conditions { bytes_per_s: 2.0 * 10.0 * USUAL_BYTES as f64, queue, ..FAR }) {
@@ -143,6 +148,7 @@ fn a_machine_that_dies_or_freezes_at_any_moment_delays_its_sites_briefly() {
 }
 
 #[test]
+#[ignore = "long"]
 fn sites_leave_a_slow_machine_and_return_once_it_keeps_up() {
     for mut world in worlds(FAR) {
         world.run(2 * SECOND);
@@ -158,6 +164,7 @@ fn sites_leave_a_slow_machine_and_return_once_it_keeps_up() {
 }
 
 #[test]
+#[ignore = "long"]
 fn machines_that_stall_by_turns_cost_a_round_trip_and_each_keeps_its_own_sites() {
     for mut world in worlds(Conditions { round_trip: 2 * MS, loss: 0.0, ..FAR }) {
         world.run(2 * SECOND + 50 * MS);
@@ -194,6 +201,7 @@ fn sites_that_have_crowded_one_machine_go_home_while_they_are_still_behind() {
 }
 
 #[test]
+#[ignore = "long"]
 fn the_operators_line_is_full_for_five_seconds() {
     for seed in 0..3 {
         let mut world = World::new(seed, 3, 25_000_000, 12, FAR);

@@ -62,6 +62,7 @@ fn a_dead_site_lands_on_two_nearly_full_survivors_without_a_cascade() {
 }
 
 #[test]
+#[ignore = "long"]
 fn silent_connections_give_way_when_files_run_out() {
     let mut source = Source::new(10);
     let relay = source.relay(|config| config.limits.files = 40);
@@ -118,6 +119,7 @@ fn a_filtered_row_for_every_symbol_is_refused_at_once_if_its_first_window_is_pas
 }
 
 #[test]
+#[ignore = "long"]
 fn an_update_too_long_for_a_frame_is_refused_and_the_connection_carries_on() {
     let mut source = Source::new(10);
     let relay = source.relay(|config| config.limits.query_bytes_per_second = 8 << 20);

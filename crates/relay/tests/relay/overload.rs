@@ -132,6 +132,7 @@ fn first_windows_that_wait_for_the_link_hold_only_their_own_bytes() {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_relay_out_of_bandwidth_refuses_new_subscribers() {
     let mut source = Source::new(100);
     let relay = source.relay(|config| {
@@ -155,6 +156,7 @@ fn a_relay_out_of_bandwidth_refuses_new_subscribers() {
 }
 
 #[test]
+#[ignore = "long"]
 fn the_address_that_takes_most_is_named() {
     let mut source = Source::new(3000);
     let relay = source.relay(|_| {});

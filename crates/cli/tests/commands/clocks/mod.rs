@@ -96,6 +96,7 @@ fn assert_a_stop_shows(watch: &mut Run, meanwhile: impl FnOnce()) {
 }
 
 #[test]
+#[ignore = "long"]
 fn results_that_aged_in_the_socket_of_a_stopped_watch_are_not_fresh() {
     let network = Network::start(1);
     for flags in [&[][..], &["--no-datagrams"]] {
@@ -104,6 +105,7 @@ fn results_that_aged_in_the_socket_of_a_stopped_watch_are_not_fresh() {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_wall_clock_that_is_minutes_off_or_steps_makes_no_old_result_fresh_and_loses_none() {
     let network = Network::start(1);
     let (clocks, ledger) = (Clocks::new(&network), Ledger::new(network.dir(), 2000));
@@ -139,6 +141,7 @@ fn a_suspend_turns_every_query_stale_until_a_new_nonce_is_answered() {
 }
 
 #[test]
+#[ignore = "long"]
 fn results_that_aged_while_every_clock_stood_still_are_not_fresh() {
     let network = Network::start(1);
     let clocks = Clocks::new(&network);

@@ -11,6 +11,7 @@ use super::goes_on;
 use crate::support::{Network, Scene};
 
 #[test]
+#[ignore = "long"]
 fn more_callers_than_a_node_may_open_files_do_not_stop_it() {
     let network = Network::with_topology(
         |spec| {

@@ -122,6 +122,7 @@ fn goes_on(scene: &mut Scene) {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_connected_majority_goes_on_although_one_of_it_still_hears_the_old_leader() {
     let members = Members::start(5, 100, Duration::ZERO);
     let mut scene = members.scene();
@@ -137,6 +138,7 @@ fn a_connected_majority_goes_on_although_one_of_it_still_hears_the_old_leader() 
 }
 
 #[test]
+#[ignore = "long"]
 fn members_and_publishers_that_are_far_apart_work_and_fail_over() {
     let members = Members::start(3, 100, Duration::from_millis(120));
     let mut scene = members.scene();
@@ -147,6 +149,7 @@ fn members_and_publishers_that_are_far_apart_work_and_fail_over() {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_node_restarts_cleanly_while_another_is_dead() {
     let members = Members::start(3, 100, Duration::ZERO);
     let (network, mut scene) = (&members.network, members.scene());
@@ -163,6 +166,7 @@ fn a_node_restarts_cleanly_while_another_is_dead() {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_log_that_cannot_be_read_is_repaired_from_the_others() {
     let members = Members::start(3, 100, Duration::ZERO);
     let (network, mut scene) = (&members.network, members.scene());
@@ -196,6 +200,7 @@ fn no_trade_is_acknowledged_before_its_head_has_left_for_the_relays() {
 }
 
 #[test]
+#[ignore = "long"]
 fn silent_name_servers_do_not_stop_the_feed() {
     /// As many as Tokio has threads for blocking work.
     const NAMES: usize = 512;
@@ -238,11 +243,13 @@ fn a_slow_node_costs_no_more_than_a_dead_one(part: Part) {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_slow_link() {
     a_slow_node_costs_no_more_than_a_dead_one(Part::Link);
 }
 
 #[test]
+#[ignore = "long"]
 fn a_leader_gives_way_if_its_line_is_too_narrow_only_for_publishers() {
     let members = Members::start(3, 100, Duration::ZERO);
     let ([leader, _, _], ledger) = (members.roles(), Ledger::new(members.network.dir(), 8000));
@@ -260,6 +267,7 @@ fn a_leader_gives_way_if_its_line_is_too_narrow_only_for_publishers() {
 }
 
 #[test]
+#[ignore = "long"]
 fn the_lead_stays_while_every_line_is_narrow_and_goes_to_the_one_that_widens() {
     let members = Members::start(3, 100, Duration::ZERO);
     let ([leader, _, wide], ledger) = (members.roles(), Ledger::new(members.network.dir(), 80_000));
@@ -276,11 +284,13 @@ fn the_lead_stays_while_every_line_is_narrow_and_goes_to_the_one_that_widens() {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_slow_disk() {
     a_slow_node_costs_no_more_than_a_dead_one(Part::Disk);
 }
 
 #[test]
+#[ignore = "long"]
 fn a_slow_processor() {
     a_slow_node_costs_no_more_than_a_dead_one(Part::Processor);
 }

@@ -40,6 +40,7 @@ pub fn offered(run: Run) -> String {
 }
 
 #[test]
+#[ignore = "long"]
 fn the_same_trades_from_another_file_are_neither_repeated_nor_skipped_unasked() {
     let network = Network::start(0);
     write(&network, "first.csv", "id,symbol,price,qty\nT-1,TIN,25000,1\n");
@@ -56,6 +57,7 @@ fn the_same_trades_from_another_file_are_neither_repeated_nor_skipped_unasked() 
 }
 
 #[test]
+#[ignore = "long"]
 fn resuming_never_starts_a_file_however_it_was_edited() {
     let network = Network::start(0);
     let export = |first: u32, flags: &[&str]| {
@@ -86,6 +88,7 @@ fn a_file_that_was_extended_and_moved_is_continued_and_not_repeated() {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_file_is_not_repeated_with_other_flags_from_standard_input_or_without_its_name() {
     let network = Network::start(0);
     let ledger = Ledger::new(network.dir(), 2000);
@@ -109,6 +112,7 @@ fn a_file_is_not_repeated_with_other_flags_from_standard_input_or_without_its_na
 }
 
 #[test]
+#[ignore = "long"]
 fn runs_of_one_file_that_start_together_make_each_row_one_trade() {
     let network = Network::start(1);
     let ledger = Ledger::new(network.dir(), 2000);
@@ -185,6 +189,7 @@ fn acknowledgements_that_another_run_wrote_meanwhile_are_not_written_again() {
 }
 
 #[test]
+#[ignore = "long"]
 fn streams_that_earlier_versions_named_are_resumed() {
     let network = Network::start(0);
     let third = format!("~{}.0a1b2c3d+0102030403", hex::encode(&Sha256::digest("a\nb\nc\n")[..8]));
@@ -231,6 +236,7 @@ fn streams_that_earlier_versions_named_are_resumed() {
 }
 
 #[test]
+#[ignore = "long"]
 fn acknowledgements_of_another_run_are_neither_continued_nor_erased_by_a_refusal() {
     let network = Network::start(0);
     write(&network, "long.csv", "symbol,price,qty\nTIN,1,1\nTIN,2,1\n");
@@ -250,6 +256,7 @@ fn acknowledgements_of_another_run_are_neither_continued_nor_erased_by_a_refusal
 }
 
 #[test]
+#[ignore = "long"]
 fn a_pipe_is_resumed_only_by_its_name_which_the_refusal_lists() {
     let network = Network::start(0);
     pipe(&network, &["--stream", "sunday"], "symbol,price,qty\nTIN,1,1\n").succeeds();
@@ -261,6 +268,7 @@ fn a_pipe_is_resumed_only_by_its_name_which_the_refusal_lists() {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_run_whose_acks_pipe_is_full_ends_at_a_signal_and_says_how_to_go_on() {
     let network = Network::start(0);
     let ledger = Ledger::new(network.dir(), 20_000);
@@ -284,6 +292,7 @@ fn a_run_whose_acks_pipe_is_full_ends_at_a_signal_and_says_how_to_go_on() {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_run_whose_acknowledgements_are_no_longer_kept_is_told_how_to_go_on() {
     let network = Network::start(0);
     let file = PublisherFile::load(&network.publisher_path()).unwrap();
@@ -313,6 +322,7 @@ fn a_run_whose_acknowledgements_are_no_longer_kept_is_told_how_to_go_on() {
 
 /// Otherwise a power cut could bring the old lines back, to pass for those of the new rows.
 #[test]
+#[ignore = "long"]
 fn nothing_is_published_until_the_emptying_of_acks_is_on_the_disk() {
     let network = Network::start(0);
     let ledger = Ledger::new(network.dir(), 1);

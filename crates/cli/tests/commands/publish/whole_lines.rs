@@ -75,6 +75,7 @@ fn a_file_whose_last_line_may_be_cut_gives_no_trade_until_the_user_says_that_it_
 }
 
 #[test]
+#[ignore = "long"]
 fn a_file_that_is_exported_again_during_its_run_gives_only_the_rows_that_were_checked() {
     let network = Network::start(1);
     let ledger = Ledger::new(network.dir(), 8000);
