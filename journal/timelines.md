@@ -32,7 +32,10 @@ No byte is added to an update, and a live step counts nothing. These are alterna
 | A subscriber's second, after its first result (µs) | 361, 377, 426 | 464, 389, 410 |
 | The largest first window, a filtered `SELECT *` of 433 kB (ms) | 6.1, 7.3, 7.1 | 8.0, 9.3, 6.0 |
 
-The ranges overlap, so a cost of a tenth or so is neither shown nor ruled out. While a newcomer's first window was counted too, that window took 6.9, 7.1 and 9.5 ms beside 4.8, 6.4 and 5.8, and was slower in each pair.
+The ranges overlap, so instructions were counted instead: callgrind inside `Subscription::accept`, for 100 subscribers of the standard mix over 14 s, first windows and catch-ups included, with the market slowed to 20,000 trades a second.
+They rose from 4,467 million to 4,492 million, or 0.55%. Valgrind hides the processor's SHA instructions, and without any hashing or signatures the rise is from 431 million to 455 million, or 5.8%.
+
+While a newcomer's first window was counted too, that window took 6.9, 7.1 and 9.5 ms beside 4.8, 6.4 and 5.8, and was slower in each pair.
 A newcomer has nothing to compare, so it now takes the signed total.
 
 ## What failed
@@ -46,7 +49,19 @@ A newcomer has nothing to compare, so it now takes the signed total.
 ## An unknown branch
 
 A subscriber that sleeps through a recovery and a change of key never meets the delegation of the branch. Sparing it when its held edge is proven again would rarely help, since a resumed query's first update ends long before the head.
-So a relay repeats the last delegation that started a timeline, from memory. If the relay has restarted or withholds it, or after two recoveries, the subscriber gets `rewritten` with no epoch. That errs towards telling.
+So a relay repeats the last three delegations that started a timeline, from memory, and a query crosses them in turn. With only the last, a cursor that rested through two recoveries was told needlessly.
+The first try passed the verifier's tests and failed on real processes, because a subscriber read only two delegations of a bundle.
+If the relay has restarted or withholds one, the subscriber gets `rewritten` with no epoch. That errs towards telling. Relays could store them and pass them on, which is not built.
+
+## Why a rollback's check stays incomplete
+
+| Option | Why it is not built |
+|---|---|
+| Walk the chain of heads back to one that is held | A head and its details take over 200 bytes, so an hour away costs over 7 MB. Most live updates hold a signed node and no head |
+| Have each update that is not live prove its lanes' counts at both ends | It is sound, and hashes nothing new. But it opens one more path in every lane at every failover, and needs a new shape of proof that older relays lack |
+| The same for live steps | A lying relay can follow totals across the fork in one step, whose tree stays closed. Ending that puts a path into every live update |
+
+All of these guard against an exchange that signs an epoch twice, which a cold start's witnesses already prevent.
 
 ## Tests
 

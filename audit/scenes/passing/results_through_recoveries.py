@@ -1,7 +1,7 @@
-"""Subscribers run through a recovery that loses nothing, and then through one that loses trades.
+"""Subscribers run through two recoveries that lose nothing, and then through one that loses trades.
 
-Only the second is reported, no relay is blamed, and every later result is what a newcomer gets.
-A cursor that rests through the first recovery and a change of key is told nothing.
+Only the last is reported, no relay is blamed, and every later result is what a newcomer gets.
+A cursor that rests through the first two and a change of key is told nothing.
 """
 
 from audit.scenes.rig import PROGRAM, Rig, main, need, until
@@ -38,10 +38,11 @@ def scene():
             return epoch, {name: values(subscriber, epoch) for name, subscriber in running.items()}
 
         take_one()
-        rig.must("backup", "--operator", rig.operator, "--to", backup)
-        catch_up()
-        rig.restore(backup)
-        rig.recover()
+        for _ in range(2):
+            rig.must("backup", "--operator", rig.operator, "--to", backup)
+            catch_up()
+            rig.restore(backup)
+            rig.recover()
         rig.must("keys", "rotate", "--operator", rig.operator)
         catch_up()
         take_one()

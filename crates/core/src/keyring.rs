@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use crate::{
     Delegation, Digest, Epoch, Feed, Head, PublicKey, Rejection, SignatureCache, SignedHead, SignedNode,
-    TableCache, Timeline,
+    TableCache,
 };
 
 /// Delegations kept: the one in use and a few announced ahead of their first epoch.
@@ -40,8 +40,8 @@ pub struct Keyring {
     feed: Feed,
     lowest_serial: u32,
     pub(crate) delegations: Vec<Delegation>,
-    /// The newest that starts a timeline. It tells the branch even once its key is retired.
-    branch: Option<Box<Delegation>>,
+    /// Those that start a timeline, by serial. Each tells its branch even once its key is retired.
+    branches: Vec<Delegation>,
     cache: Option<Arc<SignatureCache>>,
     pub(crate) tables: Option<Arc<TableCache>>,
     /// The last head that verified, since the updates of many queries bear the same.
@@ -55,7 +55,7 @@ impl Keyring {
             feed,
             lowest_serial,
             delegations: Vec::new(),
-            branch: None,
+            branches: Vec::new(),
             cache: None,
             tables: None,
             last: None,
@@ -110,20 +110,21 @@ impl Keyring {
         self.check(self.feed.root_key, delegation.message(&self.feed), delegation.signature)
     }
 
-    /// Remembers a delegation if it starts a newer timeline than any before.
+    /// Remembers a delegation if it starts a timeline. The root key signs one for each recovery, so they are few.
     pub(crate) fn note_branch(&mut self, delegation: &Delegation) -> Result<(), Rejection> {
-        if delegation.starts_timeline() && self.branch.as_ref().is_none_or(|it| it.serial < delegation.serial)
+        if delegation.starts_timeline()
+            && let Err(at) = self.branches.binary_search_by_key(&delegation.serial, |it| it.serial)
         {
             self.check_delegation(delegation)?;
-            self.branch = Some(Box::new(*delegation));
+            self.branches.insert(at, *delegation);
         }
         Ok(())
     }
 
-    /// The earliest known delegation of the timeline in which key `serial` has signed `epoch`.
-    pub(crate) fn first_grant(&self, serial: u32, epoch: Epoch) -> Result<Delegation, Rejection> {
-        let branch = self.branch.as_deref().filter(|it| Timeline::of(it.serial) == Timeline::of(serial));
-        self.grant(serial, epoch).map(|own| *branch.filter(|it| it.serial < serial).unwrap_or(own))
+    /// The known branches before key `serial`, in order, and then the delegation by which it has signed `epoch`.
+    pub(crate) fn grants_up_to(&self, serial: u32, epoch: Epoch) -> Result<Vec<Delegation>, Rejection> {
+        let branches = self.branches.iter().filter(|branch| branch.serial < serial);
+        Ok(branches.chain([self.grant(serial, epoch)?]).copied().collect())
     }
 
     /// Checks a head, and retires every key older than its own.

@@ -12,6 +12,8 @@ pub struct Timeline(pub u32);
 impl Timeline {
     /// How many serials each timeline has.
     pub const SERIALS: u32 = 1024;
+    /// How many recoveries' delegations a relay repeats. Each costs a newcomer about 110 bytes and a signature's check.
+    pub const BRANCHES_SHOWN: usize = 3;
 
     /// The timeline that the key with this serial signs.
     pub fn of(serial: u32) -> Self {

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use smallvec::SmallVec;
 use tickproof_core::evidence::Evidence;
 use tickproof_core::proof::plan::Plan;
-use tickproof_core::{Cursor, Delegation, Epoch, Feed, Nanos, Nonce, Query};
+use tickproof_core::{Cursor, Delegation, Epoch, Feed, Nanos, Nonce, Query, Timeline};
 use tickproof_delivery::relay::{Asker, Declined, Job, JobId, Place, Relay, Source};
 use tickproof_forest::{Packing, Prover, Stream, View};
 use tickproof_protocol::RelayList;
@@ -45,8 +45,8 @@ pub struct Proving {
     config: Config,
     budget: Budget,
     newest: Option<(Arc<View>, Delegation)>,
-    /// The last delegation that started a timeline. It tells a subscriber who has missed its key where the branch is.
-    branch: Option<Delegation>,
+    /// The last delegations that started a timeline, newest first. They tell the branches to a subscriber who missed them.
+    branches: Vec<Delegation>,
     end: Epoch,
     relays: Option<Arc<RelayList>>,
     prover: Prover,
@@ -63,7 +63,7 @@ impl Proving {
             budget: Budget::new(&config.feed, config.query_bytes_per_second),
             config,
             newest: None,
-            branch: None,
+            branches: Vec::new(),
             end: Epoch(0),
             relays: None,
             prover: Prover::default(),
@@ -85,7 +85,10 @@ impl Proving {
         if let Some(delegation) = delegation.filter(|delegation| delegation.serial >= self.key_serial()) {
             self.tamper.iter_mut().for_each(|tamper| tamper.observe(&view));
             self.shared.clear();
-            self.branch = Some(delegation).filter(Delegation::starts_timeline).or(self.branch);
+            if delegation.starts_timeline() && self.branches.first() != Some(&delegation) {
+                self.branches.insert(0, delegation);
+                self.branches.truncate(Timeline::BRANCHES_SHOWN);
+            }
             (self.end, self.newest) = (view.end(), Some((view, delegation)));
         }
     }
@@ -138,8 +141,8 @@ impl Source for Proving {
     }
 
     fn put_key(&self, out: &mut Vec<u8>) {
-        let branch = self.branch.filter(|branch| branch.serial < self.key_serial());
-        let delegations = self.newest.iter().map(|(_, delegation)| *delegation).chain(branch);
+        let branches = self.branches.iter().copied().filter(|branch| branch.serial < self.key_serial());
+        let delegations = self.newest.iter().map(|(_, delegation)| *delegation).chain(branches);
         delegations.for_each(|delegation| Evidence::Delegation(delegation).encode(out));
     }
 

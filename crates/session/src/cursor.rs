@@ -386,7 +386,10 @@ impl Cursor {
         for (entry, proven) in self.queries.values_mut().zip(self.proven.iter().flat_map(|it| &it.places)) {
             let last = entry.place.next_epoch.and_then(|next| entry.result_before(next));
             if proven.next_epoch.is_some() && recording.last_result(&entry.text) < last {
-                entry.place = *proven;
+                let later = std::mem::replace(&mut entry.place, *proven).mark;
+                // Earlier releases stored no mark.
+                let last = proven.size.and(proven.next_epoch).and_then(|next| entry.result_before(next));
+                entry.place.mark = proven.mark.or(later.zip(last).map(|(mark, last)| mark.at(last)));
             }
         }
     }

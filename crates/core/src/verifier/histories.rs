@@ -23,12 +23,15 @@ impl Verifier {
 
     /// Takes every query to the timeline of key `serial`, whose signature of `epoch` has verified.
     pub(super) fn cross(&mut self, serial: u32, epoch: Epoch) -> Result<(), Rejection> {
-        let grant = self.keyring.first_grant(serial, epoch)?;
+        let grants = self.keyring.grants_up_to(serial, epoch)?;
         let is_before = |slot: &Slot| slot.series.as_ref().is_some_and(|series| series.is_before(serial));
         let behind = Vec::from_iter(self.queries().filter(|id| self.queries.get(*id).is_some_and(is_before)));
         for query in behind {
-            let (before, rewrite) = (self.cursor(query), self.series(query).cross(&grant));
-            self.recorder.iter_mut().for_each(|recorder| recorder.crossed(query.0, &grant));
+            let before = self.cursor(query);
+            let rewrite = grants.iter().filter_map(|grant| self.series(query).cross(grant)).min();
+            if let Some(recorder) = &mut self.recorder {
+                grants.iter().for_each(|grant| recorder.crossed(query.0, grant));
+            }
             if rewrite.is_some() || self.cursor(query) != before {
                 self.note_restart(query, rewrite);
             }

@@ -9,7 +9,7 @@ use tickproof_core::{
     Answer, Content, Epoch, Event, Outcome, QueryId, Rejection, Seq, Start, Timeline, Trade,
 };
 use tickproof_session::Cursor;
-use tickproof_session::recording::Entry;
+use tickproof_session::recording::{Entry, Outline};
 
 use crate::properties::Seed;
 use crate::random;
@@ -328,23 +328,71 @@ fn a_delegation_whose_key_has_signed_nothing_rewrites_nothing() {
 }
 
 #[test]
-fn after_a_further_key_only_the_delegation_of_the_branch_spares_a_subscriber() {
-    for (keys, shows_branch, told) in [
-        ([(1024, 40), (1025, 60)], true, &[][..]),
-        ([(1024, 40), (1025, 60)], false, &[(11, None)]),
-        ([(1024, 40), (2048, 60)], true, &[(11, None)]),
+fn after_further_keys_only_the_delegation_of_every_branch_spares_a_subscriber() {
+    // The relay shows the delegations of some epochs.
+    for (keys, shown, last, told) in [
+        ([(1024, 40), (1025, 60)], &[40][..], 39, None),
+        ([(1024, 40), (1025, 60)], &[], 39, Some(None)),
+        ([(1024, 40), (2048, 60)], &[40], 39, None),
+        ([(1024, 40), (2048, 60)], &[], 39, Some(None)),
+        ([(1024, 40), (2048, 45)], &[45, 40], 49, Some(Some(Epoch(40)))),
+        ([(1024, 40), (2049, 60)], &[40], 49, Some(None)),
+        ([(1024, 40), (3072, 60)], &[40], 39, Some(None)),
     ] {
-        let (fork, mut branch) = (Fork::simple(&keys), Vec::new());
-        let mut follower = until(&fork, SHAPES[0], 39);
+        let (fork, mut branches) = (Fork::simple(&keys), Vec::new());
+        let mut follower = until(&fork, SHAPES[0], last);
+        let old = follower.answers.len();
         follower.user.verifier.retire_keys(keys[1].0);
-        if shows_branch {
-            Evidence::Delegation(fork.kept.views[40].latest().unwrap().delegation).encode(&mut branch);
+        for epoch in shown {
+            Evidence::Delegation(fork.kept.views[*epoch].latest().unwrap().delegation).encode(&mut branches);
         }
-        follower.receive(&branch).unwrap();
+        follower.receive(&branches).unwrap();
         follower.follow(&fork.kept, 100, || 100);
-        assert_eq!(follower.told, told);
-        follower.assert_exact(&fork, 11);
+        assert_eq!(follower.told, Vec::from_iter(told.map(|from| (old, from))), "{keys:?}, {shown:?}");
+        follower.assert_exact(&fork, old);
     }
+}
+
+#[test]
+fn within_one_history_no_cut_head_or_restart_causes_a_notice() {
+    for seed in random::seeds(8).map(Seed) {
+        let (rng, epochs) = (&mut StdRng::seed_from_u64(seed.0), 250);
+        let trades = random::market(rng, epochs);
+        let fork = Fork::new(&trades, [epochs; 4], &[]);
+        for _ in 0..40 {
+            let query = random::query(rng, &trades, epochs);
+            let mut follower = Follower::new(&query, rng.random_range(0..epochs / 2));
+            while follower.due() < epochs {
+                let head = (follower.due() + [0, 0, 1, 9, 200].choose(rng).unwrap()).min(epochs - 1);
+                let known = follower.user.verifier.progress(QUERY).unwrap().cursor.known.0;
+                let cut = Epoch(known + rng.random_range(1..100));
+                let piece = follower.user.piece(&fork.kept.views[head as usize], QUERY, cut);
+                assert!(matches!(follower.receive(&piece), Ok(Outcome::Advanced { .. })), "{query}");
+                if rng.random_bool(0.2) {
+                    follower.restart();
+                }
+            }
+            assert_eq!(follower.told, [], "{query}");
+            follower.assert_exact(&fork, 0);
+        }
+    }
+}
+
+#[test]
+fn a_cursor_of_an_earlier_release_is_still_told_once_it_has_fallen_back_to_its_recording() {
+    let (fork, query) = (Fork::simple(&[(1024, 40)]), SHAPES[5]);
+    let stored = serde_json::json!({
+        "version": 1, "feed": fork.kept.feed.id, "lowest_serial": 1,
+        "queries": [{ "query": query, "next_epoch": 48, "size": 1 }],
+        "proven": { "recording": "proofs", "length": 0, "places": [{ "next_epoch": 45, "size": 1 }] },
+    });
+    let mut cursor = Cursor::read(stored.to_string().as_bytes(), &fork.kept.feed).unwrap();
+    cursor.fall_back(&Outline::default());
+    let mut follower = Follower::new(query, 0);
+    follower.user = User::of(fork.kept.feed);
+    follower.user.subscribe(query, cursor.start(0, Start::Now));
+    follower.follow(&fork.kept, 100, || 100);
+    assert_eq!((follower.answers[0].epoch(), follower.told), (Epoch(45), vec![(0, Some(Epoch(40)))]));
 }
 
 #[test]

@@ -2,7 +2,7 @@
 
 use rand::Rng;
 use tickproof_core::evidence::{Bundle, Place};
-use tickproof_core::{Epoch, FRESH_FOR, Nanos, Outcome, QueryId, Rejection};
+use tickproof_core::{Epoch, FRESH_FOR, Nanos, Outcome, QueryId, Rejection, Timeline};
 use tickproof_protocol::Advice;
 
 use super::Subscriber;
@@ -35,8 +35,8 @@ impl Subscriber {
                 let furthest = reaches.iter().find(|(query, _)| *query == place.query);
                 Place { to: furthest.map_or(place.to, |(_, to)| *to), ..place }
             };
-            // A bundle has one delegation or time proof at most, and each costs a signature.
-            if (place.is_none() && count > 1)
+            // A bundle has one delegation or time proof, and the branches beside it. Each costs a signature.
+            if (place.is_none() && count > Timeline::BRANCHES_SHOWN)
                 || place.is_some_and(|place| self.is_held_back(origin, &reach(place), now))
             {
                 continue;
