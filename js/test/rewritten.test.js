@@ -13,6 +13,7 @@ import { PROGRAM, resultsOf, run, startCluster } from "./support/cluster.js";
 import { takeUntil } from "./support/events.js";
 
 const QUERY = "SELECT * FROM trades WINDOW 5m";
+const EPOCH_NS = 100_000_000n;
 
 const cluster = await startCluster(["--relays", "1"]);
 after(cluster.stop);
@@ -53,7 +54,8 @@ test("a client, a cursor from before, a recording and the page are told", async 
   const page = await openPage(t);
   await page.getByText("also lost").waitFor();
   const running = await Client.open(cluster.feed, [QUERY], { record: true, signal: t.signal });
-  await takeUntilRef(running, "also lost");
+  const before = resultsOf(await takeUntilRef(running, "also lost"));
+  const [kept, lost] = before.flatMap((result) => ("added" in result ? result.added : []));
   const [pending] = resultsOf(await takeUntil(running, ({ event }) => event === "result"));
   const cursors = [running.cursor(pending)];
   await cluster.restart(() => {
@@ -69,9 +71,14 @@ test("a client, a cursor from before, a recording and the page are told", async 
       await takeUntilRef(await Client.open(cluster.feed, [QUERY], { cursor, signal: t.signal }), "new"),
     );
   }
+  // `up` recovers a copied network, so the branch is known.
+  const notice = runs.flat().find((event) => event.event === "rewritten");
+  assert.ok(notice?.epoch && pending && kept && lost);
+  const branchNs = BigInt(pending.end_ns) - BigInt(pending.epoch + 1 - notice.epoch) * EPOCH_NS;
+  assert.ok(BigInt(kept.time_ns) < branchNs && branchNs <= BigInt(lost.time_ns));
   for (const events of runs) {
     const [told, window] = [events.filter(({ event }) => event === "rewritten"), new TradeWindow()];
-    assert.deepEqual(told, [{ event: "rewritten", query: 0, epoch: null }]);
+    assert.deepEqual(told, [{ event: "rewritten", query: 0, epoch: notice.epoch }]);
     for (const event of events) if ("added" in event) window.apply(event);
     assert.deepEqual(
       Array.from(window, ({ ref }) => ref),
@@ -84,6 +91,6 @@ test("a client, a cursor from before, a recording and the page are told", async 
   const recorded = await verify(cluster.feed, running.takeRecording());
   assert.deepEqual(
     recorded.flatMap(({ rewritten }) => rewritten ?? []),
-    [{ event: "rewritten", query: 0, epoch: null }],
+    [{ event: "rewritten", query: 0, epoch: notice.epoch }],
   );
 });

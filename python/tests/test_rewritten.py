@@ -9,6 +9,7 @@ from network import Network
 import tickproof
 
 QUERY = "SELECT * FROM trades WHERE symbol = 'TIN' WINDOW 5m"
+EPOCH_NS = 100_000_000
 
 
 def take_until(results: tickproof.Subscription, last: tickproof.Trade) -> list[tickproof.Trades]:
@@ -46,7 +47,11 @@ def test_a_subscription_a_place_and_a_recording_are_told(tmp_path: Path) -> None
     runs.append([recorded.result for recorded in tickproof.verify(network.feed, proofs)])
     for results in runs:
         (told,) = (result for result in results if result.rewritten)
-        assert pickle.loads(pickle.dumps(told)).rewritten == tickproof.Rewritten(0, None)
+        # `up` recovers a copied network, so the branch is known.
+        notice = pickle.loads(pickle.dumps(told)).rewritten
+        assert (notice, notice.query, told.timeline) == (told.rewritten, 0, 1)
+        branch_ns = told.end_ns - (told.epoch + 1 - notice.epoch) * EPOCH_NS
+        assert kept[-1].time_ns < branch_ns <= lost[0].time_ns
         assert isinstance(told, tickproof.Trades)
         assert told.reset
         assert told.added == told.window

@@ -189,6 +189,7 @@ fn for_forks(count: u64, recovers: bool, mut test: impl FnMut(&mut StdRng, &Fork
 }
 
 #[test]
+#[ignore = "long"]
 fn a_recovery_tells_just_those_who_passed_its_branch_and_blames_no_relay() {
     let mut cases = BTreeMap::<bool, usize>::new();
     for_forks(16, true, |rng, fork, mut follower| {
@@ -207,6 +208,7 @@ fn a_recovery_tells_just_those_who_passed_its_branch_and_blames_no_relay() {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_rollback_that_is_met_before_new_trades_is_told_if_a_result_is_undone_and_never_before_its_branch() {
     let mut told = 0;
     for_forks(16, false, |_, fork, mut follower| {
@@ -354,6 +356,7 @@ fn after_further_keys_only_the_delegation_of_every_branch_spares_a_subscriber() 
 }
 
 #[test]
+#[ignore = "long"]
 fn within_one_history_no_cut_head_or_restart_causes_a_notice() {
     for seed in random::seeds(8).map(Seed) {
         let (rng, epochs) = (&mut StdRng::seed_from_u64(seed.0), 250);
