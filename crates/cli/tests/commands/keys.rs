@@ -93,8 +93,7 @@ fn so_it_is_if_most_members_would_stop_at_the_new_key() {
         .unwrap();
     let refusal = network.operate(&["keys", "rotate"]).ends_with(1).stderr();
     assert!(refusal.contains("no majority without exchange-0 and exchange-1"), "{refusal}");
-    network.recover(&[]);
-    Ledger::new(network.dir(), 10).publish(&["--stream", "after", "trades.csv"]).succeeds();
+    Ledger::new(network.dir(), 10).publish(&["trades.csv"]).succeeds();
 }
 
 #[test]
