@@ -35,5 +35,14 @@ The place also stores its last epoch. Without that, the count of repeated trades
 | Try each possible window on each update | The same bytes can be a valid piece of two windows |
 | **Hold a query's updates until the next delivery names its epoch** | Exact, with no change of format |
 
-A recorder can now present a true result for another instant than this release's rules give. Three things bound that. A fixed offset allows no other instant. A named zone allows only those that some offset of whole quarter hours would give.
-And `verify` warns. A gap is still an error between any two results that are both on the timetable, or that are further apart than any rules could put them. A missing result at a jump only warns, since 0.3.0 recorded none.
+A recorder can now present a true result for another instant than this release's rules give. A fixed offset allows no other instant, but a named zone allows any quarter hour. At first the command only warned about that,
+and Python and JavaScript said nothing. So the 15:45 bar passed as the 16:00 close, hourly bars passed 105 minutes apart, and a bar at a jump could be cut out.
+
+| Option | Verdict |
+|---|---|
+| Refuse, unless a flag is given | Honest recordings would stop verifying at an upgrade |
+| A new field on each result | No existing program reads it |
+| Allow only offsets that the zone has had | New York's close could still be an hour off |
+| **Give a result that strays under the query without `ALIGNED TO`** | Each pair of query and result is then true, and programs already check the query |
+
+A missing result is a gap unless a result beside it strays. Even then it is a gap if the two are further apart than any rules could put them.

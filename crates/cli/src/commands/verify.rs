@@ -1,6 +1,6 @@
 //! `tickproof verify`: checks a recording offline.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
 use std::io::{self, Read, Write};
 use std::path::{Path, PathBuf};
@@ -44,7 +44,8 @@ pub fn run(args: Args) -> Result<()> {
     let mut input = open(&args.recording)?;
     let mut replay = Replay::new(file.feed, args.lowest_serial.unwrap_or(file.lowest_serial));
     let (mut piece, mut entries) = (Vec::new(), Vec::new());
-    let mut printer = Printer { json: args.json, queries: BTreeMap::new(), results: 0 };
+    let mut printer =
+        Printer { json: args.json, queries: BTreeMap::new(), renamed: BTreeSet::new(), results: 0 };
     while input
         .by_ref()
         .take(PIECE_BYTES)
@@ -82,6 +83,8 @@ fn unreadable(path: &Path, error: &io::Error) -> BadInput {
 struct Printer {
     json: bool,
     queries: BTreeMap<u32, Query>,
+    /// Numbers that have named several queries. Their JSON results say which one they answer.
+    renamed: BTreeSet<u32>,
     results: u64,
 }
 
@@ -105,13 +108,19 @@ impl Printer {
                     Stdout.write_all(&std::mem::take(&mut out))?;
                     let name = format!("query {number}: {}", harmless(&query.text));
                     note_exactly(&name);
-                    if !self.json && self.queries.get(&number).is_some_and(|last| last.text != query.text) {
-                        outln!("# from here on, {name}")?;
+                    if self.queries.get(&number).is_some_and(|last| last.text != query.text) {
+                        self.renamed.insert(number);
+                        if !self.json {
+                            outln!("# from here on, {name}")?;
+                        }
                     }
                     self.queries.insert(number, query);
                 }
                 Entry::Result(number, answer) if self.json => {
                     tickproof_json::write_recorded(&mut out, number, &self.queries[&number], &answer);
+                    if self.renamed.contains(&number) && self.queries[&number].interval.is_none() {
+                        tickproof_json::add_query(&mut out, &self.queries[&number], &answer);
+                    }
                     out.push(b'\n');
                 }
                 Entry::Result(number, answer) => lines::write_result(&mut out, number, &answer, "recorded"),

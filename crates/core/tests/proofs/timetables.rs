@@ -244,12 +244,37 @@ fn a_recording_verifies_after_its_zones_rules_have_changed_and_a_gap_still_shows
     assert_eq!(check(changing, steady, &[0..840]), Ok((8, false)));
     assert_eq!(check(steady, changing, &[0..840]), Ok((7, false)));
     assert_eq!(check("Asia/Kolkata", changing, &[0..840]), Ok((7, false)));
-    // Earlier releases had no result at the jump.
-    assert_eq!(check(changing, changing, &[0..400, 430..840]), Ok((7, false)));
+    assert!(matches!(check(changing, changing, &[0..400, 430..840]), Err(RecordingError::Gap { .. })));
     for real in [changing, steady, "Asia/Kolkata"] {
         assert!(matches!(check(real, changing, &[0..590, 690..840]), Err(RecordingError::Gap { .. })));
     }
     assert!(matches!(check(changing, changing, &[0..430, 490..840]), Err(RecordingError::Gap { .. })));
+}
+
+/// A recorder may pick other instants on purpose, and a program sees only each result's query.
+#[test]
+#[allow(clippy::single_range_in_vec_init, reason = "a range is one part of a recording")]
+fn a_recorded_result_that_leaves_the_timetable_is_not_said_to_be_aligned() {
+    let exchange = Exchange::on(slow_feed("2025-03-09T00:00Z"), 14 * 60);
+    let aligned_minutes = |real, minutes: &[_]| {
+        let (entries, outcome) =
+            replay(exchange.feed, 0, &recorded_as(&exchange, real, "America/New_York", minutes));
+        outcome.unwrap();
+        let (mut text, mut aligned) = (String::new(), Vec::new());
+        for entry in entries {
+            match entry {
+                Entry::Query(_, query) => text = query.text,
+                Entry::Result(_, answer) if text.contains("ALIGNED") => aligned.push(answer.epoch().0 + 1),
+                Entry::Result(..) => assert_eq!(text, format!("{TRADES} WINDOW 90m EVERY 2h")),
+            }
+        }
+        aligned
+    };
+    assert_eq!(aligned_minutes("America/New_York", &[0..840]), [60, 180, 300, 420, 480, 600, 720, 840]);
+    assert_eq!(aligned_minutes("Asia/Kolkata", &[0..840]), [0; 0]);
+    assert_eq!(aligned_minutes("America/Panama", &[0..840]), [60, 180, 300, 420]);
+    // Denver's clocks change two hours later, which puts its results back on New York's timetable.
+    assert_eq!(aligned_minutes("America/Denver", &[0..840]), [60, 180, 300, 420, 600, 720, 840]);
 }
 
 #[test]

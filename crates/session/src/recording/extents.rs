@@ -41,6 +41,8 @@ struct Results {
     query: Query,
     timetable: Timetable,
     fingerprints: BTreeMap<(Epoch, Timeline), u64>,
+    /// The epochs of those that were given without their `ALIGNED TO`.
+    strays: BTreeSet<Epoch>,
 }
 
 impl Extents {
@@ -48,17 +50,33 @@ impl Extents {
     pub fn place(&mut self, query: &Query, feed: &Feed) -> Result<usize, QueryError> {
         let timetable = Timetable::new(feed, query)?;
         Ok(*self.places.entry(Meaning::new(feed, query, &timetable)?).or_insert_with(|| {
-            self.queries.push(Results { query: query.clone(), timetable, fingerprints: BTreeMap::new() });
+            self.queries.push(Results {
+                query: query.clone(),
+                timetable,
+                fingerprints: BTreeMap::new(),
+                strays: BTreeSet::new(),
+            });
             self.queries.len() - 1
         }))
     }
 
+    pub fn timetable(&self, place: usize) -> &Timetable {
+        &self.queries[place].timetable
+    }
+
     /// Fails if the query has had another result for that epoch and timeline, or can have none.
-    pub fn add(&mut self, place: usize, answer: &Answer, feed: &Feed) -> Result<(), RecordingError> {
+    pub fn add(
+        &mut self,
+        place: usize,
+        answer: &Answer,
+        strays: bool,
+        feed: &Feed,
+    ) -> Result<(), RecordingError> {
         let (results, hasher) = (&mut self.queries[place], &mut self.hasher.build_hasher());
         if !results.timetable.fits_some_rules(answer.epoch()) {
             return Err(Malformed("a result at a time that its query does not allow").into());
         }
+        results.strays.extend(strays.then_some(answer.epoch()));
         match answer.content() {
             Content::Rows(rows) => {
                 // Another spelling may have the columns in another order.
@@ -111,17 +129,21 @@ impl Extents {
 
 impl Results {
     fn finish(self) -> Result<Extent, RecordingError> {
-        let Self { query, timetable, fingerprints } = self;
+        let Self { query, timetable, fingerprints, strays } = self;
         let all = BTreeSet::from_iter(fingerprints.keys().map(|(epoch, _)| *epoch));
         let mut epochs = all.iter().copied();
         let mut pairs = epochs.clone().zip(epochs.clone().skip(1));
-        if let Some((after, before)) = pairs.clone().find(|(after, before)| timetable.is_gap(*after, *before))
-        {
+        // Other zone rules excuse a missing result only where the reader has been shown that they applied.
+        let is_gap =
+            |(after, before): &(Epoch, Epoch)| match strays.contains(after) || strays.contains(before) {
+                true => timetable.is_gap(*after, *before),
+                false => timetable.after(*after) < Some(*before),
+            };
+        if let Some((after, before)) = pairs.find(is_gap) {
             return Err(RecordingError::Gap { query: query.text, after, before });
         }
         Ok(Extent {
-            keeps_timetable: epochs.clone().all(|epoch| timetable.has(epoch))
-                && pairs.all(|(after, before)| timetable.after(after) >= Some(before)),
+            keeps_timetable: strays.is_empty(),
             query,
             results: all.len() as u64,
             timelines: fingerprints.keys().map(|(epoch, timeline)| (*timeline, *epoch)).collect(),

@@ -17,7 +17,8 @@ const OLD_QUERY: u8 = 128;
 /// What a recording holds, in the order in which its subscriber met it.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Entry {
-    /// The query with this number. Whoever checks a recording must see that it is the one they mean.
+    /// The query with this number. Whoever checks a recording must see that it is the one they mean. It comes
+    /// again, without its `ALIGNED TO`, before results that stray from this release's timetable.
     Query(u32, Query),
     /// A verified result of the query with this number. It may [follow a rewrite](Answer::follows_rewrite).
     Result(u32, Answer),
@@ -106,17 +107,17 @@ impl Replay {
             };
         }
         let Some((frame, length)) = split_frame(bytes, MAX_FRAME_BYTES)? else { return Ok(None) };
-        let entry = match frame.split_first() {
+        let found = match frame.split_first() {
             Some((&kind @ (QUERY | OLD_QUERY), payload)) => {
-                Some(self.read_query(kind, &mut Reader::new(payload))?)
+                [Some(self.read_query(kind, &mut Reader::new(payload))?), None]
             }
-            Some((&DELIVERED, payload)) => Some(self.read_delivery(&mut Reader::new(payload))?),
+            Some((&DELIVERED, payload)) => self.read_delivery(&mut Reader::new(payload))?,
             Some((&(ANEW | CROSSED), payload)) => {
-                self.read_step(Reader::new(payload).varint32()?, frame).map(|()| None)?
+                self.read_step(Reader::new(payload).varint32()?, frame).map(|()| [None, None])?
             }
-            _ => self.read_evidence(frame).map(|()| None)?,
+            _ => self.read_evidence(frame).map(|()| [None, None])?,
         };
-        entries.extend(entry.filter(|_| self.retired.is_none()));
+        entries.extend(found.into_iter().flatten().filter(|_| self.retired.is_none()));
         Ok(Some(length))
     }
 
@@ -133,13 +134,14 @@ impl Replay {
         Ok(Entry::Query(id, query))
     }
 
-    fn read_delivery(&mut self, reader: &mut Reader<'_>) -> Result<Entry, RecordingError> {
+    fn read_delivery(&mut self, reader: &mut Reader<'_>) -> Result<[Option<Entry>; 2], RecordingError> {
         let (id, epoch) = (reader.varint32()?, Epoch::from_bytes(reader.rest())?);
         let query = self.queries.get_mut(&id).ok_or(Malformed("no such query"))?;
         let answer = query.deliver(self.keyring.feed(), epoch)?;
         self.retired = self.retired.or(query.first_serial.filter(|serial| *serial < self.lowest_serial));
-        self.extents.add(query.place, &answer, self.keyring.feed())?;
-        Ok(Entry::Result(id, answer))
+        let renamed = query.rename(self.extents.timetable(query.place), epoch)?;
+        self.extents.add(query.place, &answer, query.strays, self.keyring.feed())?;
+        Ok([renamed.map(|query| Entry::Query(id, query)), Some(Entry::Result(id, answer))])
     }
 
     fn read_step(&mut self, id: u32, frame: &[u8]) -> Result<(), RecordingError> {

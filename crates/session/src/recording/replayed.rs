@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use tickproof_core::codec::{Encoded, Malformed, Reader};
 use tickproof_core::evidence::{Anchor, Evidence};
 use tickproof_core::recording::{ANEW, CROSSED};
-use tickproof_core::{Answer, Delegation, Epoch, Feed, Keyring, Query, Rewrite, Series};
+use tickproof_core::{Answer, Delegation, Epoch, Feed, Keyring, Query, Rewrite, Series, Timetable};
 
 use super::RecordingError;
 
@@ -25,13 +25,40 @@ pub(super) struct Replayed {
     sliding: Option<Query>,
     /// The frames of the steps that wait for that, each with the keys and the anchor of its moment.
     waiting: VecDeque<(Keyring, Option<Anchor>, Vec<u8>)>,
+    /// The query as it was recorded.
+    written: String,
+    last: Option<Epoch>,
+    /// Whether its last result was another than the timetable has next.
+    pub strays: bool,
 }
 
 impl Replayed {
     pub fn new(feed: &Feed, mut query: Query, first: Epoch, place: usize) -> Result<Self, RecordingError> {
+        let written = query.text.clone();
         let sliding = query.anchor.take().map(|_| query.clone());
-        let (series, undelivered) = (Series::new(feed, &query, first)?, VecDeque::new());
-        Ok(Self { series, undelivered, place, first_serial: None, sliding, waiting: VecDeque::new() })
+        Ok(Self {
+            series: Series::new(feed, &query, first)?,
+            undelivered: VecDeque::new(),
+            place,
+            first_serial: None,
+            sliding,
+            waiting: VecDeque::new(),
+            written,
+            last: None,
+            strays: false,
+        })
+    }
+
+    /// Call with each result's epoch. Returns the query that it answers, if the last result answered another.
+    ///
+    /// Nothing tells other zone rules from a recorder's own choice of instants. So a result that strays is given only as
+    /// what it proves: a result of the query without `ALIGNED TO`.
+    pub fn rename(&mut self, timetable: &Timetable, epoch: Epoch) -> Result<Option<Query>, RecordingError> {
+        let Some(every) = self.sliding.as_ref().and_then(|it| it.every.as_ref()) else { return Ok(None) };
+        let from = self.last.replace(epoch).map_or(epoch, |last| last.next().min(epoch));
+        let strays = timetable.first_from(from) != Some(epoch);
+        let text = if strays { &self.written[..every.place.end] } else { &self.written };
+        Ok((std::mem::replace(&mut self.strays, strays) != strays).then(|| text.parse()).transpose()?)
     }
 
     /// Takes the frame of an update, a new window or a change of timeline.
