@@ -15,7 +15,15 @@ a reader that stalled and died lost every result that `cat` had read.
 | **`--exec` on all that is waiting, while the client goes on** | The batch grows with the command's time, as in a group commit |
 | **`--after`** | Exact already. With it, the cursor moves to what it names and no further |
 
-The command's input is a file in memory. With a pipe, a killed `watch` would give it an ordinary end of file in the middle of a price.
+The command's input is a whole file. With a pipe, a killed `watch` would give it an ordinary end of file in the middle of a price.
+
+At first a killed `watch` left its command running beside the next run's, so an old batch could be stored after newer ones.
+
+| Option | Verdict |
+|---|---|
+| Have the kernel kill the command with its parent | That reaches only the shell, and not the programs that it has started |
+| Let the command inherit the cursor's lock | The next run is refused, and a daemon that the command starts holds the cursor for good |
+| **The input is a locked file beside the cursor, and the next run waits for that lock** | The lock is taken before the command starts, passes to its children, and ends with them. Daemons let go of their input |
 
 Results that wait for a slow command age where the verifier cannot see them. So a batch judges them again, and adds a `stale` event before the first that has aged.
 

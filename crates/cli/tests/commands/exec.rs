@@ -94,3 +94,19 @@ fn results_that_have_waited_for_a_slow_command_come_together_and_are_not_called_
     assert_eq!(second[aged]["fresh"], false);
     assert!(second[..aged].iter().any(|event| event["event"] == "stale"));
 }
+
+/// Otherwise the old batch could be stored beside its repeat, or on top of later results.
+#[test]
+fn a_run_waits_for_the_command_that_a_killed_run_has_left() {
+    let network = Network::start(1);
+    let mut killed = start(&network, &format!("{HELD}; echo old >> order"), &[]);
+    killed.wait_for_event("the command runs", |_| true);
+    killed.signal(Signal::KILL);
+    wait_until("it ends", || !killed.is_running());
+    let mut next = start(&network, "echo new >> order", &["--count", "1"]);
+    wait_until("it waits or ends", || next.stderr().contains("waiting for") || !next.is_running());
+    fs::write(network.dir().join("go"), "").unwrap();
+    next.succeeds();
+    assert!(fs::read_to_string(network.dir().join("order")).unwrap().starts_with("old\nnew\n"));
+    assert!(!network.dir().join("place.exec-batch").exists());
+}

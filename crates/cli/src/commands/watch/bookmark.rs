@@ -3,7 +3,7 @@
 use std::fs::Permissions;
 use std::io::{self, Write};
 use std::os::unix::fs::PermissionsExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail};
@@ -87,6 +87,13 @@ impl Bookmark {
 
     pub fn cursor(&self) -> &Cursor {
         self.file.cursor()
+    }
+
+    /// Where the input of a command of `--exec` lies until it is acknowledged.
+    pub fn batch_path(&self) -> PathBuf {
+        let mut path = self.file.path().as_os_str().to_owned();
+        path.push(".exec-batch");
+        path.into()
     }
 
     pub fn resumes(&self) -> bool {

@@ -2,9 +2,11 @@
 //!
 //! One runs at a time. Events that come meanwhile wait for the next, so a slow command gets larger batches and keeps up.
 
-use std::fs::File;
-use std::io::{Seek, Write};
+use std::fs::{self, File, TryLockError};
+use std::io::{self, Seek, Write};
 use std::mem;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use rustix::fs::{MemfdFlags, memfd_create};
@@ -16,9 +18,12 @@ use super::bookmark::Step;
 
 /// How many events, rows and trades may wait, at about 150 bytes each. Further results wait at the relay.
 const MAX_WAITING_LINES: usize = 100_000;
+const RETRY_EVERY: Duration = Duration::from_millis(20);
 
 pub struct Exec<'a> {
     command: &'a str,
+    /// With a cursor, the file that is the command's input. See [`await_earlier`].
+    batch: Option<PathBuf>,
     waiting: Vec<Taken>,
     waiting_lines: usize,
     /// With the places after the results that it was given.
@@ -26,8 +31,8 @@ pub struct Exec<'a> {
 }
 
 impl<'a> Exec<'a> {
-    pub fn new(command: &'a str) -> Self {
-        Self { command, waiting: Vec::new(), waiting_lines: 0, running: None }
+    pub fn new(command: &'a str, batch: Option<PathBuf>) -> Self {
+        Self { command, batch, waiting: Vec::new(), waiting_lines: 0, running: None }
     }
 
     pub fn has_room(&self) -> bool {
@@ -73,14 +78,38 @@ impl<'a> Exec<'a> {
             status.success(),
             "the command of --exec failed ({status}), so its results are not acknowledged"
         );
+        self.batch.iter().try_for_each(fs::remove_file).context("cannot remove the command's input")?;
         Ok(self.running.take().map(|(_, steps)| steps).unwrap_or_default())
     }
 
-    /// The input is a whole file in memory. A pipe would end early if `watch` were killed, in the middle of a number.
+    /// The input is a whole file. A pipe would end early if `watch` were killed, in the middle of a number.
     fn spawn(&self, text: &[u8]) -> Result<Child> {
-        let mut input = File::from(memfd_create("results", MemfdFlags::CLOEXEC)?);
+        let mut input = match &self.batch {
+            Some(path) => File::create_new(path)?,
+            None => File::from(memfd_create("results", MemfdFlags::CLOEXEC)?),
+        };
+        input.lock()?;
         input.write_all(text)?;
         input.rewind()?;
-        Ok(Command::new("/bin/sh").args(["-c", self.command]).stdin(input).spawn()?)
+        // The trap keeps the shell, and so the lock, until the end, even if the command closes its input sooner.
+        let script = format!("trap : EXIT; {}", self.command);
+        Ok(Command::new("/bin/sh").args(["-c", &script]).stdin(input).spawn()?)
     }
+}
+
+/// Waits for any command that an earlier run has left on its `batch`, which would otherwise store old results beside or
+/// after new ones. The lock on that file lasts while any process has it as its input.
+pub async fn await_earlier(batch: &Path) -> io::Result<()> {
+    let input = match File::open(batch) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(()),
+        opened => opened?,
+    };
+    let is_held = || matches!(input.try_lock(), Err(TryLockError::WouldBlock));
+    if is_held() {
+        errln!("waiting for the last run's command of --exec, which still has {} open", batch.display());
+    }
+    while is_held() {
+        tokio::time::sleep(RETRY_EVERY).await;
+    }
+    fs::remove_file(batch)
 }

@@ -112,7 +112,9 @@ pub async fn run(args: Args) -> Result<()> {
         () = &mut stopped => bail!(Interrupted),
     };
     let interrupted = match &args.exec {
-        Some(command) => watch.feed(Exec::new(command), stopped).await?,
+        Some(command) => {
+            watch.feed(Exec::new(command, watch.bookmark.as_ref().map(Bookmark::batch_path)), stopped).await?
+        }
         None => watch.print_all(stopped).await?,
     };
     watch.display.refresh()?;
@@ -146,6 +148,11 @@ impl Watch {
         let from = from.map_err(|error| BadInput(format!("--from: {error}")))?;
         let open = |path| Bookmark::open(path, &file.feed, args);
         let mut bookmark = args.cursor.as_deref().map(open).transpose()?;
+        if let Some(batch) = bookmark.as_ref().map(Bookmark::batch_path) {
+            exec::await_earlier(&batch)
+                .await
+                .with_context(|| format!("cannot remove {}", batch.display()))?;
+        }
         file.lowest_serial =
             file.lowest_serial.max(bookmark.as_ref().map_or(0, |at| at.cursor().lowest_serial()));
         let mut client = args.connect.client(&file, args.record.is_some())?;
