@@ -97,8 +97,8 @@ impl Tls {
 }
 
 async fn tunnel(proxy: &Proxy, relay: &Address, tls: &Tls) -> io::Result<Box<dyn Pipe>> {
-    let mut pipe = tls.wrap(connect(&proxy.address()).await?, &proxy.address()).await?;
-    proxy.tunnel(&mut pipe, relay).await.map(|()| pipe)
+    let pipe = tls.wrap(connect(&proxy.address()).await?, &proxy.address()).await?;
+    proxy.tunnel(pipe, relay).await
 }
 
 async fn connect(peer: &Address) -> io::Result<Box<dyn Pipe>> {

@@ -3,13 +3,10 @@
 use std::{env, io};
 
 use hyper_util::client::proxy::matcher::{Intercept, Matcher};
+use tickproof_dial::Request;
 use tickproof_session::Address;
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
 use crate::pipe::Pipe;
-
-/// The most that a proxy may say before the tunnel opens.
-const MAX_REPLY_BYTES: usize = 16 * 1024;
 
 /// Which relays are reached through a proxy.
 pub(crate) enum Proxies {
@@ -78,25 +75,11 @@ impl Proxy {
     }
 
     /// Turns a connection to the proxy into one to the relay.
-    pub async fn tunnel(&self, pipe: &mut impl Pipe, relay: &Address) -> io::Result<()> {
-        let mut request = format!("CONNECT {0} HTTP/1.1\r\nHost: {0}\r\n", relay.endpoint());
-        if let Some(credentials) = self.0.basic_auth().and_then(|value| value.to_str().ok()) {
-            request += &format!("Proxy-Authorization: {credentials}\r\n");
+    pub async fn tunnel(&self, pipe: Box<dyn Pipe>, relay: &Address) -> io::Result<Box<dyn Pipe>> {
+        let mut request = Request::connect(relay.endpoint()).header("host", relay.endpoint());
+        if let Some(credentials) = self.0.basic_auth() {
+            request = request.header("proxy-authorization", credentials);
         }
-        pipe.write_all((request + "\r\n").as_bytes()).await?;
-        pipe.flush().await?;
-        // A relay never speaks first, so nothing follows the reply.
-        let mut reply = Vec::new();
-        while reply.len() < MAX_REPLY_BYTES && pipe.read_buf(&mut reply).await? > 0 {
-            let mut headers = [httparse::EMPTY_HEADER; 64];
-            let mut response = httparse::Response::new(&mut headers);
-            if response.parse(&reply).map_err(io::Error::other)?.is_complete() {
-                return match response.code.unwrap_or_default() {
-                    200..300 => Ok(()),
-                    code => Err(io::Error::other(format!("it answered with status {code}"))),
-                };
-            }
-        }
-        Err(io::Error::other("it gave no answer"))
+        tickproof_dial::upgrade(pipe, request).await
     }
 }

@@ -1,6 +1,7 @@
 //! Connects to a name by racing its addresses (RFC 8305), so that one which drops packets costs only a moment,
 //! and suits connections to their lines.
 
+mod http;
 mod names;
 mod tcp;
 
@@ -12,6 +13,9 @@ use tokio::net::TcpStream;
 use tokio::task::JoinSet;
 use tokio::time::timeout;
 
+pub use hyper::Request;
+
+pub use self::http::upgrade;
 pub use self::tcp::{Acking, TcpInfo, restart_bbr, set_congestion, suit_far_line};
 
 /// How long an attempt runs before the next joins it: the least that RFC 8305 recommends, since callers give up

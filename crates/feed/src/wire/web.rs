@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use futures_util::future::{Either as First, select};
 use tickproof_core::Feed;
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tickproof_dial::Request;
 use tokio::net::TcpStream;
 use tokio::time::timeout;
 use tokio_rustls::TlsConnector;
@@ -25,9 +25,6 @@ pub const UPGRADE: &str = "tickproof-feed";
 
 /// How long the direct way is tried alone. A web server may wait for more, and not refuse it.
 const HEAD_START: Duration = Duration::from_millis(250);
-
-/// The longest answer to the request.
-const MAX_ANSWER_BYTES: usize = 16 << 10;
 
 /// A connection for calls.
 pub(crate) type Socket = Either<TcpStream, Box<TlsStream<TcpStream>>>;
@@ -60,7 +57,7 @@ pub(crate) async fn connect(address: &str, feed: &Feed) -> Result<Socket, CallEr
 async fn upgrade(address: &str) -> io::Result<Socket> {
     let (server, is_tls) = (endpoint(address), endpoint(address) != address);
     let socket = tickproof_dial::connect(server).await?;
-    let mut socket = if is_tls {
+    let socket = if is_tls {
         let host = server.rsplit_once(':').map_or(server, |(host, _)| host).trim_matches(['[', ']']);
         Socket::Right(
             TLS.connect(ServerName::try_from(host.to_owned()).map_err(invalid)?, socket).await?.into(),
@@ -69,17 +66,8 @@ async fn upgrade(address: &str) -> io::Result<Socket> {
         Socket::Left(socket)
     };
     let request =
-        format!("GET / HTTP/1.1\r\nHost: {server}\r\nConnection: Upgrade\r\nUpgrade: {UPGRADE}\r\n\r\n");
-    socket.write_all(request.as_bytes()).await?;
-    socket.flush().await?;
-    // The relay says nothing more before the hello.
-    let mut answer = Vec::new();
-    while !answer.ends_with(b"\r\n\r\n") {
-        if answer.len() > MAX_ANSWER_BYTES || socket.read_buf(&mut answer).await? == 0 {
-            break;
-        }
-    }
-    if answer.starts_with(b"HTTP/1.1 101") { Ok(socket) } else { Err(invalid("the upgrade was refused")) }
+        Request::get("/").header("host", server).header("connection", "Upgrade").header("upgrade", UPGRADE);
+    tickproof_dial::upgrade(socket, request).await
 }
 
 #[allow(deprecated, reason = "ring lacks post-quantum key exchange, but builds quickly and everywhere")]
