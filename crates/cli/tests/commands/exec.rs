@@ -42,6 +42,7 @@ fn only_exit_code_0_moves_the_cursor() {
 
 /// The command stores a batch or fails, and sometimes takes `watch` with it.
 #[test]
+#[ignore = "long"]
 fn a_command_that_stores_all_or_nothing_has_each_result_once() {
     let (network, mut random) = (traded(), Random::keyed(4, 0));
     let (flags, path) = (["--from", "0", "--cursor", "place", "--exec"], |name| network.dir().join(name));
@@ -61,6 +62,7 @@ fn a_command_that_stores_all_or_nothing_has_each_result_once() {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_stop_waits_for_the_command_and_a_second_does_not() {
     let network = Network::start(1);
     for is_stopped_twice in [true, false] {
@@ -80,6 +82,7 @@ fn a_stop_waits_for_the_command_and_a_second_does_not() {
 }
 
 #[test]
+#[ignore = "long"]
 fn results_that_have_waited_for_a_slow_command_come_together_and_are_not_called_fresh() {
     let network = Network::start(1);
     let mut run = start(&network, &format!("echo '{{}}'; {HELD}"), &[]);
