@@ -32,8 +32,9 @@ Syncing the journal of the newest two pages was not enough. Reading the order of
 - A restart deletes and rewrites the open page's file.
 
 The first attempt waited for the forest with its `flush`. That stops the writer thread, and so the rebuilding behind it, and stores a checkpoint each time. With each pack's
-sync as slow as a page, the archive fell behind and the test timed out. `Flusher` only hurries the sync and waits for it. The test that stayed uses a milder disk, 200 ms a
-pack, with epochs in bursts, so the two were not compared like for like.
+sync as slow as a page, the archive fell behind and the test timed out. `Flusher` only hurries the sync and waits for it. One test uses a milder disk, 200 ms a
+pack, with epochs in bursts. Another has the slow disk: 320 ms for a page and for each pack's sync, under a feed that does not wait. There the synced epochs trail by up to
+about five pages, the lag does not grow over 16 pages, and every epoch that the archive calls synced survives a loss of power. The first attempt was not run against that test.
 
 Acknowledgements do not wait for the archive. An epoch that has not reached its disk when every other copy is destroyed is still lost.
 

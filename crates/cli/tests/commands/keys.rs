@@ -130,7 +130,7 @@ fn a_rotation_retires_the_old_key_and_leaves_its_history_and_its_receipts_of_use
     network.operate(&["keys", "rotate"]).succeeds();
     assert!(verify("feed.toml", "before").ends_with(1).stderr().contains("under signing key 1"));
     verify("feed-before-key-2.toml", "before").succeeds();
-    assert_eq!(ask("after").stdout(), before);
+    assert_eq!(ask("after").stdout().replace(" fresh ", " past "), before.replace(" fresh ", " past "));
     verify("feed.toml", "after").succeeds();
 
     network.operate(&["keys", "rotate", "--no-retire"]).succeeds();

@@ -51,6 +51,28 @@ fn a_loss_of_power_takes_no_epoch_that_the_archive_has_had_a_moment_to_sync() {
 }
 
 #[test]
+#[ignore = "long"]
+fn nor_if_each_sync_of_a_pack_takes_as_long_as_a_page_and_the_feed_does_not_wait() {
+    let exchange = Exchange::new(1, Limits::EXCHANGE, Market::SMALL, Vec::new());
+    let page_time = Duration::from_millis(320);
+    let disk = Arc::new(Synced::new(page_time));
+    let (relay, mut cuts) = (archive(&exchange, TempDir::new().unwrap(), &disk), Vec::new());
+    exchange.run(true);
+    for _ in 0..16 {
+        for _ in 0..32 {
+            exchange.advance(1);
+            std::thread::sleep(page_time / 32);
+        }
+        let claimed = synced_end(&exchange, &relay);
+        cuts.push((disk.cut_power(), claimed));
+    }
+    let end = exchange.view().end();
+    eventually("it has synced all that it has", || synced_end(&exchange, &relay) >= end);
+    cuts.push((disk.cut_power(), end));
+    cuts.into_iter().for_each(|(dir, end)| check_holds(&exchange, dir, end));
+}
+
+#[test]
 fn an_archive_with_an_old_file_finds_the_successor_of_a_member_that_it_never_met() {
     let exchange = Exchange::small(2);
     let (nodes, gone) = (&exchange.file.upstreams, listener().1);
