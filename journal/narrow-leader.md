@@ -45,3 +45,28 @@ Three uploads of four million rows, as fast as they would go on wide lines, caus
 - **Every trial ran for 1.5 s.** The padding was expected to take half of a publisher's own line, and took far more. In a run of 15 s, that publisher ended 10.9 s behind, against 7.3 s behind equally narrow members. A trial now ends once the padding only takes the place of rows.
 - **Ending it as soon as the rows fell by an eighth** cut the cost to 0.4 s (one run). But far publishers then got no hand-over in three runs of three: their rows arrive unevenly, and a dip ended the trial while the new connection was still gathering speed. The padding must now reach two fifths of the leader's rate first, which raised the cost to 0.9 s.
 - **Every trial lengthened the pause before the next.** A far publisher is briefly behind whenever it connects, which used up the short pauses. A trial whose publishers catch up by themselves no longer counts.
+
+## Still open: a new connection can win on an equal line
+
+A trial compares a new connection with an old one. On far lines that lose packets, that is not a fair comparison. The runs below used a development build on four cores of a busy machine,
+with one publisher, three members and equal lines. Each ran once for 32 s, with a burst of one second in every four.
+
+| Lines | Trades a second, and in a burst | Hand-overs by a trial |
+|---|---|---|
+| Loopback | 100,000 and 1,000,000 | 0 |
+| 100 ms, no loss | 5,000 and 250,000 | 0 |
+| 40 ms, 0.5% loss | 100,000 and 300,000 | 1 |
+| 40 ms, 0.5% loss | 5,000 and 250,000 | 1 |
+
+A build that only logged its trials showed the cause. The old connection stayed at 1 to 4 MB/s through the burst, while the padding reached 4 to 12 MB/s within a second.
+
+| Remedy | Why it is not built |
+|---|---|
+| No win while the leader's rate still rises | The logged rates were flat, as they are on a narrow line |
+| Padding to the leader during every trial | It takes a share of a line that may be full, even when no member can win |
+| Padding to the leader once a member has won | It should work, but makes each true hand-over wait for a second trial. A narrow leader already costs twice what a dead one does |
+
+The refusals bound the cost: one publisher moves the lead at most once to each other member in ten minutes.
+
+With five members and lines of 200 kB/s, the lead moved after 1.0 s when the other four were wide, and after 9.2 s when only one was, since each lost trial adds a pause. It stayed when all were narrow.
+It passed over members of 0.3.0, and stayed if the leader, the publisher or every other member ran 0.3.0. Each of these ran once.

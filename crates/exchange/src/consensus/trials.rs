@@ -303,6 +303,15 @@ mod tests {
         assert!((1..3600 * LOOKS_PER_S / 100).contains(&exchange.padded_looks));
     }
 
+    /// On a far line that loses packets, an old connection follows a burst slowly (`journal/narrow-leader.md`).
+    #[test]
+    #[should_panic(expected = "the lead moved")]
+    fn known_issue_it_stays_if_a_new_connection_to_the_leader_would_be_as_fast() {
+        let mut exchange = Exchange::new(3);
+        exchange.run(1, 7, |_, _| (2 * MB, 8 * MB));
+        assert_eq!(exchange.leaders, [0], "the lead moved");
+    }
+
     #[test]
     fn a_publisher_that_feigns_cannot_keep_it_moving_or_keep_others_from_moving_it() {
         let (mut exchange, feigned) = (Exchange::new(3), |_, _| (1000, 100 * MB));

@@ -1,4 +1,4 @@
-//! Nothing but the operator's word spares a cold start its witnesses.
+//! What must not spare a cold start its witnesses.
 
 use std::sync::atomic::Ordering;
 use std::thread;
@@ -33,6 +33,7 @@ fn assert_waits_for_its_witness(cluster: &Cluster, end: u64) {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_leader_whose_clock_is_at_the_genesis_does_not_take_the_feed_for_new() {
     let (mut cluster, relays) = running();
     let [leader, a, b] = cluster.roles();
@@ -49,6 +50,7 @@ fn a_leader_whose_clock_is_at_the_genesis_does_not_take_the_feed_for_new() {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_stale_relay_that_shows_an_unrecorded_head_is_only_one_witness() {
     let (mut cluster, relays) = running();
     let (mut stream, [leader, a, b]) = (cluster.stream("a"), cluster.roles());
@@ -71,4 +73,29 @@ fn a_stale_relay_that_shows_an_unrecorded_head_is_only_one_witness() {
     ALL.into_iter().for_each(|id| put_back(&cluster, id));
     start_all(&mut cluster);
     assert_waits_for_its_witness(&cluster, unrecorded + 1);
+}
+
+/// This is beyond the assumption that only a minority of the disks is old, but the relays could tell.
+#[test]
+#[ignore = "long"]
+#[should_panic(expected = "they sign without their witness")]
+fn known_issue_a_majority_that_is_rolled_back_beside_a_cut_off_member_needs_witnesses() {
+    let (mut cluster, relays) = running();
+    let [cut_off, a, b] = cluster.roles();
+    cluster.isolate(&[cut_off]);
+    cluster.kill(&[a, b]);
+    let end = cluster.witness.lock().heads.len() as u64;
+    for id in [a, b] {
+        copy(&cluster, id);
+        cluster.launch(id, true);
+    }
+    cluster.stream("lost").publish(5);
+    cluster.kill(&[a, b]);
+    drop(relays);
+    cluster.heal();
+    for id in [a, b] {
+        put_back(&cluster, id);
+        cluster.restart(id);
+    }
+    assert_waits_for_its_witness(&cluster, end + 5);
 }

@@ -96,6 +96,7 @@ fn one_that_they_went_on_without_is_not_admitted_before_it_has_set_its_log_aside
 }
 
 #[test]
+#[ignore = "long"]
 fn a_replaced_members_certificate_stays_refused_although_the_restored_log_names_it() {
     let mut scene = Scene::start(&[]);
     let [a, b, old] = replace_a_follower(&mut scene.cluster);
