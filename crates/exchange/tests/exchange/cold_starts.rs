@@ -4,6 +4,7 @@ use std::sync::atomic::Ordering;
 use std::thread;
 
 use tickproof_core::Epoch;
+use tickproof_exchange::{Host, RealHost};
 
 use crate::cluster::{Cluster, QUIET, eventually};
 use crate::doubts::ALL;
@@ -18,6 +19,11 @@ fn running() -> (Cluster, [Relay; 2]) {
     start_all(&mut cluster);
     cluster.wait_until_all_serve();
     (cluster, relays)
+}
+
+/// The first epoch that has not ended, whose head no log can have recorded yet.
+fn open_epoch(cluster: &Cluster) -> u64 {
+    cluster.feed_file().feed.epoch_at(RealHost.wall_ns()).unwrap().0
 }
 
 /// The members must wait for the second relay, and sign no epoch from `end` on.
@@ -39,14 +45,13 @@ fn a_leader_whose_clock_is_at_the_genesis_does_not_take_the_feed_for_new() {
     let [leader, a, b] = cluster.roles();
     // The leader's log ends up the longest, so it leads again.
     cluster.kill(&[a, b]);
+    let end = open_epoch(&cluster);
     thread::sleep(QUIET);
     cluster.kill(&[leader]);
     drop(relays);
-    let end = cluster.witness.lock().heads.len() as u64;
     cluster.machines[&leader].clock_offset_ns.store(-3600 * 1_000_000_000, Ordering::SeqCst);
     start_all(&mut cluster);
-    // The log may end in a record that was not committed.
-    assert_waits_for_its_witness(&cluster, end + 5);
+    assert_waits_for_its_witness(&cluster, end);
 }
 
 #[test]
@@ -84,7 +89,7 @@ fn known_issue_a_majority_that_is_rolled_back_beside_a_cut_off_member_needs_witn
     let [cut_off, a, b] = cluster.roles();
     cluster.isolate(&[cut_off]);
     cluster.kill(&[a, b]);
-    let end = cluster.witness.lock().heads.len() as u64;
+    let end = open_epoch(&cluster);
     for id in [a, b] {
         copy(&cluster, id);
         cluster.launch(id, true);
@@ -97,5 +102,5 @@ fn known_issue_a_majority_that_is_rolled_back_beside_a_cut_off_member_needs_witn
         put_back(&cluster, id);
         cluster.restart(id);
     }
-    assert_waits_for_its_witness(&cluster, end + 5);
+    assert_waits_for_its_witness(&cluster, end);
 }

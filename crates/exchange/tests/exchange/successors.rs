@@ -128,6 +128,8 @@ fn lose_all_but_the_new_member() -> (Scene, [NodeId; 3]) {
     scene.cluster.wait_until_all_serve();
     scene.cluster.kill(&[a, b, NEW]);
     [a, b].into_iter().for_each(|id| scene.cluster.wipe(id));
+    // The erased two may have signed a last empty epoch that neither `NEW` nor the relay has heard of.
+    scene.cluster.witness.lock().may_branch = true;
     (scene, first)
 }
 
