@@ -118,6 +118,15 @@ fn a_replaced_members_certificate_stays_refused_although_the_restored_log_names_
     scene.cluster.finish(5);
 }
 
+/// Kills every member once `NEW` has all the trades, and erases the others.
+fn lose_all_but_the_disk_of_the_new_member(cluster: &mut Cluster, [a, b]: [NodeId; 2]) {
+    cluster.wait_until_all_serve();
+    cluster.kill(&[a, b, NEW]);
+    [a, b].into_iter().for_each(|id| cluster.wipe(id));
+    // Those two may have signed a last empty epoch that `NEW` has not heard of.
+    cluster.witness.lock().may_branch = true;
+}
+
 /// A relay that has followed the feed until `NEW` joined, which alone holds five later trades and is down.
 fn lose_all_but_the_new_member() -> (Scene, [NodeId; 3]) {
     let mut scene = Scene::start(&[]);
@@ -125,11 +134,7 @@ fn lose_all_but_the_new_member() -> (Scene, [NodeId; 3]) {
     scene.wait_for_lineup(NEW);
     scene.stop_relay();
     scene.cluster.stream("after").publish(5);
-    scene.cluster.wait_until_all_serve();
-    scene.cluster.kill(&[a, b, NEW]);
-    [a, b].into_iter().for_each(|id| scene.cluster.wipe(id));
-    // The erased two may have signed a last empty epoch that neither `NEW` nor the relay has heard of.
-    scene.cluster.witness.lock().may_branch = true;
+    lose_all_but_the_disk_of_the_new_member(&mut scene.cluster, [a, b]);
     (scene, first)
 }
 
@@ -162,8 +167,7 @@ fn so_they_do_if_only_the_operator_knows_of_it() {
     cluster.runtime.block_on(cluster.operator().backup(&backup)).unwrap();
     let first @ [a, b, _] = replace_a_follower(&mut cluster);
     cluster.stream("after").publish(5);
-    cluster.kill(&[a, b, NEW]);
-    [a, b].into_iter().for_each(|id| cluster.wipe(id));
+    lose_all_but_the_disk_of_the_new_member(&mut cluster, [a, b]);
     for id in first {
         cluster.runtime.block_on(tickproof_exchange::restore(&cluster.node_file(id), &backup)).unwrap();
         cluster.restart(id);
