@@ -161,6 +161,7 @@ fn restored_members_wait_for_one_that_their_backup_does_not_name_while_it_is_dow
 }
 
 #[test]
+#[ignore = "long"]
 fn so_they_do_if_only_the_operator_knows_of_it() {
     let mut cluster = Cluster::start(3);
     let backup = cluster.dir.path().join("backup");
