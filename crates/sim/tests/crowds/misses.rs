@@ -7,7 +7,9 @@ use std::sync::Mutex;
 use tickproof_sim::judge::{Figure, Score, rounded};
 
 const FILE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/crowds/known-misses.txt");
-/// How much worse than its listed worst a figure may get, and how much better than its best shows a real change.
+/// A figure may pass its listed worst by as much as its seeds differed, within these shares of that worst.
+const LEEWAY: [f64; 2] = [0.1, 0.5];
+/// How much better than its listed best shows a real change.
 const MARGIN: f64 = 1.5;
 /// A listed figure has changed once so many seeds agree that luck would do that less often than this.
 const LUCK: f64 = 0.002;
@@ -38,6 +40,12 @@ impl Miss {
         };
         let ((best, worst), (missed, seeds)) = (pair(range, " to ")?, pair(count, " of ")?);
         Some(Self { run: run.into(), figure: figure.into(), best, worst, missed, seeds })
+    }
+
+    /// The most that the line excuses.
+    fn ceiling(&self) -> f64 {
+        let [least, most] = LEEWAY.map(|share| share * self.worst);
+        self.worst + least.max(self.worst - self.best).min(most)
     }
 
     /// Whether it has stopped missing. One miss is taken off, since the line is only there because it missed.
@@ -98,7 +106,7 @@ impl Known {
         for figure in Score::worst(scores).figures().iter().filter(|figure| figure.is_miss()) {
             match listed.clone().find(|miss| miss.figure == figure.name) {
                 None => complaints.push(format!("MISSED {run}: {figure}")),
-                Some(Miss { worst, .. }) if figure.value > worst * MARGIN => {
+                Some(miss @ Miss { worst, .. }) if figure.value > miss.ceiling() => {
                     complaints.push(format!("WORSE {run}: {figure}, where {worst} is listed"));
                 }
                 Some(miss) if miss.has_spread(scores, &mut more) => {
@@ -164,8 +172,10 @@ mod tests {
 
     #[test]
     fn a_listed_miss_fails_when_it_gets_much_worse() {
-        assert_eq!(verdicts(&[1.2, 2.0], &[1.2, 3.0], 1.2), "");
-        assert_eq!(verdicts(&[1.2, 2.0], &[1.2, 3.1], 1.2), "WORSE");
+        for (best, ceiling) in [(4.0, 4.4), (3.0, 5.0), (1.2, 6.0)] {
+            assert_eq!(verdicts(&[best, 4.0], &[best, ceiling - 0.01], best), "");
+            assert_eq!(verdicts(&[best, 4.0], &[best, ceiling + 0.01], best), "WORSE");
+        }
         assert_eq!(verdicts(&[0.9, 0.9, 0.9, 1.2], &[1.2; 3], 1.2), "WORSE");
         assert_eq!(verdicts(&[0.9, 0.9, 0.9, 1.2], &[1.2; 3], 0.9), "");
         assert_eq!(verdicts(&[1.2, 2.0], &[f64::INFINITY], 1.2), "WORSE");

@@ -63,6 +63,7 @@ pub fn judge_with<V: Copy + Debug + Sync>(
             setup.play(|crowd, score| {
                 case(crowd, score, **variant);
                 bound_packets(crowd, score);
+                count_nevers(score);
             })
         }));
         let score = score.unwrap_or_else(|_| panic!("{name} failed as above, on seed {seed}"));
@@ -88,6 +89,12 @@ fn name(setup: &Setup, variant: &impl Debug) -> String {
     let Setup { paths, transport, bottleneck, relays, seed, .. } = setup;
     let seeds = if *seed > 0 { format!(" from seed {seed}") } else { String::new() };
     format!("{paths:?} {transport:?} {bottleneck:?} x{relays}{seeds} {variant:?}").replace(" ()", "")
+}
+
+/// A listed "never" has no ceiling. As a figure of its own, it still fails if it spreads to every seed.
+fn count_nevers(score: &mut Score) {
+    let nevers = score.figures().iter().filter(|it| it.is_miss() && it.value.is_infinite()).count();
+    score.none("waits that never ended", nevers);
 }
 
 fn bound_packets(crowd: &Crowd, score: &mut Score) {
