@@ -32,6 +32,7 @@ fn wait_for_warning(network: &Network, part: &str) -> Value {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_new_member_keeps_as_much_history_as_the_old_one() {
     let (network, ports) = (Network::brisk(0), &mut Ports::new(None));
     // The members' retention was lifted since `init`.
@@ -144,6 +145,7 @@ fn commands_find_a_leader_that_the_operators_file_lacks() {
 }
 
 #[test]
+#[ignore = "long"]
 fn changes_of_the_relay_list_that_are_made_at_once_all_hold() {
     let (network, mut ports) = (Network::start(0), Ports::new(None));
     let [a, b, c] = [(); 3].map(|()| ports.take().unwrap());

@@ -56,6 +56,7 @@ async fn the_library_loses_nothing_to_cancelling_and_takes_queries_at_any_time()
 }
 
 #[tokio::test]
+#[ignore = "long"]
 async fn single_queries_use_up_no_number() {
     let network = Network::start(1);
     let mut client = Client::new(&network.feed_file());
@@ -74,6 +75,7 @@ async fn single_queries_use_up_no_number() {
 }
 
 #[tokio::test]
+#[ignore = "long"]
 async fn the_librarys_example_counts_each_trade_once_however_often_it_is_stopped() {
     let network = Network::start(1);
     let (feed, state) = (network.dir().join("feed.toml"), network.dir().join("state"));
@@ -102,6 +104,7 @@ async fn the_librarys_example_counts_each_trade_once_however_often_it_is_stopped
 }
 
 #[test]
+#[ignore = "long"]
 fn a_resumed_watch_carries_on_its_recording_past_a_torn_frame() {
     let network = Network::start(1);
     let args = ["--json", "--count", "3", "--from", "2", "--cursor", "place", "--record", "proofs", COUNT];
@@ -127,6 +130,7 @@ fn a_resumed_watch_carries_on_its_recording_past_a_torn_frame() {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_watch_stopped_before_any_result_leaves_a_recording_of_none_and_can_run_again() {
     let network = Network::start(1);
     let verify = || network.run(&["verify", "--feed", "feed.toml", "--json", "proofs"]);
@@ -149,6 +153,7 @@ fn a_watch_stopped_before_any_result_leaves_a_recording_of_none_and_can_run_agai
 }
 
 #[test]
+#[ignore = "long"]
 fn files_that_hold_something_else_are_refused_and_kept() {
     let network = Network::start(1);
     watch(&network, &["--count", "1", "--cursor", "place", "--record", "proofs", COUNT]).succeeds();

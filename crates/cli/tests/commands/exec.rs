@@ -28,6 +28,7 @@ fn next_epoch(network: &Network) -> u64 {
 }
 
 #[test]
+#[ignore = "long"]
 fn only_exit_code_0_moves_the_cursor() {
     let network = Network::start(1);
     for failing in ["cat; exit 3", "cat; kill -KILL $$", "PASSWORD=hunter2 ./absent"] {

@@ -51,6 +51,7 @@ fn the_leader_is_wiped_paused_and_killed() {
 }
 
 #[test]
+#[ignore = "long"]
 fn followers_are_wiped_paused_and_killed() {
     let mut turn = 0;
     fail_in_turn(1, |network, _| {
@@ -84,6 +85,7 @@ fn outage(relays: usize, nodes: &[Node], [fail, recover]: Fault) {
 }
 
 #[test]
+#[ignore = "long"]
 fn every_node_is_killed_at_once() {
     outage(1, &[Node::Exchange(0), Node::Exchange(1), Node::Exchange(2), Node::Relay(0)], KILL);
 }

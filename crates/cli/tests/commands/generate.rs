@@ -22,6 +22,7 @@ fn a_seed_gives_one_market_with_copper_near_9100() {
 }
 
 #[test]
+#[ignore = "long"]
 fn the_published_market_is_the_written_one() {
     let network = Network::start(1);
     let market = ["generate", "--rate", "2000", "--seconds", "1"];

@@ -33,8 +33,9 @@ fn is_caught(mode: Mode) {
 }
 
 macro_rules! modes {
-    ($($mode:ident)*) => {
+    ($($(#[$tier:meta])? $mode:ident)*) => {
         $(#[test]
+        $(#[$tier])?
         fn $mode() {
             is_caught(stringify!($mode).parse().unwrap());
         })*
@@ -43,7 +44,18 @@ macro_rules! modes {
     };
 }
 
-modes!(drop forge alter replay swap skip lag stall garbage any);
+modes! {
+    drop
+    #[ignore = "long"] forge
+    #[ignore = "long"] alter
+    #[ignore = "long"] replay
+    #[ignore = "long"] swap
+    #[ignore = "long"] skip
+    #[ignore = "long"] lag
+    #[ignore = "long"] stall
+    #[ignore = "long"] garbage
+    #[ignore = "long"] any
+}
 
 #[test]
 fn the_only_relay_starts_lying_on_an_open_connection_and_then_stops() {

@@ -95,6 +95,7 @@ fn with<'a>(more: &[&'a str]) -> Vec<&'a str> {
 }
 
 #[test]
+#[ignore = "long"]
 fn another_programs_results_are_not_taken_for_its_own() {
     let network = Network::start(1);
     let desk = Desk::new(&network);
@@ -116,6 +117,7 @@ fn imitate(desk: &Desk<'_>, flags: &[&str]) -> std::process::Child {
 }
 
 #[test]
+#[ignore = "long"]
 fn nor_are_they_if_they_follow_its_own_exactly_and_that_program_still_runs() {
     let network = Network::start(1);
     let desk = Desk::new(&network);
@@ -126,6 +128,7 @@ fn nor_are_they_if_they_follow_its_own_exactly_and_that_program_still_runs() {
 }
 
 #[test]
+#[ignore = "long"]
 fn nor_if_that_program_came_after_the_kill_and_has_gone() {
     let network = Network::start(1);
     for flags in [&["--count", "3"][..], &["--count", "3", "--cursor", "other"]] {
@@ -151,6 +154,7 @@ fn pipe_in_after(mishap: impl Fn(&Desk<'_>)) {
 }
 
 #[test]
+#[ignore = "long"]
 fn nor_if_they_came_through_a_pipe_after_the_kill() {
     pipe_in_after(|_| {});
 }
@@ -247,6 +251,7 @@ fn a_hole_is_cut_off_with_the_results_after_it() {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_recording_has_no_gap_after_losing_what_was_not_synced() {
     let network = Network::start(1);
     for (is_file, leaves_zeros) in [(true, false), (false, false), (false, true)] {
@@ -268,6 +273,7 @@ fn a_recording_has_no_gap_after_losing_what_was_not_synced() {
 }
 
 #[test]
+#[ignore = "long"]
 fn nor_has_it_if_the_reader_has_kept_results_whose_proofs_were_lost() {
     let network = Network::start(1);
     for args in [&RESUMING[..], &RESUMING[2..]] {
@@ -287,6 +293,7 @@ fn nor_has_it_if_the_reader_has_kept_results_whose_proofs_were_lost() {
 }
 
 #[test]
+#[ignore = "long"]
 fn the_last_results_before_a_lull_are_synced_during_it() {
     let network = Network::start(1);
     let (desk, daily) = (Desk::new(&network), "SELECT count FROM trades WINDOW 1s EVERY 24h");

@@ -30,6 +30,7 @@ fn a_bad_row_anywhere_in_a_file_publishes_nothing() {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_pipe_is_published_as_it_arrives_and_stops_at_a_bad_row() {
     let network = Network::start(1);
     let ledger = Ledger::new(network.dir(), 100);
@@ -84,6 +85,7 @@ fn resuming_after_any_interruption_loses_and_repeats_nothing() {
 }
 
 #[test]
+#[ignore = "long"]
 fn resuming_an_edited_file_is_refused_until_the_user_vouches_for_it() {
     let network = Network::start(1);
     let ledger = Ledger::new(network.dir(), 20_000);
@@ -150,6 +152,7 @@ fn a_spreadsheet_export_is_read_with_columns() {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_growing_file_s_unfinished_line_waits() {
     let network = Network::start(1);
     let ledger = Ledger::new(network.dir(), 20);
@@ -167,6 +170,7 @@ fn a_growing_file_s_unfinished_line_waits() {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_pipe_s_last_line_is_not_published_without_its_end() {
     let network = Network::start(1);
     let ledger = Ledger::new(network.dir(), 12);
@@ -182,6 +186,7 @@ fn a_pipe_s_last_line_is_not_published_without_its_end() {
 }
 
 #[test]
+#[ignore = "long"]
 fn resuming_skips_only_the_rows_that_were_published() {
     let network = Network::start(1);
     let ledger = Ledger::new(network.dir(), 7);

@@ -159,6 +159,7 @@ fn a_certificate_is_renewed_and_watched_while_subscribers_stay() {
 }
 
 #[test]
+#[ignore = "long"]
 fn status_names_a_listed_relay_whose_certificate_has_expired() {
     let keys = tempfile::tempdir().unwrap();
     issue(keys.path(), "first.pem", 4000);

@@ -20,6 +20,7 @@ pub fn pid(node: &NodeInfo) -> Pid {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_folder_reopens_with_its_trades_and_addresses() {
     let dir = tempfile::tempdir().unwrap();
     let (first, nodes) = up(dir.path(), &["--relays", "2"]);

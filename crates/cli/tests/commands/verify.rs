@@ -20,6 +20,7 @@ fn verify(network: &Network, parts: &[&[u8]], flags: &[&str]) -> Run {
 }
 
 #[test]
+#[ignore = "long"]
 fn it_states_each_range_and_fails_on_a_gap_or_a_retired_key() {
     let network = Network::start(1);
     let [early, middle, late] =

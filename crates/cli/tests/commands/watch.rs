@@ -22,6 +22,7 @@ fn from_and_count_pick_a_run_of_past_results() {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_recording_proves_its_results_offline_and_a_changed_one_does_not() {
     let network = Network::start(1);
     let ledger = Ledger::new(network.dir(), 2000);

@@ -43,6 +43,7 @@ fn an_application_that_lags_behind_a_prompt_relay_is_told_that_it_is_stale() {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_replay_is_stale_only_once_it_has_lost_a_second_on_the_present() {
     for (each, stale_before) in [(50 * MS, &[][..]), (350 * MS, &[14])] {
         let mut exchange = Exchange::new(100);

@@ -98,6 +98,7 @@ fn every_byte_of_a_bundle_is_checked_under_each_kind_of_anchor() {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_signed_node_proves_no_other_lane_or_epoch() {
     let world = World::new(&busy_history(), EPOCHS);
     let proven = |symbol: &str, epoch: u64| {

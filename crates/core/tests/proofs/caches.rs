@@ -76,6 +76,7 @@ fn an_update_that_another_board_has_verified_is_judged_by_each_one_s_own_query_p
 }
 
 #[test]
+#[ignore = "long"]
 fn every_damaged_copy_of_a_shared_update_is_judged_as_if_nothing_were_shared() {
     let (exchange, tables) = (Exchange::new(30), Arc::default());
     let mut honest = twins(&exchange, &tables, BOARD, 20);

@@ -30,6 +30,7 @@ fn offer_cousin(rng: &mut StdRng, client: &mut Client<'_>, query: &str) -> Optio
 }
 
 #[test]
+#[ignore = "long"]
 fn whatever_is_taken_from_another_query_or_cursor_is_exact() {
     let mut outcomes = [0; 2];
     for_markets(6, |rng, world, queries| {

@@ -108,6 +108,7 @@ fn a_frame_that_would_never_end_is_refused_by_its_length() {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_genuine_update_with_very_many_leaves_still_verifies() {
     let lines = Vec::from_iter((0..90_000).map(|index| format!("{} S{} 1 1", index / 3000, index % 3000)));
     let world = World::new(&trades(&lines), 30);

@@ -108,6 +108,7 @@ fn history_that_expires_between_the_pieces_gives_the_result_or_a_true_refusal() 
 
 /// A subscriber of 0.2.0 takes no pieces.
 #[test]
+#[ignore = "long"]
 fn one_that_fits_a_frame_comes_whole() {
     let query = board("count", "1h EVERY 1h");
     let mut client = WORLD.subscribe(&query, 350);

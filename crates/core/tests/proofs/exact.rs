@@ -272,6 +272,7 @@ fn steps_may_exceed_the_window_or_not_divide_it() {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_veteran_and_a_newcomer_agree() {
     let rng = &mut rand::SeedableRng::seed_from_u64(1);
     let world = World::new(&random::market(rng, 2100), 2100);

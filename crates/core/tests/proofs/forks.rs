@@ -286,6 +286,7 @@ fn no_sequence_number_comes_twice_untold_even_to_a_cursor_that_never_reaches_the
 }
 
 #[test]
+#[ignore = "long"]
 fn a_relay_with_the_lost_history_leads_nobody_back_and_causes_no_notice() {
     for keys in [&[(1024, 40)][..], &[]] {
         let fork = Fork::simple(keys);

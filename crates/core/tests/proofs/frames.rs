@@ -58,6 +58,7 @@ fn what_no_cut_makes_fit_is_refused_and_its_stream_stays_good() {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_first_window_does_not_repeat_idle_lanes_for_each_little_piece_of_a_busy_one() {
     const IDLE: usize = 4000;
     let listed = (0..IDLE).map(|n| format!("0 X{n} 1 1"));

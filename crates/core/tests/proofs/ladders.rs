@@ -59,6 +59,7 @@ fn query(rng: &mut StdRng, trades: &[Trade], epochs: u64) -> String {
 }
 
 #[test]
+#[ignore = "long"]
 fn filters_are_exact_by_ladders_of_every_height_and_where_a_bound_cuts_a_rung() {
     for seed in random::seeds(4).map(Seed) {
         let (rng, epochs) =

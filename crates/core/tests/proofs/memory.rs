@@ -101,6 +101,7 @@ fn a_false_history_file_of_any_length_takes_little_memory() {
 
 /// Contracts expire, and a board may run for months.
 #[test]
+#[ignore = "long"]
 fn a_board_forgets_symbols_that_have_left_its_window() {
     // Each crowd trades once, and its era ends with the next page.
     const CROWDS: u64 = 4;

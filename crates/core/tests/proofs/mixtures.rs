@@ -87,6 +87,7 @@ fn run(seed: Seed, epochs: u64, stretch: u64, subscribers: usize) {
 }
 
 #[test]
+#[ignore = "long"]
 fn any_mixture_of_a_relays_choices_leaves_results_exact() {
     random::seeds(12).for_each(|seed| run(Seed(seed), 200, 1, 15));
 }

@@ -114,6 +114,7 @@ fn an_honest_relay_carries_on_wherever_another_cut_its_updates() {
 }
 
 #[test]
+#[ignore = "long"]
 fn reopened_and_restored_forests_prove_the_same() {
     for_markets(10, |rng, world, queries| {
         let (dir, keyring) = (tempfile::tempdir().unwrap(), &mut Keyring::new(world.feed, 0));

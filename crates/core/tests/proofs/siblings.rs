@@ -37,6 +37,7 @@ fn settled<'a>(world: &'a World, query: &'a str) -> [Client<'a>; 1] {
 }
 
 #[test]
+#[ignore = "long"]
 fn an_idle_lane_takes_no_digest_that_has_not_changed_at_any_relay() {
     // Under the cut none has. Under the head, those over the busy lanes and over the tables have.
     for (busy, most_bytes) in [(1500, 110), (1, 250)] {
@@ -56,6 +57,7 @@ fn an_idle_lane_takes_no_digest_that_has_not_changed_at_any_relay() {
 }
 
 #[test]
+#[ignore = "long"]
 fn results_are_exact_as_places_anchors_and_listings_change() {
     for (world, seed) in
         [world(1500), world(1)].iter().flat_map(|world| (0..20).map(move |seed| (world, seed)))
@@ -72,6 +74,7 @@ fn results_are_exact_as_places_anchors_and_listings_change() {
 }
 
 #[test]
+#[ignore = "long"]
 fn an_update_that_builds_on_another_anchors_siblings_is_out_of_place_and_no_lie() {
     let world = world(1500);
     let (mut under_cut, mut under_head) = (settled(&world, ONE), settled(&world, ONE));
@@ -87,6 +90,7 @@ fn an_update_that_builds_on_another_anchors_siblings_is_out_of_place_and_no_lie(
 }
 
 #[test]
+#[ignore = "long"]
 fn held_siblings_do_not_hide_a_trade_or_any_damage() {
     // Q94 trades in epoch 42.
     let (world, query) = (world(1500), ONE.replace("150", "94"));

@@ -145,6 +145,7 @@ fn a_time_that_the_clocks_jump_over_ends_its_window_at_the_jump() {
 /// Reads each zone's clocks once a minute around each of its changes. The last change that was not of whole minutes was
 /// in 1972, and after 2040 the rules only repeat.
 #[test]
+#[ignore = "long"]
 fn around_every_change_of_every_zone_results_end_where_a_reading_of_the_clocks_says() {
     const REACH: i64 = 26 * 60;
     let (zones, feed) = (jiff::tz::TimeZoneDatabase::bundled(), slow_feed("1970-01-01T00:00Z"));

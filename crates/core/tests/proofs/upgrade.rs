@@ -20,6 +20,7 @@ const BOARDS: [&str; 4] = [
 ];
 
 #[test]
+#[ignore = "long"]
 fn windows_before_across_and_after_an_upgrade_are_exact() {
     for seed in random::seeds(16).map(Seed) {
         let (rng, epochs) = (
@@ -122,6 +123,7 @@ fn a_relay_follows_the_upgrade_from_any_checkpoint_and_the_format_changes_only_o
 }
 
 #[test]
+#[ignore = "long"]
 fn idle_symbols_leave_the_tables_and_their_windows_stay_exact() {
     // Two crowds are listed and fall idle, which ends two eras. A few of them trade again.
     let crowd =
@@ -153,6 +155,7 @@ fn idle_symbols_leave_the_tables_and_their_windows_stay_exact() {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_window_of_very_many_steps_stays_exact_in_bounded_memory() {
     const WINDOW: u64 = 4200;
     let line = |epoch: u64| {

@@ -35,6 +35,7 @@ fn millions_of_empty_nodes_are_not_all_hashed() {
 }
 
 #[test]
+#[ignore = "long"]
 fn each_lane_allows_more_of_them_up_to_a_limit() {
     let list = |count: u8, child: Vec<u8>| [node(Tag::List, &[count]), child.repeat(count.into())].concat();
     for (lanes, millions, is_allowed) in [(1, 3, false), (100, 3, true), (1000, 9, false)] {

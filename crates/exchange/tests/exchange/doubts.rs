@@ -200,6 +200,7 @@ fn stale_relay(cluster: &Cluster, address: &str) -> tickproof_feed::Server {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_silent_relay_is_waited_for_through_restarts_although_stale_ones_answer() {
     // They are a majority, which is enough for a cold start and not for a restore.
     let stale = [(); 2].map(|()| fresh_addresses().address);
@@ -259,6 +260,7 @@ fn a_relay_that_only_a_newer_list_names_is_heard_although_all_on_the_old_one_hav
 }
 
 #[test]
+#[ignore = "long"]
 fn a_dead_relay_is_given_up_by_name_and_not_by_taking_it_off_the_list() {
     let dead = fresh_addresses().address;
     let mut scene = Scene::start(std::slice::from_ref(&dead));
@@ -319,6 +321,7 @@ fn a_relay_that_is_busy_after_its_checkpoint_is_asked_again_for_the_open_page() 
 }
 
 #[test]
+#[ignore = "long"]
 fn one_that_is_given_up_meanwhile_is_not_waited_for() {
     let mut scene = Scene::start(&[]);
     scene.cluster.wait_for_compaction();
@@ -857,6 +860,7 @@ fn revoke_as_the_release_before(cluster: &Cluster, leader: NodeId, name: &str) {
 }
 
 #[test]
+#[ignore = "long"]
 fn so_does_one_that_neither_a_relay_nor_the_operators_file_remembers() {
     let mut scene = Scene::start(&[]);
     scene.relay.is_silent.store(true, Ordering::SeqCst);
@@ -906,6 +910,7 @@ fn so_they_are_if_it_follows_an_unlisted_one() {
 
 /// Whoever has stolen that key could have made them.
 #[test]
+#[ignore = "long"]
 fn no_member_takes_them_if_their_key_was_retired_since() {
     salvage_from_within_a_gap(Trouble::RetiredKey);
 }

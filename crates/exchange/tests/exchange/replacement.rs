@@ -256,6 +256,7 @@ fn replacing_the_only_member() -> (Cluster, JoinHandle<anyhow::Result<()>>) {
 
 /// The new node's floor takes in whatever the old one has written, and the old one can no longer pass it on.
 #[test]
+#[ignore = "long"]
 fn the_only_members_successor_restarts_as_it_takes_over() {
     let (mut cluster, _replacing) = replacing_the_only_member();
     // Several epochs end while it stores the old member's removal. It is killed before it campaigns.
@@ -272,6 +273,7 @@ fn the_only_members_successor_restarts_as_it_takes_over() {
 
 /// The member's floor takes in whatever the new node has stored, and that one cannot lead yet.
 #[test]
+#[ignore = "long"]
 fn the_only_member_loses_unsynced_entries_while_its_successor_catches_up() {
     let (mut cluster, replacing) = replacing_the_only_member();
     eventually("it is admitted", || cluster.status(0).members.contains_key(&1).then_some(()));

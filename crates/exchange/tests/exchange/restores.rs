@@ -169,6 +169,7 @@ fn a_key_that_was_lost_in_a_restore_is_replaced_by_a_later_one() {
 }
 
 #[test]
+#[ignore = "long"]
 fn silence_only_delays_the_start_of_a_new_feed_and_another_history_that_is_shown_later_halts_the_feed() {
     let (mut cluster, relay) = copied(false);
     cluster.stream("after").publish(5);

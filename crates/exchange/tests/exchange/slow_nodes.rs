@@ -109,6 +109,7 @@ fn two_slow_nodes_of_five_do_not_hand_the_lead_to_each_other() {
 
 /// It sends each follower far more padding than the leader receives, whether or not a trial is offered.
 #[test]
+#[ignore = "long"]
 fn a_publisher_that_feigns_to_be_behind_does_not_send_the_lead_round() {
     let cluster = Cluster::start(3);
     let (file, term) = (cluster.publisher_file(), cluster.status(0).term);

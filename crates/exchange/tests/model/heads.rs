@@ -298,6 +298,7 @@ fn no_epoch_is_signed_two_ways_whatever_the_builds_and_restarts() {
 }
 
 #[test]
+#[ignore = "long"]
 fn nor_while_a_member_is_replaced() {
     explore::<4>(Rule::AsBuilt, Start::New, 4, 0).unwrap();
     explore::<4>(Rule::AsBuilt, Start::New, 1, 1).unwrap();
@@ -307,6 +308,7 @@ fn nor_while_a_member_is_replaced() {
 }
 
 #[test]
+#[ignore = "long"]
 fn nor_while_history_is_taken_back() {
     explore::<3>(Rule::AsBuilt, Start::FromCopies, 2, 1).unwrap();
     explore::<4>(Rule::AsBuilt, Start::FromCopies, 1, 0).unwrap();

@@ -110,6 +110,7 @@ fn a_disk_with_every_file_damaged_or_gone_is_repaired() {
 }
 
 #[test]
+#[ignore = "long"]
 fn altered_checkpoints_and_files_are_refused_and_fetched_elsewhere() {
     let exchange = old_exchange(Market::SMALL);
     let [liar, honest] =
@@ -197,6 +198,7 @@ fn history_that_has_expired_upstream_is_said_to_be_gone() {
 }
 
 #[test]
+#[ignore = "long"]
 fn an_altered_file_is_not_stored() {
     let exchange = old_exchange(Market::SMALL);
     let liar = Proxy::new(&exchange.file.upstreams[0], Fault::None);

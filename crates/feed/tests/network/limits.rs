@@ -19,6 +19,7 @@ async fn connect(exchange: &Exchange, link: bool, credentials: Option<&Credentia
 }
 
 #[test]
+#[ignore = "long"]
 fn a_stranger_without_a_slot_keeps_up_by_calls_and_takes_one_that_comes_free() {
     let exchange = Exchange::new(1, Limits { slots: 1, ..Limits::EXCHANGE }, Market::SMALL, Vec::new());
     exchange.run(true);
@@ -117,6 +118,7 @@ async fn another_feed_and_another_version_are_turned_away() {
 }
 
 #[tokio::test]
+#[ignore = "long"]
 async fn a_bad_request_ends_its_connection_and_nothing_else() {
     let exchange = Exchange::small(1);
     let too_many_roots = Request::Nonces(vec![Digest::default(); wire::MAX_ROOTS + 1]).frame();
@@ -154,6 +156,7 @@ async fn a_bad_request_ends_its_connection_and_nothing_else() {
 }
 
 #[tokio::test]
+#[ignore = "long"]
 async fn opening_links_without_end_is_held_to_a_rate() {
     let (exchange, started) = (Exchange::small(1), Instant::now());
     for _ in 0..200 {
@@ -164,6 +167,7 @@ async fn opening_links_without_end_is_held_to_a_rate() {
 }
 
 #[tokio::test]
+#[ignore = "long"]
 async fn a_flood_from_an_upstream_is_read_slowly_and_the_more_so_the_longer_its_frames() {
     let exchange = Exchange::small(1);
     // The longer is no epoch that the relay wants, so it is not a lie.

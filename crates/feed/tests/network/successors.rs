@@ -11,6 +11,7 @@ use tickproof_feed::{Limits, Visit};
 use crate::rig::{Exchange, Market, Relay, eventually, listener, signer};
 
 #[test]
+#[ignore = "long"]
 fn a_relay_follows_the_successors_of_all_its_upstreams_and_remembers_them() {
     let exchange = Exchange::small(4);
     let nodes = &exchange.file.upstreams;
@@ -36,6 +37,7 @@ fn a_false_successor_cuts_nobody_off() {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_relay_that_was_given_one_member_follows_its_successors_and_remembers_them() {
     let exchange = Exchange::small(4);
     let nodes = &exchange.file.upstreams;
@@ -54,6 +56,7 @@ fn a_relay_that_was_given_one_member_follows_its_successors_and_remembers_them()
 }
 
 #[test]
+#[ignore = "long"]
 fn no_member_stands_in_for_a_relay_that_was_given() {
     let exchange = Exchange::small(2);
     let (nodes, dead) = (&exchange.file.upstreams, listener().1);
@@ -65,6 +68,7 @@ fn no_member_stands_in_for_a_relay_that_was_given() {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_relay_that_was_away_while_all_were_replaced_finds_their_successors() {
     let (port, address) = listener();
     let exchange = Exchange::new(2, Limits::EXCHANGE, Market::SMALL, vec![address.clone()]);
@@ -98,6 +102,7 @@ fn bring_lineup(exchange: &Exchange, relay: &Relay) {
 }
 
 #[test]
+#[ignore = "long"]
 fn so_does_one_whose_new_feed_file_names_members_that_have_come_and_gone() {
     let exchange = Exchange::small(1);
     let relay = Relay::start(&exchange.file, listener().0, TempDir::new().unwrap(), |_| {});
@@ -108,6 +113,7 @@ fn so_does_one_whose_new_feed_file_names_members_that_have_come_and_gone() {
 }
 
 #[test]
+#[ignore = "long"]
 fn no_member_stands_in_for_an_own_relay_that_only_the_feed_file_names() {
     let (exchange, (port, own)) = (Exchange::small(1), listener());
     let nodes = &exchange.file.upstreams;
@@ -123,6 +129,7 @@ fn no_member_stands_in_for_an_own_relay_that_only_the_feed_file_names() {
 }
 
 #[test]
+#[ignore = "long"]
 fn nor_for_one_that_a_new_feed_file_names_before_it_runs() {
     let exchange = Exchange::small(1);
     let relay = Relay::start(&exchange.file, listener().0, TempDir::new().unwrap(), |_| {});
@@ -156,6 +163,7 @@ fn a_relay_that_first_starts_while_an_own_relay_is_down_follows_it_once_it_runs(
 }
 
 #[test]
+#[ignore = "long"]
 fn a_replaced_member_that_still_runs_and_names_itself_holds_no_relay() {
     let (port, address) = listener();
     let old = Exchange::new(1, Limits::EXCHANGE, Market::SMALL, vec![address.clone()]);
@@ -168,6 +176,7 @@ fn a_replaced_member_that_still_runs_and_names_itself_holds_no_relay() {
 }
 
 #[test]
+#[ignore = "long"]
 fn nor_does_one_that_is_the_first_to_answer_a_new_relay() {
     let (port, address) = listener();
     let old = Exchange::new(1, Limits::EXCHANGE, Market::SMALL, vec![address.clone()]);
@@ -181,6 +190,7 @@ fn nor_does_one_that_is_the_first_to_answer_a_new_relay() {
 
 /// A known issue. A member that does not name the address that was dialled looks like one that was replaced.
 #[test]
+#[ignore = "long"]
 #[should_panic(expected = "it has hung up")]
 fn a_relay_that_reaches_a_member_through_nat_keeps_its_link_while_the_feed_pauses() {
     let keeps_link = |is_given: bool, seconds: u32| {

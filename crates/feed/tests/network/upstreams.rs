@@ -90,6 +90,7 @@ fn a_parent_that_alters_an_epoch_is_left() {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_parent_that_renumbers_an_epoch_or_forges_a_head_or_a_retired_key_is_left() {
     for fault in [Fault::Renumber, Fault::ForgeHead, Fault::ForgeRetiredKey] {
         catches(fault);
@@ -103,6 +104,7 @@ fn a_parent_that_announces_epochs_and_never_sends_them_is_left() {
 }
 
 #[test]
+#[ignore = "long"]
 fn an_altered_epoch_is_never_passed_on() {
     let exchange = Exchange::small(1);
     let liar = Proxy::new(&exchange.file.upstreams[0], Fault::Alter);
@@ -116,6 +118,7 @@ fn an_altered_epoch_is_never_passed_on() {
 }
 
 #[test]
+#[ignore = "long"]
 fn exchange_nodes_can_die_one_by_one() {
     let exchange = Exchange::small(3);
     let relays = [(); 4].map(|()| Relay::of(&exchange, &[]));
@@ -131,6 +134,7 @@ fn exchange_nodes_can_die_one_by_one() {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_relay_that_is_cut_off_is_not_ready_and_then_makes_up_the_gap() {
     let exchange = Exchange::small(1);
     let proxy = Proxy::new(&exchange.file.upstreams[0], Fault::None);
@@ -144,6 +148,7 @@ fn a_relay_that_is_cut_off_is_not_ready_and_then_makes_up_the_gap() {
 }
 
 #[test]
+#[ignore = "long"]
 fn two_relays_that_follow_each_other_find_the_way_back_to_the_exchange() {
     let exchange = Exchange::small(1);
     let way_in = Proxy::new(&exchange.file.upstreams[0], Fault::None);
@@ -160,6 +165,7 @@ fn two_relays_that_follow_each_other_find_the_way_back_to_the_exchange() {
 }
 
 #[test]
+#[ignore = "long"]
 fn bodies_that_come_ahead_give_a_chain_of_relays_the_same_epochs() {
     let market = Market { trades_per_epoch: 2000, ..Market::SMALL };
     let exchange = Exchange::new(1, Limits::EXCHANGE, market, Vec::new());

@@ -53,6 +53,7 @@ fn with_a_member_down_a_file_is_gone_only_if_it_has_expired_at_a_majority() {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_member_that_refills_its_disk_denies_a_file_only_once_the_others_have() {
     let exchange = forgetful_exchange(2);
     exchange.advance(10 * PAGE_EPOCHS);
@@ -75,6 +76,7 @@ fn a_member_that_refills_its_disk_denies_a_file_only_once_the_others_have() {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_relay_whose_last_epoch_nobody_has_starts_from_a_checkpoint() {
     let exchange = forgetful_exchange(2);
     exchange.advance(PAGE_EPOCHS);
@@ -148,6 +150,7 @@ async fn slow_answer<T>(takes: Duration, read: impl AsyncFnOnce(&mut TcpStream) 
 
 /// A checkpoint of millions of symbols takes as long, by the same code.
 #[tokio::test]
+#[ignore = "long"]
 async fn a_caller_waits_for_a_reply_that_takes_longer_to_make_than_a_connection_may_be_silent() {
     let takes = wire::SILENCE + Duration::from_millis(1500);
     let reply = slow_answer(takes, async |socket| wire::read_reply(socket, MAX_DATA_BYTES).await).await;
@@ -156,6 +159,7 @@ async fn a_caller_waits_for_a_reply_that_takes_longer_to_make_than_a_connection_
 
 /// A caller of 0.2.0 hangs up on an empty frame.
 #[tokio::test]
+#[ignore = "long"]
 async fn a_reply_that_is_made_sooner_is_the_first_frame() {
     let takes = wire::SILENCE - Duration::from_millis(800);
     let frame = slow_answer(takes, async |socket| wire::read_frame(socket, MAX_DATA_BYTES).await).await;

@@ -86,6 +86,7 @@ fn gain(seed: u64, case: Case) -> Nanos {
 }
 
 #[test]
+#[ignore = "long"]
 fn in_a_burst_asking_a_second_machine_makes_some_epochs_earlier_and_none_later() {
     assert!(gain(1, Case { epoch_bytes: 3 * BYTES, ..STALLS }) >= 20);
 }
@@ -96,6 +97,7 @@ fn nor_is_one_later_when_rivals_take_all_that_the_second_can_spare() {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_late_epoch_costs_its_site_two_more_copies_at_most() {
     let [calm, late] =
         [0.0, STALLS.late.0].map(|chance| run(1, Case { late: (chance, [130; 2]), ..STALLS }, false));

@@ -20,6 +20,7 @@ fn worlds(conditions: Conditions) -> impl Iterator<Item = World> {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_body_that_goes_ahead_leaves_only_the_distance_to_wait_for_and_is_not_sent_again() {
     let mut world = World::new(1, 3, LINE, 6, FAR);
     (world.ahead, world.epoch_bytes) = (Some(30 * MS), 3 * USUAL_BYTES);
@@ -131,6 +132,7 @@ fn a_line_narrower_than_the_burst_recovers_after_it() {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_machine_that_dies_or_freezes_at_any_moment_delays_its_sites_briefly() {
     for (seed, dies) in (0..12).flat_map(|seed| [(seed, false), (seed, true)]) {
         let mut world = World::new(seed, 3, LINE, 6, FAR);
@@ -181,6 +183,7 @@ fn machines_that_stall_by_turns_cost_a_round_trip_and_each_keeps_its_own_sites()
 }
 
 #[test]
+#[ignore = "long"]
 fn sites_that_have_crowded_one_machine_go_home_while_they_are_still_behind() {
     // After the longer freeze the machines hear of the newest epoch first, and so never hold those before it.
     for (frozen_ms, recovery_ms) in [(1950, 1000), (2000, 3000)] {

@@ -16,6 +16,7 @@ fn files(dir: &Path) -> Vec<PathBuf> {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_reader_that_stops_for_30_seconds_costs_no_queue_and_misses_nothing() {
     let mut source = Source::new(3000);
     let relay = source.relay(|_| {});
@@ -67,6 +68,7 @@ fn sockets_that_strand_small_writes_are_closed_when_memory_runs_out() {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_query_that_outgrows_its_budget_is_delayed_and_never_skipped() {
     let mut source = Source::new(10);
     let relay = source.relay(|config| config.limits.query_bytes_per_second = 20_000);
@@ -215,6 +217,7 @@ fn a_damaged_disk_is_never_served_and_is_repaired() {
 }
 
 #[test]
+#[ignore = "long"]
 fn the_limit_on_disk_lets_the_oldest_history_go() {
     let mut source = Source::new(500);
     let limit = 3_000_000;

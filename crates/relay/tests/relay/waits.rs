@@ -42,17 +42,20 @@ fn wait_beside_another() -> (Note, bool) {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_query_that_waits_for_a_file_is_soon_refused_for_now_and_the_next_is_served() {
     let (refusal, _) = wait_beside_another();
     assert!(matches!(refusal, Note::Refused(Some(0), Refusal::Busy, _)), "{refusal:?}");
 }
 
 #[test]
+#[ignore = "long"]
 fn nor_does_the_next_wait_for_that_refusal() {
     assert!(wait_beside_another().1, "it was held up");
 }
 
 #[test]
+#[ignore = "long"]
 fn a_relay_is_not_ready_while_it_cannot_store_history() {
     let mut source = Source::new(10);
     let relay = source.relay(|_| {});
