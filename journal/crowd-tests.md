@@ -34,6 +34,26 @@ Each packet's loss and delay used to come from one stream of random numbers, so 
 This does not make the sweep immune. Leaving one seed out of the list at a time, that seed had 1 to 10 misses that the other five did not cover, five on average.
 A change that moves every packet will meet about as many for each seed, and they have to be told from regressions by running more seeds. The quick tests have no such rare miss on six seeds.
 
+## Planted regressions
+
+Each of these changes to `tuning.rs` was run against one or two tests that seemed likely to show it, in the suite of 0.3.0 and in this one. The rest of the sweep was not run.
+
+| Change | Test | 0.3.0 | Now |
+|---|---|---|---|
+| `FULL_LOAD` 0.6 | Twice a link's capacity | Caught | Caught |
+| `ANSWER_TIME` doubled | A lost relay | Caught | Caught, only because a rare miss spread to every seed |
+| `UNPROMPTED` doubled | A cut of 5 s | Caught | Caught |
+| `WIDESPREAD` 1 | A policer and a dead site | Caught | Caught |
+| `JOIN_STEP` 900 ms | A joiner among bad relays | Caught | Caught |
+| `FULL_AFTER` 1 s and 2 s | A weak or stalled relay with room | Passed | Caught |
+| `GROWTH` at most 0.03 | A halt of 3 s | Passed | Passed |
+| `BUSY_WAIT` 20 ms | A cut of 5 s | Passed | Passed |
+| `SHED_WAIT` 2 s | A dead site | Passed | Passed |
+| `ALARMS` 4 a second | A shared machine | Passed | Passed |
+
+In those runs a listed figure could reach 1.5 times its worst. That was more than luck needs: one that six seeds put between 37.1 and 37.5 could grow to 56.
+The ceiling now follows the spread of the seeds, which makes that one 41. Waits that never end are also counted as a figure of their own, since a listed "never" has no ceiling.
+
 ## Speed
 
 CPU seconds on a busy machine, one run each.

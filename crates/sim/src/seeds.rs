@@ -13,5 +13,5 @@ pub fn parse_seeds(text: &str) -> Result<Range<u64>, String> {
 /// Those in `TICKPROOF_SEEDS`, or else the `usual` ones.
 pub fn seeds_or(usual: Range<u64>) -> Range<u64> {
     std::env::var("TICKPROOF_SEEDS")
-        .map_or(usual, |text| parse_seeds(&text).expect("TICKPROOF_SEEDS is sound"))
+        .map_or(usual, |text| parse_seeds(&text).unwrap_or_else(|why| panic!("TICKPROOF_SEEDS: {why}")))
 }
