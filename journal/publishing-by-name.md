@@ -27,8 +27,48 @@ Eight kinds of first run were each followed by four kinds of run with no name, a
 and a file that was published at noon and again in the evening. A file is now refused if it begins with all the rows of any stream, which the exchange's hash shows exactly. A false refusal costs a `--stream`, and a doubled trade cannot be undone.
 A longer stream can be compared only at rows 1, 2, 4, 8 and so on, and agreeing there is also a refusal. One pass over the file serves all streams, and ends at the first row for an unrelated file.
 
-Six pairs still double. In each, the second run has flags that give other trades, and the first left no hash of the same bytes. Recording that hash for named runs needs a new field in the log and snapshots.
+Six pairs still double. In each, the second run has flags that give other trades, and the first left no hash of the same bytes. The next section has a design that records that hash for named runs.
 An empty stream as a marker would need none, but a growing file that is published every minute would push every real stream out of the 1,024 within a day.
+
+## Recording a named file's hash (not built)
+
+A file that was published with `--stream`, and then with no name and flags that give other trades, is signed twice. This design would end that. It comes from reading the code, and has not been run.
+
+**The rule.** The exchange keeps the hash of the bytes of every file that a publisher has opened with `--stream`. A file with one of those hashes cannot start without a name.
+
+1. `Greeting` gains a last field, read with `if_sent`: the eight bytes of hash that end a file's own name, with the top bit set. `publish` sends it only for a regular file with `--stream`.
+2. The leader logs it in the `first_unseen_row` of `Command::Open`, or logs 1 if there is none. Neither this release nor 0.3.0 reads that field when it applies the log, so the log keeps its format.
+   `open_stream` already logs a copy, and goes on using the publisher's own request.
+3. When an opening other than a reconnection is applied, a value with the top bit set, except `u64::MAX`, joins a set under the publisher's name. Earlier logs hold row numbers or `u64::MAX` there, so they add nothing.
+   The set decides nothing when the log is applied, so no head changes. Because it is filed by name, it outlasts a revocation and the limit of 1,024 streams.
+4. `Ledger::encode` appends the sets after `Records`, and `decode` reads them if bytes remain. Release 0.3.0 reads `Records` with `postcard::from_bytes`, which ignores what follows.
+5. `Streams::survey` reports a hash in the set as used. `of_file` already asks about that hash and refuses a used one, but its message must name this cause too.
+
+**The traps.**
+
+- A new field in `Open` or `Command::Open` would make stored logs and a 0.3.0 member's messages unreadable, because neither is the last thing in its message. A new kind of command is unreadable to a 0.3.0 member.
+- One hash for each stream, replaced at each opening, is unsound. A stream is opened before its rows are compared, so a refused resume with the wrong file would erase the right file's hash.
+  With a set, that mistake only makes the wrong file need a `--stream`.
+- A run with no name must send no hash. Otherwise one that died before its first row could not be repeated.
+- A growing file adds a hash at each run, so the set needs a bound. At one run a minute, 2^20 hashes last two years and take about 10 MB of each snapshot. Past the bound, every file must need a name.
+- A 0.3.0 leader logs no hash, and a 0.3.0 member's snapshot drops the sets. The rule therefore holds only for runs that begin after the last member and the command are upgraded, and members' sets may differ.
+- `Streams::forget_all` replaces `Hints`, so the sets must not live there.
+
+**What would remain.** On real processes, with files of two rows, three kinds of first run were each followed by three kinds of run with no name. With the same flags, all nine pairs were refused.
+With `--columns ref=`, eight signed the rows again, and the design ends only one of those.
+
+| First run | The same file | The file after it grew | A gzip copy |
+|---|---|---|---|
+| A file with no name | Refused | Signed again | Signed again |
+| A file with `--stream` | Signed again, which the design ends | Signed again | Signed again |
+| A pipe | Signed again | Signed again | Signed again |
+
+A program could tell all eight, because the second input begins with the text that the first run read.
+
+- **A grown file or a compressed copy** needs the length and hash of the earlier text after decompression, to compare with the same length of the new text. Both do not fit in the spare field.
+- **A pipe and then its file** needs a running length and hash with each batch, because a pipe's text is not known when its stream opens. That changes `Rows`, and so the log's format.
+- **A file and then a pipe with no name** is different. When the pipe's first row arrives, a repeat and a new day that opens with the same row are the same input. A program could tell them only by holding rows back.
+- **A named run from before the design** left only hashes of its trades. The exchange cannot recover the hash of its bytes from them.
 
 ## Where the rule lives
 
