@@ -54,6 +54,15 @@ The cost: in 0.3.0 such trades reached the members' disks and later backups, alt
 Asking for witnesses at every first lead would let a silent archive halt an ordinary failover to a member that has just restarted. A running process cannot have been rolled back,
 so the leader asks whether any member has run since the exchange last signed, and needs witnesses only if none has.
 
+### What following the manual found
+
+Two runs of `recover` at once each made a key. The unused one left a timeline out, so in two of four such recoveries a subscriber that had lost nothing got `rewritten`. Runs on one folder now take turns.
+A run that is killed just after it has recorded its serial has the same effect. We did not store the key for the next run, because a second disaster could then sign two histories in one timeline.
+
+`relays remove` during a cold start removed a witness with no new timeline. It is now refused until the exchange takes trades, which also deleted the rule that kept awaiting a removed relay.
+
+While members were starting, `recover` advised `--vouch` for a member that answered a moment later. It now prints only reasons that last 2 s.
+
 ## Checks
 
 The decision is a list of checks in `checklist.rs`, which imports nothing, and two models run that file. The new model of timelines explores 331,462 states.

@@ -1,4 +1,4 @@
-"""The only relay with the last trade is down during a restore, and the operator takes it off the list.
+"""The only relay with the last trade is down during a restore, and the operator tries to take it off the list.
 
 That must give nothing up. Only `recover --without` does.
 """
@@ -16,12 +16,13 @@ def scene():
         holder.kill()
         rig.restore(rig.dir / "backup")
         behind.start()
-        remove = "relays", "remove", "--operator", rig.operator, holder.address
-        need(until(lambda: rig.run(*remove).returncode == 0, 30, 0.5), "the relay off the list")
+        need(until(rig.leader, 30), "a leader")
+        if "takes no trades" not in rig.run("relays", "remove", "--operator", rig.operator, holder.address).stderr:
+            return "the relay's removal was not refused"
         waiting = rig.run("recover", "--operator", rig.operator, timeout=15)
         say(waiting.stdout, waiting.stderr)
         if waiting.returncode != OVERSTAYED or f"--without {holder.address}" not in waiting.stderr:
-            return "taking a relay off the list gave its trades up"
+            return "the refused removal gave the relay's trades up"
         holder.start()
         say(rig.recover().stdout)
         if rig.publish(["later"])[0]["seq"] != ack["seq"] + 1:

@@ -29,8 +29,8 @@ impl Operator {
         let members = self.members().values().flat_map(|member| [&member.address, &member.feed]);
         ensure!(!members.into_iter().any(is_taken), "{address} is an exchange node's address");
         files::check_creatable(path)?;
-        self.add_own_relay(address).await?;
         self.name_archive(Some(address)).await?;
+        self.add_own_relay(address).await?;
         self.edit_operator_file(|file| file.archive_declined = false)?;
         let ArchiveFile { members, credentials } = self.file.write_archive(address, path)?;
         let shown = members.iter().map(|member| show_credentials(self.feed(), member, &credentials));

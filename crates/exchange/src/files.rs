@@ -125,7 +125,7 @@ pub(crate) struct OperatorFile {
     /// The members that have left for good. One stays in `members` too until its replacement has finished.
     #[serde(default)]
     pub(crate) replaced: BTreeSet<NodeId>,
-    /// Relays that are being added or removed, or were removed while the exchange took no trades. A recovery waits for them.
+    /// Relays that are being added or removed. A recovery waits for them.
     #[serde(default)]
     pub(crate) changing_relays: BTreeSet<String>,
     /// When each relay last got new credentials.

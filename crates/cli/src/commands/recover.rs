@@ -10,6 +10,9 @@ use tickproof_feed::wire::endpoint;
 
 use crate::exit::bad_input;
 
+/// A reason that passes sooner is not printed. Its advice, such as to vouch for a member that is just starting, could cost trades.
+const PASSING_TIME: Duration = Duration::from_secs(2);
+
 /// A reason to wait is printed again after this long.
 const REPEAT_TIME: Duration = Duration::from_secs(30);
 
@@ -31,19 +34,19 @@ pub struct Args {
 #[tokio::main(flavor = "current_thread")]
 pub async fn run(Args { operator, without, salvage_gib }: Args) -> Result<()> {
     without.iter().try_for_each(|address| check_address(endpoint(address))).map_err(bad_input)?;
-    let (operator, mut printed) = (Operator::load(operator)?, BTreeMap::<String, Instant>::new());
+    let (operator, mut seen) = (Operator::load(operator)?, BTreeMap::<String, (Instant, bool)>::new());
     for address in &without {
         errln!(
             "warning: acknowledged trades that only {address} holds will be lost, if the exchange needs a recovery"
         );
     }
     let waiting = |reasons: &str| {
-        printed.retain(|_, at| at.elapsed() < REPEAT_TIME);
+        seen.retain(|_, (since, _)| since.elapsed() < REPEAT_TIME);
         for reason in reasons.lines() {
-            printed.entry(reason.into()).or_insert_with(|| {
+            let (since, is_printed) = seen.entry(reason.into()).or_insert((Instant::now(), false));
+            if since.elapsed() >= PASSING_TIME && !std::mem::replace(is_printed, true) {
                 errln!("waiting: {reason}");
-                Instant::now()
-            });
+            }
         }
     };
     let options = RecoverOptions { without, salvage_bytes: u64::from(salvage_gib) << 30 };

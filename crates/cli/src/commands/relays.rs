@@ -153,6 +153,9 @@ async fn apply(change: &Change, adding: bool) -> Result<()> {
                 edit(&mut relays, relay, adding).map_err(BadInput)?;
             }
         }
+        if !adding {
+            operator.check_may_remove_relays().await?;
+        }
         // Taking the time keeps serials apart even after a change that only a minority got.
         let serial = jiff::Timestamp::now().as_millisecond().unsigned_abs().max(current + 1);
         let list = RelayList::sign(&feed, &operator.root_key(), serial, relays.clone());

@@ -2,6 +2,7 @@
 //! be interrupted and repeated at any moment.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::fs::{File, TryLockError};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
@@ -21,6 +22,9 @@ use crate::recovery::plan::{Plan, Progress, Stage};
 use crate::recovery::relay_heads::HEARING_TIME;
 use crate::recovery::salvage::{SALVAGE_DIR, Salvage, Salvaged};
 use crate::vault::WrappedKey;
+
+/// Beside `operator.toml`, and locked while a recovery runs.
+const LOCK_FILE: &str = "recover.lock";
 
 /// The pause between two rounds.
 const ROUND_PAUSE: Duration = Duration::from_millis(200);
@@ -94,6 +98,7 @@ impl Operator {
         options: &RecoverOptions,
         mut waiting: impl FnMut(&str),
     ) -> Result<Option<Recovered>> {
+        let _turn = self.recovery_turn(&mut waiting).await?;
         let mut run = Run {
             operator: self,
             without: options.without.iter().map(|address| endpoint(address).into()).collect(),
@@ -132,6 +137,24 @@ impl Operator {
                 Ok(None) => {}
                 Err(error) if error.is::<UnknownAddress>() => return Err(error),
                 Err(error) => waiting(&format!("{error:#}")),
+            }
+            sleep(ROUND_PAUSE).await;
+        }
+    }
+
+    /// Waits until no other recovery uses this folder. Each would make a key, and a timeline that is left out tells every
+    /// subscriber that its results may be lost.
+    async fn recovery_turn(&self, waiting: &mut impl FnMut(&str)) -> Result<File> {
+        let path = self.dir().join(LOCK_FILE);
+        let file = File::create(&path).with_context(|| format!("cannot create {}", path.display()))?;
+        loop {
+            match file.try_lock() {
+                Err(TryLockError::WouldBlock) => {
+                    waiting("another `tickproof recover` is running; to use other options, stop that one");
+                }
+                locked => {
+                    return locked.map(|()| file).with_context(|| format!("cannot lock {}", path.display()));
+                }
             }
             sleep(ROUND_PAUSE).await;
         }

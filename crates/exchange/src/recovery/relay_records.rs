@@ -2,16 +2,18 @@
 
 use std::path::Path;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use tickproof_core::codec::Encoded;
 use tickproof_feed::Holder;
 use tickproof_feed::wire::endpoint;
 use tickproof_protocol::RelayList;
+use tokio::time::{Instant, sleep};
 
 use crate::admin::Order;
 use crate::files::{self, OperatorFile};
 use crate::host::{Host, RealHost};
 use crate::operator::Operator;
+use crate::orders::{LEADER_TIME, POLL};
 use crate::recovery::own_relays::OwnRelays;
 use crate::recovery::plan::Plan;
 
@@ -41,7 +43,8 @@ impl Operator {
 
     /// Ends that, even if a `node.toml` names the relay.
     pub async fn remove_own_relay(&self, address: &str) -> Result<()> {
-        self.changing_relays(&[address.into()], self.change_own_relay(address, true)).await
+        self.check_may_remove_relays().await?;
+        self.change_own_relay(address, true).await
     }
 
     async fn change_own_relay(&self, address: &str, removed: bool) -> Result<()> {
@@ -58,8 +61,23 @@ impl Operator {
         Ok(self.ask_each(&Order::SwapOwnRelays(file.own_relays), |_| true).await)
     }
 
-    /// Carries out a `change` that adds or removes these relays. A recovery waits for them even if that is interrupted. It
-    /// also waits for one that is removed while the exchange takes no trades, which may hold some that were lost.
+    /// Fails unless the exchange takes trades. Until then a relay may hold some that the members have lost, and removing it
+    /// would give those up.
+    pub async fn check_may_remove_relays(&self) -> Result<()> {
+        let deadline = Instant::now() + LEADER_TIME;
+        while self.leader().await.is_none() {
+            ensure!(
+                Instant::now() < deadline,
+                "the exchange takes no trades, so nothing was changed: a relay may hold trades that the members have \
+                 lost. To go on without a relay, run `tickproof recover --without ADDRESS` first"
+            );
+            sleep(POLL).await;
+        }
+        Ok(())
+    }
+
+    /// Carries out a `change` that lists these relays or takes them off the list. If that is interrupted, a recovery waits
+    /// for them.
     pub async fn changing_relays(
         &self,
         relays: &[String],
@@ -67,17 +85,7 @@ impl Operator {
     ) -> Result<()> {
         self.edit_operator_file(|file| file.changing_relays.extend(relays.iter().cloned()))?;
         change.await?;
-        let (is_signing, listed) = (self.leader().await.is_some(), self.feed_file()?.relays);
-        let is_listed = |relay: &String| listed.iter().any(|it| endpoint(it) == endpoint(relay));
-        let is_done = |relay: &String| relays.contains(relay) && (is_signing || is_listed(relay));
-        self.edit_operator_file(|file| file.changing_relays.retain(|relay| !is_done(relay)))?;
-        for relay in relays.iter().filter(|relay| !is_done(relay)) {
-            tracing::warn!(
-                "the exchange takes no trades at present, so a recovery still waits for {relay}: only `tickproof \
-                 recover --without` gives up what a relay holds"
-            );
-        }
-        Ok(())
+        self.edit_operator_file(|file| file.changing_relays.retain(|relay| !relays.contains(relay)))
     }
 
     /// The exchange signs, so it has what they hold.

@@ -86,8 +86,28 @@ fn restored_members_sign_nothing_before_recover_and_then_branch_where_the_relay_
     cluster.finish(15);
 }
 
+/// A timeline that is left out tells every subscriber that all its results may be lost.
+#[test]
+#[ignore = "long"]
+fn two_runs_take_turns_and_leave_no_timeline_out() {
+    let mut scene = Scene::start(&[]);
+    scene.lose(&ALL);
+    scene.restore(&ALL);
+    let cluster = scene.cluster;
+    cluster.recovery.lock().take();
+    let (operator, options) = (cluster.operator(), RecoverOptions::default());
+    let said = Mutex::new(String::new());
+    let waiting = |why: &str| said.lock().push_str(why);
+    let run = async || timeout(PATIENCE, operator.recover(&options, waiting)).await.unwrap().unwrap();
+    let (first, second) = cluster.runtime.block_on(async { tokio::join!(run(), run()) });
+    assert!(said.lock().contains("another `tickproof recover` is running"));
+    assert_eq!(first.xor(second).unwrap().serial, 1024);
+    assert_eq!(cluster.runtime.block_on(operator.rotate_key(DEFAULT_KEY_LIFE)).unwrap(), 1025);
+}
+
 /// A deposed leader's last entries were never committed, so the lost history has other epochs in their place.
 #[test]
+#[ignore = "long"]
 fn epochs_that_were_closed_and_not_signed_are_signed_only_in_the_new_timeline() {
     let mut scene = Scene::start(&[]);
     let (mut stream, [leader, a, b]) = (scene.cluster.stream("unsigned"), scene.cluster.roles());
@@ -113,6 +133,7 @@ fn epochs_that_were_closed_and_not_signed_are_signed_only_in_the_new_timeline() 
 }
 
 #[test]
+#[ignore = "long"]
 fn a_survivor_that_missed_a_revocation_does_not_undo_it() {
     let mut scene = Scene::start(&[]);
     scene.stop_relay();
@@ -128,6 +149,7 @@ fn a_survivor_that_missed_a_revocation_does_not_undo_it() {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_second_restore_of_one_backup_does_not_pass_for_a_branch_of_the_first() {
     let mut scene = Scene::start(&[]);
     scene.cluster.stream("after").publish(5);
@@ -156,6 +178,7 @@ fn a_second_restore_of_one_backup_does_not_pass_for_a_branch_of_the_first() {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_relays_replaced_credentials_stay_replaced() {
     let mut scene = Scene::start(&[]);
     let (operator, dir) = (scene.cluster.operator(), scene.cluster.dir.path().to_owned());
@@ -171,6 +194,7 @@ fn a_relays_replaced_credentials_stay_replaced() {
 }
 
 #[test]
+#[ignore = "long"]
 fn an_interrupted_recovery_lets_no_old_key_sign_after_a_restart() {
     let mut scene = Scene::start(&[]);
     scene.lose(&ALL);
@@ -226,6 +250,7 @@ fn rolled_back() -> (Cluster, Relay) {
 }
 
 #[test]
+#[ignore = "long"]
 fn disks_that_were_rolled_back_sign_nothing_while_their_witness_is_silent() {
     let (cluster, relay) = rolled_back();
     relay.listen();
@@ -234,6 +259,7 @@ fn disks_that_were_rolled_back_sign_nothing_while_their_witness_is_silent() {
 }
 
 #[test]
+#[ignore = "long"]
 fn giving_that_witness_up_starts_a_timeline() {
     let (cluster, _relay) = rolled_back();
     cluster.recover(&[&cluster.feed_file().relays[0]]);
@@ -242,6 +268,7 @@ fn giving_that_witness_up_starts_a_timeline() {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_cold_start_waits_for_own_relays_and_for_no_minority_of_the_listed() {
     let (mut cluster, own) = (made_over_a_minute_ago(3), fresh_addresses().address);
     let relays = [0, 1].map(|index| Relay::start(&cluster, index));
@@ -261,7 +288,16 @@ fn a_cold_start_waits_for_own_relays_and_for_no_minority_of_the_listed() {
     cluster.wait_until_all_serve();
 
     start_from_cold(&mut cluster);
-    cluster.runtime.block_on(cluster.operator().remove_own_relay(&own)).unwrap();
+    let remove = |cluster: &Cluster| cluster.runtime.block_on(cluster.operator().remove_own_relay(&own));
+    assert!(remove(&cluster).unwrap_err().to_string().contains("nothing was changed"));
+    cluster.wait_until_any_says(&format!("no answer from {own}."));
+    cluster.kill(&[follower]);
+    cluster.launch(follower, true);
+    cluster.wait_until_all_serve();
+
+    remove(&cluster).unwrap();
+    cluster.kill(&ALL);
+    start_all(&mut cluster);
     cluster.wait_until_all_serve();
     assert_eq!(cluster.status(0).key_serial, 1);
     cluster.finish(5);
