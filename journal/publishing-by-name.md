@@ -89,7 +89,7 @@ A restore used to erase the names of streams with their counts. It now keeps the
 
 - **Totals.** Looking for labels only in the symbol, or only at the end of other fields, would let `Total SA` pass in a column of company names. It would also sign `TIN,16,8,Total buys`, which
   0.3.0 refused by its sum. So every field counts. That also refused a counterparty `Total Gas` and a product `Total Return Swap`, which would stop a live pipe, and whose only remedy turns the whole check off.
-  Beside a row's own symbol, such a name now passes. The price is that a subtotal labelled `Total Desk A`, with a symbol, a price and a quantity, passes too.
+  Letting such a name pass beside a row's own symbol was tried and undone: it signed `Total Amount,TIN,11.5,4`, which 0.3.0 refused.
 - **A quoted last field** looked whole, and is for a number. It is not for text: `"12"` can go on as `"12"" bar"`. A test cuts 13 kinds of row at every byte.
 - **The cost.** A finished file that ends in a number or a ref with no line end now needs `--finished`. Of 143 generated respellings of two small files, that was the one ordinary form refused, and none
   was misread. Six files of real trades (COMEX, two of B3, Gemini, Bitstamp and NYSE) read exactly as before.

@@ -80,7 +80,7 @@ impl Outbox {
         symbols: Option<HashSet<String>>,
         new_actions: Vec<String>,
     ) -> PyResult<Self> {
-        let rules = RowRules { no_totals, symbols, lacks_symbols: false, new_actions };
+        let rules = RowRules { no_totals, symbols, new_actions };
         let (file, shared) = (PublisherFile::load(&to)?, Arc::<Shared>::default());
         let runtime =
             Builder::new_multi_thread().worker_threads(1).thread_name("tickproof").enable_all().build()?;

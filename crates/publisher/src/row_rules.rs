@@ -47,8 +47,6 @@ pub struct RowRules {
     pub no_totals: bool,
     /// The only symbols that may trade. None of them is taken for the label of a total.
     pub symbols: Option<HashSet<String>>,
-    /// The table has no column of symbols, so even a row of totals is given one.
-    pub lacks_symbols: bool,
     /// The actions that mean a new trade, besides `new` and the empty one.
     pub new_actions: Vec<String>,
 }
@@ -78,14 +76,9 @@ impl RowRules {
         if self.symbols.as_ref().is_some_and(|listed| !listed.contains(trade.symbol)) {
             return Err(RowError::Unlisted(trade.symbol.into()));
         }
-        if self.no_totals {
-            return Ok(trade);
-        }
-        let symbol =
-            Some(trade.symbol.as_bytes()).filter(|symbol| self.symbols.is_none() && is_label(symbol, None));
-        let beside = (!self.lacks_symbols).then_some(trade.symbol);
-        let mut fields = [trade.reference.as_bytes()].into_iter().chain(others);
-        match symbol.or_else(|| fields.find(|field| is_label(field, beside))) {
+        let symbol = if self.symbols.is_some() { "" } else { trade.symbol };
+        let mut fields = [symbol.as_bytes(), trade.reference.as_bytes()].into_iter().chain(others);
+        match fields.find(|field| !self.no_totals && is_label(field)) {
             Some(label) => Err(RowError::Total(String::from_utf8_lossy(label).into())),
             None => Ok(trade),
         }

@@ -6,12 +6,7 @@ const WORDS: [&str; 8] = ["total", "totals", "sum", "summa", "summe", "gesamt", 
 /// The same, but a `-` or `_` may stand inside them. The shortest is first.
 const LONG_WORDS: [&str; 5] = ["subtotal", "grandtotal", "gesamtergebnis", "gesamtsumme", "zwischensumme"];
 
-/// After one of [`WORDS`], these say what has been added up.
-const ADDED_UP: [&str; 12] =
-    ["all", "buy", "buys", "for", "of", "qty", "quantity", "sell", "sells", "trades", "value", "volume"];
-
-/// `symbol` is the one that the row gives in another field, if it does. A name may then stand in this field.
-pub(crate) fn is_label(field: &[u8], symbol: Option<&str>) -> bool {
+pub(crate) fn is_label(field: &[u8]) -> bool {
     match field.trim_ascii() {
         // A number or a time.
         [] | [b'0'..=b'9', .., b'0'..=b'9'] => false,
@@ -19,24 +14,9 @@ pub(crate) fn is_label(field: &[u8], symbol: Option<&str>) -> bool {
         field if field == b"All" || field.eq_ignore_ascii_case(b"average") => true,
         field => {
             let mut words = words(field);
-            words.next().is_some_and(is_word) && !symbol.is_some_and(|symbol| is_name(field, symbol))
-                || words.next_back().is_some_and(is_word)
+            words.next().is_some_and(is_word) || words.next_back().is_some_and(is_word)
         }
     }
-}
-
-/// Like `Total Gas` or `Total Return Swap`: it goes on with a capital, and not to say what has been added up.
-fn is_name(field: &[u8], symbol: &str) -> bool {
-    let (first, rest) = field.split_at(field.iter().position(|byte| *byte == b' ').unwrap_or(0));
-    let is_symbol = |word: &[u8]| words(symbol.as_bytes()).any(|own| own.eq_ignore_ascii_case(word));
-    is_among(&WORDS, first)
-        && words(rest).next().is_some_and(|next| {
-            next[0].is_ascii_uppercase() && !is_among(&ADDED_UP, next) && !is_symbol(next)
-        })
-}
-
-fn is_among(known: &[&str], word: &[u8]) -> bool {
-    known.iter().any(|known| word.eq_ignore_ascii_case(known.as_bytes()))
 }
 
 fn words(field: &[u8]) -> impl DoubleEndedIterator<Item = &[u8]> {
@@ -48,7 +28,7 @@ fn words(field: &[u8]) -> impl DoubleEndedIterator<Item = &[u8]> {
 
 fn is_word(word: &[u8]) -> bool {
     let letters = word.iter().filter(|byte| !matches!(byte, b'-' | b'_')).map(u8::to_ascii_lowercase);
-    is_among(&WORDS, word)
+    WORDS.iter().any(|known| word.eq_ignore_ascii_case(known.as_bytes()))
         || word.len() >= LONG_WORDS[0].len()
             && LONG_WORDS.iter().any(|known| letters.clone().eq(known.bytes()))
 }

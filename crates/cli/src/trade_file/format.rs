@@ -72,7 +72,6 @@ impl Format {
         RowRules {
             no_totals: self.no_totals,
             symbols: self.symbols.clone(),
-            lacks_symbols: self.symbol.is_some(),
             new_actions: self.actions.0.clone(),
         }
     }

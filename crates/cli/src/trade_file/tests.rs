@@ -265,23 +265,10 @@ fn a_total_is_refused_wherever_its_label_is_and_a_ticker_is_not() {
 }
 
 #[test]
-fn a_name_that_begins_with_total_is_no_label_beside_the_row_s_own_symbol() {
-    let read = |note| read_with(format!("note,symbol,price,qty\n{note},TIN,1,2\n"), "");
-    for name in ["Total Gas & Power Ltd", "TOTAL SE", "Total Return Swap", "Summa Equity", "Sum Wing Trading"]
-    {
-        assert_eq!(read(name), "TIN,1,2,,\n");
-        assert!(read_with(format!("note,price,qty\n{name},1,2\n"), "--symbol TIN").contains("--no-totals"));
-    }
-    for label in [
-        "Total TIN",
-        "TOTAL BUYS",
-        "Total for Monday",
-        "Total 2027-01-04",
-        "Total: Desk A",
-        "Subtotal Desk A",
-        "Desk A Total",
-    ] {
-        assert!(read(label).contains("--no-totals"), "{label}");
+fn a_total_is_refused_even_if_its_label_reads_like_a_name() {
+    for label in ["Total Amount", "TOTAL LOTS", "Total Monday", "Total Gas", "Total TIN", "Desk A Total"] {
+        let read = read_with(format!("note,symbol,price,qty\n{label},TIN,1,2\n"), "");
+        assert!(read.contains("--no-totals"), "{label}");
     }
 }
 
