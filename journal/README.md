@@ -37,6 +37,11 @@ were measured at the time; [the manual](../docs/performance.md) has the current 
 | [late-heads](late-heads.md) | Each node syncs a page at a random time, so that commits do not wait behind all of them |
 | [exchange-time](exchange-time.md) | Exchange time is the latest that a majority of clocks has reached |
 | [publishing-exactly-once](publishing-exactly-once.md) | A run is named by its trades, and an ambiguous file is refused |
+| [publishing-by-name](publishing-by-name.md) | A name or a hash identifies a run, and rows with two readings are refused |
+| [recovering-by-command](recovering-by-command.md) | A command ends a restore, in a new timeline |
+| [archive](archive.md) | What makes a relay the archive, and a week of history |
+| [own-keys](own-keys.md) | New keys are kept from replaced members |
+| [narrow-leader](narrow-leader.md) | The lead moves to a line that proves wider |
 | **Feed and relay** | |
 | [feed-far](feed-far.md) | An erasure code against TCP and QUIC, direct against a tree, and what 60 far sites showed |
 | [feed-hedging](feed-hedging.md) | Asking a second upstream in place of moving, BBR's lost pace, and which of the feed's mechanisms earn their place |
@@ -68,6 +73,11 @@ were measured at the time; [the manual](../docs/performance.md) has the current 
 | [resuming-exactly-once](resuming-exactly-once.md) | After a kill, the output file says what was printed, and any other reader says what it kept |
 | [python-client](python-client.md) | Python does all the waiting, and Rust never blocks |
 | [browser](browser.md) | A committed WebAssembly build, with trades handed over as a table |
+| [timelines](timelines.md) | Each result belongs to one history |
+| [fresh-in-hand](fresh-in-hand.md) | Freshness describes what the user holds |
+| [cursor-acknowledgements](cursor-acknowledgements.md) | A cursor moves only on an acknowledgement |
+| [zones-and-places](zones-and-places.md) | A place is an instant, and zones come from one bundle |
+| [secrets-in-output](secrets-in-output.md) | One module keeps secrets out of output |
 | **Checking and measuring** | |
 | [simulation](simulation.md) | Both ends' production code on a modelled network: what that found, and what it missed |
 | [trouble-table](trouble-table.md) | Each kind of trouble with real processes |
@@ -91,6 +101,12 @@ were measured at the time; [the manual](../docs/performance.md) has the current 
 | [benchmark-harness](benchmark-harness.md) | Each checker regenerates the trades from the seed and the acknowledgements |
 | [benchmark-swarm](benchmark-swarm.md) | Real state machines as subscribers, and what the brokers are given |
 | [baseline](baseline.md) | The commit that speed is measured against, and the runs against it and the brokers |
+| [realistic-workloads](realistic-workloads.md) | Workloads that look like real audiences, and how 0.3.0 fares on them |
+| [cheaper-swarm](cheaper-swarm.md) | A swarm at 0.6 of the CPU, against an aim of a third |
+| [simulator-costs](simulator-costs.md) | The simulator collapses where real relays do |
+| [crowd-tests](crowd-tests.md) | Named bottlenecks, several seeds, and listed misses |
+| [delivery-targets](delivery-targets.md) | How the rules of 0.3.0 fare against each target, in simulation |
+| [test-tiers](test-tiers.md) | A quick and a long tier of tests |
 | **Designs since replaced** | |
 | [feed-distribution](feed-distribution.md) | A self-arranging tree, with heads on every link and pulls when a push is late |
 | [relay-identity](relay-identity.md) | A relay is known by its address on a signed list |

@@ -77,3 +77,38 @@ Each was run once, with 400 subscribers on a small market, to see that its fault
 
 350 subscribers with one result an epoch were run 200 ms away with no loss. By datagram, each sent 1.1 packets a second and was sent 10. As browsers, each sent 32 and was sent 28.
 The figures were the same for 6400c78 on its own line as for the new line, so the line is not the cause. The cause has not been looked for.
+
+## First marks of 0.3.0
+
+The benchmark of e18543d8 ran the nodes of 6400c78 with `--nodes`, on a 32-core AMD EPYC virtual machine. To save time, two runs went side by side on 16 cores each.
+That was a mistake: most reports name the swarm, the line or the machine as a limit, and **only the rows that name none are marks**. The rest need a whole machine.
+During the rows marked *, the host also withheld one to two cores on average. `morning` and `hour` were not run.
+
+| Workload and flags | Held | Refused | On time | Late seconds | Groups' wait p99, ms | Relay cores | Limit named |
+|---|---|---|---|---|---|---|---|
+| `audience --wire --subscribers 18000` * | 0 | 5,613 | 46.2% | 40 | 5,373 to 9,254 | 3.00 | Swarm, machine |
+| | 18,000 | 0 | 100% | 0 | 139 to 178 | 1.83 | |
+| | 18,000 | 0 | 100% | 0 | 116 to 145 | 1.81 | |
+| `tipping --wire --relays 6 --server-cores 1 --relay-arg=--threads=1 --ramp 42s --subscribers 23000` * | 0 | 6,807 | 55.2% | 40 | 1,754 to 3,202 | 0.95 | Swarm, machine |
+| 0.79 of the core before the fault | 0 | 0 | 47.5% | 33 | 4,496 to 18,202 | 0.96 | |
+| Already full before the fault | 0 | 4,292 | 67.6% | 40 | 2,288 to 3,018 | 0.92 | |
+| `bell`, like `tipping` but `--ramp 1s --subscribers 20000` * | 0 | 9,201 | 57.9% | 66 | 11,066 to never | 0.98 | Swarm, machine |
+| | 0 | 5,897 | 47.2% | 64 | 7,539 to 30,592 | 0.98 | |
+| | 0 | 6,810 | 68.5% | 69 | 9,869 to 12,000 | 0.98 | |
+| `heavy --subscribers 12000 --relays 2` * | 0 | 1,254 | 70.6% | 40 | 1,131 to 24,474 | 7.10 | Swarm, machine |
+| | 0 | 24 | 76.3% | 34 | 1,008 to 22,938 | 7.33 | Swarm, machine |
+| | 0 | 1 | 81.7% | 31 | 740 to 17,843 | 7.50 | Swarm, machine |
+| `chains --subscribers 4000 --relays 2 --exchange 1 --ramp 15s` * | 0 | 0 | 75.8% | 20 | 1,978 to 1,994 | 3.55 | Swarm, machine |
+| | 0 | 0 | 81.4% | 18 | 1,430 to 1,437 | 3.16 | Machine |
+| | 0 | 0 | 64.4% | 24 | 2,245 to 2,261 | 4.04 | Machine |
+| `screens --subscribers 10000 --relays 2 --ramp 30s` | 10,000 | 0 | 99.9% | 0 | 69 to 200 | 1.47 | |
+| `tipping-halt`, like `tipping` but `--subscribers 21000` * | 0 | 6,189 | 26.7% | 80 | 4,112 to 6,944 | 1.00 | Machine |
+| `region --subscribers 24000 --relays 6 --server-cores 6 --exchange 5 --ramp 30s` * | 0 | 14,163 | 2.2% | 45 | 2,379 to 4,653 | 3.95 | Line, machine |
+| `tunnel --subscribers 12000 --relays 6 --ramp 20s` * | 0 | 228 | 74.4% | 76 | 373 to 678 | 3.33 | Line, machine |
+| `restarts --subscribers 12000 --relays 6 --exchange 5 --ramp 20s` | 0 | 1,214 | 46.3% | 145 | 5,082 to 45,030 | 4.07 | All three |
+| `held-back/auction --subscribers 9000 --relays 3 --ramp 30s` | 9,000 | 0 | 97.7% | 3 | 118 to 138 | 1.90 | Line |
+| `held-back/coins --subscribers 16000 --relays 4 --ramp 25s` | 0 | 0 | 97.8% | 4 | 280 to 369 | 2.30 | Line, machine |
+| `held-back/commute --subscribers 20000 --relays 4 --ramp 25s` | 20,000 | 0 | 95.8% | 31 | 80 to 128 | 2.08 | Line |
+| `held-back/outage --subscribers 25000 --relays 9 --exchange 5 --ramp 20s` | 25,000 | 0 | 98.9% | 6 | 96 to 184 | 2.39 | Line |
+
+The only failures that the reports gave were results still owed at the end, in the first runs of `bell` and `heavy` and in `region`.
