@@ -4,9 +4,12 @@ use std::hash::{Hash, Hasher};
 use std::net::SocketAddr;
 
 use siphasher::sip::SipHasher24;
-use tickproof_core::{MS, Nanos};
+use tickproof_core::{MS, Nanos, SECOND};
 
 use crate::Tag;
+
+/// How long a relay accepts a cookie.
+pub const COOKIE_LIFE: Nanos = 60 * SECOND;
 
 /// When a relay made it, in milliseconds that wrap, and the relay's code for that time, an address and a tag.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

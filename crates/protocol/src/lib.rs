@@ -16,7 +16,7 @@ mod tag;
 
 pub use backoff::Backoff;
 pub use bucket::{Allowance, TokenBucket};
-pub use cookie::{Cookie, CookieKey};
+pub use cookie::{COOKIE_LIFE, Cookie, CookieKey};
 pub use datagram::{Datagram, Fragment, MAX_DATAGRAM_BYTES, MAX_FRAGMENTS, SAFE_DATAGRAM_BYTES, Train};
 pub use relay_list::{KnownRelays, RelayList};
 pub use reply::{Advice, MAX_REASON_BYTES, MAX_REPLY_BYTES, REFUSALS, Reply};

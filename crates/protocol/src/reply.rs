@@ -23,10 +23,12 @@ pub const REFUSALS: [Refusal; 6] = [
     Refusal::Congested,
 ];
 const RELAYS: u8 = 9;
+const CALL: u8 = 10;
 const LARGE: u8 = 11;
 const MARK: u8 = 12;
 const BYE: u8 = 13;
 const LATE: u8 = 14;
+const WAIT: u8 = 15;
 /// The low bits hold the [`Advice`].
 const EVIDENCE: u8 = 16;
 
@@ -52,8 +54,17 @@ pub enum Reply<'a> {
     Mark(u8),
     /// On a stream, the relay closes it with nothing to report, where it would have ignored a datagram.
     Bye,
-    /// The relay lacks the epoch that a request [needs](crate::Want::needs), and will send its update unasked.
+    /// The relay lacks an epoch that is overdue, or that a request [needs](crate::Want::needs). It will send the update
+    /// unasked.
     Late,
+    /// The stranger has a place in the relay's queue, and will be served unasked in its turn. It is sent only to one that
+    /// [can wait](crate::Want::can_wait).
+    Wait {
+        /// If it has heard nothing more after so many milliseconds, it should repeat its Want to keep the place.
+        millis: u32,
+    },
+    /// The turn has come of a stranger that waited with a nonce. That is old by now, so it should ask again with a new one.
+    Call,
 }
 
 /// What a relay says about its evidence. None of it is proven.
@@ -63,7 +74,7 @@ pub struct Advice {
     pub resent: bool,
     /// More is due, and waits to be asked for.
     pub more: bool,
-    /// The relay is at its capacity, so updates may come late without being lost.
+    /// The relay is short of capacity, so the next updates may come late and cover several epochs, without being lost.
     pub full: bool,
     /// The relay has far fewer subscribers than others, so a racer should move even for no gain in time.
     pub sparse: bool,
@@ -99,6 +110,8 @@ impl<'a> Reply<'a> {
             Self::Mark(number) => put_frame(out, MARK, |out| out.push(*number)),
             Self::Bye => put_frame(out, BYE, |_| {}),
             Self::Late => put_frame(out, LATE, |_| {}),
+            Self::Wait { millis } => put_frame(out, WAIT, |out| out.put_varint((*millis).into())),
+            Self::Call => put_frame(out, CALL, |_| {}),
         }
     }
 
@@ -121,6 +134,8 @@ impl<'a> Reply<'a> {
             MARK => Self::Mark(reader.byte()?),
             BYE => Self::Bye,
             LATE => Self::Late,
+            WAIT => Self::Wait { millis: reader.varint32()? },
+            CALL => Self::Call,
             _ => return Err(Malformed("unknown reply")),
         };
         reader.finish().map(|()| reply)
@@ -142,6 +157,8 @@ mod tests {
             Reply::Mark(7),
             Reply::Bye,
             Reply::Late,
+            Reply::Wait { millis: 4000 },
+            Reply::Call,
         ];
         for reply in refusals.into_iter().chain(others) {
             let mut out = Vec::new();

@@ -37,6 +37,8 @@ pub struct Want<'a> {
     pub needs: Epoch,
     /// Whether the relay is only on trial, and so is to send one train and then wait for another Want.
     pub is_trial: bool,
+    /// Whether it understands [`Reply::Wait`](crate::Reply::Wait) and [`Reply::Call`](crate::Reply::Call).
+    pub can_wait: bool,
     /// The oldest signing key that it accepts.
     pub key_serial: u32,
     /// Whether it holds that key's delegation.
@@ -173,6 +175,7 @@ impl<'a> Want<'a> {
             self.cookie.is_some(),
             self.holes.is_some(),
             self.is_trial,
+            self.can_wait,
         ];
         out.put_varint(self.counter.into());
         out.extend_from_slice(&self.feed.0);
@@ -219,6 +222,7 @@ impl<'a> Want<'a> {
             intent,
             needs,
             is_trial: has(5),
+            can_wait: has(6),
             key_serial,
             has_key: has(0),
             list_serial,
@@ -242,6 +246,7 @@ mod tests {
             intent: Intent::Race,
             needs: Epoch::MAX,
             is_trial: true,
+            can_wait: true,
             key_serial: u32::MAX,
             has_key: true,
             list_serial: Some(u64::MAX),
@@ -288,7 +293,7 @@ mod tests {
             &[9, 0, 0, 0, 0, 0, 0, 0],
             &[0, 7],
             &[1; 8],
-            &[2, 8, 4, 0b111011, 6],
+            &[2, 8, 4, 0b1111011, 6],
             &[2; 12],
             &[3, 0x81, 1],
             &[1, 5, 5, 9, 1, 1, b'Q'],

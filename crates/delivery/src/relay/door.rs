@@ -1,15 +1,18 @@
 //! Who gets a lease. Those already served come first, then those who resume, then joiners, then racers.
 
 use rand::Rng;
-use tickproof_core::{NEVER, Nanos, Refusal};
-use tickproof_protocol::{Datagram, Intent, MAX_DATAGRAM_BYTES, Reply, Request, Tag, Train, Want};
+use tickproof_core::{NEVER, Nanos, Refusal, SECOND};
+use tickproof_protocol::{
+    COOKIE_LIFE, Datagram, Intent, MAX_DATAGRAM_BYTES, Reply, Request, Tag, Train, Want,
+};
 
 use super::lease::{ByDatagram, Lease, Route};
 use super::limits::User;
 use super::load::Holdup;
 use super::queues::Queue;
 use super::{Declined, Path, Relay, Source, Wire};
-use crate::tuning::{BUSY_WAIT, CONNECTION_PACKETS, FEW, FULL_LOAD, MANY_BEHIND, MARGIN, OPENING};
+use crate::relay::tuning::{BUSY_WAIT, CONNECTION_PACKETS, FEW, FULL_LOAD, MANY_BEHIND};
+use crate::tuning::MARGIN;
 
 /// Strangers that may wait, which bounds what a flood can take. It is more than a thread answers in their patience.
 const MAX_STRANGERS: usize = 1 << 15;
@@ -164,11 +167,13 @@ impl<S: Source> Relay<S> {
             return 0;
         }
         let age = want.cookie.and_then(|cookie| self.cookies.age(cookie, path.remote, tag, since));
-        let round_trip = age.filter(|age| *age < OPENING);
+        let age = age.filter(|age| *age < COOKIE_LIFE);
+        // A standby's cookie has been kept, and so shows no round trip.
+        let round_trip = age.filter(|age| *age < SECOND);
         let open = slot.filter(|slot| self.leases[*slot as usize].is_open);
         let user = User::of(path.remote.ip());
 
-        let outcome = match (open, round_trip) {
+        let outcome = match (open, age) {
             (Some(_), None) => Ok(None),
             // The subscriber has a new address, and keeps its rank.
             (Some(slot), Some(_)) => Ok(Some(slot)),

@@ -9,7 +9,7 @@ use super::queries::Queries;
 use super::queues::Filing;
 use super::recent::Kept;
 use super::{JobId, Path, Place, StreamId};
-use crate::tuning::PIECE_TIME;
+use crate::relay::tuning::SHORT_FOR;
 
 /// A loss of all long datagrams counts as this many trains with one that were sent. Two such losses close together
 /// show that the path drops them.
@@ -196,7 +196,7 @@ impl ByDatagram {
     pub fn note_lacking(&mut self, mut sent_at: impl Iterator<Item = Nanos>, now: Nanos) -> bool {
         let was_long = self.long_at.take_if(|long_at| sent_at.any(|at| at == *long_at)).is_some();
         if was_long {
-            (self.was_long, self.short_until) = (true, now + PIECE_TIME);
+            (self.was_long, self.short_until) = (true, now + SHORT_FOR);
         }
         was_long
     }

@@ -9,7 +9,7 @@ use std::sync::{Mutex, MutexGuard, PoisonError};
 use tickproof_protocol::Intent;
 
 use super::Declined;
-use crate::tuning::SHARES;
+use crate::relay::tuning::SHARES;
 
 /// What subscribers may use of a relay. Past a limit it refuses or delays, and never sends less.
 #[derive(Clone, Copy, Debug)]

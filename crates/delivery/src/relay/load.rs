@@ -7,9 +7,10 @@ use tickproof_core::{NEVER, Nanos, SECOND};
 
 use super::limits::User;
 use super::voices::Tally;
-use crate::tuning::{
-    BUSY_WAIT, CATCHING_UP, FEW, FULL_LOAD, PROCESSOR_LOAD, SATURATED, SETTLING, SHED_WAIT, SPREAD_LOAD,
+use crate::relay::tuning::{
+    BUSY_WAIT, CATCHING_UP, FEW, FULL_LOAD, PROCESSOR_LOAD, SATURATED, SETTLING, SPREAD_LOAD,
 };
+use crate::tuning::SHED_WAIT;
 
 /// What updates wait for.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]

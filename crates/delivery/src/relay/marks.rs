@@ -3,7 +3,8 @@
 use tickproof_core::{NEVER, Nanos, SECOND};
 use tickproof_protocol::MAX_DATAGRAM_BYTES;
 
-use crate::tuning::{CATCHING_UP, EMPTY_QUEUE, FEW, MARGIN, RETRANSMISSION, SUSPICION, WIDESPREAD};
+use crate::relay::tuning::{CATCHING_UP, EMPTY_QUEUE, FEW, RETRANSMISSION, SUSPICION, WIDESPREAD};
+use crate::tuning::MARGIN;
 
 const LONG_TRAIN_BYTES: usize = 4 * MAX_DATAGRAM_BYTES;
 

@@ -18,6 +18,7 @@ mod share;
 mod source;
 mod spared;
 mod stats;
+mod tuning;
 mod turn;
 mod voices;
 
@@ -48,8 +49,9 @@ use self::recent::Recent;
 use self::room::Room;
 use self::spared::Spared;
 use self::voices::Voices;
+use crate::relay::tuning::BUSY_WAIT;
 use crate::secret;
-use crate::tuning::{BEHIND, BUSY_WAIT, OPENING};
+use crate::tuning::{BEHIND, OPENING};
 
 /// What a [`Relay`] starts from.
 #[derive(Clone, Debug)]

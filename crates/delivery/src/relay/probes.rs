@@ -12,7 +12,8 @@ use tickproof_protocol::{MAX_DATAGRAM_BYTES, Reply, Train};
 use super::lease::Route;
 use super::room::Room;
 use super::{Relay, Source, Wire};
-use crate::tuning::{DOOR_MEMORY, EMPTY_QUEUE, FEW, MARGIN, MARKS_PER_SECOND, ROUND};
+use crate::relay::tuning::{DOOR_MEMORY, EMPTY_QUEUE, FEW, MARKS_PER_SECOND, ROUND};
+use crate::tuning::MARGIN;
 
 pub(super) struct Probes {
     epoch: Nanos,

@@ -5,7 +5,8 @@ use std::collections::{BinaryHeap, VecDeque};
 
 use tickproof_core::{Epoch, Nanos};
 
-use crate::tuning::{BUSY_WAIT, HEAVY_PACKETS, SHED_WAIT};
+use crate::relay::tuning::{BUSY_WAIT, HEAVY_PACKETS};
+use crate::tuning::SHED_WAIT;
 
 /// Epochs ahead that have a list of their own. A lease that is due later takes an idle turn on the way.
 const WHEEL_EPOCHS: u64 = 64;

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 
 use tickproof_protocol::Train;
 
-use crate::tuning::RECENT_BYTES;
+use crate::relay::tuning::RECENT_BYTES;
 
 /// One buffer for all leases, in which the oldest bytes make room.
 #[derive(Default)]

@@ -4,8 +4,8 @@ use rand::Rng;
 use tickproof_core::evidence::split_frame;
 use tickproof_core::{Epoch, NEVER, Nanos, Refusal};
 use tickproof_protocol::{
-    Entry, MAX_REASON_BYTES, MAX_REQUEST_BYTES, PREAMBLE, RelayList, Reply, Request, SAFE_DATAGRAM_BYTES,
-    Want,
+    COOKIE_LIFE, Entry, MAX_REASON_BYTES, MAX_REQUEST_BYTES, PREAMBLE, RelayList, Reply, Request,
+    SAFE_DATAGRAM_BYTES, Want,
 };
 
 use super::lease::Route;
@@ -14,7 +14,8 @@ use super::queries::Served;
 use super::queues::{Filing, Queue};
 use super::rate::Demand;
 use super::{Asker, Declined, Held, Path, Place, Relay, Source, StreamId, User};
-use crate::tuning::{ANSWER_TIME, CLEAR, LEASE, MARGIN, OPENING, RENEWAL, TRIAL, UNPROMPTED};
+use crate::relay::tuning::{CLEAR, ECHO_TIME, NONCES, TRIAL};
+use crate::tuning::{LEASE, MARGIN, RENEWAL};
 
 /// A query counts once more for each this many bytes of its text, which are mostly symbols.
 const BYTES_PER_WEIGHT: usize = 256;
@@ -38,7 +39,7 @@ impl<S: Source> Relay<S> {
             (Request::Echo(number), Some(slot)) => self.read_echo(slot, number, now),
             (Request::Bye, Some(slot)) => {
                 self.close(slot);
-                self.leases[slot as usize].until = now + OPENING;
+                self.leases[slot as usize].until = now + COOKIE_LIFE;
             }
             _ => {}
         }
@@ -217,7 +218,7 @@ impl<S: Source> Relay<S> {
         }
 
         if let Some(nonce) = want.nonce
-            && lease.nonces.try_spend(UNPROMPTED, 1.0, now)
+            && lease.nonces.try_spend(NONCES, 1.0, now)
         {
             self.source.ask_time(
                 Asker::new(slot, lease.birth, want.entries.is_empty() && lease.queries.is_empty()),
@@ -302,7 +303,7 @@ impl<S: Source> Relay<S> {
 
     /// Counts as lost the marks whose echoes have not come soon after a request for a repair.
     pub(super) fn settle_doubts(&mut self, now: Nanos) {
-        while let Some((at, slot, birth)) = self.doubted.pop_front_if(|(at, ..)| now - *at >= ANSWER_TIME) {
+        while let Some((at, slot, birth)) = self.doubted.pop_front_if(|(at, ..)| now - *at >= ECHO_TIME) {
             let lease = self.leases.get_mut(slot as usize).filter(|lease| lease.birth == birth);
             if let Some((user, lost)) = lease.and_then(|lease| Some((lease.user, lease.marks.give_up(at)?))) {
                 self.steer(user, lost, now);

@@ -5,9 +5,10 @@ use tickproof_protocol::{Allowance, Intent, TokenBucket};
 
 use super::load::{Load, weight};
 use super::share::Share;
-use crate::tuning::{
-    CROWD, DOOR_MEMORY, FEW, FULL_AFTER, FULL_LOAD, JOIN_COST, QUICKENING, SETTLING, SLACK, WARY_PACE,
+use crate::relay::tuning::{
+    CROWD, DOOR_MEMORY, FEW, FULL_LOAD, JOIN_COST, QUICKENING, SETTLING, SLACK, WARY_PACE,
 };
+use crate::tuning::FULL_AFTER;
 
 /// A lower load says nothing of the capacity.
 const LEAST_LOAD: f64 = FULL_LOAD / 10.0;

@@ -4,7 +4,7 @@
 use tickproof_core::Nanos;
 use tickproof_protocol::{Intent, Want};
 
-use crate::tuning::RACE_EVERY;
+use crate::relay::tuning::RACE_EVERY;
 
 /// How long a racer is remembered, on average. A small relay meets a dozen in that time.
 const MEMORY: Nanos = RACE_EVERY / 4;

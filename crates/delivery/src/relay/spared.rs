@@ -9,7 +9,7 @@ use tickproof_protocol::{Allowance, TokenBucket};
 use super::limits::User;
 use super::queues::Rank;
 use super::{Relay, Source, Wire};
-use crate::tuning::ROUND;
+use crate::relay::tuning::ROUND;
 
 /// Strangers that are answered out of turn. Their addresses may be forged.
 const STRANGERS: Allowance = Allowance { per_second: ROUND as f64, burst: ROUND as f64 };

@@ -13,10 +13,10 @@ use super::marks::Marks;
 use super::queries::Served;
 use super::queues::{Filing, Queue, Rank};
 use super::{Asker, Declined, Job, JobId, Place, Relay, Source, Urgency, Wire};
-use crate::tuning::{
-    BUSY_WAIT, COSTLY_BYTES, LIST_REFERRALS, MANY_QUERIES, MARGIN, MAX_JOBS, PIECE_BYTES, RENEWAL,
-    TRAIN_BYTES, TURN_BYTES,
+use crate::relay::tuning::{
+    BUSY_WAIT, COSTLY_BYTES, LIST_REFERRALS, MANY_QUERIES, MAX_JOBS, PIECE_BYTES, TURN_BYTES,
 };
+use crate::tuning::{MARGIN, RENEWAL, TRAIN_BYTES};
 
 /// The most that a train's frames take, whatever the path. It leaves room for a key and a few notices.
 const TRAIN_ROOM: usize = Train::capacity(SAFE_DATAGRAM_BYTES) - 1024;

@@ -10,7 +10,7 @@ use tickproof_core::{NEVER, Nanos, SECOND};
 
 use super::limits::User;
 use super::marks::Sample;
-use crate::tuning::{BUSY_WAIT, EMPTY_QUEUE, FEW, ROUND, SURE_LOSSES};
+use crate::relay::tuning::{BUSY_WAIT, EMPTY_QUEUE, FEW, ROUND, SURE_LOSSES};
 
 /// The samples that are remembered. An address that has half of them pushes out only its own.
 const KEPT: usize = 4 * ROUND;

@@ -215,6 +215,7 @@ impl Subscriber {
                 _ => Epoch(0),
             },
             is_trial: self.contacts[contact].is_on_trial(),
+            can_wait: false,
             key_serial: self.lowest_serial(),
             has_key: self.has_key,
             list_serial: self.relays.serial(),

@@ -91,6 +91,7 @@ impl Counter {
             key_serial: 1,
             has_key: true,
             is_trial: false,
+            can_wait: false,
             list_serial: None,
             nonce: None,
             cookie,

@@ -27,6 +27,7 @@ pub(super) fn relay(address: &str, feed: &Feed) -> Result<()> {
         intent: Intent::Join,
         needs: Epoch(0),
         is_trial: false,
+        can_wait: false,
         key_serial: 0,
         has_key: false,
         list_serial: None,

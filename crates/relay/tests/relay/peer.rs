@@ -163,6 +163,7 @@ impl Peer {
             intent: self.intent,
             needs: Epoch(0),
             is_trial: false,
+            can_wait: false,
             key_serial: keyring.lowest_serial(),
             has_key: false,
             list_serial: None,
@@ -282,7 +283,12 @@ impl Peer {
                 self.notes.push_back(Note::Refused(id, refusal, reason.into()));
             }
             Reply::Large(id) => self.notes.push_back(Note::Large(id)),
-            Reply::Relays(_) | Reply::Mark(_) | Reply::Bye | Reply::Late => {}
+            Reply::Relays(_)
+            | Reply::Mark(_)
+            | Reply::Bye
+            | Reply::Late
+            | Reply::Wait { .. }
+            | Reply::Call => {}
         }
     }
 

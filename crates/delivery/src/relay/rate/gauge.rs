@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use tickproof_core::{Nanos, SECOND};
 
 use crate::relay::marks::Sample;
-use crate::tuning::{BOLD, ROUND, STALL, TOLERANCE};
+use crate::relay::tuning::{BOLD, ROUND, STALL, TOLERANCE};
 
 /// Rounds over which a queue is seen to stand. After more, too little of a stall is excused to matter.
 const ROUNDS: usize = 6;

@@ -13,7 +13,8 @@ pub(super) use self::steering::Demand;
 use self::steering::Steering;
 use super::marks::Marks;
 use super::{Limits, LinkStats};
-use crate::tuning::{CARRIED_FADE, MARGIN, MARKS_PER_SECOND, REFUSALS, ROUND, TRAIN_BYTES};
+use crate::relay::tuning::{CARRIED_FADE, MARKS_PER_SECOND, REFUSALS, ROUND};
+use crate::tuning::{MARGIN, TRAIN_BYTES};
 
 /// What a link carries for a packet beside its payload.
 const HEADER_BYTES: usize = 50;

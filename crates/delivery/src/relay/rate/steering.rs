@@ -9,11 +9,12 @@ use tickproof_core::{NEVER, Nanos, SECOND};
 use super::Rate;
 use super::gauge::Round;
 use crate::relay::marks::Sample;
-use crate::tuning::{
+use crate::relay::tuning::{
     BOLD, BUSY_WAIT, CLEAR, CONFIRMATION, CONGESTED, DRAIN, EMPTY_QUEUE, FULL_LOAD, GROW_WAIT, GROWTH,
-    LIMIT_COUNTS, LOWEST_RATE, LOWEST_SHARE, MANY_BEHIND, MARGIN, MARKS_PER_SECOND, ROUND, SETTLING,
-    SURE_LOSSES, TOLERANCE, WARY,
+    LIMIT_COUNTS, LOWEST_RATE, LOWEST_SHARE, MANY_BEHIND, MARKS_PER_SECOND, ROUND, SETTLING, SURE_LOSSES,
+    TOLERANCE, WARY,
 };
+use crate::tuning::MARGIN;
 
 /// How long a round takes while marks are plenty.
 const USUAL_ROUND: f64 = ROUND as f64 * SECOND as f64 / MARKS_PER_SECOND as f64;
