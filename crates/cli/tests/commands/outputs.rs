@@ -226,6 +226,44 @@ fn a_torn_result_is_printed_again_although_other_text_has_ended_its_line() {
     assert!(desk.text("out").contains("\nrestarting\n"));
 }
 
+/// Kills a run, and leaves its output torn three results before the cursor and under another name.
+fn tear_and_move(desk: &Desk<'_>, name: &str) {
+    desk.kill(&RESUMING, || desk.append("out").into());
+    let torn = desk.text("out").rmatch_indices("count=0").nth(2).unwrap().0;
+    desk.append("out").set_len(torn as u64).unwrap();
+    fs::rename(desk.path("out"), desk.path(name)).unwrap();
+}
+
+#[test]
+fn a_renamed_file_is_mended_and_carried_on_in_a_new_one() {
+    let network = Network::start(1);
+    let desk = Desk::new(&network);
+    tear_and_move(&desk, "out.1");
+    desk.finish(&with(&["--count", "5"]));
+    fs::write(desk.path("out"), desk.text("out.1") + &desk.text("out")).unwrap();
+    desk.assert_each_once("count");
+}
+
+#[test]
+fn a_run_whose_file_is_gone_resumes_only_with_the_file_or_the_users_word() {
+    let network = Network::start(1);
+    let desk = Desk::new(&network);
+    fs::create_dir(desk.path("away")).unwrap();
+    tear_and_move(&desk, "away/out");
+    let place = desk.text("place");
+    let args = [&["watch", "--feed", "feed.toml", "--exec=cat"], &with(&["--count", "1"])[..]].concat();
+    crate::support::tickproof(desk.dir.path(), &args).refuses("--after 0=");
+    assert_eq!(desk.text("place"), place);
+
+    desk.finish(&with(&["--count", "1", "--after", "0=1"]));
+    assert!(desk.text("out").contains(" epoch=2 "));
+
+    fs::write(desk.path("place"), place).unwrap();
+    fs::rename(desk.path("away/out"), desk.path("out")).unwrap();
+    desk.finish(&with(&["--count", "5"]));
+    desk.assert_each_once("count");
+}
+
 #[test]
 fn a_result_does_not_continue_a_torn_error_message() {
     let network = Network::start(1);

@@ -110,19 +110,19 @@ impl Bookmark {
         self.file.open_recording(path, feed, resumes)
     }
 
-    /// Settles what a run that was cut short has printed, and then lets `overrule` change the place of `queries`.
-    pub fn recover(&mut self, queries: &[String], overrule: impl FnOnce(&mut Cursor)) -> Result<()> {
+    /// Settles what a run that was cut short has printed, and then lets `overrule` change the queries' places.
+    pub fn recover(&mut self, args: &Args, overrule: impl FnOnce(&mut Cursor)) -> Result<()> {
         let resumes = self.resumes();
         if let Some(mark) = self.file.cursor_mut().output.take() {
             let mark: Mark = serde_json::from_value(mark).context("the cursor is damaged")?;
-            if !mark.reconcile(&mut self.file).context("cannot read the last run's output back")? {
-                errln!(
-                    "the last run was cut short and its output is gone, so its last result may come again"
-                );
+            let is_found =
+                mark.reconcile(&mut self.file).context("cannot read the last run's output back")?;
+            if resumes && !is_found && args.after.is_empty() {
+                bail!(BadInput(self.output_is_gone(&mark.path, args)?));
             }
         }
         let cursor = self.file.cursor_mut();
-        *cursor = cursor.follow(queries)?;
+        *cursor = cursor.follow(&args.queries)?;
         for (query, _) in cursor.next_epochs().enumerate().filter(|(_, next)| resumes && next.is_none()) {
             errln!("query {query} is new to the cursor");
         }
@@ -130,6 +130,22 @@ impl Bookmark {
         overrule(cursor);
         // This stores the run's id before anything is printed with it.
         self.mark().context(UNSAVED)
+    }
+
+    /// Only the output knows which results are whole in it, so the saved places are no more than a hint.
+    fn output_is_gone(&self, path: &Path, args: &Args) -> Result<String> {
+        let cursor = self.cursor().follow(&args.queries)?;
+        let flag = |query| Some(format!(" --after {query}={}", cursor.place(query).last_epoch?));
+        let remedy = match String::from_iter((0..args.queries.len()).filter_map(flag)) {
+            flags if flags.is_empty() => "remove the cursor, which has noted no result yet".into(),
+            flags => {
+                format!("name the last result that you have of each query. The cursor last noted{flags}")
+            }
+        };
+        Ok(format!(
+            "the last run was cut short, and its output {} has been moved, removed or rewritten. Put it back, or {remedy}",
+            harmless(&path.to_string_lossy())
+        ))
     }
 
     /// See [`CursorFile::anchor`].

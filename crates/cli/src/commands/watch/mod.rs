@@ -175,7 +175,7 @@ impl Watch {
         };
         match &mut bookmark {
             Some(bookmark) => {
-                bookmark.recover(&args.queries, overrule)?;
+                bookmark.recover(args, overrule)?;
                 cursor = bookmark.cursor().clone();
             }
             None => overrule(&mut cursor),

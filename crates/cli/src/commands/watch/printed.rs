@@ -5,7 +5,8 @@ use std::io::{self, BufReader, Read, Seek, SeekFrom, Write};
 use std::ops::Range;
 use std::os::fd::AsFd;
 use std::os::unix::fs::{FileExt, MetadataExt};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
+use std::time::SystemTime;
 
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
@@ -21,10 +22,14 @@ const STDOUT: &str = "/proc/self/fd/1";
 /// The bytes before a mark by which its file is recognised.
 const FINGERPRINT_BYTES: u64 = 4096;
 
+/// What a file keeps when it is renamed: its inode, and its time of birth, since inodes are used again.
+type Identity = (u64, SystemTime);
+
 /// A durable length of the output, and the places that it stands for.
 #[derive(Serialize, Deserialize)]
 pub struct Mark {
-    path: PathBuf,
+    pub path: PathBuf,
+    identity: Option<Identity>,
     length: u64,
     fingerprint: String,
     /// The id that the run's results carry. Releases up to 0.3.0 printed none.
@@ -64,6 +69,7 @@ impl OutputFile {
         file.sync_data()?;
         Ok(Mark {
             path: fs::read_link(STDOUT)?,
+            identity: identity(STDOUT.as_ref()),
             length,
             fingerprint: fingerprint(file, length)?.unwrap_or_default(),
             run: Some(self.run.clone()),
@@ -79,13 +85,13 @@ impl Mark {
     }
 
     /// Sets the cursor to just after the last result that the marked run has left whole in its file, and removes what a
-    /// crash has spoilt. Returns false, and changes nothing, if the file has been removed or rewritten.
+    /// crash has spoilt. Returns false, and changes nothing, if the file cannot be found.
     pub fn reconcile(&self, saved: &mut CursorFile) -> io::Result<bool> {
         let places = self.places.clone().unwrap_or_else(|| self.old_places.places());
-        if !self.path.is_file() || places.len() > saved.cursor().next_epochs().count() {
+        let Some(path) = self.find().filter(|_| places.len() <= saved.cursor().next_epochs().count()) else {
             return Ok(false);
-        }
-        let mut file = File::open(&self.path)?;
+        };
+        let mut file = File::open(&path)?;
         if fingerprint(&file, self.length)?.as_ref() != Some(&self.fingerprint) {
             return Ok(false);
         }
@@ -120,7 +126,7 @@ impl Mark {
             }
         }
         *saved.cursor_mut() = cursor;
-        self.remove(&file, &spoilt)?;
+        Self::remove(&path, &file, &spoilt)?;
         // The results just found may be in the page cache alone.
         file.sync_data()?;
         // A shell's loop hands every run the same descriptor, whose position may no longer be the end.
@@ -131,14 +137,25 @@ impl Mark {
         Ok(true)
     }
 
+    /// The file itself, under any name in its folder, or else what may be a copy of it under the old name.
+    fn find(&self) -> Option<PathBuf> {
+        let folder = fs::read_dir(self.path.parent()?).into_iter().flatten().flatten();
+        let mut paths =
+            [self.path.clone(), STDOUT.into()].into_iter().chain(folder.map(|entry| entry.path()));
+        // Without a byte to compare, nothing shows that another file is a copy.
+        let may_be_copy = self.path.is_file() && !(self.is_at_start() && self.identity.is_some());
+        let itself = self.identity.and_then(|own| paths.find(|path| identity(path) == Some(own)));
+        itself.or_else(|| may_be_copy.then(|| self.path.clone()))
+    }
+
     /// Removes these bytes, and keeps all that lies between and after them.
-    fn remove(&self, file: &File, spoilt: &[Range<u64>]) -> io::Result<()> {
+    fn remove(path: &Path, file: &File, spoilt: &[Range<u64>]) -> io::Result<()> {
         let Some(first) = spoilt.first() else { return Ok(()) };
         // Whoever opened standard output may have had rights that this process lacks.
-        let identity = |file: &File| file.metadata().map(|metadata| (metadata.dev(), metadata.ino()));
+        let inode = |file: &File| file.metadata().map(|metadata| (metadata.dev(), metadata.ino()));
         let mut writer = match stdout()? {
-            stdout if identity(&stdout)? == identity(file)? => stdout,
-            _ => File::options().append(true).open(&self.path)?,
+            stdout if inode(&stdout)? == inode(file)? => stdout,
+            _ => File::options().append(true).open(path)?,
         };
         let mut kept = Vec::new();
         for (index, bytes) in spoilt.iter().enumerate() {
@@ -155,6 +172,11 @@ fn read_range(mut file: &File, bytes: Range<u64>) -> io::Result<Vec<u8>> {
     let mut text = Vec::new();
     file.seek(SeekFrom::Start(bytes.start))?;
     file.take(bytes.end - bytes.start).read_to_end(&mut text).map(|_| text)
+}
+
+fn identity(path: &Path) -> Option<Identity> {
+    let metadata = fs::metadata(path).ok()?;
+    Some((metadata.ino(), metadata.created().ok()?))
 }
 
 fn stdout() -> io::Result<File> {
