@@ -1,13 +1,13 @@
 //! What a relay remembers of one subscriber on one transport. It is a cache: a Want makes it again.
 
 use tickproof_core::{Epoch, NEVER, Nanos, SECOND};
-use tickproof_protocol::{Holes, MAX_DATAGRAM_BYTES, SAFE_DATAGRAM_BYTES, Tag, TokenBucket};
+use tickproof_protocol::{Advice, Holes, MAX_DATAGRAM_BYTES, SAFE_DATAGRAM_BYTES, Tag, TokenBucket};
 
 use super::limits::User;
 use super::marks::Marks;
 use super::queries::Queries;
 use super::queues::Filing;
-use super::recent::Kept;
+use super::send::Kept;
 use super::{JobId, Path, Place, StreamId};
 use crate::relay::tuning::SHORT_FOR;
 
@@ -133,6 +133,15 @@ impl<T: Place> Lease<T> {
     #[inline]
     pub fn count(&mut self, packets: usize, now: Nanos) {
         (self.usage, self.sent_at) = (self.usage(now) + packets as f32, now);
+    }
+
+    /// Completes the advice for its next bundle. By datagram, a trial, or one with `more` after it, pauses the lease.
+    #[inline]
+    pub fn advise(&mut self, advice: Advice, more: bool) -> Advice {
+        if let Route::Datagrams(route) = &mut self.route {
+            route.is_paused |= more || route.is_trial;
+        }
+        Advice { resent: std::mem::take(&mut self.resends), more: more && !self.is_stream(), ..advice }
     }
 
     /// Disowns a query's job, if it has one.

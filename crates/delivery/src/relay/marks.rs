@@ -81,14 +81,14 @@ impl Marks {
         }
     }
 
-    /// Whether so many bytes may be marked. A mark a second bounds what one subscriber's echoes cost, and what they can do
+    /// Whether it may be marked. A mark a second bounds what one subscriber's echoes cost, and what they can do
     /// to the rate. A long train needs no rest, since a few of them can fill a link.
     #[inline]
-    pub fn may_mark(&self, bytes: usize, now: Nanos) -> bool {
+    pub fn may_mark(&self, now: Nanos) -> bool {
         match self.awaited {
             // Its echo may yet come, and show that the path has grown long.
             Some(_) => now - self.marked_at >= 3 * SECOND,
-            None => self.is_rested(now) || bytes > LONG_TRAIN_BYTES,
+            None => self.is_rested(now) || self.was_long,
         }
     }
 

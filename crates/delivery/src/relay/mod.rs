@@ -3,6 +3,7 @@
 //! A driver passes in what it reads, and calls [`Relay::work`] between reads, so that neither starves the other.
 
 mod door;
+mod jobs;
 mod lease;
 mod limits;
 mod load;
@@ -11,15 +12,15 @@ mod probes;
 mod queries;
 mod queues;
 mod rate;
-mod recent;
 mod requests;
 mod room;
+mod schedule;
+mod send;
 mod share;
 mod source;
 mod spared;
 mod stats;
 mod tuning;
-mod turn;
 mod voices;
 
 use std::collections::{HashMap, VecDeque};
@@ -34,7 +35,7 @@ use rustc_hash::FxHashMap;
 use slab::Slab;
 pub use source::{Asker, Declined, Job, JobId, Path, Place, Source, StreamId, Urgency, Wire};
 pub use stats::{LinkStats, Stats};
-use tickproof_core::{Cursor, Epoch, FRESH_FOR, Feed, MS, Nanos, SECOND};
+use tickproof_core::{Cursor, Epoch, FRESH_FOR, Feed, Nanos, SECOND};
 use tickproof_protocol::{CookieKey, FeedPrefix, Reply, Tag, TokenBucket};
 
 use self::door::Stranger;
@@ -43,13 +44,12 @@ use self::load::Load;
 use self::marks::{Losses, Marks};
 use self::probes::Probes;
 use self::queries::Queries;
-use self::queues::{Filing, Next, Queue, Queues, Rank};
+use self::queues::{Filing, Queue, Queues};
 use self::rate::Rate;
-use self::recent::Recent;
 use self::room::Room;
+use self::send::{Due, Recent};
 use self::spared::Spared;
 use self::voices::Voices;
-use crate::relay::tuning::BUSY_WAIT;
 use crate::secret;
 use crate::tuning::{BEHIND, OPENING};
 
@@ -111,6 +111,8 @@ pub struct Relay<S: Source> {
     /// The next slot to check for a lease that has run out.
     swept: usize,
     stats: Stats,
+    /// Scratch space: the leases whose turn has come.
+    batch: Vec<Due>,
     /// Scratch space: the frames of a turn, and their datagrams.
     frames: Vec<u8>,
     packets: Vec<u8>,
@@ -153,6 +155,7 @@ impl<S: Source> Relay<S> {
             second_ends: now + random.random_range(0..SECOND),
             swept: 0,
             stats: Stats::default(),
+            batch: Vec::new(),
             frames: Vec::new(),
             packets: Vec::new(),
             cursors: Vec::new(),
@@ -217,81 +220,6 @@ impl<S: Source> Relay<S> {
         open.into_iter().for_each(|slot| self.enqueue(slot as u32, Queue::Live, now));
     }
 
-    /// Does what is most urgent, until about `max_packets` have been sent. Returns whether it could go on at once.
-    pub fn work(&mut self, now: Nanos, wire: &mut impl Wire, max_packets: usize) -> bool {
-        if now >= self.second_ends {
-            self.next_second(now);
-        }
-        while self.door.pop_front_if(|stranger| now - stranger.since > BUSY_WAIT).is_some() {
-            self.stats.ignored += 1;
-        }
-        self.settle_doubts(now);
-        while let Some(joiner) = self.unwanted.pop() {
-            self.answer_stranger(joiner, wire, now);
-        }
-        if self.probe_at().is_some_and(|at| at <= now) {
-            self.probe(wire, now);
-        }
-        self.serve_spared(wire, now);
-        let mut spent = 0;
-        let has_more = loop {
-            let leases = &self.leases;
-            let counts = |turn: queues::Turn| {
-                leases.get(turn.slot as usize).is_some_and(|lease| lease.filing.has(turn))
-            };
-            self.stats.shed += self.queues.tidy(counts, now);
-            let Some(next) = self.queues.next(!self.door.is_empty(), now) else { break false };
-            if self.rate.ready_at() > now {
-                self.rate.hold_back(now - self.waiting_since().unwrap_or(now), now);
-                break false;
-            } else if spent >= max_packets {
-                break true;
-            }
-            let before = self.rate.sent();
-            let packets = match next {
-                Next::Stranger => {
-                    self.door.pop_front().map_or(0, |stranger| self.answer_stranger(stranger, wire, now))
-                }
-                Next::Lease(queue) => {
-                    self.fetch_ahead();
-                    self.queues.pop(queue).map_or(0, |turn| {
-                        if queue != Queue::Live && self.makes_way(turn.slot, queue, now) {
-                            return 0;
-                        } else if queue == Queue::CatchUps {
-                            self.note_catch_up(turn.slot, now);
-                        }
-                        self.serve(turn.slot, wire, now)
-                    })
-                }
-            };
-            if next == Next::Lease(Queue::Live) || self.queues.is_strict {
-                self.rate.count_live(before);
-            }
-            spent += packets.max(1);
-        };
-        self.note_load(!has_more, now);
-        self.limit_memory();
-        for (stream, last_words) in self.closing.drain(..) {
-            if !last_words.is_empty() {
-                wire.write(stream, &last_words);
-            }
-            wire.close(stream);
-        }
-        has_more
-    }
-
-    /// When to call [`Self::work`] if nothing arrives. It may have passed.
-    pub fn poll_timeout(&self) -> Option<Nanos> {
-        // Waiting a little beyond the rate's first packet lets several leave together.
-        let for_rate = self.waiting_since().map(|since| since.max(self.rate.ready_at() + MS / 2));
-        let for_closing = (!self.closing.is_empty() || !self.unwanted.is_empty()).then_some(0);
-        let for_second = (!self.leases.is_empty() || self.load.wait() > 0).then_some(self.second_ends);
-        [for_rate, for_closing, for_second, self.room.closed_until(), self.probe_at()]
-            .into_iter()
-            .flatten()
-            .min()
-    }
-
     /// What it has done, and how it stands.
     pub fn stats(&self) -> Stats {
         Stats {
@@ -303,31 +231,6 @@ impl<S: Source> Relay<S> {
             link: self.rate.stats(),
             ..self.stats
         }
-    }
-
-    /// Has the processor fetch the next leases together. Each was last read an epoch or more ago, and one after
-    /// another their cache misses would cost as much as their proofs.
-    #[inline]
-    fn fetch_ahead(&mut self) {
-        const LEASES: usize = 16;
-        fn fetch<T>(value: &T) {
-            let start = std::ptr::from_ref(value).cast::<u8>();
-            (0..size_of::<T>() + 63)
-                .step_by(64)
-                .for_each(|at| prefetch_read_data::<_, 0>(start.wrapping_add(at)));
-        }
-        let leases = self.queues.coming(LEASES).filter_map(|slot| self.leases.get(slot as usize));
-        if leases.clone().next().is_none() {
-            return;
-        }
-        leases.clone().for_each(fetch);
-        let queries = leases.filter_map(|lease| lease.queries.first());
-        queries.clone().for_each(fetch);
-        self.source.fetch_ahead(queries.map(|query| &query.stream));
-    }
-
-    fn waiting_since(&self) -> Option<Nanos> {
-        self.queues.earliest().into_iter().chain(self.door.front().map(|stranger| stranger.since)).min()
     }
 
     /// Moves the measures on, and ends leases that have run out. It looks at each within [`OPENING`].
@@ -386,15 +289,6 @@ impl<S: Source> Relay<S> {
         }
         self.remove(slot);
     }
-
-    /// Gives a lease a turn in `queue`, unless it waits in one already.
-    fn enqueue(&mut self, slot: u32, queue: Queue, now: Nanos) {
-        let lease = &mut self.leases[slot as usize];
-        if lease.filing.queue(self.queues.end()).is_none() {
-            let rank = Rank { slot, birth: lease.birth, usage: lease.usage(now) };
-            self.queues.push(&mut lease.filing, rank, queue, now);
-        }
-    }
 }
 
 impl<S: Source> Drop for Relay<S> {
@@ -403,4 +297,11 @@ impl<S: Source> Drop for Relay<S> {
         slots.into_iter().for_each(|slot| self.close(slot));
         self.census.buffered_bytes(self.counted_bytes, 0);
     }
+}
+
+/// Has the processor start to fetch a value that is about to be read.
+#[inline]
+fn fetch<T>(value: &T) {
+    let start = std::ptr::from_ref(value).cast::<u8>();
+    (0..size_of::<T>() + 63).step_by(64).for_each(|at| prefetch_read_data::<_, 0>(start.wrapping_add(at)));
 }

@@ -4,7 +4,9 @@ use std::collections::HashMap;
 use std::num::NonZeroU64;
 use std::ops::{Deref, DerefMut};
 
-use tickproof_core::{Epoch, Nanos};
+use tickproof_core::{Cursor, Epoch, Nanos};
+
+use super::{Place, Urgency};
 
 /// So many are searched one by one, which spares most leases an index.
 const UNINDEXED: usize = 32;
@@ -32,6 +34,23 @@ pub(super) struct Queries<T> {
     /// By id. Strangers choose those, so the hash is keyed.
     #[expect(clippy::box_collection, reason = "most leases have none")]
     places: Option<Box<HashMap<u32, usize>>>,
+}
+
+impl<T: Place> Served<T> {
+    pub fn urgency(&self, end: Epoch, behind_epochs: u64) -> Urgency {
+        let Cursor { first, known, .. } = self.stream.cursor();
+        match () {
+            () if known <= first => Urgency::FirstWindow,
+            () if self.due.0 + behind_epochs < end.0 => Urgency::CatchUp,
+            () => Urgency::Live,
+        }
+    }
+
+    /// Whether a bundle, which may fill a whole train, left a query with so much to go that the subscriber must ask for it.
+    #[inline]
+    pub fn has_more(&self, is_whole: bool, end: Epoch, behind_epochs: u64) -> bool {
+        self.due < end && (is_whole || self.urgency(end, behind_epochs) != Urgency::Live)
+    }
 }
 
 impl<T> Queries<T> {

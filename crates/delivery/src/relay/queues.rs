@@ -219,12 +219,10 @@ impl Queues {
         }
     }
 
-    /// The slots of the next live updates, once in so many `turns`.
+    /// The first so many live updates. Some may be void.
     #[inline]
-    pub fn coming(&self, turns: usize) -> impl Iterator<Item = u32> + Clone {
-        let live = &self.lines[Queue::Live as usize];
-        let count = if live.len().is_multiple_of(turns) { turns } else { 0 };
-        live.iter().take(count).map(|(_, turn)| turn.slot)
+    pub fn first_live(&self, count: usize) -> impl Iterator<Item = Turn> + Clone {
+        self.lines[Queue::Live as usize].iter().take(count).map(|(_, turn)| *turn)
     }
 
     /// Since when the first of a queue has waited.

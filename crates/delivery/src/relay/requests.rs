@@ -4,7 +4,7 @@ use rand::Rng;
 use tickproof_core::evidence::split_frame;
 use tickproof_core::{Epoch, NEVER, Nanos, Refusal};
 use tickproof_protocol::{
-    COOKIE_LIFE, Entry, MAX_REASON_BYTES, MAX_REQUEST_BYTES, PREAMBLE, RelayList, Reply, Request,
+    Advice, COOKIE_LIFE, Entry, MAX_REASON_BYTES, MAX_REQUEST_BYTES, PREAMBLE, RelayList, Reply, Request,
     SAFE_DATAGRAM_BYTES, Want,
 };
 
@@ -70,6 +70,22 @@ impl<S: Source> Relay<S> {
             }
             self.file(slot, Queue::Repairs, now);
             self.limit_memory();
+        }
+    }
+
+    /// Takes the time proof, as evidence, that answers a [nonce](Source::ask_time).
+    pub fn handle_time(&mut self, asker: Asker, evidence: &[u8], now: Nanos) {
+        if self
+            .leases
+            .get(asker.slot as usize)
+            .is_some_and(|lease| lease.is_open && lease.birth == asker.birth)
+        {
+            self.tell_evidence(
+                asker.slot,
+                Advice { resent: true, full: self.is_late(asker.slot), ..Advice::default() },
+                evidence,
+            );
+            self.file(asker.slot, Queue::Repairs, now);
         }
     }
 

@@ -63,7 +63,7 @@ impl<S: Source> Relay<S> {
             });
             if waits && self.rate.limits_allow(now) {
                 self.rate.is_lifted = true;
-                self.serve(slot, wire, now);
+                self.serve_now(slot, wire, now);
                 self.rate.is_lifted = false;
             }
         }

@@ -12,6 +12,7 @@ use self::pacer::Pacer;
 pub(super) use self::steering::Demand;
 use self::steering::Steering;
 use super::marks::Marks;
+use super::send::Budget;
 use super::{Limits, LinkStats};
 use crate::relay::tuning::{CARRIED_FADE, MARKS_PER_SECOND, REFUSALS, ROUND};
 use crate::tuning::{MARGIN, TRAIN_BYTES};
@@ -136,18 +137,27 @@ impl Rate {
         }
     }
 
-    /// Whether to mark a packet for the lease with these `marks`, as one of `leases`.
+    /// What may be sent now, up to `max_packets`.
     #[inline]
-    pub fn wants_mark(&mut self, marks: &Marks, leases: usize, now: Nanos) -> bool {
+    pub fn budget(&self, max_packets: usize, now: Nanos) -> Budget {
+        let [packets, bytes] = self.pacers.each_ref().map(|pacer| pacer.saved(now) as usize + 1);
+        Budget { packets: packets.min(max_packets), bytes }
+    }
+
+    /// Whether to mark a packet for the lease with these `marks`, as one of `leases`. It may be the first of its batch.
+    #[inline]
+    pub fn wants_mark(&self, marks: &Marks, leases: usize, is_first: bool, now: Nanos) -> bool {
         let has_won = (u64::from(marks.lot) * leases as u64) >> u32::BITS < MARKS_PER_SECOND.into();
-        let wants = has_won || now - self.marked_at >= SECOND / Nanos::from(MARKS_PER_SECOND);
-        if wants {
-            self.marked_at = now;
-        }
-        if wants && marks.has_echoed() {
+        has_won || (is_first && now - self.marked_at >= SECOND / Nanos::from(MARKS_PER_SECOND))
+    }
+
+    /// Notes that a mark has left.
+    pub fn mark(&mut self, marks: &mut Marks, number: u8, bytes: usize, now: Nanos) {
+        marks.mark(number, bytes, self.per_second(), now);
+        self.marked_at = now;
+        if marks.has_echoed() {
             self.unanswered = (self.unanswered.0 + 1, self.unanswered.1.min(now));
         }
-        wants
     }
 
     /// Call once a second.

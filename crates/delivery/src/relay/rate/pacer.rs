@@ -43,6 +43,11 @@ impl Pacer {
     }
 
     #[inline]
+    pub fn saved(&self, now: Nanos) -> f64 {
+        ((now - self.ready_at()) as f64 / 1e9).min(BURST_SECONDS) * self.per_second
+    }
+
+    #[inline]
     pub fn spend(&mut self, amount: f64, now: Nanos) {
         self.bucket.spend(self.allowance(), amount, now);
         self.sent[0] += amount;

@@ -8,7 +8,7 @@ use crate::relay::tuning::RECENT_BYTES;
 
 /// One buffer for all leases, in which the oldest bytes make room.
 #[derive(Default)]
-pub(super) struct Recent {
+pub(in crate::relay) struct Recent {
     bytes: VecDeque<u8>,
     /// How many have made room so far.
     dropped: u64,
@@ -16,7 +16,7 @@ pub(super) struct Recent {
 
 /// Where a train was put.
 #[derive(Clone, Copy)]
-pub(super) struct Kept {
+pub(in crate::relay) struct Kept {
     pub number: u8,
     pub count: u8,
     pub datagram_bytes: u16,
