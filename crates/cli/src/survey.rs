@@ -34,12 +34,13 @@ pub async fn survey(
     reports
 }
 
-/// The serial and the relays of the newest list in `reports` that the feed's root key signed, or of `file`'s if that is
-/// newer, as after a restore.
-pub fn newest_relays(file: &FeedFile, reports: &[Result<Report, CallError>]) -> (u64, Vec<String>) {
-    let lists = reports.iter().flatten().filter_map(|report| report.relays.as_ref());
-    let signed = lists.filter(|list| list.verify(&file.feed).is_ok()).map(|list| (list.serial, &list.relays));
-    let own = (file.list_serial.unwrap_or(0), &file.relays);
-    let (serial, relays) = signed.fold(own, |newest, list| if list.0 >= newest.0 { list } else { newest });
-    (serial, relays.clone())
+/// `file` with the newest list in `reports` that the feed's root key signed, unless its own is newer, as after a restore.
+pub fn with_newest_list(file: &FeedFile, reports: &[Result<Report, CallError>]) -> FeedFile {
+    let mut file = file.clone();
+    for list in reports.iter().flatten().filter_map(|report| report.relays.as_ref()) {
+        if Some(list.serial) >= file.list_serial && list.verify(&file.feed).is_ok() {
+            list.clone().copy_into(&mut file);
+        }
+    }
+    file
 }

@@ -68,6 +68,8 @@ async fn a_result_does_not_wait_for_the_long_proofs_behind_it() {
         relays,
         list_serial: Some(0),
         list_signature: None,
+        plain_list_signature: None,
+        sites: Default::default(),
         archive: None,
     };
     let (mut client, mut replies) = (Client::direct(Options::new(&file)), Vec::new());

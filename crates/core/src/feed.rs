@@ -5,7 +5,7 @@ use std::{fmt, str::FromStr};
 use serde::{Deserialize, Serialize};
 
 use crate::codec::{Encoded, Put};
-use crate::{Digest, Epoch, PublicKey, Tag, secret};
+use crate::{Digest, Epoch, PublicKey, Sites, Tag, secret};
 
 /// The version of the feed file, and of how signed strings start. Each head states its own [`crate::Format`].
 pub const FORMAT_VERSION: u8 = 1;
@@ -68,7 +68,7 @@ pub struct FeedFile {
     pub lowest_serial: u32,
     /// Where relays fetch the feed, as `host:port`.
     pub upstreams: Vec<String>,
-    /// Where subscribers connect, as `host:port`.
+    /// Where subscribers connect, as `host:port` or a URL.
     pub relays: Vec<String>,
     /// The operator's relay that keeps all history, if there is one. Subscribers ask it for what the others have deleted.
     pub archive: Option<String>,
@@ -77,6 +77,11 @@ pub struct FeedFile {
     pub list_serial: Option<u64>,
     /// That list's signature, so that a relay which starts from this file can pass the list on.
     pub list_signature: Option<ListSignature>,
+    /// If that list has sites, the signature of its form without them.
+    pub plain_list_signature: Option<ListSignature>,
+    /// The regions, companies and weights of `relays`.
+    #[serde(default, skip_serializing_if = "Sites::is_empty")]
+    pub sites: Sites,
 }
 
 /// The root key's, over a list of relays.

@@ -1,7 +1,8 @@
 //! Where a node listens, and where others reach it.
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
+use tickproof_protocol::Address;
 
 use crate::member::Member;
 
@@ -35,6 +36,14 @@ impl NodeAddresses {
         let optional = [&self.metrics, &self.listen, &self.feed_listen].into_iter().flatten();
         [&self.address, &self.feed].into_iter().chain(optional).try_for_each(|address| check_address(address))
     }
+}
+
+/// Checks that `address` is one that subscribers can dial: `host:port`, or a URL.
+pub fn check_relay_address(address: &str) -> Result<()> {
+    let parsed = address.parse::<Address>().ok().with_context(|| {
+        format!("{address:?} is not an address such as HOST:PORT, tls://HOST:PORT or wss://HOST/PATH")
+    })?;
+    check_address(&parsed.endpoint())
 }
 
 /// Checks that `address` has the form `host:port`.

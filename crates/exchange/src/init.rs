@@ -96,6 +96,8 @@ pub fn init_with_history(
         version: FORMAT_VERSION,
         list_serial: Some(0),
         list_signature: None,
+        plain_list_signature: None,
+        sites: topology.sites.clone(),
         archive: topology.archive_address().map(String::from),
         feed,
         lowest_serial: 1,

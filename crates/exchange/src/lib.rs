@@ -50,7 +50,7 @@ mod topology;
 mod vault;
 mod warnings;
 
-pub use addresses::{NodeAddresses, check_address};
+pub use addresses::{NodeAddresses, check_address, check_relay_address};
 pub use admin::NodeStatus;
 pub use file_set::FileSet;
 pub use files::{NodeFile, NodeFiles};

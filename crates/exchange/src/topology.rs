@@ -6,9 +6,10 @@ use std::path::Path;
 
 use anyhow::{Result, ensure};
 use serde::{Deserialize, Serialize};
+use tickproof_core::Sites;
 use tickproof_feed::wire::endpoint;
 
-use crate::addresses::{NodeAddresses, check_address};
+use crate::addresses::{NodeAddresses, check_address, check_relay_address};
 use crate::files;
 
 /// Shorter epochs leave no time to commit. With longer ones, no result could stay fresh.
@@ -30,8 +31,11 @@ pub struct Topology {
     pub genesis_ns: Option<u64>,
     /// Seconds after which the nodes delete trades; by default they never do.
     pub retention_s: Option<u64>,
-    /// The relays that `feed.toml` lists, as `host:port`.
+    /// The relays that `feed.toml` lists, as `host:port` or a URL.
     pub relays: Vec<String>,
+    /// Their regions, companies and weights.
+    #[serde(skip_serializing_if = "Sites::is_empty")]
+    pub sites: Sites,
     /// The operator's own relays, which feed the others in place of the exchange nodes; by default there are none.
     pub upstreams: Vec<String>,
     /// The operator's relay that keeps all history, as `host:port`, or `none`. A file may leave it out only if every
@@ -48,6 +52,7 @@ impl Default for Topology {
             genesis_ns: None,
             retention_s: None,
             relays: Vec::new(),
+            sites: Sites::new(),
             upstreams: Vec::new(),
             archive: None,
             exchange: Vec::new(),
@@ -87,7 +92,11 @@ impl Topology {
         );
         self.exchange.iter().try_for_each(NodeAddresses::check)?;
         let relays = self.relays.iter().map(String::as_str).chain(self.archive_address()).map(endpoint);
-        relays.clone().try_for_each(check_address)?;
+        self.relays.iter().try_for_each(|address| check_relay_address(address))?;
+        self.archive_address().map(endpoint).into_iter().try_for_each(check_address)?;
+        for address in self.sites.keys() {
+            ensure!(self.relays.contains(address), "[sites] has {address:?}, which is not one of `relays`");
+        }
         self.upstreams.iter().try_for_each(|address| check_address(address))?;
         let mut seen = BTreeSet::new();
         for address in self

@@ -5,21 +5,25 @@
 //! *train*, cut into [`Fragment`]s. Evidence is opaque here: only the verifier reads it.
 #![forbid(unsafe_code)]
 
+mod address;
 mod backoff;
 mod bucket;
 mod cookie;
 mod datagram;
+mod known_relays;
 mod relay_list;
 mod reply;
 mod request;
 mod tag;
 
+pub use address::{Address, AddressError};
 pub use backoff::Backoff;
 pub use bucket::{Allowance, TokenBucket};
 pub use cookie::{COOKIE_LIFE, Cookie, CookieKey};
 pub use datagram::{Datagram, Fragment, MAX_DATAGRAM_BYTES, MAX_FRAGMENTS, SAFE_DATAGRAM_BYTES, Train};
-pub use relay_list::{KnownRelays, RelayList};
-pub use reply::{Advice, MAX_REASON_BYTES, MAX_REPLY_BYTES, REFUSALS, Reply};
+pub use known_relays::KnownRelays;
+pub use relay_list::{RelayList, Sited};
+pub use reply::{Advice, MAX_REASON_BYTES, MAX_REPLY_BYTES, Pong, REFUSALS, Reply};
 pub use request::{Entry, FeedPrefix, Holes, Intent, MAX_REQUEST_BYTES, Request, Want};
 pub use tag::Tag;
 

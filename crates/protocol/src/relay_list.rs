@@ -1,11 +1,12 @@
 //! The operator's signed list of relays.
 
-use std::fmt;
-use std::sync::Arc;
+use std::num::NonZeroU32;
 
 use tickproof_core::codec::{Encoded, Malformed, Put, Reader};
-use tickproof_core::secret::Addresses;
-use tickproof_core::{Feed, FeedFile, ListSignature, Rejection, RootKey, Tag};
+use tickproof_core::{Feed, FeedFile, Label, ListSignature, Rejection, RootKey, Site, Sites, Tag};
+
+/// Added to the count of a list that has sites. A program that cannot read those takes it for too many relays.
+const HAS_SITES: u64 = 4096;
 
 /// Where a feed's relays listen. It says nothing about their honesty.
 ///
@@ -14,10 +15,21 @@ use tickproof_core::{Feed, FeedFile, ListSignature, Rejection, RootKey, Tag};
 pub struct RelayList {
     /// Rises with each change.
     pub serial: u64,
-    /// Each relay, as `host:port`.
+    /// Each relay, as `host:port` or a URL.
     pub relays: Vec<String>,
+    /// Their sites, if the operator has given any.
+    pub sited: Option<Box<Sited>>,
     /// The root key's, over all the rest.
     pub signature: [u8; 64],
+}
+
+/// The part that only a list with sites has.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Sited {
+    /// One for each relay.
+    sites: Vec<Site>,
+    /// That of the [plain form](RelayList::plain).
+    plain_signature: [u8; 64],
 }
 
 impl RelayList {
@@ -25,11 +37,45 @@ impl RelayList {
     pub const MAX_RELAYS: usize = 2048;
     /// The longest address: a full DNS name, a colon and a port.
     pub const MAX_ADDRESS_BYTES: usize = 259;
+    /// The most that an encoded list takes.
+    pub const MAX_BYTES: usize =
+        Self::MAX_RELAYS * (Self::MAX_ADDRESS_BYTES + 2 * Label::MAX_BYTES + 9) + 192;
 
     /// Signs a list. One past the limits above will not decode.
     pub fn sign(feed: &Feed, root: &RootKey, serial: u64, relays: Vec<String>) -> Self {
-        let unsigned = Self { serial, relays, signature: [0; 64] };
-        Self { signature: root.sign(&unsigned.message(feed)), ..unsigned }
+        Self { serial, relays, sited: None, signature: [0; 64] }.signed(feed, root)
+    }
+
+    /// Signs a list with `sites`, unless there are none. Its plain form takes the serial before, which no other list may have.
+    pub fn sign_with_sites(
+        feed: &Feed,
+        root: &RootKey,
+        serial: u64,
+        relays: Vec<String>,
+        sites: &Sites,
+    ) -> Self {
+        let plain = Self::sign(feed, root, serial.saturating_sub(1), relays);
+        let sited = (!sites.is_empty()).then(|| Sited::new(&plain.relays, sites, plain.signature));
+        Self { serial, sited, ..plain }.signed(feed, root)
+    }
+
+    /// The same relays without their sites, for subscribers that cannot read those. It counts as the list before this
+    /// one, so a relay that shows it in this one's place has only shown an old list.
+    pub fn plain(&self) -> Self {
+        let Some(sited) = &self.sited else { return self.clone() };
+        let (serial, signature) = (self.serial.saturating_sub(1), sited.plain_signature);
+        Self { serial, relays: self.relays.clone(), sited: None, signature }
+    }
+
+    /// Whether it is newer than the serial that a subscriber has, in the form that the subscriber reads.
+    #[inline]
+    pub fn is_newer_than(&self, serial: u64, reads_sites: bool) -> bool {
+        serial < self.serial.saturating_sub((self.sited.is_some() && !reads_sites).into())
+    }
+
+    /// The site of every relay, or of none.
+    pub fn sites(&self) -> Sites {
+        self.relays.iter().cloned().zip(self.sited.iter().flat_map(|sited| sited.sites.clone())).collect()
     }
 
     /// Checks that the feed's root key signed it.
@@ -42,14 +88,21 @@ impl RelayList {
         Some(Self {
             serial: file.list_serial?,
             relays: file.relays.clone(),
+            sited: file.plain_list_signature.map(|plain| Sited::new(&file.relays, &file.sites, plain.0)),
             signature: file.list_signature?.0,
         })
     }
 
     /// Makes it the list of `file`.
     pub fn copy_into(self, file: &mut FeedFile) {
+        file.sites = self.sites();
+        file.plain_list_signature = self.sited.map(|sited| ListSignature(sited.plain_signature));
         (file.relays, file.list_serial) = (self.relays, Some(self.serial));
         file.list_signature = Some(ListSignature(self.signature));
+    }
+
+    fn signed(self, feed: &Feed, root: &RootKey) -> Self {
+        Self { signature: root.sign(&self.message(feed)), ..self }
     }
 
     fn message(&self, feed: &Feed) -> Vec<u8> {
@@ -60,100 +113,51 @@ impl RelayList {
     }
 }
 
-/// The relays that a subscriber may ask. Its list only moves forward.
-#[derive(Clone)]
-pub struct KnownRelays {
-    relays: Arc<[Arc<str>]>,
-    /// Only a signed list with a higher serial is taken. `None` takes none.
-    serial: Option<u64>,
-    /// How many at the front stay whatever is signed, since they may be newer than any list that a relay shows.
-    undated: usize,
-    /// Those of them that the signed list lacks.
-    unlisted: Arc<[Arc<str>]>,
-    /// The operator's archive, which is asked only for history that those have deleted.
-    archive: Option<Arc<str>>,
-}
-
-impl fmt::Debug for KnownRelays {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { relays, serial, .. } = self;
-        f.debug_struct("KnownRelays")
-            .field("relays", &Addresses(relays))
-            .field("serial", serial)
-            .finish_non_exhaustive()
-    }
-}
-
-impl KnownRelays {
-    /// A feed file's relays and its [`list_serial`](FeedFile::list_serial), which newer signed lists replace.
-    pub fn new(relays: Arc<[Arc<str>]>, list_serial: Option<u64>) -> Self {
-        let undated = list_serial.map_or(relays.len(), |_| 0);
-        Self { undated, serial: list_serial.or(Some(0)), ..Self::fixed(relays) }
+impl Sited {
+    fn new(relays: &[String], sites: &Sites, plain_signature: [u8; 64]) -> Box<Self> {
+        let sites = relays.iter().map(|relay| sites.get(relay).cloned().unwrap_or_default()).collect();
+        Box::new(Self { sites, plain_signature })
     }
 
-    /// [`Self::new`] for those of `file`.
-    pub fn listed(file: &FeedFile) -> Self {
-        Self::new(file.relays.iter().map(|relay| relay.as_str().into()).collect(), file.list_serial)
-            .with_archive(file.archive.as_deref())
-    }
-
-    /// The same with this archive.
-    pub fn with_archive(self, archive: Option<&str>) -> Self {
-        Self { archive: archive.map(Arc::from), ..self }
-    }
-
-    /// Where the archive is.
-    pub fn archive(&self) -> Option<&Arc<str>> {
-        self.archive.as_ref()
-    }
-
-    /// These, and never any other.
-    pub fn fixed(relays: Arc<[Arc<str>]>) -> Self {
-        Self { relays, serial: None, undated: 0, unlisted: Arc::default(), archive: None }
-    }
-
-    /// Their addresses.
-    pub fn relays(&self) -> &Arc<[Arc<str>]> {
-        &self.relays
-    }
-
-    /// Those that are kept only in case the signed list is older than the feed file. Most likely they were removed.
-    pub fn unlisted(&self) -> &[Arc<str>] {
-        &self.unlisted
-    }
-
-    /// The serial that a signed list must pass, unless they are fixed.
-    pub fn serial(&self) -> Option<u64> {
-        self.serial
-    }
-
-    /// Takes a list that the operator signed, if it is newer and leaves somewhere to go. Returns whether it did.
-    pub fn offer(&mut self, list: &RelayList, feed: &Feed) -> Result<bool, Rejection> {
-        if self.serial.is_none_or(|serial| list.serial <= serial) || list.relays.is_empty() {
-            return Ok(false);
+    fn encode(&self, out: &mut Vec<u8>) {
+        for Site { region, company, weight } in &self.sites {
+            for label in [region, company] {
+                out.put_blob(label.as_ref().map_or("", Label::as_str).as_bytes());
+            }
+            out.put_varint(weight.get().into());
         }
-        list.verify(feed)?;
-        let kept = &self.relays[..self.undated];
-        self.unlisted =
-            kept.iter().filter(|relay| list.relays.iter().all(|it| **it != ***relay)).cloned().collect();
-        let others =
-            list.relays.iter().map(|relay| Arc::from(&**relay)).filter(|relay| !kept.contains(relay));
-        (self.relays, self.serial) = (kept.iter().cloned().chain(others).collect(), Some(list.serial));
-        Ok(true)
+        out.extend_from_slice(&self.plain_signature);
+    }
+
+    fn decode(reader: &mut Reader<'_>, count: u64) -> Result<Box<Self>, Malformed> {
+        let label = |text: &str| {
+            (!text.is_empty()).then(|| text.parse()).transpose().or(Err(Malformed("bad region or company")))
+        };
+        let site = |_| {
+            Ok(Site {
+                region: label(reader.text()?)?,
+                company: label(reader.text()?)?,
+                weight: NonZeroU32::new(reader.varint32()?).ok_or(Malformed("a weight of 0"))?,
+            })
+        };
+        let sites = (0..count).map(site).collect::<Result<_, _>>()?;
+        Ok(Box::new(Self { sites, plain_signature: reader.array()? }))
     }
 }
 
 impl Encoded for RelayList {
     fn encode(&self, out: &mut Vec<u8>) {
         out.put_varint(self.serial);
-        out.put_varint(self.relays.len() as u64);
+        out.put_varint(self.relays.len() as u64 + self.sited.as_ref().map_or(0, |_| HAS_SITES));
         self.relays.iter().for_each(|relay| out.put_blob(relay.as_bytes()));
+        self.sited.as_ref().inspect(|sited| sited.encode(out));
         out.extend_from_slice(&self.signature);
     }
 
     fn decode(reader: &mut Reader<'_>) -> Result<Self, Malformed> {
-        let (serial, count) = (reader.varint()?, reader.length()?);
-        if count > Self::MAX_RELAYS {
+        let (serial, count) = (reader.varint()?, reader.varint()?);
+        let (has_sites, count) = (count & HAS_SITES != 0, count & !HAS_SITES);
+        if count > Self::MAX_RELAYS as u64 {
             return Err(Malformed("too many relays"));
         }
         let address = |_| match reader.text()? {
@@ -161,59 +165,66 @@ impl Encoded for RelayList {
             address => Ok(address.to_owned()),
         };
         let relays = (0..count).map(address).collect::<Result<_, _>>()?;
-        Ok(Self { serial, relays, signature: reader.array()? })
+        let sited = has_sites.then(|| Sited::decode(reader, count)).transpose()?;
+        Ok(Self { serial, relays, sited, signature: reader.array()? })
     }
 }
 
 #[cfg(test)]
-mod tests {
+pub(crate) mod tests {
     use super::*;
     use tickproof_core::Digest;
 
-    fn feed(root: &RootKey) -> Feed {
+    pub fn feed(root: &RootKey) -> Feed {
         Feed { id: Digest([1; 32]), root_key: root.public(), genesis_ns: 0, epoch_ns: 1_000_000 }
     }
 
-    #[test]
-    fn known_relays_only_move_forward_and_those_of_an_undated_file_stay() {
-        let (root, file) = (RootKey::new(&[7; 32]), Arc::<[_]>::from(["a".into(), "b".into()]));
-        let list = |serial, relays: &str| {
-            RelayList::sign(&feed(&root), &root, serial, relays.chars().map(String::from).collect())
-        };
-        for (mut known, taken, relays, serial) in [
-            (KnownRelays::new(file.clone(), Some(5)), [false, true, false, false], "db", Some(6)),
-            (KnownRelays::new(file.clone(), None), [true, true, false, false], "abd", Some(6)),
-            (KnownRelays::fixed(file), [false; 4], "ab", None),
-        ] {
-            let offers = [list(5, "c"), list(6, "db"), list(5, "c"), list(7, "")];
-            assert_eq!(offers.map(|list| known.offer(&list, &feed(&root)).unwrap()), taken);
-            assert_ne!(known.offer(&RelayList { serial: 9, ..list(8, "e") }, &feed(&root)), Ok(true));
-            assert_eq!((known.relays().concat(), known.serial()), (relays.into(), serial));
-        }
+    pub fn in_region(relay: &str, region: &str) -> Sites {
+        [(relay.into(), Site { region: region.parse().ok(), ..Site::default() })].into()
     }
 
     #[test]
     fn a_list_past_its_limits_does_not_decode() {
-        let decodes = |count, bytes| {
-            let list = RelayList { serial: 1, relays: vec!["a".repeat(bytes); count], signature: [0; 64] };
-            RelayList::from_bytes(&list.to_bytes()).is_ok()
+        let (root, label) = (RootKey::new(&[7; 32]), "x".repeat(Label::MAX_BYTES).parse::<Label>().ok());
+        let site = Site { region: label.clone(), company: label, weight: NonZeroU32::MAX };
+        let encoded = |count, bytes| {
+            let (relays, sites) =
+                (vec!["a".repeat(bytes); count], [("a".repeat(bytes), site.clone())].into());
+            RelayList::sign_with_sites(&feed(&root), &root, u64::MAX, relays, &sites).to_bytes()
         };
+        let decodes = |count, bytes| RelayList::from_bytes(&encoded(count, bytes)).is_ok();
         assert!(decodes(RelayList::MAX_RELAYS, RelayList::MAX_ADDRESS_BYTES));
+        assert!(encoded(RelayList::MAX_RELAYS, RelayList::MAX_ADDRESS_BYTES).len() <= RelayList::MAX_BYTES);
         assert!(!decodes(RelayList::MAX_RELAYS + 1, 1) && !decodes(1, RelayList::MAX_ADDRESS_BYTES + 1));
     }
 
     #[test]
     fn no_changed_byte_and_no_other_feed_verifies() {
         let root = RootKey::new(&[7; 32]);
-        let feed = feed(&root);
-        let list = RelayList::sign(&feed, &root, 3, vec!["a.example:7101".into(), "b.example:7101".into()]);
-        let bytes = list.to_bytes();
-        assert_eq!(RelayList::from_bytes(&bytes).map(|list| list.verify(&feed)), Ok(Ok(())));
-        assert!(list.verify(&Feed { id: Digest([2; 32]), ..feed }).is_err());
-        for index in 0..bytes.len() {
-            let mut changed = bytes.clone();
-            changed[index] ^= 1;
-            assert!(!RelayList::from_bytes(&changed).is_ok_and(|list| list.verify(&feed).is_ok()));
+        let (feed, relays) = (feed(&root), vec!["a.example:7101".into(), "b.example:7101".into()]);
+        let list = RelayList::sign_with_sites(&feed, &root, 3, relays, &in_region("b.example:7101", "east"));
+        for list in [list.plain(), list] {
+            let bytes = list.to_bytes();
+            assert_eq!((RelayList::from_bytes(&bytes).as_ref(), list.verify(&feed)), (Ok(&list), Ok(())));
+            assert!(list.verify(&Feed { id: Digest([2; 32]), ..feed }).is_err());
+            for index in 0..bytes.len() {
+                let mut changed = bytes.clone();
+                changed[index] ^= 1;
+                assert!(!RelayList::from_bytes(&changed).is_ok_and(|list| list.verify(&feed).is_ok()));
+            }
+        }
+    }
+
+    #[test]
+    fn the_plain_form_is_laid_out_as_earlier_releases_stored_and_read_it() {
+        let root = RootKey::new(&[7; 32]);
+        let sign = |serial, sites| {
+            RelayList::sign_with_sites(&feed(&root), &root, serial, vec!["a:1".into()], &sites)
+        };
+        let fields = [&[2, 1, 3][..], b"a:1"].concat();
+        let signature = root.sign(&[feed(&root).signing_prefix(Tag::RelayList), fields.clone()].concat());
+        for list in [sign(2, Sites::new()), sign(3, in_region("a:1", "east")).plain()] {
+            assert_eq!(list.to_bytes(), [&fields[..], &signature].concat());
         }
     }
 }

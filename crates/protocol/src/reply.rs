@@ -1,9 +1,9 @@
 //! From a relay to a subscriber.
 
-use crate::RelayList;
-use tickproof_core::Refusal;
+use crate::{Cookie, RelayList};
 use tickproof_core::codec::{Encoded, Malformed, Put, Reader};
 use tickproof_core::evidence::{MAX_FRAME_BYTES, put_frame};
+use tickproof_core::{Epoch, Refusal};
 
 /// The longest frame from a relay: one epoch of a very busy market, or a page of every symbol.
 pub const MAX_REPLY_BYTES: usize = MAX_FRAME_BYTES;
@@ -24,6 +24,7 @@ pub const REFUSALS: [Refusal; 6] = [
 ];
 const RELAYS: u8 = 9;
 const CALL: u8 = 10;
+const PONG: u8 = 8;
 const LARGE: u8 = 11;
 const MARK: u8 = 12;
 const BYE: u8 = 13;
@@ -65,6 +66,21 @@ pub enum Reply<'a> {
     },
     /// The turn has come of a stranger that waited with a nonce. That is old by now, so it should ask again with a new one.
     Call,
+    /// Answers a [ping](crate::Request::Ping).
+    Pong(Pong),
+}
+
+/// What a relay says of itself to a subscriber that may come to it. None of it is proven.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Pong {
+    /// The ping's, so that a relay cannot seem nearer by answering in advance.
+    pub number: u16,
+    /// The epoch before which it has all, or 0 if it takes nobody.
+    pub end: Epoch,
+    /// The serial of its list of relays, or 0.
+    pub list_serial: u64,
+    /// By datagram, the cookie for a later Want with the same tag.
+    pub cookie: Option<Cookie>,
 }
 
 /// What a relay says about its evidence. None of it is proven.
@@ -112,6 +128,12 @@ impl<'a> Reply<'a> {
             Self::Late => put_frame(out, LATE, |_| {}),
             Self::Wait { millis } => put_frame(out, WAIT, |out| out.put_varint((*millis).into())),
             Self::Call => put_frame(out, CALL, |_| {}),
+            Self::Pong(pong) => put_frame(out, PONG, |out| {
+                out.extend(pong.number.to_le_bytes());
+                pong.end.encode(out);
+                out.put_varint(pong.list_serial);
+                out.extend(pong.cookie.iter().flat_map(|cookie| cookie.0));
+            }),
         }
     }
 
@@ -136,6 +158,12 @@ impl<'a> Reply<'a> {
             LATE => Self::Late,
             WAIT => Self::Wait { millis: reader.varint32()? },
             CALL => Self::Call,
+            PONG => Self::Pong(Pong {
+                number: u16::from_le_bytes(reader.array()?),
+                end: Epoch::decode(reader)?,
+                list_serial: reader.varint()?,
+                cookie: (!reader.is_empty()).then(|| reader.array().map(Cookie)).transpose()?,
+            }),
             _ => return Err(Malformed("unknown reply")),
         };
         reader.finish().map(|()| reply)
@@ -152,13 +180,19 @@ mod tests {
         let others = [
             Reply::Evidence(Advice { resent: true, more: false, full: true, sparse: true }, b"proof"),
             Reply::Evidence(Advice { more: true, ..Advice::default() }, b""),
-            Reply::Relays(Box::new(RelayList { serial: 2, relays: vec!["a:1".into()], signature: [1; 64] })),
+            Reply::Relays(Box::new(RelayList {
+                serial: 2,
+                relays: vec!["a:1".into()],
+                sited: None,
+                signature: [1; 64],
+            })),
             Reply::Large(300),
             Reply::Mark(7),
             Reply::Bye,
             Reply::Late,
             Reply::Wait { millis: 4000 },
             Reply::Call,
+            Reply::Pong(Pong { number: 700, end: Epoch(9), list_serial: 4, cookie: Some(Cookie([3; 12])) }),
         ];
         for reply in refusals.into_iter().chain(others) {
             let mut out = Vec::new();

@@ -8,8 +8,10 @@ use crate::{Cookie, PREAMBLE, Tag};
 
 /// The longest frame from a subscriber, which holds the longest query with room to spare.
 pub const MAX_REQUEST_BYTES: usize = 2 * MAX_QUERY_BYTES;
-/// A Want by datagram is padded to this, since no longer answer goes to an address that is not proven.
+/// A Want or a ping by datagram is padded to this, since no longer answer goes to an address that is not proven.
 const LEAST_WANT_BYTES: usize = 96;
+/// A ping is sent as a Drop of an id from here on. No query has one, so a relay that knows no pings ignores it.
+const FIRST_PING: u32 = 1 << 31;
 
 /// One datagram, or one frame of a stream.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -22,6 +24,8 @@ pub enum Request<'a> {
     Bye,
     /// On a stream, ends the query with this id.
     Drop(u32),
+    /// Asks for a [`Pong`](crate::Pong) with this number. It needs no lease, and opens none.
+    Ping(u16),
 }
 
 /// What a subscriber wants of a relay. By datagram it lists all of the lease's queries. On a stream it adds to them.
@@ -45,6 +49,8 @@ pub struct Want<'a> {
     pub has_key: bool,
     /// The serial of its list of relays, if it takes newer ones.
     pub list_serial: Option<u64>,
+    /// Whether it is of release 0.4 or later, and so reads a list that has sites.
+    pub is_current: bool,
     /// Asks for a time proof.
     pub nonce: Option<Nonce>,
     /// The cookie that answered the Want before.
@@ -121,7 +127,7 @@ impl<'a> Request<'a> {
     pub fn to_datagram(&self, tag: Tag) -> Vec<u8> {
         let mut out = [&PREAMBLE[..], &tag.0.to_le_bytes()].concat();
         self.encode(&mut out);
-        if matches!(self, Self::Want(_)) {
+        if matches!(self, Self::Want(_) | Self::Ping(_)) {
             out.resize(out.len().max(LEAST_WANT_BYTES), 0);
         }
         out
@@ -130,7 +136,12 @@ impl<'a> Request<'a> {
     /// Reads a datagram.
     pub fn from_datagram(bytes: &'a [u8]) -> Result<(Tag, Self), Malformed> {
         let reader = &mut Reader::new(bytes.strip_prefix(&PREAMBLE).ok_or(Malformed("another protocol"))?);
-        Ok((Tag(u64::from_le_bytes(reader.array()?)), Self::decode(reader.rest())?))
+        match (Tag(u64::from_le_bytes(reader.array()?)), Self::decode(reader.rest())?) {
+            (_, Self::Ping(_)) if bytes.len() < LEAST_WANT_BYTES => {
+                Err(Malformed("a ping shorter than its answer"))
+            }
+            request => Ok(request),
+        }
     }
 
     /// Reads a frame, without its length. Zeros may follow as padding.
@@ -140,7 +151,10 @@ impl<'a> Request<'a> {
             0 => Self::Want(Want::decode(reader)?),
             1 => Self::Echo(reader.byte()?),
             2 => Self::Bye,
-            3 => Self::Drop(reader.varint32()?),
+            3 => match reader.varint32()? {
+                id @ ..FIRST_PING => Self::Drop(id),
+                id => Self::Ping((id - FIRST_PING).try_into().or(Err(Malformed("integer out of range")))?),
+            },
             _ => return Err(Malformed("unknown request")),
         };
         if reader.rest().iter().all(|byte| *byte == 0) {
@@ -162,6 +176,7 @@ impl<'a> Request<'a> {
                 out.push(3);
                 out.put_varint((*id).into());
             }
+            Self::Ping(number) => Self::Drop(FIRST_PING + u32::from(*number)).encode(out),
         }
     }
 }
@@ -176,6 +191,7 @@ impl<'a> Want<'a> {
             self.holes.is_some(),
             self.is_trial,
             self.can_wait,
+            self.is_current,
         ];
         out.put_varint(self.counter.into());
         out.extend_from_slice(&self.feed.0);
@@ -226,6 +242,7 @@ impl<'a> Want<'a> {
             key_serial,
             has_key: has(0),
             list_serial,
+            is_current: has(6),
             nonce,
             cookie,
             holes,
@@ -250,6 +267,7 @@ mod tests {
             key_serial: u32::MAX,
             has_key: true,
             list_serial: Some(u64::MAX),
+            is_current: true,
             nonce: Some(Nonce::default()),
             cookie: Some(Cookie([2; 12])),
             holes: Some(Holes { train: 3, missing: (1 << MAX_FRAGMENTS) - 1 }),
@@ -266,6 +284,7 @@ mod tests {
             Request::Echo(4),
             Request::Bye,
             Request::Drop(999),
+            Request::Ping(999),
         ] {
             let bytes = request.to_datagram(Tag(6));
             assert_eq!(Request::from_datagram(&bytes), Ok((Tag(6), request)));
@@ -293,7 +312,7 @@ mod tests {
             &[9, 0, 0, 0, 0, 0, 0, 0],
             &[0, 7],
             &[1; 8],
-            &[2, 8, 4, 0b1111011, 6],
+            &[2, 8, 4, 0b1111_1011, 6],
             &[2; 12],
             &[3, 0x81, 1],
             &[1, 5, 5, 9, 1, 1, b'Q'],

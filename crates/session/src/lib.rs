@@ -1,7 +1,6 @@
 //! What every client does around its subscriber, without I/O. The command and the Rust, Python and JavaScript
 //! libraries share it.
 
-mod address;
 mod cursor;
 mod first;
 mod interval;
@@ -12,10 +11,10 @@ mod replays;
 mod stats;
 mod zone;
 
-pub use address::{Address, AddressError};
 pub use cursor::{Cursor, CursorError, Overlap, Place};
 pub use first::{First, FirstError};
 pub use interval::{IntervalError, query_over};
 pub use relays::{RelaysError, check_relay, choose_relays};
 pub use replays::Replays;
 pub use stats::stats_json;
+pub use tickproof_protocol::{Address, AddressError};

@@ -15,6 +15,9 @@ use crate::exit::bad_input;
 ///   archive = "archive.example.com:7100"      # your relay that keeps all history, or "none"
 ///   upstreams = ["edge-0.example.com:7100"]   # optional: the operator's own relays, which feed the others
 ///
+///   [sites]                                   # optional: helps subscribers choose a relay and a standby
+///   "relay-a.example.com:7100" = { region = "eu-west", company = "acme", weight = 100 }
+///
 ///   [[exchange]]                              # once for each node; 3 or 5 are usual
 ///   address = "exchange-0.example.com:7000"   # members, publishers and the operator (TLS)
 ///   feed = "exchange-0.example.com:7001"      # relays

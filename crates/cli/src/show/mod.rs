@@ -4,11 +4,25 @@ pub mod lines;
 mod screen;
 
 use std::borrow::Cow;
+use std::io;
 
 use jiff::Timestamp;
 pub use screen::Screen;
 use tickproof_client::{Event, Value};
 use tickproof_json::is_harmless;
+
+/// Prints rows in aligned columns.
+pub fn table<const N: usize>(header: [&str; N], rows: impl Iterator<Item = [String; N]>) -> io::Result<()> {
+    let rows = rows.map(|row| row.map(|cell| harmless(&cell).into_owned()));
+    let rows: Vec<[String; N]> = [header.map(String::from)].into_iter().chain(rows).collect();
+    let width = |column: usize| rows.iter().map(|row| row[column].chars().count()).max().unwrap_or(0);
+    let widths: [usize; N] = std::array::from_fn(width);
+    for row in &rows {
+        let line: String = row.iter().zip(widths).map(|(cell, width)| format!("{cell:width$}  ")).collect();
+        outln!("{}", line.trim_end())?;
+    }
+    Ok(())
+}
 
 /// Someone else's text, with whatever a terminal would obey written as an escape.
 pub fn harmless(text: &str) -> Cow<'_, str> {

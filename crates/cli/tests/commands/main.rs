@@ -26,6 +26,7 @@ mod restores;
 mod resume;
 mod routes;
 mod secrets;
+mod sites;
 mod status;
 mod swarm;
 mod up;

@@ -16,13 +16,13 @@ use tokio_rustls::rustls::ServerConfig;
 
 use crate::support::{Ledger, MEMBERS, Network, PROGRAM, wait_until};
 
-/// A web server that passes requests to `relay`, and whatever they are upgraded to. Returns its address.
-fn web_server(relay: String) -> String {
+/// A web server that passes requests for `path` to `relay`, and whatever they are upgraded to. Returns its address.
+fn web_server(relay: String, path: &'static str) -> String {
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
     let address = listener.local_addr().unwrap().to_string();
     let serve = move |client: TcpStream| -> io::Result<()> {
         let mut request = BufReader::new(&client);
-        if !request.fill_buf()?.starts_with(b"GET ") {
+        if !request.fill_buf()?.starts_with(format!("GET {path} ").as_bytes()) {
             return (&client).write_all(b"HTTP/1.1 400 Bad Request\r\nConnection: close\r\n\r\n");
         }
         let relay = TcpStream::connect(&relay)?;
@@ -43,7 +43,15 @@ fn web_server(relay: String) -> String {
 #[ignore = "long"]
 fn a_restored_exchange_gets_heads_and_files_from_a_relay_behind_a_web_server() {
     let network = Network::brisk(1);
-    restore_from_the_relay_listed_as(&network, &web_server(network.relay(0)));
+    restore_from_the_relay_listed_as(&network, &web_server(network.relay(0), "/"));
+}
+
+#[test]
+#[ignore = "long"]
+fn so_it_does_from_one_that_is_listed_with_a_path() {
+    let network = Network::brisk(1);
+    let server = web_server(network.relay(0), "/relays/7");
+    restore_from_the_relay_listed_as(&network, &format!("ws://{server}/relays/7"));
 }
 
 #[test]
@@ -54,7 +62,7 @@ fn so_it_does_from_one_that_only_tls_reaches() {
     #[allow(deprecated, reason = "ring is the only provider that is built")]
     let config = ServerConfig::builder().with_no_client_auth();
     let config = config.with_single_cert(vec![own.cert.der().clone()], own.signing_key.into()).unwrap();
-    let (tls, server) = (TlsAcceptor::from(Arc::new(config)), web_server(network.relay(0)));
+    let (tls, server) = (TlsAcceptor::from(Arc::new(config)), web_server(network.relay(0), "/"));
     let listener = runtime.block_on(tokio::net::TcpListener::bind("127.0.0.1:0")).unwrap();
     let address = format!("tls://{}", listener.local_addr().unwrap());
     runtime.spawn(async move {

@@ -67,6 +67,8 @@ fn a_feed_file_reads_back_if_its_epochs_lie_on_a_grid() {
             relays,
             list_serial: Some(4),
             list_signature: None,
+            plain_list_signature: None,
+            sites: Default::default(),
             archive: None,
         };
         assert_eq!(file.to_string().parse().ok(), Some(file).filter(|_| is_allowed));

@@ -39,6 +39,7 @@ pub(super) struct Lease<T> {
     pub key_serial: Option<u32>,
     /// The same for the list of relays, if it takes them.
     pub list_serial: Option<u64>,
+    pub is_current: bool,
     /// Whether its next update is a first or a repeated one.
     pub resends: bool,
     /// Limits its nonces to what an honest subscriber sends.
@@ -88,6 +89,7 @@ pub(super) struct ByStream {
     /// How much of `outgoing` has been written.
     pub written: usize,
     pub knows_of_drain: bool,
+    pub pings: TokenBucket,
 }
 
 impl<T: Place> Lease<T> {
@@ -107,6 +109,7 @@ impl<T: Place> Lease<T> {
             outgoing: Vec::new(),
             key_serial: None,
             list_serial: None,
+            is_current: false,
             resends: true,
             nonces: TokenBucket::default(),
             marks,
@@ -233,6 +236,7 @@ impl ByStream {
             is_blocked: false,
             written: 0,
             knows_of_drain: false,
+            pings: TokenBucket::default(),
         }
     }
 }

@@ -61,6 +61,7 @@ impl Default for Limits {
 pub struct Census {
     counts: Mutex<Counts>,
     buffered_bytes: AtomicUsize,
+    standbys: AtomicUsize,
 }
 
 #[derive(Debug, Default)]
@@ -109,6 +110,16 @@ impl Census {
     pub(super) fn buffered_bytes(&self, before: usize, now: usize) -> usize {
         let change = now.wrapping_sub(before);
         self.buffered_bytes.fetch_add(change, Relaxed).wrapping_add(change)
+    }
+
+    /// Counts connections that are kept as standbys.
+    pub(super) fn count_standbys(&self, change: isize) {
+        self.standbys.fetch_add(change.cast_unsigned(), Relaxed);
+    }
+
+    /// The share of the files for streams that leases and standbys hold.
+    pub(super) fn files_in_use(&self, limits: &Limits) -> f64 {
+        (self.held().streams as usize + self.standbys.load(Relaxed)) as f64 / limits.streams as f64
     }
 
     /// Fails if `user` may not have another lease.

@@ -19,6 +19,7 @@ mod send;
 mod share;
 mod source;
 mod spared;
+mod standby;
 mod stats;
 mod tuning;
 mod voices;
@@ -49,6 +50,7 @@ use self::rate::Rate;
 use self::room::Room;
 use self::send::{Due, Recent};
 use self::spared::Spared;
+use self::standby::Standbys;
 use self::voices::Voices;
 use crate::secret;
 use crate::tuning::{BEHIND, OPENING};
@@ -88,6 +90,7 @@ pub struct Relay<S: Source> {
     unwanted: Vec<Stranger>,
     /// Streams to close, each with its last words.
     closing: Vec<(StreamId, Vec<u8>)>,
+    standbys: Standbys,
     rate: Rate,
     load: Load,
     probes: Probes,
@@ -138,6 +141,7 @@ impl<S: Source> Relay<S> {
             door: VecDeque::new(),
             unwanted: Vec::new(),
             closing: Vec::new(),
+            standbys: Standbys::default(),
             rate: Rate::new(&config.limits),
             load: Load::default(),
             probes: Probes::new(config.feed.epoch_ns.cast_signed()),
@@ -189,6 +193,7 @@ impl<S: Source> Relay<S> {
     /// Takes a new connection from `remote`. It is closed unless it soon asks for something.
     pub fn handle_connect(&mut self, stream: StreamId, remote: IpAddr, now: Nanos) {
         self.handle_closed(stream);
+        self.spare_files();
         self.room.note_connections(1.0);
         let slot = self.insert(Route::Stream(ByStream::new(stream)), User::of(remote), None, now);
         self.by_stream.insert(stream, slot);
@@ -256,6 +261,7 @@ impl<S: Source> Relay<S> {
 
     /// Gives back all that a lease holds, and keeps only its name.
     fn close(&mut self, slot: u32) {
+        self.end_standby(slot);
         let lease = &mut self.leases[slot as usize];
         (0..lease.queries.len())
             .filter_map(|index| lease.take_job(slot, index))

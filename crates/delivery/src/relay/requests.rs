@@ -37,6 +37,7 @@ impl<S: Source> Relay<S> {
             }
             (Request::Want(want), None) => self.queue_stranger(path, tag, bytes, &want, now),
             (Request::Echo(number), Some(slot)) => self.read_echo(slot, number, now),
+            (Request::Ping(number), _) => self.read_datagram_ping(path, tag, number, now),
             (Request::Bye, Some(slot)) => {
                 self.close(slot);
                 self.leases[slot as usize].until = now + COOKIE_LIFE;
@@ -171,7 +172,9 @@ impl<S: Source> Relay<S> {
             self.read_entry(slot, &Entry { lacking: lacks, ..*entry });
         }
         // With no query, nothing else would give it the turn in which the list goes.
-        let lacks = |list: &RelayList| want.list_serial.is_some_and(|known| known < list.serial);
+        let lacks = |list: &RelayList| {
+            want.list_serial.is_some_and(|known| list.is_newer_than(known, want.is_current))
+        };
         if want.entries.is_empty() && self.source.relays().is_some_and(lacks) {
             self.enqueue(slot, Queue::Live, now);
         }
@@ -192,12 +195,14 @@ impl<S: Source> Relay<S> {
             *rest = &rest[length..];
             match Request::decode(frame).map_err(Declined::invalid)? {
                 Request::Want(want) => {
+                    self.end_standby(slot);
                     if self.leases[slot as usize].is_open || self.admit_stream(slot, &want, now) {
                         self.read_stream_want(slot, &want, now);
                     }
                 }
                 Request::Echo(number) => self.read_echo(slot, number, now),
                 Request::Drop(id) => self.drop_query(slot, id),
+                Request::Ping(number) => self.read_stream_ping(stream, slot, number, now),
                 Request::Bye => self.dismiss(slot, &Reply::Bye),
             }
         }
@@ -227,7 +232,7 @@ impl<S: Source> Relay<S> {
             lease.key_serial = want.has_key.then_some(want.key_serial);
         }
         if !lease.is_stream() || lease.list_serial.is_none() {
-            lease.list_serial = want.list_serial;
+            (lease.list_serial, lease.is_current) = (want.list_serial, want.is_current);
         }
         if want.entries.iter().all(|entry| !entry.lacking) {
             lease.marks.lot = self.random.random();

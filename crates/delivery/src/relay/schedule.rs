@@ -23,6 +23,7 @@ impl<S: Source> Relay<S> {
         while self.door.pop_front_if(|stranger| now - stranger.since > BUSY_WAIT).is_some() {
             self.stats.ignored += 1;
         }
+        self.answer_pings(wire, now);
         self.settle_doubts(now);
         while let Some(joiner) = self.unwanted.pop() {
             self.answer_stranger(joiner, wire, now);
@@ -71,7 +72,9 @@ impl<S: Source> Relay<S> {
     pub fn poll_timeout(&self) -> Option<Nanos> {
         // Waiting a little beyond the rate's first packet lets several leave together.
         let for_rate = self.waiting_since().map(|since| since.max(self.rate.ready_at() + MS / 2));
-        let for_closing = (!self.closing.is_empty() || !self.unwanted.is_empty()).then_some(0);
+        let for_closing =
+            (!self.closing.is_empty() || !self.unwanted.is_empty() || self.standbys.have_pinged())
+                .then_some(0);
         let for_second = (!self.leases.is_empty() || self.load.wait() > 0).then_some(self.second_ends);
         [for_rate, for_closing, for_second, self.room.closed_until(), self.probe_at()]
             .into_iter()

@@ -270,7 +270,7 @@ impl Subscriber {
             }
             Reply::Bye => {}
             Reply::Late if self.contacts[origin.contact].role == Role::Home => self.home.note_late(now),
-            Reply::Late | Reply::Wait { .. } | Reply::Call => {}
+            Reply::Late | Reply::Wait { .. } | Reply::Call | Reply::Pong(_) => {}
         }
         Ok(Effect::Useless)
     }

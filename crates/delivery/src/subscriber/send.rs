@@ -219,6 +219,7 @@ impl Subscriber {
             key_serial: self.lowest_serial(),
             has_key: self.has_key,
             list_serial: self.relays.serial(),
+            is_current: true,
             nonce: has_nonce.then(|| self.verifier.nonce(now)),
             cookie: None,
             holes: None,

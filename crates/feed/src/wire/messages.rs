@@ -18,7 +18,7 @@ use super::report::Report;
 /// The longest request but for a relay list.
 pub const MAX_REQUEST_BYTES: usize = 4096;
 /// The longest request with one.
-pub const MAX_LIST_BYTES: usize = RelayList::MAX_RELAYS * (RelayList::MAX_ADDRESS_BYTES + 2) + 128;
+pub const MAX_LIST_BYTES: usize = RelayList::MAX_BYTES + 16;
 /// The most roots in one [`Request::Nonces`].
 pub const MAX_ROOTS: usize = 64;
 

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tickproof_core::Digest;
+use tickproof_protocol::Address;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::time::{Instant, timeout, timeout_at};
@@ -43,10 +44,12 @@ pub enum CallError {
     Refused(#[from] Refusal),
 }
 
-/// The `host:port` of a listed address. A relay that offers subscribers TLS serves the feed, which is public
-/// and signed, in the clear on the same port.
+/// What names the relay at a listed address: its `host:port`, or the whole URL if that has a path or no port. A relay that
+/// offers subscribers TLS serves the feed, which is public and signed, in the clear on the same port.
 pub fn endpoint(address: &str) -> &str {
-    address.strip_prefix("tls://").unwrap_or(address)
+    let Some((_, rest)) = address.split_once("://") else { return address };
+    let rest = rest.strip_suffix('/').unwrap_or(rest);
+    if rest.parse::<Address>().is_ok() && address.parse::<Address>().is_ok() { rest } else { address }
 }
 
 /// Opens a link or a connection for calls, says hello as `node` of `feed`, and shows any credentials.
@@ -56,7 +59,8 @@ pub async fn connect(
     link: bool,
     credentials: Option<&Credentials>,
 ) -> Result<TcpStream, CallError> {
-    let connecting = timeout(CONNECT_TIME, tickproof_dial::connect(endpoint(address)));
+    let server = address.parse::<Address>().map_err(invalid)?.endpoint();
+    let connecting = timeout(CONNECT_TIME, tickproof_dial::connect(&server));
     let mut socket = connecting.await.map_err(io::Error::from)??;
     tickproof_dial::suit_far_line(&socket);
     write_frame(&mut socket, &opening(Hello { feed, node, link, certified: credentials.is_some() })).await?;

@@ -8,6 +8,7 @@ use std::time::Duration;
 use futures_util::future::{Either as First, select};
 use tickproof_core::Feed;
 use tickproof_dial::Request;
+use tickproof_protocol::Address;
 use tokio::net::TcpStream;
 use tokio::time::timeout;
 use tokio_rustls::TlsConnector;
@@ -18,7 +19,7 @@ use tokio_rustls::rustls::{ClientConfig, DigitallySignedStruct, Error, Signature
 use tokio_util::either::Either;
 
 use super::messages::Hello;
-use super::socket::{CallError, SILENCE, endpoint, invalid, opening, write_frame};
+use super::socket::{CallError, SILENCE, invalid, opening, write_frame};
 
 /// The protocol in the `Upgrade` header. After the answer 101, the connection is one of the feed's from its first byte.
 pub const UPGRADE: &str = "tickproof-feed";
@@ -55,18 +56,20 @@ pub(crate) async fn connect(address: &str, feed: &Feed) -> Result<Socket, CallEr
 }
 
 async fn upgrade(address: &str) -> io::Result<Socket> {
-    let (server, is_tls) = (endpoint(address), endpoint(address) != address);
-    let socket = tickproof_dial::connect(server).await?;
-    let socket = if is_tls {
-        let host = server.rsplit_once(':').map_or(server, |(host, _)| host).trim_matches(['[', ']']);
+    let server: Address = address.parse().map_err(invalid)?;
+    let socket = tickproof_dial::connect(&server.endpoint()).await?;
+    let socket = if server.tls {
+        let host = server.host.trim_matches(['[', ']']);
         Socket::Right(
             TLS.connect(ServerName::try_from(host.to_owned()).map_err(invalid)?, socket).await?.into(),
         )
     } else {
         Socket::Left(socket)
     };
-    let request =
-        Request::get("/").header("host", server).header("connection", "Upgrade").header("upgrade", UPGRADE);
+    let request = Request::get(server.path.as_deref().unwrap_or("/"))
+        .header("host", server.endpoint())
+        .header("connection", "Upgrade")
+        .header("upgrade", UPGRADE);
     tickproof_dial::upgrade(socket, request).await
 }
 

@@ -93,6 +93,7 @@ impl Counter {
             is_trial: false,
             can_wait: false,
             list_serial: None,
+            is_current: true,
             nonce: None,
             cookie,
             holes: None,

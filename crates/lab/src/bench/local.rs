@@ -75,6 +75,7 @@ pub fn run(
     progress: &dyn Fn(&str),
 ) -> Result<Outcome> {
     faults::aim(&mut workload, spec.relays)?;
+    spec.regions = workload.regions;
     let lying = workload.fault.iter().filter(|fault| fault.action == Action::Lie);
     spec.liars.extend(lying.flat_map(|fault| &fault.relays).map(|relay| (*relay, None)));
     let keys = tempfile::tempdir()?;

@@ -77,6 +77,8 @@ impl Run {
             version: FORMAT_VERSION,
             list_serial: Some(0),
             list_signature: None,
+            plain_list_signature: None,
+            sites: Default::default(),
             archive: None,
             feed: Feed {
                 id: Digest([0; 32]),

@@ -5,10 +5,11 @@ use std::{fs, io};
 
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
+use tickproof_core::Site;
 use tickproof_exchange::{NodeAddresses, NodeFiles, Topology};
 
 use super::ports::Ports;
-use super::{Spec, replace_file};
+use super::{Spec, region_of, replace_file};
 
 const FILE: &str = "cluster.toml";
 
@@ -52,12 +53,18 @@ impl Layout {
             "{} holds a feed but no {FILE}, so it is no local cluster; choose another folder",
             dir.display()
         );
-        let relays = (0..spec.relays).map(|_| ports.take_on(spec.relay_host)).collect::<Result<_>>()?;
+        let relays: Vec<String> =
+            (0..spec.relays).map(|_| ports.take_on(spec.relay_host)).collect::<Result<_>>()?;
         let exchange = (0..spec.exchange).map(|_| Ok(NodeAddresses::new(ports.take()?, ports.take()?)));
+        let site = |(place, relay): (usize, &String)| {
+            let region = format!("region-{}", region_of(place, spec.relays, spec.regions)).parse().ok();
+            (spec.regions > 1).then(|| (relay.clone(), Site { region, ..Site::default() }))
+        };
         let topology = Topology {
             epoch_ms: spec.epoch_ms,
             genesis_ns: None,
             retention_s: spec.retention_s,
+            sites: relays.iter().enumerate().filter_map(site).collect(),
             relays,
             upstreams: Vec::new(),
             archive: None,

@@ -27,7 +27,7 @@ pub use self::layout::Layout;
 pub use self::ports::Ports;
 use self::process::Process;
 pub use self::process::{NodeInfo, Role};
-pub use self::spec::Spec;
+pub use self::spec::{Spec, region_of};
 use crate::liar::{self, Mode};
 use crate::replace::replace_file;
 

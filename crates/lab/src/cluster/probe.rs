@@ -31,6 +31,7 @@ pub(super) fn relay(address: &str, feed: &Feed) -> Result<()> {
         key_serial: 0,
         has_key: false,
         list_serial: None,
+        is_current: true,
         nonce: Some(Digest(rand::random())),
         cookie: None,
         holes: None,

@@ -23,6 +23,8 @@ pub struct Spec {
     pub exchange: usize,
     /// How many relays.
     pub relays: usize,
+    /// How many regions the list puts them in, as equal runs. With one, it names none.
+    pub regions: usize,
     /// The relays that can lie, with how each starts. `None` is honest for now.
     pub liars: BTreeMap<usize, Option<Mode>>,
     /// Relays take one port each from here, then exchange nodes two each. By default, free ones are drawn.
@@ -49,6 +51,7 @@ impl Spec {
             dir: dir.into(),
             exchange: 3,
             relays: 4,
+            regions: 1,
             liars: BTreeMap::new(),
             base_port: None,
             epoch_ms: 100,
@@ -106,6 +109,11 @@ impl Spec {
         }
         Ok(processes)
     }
+}
+
+/// Which of so many `regions` has the node at `place` in a list of `count`.
+pub fn region_of(place: usize, count: usize, regions: usize) -> usize {
+    place * regions / count
 }
 
 pub(super) fn credentials_path(dir: &Path, relay: usize) -> PathBuf {

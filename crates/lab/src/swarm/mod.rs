@@ -127,7 +127,7 @@ fn play(run: Run, crowd: Crowd, seats: &[u64], signatures: SignatureCache) -> Re
         // Each pair has its own list of relays, since every result counts a reference in it.
         let options = Options::new(&scene.run.feed);
         let keyring = options.keyring.sharing(signatures.clone());
-        let relays = KnownRelays::fixed(options.relays.relays().clone());
+        let relays = KnownRelays::fixed(options.relays.relays().clone()).with_sites(&scene.run.feed.sites);
         let options = Arc::new(Options { keyring, relays, ..options });
         let (mut sockets, numbers) = (SharedSockets::default(), seats.iter().skip(thread).step_by(threads));
         let seat =

@@ -148,7 +148,7 @@ impl Workload {
 
     /// The region of the node at `place` in a list of `count`.
     pub fn region_of(&self, place: usize, count: usize) -> usize {
-        place * self.regions / count
+        crate::cluster::region_of(place, count, self.regions)
     }
 }
 

@@ -167,6 +167,7 @@ impl Peer {
             key_serial: keyring.lowest_serial(),
             has_key: false,
             list_serial: None,
+            is_current: true,
             nonce,
             cookie: if let Way::Datagrams { cookie, .. } = &mut self.way { cookie.take() } else { None },
             holes: None,
@@ -288,7 +289,8 @@ impl Peer {
             | Reply::Bye
             | Reply::Late
             | Reply::Wait { .. }
-            | Reply::Call => {}
+            | Reply::Call
+            | Reply::Pong(_) => {}
         }
     }
 

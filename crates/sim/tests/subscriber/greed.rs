@@ -52,6 +52,7 @@ fn want(world: &World, entries: Vec<Entry<'static>>) -> Want<'static> {
         key_serial: 0,
         has_key: false,
         list_serial: None,
+        is_current: true,
         nonce: None,
         cookie: None,
         holes: None,

@@ -16,8 +16,8 @@ use tickproof_exchange::Operator;
 use tickproof_feed::{CallError, Fork, Report};
 
 use self::members::{Member, Members};
-use crate::show::harmless;
-use crate::survey::{MAX_CALLS, newest_relays, survey};
+use crate::show::{harmless, table};
+use crate::survey::{MAX_CALLS, survey, with_newest_list};
 use crate::trial::{Failure, try_relay};
 
 /// A node that trails by more than this, or a feed that is older, cannot give fresh results.
@@ -95,7 +95,7 @@ pub async fn run(args: Args) -> Result<()> {
         }
     };
     let (members, first) = tokio::join!(members, survey(file.feed, &file.upstreams, None));
-    let (_, relays) = newest_relays(&file, &first);
+    let relays = with_newest_list(&file, &first).relays;
 
     // All are asked at one moment, so that their epochs compare.
     let roles = [("exchange", &file.upstreams[..]), ("relay", &relays), ("archive", file.archive.as_slice())];
@@ -264,16 +264,4 @@ impl Status {
         self.gap.iter().try_for_each(|gap| outln!("the history has a gap: no member has {gap}"))?;
         self.warnings.iter().try_for_each(|warning| outln!("warning: {}", harmless(warning)))
     }
-}
-
-fn table<const N: usize>(header: [&str; N], rows: impl Iterator<Item = [String; N]>) -> io::Result<()> {
-    let rows = rows.map(|row| row.map(|cell| harmless(&cell).into_owned()));
-    let rows: Vec<[String; N]> = [header.map(String::from)].into_iter().chain(rows).collect();
-    let width = |column: usize| rows.iter().map(|row| row[column].chars().count()).max().unwrap_or(0);
-    let widths: [usize; N] = std::array::from_fn(width);
-    for row in &rows {
-        let line: String = row.iter().zip(widths).map(|(cell, width)| format!("{cell:width$}  ")).collect();
-        outln!("{}", line.trim_end())?;
-    }
-    Ok(())
 }

@@ -45,10 +45,11 @@ impl<S: Source> Relay<S> {
             lease.queries.iter_mut().for_each(|query| query.sent.1 = query.sent.1.min(now));
         }
         if let (Some(known), Some(list)) = (lease.list_serial, self.source.relays())
-            && known < list.serial
+            && list.is_newer_than(known, lease.is_current)
         {
             let before = self.frames.len();
-            Reply::Relays(Box::new(list.clone())).encode(&mut self.frames);
+            Reply::Relays(Box::new(if lease.is_current { list.clone() } else { list.plain() }))
+                .encode(&mut self.frames);
             lease.list_serial = Some(list.serial);
             if !lease.is_stream() && self.frames.len() > TRAIN_ROOM {
                 let fits_alone = self.frames.len() - before <= TRAIN_ROOM;

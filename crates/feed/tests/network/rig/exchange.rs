@@ -63,6 +63,8 @@ impl Exchange {
             version: FORMAT_VERSION,
             list_serial: Some(0),
             list_signature: None,
+            plain_list_signature: None,
+            sites: Default::default(),
             archive: None,
             feed,
             lowest_serial: 1,

@@ -1,19 +1,22 @@
 //! `tickproof relays`
 
+mod list;
+
+use std::num::NonZeroU32;
 use std::path::PathBuf;
 
 use anyhow::{Result, bail};
 use futures_util::future::join_all;
-use tickproof_core::FeedFile;
-use tickproof_exchange::{Operator, check_address};
+use tickproof_core::{FeedFile, Label, Site};
+use tickproof_exchange::{Operator, check_address, check_relay_address};
 use tickproof_feed::wire::endpoint;
 use tickproof_feed::{CallError, Credentials, Holder, Report, show_credentials};
 use tickproof_protocol::RelayList;
 
 use crate::exit::BadInput;
-use crate::survey::{newest_relays, survey};
+use crate::survey::{survey, with_newest_list};
 
-/// Change the signed list of relays, which running relays and subscribers pick up
+/// Show or change the signed list of relays, which running relays and subscribers pick up
 #[derive(clap::Args)]
 pub struct Args {
     #[command(subcommand)]
@@ -22,7 +25,9 @@ pub struct Args {
 
 #[derive(clap::Subcommand)]
 enum Action {
-    /// List relays, so that subscribers use them and the exchange owes them the feed
+    /// Show the newest list, with each relay's region, company and weight
+    List(list::Args),
+    /// List relays, so that subscribers use them and the exchange owes them the feed, or change what the list says of them
     Add(Addition),
     /// Take relays off the list, or forget relays of the operator's own
     Remove(Change),
@@ -37,6 +42,32 @@ struct Addition {
     /// Write the relay's credentials to this new file, for `relay --credentials`
     #[arg(long, value_name = "FILE")]
     out: Option<PathBuf>,
+    #[command(flatten)]
+    site: SiteChange,
+}
+
+/// What is left out stays as it is.
+#[derive(clap::Args)]
+struct SiteChange {
+    /// Where the relays are, such as eu-west. Subscribers use a near region, and keep a standby in another
+    #[arg(long, value_name = "NAME")]
+    region: Option<Label>,
+    /// Who runs the relays. Subscribers keep a standby at another company
+    #[arg(long, value_name = "NAME")]
+    company: Option<Label>,
+    /// Relays that are equally near get subscribers in proportion to their weights. A new relay has 100
+    #[arg(long, value_name = "N")]
+    weight: Option<NonZeroU32>,
+}
+
+impl SiteChange {
+    fn applied_to(&self, site: Site) -> Site {
+        Site {
+            region: self.region.clone().or(site.region),
+            company: self.company.clone().or(site.company),
+            weight: self.weight.unwrap_or(site.weight),
+        }
+    }
 }
 
 #[derive(clap::Args)]
@@ -51,8 +82,8 @@ struct Issue {
     /// Every restore and cold start then waits for it, until `relays remove`
     #[arg(long)]
     own: bool,
-    /// Where the relay listens
-    #[arg(value_name = "HOST:PORT")]
+    /// The relay's address as it is listed, or HOST:PORT for one of the operator's own
+    #[arg(value_name = "ADDRESS")]
     relay: String,
 }
 
@@ -61,26 +92,27 @@ struct Change {
     /// operator.toml, from `init`. The feed.toml beside it is brought up to date
     #[arg(long, value_name = "FILE")]
     operator: PathBuf,
-    /// Where each relay listens, with `tls://` before it if subscribers are to use TLS
-    #[arg(required = true, value_name = "HOST:PORT")]
+    /// Where subscribers reach each relay: HOST:PORT, tls://HOST:PORT, or a ws:// or wss:// URL
+    #[arg(required = true, value_name = "ADDRESS")]
     relays: Vec<String>,
 }
 
 #[tokio::main(flavor = "current_thread")]
 pub async fn run(args: Args) -> Result<()> {
     match args.action {
-        Action::Add(Addition { change, out: Some(out) }) => {
+        Action::List(args) => list::run(args).await,
+        Action::Add(Addition { change, out: Some(out), site }) => {
             let [relay] = &change.relays[..] else {
                 bail!(BadInput("--out takes one relay at a time".into()))
             };
             if out.exists() {
                 bail!(BadInput(format!("{} exists already", out.display())));
             }
-            apply(&change, true).await?;
+            apply(&change, Some(&site)).await?;
             issue(Issue { operator: change.operator.clone(), out, own: false, relay: relay.clone() }).await
         }
-        Action::Add(Addition { change, out: None }) => {
-            apply(&change, true).await?;
+        Action::Add(Addition { change, out: None, site }) => {
+            apply(&change, Some(&site)).await?;
             Ok(outln!(
                 "a relay without credentials is fed as a stranger; `tickproof relays issue` writes them"
             )?)
@@ -92,7 +124,8 @@ pub async fn run(args: Args) -> Result<()> {
 
 async fn issue(Issue { operator, out, own, relay }: Issue) -> Result<()> {
     let (operator, address) = (Operator::load(operator)?, endpoint(&relay));
-    check_address(address).map_err(|error| BadInput(error.to_string()))?;
+    let check = if own { check_address } else { check_relay_address };
+    check(address).map_err(|error| BadInput(error.to_string()))?;
     if !own && place(&operator.feed_file()?.relays, &relay).is_none() {
         bail!(BadInput(format!("{relay:?} is not on the list; use `tickproof relays add --out`")));
     }
@@ -130,7 +163,7 @@ async fn remove(Change { operator: path, relays }: Change) -> Result<()> {
         }
     }
     if !listed.is_empty() {
-        apply(&Change { operator: path, relays: listed }, false).await?;
+        apply(&Change { operator: path, relays: listed }, None).await?;
     }
     for relay in own {
         operator.remove_own_relay(&relay).await?;
@@ -139,26 +172,36 @@ async fn remove(Change { operator: path, relays }: Change) -> Result<()> {
     Ok(())
 }
 
-async fn apply(change: &Change, adding: bool) -> Result<()> {
+/// Adds the relays with `site`, or removes them if there is none.
+async fn apply(change: &Change, site: Option<&SiteChange>) -> Result<()> {
+    let adding = site.is_some();
     let (operator, mut count) = (Operator::load(&change.operator)?, 0);
     let feed = *operator.feed();
     let revise = async |file: &mut FeedFile| {
         // Each change is read from and written to a majority, so that none is lost to the next.
         let reports = survey(feed, &file.upstreams, None).await;
         need_majority(&file.upstreams, &reports, None, "nothing was changed")?;
-        let (current, mut relays) = newest_relays(file, &reports);
+        let FeedFile { list_serial, mut relays, mut sites, .. } = with_newest_list(file, &reports);
         for relay in &change.relays {
+            let before = place(&relays, relay).and_then(|place| sites.remove(&relays[place]));
             // An interrupted removal has reached the upstreams, and not the file.
             if adding || place(&relays, relay).is_some() || place(&file.relays, relay).is_none() {
                 edit(&mut relays, relay, adding).map_err(BadInput)?;
+            }
+            if let Some((site, place)) = site.zip(place(&relays, relay)) {
+                let site = site.applied_to(before.clone().unwrap_or_default());
+                // A list that has never had sites stays readable to every release.
+                if before.is_some() || site != Site::default() {
+                    sites.insert(relays[place].clone(), site);
+                }
             }
         }
         if !adding {
             operator.check_may_remove_relays().await?;
         }
         // Taking the time keeps serials apart even after a change that only a minority got.
-        let serial = jiff::Timestamp::now().as_millisecond().unsigned_abs().max(current + 1);
-        let list = RelayList::sign(&feed, &operator.root_key(), serial, relays.clone());
+        let serial = jiff::Timestamp::now().as_millisecond().unsigned_abs().max(list_serial.unwrap_or(0) + 2);
+        let list = RelayList::sign_with_sites(&feed, &operator.root_key(), serial, relays.clone(), &sites);
 
         let reports = survey(feed, &file.upstreams, Some(list.clone())).await;
         need_majority(
@@ -194,7 +237,7 @@ fn edit(relays: &mut Vec<String>, relay: &str, adding: bool) -> Result<(), Strin
         (true, Some(_)) if endpoint(relay) == relay => {}
         (true, Some(place)) => relays[place] = relay.into(),
         (true, None) => {
-            check_address(endpoint(relay)).map_err(|error| error.to_string())?;
+            check_relay_address(relay).map_err(|error| error.to_string())?;
             relays.push(relay.into());
         }
     }
