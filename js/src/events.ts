@@ -17,12 +17,15 @@ export interface Trade {
   price: Decimal;
   qty: Decimal;
   side: "buy" | "sell" | null;
+  /** What its publisher said that it is, such as `"odd"`. A regular trade has none. */
+  kind?: string;
   ref?: string;
 }
 
 /** A row of an aggregate. It has the columns that the query selects. */
 export interface Row {
   symbol?: string;
+  kind?: string;
   count?: number;
   volume?: Decimal;
   turnover?: Decimal;
@@ -51,7 +54,7 @@ interface AnyResult {
   bytes: number;
 }
 
-/** The whole result of an aggregate, sorted by symbol. */
+/** The whole result of an aggregate, sorted by symbol and then by kind. */
 export interface RowsResult extends AnyResult {
   rows: Row[];
 }

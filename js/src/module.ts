@@ -45,7 +45,7 @@ interface Exports {
 }
 
 /** The numbers in each record of `wasm/src/trades.rs`. */
-const RECORD_LENGTH = 8;
+const RECORD_LENGTH = 9;
 const encoder = new TextEncoder();
 const decoder = new TextDecoder();
 
@@ -119,6 +119,7 @@ export class Module {
         qty: text(at + 5),
         side: text(at + 6) as Trade["side"],
       };
+      if (table[at + 8]) trade.kind = text(at + 8);
       if (table[at + 7]) trade.ref = text(at + 7);
       trades.push(trade);
     }

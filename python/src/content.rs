@@ -10,7 +10,7 @@ use pyo3::types::{PyByteArray, PyDict, PyList, PyString, PyTuple, PyType};
 use pyo3::{IntoPyObjectExt, intern};
 use rustc_hash::FxHashMap;
 use tickproof_client::{Decimal, Rows, Trade, TradeWindow, Value};
-use tickproof_core::{Price, Qty, Seq, Side};
+use tickproof_core::{Price, Qty, Seq, Side, TradeKind};
 
 use crate::errors::value_error;
 
@@ -93,40 +93,56 @@ pub struct Tape(pub TradeWindow);
 
 #[pymethods]
 impl Tape {
-    /// Only for unpickling, which is as trustworthy as the pickle.
+    /// Only for unpickling, which is as trustworthy as the pickle. `kinds` has those that are not regular, by `seq`.
     #[new]
-    fn new(trades: Vec<PlainTrade<String>>) -> PyResult<Self> {
+    #[pyo3(signature = (trades, kinds = FxHashMap::default()))]
+    fn new(trades: Vec<PlainTrade<String>>, kinds: FxHashMap<u64, String>) -> PyResult<Self> {
         let trade = |(seq, time_ns, symbol, price, qty, side, reference): PlainTrade<String>| {
             let side = *Side::ALL.get(usize::from(side)).ok_or_else(|| value_error("no such side"))?;
             let (symbol, reference) = (symbol.into(), reference.into());
-            Ok(Trade { seq: Seq(seq), time_ns, symbol, price: Price(price), qty: Qty(qty), side, reference })
+            let kind = kinds.get(&seq).map_or("", String::as_str).parse().map_err(value_error)?;
+            Ok(Trade {
+                seq: Seq(seq),
+                time_ns,
+                symbol,
+                price: Price(price),
+                qty: Qty(qty),
+                side,
+                reference,
+                kind,
+            })
         };
         let mut window = TradeWindow::default();
         window.extend(trades.into_iter().map(trade).collect::<PyResult<_>>()?);
         Ok(Self(window))
     }
 
-    fn __getnewargs__<'py>(&self, py: Python<'py>) -> PyResult<(Bound<'py, PyList>,)> {
-        let trades = PyList::empty(py);
-        self.0.visit(self.0.len(), |Trade { seq, time_ns, symbol, price, qty, side, reference }| {
+    fn __getnewargs__<'py>(&self, py: Python<'py>) -> PyResult<(Bound<'py, PyList>, Bound<'py, PyDict>)> {
+        let (trades, kinds) = (PyList::empty(py), PyDict::new(py));
+        self.0.visit(self.0.len(), |Trade { seq, time_ns, symbol, price, qty, side, reference, kind }| {
+            if !kind.is_regular() {
+                kinds.set_item(seq.0, kind.name())?;
+            }
             let plain: PlainTrade<&str> = (seq.0, *time_ns, symbol, price.0, qty.0, *side as u8, reference);
             trades.append(plain)
         })?;
-        Ok((trades,))
+        Ok((trades, kinds))
     }
 
-    /// The newest `count` trades, as tuples of type `kind`.
-    fn trades<'py>(&self, kind: Bound<'py, PyType>, count: usize) -> PyResult<Vec<Object<'py>>> {
-        let py = kind.py();
+    /// The newest `count` trades, as tuples of type `class`.
+    fn trades<'py>(&self, class: Bound<'py, PyType>, count: usize) -> PyResult<Vec<Object<'py>>> {
+        let py = class.py();
         let new = py.get_type::<PyTuple>().getattr(intern!(py, "__new__"))?;
         let (mut objects, mut trades) = (Objects::new(py), Vec::new());
         let _paused = (count >= MANY_TRADES).then(|| CollectorPause::new(py)).transpose()?;
         self.0.visit(count, |trade| {
-            let ([symbol, side, reference], [price, qty]) = (objects.texts(trade), objects.decimals(trade)?);
-            let [symbol, price, qty, side, reference] =
-                [symbol, price, qty, side, reference].map(|code| &objects.all[code as usize]);
-            trades
-                .push(new.call1((&kind, (trade.seq.0, trade.time_ns, symbol, price, qty, side, reference)))?);
+            let ([symbol, side, reference, kind], [price, qty]) =
+                (objects.texts(trade), objects.decimals(trade)?);
+            let [symbol, price, qty, side, reference, kind] =
+                [symbol, price, qty, side, reference, kind].map(|code| &objects.all[code as usize]);
+            trades.push(
+                new.call1((&class, (trade.seq.0, trade.time_ns, symbol, price, qty, side, reference, kind)))?,
+            );
             PyResult::Ok(())
         })?;
         Ok(trades)
@@ -134,17 +150,18 @@ impl Tape {
 
     /// The whole window as a list of objects, and its columns in the order of a `Trade`, packed for NumPy.
     /// A column holds 64-bit numbers, or 32-bit places in that list.
-    fn columns<'py>(&self, py: Python<'py>, floats: bool) -> PyResult<(Vec<Object<'py>>, [Object<'py>; 7])> {
+    fn columns<'py>(&self, py: Python<'py>, floats: bool) -> PyResult<(Vec<Object<'py>>, [Object<'py>; 8])> {
         let mut objects = Objects::new(py);
-        let mut columns: [_; 7] = std::array::from_fn(|_| Vec::<u8>::with_capacity(8 * self.0.len()));
-        let [seqs, times, symbols, prices, qtys, sides, references] = &mut columns;
+        let mut columns: [_; 8] = std::array::from_fn(|_| Vec::<u8>::with_capacity(8 * self.0.len()));
+        let [seqs, times, symbols, prices, qtys, sides, references, kinds] = &mut columns;
         self.0.visit(self.0.len(), |trade| {
             seqs.extend_from_slice(&trade.seq.0.to_ne_bytes());
             times.extend_from_slice(&trade.time_ns.to_ne_bytes());
-            let [symbol, side, reference] = objects.texts(trade);
+            let [symbol, side, reference, kind] = objects.texts(trade);
             symbols.extend_from_slice(&symbol.to_ne_bytes());
             sides.extend_from_slice(&side.to_ne_bytes());
             references.extend_from_slice(&reference.to_ne_bytes());
+            kinds.extend_from_slice(&kind.to_ne_bytes());
             if floats {
                 prices.extend_from_slice(&float(trade.price.into()).to_ne_bytes());
                 qtys.extend_from_slice(&float(trade.qty.into()).to_ne_bytes());
@@ -188,6 +205,7 @@ struct Objects<'py> {
     all: Vec<Object<'py>>,
     /// By the name's address, which the trades of one symbol mostly share.
     symbols: FxHashMap<*const u8, Code>,
+    kinds: FxHashMap<TradeKind, Code>,
     prices: FxHashMap<i64, Code>,
     qtys: FxHashMap<u64, Code>,
 }
@@ -200,17 +218,19 @@ impl<'py> Objects<'py> {
             py,
             all,
             symbols: FxHashMap::default(),
+            kinds: FxHashMap::default(),
             prices: FxHashMap::default(),
             qtys: FxHashMap::default(),
         }
     }
 
-    /// The symbol, the side and the ref.
+    /// The symbol, the side, the ref and the kind.
     #[inline]
-    fn texts(&mut self, trade: &Trade) -> [Code; 3] {
+    fn texts(&mut self, trade: &Trade) -> [Code; 4] {
         let mut add = |value| add(&mut self.all, text(self.py, value));
         let symbol = *self.symbols.entry(trade.symbol.as_ptr()).or_insert_with(|| add(&trade.symbol));
-        [symbol, trade.side as Code, if trade.reference.is_empty() { 0 } else { add(&trade.reference) }]
+        let kind = *self.kinds.entry(trade.kind).or_insert_with(|| add(trade.kind.name()));
+        [symbol, trade.side as Code, if trade.reference.is_empty() { 0 } else { add(&trade.reference) }, kind]
     }
 
     /// The price and the quantity.

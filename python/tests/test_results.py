@@ -52,9 +52,9 @@ def test_numbers_and_text_arrive_unchanged(network: Network) -> None:
         assert result.window == trades
         frame, floats = result.to_pandas(), result.to_pandas(floats=True)
 
-    assert list(frame) == ["seq", "time", "symbol", "price", "qty", "side", "ref"]
+    assert list(frame) == ["seq", "time", "symbol", "price", "qty", "side", "ref", "kind"]
     assert list(frame["time"]) == [pandas.Timestamp(trade.time_ns, tz="UTC") for trade in trades]
-    for column in ["seq", "symbol", "price", "qty", "side", "ref"]:
+    for column in ["seq", "symbol", "price", "qty", "side", "ref", "kind"]:
         values = [None if pandas.isna(value) else value for value in frame[column]]
         assert values == [getattr(trade, column) for trade in trades]
     assert list(floats["price"]) == [float(trade.price) for trade in trades]

@@ -16,7 +16,7 @@ except ImportError as error:
 
 def table_frame(table: Table | PickledTable, floats: bool) -> pandas.DataFrame:
     def column(at: int, name: str) -> Any:
-        if floats and name not in ("symbol", "count"):
+        if floats and name not in ("symbol", "kind", "count"):
             return numpy.frombuffer(table.floats(at), numpy.float64)
         return numpy.array(table.cells(at), numpy.int64 if name == "count" else object)
 
@@ -24,7 +24,7 @@ def table_frame(table: Table | PickledTable, floats: bool) -> pandas.DataFrame:
 
 
 def tape_frame(tape: Tape, floats: bool) -> pandas.DataFrame:
-    distinct, (seq, time, symbol, price, qty, side, ref) = tape.columns(floats)
+    distinct, (seq, time, symbol, price, qty, side, ref, kind) = tape.columns(floats)
     table = numpy.fromiter(distinct, object, len(distinct))
 
     def objects(codes: bytearray) -> pandas.Series[Any]:
@@ -42,5 +42,6 @@ def tape_frame(tape: Tape, floats: bool) -> pandas.DataFrame:
         "qty": numbers(qty),
         "side": objects(side),
         "ref": objects(ref),
+        "kind": objects(kind),
     }
     return pandas.DataFrame(columns, copy=False)

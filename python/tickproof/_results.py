@@ -34,12 +34,14 @@ class Trade(NamedTuple):
     qty: Decimal
     side: Literal["buy", "sell"] | None
     ref: str | None
+    kind: str = "regular"
 
 
 class Row(TypedDict, total=False):
     """One row of an aggregate, with the columns that the query selects."""
 
     symbol: str
+    kind: str
     count: int
     volume: Decimal
     turnover: Decimal
@@ -105,7 +107,7 @@ class Aggregate(_Result):
 
     @cached_property
     def rows(self) -> list[Row]:
-        """The whole result, sorted by symbol. Without GROUP BY there is exactly one row."""
+        """The whole result, sorted by symbol and kind. Without GROUP BY there is exactly one row."""
         return self._table.rows()
 
     def to_pandas(self, *, floats: bool = False) -> pandas.DataFrame:

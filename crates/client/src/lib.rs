@@ -44,7 +44,7 @@ pub use once::{NoReply, Reply};
 pub use record_file::RecordFile;
 pub use tickproof_core::{
     Answer, Change, Column, Content, Decimal, Epoch, Feed, FeedFile, HistoryMark, Query, QueryError, Refusal,
-    Rejection, Rewrite, Row, Rows, Timeline, Trade, Value,
+    Rejection, Rewrite, Row, Rows, Timeline, Trade, TradeKind, Value,
 };
 use tickproof_delivery::{Action, Subscriber};
 pub use tickproof_delivery::{Choice, Counts, Event, Knowledge, Options, QueryId, Shunned, Start, Stats};

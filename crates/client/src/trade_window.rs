@@ -97,6 +97,7 @@ mod tests {
             price: Price(1),
             qty: Qty(1),
             side: Side::Buy,
+            kind: Default::default(),
             reference: Default::default(),
         };
         window.expire(expired);

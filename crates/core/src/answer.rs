@@ -6,9 +6,9 @@ use ethnum::I256;
 
 use crate::number::DECIMALS;
 use crate::proof::stats::{Stats, Sums};
-use crate::{Column, Decimal, Epoch, Feed, HistoryMark, Price, Rewrite, Symbol, Trade};
+use crate::{Column, Decimal, Epoch, Feed, HistoryMark, Price, Rewrite, Symbol, Trade, kind};
 
-/// A group's symbol, if the query has groups, and its stats.
+/// The name of one of a group's lanes, if the query has groups, and its stats.
 pub(crate) type Group = (Option<Symbol>, Stats);
 
 /// The rows of one result.
@@ -101,7 +101,7 @@ pub struct Change {
     pub size: u64,
 }
 
-/// The rows of an aggregate, sorted by symbol.
+/// The rows of an aggregate, sorted by symbol and then by kind.
 #[derive(Clone)]
 pub struct Rows {
     columns: Arc<[Column]>,
@@ -123,7 +123,7 @@ pub struct Row<'a> {
 pub enum Value<'a> {
     /// No trades, or no volume to take a VWAP over.
     Null,
-    /// `symbol`.
+    /// `symbol` or `kind`.
     Symbol(&'a str),
     /// `count`.
     Count(u64),
@@ -183,7 +183,8 @@ impl<'a> Row<'a> {
         let decimal = |units: I256, decimals: u8| Value::Decimal(Decimal { units, decimals });
         let price = |price: Price| if sums.count == 0 { Value::Null } else { Value::Decimal(price.into()) };
         match column {
-            Column::Symbol => symbol.map_or(Value::Null, |symbol| Value::Symbol(symbol)),
+            Column::Symbol => symbol.map_or(Value::Null, |lane| Value::Symbol(kind::split(lane).1)),
+            Column::Kind => symbol.map_or(Value::Null, |lane| Value::Symbol(kind::split(lane).0)),
             Column::Count => Value::Count(sums.count),
             Column::Volume => decimal(sums.volume.into(), DECIMALS),
             Column::Turnover => decimal(sums.turnover, 2 * DECIMALS),

@@ -58,6 +58,8 @@ pub enum Tag {
     RelayList = 20,
     /// The exchange's members and upstreams.
     Lineup = 21,
+    /// In a body, names the market lane of the tree that follows. No proof shows it.
+    Market = 31,
     /// Tree node: ladders of some trades, and then those trades by time.
     Ladders = 32,
     /// Tree node: the lower and the upper part of a ladder.

@@ -2,13 +2,13 @@
 
 use std::sync::Arc;
 
-use crate::{Price, Qty};
+use crate::{Price, Qty, TradeKind};
 
 /// The longest symbol, which every proof about it carries.
 pub const MAX_SYMBOL_BYTES: usize = 64;
 /// The longest `ref`.
 pub const MAX_REFERENCE_BYTES: usize = 64;
-/// The most symbols in a feed. Each costs every node a kilobyte or more of memory for ever, and work only while it trades.
+/// The most symbols in a feed, where each [lane](crate::kind) of a further kind counts as one. Each costs every node a kilobyte or more of memory for ever, and work only while it trades.
 pub const MAX_SYMBOLS: usize = 4_000_000;
 /// The most symbols that trade in one epoch, each of which needs room in its body.
 pub const MAX_EPOCH_SYMBOLS: usize = 50_000;
@@ -74,10 +74,12 @@ pub struct Trade {
     pub side: Side,
     /// The venue's own id or time, or empty.
     pub reference: Box<str>,
+    /// What its publisher said that it is.
+    pub kind: TradeKind,
 }
 
 impl Trade {
-    /// What the publisher submitted.
+    /// What the publisher submitted beside its kind.
     pub fn submission(&self) -> Submission<'_> {
         let Self { price, qty, side, .. } = *self;
         Submission { symbol: &self.symbol, price, qty, side, reference: &self.reference }

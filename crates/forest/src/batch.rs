@@ -1,10 +1,12 @@
-//! Collects an epoch's trades by symbol.
+//! Collects an epoch's trades by kind and symbol.
 
 use std::cmp::Reverse;
+use std::collections::BTreeMap;
 
 use rayon::prelude::*;
 use rustc_hash::FxHashMap;
-use tickproof_core::{Epoch, Feed, Seq, Submission};
+use tickproof_core::proof::node::Node;
+use tickproof_core::{Epoch, Feed, Seq, Submission, Tag, TradeKind};
 
 use crate::index::{self, Context, Item, Shape};
 use crate::{Body, MAX_BODY_BYTES};
@@ -14,11 +16,17 @@ const PARALLEL_TRADES: usize = 20_000;
 /// The trades that one core takes at a time, unless one symbol has more.
 const JOB_TRADES: usize = 2000;
 
+/// The trades of one kind, by the names of their lanes.
+type Lanes = FxHashMap<Box<str>, Vec<Item>>;
+
 /// The sequenced trades of one epoch.
 #[derive(Clone, Debug)]
 pub struct Batch {
     first: Seq,
-    symbols: FxHashMap<Box<str>, Vec<Item>>,
+    regular: Lanes,
+    others: BTreeMap<TradeKind, Lanes>,
+    /// See [`Self::symbol_count`].
+    lanes: usize,
     references: String,
     /// Where each trade's reference starts in `references`, and then where the last one ends.
     reference_edges: Vec<u32>,
@@ -27,17 +35,34 @@ pub struct Batch {
 impl Batch {
     /// An empty batch whose first trade will be number `first`.
     pub fn new(first: Seq) -> Self {
-        Self { first, symbols: FxHashMap::default(), references: String::new(), reference_edges: vec![0] }
+        Self {
+            first,
+            regular: Lanes::default(),
+            others: BTreeMap::new(),
+            lanes: 0,
+            references: String::new(),
+            reference_edges: vec![0],
+        }
     }
 
     /// Adds the next trade, which must be within the feed's limits. Time must not go back or leave the epoch.
     #[inline]
     pub fn push(&mut self, time_ns: u64, trade: &Submission<'_>) {
+        self.push_as(TradeKind::REGULAR, time_ns, trade);
+    }
+
+    /// The same for a trade of any kind.
+    #[inline]
+    pub fn push_as(&mut self, kind: TradeKind, time_ns: u64, trade: &Submission<'_>) {
         let Submission { symbol, price, qty, side, reference } = *trade;
-        let item = Item { time_ns, price, qty, index: self.len() as u32, side };
-        match self.symbols.get_mut(symbol) {
+        let (item, name) = (Item { time_ns, price, qty, index: self.len() as u32, side }, kind.lane(symbol));
+        let lanes = if kind.is_regular() { &mut self.regular } else { self.others.entry(kind).or_default() };
+        match lanes.get_mut(&*name) {
             Some(items) => items.push(item),
-            None => _ = self.symbols.insert(symbol.into(), vec![item]),
+            None => {
+                self.lanes += 1 + usize::from(lanes.is_empty() && !kind.is_regular());
+                lanes.insert(name.into(), vec![item]);
+            }
         }
         self.references.push_str(reference);
         self.reference_edges.push(self.references.len() as u32);
@@ -48,14 +73,16 @@ impl Batch {
         self.reference_edges.len() - 1
     }
 
-    /// The number of different symbols.
+    /// The number of lanes that have trades, but for the regular market's.
     pub fn symbol_count(&self) -> usize {
-        self.symbols.len()
+        self.lanes
     }
 
-    /// Whether a trade has this symbol.
-    pub fn has_symbol(&self, symbol: &str) -> bool {
-        self.symbols.contains_key(symbol)
+    /// Whether one of those lanes has this name.
+    pub fn has_symbol(&self, lane: &str) -> bool {
+        let (kind, symbol) = TradeKind::of_lane(lane);
+        self.regular.contains_key(lane)
+            || self.others.get(&kind).is_some_and(|lanes| symbol.is_empty() || lanes.contains_key(lane))
     }
 
     /// Whether there are no trades.
@@ -75,24 +102,34 @@ impl Batch {
             references: &self.references,
             reference_edges: &self.reference_edges,
         };
+        let lay_out = |shape| {
+            let mut body = self.market(&self.regular, &context, shape);
+            for (kind, lanes) in &self.others {
+                Node { tag: Tag::Market, label: kind.lane("").as_bytes() }.put(&mut body);
+                body.extend(self.market(lanes, &context, shape));
+            }
+            body
+        };
+        let body = lay_out(Shape::Selective);
+        if body.len() <= MAX_BODY_BYTES { body } else { lay_out(Shape::Plain) }.into()
+    }
+
+    /// The tree of one kind's trades.
+    fn market(&self, lanes: &Lanes, context: &Context<'_>, shape: Shape) -> Vec<u8> {
         let (symbols, mut trades) =
-            (Vec::from_iter(self.symbols.iter().map(|(name, items)| (&**name, &**items))), 0);
+            (Vec::from_iter(lanes.iter().map(|(name, items)| (&**name, &**items))), 0);
         let mut jobs = Vec::from_iter(symbols.split_inclusive(|(_, items)| {
             trades = trades % JOB_TRADES + items.len();
             trades >= JOB_TRADES
         }));
         // The busiest symbols take longest, and end their jobs. They go first, so that no core is left with one at the end.
         jobs.sort_unstable_by_key(|job| Reverse(job.last().map(|(_, items)| items.len())));
-        let lay_out = |shape| {
-            let segments = |job: &&[_]| index::segments(&context, job, shape);
-            let segments: Vec<_> = if self.len() >= PARALLEL_TRADES {
-                jobs.iter().par_bridge().map(segments).collect()
-            } else {
-                jobs.iter().map(segments).collect()
-            };
-            index::market(segments.iter().flatten())
+        let segments = |job: &&[_]| index::segments(context, job, shape);
+        let segments: Vec<_> = if self.len() >= PARALLEL_TRADES && jobs.len() > 1 {
+            jobs.iter().par_bridge().map(segments).collect()
+        } else {
+            jobs.iter().map(segments).collect()
         };
-        let body = lay_out(Shape::Selective);
-        if body.len() <= MAX_BODY_BYTES { body } else { lay_out(Shape::Plain) }.into()
+        index::market(segments.iter().flatten())
     }
 }

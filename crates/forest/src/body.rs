@@ -2,6 +2,8 @@
 //!
 //! Nodes are in pre-order. A summary is followed by its child's digest and length, so a proof can close
 //! it without hashing or reading further. An epoch without trades has no bytes.
+//!
+//! The tree of the regular trades comes first. That of each other kind follows a [`Tag::Market`] with its lane's name.
 
 use std::ops::Range;
 use std::sync::{Arc, OnceLock};
@@ -11,7 +13,7 @@ use tickproof_core::codec::{Encoded, Malformed, Put, Reader, utf8};
 use tickproof_core::proof::leaf::{Entry, read_leaf};
 use tickproof_core::proof::node::Node;
 use tickproof_core::proof::summary::Summary;
-use tickproof_core::{Digest, Epoch, Feed, Symbol, Tag, Trade};
+use tickproof_core::{Digest, Epoch, Feed, Symbol, Tag, Trade, TradeKind};
 
 use crate::threads::Threads;
 
@@ -58,13 +60,21 @@ impl Place {
 
 /// One lane's share of a body.
 pub(crate) struct Segment<'a> {
-    /// Empty for the market's, which is the whole body.
     pub name: &'a str,
+    /// The name of the market whose tree it lies in, or is.
+    pub market: &'a str,
     pub place: Place,
     pub digest: Digest,
     pub bytes: &'a [u8],
     /// Its root as a proof shows it closed: a bare leaf, or a summary and its child's digest.
     pub root: &'a [u8],
+}
+
+impl Segment<'_> {
+    #[inline]
+    pub fn is_market(&self) -> bool {
+        self.name.len() == self.market.len()
+    }
 }
 
 /// The start of a segment's bytes that is its [`Segment::root`], and that node with its child's digest.
@@ -134,16 +144,18 @@ impl Body {
     /// If the body is neither from a [`crate::Batch`] nor checked against a head.
     pub fn trades(&self, feed: &Feed, epoch: Epoch) -> Vec<Trade> {
         let read = || -> Result<Vec<Trade>, Malformed> {
-            let (mut reader, mut symbol, mut trades) =
-                (Reader::new(&self.bytes), Symbol::default(), Vec::new());
+            let (mut reader, mut kind, mut symbol, mut trades) =
+                (Reader::new(&self.bytes), TradeKind::REGULAR, Symbol::default(), Vec::new());
             while !reader.is_empty() {
                 let Node { tag, label } = Node::read(&mut reader)?;
                 match tag {
-                    Tag::Symbol => symbol = utf8(label)?.into(),
+                    Tag::Market => kind = TradeKind::of_lane(utf8(label)?).0,
+                    Tag::Symbol if kind.is_regular() => symbol = utf8(label)?.into(),
+                    Tag::Symbol => symbol = TradeKind::of_lane(utf8(label)?).1.into(),
                     Tag::Sum => _ = (Digest::decode(&mut reader)?, reader.varint()?),
                     Tag::Trades => {
                         _ = read_leaf(label, |entry| {
-                            trades.push(entry.trade(symbol.clone(), feed.start_ns(epoch)))
+                            trades.push(entry.trade(kind, symbol.clone(), feed.start_ns(epoch)))
                         })?
                     }
                     _ => {}
@@ -156,16 +168,18 @@ impl Body {
         trades
     }
 
-    /// Hashes every node from the trades up, unless that is done, and returns the market's segment and each symbol's.
+    /// Hashes every node from the trades up, unless that is done, and returns each market's segment and each symbol's.
     pub(crate) fn rebuild(&self, threads: Threads) -> Result<Vec<Segment<'_>>, Malformed> {
         let mut top =
             Rebuild::new(self, 0..self.bytes.len(), if threads.are_several() { JOB_BYTES } else { 0 });
-        if !self.bytes.is_empty() {
-            top.segment("", Depth::default())?;
+        while !top.reader.is_empty() {
+            if top.reader.skip(Tag::Market as u8) {
+                top.market = top.reader.text()?;
+            }
+            top.segment(top.market, Depth::default())?;
         }
-        top.reader.finish()?;
-        let check = |child: Child| {
-            let mut job = Rebuild::new(self, child.place.range(), 0);
+        let check = |(market, child): (_, Child)| {
+            let mut job = Rebuild { market, ..Rebuild::new(self, child.place.range(), 0) };
             job.check(&child).map(|()| job.segments)
         };
         for segments in threads.map(top.jobs, check) {
@@ -208,13 +222,15 @@ struct Rebuild<'a> {
     segments: Vec<Segment<'a>>,
     /// A summary's child of fewer bytes is taken as stated, and left in `jobs` to be checked.
     job_bytes: usize,
-    jobs: Vec<Child>,
+    jobs: Vec<(&'a str, Child)>,
+    /// The one whose tree it is in.
+    market: &'a str,
 }
 
 impl<'a> Rebuild<'a> {
     fn new(body: &'a Body, range: Range<usize>, job_bytes: usize) -> Self {
         let (len, reader, is_hashed) = (range.end, Reader::new(&body.bytes[range]), body.is_hashed);
-        Self { len, reader, is_hashed, segments: Vec::new(), job_bytes, jobs: Vec::new() }
+        Self { len, reader, is_hashed, segments: Vec::new(), job_bytes, jobs: Vec::new(), market: "" }
     }
 
     fn check(&mut self, child: &Child) -> Result<(), Malformed> {
@@ -233,6 +249,7 @@ impl<'a> Rebuild<'a> {
         let place = Place { offset, len: self.offset() - offset };
         self.segments.push(Segment {
             name,
+            market: self.market,
             place,
             digest,
             bytes: &bytes[..place.len as usize],
@@ -246,7 +263,7 @@ impl<'a> Rebuild<'a> {
         let (mut hasher, below) = (node.hasher(), depth.below(node.tag)?);
         match (node.tag, node.label) {
             (Tag::Trades, _) => {}
-            (Tag::Symbol, name @ [_, ..]) => {
+            (Tag::Symbol, name) if name.len() > self.market.len() => {
                 hasher.put(&self.segment(utf8(name)?, below)?.0);
             }
             (Tag::List, [children]) => {
@@ -262,7 +279,7 @@ impl<'a> Rebuild<'a> {
                     self.reader.take(len)?;
                 } else if len < self.job_bytes {
                     self.reader.take(len)?;
-                    self.jobs.push(child);
+                    self.jobs.push((self.market, child));
                 } else {
                     self.check(&child)?;
                 }

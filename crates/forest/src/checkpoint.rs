@@ -58,7 +58,7 @@ impl Checkpoint {
         let (head, details) = (*self.latest.check(keyring)?.head(), &self.latest.details);
         let (reader, end) = (&mut Reader::new(self.trees()), head.epoch.0 + 1);
         let (peaks, mut names) = (Vec::<Digest>::decode(reader)?, Names::default());
-        let state = if head.format == Format::One {
+        let mut state = if head.format == Format::One {
             let (mut lanes, mut table) = (Vec::new(), Table::default());
             for lane in 0..head.lanes {
                 let LaneLabel { name, totals, .. } = LaneLabel::read(reader.blob()?)?;
@@ -80,6 +80,7 @@ impl Checkpoint {
             let market = Market::read_carried(end, peaks, &names, reader)?;
             State::with_lanes(end, Format::Two, names, lanes, market, Digest::decode(reader)?)
         };
+        state.trade_count = details.trade_count;
         // Encoding the state again rules out other bytes that happen to lead to the same roots.
         let genuine = end.is_multiple_of(PAGE_EPOCHS)
             && state.market.open.peaks.len() == (end / PAGE_EPOCHS).count_ones() as usize

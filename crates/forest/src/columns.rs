@@ -59,7 +59,10 @@ impl Body {
         }
         let (nodes, headers, places, label) = Default::default();
         let mut restorer = Restorer { columns, nodes, headers, places, label };
-        restorer.subtree(Depth::default(), &mut { Summary::EMPTY })?;
+        restorer.market()?;
+        while !restorer.shape().is_empty() {
+            restorer.market()?;
+        }
         restorer.columns.iter().chain([&reader]).try_for_each(Reader::finish)?;
         Ok(Self::hashed(restorer.finish()))
     }
@@ -71,7 +74,7 @@ fn split_node(body: &mut Reader<'_>, columns: &mut [Vec<u8>; COLUMNS]) -> Result
     match (tag, label) {
         (Tag::Sum, _) => _ = (Digest::decode(body)?, body.varint()?),
         (Tag::List, [children]) => shape.push(*children),
-        (Tag::Symbol, name) => columns[Column::Texts as usize].put_blob(name),
+        (Tag::Symbol | Tag::Market, name) => columns[Column::Texts as usize].put_blob(name),
         (Tag::Trades, [scale, time_power, trades @ ..]) => {
             shape.extend([scale, time_power]);
             let count = split_trades(Reader::new(trades), columns)?;
@@ -158,6 +161,15 @@ impl<'a> Restorer<'a> {
 
     fn len(&self) -> usize {
         self.nodes.len() + self.headers.len()
+    }
+
+    /// Restores one kind's tree.
+    fn market(&mut self) -> Result<(), Malformed> {
+        if self.shape().skip(Tag::Market as u8) {
+            Node { tag: Tag::Market, label: self.columns[Column::Texts as usize].blob()? }
+                .put(&mut self.nodes);
+        }
+        self.subtree(Depth::default(), &mut { Summary::EMPTY }).map(drop)
     }
 
     /// Adds its trades to `above`, which is the nearest summary.

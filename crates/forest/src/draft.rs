@@ -62,7 +62,7 @@ impl Tip {
         }
         let (state, body_digest, finished) = self.state.next(&body, self.format, threads)?;
         let details = Details {
-            trade_count: state.trade_count(),
+            trade_count: state.trade_count,
             previous: self.head,
             body: body_digest,
             page: state.carried,

@@ -175,6 +175,9 @@ pub fn write_trade(out: &mut Vec<u8>, trade: &Trade) {
         Some(side) => write_string(out, side),
         None => out.extend_from_slice(b"null"),
     }
+    if !trade.kind.is_regular() {
+        string_field(out, "kind", trade.kind.name());
+    }
     if !trade.reference.is_empty() {
         string_field(out, "ref", &trade.reference);
     }

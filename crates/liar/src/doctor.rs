@@ -1,7 +1,7 @@
 //! Well-formed false updates, made by the real prover over a doctored copy of the feed.
 
 use std::borrow::Cow;
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -9,7 +9,9 @@ use rand::prelude::*;
 use tickproof_core::evidence::Evidence;
 use tickproof_core::proof::plan::Plan;
 use tickproof_core::query::Filter;
-use tickproof_core::{Cursor, Epoch, Feed, PublicKey, Qty, RootKey, Seq, Side, Signer, Symbol, Trade};
+use tickproof_core::{
+    Cursor, Epoch, Feed, PublicKey, Qty, RootKey, Seq, Side, Signer, Symbol, Trade, TradeKind,
+};
 use tickproof_forest::{Batch, PAGE_EPOCHS, Packing, Prover, Stream, View};
 
 use crate::Mode;
@@ -48,7 +50,7 @@ pub struct Doctor {
 struct Recent {
     trades: Vec<Trade>,
     /// Positions in `trades`.
-    by_symbol: foldhash::HashMap<Symbol, Vec<usize>>,
+    by_lane: foldhash::HashMap<Symbol, Vec<usize>>,
 }
 
 /// What to put in the place of a trade, by its epoch and position. Past the last position are inventions.
@@ -162,7 +164,8 @@ impl Doctor {
             let invented =
                 edits.range((epoch, trades.len())..(epoch + 1, 0)).filter_map(|(_, trade)| trade.as_ref());
             let mut batch = Batch::new(next);
-            kept.chain(invented).for_each(|trade| batch.push(trade.time_ns, &trade.submission()));
+            kept.chain(invented)
+                .for_each(|trade| batch.push_as(trade.kind, trade.time_ns, &trade.submission()));
             next.0 += batch.len() as u64;
             let body = batch.index(feed, Epoch(epoch));
             fork =
@@ -182,22 +185,27 @@ impl Doctor {
 impl Recent {
     fn read(view: &View, epoch: u64) -> Option<Self> {
         let trades = view.epoch(Epoch(epoch)).ok()?.body.trades(view.feed(), Epoch(epoch));
-        let mut by_symbol: foldhash::HashMap<Symbol, Vec<usize>> = Default::default();
+        let mut by_lane: foldhash::HashMap<Symbol, Vec<usize>> = Default::default();
         for (position, trade) in trades.iter().enumerate() {
-            by_symbol.entry(trade.symbol.clone()).or_default().push(position);
+            let lane = if trade.kind.is_regular() {
+                trade.symbol.clone()
+            } else {
+                trade.kind.lane(&trade.symbol).into()
+            };
+            by_lane.entry(lane).or_default().push(position);
         }
-        Some(Self { trades, by_symbol })
+        Some(Self { trades, by_lane })
     }
 
     /// The position of a trade that the query wants.
     fn a_match(&self, plan: &Plan) -> Option<usize> {
         let matches = |position: &usize| {
-            let Trade { price, qty, side, .. } = self.trades[*position];
-            plan.filter.matches(price, qty, side)
+            let Trade { price, qty, side, kind, .. } = self.trades[*position];
+            plan.filter.matches(price, qty, side) && plan.allows_kind_of(&kind.lane(""))
         };
         match &plan.symbols {
             Some(symbols) => {
-                symbols.iter().filter_map(|name| self.by_symbol.get(name)).flatten().copied().find(matches)
+                symbols.iter().filter_map(|name| self.by_lane.get(name)).flatten().copied().find(matches)
             }
             None => (0..self.trades.len()).find(matches),
         }
@@ -207,10 +215,12 @@ impl Recent {
 /// A trade that the query wants, unless it can want none.
 fn invention(plan: &Plan, time_ns: u64) -> Option<Trade> {
     let Filter { price, qty, sides } = plan.filter;
+    let (kind, symbol) = TradeKind::of_lane(plan.symbols.as_ref().unwrap_or(&plan.markets).first()?);
     Some(Trade {
         seq: Seq::default(),
         time_ns,
-        symbol: plan.symbols.as_ref().map_or(Some("COPPER".into()), |symbols| symbols.first().cloned())?,
+        symbol: if symbol.is_empty() { "COPPER" } else { symbol }.into(),
+        kind,
         price: tickproof_core::Price(9_999_000_000_000).clamp(price.0, price.1),
         qty: Qty(1_000_000_000_000).clamp(qty.0, qty.1),
         side: Side::ALL.into_iter().rfind(|side| sides[*side as usize])?,
@@ -229,8 +239,14 @@ fn other_queries(plan: &Plan) -> Vec<Plan> {
     let mut table = with(None);
     (table.filter, table.lists_trades, table.grouped, table.uses_bars) = (Filter::ALL, false, true, true);
     table.reads_turnover ^= true;
-    let by_symbols = [Some("COPPER"), Some("~"), None].map(with).into_iter().filter(|_| !plan.uses_table());
-    by_symbols.chain([table]).collect()
+    let by_lanes = [Some("COPPER"), Some("~"), None].map(with).into_iter().filter(|_| !plan.uses_table());
+    // The same symbols, with the regular trades in the place of another kind's.
+    let mut regular = plan.clone();
+    for lanes in regular.symbols.iter_mut().chain([&mut regular.markets]) {
+        let symbols = BTreeSet::from_iter(lanes.iter().map(|lane| TradeKind::of_lane(lane).1));
+        *lanes = symbols.into_iter().map(Symbol::from).collect();
+    }
+    Some(regular).filter(|regular| regular != plan).into_iter().chain(by_lanes).chain([table]).collect()
 }
 
 /// A key that the feed's root never delegated to, which claims a genuine key's serial.

@@ -54,10 +54,17 @@ fn matching_trades(store: &Store, question: &Question, epochs: &Range<u64>) -> V
 fn aggregates(store: &Store, question: &Question, windows: &[Range<u64>]) -> Vec<Outcome> {
     let (epochs, symbols) = (hull(windows.iter()), store.symbols(question));
     let index = |epoch: u64| (epoch - epochs.start) as usize;
-    let groups: Vec<&[&str]> = if question.grouped { symbols.chunks(1).collect() } else { vec![&symbols] };
-    let sum = |group: &&[&str]| {
+    let lists: Vec<&[&str]> = if question.by_symbol { symbols.chunks(1).collect() } else { vec![&symbols] };
+    let kinds: Vec<Option<&str>> = match question.kind_lists.first() {
+        _ if !question.by_kind => vec![None],
+        Some(list) => list.iter().map(|kind| Some(kind.as_str())).collect(),
+        None => vec![Some("regular")],
+    };
+    let groups = Vec::from_iter(lists.iter().flat_map(|list| kinds.iter().map(move |kind| (*list, *kind))));
+    let sum = |(list, kind): &(&[&str], Option<&str>)| {
         let mut by_epoch = vec![Tally::EMPTY; index(epochs.end)];
-        for (epoch, run) in group.iter().flat_map(|symbol| store.runs(symbol, &epochs)) {
+        let runs = list.iter().flat_map(|symbol| store.runs(symbol, &epochs));
+        for (epoch, run) in runs.filter(|(_, run)| kind.is_none_or(|kind| kind == run.kind.name())) {
             by_epoch[index(epoch)] = by_epoch[index(epoch)].plus(&run.tally(question));
         }
         let sums = RangeSums::new(&by_epoch);
@@ -66,10 +73,15 @@ fn aggregates(store: &Store, question: &Question, windows: &[Range<u64>]) -> Vec
     let tallies: Vec<Vec<Tally>> = groups.par_iter().map(sum).collect();
     let outcome = |window: usize| {
         let mut cells = Vec::new();
-        for (group, tallies) in groups.iter().zip(&tallies) {
-            let (tally, symbol) = (&tallies[window], group.first().copied().unwrap_or_default());
-            if tally.count > 0 || !question.grouped {
-                cells.extend(question.columns.iter().map(|column| tally.cell(column, symbol)));
+        for ((list, kind), tallies) in groups.iter().zip(&tallies) {
+            let (tally, symbol) = (&tallies[window], list.first().copied().unwrap_or_default());
+            if tally.count > 0 || !(question.by_symbol || question.by_kind) {
+                cells.extend(
+                    question
+                        .columns
+                        .iter()
+                        .map(|column| tally.cell(column, symbol, kind.unwrap_or_default())),
+                );
             }
         }
         Outcome::Cells(cells)

@@ -14,7 +14,7 @@ use std::collections::BTreeMap;
 use anyhow::{Context, Result};
 use parking_lot::{RwLock, RwLockReadGuard, RwLockWriteGuard};
 use rayon::prelude::*;
-use tickproof_core::{Answer, Epoch, Feed, Seq, Submission, Trade};
+use tickproof_core::{Answer, Epoch, Feed, Seq, Submission, Trade, TradeKind};
 
 pub use outcome::{Cell, Outcome, Seen, TradeMark};
 use question::Question;
@@ -77,17 +77,25 @@ impl Oracle {
         Self { feed: *feed, store: RwLock::default() }
     }
 
-    /// Adds trades, each with its sequence number and time, in any order and from any thread.
+    /// Adds regular trades, each with its sequence number and time, in any order and from any thread.
     ///
     /// Each takes 32 bytes. Checks are fastest if a call brings about a whole epoch.
     pub fn record<'a>(&self, trades: impl IntoIterator<Item = (Seq, u64, Submission<'a>)>) {
+        self.record_kinds(
+            trades.into_iter().map(|(seq, time_ns, trade)| (seq, time_ns, TradeKind::REGULAR, trade)),
+        );
+    }
+
+    fn record_kinds<'a>(&self, trades: impl IntoIterator<Item = (Seq, u64, TradeKind, Submission<'a>)>) {
         let runs = store::runs_of(trades, |time_ns| (time_ns - self.feed.genesis_ns) / self.feed.epoch_ns);
         self.store.write().add(runs);
     }
 
     /// Adds whole trades.
     pub fn record_trades(&self, trades: &[Trade]) {
-        self.record(trades.iter().map(|trade| (trade.seq, trade.time_ns, trade.submission())));
+        self.record_kinds(
+            trades.iter().map(|trade| (trade.seq, trade.time_ns, trade.kind, trade.submission())),
+        );
     }
 
     /// The epochs between a query's results.

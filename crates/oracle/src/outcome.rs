@@ -4,7 +4,7 @@ use std::hash::{BuildHasher, Hash, Hasher};
 
 use foldhash::quality::FixedState;
 use serde::{Deserialize, Serialize};
-use tickproof_core::{Answer, Content, Decimal, Epoch, Seq, Submission, Trade, Value};
+use tickproof_core::{Answer, Content, Decimal, Epoch, Seq, Submission, Trade, TradeKind, Value};
 
 /// Fingerprints guard against mistakes, not against an attacker, so a fast hash with a fixed seed will do.
 const HASH: FixedState = FixedState::with_seed(0x7469_636b);
@@ -59,14 +59,17 @@ pub struct Seen {
 }
 
 impl TradeMark {
-    pub(super) fn new(seq: Seq, time_ns: u64, trade: &Submission<'_>) -> Self {
+    pub(super) fn new(seq: Seq, time_ns: u64, kind: TradeKind, trade: &Submission<'_>) -> Self {
         let Submission { symbol, price, qty, side, reference } = *trade;
-        Self { seq: seq.0, rest: HASH.hash_one((time_ns, symbol, price.0, qty.0, side as u8, reference)) }
+        Self {
+            seq: seq.0,
+            rest: HASH.hash_one((time_ns, symbol, price.0, qty.0, side as u8, reference, kind)),
+        }
     }
 
     /// The mark of a whole trade.
     pub fn of(trade: &Trade) -> Self {
-        Self::new(trade.seq, trade.time_ns, &trade.submission())
+        Self::new(trade.seq, trade.time_ns, trade.kind, &trade.submission())
     }
 }
 

@@ -14,11 +14,14 @@ pub(super) struct Question {
     pub columns: Vec<String>,
     /// A trade's symbol must be in each of these.
     pub symbol_lists: Vec<BTreeSet<String>>,
+    /// And its kind in each of these, or regular if there is none.
+    pub kind_lists: Vec<BTreeSet<String>>,
     /// A trade's side must be each of these.
     pub sides: Vec<Side>,
     pub price: Vec<Comparison>,
     pub qty: Vec<Comparison>,
-    pub grouped: bool,
+    pub by_symbol: bool,
+    pub by_kind: bool,
     /// In epochs, as is the step.
     pub window: u64,
     pub step: u64,
@@ -69,9 +72,11 @@ impl Question {
                 }
                 ["from", "trades", ..] => 2,
                 ["where" | "and", ..] => 1 + question.condition(&rest[1..])?,
-                ["group", "by", "symbol", ..] => {
-                    question.grouped = true;
-                    3
+                ["group", "by", ref after @ ..] => {
+                    let count = after.iter().take_while(|word| ["symbol", "kind"].contains(word)).count();
+                    question.by_symbol = after[..count].contains(&"symbol");
+                    question.by_kind = after[..count].contains(&"kind");
+                    2 + count
                 }
                 ["window", length, ..] => {
                     question.window = epochs(length)?;
@@ -94,12 +99,23 @@ impl Question {
         self.columns == ["*"]
     }
 
+    pub fn allows_kind(&self, kind: &str) -> bool {
+        self.kind_lists.iter().all(|list| list.contains(kind))
+            && (kind == "regular" || !self.kind_lists.is_empty())
+    }
+
     /// Takes in the condition that `words` start with, and returns how many words it has.
     fn condition(&mut self, words: &[&str]) -> Result<usize> {
         match *words {
             ["symbol", "=" | "in", ref after @ ..] => {
                 let names: Vec<&str> = after.iter().map_while(|word| word.strip_prefix('\'')).collect();
                 self.symbol_lists.push(names.iter().map(|name| name.to_string()).collect());
+                Ok(2 + names.len())
+            }
+            ["kind", "=" | "in", ref after @ ..] => {
+                let names: Vec<&str> = after.iter().map_while(|word| word.strip_prefix('\'')).collect();
+                let name = |name: &&str| if name.is_empty() { "regular".into() } else { name.to_lowercase() };
+                self.kind_lists.push(names.iter().map(name).collect());
                 Ok(2 + names.len())
             }
             ["side", "=", side, ..] => {

@@ -1,9 +1,9 @@
-//! The raw trades, in runs of one symbol, epoch and side.
+//! The raw trades, in runs of one symbol, kind, epoch and side.
 
 use std::ops::Range;
 
 use foldhash::HashMap;
-use tickproof_core::{Seq, Side, Submission};
+use tickproof_core::{Seq, Side, Submission, TradeKind};
 
 use super::TradeMark;
 use super::question::{Comparison, Question};
@@ -12,8 +12,9 @@ use super::tally::{Record, Tally};
 /// Runs shorter than this are tallied when needed, as a kept tally would add much to their size.
 const TALLIED_FROM: usize = 16;
 
-/// Trades of one symbol, epoch and side, sorted by quantity. Never empty.
+/// Trades of one symbol, kind, epoch and side, sorted by quantity. Never empty.
 pub(super) struct Run {
+    pub kind: TradeKind,
     side: Side,
     records: Box<[Record]>,
     tally: Option<Box<Tally>>,
@@ -28,19 +29,22 @@ pub(super) struct Store {
 
 /// Sorts trades into runs, each with its symbol and epoch.
 pub(super) fn runs_of<'a>(
-    trades: impl IntoIterator<Item = (Seq, u64, Submission<'a>)>,
+    trades: impl IntoIterator<Item = (Seq, u64, TradeKind, Submission<'a>)>,
     epoch_at: impl Fn(u64) -> u64,
 ) -> Vec<(&'a str, u64, Run)> {
     let mut lists: HashMap<_, Vec<Record>> = HashMap::default();
-    for (seq, time_ns, trade) in trades {
-        let record =
-            Record { mark: TradeMark::new(seq, time_ns, &trade), price: trade.price.0, qty: trade.qty.0 };
-        lists.entry((trade.symbol, epoch_at(time_ns), trade.side)).or_default().push(record);
+    for (seq, time_ns, kind, trade) in trades {
+        let record = Record {
+            mark: TradeMark::new(seq, time_ns, kind, &trade),
+            price: trade.price.0,
+            qty: trade.qty.0,
+        };
+        lists.entry((trade.symbol, epoch_at(time_ns), kind, trade.side)).or_default().push(record);
     }
-    let run = |((symbol, epoch, side), mut records): (_, Vec<Record>)| {
+    let run = |((symbol, epoch, kind, side), mut records): (_, Vec<Record>)| {
         records.sort_unstable_by_key(|record| record.qty);
         let tally = (records.len() >= TALLIED_FROM).then(|| Box::new(Tally::of(&records)));
-        (symbol, epoch, Run { side, records: records.as_slice().into(), tally })
+        (symbol, epoch, Run { kind, side, records: records.as_slice().into(), tally })
     };
     lists.into_iter().map(run).collect()
 }
@@ -82,7 +86,7 @@ impl Store {
 }
 
 impl Run {
-    /// The trades that pass the conditions on side, price and quantity.
+    /// The trades that pass the conditions on kind, side, price and quantity.
     pub fn matches<'a>(&'a self, question: &'a Question) -> impl Iterator<Item = &'a Record> {
         let passes =
             |record: &&Record| all_hold(&question.price, record.price) && all_hold(&question.qty, record.qty);
@@ -93,7 +97,7 @@ impl Run {
     pub fn tally(&self, question: &Question) -> Tally {
         // Each comparison holds for one unbroken range of values, so its ends speak for all between.
         let all_match = |tally: &&Tally| {
-            question.sides.iter().all(|side| *side == self.side)
+            self.is_allowed(question)
                 && question.qty.is_empty()
                 && all_hold(&question.price, tally.low)
                 && all_hold(&question.price, tally.high)
@@ -101,13 +105,15 @@ impl Run {
         self.tally.as_deref().filter(all_match).copied().unwrap_or_else(|| Tally::of(self.matches(question)))
     }
 
+    fn is_allowed(&self, question: &Question) -> bool {
+        question.sides.iter().all(|side| *side == self.side) && question.allows_kind(self.kind.name())
+    }
+
     /// Leaves out trades that cannot match, which only saves time.
     fn candidates(&self, question: &Question) -> &[Record] {
         let priced_out =
             |tally: &Tally| question.price.iter().any(|test| !test.may_hold(tally.low, tally.high));
-        if question.sides.iter().any(|side| *side != self.side)
-            || self.tally.as_deref().is_some_and(priced_out)
-        {
+        if !self.is_allowed(question) || self.tally.as_deref().is_some_and(priced_out) {
             return &[];
         }
         let too_small = |record: &Record| question.qty.iter().any(|test| !test.may_hold(0, record.qty));

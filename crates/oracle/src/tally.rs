@@ -70,11 +70,12 @@ impl Tally {
         }
     }
 
-    /// The value of a column, in the row of `symbol`.
-    pub fn cell(&self, column: &str, symbol: &str) -> Cell {
+    /// The value of a column, in the row of `symbol` and `kind`.
+    pub fn cell(&self, column: &str, symbol: &str, kind: &str) -> Cell {
         let turnover = || (BigInt::from(self.turnover_high) << 64) + self.turnover_low;
         match column {
             "symbol" => Cell::Symbol(symbol.into()),
+            "kind" => Cell::Symbol(kind.into()),
             "count" => Cell::Count(self.count),
             "volume" => decimal(self.volume, 9),
             "turnover" => decimal(turnover(), 18),

@@ -2,7 +2,8 @@
 
 use std::time::Duration;
 
-use tickproof_core::proof::plan::{Plan, Scope};
+use tickproof_core::kind::is_market;
+use tickproof_core::proof::plan::Plan;
 use tickproof_core::{Epoch, Feed, Nanos, Refusal, SECOND, Symbol};
 use tickproof_delivery::relay::Declined;
 use tickproof_forest::{Packing, Prover, Stream, View};
@@ -125,14 +126,12 @@ impl Budget {
         view: &View,
         prover: &mut Prover,
     ) -> Result<(), Declined> {
-        let Some(latest) = view.latest().filter(|_| plan.scope(true) == Scope::Every && !plan.uses_table())
-        else {
+        if !plan.scope(true).is_every() || plan.uses_table() {
             return Ok(());
-        };
-        let (listed, most) = (
-            latest.head.head.lanes as usize,
-            self.bytes_per_second.saturating_mul(FIRST_WINDOW_SECONDS) as usize,
-        );
+        }
+        let lanes = || view.symbols().filter(|lane| plan.allows_kind_of(lane) && !is_market(lane));
+        let (listed, most) =
+            (1 + lanes().count(), self.bytes_per_second.saturating_mul(FIRST_WINDOW_SECONDS) as usize);
         let lane_bytes = |name: &str| {
             let mut sample = plan.clone();
             sample.symbols = Some([Symbol::from(name)].into());
@@ -146,7 +145,7 @@ impl Budget {
                 .map(|_| prover.proof_bytes())
         };
         let mut sampled =
-            Vec::from_iter(view.symbols().step_by(listed.div_ceil(FEW_SYMBOLS)).filter_map(lane_bytes));
+            Vec::from_iter(lanes().step_by(listed.div_ceil(FEW_SYMBOLS)).filter_map(lane_bytes));
         sampled.sort_unstable();
         // A few busy symbols do not stand for thousands.
         let usual = &sampled[..sampled.len() - sampled.len() / 8];

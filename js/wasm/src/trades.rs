@@ -10,8 +10,8 @@ use tickproof_core::{Answer, Price, Qty, Trade};
 use tickproof_json::{write_decimal, write_integer, write_result_with, write_string};
 
 /// The low and high halves of `seq`, and then the places in the list of `time_ns`, `symbol`, `price`, `qty`,
-/// `side` and `ref`.
-pub type Record = [u32; 8];
+/// `side`, `ref` and `kind`.
+pub type Record = [u32; 9];
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 enum Text<'a> {
@@ -64,6 +64,7 @@ fn tabulate(out: &mut Vec<u8>, trades: &[Trade]) -> Vec<Record> {
             place(Some(Text::Qty(trade.qty))),
             place(trade.side.name().map(Text::Plain)),
             place((!trade.reference.is_empty()).then_some(Text::Plain(&trade.reference))),
+            place((!trade.kind.is_regular()).then(|| Text::Plain(trade.kind.name()))),
         ]
     });
     let table = records.collect();

@@ -103,7 +103,9 @@ pub fn may_continue(line: &[u8], result: &Printed) -> bool {
 pub fn is_torn(line: &str) -> bool {
     let last = line.trim_end().rsplit(' ').next().unwrap_or_default();
     let is_field = |(name, value): (&str, &str)| {
-        matches!(name, "symbol" | "side" | "ref" | "run") || value == "null" || value.parse::<f64>().is_ok()
+        matches!(name, "symbol" | "kind" | "side" | "ref" | "run")
+            || value == "null"
+            || value.parse::<f64>().is_ok()
     };
     let ends_well = last.ends_with('"') || last.split_once('=').is_some_and(is_field);
     !ends_well && !line.starts_with('#') && may_start_event(line.as_bytes())
@@ -142,6 +144,9 @@ fn write_trade(out: &mut Vec<u8>, trade: &Trade) {
     write_decimal(out, trade.qty.into());
     if let Some(side) = trade.side.name() {
         write_field(out, "side", side);
+    }
+    if !trade.kind.is_regular() {
+        write_field(out, "kind", trade.kind.name());
     }
     if !trade.reference.is_empty() {
         write_field(out, "ref", &harmless(&trade.reference));

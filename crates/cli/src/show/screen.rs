@@ -177,8 +177,9 @@ impl Panel {
 
     /// The column names, then the newest trades first.
     fn trade_table(&self, share: usize) -> Vec<Vec<String>> {
-        let columns = if self.trades.iter().all(|trade| trade.reference.is_empty()) { 6 } else { 7 };
-        let names = ["seq", "time", "symbol", "price", "qty", "side", "ref"].map(str::to_owned);
+        let has_kinds = self.trades.iter().any(|trade| !trade.kind.is_regular());
+        let has_references = self.trades.iter().any(|trade| !trade.reference.is_empty());
+        let names = ["seq", "time", "symbol", "price", "qty", "side", "kind", "ref"].map(str::to_owned);
         let cells = self.trades.iter().rev().take(share).map(|trade| {
             [
                 trade.seq.0.to_string(),
@@ -187,10 +188,18 @@ impl Panel {
                 trade.price.to_string(),
                 trade.qty.to_string(),
                 trade.side.name().unwrap_or_default().into(),
+                trade.kind.to_string(),
                 harmless(&trade.reference).into(),
             ]
         });
-        [names].into_iter().chain(cells).map(|row| row[..columns].to_vec()).collect()
+        let shown = |[always @ .., kind, reference]: [String; 8]| {
+            always
+                .into_iter()
+                .chain(has_kinds.then_some(kind))
+                .chain(has_references.then_some(reference))
+                .collect()
+        };
+        [names].into_iter().chain(cells).map(shown).collect()
     }
 }
 
@@ -198,7 +207,7 @@ impl Panel {
 fn aligned(table: &[Vec<String>]) -> Vec<String> {
     let mut lines = vec![String::new(); table.len()];
     for (column, name) in table[0].iter().enumerate() {
-        let is_text = matches!(name.as_str(), "time" | "symbol" | "side" | "ref");
+        let is_text = matches!(name.as_str(), "time" | "symbol" | "side" | "kind" | "ref");
         let fraction =
             |text: &str| if is_text { 0 } else { text.find('.').map_or(0, |point| text.len() - point) };
         let longest = table.iter().map(|row| fraction(&row[column])).max().unwrap_or(0);

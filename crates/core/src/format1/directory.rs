@@ -43,8 +43,8 @@ pub(crate) fn open_lanes(
 
 fn open<'a>(walk: &mut Walk<'a, '_>, head: &Head, trees: bool) -> Result<Vec<(&'a str, Totals)>, Rejection> {
     let (ids, unproven) = match walk.pass.scope {
-        Scope::Market => (vec![0], 0),
-        Scope::Every => ((1..head.lanes.min(MAX_SYMBOLS as u32 + 1)).collect(), 0),
+        Scope::Market(_) => (vec![0], 0),
+        Scope::Every(_) => ((1..head.lanes.min(MAX_SYMBOLS as u32 + 1)).collect(), 0),
         Scope::Named(names) => (read_ids(walk, names.len(), head.lanes)?, names.len()),
     };
     let mut opening = Opening { walk, head, trees, unproven, totals: Vec::with_capacity(ids.len()) };

@@ -3,8 +3,12 @@
 use super::stats::Stats;
 use super::totals::{Depth, Totals};
 use crate::codec::{Malformed, Reader};
+use crate::kind::MAX_KIND_BYTES;
 use crate::query::Bounds;
-use crate::{Digest, Hasher, Price, Qty, Tag};
+use crate::{Digest, Hasher, MAX_SYMBOL_BYTES, Price, Qty, Tag};
+
+/// The longest name of a lane.
+pub const MAX_NAME_BYTES: usize = MAX_KIND_BYTES + 2 + MAX_SYMBOL_BYTES;
 
 /// A lane's form has this bit if it states its names, and its totals as a change from none.
 pub const NAMED: u8 = 1;

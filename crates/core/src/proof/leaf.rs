@@ -2,7 +2,7 @@
 
 use super::stats::{Scale, Stats, ten_to};
 use crate::codec::{Malformed, Reader};
-use crate::{Price, Qty, Seq, Side, Symbol, Trade};
+use crate::{Price, Qty, Seq, Side, Symbol, Trade, TradeKind};
 
 /// The flag of a trade with a `ref`.
 pub const HAS_REFERENCE: u8 = 1 << 2;
@@ -28,10 +28,10 @@ pub struct Entry<'a> {
 
 impl Entry<'_> {
     /// The whole trade, in an epoch that starts at `start_ns`.
-    pub fn trade(&self, symbol: Symbol, start_ns: u64) -> Trade {
+    pub fn trade(&self, kind: TradeKind, symbol: Symbol, start_ns: u64) -> Trade {
         let Self { seq, price, qty, side, .. } = *self;
         let time_ns = start_ns.wrapping_add(self.offset_ns);
-        Trade { seq, time_ns, symbol, price, qty, side, reference: self.reference.into() }
+        Trade { seq, time_ns, symbol, price, qty, side, reference: self.reference.into(), kind }
     }
 
     /// The stats of this trade alone.

@@ -25,8 +25,23 @@ pub const SHORT_RANGE: u8 = 16;
 const NODE_TAGS: [Option<Tag>; Tag::Rungs as usize + 1] = {
     use Tag::{Bar, Column, Empty, Fork, Ladders, Link, List, Page, Rungs, Span, Split, Sum, Symbol, Trades};
     let mut tags = [None; Rungs as usize + 1];
-    let mut all: &[Tag] =
-        &[Empty, Trades, Sum, List, Symbol, Link, Bar, Column, Page, Span, Split, Ladders, Fork, Rungs];
+    let mut all: &[Tag] = &[
+        Empty,
+        Trades,
+        Sum,
+        List,
+        Symbol,
+        Link,
+        Bar,
+        Column,
+        Page,
+        Span,
+        Split,
+        Ladders,
+        Fork,
+        Rungs,
+        Tag::Market,
+    ];
     while let [tag, rest @ ..] = all {
         (tags[*tag as usize], all) = (Some(*tag), rest);
     }

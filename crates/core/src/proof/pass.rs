@@ -104,7 +104,7 @@ impl<'a> Pass<'a> {
 
     /// Whether the subscriber keeps its lanes for the next update, if they are signed for just its end.
     pub fn keeps_lanes(&self) -> bool {
-        !self.plan.is_board() && self.scope != Scope::Every
+        !self.plan.is_board() && !self.scope.is_every()
     }
 
     /// Ends this walk at `edge`, if that is earlier.
@@ -154,7 +154,7 @@ impl<'a> Pass<'a> {
         let Range { start, end } = *epochs;
         if !self.wants(epochs) {
             Use::Skip
-        } else if self.sum_use(self.scope != Scope::Market) == Use::Prune {
+        } else if self.sum_use(!self.scope.is_market()) == Use::Prune {
             Use::Prune
         } else if end <= self.schedule.first && !self.has_cut(epochs) {
             // Whatever pieces the first window comes in, a held node belongs to the piece that it starts

@@ -1,5 +1,6 @@
 //! How a query is proven.
 
+use std::borrow::Cow;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -8,8 +9,9 @@ use super::node::PAGE_EPOCHS;
 use super::schedule::Schedule;
 use super::totals::Depth;
 use crate::evidence::MAX_FRAME_BYTES;
+use crate::kind::{self, market_of};
 use crate::query::{Filter, Length};
-use crate::{Column, Epoch, Feed, Query, QueryError, Symbol};
+use crate::{Column, Epoch, Feed, Query, QueryError, Symbol, TradeKind};
 
 /// The longest window of a query that needs single trades, which relays keep for 75 minutes.
 const MAX_DETAILED_WINDOW: Duration = Duration::from_secs(3600);
@@ -31,12 +33,41 @@ const MAX_RENEWED_LANES: usize = MAX_FRAME_BYTES / (8 << 10);
 /// The lanes that a proof opens.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Scope<'a> {
-    /// Those of these symbols, which are sorted.
+    /// These, which are sorted and each of one symbol.
     Named(&'a [Symbol]),
-    /// The one that holds every trade.
-    Market,
-    /// Each symbol's.
-    Every,
+    /// These [markets](crate::kind), which are sorted.
+    Market(&'a [Symbol]),
+    /// Each symbol's in these markets.
+    Every(&'a [Symbol]),
+}
+
+impl<'a> Scope<'a> {
+    /// The first name from `from` on that a proof must cover.
+    #[inline]
+    pub fn first_from(self, from: &'a str) -> Option<Cow<'a, str>> {
+        let (Self::Named(names) | Self::Market(names) | Self::Every(names)) = self;
+        let has = |market: &str| names.iter().any(|name| **name == *market);
+        match self {
+            Self::Every(_) if has(market_of(from)) => Some(from.into()),
+            // A space follows the mark that ends a market's name, so this is the first name past that kind's.
+            Self::Every(_) if has("") => {
+                Some([market_of(from).trim_end_matches(TradeKind::MARK), " "].concat().into())
+            }
+            _ => names.get(names.partition_point(|name| **name < *from)).map(|name| Cow::from(&**name)),
+        }
+    }
+
+    /// Whether each of its lanes holds the trades of several symbols.
+    #[inline]
+    pub fn is_market(self) -> bool {
+        matches!(self, Self::Market(_))
+    }
+
+    /// Whether it has each symbol's lane.
+    #[inline]
+    pub fn is_every(self) -> bool {
+        matches!(self, Self::Every(_))
+    }
 }
 
 /// A query on one feed's grid of epochs.
@@ -46,12 +77,14 @@ pub struct Plan {
     pub window: u64,
     /// Epochs between results.
     pub step: u64,
-    /// The conditions other than the symbol.
+    /// The conditions other than the symbol and the kind.
     pub filter: Filter,
     /// Whether results list trades.
     pub lists_trades: bool,
     /// Whether results have a row for each symbol.
     pub grouped: bool,
+    /// Whether they have a row for each kind.
+    pub by_kind: bool,
     /// Whether bars are enough: an aggregate with no filter.
     pub uses_bars: bool,
     /// How many of a finished page's columns it reads, if bars are enough.
@@ -60,8 +93,11 @@ pub struct Plan {
     pub reads_range: bool,
     /// Whether it selects `turnover` or `vwap`.
     pub reads_turnover: bool,
-    /// The symbols allowed, sorted. `None` allows all. Conditions that contradict each other allow none.
+    /// The lanes of the symbols and kinds allowed, sorted. `None` allows every symbol. Conditions that contradict each
+    /// other allow none.
     pub symbols: Option<Arc<[Symbol]>>,
+    /// The market lanes of the kinds allowed, sorted.
+    pub markets: Arc<[Symbol]>,
     /// Whether it is a list of many symbols with no filter. See [`Pass::lead`](super::pass::Pass::lead).
     pub(super) is_long_list: bool,
     /// Whether it is one row over a long window with bounds on both price and quantity.
@@ -81,8 +117,9 @@ impl Plan {
         let reads_ends = selects(&[Column::Open, Column::Close]);
         let reads_range = selects(&[Column::Open, Column::High, Column::Low]);
         // Epochs put one lane's trades in order, but not those of several lanes in one row.
-        let reads_seqs =
-            reads_ends && !query.grouped && query.symbols.as_ref().is_some_and(|all| all.len() > 1);
+        let pools_symbols = !query.grouped && query.symbols.as_ref().is_some_and(|all| all.len() > 1);
+        let reads_seqs = reads_ends && (pools_symbols || !query.by_kind && query.kinds.len() > 1);
+        let named = query.symbols.as_ref().map(|symbols| lanes(&query.kinds, symbols));
         let epochs = |length: &Length, longest: Duration, too_long: &str| {
             let fail = |message: String| QueryError::new(&query.text, &length.place, message);
             let nanos = length.duration.as_nanos();
@@ -108,9 +145,7 @@ impl Plan {
             .map_or(Ok(1), |every| epochs(every, MAX_WINDOW, "a step lasts at most 24h"))?;
         let (Filter { price, qty, .. }, is_new) = (query.filter, !query.has_old_shape && !lists_trades);
         Ok(Self {
-            is_long_list: is_new
-                && uses_bars
-                && query.symbols.as_ref().is_some_and(|all| all.len() >= MANY_LANES),
+            is_long_list: is_new && uses_bars && named.as_ref().is_some_and(|all| all.len() >= MANY_LANES),
             has_two_bounds: is_new
                 && window >= LONG_WINDOW
                 && price != Filter::ALL.price
@@ -120,15 +155,17 @@ impl Plan {
             filter: query.filter,
             lists_trades,
             grouped: query.grouped,
+            by_kind: query.by_kind,
             uses_bars,
             columns: if reads_seqs { 3 } else { 1 + usize::from(reads_ends || reads_range) },
             reads_range,
             reads_turnover: selects(&[Column::Turnover, Column::Vwap]),
-            symbols: if query.filter.sides == [false; 3] {
+            symbols: if query.filter.sides == [false; 3] || query.kinds.is_empty() {
                 Some(Arc::default())
             } else {
-                query.symbols.as_deref().map(Arc::from)
+                named
             },
+            markets: lanes(&query.kinds, &[Symbol::default()]),
             alignment: query.aligned.then_some(feed.genesis_ns / feed.epoch_ns % step),
         })
     }
@@ -161,9 +198,26 @@ impl Plan {
         self.grouped && self.symbols.is_none()
     }
 
-    /// Whether tables answer it.
+    /// Whether tables answer it. They cannot put the trades of two kinds in order.
     pub fn uses_table(&self) -> bool {
-        self.uses_bars && self.is_board()
+        self.uses_bars && self.is_board() && self.columns < COLUMNS
+    }
+
+    /// Whether it allows the kind of this lane.
+    #[inline]
+    pub fn allows_kind_of(&self, lane: &str) -> bool {
+        self.markets.iter().any(|market| **market == *market_of(lane))
+    }
+
+    /// Lanes with equal keys make one row, and rows are sorted by them.
+    pub(crate) fn row_key<'a>(&self, lane: &'a str) -> [&'a str; 2] {
+        let (kind, symbol) = kind::split(lane);
+        [if self.grouped { symbol } else { "" }, if self.by_kind { kind } else { "" }]
+    }
+
+    /// Whether proofs of format 1 can answer it.
+    pub(crate) fn suits_format_one(&self) -> bool {
+        self.markets.iter().all(|market| market.is_empty())
     }
 
     /// How much it reads of the table at a window's start, and of that at its end.
@@ -198,9 +252,21 @@ impl Plan {
     pub fn scope(&self, first_window: bool) -> Scope<'_> {
         match &self.symbols {
             Some(symbols) => Scope::Named(symbols),
-            None if self.grouped && (first_window || !self.filter.has_bounds()) => Scope::Every,
-            None if first_window && self.has_two_bounds => Scope::Every,
-            None => Scope::Market,
+            None if self.grouped && (first_window || !self.filter.has_bounds()) => {
+                Scope::Every(&self.markets)
+            }
+            None if first_window && self.has_two_bounds => Scope::Every(&self.markets),
+            None => Scope::Market(&self.markets),
         }
     }
+}
+
+/// Those of each symbol in each kind, sorted.
+fn lanes(kinds: &[TradeKind], symbols: &[Symbol]) -> Arc<[Symbol]> {
+    let lane = |kind: &TradeKind, symbol: &Symbol| {
+        if kind.is_regular() { symbol.clone() } else { kind.lane(symbol).into() }
+    };
+    let mut lanes = Vec::from_iter(kinds.iter().flat_map(|kind| symbols.iter().map(|it| lane(kind, it))));
+    lanes.sort_unstable();
+    lanes.into()
 }

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 /// What kind of text a token is.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum Kind {
+pub(super) enum Class {
     /// A keyword, name, number or duration. The parser knows which it expects, and so can say what is wrong.
     Word,
     /// Text in single quotes, where two quotes stand for one.
@@ -20,7 +20,7 @@ pub(super) enum Kind {
 /// One token, with its quotes if it has any.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Token<'a> {
-    pub kind: Kind,
+    pub class: Class,
     pub text: &'a str,
     pub start: usize,
 }
@@ -31,14 +31,14 @@ impl<'a> Token<'a> {
         let rest = query[from..].trim_start();
         let in_word = |c: char| c.is_alphanumeric() || "_.+-".contains(c);
         let run = |within: &dyn Fn(char) -> bool| rest.find(|c| !within(c)).unwrap_or(rest.len());
-        let (kind, length) = match rest.chars().next() {
-            None => (Kind::End, 0),
-            Some('\'') => quoted_length(rest).map_or((Kind::Unclosed, rest.len()), |n| (Kind::Quoted, n)),
-            Some('<' | '>' | '=' | '!') => (Kind::Sign, run(&|c| "<>=!".contains(c))),
-            Some(first) if in_word(first) => (Kind::Word, run(&in_word)),
-            Some(other) => (Kind::Sign, other.len_utf8()),
+        let (class, length) = match rest.chars().next() {
+            None => (Class::End, 0),
+            Some('\'') => quoted_length(rest).map_or((Class::Unclosed, rest.len()), |n| (Class::Quoted, n)),
+            Some('<' | '>' | '=' | '!') => (Class::Sign, run(&|c| "<>=!".contains(c))),
+            Some(first) if in_word(first) => (Class::Word, run(&in_word)),
+            Some(other) => (Class::Sign, other.len_utf8()),
         };
-        Self { kind, text: &rest[..length], start: query.len() - rest.len() }
+        Self { class, text: &rest[..length], start: query.len() - rest.len() }
     }
 
     /// Its bytes in the query.
@@ -53,7 +53,7 @@ impl<'a> Token<'a> {
 
     /// What stands between the quotes, if it is quoted.
     pub fn unquoted(&self) -> Option<String> {
-        (self.kind == Kind::Quoted).then(|| self.text[1..self.text.len() - 1].replace("''", "'"))
+        (self.class == Class::Quoted).then(|| self.text[1..self.text.len() - 1].replace("''", "'"))
     }
 }
 

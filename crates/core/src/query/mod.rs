@@ -10,10 +10,15 @@ use jiff::Timestamp;
 
 pub use filter::{Bounds, Filter, Overlap};
 
-use crate::Symbol;
+use crate::{Symbol, TradeKind};
 
 /// The longest query text, which a relay parses for anyone.
 pub const MAX_QUERY_BYTES: usize = 16 * 1024;
+
+/// The most kinds that a query names. Each multiplies the lanes that a byte of its text has a relay open.
+pub const MAX_QUERY_KINDS: usize = 8;
+/// The most named symbols times kinds, which is more symbols than fit the longest text.
+pub const MAX_NAMED_LANES: usize = MAX_QUERY_BYTES / 4;
 
 /// Its first result has a row for each symbol that has traded in the last day.
 pub const SYMBOLS: &str = "SELECT symbol, count FROM trades GROUP BY symbol WINDOW 1d EVERY 1d";
@@ -32,10 +37,14 @@ pub struct Query {
     pub columns: Vec<Column>,
     /// The symbols allowed, sorted and distinct. `None` allows all.
     pub symbols: Option<Vec<Symbol>>,
+    /// The kinds allowed, sorted and distinct. With no condition on them, that is the regular one.
+    pub kinds: Vec<TradeKind>,
     /// The conditions on price, quantity and side.
     pub filter: Filter,
-    /// Whether it has `GROUP BY symbol`.
+    /// Whether its `GROUP BY` has `symbol`.
     pub grouped: bool,
+    /// Whether its `GROUP BY` has `kind`.
+    pub by_kind: bool,
     /// The `WINDOW`, or the length of `DURING`.
     pub window: Length,
     /// The `EVERY`.
@@ -108,11 +117,13 @@ pub enum Column {
     Low,
     /// The price of the last trade.
     Close,
+    /// The group's kind of trade.
+    Kind,
 }
 
 impl Column {
     /// Every column.
-    pub const ALL: [Self; 9] = [
+    pub const ALL: [Self; 10] = [
         Self::Symbol,
         Self::Count,
         Self::Volume,
@@ -122,11 +133,13 @@ impl Column {
         Self::High,
         Self::Low,
         Self::Close,
+        Self::Kind,
     ];
 
     /// Its name in queries and results.
     pub fn name(self) -> &'static str {
-        ["symbol", "count", "volume", "turnover", "vwap", "open", "high", "low", "close"][self as usize]
+        ["symbol", "count", "volume", "turnover", "vwap", "open", "high", "low", "close", "kind"]
+            [self as usize]
     }
 }
 

@@ -5,12 +5,15 @@ mod time;
 use std::{ops::Range, str::FromStr};
 
 use self::time::Timing;
-use super::lex::{Kind, Token};
-use super::{Column, Filter, MAX_QUERY_BYTES, Query, QueryError};
+use super::lex::{Class, Token};
+use super::{Column, Filter, MAX_NAMED_LANES, MAX_QUERY_BYTES, MAX_QUERY_KINDS, Query, QueryError};
 use crate::number::parse_units;
-use crate::{MAX_SYMBOL_BYTES, Price, Qty, Side, Symbol};
+use crate::{KindError, MAX_SYMBOL_BYTES, Price, Qty, Side, Symbol, TradeKind};
 
-const COLUMNS: &str = "count, volume, turnover, vwap, open, high, low, close or symbol";
+const COLUMNS: &str = "count, volume, turnover, vwap, open, high, low, close, symbol or kind";
+const GROUPS: [Column; 2] = [Column::Symbol, Column::Kind];
+/// No publisher can give a trade a kind yet.
+const ACCEPTS_KINDS: bool = false;
 
 impl FromStr for Query {
     type Err = QueryError;
@@ -35,6 +38,7 @@ impl FromStr for Query {
 /// a strict comparison with the last number of either range needs no special case.
 struct Conditions {
     symbols: Option<Vec<Symbol>>,
+    kinds: Option<Vec<TradeKind>>,
     price: (i128, i128),
     qty: (i128, i128),
     sides: [bool; 3],
@@ -43,10 +47,22 @@ struct Conditions {
 impl Conditions {
     const NONE: Self = Self {
         symbols: None,
+        kinds: None,
         price: (i64::MIN as i128, i64::MAX as i128),
         qty: (0, u64::MAX as i128),
         sides: [true; 3],
     };
+
+    fn check_size(&self) -> Result<(), String> {
+        let kinds = self.kinds.as_ref().map_or(1, Vec::len);
+        if kinds > MAX_QUERY_KINDS {
+            Err(format!("a query names at most {MAX_QUERY_KINDS} kinds; split it into several"))
+        } else if kinds * self.symbols.as_ref().map_or(1, Vec::len) > MAX_NAMED_LANES {
+            Err(format!("a query names at most {MAX_NAMED_LANES} symbols times kinds; split it into several"))
+        } else {
+            Ok(())
+        }
+    }
 
     /// Every contradiction becomes the one filter that wants no side.
     fn filter(&self) -> Filter {
@@ -83,6 +99,7 @@ impl<'a> Parser<'a> {
         let mut conditions = Conditions::NONE;
         let mut may_follow = "WHERE, GROUP BY symbol or ";
         if self.accept("WHERE") {
+            let start = self.next.start;
             self.condition(&mut conditions)?;
             while self.accept("AND") {
                 self.condition(&mut conditions)?;
@@ -92,27 +109,28 @@ impl<'a> Parser<'a> {
                     "conditions are joined by AND only; for several symbols write symbol IN ('A', 'B')",
                 ));
             }
+            conditions.check_size().map_err(|message| self.error(start..self.next.start, &message))?;
             may_follow = "AND, GROUP BY symbol or ";
         }
 
-        let grouped = self.accept("GROUP");
-        if grouped {
-            self.expect("BY", "expected GROUP BY symbol")?;
-            self.expect("symbol", "the only grouping is GROUP BY symbol")?;
+        let groups = if self.accept("GROUP") { self.groups()? } else { Vec::new() };
+        if !groups.is_empty() {
             may_follow = "";
         }
         let is_fixed = self.accept("DURING");
         if !is_fixed {
             self.expect("WINDOW", &format!("expected {may_follow}WINDOW and its length, as in WINDOW 5m"))?;
         }
-        if grouped && columns.is_empty() {
+        if !groups.is_empty() && columns.is_empty() {
             return Err(self.error(
                 star.place(),
                 "SELECT * lists trades and takes no GROUP BY; select aggregates, as in SELECT symbol, vwap",
             ));
         }
-        if let Some((_, place)) = columns.iter().find(|(column, _)| *column == Column::Symbol && !grouped) {
-            return Err(self.error(place.clone(), "selecting symbol needs GROUP BY symbol before WINDOW"));
+        let is_ungrouped = |column: &Column| GROUPS.contains(column) && !groups.contains(column);
+        if let Some((column, place)) = columns.iter().find(|(column, _)| is_ungrouped(column)) {
+            let advice = format!("selecting {0} needs GROUP BY {0} before WINDOW", column.name());
+            return Err(self.error(place.clone(), &advice));
         }
 
         let Timing { window, every, aligned, anchor, interval } =
@@ -122,7 +140,9 @@ impl<'a> Parser<'a> {
             columns: columns.into_iter().map(|(column, _)| column).collect(),
             filter: conditions.filter(),
             symbols: conditions.symbols,
-            grouped,
+            kinds: conditions.kinds.unwrap_or_else(|| vec![TradeKind::REGULAR]),
+            grouped: groups.contains(&Column::Symbol),
+            by_kind: groups.contains(&Column::Kind),
             window,
             every,
             aligned,
@@ -149,15 +169,24 @@ impl<'a> Parser<'a> {
         }
     }
 
+    /// All that follows `GROUP`.
+    fn groups(&mut self) -> Result<Vec<Column>, QueryError> {
+        self.expect("BY", "expected GROUP BY symbol")?;
+        let mut groups = Vec::new();
+        while groups.is_empty() || self.accept(",") {
+            let group = GROUPS.into_iter().find(|it| {
+                !groups.contains(it) && (ACCEPTS_KINDS || *it != Column::Kind) && self.accept(it.name())
+            });
+            groups.push(group.ok_or_else(|| self.unexpected("GROUP BY takes symbol, kind or both"))?);
+        }
+        Ok(groups)
+    }
+
     fn condition(&mut self, conditions: &mut Conditions) -> Result<(), QueryError> {
         if self.accept("symbol") {
-            let mut named = self.symbols()?;
-            named.sort_unstable();
-            named.dedup();
-            if let Some(earlier) = &conditions.symbols {
-                named.retain(|symbol| earlier.binary_search(symbol).is_ok());
-            }
-            conditions.symbols = Some(named);
+            self.restrict(&mut conditions.symbols, ["symbol", "COPPER", "ZINC"], Self::symbol)?;
+        } else if ACCEPTS_KINDS && self.accept("kind") {
+            self.restrict(&mut conditions.kinds, ["kind", "regular", "odd"], Self::kind)?;
         } else if self.accept("price") {
             self.narrow(&mut conditions.price)?;
         } else if self.accept("qty") {
@@ -172,27 +201,54 @@ impl<'a> Parser<'a> {
                 .ok_or_else(|| self.unexpected(advice))?;
             conditions.sides = Side::ALL.map(|other| other == side && conditions.sides[other as usize]);
         } else {
-            return Err(self.unexpected("expected a condition on symbol, price, qty or side"));
+            return Err(self.unexpected("expected a condition on symbol, kind, price, qty or side"));
         }
         Ok(())
     }
 
-    fn symbols(&mut self) -> Result<Vec<Symbol>, QueryError> {
-        if self.accept("=") {
-            return Ok(vec![self.symbol()?]);
+    /// Reads `=` and a name or `IN` and a list, and narrows what is `allowed` to that.
+    fn restrict<T: Ord>(
+        &mut self,
+        allowed: &mut Option<Vec<T>>,
+        [field, example, other]: [&str; 3],
+        name: fn(&mut Self) -> Result<T, QueryError>,
+    ) -> Result<(), QueryError> {
+        let is_list = !self.accept("=");
+        if is_list {
+            let list = format!("IN ('{example}', '{other}')");
+            self.expect("IN", &format!("expected {field} = '{example}' or {field} {list}"))?;
+            self.expect("(", &format!("expected a list in parentheses, as in {list}"))?;
         }
-        self.expect("IN", "expected symbol = 'COPPER' or symbol IN ('COPPER', 'ZINC')")?;
-        self.expect("(", "expected a list in parentheses, as in IN ('COPPER', 'ZINC')")?;
-        let mut symbols = vec![self.symbol()?];
-        while self.accept(",") {
-            symbols.push(self.symbol()?);
+        let mut named = vec![name(self)?];
+        while is_list && !self.accept(")") {
+            if !self.accept(",") {
+                return Err(self
+                    .unexpected(&format!("expected a comma and another {field}, or a closing parenthesis")));
+            }
+            named.push(name(self)?);
         }
-        self.expect(")", "expected a comma and another symbol, or a closing parenthesis")?;
-        Ok(symbols)
+        named.sort_unstable();
+        named.dedup();
+        if let Some(earlier) = allowed {
+            named.retain(|name| earlier.binary_search(name).is_ok());
+        }
+        *allowed = Some(named);
+        Ok(())
+    }
+
+    fn kind(&mut self) -> Result<TradeKind, QueryError> {
+        let name = self.next.unquoted();
+        let name = name.ok_or_else(|| self.unexpected("expected a kind in single quotes, such as 'odd'"))?;
+        let kind = name.to_ascii_lowercase().parse();
+        let kind = kind.map_err(|error: KindError| self.unexpected(&error.to_string()))?;
+        self.take();
+        Ok(kind)
     }
 
     fn symbol(&mut self) -> Result<Symbol, QueryError> {
         match self.next.unquoted() {
+            Some(name) if !TradeKind::of_lane(&name).0.is_regular() => Err(self
+                .unexpected("this names a kind's lane and no symbol; add a condition such as kind = 'odd'")),
             Some(name) if (1..=MAX_SYMBOL_BYTES).contains(&name.len()) => {
                 self.take();
                 Ok(name.into())
@@ -228,7 +284,7 @@ impl<'a> Parser<'a> {
 
     /// A number in billionths.
     fn number(&mut self) -> Result<i128, QueryError> {
-        if self.next.kind != Kind::Word {
+        if self.next.class != Class::Word {
             return Err(self.unexpected("expected a number without quotes, such as 9101.25"));
         }
         let token = self.take();
@@ -248,7 +304,7 @@ impl<'a> Parser<'a> {
     fn end(&mut self, advice: &str) -> Result<(), QueryError> {
         let advice =
             if self.accept(";") { "expected the end of the query; give each separately" } else { advice };
-        if self.next.kind == Kind::End { Ok(()) } else { Err(self.unexpected(advice)) }
+        if self.next.class == Class::End { Ok(()) } else { Err(self.unexpected(advice)) }
     }
 
     fn take(&mut self) -> Token<'a> {
@@ -268,7 +324,7 @@ impl<'a> Parser<'a> {
     /// An error at the next token.
     fn unexpected(&self, advice: &str) -> QueryError {
         let unclosed = "this quote is never closed; a quote within a symbol is written twice";
-        self.error(self.next.place(), if self.next.kind == Kind::Unclosed { unclosed } else { advice })
+        self.error(self.next.place(), if self.next.class == Class::Unclosed { unclosed } else { advice })
     }
 
     fn error(&self, place: Range<usize>, message: &str) -> QueryError {

@@ -2,15 +2,20 @@
 //!
 //! Each lane's tree is either walked, or the lane is *followed* from the state that the subscriber holds.
 
+use std::collections::BTreeSet;
+
 use super::{Finding, Found, Root, Walk};
+use crate::kind::is_market;
 use crate::proof::bars::COLUMNS;
-use crate::proof::lane::{NAMED, ON_SIBLINGS, Prices, SAME, WALKED, history_digest, leaf_digest};
+use crate::proof::lane::{
+    MAX_NAME_BYTES, NAMED, ON_SIBLINGS, Prices, SAME, WALKED, history_digest, leaf_digest,
+};
 use crate::proof::pass::Use;
 use crate::proof::plan::Scope;
 use crate::proof::stats::Stats;
 use crate::proof::totals::{Depth, Totals};
 use crate::query::Overlap;
-use crate::{Digest, Epoch, MAX_SYMBOL_BYTES, Rejection, Symbol};
+use crate::{Digest, Epoch, Rejection, Symbol, TradeKind};
 
 /// A leaf of the directory.
 #[derive(Clone, Debug)]
@@ -42,11 +47,19 @@ pub(crate) struct Lanes {
 }
 
 impl Lanes {
+    /// The symbols, sorted, that have none of their `named` lanes among these.
+    pub fn never_traded(&self, named: &[Symbol]) -> Box<[Symbol]> {
+        let is_listed = |name: &&Symbol| self.lanes.binary_search_by(|lane| lane.name.cmp(name)).is_ok();
+        let mut symbols = BTreeSet::from_iter(named.iter().map(|name| TradeKind::of_lane(name).1));
+        named.iter().filter(is_listed).for_each(|name| _ = symbols.remove(TradeKind::of_lane(name).1));
+        symbols.into_iter().map(Symbol::from).collect()
+    }
+
     /// How many trades the symbols of `scope` have had.
     pub fn trades(&self, scope: Scope<'_>) -> u64 {
         let counts = |lane: &&Lane| match scope {
             Scope::Named(names) => names.binary_search(&lane.name).is_ok(),
-            Scope::Market | Scope::Every => lane.name.is_empty(),
+            Scope::Market(names) | Scope::Every(names) => names.contains(&lane.name),
         };
         self.lanes.iter().filter(counts).fold(0, |sum, lane| sum.saturating_add(lane.totals.sums.count))
     }
@@ -62,19 +75,12 @@ pub(crate) fn open_lanes<'a>(
     loop {
         let last = lanes.last().map(|lane| &*lane.next);
         // The first name that no lane has covered yet. The market's is the empty one.
-        let asked: &str = match (scope, last) {
-            (_, Some("")) | (Scope::Market, Some(_)) => break,
-            (Scope::Named(names), _) => {
-                let covered = names.partition_point(|name| **name < *last.unwrap_or_default());
-                let Some(name) = names.get(covered) else { break };
-                name
-            }
-            _ => last.unwrap_or_default(),
-        };
+        let asked = (last != Some("")).then(|| scope.first_from(last.unwrap_or_default()));
+        let Some(asked) = asked.flatten() else { break };
         if lanes.len() == root.most_lanes(scope) {
             return Err(Rejection::Shape("too many lanes"));
         }
-        let lane = read_lane(walk, asked, &held.lanes, end)?;
+        let lane = read_lane(walk, &asked, &held.lanes, end)?;
         if *lane.name > *asked || (!lane.next.is_empty() && *lane.next <= *asked) {
             return Err(Rejection::Shape("a lane is another symbol's"));
         }
@@ -106,7 +112,7 @@ fn read_lane<'a>(
         0 | WALKED => before.map(|lane| (&*lane.name, lane.clone())).ok_or(UNHELD)?,
         _ if form & !WALKED == NAMED => {
             let (name, next) = (walk.reader.text()?, walk.reader.text()?);
-            if name.len().max(next.len()) > MAX_SYMBOL_BYTES {
+            if name.len().max(next.len()) > MAX_NAME_BYTES {
                 return Err(Rejection::Shape("a name is too long"));
             }
             // Nothing else ties these totals to the history that is held.
@@ -117,7 +123,7 @@ fn read_lane<'a>(
     };
     lane.totals.read_change(walk.reader.varint()?, Depth::Turnover, walk.reader)?;
 
-    let wanted = name == asked && !(name.is_empty() && walk.pass.scope == Scope::Every);
+    let wanted = name == asked && !(walk.pass.scope.is_every() && is_market(name));
     let history = if !wanted && form & WALKED == WALKED {
         return Err(Rejection::Shape("a lane is another symbol's"));
     } else if !wanted {

@@ -44,9 +44,8 @@ impl<'a> Root<'a> {
     /// The most lanes that a true proof of `scope` has. No signed node but the first lane's is above all of them.
     pub fn most_lanes(&self, scope: Scope<'_>) -> usize {
         match scope {
-            Scope::Named(names) => names.len().max(1),
-            Scope::Market => 1,
-            Scope::Every => self.head().map_or(1, |head| head.lanes as usize),
+            Scope::Named(names) | Scope::Market(names) => names.len().max(1),
+            Scope::Every(_) => self.head().map_or(1, |head| head.lanes as usize),
         }
     }
 

@@ -5,6 +5,7 @@ use std::ops::Range;
 use super::ladder::climb_ladders;
 use super::work::Work;
 use crate::codec::{Encoded, Reader, utf8};
+use crate::kind::is_market;
 use crate::merkle::pair;
 use crate::proof::bars::{COLUMNS, read_bar};
 use crate::proof::ladder::Axis;
@@ -25,7 +26,7 @@ const MAX_UNPROVEN_FINDINGS: usize = 1 << 16;
 /// Something that a proof says. It is true only once the walk's digest has matched a signed one.
 #[derive(Debug)]
 pub(crate) struct Finding<'a> {
-    /// Empty for trades of several symbols.
+    /// The name of its symbol's lane, or of the market's for trades of several symbols.
     pub symbol: &'a str,
     pub epochs: Range<u64>,
     pub found: Found<'a>,
@@ -138,7 +139,7 @@ impl<'a, 'r> Walk<'a, 'r> {
                 }
             }
             Tag::Sum => {
-                let (usable, beneath) = (self.pass.sum_use(!symbol.is_empty()), self.beneath.take());
+                let (usable, beneath) = (self.pass.sum_use(!is_market(symbol)), self.beneath.take());
                 child(self.summarised(symbol, epochs, usable, node.label, depth)?);
                 if let Some(beneath) = beneath {
                     self.beneath.insert(beneath).merge(&Summary::from_bytes(node.label)?);
@@ -205,7 +206,7 @@ impl<'a, 'r> Walk<'a, 'r> {
         self.beneath.iter_mut().for_each(|outer| outer.merge(&own));
         let mut label = Vec::with_capacity(128);
         own.encode(&mut label);
-        if !self.pass.opens(self.pass.sum_use(!symbol.is_empty()), &label)? {
+        if !self.pass.opens(self.pass.sum_use(!is_market(symbol)), &label)? {
             return Err(Rejection::Shape("a summary is opened for nothing"));
         }
         Ok(Node { tag: Tag::Sum, label: &label }.digest(&[child]))

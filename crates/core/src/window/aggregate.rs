@@ -7,17 +7,18 @@ use super::pieces::{Piece, Pieces, append};
 use crate::advance::Advance;
 use crate::answer::Group;
 use crate::codec::Reader;
+use crate::kind::market_of;
 use crate::proof::bars::{COLUMNS, read_columns};
 use crate::proof::leaf::read_leaf;
 use crate::proof::pass::Pass;
-use crate::proof::plan::{Plan, Scope};
+use crate::proof::plan::Plan;
 use crate::proof::stats::Stats;
 use crate::verify::{Finding, Found, Walk};
 use crate::{Fetch, Format, Price, Rejection, Seq, Symbol};
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct AggregateWindow {
-    /// By symbol. The market's lane has the empty name.
+    /// By the lane's name.
     lanes: BTreeMap<Symbol, Share>,
 }
 
@@ -123,14 +124,25 @@ impl AggregateWindow {
             if plan.uses_totals() {
                 stats.close.price = lane.close;
             }
-            if !plan.grouped {
+            if !plan.grouped && !plan.by_kind {
                 total.merge(&stats);
             } else if !stats.is_empty() {
                 rows.push((Some(name.clone()), stats));
             }
             !lane.pieces.is_empty()
         });
-        if plan.grouped { rows } else { vec![(None, total)] }
+        if !plan.grouped && !plan.by_kind {
+            return vec![(None, total)];
+        } else if plan.markets.len() > 1 || !plan.grouped {
+            let order = |one: &Group, other: &Group| {
+                let [one, other] =
+                    [one, other].map(|(lane, _)| plan.row_key(lane.as_deref().unwrap_or_default()));
+                one.cmp(&other)
+            };
+            rows.sort_by(order);
+            rows.dedup_by(|later, row| order(later, row).is_eq().then(|| row.1.merge(&later.1)).is_some());
+        }
+        rows
     }
 
     #[inline]
@@ -160,7 +172,7 @@ fn read_pieces<'a>(
     findings: Vec<Finding<'a>>,
     mut each: impl FnMut(&'a str, Piece),
 ) -> Result<(), Rejection> {
-    let pooled = pass.scope == Scope::Market && !pass.plan.grouped;
+    let pooled = pass.scope.is_market() && !pass.plan.grouped;
     let mut each = |name, mut piece: Piece| {
         if pass.plan.uses_bars && pass.plan.columns < COLUMNS {
             // Columns came without sequence numbers. No two pieces of a lane share an epoch, so epochs will do.
@@ -169,7 +181,7 @@ fn read_pieces<'a>(
         each(name, piece);
     };
     for Finding { symbol, epochs, found } in findings {
-        let name = if pooled { "" } else { symbol };
+        let name = if pooled { market_of(symbol) } else { symbol };
         match found {
             Found::Stats(stats, held) => each(name, Piece { epochs, stats, held: held.map(Box::new) }),
             Found::Unmatched(_) => {}

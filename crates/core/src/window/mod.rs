@@ -10,7 +10,6 @@ mod table;
 mod table_cache;
 mod trades;
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 
 pub use history::{HistoryMark, Rewrite};
@@ -219,7 +218,9 @@ impl Subscription {
         let format = root.head().map_or(Format::Two, |head| head.format);
         if signed_for != self.feed {
             return Err(Rejection::BadSignature);
-        } else if self.format.is_some_and(|ours| ours != format) {
+        } else if self.format.is_some_and(|ours| ours != format)
+            || format == Format::One && !self.plan.suits_format_one()
+        {
             return Err(Rejection::Shape("its head has another format"));
         }
         self.check_place(root, update)?;
@@ -255,7 +256,7 @@ impl Subscription {
                     Arc::new(table::TableWindow::new(advance.from, advance.schedule.first > schedule.first));
                 let groups = table_cache::apply(tables, &mut table, &advance, root)?;
                 if groups.is_some() {
-                    counted = history.count_table(table.count())?;
+                    counted = history.count_table(table.count(plan))?;
                 }
                 *window = Window::Table(table);
                 groups.into_iter().map(rows).collect()
@@ -263,7 +264,7 @@ impl Subscription {
             (Window::Table(table), Method::Held, None) => {
                 let groups = table_cache::apply(tables, table, &advance, root)?;
                 if groups.is_some() {
-                    counted = history.count_table(table.count())?;
+                    counted = history.count_table(table.count(plan))?;
                 }
                 groups.into_iter().map(rows).collect()
             }
@@ -310,9 +311,7 @@ impl Subscription {
                     results.into_iter().map(Groups::Listed).map(rows).collect()
                 };
                 if to == schedule.first {
-                    let listed: BTreeSet<&Symbol> = lanes.lanes.iter().map(|lane| &lane.name).collect();
-                    let named = plan.symbols.as_deref().unwrap_or_default();
-                    *never_traded = named.iter().filter(|name| !listed.contains(name)).cloned().collect();
+                    *never_traded = lanes.never_traded(plan.symbols.as_deref().unwrap_or_default());
                 }
                 *held = Some(lanes).filter(|_| to == root.epoch().0 + 1 && pass.keeps_lanes());
                 contents

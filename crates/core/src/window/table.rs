@@ -9,6 +9,7 @@ use super::history::Count;
 use crate::advance::Advance;
 use crate::answer::Groups;
 use crate::proof::node::PAGE_EPOCHS;
+use crate::proof::plan::Plan;
 use crate::proof::stats::Sums;
 use crate::proof::table::SPARE_ROWS;
 use crate::proof::tile::{Bar, tiling};
@@ -29,8 +30,8 @@ pub(super) struct TableWindow {
     tiles: Vec<Tile>,
     /// The moves of `end` that will move `start`, oldest first.
     moves: VecDeque<Arc<[Hop<'static>]>>,
-    /// The slots in the order of their names.
-    sorted: Vec<usize>,
+    /// The slots of the query's kinds in the order of their rows, and how many slots that has been chosen from.
+    sorted: (Vec<usize>, usize),
     /// Whether it began after the subscription's first result.
     is_renewed: bool,
 }
@@ -102,12 +103,14 @@ impl TableWindow {
         if to > schedule.first && self.start.heading.era != era {
             self.forget_idle();
         }
-        Ok((to >= schedule.first).then(|| self.rows()))
+        Ok((to >= schedule.first).then(|| self.rows(advance.plan)))
     }
 
     /// The trades in the table at the window's end.
-    pub fn count(&self) -> Count {
-        let trades = self.end.rows.iter().fold(0, |sum: u64, row| sum.saturating_add(row.sums.count));
+    pub fn count(&self, plan: &Plan) -> Count {
+        let trades = (self.end.rows.iter().zip(&self.end.slots))
+            .filter(|(_, slot)| plan.allows_kind_of(&self.symbols.names[**slot]))
+            .fold(0, |sum: u64, (row, _)| sum.saturating_add(row.sums.count));
         Count { era: self.end.heading.era.unwrap_or(0), trades }
     }
 
@@ -193,14 +196,15 @@ impl TableWindow {
         let mut keep = |slot: usize| new.slot(lanes[&slot], &old.names[slot], old.window[slot]);
         self.start.slots.iter_mut().chain(&mut self.end.slots).for_each(|slot| *slot = keep(*slot));
         (0..old.names.len()).filter(|slot| old.window[*slot].sums.count > 0).for_each(|slot| _ = keep(slot));
-        (self.symbols, self.sorted) = (new, Vec::new());
+        (self.symbols, self.sorted) = (new, Default::default());
     }
 
-    fn rows(&mut self) -> Groups {
-        let Symbols { slots, names, window } = &self.symbols;
-        if self.sorted.len() < names.len() {
-            self.sorted.extend(self.sorted.len()..names.len());
-            self.sorted.sort_by_key(|slot| &names[*slot]);
+    fn rows(&mut self, plan: &Plan) -> Groups {
+        let (Symbols { slots, names, window }, (sorted, seen)) = (&self.symbols, &mut self.sorted);
+        if *seen < names.len() {
+            let new = std::mem::replace(seen, names.len())..names.len();
+            sorted.extend(new.filter(|slot| plan.allows_kind_of(&names[*slot])));
+            sorted.sort_by_key(|slot| plan.row_key(&names[*slot]));
         }
         let mut ranges = vec![[Price(0), Price(i64::MIN), Price(i64::MAX)]; names.len()];
         for bar in self.tiles.iter().rev().flat_map(|(_, bars)| bars.iter()) {
@@ -208,10 +212,19 @@ impl TableWindow {
             (*open, *high, *low) = (bar.open, bar.high.max(*high), bar.low.min(*low));
         }
         let mut rows = Vec::with_capacity(names.len());
-        rows.extend(self.sorted.iter().filter(|slot| window[**slot].sums.count > 0).map(|&slot| {
+        rows.extend(sorted.iter().filter(|slot| window[**slot].sums.count > 0).map(|&slot| {
             let [open, high, low] = ranges[slot];
             (slot, window[slot].sums, [open, high, low, window[slot].close])
         }));
+        if plan.markets.len() > 1 && !plan.by_kind {
+            rows.dedup_by(|(later, sums, [_, high, low, _]), (slot, total, [_, highest, lowest, _])| {
+                let is_same = plan.row_key(&names[*later]) == plan.row_key(&names[*slot]);
+                if is_same {
+                    (*total, *highest, *lowest) = (total.plus(sums), *high.max(highest), *low.min(lowest));
+                }
+                is_same
+            });
+        }
         Groups::Table { names: names.clone(), rows: Arc::new(rows) }
     }
 }

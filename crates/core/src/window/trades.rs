@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use crate::advance::Advance;
 use crate::proof::leaf::read_leaf;
 use crate::verify::{Finding, Found};
-use crate::{Change, Epoch, Fetch, Rejection, Symbol, Trade};
+use crate::{Change, Epoch, Fetch, Rejection, Symbol, Trade, TradeKind};
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct TradeWindow {
@@ -69,11 +69,12 @@ fn read_trades(advance: &Advance<'_>, findings: Vec<Finding<'_>>) -> Result<Vec<
             Found::Unmatched(_) => continue,
             _ => return Err(Rejection::Shape("a summary stands in for trades")),
         };
+        let (kind, symbol) = TradeKind::of_lane(symbol);
         let symbol = last_symbol.take().filter(|last| **last == *symbol).unwrap_or_else(|| symbol.into());
         let start_ns = advance.feed.start_ns(Epoch(epochs.start));
         read_leaf(label, |entry| {
             if advance.plan.filter.matches(entry.price, entry.qty, entry.side) {
-                trades.push(entry.trade(symbol.clone(), start_ns));
+                trades.push(entry.trade(kind, symbol.clone(), start_ns));
             }
         })?;
         last_symbol = Some(symbol);

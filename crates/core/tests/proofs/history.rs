@@ -92,6 +92,7 @@ pub fn trades(lines: &[impl AsRef<str>]) -> Vec<Trade> {
             price: words[2].parse().unwrap(),
             qty: words[3].parse().unwrap(),
             side: Side::ALL.into_iter().find(|side| side.name() == words.get(4).copied()).unwrap(),
+            kind: Default::default(),
             reference: "".into(),
         }
     };

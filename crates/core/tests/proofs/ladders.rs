@@ -28,6 +28,7 @@ pub fn market(rng: &mut StdRng, epochs: u64, lots_divide: bool) -> Vec<Trade> {
                 price: Price((level + rng.random_range(-4..=4)) * 250_000_000),
                 qty: Qty(lots * LOT + if lots_divide { part } else { 0 }),
                 side: *[Side::Buy, Side::Sell, Side::Sell, Side::Unknown].choose(rng).unwrap(),
+                kind: Default::default(),
                 reference: "".into(),
             });
         }

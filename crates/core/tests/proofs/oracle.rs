@@ -13,6 +13,7 @@ fn window<'a>(trades: &'a [Trade], query: &Query, epoch: Epoch) -> Vec<&'a Trade
     let wanted = |trade: &&Trade| {
         (end_ns - query.window.duration.as_nanos() as u64..end_ns).contains(&trade.time_ns)
             && query.symbols.as_ref().is_none_or(|symbols| symbols.contains(&trade.symbol))
+            && query.kinds.contains(&trade.kind)
             && query.filter.matches(trade.price, trade.qty, trade.side)
     };
     trades.iter().filter(wanted).collect()
@@ -25,6 +26,7 @@ fn cell(column: Column, trades: &[&Trade]) -> Cell {
     let mut prices = trades.iter().map(|trade| Decimal::from(trade.price));
     let price = match column {
         Column::Symbol => return Cell::Symbol((*trades[0].symbol).into()),
+        Column::Kind => return Cell::Symbol(trades[0].kind.name().into()),
         Column::Count => return Cell::Count(trades.len() as u64),
         Column::Volume => return decimal(volume, 9),
         Column::Turnover => return decimal(turnover, 18),
@@ -55,11 +57,13 @@ fn scan(query: &Query, now: &[&Trade], before: Option<&[&Trade]>) -> Outcome {
             added: now.iter().filter(|trade| lacks(old, trade)).map(|trade| TradeMark::of(trade)).collect(),
         };
     }
-    let mut groups: BTreeMap<&str, Vec<&Trade>> = BTreeMap::new();
-    if query.grouped {
-        now.iter().for_each(|trade| groups.entry(&trade.symbol).or_default().push(trade));
-    } else {
-        groups.insert("", now.to_vec());
+    let mut groups: BTreeMap<_, Vec<&Trade>> = BTreeMap::new();
+    if !query.grouped && !query.by_kind {
+        groups.insert((None, None), Vec::new());
+    }
+    for trade in now {
+        let key = (query.grouped.then_some(&trade.symbol), query.by_kind.then_some(trade.kind.name()));
+        groups.entry(key).or_default().push(trade);
     }
     Outcome::Cells(
         groups.values().flat_map(|group| query.columns.iter().map(|column| cell(*column, group))).collect(),
@@ -70,13 +74,13 @@ fn scan(query: &Query, now: &[&Trade], before: Option<&[&Trade]>) -> Outcome {
 fn agrees_with_a_scan_of_every_trade() {
     for seed in random::seeds(30) {
         let rng = &mut StdRng::seed_from_u64(seed);
-        let trades = random::market(rng, 150);
+        let trades = [random::market, random::market_of_kinds][seed as usize / 30 % 2](rng, 150);
         let oracle = Oracle::new(&random::feed());
         let mut chunks: Vec<&[Trade]> = trades.chunks(rng.random_range(1..2000)).collect();
         chunks.shuffle(rng);
         chunks.into_iter().for_each(|chunk| oracle.record_trades(chunk));
         for _ in 0..40 {
-            let text = random::query(rng, &trades, 150);
+            let text = [random::query, random::query_of_kinds][seed as usize / 30 % 2](rng, &trades, 150);
             let query: Query = text.parse().unwrap();
             let step = query.every.as_ref().map_or(1, |every| every.duration.as_millis() as usize / 100);
             let epochs: Vec<Epoch> =

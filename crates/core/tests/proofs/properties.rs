@@ -5,7 +5,7 @@ use std::collections::HashSet;
 use rand::prelude::*;
 use tickproof_core::evidence::Method;
 use tickproof_core::proof::plan::Scope;
-use tickproof_core::{Epoch, Keyring};
+use tickproof_core::{Epoch, Keyring, Trade};
 use tickproof_forest::{Forest, Retention};
 
 use crate::bundles::serve_at_random;
@@ -25,13 +25,21 @@ impl Drop for Seed {
     }
 }
 
-pub fn for_markets(count: u64, mut test: impl FnMut(&mut StdRng, &World, &[String])) {
+pub fn for_markets(count: u64, test: impl FnMut(&mut StdRng, &World, &[String])) {
+    for_drawn(count, random::market, random::query, test);
+}
+
+pub fn for_drawn(
+    count: u64,
+    market: fn(&mut StdRng, u64) -> Vec<Trade>,
+    query: fn(&mut StdRng, &[Trade], u64) -> String,
+    mut test: impl FnMut(&mut StdRng, &World, &[String]),
+) {
     for seed in random::seeds(count).map(Seed) {
         let rng = &mut StdRng::seed_from_u64(seed.0);
         let epochs = *[70, 200, 300, 600].choose(rng).unwrap();
-        let trades = random::market(rng, epochs);
-        let queries: Vec<String> =
-            (0..QUERIES_PER_MARKET).map(|_| random::query(rng, &trades, epochs)).collect();
+        let trades = market(rng, epochs);
+        let queries: Vec<String> = (0..QUERIES_PER_MARKET).map(|_| query(rng, &trades, epochs)).collect();
         test(rng, &World::new(&trades, epochs), &queries);
     }
 }
@@ -56,8 +64,8 @@ fn live_results_are_exact_by_every_method_and_scope() {
         let plan = client.subscription.plan();
         let scopes = [true, false].map(|first_window| match plan.scope(first_window) {
             Scope::Named(_) => "named",
-            Scope::Market => "market",
-            Scope::Every => "every",
+            Scope::Market(_) => "market",
+            Scope::Every(_) => "every",
         });
         used.extend(client.updates.iter().map(|(method, _)| (*method, scopes)));
     });
@@ -92,83 +100,81 @@ fn any_relay_at_any_head_resumes_from_the_cursor() {
 #[test]
 #[ignore = "long"]
 fn an_honest_relay_carries_on_wherever_another_cut_its_updates() {
-    for_subscribers(40, |rng, client| {
-        let (first, last) = (client.first.0, client.world.last());
-        while client.subscription.due().0 <= last {
-            let mut cut =
-                client.subscription.cursor().known.0 + *[1, 1, 2, 5, 17, 32, 75].choose(rng).unwrap();
-            if client.subscription.plan().uses_table() {
-                cut = client.subscription.due().0 + 1;
-            }
-            let head = ((cut - 1).max(first) + *[0, 0, 1, 50].choose(rng).unwrap()).min(last);
-            let view = &client.world.views[head as usize];
-            assert!(client.take_one(view, Some(Epoch(cut))));
-            if rng.random_bool(0.3) {
-                client.fail_over();
-                if rng.random_bool(0.5) {
-                    client.take_one(view, None);
-                }
+    for_subscribers(40, cut_at_random);
+}
+
+pub fn cut_at_random(rng: &mut StdRng, client: &mut Client<'_>) {
+    let (first, last) = (client.first.0, client.world.last());
+    while client.subscription.due().0 <= last {
+        let mut cut = client.subscription.cursor().known.0 + *[1, 1, 2, 5, 17, 32, 75].choose(rng).unwrap();
+        if client.subscription.plan().uses_table() {
+            cut = client.subscription.due().0 + 1;
+        }
+        let head = ((cut - 1).max(first) + *[0, 0, 1, 50].choose(rng).unwrap()).min(last);
+        let view = &client.world.views[head as usize];
+        assert!(client.take_one(view, Some(Epoch(cut))));
+        if rng.random_bool(0.3) {
+            client.fail_over();
+            if rng.random_bool(0.5) {
+                client.take_one(view, None);
             }
         }
-    });
+    }
 }
 
 #[test]
 #[ignore = "long"]
 fn reopened_and_restored_forests_prove_the_same() {
-    for_markets(10, |rng, world, queries| {
-        let (dir, keyring) = (tempfile::tempdir().unwrap(), &mut Keyring::new(world.feed, 0));
-        let newest = world.views.last().unwrap();
-        let mut follow = |forest: &mut Forest, end: u64| {
-            for epoch in forest.view().end().0..end {
-                forest.follow(newest.epoch(Epoch(epoch)).unwrap(), keyring).unwrap();
-            }
-            forest.flush().unwrap();
-        };
-        let joined = rng.random_range(32..=world.last());
-        let checkpoint = world.views[joined as usize].checkpoint().unwrap();
-        let mut forest =
+    for_markets(10, reopen_and_restore);
+}
+
+pub fn reopen_and_restore(rng: &mut StdRng, world: &World, queries: &[String]) {
+    let (dir, keyring) = (tempfile::tempdir().unwrap(), &mut Keyring::new(world.feed, 0));
+    let newest = world.views.last().unwrap();
+    let mut follow = |forest: &mut Forest, end: u64| {
+        for epoch in forest.view().end().0..end {
+            forest.follow(newest.epoch(Epoch(epoch)).unwrap(), keyring).unwrap();
+        }
+        forest.flush().unwrap();
+    };
+    let joined = rng.random_range(32..=world.last());
+    let checkpoint = world.views[joined as usize].checkpoint().unwrap();
+    let mut forest =
+        Forest::restore(dir.path(), Retention::FOR_EVER, &checkpoint, &mut Keyring::new(world.feed, 0))
+            .unwrap();
+    let (archive, view) = (forest.archive().clone(), forest.view());
+    for id in archive.missing(&view) {
+        archive.import(&view, id, &newest.archive().export(id).unwrap()).unwrap();
+    }
+    drop((archive, view));
+
+    let mut clients: Vec<Client<'_>> =
+        queries.iter().map(|query| world.subscribe(query, rng.random_range(0..=joined))).collect();
+    let mut serve = |forest: &Forest| {
+        for client in &mut clients {
+            client.fail_over();
+            client.take_all(&forest.view());
+            client.assert_exact();
+        }
+    };
+    serve(&forest);
+    follow(&mut forest, rng.random_range(joined..=world.last()));
+    serve(&forest);
+    drop(forest);
+
+    // A forest that stops before it finishes a page of its own has no checkpoint on disk.
+    let mut forest =
+        Forest::open(dir.path(), world.feed, Retention::FOR_EVER).unwrap().unwrap_or_else(|| {
             Forest::restore(dir.path(), Retention::FOR_EVER, &checkpoint, &mut Keyring::new(world.feed, 0))
-                .unwrap();
-        let (archive, view) = (forest.archive().clone(), forest.view());
-        for id in archive.missing(&view) {
-            archive.import(&view, id, &newest.archive().export(id).unwrap()).unwrap();
-        }
-        drop((archive, view));
-
-        let mut clients: Vec<Client<'_>> =
-            queries.iter().map(|query| world.subscribe(query, rng.random_range(0..=joined))).collect();
-        let mut serve = |forest: &Forest| {
-            for client in &mut clients {
-                client.fail_over();
-                client.take_all(&forest.view());
-                client.assert_exact();
-            }
-        };
-        serve(&forest);
-        follow(&mut forest, rng.random_range(joined..=world.last()));
-        serve(&forest);
-        drop(forest);
-
-        // A forest that stops before it finishes a page of its own has no checkpoint on disk.
-        let mut forest =
-            Forest::open(dir.path(), world.feed, Retention::FOR_EVER).unwrap().unwrap_or_else(|| {
-                Forest::restore(
-                    dir.path(),
-                    Retention::FOR_EVER,
-                    &checkpoint,
-                    &mut Keyring::new(world.feed, 0),
-                )
                 .unwrap()
-            });
-        follow(&mut forest, world.last() + 1);
-        serve(&forest);
-        for query in queries {
-            let mut newcomer = world.subscribe(query, rng.random_range(0..=world.last()));
-            newcomer.take_all(&forest.view());
-            newcomer.assert_exact();
-        }
-    });
+        });
+    follow(&mut forest, world.last() + 1);
+    serve(&forest);
+    for query in queries {
+        let mut newcomer = world.subscribe(query, rng.random_range(0..=world.last()));
+        newcomer.take_all(&forest.view());
+        newcomer.assert_exact();
+    }
 }
 
 /// Few random queries are such. Their first window goes by every lane, and the rest by the market's.

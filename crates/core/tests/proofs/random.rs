@@ -1,10 +1,11 @@
 //! Seeded markets and queries that are small, and rich in ties, gaps and extremes.
 
 use rand::prelude::*;
-use tickproof_core::{Digest, Epoch, Feed, Price, Qty, RootKey, Seq, Side, Symbol, Trade};
+use tickproof_core::{Digest, Epoch, Feed, Price, Qty, RootKey, Seq, Side, Symbol, Trade, TradeKind};
 
 pub const EPOCH_NS: u64 = 100_000_000;
 pub const ROOT_SECRET: [u8; 32] = [7; 32];
+const KINDS: [&str; 6] = ["regular", "odd", "o", "oddlot", "a", "zzzzzzzzzzzzzzz"];
 
 /// Its genesis is no multiple of any usual step.
 pub fn feed() -> Feed {
@@ -63,6 +64,7 @@ pub fn market(rng: &mut StdRng, epochs: u64) -> Vec<Trade> {
                 qty: Qty(qty),
                 side: *sides.choose(rng).unwrap(),
                 reference: "ré".repeat(*[0, 0, 0, 1, 21].choose(rng).unwrap()).into(),
+                kind: TradeKind::REGULAR,
             });
         }
     }
@@ -115,6 +117,39 @@ pub fn query(rng: &mut StdRng, trades: &[Trade], epochs: u64) -> String {
         (_, aligned) => format!(" EVERY {}ms{}", step * 100, if aligned { " ALIGNED" } else { "" }),
     };
     format!("SELECT {} FROM trades{filter}{group} WINDOW {}ms{every}", columns.join(", "), window * 100)
+}
+
+/// A [`market`] in which some or all of the trades have other kinds, from some point on.
+pub fn market_of_kinds(rng: &mut StdRng, epochs: u64) -> Vec<Trade> {
+    let mut trades = market(rng, epochs);
+    let (count, share) = (rng.random_range(1..=3), *[0.05, 0.5, 0.5, 1.0].choose(rng).unwrap());
+    let kinds = Vec::from_iter(KINDS[1..].choose_multiple(rng, count));
+    let first = *[0, rng.random_range(0..=trades.len())].choose(rng).unwrap();
+    for trade in &mut trades[first..] {
+        if rng.random_bool(share) {
+            trade.kind = kinds.choose(rng).unwrap().parse().unwrap();
+        }
+    }
+    trades
+}
+
+/// A [`query`] that may name kinds, and group by them.
+pub fn query_of_kinds(rng: &mut StdRng, trades: &[Trade], epochs: u64) -> String {
+    let mut text = query(rng, trades, epochs);
+    for _ in 0..*[0, 1, 1, 1, 1, 2].choose(rng).unwrap() {
+        let kinds = Vec::from_iter((0..rng.random_range(1..=5)).map(|_| match trades.choose(rng) {
+            Some(trade) if rng.random_bool(0.6) => trade.kind.name(),
+            _ => KINDS.choose(rng).unwrap(),
+        }));
+        let condition = format!("FROM trades WHERE kind IN ('{}')", kinds.join("', '"));
+        text = text.replace(" WHERE ", " AND ").replace("FROM trades", &condition);
+    }
+    if !text.starts_with("SELECT *") && rng.random_bool(0.4) {
+        let group = if text.contains("GROUP BY") { ", kind WINDOW" } else { " GROUP BY kind WINDOW" };
+        text =
+            text.replace(" WINDOW", group).replace("SELECT", ["SELECT kind,", "SELECT"].choose(rng).unwrap());
+    }
+    text
 }
 
 fn condition(rng: &mut StdRng, trades: &[Trade]) -> String {

@@ -24,7 +24,16 @@ pub fn end(epoch: u64) -> Nanos {
 /// The one trade of `epoch`, at a price in billionths.
 pub fn trade(feed: &Feed, epoch: Epoch, price: i64) -> Trade {
     let (seq, time_ns, price) = (Seq(epoch.0 + 1), feed.start_ns(epoch), Price(price));
-    Trade { seq, time_ns, symbol: "A".into(), price, qty: Qty(1), side: Side::Buy, reference: "".into() }
+    Trade {
+        seq,
+        time_ns,
+        symbol: "A".into(),
+        price,
+        qty: Qty(1),
+        side: Side::Buy,
+        kind: Default::default(),
+        reference: "".into(),
+    }
 }
 
 /// Trades `A` once in each epoch.

@@ -83,16 +83,17 @@ fn a_list_of_four_opens_its_nodes_with_their_parents_and_holds_no_page() {
 
 #[test]
 fn only_a_long_first_window_of_an_aggregate_with_two_bounds_goes_by_every_lane() {
+    let regular = &["".into()];
     for (columns, rest, first) in [
-        ("count", "price > 1 AND qty > 1 WINDOW 25600ms", Scope::Every),
-        ("count", "price > 1 AND qty > 1 WINDOW 25500ms", Scope::Market),
-        ("count", "price > 1 WINDOW 1m", Scope::Market),
-        ("count", "qty > 1 WINDOW 1m", Scope::Market),
-        ("*", "price > 1 AND qty > 1 WINDOW 1m", Scope::Market),
+        ("count", "price > 1 AND qty > 1 WINDOW 25600ms", Scope::Every(regular)),
+        ("count", "price > 1 AND qty > 1 WINDOW 25500ms", Scope::Market(regular)),
+        ("count", "price > 1 WINDOW 1m", Scope::Market(regular)),
+        ("count", "qty > 1 WINDOW 1m", Scope::Market(regular)),
+        ("*", "price > 1 AND qty > 1 WINDOW 1m", Scope::Market(regular)),
     ] {
         let plan = plan(columns, &format!("WHERE {rest}"));
-        assert_eq!([plan.scope(true), plan.scope(false)], [first, Scope::Market], "{rest}");
+        assert_eq!([plan.scope(true), plan.scope(false)], [first, Scope::Market(regular)], "{rest}");
         let pass = Pass::entering(&plan, plan.schedule(Epoch(999)), 900, 1000);
-        assert_eq!(pass.keeps_lanes(), first == Scope::Market, "{rest}");
+        assert_eq!(pass.keeps_lanes(), first == Scope::Market(regular), "{rest}");
     }
 }

@@ -3,11 +3,12 @@
 use tickproof_core::codec::Put;
 use tickproof_core::evidence::{Anchor, Bundle, Claim, Method, Update};
 use tickproof_core::proof::ladder::{Axis, Coding};
+use tickproof_core::proof::lane::MAX_NAME_BYTES;
 use tickproof_core::proof::lane::{NAMED, WALKED};
 use tickproof_core::proof::node::{Node, OPENED_SUM, SHORT_LIST};
 use tickproof_core::proof::stats::{Scale, Stats};
 use tickproof_core::proof::summary::Summary;
-use tickproof_core::{Epoch, MAX_SYMBOL_BYTES, Price, Qty, Rejection, Seq, Tag};
+use tickproof_core::{Epoch, Price, Qty, Rejection, Seq, Tag};
 
 use crate::history::{EPOCHS, FIRST, busy_history, history, trades};
 use crate::random;
@@ -62,13 +63,13 @@ fn endless_forks_of_a_ladder_do_not_overflow_the_stack() {
 
 #[test]
 fn a_lanes_names_are_no_longer_than_a_symbol() {
-    for length in [MAX_SYMBOL_BYTES, MAX_SYMBOL_BYTES + 1] {
+    for length in [MAX_NAME_BYTES, MAX_NAME_BYTES + 1] {
         let why = rejection(
             "SELECT count FROM trades WINDOW 10s",
             Method::Trees,
             &market_lane(&"s".repeat(length)),
         );
-        assert_eq!(why == Rejection::Shape("a name is too long"), length > MAX_SYMBOL_BYTES);
+        assert_eq!(why == Rejection::Shape("a name is too long"), length > MAX_NAME_BYTES);
     }
 }
 

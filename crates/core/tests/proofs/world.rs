@@ -56,7 +56,7 @@ impl World {
             rest.split_off(..count)
                 .unwrap()
                 .iter()
-                .for_each(|trade| batch.push(trade.time_ns, &trade.submission()));
+                .for_each(|trade| batch.push_as(trade.kind, trade.time_ns, &trade.submission()));
             let mut tip = forest.view().tip();
             tip.format = if epoch.0 < upgrade { Format::One } else { Format::Two };
             let signer = signers.iter().rfind(|signer| signer.delegation().covers(epoch)).unwrap();

@@ -2,6 +2,7 @@
 
 use smallvec::SmallVec;
 use tickproof_core::codec::{Encoded, Put};
+use tickproof_core::kind::is_market;
 use tickproof_core::proof::bars::COLUMNS;
 use tickproof_core::proof::lane::{NAMED, Prices, SAME, WALKED};
 use tickproof_core::proof::pass::{Pass, Use};
@@ -22,7 +23,7 @@ use crate::write::{put_change, put_prices};
 /// A lane to open, and whether the query wants its trades or only the absence that it proves.
 type Opened = (u32, bool);
 
-/// Which lanes cover a query's named symbols. That changes only when the feed gains a symbol.
+/// Which lanes cover a query's named symbols, or else its markets. That changes only when the feed gains a symbol.
 #[derive(Clone, Debug, Default)]
 pub(super) struct Lanes {
     /// How many lanes the feed had when these were looked up.
@@ -33,9 +34,10 @@ pub(super) struct Lanes {
 
 impl Lanes {
     pub fn resolve(&mut self, state: &State, plan: &Plan) {
-        let Some(symbols) = plan.symbols.as_ref().filter(|_| self.resolved_at != state.lanes() as u32) else {
+        if self.resolved_at == state.lanes() as u32 {
             return;
-        };
+        }
+        let symbols = plan.symbols.as_ref().unwrap_or(&plan.markets);
         let covers = symbols.iter().map(|symbol| (state.names.cover(symbol), symbol));
         self.opened = covers.map(|(lane, symbol)| (lane, state.names.get(lane) == symbol)).collect();
         // A symbol comes before the absent ones that its lane also covers, so it is the one that stays.
@@ -48,7 +50,7 @@ impl Lanes {
         self.opened.first().map_or(0, |(lane, _)| *lane)
     }
 
-    /// The lane of a query that names one symbol, if that has one and has been looked up.
+    /// The lane of a query of one symbol or market, if that has one and has been looked up.
     #[inline]
     pub fn only(&self, state: &State) -> Option<u32> {
         let [(lane, true)] = self.opened[..] else { return None };
@@ -61,22 +63,23 @@ impl Lanes {
     }
 
     pub fn count(&self, state: &State, scope: Scope<'_>) -> usize {
-        match scope {
-            Scope::Named(_) => self.opened.len(),
-            Scope::Market => 1,
-            Scope::Every => state.lanes(),
-        }
+        if scope.is_every() { state.lanes() } else { self.opened.len() }
     }
 
     /// The lanes of `scope`, in the order of names.
     #[inline]
-    pub fn each<'a>(&'a self, state: &'a State, scope: Scope<'_>) -> impl Iterator<Item = Opened> + use<'a> {
-        let listed: &[Opened] = match scope {
-            Scope::Named(_) => &self.opened,
-            Scope::Market => &[(0, true)],
-            Scope::Every => &[],
+    pub fn each<'a>(&'a self, state: &'a State, scope: Scope<'a>) -> impl Iterator<Item = Opened> + use<'a> {
+        let (names, listed) = (&*state.names, if scope.is_every() { &[][..] } else { &self.opened });
+        let opened = move |(lane, next): (u32, u32)| {
+            let name = &**names.get(lane);
+            let asked = scope.first_from(name)?;
+            let is_asked = asked == name;
+            (is_asked || next == 0 || *asked < **names.get(next))
+                .then(|| (lane, is_asked && !is_market(name)))
         };
-        let every = (scope == Scope::Every).then(|| state.names.sorted().map(|lane| (lane, lane > 0)));
+        let every = scope
+            .is_every()
+            .then(|| names.sorted().zip(names.sorted().skip(1).chain([0])).filter_map(opened));
         listed.iter().copied().chain(every.into_iter().flatten())
     }
 

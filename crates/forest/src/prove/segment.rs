@@ -49,7 +49,8 @@ pub(super) fn read_links(
         let bytes = disk.node(place.offset as usize, buffer)?;
         let (root, node, child) = closed_root(bytes).expect(GENUINE);
         let stats = summarise(root).expect(GENUINE).total();
-        let segment = Segment { name: "", place, digest: node.digest(child.as_slice()), bytes, root };
+        let segment =
+            Segment { name: "", market: "", place, digest: node.digest(child.as_slice()), bytes, root };
         let mut ladder = None;
         if stats.sums.count > SEGMENT_TRADES {
             let list = match &ladders {

@@ -113,7 +113,8 @@ impl Steps {
     pub(super) fn bundle(&self, view: &View, id: u32, stream: &mut Stream, out: &mut Vec<u8>) -> Option<()> {
         let Stream { ref plan, schedule, known, holds, .. } = *stream;
         let (end, place) = (view.state.end, view.state.directory.places.of(stream.lanes.only(&view.state)?));
-        let is_next = holds && schedule.next_end(known) == end && plan.renewal(&schedule).is_none();
+        let is_next =
+            holds && !plan.is_board() && schedule.next_end(known) == end && plan.renewal(&schedule).is_none();
         let anchor = self.anchors.get(place as usize).filter(|anchor| is_next && anchor.length > 0)?;
         if Pass::leaving(plan, schedule, known, end).is_some() && stream.held.is_cut(schedule.horizon(end)) {
             return None;

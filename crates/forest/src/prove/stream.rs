@@ -1,7 +1,7 @@
 //! A relay's place in one subscription.
 
 use tickproof_core::codec::Malformed;
-use tickproof_core::proof::plan::{Plan, Scope};
+use tickproof_core::proof::plan::Plan;
 use tickproof_core::proof::schedule::Schedule;
 use tickproof_core::{Cursor, Epoch};
 
@@ -111,7 +111,8 @@ impl Stream {
     /// What bringing it up to the view will take.
     pub fn estimate(&self, view: &View) -> Estimate {
         let (plan, end, joins) = (&self.plan, view.state.end, self.known < self.schedule.first);
-        let every = if plan.grouped || self.leaves_every_lane() { view.state.lanes() } else { 1 };
+        let every =
+            if plan.grouped || self.leaves_every_lane() { view.state.lanes() } else { plan.markets.len() };
         let lanes = plan.symbols.as_ref().map_or(every, |symbols| symbols.len()) as u64;
         let epochs = end.saturating_sub(self.known);
         let lane_bytes = match () {
@@ -133,7 +134,7 @@ impl Stream {
 
     /// Whether its first window opens every lane, and has yet to leave.
     fn leaves_every_lane(&self) -> bool {
-        self.plan.scope(true) == Scope::Every && self.schedule.shaping_first(self.known) > 0
+        self.plan.scope(true).is_every() && self.schedule.shaping_first(self.known) > 0
     }
 
     /// Whether its next update must prove a long window anew.

@@ -299,7 +299,8 @@ impl<'a> Walk<'a> {
             fetch(links.top(link));
             link.ladder.as_deref().into_iter().for_each(fetch);
             if pass.plan.filter.overlap(&link.bounds) == Overlap::Cut && link.root_len < link.place.len {
-                let climbs = pass.axis(pass.sum_use(self.lane != 0), &link.bounds) == Some(Axis::Qty);
+                let climbs =
+                    pass.axis(pass.sum_use(!pass.scope.is_market()), &link.bounds) == Some(Axis::Qty);
                 climbed.extend(link.ladder.as_deref().filter(|_| climbs));
                 let opened = Place { len: link.place.len.min(OPENED_BYTES), ..link.place };
                 self.view.in_memory(epoch).inspect(|signed| fetch(&signed.body.bytes()[opened.range()]));
@@ -336,7 +337,8 @@ impl<'a> Walk<'a> {
     /// Proves a segment that starts with `top`. Its bounds mostly tell how, without reading its summary.
     #[inline]
     fn segment(&mut self, epoch: u64, link: &Link, top: &[u8]) -> Walked {
-        let (plan, one_symbol, root) = (self.pass.plan, self.lane != 0, &top[..link.root_len as usize]);
+        let (plan, one_symbol, root) =
+            (self.pass.plan, !self.pass.scope.is_market(), &top[..link.root_len as usize]);
         let overlap = plan.filter.overlap(&link.bounds);
         let taken = overlap == Overlap::Inside && self.pass.sum_use(one_symbol) == Use::Take;
         if taken || overlap == Overlap::Outside || link.root_len == link.place.len {

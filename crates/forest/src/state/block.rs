@@ -91,7 +91,7 @@ impl Step<'_> {
                     .iter()
                     .fold(leaf.tick, |tick, price| gcd(price.0.unsigned_abs(), tick));
             }
-            traded.extend((leaf.lane > 0).then_some(Traded {
+            traded.extend((!segment.is_market()).then_some(Traded {
                 lane: leaf.lane,
                 sums: stats.sums,
                 scale,

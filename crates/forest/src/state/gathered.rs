@@ -1,5 +1,6 @@
 //! What each lane has gathered of the open page, so that finishing the page need not read it all again.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
@@ -42,7 +43,10 @@ pub(super) struct Added<'a> {
     pub ladder: Option<Arc<Ladder>>,
 }
 
-/// Tallies of one epoch.
+/// What a lane has gathered, with its place and its next segment.
+type Due<'s, 'a> = (&'s mut Option<Box<Gathered>>, &'s (u32, &'a Segment<'a>));
+
+/// Tallies of one kind in one epoch.
 struct EpochTallies {
     /// The trades of the segment in hand, and their tally.
     trades: Groups,
@@ -242,7 +246,28 @@ impl State {
             block.resize_with(BLOCK_LANES, || None);
             lanes.extend(pick(block, run.iter().map(|(place, _)| *place as usize % BLOCK_LANES)).zip(run));
         }
-        let Some(at) = by_place.iter().position(|(_, segment)| segment.name.is_empty()) else {
+        if by_place.iter().all(|(_, segment)| segment.market.is_empty()) {
+            return self.gather_market(epoch, lanes, threads);
+        }
+        let (mut markets, mut all) = (BTreeMap::<_, Vec<_>>::new(), Vec::with_capacity(by_place.len()));
+        lanes.into_iter().for_each(|lane| markets.entry(lane.1.1.market).or_default().push(lane));
+        for added in
+            threads.map(markets.into_values().collect(), |lanes| self.gather_market(epoch, lanes, threads))
+        {
+            all.extend(added?);
+        }
+        all.sort_by_key(|added| added.place);
+        Ok(all)
+    }
+
+    /// The same for the lanes of one kind.
+    fn gather_market<'a>(
+        &self,
+        epoch: u64,
+        mut lanes: Vec<Due<'_, 'a>>,
+        threads: Threads,
+    ) -> Result<Vec<Added<'a>>, Malformed> {
+        let Some(at) = lanes.iter().position(|(_, (_, segment))| segment.is_market()) else {
             return Ok(Vec::new());
         };
         let (market, mut bytes) = (lanes.remove(at), 0);
@@ -264,7 +289,7 @@ impl State {
             tallies.market.add(&tallies.small);
             Ok((added, tallies.market))
         });
-        let (mut tallies, mut all) = (EpochTallies::new(), Vec::with_capacity(by_place.len()));
+        let (mut tallies, mut all) = (EpochTallies::new(), Vec::with_capacity(lanes.len() + 1));
         for job in done {
             let (added, market) = job?;
             all.extend(added);
@@ -284,7 +309,7 @@ impl State {
         let (offset, summary) = (epoch % PAGE_EPOCHS, summarise(segment.root)?);
         let stats =
             Some(summary.total()).filter(|stats| !stats.is_empty()).ok_or(Malformed("a segment is empty"))?;
-        let gathered = gathered.get_or_insert_with(|| Gathered::new(segment.name.is_empty(), self.format));
+        let gathered = gathered.get_or_insert_with(|| Gathered::new(segment.is_market(), self.format));
         if gathered.settled.is_none() && offset >= u64::from(place) % SETTLING_EPOCHS {
             gathered.settled = Some(self.past(place).settled(self.directory.at(place).lane, self.format));
         }

@@ -35,6 +35,8 @@ const BYTES_A_MICRO: (usize, usize) = (40, 500);
 pub(crate) struct State {
     /// The next epoch.
     pub end: u64,
+    /// Trades since the genesis.
+    pub trade_count: u64,
     pub format: Format,
     pub names: Arc<Names>,
     pub directory: Arc<Directory>,
@@ -85,7 +87,7 @@ impl State {
     }
 
     /// A state at a page's end. The lanes are in the order of places, and each of `names` has one. Their leaves need
-    /// only numbers, totals and chains.
+    /// only numbers, totals and chains. The caller sets its count of trades.
     pub fn with_lanes(
         end: u64,
         format: Format,
@@ -96,6 +98,7 @@ impl State {
     ) -> Self {
         let mut state = Self {
             end,
+            trade_count: 0,
             format,
             names: Arc::new(names),
             directory: Arc::default(),
@@ -143,11 +146,6 @@ impl State {
     #[inline]
     pub fn past(&self, place: u32) -> &Past {
         &self.blocks[place as usize / BLOCK_LANES].pasts[place as usize % BLOCK_LANES]
-    }
-
-    /// Trades since the genesis.
-    pub fn trade_count(&self) -> u64 {
-        self.directory.at(self.directory.places.of(0)).totals.sums.count
     }
 
     /// What its head names as the directory, given the root of tables.
@@ -215,6 +213,8 @@ impl State {
         self.end += 1;
         let by_place = self.by_place(&segments, &mut scratch, &mut changed)?;
         let mut added = self.gather(self.end - 1, &by_place, &mut scratch, threads)?;
+        let markets = added.iter().filter(|added| added.segment.is_market());
+        self.trade_count = markets.fold(self.trade_count, |sum, it| sum.wrapping_add(it.stats.sums.count));
         let mut rest = &mut added[..];
         let jobs = self.steps(&mut scratch, &mut changed, threads).into_iter().map(|step| {
             let count = rest.partition_point(|added| added.place as usize / BLOCK_LANES == step.index);

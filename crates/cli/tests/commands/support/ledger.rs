@@ -38,6 +38,7 @@ impl Ledger {
             price: Price(random.between(36_390, 36_410) as i64 * 250_000_000),
             qty: Qty(random.below(10) * 500_000_000),
             side: Side::ALL[random.below(3) as usize],
+            kind: Default::default(),
             reference: format!("row {row}").into(),
         });
         let feed = fs::read_to_string(dir.join("feed.toml")).unwrap().parse::<FeedFile>().unwrap().feed;
