@@ -27,6 +27,8 @@ pub fn watch(session: &Arc<Shared>) {
 
 #[pyfunction]
 pub fn before_fork(py: Python<'_>) {
+    // Each import of the package registers the hooks anew, so this may have run already.
+    release();
     let sessions = SESSIONS.lock().clone();
     for session in sessions.iter().filter_map(Weak::upgrade) {
         let guard = loop {

@@ -228,6 +228,22 @@ print(flush=True), sys.stdin.read()
             assert next(results).epoch == 0
 
 
+def test_a_fork_goes_through_after_the_package_was_imported_again(network: Network) -> None:
+    source = f"""
+import signal
+results = subscribe({TICK!r}, start=0)
+next(results)
+for name in [name for name in sys.modules if name.startswith("tickproof")]:
+    del sys.modules[name]
+import tickproof
+signal.alarm(30)
+if not os.fork():
+    os._exit(0)
+print(os.wait()[1], next(results).epoch)
+"""
+    assert run(network, source).communicate()[0] == "0 1\n"
+
+
 @pytest.mark.xfail(strict=True, reason="an effect and the write of a cursor's file cannot be one step")
 def test_a_kill_between_a_results_effect_and_the_cursor_repeats_nothing(
     network: Network, tmp_path: Path
