@@ -134,6 +134,31 @@ fn frames_follow_routes_and_neighbours_in_both_families() {
 }
 
 #[test]
+fn frames_follow_rules_on_the_protocol_and_on_either_port() {
+    if !is_inside() {
+        return;
+    }
+    wire();
+    run("ip route add 10.9.0.0/16 via 10.0.1.2 table 5; ip route add fd00:9::/64 via fd00:1::2 table 5");
+    let mut port = Port::bind("[::]:0".parse().unwrap()).unwrap();
+    port.send_raw(&Interface::open("near1", 1).unwrap()).unwrap();
+    for (family, far, near) in [("-4", "10.9.0.1", "10.0.0.1"), ("-6", "fd00:9::1", "fd00::1")] {
+        for kind in 0..3 {
+            let mut peer = Peer::new(far, near, &port);
+            let (from, to) = (port.address().port(), peer.ends.remote.port());
+            let rule = &["ipproto udp".into(), format!("sport {from}"), format!("dport {to}")][kind];
+            run(&format!("ip {family} rule add {rule} table 5"));
+            peer.expect(&mut port, true);
+            let (mut neighbour, before) = (Peer::new(far, near, &port), port.sent().frames);
+            neighbour.expect(&mut port, !rule.starts_with("dport"));
+            assert_eq!(port.sent().frames == before, rule.starts_with("dport"));
+            run(&format!("ip {family} rule delete {rule} table 5"));
+            peer.expect(&mut port, false);
+        }
+    }
+}
+
+#[test]
 fn what_keeps_an_interface_from_opening_is_named() {
     if !is_inside() {
         return;

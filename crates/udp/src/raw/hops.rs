@@ -30,6 +30,8 @@ pub(super) struct Hops {
     name: String,
     /// The index that the sender is bound to.
     index: u32,
+    /// The port that it sends from.
+    port: u16,
     /// `None` while the interface is gone.
     card: Option<Card>,
     peers: Peers,
@@ -49,41 +51,44 @@ struct Neighbour {
 /// The place in `neighbours` and the MTU, unless the route leads elsewhere.
 type Route = Option<(u32, u16)>;
 
-/// By local and remote address. Each family has its own table, so that the commoner takes few cache lines.
+/// By local address, remote address and remote port. Each family has its own table, so that the commoner takes few cache lines.
 #[derive(Default)]
 struct Peers {
-    v4: FxHashMap<u64, Route>,
-    v6: FxHashMap<(IpAddr, IpAddr), Route>,
+    v4: FxHashMap<(u32, u32, u16), Route>,
+    v6: FxHashMap<Peer, Route>,
 }
+
+type Peer = (IpAddr, IpAddr, u16);
 
 impl Peers {
     #[inline]
-    fn v4_key(from: IpAddr, to: IpAddr) -> Option<u64> {
-        let (IpAddr::V4(from), IpAddr::V4(to)) = (from, to) else { return None };
-        Some(u64::from(from.to_bits()) << 32 | u64::from(to.to_bits()))
+    fn v4_key(peer: Peer) -> Option<(u32, u32, u16)> {
+        let (IpAddr::V4(from), IpAddr::V4(to), port) = peer else { return None };
+        Some((from.to_bits(), to.to_bits(), port))
     }
 
     #[inline]
-    fn get(&self, from: IpAddr, to: IpAddr) -> Option<Route> {
-        Self::v4_key(from, to).map_or_else(|| self.v6.get(&(from, to)), |key| self.v4.get(&key)).copied()
+    fn get(&self, peer: Peer) -> Option<Route> {
+        Self::v4_key(peer).map_or_else(|| self.v6.get(&peer), |key| self.v4.get(&key)).copied()
     }
 
-    fn insert(&mut self, from: IpAddr, to: IpAddr, route: Route) {
-        match Self::v4_key(from, to) {
+    fn insert(&mut self, peer: Peer, route: Route) {
+        match Self::v4_key(peer) {
             Some(key) => self.v4.insert(key, route),
-            None => self.v6.insert((from, to), route),
+            None => self.v6.insert(peer, route),
         };
     }
 }
 
 impl Hops {
-    pub fn new(name: &str, index: u32) -> io::Result<Self> {
+    pub fn new(name: &str, index: u32, port: u16) -> io::Result<Self> {
         let mut netlink = Netlink::open()?;
         Ok(Self {
             card: Some(netlink.card(name)?),
             netlink,
             name: name.into(),
             index,
+            port,
             peers: Peers::default(),
             neighbours: Vec::new(),
             places: HashMap::new(),
@@ -130,9 +135,9 @@ impl Hops {
 
     /// `None` leaves this datagram to the kernel.
     #[inline]
-    pub fn find(&mut self, from: IpAddr, to: IpAddr) -> Option<Hop> {
+    pub fn find(&mut self, peer: Peer) -> Option<Hop> {
         let card = self.card?;
-        let (place, mtu) = self.peers.get(from, to).or_else(|| self.learn(from, to, card))??;
+        let (place, mtu) = self.peers.get(peer).or_else(|| self.learn(peer, card))??;
         let neighbour = &mut self.neighbours[place as usize];
         if std::mem::take(&mut neighbour.needs_reminder) {
             return None;
@@ -141,9 +146,12 @@ impl Hops {
     }
 
     #[cold]
-    fn learn(&mut self, from: IpAddr, to: IpAddr, card: Card) -> Option<Route> {
+    fn learn(&mut self, peer @ (from, to, port): Peer, card: Card) -> Option<Route> {
         self.questions = self.questions.checked_sub(1)?;
-        let route = self.netlink.route(from, to).filter(|route| route.interface == self.index);
+        let route = self
+            .netlink
+            .route((from, self.port).into(), (to, port).into())
+            .filter(|route| route.interface == self.index);
         let learnt = route.map(|route| {
             let place = *self.places.entry(route.neighbour).or_insert_with(|| {
                 let mac = self.netlink.neighbour(self.index, route.neighbour);
@@ -152,7 +160,7 @@ impl Hops {
             });
             (place, route.mtu.unwrap_or(usize::MAX).min(card.mtu).min(u16::MAX.into()) as u16)
         });
-        self.peers.insert(from, to, learnt);
+        self.peers.insert(peer, learnt);
         Some(learnt)
     }
 }

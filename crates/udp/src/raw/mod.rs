@@ -36,7 +36,7 @@ pub(crate) struct Framer {
 
 impl Framer {
     pub fn new(interface: &Interface, bound: SocketAddr) -> io::Result<Self> {
-        let hops = Hops::new(&interface.name, interface.index)?;
+        let hops = Hops::new(&interface.name, interface.index, bound.port())?;
         Ok(Self { bound, hops, ring: interface.ring(), is_flushed: true, found: Vec::new() })
     }
 
@@ -54,7 +54,9 @@ impl Framer {
             let [from, to] = addresses(train.ends);
             let bytes = HEADER_BYTES[usize::from(to.is_ipv6())] + train.segment.min(train.bytes.len());
             let is_plain = train.bytes.len() <= MAX_TRAIN * train.segment && from.is_ipv6() == to.is_ipv6();
-            is_plain.then(|| self.hops.find(from, to))?.filter(|hop| bytes <= hop.mtu.min(MAX_PACKET_BYTES))
+            is_plain
+                .then(|| self.hops.find((from, to, train.ends.remote.port())))?
+                .filter(|hop| bytes <= hop.mtu.min(MAX_PACKET_BYTES))
         }));
         let (mut ring, mut found) = (self.ring.lock(), self.found.drain(..));
         ring.take_back();

@@ -1,7 +1,7 @@
 //! Asks the kernel about interfaces, routes and neighbours, and hears of their changes.
 
 use std::io;
-use std::net::IpAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::os::fd::OwnedFd;
 
 use netlink_packet_core::{Emitable, NLM_F_REQUEST, NetlinkHeader, NetlinkMessage, NetlinkPayload};
@@ -10,7 +10,7 @@ use netlink_packet_route::neighbour::{NeighbourAddress, NeighbourAttribute, Neig
 use netlink_packet_route::route::{
     RouteAddress, RouteAttribute, RouteMessage, RouteMetric, RouteType, RouteVia,
 };
-use netlink_packet_route::{AddressFamily, RouteNetlinkMessage as Message};
+use netlink_packet_route::{AddressFamily, IpProtocol, RouteNetlinkMessage as Message};
 use rustix::io::Errno;
 use rustix::net::netlink::SocketAddrNetlink;
 use rustix::net::{self, RecvFlags, SendFlags, SocketFlags, SocketType};
@@ -90,15 +90,21 @@ impl Netlink {
         Ok(card)
     }
 
-    /// The route that the kernel would choose, unless it is not a plain one.
-    pub fn route(&mut self, from: IpAddr, to: IpAddr) -> Option<Route> {
+    /// The route that the kernel would choose for a datagram, unless it is not a plain one. Rules, and the choice among
+    /// equal routes, can depend on the ports.
+    pub fn route(&mut self, from: SocketAddr, to: SocketAddr) -> Option<Route> {
         let (mut question, bits) = (RouteMessage::default(), if to.is_ipv4() { 32 } else { 128 });
-        question.header.address_family = family(to);
+        question.header.address_family = family(to.ip());
         (question.header.source_prefix_length, question.header.destination_prefix_length) = (bits, bits);
-        question.attributes =
-            vec![RouteAttribute::Source(from.into()), RouteAttribute::Destination(to.into())];
+        question.attributes = vec![
+            RouteAttribute::Source(from.ip().into()),
+            RouteAttribute::Destination(to.ip().into()),
+            RouteAttribute::IpProtocol(IpProtocol::Udp),
+            RouteAttribute::Sport(from.port()),
+            RouteAttribute::Dport(to.port()),
+        ];
         let Message::NewRoute(answer) = self.ask(Message::GetRoute(question)).ok()? else { return None };
-        let mut route = Route { interface: 0, neighbour: to, mtu: None };
+        let mut route = Route { interface: 0, neighbour: to.ip(), mtu: None };
         for attribute in answer.attributes {
             match attribute {
                 RouteAttribute::Oif(interface) => route.interface = interface,
