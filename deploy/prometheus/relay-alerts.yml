@@ -45,10 +45,7 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} is short of bandwidth or processor. Add relays"
       - alert: RelayNearlyFull
-        expr: >-
-          tickproof_relay_subscribers / tickproof_relay_max_subscribers > 0.9
-          or tickproof_relay_connections / tickproof_relay_max_connections > 0.9
-          or tickproof_relay_capacity_used > 0.72
+        expr: tickproof_relay_seats_used > 0.9 or tickproof_relay_capacity_used > 0.72
         for: 15m
         labels: { severity: ticket }
         annotations:

@@ -5,6 +5,8 @@ import { copyFileSync, readdirSync, rmSync } from "node:fs";
 import { homedir } from "node:os";
 import { join, resolve } from "node:path";
 
+import { inlineWs } from "./inline-ws.js";
+
 const TARGET = "wasm32-unknown-unknown";
 
 /** @type {(program: string, args: string[], env?: Record<string, string>) => unknown} */
@@ -23,6 +25,7 @@ run("cargo", ["build", "--release", ...cargo, "--target-dir", "wasm/target"], {
 
 rmSync("dist", { recursive: true, force: true });
 run("tsc", ["--project", "tsconfig.build.json"]);
+await inlineWs("dist/platform/node.js");
 copyFileSync("../LICENSE", "dist/LICENSE");
 const features = ["bulk-memory", "sign-ext", "nontrapping-float-to-int"].map((name) => `--enable-${name}`);
 const built = `wasm/target/${TARGET}/release/tickproof_wasm.wasm`;

@@ -269,7 +269,7 @@ export class Client implements AsyncIterableIterator<ClientEvent, undefined> {
       const piece = verifier.wantsBytes() ? link.take() : undefined;
       if (piece === undefined) continue;
       received = true;
-      if (typeof piece !== "string") {
+      if (piece instanceof Uint8Array) {
         verifier.handleBytes(id, piece);
       } else {
         this.#links.delete(id);

@@ -129,7 +129,7 @@ export interface Refused {
   event: "refused";
   query?: number;
   relay: string;
-  refusal: "busy" | "over_limit" | "history_gone" | "invalid" | "draining" | "congested";
+  refusal: "busy" | "over_limit" | "history_gone" | "invalid" | "draining" | "congested" | "unauthorized";
   reason: string;
 }
 

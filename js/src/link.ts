@@ -10,23 +10,33 @@ const MAX_BACKLOG_MESSAGES = 16_384;
 /** The most that is handed over at once, so that the verifier can say that it has had enough, and the most that a relay takes in one message. */
 const PIECE_BYTES = 256 << 10;
 
+/** Why a connection has ended. */
+export interface End {
+  reason: string;
+  /** That of a web server that refused the WebSocket. Browsers do not tell it. */
+  status?: number;
+}
+
 /** One connection to a relay. */
 export class Link {
   #socket: WebSocket | undefined;
   #unsent: Uint8Array<ArrayBuffer>[] | undefined = [];
   #backlog: Uint8Array[] = [];
   #backlogBytes = 0;
-  #endReason: string | undefined;
+  #end: End | undefined;
 
   /** `onChange` is called whenever there is more to `take`, but not from within this constructor. */
   constructor(relay: string, onChange: () => void) {
-    const end = (reason: string) => {
-      this.#endReason ??= reason;
+    const end = (reason: string, status?: number) => {
+      this.#end ??= { reason, status };
       this.close();
       onChange();
     };
     try {
-      this.#socket = openSocket(relay.includes("://") ? relay.replace(/^tls/, "wss") : `ws://${relay}`);
+      this.#socket = openSocket(
+        relay.includes("://") ? relay.replace(/^tls/, "wss") : `ws://${relay}`,
+        (status) => end(`it answered with status ${status}`, status),
+      );
     } catch (error) {
       // A malformed address, or a plain one from a secure page.
       queueMicrotask(() => end(String(error)));
@@ -61,9 +71,9 @@ export class Link {
   }
 
   /** The next bytes that came, or after the last of them why the connection ended. */
-  take(): Uint8Array | string | undefined {
+  take(): Uint8Array | End | undefined {
     const message = this.#backlog.shift();
-    if (!message) return this.#endReason;
+    if (!message) return this.#end;
     if (message.length > PIECE_BYTES) this.#backlog.unshift(message.subarray(PIECE_BYTES));
     const piece = message.subarray(0, PIECE_BYTES);
     this.#backlogBytes -= piece.length;

@@ -33,7 +33,7 @@ interface Exports {
   stats(client: number, nowMs: number): Flag;
   take_recording(client: number): Flag;
   handle_bytes(client: number, link: number, nowMs: number): void;
-  handle_closed(client: number, link: number, nowMs: number): void;
+  handle_closed(client: number, link: number, status: number, nowMs: number): void;
   handle_timeout(client: number, nowMs: number): void;
   handle_clock_jump(client: number, nowMs: number): void;
   poll_event(client: number, nowMs: number): Flag;
@@ -54,6 +54,15 @@ let compiled: WebAssembly.Module | undefined;
 let shared: WeakRef<Module> | undefined;
 let loading: Promise<Module> | undefined;
 
+async function readWasm(): Promise<BufferSource> {
+  try {
+    return await readFile(new URL("./tickproof.wasm", import.meta.url));
+  } catch (cause) {
+    const advice = "if a bundler has left it behind, pass its content as the option `wasm`";
+    throw new Error(`cannot load tickproof.wasm (${String(cause)}); ${advice}`, { cause });
+  }
+}
+
 export class Module {
   readonly calls: Exports;
 
@@ -66,7 +75,7 @@ export class Module {
 
   static async #instantiate(wasm?: Wasm): Promise<Module> {
     if (wasm) compiled = wasm instanceof WebAssembly.Module ? wasm : await WebAssembly.compile(wasm);
-    compiled ??= await WebAssembly.compile(await readFile(new URL("./tickproof.wasm", import.meta.url)));
+    compiled ??= await WebAssembly.compile(await readWasm());
     const module = new Module(await WebAssembly.instantiate(compiled));
     shared = new WeakRef(module);
     return module;

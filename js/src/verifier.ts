@@ -3,6 +3,7 @@
 import { Clock } from "./clock.js";
 import type { Cursor } from "./cursor.js";
 import type { ClientEvent, Column, TradesResult } from "./events.js";
+import type { End } from "./link.js";
 import type { Module } from "./module.js";
 import type { Stats } from "./stats.js";
 
@@ -120,9 +121,9 @@ export class Verifier {
     this.#calls.handle_bytes(this.#id, link, this.#clock.now());
   }
 
-  handleClosed(link: number, reason: string): void {
+  handleClosed(link: number, { reason, status = 0 }: End): void {
     this.#module.write(reason);
-    this.#calls.handle_closed(this.#id, link, this.#clock.now());
+    this.#calls.handle_closed(this.#id, link, status, this.#clock.now());
   }
 
   pollEvent(): ClientEvent | undefined {

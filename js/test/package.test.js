@@ -33,6 +33,21 @@ test("the README's example runs in Node, and leaving the loop lets the process e
   assert.match(await run("node", ["main.js"], dir), COPPER);
 });
 
+test("a Node program runs when it is bundled, in either format, and is told if the verifier is missing", async () => {
+  const contents = `import { readFileSync } from "node:fs"; import { query } from "tickproof";
+    const wasm = process.argv[2] ? readFileSync(process.argv[2]) : undefined;
+    query(${JSON.stringify(cluster.feed)}, "SELECT count FROM trades WINDOW 2s", { wasm }).then(console.log);`;
+  for (const format of /** @type {const} */ (["esm", "cjs"])) {
+    const outfile = join(dir, "out", format === "esm" ? "program.mjs" : "program.cjs");
+    buildSync({ stdin: { contents, resolveDir: dir }, bundle: true, platform: "node", format, outfile });
+    assert.match(await run("node", [outfile, "node_modules/tickproof/dist/tickproof.wasm"], dir), /count/);
+    await assert.rejects(
+      run("node", [outfile], dir),
+      /Error: cannot load tickproof.wasm .* the option `wasm`/,
+    );
+  }
+});
+
 test("its types check in strict mode, and catch a mistake", async () => {
   const mistake = "// @ts-expect-error\nfor await (const event of client) console.log(event.rows);";
   writeFileSync(join(dir, "typed.ts"), example + mistake);

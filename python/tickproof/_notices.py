@@ -71,7 +71,7 @@ class Refused:
     relay: str
     query: int | None
     reason: str
-    refusal: Literal["busy", "over_limit", "history_gone", "invalid", "draining", "congested"]
+    refusal: Literal["busy", "over_limit", "history_gone", "invalid", "draining", "congested", "unauthorized"]
 
 
 @dataclass(frozen=True)

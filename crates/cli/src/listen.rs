@@ -15,6 +15,11 @@ pub fn parse(address: &str) -> Result<String, &'static str> {
     }
 }
 
+/// Listens on the first of a name's addresses that allows it.
 pub fn bind(address: &str) -> Result<TcpListener> {
-    TcpListener::bind(address).with_context(|| format!("cannot listen on {address}"))
+    let bound = address.to_socket_addrs().and_then(|found| {
+        let none = Err(ErrorKind::AddrNotAvailable.into());
+        found.fold(none, |bound, next| bound.or_else(|_| tickproof_dial::bind_tcp(next)))
+    });
+    bound.with_context(|| format!("cannot listen on {address}"))
 }

@@ -1,28 +1,19 @@
 //! Connects to a relay: by TCP, perhaps through a proxy, perhaps under TLS, perhaps as a WebSocket.
-//!
-//! Results need no TLS to be right. It hides them and the queries from the network.
 
 use std::collections::HashSet;
 use std::io;
 use std::pin::Pin;
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 
-use tickproof_session::Address;
-use tokio_rustls::TlsConnector;
-use tokio_rustls::rustls::pki_types::pem::PemObject;
-use tokio_rustls::rustls::pki_types::{CertificateDer, ServerName};
-use tokio_rustls::rustls::{ClientConfig, NamedGroup, RootCertStore, crypto};
+use tickproof_dial::Declined;
+use tickproof_session::{Address, front_refusal};
 
 use crate::pipe::Pipe;
 use crate::proxy::{Proxies, Proxy};
+use crate::tls::{Tls, TrustError};
 use crate::websocket::WebSocket;
 
 pub(crate) type Dialing = Pin<Box<dyn Future<Output = io::Result<Box<dyn Pipe>>> + Send>>;
-
-/// The text holds no usable certificate.
-#[derive(Debug, thiserror::Error)]
-#[error("no usable PEM certificate was found")]
-pub struct TrustError;
 
 pub(crate) struct Dialer {
     tls: Tls,
@@ -31,21 +22,13 @@ pub(crate) struct Dialer {
     fronted: HashSet<Arc<str>>,
 }
 
-/// Made from the system's roots when first needed.
-#[derive(Clone, Default)]
-struct Tls(Arc<OnceLock<TlsConnector>>);
-
 impl Dialer {
     pub fn new(proxies: Proxies) -> Self {
         Self { tls: Tls::default(), proxies, fronted: HashSet::new() }
     }
 
     pub fn trust(&mut self, pem: &[u8]) -> Result<(), TrustError> {
-        let roots = roots(CertificateDer::pem_slice_iter(pem).filter_map(Result::ok));
-        if roots.is_empty() {
-            return Err(TrustError);
-        }
-        self.tls = Tls(Arc::new(connector(roots).into()));
+        self.tls = Tls::trusting(pem)?;
         Ok(())
     }
 
@@ -66,12 +49,9 @@ impl Dialer {
         Box::pin(async move {
             let (proxy, relay): (_, Address) = route?;
             let pipe = match proxy {
-                Some(proxy) => tunnel(&proxy, &relay, &tls).await.map_err(|error| {
-                    io::Error::other(format!(
-                        "the proxy {} (HTTPS_PROXY): {error}",
-                        proxy.address().endpoint()
-                    ))
-                })?,
+                Some(proxy) => tunnel(&proxy, &relay, &tls)
+                    .await
+                    .map_err(|error| io::Error::other(format!("{proxy}: {error}")))?,
                 None => connect(&relay).await?,
             };
             let pipe = tls.wrap(pipe, &relay).await?;
@@ -83,17 +63,9 @@ impl Dialer {
     }
 }
 
-impl Tls {
-    async fn wrap(&self, pipe: Box<dyn Pipe>, peer: &Address) -> io::Result<Box<dyn Pipe>> {
-        if !peer.tls {
-            return Ok(pipe);
-        }
-        let name =
-            ServerName::try_from(peer.host.trim_matches(['[', ']']).to_owned()).map_err(io::Error::other)?;
-        let connector =
-            self.0.get_or_init(|| connector(roots(rustls_native_certs::load_native_certs().certs)));
-        Ok(Box::new(connector.connect(name, pipe).await?))
-    }
+/// The frame of a refusal, if that is why a relay's web server has failed a [`Dialing`].
+pub(crate) fn refusal_in(error: &io::Error) -> Option<Vec<u8>> {
+    front_refusal(error.get_ref()?.downcast_ref::<Declined>()?.0)
 }
 
 async fn tunnel(proxy: &Proxy, relay: &Address, tls: &Tls) -> io::Result<Box<dyn Pipe>> {
@@ -106,23 +78,4 @@ async fn connect(peer: &Address) -> io::Result<Box<dyn Pipe>> {
     // Nothing unsent matters once a link is dropped, and the kernel would go on repeating it into a full network.
     stream.set_zero_linger()?;
     Ok(Box::new(stream))
-}
-
-fn roots(certificates: impl IntoIterator<Item = CertificateDer<'static>>) -> RootCertStore {
-    let mut roots = RootCertStore::empty();
-    roots.add_parsable_certificates(certificates);
-    roots
-}
-
-#[allow(deprecated, reason = "ring lacks post-quantum key exchange, but builds quickly and everywhere")]
-fn connector(roots: RootCertStore) -> TlsConnector {
-    let mut provider = crypto::ring::default_provider();
-    // A relay declines P-384, so offering that first would cost a round trip.
-    provider.kx_groups.sort_by_key(|group| group.name() != NamedGroup::X25519);
-    let config = ClientConfig::builder_with_provider(Arc::new(provider))
-        .with_safe_default_protocol_versions()
-        .expect("ring supports the default versions")
-        .with_root_certificates(roots)
-        .with_no_client_auth();
-    TlsConnector::from(Arc::new(config))
 }

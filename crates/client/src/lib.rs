@@ -29,6 +29,7 @@ mod pipe;
 mod proxy;
 mod record_file;
 mod route;
+mod tls;
 mod trade_window;
 mod websocket;
 
@@ -38,7 +39,6 @@ use std::task::{Context, Poll, ready};
 use std::time::{Duration, SystemTime};
 
 pub use cursor_file::CursorFile;
-pub use dial::TrustError;
 pub use feed_file::{LoadError, load_feed};
 pub use once::{NoReply, Reply};
 pub use record_file::RecordFile;
@@ -53,6 +53,7 @@ pub use tickproof_session::{
     AddressError, Cursor, CursorError, First, FirstError, IntervalError, Overlap, Place, RelaysError,
     check_relay, choose_relays, query_over,
 };
+pub use tls::TrustError;
 use tokio::time::{Instant, Sleep};
 pub use trade_window::TradeWindow;
 
@@ -292,7 +293,12 @@ impl Client {
             match &read {
                 Ok([]) => {}
                 Ok(bytes) => subscriber.handle_bytes(connection.link, bytes, clock::now()),
-                Err(error) => subscriber.handle_closed(connection.link, &error.to_string(), clock::now()),
+                Err(error) => {
+                    if let Some(frame) = dial::refusal_in(error) {
+                        subscriber.handle_bytes(connection.link, &frame, clock::now());
+                    }
+                    subscriber.handle_closed(connection.link, &error.to_string(), clock::now());
+                }
             }
             read.is_ok()
         });

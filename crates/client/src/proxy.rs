@@ -1,51 +1,60 @@
-//! The HTTP proxy that `HTTPS_PROXY` and `NO_PROXY` name, as curl reads them.
+//! The HTTP or SOCKS proxy that `HTTPS_PROXY`, `ALL_PROXY` and `NO_PROXY` name, as curl reads them.
 
-use std::{env, io};
+use std::net::SocketAddr;
+use std::{env, fmt, io};
 
 use hyper_util::client::proxy::matcher::{Intercept, Matcher};
 use tickproof_dial::Request;
 use tickproof_session::Address;
+use tokio_socks::tcp::Socks5Stream;
 
 use crate::pipe::Pipe;
 
-/// Which relays are reached through a proxy.
+/// The variables that name a proxy. The first that is set counts, and lower case before upper.
+const VARIABLES: [&str; 2] = ["HTTPS_PROXY", "ALL_PROXY"];
+
+/// Which relays are reached through a proxy, and which variable says so.
 pub(crate) enum Proxies {
     None,
-    Some(Box<Matcher>),
+    Some(Box<Matcher>, &'static str),
     /// Going around it could break the network's rules, or show the queries to others.
-    Unreadable,
+    Unreadable(&'static str),
 }
 
-pub(crate) struct Proxy(Intercept);
+pub(crate) struct Proxy {
+    found: Intercept,
+    variable: &'static str,
+}
 
 impl Proxies {
     pub fn from_environment() -> Self {
         let set = |name: &str| env::var(name).ok().filter(|value| !value.is_empty());
-        let read = |name: &str| set(name).or_else(|| set(&name.to_uppercase())).unwrap_or_default();
-        match read("https_proxy") {
-            proxy if proxy.is_empty() => Self::None,
-            proxy => {
-                let matcher = Matcher::builder()
-                    .https(escape_credentials(&proxy))
-                    .no(exemptions(&read("no_proxy")))
-                    .build_strict();
-                matcher.map_or(Self::Unreadable, |matcher| Self::Some(Box::new(matcher)))
-            }
-        }
+        let read = |name: &str| set(&name.to_lowercase()).or_else(|| set(name));
+        let Some((proxy, variable)) = VARIABLES.into_iter().find_map(|name| Some((read(name)?, name))) else {
+            return Self::None;
+        };
+        let matcher = Matcher::builder()
+            .https(escape_credentials(&proxy))
+            .no(exemptions(&read("NO_PROXY").unwrap_or_default()))
+            .build_strict();
+        matcher.map_or(Self::Unreadable(variable), |matcher| Self::Some(Box::new(matcher), variable))
     }
 
     /// The proxy for a relay, if it has one.
     pub fn find(&self, relay: &Address) -> io::Result<Option<Proxy>> {
-        let unusable = || io::Error::other("HTTPS_PROXY must be an http:// or https:// URL");
-        let matcher = match self {
+        let unusable = |variable: &str| {
+            io::Error::other(format!("{variable} must be an http://, https://, socks5:// or socks5h:// URL"))
+        };
+        let (matcher, variable) = match self {
             Self::None => return Ok(None),
-            Self::Some(matcher) => matcher,
-            Self::Unreadable => return Err(unusable()),
+            Self::Some(matcher, variable) => (matcher, *variable),
+            Self::Unreadable(variable) => return Err(unusable(variable)),
         };
         let url = format!("https://{}", relay.endpoint()).parse().map_err(io::Error::other)?;
-        match matcher.intercept(&url) {
-            Some(proxy) if !matches!(proxy.uri().scheme_str(), Some("http" | "https")) => Err(unusable()),
-            proxy => Ok(proxy.map(Proxy)),
+        let Some(found) = matcher.intercept(&url) else { return Ok(None) };
+        match found.uri().scheme_str() {
+            Some("http" | "https" | "socks5" | "socks5h") => Ok(Some(Proxy { found, variable })),
+            _ => Err(unusable(variable)),
         }
     }
 }
@@ -69,17 +78,49 @@ fn exemptions(list: &str) -> String {
 
 impl Proxy {
     pub fn address(&self) -> Address {
-        let (url, tls) = (self.0.uri(), self.0.uri().scheme_str() == Some("https"));
+        let (url, tls) = (self.found.uri(), self.found.uri().scheme_str() == Some("https"));
         let port = url.port_u16().unwrap_or(if tls { 443 } else { 1080 });
         Address { host: url.host().unwrap_or_default().into(), port, tls, path: None }
     }
 
     /// Turns a connection to the proxy into one to the relay.
     pub async fn tunnel(&self, pipe: Box<dyn Pipe>, relay: &Address) -> io::Result<Box<dyn Pipe>> {
-        let mut request = Request::connect(relay.endpoint()).header("host", relay.endpoint());
-        if let Some(credentials) = self.0.basic_auth() {
+        let target = relay.endpoint();
+        match self.found.uri().scheme_str() {
+            // The proxy looks the name up.
+            Some("socks5h") => self.by_socks(pipe, target).await,
+            Some("socks5") => {
+                // Which family works from here says nothing of the proxy's network, and nearly every one has IPv4.
+                let address =
+                    tickproof_dial::resolve(&target).await?.into_iter().min_by_key(SocketAddr::is_ipv6);
+                self.by_socks(pipe, address.ok_or(io::ErrorKind::NotFound)?.to_string()).await
+            }
+            _ => self.by_http(pipe, target).await,
+        }
+    }
+
+    async fn by_http(&self, pipe: Box<dyn Pipe>, target: String) -> io::Result<Box<dyn Pipe>> {
+        let mut request = Request::connect(&target).header("host", target);
+        if let Some(credentials) = self.found.basic_auth() {
             request = request.header("proxy-authorization", credentials);
         }
-        tickproof_dial::upgrade(pipe, request).await
+        Ok(tickproof_dial::upgrade(pipe, request).await?.connection)
+    }
+
+    async fn by_socks(&self, pipe: Box<dyn Pipe>, target: String) -> io::Result<Box<dyn Pipe>> {
+        let opened = match self.found.raw_auth() {
+            Some((user, password)) => {
+                Socks5Stream::connect_with_password_and_socket(pipe, target, user, password).await
+            }
+            None => Socks5Stream::connect_with_socket(pipe, target).await,
+        };
+        opened.map(Socks5Stream::into_inner).map_err(io::Error::other)
+    }
+}
+
+/// Without its credentials.
+impl fmt::Display for Proxy {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "the proxy {} ({})", self.address().endpoint(), self.variable)
     }
 }

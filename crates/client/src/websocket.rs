@@ -5,11 +5,14 @@ use std::pin::Pin;
 use std::task::{Context, Poll, ready};
 
 use futures_util::{SinkExt, StreamExt};
+use tickproof_dial::{Upgraded, upgrade, upgrade_request};
 use tickproof_session::Address;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
-use tokio_tungstenite::tungstenite::protocol::WebSocketConfig;
+use tokio_tungstenite::WebSocketStream;
+use tokio_tungstenite::tungstenite::handshake::client::generate_key;
+use tokio_tungstenite::tungstenite::handshake::derive_accept_key;
+use tokio_tungstenite::tungstenite::protocol::{Role, WebSocketConfig};
 use tokio_tungstenite::tungstenite::{Bytes, Message};
-use tokio_tungstenite::{WebSocketStream, client_async_with_config};
 
 use crate::pipe::Pipe;
 
@@ -25,11 +28,19 @@ pub(crate) struct WebSocket {
 
 impl WebSocket {
     pub async fn open(pipe: Box<dyn Pipe>, relay: &Address, path: &str) -> io::Result<Self> {
-        let url = format!("{}://{}{path}", if relay.tls { "wss" } else { "ws" }, relay.endpoint());
+        let key = generate_key();
+        let request = upgrade_request(&relay.endpoint(), relay.tls, path, "websocket")
+            .header("sec-websocket-version", "13")
+            .header("sec-websocket-key", &key);
+        // tungstenite's own handshake refuses a valid answer whose `Connection` lists more than `Upgrade`.
+        let Upgraded { connection, headers, early } = upgrade(pipe, request).await?;
+        if headers.get("sec-websocket-accept").is_none_or(|it| *it != derive_accept_key(key.as_bytes())) {
+            return Err(io::Error::other("it did not answer as a WebSocket"));
+        }
         let limit = Some(MAX_RECEIVED_BYTES);
         let config = WebSocketConfig::default().max_message_size(limit).max_frame_size(limit);
-        let (messages, _) =
-            client_async_with_config(url, pipe, Some(config)).await.map_err(io::Error::other)?;
+        let messages =
+            WebSocketStream::from_partially_read(connection, early.into(), Role::Client, Some(config)).await;
         Ok(Self { messages, unread: Bytes::new() })
     }
 }

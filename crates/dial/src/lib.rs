@@ -2,6 +2,7 @@
 //! and suits connections to their lines.
 
 mod http;
+mod listen;
 mod names;
 mod tcp;
 
@@ -15,7 +16,8 @@ use tokio::time::timeout;
 
 pub use hyper::Request;
 
-pub use self::http::upgrade;
+pub use self::http::{Declined, Upgraded, upgrade, upgrade_request};
+pub use self::listen::{bind_tcp, bind_udp};
 pub use self::tcp::{Acking, TcpInfo, restart_bbr, set_congestion, suit_far_line};
 
 /// How long an attempt runs before the next joins it: the least that RFC 8305 recommends, since callers give up

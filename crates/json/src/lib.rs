@@ -124,6 +124,7 @@ pub fn refusal_name(refusal: Refusal) -> &'static str {
         Refusal::Congested => "congested",
         Refusal::HistoryGone => "history_gone",
         Refusal::Invalid => "invalid",
+        Refusal::Unauthorized => "unauthorized",
         Refusal::Draining => "draining",
     }
 }

@@ -36,14 +36,14 @@ impl Address {
             Some(("wss", rest)) => (rest, true, Some(443)),
             Some(_) => return None,
         };
-        let (endpoint, path) = rest.split_at(web_port.and(rest.find('/')).unwrap_or(rest.len()));
+        let (endpoint, path) = rest.split_at(web_port.and(rest.find(['/', '?'])).unwrap_or(rest.len()));
         let (host, port) = match endpoint.rsplit_once(':').filter(|_| !endpoint.ends_with(']')) {
             Some((host, port)) => (host, port.parse().ok()?),
             None => (endpoint, web_port?),
         };
         let is_plain =
             text.bytes().all(|byte| byte.is_ascii_graphic()) && !host.contains(['/', '?', '#', '@']);
-        let path = web_port.map(|_| if path.is_empty() { "/" } else { path }.into());
+        let path = web_port.map(|_| ["/", path.strip_prefix('/').unwrap_or(path)].concat());
         (is_plain && !host.is_empty()).then(|| Self { host: host.into(), port, tls, path })
     }
 }
@@ -76,6 +76,7 @@ mod tests {
             ("relay.example:7101", "relay.example:7101", false, None),
             ("tls://[::1]:443", "[::1]:443", true, None),
             ("ws://[::1]", "[::1]:80", false, Some("/")),
+            ("wss://relay.example?key=a/b", "relay.example:443", true, Some("/?key=a/b")),
             ("wss://relay.example:8443/a:b?c", "relay.example:8443", true, Some("/a:b?c")),
         ] {
             let address: Address = text.parse().unwrap();

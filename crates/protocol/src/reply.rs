@@ -14,13 +14,14 @@ pub const MAX_REASON_BYTES: usize = 300;
 /// A refusal has this kind and one layout in every version, so that any peer can read why it is turned away.
 const REFUSED: u8 = 6;
 /// Every kind of refusal. Its place here is its byte on the wire.
-pub const REFUSALS: [Refusal; 6] = [
+pub const REFUSALS: [Refusal; 7] = [
     Refusal::Busy,
     Refusal::OverLimit,
     Refusal::HistoryGone,
     Refusal::Invalid,
     Refusal::Draining,
     Refusal::Congested,
+    Refusal::Unauthorized,
 ];
 const RELAYS: u8 = 9;
 const CALL: u8 = 10;

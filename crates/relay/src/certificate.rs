@@ -9,6 +9,11 @@ use parking_lot::RwLock;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use rustls::{NamedGroup, ServerConfig};
+use x509_parser::certificate::X509Certificate;
+
+/// Every subscriber needs this many of a chain: the relay's own certificate and its issuer's. One further up may only
+/// lead from a new root to an old one, for old systems.
+pub(crate) const NEEDED: usize = 2;
 
 /// A certificate chain and its key, as their PEM files held them when they were last read.
 #[derive(Debug)]
@@ -22,7 +27,7 @@ pub struct Certificate {
 struct Loaded {
     chain: Vec<CertificateDer<'static>>,
     server: Arc<ServerConfig>,
-    validity: Validity,
+    validities: Vec<Validity>,
 }
 
 /// When a certificate holds.
@@ -52,8 +57,15 @@ impl Certificate {
         self.loaded.read().server.clone()
     }
 
-    pub(crate) fn validity(&self) -> Validity {
-        self.loaded.read().validity
+    /// That of the relay's own certificate, then its issuer's, and so on.
+    pub(crate) fn validities(&self) -> Vec<Validity> {
+        self.loaded.read().validities.clone()
+    }
+
+    /// From when subscribers refuse it.
+    pub(crate) fn end(&self) -> SystemTime {
+        let ends = self.validities().into_iter().take(NEEDED).map(|validity| validity.until);
+        ends.min().expect("a chain is not empty")
     }
 }
 
@@ -63,10 +75,7 @@ impl Loaded {
         let chain = CertificateDer::pem_file_iter(chain_path)
             .and_then(Iterator::collect::<Result<Vec<_>, _>>)
             .with_context(unreadable)?;
-        let (_, own) = x509_parser::parse_x509_certificate(chain.first().with_context(unreadable)?)
-            .with_context(unreadable)?;
-        let [from, until] = [own.validity.not_before, own.validity.not_after]
-            .map(|time| SystemTime::UNIX_EPOCH + Duration::from_secs(time.timestamp().max(0) as u64));
+        let validities = validities(&chain).with_context(unreadable)?;
         let key = PrivateKeyDer::from_pem_file(key_path)
             .with_context(|| format!("cannot read a private key from {}", key_path.display()))?;
         // P-384 takes twenty times as long, and it is the subscriber that chooses.
@@ -80,6 +89,27 @@ impl Loaded {
             .context("the TLS certificate and key cannot be used together")?;
         // A subscriber that connects again mostly does so to another relay.
         server.send_tls13_tickets = 0;
-        Ok(Self { chain, server: server.into(), validity: Validity { from, until } })
+        Ok(Self { chain, server: server.into(), validities })
+    }
+}
+
+/// Follows the issuers from the first certificate, as a subscriber would. A root is left out, since subscribers use their
+/// own copy. Of an issuer's several certificates, the one that lasts longest counts.
+fn validities(chain: &[CertificateDer<'_>]) -> Result<Vec<Validity>> {
+    let parsed = chain.iter().map(|der| Ok(x509_parser::parse_x509_certificate(der)?.1));
+    let chain = parsed.collect::<Result<Vec<_>>>()?;
+    let (own, others) = chain.split_first().context("there is none")?;
+    let path = std::iter::successors(Some(own), |last| {
+        let issuers = others.iter().filter(|it| it.subject == last.issuer && it.subject != it.issuer);
+        issuers.max_by_key(|it| it.validity.not_after)
+    });
+    Ok(path.take(chain.len()).map(Validity::of).collect())
+}
+
+impl Validity {
+    fn of(certificate: &X509Certificate<'_>) -> Self {
+        let [from, until] = [certificate.validity.not_before, certificate.validity.not_after]
+            .map(|time| SystemTime::UNIX_EPOCH + Duration::from_secs(time.timestamp().max(0) as u64));
+        Self { from, until }
     }
 }

@@ -11,7 +11,7 @@ use tickproof_forest::Retention;
 use tickproof_proving::Tamper;
 use tickproof_udp::Interface;
 
-use crate::Certificate;
+use crate::{Certificate, memory};
 
 /// Subscribers take a result that is much later than this for lost, and ask for it again.
 pub const MAX_LINGER: Duration = Duration::from_millis(100);
@@ -81,6 +81,8 @@ pub struct Limits {
     pub packets_per_second: u64,
     /// Proofs in memory that subscribers have not read yet.
     pub buffered_bytes: usize,
+    /// History in memory that proofs have read.
+    pub cache_bytes: usize,
     /// History on disk. The oldest goes early to stay below it.
     pub disk_bytes: Option<u64>,
     /// Whether joiners are refused while live updates wait too long. Turn it off only to measure capacity.
@@ -89,7 +91,7 @@ pub struct Limits {
 
 impl Default for Limits {
     fn default() -> Self {
-        let usual = machine::Limits::default();
+        let (usual, quarter) = (machine::Limits::default(), memory::limit_bytes() / 4);
         Self {
             subscribers: usual.subscribers,
             files: usize::MAX,
@@ -99,7 +101,8 @@ impl Default for Limits {
             query_bytes_per_second: 2 << 20,
             bytes_per_second: usual.bytes_per_second,
             packets_per_second: usual.packets_per_second,
-            buffered_bytes: 2 * usual.buffered_bytes,
+            buffered_bytes: quarter.min(2 * usual.buffered_bytes),
+            cache_bytes: quarter,
             disk_bytes: None,
             admission: usual.admission,
         }

@@ -6,7 +6,7 @@ use bytesize::ByteSize;
 use tickproof_forest::{PAGE_EPOCHS, View};
 
 use crate::Config;
-use crate::certificate::Validity;
+use crate::certificate::{NEEDED, Validity};
 use crate::disk::EpochBytes;
 
 /// How far ahead a full disk is foreseen.
@@ -29,8 +29,8 @@ pub(crate) struct Health {
 impl Health {
     pub fn check(config: &Config, view: Option<&View>) -> Self {
         let mut health = Self::default();
-        if let Some(certificate) = &config.certificate {
-            health.judge_certificate(certificate.validity(), SystemTime::now());
+        for (depth, validity) in config.certificate.iter().flat_map(|it| it.validities()).enumerate() {
+            health.judge_certificate(depth, validity, SystemTime::now());
         }
         match (free_bytes(config), view) {
             (Err(error), _) => health.faults.push(format!("its folder cannot be used: {error}")),
@@ -40,14 +40,18 @@ impl Health {
         health
     }
 
-    fn judge_certificate(&mut self, Validity { from, until }: Validity, now: SystemTime) {
+    /// Judges the certificate that is `depth` issuers above the relay's own.
+    fn judge_certificate(&mut self, depth: usize, Validity { from, until }: Validity, now: SystemTime) {
         let notice = CERTIFICATE_NOTICE.min(until.duration_since(from).unwrap_or_default() / 6);
+        let which =
+            if depth == 0 { "its TLS certificate" } else { "an intermediate certificate of its TLS chain" };
+        let lapsed = if depth < NEEDED { &mut self.faults } else { &mut self.warnings };
         match until.duration_since(now) {
-            Err(_) => self.faults.push("its TLS certificate has expired".into()),
-            Ok(_) if now < from => self.faults.push("its TLS certificate is not valid yet".into()),
+            Err(_) => lapsed.push(format!("{which} has expired")),
+            Ok(_) if now < from => lapsed.push(format!("{which} is not valid yet")),
             Ok(left) if left < notice => {
                 let hours = left.as_secs().div_ceil(3600);
-                self.warnings.push(format!("its TLS certificate expires within {hours} h"));
+                self.warnings.push(format!("{which} expires within {hours} h"));
             }
             Ok(_) => {}
         }
@@ -88,7 +92,7 @@ mod tests {
         let day = |days: f64| SystemTime::UNIX_EPOCH + Duration::from_secs_f64(days * 86_400.0);
         let judge = |life: f64, age: f64| {
             let mut health = Health::default();
-            health.judge_certificate(Validity { from: day(1.0), until: day(1.0 + life) }, day(1.0 + age));
+            health.judge_certificate(0, Validity { from: day(1.0), until: day(1.0 + life) }, day(1.0 + age));
             (health.warnings.len(), health.faults.len())
         };
         assert_eq!([-0.5, 70.0, 80.0, 91.0].map(|age| judge(90.0, age)), [(0, 1), (0, 0), (1, 0), (0, 1)]);

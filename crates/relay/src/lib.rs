@@ -14,6 +14,7 @@ mod health;
 mod heaviest;
 mod listener;
 mod mailbox;
+mod memory;
 mod metrics;
 mod priority;
 mod prover;

@@ -29,6 +29,14 @@ const GAUGES: &[Row<Shared, f64>] = &[
     ("queries", "Queries, of which a long one counts as several", |shared| {
         shared.census.held().queries.into()
     }),
+    (
+        "seats_used",
+        "The fullest of the limits on subscribers, connections and queries. From 1, joiners may be refused",
+        Shared::seats_used,
+    ),
+    ("max_cache_bytes", "The most memory that the cache of history may take", |shared| {
+        shared.config.limits.cache_bytes as f64
+    }),
     ("backlog", "Pieces of first windows, catch-ups and costly steps that are yet to be proven", |shared| {
         shared.backlog.waiting() as f64
     }),
@@ -131,9 +139,9 @@ pub(crate) fn register(shared: &Arc<Shared>, registry: &mut Registry) {
         relay.heaviest.lock().named.iter().map(|(address, rate)| (address.to_string(), *rate)).collect()
     });
     if let Some(certificate) = shared.config.certificate.clone() {
-        let help = "Unix time at which the TLS certificate in use expires";
+        let help = "Unix time at which the TLS certificate in use, or its issuer's, expires";
         gauge(registry, "certificate_end_seconds", help, move || {
-            certificate.validity().until.duration_since(UNIX_EPOCH).unwrap_or_default().as_secs_f64()
+            certificate.end().duration_since(UNIX_EPOCH).unwrap_or_default().as_secs_f64()
         });
     }
 }

@@ -91,6 +91,8 @@ impl Relay {
     /// Admits nobody from now on, and asks subscribers to move. Each is served until it has.
     pub fn drain(&self) {
         self.shared.is_draining.store(true, Relaxed);
+        // A load balancer passes a closed port by at once, even if it checks no health.
+        _ = self.close_listener.wake();
         self.shared.tell_workers(|| Mail::Drain);
     }
 

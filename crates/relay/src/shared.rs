@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::Instant;
 
 use parking_lot::Mutex;
-use tickproof_delivery::relay::{Census, Stats};
+use tickproof_delivery::relay::{Census, Stats, User};
 use tickproof_udp::Sent;
 
 use crate::Config;
@@ -64,6 +64,22 @@ impl Shared {
 
     pub fn tell_workers(&self, mail: impl Fn() -> Mail) {
         self.mailboxes.iter().for_each(|mailbox| mailbox.post(mail()));
+    }
+
+    /// How near the fullest of its counted limits is to refusing a joiner, from 0 to 1 and beyond. All subscribers may
+    /// come from one address, as behind a web server, so only what one address may take is counted as room.
+    pub fn seats_used(&self) -> f64 {
+        let (held, limits) = (self.census.held(), &self.config.limits);
+        let for_joiners = (self.files.max_streams() as f64 * (1.0 - limits.reserve)) as usize;
+        let counts = [
+            (held.subscribers as usize, limits.subscribers),
+            (held.queries as usize, limits.queries),
+            (self.files.taken(), for_joiners),
+        ];
+        let thousandths = (0..1000).take_while(|taken| User::has_room(1000, *taken, *taken)).count();
+        let fullest =
+            counts.map(|(taken, limit)| taken as f64 / limit as f64).into_iter().fold(0.0, f64::max);
+        fullest * 1000.0 / thousandths as f64
     }
 
     /// The most subscribers that it admits.

@@ -28,10 +28,8 @@ pub(crate) fn run(shared: &Shared, follower: &Follower, asked: &Receiver<()>) {
 
 /// More queries read more symbols' history, and reading it anew for each first window would take most of the relay's time.
 fn size_cache(shared: &Shared) {
-    let machine = rustix::system::sysinfo();
-    let quarter = (machine.totalram as usize / 4).saturating_mul(machine.mem_unit as usize);
     let added = (shared.census.held().queries as usize).saturating_mul(CACHE_BYTES.0).min(CACHE_BYTES.1);
-    let bytes = (LOADED_BYTES + added).min(quarter).max(LOADED_BYTES);
+    let bytes = (LOADED_BYTES + added).min(shared.config.limits.cache_bytes);
     shared.backlog.view().inspect(|view| view.archive().set_loaded_bytes(bytes));
 }
 

@@ -7,6 +7,7 @@ use std::io::{self, ErrorKind, Read, Write};
 use tickproof_feed::wire::UPGRADE;
 use tungstenite::handshake::machine::TryParse;
 use tungstenite::handshake::server::{Request, create_response, write_response};
+use tungstenite::http::HeaderValue;
 use tungstenite::protocol::frame::coding::{CloseCode, Data, OpCode};
 use tungstenite::protocol::frame::{CloseFrame, FrameHeader};
 use tungstenite::protocol::{Role, WebSocketConfig, WebSocketContext};
@@ -22,8 +23,10 @@ const READ_BYTES: usize = 256;
 const MAX_REASON_BYTES: usize = 123;
 
 /// All that any other request gets. A page from a relay could show anything, so a relay serves none.
-const NO_PAGE: &[u8] = b"HTTP/1.1 426 Upgrade Required\r\nUpgrade: websocket\r\nConnection: close\r\n\
-    Content-Type: text/plain\r\n\r\nThis is a tickproof relay. It speaks WebSocket and serves no pages.\n";
+const NO_PAGE: &[u8] =
+    b"HTTP/1.1 426 Upgrade Required\r\nUpgrade: websocket\r\nSec-WebSocket-Version: 13\r\n\
+    Connection: Upgrade, close\r\nContent-Type: text/plain\r\n\r\n\
+    This is a tickproof relay. It speaks WebSocket and serves no pages.\n";
 
 /// The server's side of one connection, without I/O.
 #[derive(Debug, Default)]
@@ -97,16 +100,24 @@ impl WebSocket {
     fn read_request(&mut self, bytes: &[u8], out: &mut Vec<u8>) -> io::Result<Option<Vec<u8>>> {
         self.request.extend_from_slice(bytes);
         let allowed = &self.request[..self.request.len().min(MAX_HANDSHAKE_BYTES)];
-        let Some((length, request)) = Request::try_parse(allowed).map_err(invalid)? else {
+        let Some((length, mut request)) = Request::try_parse(allowed).map_err(invalid)? else {
             return if allowed.len() < MAX_HANDSHAKE_BYTES { Ok(None) } else { Err(invalid("long request")) };
         };
-        if request.headers().get("upgrade").is_some_and(|protocol| protocol == UPGRADE) {
+        if request.headers().get_all("host").iter().count() != 1 {
+            return Err(invalid("a request must name one host"));
+        } else if lists(&request, "upgrade", UPGRADE) {
             self.is_feed = true;
             write!(
                 out,
                 "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: {UPGRADE}\r\n\r\n"
             )?;
             return Ok(None);
+        }
+        // The library reads only the first line of each, and takes no list of protocols.
+        for (header, token) in [("connection", "upgrade"), ("upgrade", "websocket")] {
+            if lists(&request, header, token) {
+                request.headers_mut().insert(header, HeaderValue::from_static(token));
+            }
         }
         write_response(out, &create_response(&request).map_err(invalid)?).map_err(invalid)?;
         let config = WebSocketConfig::default()
@@ -116,6 +127,12 @@ impl WebSocket {
         self.protocol = Some(WebSocketContext::new(Role::Server, Some(config)));
         Ok(Some(std::mem::take(&mut self.request).split_off(length)))
     }
+}
+
+/// Whether a header has `token` in its list, which may be spread over several lines.
+fn lists(request: &Request, header: &str, token: &str) -> bool {
+    let lines = request.headers().get_all(header).iter().filter_map(|line| line.to_str().ok());
+    lines.flat_map(|line| line.split(',')).any(|item| item.trim().eq_ignore_ascii_case(token))
 }
 
 /// Appends the header of a binary message. Its `length` bytes must be written next, with nothing between.
@@ -188,6 +205,24 @@ mod tests {
             let mut out = Vec::new();
             let error = WebSocket::default().receive(wire, &mut Vec::new(), &mut out).unwrap_err();
             assert_eq!((error.kind(), &out[..]), (ErrorKind::InvalidData, NO_PAGE));
+        }
+    }
+
+    #[test]
+    fn a_handshake_is_read_by_the_rules_of_http() {
+        for (usual, other, answer) in [
+            ("Connection: Upgrade", "Connection: TE\r\nconnection: a,\tUPGRADE", " 101 "),
+            ("Upgrade: websocket", "Upgrade: h2c, WebSocket", " 101 "),
+            ("Upgrade: websocket", "Upgrade: h2c\r\nUpgrade: websocket", " 101 "),
+            ("Upgrade: websocket", "Upgrade: h2c, Tickproof-Feed", "Upgrade: tickproof-feed"),
+            ("Upgrade: websocket", "Upgrade: websockets", " 426 "),
+            ("Connection: Upgrade", "Connection: TE", " 426 "),
+            ("Host: relay\r\n", "", " 426 "),
+            ("Version: 13", "Version: 25", "\r\nSec-WebSocket-Version: 13\r\n"),
+        ] {
+            let (request, mut out) = (String::from_utf8_lossy(REQUEST).replace(usual, other), Vec::new());
+            _ = WebSocket::default().receive(request.as_bytes(), &mut Vec::new(), &mut out);
+            assert!(String::from_utf8_lossy(&out).contains(answer), "{request}");
         }
     }
 

@@ -3,6 +3,7 @@
 
 mod cursor;
 mod first;
+mod front;
 mod interval;
 mod meaning;
 pub mod recording;
@@ -13,6 +14,7 @@ mod zone;
 
 pub use cursor::{Cursor, CursorError, Overlap, Place};
 pub use first::{First, FirstError};
+pub use front::front_refusal;
 pub use interval::{IntervalError, query_over};
 pub use relays::{RelaysError, check_relay, choose_relays};
 pub use replays::Replays;

@@ -39,6 +39,7 @@ impl Port {
         // Never fragment: on a narrower path the datagram is lost, and its subscriber asks for smaller ones.
         sockopt::set_ip_mtu_discover(&socket, Ipv4PathMtuDiscovery::PROBE)?;
         if address.is_ipv6() {
+            socket.set_only_v6(false)?;
             sockopt::set_ipv6_mtu_discover(&socket, Ipv6PathMtuDiscovery::PROBE)?;
         }
         match address {

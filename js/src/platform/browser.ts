@@ -1,8 +1,8 @@
 /** What differs between browsers and Node. `#platform` resolves to this file or to `node.ts`. */
 
-export function openSocket(url: string): WebSocket {
-  return new WebSocket(url);
-}
+/** `onStatus` is for a web server's answer other than 101, which browsers keep from scripts. */
+export const openSocket: (url: string, onStatus: (status: number) => void) => WebSocket = (url) =>
+  new WebSocket(url);
 
 export async function readFile(url: URL): Promise<BufferSource> {
   const response = await fetch(url);

@@ -166,9 +166,12 @@ pub extern "C" fn handle_bytes(client: u32, link: u32, now_ms: f64) {
     read_input(|bytes| with(client, |it| it.subscriber.handle_bytes(LinkId(link), bytes, time(now_ms))));
 }
 
-/// The input is why a connection has ended.
+/// The input is why a connection has ended. `status` is that of a web server that refused the WebSocket, or 0.
 #[unsafe(no_mangle)]
-pub extern "C" fn handle_closed(client: u32, link: u32, now_ms: f64) {
+pub extern "C" fn handle_closed(client: u32, link: u32, status: u16, now_ms: f64) {
+    if let Some(frame) = tickproof_session::front_refusal(status) {
+        with(client, |client| client.subscriber.handle_bytes(LinkId(link), &frame, time(now_ms)));
+    }
     let reason = read_input(|reason| String::from_utf8_lossy(reason).into_owned());
     with(client, |client| client.subscriber.handle_closed(LinkId(link), &reason, time(now_ms)));
 }

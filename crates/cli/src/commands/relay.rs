@@ -29,7 +29,7 @@ pub struct Args {
     /// Where to keep history
     #[arg(long)]
     dir: PathBuf,
-    /// Where subscribers and downstream relays connect
+    /// Where subscribers and downstream relays connect. `[::]:7100` is every address of IPv4 and IPv6
     #[arg(long, value_name = "ADDR", value_parser = listen::parse)]
     pub listen: String,
     /// The relay's secret file from the operator. Without it the relay shares a small allowance with all strangers.

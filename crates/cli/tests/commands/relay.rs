@@ -1,5 +1,9 @@
 //! `relay`, as its company runs it.
 
+mod certificates;
+mod fronts;
+mod hosts;
+
 use std::fs;
 use std::io::{Read, Write};
 use std::net::TcpStream;
@@ -243,36 +247,6 @@ fn a_websocket_frame_with_a_reserved_bit_is_answered_with_a_code() {
     socket.read_to_end(&mut answer).unwrap();
     let close = &answer[answer.windows(4).position(|end| end == b"\r\n\r\n").unwrap() + 4..];
     assert_eq!((close[0], &close[2..4]), (0x88, &1002u16.to_be_bytes()[..]));
-}
-
-/// Only a pause longer than nginx's patience shows anything, so this takes 40 s, nearly all of them idle.
-#[test]
-#[ignore = "long"]
-fn nginx_as_the_manual_sets_it_up_passes_results_and_cuts_no_slow_query() {
-    if Command::new("nginx").arg("-v").output().is_err() {
-        return crate::support::skip("it needs nginx");
-    }
-    let (network, mut ports) = (Network::start(1), Ports::new(None));
-    let (relay, front) = (OwnRelay::start(&network, &[]), ports.take().unwrap());
-    let manual = fs::read_to_string(concat!(env!("CARGO_MANIFEST_DIR"), "/../../docs/relay.md")).unwrap();
-    let location = manual.split_once("```nginx").unwrap().1.split_once("```").unwrap().0;
-    let location = location.replace("127.0.0.1:7100", &relay.address);
-    let folders =
-        ["client_body", "proxy", "fastcgi", "uwsgi", "scgi"].map(|kind| format!("{kind}_temp_path .;"));
-    let settings = format!(
-        "daemon off; master_process off; pid nginx.pid; events {{}}
-        http {{ access_log off; {} proxy_read_timeout 33s; server {{ listen {front}; {location} }} }}",
-        folders.concat()
-    );
-    fs::write(network.dir().join("nginx.conf"), settings).unwrap();
-    let _nginx =
-        Run::start(Command::new("nginx").args(["-e", "stderr", "-c", "nginx.conf", "-p"]).arg(network.dir()));
-    wait_until("nginx listens", || TcpStream::connect(&front).is_ok());
-
-    let slow = watch(&network, &front, &["--count", "2", "SELECT count FROM trades WINDOW 1s EVERY 38s"]);
-    let events = slow.succeeds().events();
-    assert!(events.iter().all(|event| event["event"] == "result"), "{events:?}");
-    assert_eq!(relay.metric("admitted_total"), 1.0);
 }
 
 #[test]

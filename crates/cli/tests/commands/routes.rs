@@ -1,6 +1,6 @@
 //! The ways to a relay: by name, through a proxy or a web server, and by preference.
 
-use std::io::{self, BufRead, BufReader, Write};
+use std::io::{self, BufRead, BufReader, Read, Write};
 use std::net::{TcpListener, TcpStream};
 use std::sync::mpsc::{self, Receiver};
 use std::thread;
@@ -48,7 +48,13 @@ fn proxy(relay: String) -> (String, Receiver<String>) {
 fn watch(network: &Network, flags: &[&str], environment: &[(&str, &str)]) -> Run {
     let args = [&["watch", "--feed", "feed.toml", "--json", COUNT], flags].concat();
     let mut command = command(network.dir(), &args);
-    Run::start(command.env_remove("https_proxy").env_remove("no_proxy").envs(environment.iter().copied()))
+    Run::start(
+        command
+            .env_remove("https_proxy")
+            .env_remove("all_proxy")
+            .env_remove("no_proxy")
+            .envs(environment.iter().copied()),
+    )
 }
 
 #[track_caller]
@@ -104,7 +110,7 @@ fn a_proxy_is_used_unless_the_relay_is_exempt() {
     assert_served(&network, "relay.test:1", &[("HTTPS_PROXY", &url), ("NO_PROXY", "")]);
     assert_eq!(asked.try_recv().unwrap(), "CONNECT relay.test:1 HTTP/1.1");
 
-    for (proxy, cause) in [(&*address, "status 407"), ("socks5://127.0.0.1:1", "must be an http://")] {
+    for (proxy, cause) in [(&*address, "status 407"), ("socks4://127.0.0.1:1", "must be an http://")] {
         let mut run = watch(&network, &[], &[("HTTPS_PROXY", proxy), ("NO_PROXY", "")]);
         run.wait_for_event("it turns stale", |event| event["event"] == "stale");
         crate::support::wait_until("it says why", || run.stderr().contains(cause));
@@ -161,4 +167,72 @@ fn proxy_variables_are_read_as_curl_reads_them() {
     run.wait_for_event("it turns stale", |event| event["event"] == "stale");
     crate::support::wait_until("it says why", || run.stderr().contains("HTTPS_PROXY"));
     assert!(run.stderr().contains("status 407"));
+}
+
+/// A SOCKS5 proxy that leads everywhere to `relay`, and tells of each caller's user, password and target.
+fn socks_proxy(relay: String) -> (String, Receiver<[Vec<u8>; 3]>) {
+    fn read(client: &mut impl Read, length: u8) -> Option<Vec<u8>> {
+        let mut bytes = vec![0; length.into()];
+        client.read_exact(&mut bytes).ok().map(|()| bytes)
+    }
+    fn counted(client: &mut impl Read) -> Option<Vec<u8>> {
+        read(client, 1).and_then(|length| read(client, length[0]))
+    }
+    let (tell, asked) = mpsc::channel();
+    let address = serve(move |client| {
+        let _methods = (read(client, 1)?, counted(client)?);
+        client.get_mut().write_all(&[5, 2]).ok()?;
+        let (_, user, password) = (read(client, 1)?, counted(client)?, counted(client)?);
+        client.get_mut().write_all(&[1, 0]).ok()?;
+        let host = if read(client, 4)?[3] == 3 { counted(client)? } else { read(client, 4)? };
+        let _port = read(client, 2)?;
+        tell.send([user, password, host]).ok()?;
+        client.get_mut().write_all(&[5, 0, 0, 1, 0, 0, 0, 0, 0, 0]).ok().map(|()| relay.clone())
+    });
+    (address, asked)
+}
+
+#[test]
+fn all_proxy_names_an_http_or_socks_proxy_unless_https_proxy_does() {
+    let network = Network::start(1);
+    let relay = network.relay(0).replace("127.0.0.1", "localhost");
+    let ((http, tunnels), (socks, asked)) = (proxy(network.relay(0)), socks_proxy(network.relay(0)));
+    let through = |https: &str, all: &str| {
+        assert_served(&network, &relay, &[("HTTPS_PROXY", https), ("ALL_PROXY", all), ("NO_PROXY", "")]);
+    };
+    let http = format!("http://desk:s%40cret@{http}");
+    through("", &http);
+    assert!(tunnels.try_iter().count() > 0);
+    through(&http, &format!("socks5://{socks}"));
+    assert!(tunnels.try_iter().count() > 0);
+    for (scheme, host) in [("socks5h", &b"localhost"[..]), ("socks5", &[127, 0, 0, 1])] {
+        through("", &format!("{scheme}://desk:s%40cret@{socks}"));
+        assert_eq!(asked.try_iter().last().unwrap(), [&b"desk"[..], b"s@cret", host]);
+    }
+}
+
+#[test]
+fn a_web_server_refuses_with_401_or_403_and_is_out_of_order_with_another_status() {
+    let network = Network::start(1);
+    let front = |status: u16| {
+        serve(move |client| {
+            let status = if client.fill_buf().ok()?.starts_with(b"GET ") { status } else { 400 };
+            let answer = format!("HTTP/1.1 {status} No\r\nContent-Length: 2\r\n\r\nno");
+            client.get_mut().write_all(answer.as_bytes()).ok().and(None)
+        })
+    };
+    for closed in [format!("ws://{}?key=hush", front(401)), front(403)] {
+        let run = watch(&network, &["--relay", &closed], &[]).ends_with(1);
+        assert!(run.events().iter().any(|event| event["refusal"] == "unauthorized"));
+        let said = run.stdout() + &run.stderr();
+        assert!(
+            said.contains("access is denied") && !said.contains("cannot reach") && !said.contains("hush"),
+            "{said}"
+        );
+        watch(&network, &["--count", "3", "--relay", &closed, "--relay", &network.relay(0)], &[]).succeeds();
+    }
+    let mut run = watch(&network, &["--relay", &format!("ws://{}", front(503))], &[]);
+    run.wait_for_event("it turns stale", |event| event["event"] == "stale");
+    crate::support::wait_until("it says why", || run.stderr().contains("status 503"));
+    assert!(run.is_running());
 }

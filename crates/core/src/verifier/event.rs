@@ -111,6 +111,8 @@ pub enum Refusal {
     Draining,
     /// Its link or processor is full, and each try adds to that. Much later may do.
     Congested,
+    /// The subscriber may not use it, as a web server in front of it says with status 401 or 403.
+    Unauthorized,
 }
 
 impl Event {

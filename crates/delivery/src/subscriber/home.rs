@@ -226,10 +226,13 @@ impl Subscriber {
 
     /// Makes a contact home. It keeps the queries that it was asked for, and is about to be sent the others.
     pub(super) fn move_to(&mut self, contact: usize, reason: &str, now: Nanos) {
-        // A search may end at the relay that was to be left, or at one that was asked before the list changed.
+        // A search may end at the unlisted relay that was to be left, or at one that was asked before the list changed.
+        // A draining relay admits nobody, so a new lease at its address is with another machine behind a load balancer.
         let relay = &self.contacts[contact].relay;
         let is_leaving = !self.may_be_home(relay)
-            || (self.home.is_leaving && self.home().is_some_and(|home| self.contacts[home].relay == *relay));
+            || (self.home.is_leaving
+                && self.relays.is_unlisted(relay)
+                && self.home().is_some_and(|home| self.contacts[home].relay == *relay));
         if let Some(home) = self.home() {
             if self.contacts[home].relay != self.contacts[contact].relay {
                 self.left_because.get_or_insert_with(|| reason.into());

@@ -93,10 +93,14 @@ impl Subscriber {
             && self.relays.prefer.as_ref() != Some(&relay)
             && is_light
             && has_link == (transport == Transport::Stream);
+        // Behind a load balancer, a draining home's address leads to other machines. It has its turn after the others.
+        let is_draining =
+            wish == Some(Wish::Leave) && !self.relays.is_unlisted(&relay) && self.may_be_home(&relay);
+        let may_stay = is_draining && self.races.tries as usize + 1 >= self.relays.count();
         let other = match wish {
             Some(Wish::Preferred) => self.relays.prefer.clone(),
             Some(Wish::Datagrams) => Some(relay.clone()),
-            Some(Wish::Leave) => self.relays.next(transport, Some(&relay), 0, now),
+            Some(Wish::Leave) => self.relays.next(transport, (!may_stay).then_some(&relay), 0, now),
             None if may_race => self.relays.next(transport, Some(&relay), 0, now),
             None => None,
         };
@@ -108,7 +112,7 @@ impl Subscriber {
 
         self.ask_for_list(wish == Some(Wish::Leave) || (wish.is_none() && may_race), now);
 
-        let is_other = |other: &Arc<str>| *other != relay || wish == Some(Wish::Datagrams);
+        let is_other = |other: &Arc<str>| *other != relay || may_stay || wish == Some(Wish::Datagrams);
         let Some(other) = other.filter(|other| is_other(other) && !self.relays.is_shunned(other, now)) else {
             return;
         };

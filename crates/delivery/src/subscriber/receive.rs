@@ -360,6 +360,7 @@ impl Subscriber {
             Refusal::HistoryGone => "the history that it needs is gone",
             Refusal::OverLimit => "it is over the limit",
             Refusal::Invalid => "the request is invalid",
+            Refusal::Unauthorized => "access is denied",
         };
         refused_by.push(relay.clone());
         self.queries[index].needs_old_history |= refusal == Refusal::HistoryGone;

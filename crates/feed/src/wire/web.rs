@@ -7,7 +7,6 @@ use std::time::Duration;
 
 use futures_util::future::{Either as First, select};
 use tickproof_core::Feed;
-use tickproof_dial::Request;
 use tickproof_protocol::Address;
 use tokio::net::TcpStream;
 use tokio::time::timeout;
@@ -66,11 +65,9 @@ async fn upgrade(address: &str) -> io::Result<Socket> {
     } else {
         Socket::Left(socket)
     };
-    let request = Request::get(server.path.as_deref().unwrap_or("/"))
-        .header("host", server.endpoint())
-        .header("connection", "Upgrade")
-        .header("upgrade", UPGRADE);
-    tickproof_dial::upgrade(socket, request).await
+    let path = server.path.as_deref().unwrap_or("/");
+    let request = tickproof_dial::upgrade_request(&server.endpoint(), server.tls, path, UPGRADE);
+    Ok(tickproof_dial::upgrade(socket, request).await?.connection)
 }
 
 #[allow(deprecated, reason = "ring lacks post-quantum key exchange, but builds quickly and everywhere")]

@@ -215,19 +215,16 @@ fn expired_history_is_refused_as_gone() {
 fn a_draining_relay_admits_nobody_and_serves_its_subscribers_until_they_leave() {
     let mut source = Source::new(10);
     let relay = source.relay(|_| {});
-    let mut peer = Peer::held(&source, &relay, VWAP);
+    let mut early = Peer::connect(&source, &relay);
+    // Connections are dealt in turn, so each thread has one of these.
+    let mut peers = [(); 2].map(|()| Peer::held(&source, &relay, VWAP));
     relay.drain();
     assert_eq!(relay.readiness()(), Err("draining".into()));
-    peer.expect_refusal(None, Refusal::Draining, "about to stop");
-    // Each thread hears of it by itself.
-    let is_refused = |_| {
-        matches!(
-            Peer::join(&source, &relay, VWAP).try_follow(&source),
-            Err(Note::Refused(None, Refusal::Busy, _))
-        )
-    };
-    wait_until("every thread refused", || (0..2).all(is_refused));
-    Peer::join(&source, &relay, VWAP).expect_refusal(None, Refusal::Busy, "about to stop");
-    hold(&mut source, &mut [peer], 5);
+    peers.iter_mut().for_each(|peer| peer.expect_refusal(None, Refusal::Draining, "about to stop"));
+    early.subscribe(VWAP, source.newest());
+    early.expect_refusal(None, Refusal::Busy, "about to stop");
+    wait_until("the port was closed", || std::net::TcpStream::connect(relay.address()).is_err());
+    hold(&mut source, &mut peers, 5);
+    drop(peers);
     wait_until("it was empty", || relay.subscribers() == 0);
 }

@@ -1,0 +1,65 @@
+//! Chains of certificates, and certificates that sign themselves.
+
+use std::fs;
+
+use rcgen::{BasicConstraints, CertificateParams, DnType, IsCa, Issuer, KeyPair};
+
+use super::{COUNT, OwnRelay, watch};
+use crate::support::{Network, wait_until};
+
+const FLAGS: [&str; 4] = ["--tls-cert", "chain.pem", "--tls-key", "key.pem"];
+
+fn authority(name: &str, last_year: i32) -> CertificateParams {
+    let mut wanted = CertificateParams::new(["127.0.0.1".into()]).unwrap();
+    wanted.distinguished_name.push(DnType::CommonName, name);
+    wanted.not_after = rcgen::date_time_ymd(last_year, 1, 1);
+    wanted.is_ca = IsCa::Ca(BasicConstraints::Unconstrained);
+    wanted
+}
+
+#[test]
+fn a_self_signed_authority_serves_those_who_trust_it_by_its_name_and_in_its_time() {
+    let (network, key) = (Network::start(1), KeyPair::generate().unwrap());
+    let write = |file, pem: String| fs::write(network.dir().join(file), pem).unwrap();
+    let signed = |key, last_year| authority("own", last_year).self_signed(key).unwrap().pem();
+    let other_key = KeyPair::generate().unwrap();
+    write("key.pem", key.serialize_pem());
+    write("chain.pem", signed(&key, 4000));
+    write("other.pem", signed(&other_key, 4000));
+    let relay = OwnRelay::start(&network, &FLAGS);
+    let ask = |host, trusted| {
+        let address = format!("tls://{}", relay.address.replace("127.0.0.1", host));
+        watch(&network, &address, &["--tls-ca", trusted, "--count", "1", COUNT])
+    };
+    let refuses = |host, trusted, words| {
+        let run = ask(host, trusted);
+        wait_until(words, || run.stderr().contains(words));
+    };
+    ask("127.0.0.1", "chain.pem").succeeds();
+    refuses("127.0.0.1", "other.pem", "certificate is not trusted");
+    refuses("localhost", "chain.pem", "not valid for name");
+    write("chain.pem", signed(&key, 2001));
+    relay.wait_for_page("/readyz", "has expired");
+    refuses("127.0.0.1", "chain.pem", "certificate expired");
+}
+
+#[test]
+fn an_expired_intermediate_is_a_fault_if_every_subscriber_needs_it() {
+    let (network, key) = (Network::start(1), KeyPair::generate().unwrap());
+    let write = |file, pem: String| fs::write(network.dir().join(file), pem).unwrap();
+    let issue = |name, issuer, last_year| {
+        let issuer = Issuer::new(authority(issuer, 4000), &key);
+        authority(name, last_year).signed_by(&key, &issuer).unwrap().pem()
+    };
+    let (own, lapsed) = (issue("own", "middle", 4000), issue("middle", "root", 2001));
+    write("key.pem", key.serialize_pem());
+    write(
+        "chain.pem",
+        own.clone() + &lapsed + &issue("middle", "root", 4000) + &issue("root", "old root", 2001),
+    );
+    let relay = OwnRelay::start(&network, &FLAGS);
+    relay.wait_for_log("needs attention: an intermediate certificate of its TLS chain has expired");
+    write("chain.pem", own + &lapsed);
+    relay.wait_for_page("/readyz", "an intermediate certificate of its TLS chain has expired");
+    assert_eq!(relay.metric("certificate_end_seconds"), 978_307_200.0);
+}
