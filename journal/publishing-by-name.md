@@ -17,7 +17,7 @@ totals (sums within 2%) were guessed in the same way.
 | Keep tuning likeness | This is 0.3.0. Its tests of known issues show failures in both directions |
 | Require `--stream` always | Not built. It is the simplest rule, but it breaks every plain `publish day.csv`, which is safe |
 | Name a file by its trades alone | Not built. Two days with one equal trade and different ids would be one stream, so `--resume` would skip the second day and exit with 0 |
-| **Name a file by its trades, its ignored columns, its length and its bytes** | Chosen. Equal trades and ignored columns are the same file. Equal trades alone, or equal bytes alone, have two readings and are refused |
+| **Name a file by its trades, its ignored columns, its length and its bytes** | Chosen, and the bytes later dropped. Equal trades and ignored columns are the same file. Equal trades alone, or equal bytes alone, have two readings and are refused |
 
 `--resume` never starts a file that has no name, and nothing starts a stream that has rows. The hash of the bytes was an afterthought: without it, the same file under `--columns ref=`
 has other trades and is signed twice. So was the comparison with named streams of the same length, for a file that is published once with `--stream` and once without.
@@ -27,48 +27,34 @@ Eight kinds of first run were each followed by four kinds of run with no name, a
 and a file that was published at noon and again in the evening. A file is now refused if it begins with all the rows of any stream, which the exchange's hash shows exactly. A false refusal costs a `--stream`, and a doubled trade cannot be undone.
 A longer stream can be compared only at rows 1, 2, 4, 8 and so on, and agreeing there is also a refusal. One pass over the file serves all streams, and ends at the first row for an unrelated file.
 
-Six pairs still double. In each, the second run has flags that give other trades, and the first left no hash of the same bytes. The next section has a design that records that hash for named runs.
-An empty stream as a marker would need none, but a growing file that is published every minute would push every real stream out of the 1,024 within a day.
+Six pairs still doubled. In each, the second run had flags that give other trades, and the first left no hash of the same bytes. The rule in the next section ended them, and replaced the hash of the bytes.
 
-## Recording a named file's hash (not built)
+## Refusing by beginnings
 
-A file that was published with `--stream`, and then with no name and flags that give other trades, is signed twice. This design would end that. It comes from reading the code, and has not been run.
+With `--columns ref=` on the second run, eight of nine pairs signed the rows again: a file, a named file or a pipe, followed by the same file, the grown file or a gzip copy. So did the first rows of a longer file, and any pipe with no name.
+All of these second inputs begin with the text that the first run read.
 
-**The rule.** The exchange keeps the hash of the bytes of every file that a publisher has opened with `--stream`. A file with one of those hashes cannot start without a name.
+**The rule.** Just before its first new row, every run of the command has the exchange record its *beginnings*: checksums of its first 1, 2, 4 and 8 rows, once as text and once as trades.
+A run with no name that is not a resume by exact hash is refused if either agrees with a recorded one, or with any stream's trades, as far as the shorter reaches. Likeness only refuses, and never skips a row.
 
-1. `Greeting` gains a last field, read with `if_sent`: the eight bytes of hash that end a file's own name, with the top bit set. `publish` sends it only for a regular file with `--stream`.
-2. The leader logs it in the `first_unseen_row` of `Command::Open`, or logs 1 if there is none. Neither this release nor 0.3.0 reads that field when it applies the log, so the log keeps its format.
-   `open_stream` already logs a copy, and goes on using the publisher's own request.
-3. When an opening other than a reconnection is applied, a value with the top bit set, except `u64::MAX`, joins a set under the publisher's name. Earlier logs hold row numbers or `u64::MAX` there, so they add nothing.
-   The set decides nothing when the log is applied, so no head changes. Because it is filed by name, it outlasts a revocation and the limit of 1,024 streams.
-4. `Ledger::encode` appends the sets after `Records`, and `decode` reads them if bytes remain. Release 0.3.0 reads `Records` with `postcard::from_bytes`, which ignores what follows.
-5. `Streams::survey` reports a hash in the set as used. `of_file` already asks about that hash and refuses a used one, but its message must name this cause too.
+| Option | Outcome |
+|---|---|
+| Record a hash of a named file's bytes | Not built. It ends one of the eight pairs |
+| Record a running hash of the text with each batch | Not built. It changes the log's format, and a file that is cut short still cannot be compared at its last row |
+| An empty stream as a marker | Not built. A file that is published every minute would push every real stream out of the 1,024 within a day |
+| The first row alone | Not built. Without ids or times, 250 days whose first trades take 3,000 values would give about ten equal pairs |
+| Record it when the stream opens | Not built. A pipe could not open before its first row, and a resume with the wrong file would mark that file |
+| **Up to eight rows, recorded just before the first new row** | Chosen. Four kinds of first run, each followed by seven forms of the input under two sets of flags, are all refused |
 
-**The traps.**
-
-- A new field in `Open` or `Command::Open` would make stored logs and a 0.3.0 member's messages unreadable, because neither is the last thing in its message. A new kind of command is unreadable to a 0.3.0 member.
-- One hash for each stream, replaced at each opening, is unsound. A stream is opened before its rows are compared, so a refused resume with the wrong file would erase the right file's hash.
-  With a set, that mistake only makes the wrong file need a `--stream`.
-- A run with no name must send no hash. Otherwise one that died before its first row could not be repeated.
-- A growing file adds a hash at each run, so the set needs a bound. At one run a minute, 2^20 hashes last two years and take about 10 MB of each snapshot. Past the bound, every file must need a name.
-- A 0.3.0 leader logs no hash, and a 0.3.0 member's snapshot drops the sets. The rule therefore holds only for runs that begin after the last member and the command are upgraded, and members' sets may differ.
-- `Streams::forget_all` replaces `Hints`, so the sets must not live there.
-
-**What would remain.** On real processes, with files of two rows, three kinds of first run were each followed by three kinds of run with no name. With the same flags, all nine pairs were refused.
-With `--columns ref=`, eight signed the rows again, and the design ends only one of those.
-
-| First run | The same file | The file after it grew | A gzip copy |
-|---|---|---|---|
-| A file with no name | Refused | Signed again | Signed again |
-| A file with `--stream` | Signed again, which the design ends | Signed again | Signed again |
-| A pipe | Signed again | Signed again | Signed again |
-
-A program could tell all eight, because the second input begins with the text that the first run read.
-
-- **A grown file or a compressed copy** needs the length and hash of the earlier text after decompression, to compare with the same length of the new text. Both do not fit in the spare field.
-- **A pipe and then its file** needs a running length and hash with each batch, because a pipe's text is not known when its stream opens. That changes `Rows`, and so the log's format.
-- **A file and then a pipe with no name** is different. When the pipe's first row arrives, a repeat and a new day that opens with the same row are the same input. A program could tell them only by holding rows back.
-- **A named run from before the design** left only hashes of its trades. The exchange cannot recover the hash of its bytes from them.
+- **The text must not depend on any flag.** It is taken after decompression, and leaves out the header, the quotes and each field that is not ASCII, since `--encoding` changes such a field.
+  Leaving out only the bytes that are not ASCII would not do, because the second byte of a Shift JIS character can be a letter. A last line with no end may grow, so it counts only if it is the only row.
+- **The log keeps its format.** A member of 0.3.0 cannot read a new kind of entry or a new field, and members are upgraded one at a time. A survey already logged a reconnection that changes nothing, so that entry now carries the beginnings, marked by row 0.
+  They decide nothing when the log is applied, and go at the end of a snapshot. A member that still runs 0.3.0 does not keep them, so the rule covers runs that begin after the last member's upgrade.
+- **They are filed by the publisher's name and never removed,** so they outlast a revocation and the limit of 1,024 streams. Past 2^19 of them, every input needs a name.
+- **The cost** is one more connection and commit before the first row of a named run or a pipe. A file with no name paid that already. New trades that begin alike need a `--stream`.
+  In three turns on a machine with a load of 95, a pipe of 100 rows took 0.1 s with either release's command, and one of a million took 1.24 to 1.96 s with 0.3.0's and 1.34 to 1.61 s now.
+- **Races.** A file, its gzip copy and a pipe, each with other flags, were started together 20 times, and each time gave 500 trades of 500. In 5, no run exited with 0, because the one that sent the rows was taken over.
+- **A wrong guess** was that the comparison of whole streams could go. Streams of 0.2.0 have only a checksum of all their rows, so it stays for them. Release 0.3.0 put a hash of the text into its files' names, which is now read too.
 
 ## Where the rule lives
 
@@ -80,7 +66,7 @@ the count, and is refused afterwards if the count is not zero. Both racing runs 
 trades of 2,000. Checking in the client, by resuming and looking at the count, was rejected because a mistaken second run would always stop the first.
 
 Two runs of one file have different streams if one reads a compressed copy or has other flags. Started together, both found no earlier run, and 8 of 10 such races signed every row twice. A run now looks again after it has
-opened its stream, and takes over any other that shares a hash, which fails if that has rows. None of 10 races then doubled a row, but in 7 both runs stopped and one had to be repeated.
+opened its stream, and takes over any other that begins alike, which fails if that has rows. None of 10 races then doubled a row, but in 7 both runs stopped and one had to be repeated.
 Creating `--acks` late had a race too: a resumed run repeated the lines that another had written since it looked (10 of 12 trials, and none now that it skips them).
 
 A restore used to erase the names of streams with their counts. It now keeps the names, since a name in the backup was certainly used.

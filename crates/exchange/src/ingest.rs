@@ -10,12 +10,13 @@ use tickproof_core::Epoch;
 use tickproof_publisher::TradeBatch;
 use tickproof_publisher::link::{Incoming, Link, Outgoing};
 use tickproof_publisher::protocol::{
-    ACKS_GONE, Evidence, Greeting, KEEPALIVE, MAX_BATCH_BYTES, Mode, Open, Reply, Rows, Summary, Update,
+    ACKS_GONE, Evidence, Greeting, KEEPALIVE, MAX_BATCH_BYTES, MAX_STREAM_NAME_BYTES, Mode, Open, Reply,
+    Rows, Source, Summary, Update,
 };
 use tokio::time::timeout;
 
 use crate::command::{Command, Outcome};
-use crate::ledger::MAX_LIVE_STREAMS;
+use crate::ledger::{MAX_LIVE_STREAMS, to_log};
 use crate::listings::pacer::Pacer;
 use crate::peer::GREETING_TIME;
 use crate::shared::{Door, Shared};
@@ -51,7 +52,7 @@ pub(crate) async fn serve(shared: &Shared, publisher: u64, mut link: Link) {
 }
 
 async fn converse(shared: &Shared, publisher: u64, link: &mut Link) -> Result<Infallible, End> {
-    let Greeting { open, survey, is_trial } =
+    let Greeting { open, survey, is_trial, source } =
         timeout(GREETING_TIME, link.incoming.receive()).await.map_err(io::Error::from)??;
     if is_trial {
         return take_padding(shared, publisher, &mut link.incoming).await;
@@ -61,7 +62,7 @@ async fn converse(shared: &Shared, publisher: u64, link: &mut Link) -> Result<In
     let place = if is_running { shared.seats.take(publisher, &open) } else { shared.seats.wait(publisher) };
     let door = wait_to_lead(shared, &mut link.outgoing, place.is_some()).await?;
     if let Some(names) = survey {
-        return answer_survey(shared, publisher, open, names, link).await;
+        return answer_survey(shared, publisher, open.writer, names, source, link).await;
     }
     let Some(_seat) = shared.seats.take(publisher, &open) else {
         let reason = format!("this publisher has {MAX_LIVE_STREAMS} streams running already");
@@ -165,28 +166,31 @@ async fn keep_told<T>(outgoing: &mut Outgoing, work: impl Future<Output = T>) ->
 async fn answer_survey(
     shared: &Shared,
     publisher: u64,
-    open: Open,
+    writer: u64,
     names: Vec<String>,
+    source: Source,
     link: &mut Link,
 ) -> Result<Infallible, End> {
     let mut survey = if names.len() > MAX_SURVEYED_NAMES {
         Err("a survey asks for too many names".into())
+    } else if source.stream.as_ref().is_some_and(|name| name.len() > MAX_STREAM_NAME_BYTES) {
+        Err("the stream's name is too long".into())
     } else {
-        // Logging a reconnection changes nothing, and makes the answer current.
-        let open = Open { stream: String::new(), mode: Mode::Reconnect, ..open };
-        let may_open = shared.ledger.lock().streams.may_open(publisher, &open);
-        if may_open.is_ok() {
-            let command = Command::Open { publisher, open, replaces: None };
+        let is_admitted = shared.ledger.lock().streams.is_admitted(publisher);
+        if is_admitted {
+            // Even if there is nothing to record, going through the log makes the answer current.
+            let command = Command::Open { publisher, open: to_log(&source, writer), replaces: None };
             keep_told(&mut link.outgoing, shared.consensus.commit(command))
                 .await?
                 .map_err(|_| End::Dropped)?;
         }
-        shared.ledger.lock().streams.survey(publisher, names)
+        shared.ledger.lock().streams.survey(publisher, names, &source)
     };
     for stream in survey.as_mut().map(|survey| std::mem::take(&mut survey.streams)).unwrap_or_default() {
         link.outgoing.send(&Reply::Listed(stream)).await?;
     }
-    link.outgoing.send(&Reply::Surveyed(survey.map(|survey| survey.used))).await?;
+    let alike = survey.as_mut().ok().and_then(|survey| survey.alike.take());
+    link.outgoing.send(&Reply::Surveyed { used: survey.map(|survey| survey.used), alike }).await?;
     Err(End::Dropped)
 }
 

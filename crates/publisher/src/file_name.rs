@@ -1,6 +1,6 @@
 //! The name that `tickproof publish` gives the stream of a file that the user has not named.
 
-/// The parts of `file-TRADES~OTHERS-ROWS-BYTES`. Release 0.3.0 wrote something else after `OTHERS`, and earlier ones
+/// The parts of `file-TRADES~OTHERS-ROWS`. Release 0.3.0 wrote `.TEXT` and more after `OTHERS`, and earlier ones
 /// stopped after `TRADES`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct FileName<'a> {
@@ -10,8 +10,8 @@ pub struct FileName<'a> {
     pub others: Option<&'a str>,
     /// How many trades the file has.
     pub rows: Option<u64>,
-    /// A hash of the file's bytes, which no flag changes.
-    pub bytes: Option<&'a str>,
+    /// A hash of the first rows' text and of the number of rows.
+    pub text: Option<&'a str>,
 }
 
 impl<'a> FileName<'a> {
@@ -19,15 +19,9 @@ impl<'a> FileName<'a> {
     pub fn parse(name: &'a str) -> Option<Self> {
         let (trades, rest) = name.split_once('~').unwrap_or((name, ""));
         let hash = trades.strip_prefix("file-")?;
-        let mut later = rest.split('-').skip(1);
-        let (rows, bytes) = (later.next().and_then(|rows| rows.parse().ok()), later.next());
+        let rows = rest.split('-').nth(1).and_then(|rows| rows.parse().ok());
+        let text = rest.split_once('.').and_then(|(_, later)| later.get(..8));
         let is_hash = hash.len() == 32 && hash.bytes().all(|byte| byte.is_ascii_hexdigit());
-        is_hash.then_some(Self { trades, others: rest.get(..16), rows, bytes })
-    }
-
-    /// Two files that share one of these hold the same trades, or are one file that was read in two ways. The exchange
-    /// remembers them as names once it has forgotten the stream.
-    pub fn hashes(self) -> impl Iterator<Item = &'a str> {
-        [self.trades].into_iter().chain(self.bytes)
+        is_hash.then_some(Self { trades, others: rest.get(..16), rows, text })
     }
 }

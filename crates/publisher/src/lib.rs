@@ -20,6 +20,7 @@
 //! [`link`], [`protocol`] and [`tls`] are what the exchange shares with its publishers.
 
 mod batch;
+mod beginning;
 mod congestion;
 mod driver;
 mod error;
@@ -42,6 +43,7 @@ mod trail;
 mod trial;
 
 pub use batch::TradeBatch;
+pub use beginning::Beginning;
 pub use error::PublishError;
 pub use file::PublisherFile;
 pub use file_name::FileName;
@@ -52,6 +54,6 @@ pub use published::{Mismatch, Overlap, Published};
 pub use publisher::{Acks, Publisher, Start};
 pub use row_notes::RowNotes;
 pub use row_rules::{RowError, RowRules, quoted};
-pub use survey::survey;
+pub use survey::{survey, survey_source};
 pub use symbol::{Invisible, Undecodable, check_reference, clean_symbol};
 pub use trail::Trail;

@@ -6,12 +6,13 @@
 //!
 //! A reader ignores what follows the fields that it knows, so a message grows at its end.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Deserializer, Serialize};
 
-use crate::{Fingerprint, Trail};
+use crate::{Beginning, Fingerprint, Trail};
 
 /// Batches that may be sent and not yet taken from [`Acks`](crate::Acks). It bounds a publisher's
 /// memory, and is a second of batches sent every millisecond.
@@ -55,6 +56,18 @@ pub struct Greeting {
     /// Says that nothing is to be opened, and that only the padding of a [`Trial`] follows.
     #[serde(deserialize_with = "if_sent")]
     pub is_trial: bool,
+    /// What [`Survey::alike`] is to be about.
+    #[serde(deserialize_with = "if_sent")]
+    pub source: Source,
+}
+
+/// The input that a stream's rows are read from.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Source {
+    /// Of its text, and of its trades.
+    pub beginnings: [Beginning; 2],
+    /// The stream that is about to get its rows, if the exchange is to record that.
+    pub stream: Option<String>,
 }
 
 /// A request for a stream.
@@ -142,8 +155,14 @@ pub enum Reply {
     Acks(Vec<Ack>),
     /// Trying again will not help, for this reason.
     Refused(String),
-    /// Ends the answer to [`Greeting::survey`] with [`Survey::used`], or says why there is none.
-    Surveyed(Result<Vec<String>, String>),
+    /// Ends the answer to [`Greeting::survey`].
+    Surveyed {
+        /// [`Survey::used`], or why there is no answer.
+        used: Result<Vec<String>, String>,
+        /// [`Survey::alike`].
+        #[serde(deserialize_with = "if_sent")]
+        alike: Option<Alike>,
+    },
     /// Part of that answer. Each stream comes by itself, so that a slow line is not taken for a silent one.
     Listed(Listed),
 }
@@ -186,6 +205,17 @@ pub struct Survey {
     pub streams: Vec<Listed>,
     /// Those of the names asked for under which rows may have been published, remembered or not.
     pub used: Vec<String>,
+    /// A leader of release 0.3.0 does not say.
+    pub alike: Option<Alike>,
+}
+
+/// The streams whose trades or recorded sources begin like a [`Source`].
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Alike {
+    /// Those among [`Survey::streams`].
+    pub names: BTreeSet<String>,
+    /// Whether there may be others.
+    pub has_forgotten: bool,
 }
 
 /// One stream of a [`Survey`].

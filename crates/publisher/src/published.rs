@@ -69,10 +69,11 @@ impl Given {
     }
 }
 
-/// Compares a source's first rows with many streams at once, to find one whose rows it would repeat.
+/// Compares a source's first rows with many streams at once, to find one with all of whose rows it begins. That is all
+/// that can be known of a stream that is older than trails, and so has no [`Beginning`](crate::Beginning).
 pub struct Overlap<'a> {
     given: Given,
-    /// The streams that have more rows than were given and have not differed, the longest first.
+    /// The streams that have more rows than were given, the longest first.
     longer: Vec<&'a Listed>,
     /// The longest stream whose rows have all been given.
     contained: Option<&'a Listed>,
@@ -95,17 +96,12 @@ impl<'a> Overlap<'a> {
                 self.contained = Some(stream);
             }
         }
-        if rows.is_power_of_two() {
-            self.longer.retain(|stream| self.given.begin(&stream.summary) != Some(false));
-        }
         !self.longer.is_empty()
     }
 
-    /// A stream with all of whose rows the source begins. Failing that, a longer one that agrees with the source as far
-    /// as its [`Trail`] can show, which is beyond half of the source.
+    /// The longest stream with all of whose rows the source begins.
     pub fn finish(self) -> Option<&'a Listed> {
-        let was_compared = |stream: &&Listed| self.given.rows > 0 && stream.summary.trail.is_some();
-        self.contained.or(self.longer.iter().copied().find(was_compared))
+        self.contained
     }
 }
 
@@ -238,6 +234,19 @@ pub(crate) mod tests {
             assert_eq!(refused_at(&stream, &source), Some(row.next_power_of_two().min(100)));
             assert_eq!(refused_at(&Summary { trail: None, ..stream.clone() }, &source), Some(100));
         }
+    }
+
+    #[test]
+    fn a_stream_with_no_trail_is_found_in_a_source_that_begins_with_all_its_rows() {
+        let summary = Summary { trail: None, ..summary(&numbers(5), 2) };
+        let streams = [Listed { name: "old".into(), first_kept_row: 1, summary }];
+        let is_found = |source: &[String]| {
+            let mut overlap = Overlap::new(&streams);
+            source.iter().for_each(|reference| _ = overlap.push(&trade(reference)));
+            overlap.finish().is_some()
+        };
+        let rows = numbers(9);
+        assert_eq!([&rows[..5], &rows, &rows[1..]].map(is_found), [true, true, false]);
     }
 
     #[test]

@@ -2,18 +2,29 @@
 
 use tokio::time::Instant;
 
-use crate::protocol::{Greeting, Mode, Open, Reply, Survey};
+use crate::protocol::{Greeting, Mode, Open, Reply, Source, Survey};
 use crate::search::{Answer, Search};
 use crate::{PublishError, PublisherFile};
 
 /// Asks the leader for the publisher's streams, and whether these names have been used. It changes nothing.
 pub async fn survey(file: &PublisherFile, names: &[String]) -> Result<Survey, PublishError> {
+    survey_source(file, names, Source::default()).await
+}
+
+/// Like [`survey`], and also asks which streams begin like `source`. If that names its stream, the exchange records it first.
+pub async fn survey_source(
+    file: &PublisherFile,
+    names: &[String],
+    source: Source,
+) -> Result<Survey, PublishError> {
     let open =
         Open { stream: String::new(), writer: rand::random(), mode: Mode::Reconnect, first_unseen_row: 1 };
-    let greeting = Greeting { open, survey: Some(names.to_vec()), is_trial: false };
+    let greeting = Greeting { open, survey: Some(names.to_vec()), is_trial: false, source };
     let Answer { reply, listed: streams, .. } = Search::new(file)?.ask(&greeting, Instant::now()).await?;
     match reply {
-        Reply::Surveyed(used) => Ok(Survey { streams, used: used.map_err(PublishError::Refused)? }),
+        Reply::Surveyed { used, alike } => {
+            Ok(Survey { streams, used: used.map_err(PublishError::Refused)?, alike })
+        }
         _ => Err(PublishError::Refused(
             "its leader cannot list streams; upgrade the exchange's nodes first".into(),
         )),

@@ -3,6 +3,7 @@
 use serde::{Deserialize, Serialize};
 use sha2::block_api::compress256;
 
+use crate::Beginning;
 use crate::protocol::Rows;
 
 /// The same for the same rows, however they were cut into batches.
@@ -46,6 +47,11 @@ impl Trail {
             self.rest.clear();
             self.rest.extend(rest);
         }
+    }
+
+    /// How the rows begin.
+    pub fn beginning(&self) -> Beginning {
+        Beginning::new(&self.marks)
     }
 
     /// Whether nothing shows that these rows are not the first of `whole`.

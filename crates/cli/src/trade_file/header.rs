@@ -12,7 +12,7 @@ use crate::exit::BadInput;
 const MAX_TITLE_LINES: u64 = 100;
 /// How long a header of several lines may be.
 const MAX_HEADING_BYTES: usize = 1 << 16;
-const SEPARATORS: [u8; 4] = *b",;\t|";
+pub const SEPARATORS: [u8; 4] = *b",;\t|";
 
 /// For each of [`PARTS`], its field.
 type Columns = [Option<usize>; PARTS.len()];

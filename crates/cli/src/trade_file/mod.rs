@@ -24,7 +24,7 @@ use tickproof_publisher::{RowError, RowRules, quoted};
 
 use self::format::{ACTION, NUMBERS, PARTS, REF, SIDE, SYMBOL};
 pub use self::format::{Compression, Format};
-use self::header::Header;
+use self::header::{Header, SEPARATORS};
 use self::numbers::{Notation, Problem};
 use self::records::{Lines, Record};
 pub use self::writer::Writer;
@@ -37,6 +37,8 @@ const OPEN_QUOTE: &str = "a quote opens here and is not closed in this row";
 /// A trade, and the rest of its row.
 pub struct Row<'a> {
     pub trade: Submission<'a>,
+    /// Whether a line end follows it.
+    pub is_ended: bool,
     record: &'a Record,
     header: &'a Header,
     /// The symbol before it was cleaned, and whether a byte-order mark was taken from before it.
@@ -51,6 +53,19 @@ impl<'a> Row<'a> {
         fields
             .filter(move |(at, _)| !columns[..ACTION].contains(&Some(*at)))
             .map(|(_, field)| field.trim_ascii())
+    }
+
+    /// All its fields.
+    pub fn text(&self) -> impl Iterator<Item = &'a [u8]> + use<'a> {
+        self.record.fields().map(<[u8]>::trim_ascii)
+    }
+
+    /// What no flag changes: the fields that read the same in every encoding, with a comma for every kind of separator.
+    pub fn plain_text(&self) -> Vec<u8> {
+        let is_plain = |byte: &u8| byte.is_ascii_graphic() || byte.is_ascii_whitespace();
+        let fields = self.text().filter(|field| field.iter().all(is_plain));
+        let bytes = fields.flat_map(|field| field.iter().chain(b","));
+        bytes.map(|byte| if SEPARATORS.contains(byte) { b',' } else { *byte }).collect()
     }
 
     /// The symbol with its byte-order mark and NULs.
@@ -173,7 +188,8 @@ impl Reader {
         Ok(self.next_row()?.map(|row| row.trade))
     }
 
-    fn next_row(&mut self) -> Result<Option<Row<'_>>> {
+    /// Like [`next`](Self::next), with the rest of the row.
+    pub fn next_row(&mut self) -> Result<Option<Row<'_>>> {
         let Some(line) = self.next_record()? else { return Ok(None) };
         self.check_shift(line)?;
         for at in &self.header.actions {
@@ -196,7 +212,13 @@ impl Reader {
         let symbol = self.format.symbol.as_deref().map_or_else(|| text(SYMBOL).map(unpadded), Ok)?;
         let trade = Submission { symbol, price, qty, side, reference };
         let written = (symbol, self.marked && self.header.columns[SYMBOL] == Some(0));
-        let row = Row { trade, record: &self.record, header: &self.header, written };
+        let row = Row {
+            trade,
+            is_ended: !self.lines.is_unended,
+            record: &self.record,
+            header: &self.header,
+            written,
+        };
         let trade = self.rules.admit(trade, row.others()).map_err(|error| bad_row(line, &error))?;
         Ok(Some(Row { trade, ..row }))
     }

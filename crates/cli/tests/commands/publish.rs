@@ -1,3 +1,4 @@
+mod beginnings;
 mod known_issues;
 mod resuming;
 mod whole_lines;

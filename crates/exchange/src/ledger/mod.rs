@@ -1,5 +1,6 @@
 //! The replicated state apart from the trades themselves. It is a pure function of the log.
 
+mod beginnings;
 mod revoked;
 mod streams;
 
@@ -11,6 +12,7 @@ use tickproof_forest::{MAX_BODY_BYTES, MAX_NONCE_ROOTS};
 use tickproof_publisher::Ack;
 use tickproof_publisher::protocol::Rows;
 
+pub(crate) use self::beginnings::to_log;
 pub(crate) use self::streams::{MAX_LIVE_STREAMS, Streams};
 use crate::agreement::Recorded;
 use crate::command::Stamped;
@@ -96,7 +98,8 @@ pub(crate) struct Ledger {
 impl Ledger {
     /// The fields of version 1, and then those added since.
     pub(crate) fn encode(&self) -> postcard::Result<Vec<u8>> {
-        postcard::to_stdvec(&(self, &self.streams.hints, self.upgraded, &self.streams.records))
+        let Streams { hints, records, beginnings, .. } = &self.streams;
+        postcard::to_stdvec(&(self, hints, self.upgraded, records, beginnings))
     }
 
     pub(crate) fn decode(bytes: &[u8]) -> postcard::Result<Self> {
@@ -105,7 +108,10 @@ impl Ledger {
             ((ledger.streams.hints, ledger.upgraded), added) = postcard::take_from_bytes(added)?;
         }
         if !added.is_empty() {
-            ledger.streams.records = postcard::from_bytes(added)?;
+            (ledger.streams.records, added) = postcard::take_from_bytes(added)?;
+        }
+        if !added.is_empty() {
+            ledger.streams.beginnings = postcard::from_bytes(added)?;
         }
         Ok(ledger)
     }

@@ -5,10 +5,11 @@ use std::collections::{BTreeMap, BTreeSet, BinaryHeap, VecDeque};
 
 use serde::{Deserialize, Serialize};
 use tickproof_publisher::protocol::{
-    Ack, KEPT_ACKS, Listed, MAX_STREAM_NAME_BYTES, Mode, Open, Rows, STREAM_EXISTS, Summary, Survey,
+    Ack, KEPT_ACKS, Listed, MAX_STREAM_NAME_BYTES, Mode, Open, Rows, STREAM_EXISTS, Source, Summary, Survey,
 };
-use tickproof_publisher::{FileName, Fingerprint, Trail};
+use tickproof_publisher::{Beginning, FileName, Fingerprint, Trail};
 
+use super::beginnings::{Beginnings, from_log};
 use super::revoked::Revoked;
 
 /// Publishers at one time. With the limits below, it bounds the replicated state.
@@ -75,6 +76,9 @@ pub(crate) struct Streams {
     pub(super) hints: Hints,
     #[serde(skip)]
     pub(super) records: Records,
+    /// By the publisher's name, so that they outlast it and its streams. Like [`Hints`], they decide nothing in the log.
+    #[serde(skip)]
+    pub(super) beginnings: BTreeMap<String, Beginnings>,
 }
 
 /// What the leader tells publishers. It decides nothing when the log is applied, since a node that started
@@ -105,9 +109,9 @@ pub(super) fn checksum(name: &str) -> u32 {
     crc32fast::hash(name.as_bytes())
 }
 
-/// Those of a forgotten stream's name, and of the hashes in it.
+/// Those of a forgotten stream's name, and of the hash of trades in it.
 pub(super) fn checksums(name: &str) -> Vec<u32> {
-    FileName::parse(name).into_iter().flat_map(FileName::hashes).chain([name]).map(checksum).collect()
+    FileName::parse(name).map(|file| file.trades).into_iter().chain([name]).map(checksum).collect()
 }
 
 impl Streams {
@@ -151,9 +155,23 @@ impl Streams {
 
     /// Files a publisher's streams under its name, where they outlast it and them.
     fn keep_names(&mut self, id: u64) {
-        let (streams, account) = (self.list(id).collect(), &self.accounts[&id]);
+        let streams = Vec::from_iter(self.list(id));
+        for Listed { name, summary, .. } in &streams {
+            self.keep_beginnings(id, name, summary.trail.as_ref().map(Trail::beginning));
+        }
+        let account = &self.accounts[&id];
         let forgotten = self.hints.forgotten.remove(&id).or((!account.forgot_a_stream).then(BTreeSet::new));
         self.records.revoked.entry(account.name.clone()).or_default().add(streams, forgotten);
+    }
+
+    fn keep_beginnings(
+        &mut self,
+        publisher: u64,
+        stream: &str,
+        beginnings: impl IntoIterator<Item = Beginning>,
+    ) {
+        let kept = self.beginnings.entry(self.accounts[&publisher].name.clone()).or_default();
+        beginnings.into_iter().for_each(|beginning| kept.add(beginning, checksum(stream)));
     }
 
     pub(crate) fn publishers(&self) -> Vec<String> {
@@ -291,11 +309,19 @@ impl Streams {
         })
     }
 
-    pub(crate) fn survey(&self, publisher: u64, mut names: Vec<String>) -> Result<Survey, String> {
-        self.account(publisher)?;
+    pub(crate) fn survey(
+        &self,
+        publisher: u64,
+        mut names: Vec<String>,
+        source: &Source,
+    ) -> Result<Survey, String> {
+        let account = self.account(publisher)?;
         names.retain(|name| !self.is_unused(publisher, name));
         let revoked = self.revoked_before(publisher).into_iter().flat_map(|revoked| revoked.streams.clone());
-        Ok(Survey { streams: self.list(publisher).chain(revoked).collect(), used: names })
+        let streams = Vec::from_iter(self.list(publisher).chain(revoked));
+        let alike =
+            self.beginnings.get(&account.name).unwrap_or(&Beginnings::default()).alike(source, &streams);
+        Ok(Survey { streams, used: names, alike: Some(alike) })
     }
 
     /// Whether the stream has been quiet for so long that others may soon push it out.
@@ -306,6 +332,9 @@ impl Streams {
     /// Gives a stream to a new writer, unless its writer is no longer `replaces`.
     pub(crate) fn open(&mut self, publisher: u64, open: Open, replaces: Option<u64>) -> Result<(), String> {
         let forgot_a_stream = self.account(publisher)?.forgot_a_stream;
+        if let Some(Source { beginnings, stream: Some(stream) }) = from_log(&open) {
+            self.keep_beginnings(publisher, &stream, beginnings);
+        }
         if open.mode == Mode::Reconnect || self.by_writer.contains_key(&open.writer) {
             return self.get(publisher, open.writer).map(drop);
         }
@@ -337,15 +366,16 @@ impl Streams {
         own.sort_unstable_by_key(|(_, stream)| Reverse(stream.used));
         drop_oldest_acks(own.iter_mut().map(|(_, stream)| &mut stream.acks).collect());
         let Some((oldest, stream)) = own.get(MAX_STREAMS) else { return };
-        let (oldest, name) = (**oldest, checksums(&stream.name));
+        let (oldest, name) = (**oldest, stream.name.clone());
         self.by_writer.remove(&oldest);
         self.hints.fingerprints.remove(&oldest);
-        self.records.trails.remove(&oldest);
+        let beginning = self.records.trails.remove(&oldest).map(|trail| trail.beginning());
+        self.keep_beginnings(publisher, &name, beginning);
         let account = self.accounts.get_mut(&publisher).expect("only a publisher opens streams");
         if !std::mem::replace(&mut account.forgot_a_stream, true) {
             self.hints.forgotten.insert(publisher, BTreeSet::new());
         }
-        self.hints.forgotten.entry(publisher).and_modify(|names| names.extend(name));
+        self.hints.forgotten.entry(publisher).and_modify(|names| names.extend(checksums(&name)));
         self.hints.forgotten.retain(|_, names| names.len() <= MAX_FORGOTTEN);
     }
 
@@ -413,7 +443,12 @@ impl Stream {
 
 #[cfg(test)]
 mod tests {
+    use tickproof_core::{Price, Qty, Side, Submission};
+    use tickproof_publisher::TradeBatch;
+    use tickproof_publisher::protocol::Alike;
+
     use super::*;
+    use crate::ledger::{Ledger, to_log};
 
     fn open(streams: &mut Streams, name: &str, writer: u64, mode: Mode) -> Result<u64, String> {
         let replaces = streams.writer_of(1, name);
@@ -545,6 +580,39 @@ mod tests {
             assert!(may_open(&streams, "monday", Mode::New).unwrap_err().ends_with(STREAM_EXISTS));
             assert_ne!(may_open(&streams, "monday", Mode::Resume), Ok(Mode::New));
             assert_eq!(may_open(&streams, "tuesday", Mode::New), Ok(Mode::New));
+        }
+    }
+
+    #[test]
+    fn how_a_stream_began_is_known_whatever_befalls_its_record() {
+        let mut batch = TradeBatch::default();
+        batch.push(&Submission {
+            symbol: "TIN",
+            price: Price(1),
+            qty: Qty(1),
+            side: Side::Buy,
+            reference: "",
+        });
+        let (rows, text) = (batch.into_rows(1), Beginning::new(&[7, 8]));
+        let restart = |streams: &mut Streams| {
+            let ledger = Ledger { streams: streams.clone(), ..Ledger::default() };
+            *streams = Ledger::decode(&ledger.encode().unwrap()).unwrap().streams;
+        };
+        let events: [fn(&mut Streams); 5] = [|_| {}, restart, readmit, crowd_out, Streams::forget_all];
+        for pair in events.iter().flat_map(|first| events.iter().map(move |second| [first, second])) {
+            let mut streams = with_rows_in("monday");
+            let source = Source { beginnings: [text, Beginning::default()], stream: Some("monday".into()) };
+            streams.open(1, to_log(&source, 6000), None).unwrap_err();
+            streams.took(5000, &rows, 0);
+            let trades = streams.summary(5000).trail.unwrap().beginning();
+            pair.iter().for_each(|event| event(&mut streams));
+            let is_known = |beginning| {
+                let source = Source { beginnings: [beginning; 2], stream: None };
+                streams.survey(1, Vec::new(), &source).unwrap().alike.unwrap() != Alike::default()
+            };
+            assert!(is_known(trades));
+            let texts = [&[7][..], &[7, 8], &[7, 8, 9], &[7, 9], &[8], &[]].map(Beginning::new);
+            assert_eq!(texts.map(is_known), [true, true, true, false, false, false]);
         }
     }
 

@@ -24,11 +24,6 @@ impl Frozen {
         Arc::new(Self { file, range, hashes: Mutex::default() })
     }
 
-    /// Of all the bytes, once they have been read.
-    pub fn hash(&self) -> Sha256 {
-        Sha256::new_with_prefix(self.hashes.lock().as_flattened())
-    }
-
     /// From the start.
     pub fn read(self: &Arc<Self>) -> impl Read + Send + use<> {
         Pass { frozen: self.clone(), blocks: 0, block: Cursor::default() }

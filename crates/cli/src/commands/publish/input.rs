@@ -6,8 +6,11 @@ use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, bail};
+use parking_lot::Mutex;
 use tickproof_core::Submission;
+use tickproof_publisher::Beginning;
 
+use super::first_rows::FirstRows;
 use super::frozen::Frozen;
 use super::names::Contents;
 use super::stdin::Stdin;
@@ -24,6 +27,9 @@ pub struct Input {
     name: String,
     reader: Reader,
     checked: Option<Checked>,
+    first: Arc<Mutex<FirstRows>>,
+    /// How many more rows are to be added to `first` as they are read.
+    first_to_come: u64,
 }
 
 impl Input {
@@ -37,7 +43,11 @@ impl Input {
         if !reader.ignored().is_empty() {
             errln!("{name}: ignoring the columns {}", reader.ignored().join(", "));
         }
-        Ok(Self { name, reader, checked })
+        let (first, first_to_come) = match &checked {
+            Some((_, contents)) => (contents.first.clone(), 0),
+            None => (FirstRows::default(), Beginning::ROWS),
+        };
+        Ok(Self { name, reader, checked, first: Arc::new(Mutex::new(first)), first_to_come })
     }
 
     fn start(path: &Path, mut format: Format) -> Result<(Option<Checked>, Reader)> {
@@ -65,7 +75,6 @@ impl Input {
             )));
         }
         contents.add_other(reader.title());
-        contents.bytes = frozen.hash();
         Ok((Some((frozen, contents)), reader))
     }
 
@@ -77,6 +86,11 @@ impl Input {
     /// What a file holds.
     pub fn contents(&self) -> Option<&Contents> {
         self.checked.as_ref().map(|(_, contents)| contents)
+    }
+
+    /// A file's first rows, or those of a pipe's that have been read by the time that it is locked.
+    pub fn first_rows(&self) -> Arc<Mutex<FirstRows>> {
+        self.first.clone()
     }
 
     /// Shows `wants_more` a file's trades from the first, apart from [`next`](Self::next).
@@ -91,6 +105,11 @@ impl Input {
     }
 
     pub fn next(&mut self) -> Result<Option<Submission<'_>>> {
-        self.reader.next().with_context(|| self.name.clone())
+        let Some(row) = self.reader.next_row().with_context(|| self.name.clone())? else { return Ok(None) };
+        if self.first_to_come > 0 {
+            self.first_to_come -= 1;
+            self.first.lock().add(&row);
+        }
+        Ok(Some(row.trade))
     }
 }

@@ -4,6 +4,7 @@
 //! resuming needs no local record of what was sent, and it does not matter where a run was cut.
 
 mod ack_file;
+mod first_rows;
 mod frozen;
 mod input;
 mod names;
@@ -18,14 +19,15 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, bail};
 use parking_lot::Mutex;
-use tickproof_publisher::protocol::{ACKS_GONE, Survey};
-use tickproof_publisher::{Ack, Acks, PublishError, Published, Publisher, PublisherFile, Start};
+use tickproof_publisher::protocol::{ACKS_GONE, Listed, Source, Survey};
+use tickproof_publisher::{
+    Ack, Acks, PublishError, Published, Publisher, PublisherFile, Start, survey_source,
+};
 use tokio::runtime::Builder;
 use tokio::sync::oneshot;
 
 use self::ack_file::AckFile;
 use self::input::Input;
-use self::names::Contents;
 use self::outbox::OtherRows;
 use self::stream::{AS_NEW, BY_NAME, TO_CONTINUE, refusal};
 use crate::exit::{BadInput, Interrupted, bad_input};
@@ -108,9 +110,6 @@ async fn publish(
     let name = choose_stream(args, credentials, &input).await?;
     let (publisher, acks) = open(args, credentials, &name, ack_file.as_ref()).await?;
     let (mut published, earlier) = (publisher.published(), publisher.next_row() - 1);
-    if let (None, Some(contents), 0) = (&args.stream, input.contents(), earlier) {
-        stop_twins(credentials, contents, &name).await?;
-    }
     match input.contents() {
         Some(contents) if contents.unclean_name().as_ref() == Some(&name) => published.vouch_respelt(),
         Some(contents) if contents.is_named(&name) => published.vouch(),
@@ -129,8 +128,14 @@ async fn publish(
     let (ack_file, (compared, is_compared)) =
         (ack_file.map(|file| Arc::new(Mutex::new(file))), oneshot::channel());
     let drop_leftovers = || ack_file.iter().try_for_each(|file| file.lock().drop_leftovers());
-    // A resumed stream's leftovers go with its first acknowledgement, which may hold the lock by now.
-    let begin = || if earlier == 0 { drop_leftovers() } else { Ok(()) };
+    let (first_rows, mut is_unstarted) = (input.first_rows(), false);
+    let begin = async {
+        let source = Source { beginnings: first_rows.lock().beginnings(), stream: Some(name.clone()) };
+        let must_be_new = args.stream.is_none() && earlier == 0;
+        declare(credentials, source, must_be_new).await.inspect_err(|_| is_unstarted = true)?;
+        // A resumed stream's leftovers go with its first acknowledgement, which may hold the lock by now.
+        if earlier == 0 { drop_leftovers() } else { Ok(()) }
+    };
     let sending = async { Ok(outbox::send(input, publisher, published, compared, args.rate, begin).await) };
     let receiving = receive(acks, is_compared, ack_file.as_ref(), |rows| {
         acknowledged = rows;
@@ -150,6 +155,9 @@ async fn publish(
     if outcome.as_ref().is_err_and(|error| error.is::<OtherRows>()) {
         return outcome.map(|()| 0).map_err(bad_input);
     }
+    if is_unstarted {
+        return outcome.map(|()| 0);
+    }
     outcome.and(synced).with_context(|| {
         let name = if is_random { format!(" --stream {name}") } else { String::new() };
         format!("stopped with {acknowledged} rows acknowledged (add --resume{name} to continue)")
@@ -160,14 +168,17 @@ async fn publish(
 async fn choose_stream(args: &Args, credentials: &PublisherFile, input: &Input) -> Result<String> {
     match (&args.stream, input.contents()) {
         (Some(name), _) => Ok(name.clone()),
-        (None, Some(contents)) => stream::of_file(
-            input,
-            contents,
-            args.resume,
-            &survey(credentials, &stream::hashes(contents)).await?,
-        ),
+        (None, Some(contents)) => {
+            let source = Source { beginnings: contents.first.beginnings(), stream: None };
+            stream::of_file(
+                input,
+                contents,
+                args.resume,
+                &survey(credentials, &contents.hashes(), source).await?,
+            )
+        }
         (None, None) if args.resume => {
-            let streams = survey(credentials, &[]).await?.streams;
+            let streams = list_streams(credentials).await?;
             Err(refusal("a pipe is resumed only by its stream's name", &[BY_NAME, AS_NEW], &streams))
         }
         (None, None) => Ok(format!("pipe-{:016x}", rand::random::<u64>())),
@@ -186,14 +197,14 @@ async fn open(
         Some(acks) if acks.is_on_disk() => acks.rows() + 1,
         // What a pipe's reader has had is not known.
         Some(_) => {
-            let streams = survey(credentials, &[]).await?.streams;
+            let streams = list_streams(credentials).await?;
             streams.iter().find(|stream| stream.name == name).map_or(1, |stream| stream.first_kept_row)
         }
     };
     let start = if args.resume { Start::Resume { first_unseen_row } } else { Start::New };
     match patiently(credentials, Publisher::open(credentials, name, start)).await {
         Err(PublishError::StreamExists(cause)) => {
-            Err(refusal(&cause, &[TO_CONTINUE, AS_NEW], &survey(credentials, &[]).await?.streams))
+            Err(refusal(&cause, &[TO_CONTINUE, AS_NEW], &list_streams(credentials).await?))
         }
         Err(PublishError::Refused(reason)) if reason.ends_with(ACKS_GONE) => {
             bail!("{reason}; to publish the rest, leave out --acks")
@@ -202,27 +213,29 @@ async fn open(
     }
 }
 
-/// Stops any run of the same file that began meanwhile under another hash, or fails if that has rows. Each run calls this
-/// between opening its stream and sending its first row, so of any two at least one sees the other.
-async fn stop_twins(credentials: &PublisherFile, contents: &Contents, own: &str) -> Result<()> {
-    let streams = survey(credentials, &[]).await?.streams;
-    for twin in stream::twins(contents, &streams).filter(|twin| twin.name != own) {
-        match patiently(credentials, Publisher::open(credentials, &twin.name, Start::New)).await {
-            Err(PublishError::StreamExists(_)) => {
-                return Err(refusal(
-                    "another run has begun to publish this file",
-                    &[BY_NAME, AS_NEW],
-                    &streams,
-                ));
+/// Has the exchange record how the input begins. If it `must_be_new`, this stops every other run that began alike, or fails if
+/// one has rows. Each run calls it between opening its stream and sending its first row, so of any two at least one sees the other.
+async fn declare(credentials: &PublisherFile, source: Source, must_be_new: bool) -> Result<()> {
+    let survey = survey(credentials, &[], source.clone()).await?;
+    if must_be_new {
+        for other in stream::check_new(&survey)?.iter().filter(|name| Some(*name) != source.stream.as_ref()) {
+            match patiently(credentials, Publisher::open(credentials, other, Start::New)).await {
+                Err(PublishError::StreamExists(_)) => {
+                    return Err(stream::begins_like(other, &survey.streams));
+                }
+                opened => drop(opened.map_err(unstarted)?),
             }
-            opened => drop(opened.map_err(unstarted)?),
         }
     }
     Ok(())
 }
 
-async fn survey(credentials: &PublisherFile, names: &[String]) -> Result<Survey> {
-    patiently(credentials, tickproof_publisher::survey(credentials, names)).await.map_err(unstarted)
+async fn survey(credentials: &PublisherFile, names: &[String], source: Source) -> Result<Survey> {
+    patiently(credentials, survey_source(credentials, names, source)).await.map_err(unstarted)
+}
+
+async fn list_streams(credentials: &PublisherFile) -> Result<Vec<Listed>> {
+    Ok(survey(credentials, &[], Source::default()).await?.streams)
 }
 
 fn unstarted(error: PublishError) -> anyhow::Error {

@@ -3,20 +3,26 @@
 use sha2::{Digest, Sha256};
 use tickproof_core::Submission;
 use tickproof_publisher::FileName;
+use tickproof_publisher::protocol::Listed;
 
+use super::first_rows::FirstRows;
 use crate::trade_file::Row;
+
+/// How many rows release 0.3.0 took into [`FileName::text`].
+const TEXT_ROWS: u64 = 64;
 
 /// What identifies a file's rows, however the file is named or saved.
 #[derive(Default)]
 pub struct Contents {
     pub rows: u64,
-    /// Of the file as it is stored.
-    pub bytes: Sha256,
+    pub first: FirstRows,
     trades: Sha256,
     /// The same with the symbols as they are written, once one has needed cleaning.
     written: Option<Sha256>,
     /// Of what is no part of the trades, and may be all that tells two files apart.
     others: Sha256,
+    /// Of the text up to each of the first [`TEXT_ROWS`] rows.
+    texts: Vec<Sha256>,
     /// The last trade, as it is hashed.
     encoded: Vec<u8>,
 }
@@ -29,7 +35,12 @@ impl Contents {
             encode(&mut self.encoded, &Submission { symbol: &symbol, ..row.trade });
             written.update(&self.encoded);
         }
+        if self.rows < TEXT_ROWS {
+            let earlier = self.texts.last().cloned().unwrap_or_default();
+            self.texts.push(row.text().fold(earlier, Sha256::chain_update));
+        }
         self.rows += 1;
+        self.first.add(row);
         encode(&mut self.encoded, &row.trade);
         self.trades.update(&self.encoded);
         row.others().for_each(|field| self.add_other(field));
@@ -44,8 +55,13 @@ impl Contents {
 
     /// As [`FileName`] reads it.
     pub fn name(&self) -> String {
-        let Self { trades, others, rows, bytes, .. } = self;
-        format!("file-{}~{}-{rows}-{}", short(trades, 16), short(others, 8), short(bytes, 8))
+        let Self { trades, others, rows, .. } = self;
+        format!("file-{}~{}-{rows}", short(trades, 16), short(others, 8))
+    }
+
+    /// What the exchange keeps of this file's name in any release, once it has forgotten the stream.
+    pub fn hashes(&self) -> Vec<String> {
+        [format!("file-{}", short(&self.trades, 16))].into_iter().chain(self.unclean_name()).collect()
     }
 
     /// Whether some release gives this name to a file with these rows.
@@ -56,6 +72,15 @@ impl Contents {
         };
         FileName::parse(&own).zip(FileName::parse(name)).is_some_and(agree)
             || self.unclean_name().as_deref() == Some(name)
+    }
+
+    /// Whether release 0.3.0 named this stream for the same text, either as it is or before it grew.
+    pub fn has_text_of(&self, stream: &Listed) -> bool {
+        let Some(FileName { text: Some(hash), .. }) = FileName::parse(&stream.name) else { return false };
+        [self.rows, stream.summary.rows].into_iter().filter(|rows| *rows > 0).any(|rows| {
+            let text = self.texts.get(rows.min(TEXT_ROWS) as usize - 1);
+            text.is_some_and(|text| short(&text.clone().chain_update(rows.to_le_bytes()), 4) == hash)
+        })
     }
 
     /// As release 0.1.0 named it, which did not clean symbols, if that differs.

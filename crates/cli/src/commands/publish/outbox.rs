@@ -56,7 +56,7 @@ struct State {
 }
 
 /// Sends the rows that the exchange lacks. If the input fails, the rows before that are sent first.
-/// `compared` is told once the input has shown all the `published` rows, and `begin` is called before the first new one
+/// `compared` is told once the input has shown all the `published` rows, and `begin` is awaited before the first new one
 /// is sent.
 pub async fn send(
     input: Input,
@@ -64,7 +64,7 @@ pub async fn send(
     published: Published,
     compared: oneshot::Sender<()>,
     rate: Option<NonZeroU64>,
-    begin: impl FnOnce() -> Result<()>,
+    begin: impl Future<Output = Result<()>>,
 ) -> Result<()> {
     let mut begin = Some(begin);
     let outbox = Arc::new(Outbox::default());
@@ -85,7 +85,9 @@ pub async fn send(
         }
         let State { batch, end } = std::mem::take(&mut *outbox.state.lock());
         outbox.emptied.notify_one();
-        begin.take_if(|_| !batch.is_empty()).map_or(Ok(()), |begin| begin())?;
+        if let Some(begin) = begin.take_if(|_| !batch.is_empty()) {
+            begin.await?;
+        }
         publisher.send(batch).await?;
         if let Some(end) = end {
             return end;

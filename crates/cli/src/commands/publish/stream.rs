@@ -1,9 +1,10 @@
-//! Chooses the stream that a run writes. Only a name or an exact hash identifies a run, and likeness never does.
+//! Chooses the stream that a run writes. Only a name or an exact hash identifies a run, and likeness only refuses one.
 
+use std::collections::BTreeSet;
 use std::fmt::Write;
 
 use anyhow::Result;
-use tickproof_publisher::protocol::{Listed, Survey};
+use tickproof_publisher::protocol::{Alike, Listed, Survey};
 use tickproof_publisher::{FileName, Overlap};
 
 use super::input::Input;
@@ -20,16 +21,9 @@ pub const TO_CONTINUE: &str = "To continue that run, or to complete its --acks, 
 /// How many streams a refusal lists.
 const SHOWN: usize = 10;
 
-/// The names to ask the exchange about, for [`of_file`].
-pub fn hashes(contents: &Contents) -> Vec<String> {
-    let name = contents.name();
-    let own = FileName::parse(&name).into_iter().flat_map(FileName::hashes);
-    own.map(String::from).chain(contents.unclean_name()).collect()
-}
-
 /// The stream of a file that has no `--stream`: a new one, or with `resume` the one that this file began.
 pub fn of_file(input: &Input, contents: &Contents, resume: bool, survey: &Survey) -> Result<String> {
-    let (name, Survey { streams, used }) = (contents.name(), survey);
+    let (name, streams) = (contents.name(), &survey.streams);
     let refuse = |cause: &str, ways: &[&str]| Err(refusal(cause, ways, streams));
     let has_rows = |stream: &&Listed| stream.summary.rows > 0;
     let mut own = streams.iter().filter(|stream| contents.is_named(&stream.name));
@@ -39,34 +33,15 @@ pub fn of_file(input: &Input, contents: &Contents, resume: bool, survey: &Survey
             format!("{} of this file's {} rows have been published already", summary.rows, contents.rows);
         return if resume { Ok(name.clone()) } else { refuse(&cause, &[TO_CONTINUE, AS_NEW]) };
     }
-    let repeated = twins(contents, streams)
-        .find(has_rows)
-        .map_or_else(|| overlapping(input, contents, streams), |twin| Ok(Some(twin)))?;
-    if let Some(Listed { name, summary, .. }) = repeated {
-        if summary.rows > contents.rows {
-            let cause = format!(
-                "the stream {name:?} begins like this file and has more rows, so it may hold all of these"
-            );
-            return refuse(&cause, &[AS_NEW]);
-        }
-        let cause = format!(
-            "this file's first {} rows have been published already, under another name, with other flags, or from \
-             another version of the file",
-            summary.rows
-        );
-        return refuse(
-            &cause,
-            &[&format!("To continue that run, give its flags and --stream {name:?} --resume."), AS_NEW],
-        );
+    // The streams of earlier releases have these in place of beginnings.
+    let mut overlap = Overlap::new(streams.iter().filter(|stream| stream.summary.trail.is_none()));
+    input.scan(|trade| overlap.push(trade))?;
+    if let Some(stream) =
+        overlap.finish().or(streams.iter().filter(has_rows).find(|it| contents.has_text_of(it)))
+    {
+        return Err(begins_like(&stream.name, streams));
     }
-    if used.iter().any(|name| streams.iter().all(|stream| stream.name != *name)) {
-        let cause = "the exchange cannot tell whether it has this file's rows, since its record of the run is too old or \
-                     was lost in a restore";
-        return refuse(
-            cause,
-            &["Look at the feed's last trades first, and remove the rows that it has.", AS_NEW],
-        );
-    }
+    check_new(survey)?;
     match own.next() {
         // Opening it stops any rows that an earlier run still has on their way.
         Some(empty) => Ok(empty.name.clone()),
@@ -78,23 +53,34 @@ pub fn of_file(input: &Input, contents: &Contents, resume: bool, survey: &Survey
     }
 }
 
-/// The streams of files that had the same trades or the same bytes.
-pub fn twins<'a>(contents: &Contents, streams: &'a [Listed]) -> impl Iterator<Item = &'a Listed> + use<'a> {
-    let hashes = hashes(contents);
-    streams.iter().filter(move |stream| {
-        let mut theirs = FileName::parse(&stream.name).into_iter().flat_map(FileName::hashes);
-        theirs.any(|hash| hashes.iter().any(|own| own == hash))
-    })
+/// Refuses an input with no `--stream` that begins like a stream that has rows, or may have had. Returns the empty streams
+/// that begin like it.
+pub fn check_new(survey: &Survey) -> Result<&BTreeSet<String>> {
+    let Survey { streams, used, alike } = survey;
+    let Some(Alike { names, has_forgotten }) = alike else {
+        let cause =
+            "the exchange's leader is of an earlier release, and cannot tell whether it has these rows";
+        return Err(refusal(cause, &["Upgrade the exchange's members first.", AS_NEW], streams));
+    };
+    if let Some(stream) = streams.iter().find(|it| it.summary.rows > 0 && names.contains(&it.name)) {
+        return Err(begins_like(&stream.name, streams));
+    }
+    if *has_forgotten || used.iter().any(|name| streams.iter().all(|stream| stream.name != *name)) {
+        let cause = "the exchange cannot tell whether it has these rows, since its record of the run is too old or \
+                     was lost in a restore";
+        let look = "Look at the feed's last trades first, and remove the rows that it has.";
+        return Err(refusal(cause, &[look, AS_NEW], streams));
+    }
+    Ok(names)
 }
 
-/// A stream of any name whose rows the file would repeat. One that is named for a longer file is no run of this one.
-fn overlapping<'a>(input: &Input, contents: &Contents, streams: &'a [Listed]) -> Result<Option<&'a Listed>> {
-    let may_be_repeated = |stream: &&Listed| {
-        stream.summary.rows <= contents.rows || length(stream).is_none_or(|rows| rows < contents.rows)
-    };
-    let mut overlap = Overlap::new(streams.iter().filter(may_be_repeated));
-    input.scan(|trade| overlap.push(trade))?;
-    Ok(overlap.finish())
+pub fn begins_like(name: &str, streams: &[Listed]) -> anyhow::Error {
+    let cause = format!(
+        "the input begins like that of the stream {name:?}, so its rows may have been published already"
+    );
+    let go_on =
+        format!("To continue that run, give its whole input, its flags and --stream {name:?} --resume.");
+    refusal(&cause, &[&go_on, AS_NEW], streams)
 }
 
 /// How many rows the file had that a stream is named for.

@@ -4,15 +4,19 @@ use std::fs;
 
 use crate::support::{Network, tickproof};
 
-/// The exchange keeps the hash of a file's bytes only in the name of its stream.
+/// Only beginnings are compared, so this looks like the first file with its third row edited.
 #[test]
-#[should_panic(expected = "it is published again")]
-fn a_file_that_had_a_name_is_refused_without_it_when_other_flags_change_its_trades() {
+#[should_panic(expected = "it needs --stream")]
+fn a_new_file_that_only_begins_like_an_earlier_one_needs_no_name() {
     let network = Network::start(0);
-    fs::write(network.dir().join("day.csv"), "symbol,price,qty,ref\nTIN,1,1,a\n").unwrap();
-    let publish = |flag, value| network.run(&["publish", "--to", "publisher.toml", flag, value, "day.csv"]);
-    publish("--stream", "monday").succeeds();
-    assert_ne!(publish("--columns", "ref=").exit_code(), Some(0), "it is published again");
+    let publish = |last: &str| {
+        fs::write(network.dir().join("day.csv"), format!("symbol,price,qty\nTIN,1,1\nTIN,2,1\n{last}\n"))
+            .unwrap();
+        network.run(&["publish", "--to", "publisher.toml", "day.csv"])
+    };
+    publish("TIN,3,1").succeeds();
+    let mut run = publish("LEAD,7,2");
+    assert!(run.exit_code() == Some(0) || !run.stderr().contains("begins like"), "it needs --stream");
 }
 
 #[test]

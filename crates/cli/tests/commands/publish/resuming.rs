@@ -12,22 +12,22 @@ use tickproof_publisher::{Publisher, PublisherFile, Start, TradeBatch};
 use super::check_feed;
 use crate::support::{Ledger, Network, Run, command, preload, wait_until};
 
-fn publish(network: &Network, args: &[&str]) -> Run {
+pub fn publish(network: &Network, args: &[&str]) -> Run {
     network.run(&[&["publish", "--to", "publisher.toml"], args].concat())
 }
 
-fn pipe(network: &Network, args: &[&str], text: &str) -> Run {
+pub fn pipe(network: &Network, args: &[&str], text: &str) -> Run {
     let mut run = publish(network, &[args, &["-"]].concat());
     run.write(text);
     run
 }
 
-fn write(network: &Network, name: &str, text: &str) {
+pub fn write(network: &Network, name: &str, text: &str) {
     fs::write(network.dir().join(name), text).unwrap();
 }
 
 /// The sequence numbers in an acknowledgement file.
-fn seqs(network: &Network, name: &str) -> Vec<u64> {
+pub fn seqs(network: &Network, name: &str) -> Vec<u64> {
     let seq = |line| serde_json::from_str::<serde_json::Value>(line).unwrap()["seq"].as_u64().unwrap();
     fs::read_to_string(network.dir().join(name)).unwrap().lines().map(seq).collect()
 }
@@ -98,8 +98,8 @@ fn a_file_is_not_repeated_with_other_flags_from_standard_input_or_without_its_na
     fs::rename(network.dir().join("trades.csv"), network.dir().join("moved.csv")).unwrap();
     for _interrupted_and_then_finished in 0..2 {
         publish(&network, &["moved.csv"]).refuses("add --resume");
-        publish(&network, &["--columns", "ref=", "moved.csv"]).refuses("with other flags");
-        publish(&network, &["--columns", "ref=", "--resume", "moved.csv"]).refuses("with other flags");
+        publish(&network, &["--columns", "ref=", "moved.csv"]).refuses("begins like");
+        publish(&network, &["--columns", "ref=", "--resume", "moved.csv"]).refuses("begins like");
         let mut redirected = command(network.dir(), &["publish", "--to", "publisher.toml", "-"]);
         redirected.stdin(fs::File::open(network.dir().join("moved.csv")).unwrap());
         assert_eq!(redirected.output().unwrap().status.code(), Some(2));
@@ -132,44 +132,6 @@ fn a_file_is_not_repeated_after_a_run_of_another_name_that_stopped_sooner_or_lat
     ledger.publish(&["--stream", "monday", "--resume", "trades.csv"]).succeeds();
     assert_eq!(offered(ledger.publish(&["noon.csv"])), "monday");
     check_feed(&network, &ledger, 100);
-}
-
-#[test]
-fn a_file_that_has_grown_is_refused_and_a_day_that_only_opens_alike_is_not() {
-    let network = Network::start(0);
-    let day = |rows: &str| {
-        write(&network, "day.csv", &format!("symbol,price,qty\nTIN,1,1\n{rows}"));
-        publish(&network, &["--acks", "acks", "day.csv"])
-    };
-    day("TIN,2,1\nTIN,3,1\n").succeeds();
-    day("TIN,2,1\nTIN,3,1\nTIN,4,1\n").refuses("first 3 rows have been published already");
-    day("TIN,2,1\nTIN,5,1\n").succeeds();
-    day("").succeeds();
-    assert_eq!(seqs(&network, "acks"), [7]);
-}
-
-/// The other run has opened its stream, and its rows are still on their way.
-#[test]
-fn a_run_that_starts_stops_one_that_reads_the_same_file_in_another_way() {
-    let network = Network::start(0);
-    write(&network, "day.csv", "symbol,price,qty,ref\nTIN,1,1,a\n");
-    publish(&network, &["--acks", "absent/acks", "day.csv"]).ends_with(1);
-    let file = PublisherFile::load(&network.publisher_path()).unwrap();
-    tokio::runtime::Runtime::new().unwrap().block_on(async {
-        let streams = tickproof_publisher::survey(&file, &[]).await.unwrap().streams;
-        let (mut other, mut acks) = Publisher::open(&file, &streams[0].name, Start::New).await.unwrap();
-        publish(&network, &["--columns", "ref=", "day.csv"]).succeeds();
-        let mut batch = TradeBatch::default();
-        batch.push(&Submission {
-            symbol: "TIN",
-            price: Price(1),
-            qty: Qty(1),
-            side: Side::Buy,
-            reference: "a",
-        });
-        other.send(batch).await.ok();
-        assert!(acks.next().await.unwrap_err().to_string().contains("another process"));
-    });
 }
 
 #[test]
@@ -259,7 +221,7 @@ fn acknowledgements_of_another_run_are_neither_continued_nor_erased_by_a_refusal
 #[ignore = "long"]
 fn a_pipe_is_resumed_only_by_its_name_which_the_refusal_lists() {
     let network = Network::start(0);
-    pipe(&network, &["--stream", "sunday"], "symbol,price,qty\nTIN,1,1\n").succeeds();
+    pipe(&network, &["--stream", "sunday"], "symbol,price,qty\nLEAD,1,1\n").succeeds();
     pipe(&network, &["--acks", "acks"], "symbol,price,qty\nTIN,1,1\nTIN,2").ends_with(3);
     let whole = "symbol,price,qty\nTIN,1,1\nTIN,2,1\n";
     let stream = offered(pipe(&network, &["--acks", "acks", "--resume"], whole));
