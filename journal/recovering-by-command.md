@@ -52,7 +52,7 @@ The cost: in 0.3.0 such trades reached the members' disks and later backups, alt
 ### When a start needs witnesses
 
 Asking for witnesses at every first lead would let a silent archive halt an ordinary failover to a member that has just restarted. A running process cannot have been rolled back,
-so the leader asks whether any member has run since the exchange last signed, and needs witnesses only if none has.
+so the leader asks whether any member has run since the exchange last signed, and needs witnesses only if none has. That was wrong, and [a later rule](proven-runs.md) replaces it.
 
 ### What following the manual found
 

@@ -24,6 +24,7 @@ use crate::recovery::own_relays::OwnRelays;
 use crate::recovery::plan::{Plan, Progress};
 use crate::recovery::publishers::{is_spent, revoke};
 use crate::recovery::relay_heads::all_agree;
+use crate::recovery::runs::Runs;
 use crate::replica::page_end;
 use crate::shared::Shared;
 use crate::vault::{Secret, WrappedKey};
@@ -36,6 +37,9 @@ const REPORT_TIME: Duration = Duration::from_secs(1);
 
 /// Begins a refusal of a new key that may pass, as when the relays have been heard.
 pub(crate) const NOT_YET: &str = "the key cannot be changed yet";
+
+const UNPROVEN: &str =
+    "waiting for most members, or the relays, to confirm that this node's disk is not an old copy";
 
 /// Orders that change something are for the leader, and are answered by the [`NodeStatus`] after them.
 #[derive(Clone, Serialize, Deserialize)]
@@ -179,6 +183,9 @@ impl NodeStatus {
         let recovery = shared.ledger.lock().recovery.map(|_| RECOVERING.into());
         let waiting = consensus.waiting().or(fork).or(shared.agreement.doubt.reason()).or(recovery);
         let waiting = waiting.or(shared.agreement.complaint(recorded)).or(obstacle).or(behind);
+        // Stopping another member before then would make a start from cold.
+        let is_proven = shared.agreement.runs(|runs, _| runs.is_proven(*id));
+        let waiting = waiting.or((!is_proven).then(|| UNPROVEN.into()));
         let Members { addresses: members, voters, .. } = consensus.members().borrow().clone();
         // Read first: a node that serves has counted its missing files.
         let serving = shared.outlet.is_serving();
@@ -306,7 +313,8 @@ async fn rotate(shared: &Shared, key: WrappedKey) -> Result<()> {
     let fork = shared.ledger.lock().fork.clone();
     fork.map_or(Ok(()), |(_, reason)| Err(anyhow!("the key was not changed, since {reason}")))?;
     let is_sound = timeout(REPORT_TIME, shared.agreement.doubt.sound_majority()).await.is_ok();
-    if !is_sound || !shared.agreement.is_current() || shared.ledger.lock().is_halted() {
+    let is_proven = shared.agreement.runs(Runs::has_proven_majority);
+    if !is_sound || !is_proven || !shared.agreement.is_current() || shared.ledger.lock().is_halted() {
         let reason = NodeStatus::of(shared).waiting;
         bail!("{NOT_YET}: {}", reason.as_deref().unwrap_or("most members are not in touch"));
     }

@@ -20,6 +20,7 @@ use tokio::time::{sleep, timeout};
 use crate::member::{Members, NodeId};
 use crate::peer::{Dialer, Peer, Service, if_sent};
 use crate::recovery::doubt::Doubt;
+use crate::recovery::runs::{Run, Runs};
 
 /// The leader closes no more epochs than this beyond the last head in the log. It bounds the epochs that a node holds
 /// unsigned, and is what an outage's backlog gains in one round of agreement.
@@ -84,6 +85,14 @@ impl Heads {
     }
 }
 
+/// What a member tells each other one, whenever it has built a head and every [`REPORT_EVERY`].
+#[derive(Serialize, Deserialize)]
+struct Report {
+    news: Heads,
+    #[serde(deserialize_with = "if_sent")]
+    run: Run,
+}
+
 /// What the log has fixed, on which every later record must build. One that did not would stop every node for good.
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct Recorded {
@@ -115,13 +124,14 @@ pub(crate) struct Agreement {
     /// The epoch that was open when this node had caught up.
     caught_up: OnceLock<Epoch>,
     current: AtomicBool,
-    has_been_current: AtomicBool,
+    /// Locked after `members` and `others`.
+    runs: watch::Sender<Runs>,
     pub(crate) doubt: Doubt,
 }
 
 impl Agreement {
     pub(crate) fn new(id: NodeId, members: watch::Receiver<Members>) -> Self {
-        let (own, others, round, changed, caught_up, current, has_been_current) = Default::default();
+        let (own, others, round, changed, caught_up, current) = Default::default();
         Self {
             id,
             doubt: Doubt::new(id, members.clone()),
@@ -132,7 +142,7 @@ impl Agreement {
             changed,
             caught_up,
             current,
-            has_been_current,
+            runs: watch::Sender::new(Runs::new(id)),
         }
     }
 
@@ -180,7 +190,28 @@ impl Agreement {
     /// Whether this node's log is known not to be an old copy that all members share. Until then, members who agree
     /// may all be replaying what was once signed otherwise, so it records nothing as leader.
     pub(crate) fn is_current(&self) -> bool {
-        self.current.load(Ordering::SeqCst) && !self.doubt.blocks()
+        self.current.load(Ordering::SeqCst) && !self.doubt.blocks() && !self.runs(Runs::is_cold)
+    }
+
+    /// Reads what this node knows of the members' runs.
+    pub(crate) fn runs<T>(&self, read: impl FnOnce(&Runs, &Members) -> T) -> T {
+        let members = self.members.borrow();
+        read(&self.runs.borrow(), &members)
+    }
+
+    /// Waits until `holds` is true of those.
+    pub(crate) async fn until_runs(&self, holds: impl Fn(&Runs, &Members) -> bool) {
+        let (mut runs, mut members) = (self.runs.subscribe(), self.members.clone());
+        while !self.runs(&holds) {
+            tokio::select! {
+                _ = runs.changed() => {}
+                Ok(()) = members.changed() => {}
+            }
+        }
+    }
+
+    pub(crate) fn change_runs(&self, change: impl FnOnce(&mut Runs)) {
+        self.runs.send_modify(change);
     }
 
     /// The relays have been heard by this node as leader, or have to be.
@@ -191,6 +222,8 @@ impl Agreement {
     /// All that was logged before this node started has been applied, and has left this epoch `open`.
     pub(crate) fn declare_caught_up(&self, open: Epoch) {
         self.caught_up.get_or_init(|| open);
+        self.ask_anew();
+        self.change_runs(|runs| runs.note_caught_up(rand::random()));
     }
 
     /// The log has recorded the head of `epoch`. Only a current leader closes epochs, so one that was closed since this
@@ -199,27 +232,21 @@ impl Agreement {
         self.doubt.note_taking_back(0);
         if self.caught_up.get().is_some_and(|open| *open <= epoch) && !self.doubt.blocks() {
             self.set_current(true);
-            self.has_been_current.store(true, Ordering::SeqCst);
         }
-    }
-
-    /// Whether the exchange has signed since this node started.
-    pub(crate) fn has_been_current(&self) -> bool {
-        self.has_been_current.load(Ordering::SeqCst)
     }
 
     /// The newest head past `recorded` that a majority of each set of voters has built while following this node, which
     /// need not be one of them. A leader may have a successor without knowing, and a record of that one's head would
-    /// stop every node if only this log outlived them.
+    /// stop every node if only this log outlived them. Only [proven runs](crate::recovery::runs) count.
     pub(crate) fn agreed(&self, recorded: Recorded) -> Option<Recorded> {
-        self.agreed_among(recorded, |heads| !heads.follows_another)
+        self.agreed_among(recorded, |id, heads| !heads.follows_another && self.runs.borrow().is_proven(id))
     }
 
-    fn agreed_among(&self, recorded: Recorded, counts: impl Fn(&Heads) -> bool) -> Option<Recorded> {
+    fn agreed_among(&self, recorded: Recorded, counts: impl Fn(NodeId, &Heads) -> bool) -> Option<Recorded> {
         let (members, own, others) = (self.members.borrow(), self.own.borrow(), self.others.lock());
         let all = others.iter().chain((!self.doubt.is_own()).then_some((&self.id, &*own)));
         let built: BTreeMap<_, _> =
-            all.filter(|(_, heads)| counts(heads) && recorded.leads_to(heads)).collect();
+            all.filter(|(id, heads)| counts(**id, heads) && recorded.leads_to(heads)).collect();
         let newest_of = |heads: &&Heads| {
             let is_agreed = |epoch: &u64| {
                 members.is_majority(|id| built.get(&id).is_some_and(|it| it.get(*epoch) == heads.get(*epoch)))
@@ -233,7 +260,7 @@ impl Agreement {
     /// Says so if signing waits for a member that could settle a difference.
     pub(crate) fn complaint(&self, recorded: Recorded) -> Option<String> {
         let epoch = recorded.end;
-        let own = self.own_head(epoch).filter(|_| self.agreed_among(recorded, |_| true).is_none())?;
+        let own = self.own_head(epoch).filter(|_| self.agreed_among(recorded, |_, _| true).is_none())?;
         let differs =
             |heads: &Heads| recorded.leads_to(heads) && heads.get(epoch.0).is_some_and(|it| it != own.0);
         let other = *self.others.lock().iter().find(|(_, heads)| differs(heads))?.0;
@@ -255,21 +282,26 @@ impl Agreement {
             // Asked after the heads are read, since a vote changes before any of its leader's entries is applied.
             let news = Heads { follows_another: !is_followed(), ..news };
             let news = if self.doubt.is_own() { Heads::IN_DOUBT } else { news };
-            outgoing.send(&news).await?;
-            known.merge(news);
+            let report = Report { news, run: self.runs.borrow().report() };
+            outgoing.send(&report).await?;
+            known.merge(report.news);
             timeout(REPORT_EVERY, own.changed()).await.ok();
         }
     }
 
     /// Takes the other members' reports for ever.
     pub(crate) async fn listen(&self, dialer: &Dialer) {
-        let keep_listening = |mut peer| async move {
+        let keep_listening = |mut peer: Peer| async move {
+            let member = peer.id;
             loop {
                 let round = self.round.subscribe();
                 let (mut next_round, listening) = (round.clone(), self.listen_to(&mut peer, &round));
                 tokio::select! {
                     _ = next_round.changed() => {}
-                    ended = listening => if ended.is_err() { sleep(REDIAL).await },
+                    ended = listening => if ended.is_err() {
+                        self.change_runs(|runs| runs.note_silence(member));
+                        sleep(REDIAL).await;
+                    },
                 }
             }
         };
@@ -282,12 +314,13 @@ impl Agreement {
         // It may have restarted, with another build.
         self.others.lock().remove(&peer.id);
         loop {
-            let news: Heads = timeout(SILENCE, link.incoming.receive()).await??;
+            let Report { news, run } = timeout(SILENCE, link.incoming.receive()).await??;
             self.doubt.note_report(peer.id, Some(news.since).filter(|since| *since != Heads::IN_DOUBT.since));
-            let mut others = self.others.lock();
+            let (members, mut others) = (self.members.borrow(), self.others.lock());
             if round.has_changed().unwrap_or(true) {
                 return Ok(());
             }
+            self.change_runs(|runs| runs.note_report(&members, peer.id, &run));
             others.entry(peer.id).or_default().merge(news);
             self.changed.notify_one();
         }
@@ -305,10 +338,23 @@ mod tests {
     /// The log has fixed head 0 for epoch 6.
     const RECORDED: Recorded = Recorded { end: Epoch(7), head: Digest([0; 32]), taken_back_at: 0 };
 
+    /// Node 0, among members whose runs are all proven.
+    fn among(sets: &[&[NodeId]]) -> Agreement {
+        let others = sets.concat().into_iter().filter(|id| *id != 0);
+        let sets = sets.iter().map(|set| set.iter().copied().collect()).collect();
+        let members = Members { sets, ..Members::default() };
+        let agreement = Agreement::new(0, watch::channel(members.clone()).1);
+        agreement.change_runs(|runs| {
+            runs.note_witnessed([].into());
+            let proven = runs.report();
+            others.for_each(|id| runs.note_report(&members, id, &proven));
+        });
+        agreement
+    }
+
     /// The epoch and head that node 0 would record, if node N has built `built[N]`.
     fn agreed(sets: &[&[NodeId]], recorded: Recorded, built: Vec<Heads>) -> Option<(u64, u8)> {
-        let sets = sets.iter().map(|set| set.iter().copied().collect()).collect();
-        let agreement = Agreement::new(0, watch::channel(Members { sets, ..Members::default() }).1);
+        let agreement = among(sets);
         agreement.own.send_replace(built[0].clone());
         agreement.others.lock().extend((0..).zip(built).skip(1));
         agreement.agreed(recorded).map(|agreed| (agreed.end.0 - 1, agreed.head.0[0]))
@@ -362,8 +408,7 @@ mod tests {
 
     #[test]
     fn reports_from_before_a_leader_asks_anew_decide_nothing() {
-        let members = Members { sets: vec![[0, 1, 2].into()], ..Members::default() };
-        let agreement = Agreement::new(0, watch::channel(members).1);
+        let agreement = among(&[&[0, 1, 2]]);
         agreement.others.lock().extend([1, 2].map(|id| (id, heads(6, &[0, 1, 2]))));
         let round = agreement.round.subscribe();
         assert!(agreement.agreed(RECORDED).is_some());
@@ -380,8 +425,11 @@ mod tests {
 
     #[test]
     fn a_report_of_the_release_before_counts() {
-        let report: Heads = postcard::from_bytes(&[4, 7, 0]).unwrap();
-        assert_eq!((report.since, report.first, report.follows_another), (4, 7, false));
+        let Report { news, run } = postcard::from_bytes(&[4, 7, 0]).unwrap();
+        assert_eq!((news.since, news.first, news.follows_another), (4, 7, false));
+        let mut runs = Runs::new(0);
+        runs.note_report(&Members::default(), 1, &run);
+        assert!(runs.is_proven(1));
     }
 
     #[test]

@@ -1,8 +1,8 @@
 //! The leader's guard over the one history: it records the heads that may be signed, and compares them with the relays'.
 //!
 //! Members that were all restored from copies agree with each other, and only relays hold proof of what came after.
-//! So a leader that started from cold, or whose members are in [doubt](crate::recovery::doubt), hears them before anything is
-//! signed, and takes back what its log lacks.
+//! So a leader that starts [from cold](crate::recovery::runs), or whose members are in [doubt](crate::recovery::doubt), hears
+//! them before anything is signed, and takes back what its log lacks.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -24,6 +24,7 @@ use crate::recovery::lineup;
 use crate::recovery::own_relays::OwnRelays;
 use crate::recovery::questions::Question;
 use crate::recovery::relay_heads::{Finding, REDIAL, compare, hear_relays};
+use crate::recovery::runs::Runs;
 use crate::recovery::state::Recovery;
 use crate::recovery::take_back::{declare_fork, take_back};
 
@@ -60,7 +61,7 @@ pub(crate) async fn guard<T>(node: &Recovery, clock: &Clock, door: &watch::Sende
     }
 }
 
-/// Ends once members are in doubt, or with an error once this node is out of touch with a majority.
+/// Ends once members are in doubt or unproven, or with an error once this node is out of touch with a majority.
 async fn lead<T>(node: &Recovery, clock: &Clock, door: &watch::Sender<Result<T, String>>) -> Result<()> {
     let steering = node.steering.lock().await;
     let term = node.consensus.lead().await?;
@@ -78,6 +79,7 @@ async fn lead<T>(node: &Recovery, clock: &Clock, door: &watch::Sender<Result<T, 
             node.agreement.set_current(false);
             Ok(())
         }
+        () = node.agreement.until_runs(Runs::is_cold) => Ok(()),
     }
 }
 
@@ -88,10 +90,17 @@ async fn start_from_cold<T>(
     term: Term,
     door: &watch::Sender<Result<T, String>>,
 ) -> Result<()> {
-    let (doubt, mut heard) = (&node.agreement.doubt, BTreeSet::new());
+    let (agreement, doubt) = (&node.agreement, &node.agreement.doubt);
+    // The runs that are to be proven, and the relays that have answered since all of those caught up.
+    let (mut unproven, mut heard) = (BTreeSet::new(), BTreeSet::new());
     *node.cold_start.lock() = HEARING.into();
     loop {
-        node.agreement.set_current(false);
+        agreement.set_current(false);
+        if !agreement.runs(|runs, members| runs.has_majority_with(members, &unproven)) {
+            agreement.until_runs(|runs, members| runs.has_majority_with(members, &runs.unproven())).await;
+            unproven = agreement.runs(|runs, _| runs.unproven());
+            heard.clear();
+        }
         let needs_witnesses = needs_witnesses(node, clock).await?;
         heard.extend(hear_relays(node, true).await.keys().map(|relay| endpoint(relay).to_owned()));
         // No publisher may be waiting for epochs that are about to be dropped.
@@ -112,7 +121,8 @@ async fn start_from_cold<T>(
         let (own, listed) =
             (Vec::from_iter(node.relays.own().present().cloned()), node.outlet.server.relays());
         let silent = missing_witnesses(&own, &listed, |relay| heard.contains(endpoint(relay)));
-        let mut missing = Vec::from_iter(silent.into_iter().filter(|_| needs_witnesses).cloned());
+        let is_cold = !agreement.runs(Runs::has_proven_majority);
+        let mut missing = Vec::from_iter(silent.into_iter().filter(|_| is_cold && needs_witnesses).cloned());
         // What is given up may be signed anew only in a new timeline.
         for (relay, head) in node.relays.ever_shown() {
             if matches!(compare(node, &head).await, Finding::Lacking | Finding::Contradicted) {
@@ -123,10 +133,16 @@ async fn start_from_cold<T>(
         missing.retain(|_| !node.ledger.lock().is_halted());
         node.missing_witnesses.lock().clone_from(&missing);
         if missing.is_empty() {
+            if is_cold {
+                if !agreement.runs(|runs, members| runs.has_majority_with(members, &unproven)) {
+                    continue;
+                }
+                agreement.change_runs(|runs| runs.note_witnessed(unproven));
+            }
             return Ok(());
         }
         *node.cold_start.lock() = format!(
-            "no answer from {}. After all members were down, they sign nothing until each of your own relays and most \
+            "no answer from {}. After most members were down, they sign nothing until each of your own relays and most \
              listed ones have confirmed that their disks are not old copies. Start those relays, and any unlisted relay \
              that feeds them; or, if the disks are certainly the newest, restart one member with --vouch",
             missing.join(", ")
@@ -135,7 +151,7 @@ async fn start_from_cold<T>(
     }
 }
 
-/// Whether all members may have come back with old disks. If so, this node also learns every own relay that they know of.
+/// Whether a start from cold would need witnesses. If so, this node also learns every own relay that the members know of.
 async fn needs_witnesses(node: &Recovery, clock: &Clock) -> Result<bool> {
     let age_ns = clock.agreed().await.saturating_sub(node.feed.genesis_ns);
     if node.needs_no_witness() || Duration::from_nanos(age_ns) <= DEPLOYING_TIME {

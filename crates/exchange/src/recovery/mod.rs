@@ -26,6 +26,7 @@ mod relay_records;
 pub(crate) mod restore;
 pub(crate) mod resume;
 pub(crate) mod retentions;
+pub(crate) mod runs;
 pub(crate) mod salvage;
 pub(crate) mod state;
 mod take_back;

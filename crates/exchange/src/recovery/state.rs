@@ -50,10 +50,9 @@ impl Recovery {
         self.agreement.is_current() && !self.agreement.doubt.is_own() && !self.ledger.lock().is_halted()
     }
 
-    /// Whether this node shows that a start is not from cold, or has the operator's word that it needs no witness. A
-    /// running process cannot have been rolled back.
+    /// Whether this node has the operator's word that a start needs no witness. That word is good for one start.
     pub(crate) fn needs_no_witness(&self) -> bool {
-        self.is_vouched || self.agreement.has_been_current()
+        self.is_vouched && !self.agreement.runs(|runs, _| runs.is_proven(self.dialer.id))
     }
 
     pub(crate) fn set_ready(&self, is_ready: bool) {

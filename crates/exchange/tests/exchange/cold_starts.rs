@@ -4,7 +4,7 @@ use std::sync::atomic::Ordering;
 use std::thread;
 
 use tickproof_core::Epoch;
-use tickproof_exchange::{Host, RealHost};
+use tickproof_exchange::{Host, NodeId, RealHost};
 
 use crate::cluster::{Cluster, QUIET, eventually};
 use crate::doubts::ALL;
@@ -80,13 +80,8 @@ fn a_stale_relay_that_shows_an_unrecorded_head_is_only_one_witness() {
     assert_waits_for_its_witness(&cluster, unrecorded + 1);
 }
 
-/// This is beyond the assumption that only a minority of the disks is old, but the relays could tell.
-#[test]
-#[ignore = "long"]
-#[should_panic(expected = "they sign without their witness")]
-fn known_issue_a_majority_that_is_rolled_back_beside_a_cut_off_member_needs_witnesses() {
-    let (mut cluster, relays) = running();
-    let [cut_off, a, b] = cluster.roles();
+/// Two members sign five trades without the third, and are then rolled back. The relays have those trades.
+fn roll_back_beside((mut cluster, relays): (Cluster, [Relay; 2]), [cut_off, a, b]: [NodeId; 3]) {
     cluster.isolate(&[cut_off]);
     cluster.kill(&[a, b]);
     let end = open_epoch(&cluster);
@@ -94,7 +89,10 @@ fn known_issue_a_majority_that_is_rolled_back_beside_a_cut_off_member_needs_witn
         copy(&cluster, id);
         cluster.launch(id, true);
     }
-    cluster.stream("lost").publish(5);
+    cluster.stream("later").publish(5);
+    cluster.join_only(&[]);
+    cluster.assert_halted();
+    relays[1].catch_up(&cluster);
     cluster.kill(&[a, b]);
     drop(relays);
     cluster.heal();
@@ -103,4 +101,45 @@ fn known_issue_a_majority_that_is_rolled_back_beside_a_cut_off_member_needs_witn
         cluster.restart(id);
     }
     assert_waits_for_its_witness(&cluster, end);
+
+    let relays = [0, 1].map(|index| Relay::start(&cluster, index));
+    relays.iter().for_each(Relay::listen);
+    cluster.recover(&[]);
+    cluster.finish(5);
+}
+
+#[test]
+#[ignore = "long"]
+fn a_majority_that_is_rolled_back_beside_a_cut_off_leader_needs_witnesses() {
+    let scene = running();
+    let roles = scene.0.roles();
+    roll_back_beside(scene, roles);
+}
+
+#[test]
+#[ignore = "long"]
+fn a_vouch_for_an_earlier_start_of_a_cut_off_follower_spares_it_none() {
+    let (mut cluster, relays) = running();
+    let [a, b, vouched] = cluster.roles();
+    cluster.kill(&[vouched]);
+    cluster.launch(vouched, true);
+    cluster.wait_until_all_serve();
+    cluster.wait_for_compaction();
+    roll_back_beside((cluster, relays), [vouched, a, b]);
+}
+
+#[test]
+#[ignore = "long"]
+fn members_that_restart_in_turn_as_soon_as_each_is_ready_need_no_witness() {
+    let (mut cluster, relays) = running();
+    drop(relays);
+    for id in ALL.repeat(3) {
+        cluster.kill(&[id]);
+        cluster.restart(id);
+        eventually("it is ready", || {
+            Some(cluster.status(id)).filter(|it| it.serving && it.waiting.is_none())
+        });
+    }
+    cluster.stream("later").publish(5);
+    cluster.finish(5);
 }

@@ -2,7 +2,8 @@
 //! given that, that there is one signed history. `doubt` shows that it stays one when a majority loses its logs, and
 //! `generations` that logs from before that do no harm, and `reports` that heads which were built from them do none.
 //! `leaps` shows when a generation must start, and `successors` that other members can go on from a backup.
-//! `timelines` shows that whatever is given up is signed anew only in a new timeline.
+//! `timelines` shows that whatever is given up is signed anew only in a new timeline, and `witnesses` that disks which were
+//! rolled back sign nothing anew.
 
 #[allow(dead_code, reason = "no model has a vouch for a whole disk")]
 #[path = "../../src/recovery/checklist.rs"]
@@ -12,8 +13,15 @@ mod floor;
 mod generations;
 mod heads;
 mod leaps;
+#[allow(dead_code, unreachable_pub, reason = "the models need only its majorities")]
+#[path = "../../src/member.rs"]
+mod member;
 mod reports;
 mod roles;
+#[allow(dead_code, reason = "the model lets a leader hear the witnesses whether or not it needs to")]
+#[path = "../../src/recovery/runs.rs"]
+mod runs;
 mod state;
 mod successors;
 mod timelines;
+mod witnesses;
