@@ -19,6 +19,7 @@ use crate::holding::{Holding, own_holding};
 use crate::inventory::Inventory;
 use crate::ledger::Publishers;
 use crate::member::{Member, Members, NodeId};
+use crate::peer::if_sent;
 use crate::recovery::branch::{self, RECOVERING};
 use crate::recovery::own_relays::OwnRelays;
 use crate::recovery::plan::{Plan, Progress};
@@ -167,9 +168,19 @@ pub struct NodeStatus {
     pub last_trades_ns: BTreeMap<String, u64>,
     /// What will stop it unless the operator acts.
     pub warnings: Vec<String>,
+    /// The nodes that have left for good, unless this one is of 0.3.0 and does not say.
+    #[serde(deserialize_with = "if_sent")]
+    pub retired: Option<BTreeSet<NodeId>>,
 }
 
 impl NodeStatus {
+    /// Whether it knows that this node has left for good. After a restore, a number that the members' numbers skip may
+    /// belong to a node that has yet to join again.
+    pub(crate) fn has_retired(&self, id: NodeId) -> bool {
+        let is_skipped = id < self.unused_node_id && !self.members.contains_key(&id);
+        self.retired.as_ref().map_or(is_skipped, |retired| retired.contains(&id))
+    }
+
     pub(crate) fn of(shared: &Shared) -> Self {
         let Shared { id, consensus, .. } = shared;
         let leading = consensus.leads();
@@ -216,6 +227,7 @@ impl NodeStatus {
             publishers: ledger.streams.publishers(),
             last_trades_ns: ledger.streams.last_trades_ns(),
             warnings: shared.warnings.lock().clone(),
+            retired: Some((0..ledger.unused_node_id()).filter(|id| ledger.is_retired(*id)).collect()),
         }
     }
 }

@@ -198,9 +198,16 @@ impl Operator {
     /// Writes the running members into the operator's files, whatever other commands have done meanwhile.
     async fn write_members(&mut self, old: NodeId) -> Result<()> {
         let (dir, lock) = (self.dir(), FolderLock::take(&self.path)?);
-        let (_, NodeStatus { mut members, voters, .. }) = self.wait_for_leader().await?;
-        members.retain(|id, _| voters.contains(id));
+        let (_, leader) = self.wait_for_leader().await?;
+        let mut members = leader.members.clone();
+        members.retain(|id, _| leader.voters.contains(id));
         let (mut file, mut feed): (OperatorFile, _) = (files::read_toml(&self.path)?, self.feed_file()?);
+        file.replaced.insert(old);
+        // A restore has brought a replaced member back, and only this file knows of its successor.
+        if !leader.voters.is_disjoint(&file.replaced) {
+            let is_awaited = |id: &NodeId| !file.replaced.contains(id) && !leader.has_retired(*id);
+            members.extend(file.members.clone().into_iter().filter(|(id, _)| is_awaited(id)));
+        }
         // The operator's own relays may stand in for the members. Only the old list tells, so it is replaced last.
         let is_member =
             |address: &String| file.members.values().chain(members.values()).any(|it| it.feed == *address);
@@ -208,7 +215,6 @@ impl Operator {
             feed.upstreams.splice(..0, members.values().map(|member| member.feed.clone()));
             lock.replace_feed_file(&dir, &feed)?;
         }
-        file.replaced.insert(old);
         file.own_keys.retain(|id, _| !file.replaced.contains(id));
         file.members = members;
         lock.replace_secret(&self.path, &file)?;

@@ -118,6 +118,38 @@ fn a_replaced_members_certificate_stays_refused_although_the_restored_log_names_
     scene.cluster.finish(5);
 }
 
+#[test]
+#[ignore = "long"]
+fn a_member_whose_replacement_is_repeated_only_after_the_recovery_can_join() {
+    let mut cluster = Cluster::start(3);
+    let (backup, runtime) = (cluster.dir.path().join("backup"), cluster.runtime.clone());
+    cluster.stream("before").publish(5);
+    runtime.block_on(cluster.operator().backup(&backup)).unwrap();
+    for (old, new) in [(2, 3), (1, 4)] {
+        runtime.block_on(cluster.operator().prepare_member(&fresh_addresses())).unwrap();
+        cluster.restart(new);
+        runtime.block_on(cluster.operator().replace_member(old, new)).unwrap();
+        cluster.kill(&[old]);
+    }
+    cluster.kill(&[0, 3, 4]);
+    cluster.witness.lock().may_branch = true;
+    (0..5).for_each(|id| cluster.wipe(id));
+    for id in ALL {
+        runtime.block_on(tickproof_exchange::restore(&cluster.node_file(id), &backup)).unwrap();
+    }
+    (0..5).for_each(|id| cluster.restart(id));
+    cluster.recover(&[]);
+    runtime.block_on(cluster.operator().replace_member(1, 4)).unwrap();
+    cluster.kill(&[1]);
+    cluster.recovered().unwrap();
+    assert!(cluster.failure(2).contains("does not open the signing key"));
+    cluster.kill(&[2]);
+    runtime.block_on(cluster.operator().rotate_key(DEFAULT_KEY_LIFE)).unwrap();
+    runtime.block_on(cluster.operator().replace_member(2, 3)).unwrap();
+    assert!(cluster.operator().members().keys().eq(&[0, 3, 4]));
+    cluster.finish(5);
+}
+
 /// Kills every member once `NEW` has all the trades, and erases the others.
 fn lose_all_but_the_disk_of_the_new_member(cluster: &mut Cluster, [a, b]: [NodeId; 2]) {
     cluster.wait_until_all_serve();
