@@ -41,6 +41,6 @@ for (const { bytes, sent, kept } of [
     );
     let [piece, total] = [link.take(), 0];
     for (; piece instanceof Uint8Array; piece = link.take()) total += piece.length;
-    assert.deepEqual([total, piece], [kept * bytes, "the application fell behind"]);
+    assert.deepEqual([total, piece?.reason], [kept * bytes, "the application fell behind"]);
   });
 }
