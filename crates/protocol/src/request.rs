@@ -151,10 +151,10 @@ impl<'a> Request<'a> {
             0 => Self::Want(Want::decode(reader)?),
             1 => Self::Echo(reader.byte()?),
             2 => Self::Bye,
-            3 => match reader.varint32()? {
-                id @ ..FIRST_PING => Self::Drop(id),
-                id => Self::Ping((id - FIRST_PING).try_into().or(Err(Malformed("integer out of range")))?),
-            },
+            3 => {
+                let id = reader.varint32()?;
+                u16::try_from(id.wrapping_sub(FIRST_PING)).map_or(Self::Drop(id), Self::Ping)
+            }
             _ => return Err(Malformed("unknown request")),
         };
         if reader.rest().iter().all(|byte| *byte == 0) {
@@ -242,7 +242,7 @@ impl<'a> Want<'a> {
             key_serial,
             has_key: has(0),
             list_serial,
-            is_current: has(6),
+            is_current: has(7),
             nonce,
             cookie,
             holes,
@@ -281,9 +281,11 @@ mod tests {
         let entries = vec![Entry { id: u32::MAX, lacking: true, cursor, text: "SELECT" }];
         for request in [
             Request::Want(Want { entries, ..longest_want() }),
+            Request::Want(Want { can_wait: false, ..longest_want() }),
             Request::Echo(4),
             Request::Bye,
             Request::Drop(999),
+            Request::Drop(0xa000_0000),
             Request::Ping(999),
         ] {
             let bytes = request.to_datagram(Tag(6));
