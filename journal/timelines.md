@@ -15,15 +15,15 @@ A live update is a change from the totals that the subscriber holds, and fails a
 | A proof of consistency between heads, as in a transparency log | Not built. It would catch every fork, but most live updates rest on a signed node and hold no head, and relays and proofs would need a new format |
 | Prove the last result again at each resume, and compare | Not built. `WINDOW 1h EVERY 1h` would need two hours of trades, and relays keep 75 minutes. Equal last results also say nothing of earlier ones |
 | Prove the window anew whenever an update builds on nothing held | Not built. Every late failover would become a join, and joins yield first under overload |
-| Compare signed counts of trades with those seen | Chosen for a rollback that starts no timeline |
+| Compare signed counts of trades with those seen | Built for a rollback that starts no timeline, and then replaced by [stints](stints.md). Commit 6939568d has it |
 
 Counts work because a rolled-back exchange fills the lost epochs with nothing. The check is one inequality: trades counted before, plus trades shown since, may not exceed the signed total.
 Both terms are lower bounds, so a relay that cuts its updates oddly can only weaken the check, and can never cause a false notice.
 
-The check is not complete. It misses a rollback while new trades that the update does not show make up for the lost ones: in the first update of a long catch-up, beside a filter that skips a span across the old edge,
-or within one step of a query that follows totals. `known_issue_a_rollback_is_told_before_any_result_of_a_long_catch_up` shows the first. Only a proof of consistency would end that.
+The check was not complete. It missed a rollback while new trades that the update did not show made up for the lost ones: in the first update of a long catch-up, beside a filter that skipped a span across the old edge,
+or within one step of a query that followed totals.
 
-## What it costs
+## What counting cost
 
 No byte is added to an update, and a live step counts nothing. These are alternate runs of `cargo run --release --example proofs -- workloads/desks.toml 100 5`, on a machine with a load average above 50.
 
@@ -41,8 +41,8 @@ A newcomer has nothing to compare, so it now takes the signed total.
 ## What failed
 
 - **Counting only for updates of the method `Trees`.** A relay also sends `Held` with every lane stated in full. The test with more new trades than lost ones was never told. A lane's own form now decides.
-- **Asking for whole lanes after any failed `Held` update.** Five simulations of lying relays failed, because liars were no longer blamed by datagram: the repair asked for something else. The subscriber now asks only once it has blamed a relay.
-  The price is one `rejected` event against an honest relay after a rollback. A recovery blames nobody.
+- **Asking for whole lanes after any failed `Held` update.** Five simulations of lying relays failed, because liars were no longer blamed by datagram: the repair asked for something else. The subscriber then asked only once it had blamed a relay.
+  The price was one `rejected` event against an honest relay after a rollback. A recovery blames nobody.
 - **Keeping the count across a change of clocks.** An update can prove results that a zone's timetable drops, and the count ran ahead of the last result delivered. An existing test stopped after four of seven results.
 - **Taking a JavaScript cursor back by one result.** The mark lost its counts, so the resumed client was not told. The client now keeps each query's previous mark.
 
@@ -52,16 +52,6 @@ A subscriber that sleeps through a recovery and a change of key never meets the 
 So a relay repeats the last three delegations that started a timeline, from memory, and a query crosses them in turn. With only the last, a cursor that rested through two recoveries was told needlessly.
 The first try passed the verifier's tests and failed on real processes, because a subscriber read only two delegations of a bundle.
 If the relay has restarted or withholds one, the subscriber gets `rewritten` with no epoch. That errs towards telling. Relays could store them and pass them on, which is not built.
-
-## Why a rollback's check stays incomplete
-
-| Option | Why it is not built |
-|---|---|
-| Walk the chain of heads back to one that is held | A head and its details take over 200 bytes, so an hour away costs over 7 MB. Most live updates hold a signed node and no head |
-| Have each update that is not live prove its lanes' counts at both ends | It is sound, and hashes nothing new. But it opens one more path in every lane at every failover, and needs a new shape of proof that older relays lack |
-| The same for live steps | A lying relay can follow totals across the fork in one step, whose tree stays closed. Ending that puts a path into every live update |
-
-All of these guard against an exchange that signs an epoch twice, which a cold start's witnesses already prevent.
 
 ## Tests
 

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use crate::codec::{Encoded, Malformed, Put, Reader};
 use crate::merkle::read_paths;
-use crate::{Delegation, Digest, Epoch, Format, QueryId, SignedHead, SignedNode, TimeProof};
+use crate::{Delegation, Digest, Epoch, Format, QueryId, SignedHead, SignedNode, Stint, TimeProof};
 
 /// The longest frame: one epoch of a very busy market, or a page of every symbol.
 pub const MAX_FRAME_BYTES: usize = 64 << 20;
@@ -116,6 +116,8 @@ pub struct SharedPaths {
     paths: Box<[u8]>,
     /// Sorted.
     nodes: Vec<[u8; 32]>,
+    /// The one whose stamp they end with.
+    pub(crate) stint: Option<Stint>,
 }
 
 impl SharedPaths {
@@ -130,10 +132,11 @@ impl SharedPaths {
     fn read(reader: &mut Reader<'_>) -> Result<Self, Malformed> {
         let (signed, paths, mut nodes) = (SignedHead::decode(reader)?, reader.rest().into(), Vec::new());
         let root = read_paths(reader, &[], &[], |shown| nodes.extend(shown.err().map(|digest| digest.0)))?;
+        let stint = nodes.last().and_then(|last| Stint::from_stamp(last));
         nodes.sort_unstable();
         let leads = root == signed.head.directory && signed.head.format == Format::Two;
         leads
-            .then_some(Self { signed, paths, nodes })
+            .then_some(Self { signed, paths, nodes, stint })
             .ok_or(Malformed("paths that do not lead to their head"))
     }
 

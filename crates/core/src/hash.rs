@@ -86,6 +86,8 @@ pub enum Tag {
     Carry = 43,
     /// The trades that give the prices of a ladder by quantity.
     Extremes = 44,
+    /// A stint, as the next one names it.
+    Stint = 48,
     /// A subscriber's nonce, from its secret.
     Nonce = 255,
 }

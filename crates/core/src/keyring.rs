@@ -107,7 +107,7 @@ impl Keyring {
         if self.delegations.contains(delegation) {
             return Ok(());
         }
-        self.check(self.feed.root_key, delegation.message(&self.feed), delegation.signature)
+        self.check(self.feed.root_key, &delegation.message(&self.feed), delegation.signature)
     }
 
     /// Remembers a delegation if it starts a timeline. The root key signs one for each recovery, so they are few.
@@ -130,9 +130,9 @@ impl Keyring {
     /// Checks a head, and retires every key older than its own.
     pub fn verify(&mut self, signed: &SignedHead) -> Result<VerifiedHead, Rejection> {
         let Head { serial, epoch, .. } = signed.head;
-        let key = self.grant(serial, epoch)?.key;
+        self.grant(serial, epoch)?;
         if self.last.as_ref() != Some(signed) {
-            self.check(key, signed.head.message(&self.feed), signed.signature)?;
+            self.check_granted(serial, epoch, &signed.head.message(&self.feed), signed.signature)?;
             (self.lowest_serial, self.last) = (serial, Some(*signed));
         }
         Ok(VerifiedHead { feed: self.feed, head: signed.head })
@@ -140,11 +140,7 @@ impl Keyring {
 
     /// Checks that `node` is what was signed, and retires every older key as a head does.
     pub fn verify_node(&mut self, signed: &SignedNode, node: &Digest) -> Result<(), Rejection> {
-        self.check(
-            self.grant(signed.serial, signed.epoch)?.key,
-            signed.message(&self.feed, node),
-            signed.signature,
-        )?;
+        self.check_granted(signed.serial, signed.epoch, &signed.message(&self.feed, node), signed.signature)?;
         self.lowest_serial = signed.serial;
         Ok(())
     }
@@ -159,10 +155,27 @@ impl Keyring {
         grants.find(|grant| grant.covers(epoch)).ok_or(Rejection::KeyOutsideSpan(serial, epoch))
     }
 
-    fn check(&self, key: PublicKey, message: Vec<u8>, signature: [u8; 64]) -> Result<(), Rejection> {
+    /// Two keys have one serial if a recovery knew nothing of the one before it. That which has signed last comes first.
+    fn check_granted(
+        &mut self,
+        serial: u32,
+        epoch: Epoch,
+        message: &[u8],
+        signature: [u8; 64],
+    ) -> Result<(), Rejection> {
+        self.grant(serial, epoch)?;
+        let has_signed = |grant: &Delegation| {
+            grant.serial == serial && grant.covers(epoch) && self.check(grant.key, message, signature).is_ok()
+        };
+        let at = self.delegations.iter().position(has_signed).ok_or(Rejection::BadSignature)?;
+        self.delegations.swap(0, at);
+        Ok(())
+    }
+
+    fn check(&self, key: PublicKey, message: &[u8], signature: [u8; 64]) -> Result<(), Rejection> {
         match &self.cache {
             Some(cache) => cache.verify(key, message, signature),
-            None => key.verify(&message, &signature),
+            None => key.verify(message, &signature),
         }
     }
 }

@@ -73,7 +73,7 @@ impl Series {
     /// Has its next result proven from nothing, perhaps in another history.
     pub fn begin_anew(&mut self, rewrite: Option<Rewrite>) {
         match (&mut self.subscription, rewrite) {
-            (Some(subscription), Some(rewrite)) => subscription.rewrite(rewrite, Epoch(0)),
+            (Some(subscription), Some(rewrite)) => subscription.rewrite(rewrite, None),
             (Some(subscription), None) => subscription.begin_anew(subscription.due()),
             (None, _) => {}
         }

@@ -35,16 +35,16 @@ impl SignatureCache {
     pub(crate) fn verify(
         &self,
         key: PublicKey,
-        message: Vec<u8>,
+        message: &[u8],
         signature: [u8; 64],
     ) -> Result<(), Rejection> {
-        let digest = Sha256::new_with_prefix(key.0).chain_update(signature).chain_update(&message).finalize();
+        let digest = Sha256::new_with_prefix(key.0).chain_update(signature).chain_update(message).finalize();
         let digest: [u64; DIGEST_WORDS] =
             std::array::from_fn(|at| u64::from_le_bytes(digest.as_chunks().0[at]));
         let set = &self.0.as_chunks::<SET_WORDS>().0[digest[0] as usize % SETS];
         let known = set.each_ref().map(|word| word.load(Relaxed));
         if !known.as_chunks().0.contains(&digest) {
-            key.verify(&message, &signature)?;
+            key.verify(message, &signature)?;
             set.iter().zip(digest.iter().chain(&known)).for_each(|(word, value)| word.store(*value, Relaxed));
         }
         Ok(())

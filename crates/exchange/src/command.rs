@@ -45,6 +45,8 @@ pub(crate) enum Command {
     /// Starts a timeline, and refuses these publishers and members from then on. The key signs every epoch whose head is
     /// not recorded yet.
     Branch { key: WrappedKey, revoked: Vec<String>, replaced: BTreeSet<NodeId> },
+    /// The open epoch begins a stint that resumed `at` this epoch, unless the newest stint resumed as late.
+    Resume { at: Epoch },
 }
 
 /// A publisher's batch with its exchange time.

@@ -45,6 +45,7 @@ mod seats;
 mod sequencer;
 mod server;
 mod shared;
+mod stops;
 mod symbols;
 mod topology;
 mod vault;

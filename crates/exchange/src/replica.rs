@@ -75,6 +75,8 @@ pub(crate) struct Replica {
     /// The open epoch's trades and roots. They are empty at a page end, so no snapshot holds them.
     trades: Batch,
     nonce_roots: Vec<Nonce>,
+    /// See [`Command::Resume`]. No snapshot holds this either.
+    resumed: Epoch,
     image: Option<PendingImage>,
 }
 
@@ -100,6 +102,7 @@ impl Replica {
             listings,
             trades,
             nonce_roots: Vec::new(),
+            resumed: Epoch(0),
             image: None,
         }
     }
@@ -128,6 +131,10 @@ impl Replica {
                 Outcome::Done
             }
             Command::Branch { key, revoked, replaced } => self.branch(index, key, &revoked, replaced).await?,
+            Command::Resume { at } => {
+                self.resumed = self.resumed.max(at);
+                Outcome::Done
+            }
             Command::Upgrade => {
                 self.ledger.lock().upgraded = true;
                 self.choose_format();
@@ -193,8 +200,8 @@ impl Replica {
                 let checkpoint = checkpoint.insert(watch::Sender::default()).subscribe();
                 self.image = Some(PendingImage { ledger, checkpoint });
             }
-            let (format, signer) = (self.format, signer.clone());
-            closed.push(ClosedEpoch { epoch, format, trades, nonce_roots, signer, checkpoint });
+            let (format, resumed, signer) = (self.format, std::mem::take(&mut self.resumed), signer.clone());
+            closed.push(ClosedEpoch { epoch, format, resumed, trades, nonce_roots, signer, checkpoint });
         }
         self.sealer.close(closed).await?;
         self.choose_format();
@@ -343,5 +350,6 @@ impl Replica {
             view.symbols().map(|name| (name.into(), LastTraded::new(view.end()))).collect();
         self.trades = Batch::new(Seq(view.latest().map_or(0, |latest| latest.details.trade_count) + 1));
         self.nonce_roots.clear();
+        self.resumed = Epoch(0);
     }
 }

@@ -36,6 +36,8 @@ pub(crate) type Left = Mutex<Option<Arc<View>>>;
 pub(crate) struct ClosedEpoch {
     pub(crate) epoch: Epoch,
     pub(crate) format: Format,
+    /// See [`Command::Resume`](crate::command::Command::Resume).
+    pub(crate) resumed: Epoch,
     pub(crate) trades: Batch,
     pub(crate) nonce_roots: Vec<Nonce>,
     pub(crate) signer: Arc<Signer>,
@@ -242,11 +244,14 @@ impl<'a> Worker<'a> {
     }
 
     fn build(&mut self, closed: ClosedEpoch) -> Result<Digest> {
-        let ClosedEpoch { epoch, format, mut trades, nonce_roots, signer, checkpoint } = closed;
+        let ClosedEpoch { epoch, format, resumed, mut trades, nonce_roots, signer, checkpoint } = closed;
         let (feed, closed_ns) = (&self.around.feed, RealHost.wall_ns());
         self.around.host.before_building(epoch, &mut trades);
         self.tip.format = format;
-        let body = trades.index(feed, epoch);
+        let mut body = trades.index(feed, epoch);
+        if format == Format::Two && resumed > epoch.max(self.tip.stint().resumed()) {
+            body = body.beginning_stint(resumed);
+        }
         self.around.outlet.server.publish_body(epoch, &body, &signer);
         let contents = (body.clone(), nonce_roots.clone());
         let draft = self.tip.draft(body, nonce_roots, signer.delegation().serial)?;

@@ -22,6 +22,7 @@ use crate::ledger::OpenEpoch;
 use crate::recovery::branch::RECOVERING;
 use crate::replica::page_end;
 use crate::shared::{Door, Shared};
+use crate::stops::Stops;
 use crate::symbols::EpochSymbols;
 
 /// Times are rounded up to this grid, on which they pack into few bytes.
@@ -64,7 +65,7 @@ const QUIET_RETRIES: u64 = 20;
 
 /// Sequences whenever this node leads, and otherwise keeps the reason in [`Shared::door`].
 pub(crate) async fn run(shared: &Shared) {
-    let (mut leader, mut retries) = (shared.consensus.leader(), 0);
+    let (mut leader, mut retries, mut stops) = (shared.consensus.leader(), 0, Stops::default());
     loop {
         let known = *leader.borrow_and_update();
         let reason = match known {
@@ -72,7 +73,7 @@ pub(crate) async fn run(shared: &Shared) {
                 biased;
                 _ = leader.changed() => continue,
                 () = shared.consensus.gives_way() => "this node is slow, and is handing over the lead".into(),
-                Err(reason) = Tenure::run(shared) => reason,
+                Err(reason) = Tenure::run(shared, &mut stops) => reason,
             },
             Some(id) => format!("exchange-{id} leads"),
             None => "no leader is elected".into(),
@@ -128,7 +129,7 @@ fn held_bytes(rows: &Rows) -> usize {
 
 impl Tenure<'_> {
     /// Ends with the reason why this node cannot go on.
-    async fn run(shared: &Shared) -> Result<Infallible, String> {
+    async fn run(shared: &Shared, stops: &mut Stops) -> Result<Infallible, String> {
         let open = || shared.ledger.lock().open;
         exchange_time(shared, open().epoch)?;
         let term = timeout(STUCK_TIME + commit_time(shared), shared.consensus.lead())
@@ -154,7 +155,7 @@ impl Tenure<'_> {
             }
             readings.mark_unchanged();
             let now_ns = exchange_time(shared, tenure.open.epoch)?;
-            tenure.close_ended_epochs(now_ns).await;
+            tenure.close_ended_epochs(now_ns, stops).await;
             let end_ns = tenure.end_ns();
             tenure.stamp(now_ns, &mut waiting);
             // Rows queue here only for their time. If they wait for room, so do the publishers.
@@ -206,7 +207,7 @@ impl Tenure<'_> {
 
     /// Closes every epoch that ended by `now_ns`, as far as the key and the limits allow.
     /// After an outage, nothing is stamped until this has caught up, so those epochs stay empty.
-    async fn close_ended_epochs(&mut self, now_ns: u64) {
+    async fn close_ended_epochs(&mut self, now_ns: u64, stops: &mut Stops) {
         let signable = {
             let ledger = self.shared.ledger.lock();
             ledger.signable().min(Epoch(ledger.recorded.end.0 + MAX_UNAGREED_EPOCHS))
@@ -214,6 +215,9 @@ impl Tenure<'_> {
         let target = self.shared.feed.epoch_at(now_ns).unwrap_or_default().min(signable);
         while self.open.epoch < target {
             self.propose_draft().await;
+            if let Some(at) = stops.resumed(&self.shared.feed, self.open.epoch, now_ns) {
+                self.propose(Command::Resume { at }).await;
+            }
             let until = target.min(page_end(self.open.epoch));
             self.propose(Command::Seal { until }).await;
             (self.open, self.symbols) = (OpenEpoch::new(until), EpochSymbols::default());

@@ -1,9 +1,10 @@
 //! An epoch's trades as trees, in the one form that is sent, stored and proven from.
 //!
 //! Nodes are in pre-order. A summary is followed by its child's digest and length, so a proof can close
-//! it without hashing or reading further. An epoch without trades has no bytes.
+//! it without hashing or reading further. An epoch without trades has no trees.
 //!
 //! The tree of the regular trades comes first. That of each other kind follows a [`Tag::Market`] with its lane's name.
+//! The first epoch of a [stint](tickproof_core::Stint) ends with one more node, which says when the exchange resumed.
 
 use std::ops::Range;
 use std::sync::{Arc, OnceLock};
@@ -128,6 +129,13 @@ impl Body {
         Self { is_hashed: true, ..bytes.into() }
     }
 
+    /// The same trades as the first epoch of a stint that [`resumed`](tickproof_core::Stint::resumed) then.
+    pub fn beginning_stint(self, resumed: Epoch) -> Self {
+        let mut bytes = Vec::from(self.bytes);
+        Node { tag: Tag::Empty, label: &resumed.to_bytes() }.put(&mut bytes);
+        Self { is_hashed: self.is_hashed, ..bytes.into() }
+    }
+
     /// The bytes.
     pub fn bytes(&self) -> &Bytes {
         &self.bytes
@@ -169,15 +177,19 @@ impl Body {
     }
 
     /// Hashes every node from the trades up, unless that is done, and returns each market's segment and each symbol's.
-    pub(crate) fn rebuild(&self, threads: Threads) -> Result<Vec<Segment<'_>>, Malformed> {
+    /// With them comes the epoch at which the exchange resumed, if a stint begins.
+    pub(crate) fn rebuild(&self, threads: Threads) -> Result<(Vec<Segment<'_>>, Option<Epoch>), Malformed> {
         let mut top =
             Rebuild::new(self, 0..self.bytes.len(), if threads.are_several() { JOB_BYTES } else { 0 });
-        while !top.reader.is_empty() {
+        while top.reader.rest().first().is_some_and(|tag| *tag != Tag::Empty as u8) {
             if top.reader.skip(Tag::Market as u8) {
                 top.market = top.reader.text()?;
             }
             top.segment(top.market, Depth::default())?;
         }
+        let resumed =
+            top.reader.skip(Tag::Empty as u8).then(|| Epoch::from_bytes(top.reader.blob()?)).transpose()?;
+        top.reader.finish()?;
         let check = |(market, child): (_, Child)| {
             let mut job = Rebuild { market, ..Rebuild::new(self, child.place.range(), 0) };
             job.check(&child).map(|()| job.segments)
@@ -185,7 +197,7 @@ impl Body {
         for segments in threads.map(top.jobs, check) {
             top.segments.append(&mut segments?);
         }
-        Ok(top.segments)
+        Ok((top.segments, resumed))
     }
 }
 

@@ -78,7 +78,12 @@ impl Checkpoint {
             let mut unseen = vec![true; names.len()];
             let lanes = (0..names.len()).map(|_| read_lane(reader, &mut unseen)).collect::<Result<_, _>>()?;
             let market = Market::read_carried(end, peaks, &names, reader)?;
-            State::with_lanes(end, Format::Two, names, lanes, market, Digest::decode(reader)?)
+            let mut state =
+                State::with_lanes(end, Format::Two, names, lanes, market, Digest::decode(reader)?);
+            while !reader.is_empty() {
+                state.begin_stint(Epoch::decode(reader)?, Epoch::decode(reader)?)?;
+            }
+            state
         };
         state.trade_count = details.trade_count;
         // Encoding the state again rules out other bytes that happen to lead to the same roots.
@@ -120,6 +125,11 @@ fn put_trees(state: &State) -> Vec<u8> {
     if state.format == Format::Two {
         state.market.put_carried(&mut out);
         state.page.encode(&mut out);
+        state
+            .stints
+            .iter()
+            .flat_map(|it| [it.first(), it.resumed()])
+            .for_each(|epoch| epoch.encode(&mut out));
     }
     out
 }

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use tickproof_core::codec::{Encoded, Malformed, Put, Reader};
 use tickproof_core::{Digest, Feed, Hasher, Head, Keyring, Rejection, SignedNode, Signer, Tag};
 
-use crate::directory::Directory;
+use crate::state::State;
 use crate::threads::Threads;
 
 const SIGNATURE_BYTES: usize = 64;
@@ -37,7 +37,7 @@ impl Cut {
     pub(crate) fn sign(
         feed: &Feed,
         head: &Head,
-        directory: &Directory,
+        state: &State,
         body_bytes: usize,
         signer: &Signer,
     ) -> Option<Self> {
@@ -47,14 +47,14 @@ impl Cut {
         let (mut nodes, mut place) = (Vec::with_capacity(count(fineness)), 0);
         while place < head.lanes {
             let (height, _) = node_above(fineness, place);
-            nodes.push(directory.node(height, place >> height));
+            nodes.push(state.stint().stamped(state.directory.node(height, place >> height)));
             place += 1 << height;
         }
         let sign = |node: &Digest| signer.sign_node(feed, head.epoch, node).signature;
         let jobs: Vec<_> = nodes.chunks(JOB_SIGNATURES).collect();
         // Only the exchange signs, and every result waits for it.
         let signed = Threads::new(if jobs.len() > 2 { usize::MAX } else { 0 })
-            .map(jobs, |nodes| Vec::from_iter(nodes.iter().map(|node| sign(node))));
+            .map(jobs, |nodes| Vec::from_iter(nodes.iter().map(sign)));
         let cut = Self {
             fineness,
             signatures: signed.concat().into_flattened().into(),

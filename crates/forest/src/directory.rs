@@ -12,7 +12,7 @@ use tickproof_core::merkle::{self};
 use tickproof_core::proof::lane::{ON_SIBLINGS, history_digest, leaf_digest};
 use tickproof_core::proof::node::Node;
 use tickproof_core::proof::totals::Totals;
-use tickproof_core::{Digest, Format, Tag};
+use tickproof_core::{Digest, Format, Stint, Tag};
 
 use crate::Tree;
 use crate::fetch::fetch;
@@ -210,8 +210,10 @@ pub(crate) struct Paths<'a> {
     nodes: u64,
     /// Where the last node's code is.
     code: usize,
-    /// What it may refer to, and the number of leaves, which come before those in the indices.
-    held: Option<(&'a Siblings, u32)>,
+    /// The number of leaves, which come before held siblings in the indices, and the number of those.
+    counts: (u32, u32),
+    /// The held siblings, if they have been worked out.
+    held: Option<&'a Siblings>,
     refers: bool,
     siblings: u32,
 }
@@ -251,6 +253,8 @@ pub(crate) trait PathSink {
     fn leaf(&mut self, _index: u32) {}
     /// Joins the last two subtrees.
     fn pair(&mut self) {}
+    /// Ends the paths with the stamp of the stint that signs them.
+    fn stamp(&mut self, stint: &Stint);
 }
 
 impl PathSink for Siblings {
@@ -258,17 +262,31 @@ impl PathSink for Siblings {
     fn digest(&mut self, digest: &Digest) {
         self.digests.push(*digest);
     }
+
+    fn stamp(&mut self, stint: &Stint) {
+        self.digests.extend(stint.stamp());
+    }
 }
 
 impl<'a> Paths<'a> {
     pub fn new(out: &'a mut Vec<u8>) -> Self {
         out.push(0);
-        Self { start: out.len() - 1, out, nodes: 0, code: 0, held: None, refers: false, siblings: 0 }
+        Self {
+            start: out.len() - 1,
+            out,
+            nodes: 0,
+            code: 0,
+            counts: (0, 0),
+            held: None,
+            refers: false,
+            siblings: 0,
+        }
     }
 
-    /// Has it refer to the siblings that the subscriber holds, where it can. The update has `leaves` leaves.
-    pub fn building_on(self, held: Option<&'a Siblings>, leaves: usize) -> Self {
-        Self { held: held.map(|held| (held, leaves as u32)), ..self }
+    /// Has it refer to the `count` siblings that the subscriber holds: to the stamp, which is their last, and to any
+    /// that are given in `held`. The update has `leaves` leaves.
+    pub fn building_on(self, count: u32, held: Option<&'a Siblings>, leaves: usize) -> Self {
+        Self { counts: (leaves as u32, count), held, ..self }
     }
 
     #[inline]
@@ -283,9 +301,9 @@ impl<'a> Paths<'a> {
             self.out[self.start] = self.nodes as u8;
         } else {
             let end = self.out.len();
-            if let Some((held, _)) = self.held.filter(|_| self.refers) {
+            if self.refers {
                 self.out.push(ON_SIBLINGS);
-                self.out.put_varint(held.digests.len() as u64);
+                self.out.put_varint(self.counts.1.into());
             }
             self.out.put_varint(self.nodes);
             self.out[self.start + 1..].rotate_left(end - self.start - 1);
@@ -299,7 +317,7 @@ impl PathSink for Paths<'_> {
     #[inline]
     fn digest(&mut self, digest: &Digest) {
         self.siblings += 1;
-        if let Some(index) = self.held.and_then(|(held, leaves)| Some(leaves + held.find(digest)?)) {
+        if let Some(index) = self.held.and_then(|held| Some(self.counts.0 + held.find(digest)?)) {
             self.refers = true;
             return self.leaf(index);
         }
@@ -315,5 +333,18 @@ impl PathSink for Paths<'_> {
     #[inline]
     fn pair(&mut self) {
         self.out[self.code] += 2;
+    }
+
+    #[inline]
+    fn stamp(&mut self, stint: &Stint) {
+        let Some(stamp) = stint.stamp() else { return };
+        match self.counts {
+            (_, 0) => self.digest(&stamp),
+            (leaves, held) => {
+                (self.siblings, self.refers) = (self.siblings + 1, true);
+                self.leaf(leaves.saturating_add(held - 1));
+            }
+        }
+        self.pair();
     }
 }

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use tickproof_core::{Details, Digest, Epoch, Feed, Format, Head, Nonce};
+use tickproof_core::{Details, Digest, Epoch, Feed, Format, Head, Nonce, Stint};
 
 use crate::Tree;
 use crate::state::{Finished, State};
@@ -44,6 +44,11 @@ impl Draft {
 }
 
 impl Tip {
+    /// That of the newest epoch.
+    pub fn stint(&self) -> Stint {
+        self.state.stint()
+    }
+
     /// Builds the next epoch for the key numbered `serial`, and moves on to it.
     pub fn draft(&mut self, body: Body, nonces: Vec<Nonce>, serial: u32) -> Result<Draft, ForestError> {
         if nonces.len() > MAX_NONCE_ROOTS {

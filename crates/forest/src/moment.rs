@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use std::sync::{Arc, OnceLock};
 
 use tickproof_core::proof::lane::Prices;
-use tickproof_core::{Digest, SignedHead};
+use tickproof_core::{Digest, SignedHead, Stint};
 
 use crate::directory::{BLOCK_LANES, Directory, Places};
 use crate::links::{Link, Strips};
@@ -23,6 +23,7 @@ const LANE_BYTES: usize = 400;
 /// The directory at the end of one epoch.
 pub(crate) struct Moment {
     pub signed: SignedHead,
+    pub stint: Stint,
     pub cut: Option<Cut>,
     pub directory: Arc<Directory>,
     /// The root of tables.
@@ -71,7 +72,14 @@ impl Moments {
     /// Adds that of `state`. Only the first may lack its `strips`.
     pub fn push(&mut self, state: &State, signed: &SignedEpoch, strips: Option<(Strips, Places)>) {
         let (directory, tables) = (state.directory.clone(), signed.details.tables);
-        let moment = Moment { signed: signed.head, cut: signed.cut.clone(), directory, tables, strips };
+        let moment = Moment {
+            signed: signed.head,
+            stint: state.stint(),
+            cut: signed.cut.clone(),
+            directory,
+            tables,
+            strips,
+        };
         let bytes = moment.memory_bytes();
         (self.bytes, self.steps) = (self.bytes + bytes, Arc::default());
         self.moments.push_back((Arc::new(moment), bytes));

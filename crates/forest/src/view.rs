@@ -143,8 +143,7 @@ impl View {
         if delegation.serial != head.serial || !delegation.covers(head.epoch) {
             return Err(Rejection::KeyOutsideSpan(delegation.serial, head.epoch).into());
         }
-        let cut =
-            has_cut.then(|| Cut::sign(self.feed(), &head, &state.directory, body.bytes().len(), signer));
+        let cut = has_cut.then(|| Cut::sign(self.feed(), &head, &state, body.bytes().len(), signer));
         let signed = SignedEpoch {
             delegation,
             head: signer.sign(self.feed(), head),

@@ -65,7 +65,11 @@ fn updates_are_the_same_with_and_without_them() {
             );
             next_seq += 1;
         }
-        let view = forest.extend(batch.index(&feed, epoch), Vec::new(), &signer).unwrap();
+        let mut body = batch.index(&feed, epoch);
+        if [90, 140].contains(&epoch.0) {
+            body = body.beginning_stint(Epoch(epoch.0 + 15));
+        }
+        let view = forest.extend(body, Vec::new(), &signer).unwrap();
         // Some epochs are served late.
         if epoch.0 % 17 > 0 {
             let expected = bundles(&view, &mut plain);

@@ -59,7 +59,11 @@ fn origin_of(symbol: fn(&mut StdRng) -> u32) -> Origin {
             batch.push(feed.start_ns(epoch) + offset, &trade);
             seq += 1;
         }
-        forest.extend(batch.index(&feed, epoch), Vec::new(), &signer).unwrap();
+        let mut body = batch.index(&feed, epoch);
+        if epoch.0 % 50 == 40 {
+            body = body.beginning_stint(epoch.next());
+        }
+        forest.extend(body, Vec::new(), &signer).unwrap();
     }
     assert_eq!(forest.flush().unwrap(), Epoch(8 * PAGE_EPOCHS));
     Origin { dir, feed, forest }

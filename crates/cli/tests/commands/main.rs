@@ -24,6 +24,7 @@ mod query;
 mod relay;
 mod restores;
 mod resume;
+mod rollbacks;
 mod routes;
 mod secrets;
 mod sites;

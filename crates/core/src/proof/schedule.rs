@@ -9,6 +9,9 @@ use crate::codec::{Encoded, Malformed, Put, Reader};
 /// The most steps in a window whose changes are kept: some megabytes for a market of thousands of symbols.
 const MAX_KEPT_CHANGES: u64 = 600;
 
+/// In an encoded cursor, says that [`Cursor::stints_since`] follows.
+const ASKS_STINTS: u64 = 1 << 32;
+
 /// With the query, all that any relay needs to carry on a subscription.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct Cursor {
@@ -21,6 +24,8 @@ pub struct Cursor {
     /// How many siblings it holds of the paths from those lanes. An update may refer to them. With tables it is
     /// [`Self::RENEWABLE`] or 0.
     pub siblings: u32,
+    /// Asks the next update to show the stints since the one that [resumed](crate::Stint::resumed) at this epoch.
+    pub stints_since: Option<Epoch>,
 }
 
 impl Cursor {
@@ -32,12 +37,16 @@ impl Encoded for Cursor {
     fn encode(&self, out: &mut Vec<u8>) {
         self.first.encode(out);
         self.known.encode(out);
-        out.put_varint(if self.held { 1 + u64::from(self.siblings) } else { 0 });
+        let held = if self.held { 1 + u64::from(self.siblings) } else { 0 };
+        out.put_varint(held + self.stints_since.map_or(0, |_| ASKS_STINTS));
+        self.stints_since.iter().for_each(|since| since.encode(out));
     }
 
     fn decode(reader: &mut Reader<'_>) -> Result<Self, Malformed> {
-        let (first, known, held) = (Epoch::decode(reader)?, Epoch::decode(reader)?, reader.varint32()?);
-        Ok(Self { first, known, held: held > 0, siblings: held.saturating_sub(1) })
+        let (first, known, code) = (Epoch::decode(reader)?, Epoch::decode(reader)?, reader.varint()?);
+        let held = u32::try_from(code & !ASKS_STINTS).map_err(|_| Malformed("too many siblings"))?;
+        let stints_since = (code & ASKS_STINTS > 0).then(|| Epoch::decode(reader)).transpose()?;
+        Ok(Self { first, known, held: held > 0, siblings: held.saturating_sub(1), stints_since })
     }
 }
 
@@ -98,7 +107,7 @@ impl Schedule {
     /// That subscriber's cursor, if it holds no siblings.
     #[inline]
     pub fn cursor(&self, known: u64, held: bool) -> Cursor {
-        Cursor { first: Epoch(self.first - 1), known: Epoch(known), held, siblings: 0 }
+        Cursor { first: Epoch(self.first - 1), known: Epoch(known), held, siblings: 0, stints_since: None }
     }
 
     /// Whether later windows start where earlier ones ended.

@@ -92,7 +92,6 @@ impl Verifier {
         let series = slot.series.as_mut().expect("it has progress");
         let (answers, symbols) = match series.accept(&mut self.keyring, anchor, update) {
             Ok(accepted) => accepted,
-            Err(Rejection::OutOfPlace { .. }) => return Ok(Outcome::OutOfPlace { known }),
             Err(Rejection::OtherHistory) if series.is_before(anchor.serial()) => {
                 self.cross(anchor.serial(), anchor.epoch())?;
                 return match self.cursor(query) == Some(cursor) {
@@ -100,7 +99,8 @@ impl Verifier {
                     false => Ok(Outcome::AskAgain),
                 };
             }
-            Err(rejection) => return self.handle_misfit(query, anchor, update.method, rejection),
+            Err(Rejection::OtherHistory) => return Ok(self.handle_other_stint(query, cursor)),
+            Err(rejection) => return self.handle_misfit(query, anchor, update, rejection),
         };
 
         if let Some(recorder) = &mut self.recorder {

@@ -2,19 +2,13 @@
 
 use super::queries::Slot;
 use super::{Outcome, Verifier};
-use crate::evidence::{Anchor, Method};
-use crate::{Cursor, Epoch, QueryId, Rejection, Rewrite, Series, Subscription};
+use crate::evidence::{Anchor, Method, Update};
+use crate::{Cursor, Digest, Epoch, QueryId, Rejection, Rewrite, Series, Stint};
 
 impl Verifier {
     /// Rises whenever a query drops its window, and so has a cursor that no relay has been told.
     pub fn restarts(&self) -> u32 {
         self.restarts
-    }
-
-    /// Call on giving up a relay for a rejection. If its update built on what a query holds, that query's cursor now
-    /// asks for one that does not, since every relay's would fail after a rollback.
-    pub fn doubt_what_is_held(&mut self) {
-        self.misfit.take().into_iter().for_each(|query| self.ask_whole(query));
     }
 
     pub(super) fn cursor(&self, query: QueryId) -> Option<Cursor> {
@@ -32,48 +26,57 @@ impl Verifier {
             if let Some(recorder) = &mut self.recorder {
                 grants.iter().for_each(|grant| recorder.crossed(query.0, grant));
             }
-            if rewrite.is_some() || self.cursor(query) != before {
+            if rewrite.is_some() || self.cursor(query).map(place) != before.map(place) {
                 self.note_restart(query, rewrite);
             }
         }
         Ok(())
     }
 
-    /// Acts on an update that a query has not taken. Only a signed difference is told to the application. Anything
-    /// else may be a lie, and changes no more than what the next relay is asked for.
+    /// Acts on an update that a query has not taken. It may be a lie, so it changes no more than what is asked for.
     pub(super) fn handle_misfit(
         &mut self,
         query: QueryId,
         anchor: &Anchor,
-        method: Method,
+        update: &Update<'_>,
         rejection: Rejection,
     ) -> Result<Outcome, Rejection> {
         let is_granted = self.keyring.grant(anchor.serial(), anchor.epoch()).is_ok();
-        let (before, series) = (self.cursor(query), self.series(query));
+        let series = self.series(query);
         let may_cross = is_granted && series.is_before(anchor.serial());
         let subscription = series.subscription_mut().expect("a query ends only with a result");
-        if rejection == Rejection::OtherHistory {
-            let rewrite = Rewrite { from: None };
-            subscription.rewrite(rewrite, anchor.epoch());
-            self.note_restart(query, Some(rewrite));
-            Vec::from_iter(self.queries()).into_iter().for_each(|other| self.ask_whole(other));
+        let shared = if let Anchor::Shared(shared) = anchor { shared.stint } else { None };
+        // Against what is held of another history, a proof may not even be read as far as its stamp.
+        let mut stamped = update.proof.windows(size_of::<Digest>()).flat_map(Stint::from_stamp).chain(shared);
+        let may_part =
+            !may_cross && update.method == Method::Held && stamped.any(|stint| subscription.precedes(&stint));
+        let before = subscription.cursor();
+        if may_cross || may_part {
+            // Nor can its signature be checked, so the relay gets one more try.
+            subscription.ask_whole();
+        }
+        if subscription.cursor() != before {
             return Ok(Outcome::AskAgain);
-        } else if subscription.cannot_slide() {
+        } else if (may_part && !before.held) || matches!(rejection, Rejection::OutOfPlace { .. }) {
+            return Ok(Outcome::OutOfPlace { known: before.known });
+        } else if may_part {
+            // The pieces of a first window can only build on each other.
             series.begin_anew(None);
             self.note_restart(query, None);
-        } else if method == Method::Held {
-            self.misfit = Some(query);
         }
-        if may_cross {
-            // A node's signature cannot be checked against the lanes of another history, so it gets one more try.
-            self.ask_whole(query);
-        }
-        if may_cross && self.cursor(query) != before { Ok(Outcome::AskAgain) } else { Err(rejection) }
+        Err(rejection)
     }
 
-    fn ask_whole(&mut self, query: QueryId) {
-        let series = self.queries.get_mut(query).and_then(|slot| slot.series.as_mut());
-        series.and_then(Series::subscription_mut).into_iter().for_each(Subscription::ask_whole);
+    /// Acts on an update that is signed in a later stint, which may not share all that the query had at cursor `before`.
+    pub(super) fn handle_other_stint(&mut self, query: QueryId, before: Cursor) -> Outcome {
+        let subscription = self.series(query).subscription_mut().expect("a query ends only with a result");
+        let (notice, cursor) = (subscription.take_notice(), subscription.cursor());
+        if notice.is_some() || place(cursor) != place(before) {
+            self.note_restart(query, notice);
+        } else if cursor == before {
+            return Outcome::OutOfPlace { known: cursor.known };
+        }
+        Outcome::AskAgain
     }
 
     fn series(&mut self, query: QueryId) -> &mut Series {
@@ -87,4 +90,9 @@ impl Verifier {
             self.queue.push(rewrite.event(query));
         }
     }
+}
+
+/// The part of a cursor that changes when its window is dropped.
+fn place(cursor: Cursor) -> (Epoch, Epoch) {
+    (cursor.first, cursor.known)
 }

@@ -65,8 +65,6 @@ pub struct Verifier {
     queue: Queue,
     recorder: Option<Box<Recorder>>,
     restarts: u32,
-    /// The last query to reject an update that built on what it holds.
-    misfit: Option<QueryId>,
 }
 
 impl Verifier {
@@ -81,7 +79,6 @@ impl Verifier {
             recorder: record.then(|| Box::new(Recorder::new(keyring.feed()))),
             keyring,
             restarts: 0,
-            misfit: None,
         }
     }
 

@@ -11,7 +11,6 @@ use crate::proof::lane::{
     MAX_NAME_BYTES, NAMED, ON_SIBLINGS, Prices, SAME, WALKED, history_digest, leaf_digest,
 };
 use crate::proof::pass::Use;
-use crate::proof::plan::Scope;
 use crate::proof::stats::Stats;
 use crate::proof::totals::{Depth, Totals};
 use crate::query::Overlap;
@@ -53,15 +52,6 @@ impl Lanes {
         let mut symbols = BTreeSet::from_iter(named.iter().map(|name| TradeKind::of_lane(name).1));
         named.iter().filter(is_listed).for_each(|name| _ = symbols.remove(TradeKind::of_lane(name).1));
         symbols.into_iter().map(Symbol::from).collect()
-    }
-
-    /// How many trades the symbols of `scope` have had.
-    pub fn trades(&self, scope: Scope<'_>) -> u64 {
-        let counts = |lane: &&Lane| match scope {
-            Scope::Named(names) => names.binary_search(&lane.name).is_ok(),
-            Scope::Market(names) | Scope::Every(names) => names.contains(&lane.name),
-        };
-        self.lanes.iter().filter(counts).fold(0, |sum, lane| sum.saturating_add(lane.totals.sums.count))
     }
 }
 
@@ -115,8 +105,6 @@ fn read_lane<'a>(
             if name.len().max(next.len()) > MAX_NAME_BYTES {
                 return Err(Rejection::Shape("a name is too long"));
             }
-            // Nothing else ties these totals to the history that is held.
-            walk.counts |= walk.compares;
             (name, Lane::new(name, next))
         }
         _ => return Err(Rejection::Shape("a lane has no such form")),

@@ -4,7 +4,7 @@ use crate::codec::Reader;
 use crate::evidence::SharedPaths;
 use crate::merkle::{MAX_PATH_STEPS, read_paths};
 use crate::proof::plan::Scope;
-use crate::{Digest, Epoch, Head, Keyring, Rejection, SignedNode};
+use crate::{Digest, Epoch, Head, Keyring, Rejection, SignedNode, Stint};
 
 /// What an update rests on. A head's signature has been checked, and a node's is checked here.
 pub(crate) enum Root<'a> {
@@ -39,6 +39,15 @@ impl<'a> Root<'a> {
             Self::Shared(shared) => shared.signed().head.serial,
             Self::Node(node, _) => node.serial,
         }
+    }
+
+    /// The stint that signs it, given the siblings with which it has [proven](Self::prove) at least one leaf.
+    pub fn stint(&self, siblings: &[Digest]) -> Stint {
+        let stamped = match self {
+            Self::Shared(shared) => shared.stint,
+            _ => siblings.last().and_then(|last| Stint::from_stamp(&last.0)),
+        };
+        stamped.unwrap_or_default()
     }
 
     /// The most lanes that a true proof of `scope` has. No signed node but the first lane's is above all of them.

@@ -37,8 +37,6 @@ pub(crate) struct Finding<'a> {
 pub(crate) enum Found<'a> {
     /// The matching trades of a bar or beneath a closed node, and the digest of its child if the node is to be held.
     Stats(Stats, Option<Digest>),
-    /// How many other trades are beneath a closed node, if the walk [counts](Walk::counts) them.
-    Unmatched(u64),
     Leaf(&'a [u8]),
     /// Those that the query does not read are empty.
     Columns([&'a [u8]; COLUMNS]),
@@ -48,10 +46,6 @@ pub(crate) enum Found<'a> {
 pub(crate) struct Walk<'a, 'r> {
     pub pass: Pass<'a>,
     pub reader: &'r mut Reader<'a>,
-    /// Whether it also notes the trades that do not match.
-    pub counts: bool,
-    /// Whether it starts to at a lane that is stated in full. A newcomer has nothing to compare that with.
-    pub compares: bool,
     /// In the order of the proof, which for one symbol is the order of time.
     findings: Vec<Finding<'a>>,
     /// The most findings to keep.
@@ -78,8 +72,6 @@ impl<'a, 'r> Walk<'a, 'r> {
         let mut walk = Self {
             pass,
             reader,
-            counts: false,
-            compares: false,
             findings: Vec::new(),
             work,
             room: MAX_UNPROVEN_FINDINGS,
@@ -257,16 +249,6 @@ impl<'a, 'r> Walk<'a, 'r> {
                 (digest, self.climbed.take().filter(|_| usable != Use::Begun))
             }
         };
-        let is_settled = counted.is_some() || matches!(verdict, Verdict::Skip);
-        if self.counts
-            && is_settled
-            && self.pass.epochs().start <= epochs.start
-            && epochs.end <= self.pass.to()
-        {
-            let all = Summary::from_bytes(summary)?.total().sums.count;
-            let others = all.saturating_sub(counted.map_or(0, |stats| stats.sums.count));
-            self.note(Finding { symbol, epochs: epochs.clone(), found: Found::Unmatched(others) });
-        }
         if let Some(stats) = counted {
             let found = Found::Stats(stats, (usable == Use::Hold).then_some(digest));
             self.note(Finding { symbol, epochs, found });

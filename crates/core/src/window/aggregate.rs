@@ -184,7 +184,6 @@ fn read_pieces<'a>(
         let name = if pooled { market_of(symbol) } else { symbol };
         match found {
             Found::Stats(stats, held) => each(name, Piece { epochs, stats, held: held.map(Box::new) }),
-            Found::Unmatched(_) => {}
             Found::Columns(labels) => read_columns(labels, |offset, stats| {
                 let epoch = epochs.start + offset;
                 if pass.wants(&(epoch..epoch + 1)) {

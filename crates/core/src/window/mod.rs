@@ -1,7 +1,7 @@
 //! Slides one query's window by verified updates.
 //!
 //! Each kind of window first checks a whole update and only then changes, so a rejection leaves no trace. Only
-//! after [`Rejection::OtherHistory`] may a window be of no more use.
+//! [`Rejection::OtherHistory`] may change the cursor.
 
 mod aggregate;
 mod history;
@@ -15,21 +15,18 @@ use std::sync::Arc;
 pub use history::{HistoryMark, Rewrite};
 pub use table_cache::TableCache;
 
-use self::history::{Counted, History};
+use self::history::History;
 use crate::advance::Advance;
 use crate::answer::{Answer, Content, Groups, Rows};
 use crate::evidence::{Anchor, Method, Update};
 use crate::proof::plan::Plan;
 use crate::proof::schedule::Schedule;
+use crate::stint::Branch;
 use crate::verify::{Lanes, Root, Walk, open_lanes};
 use crate::{
-    Column, Cursor, Delegation, Epoch, Feed, Fetch, Format, Keyring, Query, QueryError, Rejection, Symbol,
-    Timeline, VerifiedHead, format1,
+    Column, Cursor, Delegation, Epoch, Feed, Fetch, Format, Keyring, Query, QueryError, Rejection, Stint,
+    Symbol, Timeline, VerifiedHead, format1,
 };
-
-/// After so many updates in a row whose lanes are signed and whose leaving edge is not what is held, the window is
-/// proven anew. One may be a lie, but after a rollback no relay can open the held nodes.
-const MAX_UNOPENED: u8 = 2;
 
 /// One query's verified state.
 #[derive(Clone, Debug)]
@@ -49,8 +46,10 @@ pub struct Subscription {
     history: History,
     /// Whether the next update is to build on nothing that is held.
     asks_whole: bool,
-    /// See [`MAX_UNOPENED`].
-    unopened: u8,
+    /// Whether it is to show the stints since that of `history`.
+    asks_stints: bool,
+    /// What the last update has undone, until the application is told.
+    notice: Option<Rewrite>,
 }
 
 #[derive(Clone, Debug)]
@@ -86,7 +85,8 @@ impl Subscription {
             window,
             history: History::default(),
             asks_whole: false,
-            unopened: 0,
+            asks_stints: false,
+            notice: None,
         })
     }
 
@@ -105,21 +105,32 @@ impl Subscription {
     pub(crate) fn cross(&mut self, grant: &Delegation) -> Option<Rewrite> {
         let ours = self.timeline().filter(|ours| *ours < Timeline::of(grant.serial))?;
         let from = (ours.next_serial() == Some(grant.serial)).then_some(grant.first);
-        let branch = from.unwrap_or(Epoch(0));
-        self.history.follow(grant.serial);
-        if self.history.has_passed(branch) {
-            self.rewrite(Rewrite { from }, Epoch(0));
-            return Some(Rewrite { from });
-        } else if self.known.max(self.schedule.first) > branch.0 {
-            // A piece of the first window can hold nodes up to that window's end.
-            self.begin_anew(self.due());
-        }
-        None
+        // Its stint still matters, since a rollback may have come before the recovery.
+        self.history.follow(grant.serial, from.and(self.history.stint()));
+        self.part(from, None)
     }
 
-    /// Drops all that came from a history that was given up. `oldest_head` has shown that, unless a timeline did.
-    pub(crate) fn rewrite(&mut self, rewrite: Rewrite, oldest_head: Epoch) {
-        self.history.give_up(rewrite, oldest_head);
+    /// Drops all that it has from epoch `from` on, or all of it, to go on in `stint`. Says if that undoes a result.
+    fn part(&mut self, from: Option<Epoch>, stint: Option<Stint>) -> Option<Rewrite> {
+        let branch = from.unwrap_or(Epoch(0));
+        let rewrite = self.history.has_passed(branch).then_some(Rewrite { from });
+        match rewrite {
+            Some(rewrite) => self.rewrite(rewrite, stint),
+            None if self.reach() > branch => self.begin_anew(self.due()),
+            None => {}
+        }
+        rewrite
+    }
+
+    /// The first epoch of which its window holds nothing. A piece of a first window can hold nodes up to that one's end.
+    fn reach(&self) -> Epoch {
+        let is_new = self.known == self.schedule.start_of(self.schedule.first);
+        Epoch(if is_new { 0 } else { self.known.max(self.schedule.first) })
+    }
+
+    /// Drops all that came from a history that was given up, to go on in `stint` or else in any.
+    pub(crate) fn rewrite(&mut self, rewrite: Rewrite, stint: Option<Stint>) {
+        self.history.give_up(rewrite, stint);
         self.begin_anew(self.due());
     }
 
@@ -127,8 +138,7 @@ impl Subscription {
     pub(crate) fn begin_anew(&mut self, first: Epoch) {
         self.schedule = self.plan.schedule(first);
         self.known = self.schedule.start_of(self.schedule.first);
-        (self.window, self.held, self.unopened) = (Window::new(&self.plan), None, 0);
-        self.history.rewind();
+        (self.window, self.held) = (Window::new(&self.plan), None);
     }
 
     /// Asks for an update that states its lanes or tables in full. Only that tells another history from a lie.
@@ -136,9 +146,14 @@ impl Subscription {
         self.asks_whole = true;
     }
 
-    /// See [`MAX_UNOPENED`].
-    pub(crate) fn cannot_slide(&self) -> bool {
-        self.unopened >= MAX_UNOPENED
+    /// Whether `stint` is later than that of what it has verified.
+    pub(crate) fn precedes(&self, stint: &Stint) -> bool {
+        self.history.stint().is_some_and(|ours| ours.resumed() < stint.resumed())
+    }
+
+    /// Once, after [`Rejection::OtherHistory`]: whether that has undone a result.
+    pub(crate) fn take_notice(&mut self) -> Option<Rewrite> {
+        self.notice.take()
     }
 
     /// The query on the feed's grid.
@@ -148,11 +163,10 @@ impl Subscription {
 
     /// What a relay needs to carry on from here.
     pub fn cursor(&self) -> Cursor {
-        if self.asks_whole && self.known >= self.schedule.first {
-            self.schedule.cursor(self.known, false)
-        } else {
-            self.holdings()
-        }
+        let is_whole = self.asks_whole && self.known >= self.schedule.first;
+        let cursor = if is_whole { self.schedule.cursor(self.known, false) } else { self.holdings() };
+        let ours = self.asks_stints.then(|| self.history.stint()).flatten();
+        Cursor { stints_since: ours.map(|ours| ours.resumed()), ..cursor }
     }
 
     fn holdings(&self) -> Cursor {
@@ -215,6 +229,36 @@ impl Subscription {
         update: &Update<'_>,
         tables: Option<&TableCache>,
     ) -> Result<Vec<Answer>, Rejection> {
+        let ((between, proof), history, reach) =
+            (Stint::split_stamps(update.proof), self.history, self.reach());
+        let mut parted = None;
+        // An update is taken only if its stint shares all that the query has had.
+        let admit = |stint| match history.branch(stint, between) {
+            None => Err(Rejection::OutOfPlace { expected: update.from, got: update.from }),
+            Some(branch) if reach <= branch.earliest() && !history.has_passed(branch.earliest()) => Ok(()),
+            Some(branch) => {
+                parted = Some((stint, branch));
+                Err(Rejection::OtherHistory)
+            }
+        };
+        let answers = self.slide(signed_for, root, &Update { proof, ..*update }, tables, admit);
+        match parted {
+            Some((stint, Branch::At(branch))) => self.notice = self.part(Some(branch), Some(stint)),
+            Some((stint, Branch::Unknown)) => self.notice = self.part(None, Some(stint)),
+            Some((_, Branch::Unshown)) => self.asks_stints = true,
+            None => {}
+        }
+        answers
+    }
+
+    fn slide(
+        &mut self,
+        signed_for: Feed,
+        root: &mut Root<'_>,
+        update: &Update<'_>,
+        tables: Option<&TableCache>,
+        admit: impl FnOnce(Stint) -> Result<(), Rejection>,
+    ) -> Result<Vec<Answer>, Rejection> {
         let format = root.head().map_or(Format::Two, |head| head.format);
         if signed_for != self.feed {
             return Err(Rejection::BadSignature);
@@ -225,16 +269,15 @@ impl Subscription {
         }
         self.check_place(root, update)?;
         // A relay may have expected an update of its own to bring the subscriber here, where another's did.
-        let is_unheld = update.method == Method::Held && !self.holdings().held && format == Format::Two;
-        if is_unheld || self.history.has_left(root) {
+        if update.method == Method::Held && !self.holdings().held && format == Format::Two {
             return Err(Rejection::OutOfPlace { expected: Epoch(self.known), got: update.from });
         }
         if root.head().is_some() {
-            self.history.check_timeline(root)?;
+            self.history.check_timeline(root.serial())?;
         }
         let Update { method, proof, from: Epoch(from), to: Epoch(to), .. } = *update;
-        let Self { feed, plan, schedule, columns, held, never_traded, window, history, unopened, .. } = self;
-        let mut counted = Counted::default();
+        let Self { feed, plan, schedule, columns, held, never_traded, window, history, .. } = self;
+        let mut stint = None;
         let mut advance = Advance { feed, plan, format, schedule: *schedule, from, to, proof };
         let old_head = root.head().filter(|_| format == Format::One);
         let rows = |groups| Content::Rows(Rows::new(columns.clone(), groups));
@@ -254,18 +297,14 @@ impl Subscription {
                 advance = advance.anew();
                 let mut table =
                     Arc::new(table::TableWindow::new(advance.from, advance.schedule.first > schedule.first));
-                let groups = table_cache::apply(tables, &mut table, &advance, root)?;
-                if groups.is_some() {
-                    counted = history.count_table(table.count(plan))?;
-                }
+                let groups = table_cache::apply(tables, &mut table, &advance, root, admit)?;
+                stint = Some(table.stint);
                 *window = Window::Table(table);
                 groups.into_iter().map(rows).collect()
             }
             (Window::Table(table), Method::Held, None) => {
-                let groups = table_cache::apply(tables, table, &advance, root)?;
-                if groups.is_some() {
-                    counted = history.count_table(table.count(plan))?;
-                }
+                let groups = table_cache::apply(tables, table, &advance, root, admit)?;
+                stint = Some(table.stint);
                 groups.into_iter().map(rows).collect()
             }
             (Window::Trades(_) | Window::Aggregate(_), Method::Trees | Method::Held, _)
@@ -277,21 +316,16 @@ impl Subscription {
                 }
                 let (mut reader, pass, none) = (advance.reader(), advance.entering(), Lanes::default());
                 let before = held.as_ref().filter(|_| method == Method::Held && !renews);
-                let ((lanes, is_counted), findings) =
-                    Walk::proven(pass, root.most_lanes(pass.scope), &mut reader, |walk| {
-                        // A live step leads from the held totals to signed ones, so its trades need no counting.
-                        (walk.counts, walk.compares) = (to <= root.epoch().0, history.timeline().is_some());
-                        let lanes = match old_head {
-                            Some(head) => format1::open_lanes(walk, head, method, before),
-                            None => open_lanes(walk, root, before.unwrap_or(&none)),
-                        };
-                        Ok((lanes?, walk.counts))
+                let (lanes, findings) =
+                    Walk::proven(pass, root.most_lanes(pass.scope), &mut reader, |walk| match old_head {
+                        Some(head) => format1::open_lanes(walk, head, method, before),
+                        None => open_lanes(walk, root, before.unwrap_or(&none)),
                     })?;
                 // Only now has the signature of a node been checked.
-                history.check_timeline(root)?;
-                if old_head.is_none() {
-                    let shown = if is_counted { &findings[..] } else { &[] };
-                    counted = history.count_lanes(&advance, shown, lanes.trades(pass.scope), root)?;
+                history.check_timeline(root.serial())?;
+                // A query that allows no symbol has the same results in every history.
+                if old_head.is_none() && !lanes.lanes.is_empty() {
+                    admit(*stint.insert(root.stint(&lanes.siblings)))?;
                 }
                 let contents = if let Window::Trades(window) = window {
                     reader.finish()?;
@@ -302,9 +336,7 @@ impl Subscription {
                         Window::Aggregate(aggregate) if !renews => aggregate,
                         _ => &mut renewed,
                     };
-                    let results = aggregate.apply(&advance, findings, reader).inspect_err(|_| {
-                        *unopened = unopened.saturating_add(u8::from(from >= schedule.first));
-                    })?;
+                    let results = aggregate.apply(&advance, findings, reader)?;
                     if renews {
                         *window = Window::Aggregate(renewed);
                     }
@@ -318,9 +350,10 @@ impl Subscription {
             }
             _ => return Err(Rejection::Shape("the method is another query's")),
         };
-        let answers = history.answers(&advance, root, counted, contents)?;
+        history.follow(root.serial(), stint);
+        let answers = history.answers(&advance, contents);
         (self.schedule, self.known, self.format) = (advance.schedule, to, Some(format));
-        (self.asks_whole, self.unopened) = (false, 0);
+        (self.asks_whole, self.asks_stints) = (false, false);
         Ok(answers)
     }
 

@@ -5,7 +5,6 @@ use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 use std::sync::Arc;
 
-use super::history::Count;
 use crate::advance::Advance;
 use crate::answer::Groups;
 use crate::proof::node::PAGE_EPOCHS;
@@ -15,7 +14,7 @@ use crate::proof::table::SPARE_ROWS;
 use crate::proof::tile::{Bar, tiling};
 use crate::proof::totals::Totals;
 use crate::verify::{Heading, Hop, Root, Trail};
-use crate::{Digest, Epoch, Price, Rejection, Symbol};
+use crate::{Digest, Epoch, Price, Rejection, Stint, Symbol};
 
 /// The bars of some epochs.
 type Tile = (Range<u64>, Arc<[Bar]>);
@@ -26,6 +25,8 @@ pub(super) struct TableWindow {
     end: Table,
     /// That of `end`, as it was signed.
     digest: Digest,
+    /// The one that signed it.
+    pub stint: Stint,
     symbols: Symbols,
     tiles: Vec<Tile>,
     /// The moves of `end` that will move `start`, oldest first.
@@ -63,6 +64,7 @@ struct Verified<'a> {
     end: Vec<Hop<'a>>,
     /// That of the table which `end` leads to.
     digest: Digest,
+    stint: Stint,
     /// `None` if a move of the end is replayed.
     start: Option<Vec<Hop<'a>>>,
     tiles: Vec<Tile>,
@@ -76,9 +78,15 @@ impl TableWindow {
         Self { start: table.clone(), end: table, is_renewed, ..Self::default() }
     }
 
-    /// Returns the rows of the update's one result. A piece of a first window has none.
-    pub fn apply(&mut self, advance: &Advance<'_>, root: &mut Root<'_>) -> Result<Option<Groups>, Rejection> {
-        let Verified { opening, end, digest, start, tiles } = self.verify(advance, root)?;
+    /// Returns the rows of the update's one result, if `admit` takes its stint. A piece of a first window has none.
+    pub fn apply(
+        &mut self,
+        advance: &Advance<'_>,
+        root: &mut Root<'_>,
+        admit: impl FnOnce(Stint) -> Result<(), Rejection>,
+    ) -> Result<Option<Groups>, Rejection> {
+        let Verified { opening, end, digest, stint, start, tiles } = self.verify(advance, root)?;
+        admit(stint)?;
 
         // Nothing below fails.
         let (Advance { schedule, to, .. }, era) = (*advance, self.start.heading.era);
@@ -99,19 +107,11 @@ impl TableWindow {
         for hop in &*start.expect("a move was kept for each end") {
             self.start.take(hop, &mut self.symbols, Sums::minus);
         }
-        (self.digest, self.tiles) = (digest, tiles);
+        (self.digest, self.stint, self.tiles) = (digest, stint, tiles);
         if to > schedule.first && self.start.heading.era != era {
             self.forget_idle();
         }
         Ok((to >= schedule.first).then(|| self.rows(advance.plan)))
-    }
-
-    /// The trades in the table at the window's end.
-    pub fn count(&self, plan: &Plan) -> Count {
-        let trades = (self.end.rows.iter().zip(&self.end.slots))
-            .filter(|(_, slot)| plan.allows_kind_of(&self.symbols.names[**slot]))
-            .fold(0, |sum: u64, (row, _)| sum.saturating_add(row.sums.count));
-        Count { era: self.end.heading.era.unwrap_or(0), trades }
     }
 
     fn verify<'a>(&self, advance: &Advance<'a>, root: &mut Root<'_>) -> Result<Verified<'a>, Rejection> {
@@ -152,7 +152,7 @@ impl TableWindow {
         for (closes, epochs) in wanted().filter(|(_, epochs)| held(epochs).is_none()) {
             leaves.push(closes.tile_digest(&epochs, lanes, reader)?);
         }
-        root.prove(&leaves, &[], reader)?;
+        let siblings = root.prove(&leaves, &[], reader)?;
         reader.finish()?;
 
         let mut tiles = Vec::new();
@@ -163,7 +163,8 @@ impl TableWindow {
             });
         }
         let opening = opens.then(|| end.hops.remove(0));
-        Ok(Verified { opening, end: end.hops, digest, start: (!replays).then_some(start.hops), tiles })
+        let (stint, start) = (root.stint(&siblings), (!replays).then_some(start.hops));
+        Ok(Verified { opening, end: end.hops, digest, stint, start, tiles })
     }
 
     /// What tells it from another window of the same plan and schedule, at the same edge.

@@ -8,7 +8,7 @@ use crate::advance::Advance;
 use crate::answer::Groups;
 use crate::proof::plan::Plan;
 use crate::verify::Root;
-use crate::{Digest, Head, Rejection};
+use crate::{Digest, Head, Rejection, Stint};
 
 /// Updates that are remembered: more than one process of a benchmark meets in an epoch. Each keeps a window alive.
 const MAX_STEPS: usize = 64;
@@ -45,9 +45,10 @@ pub(super) fn apply(
     window: &mut Arc<TableWindow>,
     advance: &Advance<'_>,
     root: &mut Root<'_>,
+    admit: impl FnOnce(Stint) -> Result<(), Rejection>,
 ) -> Result<Option<Groups>, Rejection> {
     let (Some(TableCache(steps)), &mut Root::Head(&head)) = (cache, &mut *root) else {
-        return Arc::make_mut(window).apply(advance, root);
+        return Arc::make_mut(window).apply(advance, root, admit);
     };
     let Advance { plan, schedule, from, to, proof, .. } = *advance;
     let edges = [schedule.shaping_first(from), from, to];
@@ -55,10 +56,11 @@ pub(super) fn apply(
     let steps = || steps.lock().unwrap_or_else(PoisonError::into_inner);
     let known = steps().iter().find(|step| step.inputs == inputs && *step.proof == *proof).cloned();
     if let Some(step) = known {
+        admit(step.window.stint)?;
         *window = step.window.clone();
         return Ok(step.rows.clone());
     }
-    let rows = Arc::make_mut(window).apply(advance, root)?;
+    let rows = Arc::make_mut(window).apply(advance, root, admit)?;
     let (step, mut steps) =
         (Step { inputs, proof: proof.into(), window: window.clone(), rows: rows.clone() }, steps());
     steps.truncate(MAX_STEPS - 1);

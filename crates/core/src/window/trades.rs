@@ -66,7 +66,6 @@ fn read_trades(advance: &Advance<'_>, findings: Vec<Finding<'_>>) -> Result<Vec<
     for Finding { symbol, epochs, found } in findings {
         let label = match found {
             Found::Leaf(label) => label,
-            Found::Unmatched(_) => continue,
             _ => return Err(Rejection::Shape("a summary stands in for trades")),
         };
         let (kind, symbol) = TradeKind::of_lane(symbol);

@@ -2,20 +2,24 @@
 //! result of the lost part are told.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use rand::prelude::*;
-use tickproof_core::evidence::{Anchor, Bundle, Claim, Evidence};
+use tickproof_core::evidence::{Anchor, Bundle, Claim, Evidence, Update};
+use tickproof_core::proof::plan::Plan;
 use tickproof_core::{
-    Answer, Content, Epoch, Event, Outcome, QueryId, Rejection, Seq, Start, Timeline, Trade,
+    Answer, Content, Epoch, Event, Outcome, PublicKey, QueryId, Rejection, RootKey, Seq, Signer, Start,
+    Timeline, Trade,
 };
+use tickproof_forest::{Prover, Stream};
 use tickproof_session::Cursor;
-use tickproof_session::recording::{Entry, Outline};
+use tickproof_session::recording::{Entry, Outline, RecordingError};
 
 use crate::properties::Seed;
 use crate::random;
 use crate::recordings::replay;
 use crate::rig::{COUNT, Exchange, User, end};
-use crate::world::{World, signer};
+use crate::world::{World, signer, update};
 
 const QUERY: QueryId = QueryId(0);
 
@@ -23,21 +27,27 @@ struct Fork {
     lost: World,
     kept: World,
     branch: u64,
-    restart: u64,
 }
 
 impl Fork {
     /// The lost history ends before `halt`. The other has no trades from `branch` until `restart`, and then these keys.
-    fn new(trades: &[Trade], [branch, halt, restart, epochs]: [u64; 4], keys: &[(u32, u64)]) -> Self {
+    /// `stints` are those before the branch, those that are lost, and those after the one that begins at the branch.
+    fn new(
+        trades: &[Trade],
+        [branch, halt, restart, epochs]: [u64; 4],
+        keys: &[(u32, u64)],
+        stints: &[Vec<Range<u64>>; 3],
+    ) -> Self {
+        let [shared, lost, later] = stints.each_ref().map(Vec::as_slice);
+        let stints = [shared, std::slice::from_ref(&(branch..restart)), later].concat();
         let feed = random::feed();
         let at = |epoch| trades.partition_point(|trade| trade.time_ns < feed.start_ns(Epoch(epoch)));
         let kept = trades[..at(branch)].iter().chain(&trades[at(restart)..]).zip(1..);
         let kept = Vec::from_iter(kept.map(|(trade, seq)| Trade { seq: Seq(seq), ..trade.clone() }));
         Self {
-            lost: World::new(&trades[..at(halt)], halt),
-            kept: World::signed_by(feed, &kept, epochs, 0, &[&[(1, 0)], keys].concat()),
+            lost: World::signed_by(feed, &trades[..at(halt)], halt, 0, &[(1, 0)], &[shared, lost].concat()),
+            kept: World::signed_by(feed, &kept, epochs, 0, &[&[(1, 0)], keys].concat(), &stints),
             branch,
-            restart,
         }
     }
 
@@ -45,7 +55,7 @@ impl Fork {
     fn simple(keys: &[(u32, u64)]) -> Self {
         let trades =
             Vec::from_iter((0..400).map(|epoch| crate::rig::trade(&random::feed(), Epoch(epoch), 1)));
-        Self::new(&trades, [40, 50, 70, 400], keys)
+        Self::new(&trades, [40, 50, 70, 400], keys, &Default::default())
     }
 }
 
@@ -59,6 +69,8 @@ struct Follower<'a> {
     /// Each `Rewritten`, after how many results.
     told: Vec<(usize, Option<Epoch>)>,
     rejections: usize,
+    /// A relay that is further behind lacks a stint that it has met, and so is of no use to it.
+    oldest_head: u64,
 }
 
 impl<'a> Follower<'a> {
@@ -74,6 +86,7 @@ impl<'a> Follower<'a> {
             answers: Vec::new(),
             told: Vec::new(),
             rejections: 0,
+            oldest_head: 0,
         }
     }
 
@@ -88,16 +101,17 @@ impl<'a> Follower<'a> {
         self.user.subscribe(self.query, self.cursor.start(0, Start::Now));
     }
 
+    fn plan(&self) -> Plan {
+        Plan::new(&random::feed(), &self.query.parse().unwrap()).unwrap()
+    }
+
     fn due(&self) -> u64 {
         self.user.verifier.progress(QUERY).unwrap().due.0
     }
 
     fn receive(&mut self, bundle: &[u8]) -> Result<Outcome, Rejection> {
         let outcome = self.user.receive(bundle);
-        if outcome.is_err() {
-            self.rejections += 1;
-            self.user.verifier.doubt_what_is_held();
-        }
+        self.rejections += usize::from(outcome.is_err());
         for event in self.user.events() {
             match event {
                 Event::Rewritten { from, .. } => self.told.push((self.answers.len(), from)),
@@ -119,10 +133,13 @@ impl<'a> Follower<'a> {
 
     /// Takes the results up to `last`, from relays that are as far ahead as `ahead` says.
     fn follow(&mut self, world: &World, last: u64, mut ahead: impl FnMut() -> u64) {
-        let rejections = self.rejections;
         while self.due() <= last {
-            _ = self.hear(world, (self.due() + ahead()).min(last), usize::MAX);
-            assert!(self.rejections < rejections + 5, "it is stuck: {}", self.query);
+            let (due, mut tries) = (self.due(), 0..20);
+            let head = (due + ahead()).clamp(self.oldest_head, last);
+            while self.due() == due {
+                let outcome = self.hear(world, head, usize::MAX);
+                assert!(tries.next().is_some(), "{outcome:?} for {due} at head {head}: {}", self.query);
+            }
         }
     }
 
@@ -145,9 +162,16 @@ impl<'a> Follower<'a> {
 
         self.recording.extend(self.user.verifier.take_recording());
         let (entries, outcome) = replay(random::feed(), 0, &self.recording);
-        assert!(outcome.is_ok() || self.answers.is_empty(), "{outcome:?}: {query}");
         let result = |entry| if let Entry::Result(_, answer) = entry { Some(answer) } else { None };
         let proven = Vec::from_iter(entries.into_iter().filter_map(result));
+        if let Err(RecordingError::Fork(Epoch(epoch))) = outcome {
+            // A lost head that was ahead of the results has been signed again, and the recording proves that.
+            let [lost, kept] = [&fork.lost, &fork.kept].map(|world| *world.head(epoch).head());
+            let is_ahead = self.answers[..old].iter().all(|answer| answer.epoch().0 < epoch);
+            assert!(is_ahead && lost != kept && lost.serial == kept.serial, "{query}");
+            return assert!(self.answers.starts_with(&proven), "{query}");
+        }
+        assert!(outcome.is_ok() || self.answers.is_empty(), "{outcome:?}: {query}");
         assert!(proven == self.answers, "{query}");
         let told =
             proven.iter().enumerate().filter_map(|(at, answer)| Some((at, answer.follows_rewrite()?.from)));
@@ -163,21 +187,26 @@ fn for_forks(count: u64, recovers: bool, mut test: impl FnMut(&mut StdRng, &Fork
         let (trades, branch) = (random::market(rng, epochs), rng.random_range(5..epochs / 2));
         let halt = branch + rng.random_range(1..epochs / 3);
         let edges = [branch, halt, halt + rng.random_range(0..5), epochs];
-        let fork = Fork::new(&trades, edges, &[(Timeline::SERIALS, branch)][..usize::from(recovers)]);
+        let mut stints =
+            [0..branch, branch..halt, edges[2]..epochs].map(|epochs| random::stints(rng, epochs));
+        if recovers {
+            // A second lost stint would leave the branch unknown.
+            stints[1].truncate(1);
+        }
+        let fork =
+            Fork::new(&trades, edges, &[(Timeline::SERIALS, branch)][..usize::from(recovers)], &stints);
         for _ in 0..40 {
             let query = random::query(rng, &trades, epochs);
             let mut follower = Follower::new(&query, rng.random_range(0..halt));
             let last = *[halt - 1, branch - 1, branch, rng.random_range(0..halt)].choose(rng).unwrap();
-            follower.follow(
-                &fork.lost,
-                last,
-                || if recovers { *[0, 0, 1, 9].choose(rng).unwrap() } else { 0 },
-            );
-            if recovers && rng.random_bool(0.3) {
+            follower.follow(&fork.lost, last, || *[0, 0, 1, 9].choose(rng).unwrap());
+            if rng.random_bool(0.3) {
                 // A piece of a first window, or of a step.
                 let cut =
                     follower.user.verifier.progress(QUERY).unwrap().cursor.known.0 + rng.random_range(1..40);
-                let piece = follower.user.piece(fork.lost.views.last().unwrap(), QUERY, Epoch(cut));
+                let view = fork.lost.views.last().unwrap();
+                follower.oldest_head = view.tip().stint().first().0.min(branch);
+                let piece = follower.user.piece(view, QUERY, Epoch(cut));
                 follower.receive(&piece).unwrap();
             }
             if rng.random_bool(0.3) {
@@ -209,24 +238,27 @@ fn a_recovery_tells_just_those_who_passed_its_branch_and_blames_no_relay() {
 
 #[test]
 #[ignore = "long"]
-fn a_rollback_that_is_met_before_new_trades_is_told_if_a_result_is_undone_and_never_before_its_branch() {
-    let mut told = 0;
-    for_forks(16, false, |_, fork, mut follower| {
+fn a_rollback_tells_all_who_passed_its_branch_before_any_result_and_blames_no_relay() {
+    let mut cases = BTreeMap::<bool, usize>::new();
+    for_forks(16, false, |rng, fork, mut follower| {
         let (old, last) = (follower.answers.len(), fork.kept.last());
-        let has_passed = follower.answers.last().is_some_and(|answer| answer.epoch().0 >= fork.branch);
-        let is_prompt = follower.due() < fork.restart;
-        follower.follow(&fork.kept, last, || 0);
-        assert!(
-            follower.told.is_empty() || (has_passed && follower.told == [(old, None)]),
-            "{}",
-            follower.query
-        );
-        if is_prompt || !has_passed {
-            follower.assert_exact(fork, if follower.told.is_empty() { 0 } else { old });
+        if follower.due() > last {
+            return;
         }
-        told += follower.told.len();
+        let has_passed = follower.answers.last().is_some_and(|answer| answer.epoch().0 >= fork.branch);
+        follower.follow(&fork.kept, last, || *[0, 0, 1, 9, 200].choose(rng).unwrap());
+        // Conditions that contradict each other give the same results in every history.
+        let is_told = has_passed && follower.plan().symbols.is_none_or(|symbols| !symbols.is_empty());
+        let told = Vec::from_iter(is_told.then_some((old, Some(Epoch(fork.branch)))));
+        // Nothing leads back from the second of two lost stints.
+        let lost = fork.lost.views[fork.branch as usize..].iter();
+        let lost = lost.filter(|view| view.tip().stint().first().next() == view.end()).count();
+        assert!(follower.told == told || (lost > 1 && follower.told == [(old, None)]), "{}", follower.query);
+        assert_eq!(follower.rejections, 0, "{}", follower.query);
+        follower.assert_exact(fork, old);
+        *cases.entry(has_passed).or_default() += 1;
     });
-    assert!(told > 0);
+    assert_eq!(cases.len(), 2);
 }
 
 const SHAPES: [&str; 6] = [
@@ -255,21 +287,48 @@ fn a_rollback_is_told_before_any_mixed_result_even_once_new_trades_outnumber_the
             follower.restart();
         }
         follower.follow(&fork.kept, 200, || 200);
-        // A resumed query proves its first window from nothing, so that one is exact in any case.
-        assert!(matches!(follower.told[..], [(at, None)] if at <= old + usize::from(restarts)), "{query}");
+        assert_eq!((&follower.told[..], follower.rejections), (&[(old, Some(Epoch(40)))][..], 0), "{query}");
         follower.assert_exact(&fork, old);
     }
 }
 
 /// Its first update ends before the new trades, and the signed totals have room for the lost ones.
 #[test]
-#[should_panic = "it is told late"]
-fn known_issue_a_rollback_is_told_before_any_result_of_a_long_catch_up() {
+fn a_rollback_is_told_before_any_result_of_a_long_catch_up() {
     let fork = Fork::simple(&[]);
     let mut follower = until(&fork, SHAPES[0], 49);
     follower.follow(&fork.kept, 399, || 399);
-    let [(at, None)] = follower.told[..] else { panic!("it is never told") };
-    assert_eq!(at, 21, "it is told late");
+    assert_eq!(follower.told, [(21, Some(Epoch(40)))]);
+    follower.assert_exact(&fork, 21);
+}
+
+#[test]
+fn a_rollback_is_told_to_one_who_also_missed_a_later_recovery() {
+    let fork = Fork::simple(&[(1024, 90)]);
+    for query in SHAPES {
+        let mut follower = until(&fork, query, 49);
+        let old = follower.answers.len();
+        follower.follow(&fork.kept, 100, || 100);
+        assert_eq!(follower.told, [(old, Some(Epoch(40)))], "{query}");
+        follower.assert_exact(&fork, old);
+    }
+}
+
+/// The lost history had the same totals at edge 50 as the other has at 80, so only the stamp tells them apart.
+#[test]
+fn a_liar_cannot_follow_totals_across_a_rollback_in_one_step() {
+    let fork = Fork::simple(&[]);
+    let mut follower =
+        Follower::new("SELECT count FROM trades WHERE symbol = 'A' WINDOW 3100ms EVERY 3100ms", 49);
+    follower.follow(&fork.lost, 49, || 0);
+    let (plan, view) = (follower.plan(), &fork.kept.views[80]);
+    let mut stream = Stream::new(plan.clone(), plan.schedule(Epoch(79)).cursor(80, true)).unwrap();
+    let (mut step, mut lie) = (Vec::new(), Vec::new());
+    Prover::default().advance_to(view, &mut stream, QUERY.0, Epoch(81), &mut step).unwrap();
+    Anchor::Head(view.latest().unwrap().head).encode(&mut lie);
+    Evidence::Update(Update { from: Epoch(50), ..update(&step) }).encode(&mut lie);
+    assert_eq!(follower.receive(&lie), Ok(Outcome::AskAgain));
+    assert_eq!(follower.told, [(1, Some(Epoch(40)))]);
 }
 
 #[test]
@@ -280,8 +339,7 @@ fn no_sequence_number_comes_twice_untold_even_to_a_cursor_that_never_reaches_the
     assert_eq!(follower.answers.len(), 1);
     follower.restart();
     follower.follow(&fork.kept, 399, || 399);
-    // The result between lists no trade.
-    assert_eq!(follower.told, [(2, None)]);
+    assert_eq!(follower.told, [(1, Some(Epoch(40)))]);
     follower.assert_exact(&fork, 1);
 }
 
@@ -362,16 +420,21 @@ fn within_one_history_no_cut_head_or_restart_causes_a_notice() {
     for seed in random::seeds(8).map(Seed) {
         let (rng, epochs) = (&mut StdRng::seed_from_u64(seed.0), 250);
         let trades = random::market(rng, epochs);
-        let fork = Fork::new(&trades, [epochs; 4], &[]);
+        let fork = Fork::new(&trades, [epochs; 4], &[], &[random::stints(rng, 0..epochs), vec![], vec![]]);
         for _ in 0..40 {
             let query = random::query(rng, &trades, epochs);
             let mut follower = Follower::new(&query, rng.random_range(0..epochs / 2));
+            let mut head = 0;
             while follower.due() < epochs {
-                let head = (follower.due() + [0, 0, 1, 9, 200].choose(rng).unwrap()).min(epochs - 1);
+                let oldest = fork.kept.views[head as usize].tip().stint().first().0;
+                head = (follower.due() + [0, 0, 1, 9, 200].choose(rng).unwrap()).clamp(oldest, epochs - 1);
                 let known = follower.user.verifier.progress(QUERY).unwrap().cursor.known.0;
                 let cut = Epoch(known + rng.random_range(1..100));
-                let piece = follower.user.piece(&fork.kept.views[head as usize], QUERY, cut);
-                assert!(matches!(follower.receive(&piece), Ok(Outcome::Advanced { .. })), "{query}");
+                let mut take =
+                    || follower.receive(&follower.user.piece(&fork.kept.views[head as usize], QUERY, cut));
+                // It may have to ask for the stints that it has missed.
+                let outcome = Some(take()).filter(|it| *it != Ok(Outcome::AskAgain)).unwrap_or_else(take);
+                assert!(matches!(outcome, Ok(Outcome::Advanced { .. })), "{query}");
                 if rng.random_bool(0.2) {
                     follower.restart();
                 }
@@ -429,4 +492,22 @@ fn a_query_with_no_result_due_is_told_by_the_answer_to_a_nonce() {
     user.now = end(29);
     user.renew(&mut kept, 0);
     assert_eq!(user.told(), "19 rewritten");
+}
+
+#[test]
+fn a_recovery_that_knows_nothing_of_the_last_and_uses_its_serial_again_is_told() {
+    let [lost, kept] = [(7, 11), (8, 25)].map(|(secret, resumed)| {
+        let (mut exchange, key) = (Exchange::new(10), PublicKey::of(&[secret; 32]));
+        let grant =
+            RootKey::new(&random::ROOT_SECRET).delegate(&exchange.feed, 1024, key, Epoch(10), Epoch::MAX);
+        exchange.signer = Signer::new(&[secret; 32], grant).unwrap();
+        (exchange.price, exchange.resumed) = (secret.into(), Some(Epoch(resumed)));
+        exchange.run(resumed);
+        exchange
+    });
+    let mut user = User::new(&lost);
+    let query = user.subscribe_at(COUNT, 19);
+    user.hear(&lost, query, 19);
+    (0..3).for_each(|_| _ = user.hear(&kept, query, 20));
+    assert_eq!(user.told(), "19! rewritten 20!");
 }

@@ -40,7 +40,8 @@ pub fn for_drawn(
         let epochs = *[70, 200, 300, 600].choose(rng).unwrap();
         let trades = market(rng, epochs);
         let queries: Vec<String> = (0..QUERIES_PER_MARKET).map(|_| query(rng, &trades, epochs)).collect();
-        test(rng, &World::new(&trades, epochs), &queries);
+        let world = if seed.0.is_multiple_of(2) { World::stamped } else { World::new };
+        test(rng, &world(&trades, epochs), &queries);
     }
 }
 

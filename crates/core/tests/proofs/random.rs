@@ -1,5 +1,7 @@
 //! Seeded markets and queries that are small, and rich in ties, gaps and extremes.
 
+use std::ops::Range;
+
 use rand::prelude::*;
 use tickproof_core::{Digest, Epoch, Feed, Price, Qty, RootKey, Seq, Side, Symbol, Trade, TradeKind};
 
@@ -167,4 +169,12 @@ fn condition(rng: &mut StdRng, trades: &[Trade]) -> String {
         (_, "BETWEEN") => format!("{field} BETWEEN {} AND {}", number(rng), number(rng)),
         (_, sign) => format!("{field} {sign} {}", number(rng)),
     }
+}
+
+/// Up to four stints within `epochs`, each as the epochs from its first until it resumed.
+pub fn stints(rng: &mut StdRng, epochs: Range<u64>) -> Vec<Range<u64>> {
+    let count = 2 * rng.random_range(0..5);
+    let mut edges = Vec::from_iter((0..count).flat_map(|_| epochs.clone().choose(rng)));
+    edges.sort_unstable();
+    edges.as_chunks().0.iter().map(|&[first, resumed]| first..resumed).filter(|it| !it.is_empty()).collect()
 }

@@ -9,7 +9,7 @@ use tickproof_core::{
     Epoch, Event, Feed, Keyring, MS, Nanos, Nonce, Outcome, Price, Qty, QueryId, Rejection, Seq, Side,
     Signer, Start, Trade, Verifier,
 };
-use tickproof_forest::{Batch, Forest, Packing, Prover, Retention, Stream, View};
+use tickproof_forest::{Batch, Body, Forest, Packing, Prover, Retention, Stream, View};
 
 use crate::random;
 use crate::world::signer;
@@ -42,6 +42,8 @@ pub struct Exchange {
     pub signer: Signer,
     /// Of the next trades, in billionths.
     pub price: i64,
+    /// If the next epoch is to begin a stint, where that has resumed.
+    pub resumed: Option<Epoch>,
     pub views: Vec<Arc<View>>,
     forest: Forest,
     _dir: TempDir,
@@ -55,7 +57,8 @@ impl Exchange {
     pub fn on(feed: Feed, epochs: u64) -> Self {
         let (dir, signer) = (tempfile::tempdir().unwrap(), signer(&feed, 1, Epoch(0), Epoch::MAX));
         let forest = Forest::create(dir.path(), feed, Retention::FOR_EVER).unwrap();
-        let mut exchange = Self { feed, signer, price: 1, views: Vec::new(), forest, _dir: dir };
+        let mut exchange =
+            Self { feed, signer, price: 1, resumed: None, views: Vec::new(), forest, _dir: dir };
         exchange.run(epochs);
         exchange
     }
@@ -82,7 +85,9 @@ impl Exchange {
         let trade = trade(&self.feed, epoch, self.price);
         let mut batch = Batch::new(trade.seq);
         batch.push(trade.time_ns, &trade.submission());
-        self.views.push(self.forest.extend(batch.index(&self.feed, epoch), nonces, &self.signer).unwrap());
+        let body =
+            self.resumed.take().into_iter().fold(batch.index(&self.feed, epoch), Body::beginning_stint);
+        self.views.push(self.forest.extend(body, nonces, &self.signer).unwrap());
     }
 }
 

@@ -1,5 +1,6 @@
 //! A feed with every view that it has had, and a subscriber to it.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use tempfile::TempDir;
@@ -41,11 +42,24 @@ impl World {
 
     /// A feed whose epochs before `upgrade` have format 1.
     pub fn upgraded(feed: Feed, trades: &[Trade], epochs: u64, upgrade: u64) -> Self {
-        Self::signed_by(feed, trades, epochs, upgrade, &[(1, 0)])
+        Self::signed_by(feed, trades, epochs, upgrade, &[(1, 0)], &[])
     }
 
-    /// `keys` has each serial and the epoch from which it signs, in order.
-    pub fn signed_by(feed: Feed, trades: &[Trade], epochs: u64, upgrade: u64, keys: &[(u32, u64)]) -> Self {
+    /// A feed whose signatures bear the stamp of a stint.
+    pub fn stamped(trades: &[Trade], epochs: u64) -> Self {
+        Self::signed_by(random::feed(), trades, epochs, 0, &[(1, 0)], std::slice::from_ref(&(0..3)))
+    }
+
+    /// `keys` has each serial and the epoch from which it signs, in order. `stints` has the epochs from the first of each
+    /// stint until it resumed.
+    pub fn signed_by(
+        feed: Feed,
+        trades: &[Trade],
+        epochs: u64,
+        upgrade: u64,
+        keys: &[(u32, u64)],
+        stints: &[Range<u64>],
+    ) -> Self {
         let signers = keys.iter().map(|(serial, first)| signer(&feed, *serial, Epoch(*first), Epoch::MAX));
         let (dir, signers) = (tempfile::tempdir().unwrap(), Vec::from_iter(signers));
         let mut forest = Forest::create(dir.path(), feed, Retention::FOR_EVER).unwrap();
@@ -60,7 +74,9 @@ impl World {
             let mut tip = forest.view().tip();
             tip.format = if epoch.0 < upgrade { Format::One } else { Format::Two };
             let signer = signers.iter().rfind(|signer| signer.delegation().covers(epoch)).unwrap();
-            let draft = tip.draft(batch.index(&feed, epoch), Vec::new(), signer.delegation().serial);
+            let begun = stints.iter().filter(|stint| stint.start == epoch.0);
+            let body = begun.fold(batch.index(&feed, epoch), |body, it| body.beginning_stint(Epoch(it.end)));
+            let draft = tip.draft(body, Vec::new(), signer.delegation().serial);
             forest.sign(draft.unwrap(), signer).unwrap()
         };
         let views: Vec<Arc<View>> = (0..epochs).map(Epoch).map(&mut extend).collect();

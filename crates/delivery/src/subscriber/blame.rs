@@ -81,7 +81,6 @@ impl Subscriber {
     }
 
     fn blame(&mut self, contact: usize, rejection: Rejection, now: Nanos) {
-        self.verifier.doubt_what_is_held();
         if self.contacts[contact].has_old_cursor {
             return self.leave(contact, "a query has begun anew since it was asked", now);
         }

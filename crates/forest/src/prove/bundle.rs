@@ -122,7 +122,8 @@ impl Prover {
         out: &mut Vec<u8>,
     ) -> Result<bool, Unproven> {
         self.clear();
-        let proven = self.prove(view, stream, id, limit.0, TARGET_BYTES)?;
+        let proven =
+            self.after_stints(view, stream, |it, stream| it.prove(view, stream, id, limit.0, TARGET_BYTES))?;
         if let Some((update, newest)) = self.updates.pop().zip(view.moments.newest()) {
             self.put_alone(view, newest, None, &update, stream, out);
         }
@@ -150,7 +151,28 @@ impl Prover {
         // An update that runs to the head leaves the subscriber holding its lanes, which makes the next one small.
         let last_result = stream.schedule.last_end(view.state.end).expect("a result is due");
         let limit = if stream.plan.is_board() { last_result } else { view.state.end }.min(stream.stop);
-        Ok(self.replay(view, stream, id)? || self.prove(view, stream, id, limit, target_bytes)?)
+        self.after_stints(view, stream, |it, stream| {
+            Ok(it.replay(view, stream, id)? || it.prove(view, stream, id, limit, target_bytes)?)
+        })
+    }
+
+    /// Has the update that `prove` makes start with the stamps of the earlier stints that its subscriber asks for.
+    fn after_stints(
+        &mut self,
+        view: &View,
+        stream: &mut Stream,
+        prove: impl FnOnce(&mut Self, &mut Stream) -> Result<bool, Unproven>,
+    ) -> Result<bool, Unproven> {
+        let Some(since) = stream.stints_since else { return prove(self, stream) };
+        let start = self.proofs.len();
+        let pairs = view.state.stints.windows(2).rev().take_while(|pair| pair[1].resumed() > since);
+        pairs.flat_map(|pair| pair[0].stamp()).for_each(|stamp| stamp.encode(&mut self.proofs));
+        let proven = prove(self, stream);
+        match self.updates.last_mut().filter(|_| proven == Ok(true)) {
+            Some(update) => (update.proof[0].start, stream.stints_since) = (start, None),
+            None => self.proofs.truncate(start),
+        }
+        proven
     }
 
     /// Writes updates that are proven at one moment, under the anchor that costs their subscriber least.
@@ -211,14 +233,15 @@ impl Prover {
             }
             return self.put_frame(update, out, |_| {});
         };
-        let held = std::mem::take(&mut stream.siblings);
+        // Up to the epoch at which the exchange resumed, the subscriber may hold another stint's siblings.
+        let held = if update.epochs.start > at.stint.resumed().0 { stream.siblings } else { 0 };
         let builds_on = update.is_quiet && held > 0 && self.recall(view, at, update, held).is_some();
         self.wanted.clear();
         self.wanted.extend(self.places[places].iter().zip(0..).map(|(place, leaf)| (*place, Some(leaf))));
         self.wanted.sort_unstable();
         self.put_frame(update, out, |out| {
             let mut paths =
-                Paths::new(out).building_on(builds_on.then_some(&self.siblings), self.wanted.len());
+                Paths::new(out).building_on(held, builds_on.then_some(&self.siblings), self.wanted.len());
             put_paths(at, node, &self.wanted, &mut paths);
             let siblings = paths.finish();
             stream.siblings = if update.holds && !self.wanted.is_empty() { siblings } else { 0 };
@@ -283,9 +306,11 @@ pub(super) fn signed_node(at: &Moment, mut places: impl Iterator<Item = u32>) ->
 /// Writes the paths to a node, or else to the head.
 pub(super) fn put_paths(at: &Moment, node: Option<Node>, wanted: &[Wanted], paths: &mut impl PathSink) {
     if let Some((height, index)) = node {
-        return at.directory.put_paths_under(height, index, wanted, paths);
+        at.directory.put_paths_under(height, index, wanted, paths);
+    } else {
+        at.directory.put_paths(wanted, paths);
+        paths.digest(&at.tables);
+        paths.pair();
     }
-    at.directory.put_paths(wanted, paths);
-    paths.digest(&at.tables);
-    paths.pair();
+    paths.stamp(&at.stint);
 }

@@ -99,9 +99,9 @@ impl Prover {
         if !stream.holds || plan.is_board() || to >= view.state.end || !is_worth || stream.renews() {
             return Ok(false);
         }
-        // A subscriber that has met a newer key refuses the old.
-        let serial = view.latest().map(|latest| latest.head.head.serial);
-        match view.moments.at(to).filter(|moment| Some(moment.signed.head.serial) == serial) {
+        // A subscriber that has met a newer key or stint refuses the old.
+        let signer = |moment: &Moment| (moment.signed.head.serial, moment.stint);
+        match view.moments.at(to).filter(|moment| Some(signer(moment)) == view.moments.newest().map(signer)) {
             Some(moment) => self.prove_lanes(view, moment, stream, id, to, usize::MAX),
             None => Ok(false),
         }

@@ -4,7 +4,7 @@
 //! is one or two. See `journal/relay-cost.md`.
 
 use tickproof_core::evidence::{Anchor, Method};
-use tickproof_core::proof::lane::SAME;
+use tickproof_core::proof::lane::{ON_SIBLINGS, SAME};
 use tickproof_core::proof::pass::Pass;
 use tickproof_core::query::{Bounds, Overlap};
 use tickproof_core::{Price, Qty, SECOND};
@@ -31,8 +31,10 @@ pub(crate) struct Steps {
     totals: [(u64, Vec<Step<(), 63>>); 2],
     /// By the chain of prices, over one epoch, each with the bounds of its trades.
     links: Vec<Step<Bounds, 95>>,
-    /// The signed node above each place, and then the path to that.
+    /// The signed node above each place, and then the path to that for a subscriber who holds one sibling.
     anchors: Vec<Step<Anchored, 253>>,
+    /// If those paths refer to a stamp, the edge after which subscribers hold it.
+    resumed: Option<u64>,
 }
 
 #[derive(Default)]
@@ -100,11 +102,12 @@ impl Steps {
                 return Anchored::default();
             };
             Anchor::Node(signed).encode(out);
-            let (anchor_bytes, mut paths) = (out.len() as u8, Paths::new(out));
+            let (anchor_bytes, mut paths) = (out.len() as u8, Paths::new(out).building_on(1, None, 1));
             put_paths(at, Some(node), &[(place, Some(0))], &mut paths);
             Anchored { anchor_bytes, siblings: paths.finish() as u8 }
         });
-        Self { totals: from.map(|from| (from, totals(from))), links, anchors }
+        let resumed = at.stint.stamp().map(|_| at.stint.resumed().0);
+        Self { totals: from.map(|from| (from, totals(from))), links, anchors, resumed }
     }
 
     /// Appends the bundle of a stream's only due update, and advances the stream, if that is one step of one lane
@@ -119,13 +122,21 @@ impl Steps {
         if Pass::leaving(plan, schedule, known, end).is_some() && stream.held.is_cut(schedule.horizon(end)) {
             return None;
         }
+        if self.resumed.is_some_and(|resumed| known <= resumed || !(1..0x80).contains(&stream.siblings)) {
+            return None;
+        }
         let pass = Pass::entering(plan, schedule, known, end);
         let step = self.table(&pass).get(place, &pass).filter(|step| *step != [SAME])?;
         let (signed, paths) = anchor.bytes().split_at(anchor.about.anchor_bytes.into());
         out.extend_from_slice(signed);
         put_update(Method::Held, id, &(known..end), out, |out| {
             out.extend_from_slice(step);
+            let start = out.len();
             out.extend_from_slice(paths);
+            if let [ON_SIBLINGS, count, .., stamp] = &mut out[start..] {
+                // The stamp is the last sibling, and indices start with the one leaf.
+                (*count, *stamp) = (stream.siblings as u8, stream.siblings as u8);
+            }
         });
         (stream.known, stream.siblings) = (end, anchor.about.siblings.into());
         Some(())

@@ -19,6 +19,7 @@ pub struct StreamKey {
     known: u64,
     holds: bool,
     siblings: u32,
+    stints_since: Option<Epoch>,
     stop: u64,
 }
 
@@ -44,6 +45,8 @@ pub struct Stream {
     pub(super) holds: bool,
     /// See [`Cursor::siblings`].
     pub(super) siblings: u32,
+    /// See [`Cursor::stints_since`].
+    pub(super) stints_since: Option<Epoch>,
     /// Whether its subscriber [begins anew](Plan::begins_anew) here. Nothing more is due until it has said so.
     pub(super) is_left: bool,
     /// The edge from which nothing more is due.
@@ -63,13 +66,14 @@ impl Stream {
         if known < schedule.start_of(schedule.first) || (cursor.held && !may_hold) {
             return Err(Malformed("the cursor does not fit the query"));
         }
-        let Cursor { held: holds, siblings, .. } = cursor;
+        let Cursor { held: holds, siblings, stints_since, .. } = cursor;
         Ok(Self {
             plan,
             schedule,
             known,
             holds,
             siblings,
+            stints_since,
             is_left: false,
             stop: u64::MAX,
             lanes: Lanes::default(),
@@ -92,11 +96,11 @@ impl Stream {
 
     /// What its next bundle depends on.
     pub fn key(&self) -> StreamKey {
-        let Self { schedule, known, holds, siblings, stop, .. } = *self;
+        let Self { schedule, known, holds, siblings, stints_since, stop, .. } = *self;
         let is_past = self.plan.lists_trades || schedule.shaping_first(known) == 0;
         let passed = known >= schedule.first && is_past;
         let first = (passed, if passed { schedule.next_end(known) } else { schedule.first });
-        StreamKey { plan: self.plan.clone(), first, known, holds, siblings, stop }
+        StreamKey { plan: self.plan.clone(), first, known, holds, siblings, stints_since, stop }
     }
 
     /// Moves as `proven` has, which had the same [key](Self::key) before the bundle that both subscribers get.
@@ -105,7 +109,7 @@ impl Stream {
             self.schedule = proven.schedule;
         }
         (self.known, self.holds, self.siblings) = (proven.known, proven.holds, proven.siblings);
-        (self.is_left, self.held) = (proven.is_left, Held::default());
+        (self.is_left, self.stints_since, self.held) = (proven.is_left, proven.stints_since, Held::default());
     }
 
     /// What bringing it up to the view will take.
@@ -181,6 +185,7 @@ impl Stream {
 
     /// Where the subscriber will be once it has all that was sent.
     pub fn cursor(&self) -> Cursor {
-        Cursor { siblings: self.siblings, ..self.schedule.cursor(self.known, self.holds) }
+        let Self { siblings, stints_since, .. } = *self;
+        Cursor { siblings, stints_since, ..self.schedule.cursor(self.known, self.holds) }
     }
 }

@@ -83,6 +83,7 @@ impl TablePaths {
         paths.digest(&view.state.directory.root());
         put_paths(steps, &mut paths);
         paths.pair();
+        paths.stamp(&view.state.stint());
         paths.finish();
         Ok(to)
     }

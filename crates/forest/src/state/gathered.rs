@@ -221,7 +221,7 @@ impl State {
     fn gather_again(&self) -> Result<Scratch, Malformed> {
         let mut scratch = Scratch::default();
         for (epoch, body) in (self.page_start()..).zip(&self.bodies) {
-            let segments = body.rebuild(Threads::NONE)?;
+            let (segments, _) = body.rebuild(Threads::NONE)?;
             let place = |segment: &Segment<'_>| self.directory.places.of(self.names.cover(segment.name));
             let mut by_place = Vec::from_iter(segments.iter().map(|segment| (place(segment), segment)));
             by_place.sort_unstable_by_key(|(place, _)| *place);

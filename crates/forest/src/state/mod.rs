@@ -12,7 +12,7 @@ use tickproof_core::codec::Malformed;
 use tickproof_core::merkle::pair;
 use tickproof_core::proof::node::PAGE_EPOCHS;
 use tickproof_core::proof::summary::Summary;
-use tickproof_core::{Digest, Format, Hasher, MAX_SYMBOLS, Rejection, Tag};
+use tickproof_core::{Digest, Epoch, Format, Hasher, MAX_SYMBOLS, Rejection, Stint, Tag};
 
 use self::block::{Block, Lane, Step, pick};
 use self::gathered::{Handover, Scratch};
@@ -38,6 +38,8 @@ pub(crate) struct State {
     /// Trades since the genesis.
     pub trade_count: u64,
     pub format: Format,
+    /// Every stint so far, oldest first.
+    pub stints: Arc<Vec<Stint>>,
     pub names: Arc<Names>,
     pub directory: Arc<Directory>,
     blocks: Arc<Vec<Arc<Block>>>,
@@ -100,6 +102,7 @@ impl State {
             end,
             trade_count: 0,
             format,
+            stints: Arc::default(),
             names: Arc::new(names),
             directory: Arc::default(),
             blocks: Arc::default(),
@@ -150,7 +153,17 @@ impl State {
 
     /// What its head names as the directory, given the root of tables.
     pub fn root(&self, tables: &Digest) -> Digest {
-        if self.format == Format::One { self.directory.root() } else { pair(&self.directory.root(), tables) }
+        let root = self.directory.root();
+        if self.format == Format::One { root } else { self.stint().stamped(&pair(&root, tables)) }
+    }
+
+    /// That of its newest epoch.
+    pub fn stint(&self) -> Stint {
+        self.stints.last().copied().unwrap_or_default()
+    }
+
+    pub fn begin_stint(&mut self, first: Epoch, resumed: Epoch) -> Result<(), Malformed> {
+        self.stint().next(first, resumed).map(|next| Arc::make_mut(&mut self.stints).push(next))
     }
 
     /// The first epoch of the open page.
@@ -205,10 +218,13 @@ impl State {
         format: Format,
         threads: Threads,
     ) -> Result<(Scratch, Changed, Vec<Traded>), ForestError> {
-        let (segments, mut scratch, mut changed) =
+        let ((segments, resumed), mut scratch, mut changed) =
             (body.rebuild(threads)?, before.take_scratch(), Changed::default());
         if format != self.format {
             self.upgrade(format)?;
+        }
+        if let Some(resumed) = resumed {
+            self.begin_stint(Epoch(self.end), resumed)?;
         }
         self.end += 1;
         let by_place = self.by_place(&segments, &mut scratch, &mut changed)?;

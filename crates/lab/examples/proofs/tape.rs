@@ -62,7 +62,8 @@ impl Tape {
 
 fn body(market: &Market, feed: &Feed, epoch: u64) -> (Body, Duration) {
     let (batch, started) = batch(market, feed, epoch);
-    (batch.index(feed, Epoch(epoch)), started.elapsed())
+    let body = batch.index(feed, Epoch(epoch));
+    (if epoch == 0 { body.beginning_stint(Epoch(1)) } else { body }, started.elapsed())
 }
 
 /// An epoch's trades, and when the market had made them.

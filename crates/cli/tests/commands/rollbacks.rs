@@ -1,0 +1,77 @@
+//! Subscribers through restarts of a whole network, and through a rollback of its disks that nothing shows.
+
+use std::fs;
+use std::path::Path;
+
+use rustix::process::Signal;
+use serde_json::Value;
+use tickproof_disk::copy_folder;
+use tickproof_lab::cluster::Node;
+
+use crate::support::{Network, Run};
+
+const NODES: [Node; 4] = [Node::Exchange(0), Node::Exchange(1), Node::Exchange(2), Node::Relay(0)];
+const QUERY: &str = "SELECT count FROM trades WHERE symbol = 'TIN' WINDOW 5m";
+
+/// Kills every node, passes `change` each one's data folder and a place for its image, and starts them again.
+fn restart(network: &Network, change: fn(&Path, &Path)) {
+    network.kill_together(&NODES).unwrap();
+    for home in NODES.map(|node| network.dir().join(network.node(node).name)) {
+        change(&home.join("data"), &home.join("image"));
+    }
+    NODES.into_iter().for_each(|node| network.restart(node).unwrap());
+}
+
+fn publish(network: &Network, stream: &str, trades: usize) {
+    fs::write(network.dir().join("trades.csv"), format!("symbol,price,qty\n{}", "TIN,1,1\n".repeat(trades)))
+        .unwrap();
+    network.run(&["publish", "--to", "publisher.toml", "--stream", stream, "trades.csv"]).succeeds();
+}
+
+fn watch(network: &Network, flags: &[&str]) -> Run {
+    network.run(&[&["watch", "--feed", "feed.toml", "--json", QUERY], flags].concat())
+}
+
+/// Each new count up to `last`, and each notice or rejection between them.
+fn told(watch: &mut Run, last: u64) -> String {
+    let count = |event: &Value| event["rows"][0]["count"].as_u64();
+    watch.wait_for_event("the last count", |event| count(event) == Some(last));
+    let word = |event: Value| match event["event"].as_str()? {
+        name @ ("rewritten" | "rejected") => Some(name.to_owned()),
+        _ => Some(count(&event).filter(|count| *count > 0)?.to_string()),
+    };
+    let mut words = Vec::from_iter(watch.events().into_iter().filter_map(word));
+    words.dedup();
+    words.join(" ")
+}
+
+#[test]
+#[ignore = "long"]
+fn a_rollback_is_told_before_any_result_and_restarts_are_not() {
+    let network = Network::start(1);
+    let resume = |last| {
+        let mut watch = watch(&network, &["--cursor", "cursor", "--exec", "cat"]);
+        let told = told(&mut watch, last);
+        watch.signal(Signal::TERM);
+        watch.exit_code();
+        told
+    };
+    let mut running = watch(&network, &[]);
+    publish(&network, "kept", 1);
+    assert_eq!(resume(1), "1");
+    restart(&network, |_, _| {});
+    publish(&network, "also kept", 1);
+    restart(&network, |data, image| copy_folder(data, image).unwrap());
+    publish(&network, "lost", 3);
+    assert!(["1 2 5", "2 5"].contains(&&*resume(5)));
+    assert_eq!(told(&mut running, 5), "1 2 5");
+
+    restart(&network, |data, image| {
+        fs::remove_dir_all(data).and_then(|()| fs::rename(image, data)).unwrap();
+        // Unlike a copy of the folder, an image of the disk leaves no trace there.
+        fs::write(data.join("raft/birth"), "").ok();
+    });
+    publish(&network, "new", 7);
+    assert_eq!(told(&mut running, 9), "1 2 5 rewritten 2 9");
+    assert_eq!(resume(9), "rewritten 2 9");
+}

@@ -1,0 +1,133 @@
+//! The stretches of history that an exchange signs without a break.
+//!
+//! An exchange cannot tell that its machines were rolled back, but it can tell that it has been stopped. So after every
+//! stop it begins a new *stint*, and each signature names its stint. No stint signs an epoch twice.
+
+use crate::codec::Malformed;
+use crate::merkle::pair;
+use crate::{Digest, Epoch, Tag};
+
+/// How a stamp starts. No proof starts so, and a hash only once in 2<sup>64</sup>.
+const MAGIC: [u8; 8] = [0xff; 8];
+/// The bytes of each number in a stamp.
+const NUMBER_BYTES: usize = 5;
+/// Where the link to the stint before starts, after two numbers.
+const LINK: usize = 2 * NUMBER_BYTES;
+
+/// Its first epoch, the first that had not begun when the exchange resumed, and a hash of the stint before.
+///
+/// The default stands for all that was signed before a feed's first stint, and has no [stamp](Self::stamp).
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub struct Stint([u8; 24]);
+
+/// Where a stint's history parts from that of an earlier one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Branch {
+    /// They share every epoch before this.
+    At(Epoch),
+    /// The earlier stint was lost, together with the one before it.
+    Unknown,
+    /// The stints between them would tell.
+    Unshown,
+}
+
+impl Branch {
+    /// The first epoch that may differ.
+    pub fn earliest(self) -> Epoch {
+        if let Self::At(epoch) = self { epoch } else { Epoch(0) }
+    }
+}
+
+impl Stint {
+    /// The stint that follows this one from epoch `first` on.
+    pub fn next(&self, first: Epoch, resumed: Epoch) -> Result<Self, Malformed> {
+        if resumed <= first.max(self.resumed()) || resumed.0 >> (8 * NUMBER_BYTES) > 0 {
+            return Err(Malformed("a stint is out of order"));
+        }
+        let mut next = Self::from_numbers([first.0, resumed.0, 0, 0, 0]);
+        next.0[LINK..].copy_from_slice(&self.link_to());
+        Ok(next)
+    }
+
+    /// The first epoch that it signs.
+    pub fn first(&self) -> Epoch {
+        Epoch(number(&self.0[..NUMBER_BYTES]))
+    }
+
+    /// No earlier stint has signed this epoch, not even one that was lost. It also puts stints in order.
+    #[inline]
+    pub fn resumed(&self) -> Epoch {
+        Epoch(number(&self.0[NUMBER_BYTES..LINK]))
+    }
+
+    /// What stands for it in a path, in the place of a digest.
+    #[inline]
+    pub fn stamp(&self) -> Option<Digest> {
+        let mut stamp = [MAGIC[0]; 32];
+        stamp[MAGIC.len()..].copy_from_slice(&self.0);
+        (*self != Self::default()).then_some(Digest(stamp))
+    }
+
+    /// The stint whose stamp `bytes` start with, if they do.
+    #[inline]
+    pub fn from_stamp(bytes: &[u8]) -> Option<Self> {
+        bytes.strip_prefix(&MAGIC)?.first_chunk().copied().map(Self)
+    }
+
+    /// What it signs for a root or a node of the directory. Every path to that ends with its stamp.
+    pub fn stamped(&self, node: &Digest) -> Digest {
+        self.stamp().map_or(*node, |stamp| pair(node, &stamp))
+    }
+
+    /// Divides a proof into the stamps that it starts with, and the rest.
+    pub(crate) fn split_stamps(proof: &[u8]) -> (&[[u8; 32]], &[u8]) {
+        let chunks = proof.as_chunks().0;
+        let stamps = &chunks[..chunks.iter().take_while(|chunk| chunk.starts_with(&MAGIC)).count()];
+        (stamps, &proof[size_of_val(stamps)..])
+    }
+
+    /// Where it parts from the history of a result that ended at `edge`, and that `ours` or a later stint proved.
+    /// `between` are said to be the stints before this one, newest first.
+    pub(crate) fn branch(mut self, ours: &Self, edge: Epoch, between: &[[u8; 32]]) -> Branch {
+        let (mut between, mut branch) = (between.iter().flat_map(|it| Self::from_stamp(it)), Epoch::MAX);
+        loop {
+            if self.resumed() >= edge {
+                branch = self.first();
+            }
+            if self.follows(ours) {
+                return Branch::At(branch);
+            } else if self.0[LINK..] == ours.0[LINK..] {
+                return Branch::At(self.first().min(ours.first()));
+            } else if self.resumed() <= ours.resumed() || self.follows(&Self::default()) {
+                return Branch::Unknown;
+            }
+            match between.next().filter(|earlier| self.follows(earlier)) {
+                Some(earlier) => self = earlier,
+                None => return Branch::Unshown,
+            }
+        }
+    }
+
+    /// Its bytes as numbers that JavaScript holds exactly.
+    pub(crate) fn to_numbers(self) -> Vec<u64> {
+        self.0.chunks(NUMBER_BYTES).map(number).collect()
+    }
+
+    pub(crate) fn from_numbers(numbers: [u64; 5]) -> Self {
+        Self(std::array::from_fn(|at| numbers[at / NUMBER_BYTES].to_le_bytes()[at % NUMBER_BYTES]))
+    }
+
+    fn follows(&self, earlier: &Self) -> bool {
+        self.0[LINK..] == earlier.link_to()
+    }
+
+    /// Only the exchange chooses what is hashed here, so a forger needs a second preimage, and 112 bits are enough.
+    fn link_to(&self) -> [u8; 14] {
+        *Digest::of(Tag::Stint, &self.0).0.first_chunk().expect("a digest is longer")
+    }
+}
+
+#[inline]
+fn number(bytes: &[u8]) -> u64 {
+    bytes.iter().rfold(0, |number, byte| number << 8 | u64::from(*byte))
+}

@@ -1,0 +1,51 @@
+# Telling every rollback
+
+## The problem
+
+If all members are rolled back and no relay shows it, the exchange signs some epochs twice with one key. Subscribers [compared counts of trades](timelines.md), which missed some such forks.
+In a test with a long catch-up, a subscriber delivered results that were true in neither history before it was told.
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| Walk the chain of heads back to one that is held | Not built. A head and its details take over 200 bytes, so an hour away costs over 7 MB |
+| Prove the lanes at an update's start too | Not built. A liar can still follow totals across the fork in one live step, unless every live update has one more path. A resumed cursor's last edge may also lie before its window |
+| A signed certificate for each start, which signatures bind without sending it | Not built. It adds no byte to an update, but every older subscriber would reject every signature after the first restart. Certificates would also need a way through the feed, the files and recordings |
+| Serial numbers that the root key signs in advance, one for each start | Fails. A rolled-back disk takes the same next serial as the lost history did |
+| A stamp that is paired with every signed root and node | Chosen |
+
+The exchange cannot know of a rollback, but every rollback looks like a stop, and it can know of those. It begins a *stint* after each.
+Paths may already have any shape, so an older subscriber reads the stint's stamp as one more sibling. The stamp is no hash, but holds its facts in the open, so a single restart costs no request.
+
+A stop is judged by the age of the epoch that is being closed, and not by whether the start was cold. That also covers machines that are restored with their memory, which never start.
+A stint needs no random number: the epoch at which it resumed tells it from every lost one, and also orders them, so that no relay can lead a subscriber back.
+
+## What it costs
+
+These are bytes for each result, from `cargo run --example proofs -- workloads/desks.toml 100 5` with and without a stint.
+
+| Update | Without | With |
+|---|---|---|
+| The two smallest live ones | 160, 175 | 164, 178 |
+| Other live ones by lanes | 916, 2,061, 6,551, 7,344 | 920, 2,065, 6,555, 7,349 |
+| A live table | 25,643 | 25,676 |
+| The smallest first window | 1,465 | 1,498 |
+| A subscriber's second, over the whole mix | 4,390 | 4,413 |
+
+A subscriber also hashes one more pair for each update. The machine was too busy to time that.
+The four bytes refer to the stamp that the subscriber holds. They could be left out for a subscriber that said that it knows of stints, but relays would then prepare each live step in two forms.
+
+## What failed
+
+- **Forgetting the stint on crossing a timeline.** A cursor that slept through a rollback and a later recovery would not have been told.
+- **Taking any change of the cursor for a dropped window.** A request for stamps changes the cursor too, and a recording then replayed a new window that never was.
+- **Looking for a later stamp only after a rejection.** A proof that was read against another history's lanes once seemed merely out of place, and the subscriber asked for it for ever.
+
+The property tests found the last two.
+
+## Limits
+
+- A machine that is restored with its memory within 5 s of the snapshot, or a majority of clocks that is set back with the disks, begins no later stint.
+- A place that was saved without a stint takes the first that it meets. Its window is proven anew, so its results are exact, but it is not told.
+- If two stints in a row were lost, the notice has no epoch, and also reaches a subscriber whose results all came before the branch.
