@@ -79,6 +79,8 @@ pub(super) struct Flow {
     /// The window before the first of the timeouts in a row.
     prior: f64,
     timeouts: u32,
+    /// The timeouts since a round trip was last measured. Each doubles the next (RFC 6298, section 5).
+    doublings: u32,
     probed: bool,
     quiet_since: Duration,
 }
@@ -107,6 +109,7 @@ impl Flow {
             variation: round_trip / 2,
             prior: 0.0,
             timeouts: 0,
+            doublings: 0,
             probed: false,
             quiet_since: Duration::ZERO,
         }
@@ -230,6 +233,7 @@ impl Flow {
             }
             self.variation = (self.variation * 3 + self.round_trip.abs_diff(now - newest)) / 4;
             self.round_trip = (self.round_trip * 7 + (now - newest)) / 8;
+            self.doublings = 0;
         }
         // An answer to a packet that was never sent again shows that a timeout was needless (RFC 5682).
         if self.timeouts > 0 && !resent {
@@ -277,7 +281,7 @@ impl Flow {
     }
 
     fn timeout(&self) -> Duration {
-        (self.round_trip + MIN_TIMEOUT.max(4 * self.variation)) * (1 << self.timeouts.min(MAX_DOUBLINGS))
+        (self.round_trip + MIN_TIMEOUT.max(4 * self.variation)) * (1 << self.doublings.min(MAX_DOUBLINGS))
     }
 
     fn may_probe(&self) -> bool {
@@ -303,7 +307,7 @@ impl Flow {
                 self.prior = self.window;
                 self.cut(now);
             }
-            (self.window, self.timeouts) = (1.0, self.timeouts + 1);
+            (self.window, self.timeouts, self.doublings) = (1.0, self.timeouts + 1, self.doublings + 1);
         }
         (self.probed, self.quiet_since) = (true, now);
         Data { push: true, ..self.send(now) }
