@@ -14,8 +14,11 @@ pub const RENEWAL: Nanos = 20 * SECOND;
 
 // The subscriber's deadline.
 
-/// How fast the remembered peak of lateness falls, as a share of the time that passes. Stalls recur within seconds.
-pub const PEAK_FADE: Nanos = 50;
+/// How long a late result lengthens the deadline. Stalls and queues recur within seconds.
+pub const PEAK_MEMORY: Nanos = 8 * SECOND;
+/// The longest that anything which home says or does keeps a result from being overdue. It leaves time to move within
+/// the 2 s for which results are fresh.
+pub const LONGEST_WAIT: Nanos = 1400 * MS;
 /// The lateness that a new home is allowed at first, by the signed bound and beyond an epoch and a round trip.
 pub const FIRST_PEAK: Nanos = 120 * MS;
 /// No longer round trip is believed, since a relay could feign one to buy time.
@@ -35,24 +38,29 @@ pub const TIGHT_NONCE: Nanos = 150 * MS;
 
 // The subscriber's requests.
 
-/// Packets that nothing prompted. More than this from a crowd costs a relay as much as serving it.
+/// What a repair or a step by datagram costs, which is the pause between them in a long search. It is as long as lets
+/// two rounds of 60 relays take about two minutes.
+pub const REQUEST_COST: Nanos = 1250 * MS;
+/// The same for a connection, and one round. A browser that dials so often causes fewer packets than one that is served.
+pub const DIAL_COST: Nanos = 2700 * MS;
+/// The debt that causes no pause: a repair and two steps, which is what most failovers take.
+pub const FREE_DEBT: Nanos = 4 * SECOND;
+/// The pause after a retry is one part in this many of the debt beyond that. It passes ten silent relays in 6 s.
+pub const DEBT_PARTS: Nanos = 14;
+/// How long a home that has begun to send a catch-up holds the search.
+pub const HOLD: Nanos = 1500 * MS;
+/// The least time between steps whose relays say no: by datagram, and on a connection, which has cost far more.
+pub const REFUSED_STEP: [Nanos; 2] = [250 * MS, 600 * MS];
+/// Datagrams for changes to the queries, and nonces that a relay takes of one subscriber.
 pub const UNPROMPTED: Allowance = Allowance { per_second: 4.0, burst: 8.0 };
-/// What opening and closing a connection takes of that.
+/// The packets that opening and closing a connection takes.
 pub const CONNECTION_PACKETS: f64 = 4.0;
-/// Steps that lead to no move, while nothing is nearly stale. The burst is a failover's, and the rate adds a sixth to
-/// a subscriber's packets.
-pub const ALARMS: Allowance = Allowance { per_second: 0.125, burst: 4.0 };
-/// Packets a second for a search that has asked every relay twice. The trouble is then everywhere.
-pub const LONG_SEARCH_RATE: f64 = 0.8;
-/// A shorter list is searched as long as one of this length, which outlasts a brief outage.
-pub const SHORTEST_ROUND: usize = 14;
-/// Between a joiner's first steps: as slow as passes seven bad relays in 5 s, since a crowd meets silence too.
-pub const JOIN_STEP: Nanos = 630 * MS;
-/// Between the steps of a joiner that meets full relays or long silence, for each packet that a refusal costs. A crowd that
-/// is turned away must leave room for those who are served.
-pub const CROWDED: Backoff = Backoff { first: 4 * SECOND, longest: 8 * SECOND };
-/// What a round of relays that have no seat should take a joiner, as far as the long search's rate allows.
-pub const JOINERS_ROUND: Nanos = 120 * SECOND;
+/// The steps that pass a run of bad relays. If half are bad, one subscriber in 250 draws so many in a row.
+pub const FIRST_STEPS: u32 = 8;
+/// Between a joiner's first steps: about as slow as passes seven bad relays in 5 s, since a crowd meets silence too.
+pub const JOIN_STEP: Nanos = 500 * MS;
+/// What a round of relays that have no room should take, as far as the budget allows.
+pub const PATIENT_ROUND: Nanos = 120 * SECOND;
 /// Between tries that are unlikely to help.
 pub const PATIENT: Backoff = Backoff { first: SECOND, longest: 8 * SECOND };
 /// Between races. It moves about half of an even share to an empty relay in a minute.

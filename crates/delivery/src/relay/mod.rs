@@ -181,9 +181,6 @@ impl<S: Source> Relay<S> {
     /// Queues the leases that the source's new epochs make due.
     pub fn handle_epoch(&mut self, now: Nanos) {
         let end = self.source.end();
-        if end.0 > self.queues.end().0 + 2 * self.behind_epochs {
-            self.rate.restart(self.stats.leases);
-        }
         self.queues.advance(end, Epoch(end.0.saturating_sub(self.behind_epochs)), now);
         self.probes.epoch_at = now;
         self.load.next_epoch();

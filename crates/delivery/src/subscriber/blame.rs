@@ -7,6 +7,7 @@ use tickproof_core::{Event, NEVER, Nanos, Rejection};
 
 use super::Subscriber;
 use super::contact::{Role, Transport};
+use super::pace::No;
 use super::query::AtHome;
 use super::receive::Origin;
 use crate::tuning::{LEASE, MARGIN};
@@ -87,7 +88,7 @@ impl Subscriber {
         let relay = self.contacts[contact].relay.clone();
         self.relays.shun(&relay, rejection, now);
         self.verifier.notify(Event::Rejected { relay, rejection });
-        self.search.note_answered();
+        self.note_no(contact, No::Itself, now);
         self.leave(contact, &rejection.to_string(), now);
     }
 }

@@ -3,9 +3,10 @@
 use std::sync::Arc;
 
 use tickproof_core::{Epoch, NEVER, Nanos, QueryId, Rejection};
-use tickproof_protocol::{Tag, TokenBucket};
+use tickproof_protocol::{Cookie, Tag, TokenBucket};
 
 use super::LinkId;
+use super::ticket::Ticket;
 use super::train::Partial;
 use crate::tuning::{ANSWER_TIME, HEARING, LONGEST_ROUND_TRIP, OPENING};
 
@@ -73,6 +74,11 @@ pub(super) struct Contact {
     /// Why its trains have failed, while the connection that is to show whose fault that was has brought nothing.
     pub suspicion: Option<Box<Rejection>>,
     pub waste: TokenBucket,
+    pub ticket: Option<Ticket>,
+    /// A candidate's cookie, while another's catch-up is awaited.
+    pub cookie: Option<Cookie>,
+    /// Whether its connection gets all the time that a far relay takes.
+    pub is_awaited: bool,
 }
 
 /// A connection.
@@ -122,6 +128,9 @@ impl Contact {
             failed_before: None,
             suspicion: None,
             waste: TokenBucket::default(),
+            ticket: None,
+            cookie: None,
+            is_awaited: false,
         }
     }
 
@@ -154,11 +163,6 @@ impl Contact {
     /// A Bye for each would let relays that answer and then withhold halve a search's pace.
     pub fn is_owed_bye(&self) -> bool {
         self.has_lease && !self.is_on_trial()
-    }
-
-    /// What it takes to end its lease and its connection.
-    pub fn farewell_packets(&self) -> f64 {
-        f64::from(u8::from(self.is_owed_bye()) + u8::from(self.link.is_some()))
     }
 
     /// How much of a frame its connection has brought.

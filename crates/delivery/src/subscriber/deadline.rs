@@ -2,7 +2,7 @@
 
 use tickproof_core::{Clock, Epoch, Nanos};
 
-use crate::tuning::{BEHIND, FIRST_PEAK, MARGIN, PEAK_FADE, SHED_WAIT};
+use crate::tuning::{BEHIND, FIRST_PEAK, HOLD, LONGEST_WAIT, MARGIN, PEAK_MEMORY, SHED_WAIT};
 
 /// What home's recent updates have shown. Lateness is kept as local time less exchange time, so that a new bound
 /// does not move it.
@@ -10,28 +10,31 @@ use crate::tuning::{BEHIND, FIRST_PEAK, MARGIN, PEAK_FADE, SHED_WAIT};
 pub(super) struct Deadline {
     /// The greatest recent lateness, and when it last faded.
     peak: Option<(Nanos, Nanos)>,
+    /// The lateness of the last result.
+    last: Option<Nanos>,
     /// The least recent lateness, which rises by a quarter of the way to each later result's.
     least: Option<Nanos>,
     /// Whether home says that it is full, or that it lacks an epoch, and so is late without having lost anything.
     pub is_full: bool,
     pub lacks_epoch: bool,
-    /// Whether its last evidence came by stream. A false alarm then costs a connection, so it gets more patience.
-    pub is_streamed: bool,
-    /// Whether its last result came after the cap, and whether the one before did.
+    /// Whether its last result came after the cap.
     pub was_past_cap: bool,
-    pub was_past_cap_before: bool,
-    /// Whether even the newest epoch of its last update did, so that it was late and no catch-up.
-    pub lags: bool,
+    /// Since when even the newest epoch of each update has, so that it was late and no catch-up.
+    pub lags_since: Option<Nanos>,
 }
 
-/// The local times at which epoch 0's result would have been overdue.
+/// The local times that go with epoch 0's result.
 #[derive(Clone, Copy)]
 pub(super) struct Timetable {
     epoch: Nanos,
-    /// By what is usual for home.
+    /// When it is overdue, by what is usual for home and what home says.
     deadline: Nanos,
-    /// By the signed bound, whatever home says or does.
+    /// When any good relay would have delivered it.
+    expected: Nanos,
+    /// When it is no longer on time.
     cap: Nanos,
+    /// The latest deadline, whatever home says or does.
+    limit: Nanos,
 }
 
 impl Deadline {
@@ -39,30 +42,30 @@ impl Deadline {
     #[inline]
     pub fn timetable(&self, clock: &Clock, round_trip: Nanos, now: Nanos) -> Option<Timetable> {
         let (end, epoch) = (clock.earliest_end(Epoch(0), now)?, clock.span(1));
-        let cap = end + epoch + BEHIND + round_trip;
-        let usual = self.peak.map_or(end + first_peak(epoch, round_trip), |(peak, _)| peak) + MARGIN;
-        let usual = usual + if self.is_full { SHED_WAIT } else { 0 };
-        let waits = self.lacks_epoch || (self.is_full && self.is_streamed);
-        Some(Timetable { epoch, deadline: if waits { cap } else { usual.min(cap) }, cap })
+        // The bound is high by up to an epoch.
+        let [expected, cap] = [FIRST_PEAK, BEHIND].map(|lateness| end + epoch + round_trip + lateness);
+        let limit = cap.max(end + LONGEST_WAIT);
+        let usual = self.peak.map(|(peak, _)| peak).max(self.last).unwrap_or(expected);
+        let usual = usual + MARGIN + if self.is_full { SHED_WAIT } else { 0 };
+        let deadline = usual.clamp(if self.lacks_epoch { cap } else { end }, limit);
+        Some(Timetable { epoch, deadline, expected, cap, limit })
     }
 
-    /// Takes in that the result for `epoch` has come from home at the first try. One result raises the peak by little,
-    /// since a lone spike would slow every failover for seconds, and a stream hides its own second tries.
-    pub fn note(&mut self, clock: &Clock, round_trip: Nanos, epoch: Epoch, now: Nanos) {
-        let (Some(timetable), Some(end)) =
-            (self.timetable(clock, round_trip, now), clock.earliest_end(Epoch(0), now))
-        else {
-            return;
-        };
-        let lateness = now - clock.span(epoch.0);
-        if now < timetable.cap(epoch) {
-            // The bound may be 200 ms high, and what it allows a new home would take ten seconds to fade.
-            let first = end + first_peak(timetable.epoch, round_trip);
-            let first = if self.is_streamed { first } else { first.min(lateness + 2 * MARGIN) };
-            let (peak, at) = self.peak.unwrap_or((first, now));
-            let faded = peak - (now - at) / PEAK_FADE;
-            self.peak = Some((faded.max(lateness.min(peak + MARGIN)), now));
-        }
+    /// Takes in that the result for `epoch` has come from home at the first try. A stream hides its own second tries, so
+    /// there it takes two late results in a row to raise the peak.
+    pub fn note(&mut self, timetable: Timetable, epoch: Epoch, is_streamed: bool, now: Nanos) {
+        let lateness = (now - timetable.start(epoch)).min(timetable.limit);
+        let before = self.last.replace(lateness).unwrap_or(lateness);
+        let (peak, at) = self.peak.unwrap_or((timetable.expected.min(lateness), now));
+        let fade = (now - at) as f64 / (now - at + PEAK_MEMORY) as f64;
+        let faded = peak - ((peak - lateness).max(0) as f64 * fade) as Nanos;
+        let is_sure = !is_streamed || lateness >= timetable.cap;
+        self.peak = Some((faded.max(if is_sure { lateness } else { lateness.min(before) }), now));
+    }
+
+    /// Takes in a catch-up after some trouble. A crowd's catch-ups may queue behind it.
+    pub fn note_catch_up(&mut self, timetable: Timetable, now: Nanos) {
+        self.peak = self.peak.max(Some((timetable.cap, now)));
     }
 
     /// Takes in that an update of home's has reached `to`, at whichever try.
@@ -71,9 +74,20 @@ impl Deadline {
         self.least = Some(self.least.map_or(lateness, |least| lateness.min(least + (lateness - least) / 4)));
     }
 
+    /// What a queue on the path seems to add to a round trip.
+    pub fn queue(&self, clock: &Clock) -> Nanos {
+        self.last
+            .zip(clock.latest_end(Epoch(0)))
+            .map_or(0, |(last, soonest)| (2 * (last - soonest)).clamp(0, BEHIND))
+    }
+
+    pub fn lags(&self) -> bool {
+        self.lags_since.is_some()
+    }
+
     /// Whether the last update was late for a reason that passes: it made up for lost ones, or was the first.
-    pub fn was_late_once(&self) -> bool {
-        self.was_past_cap && !(self.lags && self.was_past_cap_before)
+    pub fn was_late_once(&self, now: Nanos) -> bool {
+        self.was_past_cap && self.lags_since.is_none_or(|since| now - since <= HOLD)
     }
 
     /// Whether an update that reaches `to` has come clearly sooner than home's do at their best.
@@ -82,12 +96,13 @@ impl Deadline {
     }
 }
 
-/// The bound is high by up to an epoch.
-fn first_peak(epoch: Nanos, round_trip: Nanos) -> Nanos {
-    epoch + FIRST_PEAK + round_trip
-}
-
 impl Timetable {
+    /// With the deadline by which another relay could help, however late home usually is.
+    #[inline]
+    pub fn for_candidates(self) -> Self {
+        Self { deadline: self.deadline.min(self.expected), ..self }
+    }
+
     #[inline]
     pub fn deadline(self, epoch: Epoch) -> Nanos {
         self.deadline + self.start(epoch)
@@ -96,6 +111,10 @@ impl Timetable {
     #[inline]
     pub fn cap(self, epoch: Epoch) -> Nanos {
         self.cap + self.start(epoch)
+    }
+
+    pub fn limit(self, epoch: Epoch) -> Nanos {
+        self.limit + self.start(epoch)
     }
 
     #[inline]

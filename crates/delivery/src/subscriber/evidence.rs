@@ -49,9 +49,10 @@ impl Subscriber {
                 return Ok(effect);
             }
             if self.contacts[origin.contact].role == Role::Home
-                && place.is_some_and(|place| self.find(place.query).is_some())
+                && let Some(place) = place.filter(|place| self.find(place.query).is_some())
             {
-                self.home.note_update(advice.resent, self.contacts[origin.contact].timeout(), now);
+                self.home.note_update(advice.resent, self.contacts[origin.contact].timeout());
+                self.hold_search(place.query, now);
             }
             let first = place
                 .and_then(|place| self.verifier.progress(place.query))
@@ -102,7 +103,6 @@ impl Subscriber {
         }
         if self.contacts[origin.contact].role == Role::Home {
             (self.home.deadline.is_full, self.home.deadline.lacks_epoch) = (advice.full, false);
-            self.home.deadline.is_streamed = origin.transport == Transport::Stream;
             if advice.more && effect == Effect::Useful && origin.transport == Transport::Datagrams {
                 self.pull(origin.contact, now);
             }
@@ -176,6 +176,7 @@ impl Subscriber {
     fn note_service(&mut self, origin: Origin, advice: Advice, place: &Place, now: Nanos) -> bool {
         match self.contacts[origin.contact].role {
             Role::Candidate => {
+                self.search.pace.awaited = None;
                 let is_declined =
                     self.queries.iter().any(|query| matches!(query.at_home, AtHome::Declined(_)));
                 self.move_to(
@@ -185,7 +186,7 @@ impl Subscriber {
                 );
             }
             Role::Rival
-                if self.search.is_noticed()
+                if self.search.noticed_at.is_some()
                     || self.home.deadline.is_beaten(self.verifier.clock(), place.to, now) =>
             {
                 self.move_to(origin.contact, "another relay is quicker", now)
@@ -197,6 +198,7 @@ impl Subscriber {
             _ => {}
         }
         (self.has_key, self.contacts[origin.contact].active_at) = (true, now);
+        self.contacts[origin.contact].ticket = None;
         if self.contacts[origin.contact].role == Role::Home {
             self.contacts[origin.contact].retries = 0;
             self.announce(origin.contact);
@@ -217,40 +219,44 @@ impl Subscriber {
         let Some(index) = self.find(place.query) else { return };
         // A query over a fixed interval is over.
         let Some(progress) = self.verifier.progress(place.query) else { return self.forget(place.query) };
-        let (round_trip, clock, query) = (self.round_trip(), self.verifier.clock(), &mut self.queries[index]);
+        let (timetable, clock, query) =
+            (self.timetable(now), self.verifier.clock(), &mut self.queries[index]);
         let (was_joining, due) = (query.is_joining, query.due);
         query.advance(&progress, clock.span(place.to.0 - place.from.0), now);
         query.has_gap = advice.more;
         if !was_joining && is_large {
             query.large_until = now + RENEWAL;
         }
-        self.home.deadline.is_streamed = origin.transport == Transport::Stream;
         if !was_joining && self.contacts[origin.contact].role == Role::Home {
             self.home.deadline.note_reach(clock, place.to, now);
         }
-        if let Some(due) = due.filter(|_| !was_joining && !advice.resent && !origin.was_repaired) {
-            self.home.deadline.note(clock, round_trip, due, now);
-            self.home.alarms.note_delay(clock.latest_end(due).map_or(0, |soonest| now - soonest));
+        if let Some((timetable, due)) = timetable.zip(due).filter(|_| !was_joining) {
+            if !advice.resent && !origin.was_repaired {
+                self.home.deadline.note(timetable, due, origin.transport == Transport::Stream, now);
+            } else if self.search.noticed_at.is_some() && timetable.cap(due) < now {
+                self.home.deadline.note_catch_up(timetable, now);
+            }
         }
         // A train that this has overtaken is of no more use.
         if origin.transport == Transport::Datagrams && self.queries.len() == 1 {
             self.contacts[origin.contact].partial.take_if(|partial| partial.is_due(now));
         }
 
-        let (timetable, query) = (self.timetable(now), &mut self.queries[index]);
-        self.home.deadline.was_past_cap_before = self.home.deadline.was_past_cap;
+        let timetable = self.timetable(now);
         self.home.deadline.was_past_cap =
             !was_joining && timetable.zip(due).is_some_and(|(timetable, due)| timetable.cap(due) < now);
-        self.home.deadline.lags = self.home.deadline.was_past_cap
-            && !advice.more
-            && !self.search.silence.has_just_ended(now)
-            && timetable.is_some_and(|timetable| timetable.cap(Epoch(place.to.0.saturating_sub(1))) < now);
-        self.home.alarms.note_lag(self.home.deadline.lags, now);
+        let is_late = timetable.is_some_and(|it| it.cap(Epoch(place.to.0.saturating_sub(1))) < now);
+        // A catch-up may end with the last result that is due, however old that is.
+        let is_behind = if advice.resent { self.leaves_late(place, now) } else { is_late };
+        let (deadline, query) = (&mut self.home.deadline, &mut self.queries[index]);
+        let lags = deadline.was_past_cap && !advice.more && is_behind;
+        deadline.lags_since = lags.then(|| deadline.lags_since.unwrap_or(now));
         let is_small =
             query.streamed_until.is_some_and(|until| !was_joining && now >= query.large_until.max(until));
         if is_small && now < query.late_at(timetable) {
             (query.streamed_until, self.home.is_outdated) = (None, true);
         }
+        self.home.has_earned |= !is_late;
         // Its windows have moved, as daily bars do when the clocks change.
         if first != Some(progress.cursor.first) && progress.is_joining() {
             self.contacts.iter_mut().for_each(|contact| contact.has_old_cursor = true);
@@ -273,10 +279,11 @@ impl Subscriber {
     }
 
     fn note_time(&mut self, origin: Origin, made: Nanos, now: Nanos) {
-        let was_awaited = self.nonces.overdue_at() <= now && self.contacts[origin.contact].asked.is_empty();
+        let was_awaited = self.nonces.overdue_at(!self.nonces.is_unsure()) <= now
+            && self.contacts[origin.contact].asked.is_empty();
         self.nonces.note_answered(self.verifier.clock(), made, self.random.random(), now);
         self.nonces.review(self.verifier.clock().is_doubtful(now), now);
-        self.has_key = true;
+        (self.has_key, self.contacts[origin.contact].ticket) = (true, None);
         match self.contacts[origin.contact].role {
             Role::Candidate if was_awaited => self.move_to(origin.contact, "it did not answer a nonce", now),
             Role::Successor
@@ -318,7 +325,7 @@ impl Subscriber {
                     self.ask(origin.contact, now);
                 } else if !is_ahead
                     && contact.asked.len() == 1
-                    && (contact.link.is_none() || !self.keeps_candidates())
+                    && (contact.link.is_none() || !self.home.deadline.lags())
                 {
                     // By datagram it has had its one train, and a Bye that is put off would take a step's budget.
                     self.pass_over(origin.contact, now);

@@ -5,7 +5,6 @@ use tickproof_core::{Event, NEVER, Nanos, QueryId};
 use tickproof_protocol::{Backoff, Request};
 
 use super::Subscriber;
-use super::alarms::Alarms;
 use super::contact::{Role, Transport};
 use super::deadline::Deadline;
 use super::query::{AtHome, Tracked};
@@ -17,7 +16,6 @@ use crate::tuning::{DRAIN_SPREAD, MAX_PULLS, PATIENT, PIECE_TIME, QUERY_TIME, RE
 #[derive(Debug, Default)]
 pub(super) struct Home {
     pub deadline: Deadline,
-    pub alarms: Alarms,
     /// Whether the queries that it should have may have changed.
     pub is_outdated: bool,
     /// Queries to end on its stream.
@@ -39,6 +37,8 @@ pub(super) struct Home {
     pulls: u8,
     /// Whether anything from it has verified.
     pub has_served: bool,
+    /// Whether it has sent an update on time that has yet to pay off any debt.
+    pub has_earned: bool,
     /// Whether it is to be left although it serves.
     pub is_leaving: bool,
 }
@@ -54,8 +54,7 @@ impl Home {
     }
 
     /// Notes an update, in place or not. Once a repair has come, the next need not wait out a queue that may be gone.
-    pub fn note_update(&mut self, is_repair: bool, timeout: Nanos, now: Nanos) {
-        self.alarms.note_update(now);
+    pub fn note_update(&mut self, is_repair: bool, timeout: Nanos) {
         if is_repair {
             self.next_repair[0] = self.next_repair[0].min(self.asked_at + timeout);
         }
@@ -64,7 +63,7 @@ impl Home {
     /// Notes that it lacks what it was asked for. It will send that unasked, so there is nothing to repair for now.
     pub fn note_late(&mut self, now: Nanos) {
         self.deadline.lacks_epoch = true;
-        self.next_repair[1] = self.next_repair[1].max(now + PATIENT.first);
+        self.next_repair[1] = self.next_repair[1].max(now + 2 * PATIENT.first);
     }
 
     /// Notes a Want by datagram, which may take `timeout` to answer, and is not repeated before `pause`.
@@ -88,15 +87,6 @@ impl Subscriber {
     /// Whether telling home of changes takes no datagram and no new connection.
     pub(super) fn edit_is_free(&self) -> bool {
         self.home().is_some_and(|home| self.contacts[home].transport == Transport::Stream)
-    }
-
-    /// The most packets that one request to home takes: one on each transport that it has or may need.
-    pub(super) fn packets_for_home(&self, now: Nanos) -> f64 {
-        let mut room = Room::default();
-        let fits =
-            |query: &Tracked| room.take(query) && query.streamed_until.is_none() && now >= query.large_until;
-        let has_link = self.home().is_some_and(|home| self.contacts[home].link.is_some());
-        if !self.datagrams || (!has_link && self.queries.iter().all(fits)) { 1.0 } else { 2.0 }
     }
 
     /// Gives home each query that it lacks, on the transport that suits it, and takes back those that have ended.
@@ -154,21 +144,23 @@ impl Subscriber {
 
     /// Call when home has been asked for something that is lacking.
     pub(super) fn await_repair(&mut self, home: usize, now: Nanos) {
-        let timeout = self.contacts[home].timeout() + self.home.alarms.queue();
-        let timeout = timeout.max(self.pause_for_own_link(now));
+        let timeout = (self.contacts[home].timeout() + self.home.deadline.queue(self.verifier.clock()))
+            .min(self.verifier.clock().prompt());
         let pause = self.pause(Backoff { first: timeout, ..PATIENT }, self.home.repairs);
         self.home.note_asked(timeout, pause, now);
     }
 
-    /// Call when a train has come from `contact`. If that is home and has shown a gap, it is asked at once. Home has
-    /// prompted this, so it takes nothing from a search's budgets and goes although they are spent.
+    /// Call when a train has come from `contact`. If that is home, and has shown a gap that can still be mended on time,
+    /// it is asked at once. Home's own packet has prompted that, so it takes nothing from the budget.
     pub(super) fn follow_gap(&mut self, contact: usize, now: Nanos) {
-        let has_gap = |query: &Tracked| {
-            query.has_gap && !query.is_joining && query.at_home == AtHome::Asked(Transport::Datagrams)
+        let is_new_gap = |query: &Tracked| {
+            query.has_gap
+                && query.at_home == AtHome::Asked(Transport::Datagrams)
+                && self.timetable(now).zip(query.due).is_some_and(|(timetable, due)| now < timetable.cap(due))
         };
         if self.contacts[contact].role == Role::Home
             && now >= self.home.next_repair[0]
-            && self.queries.iter().any(has_gap)
+            && self.queries.iter().any(is_new_gap)
             && self.contacts[contact].partial.is_none()
             && !self.home.is_outdated
             && self.wants_bytes()
@@ -176,15 +168,6 @@ impl Subscriber {
             // Home is alive, so there is no silence to back off from.
             (self.counts.repairs, self.home.repairs) = (self.counts.repairs + 1, 0);
             self.repair(contact, now);
-        }
-    }
-
-    /// Call when a relay has ended a silence. That prompts one repair, which takes nothing from a search's budgets.
-    pub(super) fn follow_silence(&mut self, now: Nanos) {
-        let is_served = self.queries.iter().any(|query| query.at_home == AtHome::Asked(Transport::Datagrams));
-        if let Some(home) = self.home().filter(|_| is_served) {
-            self.counts.repairs += 1;
-            self.repair(home, now);
         }
     }
 
@@ -205,6 +188,7 @@ impl Subscriber {
             self.home.is_owed_want = true;
         } else {
             self.send_want(home, None, now);
+            self.home.next_repair[1] = now + PIECE_TIME;
         }
     }
 
@@ -273,7 +257,8 @@ impl Subscriber {
                 self.queries.iter().map(|query| query.due.unwrap_or_default()).min().unwrap_or_default();
             let ends_at = self.verifier.clock().earliest_end(due, now).unwrap_or(now);
             let spare = (ends_at - now - self.contacts[contact].timeout()).clamp(0, PATIENT.first);
-            self.search.not_before = now + self.random.random_range(spare / 2..=spare);
+            let pace = &mut self.search.pace;
+            pace.not_before = pace.not_before.max(now + self.random.random_range(spare / 2..=spare));
             self.left_because = Some(reason.into());
             self.queries.iter_mut().for_each(|query| query.at_home = AtHome::Unasked);
         }
@@ -291,7 +276,9 @@ impl Subscriber {
     /// Call when home has sent something that verified. Tells the application if home has changed.
     pub(super) fn announce(&mut self, home: usize) {
         self.home.has_served = true;
-        self.opening = self.contacts[home].opening.unwrap_or(self.opening);
+        if let Some(opening) = self.contacts[home].opening.take() {
+            self.opening = if self.opening == 0 { opening } else { opening.min(self.opening * 3 / 2) };
+        }
         let relay = &self.contacts[home].relay;
         if self.home.is_leaving || (self.left_because.is_none() && self.announced.as_ref() == Some(relay)) {
             return;

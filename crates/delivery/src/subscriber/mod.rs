@@ -1,8 +1,8 @@
 //! The subscriber's end: one home relay, a deadline, and a search of the others when that passes.
 
-mod alarms;
 mod archive;
 mod blame;
+mod budget;
 mod contact;
 mod deadline;
 mod evidence;
@@ -10,14 +10,14 @@ mod home;
 mod knowledge;
 mod nonces;
 mod options;
-mod own_link;
+mod pace;
 mod query;
 mod race;
 mod receive;
 mod relays;
 mod search;
 mod send;
-mod silence;
+mod ticket;
 mod timers;
 mod train;
 
@@ -34,11 +34,11 @@ use tickproof_core::secret::{Addresses, hide_in_place};
 use tickproof_core::{Epoch, Event, Fetch, NEVER, Nanos, Query, QueryError, QueryId, Start, Verifier, nanos};
 use tickproof_protocol::{Backoff, TokenBucket};
 
+use self::budget::Budget;
 use self::contact::{Contact, Role};
 use self::deadline::Timetable;
 use self::home::Home;
 use self::nonces::Nonces;
-use self::own_link::OwnLink;
 use self::query::Tracked;
 use self::race::Races;
 use self::relays::Relays;
@@ -59,11 +59,11 @@ pub struct Subscriber {
     contacts: Vec<Contact>,
     home: Home,
     search: Search,
-    own_link: OwnLink,
     races: Races,
     nonces: Nonces,
-    /// For packets that nothing prompted.
-    budget: TokenBucket,
+    budget: Budget,
+    /// Limits the datagrams that changes to the queries take.
+    edits: TokenBucket,
     datagrams: bool,
     /// When a relay's datagram last came.
     heard_at: Nanos,
@@ -100,10 +100,10 @@ impl Subscriber {
             contacts: Vec::new(),
             home: Home::default(),
             search: Search::default(),
-            own_link: OwnLink::default(),
             races: Races::default(),
             nonces: Nonces::default(),
-            budget: TokenBucket::default(),
+            budget: Budget::default(),
+            edits: TokenBucket::default(),
             datagrams,
             heard_at: -NEVER,
             has_streamed: false,

@@ -63,8 +63,8 @@ impl Nonces {
     }
 
     /// When other relays are asked. A bound that still holds can wait for a few tries.
-    pub fn overdue_at(&self) -> Nanos {
-        self.asked_at.map_or(NEVER, |at| at + if self.is_urgent { TIGHT_NONCE } else { PATIENT.longest / 2 })
+    pub fn overdue_at(&self, has_bound: bool) -> Nanos {
+        self.asked_at.map_or(NEVER, |at| at + if !has_bound { TIGHT_NONCE } else { PATIENT.longest / 2 })
     }
 
     /// Takes in the answer to a nonce that was `made` then.

@@ -7,10 +7,10 @@ use tickproof_core::{Epoch, Nanos, QueryId, SECOND};
 use tickproof_protocol::Backoff;
 
 use super::contact::{Role, Transport};
-use super::search::{FIRST_STEPS, cost, usable};
+use super::search::usable;
 use super::send::Room;
 use super::{Choice, Subscriber};
-use crate::tuning::{CONNECTION_PACKETS, JOIN_STEP, PATIENT, PREFERRED, RACE_EVERY, UNPROMPTED};
+use crate::tuning::{CONNECTION_PACKETS, FIRST_STEPS, JOIN_STEP, PATIENT, PREFERRED, RACE_EVERY};
 
 #[derive(Debug, Default)]
 pub(super) struct Races {
@@ -42,13 +42,6 @@ impl Races {
 }
 
 impl Subscriber {
-    /// Leaves the time of an outage out, or a crowd would race together just as it catches up.
-    pub(super) fn put_off_race(&mut self, searched: Nanos) {
-        if self.wish().is_none() {
-            self.races.next_at += searched;
-        }
-    }
-
     /// Call after a move. Tries of a successor go on backing off unless the last home was kept for long.
     pub(super) fn plan_race(&mut self, now: Nanos) {
         if self.races.has_settled(now) {
@@ -71,7 +64,8 @@ impl Subscriber {
                 .and_then(|(due, _)| self.verifier.clock().earliest_end(due, now))
                 .map_or(now, |end| end - SECOND),
         };
-        at.max(self.budget.ready_at(UNPROMPTED, CONNECTION_PACKETS))
+        // A crowd that has just been in trouble must not race as it catches up.
+        if self.must_move() { at } else { at.max(self.budget.paid_at()) }
     }
 
     pub(super) fn race(&mut self, now: Nanos) {
@@ -200,4 +194,9 @@ impl Subscriber {
     fn next_due(&self) -> Option<(Epoch, QueryId)> {
         self.queries.iter().filter_map(|query| Some((query.due?, query.id))).min()
     }
+}
+
+/// What a first request costs a relay, in packets.
+fn cost(transport: Transport) -> f64 {
+    if transport == Transport::Stream { CONNECTION_PACKETS } else { 1.0 }
 }

@@ -9,6 +9,7 @@ use tickproof_core::{Event, Nanos, QueryId, Refusal, Rejection, nanos};
 use tickproof_protocol::{Cookie, Datagram, Fragment, MAX_REASON_BYTES, MAX_REPLY_BYTES, Reply, Request};
 
 use super::contact::{Role, Transport};
+use super::pace::No;
 use super::query::AtHome;
 use super::train::Partial;
 use super::{LinkId, Subscriber};
@@ -41,7 +42,6 @@ impl Subscriber {
         let relay = self.contacts[contact].relay.clone();
         self.heard_at = now;
         self.counts.bytes += bytes.len() as u64;
-        self.note_heard(contact, now);
         match datagram {
             Datagram::Cookie { counter, cookie } => self.read_cookie(contact, counter, cookie, now),
             Datagram::Fragment(fragment) if !self.read_fragment(contact, &fragment, now) => {
@@ -79,7 +79,6 @@ impl Subscriber {
         if contact.suspicion.take().is_some() && contact.role == Role::Dismissed {
             self.close_link(index);
         }
-        self.note_heard(index, now);
         self.read_stream(index, bytes, now);
         self.follow_up(now);
     }
@@ -93,9 +92,8 @@ impl Subscriber {
                 self.verifier
                     .notify(Event::Unreachable { relay: contact.relay.clone(), reason: reason.to_owned() });
             }
-            self.refund_connection(now);
         }
-        self.search.note_answered();
+        self.note_no(index, if self.contacts[index].bytes == 0 { No::Down } else { No::Unexplained }, now);
         if !self.uphold_suspicion(index, now) {
             self.end_stream(index, reason, now);
         }
@@ -132,18 +130,29 @@ impl Subscriber {
         }
     }
 
-    /// A cookie is used at once, once, and not if it answers an earlier Want.
+    /// A cookie is used once, and not if it answers an earlier Want.
     fn read_cookie(&mut self, index: usize, counter: u32, cookie: Cookie, now: Nanos) {
         let contact = &mut self.contacts[index];
         let Some(since) = contact.cookie_since.take_if(|_| counter >= contact.counter) else { return };
         contact.measure(now - since);
         contact.partial = None;
-        if contact.counter == 1 {
-            self.own_link.note_cookie(&contact.relay, now - since, now);
+        if contact.role == Role::Candidate && !contact.has_lease {
+            contact.cookie = Some(cookie);
+        } else {
+            self.answer_cookie(index, cookie, now);
         }
-        if contact.role == Role::Candidate && !self.note_cookie(now - since, now) {
-            self.dismiss(index, now);
-        } else if self.needs_stream(index, now) {
+    }
+
+    /// Asks a candidate whose cookie has come for its catch-up. No other is asked until that has had its time.
+    pub(super) fn fetch(&mut self, index: usize, now: Nanos) {
+        let Some(cookie) = self.contacts[index].cookie.take() else { return };
+        self.search.fetches_until = now + self.contacts[index].timeout();
+        self.contacts[index].active_at = now;
+        self.answer_cookie(index, cookie, now);
+    }
+
+    fn answer_cookie(&mut self, index: usize, cookie: Cookie, now: Nanos) {
+        if self.needs_stream(index, now) {
             self.ask_by_stream(index, now);
         } else {
             self.send_want(index, Some(cookie), now);
@@ -266,11 +275,14 @@ impl Subscriber {
             Reply::Large(id) => self.read_large(origin.contact, QueryId(id), now),
             Reply::Mark(number) => self.tell(origin.contact, origin.transport, &Request::Echo(number)),
             Reply::Bye if origin.transport == Transport::Stream => {
+                self.note_no(origin.contact, No::Unexplained, now);
                 self.end_stream(origin.contact, "it closed the connection", now)
             }
             Reply::Bye => {}
             Reply::Late if self.contacts[origin.contact].role == Role::Home => self.home.note_late(now),
-            Reply::Late | Reply::Wait { .. } | Reply::Call | Reply::Pong(_) => {}
+            Reply::Late | Reply::Pong(_) => {}
+            Reply::Wait { millis } => self.read_wait(origin.contact, millis, now),
+            Reply::Call => self.read_call(origin.contact, now),
         }
         Ok(Effect::Useless)
     }
@@ -324,16 +336,7 @@ impl Subscriber {
             refusal,
             reason: reason.to_owned(),
         });
-        if refusal == Refusal::Congested {
-            self.search.note_full(self.relays.count());
-        } else {
-            self.search.note_answered();
-        }
-        if query.is_some() {
-            self.search.note_declined();
-        } else if refusal == Refusal::Busy && role == Role::Candidate {
-            self.search.note_no_seat(now);
-        }
+        self.note_no(origin.contact, if refusal == Refusal::Congested { No::Full } else { No::Itself }, now);
         let said = format!("it refused: {reason}");
         match query.and_then(|query| self.find(query)) {
             Some(index) if role == Role::Home => self.queries[index].at_home = AtHome::Declined(now),

@@ -158,6 +158,7 @@ impl Subscriber {
         }
         let contact = &mut self.contacts[contact];
         (contact.role, contact.asked, contact.active_at) = (Role::Dismissed, Vec::new(), now);
+        (contact.ticket, contact.cookie) = (None, None);
     }
 
     pub(super) fn drop_contact(&mut self, contact: usize) {
@@ -190,6 +191,7 @@ impl Subscriber {
         }
         // Only a relay that has the first late result is of use, if it is certain that there is one.
         let timetable = self.timetable(now).filter(|_| !self.nonces.is_unsure());
+        let timetable = timetable.map(|it| if role == Role::Home { it } else { it.for_candidates() });
         let needs = |query: &Tracked| {
             Some(
                 query
@@ -215,7 +217,7 @@ impl Subscriber {
                 _ => Epoch(0),
             },
             is_trial: self.contacts[contact].is_on_trial(),
-            can_wait: false,
+            can_wait: true,
             key_serial: self.lowest_serial(),
             has_key: self.has_key,
             list_serial: self.relays.serial(),
@@ -231,7 +233,7 @@ impl Subscriber {
     /// that is halfway to the present, so that relays which are as late do not answer.
     fn worth_a_move(&self, edge: Epoch, now: Nanos) -> Epoch {
         let (clock, (active_at, timeout)) = (self.verifier.clock(), self.activity());
-        let is_served = self.home.deadline.lags && now - active_at < SECOND + timeout;
+        let is_served = self.home.deadline.lags() && now - active_at < SECOND + timeout;
         let age = clock.age(edge, now).filter(|_| is_served).unwrap_or(0).max(0);
         Epoch(edge.0 + (age / 2 / clock.span(1)).cast_unsigned())
     }

@@ -18,6 +18,8 @@ enum Timer {
     Offer,
     /// Starts to count how long something has been overdue.
     Notice,
+    /// Answers this candidate's cookie.
+    Fetch(usize),
     /// Asks this contact for the holes of a train.
     Holes(usize),
     /// Asks home for what is overdue, or follows a gap.
@@ -26,6 +28,8 @@ enum Timer {
     Step,
     /// Renews the leases, or asks home for the time.
     Renew,
+    /// Keeps the place in this contact's queue.
+    Place(usize),
     /// Asks a relay that may be better than home.
     Race,
     /// Blames this contact, whose connection has not cleared it.
@@ -41,6 +45,10 @@ pub(super) struct Survey {
     pub late_at: Nanos,
     /// When the first is late that home is serving.
     pub served_late_at: Nanos,
+    /// When another relay could have delivered the first.
+    pub expected_at: Nanos,
+    /// When the first reaches the limit of what home can make it wait.
+    pub limit_at: Nanos,
     /// When the first, or a nonce, is overdue.
     pub overdue_at: Nanos,
     /// When the first is overdue that home serves by datagram.
@@ -70,7 +78,9 @@ impl Subscriber {
                 Timer::Stale => self.verifier.handle_timeout(now),
                 Timer::Edit => self.update_home(now),
                 Timer::Offer => self.offer_again(now),
-                Timer::Notice => self.search.notice(now),
+                Timer::Notice => self.search.noticed_at = Some(now),
+                Timer::Fetch(contact) => self.fetch(contact, now),
+                Timer::Place(contact) => self.keep_place(contact, now),
                 Timer::Holes(contact) => self.ask_for_holes(contact, now),
                 Timer::Repair(home) => {
                     self.spend_on_repair(now);
@@ -82,21 +92,19 @@ impl Subscriber {
                 Timer::Verdict(contact) => _ = self.uphold_suspicion(contact, now),
                 Timer::Forget(contact) => self.drop_contact(contact),
             }
-            if !is_free {
-                self.pay_for_actions(before, timer, now);
+            if !is_free && !matches!(timer, Timer::Fetch(_)) {
+                self.count_actions(before, timer, now);
             }
         }
     }
 
-    /// Takes from the budgets what a timer has sent. A connection's first write waits for the handshake, which prompts it.
-    fn pay_for_actions(&mut self, first: usize, timer: Timer, now: Nanos) {
+    /// Counts what a timer has sent. A connection's first write waits for the handshake, which prompts it.
+    fn count_actions(&mut self, first: usize, timer: Timer, now: Nanos) {
         let opened = self.actions.range(first..).filter(|action| matches!(action, Action::Connect { .. }));
         let packets = self.actions.len() - first - opened.count();
-        self.budget.spend(UNPROMPTED, packets as f64, now);
         self.counts.unprompted += packets as u64;
-        // A step has paid the purse for its own request. Changes do not wait for it, and so could keep it empty.
-        if timer != Timer::Edit {
-            self.spend(packets.saturating_sub((timer == Timer::Step).into()) as f64, now);
+        if timer == Timer::Edit {
+            self.edits.spend(UNPROMPTED, packets as f64, now);
         }
     }
 
@@ -118,9 +126,11 @@ impl Subscriber {
         let mut survey = self.survey(now);
         // One old head is far more likely the feed's doing than the clock's, and then a whole crowd would ask.
         let is_doubtful = self.verifier.clock().is_doubtful(now)
-            && !(self.home.deadline.was_late_once() && now < self.verifier.clock().expiry());
+            && !(self.home.deadline.was_late_once(now) && now < self.verifier.clock().expiry());
         self.nonces.review(survey.is_unstarted || is_doubtful, now);
-        survey.overdue_at = survey.overdue_at.min(self.nonces.overdue_at());
+        survey.overdue_at = survey
+            .overdue_at
+            .min(self.nonces.overdue_at(!survey.is_unstarted && now < self.verifier.clock().expiry()));
         let (home, is_calm) = (self.home(), now < survey.late_at.min(survey.overdue_at));
         if self.queries.is_empty() {
             self.returns |= home.is_some() && self.home.has_served && !self.must_move();
@@ -129,38 +139,51 @@ impl Subscriber {
             self.wake_at = NEVER;
             return (Timer::Stale, survey);
         } else if is_calm && home.is_some() {
-            self.end_search(now);
+            self.note_calm(now);
         }
 
         // Timers that are due go in their own order, however long each has been.
         let mut next = (self.verifier.poll_timeout().unwrap_or(NEVER).max(now), Timer::Stale);
         let mut set = |timer: Timer, at: Nanos| next = next.min((at.max(now), timer));
-        let paid_at = self.budget.ready_at(UNPROMPTED, self.packets_for_home(now));
         if home.is_some() {
-            set(Timer::Renew, self.home.renew_at.max(paid_at));
+            set(Timer::Renew, self.home.renew_at);
         }
         // While nothing is read, silence says nothing about a relay.
         if self.wants_bytes() {
+            let is_noticed = self.search.noticed_at.is_some();
+            let is_searching = is_noticed || home.is_none() || self.home.deadline.lags();
+            let step_at = if is_searching { self.step_at(&survey, now).max(now) } else { NEVER };
+            set(Timer::Step, step_at);
+            let in_turn = |at: Nanos, has_spoken: bool| {
+                let at = at.max(self.budget.ready_at()).max(now);
+                if (at < step_at && (has_spoken || self.search.pace.is_held(at)))
+                    || self.is_repairs_turn(has_spoken)
+                {
+                    at
+                } else {
+                    NEVER
+                }
+            };
             if let Some(home) = home {
-                // A train that is still coming may hold what is overdue.
-                let partial = self.contacts[home].partial.as_ref().filter(|partial| !partial.is_due(now));
-                let repair_at =
-                    self.home.repair_at(&survey).max(partial.map_or(now, |partial| partial.ask_at));
-                let is_free = self.edit_is_free();
-                set(
-                    Timer::Edit,
-                    if !self.home.is_outdated {
-                        NEVER
-                    } else if is_free {
-                        now
-                    } else {
-                        paid_at
-                    },
-                );
-                set(Timer::Repair(home), repair_at.max(self.repair_paid_at(now)));
+                set(Timer::Notice, if is_noticed { NEVER } else { survey.overdue_at });
+                if self.home.is_outdated {
+                    set(
+                        Timer::Edit,
+                        if self.edit_is_free() { now } else { self.edits.ready_at(UNPROMPTED, 2.0) },
+                    );
+                }
+                if self.contacts[home].ticket.is_none() {
+                    // A train that is still coming may hold what is overdue, and so may a candidate's.
+                    let partial = self.contacts[home].partial.as_ref().filter(|partial| !partial.is_due(now));
+                    let coming_at = partial.map_or(now, |partial| partial.ask_at);
+                    set(
+                        Timer::Repair(home),
+                        in_turn(self.home.repair_at(&survey).max(coming_at), survey.has_gap),
+                    );
+                }
                 // A home that has never answered has its turn in the search.
-                if self.home.has_served || !self.search.is_noticed() {
-                    set(Timer::Renew, self.nonces.ask_at().max(paid_at));
+                if self.home.has_served || !is_noticed {
+                    set(Timer::Renew, self.nonces.ask_at());
                 }
                 if survey.is_declined {
                     set(Timer::Offer, self.offer_at(home, now));
@@ -171,19 +194,16 @@ impl Subscriber {
                     (is_calm || (is_served && self.must_move())) && !self.home.deadline.lacks_epoch;
                 set(Timer::Race, if may_race { self.race_at(now) } else { NEVER });
             }
-            match self.search.is_noticed() || home.is_none() {
-                true => set(Timer::Step, self.step_at(&survey, now)),
-                false => set(Timer::Notice, survey.overdue_at),
-            }
             for (index, contact) in self.contacts.iter().enumerate() {
-                contact.partial.as_ref().inspect(|partial| {
-                    set(Timer::Holes(index), partial.ask_at.max(self.repair_paid_at(now)))
-                });
-                let paid_at = || self.budget.ready_at(UNPROMPTED, contact.farewell_packets());
+                contact.partial.as_ref().inspect(|it| set(Timer::Holes(index), in_turn(it.ask_at, true)));
+                contact.ticket.inspect(|ticket| set(Timer::Place(index), ticket.ask_at));
+                if contact.cookie.is_some() {
+                    set(Timer::Fetch(index), self.fetch_at());
+                }
                 if let Some(verdict_at) = contact.verdict_at() {
-                    set(Timer::Verdict(index), verdict_at.max(paid_at()));
+                    set(Timer::Verdict(index), verdict_at);
                 } else if contact.role != Role::Home {
-                    set(Timer::Forget(index), self.forget_at(contact).max(paid_at()));
+                    set(Timer::Forget(index), self.forget_at(contact));
                 }
             }
         }
@@ -195,6 +215,8 @@ impl Subscriber {
         let mut survey = Survey {
             late_at: NEVER,
             served_late_at: NEVER,
+            limit_at: NEVER,
+            expected_at: NEVER,
             overdue_at: NEVER,
             lost_at: NEVER,
             has_gap: false,
@@ -212,11 +234,15 @@ impl Subscriber {
                 survey.served_late_at = survey.served_late_at.min(late_at);
             }
             survey.overdue_at = survey.overdue_at.min(overdue_at);
+            if self.home.deadline.lags() {
+                let timetable = timetable.map(|timetable| timetable.for_candidates());
+                survey.expected_at = survey.expected_at.min(query.overdue_at(timetable, active_at, timeout));
+            }
             survey.is_unstarted |= query.due.is_none();
             survey.is_declined |= matches!(query.at_home, AtHome::Declined(_));
             if query.at_home == AtHome::Asked(Transport::Datagrams) {
                 // Late updates that come in sequence are not lost, and a loss among them shows as a gap.
-                let next_at = if self.home.deadline.lags { active_at + SECOND + timeout } else { -NEVER };
+                let next_at = if self.home.deadline.lags() { active_at + SECOND + timeout } else { -NEVER };
                 survey.lost_at = survey.lost_at.min(overdue_at.max(next_at));
                 // A new home owes a cookie at once.
                 if !query.is_joining && self.home().is_some_and(|home| !self.contacts[home].has_lease) {
@@ -225,6 +251,8 @@ impl Subscriber {
                 survey.has_gap |= query.has_gap;
             }
             if overdue_at <= now {
+                let limit_at = timetable.zip(query.due).map_or(overdue_at, |(it, due)| it.limit(due));
+                survey.limit_at = survey.limit_at.min(limit_at);
                 survey.is_refused |= !query.refused_by.is_empty();
                 survey.is_urgent |= !query.is_joining && query.refused_by.len() < self.relays.count() / 2 + 1;
             }

@@ -53,7 +53,7 @@ fn the_feed_pauses_at_60_percent() {
     judge(&on(Setup { load: 0.6, steps: 10, ..SMALL }, [(Near, Datagram, Processor)]), targets::pause);
 }
 
-/// This tips real relays over, so the simulation has lost touch with them if it passes and they still collapse.
+/// This tipped real relays of release 0.3.0 over.
 #[test]
 fn the_feed_pauses_at_90_percent() {
     judge(&on(Setup { load: 0.9, steps: 10, ..SMALL }, [(Near, Datagram, Processor)]), targets::pause);

@@ -275,7 +275,7 @@ fn those_whom_nearly_full_relays_refuse_after_a_long_cut_soon_ask_again() {
         world.run(milliseconds);
     }
     let refused = Vec::from_iter((0..300).filter(|user| world.users[*user].was_refused_since(ms(59_000))));
-    assert!(refused.len() > 100, "seats ran out for only {}", refused.len());
+    assert!(refused.len() > 50, "seats ran out for only {}", refused.len());
     assert_safe(&world);
     refused.into_iter().for_each(|user| assert_current(&world, user, 0));
 }

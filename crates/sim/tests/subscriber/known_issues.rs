@@ -1,13 +1,9 @@
 //! The README's known issues of delivery. Each test says what should hold, and is expected to fail.
 
-use std::sync::Arc;
-
-use tickproof_core::Start;
 use tickproof_delivery::Choice;
-use tickproof_market::{Market, MarketSpec};
-use tickproof_sim::judge::{assert_current, assert_safe, assert_well};
-use tickproof_sim::net::{End, Link, Unit};
-use tickproof_sim::{Trading, World, ms};
+use tickproof_sim::judge::{assert_safe, assert_well};
+use tickproof_sim::ms;
+use tickproof_sim::net::{Link, Unit};
 
 use crate::support::*;
 
@@ -115,61 +111,6 @@ fn a_failover_soon_finds_a_relay_whose_firewall_drops_datagrams() {
     assert!(wait < ms(2000), "it was slow to connect: {wait:?}");
 }
 
-/// It looks like a dead relay beside full ones, which connections from all of its subscribers would harm.
-#[test]
-#[should_panic(expected = "it was slow to connect")]
-fn relays_that_have_no_seat_hide_none_whose_firewall_drops_datagrams() {
-    let wait = |request_loss| {
-        let mut world = started(true, 3);
-        world.options.choice = Choice::Spread;
-        world.net.lines[0].impairment.request_loss = request_loss;
-        (1..3).for_each(|relay| set_full(&mut world, relay, true));
-        world.run(3000);
-        join(&mut world, 4, &[VWAP]);
-        world.run(200_000);
-        assert_well(&world);
-        world.users.iter().map(|user| user.queries[0].first_wait()).max().unwrap()
-    };
-    assert!(wait(0.0) < ms(2000), "the control is slow");
-    let wait = wait(1.0);
-    assert!(wait < ms(8000), "it was slow to connect: {wait:?}");
-}
-
-/// After a quick cookie, a slow one looks like a queue on the subscriber's own link.
-#[test]
-#[should_panic(expected = "it has ignored the far relay")]
-fn a_failover_from_a_near_relay_soon_reaches_a_far_one() {
-    assert!(wait_for_a_far_relay([0, 170], true) < ms(3000), "the control is slow");
-    let wait = wait_for_a_far_relay([0, 210], true);
-    assert!(wait < ms(3000), "it has ignored the far relay: {wait:?}");
-}
-
-/// Three listed relays so many milliseconds away, whose market fills long datagrams.
-fn busy_market(one_way_ms: u64) -> World {
-    let market = Market::new(&MarketSpec { rate: 400, ..MarketSpec::default() }, 0).unwrap();
-    let mut world = genesis(true, 3);
-    (world.options.choice, world.exchange.trading) = (Choice::Spread, Trading::Market(Arc::new(market)));
-    (0..3).for_each(|relay| delay(&mut world, relay, one_way_ms));
-    world.run(3000);
-    world
-}
-
-/// Cookies and short datagrams pass, so datagrams seem to work.
-#[test]
-#[should_panic(expected = "it was slow to connect")]
-fn a_joiner_soon_turns_to_a_stream_if_its_path_carries_only_short_datagrams() {
-    let is_served = |mtu| {
-        let mut world = busy_market(0);
-        let user = world.join(&[TABLE]);
-        world.net.accesses[user].mtu = mtu;
-        world.run(10_000);
-        assert_safe(&world);
-        !world.users[user].results(0).is_empty()
-    };
-    assert!(is_served(1280), "the control is slow");
-    assert!(is_served(1200), "it was slow to connect");
-}
-
 /// Each new home starts with long datagrams, of which this tunnel drops only those that are too long.
 #[test]
 #[should_panic(expected = "they have changed relays")]
@@ -189,58 +130,4 @@ fn a_tunnel_holds_up_no_far_joiner_with_several_queries() {
     assert!(moves(20) <= 4, "the control has moved");
     let moves = moves(100);
     assert!(moves <= 4, "they have changed relays {moves} times");
-}
-
-/// Its changes take each packet of the budget as it comes, to tell a dead home.
-#[test]
-#[should_panic(expected = "the failover was slow")]
-fn a_subscriber_that_changes_a_query_five_times_a_second_fails_over_in_time() {
-    let wait = |every_ms: u64| {
-        let mut world = started(true, 3);
-        world.options.choice = Choice::Spread;
-        world.join(&[VWAP]);
-        for turn in 0..20_000 / every_ms {
-            if turn == 12_000 / every_ms {
-                world.switch_off(world.users[0].relay().unwrap());
-            }
-            let query = world.subscribe(0, EVERY_SECOND, Start::Now);
-            world.run(every_ms);
-            world.unsubscribe(0, query);
-        }
-        assert_safe(&world);
-        assert_current(&world, 0, 0);
-        longest_wait(&world)
-    };
-    assert!(wait(500) < ms(1000), "the control is slow");
-    let wait = wait(200);
-    assert!(wait < ms(1000), "the failover was slow: {wait:?}");
-}
-
-/// A connection that fails at once is refunded, although a cookie prompted it and no step paid for it.
-#[test]
-#[should_panic(expected = "it has not slowed down")]
-fn a_search_slows_down_although_connections_are_rejected() {
-    let names = Vec::from_iter((0..200).map(|n| format!("'SYM{n}'"))).join(", ");
-    let long = format!("SELECT volume FROM trades WHERE symbol IN ({names}) WINDOW 1s");
-    let packets_per_second = |rejects: bool| {
-        let mut world = started(true, 3);
-        world.options.choice = Choice::Spread;
-        world.join(&[&long, VWAP]);
-        world.run(4000);
-        world.net.accesses[0].blocks_connections = !rejects;
-        for relay in 0..3 {
-            world.net.lines[relay].rejects_connections = rejects;
-            world.kill(relay);
-            world.restart(relay);
-        }
-        world.run(60_000);
-        let sent =
-            |world: &World| world.net.lines.iter().map(|line| line.packets[End::Relay as usize]).sum::<u64>();
-        let before = sent(&world);
-        world.run(20_000);
-        (sent(&world) - before) / 20
-    };
-    assert!(packets_per_second(false) < 4, "the control has not slowed");
-    let packets = packets_per_second(true);
-    assert!(packets < 4, "it has not slowed down: {packets} packets a second");
 }

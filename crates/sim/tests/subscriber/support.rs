@@ -1,12 +1,14 @@
 //! Small worlds, and the queries that they ask.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use tickproof_core::Refusal;
 use tickproof_delivery::Choice;
+use tickproof_market::{Market, MarketSpec};
 use tickproof_sim::judge::{assert_safe, assert_well};
 use tickproof_sim::net::{Link, Paths, Unit};
-use tickproof_sim::{Pick, User, World, ms};
+use tickproof_sim::{Pick, Trading, User, World, ms};
 
 pub const TRADES: &str = "SELECT * FROM trades WHERE symbol = 'COPPER' AND price > 9100 WINDOW 3s";
 pub const VWAP: &str = "SELECT vwap FROM trades WHERE symbol = 'GOLD' WINDOW 2s";
@@ -125,4 +127,14 @@ pub fn wait_for_a_far_relay(one_way_ms: [u64; 2], is_failover: bool) -> Duration
     let is_served = |user: &User| user.results(0).last().is_some_and(|last| last.fresh && last.relay == 1);
     assert!(world.users.iter().all(is_served), "one is not served");
     world.users.iter().map(|user| user.queries[0].first_wait()).fold(longest_wait(&world), Duration::max)
+}
+
+/// Three listed relays so many milliseconds away, whose market fills long datagrams.
+pub fn busy_market(one_way_ms: u64) -> World {
+    let market = Market::new(&MarketSpec { rate: 400, ..MarketSpec::default() }, 0).unwrap();
+    let mut world = genesis(true, 3);
+    (world.options.choice, world.exchange.trading) = (Choice::Spread, Trading::Market(Arc::new(market)));
+    (0..3).for_each(|relay| delay(&mut world, relay, one_way_ms));
+    world.run(3000);
+    world
 }

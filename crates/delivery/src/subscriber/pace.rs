@@ -1,0 +1,220 @@
+//! When a search takes its next step. The budget sets the pace, and what relays say can only bend it within bounds.
+
+use rand::Rng;
+use tickproof_core::{NEVER, Nanos, QueryId};
+use tickproof_protocol::Backoff;
+
+use super::Subscriber;
+use super::contact::{Role, Transport};
+use super::search::cost;
+use super::timers::Survey;
+use crate::tuning::{
+    ANSWER_TIME, FIRST_STEPS, HOLD, JOIN_STEP, MARGIN, PATIENT, PATIENT_ROUND, PIECE_TIME, REFUSED_STEP,
+};
+
+#[derive(Debug, Default)]
+pub(super) struct Pace {
+    /// When the last step was taken, and how, until its relay has said no.
+    stepped_at: Option<Nanos>,
+    pub awaited: Option<Transport>,
+    /// Until when the last relay's answer is waited for.
+    pub not_before: Nanos,
+    /// Until when home holds the search, once it has done so.
+    held_until: Option<Nanos>,
+    /// Relays that have said no, and those of them that have no room.
+    pub refusals: u32,
+    full_relays: u32,
+    /// Steps in a row that were taken without hurry, and what varies the pause after them.
+    patient_steps: u32,
+    jitter: u32,
+    /// Repairs that went while a step was due, and the number of steps at the last of them.
+    turns: u32,
+    turn_at_step: u32,
+}
+
+/// How a relay has said no.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum No {
+    /// Its machine has rejected the connection, which has cost no more than a request.
+    Down,
+    /// For a reason of its own: it lies, or has a limit. The next may well serve.
+    Itself,
+    /// It has closed a connection without a reason, as when it lacks the epoch too.
+    Unexplained,
+    /// It has no room for now, and then the others may have none.
+    Full,
+}
+
+impl Pace {
+    /// Call while nothing is late.
+    pub fn calm(&mut self, now: Nanos) {
+        (self.turns, self.held_until) = (0, self.held_until.map(|until| until.min(now)));
+    }
+
+    pub fn is_held(&self, now: Nanos) -> bool {
+        self.held_until.is_some_and(|until| now < until)
+    }
+}
+
+impl Subscriber {
+    /// When to ask the next relay.
+    pub(super) fn step_at(&self, survey: &Survey, now: Nanos) -> Nanos {
+        let pace = &self.search.pace;
+        let overdue_at = match (self.home().map(|home| &self.contacts[home]), self.search.noticed_at) {
+            (None, _) => now,
+            (Some(_), None) => NEVER,
+            (Some(_), _) if survey.is_declined => survey.overdue_at,
+            // Home's repair gets its time. It goes before all else, but a stream or a first window may have to wait.
+            (Some(home), Some(noticed_at)) => {
+                let is_prompt = survey.is_urgent && home.link.is_none();
+                let repair =
+                    if is_prompt { (home.round_trip + MARGIN).max(ANSWER_TIME) } else { home.timeout() };
+                survey
+                    .overdue_at
+                    .max(noticed_at + repair)
+                    .max(self.awaits_feed_until(survey))
+                    .max(pace.held_until.unwrap_or(-NEVER))
+            }
+        };
+        let after = |at: Nanos, longest: Nanos| {
+            at + Backoff { longest, ..PATIENT }.pause(pace.patient_steps + 1, pace.jitter)
+        };
+        let patient_at = pace.stepped_at.filter(|_| self.is_patient(survey, now)).map_or(-NEVER, |at| {
+            after(
+                at,
+                (PATIENT_ROUND / self.relays.count().max(1) as Nanos)
+                    .clamp(cost(Transport::Datagrams), PATIENT.longest),
+            )
+        });
+        // A home that lags keeps the results fresh, so there is no hurry to find a better one.
+        let better_at = self.home.deadline.lags_since.map_or(NEVER, |since| {
+            after(since.max(pace.stepped_at.unwrap_or(since)), PATIENT.longest).max(survey.expected_at)
+        });
+        overdue_at
+            .max(patient_at)
+            .min(better_at)
+            .max(pace.not_before)
+            .max(self.search.fetches_until)
+            .max(self.budget.ready_at())
+    }
+
+    /// When to ask a candidate for its catch-up. One is awaited at a time, and home's counts while it holds the search.
+    pub(super) fn fetch_at(&self) -> Nanos {
+        self.search.fetches_until.max(self.search.pace.held_until.unwrap_or(-NEVER))
+    }
+
+    /// Whether asking quickly is unlikely to help. No few relays can bring that about for a query that has had results.
+    fn is_patient(&self, survey: &Survey, now: Nanos) -> bool {
+        let pace = &self.search.pace;
+        let is_receiving = || {
+            self.contacts.iter().any(|contact| {
+                (contact.unread_bytes() > 0 && now - contact.active_at < PIECE_TIME)
+                    || contact.partial.as_ref().is_some_and(|partial| !partial.is_due(now))
+            })
+        };
+        let is_queued = || self.contacts.iter().any(|contact| contact.ticket.is_some());
+        pace.refusals > self.free_refusals()
+            || pace.full_relays > FIRST_STEPS
+            || (!survey.is_urgent
+                && !self.was_served()
+                && (pace.full_relays > 0 || is_queued() || is_receiving()))
+    }
+
+    pub(super) fn was_served(&self) -> bool {
+        self.queries.iter().any(|query| !query.is_joining && query.refused_by.is_empty())
+    }
+
+    /// How many relays may say no at no cost: the whole list, if results are missing or a query may have to end.
+    fn free_refusals(&self) -> u32 {
+        let needs_all = self.queries.iter().any(|query| !query.is_joining || !query.refused_by.is_empty());
+        FIRST_STEPS + if needs_all { self.relays.count() as u32 } else { 0 }
+    }
+
+    /// Pays for a step, and gives its relay time to answer.
+    pub(super) fn note_step(&mut self, transport: Transport, survey: &Survey, now: Nanos) {
+        let is_patient = self.is_patient(survey, now) || now < survey.overdue_at;
+        let trips = if transport == Transport::Stream { 2 } else { 1 };
+        let answer_time = match self.search.steps {
+            _ if self.was_served() => (trips * self.round_trip() + MARGIN).max(ANSWER_TIME),
+            1 => JOIN_STEP / 2,
+            ..FIRST_STEPS => JOIN_STEP,
+            // A joiner's requests come on top of the service of others, so it asks each relay seldom.
+            steps => {
+                let longest = (PATIENT.longest / self.relays.count().max(1) as Nanos).max(3 * JOIN_STEP);
+                self.pause(Backoff { longest, ..PATIENT }, steps - FIRST_STEPS)
+            }
+        };
+        self.spend(transport, now);
+        let pace = &mut self.search.pace;
+        pace.patient_steps = if is_patient { pace.patient_steps.saturating_add(1) } else { 0 };
+        (pace.stepped_at, pace.awaited, pace.jitter) = (Some(now), Some(transport), self.random.random());
+        pace.not_before = now + answer_time;
+    }
+
+    /// Call when a relay that was asked for service has said no. Each step takes one such answer into account.
+    pub(super) fn note_no(&mut self, contact: usize, no: No, now: Nanos) {
+        let (free_refusals, contact) = (self.free_refusals(), &self.contacts[contact]);
+        let pace = &mut self.search.pace;
+        let is_searched = matches!(contact.role, Role::Home | Role::Candidate);
+        let Some(transport) = pace.awaited.take_if(|_| is_searched) else { return };
+        pace.refusals = pace.refusals.saturating_add(matches!(no, No::Itself | No::Full).into());
+        pace.full_relays = pace.full_relays.saturating_add((no == No::Full).into());
+        match no {
+            No::Itself if pace.refusals <= free_refusals => self.budget.refund(cost(transport)),
+            No::Down => {
+                self.budget.refund(cost(transport));
+                if self.search.steps > free_refusals {
+                    self.budget.spend(cost(Transport::Datagrams), pace.jitter, now);
+                }
+            }
+            _ => {}
+        }
+        let rest = REFUSED_STEP[usize::from(contact.bytes > 0)];
+        let is_early = self.search.steps <= 2 && matches!(no, No::Down | No::Itself);
+        pace.not_before = if is_early { now } else { pace.stepped_at.unwrap_or(now) + rest };
+    }
+
+    /// Call when home has sent an update for a query that is far behind. It is alive, and most likely sending what
+    /// another relay would send again. So it holds the search, once.
+    pub(super) fn hold_search(&mut self, query: QueryId, now: Nanos) {
+        if self.search.noticed_at.is_some()
+            && self.search.pace.held_until.is_none()
+            && let Some(due) = self.find(query).and_then(|index| self.queries[index].due)
+            && self.timetable(now).is_some_and(|timetable| timetable.cap(due) < now)
+        {
+            self.search.pace.held_until = Some(now + self.pause(Backoff::steady(HOLD), 0));
+            // It may need to be asked.
+            self.budget.refund(0);
+            for contact in 0..self.contacts.len() {
+                if self.contacts[contact].role == Role::Candidate && self.contacts[contact].is_dialling(now) {
+                    self.dismiss(contact, now);
+                }
+            }
+        }
+    }
+
+    /// Until when a home that waits for its feed holds the search. The others most likely wait too, so only one is
+    /// asked before the limit, just in time for no query to turn stale.
+    fn awaits_feed_until(&self, survey: &Survey) -> Nanos {
+        let stale_at = self.verifier.poll_timeout().filter(|_| self.search.steps == 0).unwrap_or(NEVER);
+        let until = survey.limit_at.min(stale_at - 2 * self.activity().1);
+        if self.home.deadline.lacks_epoch && survey.is_urgent { until } else { -NEVER }
+    }
+
+    /// Whether a repair goes before a step that is due with it. Each that does leaves the search more steps before the
+    /// next, so no relay can draw the whole budget.
+    pub(super) fn is_repairs_turn(&self, has_spoken: bool) -> bool {
+        let Pace { turns, turn_at_step, .. } = self.search.pace;
+        let steps = turns.saturating_mul(if has_spoken { 1 } else { FIRST_STEPS / 2 });
+        self.search.steps - turn_at_step >= if self.relays.count() > 1 { steps } else { 0 }
+    }
+
+    pub(super) fn spend_on_repair(&mut self, now: Nanos) {
+        self.counts.repairs += 1;
+        self.spend(Transport::Datagrams, now);
+        let pace = &mut self.search.pace;
+        if !pace.is_held(now) {
+            (pace.turns, pace.turn_at_step) = (pace.turns.saturating_add(1), self.search.steps);
+        }
+    }
+}

@@ -1,0 +1,59 @@
+//! Waiting in a relay's queue. The relay's word is not proven, so the search goes on beside it.
+
+use tickproof_core::{MS, Nanos};
+
+use super::Subscriber;
+use super::contact::Role;
+use super::pace::No;
+use crate::tuning::PATIENT;
+
+/// A place in a relay's queue.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Ticket {
+    pub since: Nanos,
+    /// When to repeat the request, which keeps the place.
+    pub ask_at: Nanos,
+}
+
+impl Subscriber {
+    /// Takes in that a relay has no room yet. A place is kept at home and at one other relay, so that a crowd does not
+    /// stand in every queue.
+    pub(super) fn read_wait(&mut self, index: usize, millis: u32, now: Nanos) {
+        self.note_no(index, No::Full, now);
+        let has_other = (self.contacts.iter().enumerate())
+            .any(|(other, it)| other != index && it.role == Role::Candidate && it.ticket.is_some());
+        let contact = &mut self.contacts[index];
+        if contact.role == Role::Home || (contact.role == Role::Candidate && !has_other) {
+            let ask_at = now + (Nanos::from(millis) * MS).clamp(PATIENT.first, PATIENT.longest);
+            contact.ticket =
+                Some(Ticket { since: contact.ticket.map_or(now, |ticket| ticket.since), ask_at });
+        } else {
+            self.dismiss(index, now);
+        }
+    }
+
+    /// Takes in that the subscriber's turn has come, and the relay needs its request again.
+    pub(super) fn read_call(&mut self, contact: usize, now: Nanos) {
+        if self.contacts[contact].ticket.take().is_some() {
+            self.contacts[contact].active_at = now;
+            self.ask_again(contact, now);
+        }
+    }
+
+    pub(super) fn keep_place(&mut self, contact: usize, now: Nanos) {
+        if let Some(ticket) = &mut self.contacts[contact].ticket {
+            // A relay that has gone silent is asked ever less often.
+            ticket.ask_at = now + (now - ticket.since).min(PATIENT.longest / 2);
+        }
+        self.ask_again(contact, now);
+    }
+
+    fn ask_again(&mut self, contact: usize, now: Nanos) {
+        if self.contacts[contact].role == Role::Home {
+            self.nonces.hurry(now);
+            self.renew(now);
+        } else {
+            self.ask(contact, now);
+        }
+    }
+}

@@ -1,0 +1,98 @@
+//! The search copes with firewalls, tunnels and distance.
+
+use tickproof_core::Start;
+use tickproof_delivery::Choice;
+use tickproof_sim::judge::{assert_current, assert_safe, assert_well};
+use tickproof_sim::net::End;
+use tickproof_sim::{World, ms};
+
+use crate::support::*;
+
+#[test]
+fn relays_that_have_no_seat_hide_none_whose_firewall_drops_datagrams() {
+    let wait = |request_loss| {
+        let mut world = started(true, 3);
+        world.options.choice = Choice::Spread;
+        world.net.lines[0].impairment.request_loss = request_loss;
+        (1..3).for_each(|relay| set_full(&mut world, relay, true));
+        world.run(3000);
+        join(&mut world, 4, &[VWAP]);
+        world.run(200_000);
+        assert_well(&world);
+        world.users.iter().map(|user| user.queries[0].first_wait()).max().unwrap()
+    };
+    assert!(wait(0.0) < ms(2000), "the control is slow");
+    let wait = wait(1.0);
+    assert!(wait < ms(8000), "it was slow to connect: {wait:?}");
+}
+
+#[test]
+fn a_failover_from_a_near_relay_soon_reaches_a_far_one() {
+    assert!(wait_for_a_far_relay([0, 170], true) < ms(3000), "the control is slow");
+    let wait = wait_for_a_far_relay([0, 210], true);
+    assert!(wait < ms(3000), "it has ignored the far relay: {wait:?}");
+}
+
+#[test]
+fn a_joiner_soon_turns_to_a_stream_if_its_path_carries_only_short_datagrams() {
+    let is_served = |mtu| {
+        let mut world = busy_market(0);
+        let user = world.join(&[TABLE]);
+        world.net.accesses[user].mtu = mtu;
+        world.run(10_000);
+        assert_safe(&world);
+        !world.users[user].results(0).is_empty()
+    };
+    assert!(is_served(1280), "the control is slow");
+    assert!(is_served(1200), "it was slow to connect");
+}
+
+#[test]
+fn a_subscriber_that_changes_a_query_five_times_a_second_fails_over_in_time() {
+    let wait = |every_ms: u64| {
+        let mut world = started(true, 3);
+        world.options.choice = Choice::Spread;
+        world.join(&[VWAP]);
+        for turn in 0..20_000 / every_ms {
+            if turn == 12_000 / every_ms {
+                world.switch_off(world.users[0].relay().unwrap());
+            }
+            let query = world.subscribe(0, EVERY_SECOND, Start::Now);
+            world.run(every_ms);
+            world.unsubscribe(0, query);
+        }
+        assert_safe(&world);
+        assert_current(&world, 0, 0);
+        longest_wait(&world)
+    };
+    assert!(wait(500) < ms(1000), "the control is slow");
+    let wait = wait(200);
+    assert!(wait < ms(1000), "the failover was slow: {wait:?}");
+}
+
+#[test]
+fn a_search_slows_down_although_connections_are_rejected() {
+    let names = Vec::from_iter((0..200).map(|n| format!("'SYM{n}'"))).join(", ");
+    let long = format!("SELECT volume FROM trades WHERE symbol IN ({names}) WINDOW 1s");
+    let packets_per_second = |rejects: bool| {
+        let mut world = started(true, 3);
+        world.options.choice = Choice::Spread;
+        world.join(&[&long, VWAP]);
+        world.run(4000);
+        world.net.accesses[0].blocks_connections = !rejects;
+        for relay in 0..3 {
+            world.net.lines[relay].rejects_connections = rejects;
+            world.kill(relay);
+            world.restart(relay);
+        }
+        world.run(60_000);
+        let sent =
+            |world: &World| world.net.lines.iter().map(|line| line.packets[End::Relay as usize]).sum::<u64>();
+        let before = sent(&world);
+        world.run(20_000);
+        (sent(&world) - before) / 20
+    };
+    assert!(packets_per_second(false) < 4, "the control has not slowed");
+    let packets = packets_per_second(true);
+    assert!(packets < 4, "it has not slowed down: {packets} packets a second");
+}
