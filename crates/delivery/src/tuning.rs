@@ -63,8 +63,6 @@ pub const JOIN_STEP: Nanos = 500 * MS;
 pub const PATIENT_ROUND: Nanos = 120 * SECOND;
 /// Between tries that are unlikely to help.
 pub const PATIENT: Backoff = Backoff { first: SECOND, longest: 8 * SECOND };
-/// Between races. It moves about half of an even share to an empty relay in a minute.
-pub const RACE_EVERY: Nanos = 40 * SECOND;
 /// Between tries of a preferred relay that is not in use.
 pub const PREFERRED: Backoff = Backoff { first: 2 * SECOND, longest: 30 * SECOND };
 /// Subscribers leave a draining relay at a random time within this, so that the others are not rushed.

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tickproof_core::{Keyring, SignatureCache};
+use tickproof_core::{Keyring, SignatureCache, Site};
 use tickproof_delivery::{Choice, Options, QueryId, Start, Subscriber};
 use tickproof_market::Random;
 use tickproof_protocol::KnownRelays;
@@ -48,15 +48,20 @@ impl World {
     pub fn new(paths: Paths, relays: usize, seed: u64) -> Self {
         keep_to_this_thread();
         let exchange = Exchange::new(seed);
+        let (net, random) = (Net::new(paths, relays, seed), Random::keyed(seed, 3));
+        let site = |relay: usize| {
+            let region = format!("region-{}", net.lines[relay].region()).parse().ok();
+            (Line::address(relay).to_string(), Site { region, ..Site::default() })
+        };
+        let sites = (0..relays).filter(|_| paths == Paths::Regions).map(site).collect();
         let options = Options {
             keyring: Keyring::new(exchange.feed, 0).sharing(Arc::new(SignatureCache::default())),
-            relays: Self::listed(0..relays),
+            relays: Self::listed(0..relays).with_sites(&sites),
             prefer: None,
             choice: Choice::InOrder,
             datagrams: true,
             record: false,
         };
-        let (net, random) = (Net::new(paths, relays, seed), Random::keyed(seed, 3));
         let relays = (0..relays).map(Relay::new).collect();
         let mut world = Self {
             net,

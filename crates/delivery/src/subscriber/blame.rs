@@ -24,7 +24,7 @@ impl Subscriber {
             return self.leave(origin.contact, "it is behind a change of key", now);
         } else if origin.transport == Transport::Stream {
             return self.blame(origin.contact, rejection, now);
-        } else if contact.transport == Transport::Stream {
+        } else if contact.transport == Transport::Stream || contact.role.is_only_pinged() {
             return;
         }
         let (due, is_repair) = (

@@ -26,11 +26,6 @@ impl Budget {
         self.ready_at
     }
 
-    /// From when there is no debt.
-    pub fn paid_at(&self) -> Nanos {
-        self.paid_at
-    }
-
     /// `random` varies the pause, so that a crowd does not stay in step.
     pub fn spend(&mut self, cost: Nanos, random: u32, now: Nanos) {
         self.paid_at = self.paid_at.max(now) + cost;

@@ -6,6 +6,7 @@ use tickproof_core::{Epoch, NEVER, Nanos, QueryId, Rejection};
 use tickproof_protocol::{Cookie, Tag, TokenBucket};
 
 use super::LinkId;
+use super::placement::Pings;
 use super::ticket::Ticket;
 use super::train::Partial;
 use crate::tuning::{ANSWER_TIME, HEARING, LONGEST_ROUND_TRIP, OPENING};
@@ -24,12 +25,24 @@ pub(super) enum Role {
     Home,
     /// It was asked for what is overdue, and becomes home by delivering that.
     Candidate,
-    /// It was asked for what is due next, and becomes home by delivering that first.
+    /// It has claimed to be far ahead of home, and becomes home by delivering the next result that much sooner. Or it has
+    /// claimed a newer list, and is asked for no query.
     Rival,
     /// It would be better than home, and becomes home by answering a nonce promptly.
     Successor,
     /// It was told to stop, and is told again if it does not.
     Dismissed,
+    /// It is pinged now and then, and is the first to be asked when home fails.
+    Standby,
+    /// It has been pinged to see how far it is, and whether it is ready.
+    Scout,
+}
+
+impl Role {
+    /// Whether it has been asked for nothing but pongs.
+    pub fn is_only_pinged(self) -> bool {
+        matches!(self, Self::Standby | Self::Scout)
+    }
 }
 
 #[derive(Debug)]
@@ -45,6 +58,9 @@ pub(super) struct Contact {
     pub cookie_since: Option<Nanos>,
     /// Cookies in a row that it has been sent back.
     pub cookies: u8,
+    /// That of its last pong, for the first Want.
+    pub cookie: Option<Cookie>,
+    pub pings: Pings,
     /// Whether the relay may hold a lease for the tag.
     pub has_lease: bool,
     /// Whether its last Want had a nonce.
@@ -76,7 +92,7 @@ pub(super) struct Contact {
     pub waste: TokenBucket,
     pub ticket: Option<Ticket>,
     /// A candidate's cookie, while another's catch-up is awaited.
-    pub cookie: Option<Cookie>,
+    pub waiting_cookie: Option<Cookie>,
     /// Whether its connection gets all the time that a far relay takes.
     pub is_awaited: bool,
 }
@@ -110,6 +126,8 @@ impl Contact {
             counter: 0,
             cookie_since: None,
             cookies: 0,
+            cookie: None,
+            pings: Pings::default(),
             has_lease: false,
             has_nonce: false,
             partial: None,
@@ -129,9 +147,15 @@ impl Contact {
             suspicion: None,
             waste: TokenBucket::default(),
             ticket: None,
-            cookie: None,
+            waiting_cookie: None,
             is_awaited: false,
         }
+    }
+
+    /// Gives one that has only been pinged another role, as if it were new.
+    pub fn enlist(&mut self, role: Role, key_serial: u32, now: Nanos) {
+        (self.role, self.key_serial, self.has_old_cursor, self.active_at) = (role, key_serial, false, now);
+        self.link.iter_mut().for_each(|link| link.opened_at = now);
     }
 
     pub fn measure(&mut self, round_trip: Nanos) {

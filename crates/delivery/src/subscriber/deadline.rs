@@ -90,9 +90,9 @@ impl Deadline {
         self.was_past_cap && self.lags_since.is_none_or(|since| now - since <= HOLD)
     }
 
-    /// Whether an update that reaches `to` has come clearly sooner than home's do at their best.
-    pub fn is_beaten(&self, clock: &Clock, to: Epoch, now: Nanos) -> bool {
-        self.least.is_some_and(|least| now - clock.span(to.0) + MARGIN < least)
+    /// How much sooner `at` is than home's updates reach `to`, at their best.
+    pub fn lead(&self, clock: &Clock, to: Epoch, at: Nanos) -> Option<Nanos> {
+        Some(self.least? + clock.span(to.0) - at)
     }
 }
 

@@ -7,6 +7,7 @@ use tickproof_protocol::Advice;
 
 use super::Subscriber;
 use super::contact::{Role, Transport};
+use super::placement::SLOW;
 use super::query::AtHome;
 use super::receive::{Effect, Origin};
 use crate::tuning::{PIECE_TIME, RENEWAL, TRAIN_BYTES};
@@ -64,7 +65,7 @@ impl Subscriber {
             }
             match (outcome?, place) {
                 (Outcome::AskAgain, Some(place)) => {
-                    if self.note_service(origin, advice, &place, now) {
+                    if self.note_service(origin, &place, now) {
                         self.note_gap(origin, &place, now);
                     } else {
                         self.dismiss(origin.contact, now);
@@ -74,7 +75,7 @@ impl Subscriber {
                 (Outcome::Advanced { results }, Some(place)) => {
                     self.counts.results += results as u64;
 
-                    let is_kept = self.note_service(origin, advice, &place, now);
+                    let is_kept = self.note_service(origin, &place, now);
                     let advice = Advice { resent: advice.resent || !is_kept, ..advice };
                     self.note_update(origin, advice, &place, first, is_large && results == 1, now);
                     if !is_kept {
@@ -173,7 +174,7 @@ impl Subscriber {
 
     /// Call when an update has verified. The relay that delivers first becomes home, unless it is a rival that gains
     /// too little by it. Returns whether it is still of use.
-    fn note_service(&mut self, origin: Origin, advice: Advice, place: &Place, now: Nanos) -> bool {
+    fn note_service(&mut self, origin: Origin, place: &Place, now: Nanos) -> bool {
         match self.contacts[origin.contact].role {
             Role::Candidate => {
                 self.search.pace.awaited = None;
@@ -187,12 +188,13 @@ impl Subscriber {
             }
             Role::Rival
                 if self.search.noticed_at.is_some()
-                    || self.home.deadline.is_beaten(self.verifier.clock(), place.to, now) =>
+                    || self.home.deadline.lead(self.verifier.clock(), place.to, now) > Some(SLOW) =>
             {
                 self.move_to(origin.contact, "another relay is quicker", now)
             }
-            Role::Rival if advice.sparse => {
-                self.move_to(origin.contact, "another relay is quicker, and has few subscribers", now)
+            // Its first update may have waited for the request.
+            Role::Rival if self.contacts[origin.contact].retries == 0 => {
+                self.contacts[origin.contact].retries = 1
             }
             Role::Rival => return false,
             _ => {}

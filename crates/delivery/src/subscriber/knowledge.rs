@@ -24,7 +24,7 @@ impl Subscriber {
     pub fn learn(&mut self, Knowledge { lowest_serial, relays }: Knowledge, now: Duration) {
         self.has_key &= lowest_serial <= self.lowest_serial();
         self.verifier.retire_keys(lowest_serial);
-        if self.relays.adopt(relays, &mut self.random) {
+        if self.relays.adopt(relays) {
             self.leave_if_unlisted(nanos(now));
             self.wake_at = nanos(now);
         }
@@ -32,6 +32,10 @@ impl Subscriber {
 
     pub(super) fn leave_if_unlisted(&mut self, now: Nanos) {
         self.note_caught_up(now);
+        let is_unlisted = |relay| self.relays.is_unlisted(relay) || !self.may_be_home(relay);
+        if let Some(standby) = self.standby().filter(|standby| is_unlisted(&self.contacts[*standby].relay)) {
+            self.dismiss(standby, now);
+        }
         let Some(home) = self.home().map(|home| &self.contacts[home].relay) else { return };
         if self.relays.is_unlisted(home) || !self.may_be_home(home) {
             self.plan_to_leave("it is no longer on the operator's list", now);

@@ -11,8 +11,8 @@ mod knowledge;
 mod nonces;
 mod options;
 mod pace;
+mod placement;
 mod query;
-mod race;
 mod receive;
 mod relays;
 mod search;
@@ -39,8 +39,8 @@ use self::contact::{Contact, Role};
 use self::deadline::Timetable;
 use self::home::Home;
 use self::nonces::Nonces;
+use self::placement::Races;
 use self::query::Tracked;
-use self::race::Races;
 use self::relays::Relays;
 use self::search::Search;
 use crate::secret;
@@ -92,11 +92,11 @@ impl Subscriber {
     /// Nonces and tags derive from `seed`, so freshness is proven only if no relay can guess it.
     pub fn new(options: Options, seed: [u8; 32]) -> Self {
         let Options { keyring, relays, choice, prefer, datagrams, record } = options;
-        let mut random = secret::generator(&seed);
+        let random = secret::generator(&seed);
         Self {
             verifier: Verifier::new(keyring, seed, record),
             queries: Vec::new(),
-            relays: Relays::new(relays, choice, prefer, &mut random),
+            relays: Relays::new(relays, choice, prefer, datagrams, secret::derive(&seed, "ranking", 0)),
             contacts: Vec::new(),
             home: Home::default(),
             search: Search::default(),

@@ -58,7 +58,7 @@ impl Options {
 pub enum Choice {
     /// That of the list, from its start. A relay is kept for as long as it serves.
     InOrder,
-    /// A random one, with a race now and then. That spreads subscribers evenly with no coordinator.
+    /// The subscriber's own, by the relays' weights. It settles at the first that is near.
     Spread,
 }
 

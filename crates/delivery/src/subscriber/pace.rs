@@ -132,6 +132,7 @@ impl Subscriber {
 
     /// Pays for a step, and gives its relay time to answer.
     pub(super) fn note_step(&mut self, transport: Transport, survey: &Survey, now: Nanos) {
+        self.search.steps = self.search.steps.saturating_add(1);
         let is_patient = self.is_patient(survey, now) || now < survey.overdue_at;
         let trips = if transport == Transport::Stream { 2 } else { 1 };
         let answer_time = match self.search.steps {
@@ -198,7 +199,11 @@ impl Subscriber {
     fn awaits_feed_until(&self, survey: &Survey) -> Nanos {
         let stale_at = self.verifier.poll_timeout().filter(|_| self.search.steps == 0).unwrap_or(NEVER);
         let until = survey.limit_at.min(stale_at - 2 * self.activity().1);
-        if self.home.deadline.lacks_epoch && survey.is_urgent { until } else { -NEVER }
+        if self.home.deadline.lacks_epoch && survey.is_urgent && !self.standby_may_help() {
+            until
+        } else {
+            -NEVER
+        }
     }
 
     /// Whether a repair goes before a step that is due with it. Each that does leaves the search more steps before the

@@ -6,7 +6,9 @@ use std::time::Duration;
 use tickproof_core::codec::Malformed;
 use tickproof_core::evidence::split_frame;
 use tickproof_core::{Event, Nanos, QueryId, Refusal, Rejection, nanos};
-use tickproof_protocol::{Cookie, Datagram, Fragment, MAX_REASON_BYTES, MAX_REPLY_BYTES, Reply, Request};
+use tickproof_protocol::{
+    Cookie, Datagram, Fragment, MAX_REASON_BYTES, MAX_REPLY_BYTES, Reply, Request, SAFE_DATAGRAM_BYTES,
+};
 
 use super::contact::{Role, Transport};
 use super::pace::No;
@@ -137,7 +139,7 @@ impl Subscriber {
         contact.measure(now - since);
         contact.partial = None;
         if contact.role == Role::Candidate && !contact.has_lease {
-            contact.cookie = Some(cookie);
+            contact.waiting_cookie = Some(cookie);
         } else {
             self.answer_cookie(index, cookie, now);
         }
@@ -145,7 +147,7 @@ impl Subscriber {
 
     /// Asks a candidate whose cookie has come for its catch-up. No other is asked until that has had its time.
     pub(super) fn fetch(&mut self, index: usize, now: Nanos) {
-        let Some(cookie) = self.contacts[index].cookie.take() else { return };
+        let Some(cookie) = self.contacts[index].waiting_cookie.take() else { return };
         self.search.fetches_until = now + self.contacts[index].timeout();
         self.contacts[index].active_at = now;
         self.answer_cookie(index, cookie, now);
@@ -168,6 +170,8 @@ impl Subscriber {
                 contact.active_at = now;
                 self.tell(index, Transport::Datagrams, &Request::Bye);
             }
+            return false;
+        } else if contact.role.is_only_pinged() && (fragment.count > 1 || fragment.marked) {
             return false;
         }
 
@@ -221,14 +225,12 @@ impl Subscriber {
 
     /// Reads the whole frames, and returns how many bytes they took, unless the rest is void.
     fn read_frames(&mut self, origin: Origin, bytes: &[u8], now: Nanos) -> Option<usize> {
-        let mut used = 0;
+        let is_only_pinged = self.contacts[origin.contact].role.is_only_pinged();
+        let (mut used, most) = (0, if is_only_pinged { SAFE_DATAGRAM_BYTES } else { MAX_REPLY_BYTES });
         while used < bytes.len() {
-            let outcome =
-                split_frame(&bytes[used..], MAX_REPLY_BYTES).map_err(Rejection::from).and_then(|frame| {
-                    frame
-                        .map(|(frame, length)| Ok((self.read_frame(origin, frame, now)?, length)))
-                        .transpose()
-                });
+            let outcome = split_frame(&bytes[used..], most).map_err(Rejection::from).and_then(|frame| {
+                frame.map(|(frame, length)| Ok((self.read_frame(origin, frame, now)?, length))).transpose()
+            });
             match outcome {
                 Ok(None | Some((Effect::Blocked, _))) => break,
                 Ok(Some((Effect::Useful, length))) => used += length,
@@ -261,6 +263,8 @@ impl Subscriber {
 
     fn read_frame(&mut self, origin: Origin, frame: &[u8], now: Nanos) -> Result<Effect, Rejection> {
         match Reply::decode(frame)? {
+            Reply::Pong(pong) => self.read_pong(origin.contact, pong, now),
+            _ if self.contacts[origin.contact].role.is_only_pinged() => self.dismiss(origin.contact, now),
             Reply::Evidence(advice, bytes) => return self.read_evidence(origin, advice, bytes, now),
             Reply::Refused { id, refusal, reason } => {
                 let reason = &reason[..reason.floor_char_boundary(MAX_REASON_BYTES)];
@@ -268,7 +272,7 @@ impl Subscriber {
             }
             Reply::Relays(list) => {
                 let feed = *self.verifier.keyring().feed();
-                if self.relays.offer(&list, &feed, &mut self.random)? {
+                if self.relays.offer(&list, &feed)? {
                     self.leave_if_unlisted(now);
                 }
             }
@@ -280,7 +284,7 @@ impl Subscriber {
             }
             Reply::Bye => {}
             Reply::Late if self.contacts[origin.contact].role == Role::Home => self.home.note_late(now),
-            Reply::Late | Reply::Pong(_) => {}
+            Reply::Late => {}
             Reply::Wait { millis } => self.read_wait(origin.contact, millis, now),
             Reply::Call => self.read_call(origin.contact, now),
         }

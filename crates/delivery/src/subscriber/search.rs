@@ -35,9 +35,26 @@ pub(super) struct Search {
 impl Subscriber {
     /// Asks the next relay for what is overdue. With no home, that relay becomes it.
     pub(super) fn step(&mut self, survey: &Survey, now: Nanos) {
+        let standby = self.standby();
+        if self.standby_may_help()
+            && let Some(standby) = self.take_standby(now)
+        {
+            self.note_step(Transport::Datagrams, survey, now);
+            self.search.fetches_until = now + self.contacts[standby].timeout();
+            return self.try_candidate(standby, now);
+        }
         let transport = self.next_transport(now);
-        let relay = self.next_relay(transport, now);
-        self.search.steps = self.search.steps.saturating_add(1);
+        let relay = match standby.filter(|_| self.search.steps == 0) {
+            Some(standby) => Some(self.contacts[standby].relay.clone()),
+            None => self.next_relay(transport, now),
+        };
+        // A ping asks whether it has the epoch that home waits for, and keeps it as the standby if it has not.
+        if let Some(standby) =
+            standby.filter(|standby| Some(&self.contacts[*standby].relay) == relay.as_ref())
+        {
+            self.note_step(Transport::Datagrams, survey, now);
+            return self.ping(standby, now);
+        }
         self.search.stream_steps += u32::from(transport == Transport::Stream);
         let transport = relay.as_ref().map_or(transport, |relay| usable(transport, relay));
         self.note_step(transport, survey, now);
@@ -45,16 +62,33 @@ impl Subscriber {
         // A relay that is still being dialled, or has given a place in its queue, has been asked already.
         let is_asked = |relay: &Arc<str>| {
             self.contacts.iter().filter(|contact| contact.relay == *relay).any(|contact| {
-                contact.ticket.is_some() || (transport == Transport::Stream && contact.is_dialling(now))
+                contact.ticket.is_some()
+                    || (transport == Transport::Stream
+                        && contact.is_dialling(now)
+                        && now - contact.active_at < HEARING)
             })
         };
         let Some(relay) = relay.filter(|relay| self.home().is_none() || !is_asked(relay)) else { return };
         let is_first_dial = !self.contacts.iter().any(|it| it.is_awaited && it.is_dialling(now));
         let contact = self.add_contact(relay, Role::Candidate, transport, now);
+        self.contacts[contact].is_awaited = is_first_dial && survey.overdue_at <= now;
+        self.try_candidate(contact, now);
+    }
+
+    /// Whether there is a standby, and no reason to think that it waits for the same epoch as home.
+    pub(super) fn standby_may_help(&self) -> bool {
+        let has_more = |end| self.queries.iter().any(|query| query.due.is_some_and(|due| due < end));
+        self.standby().is_some_and(|standby| {
+            !self.home.deadline.lacks_epoch
+                || self.home().is_none()
+                || has_more(self.contacts[standby].pings.end)
+        })
+    }
+
+    fn try_candidate(&mut self, contact: usize, now: Nanos) {
         if let Some(home) = self.home() {
             self.contacts[contact].asked = self.overdue(now);
             self.contacts[contact].home_bytes = self.contacts[home].bytes;
-            self.contacts[contact].is_awaited = is_first_dial && survey.overdue_at <= now;
             self.ask(contact, now);
         } else {
             self.search.noticed_at.get_or_insert(now);
@@ -117,8 +151,9 @@ impl Subscriber {
         if std::mem::take(&mut self.home.has_earned) && self.search.steps == 0 {
             self.budget.earn(REQUEST_COST);
         }
-        let was_searching = self.search.noticed_at.take().is_some() || self.search.steps > 0;
-        if was_searching && !self.home.deadline.lags() {
+        let noticed_at = self.search.noticed_at.take();
+        noticed_at.inspect(|at| self.put_off_race(now - at));
+        if (noticed_at.is_some() || self.search.steps > 0) && !self.home.deadline.lags() {
             self.search = Search::default();
             // Two relays that each serve for a moment must not hide those after them.
             if self.races.has_settled(now) {
@@ -186,7 +221,8 @@ impl Subscriber {
         let others = self.contacts.iter().enumerate().filter(|(_, contact)| contact.role != Role::Home);
         let promise = |contact: &Contact| {
             let bytes = if now - contact.active_at < PIECE_TIME { contact.unread_bytes() } else { 0 };
-            let is_kept = contact.ticket.is_some() || contact.is_dialling(now);
+            let is_kept =
+                contact.role == Role::Standby || contact.ticket.is_some() || contact.is_dialling(now);
             (contact.role != Role::Dismissed, bytes, is_kept, contact.active_at)
         };
         others

@@ -59,6 +59,7 @@ impl Subscriber {
     /// Sends a Want by datagram, which lists all that the contact is to serve that way.
     pub(super) fn send_want(&mut self, index: usize, cookie: Option<Cookie>, now: Nanos) {
         let (is_probe, contact) = (self.needs_stream(index, now), &mut self.contacts[index]);
+        let (repeats, cookie) = (cookie.is_some(), cookie.or(contact.cookie.take()));
         let holes =
             contact.partial.as_mut().filter(|partial| partial.is_due(now)).map(|partial| partial.ask());
         contact.cookies = if cookie.is_some() { contact.cookies + 1 } else { 0 };
@@ -72,7 +73,7 @@ impl Subscriber {
         } else {
             contact.asked.clone()
         };
-        let header = Want { cookie, holes, ..self.header(index, &ids, cookie.is_some(), now) };
+        let header = Want { cookie, holes, ..self.header(index, &ids, repeats, now) };
         let entries = if is_probe { Vec::new() } else { self.entries(index, &ids, holes, now) };
         let is_lacking = entries.iter().any(|entry| entry.lacking);
         let bytes = Request::Want(Want { entries, ..header }).to_datagram(self.contacts[index].tag);
@@ -91,14 +92,9 @@ impl Subscriber {
     /// Writes `frames` to the contact's stream, and then Wants for these queries. Opens the stream if there is none.
     pub(super) fn write_wants(&mut self, index: usize, mut frames: Vec<u8>, ids: &[QueryId], now: Nanos) {
         let mut header = self.header(index, ids, false, now);
-        let contact = &mut self.contacts[index];
-        if contact.link.is_none() {
-            self.numbers += 1;
-            let link =
-                Connection { id: LinkId(self.numbers), inbox: Vec::new(), opened_at: now, has_spoken: false };
-            self.actions.push_back(Action::Connect { link: link.id, relay: contact.relay.clone() });
-            contact.link = Some(Box::new(link));
-            frames = PREAMBLE.to_vec();
+        if self.contacts[index].link.is_none() {
+            frames = self.open_link(index, now);
+            let contact = &self.contacts[index];
             // It has been admitted, by datagram.
             if contact.has_lease || self.home.has_served && contact.role == Role::Home {
                 header.intent = Intent::Resume;
@@ -120,6 +116,16 @@ impl Subscriber {
             }
         }
         self.write(index, frames);
+    }
+
+    /// Opens the contact's stream, and returns what the first write must start with.
+    pub(super) fn open_link(&mut self, index: usize, now: Nanos) -> Vec<u8> {
+        self.numbers += 1;
+        let link =
+            Connection { id: LinkId(self.numbers), inbox: Vec::new(), opened_at: now, has_spoken: false };
+        self.actions.push_back(Action::Connect { link: link.id, relay: self.contacts[index].relay.clone() });
+        self.contacts[index].link = Some(Box::new(link));
+        PREAMBLE.to_vec()
     }
 
     /// Sends a request that needs no answer.
@@ -152,13 +158,14 @@ impl Subscriber {
 
     /// Tells a contact to stop. It keeps its place, so that others' places hold, and a suspect its connection.
     pub(super) fn dismiss(&mut self, contact: usize, now: Nanos) {
+        self.note_dismissal(contact, now);
         self.say_bye(contact);
         if self.contacts[contact].suspicion.is_none() {
             self.close_link(contact);
         }
         let contact = &mut self.contacts[contact];
         (contact.role, contact.asked, contact.active_at) = (Role::Dismissed, Vec::new(), now);
-        (contact.ticket, contact.cookie) = (None, None);
+        (contact.ticket, contact.waiting_cookie) = (None, None);
     }
 
     pub(super) fn drop_contact(&mut self, contact: usize) {
@@ -171,7 +178,7 @@ impl Subscriber {
         }
     }
 
-    fn write(&mut self, contact: usize, bytes: Vec<u8>) {
+    pub(super) fn write(&mut self, contact: usize, bytes: Vec<u8>) {
         self.actions
             .extend(self.contacts[contact].link.as_ref().map(|link| Action::Send { link: link.id, bytes }));
     }

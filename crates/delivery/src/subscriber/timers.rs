@@ -192,17 +192,17 @@ impl Subscriber {
                 let is_served = now < survey.served_late_at && survey.served_late_at < NEVER;
                 let may_race =
                     (is_calm || (is_served && self.must_move())) && !self.home.deadline.lacks_epoch;
-                set(Timer::Race, if may_race { self.race_at(now) } else { NEVER });
+                set(Timer::Race, if may_race { self.race_at() } else { NEVER });
             }
             for (index, contact) in self.contacts.iter().enumerate() {
                 contact.partial.as_ref().inspect(|it| set(Timer::Holes(index), in_turn(it.ask_at, true)));
                 contact.ticket.inspect(|ticket| set(Timer::Place(index), ticket.ask_at));
-                if contact.cookie.is_some() {
+                if contact.waiting_cookie.is_some() {
                     set(Timer::Fetch(index), self.fetch_at());
                 }
                 if let Some(verdict_at) = contact.verdict_at() {
                     set(Timer::Verdict(index), verdict_at);
-                } else if contact.role != Role::Home {
+                } else if !matches!(contact.role, Role::Home | Role::Standby) {
                     set(Timer::Forget(index), self.forget_at(contact));
                 }
             }

@@ -1,0 +1,248 @@
+//! Which relay to be at while home serves, and which to keep as the standby. See `docs/placement.md`.
+
+mod pings;
+pub(super) mod ranking;
+
+use std::sync::Arc;
+
+pub(super) use pings::Pings;
+use rand::Rng;
+use tickproof_core::{Epoch, MS, NEVER, Nanos, SECOND};
+use tickproof_protocol::Backoff;
+
+use self::ranking::REST;
+use super::contact::{Role, Transport};
+use super::search::usable;
+use super::{Choice, Subscriber};
+use crate::tuning::{PATIENT, PREFERRED};
+
+/// Home is slow if another relay's updates come this much sooner. A place in a busy relay's queue explains less.
+pub(super) const SLOW: Nanos = 100 * MS;
+/// Between looks for a better relay. A crowd takes about this long to drift to one.
+const LOOK_EVERY: Nanos = 40 * SECOND;
+/// A look that may not be worth a packet is taken once in this many, and so is one that may not be worth a connection.
+const SELDOM: u32 = 4;
+/// A joiner seeks its standby within this.
+const FIRST_STANDBY: Nanos = 2 * SECOND;
+/// Between the successors that are asked when home is to be left, and how many are asked before that doubles.
+const LEAVING: (Backoff, u32) = (Backoff { first: 600 * MS, ..PATIENT }, 8);
+/// A subscriber with more queries moves only if it must, since the move would make some of them late.
+const MAX_MOVED_QUERIES: usize = 256;
+
+#[derive(Debug, Default)]
+pub(super) struct Races {
+    /// When to ask a successor, if home is to be left, and how many have been asked since a home was last kept for long.
+    leave_at: Nanos,
+    tries: u32,
+    moved_at: Nanos,
+    /// When to look for a better relay, and how many looks in a row have asked none.
+    look_at: Nanos,
+    idle_looks: u32,
+    /// When to see whether the standby is the right one, and how many have been tried in vain.
+    seek_at: Nanos,
+    seeks: u32,
+    /// When to ping the standby.
+    ping_at: Nanos,
+}
+
+/// Why home should be left although it serves.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Wish {
+    Leave,
+    Preferred,
+    Datagrams,
+}
+
+impl Races {
+    pub fn hurry(&mut self, at: Nanos) {
+        (self.leave_at, self.tries) = (at, 0);
+    }
+
+    /// Whether home has been kept for long.
+    pub fn has_settled(&self, now: Nanos) -> bool {
+        now - self.moved_at > PREFERRED.longest
+    }
+}
+
+impl Subscriber {
+    /// Leaves the time of an outage out, or a crowd would ping and move together just as it catches up.
+    pub(super) fn put_off_race(&mut self, searched: Nanos) {
+        self.races.look_at += searched;
+        self.races.seek_at += searched;
+    }
+
+    /// Call after a move. Tries of a successor go on backing off unless the last home was kept for long.
+    pub(super) fn plan_race(&mut self, now: Nanos) {
+        if self.races.has_settled(now) {
+            self.races.tries = 0;
+        }
+        (self.races.moved_at, self.races.leave_at) = (now, now + self.successor_pause());
+        let home = self.home().map(|home| &self.contacts[home].relay);
+        if let Some(standby) = self.standby().filter(|standby| Some(&self.contacts[*standby].relay) == home) {
+            self.release(standby, now);
+        }
+        // A crowd that has failed over is left to catch up.
+        let seek =
+            if self.announced.is_none() { 0..FIRST_STANDBY } else { REST.first / 2..REST.first * 3 / 2 };
+        self.races.seek_at = now + self.random.random_range(seek);
+        self.races.look_at = now + self.random.random_range(LOOK_EVERY / 2..LOOK_EVERY * 3 / 2);
+    }
+
+    /// When placement next has something to do.
+    pub(super) fn race_at(&self) -> Nanos {
+        let Races { leave_at, look_at, seek_at, ping_at, .. } = self.races;
+        leave_at.min(look_at).min(seek_at).min(ping_at)
+    }
+
+    /// Does the first thing that is due.
+    pub(super) fn race(&mut self, now: Nanos) {
+        let Some(home) = self.home() else { return };
+        if now >= self.races.leave_at {
+            self.leave_if_unlisted(now);
+            self.ask_successor(home, now);
+        } else if now >= self.races.ping_at {
+            self.races.ping_at = NEVER;
+            self.standby().inspect(|standby| self.ping_standby(*standby, now));
+        } else if self.queries.iter().all(|query| query.is_joining) {
+            let later = now + self.pause(Backoff::steady(FIRST_STANDBY), 0);
+            (self.races.seek_at, self.races.look_at) =
+                (later.max(self.races.seek_at), later.max(self.races.look_at));
+        } else if now >= self.races.seek_at {
+            self.seek_standby(home, now);
+        } else {
+            self.look(home, now);
+        }
+    }
+
+    /// Call before a contact is dismissed. Unless it was [released](Self::release), it has failed at what it was asked.
+    pub(super) fn note_dismissal(&mut self, contact: usize, now: Nanos) {
+        let contact = &self.contacts[contact];
+        // A candidate may only have been slower than home.
+        if !matches!(contact.role, Role::Candidate | Role::Dismissed) && !self.queries.is_empty() {
+            self.relays.note_failure(&contact.relay, self.random.random(), now.max(contact.active_at));
+        }
+    }
+
+    /// Whether another relay is wanted for more than speed.
+    pub(super) fn must_move(&self) -> bool {
+        matches!(self.wish(), Some(Wish::Leave | Wish::Preferred))
+    }
+
+    /// Why a successor that has answered is taken.
+    pub(super) fn reason_to_succeed(&self) -> &'static str {
+        match self.wish() {
+            Some(Wish::Preferred) => "the preferred relay serves again",
+            Some(_) => "it is to be left",
+            None => "another relay is nearer, or is this subscriber's usual one",
+        }
+    }
+
+    /// Dismisses a contact that has done nothing wrong.
+    fn release(&mut self, contact: usize, now: Nanos) {
+        self.contacts[contact].role = Role::Dismissed;
+        self.dismiss(contact, now);
+    }
+
+    /// Whether the subscriber may move of its own accord.
+    fn may_choose(&self, now: Nanos) -> bool {
+        self.relays.choice == Choice::Spread
+            && self.relays.prefer.is_none()
+            && self.queries.len() <= MAX_MOVED_QUERIES
+            && self.queries.iter().all(|query| !query.is_joining && now >= query.large_until)
+    }
+
+    fn seek_standby(&mut self, home: usize, now: Nanos) {
+        self.races.seek_at = now + self.pause(REST, self.races.seeks / SELDOM);
+        let relay = self.contacts[home].relay.clone();
+        let held = self.standby().map(|standby| &self.contacts[standby].relay);
+        let Some(wanted) = self.relays.standby_for(&relay, now).filter(|it| Some(*it) != held).cloned()
+        else {
+            return;
+        };
+        self.races.seeks = self.races.seeks.saturating_add(1);
+        self.ping(home, now);
+        self.scout(wanted, home, now);
+    }
+
+    /// Goes to the first choice, or else measures another zone, or else now and then pings the next relay of the list.
+    /// That last keeps home and the standby from hiding a newer list, or a quicker relay.
+    fn look(&mut self, home: usize, now: Nanos) {
+        self.races.look_at = now + self.pause(Backoff::steady(LOOK_EVERY), 0);
+        self.races.idle_looks += 1;
+        let (relay, may_choose) = (self.contacts[home].relay.clone(), self.may_choose(now));
+        let by_stream = if self.contacts[home].transport == Transport::Stream { SELDOM } else { 1 };
+        let is_worth =
+            |other: &&Arc<str>| self.races.idle_looks >= by_stream || self.relays.has_region(other);
+        let better = self.relays.first_choice(&relay, now).filter(|first| **first != relay && may_choose);
+        if let Some(standby) = self.standby().filter(|standby| Some(&self.contacts[*standby].relay) == better)
+        {
+            return self.drift_to(standby, now);
+        }
+        let unmeasured = self.relays.unmeasured(&relay, now).filter(|other| may_choose && is_worth(other));
+        let tours = self.races.idle_looks >= if self.may_be_slow(now) { 1 } else { SELDOM * by_stream };
+        let other =
+            better.or(unmeasured).cloned().or_else(|| tours.then(|| self.relays.tour(&relay, now))?);
+        if let Some(other) = other {
+            self.races.idle_looks = 0;
+            self.ping(home, now);
+            self.scout(other, home, now);
+        }
+    }
+
+    /// Whether home's updates come later than its distance and the error of the signed bound explain.
+    fn may_be_slow(&self, now: Nanos) -> bool {
+        let clock = self.verifier.clock();
+        let lateness =
+            clock.earliest_end(Epoch(0), now).and_then(|end| self.home.deadline.lead(clock, Epoch(0), end));
+        lateness.is_some_and(|lateness| lateness > self.round_trip() + 2 * clock.span(1) + SLOW)
+    }
+
+    fn ask_successor(&mut self, home: usize, now: Nanos) {
+        let (wish, tries, relay) = (self.wish(), self.races.tries, self.contacts[home].relay.clone());
+        self.races.tries = if wish.is_some() { tries.saturating_add(1) } else { 0 };
+        self.races.leave_at = now + self.successor_pause();
+        let transport = match wish {
+            Some(Wish::Datagrams) => Transport::Datagrams,
+            // A successor may take no datagrams.
+            _ if tries % 3 == 2 => Transport::Stream,
+            _ => self.contacts[home].transport,
+        };
+        // Behind a load balancer, a draining home's address leads to other machines. It has its turn after the others.
+        let is_listed = !self.relays.is_unlisted(&relay) && self.may_be_home(&relay);
+        let avoid = (!is_listed || tries as usize + 1 < self.relays.count()).then_some(&relay);
+        let other = match wish {
+            Some(Wish::Preferred) => self.relays.prefer.clone(),
+            Some(Wish::Datagrams) => Some(relay),
+            Some(Wish::Leave) => {
+                self.relays.next_listed(transport, avoid, now).filter(|other| Some(other) != avoid)
+            }
+            None => None,
+        };
+        if let Some(other) = other.filter(|other| !self.relays.is_shunned(other, now)) {
+            let transport = usable(transport, &other);
+            let contact = self.add_contact(other, Role::Successor, transport, now);
+            self.ask(contact, now);
+        }
+    }
+
+    fn wish(&self) -> Option<Wish> {
+        let home = &self.contacts[self.home()?];
+        if self.home.is_leaving {
+            Some(Wish::Leave)
+        } else if self.relays.prefer.as_ref().is_some_and(|preferred| *preferred != home.relay) {
+            Some(Wish::Preferred)
+        } else {
+            let could = self.datagrams && usable(Transport::Datagrams, &home.relay) != home.transport;
+            could.then_some(Wish::Datagrams)
+        }
+    }
+
+    fn successor_pause(&mut self) -> Nanos {
+        match self.wish() {
+            Some(Wish::Leave) => self.pause(LEAVING.0, self.races.tries.saturating_sub(LEAVING.1)),
+            Some(_) => self.pause(PREFERRED, self.races.tries),
+            // The archive is left once it is no longer needed.
+            None => self.pause(Backoff::steady(PREFERRED.longest), 0),
+        }
+    }
+}

@@ -1,0 +1,162 @@
+//! Pings, which measure distances and keep the standby ready, and what follows from their answers.
+
+use std::sync::Arc;
+
+use rand::Rng;
+use tickproof_core::{Epoch, Nanos, SECOND};
+use tickproof_protocol::{Backoff, Pong, Request};
+
+use super::SLOW;
+use crate::subscriber::Subscriber;
+use crate::subscriber::contact::{Role, Transport};
+use crate::subscriber::search::usable;
+use crate::tuning::{OPENING, RENEWAL};
+
+/// How soon a standby that has not answered is pinged again, and how many pings in a row it may miss.
+const PING_AGAIN: Nanos = 2 * SECOND;
+const MAX_MISSES: u8 = 3;
+
+/// What a contact's pings have shown.
+#[derive(Debug, Default)]
+pub struct Pings {
+    /// The number of the one that awaits its pong, and when it left, unless it waited for its connection.
+    awaited: Option<(u16, Option<Nanos>)>,
+    /// Those in a row that have not shown the relay ready.
+    misses: u8,
+    /// How long before home's update the last pong claimed that epoch. The relay may have had it for an epoch by then.
+    lead: Nanos,
+    /// The edge that the last pong claimed.
+    pub end: Epoch,
+}
+
+impl Subscriber {
+    /// Makes the standby a candidate. It has a cookie or an open connection, so its answer takes one round trip.
+    pub(in crate::subscriber) fn take_standby(&mut self, now: Nanos) -> Option<usize> {
+        let (index, key_serial) = (self.standby()?, self.lowest_serial());
+        let contact = &mut self.contacts[index];
+        contact.enlist(Role::Candidate, key_serial, now);
+        self.relays.carry_on_after(&contact.relay, contact.transport);
+        Some(index)
+    }
+
+    pub(in crate::subscriber) fn standby(&self) -> Option<usize> {
+        self.contacts.iter().position(|contact| contact.role == Role::Standby)
+    }
+
+    /// Pings another relay, by the transport that works for `home`.
+    pub(super) fn scout(&mut self, relay: Arc<str>, home: usize, now: Nanos) {
+        let transport = usable(self.contacts[home].transport, &relay);
+        let contact = self.add_contact(relay, Role::Scout, transport, now);
+        self.ping(contact, now);
+    }
+
+    pub(in crate::subscriber) fn ping(&mut self, index: usize, now: Nanos) {
+        let (number, contact) = (self.random.random(), &mut self.contacts[index]);
+        let is_closed = contact.transport == Transport::Stream && contact.link.is_none();
+        contact.pings.awaited = Some((number, (!is_closed).then_some(now)));
+        if is_closed {
+            let mut frames = self.open_link(index, now);
+            Request::Ping(number).encode_frame(&mut frames);
+            self.write(index, frames);
+        } else {
+            self.tell(index, self.contacts[index].transport, &Request::Ping(number));
+        }
+    }
+
+    pub(super) fn ping_standby(&mut self, standby: usize, now: Nanos) {
+        self.contacts[standby].pings.misses += 1;
+        self.races.ping_at = now + PING_AGAIN;
+        if self.contacts[standby].pings.misses > MAX_MISSES {
+            self.dismiss(standby, now);
+        } else {
+            self.ping(standby, now);
+        }
+    }
+
+    /// Nothing in a pong is proven, so it only decides whether its own relay is worth asking.
+    pub(in crate::subscriber) fn read_pong(&mut self, index: usize, pong: Pong, now: Nanos) {
+        let contact = &mut self.contacts[index];
+        let Some((_, sent_at)) = contact.pings.awaited.take_if(|(number, _)| *number == pong.number) else {
+            return;
+        };
+        let (relay, role) = (contact.relay.clone(), contact.role);
+        let Some(sent_at) = sent_at else { return self.ping(index, now) };
+        contact.measure(now - sent_at);
+        // The standby is pinged so often that its word alone would place its region.
+        if role != Role::Standby && self.relays.note_round_trip(&relay, now - sent_at) {
+            return self.ping(index, now);
+        } else if !role.is_only_pinged() {
+            return;
+        }
+        (self.contacts[index].cookie, self.contacts[index].pings.end) = (pong.cookie, pong.end);
+        if role == Role::Standby && self.search.noticed_at.is_some() {
+            return;
+        }
+
+        let clock = self.verifier.clock();
+        let lead = self.home.deadline.lead(clock, pong.end, now).unwrap_or(0);
+        let is_ready = pong.end > Epoch(0) && -lead < clock.span(1) + SLOW + (now - sent_at);
+        // A queue at home passes, so the standby must be ahead twice.
+        let was_ahead = std::mem::replace(&mut self.contacts[index].pings.lead, lead) > SLOW / 2;
+        let is_soon = |due: Epoch| clock.earliest_end(due, now).is_some_and(|end| end < now + OPENING / 2);
+        let contest =
+            self.queries.iter().filter(|query| query.due.is_some_and(is_soon)).min_by_key(|query| query.due);
+        if self.relays.serial().is_some_and(|serial| serial < pong.list_serial) {
+            self.enlist(index, Role::Rival, now);
+        } else if lead > SLOW
+            && (was_ahead || role == Role::Scout)
+            && self.may_choose(now)
+            && let Some(query) = contest
+        {
+            self.contacts[index].asked = vec![query.id];
+            self.enlist(index, Role::Rival, now);
+        } else if role == Role::Scout && is_ready {
+            self.place_scout(index, now);
+        } else if role == Role::Scout {
+            self.dismiss(index, now);
+        } else if is_ready {
+            self.plan_ping(index, if lead > SLOW / 2 && !was_ahead { RENEWAL / 2 } else { RENEWAL }, now);
+        }
+    }
+
+    /// Asks a contact that has only been pinged to show that it serves.
+    fn enlist(&mut self, index: usize, role: Role, now: Nanos) {
+        let key_serial = self.lowest_serial();
+        self.contacts[index].enlist(role, key_serial, now);
+        self.ask(index, now);
+    }
+
+    /// Moves to the first choice, if its last pong has shown it to be about as quick as home.
+    pub(super) fn drift_to(&mut self, index: usize, now: Nanos) {
+        if -self.contacts[index].pings.lead < self.verifier.clock().span(1) + SLOW / 4 {
+            self.enlist(index, Role::Successor, now);
+        } else {
+            self.dismiss(index, now);
+        }
+    }
+
+    fn place_scout(&mut self, index: usize, now: Nanos) {
+        let Some(home) = self.home().map(|home| &self.contacts[home].relay) else {
+            return self.release(index, now);
+        };
+        let relay = Some(&self.contacts[index].relay);
+        if relay != Some(home) && relay == self.relays.first_choice(home, now) && self.may_choose(now) {
+            self.drift_to(index, now);
+        } else if relay == self.relays.standby_for(home, now) {
+            self.standby().inspect(|old| self.release(*old, now));
+            (self.contacts[index].role, self.races.seeks) = (Role::Standby, 0);
+            self.plan_ping(index, RENEWAL, now);
+        } else {
+            self.release(index, now);
+        }
+    }
+
+    /// Times the next pong to come a little more than [`SLOW`] before home's updates do, where it shows a slow home best.
+    fn plan_ping(&mut self, standby: usize, pause: Nanos, now: Nanos) {
+        let at = now + self.pause(Backoff::steady(pause), 0);
+        let (clock, contact) = (self.verifier.clock(), &mut self.contacts[standby]);
+        let lead = self.home.deadline.lead(clock, Epoch(0), at + contact.round_trip).unwrap_or(0);
+        (self.races.ping_at, contact.pings.misses) =
+            (at + (lead - SLOW * 11 / 10).rem_euclid(clock.span(1)), 0);
+    }
+}
