@@ -53,8 +53,6 @@ pub const HOLD: Nanos = 1500 * MS;
 pub const REFUSED_STEP: [Nanos; 2] = [250 * MS, 600 * MS];
 /// Datagrams for changes to the queries, and nonces that a relay takes of one subscriber.
 pub const UNPROMPTED: Allowance = Allowance { per_second: 4.0, burst: 8.0 };
-/// The packets that opening and closing a connection takes.
-pub const CONNECTION_PACKETS: f64 = 4.0;
 /// The steps that pass a run of bad relays. If half are bad, one subscriber in 250 draws so many in a row.
 pub const FIRST_STEPS: u32 = 8;
 /// Between a joiner's first steps: about as slow as passes seven bad relays in 5 s, since a crowd meets silence too.

@@ -76,9 +76,7 @@ impl Deadline {
 
     /// What a queue on the path seems to add to a round trip.
     pub fn queue(&self, clock: &Clock) -> Nanos {
-        self.last
-            .zip(clock.latest_end(Epoch(0)))
-            .map_or(0, |(last, soonest)| (2 * (last - soonest)).clamp(0, BEHIND))
+        self.last.zip(clock.latest_end(Epoch(0))).map_or(0, |(last, soonest)| 2 * (last - soonest).max(0))
     }
 
     pub fn lags(&self) -> bool {

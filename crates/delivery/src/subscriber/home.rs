@@ -10,7 +10,9 @@ use super::deadline::Deadline;
 use super::query::{AtHome, Tracked};
 use super::send::Room;
 use super::timers::Survey;
-use crate::tuning::{DRAIN_SPREAD, MAX_PULLS, PATIENT, PIECE_TIME, QUERY_TIME, RENEWAL};
+use crate::tuning::{
+    ANSWER_TIME, DRAIN_SPREAD, LONGEST_ROUND_TRIP, MAX_PULLS, PATIENT, PIECE_TIME, QUERY_TIME, RENEWAL,
+};
 
 /// Beside its contact, what is known of home.
 #[derive(Debug, Default)]
@@ -145,7 +147,7 @@ impl Subscriber {
     /// Call when home has been asked for something that is lacking.
     pub(super) fn await_repair(&mut self, home: usize, now: Nanos) {
         let timeout = (self.contacts[home].timeout() + self.home.deadline.queue(self.verifier.clock()))
-            .min(self.verifier.clock().prompt());
+            .min(LONGEST_ROUND_TRIP + ANSWER_TIME);
         let pause = self.pause(Backoff { first: timeout, ..PATIENT }, self.home.repairs);
         self.home.note_asked(timeout, pause, now);
     }

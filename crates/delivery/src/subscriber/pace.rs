@@ -165,11 +165,12 @@ impl Subscriber {
             No::Down => {
                 self.budget.refund(cost(transport));
                 if self.search.steps > free_refusals {
-                    self.budget.spend(cost(Transport::Datagrams), pace.jitter, now);
+                    self.budget.spend(cost(Transport::Datagrams) / 2, pace.jitter, now);
                 }
             }
             _ => {}
         }
+        self.search.fetches_until = now;
         let rest = REFUSED_STEP[usize::from(contact.bytes > 0)];
         let is_early = self.search.steps <= 2 && matches!(no, No::Down | No::Itself);
         pace.not_before = if is_early { now } else { pace.stepped_at.unwrap_or(now) + rest };

@@ -95,7 +95,7 @@ impl Subscriber {
                     .notify(Event::Unreachable { relay: contact.relay.clone(), reason: reason.to_owned() });
             }
         }
-        self.note_no(index, if self.contacts[index].bytes == 0 { No::Down } else { No::Unexplained }, now);
+        self.note_no(index, No::Down, now);
         if !self.uphold_suspicion(index, now) {
             self.end_stream(index, reason, now);
         }

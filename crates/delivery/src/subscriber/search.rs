@@ -36,6 +36,11 @@ impl Subscriber {
     /// Asks the next relay for what is overdue. With no home, that relay becomes it.
     pub(super) fn step(&mut self, survey: &Survey, now: Nanos) {
         let standby = self.standby();
+        if let Some(standby) =
+            standby.filter(|_| self.search.steps == 0).map(|standby| &self.contacts[standby])
+        {
+            self.relays.carry_on_after(&standby.relay, standby.transport);
+        }
         if self.standby_may_help()
             && let Some(standby) = self.take_standby(now)
         {
@@ -61,7 +66,7 @@ impl Subscriber {
 
         // A relay that is still being dialled, or has given a place in its queue, has been asked already.
         let is_asked = |relay: &Arc<str>| {
-            self.contacts.iter().filter(|contact| contact.relay == *relay).any(|contact| {
+            self.contacts.iter().filter(|it| it.relay == *relay && !it.role.is_only_pinged()).any(|contact| {
                 contact.ticket.is_some()
                     || (transport == Transport::Stream
                         && contact.is_dialling(now)

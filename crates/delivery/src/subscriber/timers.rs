@@ -190,8 +190,8 @@ impl Subscriber {
                 }
                 // A query that home does not serve must not keep the others there.
                 let is_served = now < survey.served_late_at && survey.served_late_at < NEVER;
-                let may_race =
-                    (is_calm || (is_served && self.must_move())) && !self.home.deadline.lacks_epoch;
+                let may_race = ((is_calm && !self.home.deadline.lags()) || (is_served && self.must_move()))
+                    && !self.home.deadline.lacks_epoch;
                 set(Timer::Race, if may_race { self.race_at() } else { NEVER });
             }
             for (index, contact) in self.contacts.iter().enumerate() {

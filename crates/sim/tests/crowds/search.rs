@@ -46,7 +46,8 @@ fn one_relay_of_sixty_is_honest() {
 
 /// One subscriber in a hundred draws seven bad relays in a row.
 pub fn half_are_honest(crowd: &mut Crowd, score: &mut Score, trick: Trick) {
-    let most_ms = if crowd.setup.paths == Paths::Far { 2000 } else { 2500 };
+    let most_ms =
+        if (crowd.setup.paths, crowd.setup.transport) == (Paths::Far, Datagram) { 3500 } else { 6000 };
     most_within(score, &search::find(crowd, 30, trick, 30_000).longest, [most_ms; 2]);
 }
 

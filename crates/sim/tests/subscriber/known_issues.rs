@@ -45,26 +45,6 @@ fn a_relay_takes_joiners_soon_after_most_packets_were_lost() {
     assert!(wait < ms(1000), "the door stays shut: {wait:?}");
 }
 
-/// Only a search's first connection is given the time that a far relay takes, since it looks like one into a cut.
-#[test]
-#[should_panic(expected = "it has hung up on the far relay")]
-fn a_far_relay_is_waited_for_after_a_silent_one() {
-    let wait = |frozen: &[usize]| {
-        let mut world = started(false, 3);
-        (1..3).for_each(|relay| delay(&mut world, relay, 400));
-        world.join(&[VWAP]);
-        world.run(5000);
-        freeze(&mut world, frozen.iter().copied());
-        world.run(20_000);
-        assert_safe(&world);
-        assert!(!frozen.contains(&world.users[0].relay().unwrap()), "it has never left");
-        longest_wait(&world)
-    };
-    assert!(wait(&[0, 2]) < ms(4000), "the control is slow");
-    let wait = wait(&[0, 1]);
-    assert!(wait < ms(4000), "it has hung up on the far relay: {wait:?}");
-}
-
 /// Seven others whose marks are well make the proxy look like one party that feigns its losses.
 #[test]
 #[should_panic(expected = "it has not slowed down")]

@@ -96,3 +96,21 @@ fn a_search_slows_down_although_connections_are_rejected() {
     let packets = packets_per_second(true);
     assert!(packets < 4, "it has not slowed down: {packets} packets a second");
 }
+
+#[test]
+fn a_far_relay_is_waited_for_after_a_silent_one() {
+    let wait = |frozen: &[usize]| {
+        let mut world = started(false, 3);
+        (1..3).for_each(|relay| delay(&mut world, relay, 400));
+        world.join(&[VWAP]);
+        world.run(5000);
+        freeze(&mut world, frozen.iter().copied());
+        world.run(20_000);
+        assert_safe(&world);
+        assert!(!frozen.contains(&world.users[0].relay().unwrap()), "it has never left");
+        longest_wait(&world)
+    };
+    assert!(wait(&[0, 2]) < ms(4000), "the control is slow");
+    let wait = wait(&[0, 1]);
+    assert!(wait < ms(4000), "it has hung up on the far relay: {wait:?}");
+}

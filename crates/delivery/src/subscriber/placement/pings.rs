@@ -35,7 +35,6 @@ impl Subscriber {
         let (index, key_serial) = (self.standby()?, self.lowest_serial());
         let contact = &mut self.contacts[index];
         contact.enlist(Role::Candidate, key_serial, now);
-        self.relays.carry_on_after(&contact.relay, contact.transport);
         Some(index)
     }
 
