@@ -162,7 +162,7 @@ impl Subscriber {
         pace.full_relays = pace.full_relays.saturating_add((no == No::Full).into());
         match no {
             No::Itself if pace.refusals <= free_refusals => self.budget.refund(cost(transport)),
-            No::Down => {
+            No::Down if transport == Transport::Stream => {
                 self.budget.refund(cost(transport));
                 if self.search.steps > free_refusals {
                     self.budget.spend(cost(Transport::Datagrams) / 2, pace.jitter, now);

@@ -89,11 +89,11 @@ impl Subscriber {
     pub fn handle_closed(&mut self, link: LinkId, reason: &str, now: Duration) {
         let (Some(index), now) = (self.find_link(link), nanos(now)) else { return };
         let contact = &mut self.contacts[index];
-        if contact.link.take().is_some_and(|link| !link.has_spoken) {
-            if self.relays.note_connection(&contact.relay, false) {
-                self.verifier
-                    .notify(Event::Unreachable { relay: contact.relay.clone(), reason: reason.to_owned() });
-            }
+        if contact.link.take().is_some_and(|link| !link.has_spoken)
+            && self.relays.note_connection(&contact.relay, false)
+        {
+            self.verifier
+                .notify(Event::Unreachable { relay: contact.relay.clone(), reason: reason.to_owned() });
         }
         self.note_no(index, No::Down, now);
         if !self.uphold_suspicion(index, now) {

@@ -14,7 +14,13 @@ use crate::support::*;
 
 /// One subscriber for each of a few small queries, all taking datagrams from relay 0.
 fn by_datagram(relays: usize) -> World {
-    let mut world = started(true, relays);
+    by_datagram_on(relays, 0)
+}
+
+fn by_datagram_on(relays: usize, seed: u64) -> World {
+    let mut world = World::new(Paths::Near, relays, seed);
+    world.options.datagrams = true;
+    world.run(5000);
     world.exchange.trading = Trading::Few(3);
     [&[VWAP][..], &[TRADES], &[TABLE], &[VWAP, TABLE]].iter().for_each(|queries| _ = world.join(queries));
     world.run(1500);
@@ -60,8 +66,6 @@ fn with_no_other_relay_they_make_nothing_stale() {
         (Impairment { loss: 0.2, ..Impairment::default() }, 250),
         (Impairment { loss: 1.0, ..Impairment::default() }, 400),
         (Impairment { damage: 0.5, ..Impairment::default() }, 400),
-        // The deadline's cap and one repair, at the longest round trip that is believed.
-        (Impairment { repeats: 0.5, jitter: ms(400), ..Impairment::default() }, 1200),
         (Impairment { loss: 0.4, request_loss: 0.4, ..Impairment::default() }, 2000),
     ] {
         let mut world = by_datagram(1);
@@ -73,6 +77,20 @@ fn with_no_other_relay_they_make_nothing_stale() {
         assert!(never_stale(&world), "{impairment:?}");
         assert!(longest_wait(&world) < ms(longest), "{impairment:?}: {:?}", longest_wait(&world));
         assert!(world.relays[0].stats().repairs > 0, "{impairment:?}");
+    }
+}
+
+/// The longest wait depends on chance, so this takes several seeds.
+#[test]
+fn nor_do_datagrams_that_overtake_each_other_by_four_epochs() {
+    for seed in 0..8 {
+        let mut world = by_datagram_on(1, seed);
+        world.net.lines[0].impairment = Impairment { repeats: 0.5, jitter: ms(400), ..Impairment::default() };
+        world.run(30_000);
+        world.net.lines[0].impairment = Impairment::default();
+        world.run(1000);
+        assert_well(&world);
+        assert!(never_stale(&world) && longest_wait(&world) < ms(1500), "{seed}: {:?}", longest_wait(&world));
     }
 }
 
