@@ -4,6 +4,7 @@ import pickle
 import shutil
 from pathlib import Path
 
+import pytest
 from network import Network
 
 import tickproof
@@ -21,7 +22,8 @@ def take_until(results: tickproof.Subscription, last: tickproof.Trade) -> list[t
     return taken
 
 
-def test_a_subscription_a_place_and_a_recording_are_told(tmp_path: Path) -> None:
+@pytest.mark.parametrize("is_noticed", [True, False])
+def test_a_subscription_a_place_and_a_recording_are_told(tmp_path: Path, is_noticed: bool) -> None:
     home, image, proofs = tmp_path / "network", tmp_path / "image", tmp_path / "proofs"
     with Network.up(home, "--relays", "1") as network:
         kept = network.publish_many("TIN", 2)
@@ -33,6 +35,10 @@ def test_a_subscription_a_place_and_a_recording_are_told(tmp_path: Path) -> None
         place = running.place()
     shutil.rmtree(home)
     shutil.copytree(image, home)
+    if not is_noticed:
+        # Unlike a copy of the folder, an image of the disk leaves no trace there.
+        for birth in home.glob("*/data/raft/birth"):
+            birth.write_bytes(b"")
 
     with (
         Network.up(home) as network,
@@ -47,9 +53,9 @@ def test_a_subscription_a_place_and_a_recording_are_told(tmp_path: Path) -> None
     runs.append([recorded.result for recorded in tickproof.verify(network.feed, proofs)])
     for results in runs:
         (told,) = (result for result in results if result.rewritten)
-        # `up` recovers a copied network, so the branch is known.
+        # `up` recovers a network that it knows for a copy.
         notice = pickle.loads(pickle.dumps(told)).rewritten
-        assert (notice, notice.query, told.timeline) == (told.rewritten, 0, 1)
+        assert (notice, notice.query, told.timeline) == (told.rewritten, 0, int(is_noticed))
         branch_ns = told.end_ns - (told.epoch + 1 - notice.epoch) * EPOCH_NS
         assert kept[-1].time_ns < branch_ns <= lost[0].time_ns
         assert isinstance(told, tickproof.Trades)
