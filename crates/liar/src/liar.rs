@@ -28,6 +28,8 @@ const RECALL: Duration = Duration::from_secs(60);
 const MEMORY: Duration = Duration::from_secs(4);
 /// [`Mode::Slip`] loses one part in this many of the time that passes.
 const SLIP: u64 = 50;
+/// Between the updates of [`Mode::Fitful`]: just too short for a subscriber to give up on a home that has an excuse.
+const FIT: Duration = Duration::from_millis(1200);
 /// A bundle of this budget fits a train.
 const PACKING: Packing = Packing { budget_bytes: 16 << 10, delegation: false };
 /// No subscriber has a query with this id.
@@ -52,6 +54,8 @@ pub struct Liar {
     doctored: foldhash::HashMap<(Arc<Plan>, Cursor), ById>,
     /// By [`Self::name`], when each subscription that was lied to first came, and when it was last lied to.
     deceived: foldhash::HashMap<u64, (Epoch, Epoch)>,
+    /// Whether the replies that are about to leave are to say that the feed is late.
+    owes_excuse: bool,
     prover: Prover,
     seed: u64,
     random: StdRng,
@@ -70,6 +74,7 @@ impl Liar {
             victims: Vec::new(),
             doctored: Default::default(),
             deceived: Default::default(),
+            owes_excuse: false,
             prover: Prover::default(),
             seed,
             random: StdRng::seed_from_u64(seed),
@@ -82,6 +87,11 @@ impl Liar {
 
     fn epochs(&self, span: Duration) -> u64 {
         self.views.back().map_or(0, |view| (span.as_nanos() as u64).div_ceil(view.feed().epoch_ns))
+    }
+
+    /// One of the choices that its seed has made among the variants of a mode.
+    fn has_drawn(&self, choice: u32) -> bool {
+        self.seed >> (8 + choice) & 1 == 1
     }
 
     /// What a subscription is known by, under any lease.
@@ -102,8 +112,8 @@ impl Liar {
         };
         let opened = self.first_came(stream, opened);
         let from = match mode {
-            Mode::HoldNonces | Mode::OldList => return None,
-            Mode::Late | Mode::Slip | Mode::Refuse => 0,
+            Mode::HoldNonces | Mode::OldList | Mode::Queue => return None,
+            Mode::Late | Mode::Slip | Mode::Refuse | Mode::FeignLate | Mode::Fitful => 0,
             Mode::Full | Mode::Heads => opened.max(self.since).0 + self.epochs(BAIT),
             _ => opened.0 + self.epochs(HONEST_FOR),
         };
@@ -206,6 +216,13 @@ impl Tamper for Liar {
             Some(Mode::Lag) => self.prove(id, stream, late(self, 2600)),
             Some(Mode::Late) => self.prove(id, stream, late(self, 1700)),
             Some(Mode::Slip) => self.prove(id, stream, end - (end - opened.max(self.since).0) / SLIP),
+            Some(Mode::Fitful) if end.wrapping_add(self.seed).is_multiple_of(self.epochs(FIT)) => {
+                self.prove(id, stream, end)
+            }
+            Some(mode @ (Mode::Fitful | Mode::FeignLate)) => {
+                self.owes_excuse = mode == Mode::FeignLate || self.has_drawn(0);
+                None
+            }
             Some(Mode::Heads) => self.prove(NOBODYS_ID, stream, end),
             Some(mode) => {
                 let Some(honest) = self.prove(id, stream, end) else { return };
@@ -245,20 +262,36 @@ impl Tamper for Liar {
                 Reply::Relays(Box::new(list.clone())).encode(replies);
             }
             (Some(Mode::Full), _) => {
-                let (honest, advice) = (
-                    std::mem::take(replies),
-                    Advice { resent: false, more: self.seed % 2 == 1, full: true, sparse: true },
-                );
-                let mut rest = &honest[..];
-                while let Ok(Some((frame, length))) = split_frame(rest, usize::MAX) {
-                    match Reply::decode(frame) {
-                        Ok(Reply::Evidence(_, evidence)) => Reply::Evidence(advice, evidence).encode(replies),
-                        _ => replies.extend(&rest[..length]),
-                    }
-                    rest = &rest[length..];
-                }
+                let advice = Advice { more: self.seed % 2 == 1, full: true, ..Advice::default() };
+                replace_evidence(replies, |evidence, out| Reply::Evidence(advice, evidence).encode(out));
             }
+            (Some(Mode::Fitful), _) => {
+                let advice =
+                    Advice { resent: self.has_drawn(1), full: self.has_drawn(2), ..Advice::default() };
+                replace_evidence(replies, |evidence, out| Reply::Evidence(advice, evidence).encode(out));
+            }
+            (Some(Mode::Queue), _) => replace_evidence(replies, |_, out| {
+                self.orders.count();
+                Reply::Wait { millis: if self.has_drawn(0) { u32::MAX } else { 0 } }.encode(out);
+                self.has_drawn(1).then(|| Reply::Call.encode(out));
+            }),
             _ => {}
         }
+        if std::mem::take(&mut self.owes_excuse) {
+            Reply::Late.encode(replies);
+        }
+    }
+}
+
+/// Puts what `write` makes of each frame of evidence in its place.
+fn replace_evidence(replies: &mut Vec<u8>, write: impl Fn(&[u8], &mut Vec<u8>)) {
+    let honest = std::mem::take(replies);
+    let mut rest = &honest[..];
+    while let Ok(Some((frame, length))) = split_frame(rest, usize::MAX) {
+        match Reply::decode(frame) {
+            Ok(Reply::Evidence(_, evidence)) => write(evidence, replies),
+            _ => replies.extend(&rest[..length]),
+        }
+        rest = &rest[length..];
     }
 }

@@ -41,6 +41,12 @@ pub enum Mode {
     HoldNonces,
     /// Serves on time, and offers the first list of relays that it saw.
     OldList,
+    /// Says that its feed is late, in the place of each update.
+    FeignLate,
+    /// Is barely alive: it sends what is due only every 1.2 s, and may blame its feed or its load for that.
+    Fitful,
+    /// Gives everybody a place in a queue that never ends, and may keep calling them in vain.
+    Queue,
 }
 
 impl Mode {
@@ -59,8 +65,18 @@ impl Mode {
     ];
 
     /// The modes that only try to keep a subscriber from a better relay.
-    pub const TRICKS: [Self; 7] =
-        [Self::Full, Self::Heads, Self::Late, Self::Slip, Self::Refuse, Self::HoldNonces, Self::OldList];
+    pub const TRICKS: [Self; 10] = [
+        Self::Full,
+        Self::Heads,
+        Self::Late,
+        Self::Slip,
+        Self::Refuse,
+        Self::HoldNonces,
+        Self::OldList,
+        Self::FeignLate,
+        Self::Fitful,
+        Self::Queue,
+    ];
 
     /// Whether the [`Doctor`](crate::Doctor) makes its lies.
     pub(crate) fn is_doctored(self) -> bool {
@@ -72,6 +88,7 @@ impl fmt::Display for Mode {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
             Self::HoldNonces => f.pad("hold-nonces"),
+            Self::FeignLate => f.pad("feign-late"),
             Self::OldList => f.pad("old-list"),
             _ => f.pad(&format!("{self:?}").to_lowercase()),
         }

@@ -150,7 +150,10 @@ impl Exchange {
             let (epoch, mut batch) = (self.end(), Batch::new(Seq(self.next_seq)));
             self.trading.fill(&mut batch, &self.feed, epoch, &mut self.random);
             self.next_seq += batch.len() as u64;
-            let body = batch.index(&self.feed, epoch);
+            let mut body = batch.index(&self.feed, epoch);
+            if epoch == Epoch(0) {
+                body = body.beginning_stint(epoch.next());
+            }
             self.oracle.record_trades(&body.trades(&self.feed, epoch));
             let root = self.nonces.get_mut(epoch.0 as usize).map(|(nonces, tree)| {
                 *tree = Tree::new(nonces.iter().copied());

@@ -91,6 +91,8 @@ pub(super) struct Contact {
     pub suspicion: Option<Box<Rejection>>,
     pub waste: TokenBucket,
     pub ticket: Option<Ticket>,
+    /// Whether it has said that the subscriber's turn in its queue has come.
+    pub has_called: bool,
     /// A candidate's cookie, while another's catch-up is awaited.
     pub waiting_cookie: Option<Cookie>,
     /// Whether its connection gets all the time that a far relay takes.
@@ -147,6 +149,7 @@ impl Contact {
             suspicion: None,
             waste: TokenBucket::default(),
             ticket: None,
+            has_called: false,
             waiting_cookie: None,
             is_awaited: false,
         }

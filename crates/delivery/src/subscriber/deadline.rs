@@ -21,6 +21,10 @@ pub(super) struct Deadline {
     pub was_past_cap: bool,
     /// Since when even the newest epoch of each update has, so that it was late and no catch-up.
     pub lags_since: Option<Nanos>,
+    /// Since when the peak has been past the cap, so that another relay should be sought.
+    pub slow_since: Option<Nanos>,
+    /// When it last made up for results that were past the cap.
+    pub caught_up_at: Option<Nanos>,
 }
 
 /// The local times that go with epoch 0's result.
@@ -29,8 +33,6 @@ pub(super) struct Timetable {
     epoch: Nanos,
     /// When it is overdue, by what is usual for home and what home says.
     deadline: Nanos,
-    /// When any good relay would have delivered it.
-    expected: Nanos,
     /// When it is no longer on time.
     cap: Nanos,
     /// The latest deadline, whatever home says or does.
@@ -48,7 +50,7 @@ impl Deadline {
         let usual = self.peak.map(|(peak, _)| peak).max(self.last).unwrap_or(expected);
         let usual = usual + MARGIN + if self.is_full { SHED_WAIT } else { 0 };
         let deadline = usual.clamp(if self.lacks_epoch { cap } else { end }, limit);
-        Some(Timetable { epoch, deadline, expected, cap, limit })
+        Some(Timetable { epoch, deadline, cap, limit })
     }
 
     /// Takes in that the result for `epoch` has come from home at the first try. A stream hides its own second tries, so
@@ -56,16 +58,19 @@ impl Deadline {
     pub fn note(&mut self, timetable: Timetable, epoch: Epoch, is_streamed: bool, now: Nanos) {
         let lateness = (now - timetable.start(epoch)).min(timetable.limit);
         let before = self.last.replace(lateness).unwrap_or(lateness);
-        let (peak, at) = self.peak.unwrap_or((timetable.expected.min(lateness), now));
+        let (peak, at) = self.peak.unwrap_or((lateness, now));
         let fade = (now - at) as f64 / (now - at + PEAK_MEMORY) as f64;
         let faded = peak - ((peak - lateness).max(0) as f64 * fade) as Nanos;
         let is_sure = !is_streamed || lateness >= timetable.cap;
         self.peak = Some((faded.max(if is_sure { lateness } else { lateness.min(before) }), now));
+        let is_slow = self.peak.is_some_and(|(peak, _)| peak > timetable.cap + MARGIN);
+        self.slow_since = is_slow.then(|| self.slow_since.unwrap_or(now));
     }
 
     /// Takes in a catch-up after some trouble. A crowd's catch-ups may queue behind it.
     pub fn note_catch_up(&mut self, timetable: Timetable, now: Nanos) {
         self.peak = self.peak.max(Some((timetable.cap, now)));
+        self.caught_up_at = Some(now);
     }
 
     /// Takes in that an update of home's has reached `to`, at whichever try.
@@ -98,7 +103,7 @@ impl Timetable {
     /// With the deadline by which another relay could help, however late home usually is.
     #[inline]
     pub fn for_candidates(self) -> Self {
-        Self { deadline: self.deadline.min(self.expected), ..self }
+        Self { deadline: self.deadline.min(self.cap), ..self }
     }
 
     #[inline]

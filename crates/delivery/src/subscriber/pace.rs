@@ -10,6 +10,7 @@ use super::search::cost;
 use super::timers::Survey;
 use crate::tuning::{
     ANSWER_TIME, FIRST_STEPS, HOLD, JOIN_STEP, MARGIN, PATIENT, PATIENT_ROUND, PIECE_TIME, REFUSED_STEP,
+    RENEWAL,
 };
 
 #[derive(Debug, Default)]
@@ -72,7 +73,7 @@ impl Subscriber {
                 survey
                     .overdue_at
                     .max(noticed_at + repair)
-                    .max(self.awaits_feed_until(survey))
+                    .max(self.awaits_feed_until(survey, noticed_at))
                     .max(pace.held_until.unwrap_or(-NEVER))
             }
         };
@@ -86,9 +87,10 @@ impl Subscriber {
                     .clamp(cost(Transport::Datagrams), PATIENT.longest),
             )
         });
-        // A home that lags keeps the results fresh, so there is no hurry to find a better one.
-        let better_at = self.home.deadline.lags_since.map_or(NEVER, |since| {
-            after(since.max(pace.stepped_at.unwrap_or(since)), PATIENT.longest).max(survey.expected_at)
+        // A slow home keeps the results fresh, so there is no hurry to find a better one.
+        let better_at = self.home.deadline.slow_since.map_or(NEVER, |since| {
+            let rested_at = after(since.max(pace.stepped_at.unwrap_or(since)), PATIENT.longest);
+            if self.standby_is_ahead() { survey.cap_at } else { survey.cap_at.max(rested_at) }
         });
         overdue_at
             .max(patient_at)
@@ -133,7 +135,7 @@ impl Subscriber {
     /// Pays for a step, and gives its relay time to answer.
     pub(super) fn note_step(&mut self, transport: Transport, survey: &Survey, now: Nanos) {
         self.search.steps = self.search.steps.saturating_add(1);
-        let is_patient = self.is_patient(survey, now) || now < survey.overdue_at;
+        let is_patient = self.is_patient(survey, now) || (self.home().is_some() && now < survey.overdue_at);
         let trips = if transport == Transport::Stream { 2 } else { 1 };
         let answer_time = match self.search.steps {
             _ if self.was_served() => (trips * self.round_trip() + MARGIN).max(ANSWER_TIME),
@@ -196,15 +198,14 @@ impl Subscriber {
     }
 
     /// Until when a home that waits for its feed holds the search. The others most likely wait too, so only one is
-    /// asked before the limit, just in time for no query to turn stale.
-    fn awaits_feed_until(&self, survey: &Survey) -> Nanos {
-        let stale_at = self.verifier.poll_timeout().filter(|_| self.search.steps == 0).unwrap_or(NEVER);
+    /// asked before the limit, just in time for no query to turn stale. That excuse does not work twice running.
+    fn awaits_feed_until(&self, survey: &Survey, noticed_at: Nanos) -> Nanos {
+        let stale_at = self.verifier.poll_timeout().filter(|_| !self.search.has_stepped).unwrap_or(NEVER);
         let until = survey.limit_at.min(stale_at - 2 * self.activity().1);
-        if self.home.deadline.lacks_epoch && survey.is_urgent && !self.standby_may_help() {
-            until
-        } else {
-            -NEVER
-        }
+        let deadline = &self.home.deadline;
+        let is_excused =
+            deadline.lacks_epoch && deadline.caught_up_at.is_none_or(|at| noticed_at - at > RENEWAL);
+        if is_excused && survey.is_urgent && !self.standby_is_ahead() { until } else { -NEVER }
     }
 
     /// Whether a repair goes before a step that is due with it. Each that does leaves the search more steps before the

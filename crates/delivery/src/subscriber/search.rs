@@ -25,6 +25,8 @@ pub(super) struct Search {
     /// Relays asked, and those of them by stream.
     pub steps: u32,
     stream_steps: u32,
+    /// Whether one was asked since nothing was last late.
+    pub has_stepped: bool,
     pub pace: Pace,
     /// Until when a candidate's catch-up is awaited.
     pub fetches_until: Nanos,
@@ -41,7 +43,9 @@ impl Subscriber {
         {
             self.relays.carry_on_after(&standby.relay, standby.transport);
         }
-        if self.standby_may_help()
+        let is_first = !std::mem::replace(&mut self.search.has_stepped, true);
+        let awaits_feed = self.home().is_some() && self.home.deadline.lacks_epoch;
+        if (!awaits_feed || self.standby_is_ahead())
             && let Some(standby) = self.take_standby(now)
         {
             self.note_step(Transport::Datagrams, survey, now);
@@ -49,7 +53,7 @@ impl Subscriber {
             return self.try_candidate(standby, now);
         }
         let transport = self.next_transport(now);
-        let relay = match standby.filter(|_| self.search.steps == 0) {
+        let relay = match standby.filter(|_| is_first) {
             Some(standby) => Some(self.contacts[standby].relay.clone()),
             None => self.next_relay(transport, now),
         };
@@ -80,14 +84,10 @@ impl Subscriber {
         self.try_candidate(contact, now);
     }
 
-    /// Whether there is a standby, and no reason to think that it waits for the same epoch as home.
-    pub(super) fn standby_may_help(&self) -> bool {
-        let has_more = |end| self.queries.iter().any(|query| query.due.is_some_and(|due| due < end));
-        self.standby().is_some_and(|standby| {
-            !self.home.deadline.lacks_epoch
-                || self.home().is_none()
-                || has_more(self.contacts[standby].pings.end)
-        })
+    /// Whether the standby's last pong has claimed an epoch whose result is missing.
+    pub(super) fn standby_is_ahead(&self) -> bool {
+        let end = self.standby().map(|standby| self.contacts[standby].pings.end);
+        self.queries.iter().any(|query| query.due.zip(end).is_some_and(|(due, end)| due < end))
     }
 
     fn try_candidate(&mut self, contact: usize, now: Nanos) {
@@ -144,7 +144,7 @@ impl Subscriber {
         }
     }
 
-    /// Call while nothing is late. The search is over unless home lags.
+    /// Call while nothing is late. The search is over unless home is slow.
     #[inline]
     pub(super) fn note_calm(&mut self, now: Nanos) {
         self.home.calm();
@@ -156,9 +156,13 @@ impl Subscriber {
         if std::mem::take(&mut self.home.has_earned) && self.search.steps == 0 {
             self.budget.earn(REQUEST_COST);
         }
+        self.search.has_stepped = false;
         let noticed_at = self.search.noticed_at.take();
         noticed_at.inspect(|at| self.put_off_race(now - at));
-        if (noticed_at.is_some() || self.search.steps > 0) && !self.home.deadline.lags() {
+        if (noticed_at.is_some() || self.search.steps > 0)
+            && !self.home.deadline.lags()
+            && self.home.deadline.slow_since.is_none()
+        {
             self.search = Search::default();
             // Two relays that each serve for a moment must not hide those after them.
             if self.races.has_settled(now) {

@@ -32,9 +32,11 @@ impl Subscriber {
         }
     }
 
-    /// Takes in that the subscriber's turn has come, and the relay needs its request again.
+    /// Takes in that the subscriber's turn has come, and the relay needs its request again. That is believed once, since
+    /// each request has a new nonce, and many would crowd out those that honest relays are about to answer.
     pub(super) fn read_call(&mut self, contact: usize, now: Nanos) {
-        if self.contacts[contact].ticket.take().is_some() {
+        let called = &mut self.contacts[contact];
+        if called.ticket.is_some() && !std::mem::replace(&mut called.has_called, true) {
             self.contacts[contact].active_at = now;
             self.ask_again(contact, now);
         }

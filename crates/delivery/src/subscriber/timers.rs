@@ -45,8 +45,8 @@ pub(super) struct Survey {
     pub late_at: Nanos,
     /// When the first is late that home is serving.
     pub served_late_at: Nanos,
-    /// When another relay could have delivered the first.
-    pub expected_at: Nanos,
+    /// While home is slow, when the first is no longer on time.
+    pub cap_at: Nanos,
     /// When the first reaches the limit of what home can make it wait.
     pub limit_at: Nanos,
     /// When the first, or a nonce, is overdue.
@@ -151,7 +151,7 @@ impl Subscriber {
         // While nothing is read, silence says nothing about a relay.
         if self.wants_bytes() {
             let is_noticed = self.search.noticed_at.is_some();
-            let is_searching = is_noticed || home.is_none() || self.home.deadline.lags();
+            let is_searching = is_noticed || home.is_none() || self.home.deadline.slow_since.is_some();
             let step_at = if is_searching { self.step_at(&survey, now).max(now) } else { NEVER };
             set(Timer::Step, step_at);
             let in_turn = |at: Nanos, has_spoken: bool| {
@@ -190,7 +190,8 @@ impl Subscriber {
                 }
                 // A query that home does not serve must not keep the others there.
                 let is_served = now < survey.served_late_at && survey.served_late_at < NEVER;
-                let may_race = ((is_calm && !self.home.deadline.lags()) || (is_served && self.must_move()))
+                let may_race = ((is_calm && self.home.deadline.slow_since.is_none())
+                    || (is_served && self.must_move()))
                     && !self.home.deadline.lacks_epoch;
                 set(Timer::Race, if may_race { self.race_at() } else { NEVER });
             }
@@ -216,7 +217,7 @@ impl Subscriber {
             late_at: NEVER,
             served_late_at: NEVER,
             limit_at: NEVER,
-            expected_at: NEVER,
+            cap_at: NEVER,
             overdue_at: NEVER,
             lost_at: NEVER,
             has_gap: false,
@@ -234,9 +235,9 @@ impl Subscriber {
                 survey.served_late_at = survey.served_late_at.min(late_at);
             }
             survey.overdue_at = survey.overdue_at.min(overdue_at);
-            if self.home.deadline.lags() {
+            if self.home.deadline.slow_since.is_some() {
                 let timetable = timetable.map(|timetable| timetable.for_candidates());
-                survey.expected_at = survey.expected_at.min(query.overdue_at(timetable, active_at, timeout));
+                survey.cap_at = survey.cap_at.min(query.overdue_at(timetable, active_at, timeout));
             }
             survey.is_unstarted |= query.due.is_none();
             survey.is_declined |= matches!(query.at_home, AtHome::Declined(_));

@@ -21,6 +21,7 @@ mod by_datagram {
     mod budgets;
     mod failover;
     mod freshness;
+    mod holds;
     mod liars;
     mod order;
     mod recording;
@@ -36,6 +37,7 @@ mod by_stream {
     mod budgets;
     mod failover;
     mod freshness;
+    mod holds;
     mod liars;
     mod order;
     mod recording;
