@@ -36,6 +36,7 @@ The first version also named a branch when it ended a fork. But subscribers of t
 ### Which publishers to revoke
 
 Revoking only those in `operator.toml` fails when that file is as old as the backup. So all are revoked, unless a member's log survived, no relay had more, and nothing was given up.
+That exception was wrong: a survivor that was cut off, a relay that was down and an old `operator.toml` can all miss one revocation, and a test revived the publisher. Every recovery now revokes all, which also deleted the exception's code.
 The cost: after a restore from a backup that lacks no trade, a publisher could resume in 0.3.0. Now it is told how many rows the exchange has, and sends the rest as a new stream.
 
 We meant to delete the revocations that relays keep. Revocations no longer travel that way, but the same messages carry the *names* that publishers have had.
@@ -57,7 +58,18 @@ so the leader asks whether any member has run since the exchange last signed, an
 ### What following the manual found
 
 Two runs of `recover` at once each made a key. The unused one left a timeline out, so in two of four such recoveries a subscriber that had lost nothing got `rewritten`. Runs on one folder now take turns.
-A run that is killed just after it has recorded its serial has the same effect. We did not store the key for the next run, because a second disaster could then sign two histories in one timeline.
+A run that was killed just after it had recorded its serial had the same effect. At first we did not store the key for the next run, because a second disaster could then sign two histories in one timeline.
+It is now stored with the leader's boot id, and is used again only for that very process, which no disaster can bring back.
+
+A relay had 3 s for four answers together, so a slow one counted as silent. That looked like a mere delay, but a cold start also dropped the head that such a relay had shown in its first answer.
+With answers of one second each, rolled-back members signed an epoch twice. A head now counts as soon as it arrives, and each answer has 3 s. The cost is that one relay can delay a cold start by 12 s in place of 3 s.
+
+### What stays as it is
+
+| Case | Option | Why it is not built |
+|---|---|---|
+| A second recovery uses a timeline's number again, if every record of the first is gone | Number timelines by exchange time | A subscriber knows the branch only of the very next timeline, so every recovery would tell everyone `rewritten` |
+| A replaced member opens later keys, if `operator.toml` and the backup are both from before the replacement | Take the replaced members from the relays' lineup | The replaced member holds a key that signs lineups, so it could have the honest members shut out |
 
 `relays remove` during a cold start removed a witness with no new timeline. It is now refused until the exchange takes trades, which also deleted the rule that kept awaiting a removed relay.
 

@@ -2,6 +2,7 @@
 
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
+use tickproof_core::secret::hide_address;
 use tickproof_protocol::Address;
 
 use crate::member::Member;
@@ -54,6 +55,13 @@ pub fn check_address(address: &str) -> Result<()> {
             && host.chars().all(|c| c.is_ascii_alphanumeric() || "-_.:[]%".contains(c))
             && port.parse::<u16>().is_ok_and(|port| port != 0)
     });
-    ensure!(valid, "{address:?} is not an address such as exchange-0.example.com:7000");
+    ensure!(valid, "{:?} is not an address such as exchange-0.example.com:7000", hide_address(address));
     Ok(())
+}
+
+#[test]
+fn a_refusal_quotes_no_password() {
+    for address in ["me:s3cret@host:1", "wss://me:s3cret@host", "me:s3cret/@host:1", "host:1/?s3cret"] {
+        assert!(!check_address(address).unwrap_err().to_string().contains("s3cret"), "{address}");
+    }
 }

@@ -17,12 +17,11 @@ use crate::command::{Command, Outcome};
 use crate::consensus::NOT_LEADING;
 use crate::holding::{Holding, own_holding};
 use crate::inventory::Inventory;
-use crate::ledger::Publishers;
 use crate::member::{Member, Members, NodeId};
 use crate::peer::if_sent;
 use crate::recovery::branch::{self, RECOVERING};
 use crate::recovery::own_relays::OwnRelays;
-use crate::recovery::plan::{Plan, Progress};
+use crate::recovery::plan::{Opening, Plan, Progress};
 use crate::recovery::publishers::{is_spent, revoke};
 use crate::recovery::relay_heads::all_agree;
 use crate::recovery::runs::Runs;
@@ -93,8 +92,8 @@ pub(crate) enum Order {
     /// Answered by the node's [`Progress`].
     Plan(Plan),
     /// Halts the log until a `Branch`.
-    Halt(Publishers),
-    /// Answered by the epoch at which a new timeline may start, and whether the present one has forked.
+    Halt,
+    /// Answered by the [`Opening`] for a new timeline.
     BranchEpoch,
     /// Starts that timeline, without the members that have been replaced.
     Branch {
@@ -122,7 +121,7 @@ pub(crate) enum Answer {
     OwnKey((NodeId, Secret)),
     WrappedKey(Option<WrappedKey>),
     Progress(Progress),
-    BranchEpoch((Epoch, bool)),
+    BranchEpoch(Opening),
     OwnRelaysRecord(OwnRelays),
     RelaysAgree(bool),
 }
@@ -191,7 +190,7 @@ impl NodeStatus {
         let behind = (behind_s >= BEHIND_S).then(|| format!("the newest signed epoch is {behind_s} s old"));
         let fork = shared.ledger.lock().fork.clone().map(|(_, reason)| reason);
         let recorded = shared.ledger.lock().recorded;
-        let recovery = shared.ledger.lock().recovery.map(|_| RECOVERING.into());
+        let recovery = shared.ledger.lock().is_recovering.then(|| RECOVERING.into());
         let waiting = consensus.waiting().or(fork).or(shared.agreement.doubt.reason()).or(recovery);
         let waiting = waiting.or(shared.agreement.complaint(recorded)).or(obstacle).or(behind);
         // Stopping another member before then would make a start from cold.
@@ -246,13 +245,8 @@ pub(crate) async fn obey(shared: &Shared, order: Order) -> Result<Answer> {
         Order::Rotate(key) => rotate(shared, key).await?,
         Order::RotateGivingUp(_) => bail!("only `tickproof recover --without` gives a history up"),
         Order::Plan(plan) => return branch::follow_plan(recovery, plan).await.map(Answer::Progress),
-        Order::Halt(publishers) => branch::halt(recovery, publishers).await?,
-        Order::BranchEpoch => {
-            return Ok(Answer::BranchEpoch((
-                branch::first_epoch(recovery).await?,
-                branch::has_forked(recovery).await,
-            )));
-        }
+        Order::Halt => branch::halt(recovery).await?,
+        Order::BranchEpoch => return branch::opening(recovery).await.map(Answer::BranchEpoch),
         Order::Branch { key, replaced } => {
             check_key(shared, &key).await?;
             branch::start_timeline(recovery, key, replaced).await?;
@@ -273,7 +267,7 @@ pub(crate) async fn obey(shared: &Shared, order: Order) -> Result<Answer> {
         Order::WrappedKey => return Ok(Answer::WrappedKey(shared.ledger.lock().key.clone())),
         Order::CopyLog => {
             ensure!(shared.agreement.is_current(), "{}", recovery.cold_start.lock());
-            ensure!(shared.ledger.lock().recovery.is_none(), RECOVERING);
+            ensure!(!shared.ledger.lock().is_recovering, RECOVERING);
             finish_page(shared).await;
             let (log, feed) = (shared.consensus.copy_log().await?, shared.feed);
             return Ok(Answer::Log(spawn_blocking(move || log.to_bytes(&feed.id.0)).await??.into()));

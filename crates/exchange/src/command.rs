@@ -8,7 +8,6 @@ use serde::{Deserialize, Serialize};
 use tickproof_core::{Epoch, Nonce};
 use tickproof_publisher::protocol::{Open, Rows};
 
-use crate::ledger::Publishers;
 use crate::member::NodeId;
 use crate::vault::WrappedKey;
 
@@ -41,10 +40,10 @@ pub(crate) enum Command {
     /// As `AddPublisher`, in the place of a publisher of this name that a restore has lost.
     ReadmitPublisher { name: String, id: u64 },
     /// Halts the feed until a `Branch`, since the members may have lost entries.
-    Halt(Publishers),
-    /// Starts a timeline, and refuses these publishers and members from then on. The key signs every epoch whose head is
+    Halt,
+    /// Starts a timeline, and refuses every publisher and these members from then on. The key signs every epoch whose head is
     /// not recorded yet.
-    Branch { key: WrappedKey, revoked: Vec<String>, replaced: BTreeSet<NodeId> },
+    Branch { key: WrappedKey, replaced: BTreeSet<NodeId> },
     /// The open epoch begins a stint that resumed `at` this epoch, unless the newest stint resumed as late.
     Resume { at: Epoch },
 }

@@ -113,6 +113,9 @@ pub(crate) struct OperatorFile {
     /// The highest that any signing key has been given, as far as this file knows.
     #[serde(default)]
     pub(crate) key_serial: u32,
+    /// The last `TimelineKey` that `recover` has made, in postcard, in case it is interrupted.
+    #[serde(default, with = "hex", skip_serializing_if = "Vec::is_empty")]
+    pub(crate) timeline_key: Vec<u8>,
     /// The numbers of the publishers that were revoked.
     #[serde(default)]
     pub(crate) revoked: BTreeSet<u64>,

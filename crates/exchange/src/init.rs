@@ -78,6 +78,7 @@ pub fn init_with_history(
         vault_key: Secret::random(),
         retention_s: topology.retention_s,
         key_serial: 1,
+        timeline_key: Vec::new(),
         revoked: Default::default(),
         publishers: Default::default(),
         archive_declined: archive.is_none(),

@@ -1,8 +1,10 @@
 //! Changes the signing key. Serials only rise, although a restored exchange has forgotten the later ones.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use serde::{Deserialize, Serialize};
 use tickproof_core::{Epoch, Timeline};
 use tokio::time::{Instant, sleep};
 
@@ -10,9 +12,11 @@ use crate::admin::{NOT_YET, NodeStatus, Order};
 use crate::files::{self, NodeFile, OperatorFile};
 use crate::host::{Host, RealHost};
 use crate::init::DEFAULT_KEY_LIFE;
+use crate::member::NodeId;
 use crate::operator::Operator;
 use crate::orders::POLL;
-use crate::vault::{Vault, WrappedKey};
+use crate::recovery::plan::Opening;
+use crate::vault::{Secret, Vault, WrappedKey};
 
 /// How long a new key waits for an exchange that is still hearing its relays or fetching their history.
 const RECOVERY_TIME: Duration = Duration::from_secs(30);
@@ -37,7 +41,13 @@ impl Operator {
             // No serial is given to two keys.
             let (serial, key) = match made.take().filter(|(serial, _)| *serial >= status.unused_key_serial) {
                 Some(made) => made,
-                None => self.make_key(&status, Purpose::Rotation, Epoch(status.next_epoch), life).await?,
+                None => {
+                    let (under, first) = (self.keys_to_wrap_under(&status).await?, Epoch(status.next_epoch));
+                    let key = self.edit_operator_file(|file| {
+                        self.make_key(file, &status, Purpose::Rotation, first, life, &under)
+                    })??;
+                    (key.delegation()?.serial, key)
+                }
             };
             match self.tell_leader(&Order::Rotate(key.clone())).await {
                 Err(error) if error.to_string().starts_with(NOT_YET) && Instant::now() < deadline => {}
@@ -62,37 +72,71 @@ impl Operator {
         self.edit_operator_file(|file| file.key_serial = next.max(file.key_serial))
     }
 
-    /// Makes the key of a timeline that starts at `first`. Some relay has shown the serial `seen`.
-    pub(crate) async fn make_timeline_key(
+    /// The first key of a timeline. Some relay has shown the serial `seen`.
+    ///
+    /// A serial that is made in vain makes every subscriber prove its windows anew. So this prefers the key that the caller
+    /// has `sent` before, or one that an interrupted command made for this very run of the leader. After a restart, that
+    /// key may have signed a history that a second restore has lost.
+    pub(crate) async fn timeline_key(
         &self,
         leader: &NodeStatus,
-        first: Epoch,
+        opening: Opening,
         seen: u32,
-    ) -> Result<(u32, WrappedKey)> {
-        self.edit_operator_file(|file| file.key_serial = seen.max(file.key_serial))?;
-        self.make_key(leader, Purpose::Recovery, first, DEFAULT_KEY_LIFE).await
+        sent: Option<TimelineKey>,
+    ) -> Result<TimelineKey> {
+        if opening.has_forked {
+            self.note_fork(Timeline::of(leader.key_serial))?;
+        }
+        let (under, replaced) = (self.keys_to_wrap_under(leader).await?, self.replaced_members(leader)?);
+        let fits = |made: &TimelineKey| {
+            Opening { boot: opening.boot, ..made.opening } == opening
+                && made.replaced == replaced
+                && made
+                    .key
+                    .delegation()
+                    .is_ok_and(|it| it.serial > seen && it.serial >= leader.unused_key_serial)
+        };
+        self.edit_operator_file(|file| {
+            let stored = postcard::from_bytes::<TimelineKey>(&file.timeline_key).ok();
+            if let Some(made) = sent.or(stored.filter(|it| it.opening == opening)).filter(fits) {
+                return Ok(made);
+            }
+            file.key_serial = seen.max(file.key_serial);
+            let key =
+                self.make_key(file, leader, Purpose::Recovery, opening.first, DEFAULT_KEY_LIFE, &under)?;
+            let made = TimelineKey { opening, replaced: replaced.clone(), key };
+            file.timeline_key = postcard::to_stdvec(&made)?;
+            Ok(made)
+        })?
     }
 
-    /// Makes a key with a serial that is later than any known, and records that before the key can be used.
-    async fn make_key(
+    /// Makes a key with a serial that is later than any known. The caller stores `file` before the key can be used.
+    fn make_key(
         &self,
+        file: &mut OperatorFile,
         leader: &NodeStatus,
         purpose: Purpose,
         first: Epoch,
         life: Duration,
-    ) -> Result<(u32, WrappedKey)> {
-        let under = self.keys_to_wrap_under(leader).await?;
+        under: &[Secret],
+    ) -> Result<WrappedKey> {
         let known = self.feed_file().map_or(0, |feed| feed.lowest_serial).max(leader.unused_key_serial - 1);
-        let serial = self.edit_operator_file(|file| {
-            file.key_serial = next_serial(purpose, leader.key_serial, known.max(file.key_serial))?;
-            Some(file.key_serial)
-        })?;
-        let serial = serial.context("the keys' serials have run out")?;
+        let serial = next_serial(purpose, leader.key_serial, known.max(file.key_serial));
+        file.key_serial = serial.context("the keys' serials have run out")?;
         // A feed that moves tells the time better than this machine does.
         let own_ns = if leader.waiting.is_some() { RealHost.wall_ns() } else { 0 };
         let now_ns = own_ns.max(self.feed().start_ns(first));
-        Ok((serial, self.file.new_signing_key(serial, first, now_ns, life, &under)))
+        Ok(self.file.new_signing_key(file.key_serial, first, now_ns, life, under))
     }
+}
+
+/// The first key of a timeline, and what it was made for.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct TimelineKey {
+    opening: Opening,
+    /// The members that cannot open it.
+    pub(crate) replaced: BTreeSet<NodeId>,
+    pub(crate) key: WrappedKey,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]

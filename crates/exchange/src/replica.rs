@@ -125,12 +125,11 @@ impl Replica {
             Command::Record { epoch, head } => self.record(epoch, Digest(head)).await?,
             Command::TakeBack { checkpoint, epochs } => self.take_back(index, checkpoint, &epochs).await?,
             Command::Fork { serial, reason } => self.fork(serial, reason),
-            Command::Halt(publishers) => {
-                let recovery = &mut self.ledger.lock().recovery;
-                *recovery = Some(publishers).max(*recovery);
+            Command::Halt => {
+                self.ledger.lock().is_recovering = true;
                 Outcome::Done
             }
-            Command::Branch { key, revoked, replaced } => self.branch(index, key, &revoked, replaced).await?,
+            Command::Branch { key, replaced } => self.branch(index, key, replaced).await?,
             Command::Resume { at } => {
                 self.resumed = self.resumed.max(at);
                 Outcome::Done
@@ -272,7 +271,7 @@ impl Replica {
         if ledger.key.as_ref() == Some(&key) {
             return Ok(Outcome::Done);
         }
-        if ledger.recovery.is_some() {
+        if ledger.is_recovering {
             return Ok(Outcome::Refused(
                 "a recovery is under way; finish it with `tickproof recover`".into(),
             ));
@@ -289,19 +288,13 @@ impl Replica {
     }
 
     /// The epochs that are closed and not signed may differ from those of the lost history, so they get the new key too.
-    async fn branch(
-        &mut self,
-        index: u64,
-        key: WrappedKey,
-        revoked: &[String],
-        replaced: BTreeSet<NodeId>,
-    ) -> Result<Outcome> {
+    async fn branch(&mut self, index: u64, key: WrappedKey, replaced: BTreeSet<NodeId>) -> Result<Outcome> {
         let signer = Arc::new(key.signer(&self.vault)?);
         let new = *signer.delegation();
         let fits = |ledger: &Ledger| {
             let is_later =
                 ledger.delegation.is_none_or(|old| Timeline::of(old.serial) < Timeline::of(new.serial));
-            ledger.recovery.is_some()
+            ledger.is_recovering
                 && is_later
                 && new.first == ledger.recorded.end
                 && new.covers(ledger.open.epoch)
@@ -310,11 +303,13 @@ impl Replica {
             return Ok(Outcome::Refused("the log has moved on since the new timeline's key was made".into()));
         }
         self.sealer.branch(index, signer.clone()).await?;
-        tracing::warn!(serial = new.serial, first_epoch = new.first.0, ?revoked, "a new timeline starts");
         let mut ledger = self.ledger.lock();
+        // The entries that were lost may have revoked any of them.
+        let revoked = ledger.streams.publishers();
+        tracing::warn!(serial = new.serial, first_epoch = new.first.0, ?revoked, "a new timeline starts");
         revoked.iter().for_each(|name| drop(ledger.streams.revoke_publisher(name)));
         ledger.retire(replaced);
-        (ledger.recovery, ledger.fork, ledger.recorded.taken_back_at) = (None, None, index);
+        (ledger.is_recovering, ledger.fork, ledger.recorded.taken_back_at) = (false, None, index);
         (ledger.key, ledger.delegation, self.signer) = (Some(key), Some(new), Some(signer));
         Ok(Outcome::Done)
     }

@@ -41,7 +41,7 @@ pub(crate) struct Term(Ballot);
 /// This node's part in the replicated log.
 pub(crate) struct Consensus {
     pub(super) id: NodeId,
-    pub(super) boot: u64,
+    pub(crate) boot: u64,
     pub(super) dialer: Dialer,
     pub(super) log: Log,
     pub(super) snapshots: Snapshots,

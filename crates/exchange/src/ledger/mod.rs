@@ -57,14 +57,6 @@ impl OpenEpoch {
     }
 }
 
-/// What a recovery does with the publishers, as far as is known at its halt.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) enum Publishers {
-    /// A member's own log has survived.
-    Keep,
-    Revoke,
-}
-
 /// Its default stands in until a snapshot is installed.
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Ledger {
@@ -84,7 +76,7 @@ pub(crate) struct Ledger {
     pub(crate) fork: Option<(u32, String)>,
     /// Set from a recovery's halt until its new timeline starts. No snapshot holds this either.
     #[serde(skip)]
-    pub(crate) recovery: Option<Publishers>,
+    pub(crate) is_recovering: bool,
     /// Whether each page that starts from now on has format 2.
     #[serde(skip)]
     pub(crate) upgraded: bool,
@@ -138,7 +130,7 @@ impl Ledger {
 
     /// Whether the feed waits for `tickproof recover`.
     pub(crate) fn is_halted(&self) -> bool {
-        self.fork.is_some() || self.recovery.is_some()
+        self.fork.is_some() || self.is_recovering
     }
 
     /// The first epoch that cannot be closed as things stand.

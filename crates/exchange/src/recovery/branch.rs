@@ -14,11 +14,10 @@ use tickproof_feed::wire::endpoint;
 use tokio::time::timeout;
 
 use crate::command::{Command, Outcome};
-use crate::ledger::Publishers;
 use crate::member::NodeId;
 use crate::recovery::checklist::Case;
 use crate::recovery::checks::{Checks, Verdict};
-use crate::recovery::plan::{Plan, Progress, Stage};
+use crate::recovery::plan::{Opening, Plan, Progress, Stage};
 use crate::recovery::relay_heads::{Finding, compare};
 use crate::recovery::state::Recovery;
 use crate::vault::WrappedKey;
@@ -33,7 +32,7 @@ fn stage(node: &Recovery) -> Stage {
     let doubt = &node.agreement.doubt;
     let (is_halted, is_forked) = {
         let ledger = node.ledger.lock();
-        (ledger.recovery.is_some(), ledger.fork.is_some())
+        (ledger.is_recovering, ledger.fork.is_some())
     };
     if !node.outlet.is_serving() {
         Stage::Starting
@@ -72,7 +71,7 @@ pub(crate) async fn follow_plan(node: &Recovery, plan: Plan) -> Result<Progress>
 }
 
 /// Halts the log until a new timeline starts.
-pub(crate) async fn halt(node: &Recovery, publishers: Publishers) -> Result<()> {
+pub(crate) async fn halt(node: &Recovery) -> Result<()> {
     if stage(node) == Stage::Stuck {
         check_relays(node).await?;
     } else {
@@ -81,7 +80,7 @@ pub(crate) async fn halt(node: &Recovery, publishers: Publishers) -> Result<()> 
             "the members are still finding out whether they need a recovery"
         );
     }
-    node.consensus.commit(Command::Halt(publishers)).await.map(drop)
+    node.consensus.commit(Command::Halt).await.map(drop)
 }
 
 async fn check_relays(node: &Recovery) -> Result<()> {
@@ -91,8 +90,16 @@ async fn check_relays(node: &Recovery) -> Result<()> {
     }
 }
 
+pub(crate) async fn opening(node: &Recovery) -> Result<Opening> {
+    Ok(Opening {
+        first: first_epoch(node).await?,
+        has_forked: has_forked(node).await,
+        boot: node.consensus.boot,
+    })
+}
+
 /// The epoch at which the new timeline starts, once it may.
-pub(crate) async fn first_epoch(node: &Recovery) -> Result<Epoch> {
+async fn first_epoch(node: &Recovery) -> Result<Epoch> {
     let is_sound = timeout(REPORT_TIME, node.agreement.doubt.sound_majority()).await.is_ok();
     ensure!(is_sound && node.agreement.is_current(), "{}", node.cold_start.lock());
     check_relays(node).await?;
@@ -100,7 +107,7 @@ pub(crate) async fn first_epoch(node: &Recovery) -> Result<Epoch> {
 }
 
 /// Whether two histories have been signed in the present timeline.
-pub(crate) async fn has_forked(node: &Recovery) -> bool {
+async fn has_forked(node: &Recovery) -> bool {
     for head in node.relays.ever_shown().values() {
         if compare(node, head).await == Finding::Contradicted {
             return true;
@@ -118,23 +125,9 @@ pub(crate) async fn start_timeline(
     let _steering = node.steering.try_lock().ok().with_context(|| node.cold_start.lock().clone())?;
     let term = node.consensus.lead().await?;
     first_epoch(node).await?;
-    let plan = node.relays.plan().context("the leader has lost the plan")?;
-    let revoked = {
-        let ledger = node.ledger.lock();
-        // Otherwise the entries that were lost may have revoked anyone.
-        let has_whole_log = ledger.recovery == Some(Publishers::Keep)
-            && ledger.fork.is_none()
-            && node.agreement.doubt.taken_back_at() == 0
-            && plan.without.is_empty();
-        let publishers = ledger.streams.numbers().into_iter();
-        publishers
-            .filter(|(_, id)| !has_whole_log || plan.revoked.contains(id))
-            .map(|(name, _)| name)
-            .collect()
-    };
     match node
         .consensus
-        .propose(term, Command::Branch { key, revoked, replaced })
+        .propose(term, Command::Branch { key, replaced })
         .await
         .await
         .context("the lead was lost")?

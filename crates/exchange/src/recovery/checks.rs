@@ -86,8 +86,7 @@ impl<'a> Checks<'a> {
             Check::Files => relay_files::lacking(node, relays).await?,
             Check::Turn => keeping_more(node),
             Check::Halt => {
-                let (is_halted, until) =
-                    (|| node.ledger.lock().recovery.is_some(), Instant::now() + HALT_TIME);
+                let (is_halted, until) = (|| node.ledger.lock().is_recovering, Instant::now() + HALT_TIME);
                 while !is_halted() && Instant::now() < until {
                     node.set_ready(true);
                     sleep(POLL).await;

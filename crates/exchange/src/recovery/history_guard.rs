@@ -205,7 +205,7 @@ async fn watch_relays(node: &Recovery, term: Term) -> Result<()> {
         if shown.is_empty() {
             continue;
         }
-        if node.ledger.lock().recovery.is_some() {
+        if node.ledger.lock().is_recovering {
             // Nothing has been signed since the restore, so what a relay shows can still be taken back.
             for (_, head) in &shown {
                 if matches!(compare(node, head).await, Finding::Unrecorded | Finding::Lacking) {

@@ -54,7 +54,7 @@ pub(crate) async fn publish(node: &Recovery) -> Result<()> {
 async fn swap(node: &Recovery, relay: String) -> bool {
     let server = &node.outlet.server;
     let call = async { Visit::start(&node.feed, &relay).await?.swap_lineups(server.lineup()).await };
-    let Ok(Ok(its)) = timeout(HEARING_TIME, call).await else { return false };
+    let Ok(Ok(its)) = timeout(2 * HEARING_TIME, call).await else { return false };
     server.offer_lineup(its).await;
     true
 }

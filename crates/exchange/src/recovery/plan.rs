@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
+use tickproof_core::Epoch;
 use tickproof_feed::wire::endpoint;
 
 use crate::member::{Member, NodeId};
@@ -19,8 +20,6 @@ pub(crate) struct Plan {
     /// A relay's credentials from before this time have been replaced.
     pub(crate) issued_ms: BTreeMap<String, u64>,
     pub(crate) members: BTreeMap<NodeId, Member>,
-    /// The numbers of the publishers that were revoked.
-    pub(crate) revoked: BTreeSet<u64>,
     /// The relays and members that are given up, each as `host:port`.
     pub(crate) without: BTreeSet<String>,
 }
@@ -48,6 +47,16 @@ pub(crate) enum Stage {
     Halted,
     /// It knows of nothing that keeps the exchange from signing.
     Signing,
+}
+
+/// Where the leader would start a new timeline.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Opening {
+    pub(crate) first: Epoch,
+    /// Whether two histories have been signed in the present timeline.
+    pub(crate) has_forked: bool,
+    /// The leader's boot id, which no restore or rollback can repeat.
+    pub(crate) boot: u64,
 }
 
 /// A member's answer to a [`Plan`].

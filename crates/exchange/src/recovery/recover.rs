@@ -14,14 +14,13 @@ use tokio::time::{sleep, timeout};
 
 use crate::admin::{NodeStatus, Order};
 use crate::file_set::FileSet;
-use crate::ledger::Publishers;
+use crate::keys::TimelineKey;
 use crate::member::NodeId;
 use crate::operator::Operator;
 use crate::recovery::own_relays::OwnRelays;
-use crate::recovery::plan::{Plan, Progress, Stage};
+use crate::recovery::plan::{Opening, Plan, Progress, Stage};
 use crate::recovery::relay_heads::HEARING_TIME;
 use crate::recovery::salvage::{SALVAGE_DIR, Salvage, Salvaged};
-use crate::vault::WrappedKey;
 
 /// Beside `operator.toml`, and locked while a recovery runs.
 const LOCK_FILE: &str = "recover.lock";
@@ -84,8 +83,8 @@ struct Run<'a> {
     salvage: Salvage,
     /// The leader's next epoch in the last round, if it knew of no obstacle then.
     signing_at: Option<u64>,
-    /// The last key that this run has made, with its serial.
-    key: Option<(u32, WrappedKey)>,
+    /// The last key that this run has sent.
+    key: Option<TimelineKey>,
     /// Each timeline that this run has proposed, by its serial. An order can be carried out and its answer lost.
     proposed: BTreeMap<u32, Recovered>,
 }
@@ -209,8 +208,7 @@ impl Run<'_> {
         } else if any_is(Stage::Ready) || leader.progress.stage == Stage::Stuck {
             // Before the halt, since relays may delete files once a member trusts its log.
             self.salvage(&answers).await?;
-            let publishers = if any_is(Stage::Outnumbered) { Publishers::Keep } else { Publishers::Revoke };
-            self.operator.link(&leader.address).ask::<NodeStatus>(&Order::Halt(publishers)).await?;
+            self.operator.link(&leader.address).ask::<NodeStatus>(&Order::Halt).await?;
         } else {
             bail!(reasons(&answers));
         }
@@ -251,27 +249,17 @@ impl Run<'_> {
 
     async fn start_timeline(&mut self, leader: &Answer, answers: &BTreeMap<NodeId, Answer>) -> Result<()> {
         let mut link = self.operator.link(&leader.address);
-        let (first, has_forked) = link.ask(&Order::BranchEpoch).await?;
+        let opening: Opening = link.ask(&Order::BranchEpoch).await?;
         let (gap, given_up) = (self.salvage(answers).await?, self.highest_serial_given_up().await);
         let status: NodeStatus = link.ask(&Order::Status).await?;
         // A serial that is made in vain would make every subscriber prove its windows anew.
         ensure!(
-            link.ask::<(Epoch, bool)>(&Order::BranchEpoch).await? == (first, has_forked),
+            link.ask::<Opening>(&Order::BranchEpoch).await? == opening,
             "more history has come from a relay"
         );
-        if has_forked {
-            self.operator.note_fork(Timeline::of(status.key_serial))?;
-            self.key = None;
-        }
-        let fits = |key: &WrappedKey| {
-            key.delegation().is_ok_and(|it| it.first == first && it.serial >= status.unused_key_serial)
-        };
-        let (serial, key) = match self.key.take().filter(|(_, key)| fits(key)) {
-            Some(made) => made,
-            None => self.operator.make_timeline_key(&status, first, given_up).await?,
-        };
-        self.key = Some((serial, key.clone()));
-        let replaced = self.operator.replaced_members(&status)?;
+        let made = self.operator.timeline_key(&status, opening, given_up, self.key.clone()).await?;
+        let TimelineKey { key, replaced, .. } = self.key.insert(made).clone();
+        let (serial, first) = (key.delegation()?.serial, opening.first);
         let (NodeStatus { trades, publishers: revoked, .. }, salvaged) = (status, self.salvage.files());
         self.proposed.insert(serial, Recovered { serial, first, trades, revoked, gap, salvaged });
         link.ask::<NodeStatus>(&Order::Branch { key, replaced }).await.map(drop)

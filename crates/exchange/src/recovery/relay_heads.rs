@@ -1,18 +1,18 @@
 //! Asks the relays for their newest heads, and judges those against this node's history.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::io::ErrorKind;
+use std::io::{self, ErrorKind};
 use std::time::Duration;
 
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use tickproof_core::{Head, Keyring};
 use tickproof_feed::{CallError, Report, Visit};
-use tokio::time::{Instant, sleep, timeout_at};
+use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
 use crate::recovery::state::Recovery;
 
-/// How long the relays have to answer in one round, and how long one that is not on this node's list has to call.
+/// How long a relay has for each answer, and how long one that is not on this node's list has to call.
 pub(crate) const HEARING_TIME: Duration = Duration::from_secs(3);
 
 /// The pause before a relay is called again at a cold start, when it may be starting too.
@@ -25,8 +25,8 @@ pub(crate) async fn hear_relays(node: &Recovery, insist: bool) -> BTreeMap<Strin
     let deadline = Instant::now() + HEARING_TIME;
     let ask = |relay: String| async move {
         loop {
-            match hear(node, &relay, insist).await {
-                Err(_) if insist => sleep(REDIAL).await,
+            match hear(node, &relay, insist, deadline).await {
+                Err(_) if insist && Instant::now() < deadline => sleep(REDIAL).await,
                 answer => return (relay, answer),
             }
         }
@@ -38,41 +38,62 @@ pub(crate) async fn hear_relays(node: &Recovery, insist: bool) -> BTreeMap<Strin
             .extend(node.relays.awaited().into_iter().filter(|relay| asked.insert(relay.clone())).map(ask));
         let next = async {
             if insist && asked.is_empty() && node.relays.plan().is_none() {
-                std::future::pending().await
-            } else {
-                answers.next().await
+                sleep_until(deadline).await;
             }
+            answers.next().await
         };
         let answer = tokio::select! {
-            answer = timeout_at(deadline, next) => answer,
+            answer = next => answer,
             () = relays_changed => continue,
         };
-        let Ok(Some((relay, answer))) = answer else { return heard };
+        let Some((relay, answer)) = answer else { return heard };
         heard.extend(answer.map(|head| (relay, head)));
     }
 }
 
 /// The genuine head, if any, that one relay shows. If this must `insist`, one that expects more has not answered yet.
-async fn hear(node: &Recovery, relay: &str, insist: bool) -> Result<Option<Head>, CallError> {
-    let (mut visit, server) = (Visit::start(&node.feed, relay).await?, &node.outlet.server);
-    let finished = match visit.swap_revocations(server.revocations()).await {
+async fn hear(
+    node: &Recovery,
+    relay: &str,
+    insist: bool,
+    greets_by: Instant,
+) -> Result<Option<Head>, CallError> {
+    let mut visit = answer_by(greets_by, Visit::start(&node.feed, relay)).await?;
+    // What it has shown counts even if this call is dropped.
+    let mut head = note_report(node, relay, &visit.report);
+    let (server, soon) = (&node.outlet.server, || Instant::now() + HEARING_TIME);
+    let finished = match answer_by(soon(), visit.swap_revocations(server.revocations())).await {
         Ok(revocations) => {
             server.offer_revocations(revocations).await.ok();
-            let swapped = visit.swap_lineups(server.lineup()).await;
+            let swapped = answer_by(soon(), visit.swap_lineups(server.lineup())).await;
             server.offer_lineup(swapped.as_ref().ok().cloned().flatten()).await;
-            if insist && swapped.is_ok() { visit.final_report().await } else { swapped.map(drop) }
+            if insist && swapped.is_ok() {
+                answer_by(soon(), visit.final_report()).await?;
+                head = note_report(node, relay, &visit.report);
+            }
+            swapped.map(drop)
         }
         // A relay of the release before hangs up, having no more to say.
         Err(CallError::Io(error)) if error.kind() == ErrorKind::UnexpectedEof => Ok(()),
         Err(error) => Err(error),
     };
-    let Report { newest, relays, .. } = visit.report;
-    relays.into_iter().for_each(|list| server.offer_relays(list));
-    let mut keyring = Keyring::new(node.feed, 0);
-    let head = newest.and_then(|(key, head)| keyring.admit(&key).and_then(|()| keyring.verify(&head)).ok());
-    let head = head.map(|verified| *verified.head());
-    head.inspect(|head| node.relays.note_shown(relay, *head));
     finished.err().filter(|_| insist).map_or(Ok(head), Err)
+}
+
+async fn answer_by<T>(
+    deadline: Instant,
+    call: impl Future<Output = Result<T, CallError>>,
+) -> Result<T, CallError> {
+    timeout_at(deadline, call).await.map_err(io::Error::from)?
+}
+
+/// Takes a relay's list of relays, and gives its head if that is genuine.
+fn note_report(node: &Recovery, relay: &str, report: &Report) -> Option<Head> {
+    report.relays.iter().for_each(|list| node.outlet.server.offer_relays(list.clone()));
+    let ((key, head), mut keyring) = (report.newest?, Keyring::new(node.feed, 0));
+    let head = *keyring.admit(&key).and_then(|()| keyring.verify(&head)).ok()?.head();
+    node.relays.note_shown(relay, head);
+    Some(head)
 }
 
 /// What a relay's head says about this node's history.

@@ -107,7 +107,6 @@ impl Operator {
             own_relays: file.own_relays.with(named),
             issued_ms: file.issued_ms,
             members: file.members.into_iter().filter(|(id, _)| !file.replaced.contains(id)).collect(),
-            revoked: file.revoked,
             without: Default::default(),
         })
     }

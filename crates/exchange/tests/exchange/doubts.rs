@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use tickproof_core::Epoch;
@@ -34,6 +34,8 @@ pub struct Fronted {
     pub listed: String,
     inner: String,
     pub is_silent: Arc<AtomicBool>,
+    /// Whether each answer takes a second, except those that hand history over.
+    pub is_slow: Arc<AtomicBool>,
     /// Whether it is too busy for any file.
     withholds_files: Arc<AtomicBool>,
     /// Files that it does not give, and what it says.
@@ -58,12 +60,13 @@ impl Fronted {
     fn start(cluster: &Cluster, listed: &str) -> Self {
         let (feed, inner) = (cluster.feed_file().feed.id, fresh_addresses().address);
         let follower = Some(follow(cluster, listed, &inner, Retention::FOR_EVER));
-        let [is_silent, withholds_files, tires] = <[Arc<AtomicBool>; 3]>::default();
+        let [is_silent, is_slow, withholds_files, tires] = <[Arc<AtomicBool>; 4]>::default();
         let listener = cluster.runtime.block_on(tokio::net::TcpListener::bind(listed)).unwrap();
         let (relay, silent, withholds) = (inner.clone(), is_silent.clone(), withholds_files.clone());
         let withheld = Arc::<Mutex<BTreeMap<FileId, Lack>>>::default();
         let refusals = Arc::<Mutex<Vec<Lack>>>::default();
-        let (some, may_tire, next) = (withheld.clone(), tires.clone(), refusals.clone());
+        let (some, may_tire, next, slow) =
+            (withheld.clone(), tires.clone(), refusals.clone(), is_slow.clone());
         let serve = async move |mut caller: tokio::net::TcpStream| -> anyhow::Result<()> {
             anyhow::ensure!(!silent.load(Ordering::SeqCst));
             let mut relay = connect(&relay, (feed, 0), false, None).await?;
@@ -87,6 +90,11 @@ impl Fronted {
                         (None, 1)
                     }
                     Request::Epochs(range) => (None, range.end.0 - range.start.0),
+                    Request::Checkpoint | Request::File(_) => (None, 1),
+                    _ if slow.load(Ordering::SeqCst) => {
+                        tokio::time::sleep(Duration::from_secs(1)).await;
+                        (None, 1)
+                    }
                     _ => (None, 1),
                 };
                 write_frame(&mut caller, &own_reply.map(|reply| reply.frame()).unwrap_or_default()).await?;
@@ -106,7 +114,17 @@ impl Fronted {
                 tokio::spawn(async move { serve(caller).await });
             }
         });
-        Self { follower, listed: listed.into(), inner, is_silent, withholds_files, withheld, tires, refusals }
+        Self {
+            follower,
+            listed: listed.into(),
+            inner,
+            is_silent,
+            is_slow,
+            withholds_files,
+            withheld,
+            tires,
+            refusals,
+        }
     }
 }
 
@@ -136,6 +154,11 @@ impl Scene {
     }
 
     fn lose_as_cut(&mut self, lost: &[NodeId]) {
+        self.kill_as_cut(lost);
+        lost.iter().for_each(|id| self.cluster.wipe(*id));
+    }
+
+    pub fn kill_as_cut(&mut self, lost: &[NodeId]) {
         let Self { cluster, relay, .. } = self;
         cluster.assert_halted();
         let (feed, last) =
@@ -146,7 +169,6 @@ impl Scene {
         });
         cluster.kill(lost);
         cluster.heal();
-        lost.iter().for_each(|id| cluster.wipe(*id));
     }
 
     pub fn stop_relay(&mut self) {

@@ -1,7 +1,10 @@
 //! `recover`, the timelines that it starts, and the witnesses of a cold start.
 
+use std::future::poll_fn;
+use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
+use std::task::Poll;
 
 use parking_lot::Mutex;
 use tickproof_core::Epoch;
@@ -13,7 +16,7 @@ use tokio::time::timeout;
 use crate::cluster::{Cluster, PATIENCE, eventually, fresh_addresses};
 use crate::doubts::{ALL, Scene};
 use crate::relay::Relay;
-use crate::restores::{copy, made_over_a_minute_ago, put_copies_back, start_all};
+use crate::restores::{copy, made_over_a_minute_ago, put_back, put_copies_back, start_all};
 
 pub struct RunningRecovery {
     task: JoinHandle<anyhow::Result<Option<Recovered>>>,
@@ -105,6 +108,35 @@ fn two_runs_take_turns_and_leave_no_timeline_out() {
     assert_eq!(cluster.runtime.block_on(operator.rotate_key(DEFAULT_KEY_LIFE)).unwrap(), 1025);
 }
 
+#[test]
+#[ignore = "long"]
+fn nor_does_a_run_that_is_killed_once_it_has_made_its_key() {
+    let mut scene = Scene::start(&[]);
+    scene.lose(&ALL);
+    scene.restore(&ALL);
+    let Scene { cluster, relay, .. } = scene;
+    cluster.recovery.lock().take();
+    let (operator, options) = (cluster.operator(), RecoverOptions::default());
+    let file = || std::fs::read_to_string(cluster.dir.path().join("operator.toml")).unwrap();
+    cluster.runtime.block_on(async {
+        let mut run = pin!(timeout(PATIENCE, operator.recover(&options, |_| {})));
+        let has_made_its_key = poll_fn(|context| {
+            let _paused = ALL.map(|id| cluster.pause(id));
+            assert!(run.as_mut().poll(context).is_pending());
+            // The leader then refuses the key, if that has been sent.
+            let has_key = file().contains("key_serial = 1024");
+            relay.is_silent.store(has_key, Ordering::SeqCst);
+            if has_key { Poll::Ready(()) } else { Poll::Pending }
+        });
+        has_made_its_key.await;
+    });
+    (0..2).for_each(|_| cluster.assert_halted());
+    relay.is_silent.store(false, Ordering::SeqCst);
+    cluster.recover(&[]);
+    assert_eq!(cluster.recovered().unwrap().serial, 1024);
+    cluster.finish(5);
+}
+
 /// A deposed leader's last entries were never committed, so the lost history has other epochs in their place.
 #[test]
 #[ignore = "long"]
@@ -125,8 +157,12 @@ fn epochs_that_were_closed_and_not_signed_are_signed_only_in_the_new_timeline() 
     let mut cluster = scene.cluster;
     let Recovered { first, revoked, .. } = cluster.recovered().unwrap();
     assert_eq!((first, cluster.witness.lock().heads[&end].head.serial), (Epoch(end), 1024));
-    // The leader's log has survived, and no relay had more, so its publisher goes on.
-    assert_eq!((revoked.len(), stream.ack().first_seq), (0, 6));
+    assert_eq!(revoked, ["first"]);
+    assert!(
+        stream.next(PATIENCE).unwrap().map_or_else(|why| why.contains("revoked"), |ack| ack.first_seq == 6)
+    );
+    let sixth = eventually("the trades are signed", || cluster.witness.lock().trades.get(&6).cloned());
+    assert_eq!(&*sixth.1.reference, "unsigned/1");
     cluster.kill(&ALL);
     start_all(&mut cluster);
     cluster.finish(10);
@@ -134,12 +170,15 @@ fn epochs_that_were_closed_and_not_signed_are_signed_only_in_the_new_timeline() 
 
 #[test]
 #[ignore = "long"]
-fn a_survivor_that_missed_a_revocation_does_not_undo_it() {
+fn a_revocation_that_a_survivor_and_the_operators_file_have_missed_is_not_undone() {
     let mut scene = Scene::start(&[]);
     scene.stop_relay();
     let [a, b, _] = scene.leave_one_behind();
     let cluster = &mut scene.cluster;
+    let path = cluster.dir.path().join("operator.toml");
+    let earlier = std::fs::read(&path).unwrap();
     cluster.runtime.block_on(cluster.operator().revoke_publisher("first")).unwrap();
+    std::fs::write(path, earlier).unwrap();
     cluster.kill(&[a, b]);
     [a, b].into_iter().for_each(|id| cluster.wipe(id));
     cluster.heal();
@@ -227,6 +266,29 @@ fn an_interrupted_recovery_lets_no_old_key_sign_after_a_restart() {
     let Recovered { serial, revoked, .. } = cluster.recovered().unwrap();
     assert_eq!((serial, revoked), (1024, vec!["first".into()]));
     cluster.finish(5);
+}
+
+/// The feed is under a minute old, so the relay is no witness, like one of a minority.
+#[test]
+#[ignore = "long"]
+fn a_relay_that_is_slow_to_answer_is_heard_at_a_cold_start_and_in_a_recovery() {
+    let mut scene = Scene::start(&[]);
+    scene.cluster.kill(&ALL);
+    ALL.into_iter().for_each(|id| copy(&scene.cluster, id));
+    start_all(&mut scene.cluster);
+    scene.cluster.stream("after").publish(5);
+    scene.cluster.join_only(&[]);
+    scene.kill_as_cut(&ALL);
+    let Scene { mut cluster, relay, .. } = scene;
+    ALL.into_iter().for_each(|id| put_back(&cluster, id));
+    relay.is_slow.store(true, Ordering::SeqCst);
+    start_all(&mut cluster);
+    eventually("the trades are taken back", || {
+        cluster.witness.lock().check();
+        (cluster.status(0).trades == 10).then_some(())
+    });
+    cluster.recover(&[]);
+    cluster.finish(10);
 }
 
 /// The disks are rolled back to before five trades, which only the one relay holds. It is silent.
