@@ -201,6 +201,10 @@ impl Subscriber {
         }
         (self.has_key, self.contacts[origin.contact].active_at) = (true, now);
         self.contacts[origin.contact].ticket = None;
+        // It has the newest key, so a train under an older one is damaged or delayed.
+        if self.contacts[origin.contact].link.is_none() {
+            self.contacts[origin.contact].key_serial = self.lowest_serial();
+        }
         if self.contacts[origin.contact].role == Role::Home {
             self.contacts[origin.contact].retries = 0;
             self.announce(origin.contact);

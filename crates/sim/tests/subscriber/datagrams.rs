@@ -109,8 +109,7 @@ fn a_damaged_datagram_is_a_loss_wherever_it_is_hit() {
         world.run(1);
     }
     world.net.lines[0].impairment.damage = 0.0;
-    // A repair can come so soon that it is hit too.
-    assert!(world.net.lines[0].damaged.values().filter(|count| **count > 1).count() <= 3);
+    assert!(world.net.lines[0].damaged.values().all(|count| *count == 1));
     world.run(3000);
     assert_undisturbed(&world, 250);
     assert!(world.users.iter().all(|user| user.rejections().is_empty() && user.connections == 0));
