@@ -39,6 +39,7 @@ The four bytes refer to the stamp that the subscriber holds. They could be left 
 ## What failed
 
 - **Forgetting the stint on crossing a timeline.** A cursor that slept through a rollback and a later recovery would not have been told.
+- **Refusing every earlier stint.** One far stamp from a stolen key would have halted a query even after the key was rotated. A newer key now wins.
 - **Taking any change of the cursor for a dropped window.** A request for stamps changes the cursor too, and a recording then replayed a new window that never was.
 - **Looking for a later stamp only after a rejection.** A proof that was read against another history's lanes once seemed merely out of place, and the subscriber asked for it for ever.
 

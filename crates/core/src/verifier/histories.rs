@@ -43,8 +43,8 @@ impl Verifier {
     ) -> Result<Outcome, Rejection> {
         let is_granted = self.keyring.grant(anchor.serial(), anchor.epoch()).is_ok();
         let series = self.series(query);
-        let may_cross = is_granted && series.is_before(anchor.serial());
         let subscription = series.subscription_mut().expect("a query ends only with a result");
+        let may_cross = is_granted && subscription.predates_key(anchor.serial());
         let shared = if let Anchor::Shared(shared) = anchor { shared.stint } else { None };
         // Against what is held of another history, a proof may not even be read as far as its stamp.
         let mut stamped = update.proof.windows(size_of::<Digest>()).flat_map(Stint::from_stamp).chain(shared);

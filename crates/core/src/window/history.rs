@@ -99,6 +99,11 @@ impl History {
         self.mark?.stint
     }
 
+    /// Whether only keys below `serial` have signed for it.
+    pub fn predates_key(&self, serial: u32) -> bool {
+        self.mark.is_some_and(|mark| mark.serial < serial)
+    }
+
     /// Whether a result has covered `epoch`.
     pub fn has_passed(&self, epoch: Epoch) -> bool {
         self.mark.is_some_and(|mark| !mark.is_before(epoch))
@@ -125,11 +130,16 @@ impl History {
         }
     }
 
-    /// Where a signed `stint` parts from this history. `None` if it is an earlier one, which may have been lost.
-    pub fn branch(&self, stint: Stint, between: &[[u8; 32]]) -> Option<Branch> {
+    /// Where a `stint` that key `serial` has signed parts from this history. `None` if it is an earlier one, which may
+    /// have been lost. But a newer key always wins, since the older may have been stolen.
+    pub fn branch(&self, serial: u32, stint: Stint, between: &[[u8; 32]]) -> Option<Branch> {
         match self.mark {
-            Some(HistoryMark { edge, stint: Some(ours), .. }) if ours != stint => {
-                (stint.resumed() > ours.resumed()).then(|| stint.branch(&ours, Epoch(edge), between))
+            Some(mark @ HistoryMark { stint: Some(ours), .. }) if ours != stint => {
+                if stint.resumed() > ours.resumed() {
+                    Some(stint.branch(&ours, Epoch(mark.edge), between))
+                } else {
+                    (serial > mark.serial).then_some(Branch::Unknown)
+                }
             }
             _ => Some(Branch::At(Epoch::MAX)),
         }

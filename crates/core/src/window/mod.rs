@@ -105,8 +105,9 @@ impl Subscription {
     pub(crate) fn cross(&mut self, grant: &Delegation) -> Option<Rewrite> {
         let ours = self.timeline().filter(|ours| *ours < Timeline::of(grant.serial))?;
         let from = (ours.next_serial() == Some(grant.serial)).then_some(grant.first);
-        // Its stint still matters, since a rollback may have come before the recovery.
-        self.history.follow(grant.serial, from.and(self.history.stint()));
+        // A stint from before the branch still matters, since a rollback may have lost it.
+        let stint = self.history.stint().filter(|stint| Some(stint.resumed()) <= from);
+        self.history.follow(grant.serial, stint);
         self.part(from, None)
     }
 
@@ -144,6 +145,11 @@ impl Subscription {
     /// Asks for an update that states its lanes or tables in full. Only that tells another history from a lie.
     pub(crate) fn ask_whole(&mut self) {
         self.asks_whole = true;
+    }
+
+    /// Whether key `serial` is newer than those of what it has verified.
+    pub(crate) fn predates_key(&self, serial: u32) -> bool {
+        self.history.predates_key(serial)
     }
 
     /// Whether `stint` is later than that of what it has verified.
@@ -231,9 +237,9 @@ impl Subscription {
     ) -> Result<Vec<Answer>, Rejection> {
         let ((between, proof), history, reach) =
             (Stint::split_stamps(update.proof), self.history, self.reach());
-        let mut parted = None;
+        let (serial, mut parted) = (root.serial(), None);
         // An update is taken only if its stint shares all that the query has had.
-        let admit = |stint| match history.branch(stint, between) {
+        let admit = |stint| match history.branch(serial, stint, between) {
             None => Err(Rejection::OutOfPlace { expected: update.from, got: update.from }),
             Some(branch) if reach <= branch.earliest() && !history.has_passed(branch.earliest()) => Ok(()),
             Some(branch) => {

@@ -511,3 +511,21 @@ fn a_recovery_that_knows_nothing_of_the_last_and_uses_its_serial_again_is_told()
     (0..3).for_each(|_| _ = user.hear(&kept, query, 20));
     assert_eq!(user.told(), "19! rewritten 20!");
 }
+
+#[test]
+fn a_stint_that_a_stolen_key_has_signed_is_given_up_for_any_later_key() {
+    for (serial, price, told) in
+        [(2, 1, "19! rewritten 20!"), (2, 2, "19! rewritten 20!"), (1024, 1, "19! 20!")]
+    {
+        let [mut thief, mut exchange] = [Exchange::new(19), Exchange::new(20)];
+        (thief.price, thief.resumed) = (price, Some(Epoch(1 << 39)));
+        thief.run(1);
+        exchange.signer = signer(&exchange.feed, serial, Epoch(20), Epoch::MAX);
+        exchange.run(1);
+        let mut user = User::new(&exchange);
+        let query = user.subscribe_at(COUNT, 19);
+        user.hear(&thief, query, 19);
+        (0..3).for_each(|_| _ = user.hear(&exchange, query, 20));
+        assert_eq!(user.told(), told);
+    }
+}
