@@ -53,6 +53,9 @@ A run with no name that is not a resume by exact hash is refused if either agree
 - **They are filed by the publisher's name and never removed,** so they outlast a revocation and the limit of 1,024 streams. Past 2^19 of them, every input needs a name.
 - **The cost** is one more connection and commit before the first row of a named run or a pipe. A file with no name paid that already. New trades that begin alike need a `--stream`.
   In three turns on a machine with a load of 95, a pipe of 100 rows took 0.1 s with either release's command, and one of a million took 1.24 to 1.96 s with 0.3.0's and 1.34 to 1.61 s now.
+- **Small batches pay most.** Of 120 pipes with no name, each of one to four random trades over 2 symbols, 11 prices and 4 sizes, 29 were refused, with or without an ignored column of times. With a `ref`, none was.
+  Letting short inputs or other ignored fields through was not built, because a retried batch, or one exported again with a new timestamp, would then be signed twice.
+- **A pipe after a restore** at first still started, although a file was refused because the records may be lost. Both are now refused.
 - **Races.** A file, its gzip copy and a pipe, each with other flags, were started together 20 times, and each time gave 500 trades of 500. In 5, no run exited with 0, because the one that sent the rows was taken over.
 - **A wrong guess** was that the comparison of whole streams could go. Streams of 0.2.0 have only a checksum of all their rows, so it stays for them. Release 0.3.0 put a hash of the text into its files' names, which is now read too.
 

@@ -113,6 +113,10 @@ fn a_publisher_that_a_restore_has_lost_does_not_resume_at_row_1_when_it_is_added
             assert!(refused.stderr().contains("lost in a restore"), "{name}: {}", refused.stderr());
         }
     }
+    let mut piped = network.run(&["publish", "--to", "added.again", "-"]);
+    piped.write(&ledger.csv(10));
+    piped.refuses("lost in a restore");
+    network.run(&["publish", "--to", "added.again", "trades.csv"]).refuses("lost in a restore");
     publishers(&["add", "new", "--out", "new"]);
     resume("new", "day").succeeds();
 }

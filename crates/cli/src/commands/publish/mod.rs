@@ -181,7 +181,12 @@ async fn choose_stream(args: &Args, credentials: &PublisherFile, input: &Input) 
             let streams = list_streams(credentials).await?;
             Err(refusal("a pipe is resumed only by its stream's name", &[BY_NAME, AS_NEW], &streams))
         }
-        (None, None) => Ok(format!("pipe-{:016x}", rand::random::<u64>())),
+        (None, None) => {
+            let name = format!("pipe-{:016x}", rand::random::<u64>());
+            // An exchange that has lost its record of streams cannot call even this name unused.
+            stream::check_new(&survey(credentials, std::slice::from_ref(&name), Source::default()).await?)?;
+            Ok(name)
+        }
     }
 }
 
