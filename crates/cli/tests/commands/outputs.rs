@@ -265,6 +265,45 @@ fn a_run_whose_file_is_gone_resumes_only_with_the_file_or_the_users_word() {
 }
 
 #[test]
+fn the_users_word_must_cover_every_query_that_has_had_a_result_in_any_release() {
+    let network = Network::start(1);
+    let desk = Desk::new(&network);
+    let mut place = desk.kill(&with(&[VOLUME]), || desk.append("out").into());
+    fs::remove_file(desk.path("out")).unwrap();
+    // Release 0.3.0 noted a result's size, but not its epoch.
+    (place["queries"][1]["size"], place["queries"][1]["last_epoch"]) = (json!(0), Value::Null);
+    fs::write(desk.path("place"), place.to_string()).unwrap();
+    let flags = ["watch", "--feed", "feed.toml", "--exec=cat", "--count=1", "--after=0=1"];
+    crate::support::tickproof(desk.dir.path(), &[&flags, &with(&[VOLUME])[..]].concat())
+        .refuses("--after 1=EPOCH");
+    desk.finish(&with(&[VOLUME, "--count=1", "--after=0=1", "--after=1=0"]));
+}
+
+#[test]
+fn a_crashed_run_goes_on_in_a_copy_of_its_folder() {
+    let network = Network::start(1);
+    let (desk, copy) = (Desk::new(&network), Desk::new(&network));
+    tear_and_move(&desk, "out");
+    for name in ["out", "place"] {
+        fs::copy(desk.path(name), copy.path(name)).unwrap();
+    }
+    drop(desk);
+    copy.finish(&with(&["--count", "5"]));
+    copy.assert_each_once("count");
+}
+
+#[test]
+fn a_run_stops_when_its_file_is_removed() {
+    let network = Network::start(1);
+    let desk = Desk::new(&network);
+    let mut run = desk.watch(&with(&["--count", "200"]), desk.append("out"));
+    wait_until("it prints", || desk.text("out").matches("count").count() > 1);
+    fs::remove_file(desk.path("out")).unwrap();
+    assert_eq!(run.wait().unwrap().code(), Some(1));
+    assert_eq!(desk.watch(&with(&["--count", "1"]), desk.append("out")).wait().unwrap().code(), Some(2));
+}
+
+#[test]
 fn a_result_does_not_continue_a_torn_error_message() {
     let network = Network::start(1);
     let desk = Desk::new(&network);

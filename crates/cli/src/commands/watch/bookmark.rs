@@ -47,10 +47,10 @@ pub struct Bookmark {
 
 impl Receipt {
     fn choose(args: &Args) -> Result<Self> {
-        let is_named = |query| args.after.iter().any(|kept| kept.query == query);
+        let names_all = (0..args.queries.len()).all(|query| is_named(args, query));
         match FileType::from_raw_mode(fstat(io::stdout())?.st_mode) {
             _ if args.exec.is_some() => Ok(Self::Reader),
-            FileType::Fifo | FileType::Socket if (0..args.queries.len()).all(is_named) => Ok(Self::Reader),
+            FileType::Fifo | FileType::Socket if names_all => Ok(Self::Reader),
             FileType::Fifo | FileType::Socket => bail!(BadInput(NO_PIPES.into())),
             FileType::RegularFile => match OutputFile::open() {
                 Ok(output) => Ok(Self::File(output)),
@@ -117,8 +117,8 @@ impl Bookmark {
             let mark: Mark = serde_json::from_value(mark).context("the cursor is damaged")?;
             let is_found =
                 mark.reconcile(&mut self.file).context("cannot read the last run's output back")?;
-            if resumes && !is_found && args.after.is_empty() {
-                bail!(BadInput(self.output_is_gone(&mark.path, args)?));
+            if resumes && !is_found {
+                self.require_after(&mark.path, args)?;
             }
         }
         let cursor = self.file.cursor_mut();
@@ -133,19 +133,27 @@ impl Bookmark {
     }
 
     /// Only the output knows which results are whole in it, so the saved places are no more than a hint.
-    fn output_is_gone(&self, path: &Path, args: &Args) -> Result<String> {
+    fn require_after(&self, output: &Path, args: &Args) -> Result<()> {
         let cursor = self.cursor().follow(&args.queries)?;
-        let flag = |query| Some(format!(" --after {query}={}", cursor.place(query).last_epoch?));
-        let remedy = match String::from_iter((0..args.queries.len()).filter_map(flag)) {
-            flags if flags.is_empty() => "remove the cursor, which has noted no result yet".into(),
-            flags => {
-                format!("name the last result that you have of each query. The cursor last noted{flags}")
+        let noted =
+            Vec::from_iter((0..args.queries.len()).filter(|query| cursor.place(*query).size.is_some()));
+        if !args.after.is_empty() && noted.iter().all(|query| is_named(args, *query)) {
+            return Ok(());
+        }
+        let flags = String::from_iter(noted.iter().map(|query| match cursor.place(*query).last_epoch {
+            Some(epoch) => format!(" --after {query}={epoch}"),
+            None => format!(" --after {query}=EPOCH"),
+        }));
+        let remedy = match cursor.next_epochs().flatten().min().filter(|_| noted.is_empty()) {
+            Some(next) => {
+                format!("remove the cursor and give --from {next}, the first result that it has not noted")
             }
+            None => format!("name the last result that you have of each query. The cursor suggests{flags}"),
         };
-        Ok(format!(
+        bail!(BadInput(format!(
             "the last run was cut short, and its output {} has been moved, removed or rewritten. Put it back, or {remedy}",
-            harmless(&path.to_string_lossy())
-        ))
+            harmless(&output.to_string_lossy())
+        )))
     }
 
     /// See [`CursorFile::anchor`].
@@ -211,6 +219,10 @@ impl Bookmark {
         (self.mark_at, self.unmarked) = (Instant::now() + lasts, false);
         Ok(())
     }
+}
+
+fn is_named(args: &Args, query: usize) -> bool {
+    args.after.iter().any(|kept| kept.query == query)
 }
 
 /// Makes a new file that nobody can find empty. It never overwrites one.

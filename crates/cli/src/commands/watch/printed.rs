@@ -43,11 +43,24 @@ pub struct Mark {
 pub struct OutputFile {
     lock: Lock,
     run: String,
+    /// False for a temporary file, which its maker reads through a descriptor.
+    had_name: bool,
 }
 
 impl OutputFile {
     pub fn open() -> io::Result<Self> {
-        Ok(Self { lock: Lock::file(File::open(STDOUT)?)?, run: hex::encode(rand::random::<[u8; 6]>()) })
+        let lock = Lock::file(File::open(STDOUT)?)?;
+        let had_name = lock.held().metadata()?.nlink() > 0;
+        Ok(Self { lock, run: hex::encode(rand::random::<[u8; 6]>()), had_name })
+    }
+
+    /// Fails once the file has been removed, since nobody would get what is written to it.
+    fn length(&self) -> io::Result<u64> {
+        let metadata = self.lock.held().metadata()?;
+        if self.had_name && metadata.nlink() == 0 {
+            return Err(io::Error::other("standard output's file has been removed"));
+        }
+        Ok(metadata.len())
     }
 
     /// Random, so that no other program's lines carry it.
@@ -58,14 +71,14 @@ impl OutputFile {
     /// Ends any line that was left open, as by an error message on a full disk.
     pub fn end_line(&self) -> io::Result<()> {
         let (file, mut last) = (self.lock.held(), *b"\n");
-        file.read_at(&mut last, file.metadata()?.len().saturating_sub(1))?;
+        file.read_at(&mut last, self.length()?.saturating_sub(1))?;
         if last == *b"\n" { Ok(()) } else { outln!("") }
     }
 
     /// Syncs the file, which must hold all the results before `cursor`, and none of its later ones.
     pub fn mark(&self, cursor: &Cursor) -> io::Result<Mark> {
         let file = self.lock.held();
-        let length = file.metadata()?.len();
+        let length = self.length()?;
         file.sync_data()?;
         Ok(Mark {
             path: fs::read_link(STDOUT)?,
@@ -137,15 +150,17 @@ impl Mark {
         Ok(true)
     }
 
-    /// The file itself, under any name in its folder, or else what may be a copy of it under the old name.
+    /// The file itself, under any name in its folder, or else what may be a copy of it: the file of the old name, or this
+    /// run's output.
     fn find(&self) -> Option<PathBuf> {
         let folder = fs::read_dir(self.path.parent()?).into_iter().flatten().flatten();
-        let mut paths =
-            [self.path.clone(), STDOUT.into()].into_iter().chain(folder.map(|entry| entry.path()));
+        let likely = [self.path.clone(), STDOUT.into()];
+        let mut paths = likely.clone().into_iter().chain(folder.map(|entry| entry.path()));
         // Without a byte to compare, nothing shows that another file is a copy.
-        let may_be_copy = self.path.is_file() && !(self.is_at_start() && self.identity.is_some());
+        let may_be_copy =
+            |path: &PathBuf| !self.is_at_start() || self.identity.is_none() && *path == self.path;
         let itself = self.identity.and_then(|own| paths.find(|path| identity(path) == Some(own)));
-        itself.or_else(|| may_be_copy.then(|| self.path.clone()))
+        itself.or_else(|| likely.into_iter().find(|path| path.is_file() && may_be_copy(path)))
     }
 
     /// Removes these bytes, and keeps all that lies between and after them.
