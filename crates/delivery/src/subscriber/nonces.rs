@@ -69,8 +69,12 @@ impl Nonces {
 
     /// Takes in the answer to a nonce that was `made` then.
     pub fn note_answered(&mut self, clock: &Clock, made: Nanos, random: u32, now: Nanos) {
-        (self.asked_at, self.is_loose) = (None, now - made > clock.span(2) + TIGHT_NONCE);
-        if self.is_loose || clock.is_doubtful(now) {
+        let was_loose = std::mem::replace(&mut self.is_loose, now - made > clock.span(2) + TIGHT_NONCE);
+        self.asked_at = None;
+        if self.is_loose && !was_loose {
+            // The first nonce on a connection has waited for its handshakes, and the next will not.
+            (self.ask_at, self.tries) = (now, self.tries.max(1));
+        } else if self.is_loose || clock.is_doubtful(now) {
             // A far subscriber's answers are all slow, and its bound is good enough all the same.
             let longest = if clock.is_doubtful(now) { PATIENT.longest } else { NONCE_EVERY };
             self.ask_at = now + Backoff { longest, ..PATIENT }.pause(self.tries, random);

@@ -5,12 +5,12 @@ use tickproof_core::{NEVER, Nanos, QueryId};
 use tickproof_protocol::Backoff;
 
 use super::Subscriber;
-use super::contact::{Role, Transport};
+use super::contact::{Contact, Role, Transport};
 use super::search::cost;
 use super::timers::Survey;
 use crate::tuning::{
     ANSWER_TIME, FIRST_STEPS, HOLD, JOIN_STEP, MARGIN, PATIENT, PATIENT_ROUND, PIECE_TIME, REFUSED_STEP,
-    RENEWAL,
+    RENEWAL, REQUEST_COST,
 };
 
 #[derive(Debug, Default)]
@@ -80,13 +80,8 @@ impl Subscriber {
         let after = |at: Nanos, longest: Nanos| {
             at + Backoff { longest, ..PATIENT }.pause(pace.patient_steps + 1, pace.jitter)
         };
-        let patient_at = pace.stepped_at.filter(|_| self.is_patient(survey, now)).map_or(-NEVER, |at| {
-            after(
-                at,
-                (PATIENT_ROUND / self.relays.count().max(1) as Nanos)
-                    .clamp(cost(Transport::Datagrams), PATIENT.longest),
-            )
-        });
+        let turn = (PATIENT_ROUND / self.relays.count().max(1) as Nanos).clamp(REQUEST_COST, PATIENT.longest);
+        let patient_at = pace.stepped_at.map_or(-NEVER, |at| after(at, turn)).min(self.patient_until(survey));
         // A slow home keeps the results fresh, so there is no hurry to find a better one.
         let better_at = self.home.deadline.slow_since.map_or(NEVER, |since| {
             let rested_at = after(since.max(pace.stepped_at.unwrap_or(since)), PATIENT.longest);
@@ -105,21 +100,21 @@ impl Subscriber {
         self.search.fetches_until.max(self.search.pace.held_until.unwrap_or(-NEVER))
     }
 
-    /// Whether asking quickly is unlikely to help. No few relays can bring that about for a query that has had results.
-    fn is_patient(&self, survey: &Survey, now: Nanos) -> bool {
-        let pace = &self.search.pace;
-        let is_receiving = || {
-            self.contacts.iter().any(|contact| {
-                (contact.unread_bytes() > 0 && now - contact.active_at < PIECE_TIME)
-                    || contact.partial.as_ref().is_some_and(|partial| !partial.is_due(now))
-            })
+    /// Until when asking quickly is unlikely to help. No few relays can bring that about for a query that has had results.
+    fn patient_until(&self, survey: &Survey) -> Nanos {
+        let (pace, is_joiner) = (&self.search.pace, !survey.is_urgent && !self.was_served());
+        let coming_until = |contact: &Contact| match (contact.ticket, &contact.partial) {
+            (Some(_), _) => NEVER,
+            (_, Some(partial)) if partial.ask_at < NEVER => partial.ask_at,
+            _ if contact.unread_bytes() > 0 => contact.active_at + PIECE_TIME,
+            _ => -NEVER,
         };
-        let is_queued = || self.contacts.iter().any(|contact| contact.ticket.is_some());
-        pace.refusals > self.free_refusals()
-            || pace.full_relays > FIRST_STEPS
-            || (!survey.is_urgent
-                && !self.was_served()
-                && (pace.full_relays > 0 || is_queued() || is_receiving()))
+        if pace.refusals > self.free_refusals() || pace.full_relays > if is_joiner { 0 } else { FIRST_STEPS }
+        {
+            NEVER
+        } else {
+            self.contacts.iter().filter(|_| is_joiner).map(coming_until).max().unwrap_or(-NEVER)
+        }
     }
 
     pub(super) fn was_served(&self) -> bool {
@@ -135,7 +130,8 @@ impl Subscriber {
     /// Pays for a step, and gives its relay time to answer.
     pub(super) fn note_step(&mut self, transport: Transport, survey: &Survey, now: Nanos) {
         self.search.steps = self.search.steps.saturating_add(1);
-        let is_patient = self.is_patient(survey, now) || (self.home().is_some() && now < survey.overdue_at);
+        let is_patient =
+            now < self.patient_until(survey) || (self.home().is_some() && now < survey.overdue_at);
         let trips = if transport == Transport::Stream { 2 } else { 1 };
         let answer_time = match self.search.steps {
             _ if self.was_served() => (trips * self.round_trip() + MARGIN).max(ANSWER_TIME),

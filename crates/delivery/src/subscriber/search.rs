@@ -114,11 +114,12 @@ impl Subscriber {
             {
                 Some(home.relay.clone())
             }
-            // Home's turn, with a new lease, comes after every other's.
+            // Home's turn, with a new lease, comes after every other's, and not while it sends.
             _ => {
                 let steps = if transport == Transport::Stream { search.stream_steps } else { search.steps };
                 let avoid = home.map(|home| &home.relay).or(self.announced.as_ref());
-                let avoid = avoid.filter(|_| (steps as usize) < self.relays.count()).cloned();
+                let is_sending = now - self.activity().0 < HEARING && self.home.has_served;
+                let avoid = avoid.filter(|_| is_sending || (steps as usize) < self.relays.count()).cloned();
                 self.archives_turn(steps, now)
                     .or_else(|| self.relays.next(transport, avoid.as_ref(), steps, now))
             }

@@ -114,3 +114,20 @@ fn a_far_relay_is_waited_for_after_a_silent_one() {
     let wait = wait(&[0, 1]);
     assert!(wait < ms(4000), "it has hung up on the far relay: {wait:?}");
 }
+
+/// The first nonce waits for three handshakes, and by the bound that it gives every result seems late.
+#[test]
+fn far_browsers_stop_connecting_once_they_are_served() {
+    let mut world = started(false, 1);
+    world.set_transport(tickproof_sim::Transport::Browser);
+    world.options.choice = Choice::Spread;
+    delay(&mut world, 0, 100);
+    for _ in 0..350 {
+        world.join(&[VWAP]);
+        world.run(9);
+    }
+    world.run(15_000);
+    assert_well(&world);
+    let connections: usize = world.users.iter().map(|user| user.connections).sum();
+    assert!(connections < 400, "{connections} connections");
+}
