@@ -35,6 +35,10 @@ The price is that a torn first line has no id. If other text then ends that line
 A killed run of 0.3.0 has no ids, so its checksum in the cursor and its extended attribute are still read once. In 40 trials that killed the real 0.3.0 within 20 ms of its first output, the next run gave each result once. Half
 had the attributes stripped, and up to half had another program's lines for the very epochs that were due.
 
+A crashed run's file is found by its inode and time of birth, so it may be renamed. If it is gone, a warning was not enough, and the user must now name each query's last result.
+A running `watch` at first went on writing to a removed file, and its cursor passed results that nobody could read. It now stops.
+In 64 kills around real logrotate (renaming, compressing at once or later, and `copytruncate`), no result was skipped or repeated. None of the 32 renames needed `--after`, and 29 of the other 32 did.
+
 ## Measurements
 
 Milliseconds for a whole run that replays history, as the median (and range) of five runs taken in turn. Release builds shared three cores with the relay, on a machine whose load average was 30 to 50, so differences under about 25% mean little.

@@ -13,12 +13,14 @@ use crate::pipe::Pipe;
 /// The variables that name a proxy. The first that is set counts, and lower case before upper.
 const VARIABLES: [&str; 2] = ["HTTPS_PROXY", "ALL_PROXY"];
 
+/// Stands for a proxy whose URL cannot be read, and is refused for its scheme unless the relay is exempt. Going around it
+/// could break the network's rules, or show the queries to others.
+const UNREADABLE: &str = "socks4://unreadable.invalid";
+
 /// Which relays are reached through a proxy, and which variable says so.
 pub(crate) enum Proxies {
     None,
     Some(Box<Matcher>, &'static str),
-    /// Going around it could break the network's rules, or show the queries to others.
-    Unreadable(&'static str),
 }
 
 pub(crate) struct Proxy {
@@ -33,11 +35,12 @@ impl Proxies {
         let Some((proxy, variable)) = VARIABLES.into_iter().find_map(|name| Some((read(name)?, name))) else {
             return Self::None;
         };
-        let matcher = Matcher::builder()
-            .https(escape_credentials(&proxy))
-            .no(exemptions(&read("NO_PROXY").unwrap_or_default()))
-            .build_strict();
-        matcher.map_or(Self::Unreadable(variable), |matcher| Self::Some(Box::new(matcher), variable))
+        let exempt = exemptions(&read("NO_PROXY").unwrap_or_default());
+        let through = |proxy: &str| Matcher::builder().https(proxy).no(&exempt);
+        let matcher = through(&escape_credentials(&proxy))
+            .build_strict()
+            .unwrap_or_else(|_| through(UNREADABLE).build_strict().expect("it is a URL"));
+        Self::Some(Box::new(matcher), variable)
     }
 
     /// The proxy for a relay, if it has one.
@@ -48,7 +51,6 @@ impl Proxies {
         let (matcher, variable) = match self {
             Self::None => return Ok(None),
             Self::Some(matcher, variable) => (matcher, *variable),
-            Self::Unreadable(variable) => return Err(unusable(variable)),
         };
         let url = format!("https://{}", relay.endpoint()).parse().map_err(io::Error::other)?;
         let Some(found) = matcher.intercept(&url) else { return Ok(None) };

@@ -107,6 +107,11 @@ fn a_proxy_is_used_unless_the_relay_is_exempt() {
         &[("HTTPS_PROXY", &url), ("NO_PROXY", "example.com,127.0.0.0/8")],
     );
     assert_eq!(asked.try_iter().count(), 0);
+    assert_served(
+        &network,
+        &network.relay(0),
+        &[("HTTPS_PROXY", "socks://127.0.0.1:1"), ("NO_PROXY", "127.0.0.1")],
+    );
     assert_served(&network, "relay.test:1", &[("HTTPS_PROXY", &url), ("NO_PROXY", "")]);
     assert_eq!(asked.try_recv().unwrap(), "CONNECT relay.test:1 HTTP/1.1");
 
