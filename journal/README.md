@@ -74,6 +74,9 @@ were measured at the time; [the manual](../docs/performance.md) has the current 
 | [python-client](python-client.md) | Python does all the waiting, and Rust never blocks |
 | [browser](browser.md) | A committed WebAssembly build, with trades handed over as a table |
 | [timelines](timelines.md) | Each result belongs to one history |
+| [stints](stints.md) | Every signature names the exchange's last stop, so that any rollback is told |
+| [proven-runs](proven-runs.md) | A start is from cold unless most members are known not to be rolled back |
+| [fronts](fronts.md) | Working behind web servers, proxies, balancers and containers |
 | [fresh-in-hand](fresh-in-hand.md) | Freshness describes what the user holds |
 | [cursor-acknowledgements](cursor-acknowledgements.md) | A cursor moves only on an acknowledgement |
 | [zones-and-places](zones-and-places.md) | A place is an instant, and zones come from one bundle |
