@@ -10,6 +10,7 @@ use super::queues::Filing;
 use super::send::Kept;
 use super::{JobId, Path, Place, StreamId};
 use crate::relay::tuning::SHORT_FOR;
+use crate::tuning::MARGIN;
 
 /// A loss of all long datagrams counts as this many trains with one that were sent. Two such losses close together
 /// show that the path drops them.
@@ -198,7 +199,9 @@ impl ByDatagram {
     pub fn note_sent(&mut self, bytes: usize, now: Nanos) {
         self.was_long = bytes > SAFE_DATAGRAM_BYTES && now >= self.short_until;
         if self.was_long && self.long_losses <= LONG_LOSS {
-            (self.long_losses, self.long_at) = (self.long_losses.saturating_sub(1), Some(now));
+            // Trains that leave together are lost together, so they count as one.
+            let is_apart = self.long_at.replace(now).is_none_or(|at| now - at > MARGIN);
+            self.long_losses = self.long_losses.saturating_sub(is_apart.into());
         }
     }
 

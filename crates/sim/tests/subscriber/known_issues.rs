@@ -90,24 +90,3 @@ fn a_failover_soon_finds_a_relay_whose_firewall_drops_datagrams() {
     let wait = wait(1.0);
     assert!(wait < ms(2000), "it was slow to connect: {wait:?}");
 }
-
-/// Each new home starts with long datagrams, of which this tunnel drops only those that are too long.
-#[test]
-#[should_panic(expected = "they have changed relays")]
-fn a_tunnel_holds_up_no_far_joiner_with_several_queries() {
-    let count = |price| format!("SELECT count FROM trades WHERE price > {price} WINDOW 1s EVERY 1s");
-    let moves = |one_way_ms| {
-        let mut world = busy_market(one_way_ms);
-        for _ in 0..4 {
-            let user = world.join(&Vec::from_iter([VWAP.to_owned()].into_iter().chain((0..9).map(count))));
-            world.net.accesses[user].mtu = 1420;
-            world.run(370);
-        }
-        world.run(10_000);
-        assert_safe(&world);
-        world.users.iter().map(|user| user.switches().len()).sum::<usize>()
-    };
-    assert!(moves(20) <= 4, "the control has moved");
-    let moves = moves(100);
-    assert!(moves <= 4, "they have changed relays {moves} times");
-}
