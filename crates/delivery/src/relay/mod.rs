@@ -225,6 +225,7 @@ impl<S: Source> Relay<S> {
     /// What it has done, and how it stands.
     pub fn stats(&self) -> Stats {
         Stats {
+            standbys: self.standbys.count(),
             catch_ups: self.queues.catch_ups(),
             wait: self.load.wait(),
             load: self.room.load(),

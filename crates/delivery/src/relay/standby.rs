@@ -28,6 +28,10 @@ pub(super) struct Standbys {
 }
 
 impl Standbys {
+    pub fn count(&self) -> usize {
+        self.slots.len()
+    }
+
     pub fn have_pinged(&self) -> bool {
         !self.datagrams.is_empty() || !self.streams.is_empty()
     }

@@ -25,6 +25,8 @@ pub struct Stats {
     pub ignored: u64,
     /// Leases that are open now.
     pub leases: usize,
+    /// Idle connections that subscribers keep in case their own relays fail.
+    pub standbys: usize,
     /// Leases that wait to catch up.
     pub catch_ups: usize,
     /// Bytes that wait for their subscribers.

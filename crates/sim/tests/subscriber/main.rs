@@ -6,6 +6,7 @@ mod exits;
 mod greed;
 mod known_issues;
 mod paths;
+mod pongs;
 mod storms;
 mod strangers;
 mod support;
@@ -24,6 +25,7 @@ mod by_datagram {
     mod holds;
     mod liars;
     mod order;
+    mod placement;
     mod recording;
     mod refusals;
     mod timetables;
@@ -40,6 +42,7 @@ mod by_stream {
     mod holds;
     mod liars;
     mod order;
+    mod placement;
     mod recording;
     mod refusals;
     mod timetables;
