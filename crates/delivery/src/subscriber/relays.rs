@@ -190,9 +190,9 @@ impl Relays {
     }
 
     /// See [`Findings::note_failure`].
-    pub fn note_failure(&mut self, relay: &Arc<str>, random: u32, now: Nanos) {
+    pub fn note_failure(&mut self, relay: &Arc<str>, has_misled: bool, random: u32, now: Nanos) {
         let from = if self.is_shunned(relay, now) { now + SHUN } else { now };
-        self.place_of(relay).inspect(|place| self.findings.note_failure(*place, random, from));
+        self.place_of(relay).inspect(|place| self.findings.note_failure(*place, has_misled, random, from));
     }
 
     fn next_apart_from(

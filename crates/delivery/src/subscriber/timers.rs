@@ -78,7 +78,10 @@ impl Subscriber {
                 Timer::Stale => self.verifier.handle_timeout(now),
                 Timer::Edit => self.update_home(now),
                 Timer::Offer => self.offer_again(now),
-                Timer::Notice => self.search.noticed_at = Some(now),
+                Timer::Notice => {
+                    self.search.noticed_at = Some(now);
+                    self.nudge_home(survey.is_urgent, now);
+                }
                 Timer::Fetch(contact) => self.fetch(contact, now),
                 Timer::Place(contact) => self.keep_place(contact, now),
                 Timer::Holes(contact) => self.ask_for_holes(contact, now),

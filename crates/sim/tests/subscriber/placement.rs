@@ -108,7 +108,10 @@ fn a_lost_region_or_company_costs_one_move_and_its_crowd_drifts_back() {
         world.run(60_000);
         (0..9).for_each(|relay| world.restart(relay));
         world.run(10_000);
-        assert!(share(&world, |_, relay| is_lost(relay)) < 0.12, "they have rushed back");
+        assert!(
+            share(&world, |_, relay| is_lost(relay)) < displaced.len() as f64 / 2.0 / 180.0,
+            "they have rushed back"
+        );
         world.run(200_000);
         assert_safe(&world);
         assert!(share(&world, |user, relay| relay == before[user]) > 0.95 && never_stale(&world));
@@ -130,6 +133,15 @@ fn a_failover_to_the_standby_takes_one_round_trip() {
     assert!(wait(100) < wait(0) + ms(210), "{:?}, and {:?} when it is near", wait(100), wait(0));
 }
 
+/// Each of them loses the packet with a result about once.
+#[test]
+fn lost_packets_move_next_to_nobody() {
+    let mut world = placed(Paths::Far, 3, 100, site);
+    world.run(200_000);
+    assert_safe(&world);
+    assert!(moves(&world) <= 12, "{} moves", moves(&world));
+}
+
 /// It answers pings and nonces, and so draws back those who rank it first.
 #[test]
 fn a_relay_that_fails_each_subscriber_that_returns_is_tried_ever_less() {
@@ -139,5 +151,5 @@ fn a_relay_that_fails_each_subscriber_that_returns_is_tried_ever_less() {
     assert_safe(&world);
     let returns = |user: &User| user.switches().iter().filter(|(_, to)| *to == 0).count();
     let most = world.users.iter().map(returns).max().unwrap();
-    assert!((1..=4).contains(&most) && never_stale(&world), "{most} returns");
+    assert!((1..=2).contains(&most) && never_stale(&world), "{most} returns");
 }

@@ -41,8 +41,9 @@ pub(super) struct Races {
     /// When to see whether the standby is the right one, and how many have been tried in vain.
     seek_at: Nanos,
     seeks: u32,
-    /// When to ping the standby.
+    /// When to ping the standby, and from when home may be nudged.
     ping_at: Nanos,
+    nudge_at: Nanos,
 }
 
 /// Why home should be left although it serves.
@@ -119,7 +120,14 @@ impl Subscriber {
         let contact = &self.contacts[contact];
         // A candidate may only have been slower than home.
         if !matches!(contact.role, Role::Candidate | Role::Dismissed) && !self.queries.is_empty() {
-            self.relays.note_failure(&contact.relay, self.random.random(), now.max(contact.active_at));
+            let has_lured = contact.pings.was_chosen && !self.races.has_settled(now);
+            let has_misled = contact.role == Role::Home && (has_lured || self.is_home_known_late());
+            self.relays.note_failure(
+                &contact.relay,
+                has_misled,
+                self.random.random(),
+                now.max(contact.active_at),
+            );
         }
     }
 
@@ -135,6 +143,11 @@ impl Subscriber {
             Some(_) => "it is to be left",
             None => "another relay is nearer, or is this subscriber's usual one",
         }
+    }
+
+    /// Whether home has said or shown that it is late, and so has not simply fallen silent.
+    fn is_home_known_late(&self) -> bool {
+        self.home.deadline.lacks_epoch || self.home.deadline.is_full || self.home.deadline.was_past_cap
     }
 
     /// Dismisses a contact that has done nothing wrong.

@@ -12,7 +12,7 @@ use crate::subscriber::contact::{Role, Transport};
 use crate::subscriber::search::usable;
 use crate::tuning::{OPENING, RENEWAL};
 
-/// How soon a standby that has not answered is pinged again, and how many pings in a row it may miss.
+/// How soon a relay may be pinged again, and how many pings in a row the standby may miss.
 const PING_AGAIN: Nanos = 2 * SECOND;
 const MAX_MISSES: u8 = 3;
 
@@ -27,6 +27,8 @@ pub struct Pings {
     lead: Nanos,
     /// The edge that the last pong claimed.
     pub end: Epoch,
+    /// Whether its pongs have drawn the subscriber from a home that served.
+    pub(super) was_chosen: bool,
 }
 
 impl Subscriber {
@@ -59,6 +61,19 @@ impl Subscriber {
             self.write(index, frames);
         } else {
             self.tell(index, self.contacts[index].transport, &Request::Ping(number));
+        }
+    }
+
+    /// Call when something is first overdue. If home's stream has lost its last packet, only a later one shows that to TCP
+    /// before its timeout of 200 ms. By then the standby would have taken over, so home is pinged to draw a packet.
+    pub(in crate::subscriber) fn nudge_home(&mut self, is_urgent: bool, now: Nanos) {
+        if let Some(home) = self.home().filter(|home| self.contacts[*home].transport == Transport::Stream)
+            && is_urgent
+            && !self.is_home_known_late()
+            && now >= self.races.nudge_at.max(self.budget.ready_at())
+        {
+            self.races.nudge_at = now + PING_AGAIN;
+            self.tell(home, Transport::Stream, &Request::Ping(0));
         }
     }
 
@@ -121,6 +136,7 @@ impl Subscriber {
     /// Asks a contact that has only been pinged to show that it serves.
     fn enlist(&mut self, index: usize, role: Role, now: Nanos) {
         let key_serial = self.lowest_serial();
+        self.contacts[index].pings.was_chosen = true;
         self.contacts[index].enlist(role, key_serial, now);
         self.ask(index, now);
     }

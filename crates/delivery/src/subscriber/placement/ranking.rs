@@ -78,13 +78,15 @@ impl Findings {
         }
     }
 
-    /// Each failure doubles a relay's rest, unless it has done without one for the longest rest.
-    pub fn note_failure(&mut self, place: usize, random: u32, now: Nanos) {
+    /// Each failure doubles a relay's rest, unless it has done without one for the longest rest. One that
+    /// `has_misled` the subscriber, by keeping it waiting or by drawing it in vain, gets the longest.
+    pub fn note_failure(&mut self, place: usize, has_misled: bool, random: u32, now: Nanos) {
         let earlier = self.rests.iter().find(|rest| rest.place == place && now < rest.until + REST.longest);
         if earlier.is_some_and(|rest| now < rest.until) {
             return;
         }
-        let failures = earlier.map_or(0, |rest| rest.failures.saturating_add(1));
+        let failures =
+            if has_misled { u32::MAX } else { earlier.map_or(0, |rest| rest.failures.saturating_add(1)) };
         self.rests.retain(|rest| rest.place != place && now < rest.until + REST.longest);
         self.rests.push(Rest { place, until: now + REST.pause(failures, random), failures });
     }
