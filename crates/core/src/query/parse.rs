@@ -12,8 +12,6 @@ use crate::{KindError, MAX_SYMBOL_BYTES, Price, Qty, Side, Symbol, TradeKind};
 
 const COLUMNS: &str = "count, volume, turnover, vwap, open, high, low, close, symbol or kind";
 const GROUPS: [Column; 2] = [Column::Symbol, Column::Kind];
-/// No publisher can give a trade a kind yet.
-const ACCEPTS_KINDS: bool = false;
 
 impl FromStr for Query {
     type Err = QueryError;
@@ -174,9 +172,7 @@ impl<'a> Parser<'a> {
         self.expect("BY", "expected GROUP BY symbol")?;
         let mut groups = Vec::new();
         while groups.is_empty() || self.accept(",") {
-            let group = GROUPS.into_iter().find(|it| {
-                !groups.contains(it) && (ACCEPTS_KINDS || *it != Column::Kind) && self.accept(it.name())
-            });
+            let group = GROUPS.into_iter().find(|it| !groups.contains(it) && self.accept(it.name()));
             groups.push(group.ok_or_else(|| self.unexpected("GROUP BY takes symbol, kind or both"))?);
         }
         Ok(groups)
@@ -185,7 +181,7 @@ impl<'a> Parser<'a> {
     fn condition(&mut self, conditions: &mut Conditions) -> Result<(), QueryError> {
         if self.accept("symbol") {
             self.restrict(&mut conditions.symbols, ["symbol", "COPPER", "ZINC"], Self::symbol)?;
-        } else if ACCEPTS_KINDS && self.accept("kind") {
+        } else if self.accept("kind") {
             self.restrict(&mut conditions.kinds, ["kind", "regular", "odd"], Self::kind)?;
         } else if self.accept("price") {
             self.narrow(&mut conditions.price)?;

@@ -14,6 +14,7 @@ mod frames;
 mod freshness;
 mod history;
 mod keys;
+mod kinds;
 mod ladders;
 mod lies;
 mod limits;

@@ -72,7 +72,7 @@ fn scan(query: &Query, now: &[&Trade], before: Option<&[&Trade]>) -> Outcome {
 
 #[test]
 fn agrees_with_a_scan_of_every_trade() {
-    for seed in random::seeds(30) {
+    for seed in random::seeds(60) {
         let rng = &mut StdRng::seed_from_u64(seed);
         let trades = [random::market, random::market_of_kinds][seed as usize / 30 % 2](rng, 150);
         let oracle = Oracle::new(&random::feed());
