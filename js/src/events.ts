@@ -34,6 +34,8 @@ export interface Row {
   high?: Decimal | null;
   low?: Decimal | null;
   close?: Decimal | null;
+  last?: Decimal | null;
+  prev_close?: Decimal | null;
 }
 
 export type Column = keyof Row;
@@ -43,6 +45,8 @@ interface AnyResult {
   query: number;
   /** The last epoch of the window. */
   epoch: number;
+  /** The first instant of the window, if the query has `SINCE`. */
+  start_ns?: Nanoseconds;
   /** The first instant after the window. */
   end_ns: Nanoseconds;
   /** Whether the window provably ended at most 2 s before this event was taken. */

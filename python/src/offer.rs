@@ -22,8 +22,8 @@ pub enum Parts {
     Notice(Vec<u8>),
 }
 
-/// Whether a result is fresh, and its query, epoch, end, relay and history.
-type Head = (bool, u32, u64, u64, Option<Arc<str>>, History);
+/// Whether a result is fresh, and its query, epoch, start and end, relay and history.
+type Head = (bool, u32, u64, [u64; 2], Option<Arc<str>>, History);
 /// Its timeline, whether it follows a rewrite, and the epoch of that.
 type History = (u32, bool, Option<u64>);
 
@@ -36,18 +36,18 @@ impl Parts {
 
     pub fn into_fields(self, py: Python<'_>) -> PyResult<Fields> {
         let (class, fields) = match self {
-            Self::Aggregate((fresh, query, epoch, end_ns, relay, history), rows) => (
+            Self::Aggregate((fresh, query, epoch, [start_ns, end_ns], relay, history), rows) => (
                 "Aggregate",
-                (fresh, query, epoch, end_ns, relay.as_deref(), history, Table(rows)).into_pyobject(py)?,
+                (fresh, query, epoch, start_ns, end_ns, relay.as_deref(), history, Table(rows)).into_pyobject(py)?,
             ),
             Self::Trades(
-                (fresh, query, epoch, end_ns, relay, history),
+                (fresh, query, epoch, [start_ns, end_ns], relay, history),
                 (reset, expired, size, added),
                 window,
             ) => {
                 let relay = relay.as_deref();
                 let fields =
-                    (fresh, query, epoch, end_ns, relay, history, reset, expired, size, added, Tape(window));
+                    (fresh, query, epoch, start_ns, end_ns, relay, history, reset, expired, size, added, Tape(window));
                 ("Trades", fields.into_pyobject(py)?)
             }
             Self::Notice(json) => ("notice", PyTuple::new(py, [PyBytes::new(py, &json)])?),
@@ -70,7 +70,7 @@ impl Windows {
     ) -> Parts {
         let from = answer.follows_rewrite().map(|rewrite| rewrite.from.map(|from| from.0));
         let history = (answer.mark().timeline().0, from.is_some(), from.flatten());
-        let head = (fresh, query, answer.epoch().0, answer.end_ns(), relay, history);
+        let head = (fresh, query, answer.epoch().0, [answer.start_ns(), answer.end_ns()], relay, history);
         let change = match answer.into_content() {
             Content::Trades(change) => change,
             Content::Rows(rows) => return Parts::Aggregate(head, rows.into()),

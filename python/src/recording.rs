@@ -26,7 +26,7 @@ pub fn verify(
     feed: PathBuf,
     path: PathBuf,
     lowest_serial: Option<u32>,
-) -> PyResult<Vec<(String, u64, Fields)>> {
+) -> PyResult<Vec<(String, Fields)>> {
     let feed = load_feed(feed).map_err(load_error)?;
     let unreadable = |error| file_error(path.display(), error);
     let unproven =
@@ -41,10 +41,8 @@ pub fn verify(
             match entry {
                 Entry::Query(number, query) => _ = queries.insert(number, query),
                 Entry::Result(number, answer) => {
-                    let (text, start_ns) =
-                        (queries[&number].text.clone(), queries[&number].start_ns(answer.end_ns()));
                     let parts = windows.result((number, false, None), answer, None);
-                    results.push((text, start_ns, parts.into_fields(py)?));
+                    results.push((queries[&number].text.clone(), parts.into_fields(py)?));
                 }
             }
         }

@@ -8,7 +8,7 @@ from typing import NamedTuple
 
 from . import _native
 from ._client import Start, StrPath, Subscription, time_text
-from ._results import RESULTS, Aggregate, Result, utc_time
+from ._results import RESULTS, Aggregate, Result
 
 
 class Recorded(NamedTuple):
@@ -83,7 +83,5 @@ def verify(feed: StrPath, recording: StrPath, *, lowest_serial: int | None = Non
         RecordingError: It is damaged, forged or cut short, has a gap, or proves no result.
     """
     proven = _native.verify(feed, recording, lowest_serial)
-    results = [
-        (text, utc_time(start_ns), RESULTS[name](*fields)) for text, start_ns, (name, fields) in proven
-    ]
-    return [Recorded(text, start, result.end, result) for text, start, result in results]
+    results = [(text, RESULTS[name](*fields)) for text, (name, fields) in proven]
+    return [Recorded(text, result.start, result.end, result) for text, result in results]

@@ -50,6 +50,8 @@ class Row(TypedDict, total=False):
     high: Decimal | None
     low: Decimal | None
     close: Decimal | None
+    last: Decimal | None
+    prev_close: Decimal | None
 
 
 @dataclass(frozen=True, eq=False)
@@ -60,6 +62,8 @@ class _Result:
     """Which of the client's queries this answers, counted from 0."""
     epoch: int
     """The last epoch of the window."""
+    start_ns: int
+    """The first instant of the window, in nanoseconds since 1970."""
     end_ns: int
     """The first instant after the window, in nanoseconds since 1970."""
     relay: str | None
@@ -79,13 +83,18 @@ class _Result:
         return Rewritten(self.query, epoch) if is_rewritten else None
 
     @property
+    def start(self) -> datetime:
+        """The first instant of the window."""
+        return utc_time(self.start_ns)
+
+    @property
     def end(self) -> datetime:
         """The first instant after the window."""
         return utc_time(self.end_ns)
 
     def __getstate__(self) -> dict[str, object]:
         """A copy cannot know how long it has been kept, so it is not fresh."""
-        return {name: getattr(self, name) for name in self.__dataclass_fields__} | {
+        return {name: value for name, value in vars(self).items() if name in self.__dataclass_fields__} | {
             "_witness": None,
             "fresh": False,
         }

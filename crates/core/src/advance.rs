@@ -13,6 +13,8 @@ pub(crate) struct Advance<'a> {
     pub plan: &'a Plan,
     pub format: Format,
     pub schedule: Schedule,
+    /// For windows that grow, what [`Periods::between`](crate::periods::Periods::between) gives.
+    pub starts: &'a [u64],
     pub from: u64,
     pub to: u64,
     pub proof: &'a [u8],
@@ -32,6 +34,22 @@ impl<'a> Advance<'a> {
         self.schedule.ends(self.from, self.to)
     }
 
+    /// Where the window that ends at `end` starts.
+    pub fn start_of(&self, end: u64) -> u64 {
+        self.starts.iter().copied().rfind(|start| *start < end).unwrap_or(self.schedule.start_of(end))
+    }
+
+    /// The first start of a window after `edge`.
+    pub fn next_start(&self, edge: u64) -> u64 {
+        let later = self.starts.get(self.starts.partition_point(|start| *start <= edge));
+        later.copied().unwrap_or_else(|| self.schedule.next_start(edge))
+    }
+
+    /// Whether it starts where the window of its first result does.
+    pub fn starts_window(&self) -> bool {
+        self.from == self.start_of(self.schedule.next_end(self.from))
+    }
+
     pub fn renewal(&self) -> Option<u64> {
         self.plan.renewal(&self.schedule).filter(|_| self.format == Format::Two)
     }
@@ -47,9 +65,11 @@ impl<'a> Advance<'a> {
         self.check_one_result().map(|()| self.anew())
     }
 
-    /// The same update as the first of a subscription whose first result is this one's next.
+    /// The same update as the first of a subscription whose first result is this one's next. A window that grows
+    /// keeps what it has, since no relay knows where that began.
     pub fn anew(self) -> Self {
         let schedule = Schedule { first: self.schedule.next_end(self.from), ..self.schedule };
-        Self { schedule, from: schedule.start_of(schedule.first), ..self }
+        let from = if schedule.grows { self.from } else { schedule.start_of(schedule.first) };
+        Self { schedule, from, ..self }
     }
 }

@@ -4,12 +4,44 @@ use std::{fmt, sync::Arc};
 
 use ethnum::I256;
 
+use crate::advance::Advance;
 use crate::number::DECIMALS;
-use crate::proof::stats::{Stats, Sums};
-use crate::{Column, Decimal, Epoch, Feed, HistoryMark, Price, Rewrite, Symbol, Trade, kind};
+use crate::proof::stats::{Mark, Stats, Sums};
+use crate::{Column, Decimal, Epoch, HistoryMark, Price, Rewrite, Symbol, Trade, kind};
 
-/// The name of one of a group's lanes, if the query has groups, and its stats.
-pub(crate) type Group = (Option<Symbol>, Stats);
+/// One row, as lanes give it.
+#[derive(Clone, Debug)]
+pub(crate) struct Group {
+    /// The name of one of its lanes, if the query has groups.
+    pub lane: Option<Symbol>,
+    pub stats: Stats,
+    /// The last trade before the window's end, and that before its start. Where there is none, its `seq` is 0.
+    pub lasts: [Mark; 2],
+}
+
+impl Group {
+    pub fn merge(&mut self, other: &Self) {
+        self.stats.merge(&other.stats);
+        for (ours, theirs) in
+            self.lasts.iter_mut().zip(other.lasts).filter(|(ours, theirs)| theirs.seq > ours.seq)
+        {
+            *ours = theirs;
+        }
+    }
+}
+
+/// One row, as tables give it.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct TableRow {
+    /// Its lane's place in the list of names.
+    pub slot: u32,
+    pub sums: Sums,
+    /// Open, high, low and last.
+    pub prices: [Price; 4],
+    /// It means nothing unless the lane `had_traded` at the window's start.
+    pub prev_close: Price,
+    pub had_traded: bool,
+}
 
 /// The rows of one result.
 #[derive(Clone, Debug)]
@@ -17,14 +49,16 @@ pub(crate) enum Groups {
     /// Exact only in what the query selects, since running totals carry no single prices.
     Listed(Vec<Group>),
     /// Each row has its symbol's place in `names`, so that a thousand rows share one count of references.
-    Table { names: Arc<Vec<Symbol>>, rows: Arc<Vec<(usize, Sums, [Price; 4])>> },
+    Table { names: Arc<Vec<Symbol>>, rows: Arc<Vec<TableRow>> },
 }
 
 /// One result of one query. Only the verifier makes one. Two are equal if they say the same of one window.
 #[derive(Clone, Debug, Eq)]
 pub struct Answer {
     epoch: Epoch,
+    start_ns: u64,
     end_ns: u64,
+    is_since: bool,
     content: Content,
     mark: HistoryMark,
     rewrite: Option<Rewrite>,
@@ -38,18 +72,33 @@ impl PartialEq for Answer {
 
 impl Answer {
     pub(crate) fn new(
-        feed: &Feed,
+        advance: &Advance<'_>,
         epoch: Epoch,
         content: Content,
         mark: HistoryMark,
         rewrite: Option<Rewrite>,
     ) -> Self {
-        Self { epoch, end_ns: feed.end_ns(epoch), content, mark, rewrite }
+        let (feed, end_ns, is_since) = (advance.feed, advance.feed.end_ns(epoch), advance.plan.grows);
+        let start_ns = match is_since {
+            true => feed.start_ns(Epoch(advance.start_of(epoch.0 + 1))),
+            false => end_ns.saturating_sub(advance.plan.window * feed.epoch_ns),
+        };
+        Self { epoch, start_ns, end_ns, is_since, content, mark, rewrite }
     }
 
     /// The last epoch of its window.
     pub fn epoch(&self) -> Epoch {
         self.epoch
+    }
+
+    /// The first instant of its window. With `SINCE`, that is never before the feed began.
+    pub fn start_ns(&self) -> u64 {
+        self.start_ns
+    }
+
+    /// Whether its query has `SINCE`, so that its window's length differs from result to result.
+    pub fn is_since(&self) -> bool {
+        self.is_since
     }
 
     /// The first instant after its window.
@@ -116,6 +165,8 @@ pub struct Row<'a> {
     sums: &'a Sums,
     /// Open, high, low and close.
     prices: [Price; 4],
+    /// `last` and `prev_close`.
+    lasts: [Option<Price>; 2],
 }
 
 /// One cell.
@@ -155,14 +206,24 @@ impl Rows {
             Groups::Table { rows, .. } => rows.len(),
         };
         (0..count).map(|index| {
-            let (symbol, sums, prices) = match &self.groups {
+            let (symbol, sums, prices, lasts) = match &self.groups {
                 Groups::Listed(groups) => {
-                    let (symbol, Stats { sums, open, high, low, close, .. }) = &groups[index];
-                    (symbol.as_ref(), sums, [open.price, *high, *low, close.price])
+                    let Group { lane, stats: Stats { sums, open, high, low, close, .. }, lasts } =
+                        &groups[index];
+                    let lasts = lasts.map(|last| (last.seq.0 > 0).then_some(last.price));
+                    (lane.as_ref(), sums, [open.price, *high, *low, close.price], lasts)
                 }
-                Groups::Table { names, rows } => (Some(&names[rows[index].0]), &rows[index].1, rows[index].2),
+                Groups::Table { names, rows } => {
+                    let TableRow { slot, sums, prices, prev_close, had_traded } = &rows[index];
+                    (
+                        Some(&names[*slot as usize]),
+                        sums,
+                        *prices,
+                        [Some(prices[3]), had_traded.then_some(*prev_close)],
+                    )
+                }
             };
-            Row { columns: &self.columns, symbol, sums, prices }
+            Row { columns: &self.columns, symbol, sums, prices, lasts }
         })
     }
 }
@@ -179,7 +240,7 @@ impl<'a> Row<'a> {
     }
 
     fn value(self, column: Column) -> Value<'a> {
-        let Self { symbol, sums, prices: [open, high, low, close], .. } = self;
+        let Self { symbol, sums, prices: [open, high, low, close], lasts: [last, prev_close], .. } = self;
         let decimal = |units: I256, decimals: u8| Value::Decimal(Decimal { units, decimals });
         let price = |price: Price| if sums.count == 0 { Value::Null } else { Value::Decimal(price.into()) };
         match column {
@@ -193,6 +254,8 @@ impl<'a> Row<'a> {
             Column::High => price(high),
             Column::Low => price(low),
             Column::Close => price(close),
+            Column::Last => last.map_or(Value::Null, |price| Value::Decimal(price.into())),
+            Column::PrevClose => prev_close.map_or(Value::Null, |price| Value::Decimal(price.into())),
         }
     }
 }

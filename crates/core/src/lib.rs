@@ -20,6 +20,7 @@ mod keys;
 pub mod kind;
 pub mod merkle;
 mod number;
+mod periods;
 pub mod proof;
 mod public_key;
 pub mod query;

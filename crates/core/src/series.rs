@@ -13,6 +13,8 @@ pub struct Series {
     /// `None` after the last result.
     subscription: Option<Subscription>,
     irregular: Option<Box<Timetable>>,
+    /// Whether it has begun anew at the end of its last result, where the updates for its old results start too.
+    is_ambiguous: bool,
 }
 
 impl Series {
@@ -39,7 +41,11 @@ impl Series {
             QueryError::new(&query.text, &query.window.place, message)
         })?;
         let irregular = (!timetable.is_regular()).then(|| Box::new(timetable));
-        Ok(Self { subscription: Some(Subscription::new(feed, query, first)?), irregular })
+        Ok(Self {
+            subscription: Some(Subscription::new(feed, query, first)?),
+            irregular,
+            is_ambiguous: false,
+        })
     }
 
     /// `None` after the last result.
@@ -97,7 +103,14 @@ impl Series {
         let subscription =
             self.subscription.as_mut().ok_or(Rejection::Shape("it has had its last result"))?;
         let mut due = Some(subscription.due());
-        let mut answers = subscription.accept(keyring, anchor, update)?;
+        let mut answers =
+            subscription.accept(keyring, anchor, update).map_err(|rejection| match rejection {
+                Rejection::Malformed(_) | Rejection::Shape(_) | Rejection::WrongRoot if self.is_ambiguous => {
+                    Rejection::OutOfPlace { expected: update.from, got: update.from }
+                }
+                _ => rejection,
+            })?;
+        self.is_ambiguous = false;
         let never_traded = subscription.take_never_traded();
         subscription.avoid_long_renewal(anchor.head().map_or(0, |signed| signed.head.lanes));
         if let Some(timetable) = self.irregular.as_deref() {
@@ -113,6 +126,8 @@ impl Series {
                     // It may have proven results that the timetable does not have.
                     answers.last().inspect(|last| subscription.follow_mark(last.mark()));
                     subscription.begin_anew(due);
+                    let start = subscription.cursor().known;
+                    self.is_ambiguous = answers.last().is_some_and(|last| last.epoch().next() == start);
                 }
                 None => self.subscription = None,
             }

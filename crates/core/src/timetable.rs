@@ -11,12 +11,12 @@ use crate::query::{Anchor, timestamp};
 use crate::{Epoch, Feed, Query, QueryError};
 
 const SECOND_NS: u64 = 1_000_000_000;
-const MINUTE_NS: u64 = 60 * SECOND_NS;
+pub(crate) const MINUTE_NS: u64 = 60 * SECOND_NS;
 const DAY_NS: u64 = 24 * 60 * MINUTE_NS;
 /// Every zone's offset has been a multiple of this since 1979.
 const OFFSET_UNIT_NS: u64 = 15 * MINUTE_NS;
 /// The most that a zone has put its clocks back in this century.
-const LONGEST_CHANGE_NS: u64 = 180 * MINUTE_NS;
+pub(crate) const LONGEST_CHANGE_NS: u64 = 180 * MINUTE_NS;
 
 /// The rules that are compiled in. A machine's own are never read, since two subscribers would then disagree.
 static ZONES: LazyLock<TimeZoneDatabase> = LazyLock::new(TimeZoneDatabase::bundled);
@@ -27,6 +27,8 @@ pub struct Timetable {
     feed: Feed,
     plan: Plan,
     ends: Ends,
+    /// For `SINCE` a time of day, that in nanoseconds past midnight, and its zone.
+    daily: Option<(u64, TimeZone)>,
 }
 
 #[derive(Clone, Debug)]
@@ -51,7 +53,11 @@ impl Timetable {
             }
             None => once.map_or(Ends::Regular, Ends::Once),
         };
-        Ok(Self { feed: *feed, plan, ends })
+        let daily = match &ends {
+            Ends::Local(time_ns, zone) if query.since => Some((*time_ns, zone.clone())),
+            _ => None,
+        };
+        Ok(Self { feed: *feed, ends: if plan.is_aligned() { Ends::Regular } else { ends }, plan, daily })
     }
 
     /// The usual number of epochs between results.
@@ -120,6 +126,40 @@ impl Timetable {
         // Releases up to 0.3.0 had no result at a jump.
         following.take_while(|at| *at < later).any(|at| !self.is_jump(at))
             && (is_too_far || self.has(earlier) && self.has(later))
+    }
+
+    /// The first instant of the window that ends with `epoch`.
+    pub fn start_ns(&self, epoch: Epoch) -> u64 {
+        match self.plan.grows {
+            true => self.feed.start_ns(Epoch(self.boundary_before(epoch.0 + 1))),
+            false => self.feed.end_ns(epoch).saturating_sub(self.plan.window * self.feed.epoch_ns),
+        }
+    }
+
+    /// For `SINCE` a time of day, the timetable with a result just at each such time.
+    pub fn days(&self) -> Option<Self> {
+        let ((time_ns, zone), mut plan) = (self.daily.clone()?, self.plan.clone());
+        plan.step = DAY_NS / self.feed.epoch_ns;
+        Some(Self { feed: self.feed, plan, ends: Ends::Local(time_ns, zone), daily: None })
+    }
+
+    /// The first [boundary](crate::periods) after an edge. For a time of day that the clocks jump over, that is the first
+    /// result from the jump on.
+    pub(crate) fn boundary_after(&self, edge: u64) -> u64 {
+        let Some(days) = self.days() else {
+            return edge + self.plan.window
+                - (edge + self.feed.genesis_ns / self.feed.epoch_ns) % self.plan.window;
+        };
+        let last = days.first_from(Epoch(edge)).and_then(|last| self.first_from(last));
+        last.expect("only an interval has a last result").0.max(edge) + 1
+    }
+
+    /// The last boundary before an edge, or the genesis.
+    pub(crate) fn boundary_before(&self, edge: u64) -> u64 {
+        let earliest = edge.saturating_sub(self.plan.window);
+        // The longest window spans little over two days, of which one may show its time twice.
+        let boundaries = std::iter::successors(Some(earliest), |at| Some(self.boundary_after(*at))).take(5);
+        boundaries.take_while(|at| *at < edge).last().unwrap_or(earliest)
     }
 
     /// The epochs that end as the clocks of the query's zone change, from the feed's genesis on.

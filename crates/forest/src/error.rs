@@ -59,4 +59,12 @@ pub enum Unproven {
     /// It passes a frame, however it is cut.
     #[error("one update of this query takes too many bytes, and a frame holds {MAX_FRAME_BYTES}")]
     TooManyBytes,
+    /// It needs the last price of every symbol, and the feed's tables have begun a second era.
+    #[error(
+        "this feed's tables no longer list its idle symbols, so last and prev_close cannot be proven for all at once"
+    )]
+    IdleSymbols,
+    /// It needs tables of prices from before the feed's upgrade.
+    #[error("this feed has no table of every symbol's prices from before its upgrade")]
+    OldTables,
 }

@@ -83,7 +83,9 @@ pub fn write_recorded(out: &mut Vec<u8>, number: u32, query: &Query, answer: &An
 /// Adds its window's `start_ns` and its query's `text` to the `result` event that ends `out`.
 pub fn add_query(out: &mut Vec<u8>, query: &Query, answer: &Answer) {
     out.pop();
-    string_field(out, "start_ns", &query.start_ns(answer.end_ns()).to_string());
+    if !answer.is_since() {
+        string_field(out, "start_ns", &answer.start_ns().to_string());
+    }
     string_field(out, "text", &query.text);
     out.push(b'}');
 }
@@ -100,6 +102,9 @@ pub fn write_result_with(
     out.extend_from_slice(br#"{"event":"result""#);
     integer_field(out, "query", query.into());
     integer_field(out, "epoch", answer.epoch().0);
+    if answer.is_since() {
+        string_field(out, "start_ns", &answer.start_ns().to_string());
+    }
     out.extend_from_slice(br#","end_ns":""#);
     write_integer(out, answer.end_ns());
     out.extend_from_slice(if fresh { br#"","fresh":true"# } else { br#"","fresh":false"# });

@@ -16,7 +16,7 @@ pub(super) fn outcomes<T>(
     asked: &[(u64, bool)],
     keep: impl Fn(Outcome) -> T,
 ) -> Vec<T> {
-    let window = |end: u64| end.saturating_sub(question.window)..end;
+    let window = |end: u64| question.window_to(end);
     let windows: Vec<Range<u64>> = asked.iter().map(|(epoch, _)| window(epoch + 1)).collect();
     if !question.lists_trades() {
         return aggregates(store, question, &windows).into_iter().map(keep).collect();
@@ -53,7 +53,9 @@ fn matching_trades(store: &Store, question: &Question, epochs: &Range<u64>) -> V
 
 fn aggregates(store: &Store, question: &Question, windows: &[Range<u64>]) -> Vec<Outcome> {
     let (epochs, symbols) = (hull(windows.iter()), store.symbols(question));
-    let index = |epoch: u64| (epoch - epochs.start) as usize;
+    // The first tally is of all that is read from before the windows.
+    let index = |epoch: u64| (epoch + 1).saturating_sub(epochs.start) as usize;
+    let read = if question.looks_back() { 0 } else { epochs.start }..epochs.end;
     let lists: Vec<&[&str]> = if question.by_symbol { symbols.chunks(1).collect() } else { vec![&symbols] };
     let kinds: Vec<Option<&str>> = match question.kind_lists.first() {
         _ if !question.by_kind => vec![None],
@@ -63,24 +65,27 @@ fn aggregates(store: &Store, question: &Question, windows: &[Range<u64>]) -> Vec
     let groups = Vec::from_iter(lists.iter().flat_map(|list| kinds.iter().map(move |kind| (*list, *kind))));
     let sum = |(list, kind): &(&[&str], Option<&str>)| {
         let mut by_epoch = vec![Tally::EMPTY; index(epochs.end)];
-        let runs = list.iter().flat_map(|symbol| store.runs(symbol, &epochs));
+        let runs = list.iter().flat_map(|symbol| store.runs(symbol, &read));
         for (epoch, run) in runs.filter(|(_, run)| kind.is_none_or(|kind| kind == run.kind.name())) {
             by_epoch[index(epoch)] = by_epoch[index(epoch)].plus(&run.tally(question));
         }
         let sums = RangeSums::new(&by_epoch);
-        windows.iter().map(|window| sums.sum(index(window.start), index(window.end))).collect()
+        let last = |edge: u64| question.looks_back().then(|| sums.sum(0, index(edge)).last()).flatten();
+        let tally =
+            |&Range { start, end }: &_| (sums.sum(index(start), index(end)), [last(end), last(start)]);
+        windows.iter().map(tally).collect()
     };
-    let tallies: Vec<Vec<Tally>> = groups.par_iter().map(sum).collect();
+    let tallies: Vec<Vec<(Tally, [Option<i64>; 2])>> = groups.par_iter().map(sum).collect();
     let outcome = |window: usize| {
         let mut cells = Vec::new();
         for ((list, kind), tallies) in groups.iter().zip(&tallies) {
-            let (tally, symbol) = (&tallies[window], list.first().copied().unwrap_or_default());
-            if tally.count > 0 || !(question.by_symbol || question.by_kind) {
+            let ((tally, lasts), symbol) = (&tallies[window], list.first().copied().unwrap_or_default());
+            if tally.count > 0 || lasts[0].is_some() || !(question.by_symbol || question.by_kind) {
                 cells.extend(
                     question
                         .columns
                         .iter()
-                        .map(|column| tally.cell(column, symbol, kind.unwrap_or_default())),
+                        .map(|column| tally.cell(column, symbol, kind.unwrap_or_default(), *lasts)),
                 );
             }
         }

@@ -133,6 +133,11 @@ impl Oracle {
             assert_eq!(Outcome::of(answer), expected, "epoch {epoch}, first {}, of {query}", epochs[0]);
             assert_eq!(answer.end_ns(), self.feed.genesis_ns + (epoch + 1) * self.feed.epoch_ns);
         }
+        let question = self.read(query).expect("it was read above");
+        for answer in answers.iter().filter(|_| question.since.is_some()) {
+            let start = question.window_to(answer.epoch().0 + 1).start;
+            assert_eq!(answer.start_ns(), self.feed.genesis_ns + start * self.feed.epoch_ns, "{query}");
+        }
         let results: Vec<Seen> = answers.iter().map(Seen::of).collect();
         let verdict = self.check_query(&self.sorted(), query, &[&results]).expect("it was read above");
         assert_eq!(verdict, Verdict { checked: answers.len() as u64, ..Verdict::default() });
@@ -148,7 +153,7 @@ impl Oracle {
     }
 
     fn read(&self, query: &str) -> Result<Question> {
-        Question::read(query, self.feed.epoch_ns).with_context(|| format!("the oracle cannot read {query:?}"))
+        Question::read(query, &self.feed).with_context(|| format!("the oracle cannot read {query:?}"))
     }
 
     fn check_query(&self, store: &Store, query: &str, subscriptions: &[&[Seen]]) -> Result<Verdict> {
@@ -163,14 +168,13 @@ impl Oracle {
         let fingerprints = expect::outcomes(store, &question, &asked, |outcome| outcome.fingerprint());
 
         let mut verdict = Verdict::default();
-        let (step, genesis) = (question.step, self.feed.genesis_ns / self.feed.epoch_ns);
+        let step = question.step;
         for results in subscriptions {
             let mut newest: Option<u64> = None;
             for (index, seen) in results.iter().enumerate() {
                 let epoch = seen.epoch.0;
                 let expected = asked.binary_search(&key(index, seen)).map(|at| fingerprints[at]);
-                let on_step = epoch % step == results[0].epoch.0 % step
-                    && (!question.aligned || (genesis + epoch + 1).is_multiple_of(step));
+                let on_step = epoch % step == results[0].epoch.0 % step && question.allows_end(epoch + 1);
                 verdict.checked += 1;
                 if expected != Ok(seen.fingerprint) || !on_step {
                     verdict.wrong += 1;

@@ -2,10 +2,15 @@
 
 use std::cmp::Ordering::{self, Equal, Greater, Less};
 use std::collections::BTreeSet;
+use std::ops::Range;
 
 use anyhow::{Context, Result, bail, ensure};
+use jiff::Timestamp;
+use jiff::civil::Time;
+use jiff::fmt::temporal::DateTimeParser;
+use jiff::tz::{TimeZone, TimeZoneDatabase};
 use num_bigint::BigInt;
-use tickproof_core::Side;
+use tickproof_core::{Feed, Side};
 
 /// What a query asks.
 #[derive(Debug, Default)]
@@ -26,6 +31,19 @@ pub(super) struct Question {
     pub window: u64,
     pub step: u64,
     pub aligned: bool,
+    pub since: Option<Since>,
+    /// The epochs from 1970 to the genesis, and the length of one.
+    genesis: u64,
+    epoch_ns: u64,
+}
+
+/// Where the windows of `SINCE` start.
+#[derive(Debug)]
+pub(super) enum Since {
+    /// At each multiple of the window.
+    Each,
+    /// At a time of day, which the zone's clocks must show once a day.
+    Daily(Time, TimeZone),
 }
 
 /// Holds for a value that compares with `bound`, in billionths, in one of these ways.
@@ -48,7 +66,7 @@ impl Comparison {
 }
 
 impl Question {
-    pub fn read(text: &str, epoch_ns: u64) -> Result<Self> {
+    pub fn read(text: &str, &Feed { genesis_ns, epoch_ns, .. }: &Feed) -> Result<Self> {
         let words = words(text);
         let words: Vec<&str> = words.iter().map(String::as_str).collect();
         let epochs = |word: &str| {
@@ -61,7 +79,7 @@ impl Question {
             ensure!(picoseconds > 0 && picoseconds % epoch_ps == 0, "{word} is not whole epochs");
             Ok(u64::try_from(picoseconds / epoch_ps)?)
         };
-        let mut question = Self { step: 1, ..Self::default() };
+        let mut question = Self { step: 1, genesis: genesis_ns / epoch_ns, epoch_ns, ..Self::default() };
         let mut rest = words.as_slice();
         while !rest.is_empty() {
             let used = match *rest {
@@ -82,6 +100,18 @@ impl Question {
                     question.window = epochs(length)?;
                     2
                 }
+                ["since", "each", length, ..] => {
+                    (question.window, question.since) = (epochs(length)?, Some(Since::Each));
+                    3
+                }
+                ["since", anchor, ..] => {
+                    let (time, zone) = anchor[1..].split_once(' ').context("no zone")?;
+                    let zone =
+                        DateTimeParser::new().parse_time_zone_with(&TimeZoneDatabase::bundled(), zone)?;
+                    (question.window, question.since) =
+                        (epochs("1d")?, Some(Since::Daily(time.parse()?, zone)));
+                    2
+                }
                 ["every", length, ref after @ ..] => {
                     question.step = epochs(length)?;
                     question.aligned = after == ["aligned"];
@@ -93,6 +123,39 @@ impl Question {
         }
         ensure!(question.window > 0 && !question.columns.is_empty(), "no WINDOW or no column");
         Ok(question)
+    }
+
+    /// The epochs of the window that ends before epoch `end`.
+    pub fn window_to(&self, end: u64) -> Range<u64> {
+        let last = (self.genesis + end).saturating_sub(1);
+        let length = match &self.since {
+            None => self.window,
+            Some(Since::Each) => last % self.window + 1,
+            Some(Since::Daily(time, zone)) => {
+                let now = Timestamp::from_nanosecond((last * self.epoch_ns).into()).expect("it has 64 bits");
+                let today = zone.to_datetime(now).date();
+                let starts = today
+                    .series(jiff::Span::new().days(-1))
+                    .flat_map(|day| zone.to_timestamp(day.to_datetime(*time)));
+                let ago = starts.map(|start| now.duration_since(start)).find(|ago| !ago.is_negative());
+                ago.expect("some day has begun").as_nanos() as u64 / self.epoch_ns + 1
+            }
+        };
+        end.saturating_sub(length)..end
+    }
+
+    /// Whether a window may end before epoch `end`, as far as the query alone says.
+    pub fn allows_end(&self, end: u64) -> bool {
+        match (&self.since, self.window_to(end).start) {
+            (Some(Since::Daily(..)), start) => start == 0 || (end - start).is_multiple_of(self.step),
+            (None, _) if !self.aligned => true,
+            _ => (self.genesis + end).is_multiple_of(self.step),
+        }
+    }
+
+    /// Whether it reads trades from before its windows.
+    pub fn looks_back(&self) -> bool {
+        self.columns.iter().any(|column| column == "last" || column == "prev_close")
     }
 
     pub fn lists_trades(&self) -> bool {

@@ -70,8 +70,13 @@ impl Tally {
         }
     }
 
+    /// The price of the last trade.
+    pub fn last(&self) -> Option<i64> {
+        (self.count > 0).then_some(self.close.1)
+    }
+
     /// The value of a column, in the row of `symbol` and `kind`.
-    pub fn cell(&self, column: &str, symbol: &str, kind: &str) -> Cell {
+    pub fn cell(&self, column: &str, symbol: &str, kind: &str, [last, prev_close]: [Option<i64>; 2]) -> Cell {
         let turnover = || (BigInt::from(self.turnover_high) << 64) + self.turnover_low;
         match column {
             "symbol" => Cell::Symbol(symbol.into()),
@@ -84,6 +89,8 @@ impl Tally {
             "close" if self.count > 0 => decimal(self.close.1, 9),
             "high" if self.count > 0 => decimal(self.high, 9),
             "low" if self.count > 0 => decimal(self.low, 9),
+            "last" => last.map_or(Cell::Null, |price| decimal(price, 9)),
+            "prev_close" => prev_close.map_or(Cell::Null, |price| decimal(price, 9)),
             _ => Cell::Null,
         }
     }

@@ -34,7 +34,8 @@ impl OpenQuery {
         let stream = stream.until(stop);
         let Cursor { first, known, .. } = stream.cursor();
         let schedule = stream.plan().schedule(first);
-        let is_unweighed = known.0 <= schedule.start_of(schedule.first);
+        let is_unweighed =
+            if schedule.grows { known <= first } else { known.0 <= schedule.start_of(schedule.first) };
         Self {
             stream,
             not_before: Epoch(0),

@@ -49,6 +49,9 @@ impl Task {
         match packed.failed.first().filter(|_| bundle.is_empty()) {
             Some((_, Unproven::History(Unavailable::Missing(file)))) => return Err(*file),
             Some((_, Unproven::History(Unavailable::Expired))) => return Ok(self.lack_history(view)),
+            Some((_, lack @ (Unproven::IdleSymbols | Unproven::OldTables))) => {
+                return Ok(self.decline(Declined(Refusal::OverLimit, format!("{lack}; name the symbols"))));
+            }
             Some((_, limit)) => {
                 let reason = format!("{limit}; name fewer symbols or shorten the window");
                 return Ok(self.decline(Declined(Refusal::OverLimit, reason)));

@@ -23,7 +23,7 @@ impl Meaning {
         Ok(Self {
             plan: Plan::new(feed, query)?,
             columns: query.columns.iter().map(|column| column.name()).collect(),
-            beats: zone::beats(feed, query, timetable),
+            beats: zone::beats(feed, query, timetable.days().as_ref().unwrap_or(timetable)),
             interval: query.interval.clone(),
         })
     }

@@ -133,7 +133,8 @@ impl Printer {
 fn describe(Extent { query, results, epochs, keeps_timetable, timelines }: &Extent, feed: &Feed) -> String {
     let text = harmless(&query.text);
     let Some((first, last)) = *epochs else { return format!("no result of: {text}") };
-    let (start, end) = (timestamp(query.start_ns(feed.end_ns(first))), timestamp(feed.end_ns(last)));
+    let timetable = tickproof_core::Timetable::new(feed, query).expect("the query has results");
+    let (start, end) = (timestamp(timetable.start_ns(first)), timestamp(feed.end_ns(last)));
     let mut note = String::from(if *keeps_timetable { "" } else { OTHER_RULES });
     for (Timeline(timeline), last) in timelines.iter().take(timelines.len() - 1) {
         note += &format!(

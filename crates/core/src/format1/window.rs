@@ -4,9 +4,9 @@ use std::collections::VecDeque;
 
 use super::ledger::{Ledger, tables_root};
 use crate::advance::Advance;
-use crate::answer::Groups;
+use crate::answer::{Groups, TableRow};
 use crate::proof::totals::Totals;
-use crate::{Head, Price, Rejection};
+use crate::{Head, Rejection};
 
 #[derive(Clone, Debug, Default)]
 pub(crate) struct TableWindow {
@@ -57,7 +57,7 @@ impl TableWindow {
         let mut rows = Vec::with_capacity(names.len());
         rows.extend(self.sorted.iter().filter_map(|&index| {
             let sums = totals[index].sums.minus(&self.start.totals.get(index).unwrap_or(&Totals::ZERO).sums);
-            (sums.count > 0).then_some((index, sums, [Price(0); 4]))
+            (sums.count > 0).then_some(TableRow { slot: index as u32, sums, ..TableRow::default() })
         }));
         Groups::Table { names: names.clone(), rows: rows.into() }
     }

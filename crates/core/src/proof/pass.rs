@@ -59,6 +59,8 @@ pub struct Pass<'a> {
     to: u64,
     /// Where the subscriber's window starts, which decides how far the first window's nodes are cut.
     horizon: u64,
+    /// Whether it also finds each lane's last trade before `from`.
+    looks_back: bool,
 }
 
 impl<'a> Pass<'a> {
@@ -72,6 +74,9 @@ impl<'a> Pass<'a> {
             from,
             to,
             horizon: schedule.horizon(from),
+            looks_back: plan.looks_back
+                && from < schedule.first
+                && (schedule.grows || from == schedule.start_of(schedule.first)),
         }
     }
 
@@ -83,12 +88,18 @@ impl<'a> Pass<'a> {
             plan,
             scope: plan.scope(true),
             // The last price is that of the last trade to enter, whatever leaves.
-            columns: if plan.uses_totals() { 1 } else { plan.columns },
+            columns: if plan.uses_totals() && !plan.reads_prev_close { 1 } else { plan.columns },
             schedule,
             // This is `next`, unless the update's first windows still reach back to the genesis.
-            from: schedule.start_of(schedule.next_end(from)),
+            // `prev_close` lies in what leaves, so then none of that stays closed.
+            from: if plan.reads_prev_close {
+                schedule.horizon(from)
+            } else {
+                schedule.start_of(schedule.next_end(from))
+            },
             to: schedule.first,
             horizon,
+            looks_back: false,
         })
     }
 
@@ -112,12 +123,35 @@ impl<'a> Pass<'a> {
         self.to = self.to.min(edge);
     }
 
-    /// Whether any of `epochs` is in this walk and in some window.
+    /// Whether any of `epochs` is in this walk, and matters to some window.
     #[inline]
     pub fn wants(&self, epochs: &Range<u64>) -> bool {
         let (start, end) = (epochs.start.max(self.from), epochs.end.min(self.to));
-        let gapless = self.schedule.step <= self.schedule.window;
+        let gapless = self.schedule.step <= self.schedule.window || self.plan.looks_back;
         start < end && (gapless || self.schedule.start_of(self.schedule.next_end(start)) < end)
+    }
+
+    /// Whether a proof shows the top of a subtree whose trades all lie in `epochs`.
+    ///
+    /// To look back, that includes the page that the walk starts in, and the way to the epoch before that page. The way
+    /// ends at the lane's newest earlier span, whose summary has its last price. So no older page is read.
+    #[inline]
+    pub fn reaches(&self, epochs: &Range<u64>) -> bool {
+        let is_near =
+            || epochs.start < epochs.end.min(self.from) && epochs.end >= self.from - self.from % PAGE_EPOCHS;
+        self.wants(epochs) || self.looks_back && is_near()
+    }
+
+    /// Whether these epochs lie before this walk, and are read for their last price where a proof shows them.
+    #[inline]
+    pub fn recalls(&self, epochs: &Range<u64>) -> bool {
+        self.looks_back && epochs.end <= self.from
+    }
+
+    /// Whether an epoch's bar is read.
+    #[inline]
+    pub fn reads_bar(&self, epoch: u64) -> bool {
+        self.wants(&(epoch..epoch + 1)) || self.recalls(&(epoch..epoch + 1))
     }
 
     /// How many epochs before a window starts in it a held node of `length` epochs is opened.
@@ -156,6 +190,9 @@ impl<'a> Pass<'a> {
             Use::Skip
         } else if self.sum_use(!self.scope.is_market()) == Use::Prune {
             Use::Prune
+        } else if self.schedule.grows {
+            let is_within = start >= self.from && end <= self.to.min(self.schedule.next_end(start));
+            if is_within { Use::Take } else { Use::Prune }
         } else if end <= self.schedule.first && !self.has_cut(epochs) {
             // Whatever pieces the first window comes in, a held node belongs to the piece that it starts
             // in. So no relay can leave a subscriber holding nodes that another relay does not expect.

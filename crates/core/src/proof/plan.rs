@@ -11,6 +11,7 @@ use super::totals::Depth;
 use crate::evidence::MAX_FRAME_BYTES;
 use crate::kind::{self, market_of};
 use crate::query::{Filter, Length};
+use crate::timetable::{LONGEST_CHANGE_NS, MINUTE_NS};
 use crate::{Column, Epoch, Feed, Query, QueryError, Symbol, TradeKind};
 
 /// The longest window of a query that needs single trades, which relays keep for 75 minutes.
@@ -73,8 +74,10 @@ impl<'a> Scope<'a> {
 /// A query on one feed's grid of epochs.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Plan {
-    /// Epochs in a window.
+    /// Epochs in a window, or at most if it grows.
     pub window: u64,
+    /// See [`Schedule::grows`].
+    pub grows: bool,
     /// Epochs between results.
     pub step: u64,
     /// The conditions other than the symbol and the kind.
@@ -91,6 +94,10 @@ pub struct Plan {
     pub columns: usize,
     /// Whether it selects `open`, `high` or `low`.
     pub reads_range: bool,
+    /// Whether it selects `last` or `prev_close`.
+    pub looks_back: bool,
+    /// Whether it selects `prev_close`.
+    pub reads_prev_close: bool,
     /// Whether it selects `turnover` or `vwap`.
     pub reads_turnover: bool,
     /// The lanes of the symbols and kinds allowed, sorted. `None` allows every symbol. Conditions that contradict each
@@ -114,7 +121,8 @@ impl Plan {
         let lists_trades = query.columns.is_empty();
         let uses_bars = !lists_trades && query.filter == Filter::ALL;
         let selects = |wanted: &[Column]| query.columns.iter().any(|column| wanted.contains(column));
-        let reads_ends = selects(&[Column::Open, Column::Close]);
+        let looks_back = selects(&[Column::Last, Column::PrevClose]);
+        let reads_ends = looks_back || selects(&[Column::Open, Column::Close]);
         let reads_range = selects(&[Column::Open, Column::High, Column::Low]);
         // Epochs put one lane's trades in order, but not those of several lanes in one row.
         let pools_symbols = !query.grouped && query.symbols.as_ref().is_some_and(|all| all.len() > 1);
@@ -143,6 +151,15 @@ impl Plan {
             .every
             .as_ref()
             .map_or(Ok(1), |every| epochs(every, MAX_WINDOW, "a step lasts at most 24h"))?;
+        if let Some(every) = query.every.as_ref().filter(|_| query.since && !window.is_multiple_of(step)) {
+            let period = if query.anchor.is_some() { "24h" } else { &query.text[query.window.place.clone()] };
+            return Err(QueryError::new(&query.text, &every.place, format!("the step must divide {period}")));
+        }
+        let is_daily = query.since && query.anchor.is_some();
+        let window = window + if is_daily { LONGEST_CHANGE_NS / feed.epoch_ns + step } else { 0 };
+        // Every zone's clocks differ from Unix time by whole minutes.
+        let is_aligned =
+            query.aligned || query.since && (!is_daily || MINUTE_NS.is_multiple_of(step * feed.epoch_ns));
         let (Filter { price, qty, .. }, is_new) = (query.filter, !query.has_old_shape && !lists_trades);
         Ok(Self {
             is_long_list: is_new && uses_bars && named.as_ref().is_some_and(|all| all.len() >= MANY_LANES),
@@ -151,6 +168,7 @@ impl Plan {
                 && price != Filter::ALL.price
                 && qty != Filter::ALL.qty,
             window,
+            grows: query.since,
             step,
             filter: query.filter,
             lists_trades,
@@ -159,6 +177,8 @@ impl Plan {
             uses_bars,
             columns: if reads_seqs { 3 } else { 1 + usize::from(reads_ends || reads_range) },
             reads_range,
+            looks_back,
+            reads_prev_close: selects(&[Column::PrevClose]),
             reads_turnover: selects(&[Column::Turnover, Column::Vwap]),
             symbols: if query.filter.sides == [false; 3] || query.kinds.is_empty() {
                 Some(Arc::default())
@@ -166,7 +186,7 @@ impl Plan {
                 named
             },
             markets: lanes(&query.kinds, &[Symbol::default()]),
-            alignment: query.aligned.then_some(feed.genesis_ns / feed.epoch_ns % step),
+            alignment: is_aligned.then_some(feed.genesis_ns / feed.epoch_ns % step),
         })
     }
 
@@ -176,9 +196,13 @@ impl Plan {
         self.alignment.map_or(epoch, aligned)
     }
 
+    pub(crate) fn is_aligned(&self) -> bool {
+        self.alignment.is_some()
+    }
+
     /// The windows of a subscription whose first result is for `first`.
     pub fn schedule(&self, first: Epoch) -> Schedule {
-        Schedule { first: first.0 + 1, window: self.window, step: self.step }
+        Schedule { first: first.0 + 1, window: self.window, step: self.step, grows: self.grows }
     }
 
     /// The most results that one update may complete, against a head with this many lanes.
@@ -203,6 +227,11 @@ impl Plan {
         self.uses_bars && self.is_board() && self.columns < COLUMNS
     }
 
+    /// Whether lanes may not answer it instead, as they do for prices from before a feed's upgrade.
+    pub fn needs_table(&self) -> bool {
+        self.uses_table() && (self.columns == 1 || self.grows || self.looks_back)
+    }
+
     /// Whether it allows the kind of this lane.
     #[inline]
     pub fn allows_kind_of(&self, lane: &str) -> bool {
@@ -217,13 +246,14 @@ impl Plan {
 
     /// Whether proofs of format 1 can answer it.
     pub(crate) fn suits_format_one(&self) -> bool {
-        self.markets.iter().all(|market| market.is_empty())
+        !self.grows && !self.looks_back && self.markets.iter().all(|market| market.is_empty())
     }
 
     /// How much it reads of the table at a window's start, and of that at its end.
     pub fn depths(&self) -> [Depth; 2] {
         match self.columns {
             _ if self.reads_turnover => [Depth::Turnover; 2],
+            _ if self.reads_prev_close => [Depth::Close; 2],
             1 => [Depth::Volume; 2],
             _ => [Depth::Volume, Depth::Close],
         }
@@ -235,7 +265,7 @@ impl Plan {
     /// it does for a board that tables could answer, whose lanes any relay may choose to send.
     pub fn renewal(&self, schedule: &Schedule) -> Option<u64> {
         let long = self.uses_table() || (self.uses_bars && self.window / self.step > MAX_PIECES);
-        schedule.last_end(schedule.first + self.window).filter(|_| long)
+        schedule.last_end(schedule.first + self.window).filter(|_| long && !self.grows)
     }
 
     /// Whether a subscriber whom lanes have brought to edge `known`, under a head with so many `lanes`, starts a new

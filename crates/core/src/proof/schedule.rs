@@ -59,6 +59,9 @@ pub struct Schedule {
     pub window: u64,
     /// Epochs from one window to the next.
     pub step: u64,
+    /// Whether windows start at boundaries that only the subscriber knows, no earlier than [`Self::start_of`] says. Nothing
+    /// is proven to leave them.
+    pub grows: bool,
 }
 
 impl Schedule {
@@ -83,7 +86,7 @@ impl Schedule {
     /// The first start of a window after `edge`.
     #[inline]
     pub fn next_start(&self, edge: u64) -> u64 {
-        self.next_end(edge + self.window) - self.window
+        if self.grows { u64::MAX } else { self.next_end(edge + self.window) - self.window }
     }
 
     /// Where the window of a subscriber who knows all before `edge` starts.
@@ -95,7 +98,8 @@ impl Schedule {
     /// Where the first window ends while that still shapes the updates from `edge` on, and otherwise 0.
     #[inline]
     pub fn shaping_first(&self, edge: u64) -> u64 {
-        if self.horizon(edge) > self.first { 0 } else { self.first }
+        let is_past = if self.grows { edge >= self.first } else { self.horizon(edge) > self.first };
+        if is_past { 0 } else { self.first }
     }
 
     /// The epoch of the next result for a subscriber who knows all before the edge `known`.
@@ -117,7 +121,7 @@ impl Schedule {
 
     /// Whether a subscriber keeps the changes of its tables, to replay them at the window's start.
     pub fn keeps_changes(&self) -> bool {
-        self.starts_at_ends() && self.window / self.step <= MAX_KEPT_CHANGES
+        !self.grows && self.starts_at_ends() && self.window / self.step <= MAX_KEPT_CHANGES
     }
 
     /// Whether the table at the start of the window that ends at `end` needs a proof: it is neither the

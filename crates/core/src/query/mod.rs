@@ -45,13 +45,15 @@ pub struct Query {
     pub grouped: bool,
     /// Whether its `GROUP BY` has `kind`.
     pub by_kind: bool,
-    /// The `WINDOW`, or the length of `DURING`.
+    /// The `WINDOW`, the period of `SINCE`, or the length of `DURING`.
     pub window: Length,
+    /// Whether it has `SINCE`, so that each window starts with its period. Periods start at the anchor, if it has one.
+    pub since: bool,
     /// The `EVERY`.
     pub every: Option<Length>,
     /// Whether it has `ALIGNED` with no `TO`.
     pub aligned: bool,
-    /// The `ALIGNED TO`.
+    /// The time of day in `ALIGNED TO` or `SINCE`.
     pub anchor: Option<Anchor>,
     /// The `DURING`, in nanoseconds since 1970.
     pub interval: Option<Range<u64>>,
@@ -64,11 +66,6 @@ impl Query {
     pub fn over(text: &str, start_ns: u64, end_ns: u64) -> Result<Self, QueryError> {
         let [start, end] = [start_ns, end_ns].map(timestamp);
         format!("{} DURING '{start}' TO '{end}'", text.trim_end().trim_end_matches(';')).parse()
-    }
-
-    /// Where its window starts, if it ends at `end_ns`.
-    pub fn start_ns(&self, end_ns: u64) -> u64 {
-        end_ns.saturating_sub(self.window.duration.as_nanos() as u64)
     }
 }
 
@@ -119,11 +116,15 @@ pub enum Column {
     Close,
     /// The group's kind of trade.
     Kind,
+    /// The price of the last trade before the window's end, however old.
+    Last,
+    /// The price of the last trade before the window's start, however old.
+    PrevClose,
 }
 
 impl Column {
     /// Every column.
-    pub const ALL: [Self; 10] = [
+    pub const ALL: [Self; 12] = [
         Self::Symbol,
         Self::Count,
         Self::Volume,
@@ -134,12 +135,26 @@ impl Column {
         Self::Low,
         Self::Close,
         Self::Kind,
+        Self::Last,
+        Self::PrevClose,
     ];
 
     /// Its name in queries and results.
     pub fn name(self) -> &'static str {
-        ["symbol", "count", "volume", "turnover", "vwap", "open", "high", "low", "close", "kind"]
-            [self as usize]
+        [
+            "symbol",
+            "count",
+            "volume",
+            "turnover",
+            "vwap",
+            "open",
+            "high",
+            "low",
+            "close",
+            "kind",
+            "last",
+            "prev_close",
+        ][self as usize]
     }
 }
 

@@ -10,7 +10,8 @@ use super::{Column, Filter, MAX_NAMED_LANES, MAX_QUERY_BYTES, MAX_QUERY_KINDS, Q
 use crate::number::parse_units;
 use crate::{KindError, MAX_SYMBOL_BYTES, Price, Qty, Side, Symbol, TradeKind};
 
-const COLUMNS: &str = "count, volume, turnover, vwap, open, high, low, close, symbol or kind";
+const COLUMNS: &str =
+    "count, volume, turnover, vwap, open, high, low, close, last, prev_close, symbol or kind";
 const GROUPS: [Column; 2] = [Column::Symbol, Column::Kind];
 
 impl FromStr for Query {
@@ -115,10 +116,15 @@ impl<'a> Parser<'a> {
         if !groups.is_empty() {
             may_follow = "";
         }
-        let is_fixed = self.accept("DURING");
-        if !is_fixed {
-            self.expect("WINDOW", &format!("expected {may_follow}WINDOW and its length, as in WINDOW 5m"))?;
-        }
+        let timing = match () {
+            () if self.accept("WINDOW") => Self::sliding,
+            () if self.accept("SINCE") => Self::growing,
+            () if self.accept("DURING") => Self::fixed,
+            () => {
+                let advice = format!("expected {may_follow}a window, as in WINDOW 5m or SINCE EACH 1m");
+                return Err(self.unexpected(&advice));
+            }
+        };
         if !groups.is_empty() && columns.is_empty() {
             return Err(self.error(
                 star.place(),
@@ -127,12 +133,19 @@ impl<'a> Parser<'a> {
         }
         let is_ungrouped = |column: &Column| GROUPS.contains(column) && !groups.contains(column);
         if let Some((column, place)) = columns.iter().find(|(column, _)| is_ungrouped(column)) {
-            let advice = format!("selecting {0} needs GROUP BY {0} before WINDOW", column.name());
+            let advice = format!("selecting {0} needs GROUP BY {0} before the window", column.name());
             return Err(self.error(place.clone(), &advice));
         }
 
-        let Timing { window, every, aligned, anchor, interval } =
-            if is_fixed { self.fixed()? } else { self.sliding()? };
+        let looks_back = |column: &Column| matches!(column, Column::Last | Column::PrevClose);
+        if let Some((column, place)) = columns.iter().find(|(column, _)| looks_back(column))
+            && conditions.filter() != Filter::ALL
+        {
+            let advice = "takes no condition on price, qty or side; drop those, or select close";
+            return Err(self.error(place.clone(), &format!("{} {advice}", column.name())));
+        }
+
+        let Timing { window, since, every, aligned, anchor, interval } = timing(&mut self)?;
         Ok(Query {
             text: self.text.to_owned(),
             columns: columns.into_iter().map(|(column, _)| column).collect(),
@@ -142,6 +155,7 @@ impl<'a> Parser<'a> {
             grouped: groups.contains(&Column::Symbol),
             by_kind: groups.contains(&Column::Kind),
             window,
+            since,
             every,
             aligned,
             anchor,

@@ -96,7 +96,7 @@ impl<'a, 'r> Walk<'a, 'r> {
 
     /// Reads a subtree whose trades all lie in `epochs`, or just its digest if none of them is wanted.
     pub fn subtree(&mut self, symbol: &'a str, epochs: Range<u64>, depth: u32) -> Result<Digest, Rejection> {
-        if !self.pass.wants(&epochs) {
+        if !self.pass.reaches(&epochs) {
             return self.closed();
         }
         let depth = depth + 1;
@@ -139,7 +139,7 @@ impl<'a, 'r> Walk<'a, 'r> {
             }
             Tag::Span => {
                 let SpanLabel { epochs, summary, .. } = SpanLabel::read(node.label)?;
-                let usable = self.pass.span_use(&epochs);
+                let usable = if self.pass.recalls(&epochs) { Use::Take } else { self.pass.span_use(&epochs) };
                 child(self.summarised(symbol, epochs, usable, summary, depth)?);
             }
             Tag::Split | Tag::Link => {
@@ -165,7 +165,7 @@ impl<'a, 'r> Walk<'a, 'r> {
             Tag::Bar => {
                 let (at, stats) = read_bar(node.label)?;
                 child(self.subtree(symbol, epochs.start..at, depth)?);
-                if self.pass.wants(&(at..at + 1)) {
+                if self.pass.reads_bar(at) {
                     self.note(Finding { symbol, epochs: at..at + 1, found: Found::Stats(stats, None) });
                 }
             }

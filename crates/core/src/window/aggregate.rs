@@ -12,9 +12,9 @@ use crate::proof::bars::{COLUMNS, read_columns};
 use crate::proof::leaf::read_leaf;
 use crate::proof::pass::Pass;
 use crate::proof::plan::Plan;
-use crate::proof::stats::Stats;
+use crate::proof::stats::{Mark, Stats};
 use crate::verify::{Finding, Found, Walk};
-use crate::{Fetch, Format, Price, Rejection, Seq, Symbol};
+use crate::{Fetch, Format, Rejection, Seq, Symbol};
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct AggregateWindow {
@@ -25,8 +25,8 @@ pub(super) struct AggregateWindow {
 #[derive(Clone, Debug, Default)]
 struct Share {
     pieces: Pieces,
-    /// The price of the last trade that entered.
-    close: Price,
+    /// The last trade that entered, and the last that left.
+    lasts: [Mark; 2],
 }
 
 /// A held node and its verified parts.
@@ -42,6 +42,10 @@ impl AggregateWindow {
     ) -> Result<Vec<Vec<Group>>, Rejection> {
         let mut entered = Vec::new();
         read_pieces(&advance.entering(), findings, |name, piece| entered.push((name, piece)))?;
+        if advance.plan.looks_back && !advance.starts_window() {
+            // A relay cannot tell that the update before has brought these.
+            entered.retain(|(_, piece)| piece.epochs.end > advance.from);
+        }
         let splits = self.verified_splits(advance, &mut reader)?;
         reader.finish()?;
 
@@ -98,9 +102,9 @@ impl AggregateWindow {
         let mut add_before = |window: &mut Self, edge: u64| {
             while let Some((name, piece)) = entered.next_if(|(_, piece)| piece.epochs.start < edge) {
                 let lane = window.lane(name);
-                lane.close = piece.stats.close.price;
+                lane.lasts[0] = piece.stats.close;
                 lane.pieces.push(piece, |edge| {
-                    if renews && edge >= schedule.first { u64::MAX } else { schedule.next_start(edge) }
+                    if renews && edge >= schedule.first { u64::MAX } else { advance.next_start(edge) }
                 });
             }
         };
@@ -110,37 +114,38 @@ impl AggregateWindow {
             if end == schedule.first {
                 self.lanes.values_mut().for_each(|lane| lane.pieces.turn_over());
             }
-            results.push(self.rows(advance.plan, schedule.start_of(end)));
+            results.push(self.rows(advance.plan, advance.start_of(end)));
         }
         add_before(self, u64::MAX);
         results
     }
 
-    /// Slides to `start`, and forgets the lanes that this leaves without a piece.
+    /// Slides to `start`, and forgets the lanes that no longer matter.
     fn rows(&mut self, plan: &Plan, start: u64) -> Vec<Group> {
-        let (mut rows, mut total) = (Vec::new(), Stats::EMPTY);
-        self.lanes.retain(|name, lane| {
-            let mut stats = lane.pieces.slide(start);
+        let (has_groups, mut rows) = (plan.grouped || plan.by_kind, Vec::new());
+        let mut total = Group { lane: None, stats: Stats::EMPTY, lasts: Default::default() };
+        self.lanes.retain(|name, Share { pieces, lasts }| {
+            let mut stats = pieces.slide(start, &mut lasts[1]);
             if plan.uses_totals() {
-                stats.close.price = lane.close;
+                stats.close.price = lasts[0].price;
             }
-            if !plan.grouped && !plan.by_kind {
-                total.merge(&stats);
-            } else if !stats.is_empty() {
-                rows.push((Some(name.clone()), stats));
+            if !has_groups {
+                total.merge(&Group { lane: None, stats, lasts: *lasts });
+            } else if plan.looks_back || !stats.is_empty() {
+                rows.push(Group { lane: Some(name.clone()), stats, lasts: *lasts });
             }
-            !lane.pieces.is_empty()
+            plan.looks_back || !pieces.is_empty()
         });
-        if !plan.grouped && !plan.by_kind {
-            return vec![(None, total)];
+        if !has_groups {
+            return vec![total];
         } else if plan.markets.len() > 1 || !plan.grouped {
             let order = |one: &Group, other: &Group| {
                 let [one, other] =
-                    [one, other].map(|(lane, _)| plan.row_key(lane.as_deref().unwrap_or_default()));
+                    [one, other].map(|row| plan.row_key(row.lane.as_deref().unwrap_or_default()));
                 one.cmp(&other)
             };
             rows.sort_by(order);
-            rows.dedup_by(|later, row| order(later, row).is_eq().then(|| row.1.merge(&later.1)).is_some());
+            rows.dedup_by(|later, row| order(later, row).is_eq().then(|| row.merge(later)).is_some());
         }
         rows
     }
@@ -186,7 +191,7 @@ fn read_pieces<'a>(
             Found::Stats(stats, held) => each(name, Piece { epochs, stats, held: held.map(Box::new) }),
             Found::Columns(labels) => read_columns(labels, |offset, stats| {
                 let epoch = epochs.start + offset;
-                if pass.wants(&(epoch..epoch + 1)) {
+                if pass.reads_bar(epoch) {
                     each(name, Piece { epochs: epoch..epoch + 1, stats: *stats, held: None });
                 }
             })?,

@@ -150,7 +150,7 @@ impl History {
         let mark = self.mark.get_or_insert_default();
         let answer = |(end, content)| {
             mark.edge = end;
-            Answer::new(advance.feed, Epoch(end - 1), content, *mark, self.rewrite.take())
+            Answer::new(advance, Epoch(end - 1), content, *mark, self.rewrite.take())
         };
         advance.ends().zip(contents).map(answer).collect()
     }

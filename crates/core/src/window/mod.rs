@@ -19,13 +19,14 @@ use self::history::History;
 use crate::advance::Advance;
 use crate::answer::{Answer, Content, Groups, Rows};
 use crate::evidence::{Anchor, Method, Update};
+use crate::periods::Periods;
 use crate::proof::plan::Plan;
 use crate::proof::schedule::Schedule;
 use crate::stint::Branch;
 use crate::verify::{Lanes, Root, Walk, open_lanes};
 use crate::{
     Column, Cursor, Delegation, Epoch, Feed, Fetch, Format, Keyring, Query, QueryError, Rejection, Stint,
-    Symbol, Timeline, VerifiedHead, format1,
+    Symbol, Timeline, Timetable, VerifiedHead, format1,
 };
 
 /// One query's verified state.
@@ -35,6 +36,8 @@ pub struct Subscription {
     plan: Plan,
     columns: Arc<[Column]>,
     schedule: Schedule,
+    /// For `SINCE`.
+    periods: Option<Box<Periods>>,
     /// Everything before this edge has been verified.
     known: u64,
     /// That of the first update, which all later ones must have.
@@ -70,14 +73,20 @@ impl Subscription {
     /// A subscription whose first result is for `first`, or for the next epoch that `ALIGNED` allows.
     pub fn new(feed: &Feed, query: &Query, first: Epoch) -> Result<Self, QueryError> {
         let plan = Plan::new(feed, query)?;
-        let schedule = plan.schedule(plan.align(first.min(Epoch::MAX)));
+        let (first, timetable) =
+            (first.min(Epoch::MAX), query.since.then(|| Timetable::new(feed, query)).transpose()?);
+        let schedule =
+            plan.schedule(timetable.as_ref().and_then(|it| it.resume_at(first)).unwrap_or(plan.align(first)));
+        let mut periods = timetable.map(|timetable| Box::new(Periods::new(timetable)));
+        let known = periods.as_mut().map_or(schedule.start_of(schedule.first), |it| it.begin(&schedule));
         let window = Window::new(&plan);
-        let (columns, known) = (query.columns.as_slice().into(), schedule.start_of(schedule.first));
+        let columns = query.columns.as_slice().into();
         Ok(Self {
             feed: *feed,
             plan,
             columns,
             schedule,
+            periods,
             known,
             format: None,
             held: None,
@@ -138,7 +147,8 @@ impl Subscription {
     /// Drops its window, to have that of the result for `first` proven from nothing.
     pub(crate) fn begin_anew(&mut self, first: Epoch) {
         self.schedule = self.plan.schedule(first);
-        self.known = self.schedule.start_of(self.schedule.first);
+        let start = self.periods.as_mut().map(|periods| periods.begin(&self.schedule));
+        self.known = start.unwrap_or(self.schedule.start_of(self.schedule.first));
         (self.window, self.held) = (Window::new(&self.plan), None);
     }
 
@@ -282,9 +292,10 @@ impl Subscription {
             self.history.check_timeline(root.serial())?;
         }
         let Update { method, proof, from: Epoch(from), to: Epoch(to), .. } = *update;
-        let Self { feed, plan, schedule, columns, held, never_traded, window, history, .. } = self;
+        let Self { feed, plan, schedule, periods, columns, held, never_traded, window, history, .. } = self;
         let mut stint = None;
-        let mut advance = Advance { feed, plan, format, schedule: *schedule, from, to, proof };
+        let starts = periods.as_mut().map_or(&[][..], |periods| periods.between(schedule, from, to));
+        let mut advance = Advance { feed, plan, format, schedule: *schedule, starts, from, to, proof };
         let old_head = root.head().filter(|_| format == Format::One);
         let rows = |groups| Content::Rows(Rows::new(columns.clone(), groups));
 
@@ -301,8 +312,10 @@ impl Subscription {
             // Tables prove the window anew if it began on lanes, or if its relay no longer has the window before.
             (Window::Aggregate(_) | Window::Table(_), Method::Table, None) if plan.uses_table() => {
                 advance = advance.anew();
-                let mut table =
-                    Arc::new(table::TableWindow::new(advance.from, advance.schedule.first > schedule.first));
+                let mut table = Arc::new(match window {
+                    Window::Table(table) if plan.grows => table.reopened(),
+                    _ => table::TableWindow::new(advance.from, advance.schedule.first > schedule.first),
+                });
                 let groups = table_cache::apply(tables, &mut table, &advance, root, admit)?;
                 stint = Some(table.stint);
                 *window = Window::Table(table);
@@ -314,7 +327,7 @@ impl Subscription {
                 groups.into_iter().map(rows).collect()
             }
             (Window::Trades(_) | Window::Aggregate(_), Method::Trees | Method::Held, _)
-                if !(plan.uses_table() && plan.columns == 1) =>
+                if !plan.needs_table() =>
             {
                 let renews = advance.renewal().is_some_and(|last| to > last);
                 if renews {

@@ -3,7 +3,7 @@
 
 use std::ops::Range;
 
-use crate::proof::stats::Stats;
+use crate::proof::stats::{Mark, Stats};
 use crate::{Digest, Fetch};
 
 /// The matching trades of some epochs.
@@ -82,12 +82,14 @@ impl Pieces {
         }
     }
 
-    /// Drops the pieces before `start`, and returns the stats of the rest.
-    pub fn slide(&mut self, start: u64) -> Stats {
-        while self.pop_older_if(|piece| piece.epochs.end <= start).is_some() {}
+    /// Drops the pieces before `start`, and returns the stats of the rest. `left` becomes the last trade dropped.
+    pub fn slide(&mut self, start: u64, left: &mut Mark) -> Stats {
+        while let Some(piece) = self.pop_older_if(|piece| piece.epochs.end <= start) {
+            *left = piece.stats.close;
+        }
         if self.older.is_empty() && self.newer.first().is_some_and(|piece| piece.epochs.end <= start) {
             self.turn_over();
-            return self.slide(start);
+            return self.slide(start, left);
         }
         let mut total = self.newer_total.unwrap_or(Stats::EMPTY);
         total.merge(self.older_totals.last().unwrap_or(&Stats::EMPTY));

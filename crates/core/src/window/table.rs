@@ -1,12 +1,13 @@
 //! The window of a row for every symbol: what the tables have gained up to its end, less what they had up to its
-//! start, with prices from the tiles that make it up.
+//! start, with prices from the tiles that make it up. A window that grows adds each update to what it has, and drops all that at a
+//! boundary.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 use std::sync::Arc;
 
 use crate::advance::Advance;
-use crate::answer::Groups;
+use crate::answer::{Groups, TableRow};
 use crate::proof::node::PAGE_EPOCHS;
 use crate::proof::plan::Plan;
 use crate::proof::stats::Sums;
@@ -78,6 +79,12 @@ impl TableWindow {
         Self { start: table.clone(), end: table, is_renewed, ..Self::default() }
     }
 
+    /// The same window without the table at its end, which the next update states in full.
+    pub fn reopened(&self) -> Self {
+        let Self { end, digest, .. } = Self::new(self.end.heading.edge, false);
+        Self { end, digest, ..self.clone() }
+    }
+
     /// Returns the rows of the update's one result, if `admit` takes its stint. A piece of a first window has none.
     pub fn apply(
         &mut self,
@@ -90,9 +97,12 @@ impl TableWindow {
 
         // Nothing below fails.
         let (Advance { schedule, to, .. }, era) = (*advance, self.start.heading.era);
+        let is_opened = opening.is_some();
         if let Some(hop) = opening {
             self.end.take(&hop, &mut self.symbols, |sums, _| *sums);
-            self.start = self.end.clone();
+        }
+        if is_opened && !schedule.grows || schedule.grows && advance.starts_window() {
+            self.restart();
         }
         for hop in &end {
             self.end.take(hop, &mut self.symbols, Sums::plus);
@@ -107,11 +117,18 @@ impl TableWindow {
         for hop in &*start.expect("a move was kept for each end") {
             self.start.take(hop, &mut self.symbols, Sums::minus);
         }
+        let tiles = if schedule.grows { vec![joined(self.tiles.iter().chain(&tiles))] } else { tiles };
         (self.digest, self.stint, self.tiles) = (digest, stint, tiles);
         if to > schedule.first && self.start.heading.era != era {
             self.forget_idle();
         }
         Ok((to >= schedule.first).then(|| self.rows(advance.plan)))
+    }
+
+    /// Starts the window at its present end.
+    fn restart(&mut self) {
+        self.symbols.window.iter_mut().for_each(|totals| totals.sums = Sums::default());
+        (self.start, self.tiles) = (self.end.clone(), Vec::new());
     }
 
     fn verify<'a>(&self, advance: &Advance<'a>, root: &mut Root<'_>) -> Result<Verified<'a>, Rejection> {
@@ -120,7 +137,7 @@ impl TableWindow {
         if !is_piece {
             advance.check_one_result()?;
         }
-        if to > schedule.first {
+        if to > schedule.first && !schedule.grows {
             self.check_first(reader.varint()?, advance)?;
         }
         let lanes = root.head().ok_or(Rejection::Shape("a table needs a head"))?.lanes;
@@ -137,14 +154,18 @@ impl TableWindow {
         if is_piece && !(may_end && schedule.first <= root.epoch().0 + 1) {
             return Err(Rejection::Shape("it must end at the next result"));
         }
-        let starts_at = schedule.start_of(to.max(schedule.first));
-        let replays =
-            starts_at > 0 && !schedule.proves_start(to.max(schedule.first), schedule.keeps_changes());
-        if !replays {
+        if plan.looks_back && end.at.era != Some(0) {
+            return Err(Rejection::Shape("a table lacks the symbols that are idle"));
+        }
+        let starts_at = if schedule.grows { from } else { schedule.start_of(to.max(schedule.first)) };
+        let slides = starts_at > 0 && !schedule.grows;
+        let replays = slides && !schedule.proves_start(to.max(schedule.first), schedule.keeps_changes());
+        if slides && !replays {
             start.move_to(starts_at, reader, &mut leaves)?;
         }
 
-        let closes = (plan.reads_range && !is_piece).then(|| end.closes(&self.end.lanes)).transpose()?;
+        let has_tiles = plan.reads_range && (!is_piece || schedule.grows);
+        let closes = has_tiles.then(|| end.closes(&self.end.lanes)).transpose()?;
         let (mut unread, held) =
             (reader.clone(), |epochs: &Range<u64>| self.tiles.iter().find(|(held, _)| held == epochs));
         let wanted =
@@ -212,22 +233,46 @@ impl TableWindow {
             let [open, high, low] = &mut ranges[slots[&bar.lane]];
             (*open, *high, *low) = (bar.open, bar.high.max(*high), bar.low.min(*low));
         }
-        let mut rows = Vec::with_capacity(names.len());
-        rows.extend(sorted.iter().filter(|slot| window[**slot].sums.count > 0).map(|&slot| {
-            let [open, high, low] = ranges[slot];
-            (slot, window[slot].sums, [open, high, low, window[slot].close])
-        }));
+        let mut prev_closes = vec![None; if plan.reads_prev_close { names.len() } else { 0 }];
+        for (row, slot) in self.start.rows.iter().zip(&self.start.slots).take(prev_closes.len()) {
+            prev_closes[*slot] = Some(row.close);
+        }
+        let mut rows = Vec::with_capacity(sorted.len());
+        rows.extend(sorted.iter().filter(|slot| plan.looks_back || window[**slot].sums.count > 0).map(
+            |&slot| {
+                let ([open, high, low], Totals { sums, close, .. }) = (ranges[slot], window[slot]);
+                let before = prev_closes.get(slot).copied().flatten();
+                let (prev_close, had_traded) = (before.unwrap_or_default(), before.is_some());
+                TableRow { slot: slot as u32, sums, prices: [open, high, low, close], prev_close, had_traded }
+            },
+        ));
         if plan.markets.len() > 1 && !plan.by_kind {
-            rows.dedup_by(|(later, sums, [_, high, low, _]), (slot, total, [_, highest, lowest, _])| {
-                let is_same = plan.row_key(&names[*later]) == plan.row_key(&names[*slot]);
-                if is_same {
-                    (*total, *highest, *lowest) = (total.plus(sums), *high.max(highest), *low.min(lowest));
+            // Such a query reads no price but the highest and the lowest.
+            rows.dedup_by(|later, row| {
+                let [key, other] = [row.slot, later.slot].map(|slot| plan.row_key(&names[slot as usize]));
+                if key == other {
+                    let ([_, high, low, _], theirs) = (&mut row.prices, later.prices);
+                    (row.sums, *high, *low) =
+                        (row.sums.plus(&later.sums), theirs[1].max(*high), theirs[2].min(*low));
                 }
-                is_same
+                key == other
             });
         }
         Groups::Table { names: names.clone(), rows: Arc::new(rows) }
     }
+}
+
+/// One bar for each lane in some tiles, which are in the order of time. It stands for no tile of a proof.
+fn joined<'a>(tiles: impl Iterator<Item = &'a Tile>) -> Tile {
+    let mut bars = Vec::from_iter(tiles.flat_map(|(_, bars)| bars.iter().copied()));
+    bars.sort_by_key(|bar| bar.lane);
+    bars.dedup_by(|later, bar| {
+        if later.lane == bar.lane {
+            (bar.high, bar.low) = (bar.high.max(later.high), bar.low.min(later.low));
+        }
+        later.lane == bar.lane
+    });
+    (0..0, bars.into())
 }
 
 impl Symbols {

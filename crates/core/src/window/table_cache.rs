@@ -23,8 +23,9 @@ pub struct TableCache(Mutex<VecDeque<Arc<Step>>>);
 /// All that the check of an update depends on, but its proof.
 #[derive(Debug, PartialEq)]
 struct Inputs {
-    /// Where the first window ended, while that matters, and where the update starts and ends.
-    edges: [u64; 3],
+    /// Where the first window ended, while that matters, where the next starts, and where the update starts and
+    /// ends.
+    edges: [u64; 4],
     /// See [`TableWindow::identity`].
     held: (Digest, bool),
     plan: Plan,
@@ -51,7 +52,7 @@ pub(super) fn apply(
         return Arc::make_mut(window).apply(advance, root, admit);
     };
     let Advance { plan, schedule, from, to, proof, .. } = *advance;
-    let edges = [schedule.shaping_first(from), from, to];
+    let edges = [schedule.shaping_first(from), advance.start_of(schedule.next_end(from)), from, to];
     let inputs = Inputs { edges, held: window.identity(), plan: plan.clone(), head };
     let steps = || steps.lock().unwrap_or_else(PoisonError::into_inner);
     let known = steps().iter().find(|step| step.inputs == inputs && *step.proof == *proof).cloned();

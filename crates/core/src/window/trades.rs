@@ -39,7 +39,7 @@ impl TradeWindow {
 
     fn slide(&mut self, advance: &Advance<'_>, end: u64) -> Change {
         let feed = advance.feed;
-        let start_ns = feed.start_ns(Epoch(advance.schedule.start_of(end)));
+        let start_ns = feed.start_ns(Epoch(advance.start_of(end)));
         let mut expired = 0;
         while let Some((_, count)) = self.counts.pop_front_if(|(end_ns, _)| *end_ns <= start_ns) {
             expired += count;

@@ -46,29 +46,34 @@ fn results_are_exact_from_bundles_of_one_query_or_several() {
 #[ignore = "long"]
 fn streams_with_one_key_get_one_bundle_and_end_up_alike() {
     let mut shared = 0;
-    for_markets(8, |rng, world, queries| {
-        for query in queries {
-            let (first, step) = (rng.random_range(0..world.last() / 2), world.oracle.step(query).unwrap());
-            let [mut early, mut late] = [first, first + step].map(|first| [world.subscribe(query, first)]);
-            for view in &world.views {
-                if early[0].stream.key() == late[0].stream.key() && early[0].stream.due() < view.end() {
-                    let bytes = bundle(view, &mut early, usize::MAX);
-                    assert_eq!(bundle(view, &mut late.clone(), usize::MAX), bytes, "{query}");
-                    late[0].stream.share(&early[0].stream);
-                    for own in [&mut early, &mut late] {
-                        offer_bundle(&bytes, own, &mut world.keyring()).unwrap();
-                    }
-                    assert_eq!(late[0].stream.cursor(), late[0].subscription.cursor(), "{query}");
-                    shared += 1;
-                }
-                for own in [&mut early, &mut late] {
-                    take_bundles(view, own, usize::MAX);
-                }
-            }
-            [early, late].iter().flatten().for_each(Client::assert_exact);
-        }
-    });
+    for_markets(8, |rng, world, queries| shared += share_equal_streams(rng, world, queries));
     assert!(shared > 1000, "{shared}");
+}
+
+/// Gives two subscribers of each query one bundle wherever their keys are equal, and returns how often that was.
+pub fn share_equal_streams(rng: &mut StdRng, world: &World, queries: &[String]) -> usize {
+    let mut shared = 0;
+    for query in queries {
+        let (first, step) = (rng.random_range(0..world.last() / 2), world.oracle.step(query).unwrap());
+        let [mut early, mut late] = [first, first + step].map(|first| [world.subscribe(query, first)]);
+        for view in &world.views {
+            if early[0].stream.key() == late[0].stream.key() && early[0].stream.due() < view.end() {
+                let bytes = bundle(view, &mut early, usize::MAX);
+                assert_eq!(bundle(view, &mut late.clone(), usize::MAX), bytes, "{query}");
+                late[0].stream.share(&early[0].stream);
+                for own in [&mut early, &mut late] {
+                    offer_bundle(&bytes, own, &mut world.keyring()).unwrap();
+                }
+                assert_eq!(late[0].stream.cursor(), late[0].subscription.cursor(), "{query}");
+                shared += 1;
+            }
+            for own in [&mut early, &mut late] {
+                take_bundles(view, own, usize::MAX);
+            }
+        }
+        [early, late].iter().flatten().for_each(Client::assert_exact);
+    }
+    shared
 }
 
 #[test]

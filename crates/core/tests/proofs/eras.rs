@@ -214,3 +214,22 @@ fn a_board_holds_over_a_million_symbols() {
     let (world, query) = (World::new(&trades(&lines), 71), board("count", "1h EVERY 1s"));
     serve(&mut world.subscribe(&query, 60), Room::default()).unwrap();
 }
+
+#[test]
+#[ignore = "long"]
+fn a_session_over_many_eras_comes_in_pieces_and_has_no_last_prices() {
+    for rest in ["SINCE EACH 1h EVERY 2s", "SINCE EACH 25s EVERY 25s", "SINCE EACH 9s EVERY 3s"] {
+        let query = format!("SELECT symbol, count, open, high, close FROM trades GROUP BY symbol {rest}");
+        let mut client = WORLD.subscribe(&query, if rest.contains("1h") { 350 } else { 0 });
+        serve(&mut client, ROOM).unwrap();
+        assert!(
+            client.answers.len() > 1 && (client.updates.len() > client.answers.len()) != rest.contains("9s")
+        );
+    }
+    let (query, view) = (board("last", "1s"), WORLD.views.last().unwrap());
+    let mut client = WORLD.subscribe(&query, 350);
+    assert_eq!(serve(&mut client, Room::default()), Err(Unproven::IdleSymbols));
+    let incomplete = WORLD.subscribe(&board("close", "1s"), 350).peek(view).unwrap();
+    let rejection = Rejection::Shape("a table lacks the symbols that are idle");
+    assert_eq!(client.offer(WORLD.last(), &update(&incomplete)), Err(rejection));
+}

@@ -32,6 +32,7 @@ mod rig;
 mod rules;
 mod shapes;
 mod siblings;
+mod since;
 mod sizes;
 mod starts;
 mod stored;

@@ -3,7 +3,8 @@
 use std::ops::Range;
 
 use rand::prelude::*;
-use tickproof_core::{Digest, Epoch, Feed, Price, Qty, RootKey, Seq, Side, Symbol, Trade, TradeKind};
+use tickproof_core::query::Filter;
+use tickproof_core::{Digest, Epoch, Feed, Price, Qty, Query, RootKey, Seq, Side, Symbol, Trade, TradeKind};
 
 pub const EPOCH_NS: u64 = 100_000_000;
 pub const ROOT_SECRET: [u8; 32] = [7; 32];
@@ -152,6 +153,32 @@ pub fn query_of_kinds(rng: &mut StdRng, trades: &[Trade], epochs: u64) -> String
             text.replace(" WINDOW", group).replace("SELECT", ["SELECT kind,", "SELECT"].choose(rng).unwrap());
     }
     text
+}
+
+/// A query with `SINCE`, or with `last` or `prev_close`, or both.
+pub fn query_of_sessions(rng: &mut StdRng, trades: &[Trade], epochs: u64) -> String {
+    let mut text = [query, query, query_of_kinds].choose(rng).unwrap()(rng, trades, epochs);
+    let parsed: Query = text.parse().unwrap();
+    let looks_back = !parsed.columns.is_empty() && parsed.filter == Filter::ALL && rng.random_bool(0.8);
+    if looks_back {
+        let columns = ["SELECT last,", "SELECT prev_close,", "SELECT prev_close, last,"];
+        text = text.replace("SELECT", columns.choose(rng).unwrap());
+    }
+    if looks_back && rng.random_bool(0.6) {
+        return text;
+    }
+    let what = &text[..text.rfind(" WINDOW").unwrap()];
+    if looks_back && rng.random_bool(0.3) {
+        // That is 49.7 s after the genesis.
+        return format!(
+            "{what} SINCE '07:02 America/New_York' EVERY {}00ms",
+            [1, 5, 9, 32].choose(rng).unwrap()
+        );
+    }
+    let step = *[1, 1, rng.random_range(2..12), 32, 70].choose(rng).unwrap();
+    let steps =
+        *[1, 2, rng.random_range(1..12), rng.random_range(1..=epochs.div_ceil(step))].choose(rng).unwrap();
+    format!("{what} SINCE EACH {}00ms EVERY {step}00ms", step * steps)
 }
 
 fn condition(rng: &mut StdRng, trades: &[Trade]) -> String {

@@ -15,13 +15,13 @@ fn plan(columns: &str, rest: &str) -> Plan {
 #[test]
 fn a_board_replays_the_changes_of_up_to_600_whole_steps() {
     for (window, keeps) in [(10, true), (6000, true), (6010, false), (5995, false)] {
-        assert_eq!(Schedule { first: 50, window, step: 10 }.keeps_changes(), keeps, "{window}");
+        assert_eq!(Schedule { first: 50, window, step: 10, grows: false }.keeps_changes(), keeps, "{window}");
     }
 }
 
 #[test]
 fn the_first_window_shapes_updates_until_the_horizon_has_passed_it() {
-    let schedule = Schedule { first: 50, window: 20, step: 10 };
+    let schedule = Schedule { first: 50, window: 20, step: 10, grows: false };
     assert_eq!([50, 70, 80].map(|edge| schedule.shaping_first(edge)), [50, 50, 0]);
 }
 

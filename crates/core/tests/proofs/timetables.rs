@@ -95,7 +95,7 @@ fn a_fixed_interval_has_one_result_and_its_recording_proves_no_other() {
     let (entries, extents) = replay(feed, 0, &receipts.concat());
     assert_eq!(extents.unwrap().len(), 2);
     let [Entry::Query(0, query), Entry::Result(0, answer), ..] = &entries[..] else { panic!("{entries:?}") };
-    assert_eq!(query.start_ns(answer.end_ns()), feed.start_ns(Epoch(20)));
+    assert_eq!(answer.start_ns(), feed.start_ns(Epoch(20)));
     let mut json = Vec::new();
     tickproof_json::write_recorded(&mut json, 0, query, answer);
     let shown = r#""rows":[{"count":7}],"start_ns":"1799150472300000000","text":"SELECT count FROM trades DURING '2027-01-05T12:01:12.3Z' TO '2027-01-05T12:01:13Z'"}"#;

@@ -120,9 +120,12 @@ impl Prover {
         let (from, schedule, end) = (stream.known, stream.schedule, view.state.end);
         let (next, start) = (schedule.next_end(from), self.proofs.len());
         // Tables from before an upgrade have no prices.
-        let has_tables = stream.plan.columns == 1 || schedule.start_of(next) >= view.state.market.upgraded;
+        let oldest = if schedule.grows { from } else { schedule.start_of(next) };
+        let has_tables = stream.plan.columns == 1 || oldest >= view.state.market.upgraded;
         let by_table = stream.plan.uses_table() && has_tables;
-        if stream.holds && stream.plan.is_board() && !by_table {
+        if stream.plan.needs_table() && !has_tables {
+            return Err(Unproven::OldTables);
+        } else if stream.holds && stream.plan.is_board() && !by_table {
             return Err(Unavailable::Expired.into());
         }
         let to = if by_table || stream.renews() { next } else { limit.min(end).min(stream.furthest(view)) };

@@ -69,11 +69,18 @@ impl TablePaths {
             paths: Vec::new(),
         };
         let end = schedule.next_end(known);
-        let window = schedule.start_of(end)..end;
+        if plan.looks_back && view.with_tables(end, |tables| tables.era)? > 0 {
+            return Err(Unproven::IdleSymbols);
+        }
+        // A window that grows is proven as its parts, each like a window of its own.
+        let window = if schedule.grows { known } else { schedule.start_of(end) }..end;
         let to = if anew {
             update.begin(window, known)?
         } else if known < schedule.first {
             update.piece(window, known)?
+        } else if schedule.grows {
+            update.move_table(known, end, plan.depths()[1])?;
+            update.tiles(&window, 0..0).map(|()| end)?
         } else {
             update.slide(&schedule, known).map(|()| end)?
         };
@@ -172,6 +179,9 @@ impl Update<'_> {
             }
             // The era that an upgrade ends may have too few rows to end a piece.
             if self.out.len() >= self.piece_at && to != self.view.state.market.upgraded {
+                if self.plan.grows {
+                    self.tiles(&(window.start..to), 0..0)?;
+                }
                 return Ok(to);
             }
         }

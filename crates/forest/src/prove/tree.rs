@@ -120,7 +120,7 @@ impl<'a> Walk<'a> {
             let epochs = 0..state.page_start() + u64::from(offset);
             Node { tag: Tag::Bar, label }.put(self.out);
             mask ^= 1 << offset;
-            if !self.pass.wants(&epochs) {
+            if !self.pass.reaches(&epochs) {
                 self.out.extend_from_slice(older);
                 return Ok(());
             } else if mask == 0 {
@@ -158,7 +158,7 @@ impl<'a> Walk<'a> {
     /// Writes just `digest` if none of `epochs` is wanted, and says whether it did.
     #[inline]
     fn closes(&mut self, epochs: &Range<u64>, digest: &Digest) -> bool {
-        let closes = !self.pass.wants(epochs);
+        let closes = !self.pass.reaches(epochs);
         if closes {
             digest.encode(self.out);
         }

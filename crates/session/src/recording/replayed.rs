@@ -35,7 +35,7 @@ pub(super) struct Replayed {
 impl Replayed {
     pub fn new(feed: &Feed, mut query: Query, first: Epoch, place: usize) -> Result<Self, RecordingError> {
         let written = query.text.clone();
-        let sliding = query.anchor.take().map(|_| query.clone());
+        let sliding = query.anchor.take_if(|_| !query.since).map(|_| query.clone());
         Ok(Self {
             series: Series::new(feed, &query, first)?,
             undelivered: VecDeque::new(),

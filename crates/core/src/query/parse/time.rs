@@ -1,4 +1,4 @@
-//! The clauses about time: `WINDOW`, `EVERY`, `ALIGNED` and `DURING`.
+//! The clauses about time: `WINDOW`, `SINCE`, `EVERY`, `ALIGNED` and `DURING`.
 
 use std::ops::Range;
 use std::time::Duration;
@@ -20,8 +20,11 @@ const UNITS: [(&str, i128, &[&str]); 5] = [
     ("d", 86_400_000, &["day"]),
 ];
 
+const SINCE_OR_WINDOW: &str = "SINCE takes the place of WINDOW; give one of them";
+
 pub(super) struct Timing {
     pub window: Length,
+    pub since: bool,
     pub every: Option<Length>,
     pub aligned: bool,
     pub anchor: Option<Anchor>,
@@ -39,6 +42,7 @@ impl Parser<'_> {
             _ if self.next.is("DURING") => {
                 "a query over a fixed interval takes no WINDOW or EVERY; leave them out"
             }
+            _ if self.next.is("SINCE") => SINCE_OR_WINDOW,
             (None, _) if self.next.is("ALIGNED") => "ALIGNED follows a step, as in EVERY 1m ALIGNED",
             (None, _) => "expected EVERY and a step, or the end of the query",
             (Some(_), false) => "expected ALIGNED or the end of the query",
@@ -46,7 +50,38 @@ impl Parser<'_> {
                 "expected the end of the query, or one TO and a time, as in TO '09:30 America/New_York'"
             }
         })?;
-        Ok(Timing { window, every, aligned: aligned && anchor.is_none(), anchor, interval: None })
+        Ok(Timing {
+            window,
+            since: false,
+            every,
+            aligned: aligned && anchor.is_none(),
+            anchor,
+            interval: None,
+        })
+    }
+
+    /// All that follows `SINCE`.
+    pub(super) fn growing(&mut self) -> Result<Timing, QueryError> {
+        let (window, anchor) = if self.accept("EACH") {
+            (self.length()?, None)
+        } else if self.next.unquoted().is_some() {
+            (Length { duration: Duration::from_secs(86_400), place: self.next.place() }, Some(self.anchor()?))
+        } else {
+            return Err(self.unexpected(
+                "expected SINCE EACH 1m, or a time of day as in SINCE '09:30 America/New_York'",
+            ));
+        };
+        let every = self.accept("EVERY").then(|| self.length()).transpose()?;
+        self.end(match every {
+            _ if self.next.is("DURING") => {
+                "a query over a fixed interval takes no SINCE or EVERY; leave them out"
+            }
+            _ if self.next.is("WINDOW") => SINCE_OR_WINDOW,
+            _ if self.next.is("ALIGNED") => "SINCE aligns results to its own times; leave ALIGNED out",
+            None => "expected EVERY and a step, or the end of the query",
+            Some(_) => "expected the end of the query",
+        })?;
+        Ok(Timing { window, since: true, every, aligned: false, anchor, interval: None })
     }
 
     /// All that follows `DURING`.
@@ -61,7 +96,14 @@ impl Parser<'_> {
         let window = Length { duration: Duration::from_nanos(end_ns - start_ns), place };
         // Windows that do not overlap need nothing kept for the next.
         let every = Some(window.clone());
-        Ok(Timing { window, every, aligned: false, anchor: None, interval: Some(start_ns..end_ns) })
+        Ok(Timing {
+            window,
+            since: false,
+            every,
+            aligned: false,
+            anchor: None,
+            interval: Some(start_ns..end_ns),
+        })
     }
 
     fn instant(&mut self) -> Result<u64, QueryError> {
