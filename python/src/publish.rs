@@ -12,7 +12,7 @@ use pyo3::exceptions::{PyException, PyValueError};
 use pyo3::prelude::*;
 use pyo3::types::PyTuple;
 use tickproof_publisher::{
-    Ack, Mismatch, Published, Publisher, PublisherFile, RowNotes, RowRules, Start, TradeBatch,
+    Ack, KindCodes, Mismatch, Published, Publisher, PublisherFile, RowNotes, RowRules, Start, TradeBatch,
 };
 use tokio::runtime::{Builder, Runtime};
 use tokio::sync::Notify;
@@ -76,11 +76,11 @@ impl Outbox {
         to: PathBuf,
         stream: String,
         resume: bool,
-        no_totals: bool,
-        symbols: Option<HashSet<String>>,
-        new_actions: Vec<String>,
+        (no_totals, symbols, new_actions): (bool, Option<HashSet<String>>, Vec<String>),
+        kinds: Option<Vec<(String, String)>>,
     ) -> PyResult<Self> {
-        let rules = RowRules { no_totals, symbols, new_actions };
+        let kinds = kinds.map(|pairs| KindCodes::new(pairs.iter().map(|(kind, code)| (&**kind, &**code))));
+        let rules = RowRules { no_totals, symbols, new_actions, kinds: kinds.transpose().map_err(value_error)? };
         let (file, shared) = (PublisherFile::load(&to)?, Arc::<Shared>::default());
         let runtime =
             Builder::new_multi_thread().worker_threads(1).thread_name("tickproof").enable_all().build()?;
@@ -143,15 +143,15 @@ impl Outbox {
         if state.given < published.rows() && state.notes.contradict(&rows) {
             published.refute();
         }
-        for trade in rows.submissions().flatten() {
+        for (kind, trade) in rows.trades().flatten() {
             state.given += 1;
-            if published.skips(&trade).map_err(mismatch)? {
+            if published.skips_as(kind, &trade).map_err(mismatch)? {
                 continue;
             }
             if state.queue.back().is_none_or(TradeBatch::is_full) {
                 state.queue.push_back(TradeBatch::default());
             }
-            state.queue.back_mut().expect("one was just added").push(&trade);
+            state.queue.back_mut().expect("one was just added").push_as(kind, &trade);
             state.unacknowledged += 1;
         }
         self.shared.filled.notify_one();

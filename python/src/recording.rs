@@ -18,7 +18,7 @@ const PIECE_BYTES: usize = 1 << 16;
 
 create_exception!(tickproof, RecordingError, PyValueError, "A recording does not prove its results.");
 
-/// Each result, after its query's text and where its window starts. It gives none unless all hold.
+/// Each result, after its query's text. It gives none unless all hold.
 #[pyfunction]
 #[pyo3(signature = (feed, path, lowest_serial))]
 pub fn verify(

@@ -1,5 +1,6 @@
 //! Python's values as the fields of a trade.
 
+use std::borrow::Cow;
 use std::fmt::Display;
 use std::str::FromStr;
 
@@ -30,6 +31,8 @@ impl From<RowError> for Fault {
         let remedy = match error {
             RowError::Total(_) => "; drop the row, or give Publisher no_totals=True if every row is a trade",
             RowError::Unlisted(_) => "; drop the row, or add the symbol to the Publisher's symbols",
+            RowError::Kind(_) => "; say what the values mean, as in Publisher's kinds={'odd': ['I', 'X'], 'regular': '*'}",
+            RowError::Code(_) => "; add it to the Publisher's kinds, where 'regular': '*' covers all the rest",
             RowError::Action(_) => {
                 "; drop the row and any that it undoes. If it is a trade, give Publisher actions={'new': 'T'} with \
                  that value, or rename the column to side if it holds sides"
@@ -40,7 +43,7 @@ impl From<RowError> for Fault {
     }
 }
 
-/// Appends a row, or says what is wrong with it. The row has its symbol, price, quantity, side, ref and action, and then
+/// Appends a row, or says what is wrong with it. The row has its symbol, price, quantity, side, ref, action and kind, and then
 /// its ignored fields. It may stop after the quantity.
 pub fn push(batch: &mut TradeBatch, rules: &RowRules, row: &[Bound<'_, PyAny>]) -> Result<(), Fault> {
     let [symbol, price, qty, rest @ ..] = row else { return Err(Fault::Bad("it is short".into())) };
@@ -48,7 +51,7 @@ pub fn push(batch: &mut TradeBatch, rules: &RowRules, row: &[Bound<'_, PyAny>]) 
     // A frame has NaN for a missing value.
     let is_given =
         |value: &&Bound<'_, PyAny>| !value.cast::<PyFloat>().is_ok_and(|float| float.value().is_nan());
-    let [side, reference, action] = [0, 1, 2].map(|at| rest.get(at).filter(is_given).unwrap_or(&none));
+    let [side, reference, action, kind] = [0, 1, 2, 3].map(|at| rest.get(at).filter(is_given).unwrap_or(&none));
     if !action.is_none() {
         rules.check_action(&action.str().map_err(Fault::Raised)?.to_string_lossy())?;
     }
@@ -59,16 +62,13 @@ pub fn push(batch: &mut TradeBatch, rules: &RowRules, row: &[Bound<'_, PyAny>]) 
         .into_iter()
         .find(is_side)
         .ok_or_else(|| format!("side {side:?} is not 'buy', 'sell' or None"))?;
-    let digits = || Some(reference.extract::<i128>().ok()?.to_string().into());
-    let reference = text(reference)
-        .map(std::borrow::Cow::from)
-        .or_else(digits)
-        .ok_or_else(|| format!("the ref {reference:?} is no text or integer"))?;
+    let reference = code("ref", reference)?;
     let price = billionths(price).map(Price).map_or_else(|| number("price", price), Ok)?;
     let unsigned = billionths(qty).and_then(|qty| qty.try_into().ok());
     let qty = unsigned.map(Qty).map_or_else(|| number("qty", qty), Ok)?;
     let others = rest.iter().skip(3).filter_map(text).map(str::as_bytes);
-    batch.push(&rules.admit(Submission { symbol, price, qty, side, reference: &reference }, others)?);
+    let kind = rules.kind(&code("kind", kind)?)?;
+    batch.push_as(kind, &rules.admit(Submission { symbol, price, qty, side, reference: &reference }, others)?);
     Ok(())
 }
 
@@ -86,6 +86,12 @@ fn billionths(value: &Bound<'_, PyAny>) -> Option<i64> {
 /// `None` is the empty text.
 fn text<'a>(value: &'a Bound<'_, PyAny>) -> Option<&'a str> {
     if value.is_none() { Some("") } else { value.cast::<PyString>().ok()?.to_str().ok() }
+}
+
+/// Text, or an integer's digits.
+fn code<'a>(part: &str, value: &'a Bound<'_, PyAny>) -> Result<Cow<'a, str>, String> {
+    let digits = || Some(value.extract::<i128>().ok()?.to_string().into());
+    text(value).map(Cow::from).or_else(digits).ok_or_else(|| format!("the {part} {value:?} is no text or integer"))
 }
 
 fn number<T: FromStr<Err = NumberError> + PartialEq + Display>(

@@ -24,9 +24,8 @@ class Outbox:
         to: str | PathLike[str],
         stream: str,
         resume: bool,
-        no_totals: bool,
-        symbols: set[str] | None,
-        new_actions: list[str],
+        rules: tuple[bool, set[str] | None, list[str]],
+        kinds: list[tuple[str, str]] | None,
     ) -> Outbox: ...
     def skip_published(self) -> int: ...
     def send(self, rows: Iterable[tuple[Any, ...]]) -> list[tuple[int, int, int, int, int]]: ...

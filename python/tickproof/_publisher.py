@@ -41,6 +41,10 @@ class Publisher:
     A row that may be no trade is refused. `no_totals` says that a field such as "Total" or "SUM" labels no
     row of totals. `actions`, as in `{"new": "T"}`, says which values of a column named `action` mean a new
     trade, besides "new" and an empty one. `symbols` lists the only symbols that may trade.
+
+    Every trade is regular unless `kind` names the column that holds its kind. A plain tuple then has that
+    after its ref. `kinds`, as in `{"odd": ["I", "X"], "regular": "*"}`, says what that column's values mean,
+    unless they are the kinds' own names. "*" stands for all the rest, and an empty value is regular.
     """
 
     def __init__(
@@ -52,6 +56,8 @@ class Publisher:
         no_totals: bool = False,
         actions: Mapping[str, str | Iterable[str]] | None = None,
         symbols: Iterable[str] | None = None,
+        kind: str | None = None,
+        kinds: Mapping[str, str | Iterable[str]] | None = None,
     ) -> None:
         self._outbox: Outbox | None = None
         self._was_send_interrupted = False
@@ -60,7 +66,11 @@ class Publisher:
             raise ValueError(f"actions has only the key 'new', as in {{'new': 'T'}}, not {list(actions)}")
         listed = None if symbols is None else set(_words(symbols))
         new_actions = _words(actions["new"]) if actions else []
-        self._outbox = self._open = Outbox(to, stream, resume, no_totals, listed, new_actions)
+        if kinds is not None and kind is None:
+            raise ValueError("kinds needs the column that it reads, as in kind='COND'")
+        codes = [(name, code) for name, given in (kinds or {}).items() for code in _words(given)]
+        self._kind, rules = kind, (no_totals, listed, new_actions)
+        self._outbox = self._open = Outbox(to, stream, resume, rules, None if kinds is None else codes)
 
     def skip_published(self) -> int:
         """For a source that can seek: returns how many rows the stream has. Send those after them."""
@@ -88,7 +98,7 @@ class Publisher:
             raise TypeError(
                 f"a {type(rows).__name__} that is not pandas' cannot be read; send its to_pandas()"
             )
-        fields = _columns(rows) if is_frame else _rows(rows)
+        fields = (_columns if is_frame else _rows)(rows, self._kind)
         returned: list[list[tuple[int, int, int, int, int]]] = []
         try:
             # No signal's handler can run between the call and the keeping of its result.
@@ -156,7 +166,7 @@ def _words(given: str | Iterable[str]) -> list[str]:
     return [given] if isinstance(given, str) else list(given)
 
 
-def _rows(rows: Iterable[Any]) -> Iterator[tuple[Any, ...]]:
+def _rows(rows: Any, kind: str | None) -> Iterator[tuple[Any, ...]]:
     """Each row's parts, and then its ignored fields."""
     known, keys = None, tuple[Any, ...]()
     for row in rows:
@@ -165,6 +175,9 @@ def _rows(rows: Iterable[Any]) -> Iterator[tuple[Any, ...]]:
             continue
         names = tuple(row) if type(row) is dict else _names(row)
         if names is None:
+            if kind is not None and isinstance(row, tuple | list) and len(row) == len(_PARTS):
+                yield (*row[:-1], None, row[-1])
+                continue
             if isinstance(row, str | bytes | Set) or len(row) not in _PLAIN_LENGTHS:
                 raise ValueError(
                     f"a row is (symbol, price, qty[, side[, ref]]), not {row!r}; send takes many rows"
@@ -175,9 +188,9 @@ def _rows(rows: Iterable[Any]) -> Iterator[tuple[Any, ...]]:
             # That is where `csv.DictReader` puts them.
             if None in names:
                 raise ValueError(f"{row!r} has more fields than names; a number with a comma needs quotes")
-            ignored = [name for name in names if name not in _find(names)]
+            ignored = [name for name in names if name not in _find(names, kind)]
             _warn_of(ignored)
-            known, keys = names, (*_find(names), *ignored)
+            known, keys = names, (*_find(names, kind), *ignored)
         named = row if type(row) is dict else _by_name(row, names)
         yield tuple([None if key is None else named[key] for key in keys])
 
@@ -219,12 +232,13 @@ def _listed(row: Any) -> tuple[str, ...]:
     return tuple(getattr(row, "__fields__", None) or getattr(row, "_fields", None) or ())
 
 
-def _columns(frame: Any) -> Iterator[tuple[Any, ...]]:
+def _columns(frame: Any, kind: str | None) -> Iterator[tuple[Any, ...]]:
     """Like `_rows`, for a frame."""
-    lacking = set(_PARTS) - {str(name).strip().lower() for name in frame.columns}
+    parts = {*_PARTS, kind.strip().lower()} if kind else set(_PARTS)
+    lacking = parts - {str(name).strip().lower() for name in frame.columns}
     if levels := [name for name in frame.index.names if str(name).strip().lower() in lacking]:
         frame = frame.reset_index(levels)
-    keys = _find(tuple(frame.columns))
+    keys = _find(tuple(frame.columns), kind)
     _warn_of([name for name in frame.columns if name not in keys])
 
     def values(name: Any) -> Iterable[Any]:
@@ -248,20 +262,21 @@ def _columns(frame: Any) -> Iterator[tuple[Any, ...]]:
 
 
 @lru_cache(maxsize=64)
-def _find(names: tuple[Any, ...]) -> tuple[Any, ...]:
-    """Each part's name among `names`, or None."""
+def _find(names: tuple[Any, ...], kind: str | None) -> tuple[Any, ...]:
+    """Each part's name among `names`, or None, and last that of the column `kind`."""
 
     def find(part: str) -> Any:
-        alike = [name for name in names if isinstance(name, str) and name.strip().lower() == part]
+        sought = part.strip().lower()
+        alike = [name for name in names if isinstance(name, str) and name.strip().lower() == sought]
         found = [name for name in alike if name == part != "action"] or alike
         if len(found) > 1:
             raise ValueError(f"{part} is named twice, as {found}; drop one")
         return next(iter(found), None)
 
-    keys = tuple(map(find, _PARTS))
-    if missing := [part for part, key in zip(_REQUIRED, keys, strict=False) if key is None]:
+    required = _REQUIRED if kind is None else (*_REQUIRED, kind)
+    if missing := [part for part in required if find(part) is None]:
         raise ValueError(f"{' and '.join(missing)} missing among {list(names)}; rename or add the columns")
-    return keys
+    return (*map(find, _PARTS), None if kind is None else find(kind))
 
 
 def _warn_of(ignored: list[Any]) -> None:

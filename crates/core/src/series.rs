@@ -40,12 +40,12 @@ impl Series {
                 format!("its one result is from before epoch {first}, where it was to start or resume");
             QueryError::new(&query.text, &query.window.place, message)
         })?;
+        let mut subscription = Subscription::new(feed, query, first)?;
+        if subscription.due() != first {
+            subscription.begin_anew(first);
+        }
         let irregular = (!timetable.is_regular()).then(|| Box::new(timetable));
-        Ok(Self {
-            subscription: Some(Subscription::new(feed, query, first)?),
-            irregular,
-            is_ambiguous: false,
-        })
+        Ok(Self { subscription: Some(subscription), irregular, is_ambiguous: false })
     }
 
     /// `None` after the last result.

@@ -104,6 +104,9 @@ pub(crate) enum Order {
     SwapOwnRelays(OwnRelays),
     /// Answered by whether every relay confirms the node's history.
     RelaysAgree,
+    /// Answered by the status. A node that knows no kinds of trade hangs up.
+    KnowsKinds,
+    EnableKinds,
 }
 
 /// Sent as the value inside, since the asker knows its type.
@@ -234,7 +237,8 @@ impl NodeStatus {
 pub(crate) async fn obey(shared: &Shared, order: Order) -> Result<Answer> {
     let recovery = &shared.recovery;
     match order {
-        Order::Status => {}
+        Order::Status | Order::KnowsKinds => {}
+        Order::EnableKinds => commit(shared, Command::EnableKinds).await?,
         Order::AddPublisher { name, id } => {
             add_publisher(shared, is_spent(recovery, &name), name, id).await?
         }

@@ -46,6 +46,8 @@ pub(crate) enum Command {
     Branch { key: WrappedKey, replaced: BTreeSet<NodeId> },
     /// The open epoch begins a stint that resumed `at` this epoch, unless the newest stint resumed as late.
     Resume { at: Epoch },
+    /// Lets publishers give trades a kind.
+    EnableKinds,
 }
 
 /// A publisher's batch with its exchange time.

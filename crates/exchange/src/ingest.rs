@@ -16,6 +16,7 @@ use tickproof_publisher::protocol::{
 use tokio::time::timeout;
 
 use crate::command::{Command, Outcome};
+use crate::kinds;
 use crate::ledger::{MAX_LIVE_STREAMS, to_log};
 use crate::listings::pacer::Pacer;
 use crate::peer::GREETING_TIME;
@@ -91,7 +92,7 @@ async fn converse(shared: &Shared, publisher: u64, link: &mut Link) -> Result<In
         };
         let pacer = Pacer::new(shared, publisher);
         tokio::select! {
-            end = take_rows(pacer, &mut link.incoming, &door, open.writer, &invalid, &reading) => end,
+            end = take_rows(shared, pacer, &mut link.incoming, &door, open.writer, &invalid, &reading) => end,
             end = acknowledger.run(&mut link.outgoing, open.first_unseen_row.min(next_row), members) => end,
         }
     };
@@ -283,6 +284,7 @@ impl Reading {
 }
 
 async fn take_rows(
+    shared: &Shared,
     mut pacer: Pacer<'_>,
     incoming: &mut Incoming,
     door: &Door,
@@ -297,12 +299,12 @@ async fn take_rows(
         let checked = if rows.trades.len() > MAX_BATCH_BYTES {
             Err("a batch is too large".into())
         } else {
-            rows.check()
+            rows.check().and_then(|irregular| kinds::admit(shared, &rows, irregular))
         };
         match checked {
-            Ok(()) => {
+            Ok(lanes) => {
                 pacer.admit(&rows).await;
-                door.rows.send((writer, rows)).await.map_err(|_| End::Dropped)?;
+                door.rows.send((writer, lanes, rows)).await.map_err(|_| End::Dropped)?;
             }
             // The stream's later batches are ignored, as they follow a gap.
             Err(reason) => drop(invalid.lock().get_or_insert((rows.first_row, reason))),

@@ -130,12 +130,12 @@ pub fn init_with_history(
     let mut ledger = Ledger::default();
     ledger.open = OpenEpoch::new(view.end());
     ledger.trades = view.latest().map_or(0, |epoch| epoch.details.trade_count);
-    (ledger.key, ledger.upgraded) = (Some(key), true);
+    (ledger.key, ledger.upgraded, ledger.has_kinds) = (Some(key), true, true);
     ledger.set_members(operator.members.keys().copied().collect());
     let publisher = files::new_publisher_id();
     operator.write_publisher(publisher, &publisher_path)?;
     ledger.streams.add_publisher(FIRST_PUBLISHER.into(), publisher).map_err(anyhow::Error::msg)?;
-    let image = crate::replica::image(postcard::to_stdvec(&ledger)?.into(), view.checkpoint())?;
+    let image = crate::replica::image(ledger.encode()?.into(), view.checkpoint())?;
     for node in &nodes[1..] {
         link_tree(&forest_dir, &node.data_dir.join(FOREST_DIR))
             .context("cannot share the history among the nodes")?;

@@ -23,6 +23,7 @@ mod ingest;
 mod init;
 mod inventory;
 mod keys;
+mod kinds;
 mod ledger;
 mod listings;
 mod member;

@@ -14,6 +14,7 @@ use tokio::sync::watch;
 
 use crate::agreement::{Agreement, Recorded};
 use crate::command::{Command, Outcome, Stamped};
+use crate::kinds;
 use crate::ledger::{Ledger, OpenEpoch};
 use crate::listings::{LastTraded, Listings};
 use crate::member::NodeId;
@@ -134,6 +135,11 @@ impl Replica {
                 self.resumed = self.resumed.max(at);
                 Outcome::Done
             }
+            Command::EnableKinds => {
+                let checked = kinds::check_symbols(&self.listings.symbols.read());
+                self.ledger.lock().has_kinds |= checked.is_ok();
+                checked.into()
+            }
             Command::Upgrade => {
                 self.ledger.lock().upgraded = true;
                 self.choose_format();
@@ -151,14 +157,15 @@ impl Replica {
             let limit = passed_limit(&batch.rows, self.format, &listed, &self.trades);
             // The ledger is unlocked for the slow part, as the sequencer and the publishers' tasks read it.
             let Some(time_ns) = self.ledger.lock().add(&self.feed, batch, limit) else { continue };
-            for trade in batch.rows.submissions() {
-                let (trade, symbols_before) = (trade?, self.trades.symbol_count());
-                self.trades.push(time_ns, &trade);
-                // Only a symbol that is new to the epoch can be new to the feed.
-                if self.trades.symbol_count() > symbols_before {
-                    match listed.get(trade.symbol) {
+            for trade in batch.rows.trades() {
+                let ((kind, trade), symbols_before) = (trade?, self.trades.symbol_count());
+                self.trades.push_as(kind, time_ns, &trade);
+                // Only a lane that is new to the epoch can be new to the feed. The second is its kind's market.
+                for symbol in &[trade.symbol, ""][..self.trades.symbol_count() - symbols_before] {
+                    let lane = kind.lane(symbol);
+                    match listed.get(&*lane) {
                         Some(last) => last.set(epoch),
-                        None => new.push((trade.symbol.into(), LastTraded::new(epoch))),
+                        None => new.push((lane.into(), LastTraded::new(epoch))),
                     }
                 }
             }

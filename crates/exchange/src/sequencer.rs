@@ -117,8 +117,8 @@ struct Draft {
 /// What has arrived and is not stamped, with when it arrived.
 #[derive(Default)]
 struct Waiting {
-    /// With their writers.
-    rows: VecDeque<(Instant, u64, Rows)>,
+    /// With their writers, and the most lanes that they have.
+    rows: VecDeque<(Instant, u64, usize, Rows)>,
     row_bytes: usize,
     nonce_roots: VecDeque<(Instant, Nonce)>,
 }
@@ -178,9 +178,9 @@ impl Tenure<'_> {
                     let arrived = shared.clock.arrival();
                     waiting.nonce_roots.extend(roots.into_iter().map(|root| (arrived, root)));
                 }
-                Some((writer, rows)) = rows_in.recv(), if takes_rows => {
+                Some((writer, lanes, rows)) = rows_in.recv(), if takes_rows => {
                     waiting.row_bytes += held_bytes(&rows);
-                    waiting.rows.push_back((shared.clock.arrival(), writer, rows));
+                    waiting.rows.push_back((shared.clock.arrival(), writer, lanes, rows));
                 }
                 _ = readings.changed(), if is_waiting => {}
                 // A full draft has been proposed, and more may fit.
@@ -238,13 +238,13 @@ impl Tenure<'_> {
         }
         while self.draft.bytes < ENTRY_BYTES
             && let Some(time_ns) = waiting.rows.front().and_then(|(arrived, ..)| self.time_of(*arrived))
-            && let Some((_, writer, rows)) = waiting.rows.pop_front_if(|(.., rows)| {
+            && let Some((_, writer, lanes, rows)) = waiting.rows.pop_front_if(|(.., lanes, rows)| {
                 self.shared.consensus.log_bytes() < MAX_LOG_BYTES
-                    && self.symbols.has_room(rows)
+                    && self.symbols.has_room(*lanes)
                     && self.open.admit_rows(rows)
             })
         {
-            self.symbols.add(&rows);
+            self.symbols.add(lanes, &rows);
             waiting.row_bytes -= held_bytes(&rows);
             self.draft.bytes += rows.trades.len();
             self.draft.batches.push(Stamped { time_ns, writer, rows });

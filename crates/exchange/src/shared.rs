@@ -42,7 +42,7 @@ pub(crate) struct Shared {
 /// through them may or may not have been committed.
 #[derive(Clone)]
 pub(crate) struct Door {
-    /// A writer and its checked rows.
-    pub(crate) rows: mpsc::Sender<(u64, Rows)>,
+    /// A writer, the most lanes that its checked rows have, and those rows.
+    pub(crate) rows: mpsc::Sender<(u64, usize, Rows)>,
     pub(crate) nonce_roots: mpsc::Sender<Vec<Nonce>>,
 }

@@ -1,4 +1,5 @@
-//! The limits on symbols: in a feed, and in one epoch, whose body needs room for each.
+//! The limits on symbols: in a feed, and in one epoch, whose body needs room for each. Each lane of a further kind
+//! counts as a symbol.
 
 use rustc_hash::FxHashSet;
 use tickproof_core::{Format, MAX_EPOCH_SYMBOLS, MAX_SYMBOLS};
@@ -10,9 +11,8 @@ use crate::listings::Symbols;
 /// The limit that `rows` would pass, if any, in a feed that has `listed` and in the open epoch `trades`.
 pub(crate) fn passed_limit(rows: &Rows, format: Format, listed: &Symbols, trades: &Batch) -> Option<String> {
     let pass = |room: usize, is_known: &dyn Fn(&str) -> bool| {
-        let names = rows.submissions().map_while(Result::ok).map(|trade| trade.symbol);
-        rows.count as usize > room
-            && names.filter(|name| !is_known(name)).collect::<FxHashSet<_>>().len() > room
+        rows.most_lanes() > room
+            && rows.lanes().filter(|name| !is_known(name)).collect::<FxHashSet<_>>().len() > room
     };
     // Format 1 had one limit for both, and its log must give the trades that it gave then.
     let most = if format == Format::One { MAX_EPOCH_SYMBOLS } else { MAX_SYMBOLS };
@@ -24,13 +24,13 @@ pub(crate) fn passed_limit(rows: &Rows, format: Format, listed: &Symbols, trades
 }
 
 /// A leader's bound on the open epoch's symbols, so that a publisher who lists many at once waits and is not refused.
-/// Each trade counts as one until that would fill the epoch, so names are read only in a burst.
+/// Each trade counts as new until that would fill the epoch, so names are read only in a burst.
 #[derive(Default)]
 pub(crate) struct EpochSymbols {
     names: FxHashSet<Box<str>>,
-    unread: Vec<Rows>,
-    unread_trades: usize,
-    /// The most trades that an earlier leader put in the epoch.
+    unread: Vec<(usize, Rows)>,
+    unread_lanes: usize,
+    /// The most symbols that an earlier leader put in the epoch.
     inherited: usize,
 }
 
@@ -39,24 +39,24 @@ impl EpochSymbols {
         Self { inherited, ..Self::default() }
     }
 
-    /// Whether the rows may join the epoch. No batch is too large for an empty one.
-    pub(crate) fn has_room(&mut self, rows: &Rows) -> bool {
-        let fits = |bound: usize| bound + rows.count as usize <= MAX_EPOCH_SYMBOLS;
-        while !fits(self.inherited + self.names.len() + self.unread_trades) {
-            let Some(unread) = self.unread.pop() else { return false };
-            for trade in unread.submissions().map_while(Result::ok) {
-                if !self.names.contains(trade.symbol) {
-                    self.names.insert(trade.symbol.into());
+    /// Whether rows with up to so many `lanes` may join the epoch. No batch is too large for an empty one.
+    pub(crate) fn has_room(&mut self, lanes: usize) -> bool {
+        let fits = |bound: usize| bound + lanes <= MAX_EPOCH_SYMBOLS;
+        while !fits(self.inherited + self.names.len() + self.unread_lanes) {
+            let Some((counted, unread)) = self.unread.pop() else { return false };
+            for lane in unread.lanes() {
+                if !self.names.contains(&*lane) {
+                    self.names.insert(lane.into());
                 }
             }
-            self.unread_trades -= unread.count as usize;
+            self.unread_lanes -= counted;
         }
         true
     }
 
-    pub(crate) fn add(&mut self, rows: &Rows) {
-        self.unread_trades += rows.count as usize;
-        self.unread.push(rows.clone());
+    pub(crate) fn add(&mut self, lanes: usize, rows: &Rows) {
+        self.unread_lanes += lanes;
+        self.unread.push((lanes, rows.clone()));
     }
 }
 

@@ -1,9 +1,10 @@
-//! The symbols that a feed has seen. Lane 0 is the market's, with the empty name, and each symbol gets the next
-//! number at its first trade.
+//! The symbols that a feed has seen. Lane 0 is the market's, with the empty name, and each other lane gets the
+//! next number at its first trade.
 
 use std::sync::Arc;
 
 use tickproof_core::Symbol;
+use tickproof_core::kind::is_market;
 
 /// Both lists are cut into runs of about this length, so that a new name copies only one run of each.
 const RUN: usize = 512;
@@ -13,11 +14,17 @@ pub(crate) struct Names {
     by_lane: Vec<Arc<Vec<Symbol>>>,
     /// The lanes in the order of their names.
     sorted: Vec<Arc<Vec<u32>>>,
+    /// Whether a kind of trade has a market beside the regular one.
+    pub has_kinds: bool,
 }
 
 impl Default for Names {
     fn default() -> Self {
-        Self { by_lane: vec![Arc::new(vec![Symbol::default()])], sorted: vec![Arc::new(vec![0])] }
+        Self {
+            by_lane: vec![Arc::new(vec![Symbol::default()])],
+            sorted: vec![Arc::new(vec![0])],
+            has_kinds: false,
+        }
     }
 }
 
@@ -50,6 +57,7 @@ impl Names {
     /// Gives a new name the next lane. Returns that, and the lane that covered the name until now.
     pub fn add(&mut self, name: &str) -> (u32, u32) {
         let (lane, (run, index)) = (self.len(), self.find(name));
+        self.has_kinds |= is_market(name);
         self.by_lane.resize_with(lane / RUN + 1, Arc::default);
         Arc::make_mut(&mut self.by_lane[lane / RUN]).push(name.into());
         let lanes = Arc::make_mut(&mut self.sorted[run]);

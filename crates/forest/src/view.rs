@@ -118,6 +118,11 @@ impl View {
         self.archive.checked(file.id(), file.epoch(epoch.0)).map(Arc::new)
     }
 
+    /// Whether any trade so far is not a regular one.
+    pub fn has_kinds(&self) -> bool {
+        self.state.names.has_kinds
+    }
+
     /// The digest of the newest head, or zeros at the genesis.
     pub fn head(&self) -> Digest {
         self.latest().map_or(Digest::default(), |latest| latest.head.head.digest(self.feed()))

@@ -2,7 +2,7 @@
 
 use tickproof_core::{Cursor, Epoch};
 use tickproof_delivery::relay::Place;
-use tickproof_forest::Stream;
+use tickproof_forest::{Stream, View};
 use tickproof_protocol::TokenBucket;
 
 use crate::budget::Budget;
@@ -26,6 +26,8 @@ pub struct OpenQuery {
     pub(crate) is_unweighed: bool,
     /// Whether it is over a fixed interval, and so has one result.
     pub(crate) is_fixed: bool,
+    /// Whether its proofs list every lane, for a client that takes each for a symbol.
+    pub(crate) would_mix_kinds: bool,
 }
 
 impl OpenQuery {
@@ -44,7 +46,14 @@ impl OpenQuery {
             is_costly: false,
             is_unweighed,
             is_fixed,
+            would_mix_kinds: false,
         }
+    }
+
+    /// Whether its client must be upgraded before `view` can answer it.
+    #[inline]
+    pub(crate) fn is_outdated(&self, view: &View) -> bool {
+        self.would_mix_kinds && view.has_kinds()
     }
 
     /// Notes that it has moved on from `before` in a bundle of `bytes`, of which it may have caused any part.

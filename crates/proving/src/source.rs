@@ -151,12 +151,15 @@ impl Source for Proving {
         self.relays.as_deref()
     }
 
-    fn open(&mut self, text: &str, cursor: Cursor) -> Result<OpenQuery, Declined> {
+    fn open(&mut self, text: &str, cursor: Cursor, is_current: bool) -> Result<OpenQuery, Declined> {
         let query = text.parse::<Query>().map_err(Declined::invalid)?;
         let plan = Plan::new(&self.config.feed, &query);
         let stream = Stream::new(plan.map_err(Declined::invalid)?, cursor).map_err(Declined::invalid)?;
         let declined = self.tamper.as_mut().and_then(|tamper| tamper.declines(stream.plan()));
-        declined.map_or_else(|| Ok(OpenQuery::new(stream, self.end, query.interval.is_some())), Err)
+        let would_mix_kinds = !is_current && stream.plan().scope(true).is_every();
+        let query =
+            OpenQuery { would_mix_kinds, ..OpenQuery::new(stream, self.end, query.interval.is_some()) };
+        declined.map_or(Ok(query), Err)
     }
 
     fn rewind(&mut self, query: &mut OpenQuery, cursor: Cursor) -> Result<(), Declined> {
@@ -171,7 +174,8 @@ impl Source for Proving {
         if self.tamper.as_ref().is_some_and(|tamper| tamper.takes(&query.stream, query.opened)) {
             return Some(0);
         }
-        let (view, _) = self.newest.as_ref().filter(|_| !query.is_costly)?;
+        let (view, _) =
+            self.newest.as_ref().filter(|(view, _)| !query.is_costly && !query.is_outdated(view))?;
         let estimate = query.stream.estimate(view);
         (!estimate.reads_history && estimate.bytes <= QUICK_BYTES as u64).then_some(estimate.bytes as usize)
     }

@@ -32,6 +32,11 @@ impl Task {
     /// Proves it against a view that its machine has, or is about to get. If that fails for want of a file, run it
     /// again once the file has been fetched, or [decline](Self::decline) it.
     pub fn run(&self, view: &View, prover: &mut Prover) -> Result<Proved, FileId> {
+        if self.query.is_outdated(view) {
+            let reason = "this feed has kinds of trade, which your client would take for symbols; upgrade it to 0.4.0 or \
+                          later, or name the symbols";
+            return Ok(self.decline(Declined::invalid(reason)));
+        }
         let (mut query, mut bundle) = (self.query.clone(), Vec::new());
         if std::mem::take(&mut query.is_unweighed)
             && let Err(declined) = self.budget.weigh(

@@ -1,13 +1,20 @@
 //! Trades packed for the trip to the exchange, and kept in that form in its log.
 
+use std::borrow::Cow;
+
 use tickproof_core::codec::{Malformed, Put, Reader};
-use tickproof_core::{Price, Qty, Side, Submission};
+use tickproof_core::{Price, Qty, Side, Submission, TradeKind};
 
 use crate::check_trade;
 use crate::protocol::Rows;
 
 /// A batch is full at this size, some thousands of trades. Larger ones save nothing.
 const FULL_BYTES: usize = 128 << 10;
+/// Beside a trade's side, says that its kind follows.
+const HAS_KIND: u8 = 0x80;
+/// What the shortest trade takes, and what the shortest kind adds.
+const LEAST_TRADE_BYTES: usize = 20;
+const LEAST_KIND_BYTES: usize = 2;
 
 /// Trades that are sent, sequenced and acknowledged together.
 #[derive(Clone, Debug, Default)]
@@ -17,15 +24,25 @@ pub struct TradeBatch {
 }
 
 impl TradeBatch {
-    /// Appends a trade. If it fails [`check_trade`], the exchange refuses the batch and all after it.
+    /// Appends a regular trade. If it fails [`check_trade`], the exchange refuses the batch and all after it.
     ///
     /// It is signed as it is, so pass a row of another program's through [`RowRules`](crate::RowRules) first.
     pub fn push(&mut self, trade: &Submission<'_>) {
+        self.push_as(TradeKind::REGULAR, trade);
+    }
+
+    /// The same for a trade of any kind.
+    pub fn push_as(&mut self, kind: TradeKind, trade: &Submission<'_>) {
         self.trades.put_blob(trade.symbol.as_bytes());
         // Varints of billionths are hardly shorter, and slow for every node to decode.
         self.trades.extend(trade.price.0.to_le_bytes());
         self.trades.extend(trade.qty.0.to_le_bytes());
-        self.trades.push(trade.side as u8);
+        if kind.is_regular() {
+            self.trades.push(trade.side as u8);
+        } else {
+            self.trades.push(trade.side as u8 | HAS_KIND);
+            self.trades.put_blob(kind.name().as_bytes());
+        }
         self.trades.put_blob(trade.reference.as_bytes());
         self.count += 1;
     }
@@ -52,8 +69,21 @@ impl TradeBatch {
 }
 
 impl Rows {
-    /// Decodes the trades. Stop at the first error.
-    pub fn submissions(&self) -> impl Iterator<Item = Result<Submission<'_>, Malformed>> {
+    /// The names of the lanes that each trade goes into, but for the regular market's.
+    pub fn lanes(&self) -> impl Iterator<Item = Cow<'_, str>> {
+        self.trades().map_while(Result::ok).flat_map(|(kind, trade)| {
+            [kind.lane(trade.symbol)].into_iter().chain((!kind.is_regular()).then(|| kind.lane("")))
+        })
+    }
+
+    /// The most [lanes](Self::lanes) that they can have, found without reading them.
+    pub fn most_lanes(&self) -> usize {
+        let count = self.count as usize;
+        count + count.min(self.trades.len().saturating_sub(LEAST_TRADE_BYTES * count) / LEAST_KIND_BYTES)
+    }
+
+    /// Decodes the trades, each with its kind. Stop at the first error.
+    pub fn trades(&self) -> impl Iterator<Item = Result<(TradeKind, Submission<'_>), Malformed>> {
         let mut reader = Reader::new(&self.trades);
         std::iter::from_fn(move || (!reader.is_empty()).then(|| read_trade(&mut reader)))
     }
@@ -67,30 +97,35 @@ impl Rows {
         })
     }
 
-    /// Checks that these are exactly `count` trades, at least one, that the feed can carry.
-    pub fn check(&self) -> Result<(), String> {
-        let mut found = 0;
-        for trade in self.submissions() {
-            let checked = check_trade(&trade.map_err(|error| error.to_string())?);
+    /// Checks that these are exactly `count` trades, at least one, that the feed can carry. Returns how many are not
+    /// regular.
+    pub fn check(&self) -> Result<usize, String> {
+        let (mut found, mut irregular) = (0, 0);
+        for trade in self.trades() {
+            let (kind, trade) = trade.map_err(|error| error.to_string())?;
+            irregular += usize::from(!kind.is_regular());
+            let checked = check_trade(&trade);
             checked.map_err(|error| format!("row {}: {error}", self.first_row.saturating_add(found)))?;
             found += 1;
         }
         match found > 0 && found == u64::from(self.count) {
-            true => Ok(()),
+            true => Ok(irregular),
             false => Err(format!("a batch of {found} trades says that it has {}", self.count)),
         }
     }
 }
 
 #[inline]
-fn read_trade<'a>(reader: &mut Reader<'a>) -> Result<Submission<'a>, Malformed> {
-    Ok(Submission {
-        symbol: read_text(reader)?,
-        price: Price(i64::from_le_bytes(reader.array()?)),
-        qty: Qty(u64::from_le_bytes(reader.array()?)),
-        side: *Side::ALL.get(usize::from(reader.byte()?)).ok_or(Malformed("unknown side"))?,
-        reference: read_text(reader)?,
-    })
+fn read_trade<'a>(reader: &mut Reader<'a>) -> Result<(TradeKind, Submission<'a>), Malformed> {
+    let symbol = read_text(reader)?;
+    let (price, qty) = (Price(i64::from_le_bytes(reader.array()?)), Qty(u64::from_le_bytes(reader.array()?)));
+    let code = reader.byte()?;
+    let side = *Side::ALL.get(usize::from(code & !HAS_KIND)).ok_or(Malformed("unknown side"))?;
+    let kind = match code & HAS_KIND {
+        0 => TradeKind::REGULAR,
+        _ => reader.text()?.parse().map_err(|_| Malformed("unknown kind"))?,
+    };
+    Ok((kind, Submission { symbol, price, qty, side, reference: read_text(reader)? }))
 }
 
 /// [`Reader::text`], with a short cut for the empty ref that most trades have.
@@ -119,9 +154,22 @@ mod tests {
 
     #[test]
     fn trades_round_trip() {
-        let rows = rows_of(&[TRADE, TRADE]);
-        assert_eq!(rows.check(), Ok(()));
-        assert_eq!(rows.submissions().collect::<Vec<_>>(), [Ok(TRADE), Ok(TRADE)]);
+        let (mut batch, kinds) = (TradeBatch::default(), ["", "odd", ""].map(|name| name.parse().unwrap()));
+        kinds.into_iter().for_each(|kind| batch.push_as(kind, &TRADE));
+        let rows = batch.into_rows(7);
+        assert_eq!(rows.check(), Ok(1));
+        assert_eq!(Vec::from_iter(rows.trades()), kinds.map(|kind| Ok((kind, TRADE))));
+        assert_eq!(Vec::from_iter(rows.lanes()), ["CU", "\x1fodd\x1fCU", "\x1fodd\x1f", "CU"]);
+    }
+
+    #[test]
+    fn the_bound_on_lanes_is_exact_for_the_shortest_trades() {
+        let mut batch = TradeBatch::default();
+        for kind in ["", "a", "", "b", "c"] {
+            batch.push_as(kind.parse().unwrap(), &Submission { symbol: "A", reference: "", ..TRADE });
+            let rows = batch.clone().into_rows(1);
+            assert_eq!(rows.most_lanes(), rows.lanes().count());
+        }
     }
 
     #[test]

@@ -1,6 +1,6 @@
 //! What the feed can carry of one trade.
 
-use tickproof_core::{MAX_REFERENCE_BYTES, MAX_SYMBOL_BYTES, Submission};
+use tickproof_core::{MAX_REFERENCE_BYTES, MAX_SYMBOL_BYTES, Submission, TradeKind};
 
 /// Why a submission cannot become a trade.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -14,6 +14,9 @@ pub enum TradeError {
     /// See [`MAX_REFERENCE_BYTES`].
     #[error("the ref is longer than {MAX_REFERENCE_BYTES} bytes")]
     LongReference,
+    /// See [`TradeKind::MARK`].
+    #[error("the symbol starts with the character U+001F, which marks a kind of trade")]
+    MarkedSymbol,
 }
 
 /// Checks the limits on one trade.
@@ -22,6 +25,7 @@ pub fn check_trade(trade: &Submission<'_>) -> Result<(), TradeError> {
         (0, _) => Err(TradeError::EmptySymbol),
         (symbol, _) if symbol > MAX_SYMBOL_BYTES => Err(TradeError::LongSymbol),
         (_, reference) if reference > MAX_REFERENCE_BYTES => Err(TradeError::LongReference),
+        _ if trade.symbol.starts_with(TradeKind::MARK) => Err(TradeError::MarkedSymbol),
         _ => Ok(()),
     }
 }

@@ -2,7 +2,7 @@
 
 use std::cmp::Reverse;
 
-use tickproof_core::Submission;
+use tickproof_core::{Submission, TradeKind};
 
 use crate::protocol::{Listed, Summary};
 use crate::{Fingerprint, TradeBatch, Trail};
@@ -39,9 +39,9 @@ struct Given {
 }
 
 impl Given {
-    fn push(&mut self, trade: &Submission<'_>) {
+    fn push(&mut self, kind: TradeKind, trade: &Submission<'_>) {
         self.rows += 1;
-        self.batch.push(trade);
+        self.batch.push_as(kind, trade);
         if self.batch.is_full() {
             self.take_in();
         }
@@ -89,7 +89,7 @@ impl<'a> Overlap<'a> {
 
     /// Takes the source's next trade, and returns whether later ones matter.
     pub fn push(&mut self, trade: &Submission<'_>) -> bool {
-        self.given.push(trade);
+        self.given.push(TradeKind::REGULAR, trade);
         let rows = self.given.rows;
         while let Some(stream) = self.longer.pop_if(|stream| stream.summary.rows == rows) {
             if self.given.begin(&stream.summary) == Some(true) {
@@ -153,9 +153,14 @@ impl Published {
     /// Whether the source's next trade is among the published ones. They are compared at rows 1, 2, 4, 8… and at the
     /// last, and only then is it certain. Once they have differed, every call fails.
     pub fn skips(&mut self, trade: &Submission<'_>) -> Result<bool, Mismatch> {
+        self.skips_as(TradeKind::REGULAR, trade)
+    }
+
+    /// The same for a trade of any kind.
+    pub fn skips_as(&mut self, kind: TradeKind, trade: &Submission<'_>) -> Result<bool, Mismatch> {
         let skips = self.given.rows < self.rows() && !self.differs;
         if skips {
-            self.given.push(trade);
+            self.given.push(kind, trade);
             self.differs = self.given.begin(&self.stream) == Some(false);
         }
         match self.finish() {

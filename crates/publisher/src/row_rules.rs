@@ -2,10 +2,10 @@
 
 use std::collections::HashSet;
 
-use tickproof_core::Submission;
+use tickproof_core::{KindError, Submission, TradeKind};
 
 use crate::totals::is_label;
-use crate::{Invisible, TradeError, Undecodable, check_reference, check_trade, clean_symbol};
+use crate::{Invisible, KindCodes, TradeError, Undecodable, check_reference, check_trade, clean_symbol};
 
 /// Why a row is not taken for a trade.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -19,6 +19,12 @@ pub enum RowError {
     /// It has this symbol. See [`RowRules::symbols`].
     #[error("the symbol {} is not listed", quoted(.0))]
     Unlisted(String),
+    /// Its kind is this, which is no kind's name.
+    #[error("{} is no kind of trade: {KindError}", quoted(.0))]
+    Kind(String),
+    /// Its kind has this code. See [`RowRules::kinds`].
+    #[error("no kind of trade is given for {}", quoted(.0))]
+    Code(String),
     /// Its symbol is damaged.
     #[error(transparent)]
     Symbol(#[from] Invisible),
@@ -49,6 +55,8 @@ pub struct RowRules {
     pub symbols: Option<HashSet<String>>,
     /// The actions that mean a new trade, besides `new` and the empty one.
     pub new_actions: Vec<String>,
+    /// What the values in the column of kinds mean, unless they are the kinds' own names.
+    pub kinds: Option<KindCodes>,
 }
 
 impl RowRules {
@@ -61,6 +69,14 @@ impl RowRules {
         match known.any(|word| word.eq_ignore_ascii_case(action.trim())) {
             true => Ok(()),
             false => Err(RowError::Action(action.into())),
+        }
+    }
+
+    /// Reads a value in the column of kinds.
+    pub fn kind(&self, value: &str) -> Result<TradeKind, RowError> {
+        match &self.kinds {
+            Some(codes) => codes.kind(value).ok_or_else(|| RowError::Code(value.trim().into())),
+            None => value.trim().parse().map_err(|_| RowError::Kind(value.trim().into())),
         }
     }
 

@@ -9,6 +9,7 @@ mod exchange;
 mod generate;
 mod init;
 mod keys;
+mod kinds;
 mod liar;
 mod members;
 mod publish;
@@ -61,6 +62,7 @@ commands! {
     Relays => relays,
     Archive => archive,
     Keys => keys,
+    Kinds => kinds,
     Publishers => publishers,
     Members => members,
     Backup => backup,

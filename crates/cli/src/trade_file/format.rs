@@ -6,12 +6,12 @@ use std::str::FromStr;
 
 use encoding_rs::Encoding;
 use tickproof_core::Side;
-use tickproof_publisher::{RowRules, clean_symbol};
+use tickproof_publisher::{KindCodes, RowRules, clean_symbol};
 
 use super::numbers::Mark;
 
-/// The parts of a trade, and then what says whether the row is one.
-pub const PARTS: [&str; 6] = ["symbol", "price", "qty", "side", "ref", RowRules::ACTION];
+/// The parts of a trade, and then what says whether the row is one, and of which kind.
+pub const PARTS: [&str; 7] = ["symbol", "price", "qty", "side", "ref", RowRules::ACTION, "kind"];
 
 /// Places among [`PARTS`].
 pub const SYMBOL: usize = 0;
@@ -19,11 +19,13 @@ pub const NUMBERS: [usize; 2] = [1, 2];
 pub const SIDE: usize = 3;
 pub const REF: usize = 4;
 pub const ACTION: usize = 5;
+pub const KIND: usize = 6;
 
 #[derive(Clone, Debug, Default, clap::Args)]
 #[command(next_help_heading = "Reading the file")]
 pub struct Format {
-    /// The header's names for symbol, price, qty, side, ref and action, where they differ. `side=` ignores a column
+    /// The header's names for symbol, price, qty, side, ref and action, where they differ. `side=` ignores a column.
+    /// A column of kinds is read only if it is named here, as in kind=COND
     #[arg(long, value_name = "symbol=A,price=B,...", default_value = "", hide_default_value = true)]
     pub(super) columns: ColumnNames,
     /// The first line is a trade. --columns then takes positions, from 1 [default: symbol=1,price=2,qty=3]
@@ -38,6 +40,10 @@ pub struct Format {
     /// The values of the action column that mean a new trade, besides `new` and an empty one. Any other is refused
     #[arg(long, value_name = "new=T,...", default_value = "", hide_default_value = true)]
     pub(super) actions: Actions,
+    /// Which kind of trade each value of the kind column means. `*` stands for all the rest, and an empty value is
+    /// regular [default: the values are the kinds' own names]
+    #[arg(long, value_name = "odd=I|X,regular=*", value_parser = parse_kinds)]
+    pub(super) kinds: Option<KindCodes>,
     /// Refuse any symbol that this file does not list. It has one on each line
     #[arg(long, value_name = "FILE", value_parser = read_symbols)]
     pub(super) symbols: Option<HashSet<String>>,
@@ -73,6 +79,7 @@ impl Format {
             no_totals: self.no_totals,
             symbols: self.symbols.clone(),
             new_actions: self.actions.0.clone(),
+            kinds: self.kinds.clone(),
         }
     }
 }
@@ -83,6 +90,13 @@ fn read_symbols(path: &str) -> Result<HashSet<String>, String> {
         clean_symbol(symbol).map(String::from).map_err(|error| format!("line {line}: {error}"))
     };
     (1..).zip(text.lines()).map(clean).collect()
+}
+
+pub(super) fn parse_kinds(text: &str) -> Result<KindCodes, String> {
+    let lists: Option<Vec<_>> = text.split_terminator(',').map(|list| list.split_once('=')).collect();
+    let lists = lists.ok_or("expected kinds with their values, such as odd=I|X,regular=*")?;
+    let pairs = lists.into_iter().flat_map(|(kind, codes)| codes.split('|').map(move |code| (kind, code)));
+    KindCodes::new(pairs).map_err(|error| error.to_string())
 }
 
 fn parse_encoding(name: &str) -> Result<&'static Encoding, &'static str> {

@@ -2,7 +2,7 @@
 
 use anyhow::{Result, bail};
 
-use super::format::{ACTION, Format, NUMBERS, PARTS, SYMBOL};
+use super::format::{ACTION, Format, KIND, NUMBERS, PARTS, SYMBOL};
 use super::numbers::is_number;
 use super::records::{Lines, Record};
 use super::{OPEN_QUOTE, bad_line, quoted, unpadded};
@@ -112,7 +112,7 @@ impl Candidate {
 }
 
 fn name(part: usize, format: &Format) -> &str {
-    format.columns.0[part].as_deref().unwrap_or(PARTS[part])
+    format.columns.0[part].as_deref().unwrap_or(if part == KIND { "" } else { PARTS[part] })
 }
 
 fn is_needed(part: usize, format: &Format) -> bool {
@@ -124,6 +124,9 @@ fn is_needed(part: usize, format: &Format) -> bool {
 impl Header {
     /// Reads up to and including the header, if there is one.
     pub fn find(lines: &mut Lines, format: &Format) -> Result<Self> {
+        if format.kinds.is_some() && !is_needed(KIND, format) {
+            bail!(BadInput("--kinds needs the column that it reads, as in --columns kind=COND".into()));
+        }
         let (mut line, mut above, mut open) = (Vec::new(), Vec::new(), Vec::<Candidate>::new());
         while lines.number < MAX_TITLE_LINES && lines.next(&mut line)? {
             let alone = Candidate::all(&line, lines.number)?;

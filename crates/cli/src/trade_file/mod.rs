@@ -19,10 +19,10 @@ use std::str::FromStr;
 
 use anyhow::Result;
 use encoding_rs_io::DecodeReaderBytesBuilder;
-use tickproof_core::{NumberError, Qty, Submission};
+use tickproof_core::{NumberError, Qty, Submission, TradeKind};
 use tickproof_publisher::{RowError, RowRules, quoted};
 
-use self::format::{ACTION, NUMBERS, PARTS, REF, SIDE, SYMBOL};
+use self::format::{ACTION, KIND, NUMBERS, PARTS, REF, SIDE, SYMBOL};
 pub use self::format::{Compression, Format};
 use self::header::{Header, SEPARATORS};
 use self::numbers::{Notation, Problem};
@@ -37,6 +37,7 @@ const OPEN_QUOTE: &str = "a quote opens here and is not closed in this row";
 /// A trade, and the rest of its row.
 pub struct Row<'a> {
     pub trade: Submission<'a>,
+    pub kind: TradeKind,
     /// Whether a line end follows it.
     pub is_ended: bool,
     record: &'a Record,
@@ -183,12 +184,7 @@ impl Reader {
         self.unended.map_or(Ok(()), |line| Err(UnendedLine(line)))
     }
 
-    /// The next trade, or `None` at the end.
-    pub fn next(&mut self) -> Result<Option<Submission<'_>>> {
-        Ok(self.next_row()?.map(|row| row.trade))
-    }
-
-    /// Like [`next`](Self::next), with the rest of the row.
+    /// The next trade with the rest of its row, or `None` at the end.
     pub fn next_row(&mut self) -> Result<Option<Row<'_>>> {
         let Some(line) = self.next_record()? else { return Ok(None) };
         self.check_shift(line)?;
@@ -214,6 +210,7 @@ impl Reader {
         let written = (symbol, self.marked && self.header.columns[SYMBOL] == Some(0));
         let row = Row {
             trade,
+            kind: self.rules.kind(unpadded(text(KIND)?)).map_err(|error| bad_row(line, &error))?,
             is_ended: !self.lines.is_unended,
             record: &self.record,
             header: &self.header,
@@ -233,7 +230,7 @@ impl Reader {
         let (holds, word) =
             (|part: usize| header.columns[part] == Some(last), String::from_utf8_lossy(record.field(last)));
         // In text, what looks like the closing quote may be the first of two that stand for one.
-        let is_text = holds(SYMBOL) || holds(REF);
+        let is_text = holds(SYMBOL) || holds(REF) || holds(KIND);
         let may_go_on = NUMBERS.into_iter().any(holds)
             || holds(SIDE) && !self.format.sides.is_whole(unpadded(&word))
             || header.actions.contains(&last) && !unpadded(&word).eq_ignore_ascii_case("new");
@@ -365,6 +362,8 @@ fn bad_row(line: u64, error: &RowError) -> anyhow::Error {
     let remedy = match error {
         RowError::Total(_) => "; remove the row, or give --no-totals if every row is a trade",
         RowError::Unlisted(_) => "; remove the row, or add the symbol to the --symbols file",
+        RowError::Kind(_) => "; say what the column's values mean, as in --kinds 'odd=I|X,regular=*'",
+        RowError::Code(_) => "; add it to --kinds, where regular=* covers all the rest",
         RowError::Action(_) => {
             "; remove the row and any that it undoes. If it is a trade, say so as in --actions new=T, or give \
              --columns side=action if that column holds sides"

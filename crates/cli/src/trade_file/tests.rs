@@ -14,7 +14,7 @@ fn read(file: impl AsRef<[u8]>, format: &Format) -> String {
         let ((), mut reader) = Reader::check(open, &Format { finished: true, ..format.clone() }, |(), _| {})?;
         let mut out = Vec::new();
         let mut writer = Writer::new(&mut out)?;
-        while let Some(trade) = reader.next()? {
+        while let Some(Row { trade, .. }) = reader.next_row()? {
             writer.write(&trade)?;
         }
         drop(writer);
@@ -309,7 +309,7 @@ fn a_column_of_actions_is_never_ignored() {
 fn a_line_that_is_cut_at_any_byte_gives_its_own_trade_or_none() {
     let trade = |text: &str, flags| {
         let mut reader = Reader::new(Cursor::new(text.to_owned()), &format_of(flags)).unwrap();
-        let trade = reader.next().ok()?.map(|trade| format!("{trade:?}"));
+        let trade = reader.next_row().ok()?.map(|trade| format!("{trade:?}"));
         reader.finish().ok().map(|()| trade.expect("no row is left out unannounced"))
     };
     for (header, row, flags, needs_no_end) in [
@@ -407,5 +407,36 @@ fn damaged_text_never_becomes_a_symbol_or_a_ref() {
     for row in [&b"\x83g\x83,1,1,"[..], b"A,1,1,\x83g\x83"] {
         let message = read_with([b"symbol,price,qty,ref\n", row, b"\n"].concat(), "--encoding shift_jis");
         assert!(message.starts_with("line 2: ") && message.contains("undecodable"), "{message}");
+    }
+}
+
+#[test]
+fn a_column_of_kinds_is_read_only_when_named_and_each_value_is_matched_whole() {
+    let kinds = |values: &str, columns: &str, codes: Option<&str>| {
+        let file = format!("symbol,price,qty,kind\nA,1,1,{}", values.replace(';', "\nA,1,1,"));
+        let kinds = codes.map(super::format::parse_kinds).transpose()?;
+        let format = Format { columns: columns.parse()?, kinds, ..Format::default() };
+        let add = |names: &mut Vec<String>, row: &Row<'_>| names.push(row.kind.to_string());
+        let checked = Reader::check(|| Ok(Cursor::new(file.clone())), &format, add);
+        checked.map(|(names, _)| names.join(" ")).map_err(|error| error.to_string())
+    };
+    assert_eq!(kinds("odd;Future\n", "", None).unwrap(), "regular regular");
+    assert_eq!(kinds(" odd ;;regular\n", "kind=kind", None).unwrap(), "odd regular regular");
+    assert_eq!(
+        kinds(" I;@ I;i;II;\n", "kind=kind", Some("odd=I|@ I,late=*")).unwrap(),
+        "odd odd late late regular"
+    );
+    assert_eq!(kinds("odd;od", "kind=kind", None).unwrap(), "odd", "the last line may have been cut");
+    for (values, columns, codes, cause) in [
+        ("odd;I\n", "kind=kind", None, "line 3: \"I\" is no kind"),
+        ("I;X\n", "kind=kind", Some("odd=I"), "line 3: no kind of trade is given for \"X\""),
+        ("I\n", "", Some("odd=I"), "--columns kind="),
+        ("I\n", "kind=COND", None, "no column is named \"COND\""),
+        ("I\n", "kind=kind", Some("odd=I,late=I"), "\"I\" is given twice"),
+        ("I\n", "kind=kind", Some("Odd=I"), "\"Odd\" is no kind"),
+        ("I\n", "kind=kind", Some("odd=I|"), "always means a regular"),
+    ] {
+        let error = kinds(values, columns, codes).unwrap_err();
+        assert!(error.contains(cause), "{error}");
     }
 }

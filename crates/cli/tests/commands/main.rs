@@ -14,6 +14,7 @@ mod exec;
 mod faults;
 mod generate;
 mod keys;
+mod kinds;
 mod lies;
 mod members;
 mod operator;

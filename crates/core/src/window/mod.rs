@@ -75,8 +75,8 @@ impl Subscription {
         let plan = Plan::new(feed, query)?;
         let (first, timetable) =
             (first.min(Epoch::MAX), query.since.then(|| Timetable::new(feed, query)).transpose()?);
-        let schedule =
-            plan.schedule(timetable.as_ref().and_then(|it| it.resume_at(first)).unwrap_or(plan.align(first)));
+        let schedule = plan
+            .schedule(timetable.as_ref().and_then(|it| it.first_from(first)).unwrap_or(plan.align(first)));
         let mut periods = timetable.map(|timetable| Box::new(Periods::new(timetable)));
         let known = periods.as_mut().map_or(schedule.start_of(schedule.first), |it| it.begin(&schedule));
         let window = Window::new(&plan);

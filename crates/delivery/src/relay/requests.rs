@@ -288,7 +288,7 @@ impl<S: Source> Relay<S> {
         }
         let weight = (1 + entry.text.len() / BYTES_PER_WEIGHT) as u16;
         self.census.take_query(&self.limits, lease.user, lease.weight, weight.into())?;
-        let stream = self.source.open(entry.text, entry.cursor).inspect_err(|_| {
+        let stream = self.source.open(entry.text, entry.cursor, lease.is_current).inspect_err(|_| {
             self.census.give_back(lease.user, Held { queries: weight.into(), ..Held::default() });
         })?;
         let (id, due, sent) = (entry.id, stream.due(), (Epoch::MAX, -NEVER));

@@ -22,8 +22,9 @@ pub trait Source {
     /// The operator's newest list of relays.
     fn relays(&self) -> Option<&RelayList>;
 
-    /// Starts a query at a cursor. Both come from a stranger.
-    fn open(&mut self, text: &str, cursor: Cursor) -> Result<Self::Stream, Declined>;
+    /// Starts a query at a cursor. Both come from a stranger, who says whether its client [is
+    /// current](tickproof_protocol::Want::is_current).
+    fn open(&mut self, text: &str, cursor: Cursor, is_current: bool) -> Result<Self::Stream, Declined>;
 
     /// Moves a stream back or ahead to another cursor.
     fn rewind(&mut self, stream: &mut Self::Stream, cursor: Cursor) -> Result<(), Declined>;

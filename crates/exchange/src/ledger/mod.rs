@@ -80,6 +80,9 @@ pub(crate) struct Ledger {
     /// Whether each page that starts from now on has format 2.
     #[serde(skip)]
     pub(crate) upgraded: bool,
+    /// Whether publishers may give trades a kind.
+    #[serde(skip)]
+    pub(crate) has_kinds: bool,
 
     last_time_ns: u64,
     members: BTreeSet<NodeId>,
@@ -91,7 +94,7 @@ impl Ledger {
     /// The fields of version 1, and then those added since.
     pub(crate) fn encode(&self) -> postcard::Result<Vec<u8>> {
         let Streams { hints, records, beginnings, .. } = &self.streams;
-        postcard::to_stdvec(&(self, hints, self.upgraded, records, beginnings))
+        postcard::to_stdvec(&(self, hints, self.upgraded, records, beginnings, self.has_kinds))
     }
 
     pub(crate) fn decode(bytes: &[u8]) -> postcard::Result<Self> {
@@ -103,7 +106,10 @@ impl Ledger {
             (ledger.streams.records, added) = postcard::take_from_bytes(added)?;
         }
         if !added.is_empty() {
-            ledger.streams.beginnings = postcard::from_bytes(added)?;
+            (ledger.streams.beginnings, added) = postcard::take_from_bytes(added)?;
+        }
+        if !added.is_empty() {
+            ledger.has_kinds = postcard::from_bytes(added)?;
         }
         Ok(ledger)
     }

@@ -64,9 +64,9 @@ impl<'a> Pacer<'a> {
     /// The cold symbols in `rows`, and how many of those are new.
     fn count(&self, rows: &Rows) -> (usize, usize) {
         let (now, listed) = (self.due(), self.shared.listings.symbols.read());
-        let names = rows.submissions().map_while(Result::ok).map(|trade| trade.symbol);
-        let cold =
-            FxHashSet::from_iter(names.filter(|name| listed.get(*name).is_none_or(|last| last.is_cold(now))));
-        (cold.len(), cold.into_iter().filter(|name| !listed.contains_key(*name)).count())
+        let cold = FxHashSet::from_iter(
+            rows.lanes().filter(|name| listed.get(&**name).is_none_or(|last| last.is_cold(now))),
+        );
+        (cold.len(), cold.into_iter().filter(|name| !listed.contains_key(&**name)).count())
     }
 }

@@ -19,7 +19,7 @@ impl FirstRows {
         }
         self.rows += 1;
         let mut batch = TradeBatch::default();
-        batch.push(&row.trade);
+        batch.push_as(row.kind, &row.trade);
         self.trades.add(&batch.into_rows(self.rows));
         self.text.update(&row.plain_text());
         // A line with no end may yet grow, so it counts only if there is no other.

@@ -7,7 +7,6 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, bail};
 use parking_lot::Mutex;
-use tickproof_core::Submission;
 use tickproof_publisher::Beginning;
 
 use super::first_rows::FirstRows;
@@ -16,7 +15,7 @@ use super::names::Contents;
 use super::stdin::Stdin;
 use crate::exit::{BadInput, UnendedLine, bad_input};
 use crate::progress;
-use crate::trade_file::{Compression, Format, Reader};
+use crate::trade_file::{Compression, Format, Reader, Row};
 
 const GROWING: &str = "publish a growing file with --stream NAME --resume";
 
@@ -94,22 +93,22 @@ impl Input {
     }
 
     /// Shows `wants_more` a file's trades from the first, apart from [`next`](Self::next).
-    pub fn scan(&self, mut wants_more: impl FnMut(&Submission<'_>) -> bool) -> Result<()> {
+    pub fn scan(&self, mut wants_more: impl FnMut(&Row<'_>) -> bool) -> Result<()> {
         let Some((frozen, _)) = &self.checked else { return Ok(()) };
         let mut scan = || {
             let mut reader = self.reader.restart(frozen.read())?;
-            while reader.next()?.is_some_and(|trade| wants_more(&trade)) {}
+            while reader.next_row()?.is_some_and(|row| wants_more(&row)) {}
             anyhow::Ok(())
         };
         scan().with_context(|| self.name.clone())
     }
 
-    pub fn next(&mut self) -> Result<Option<Submission<'_>>> {
+    pub fn next(&mut self) -> Result<Option<Row<'_>>> {
         let Some(row) = self.reader.next_row().with_context(|| self.name.clone())? else { return Ok(None) };
         if self.first_to_come > 0 {
             self.first_to_come -= 1;
             self.first.lock().add(&row);
         }
-        Ok(Some(row.trade))
+        Ok(Some(row))
     }
 }

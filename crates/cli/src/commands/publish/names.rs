@@ -43,6 +43,10 @@ impl Contents {
         self.first.add(row);
         encode(&mut self.encoded, &row.trade);
         self.trades.update(&self.encoded);
+        if !row.kind.is_regular() {
+            // No trade starts with a zero, since every symbol has a length.
+            self.trades.update([&[0], row.kind.name().as_bytes(), &[0]].concat());
+        }
         row.others().for_each(|field| self.add_other(field));
     }
 

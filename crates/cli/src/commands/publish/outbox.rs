@@ -104,15 +104,16 @@ impl Outbox {
         rate: Option<NonZeroU64>,
     ) -> Result<()> {
         while let Err(mismatch) = published.finish() {
-            published.skips(&input.next()?.ok_or(OtherRows(mismatch))?).map_err(OtherRows)?;
+            let row = input.next()?.ok_or(OtherRows(mismatch))?;
+            published.skips_as(row.kind, &row.trade).map_err(OtherRows)?;
         }
         compared.send(()).ok();
         let mut pace = rate.map(Pace::new);
-        while let Some(trade) = input.next()? {
+        while let Some(row) = input.next()? {
             pace.iter_mut().for_each(Pace::wait);
             let mut state = self.state.lock();
             self.emptied.wait_while(&mut state, |state| state.batch.is_full());
-            state.batch.push(&trade);
+            state.batch.push_as(row.kind, &row.trade);
             if state.batch.len() == 1 || state.batch.is_full() {
                 self.filled.notify_one();
             }

@@ -35,7 +35,7 @@ pub fn of_file(input: &Input, contents: &Contents, resume: bool, survey: &Survey
     }
     // The streams of earlier releases have these in place of beginnings.
     let mut overlap = Overlap::new(streams.iter().filter(|stream| stream.summary.trail.is_none()));
-    input.scan(|trade| overlap.push(trade))?;
+    input.scan(|row| overlap.push(&row.trade))?;
     if let Some(stream) =
         overlap.finish().or(streams.iter().filter(has_rows).find(|it| contents.has_text_of(it)))
     {

@@ -1,0 +1,35 @@
+//! `tickproof kinds`
+
+use std::path::PathBuf;
+
+use anyhow::Result;
+use tickproof_exchange::Operator;
+
+/// Let a feed from an earlier release take kinds of trade
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(subcommand)]
+    action: Action,
+}
+
+#[derive(clap::Subcommand)]
+enum Action {
+    /// Let publishers give trades a kind, for good. Upgrade every member and relay first: a relay of 0.3.0 or earlier
+    /// stops following the feed at the first such trade
+    Enable {
+        /// operator.toml, from `init`
+        #[arg(long, value_name = "FILE")]
+        operator: PathBuf,
+    },
+}
+
+#[tokio::main(flavor = "current_thread")]
+pub async fn run(args: Args) -> Result<()> {
+    let Action::Enable { operator } = args.action;
+    Operator::load(operator)?.enable_kinds().await?;
+    outln!("publishers may now give trades a kind")?;
+    outln!(
+        "a relay of 0.3.0 or earlier stops following the feed at the first such trade, until it is upgraded"
+    )?;
+    Ok(())
+}
