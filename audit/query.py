@@ -2,7 +2,7 @@
 
 import operator
 from collections.abc import Callable
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from typing import Any, NamedTuple, Self
 
 from audit import decimals
@@ -15,6 +15,8 @@ COMPARISONS: dict[str, Callable[[int, int], bool]] = {
     ">=": operator.ge,
 }
 ZONE, ZONE_MINUTES = "+05:45", 345
+REGULAR = "regular"
+LASTS = ("last", "prev_close")
 
 
 class Trade(NamedTuple):
@@ -26,6 +28,7 @@ class Trade(NamedTuple):
     qty: int
     side: str | None
     ref: str | None
+    kind: str = REGULAR
 
 
 class Bound(NamedTuple):
@@ -58,13 +61,20 @@ class Query:
     bounds: tuple[Bound, ...] = ()
     side: str | None = None
     minute: int | None = None
-    """The minute of the day, in UTC, that it is aligned to."""
+    """The minute of the day, in UTC, that it is aligned to, or that its periods start at."""
+    kinds: tuple[str, ...] = (REGULAR,)
+    by_kind: bool = False
+    since: bool = False
+    """Whether the window is a period that starts anew. Such a query is aligned."""
+    phase: int = 0
+    """How many epochs of the first period lie before the genesis. See `placed`."""
 
     @classmethod
     def from_json(cls, fields: dict[str, Any]) -> Self:
         tuples: dict[str, Any] = {
             "columns": tuple(fields["columns"]),
             "symbols": tuple(fields["symbols"]),
+            "kinds": tuple(fields["kinds"]),
             "bounds": tuple(Bound(*bound) for bound in fields["bounds"]),
         }
         return cls(**(fields | tuples))
@@ -73,9 +83,23 @@ class Query:
     def filtered(self) -> bool:
         return bool(self.bounds or self.side)
 
+    @property
+    def looks_back(self) -> bool:
+        return any(column in LASTS for column in self.columns)
+
+    @property
+    def groups(self) -> tuple[str, ...]:
+        return ("symbol",) * self.grouped + ("kind",) * self.by_kind
+
+    def placed(self, genesis_ns: int, epoch_ns: int) -> Self:
+        """The same query on a feed that began then."""
+        epochs = (genesis_ns - (self.minute or 0) * 60 * 10**9) // epoch_ns
+        return replace(self, phase=epochs % self.window) if self.since else self
+
     def matches(self, trade: Trade) -> bool:
         return (
             (not self.symbols or trade.symbol in self.symbols)
+            and trade.kind in self.kinds
             and (self.side is None or trade.side == self.side)
             and all(bound.holds(trade) for bound in self.bounds)
         )
@@ -90,21 +114,25 @@ class Query:
             conditions.append(f"symbol {among}")
         if self.side:
             conditions.append(f"side = '{self.side}'")
-        columns = ("symbol", *self.columns) if self.grouped else self.columns
+        if self.kinds != (REGULAR,):
+            conditions.append(f"kind IN ({', '.join(map(repr, self.kinds[::order]))})")
+        columns = (*self.groups, *self.columns)
         text = case(f"SELECT {', '.join(columns) or '*'} FROM trades")
         if conditions:
             text += " WHERE " + " AND ".join(conditions[::order])
-        return text + " GROUP BY symbol" * self.grouped
+        return text + f" GROUP BY {', '.join(self.groups[::order])}" * bool(self.groups)
 
     def text(self, epoch_ns: int, respelt: bool = False) -> str:
         def duration(epochs: int) -> str:
             ns = epochs * epoch_ns
             return f"{decimals.show(ns)}s" if respelt else f"{ns // 10**6}ms"
 
+        hour, minute = divmod(((self.minute or 0) + ZONE_MINUTES) % 1440, 60)
+        time, every = f"'{hour:02}:{minute:02} {ZONE}'", f" EVERY {duration(self.step)}"
+        if self.since:
+            start = f"EACH {duration(self.window)}" if self.minute is None else time
+            return f"{self.selection(respelt)} SINCE {start}" + every * (self.step > 1)
         text = f"{self.selection(respelt)} WINDOW {duration(self.window)}"
         if self.step > 1:
-            text += f" EVERY {duration(self.step)}" + " ALIGNED" * self.aligned
-        if self.minute is not None:
-            hour, minute = divmod((self.minute + ZONE_MINUTES) % 1440, 60)
-            text += f" TO '{hour:02}:{minute:02} {ZONE}'"
-        return text
+            text += every + " ALIGNED" * self.aligned
+        return text if self.minute is None else f"{text} TO {time}"

@@ -16,7 +16,6 @@ import threading
 import time
 from contextlib import suppress
 from dataclasses import asdict
-from datetime import UTC, datetime, timedelta
 from decimal import Decimal
 from pathlib import Path
 from typing import Any
@@ -36,6 +35,8 @@ def _trade(trade: Any) -> dict[str, object]:
     fields: dict[str, object] = trade._asdict() | {"time_ns": str(trade.time_ns)}
     if trade.ref is None:
         del fields["ref"]
+    if trade.kind == "regular":
+        del fields["kind"]
     return fields
 
 
@@ -52,7 +53,8 @@ def _fields(event: Any, seen: set[int]) -> dict[str, object]:
     else:
         return {"event": re.sub(r"\B([A-Z])", r"_\1", type(event).__name__).lower()} | asdict(event)
     head = {key: getattr(event, key) for key in ("query", "epoch", "fresh", "relay")}
-    return {"event": "result", "end_ns": str(event.end_ns)} | head | content
+    times = {key: str(getattr(event, key)) for key in ("start_ns", "end_ns")}
+    return {"event": "result"} | times | head | content
 
 
 def _write(data: bytes) -> None:
@@ -101,8 +103,7 @@ def query(args: argparse.Namespace) -> None:
 
 def verify(args: argparse.Namespace) -> None:
     for proven in tickproof.verify(args.feed, *args.words):
-        start_us = (proven.start - datetime.fromtimestamp(0, UTC)) // timedelta(microseconds=1)
-        _print(proven.result, set(), text=proven.query, start_ns=str(start_us * 1000))
+        _print(proven.result, set(), text=proven.query)
 
 
 def publish(args: argparse.Namespace) -> None:
@@ -112,7 +113,7 @@ def publish(args: argparse.Namespace) -> None:
         rows = list(csv.DictReader(file))
     with (
         Path(args.acks).open("ab+", buffering=0) as out,
-        tickproof.Publisher(args.to, source.stem, resume=args.resume) as publisher,
+        tickproof.Publisher(args.to, source.stem, resume=args.resume, kind="kind") as publisher,
     ):
         out.seek(0)
         *lines, torn = out.read().split(b"\n")

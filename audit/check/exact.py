@@ -31,6 +31,7 @@ def check_query(
     name: str, query: Query, results: list[Json], tape: Tape, settings: Settings, verdict: Verdict
 ) -> Opinions:
     opinions: Opinions = {}
+    query = query.placed(settings.end_ns(-1), settings.epoch_ns)
     epochs = [result["epoch"] for result in results]
     matching = tape.matching(query, range(window(query, min(epochs)).start, max(epochs) + 1))
     if query.columns:
@@ -41,6 +42,9 @@ def check_query(
         epoch = result["epoch"]
         if int(result["end_ns"]) != settings.end_ns(epoch):
             error = f"end_ns is {result['end_ns']}"
+        start_ns = settings.end_ns(window(query, epoch).start - 1)
+        if query.since and result.get("start_ns") != str(start_ns):
+            error = f"start_ns is {result.get('start_ns')}"
         if error:
             where = f"{name} epoch {epoch} from {result['relay']}"
             verdict.broken(Promise.EXACT, f"{where}: {error}; {query.text(settings.epoch_ns)}")
@@ -65,7 +69,9 @@ def _check_never_traded(subscriber: Subscriber, tape: Tape, verdict: Verdict) ->
                 claims[event["query"]] = event["symbols"]
             elif event["event"] == "result":
                 for symbol in claims.pop(event["query"], ()):
-                    if tape.has_traded(symbol, event["epoch"]):
+                    if tape.has_traded(
+                        symbol, subscriber.queries[event["query"]].kinds, event["epoch"]
+                    ):
                         verdict.broken(
                             Promise.EXACT,
                             f"{subscriber.name}: {symbol} had traded by epoch {event['epoch']}",
@@ -84,9 +90,9 @@ def _aggregates(
         elif (
             "count" in query.columns
             and not query.filtered
-            and (count := sum(row["count"] for row in rows)) != tape.count(epochs)
+            and (count := sum(row["count"] for row in rows)) != tape.count(epochs, query.kinds)
         ):
-            yield f"counts {count} trades, and the census {tape.count(epochs)}"
+            yield f"counts {count} trades, and the census {tape.count(epochs, query.kinds)}"
         elif query.grouped:
             known = [row for row in rows if row["symbol"] in tape.known]
             yield _difference(known, oracle.rows(epoch, tape.known))

@@ -173,6 +173,8 @@ def _parsed(line: bytes) -> Json | None:
 
 
 def trade_from_row(row: list[str], seq: int, epoch: int, time_ns: int | None) -> Trade:
-    symbol, price, qty, side, ref = row
+    symbol, price, qty, side, ref, *kind = row
     numbers = decimals.parse(price), decimals.parse(qty)
-    return Trade(seq, epoch, time_ns, symbol, *numbers, side or None, ref or None)
+    return Trade(
+        seq, epoch, time_ns, symbol, *numbers, side or None, ref or None, *filter(None, kind)
+    )

@@ -6,11 +6,12 @@ from itertools import accumulate
 
 from audit.decimals import divide_half_even, show
 from audit.folder import Json
-from audit.query import Query, Trade
+from audit.query import REGULAR, Query, Trade
 
 
 def window(query: Query, epoch: int) -> range:
-    return range(max(0, epoch + 1 - query.window), epoch + 1)
+    length = (epoch + query.phase) % query.window + 1 if query.since else query.window
+    return range(max(0, epoch + 1 - length), epoch + 1)
 
 
 class Series:
@@ -38,6 +39,10 @@ class Series:
                 return show(turnover, 18)
             case "vwap":
                 return show(divide_half_even(turnover, volume)) if volume else None
+            case "last":
+                return show(self._prices[stop - 1]) if stop else None
+            case "prev_close":
+                return show(self._prices[start - 1]) if start else None
             case _ if start == stop:
                 return None
             case "open":
@@ -51,21 +56,22 @@ class Series:
 class Aggregate:
     def __init__(self, query: Query, matching: list[Trade]) -> None:
         self._query = query
-        groups: dict[str, list[Trade]] = defaultdict(list) if query.grouped else {"": []}
+        groups: dict[tuple[str, ...], list[Trade]] = defaultdict(list) if query.groups else {(): []}
         for trade in matching:
-            groups[trade.symbol if query.grouped else ""].append(trade)
-        self._groups = {name: Series(groups[name]) for name in sorted(groups, key=str.encode)}
+            groups[tuple(getattr(trade, name) for name in query.groups)].append(trade)
+        ordered = sorted(groups, key=lambda key: [name.encode() for name in key])
+        self._groups = {key: Series(groups[key]) for key in ordered}
 
     def rows(self, epoch: int, only: set[str] | None = None) -> list[Json]:
         query, rows = self._query, []
-        for symbol, series in self._groups.items():
-            if only is not None and symbol not in only:
+        for key, series in self._groups.items():
+            if only is not None and key[0] not in only:
                 continue
             start, stop = series.span(window(query, epoch))
-            if query.grouped and start == stop:
+            if key and stop == (0 if query.looks_back else start):
                 continue
             row: Json = {column: series.value(column, start, stop) for column in query.columns}
-            rows.append({"symbol": symbol} | row if query.grouped else row)
+            rows.append(dict(zip(query.groups, key, strict=True)) | row)
         return rows
 
 
@@ -82,4 +88,6 @@ def printed(trade: Trade) -> Json:
         fields["time_ns"] = str(trade.time_ns)
     if trade.ref is not None:
         fields["ref"] = trade.ref
+    if trade.kind != REGULAR:
+        fields["kind"] = trade.kind
     return fields

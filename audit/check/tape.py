@@ -13,7 +13,7 @@ from collections import defaultdict
 from audit.check.history import History, Publication, Subscriber, trade_from_row
 from audit.decimals import UNIT
 from audit.folder import EXCERPT, LARGE_DIGITS, Json
-from audit.query import Query, Trade
+from audit.query import REGULAR, Query, Trade
 
 LARGE = 10 ** (LARGE_DIGITS - 1) * UNIT
 
@@ -56,15 +56,25 @@ class Tape:
         self._by_symbol: dict[str, list[Trade]] = defaultdict(list)
         for trade in self._trades:
             self._by_symbol[trade.symbol].append(trade)
+        self._kinds: dict[str, list[int]] = defaultdict(list)
+        """The epochs of the trades that are not regular, all of which are the audit's own."""
+        for trade in self.own:
+            if trade.kind != REGULAR:
+                self._kinds[trade.kind].append(trade.epoch)
         self._large = [trade for trade in self._trades if trade.qty >= LARGE]
         self._negative = [trade for trade in self._trades if trade.price < 0]
 
     def epoch_of(self, seq: int) -> int:
         return bisect_left(self.edges, seq) - 1
 
-    def count(self, epochs: range) -> int:
-        last = len(self.edges) - 1
-        return self.edges[min(epochs.stop, last)] - self.edges[min(epochs.start, last)]
+    def count(self, epochs: range, kinds: tuple[str, ...]) -> int:
+        def before(epoch: int) -> int:
+            others = (
+                bisect_left(at, epoch) for kind, at in self._kinds.items() if kind not in kinds
+            )
+            return self.edges[min(epoch, len(self.edges) - 1)] - sum(others)
+
+        return before(epochs.stop) - before(epochs.start)
 
     def settles(self, query: Query, epochs: range) -> bool:
         """Whether the tape has every trade that the query could match in those epochs."""
@@ -72,7 +82,11 @@ class Tape:
             bool(query.symbols)  # the recorder names only its own symbols and tracked ones
             or _only_large(query)
             or _only_negative(query)
-            or all(epoch in self._whole or epoch >= len(self.edges) - 1 for epoch in epochs)
+            or REGULAR not in query.kinds
+            or all(
+                epoch in self._whole or epoch >= len(self.edges) - 1
+                for epoch in range(0 if query.looks_back else epochs.start, epochs.stop)
+            )
         )
 
     def matching(self, query: Query, epochs: range) -> list[Trade]:
@@ -85,13 +99,16 @@ class Tape:
         ]
         found: list[Trade] = []
         for trades in sources:
-            start = bisect_left(trades, epochs.start, key=lambda trade: trade.epoch)
+            start = bisect_left(
+                trades, 0 if query.looks_back else epochs.start, key=lambda trade: trade.epoch
+            )
             stop = bisect_left(trades, epochs.stop, key=lambda trade: trade.epoch)
             found += filter(query.matches, trades[start:stop])
         return sorted(found)
 
-    def has_traded(self, symbol: str, epoch: int) -> bool:
-        return any(trade.epoch <= epoch for trade in self._by_symbol[symbol][:1])
+    def has_traded(self, symbol: str, kinds: tuple[str, ...], epoch: int) -> bool:
+        first = next((trade for trade in self._by_symbol[symbol] if trade.kind in kinds), None)
+        return first is not None and first.epoch <= epoch
 
     def _placed(self, publication: Publication, by_ref: dict[str | None, Json]) -> dict[int, Trade]:
         """A row whose acknowledgement nobody heard is looked for in the feed, by its ref."""

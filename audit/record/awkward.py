@@ -24,22 +24,24 @@ PRICES: dict[str, list[int]] = {
 }
 QUANTITIES = [0, 1, 3, UNIT - 1, UNIT, UNIT, 2 * UNIT, 500 * UNIT, MAX_QTY]
 SYMBOLS = tuple(PRICES)
+KINDS = ("regular", "odd", "oddlot", "block")
 REFS = ["", "", 'a "quoted", ref', "銅\u202e", "r" * 64]
 
 
 def write_trades(
-    path: Path, rng: random.Random, rate: int, seconds: int, unique_refs: bool
+    path: Path, rng: random.Random, rate: int, seconds: int, unique_refs: bool, has_kinds: bool
 ) -> None:
     with path.open("w", newline="", encoding="utf-8") as file:
         rows = csv.writer(file, lineterminator="\n")
-        rows.writerow(["symbol", "price", "qty", "side", "ref"])
+        rows.writerow(["symbol", "price", "qty", "side", "ref", "kind"])
         for row in range(rate * seconds):
             symbol = _symbol(rng, row / rate, seconds)
             qty = {"AU.ZERO": 0, FLICKER: UNIT}.get(symbol, rng.choice(QUANTITIES))
             odd = rng.random() < 0.3 and not unique_refs
             ref = rng.choice(REFS) if odd else f"{path.stem}-{row + 1}"
             side = rng.choice(["buy", "sell", ""])
-            rows.writerow([symbol, show(rng.choice(PRICES[symbol])), show(qty), side, ref])
+            kind = rng.choice(KINDS) if has_kinds and rng.random() < 0.3 else ""
+            rows.writerow([symbol, show(rng.choice(PRICES[symbol])), show(qty), side, ref, kind])
 
 
 def _symbol(rng: random.Random, second: float, seconds: int) -> str:

@@ -1,8 +1,11 @@
 """The subscribers that stay for the whole run."""
 
+import time
+from dataclasses import replace
+
 from audit.folder import CENSUS, Place
 from audit.query import Query
-from audit.record import questions
+from audit.record import awkward, questions
 from audit.record.clients import Desk
 from audit.record.plan import Plan
 from audit.record.watcher import Watcher
@@ -13,13 +16,16 @@ CAPTIVE, RESIDENT, RESTARTER = "captive", "resident", "restarter"
 def founders(desk: Desk, plan: Plan, prices: dict[str, list[int]]) -> list[Watcher]:
     """Those that an old release can run too. Their cursors take them through an upgrade."""
     rng, kept = plan.rng("founders"), Place.NEW_FILE
+    census = questions.CENSUS_QUERIES
+    if desk.has_kinds:
+        census = [replace(query, kinds=awkward.KINDS) for query in census]
     watchers = [
-        Watcher(desk, CENSUS, questions.CENSUS_QUERIES, first_epoch=0, place=kept),
+        Watcher(desk, CENSUS, census, first_epoch=0, place=kept),
         Watcher(desk, "copper", [questions.COPPER], place=kept),
         Watcher(desk, "market-0", questions.MARKET_QUERIES, place=kept),
     ]
     for number in range(plan.subscribers // 3):
-        queries = questions.draw_some(rng, prices, brief=False)
+        queries = questions.draw_some(rng, prices, brief=False, for_old_release=True)
         watchers.append(Watcher(desk, f"{RESIDENT}-c{number}", queries, place=kept))
     return watchers + [
         Watcher(desk, f"{RESTARTER}-{place.name.lower()}", questions.RESTART_QUERIES, place=place)
@@ -36,7 +42,10 @@ def others(
     def drawn() -> list[Query]:
         return questions.draw_some(rng, prices, brief=False)
 
-    watchers = [Watcher(desk, "market-1", questions.MARKET_QUERIES)]
+    session = questions.session(time.time_ns(), desk.epoch_ns)
+    watchers = [
+        Watcher(desk, "market-1", questions.MARKET_QUERIES + questions.NEWER_QUERIES + [session])
+    ]
     for number in range(plan.subscribers - plan.subscribers // 3):
         client = desk.clients["command-tcp" if number % 2 else "command"]
         offset = rng.choice([0, 0, -3600, -5, 300]) if plan.false_clocks else 0
@@ -52,7 +61,7 @@ def others(
             )
         if client.scheme or client.library:
             name, queries = f"{RESIDENT}-{client.name}", questions.LIVELY + drawn()
-            queries.append(questions.TIME_OF_DAY)
+            queries += [questions.TIME_OF_DAY, session]
             named = rng.sample(relays, len(relays)) if client.scheme else []
             watchers.append(Watcher(desk, name, queries, named, client=client))
     restarts = [

@@ -3,12 +3,13 @@
 import random
 import subprocess
 from collections import Counter
+from dataclasses import replace
 from pathlib import Path
 
 from audit import decimals
 from audit.decimals import UNIT
 from audit.folder import market_arguments
-from audit.query import COMPARISONS, Bound, Query
+from audit.query import COMPARISONS, LASTS, Bound, Query
 from audit.record import awkward
 
 SUMS = ("count", "volume", "turnover", "vwap")
@@ -58,6 +59,35 @@ MARKET_QUERIES = [
 ]
 """These match trades of untracked symbols. They are few, so that subscribers can be compared."""
 
+NEWER_QUERIES = [
+    Query((), 10, 5, kinds=("odd", "block")),
+    Query(COLUMNS, 100, 10, kinds=awkward.KINDS, grouped=True, by_kind=True),
+    Query((*LASTS, *COLUMNS), 50, 10, aligned=True, since=True, grouped=True),
+]
+"""Queries of the whole market that no old release takes."""
+
+
+def session(now_ns: int, epoch_ns: int) -> Query:
+    """A watchlist whose day starts with the next minute."""
+    minute, day = (now_ns // (60 * 10**9) + 1) % 1440, 86_400 * 10**9 // epoch_ns
+    watchlist = Query((*LASTS, *COLUMNS), day, 5, aligned=True, grouped=True, since=True)
+    return replace(watchlist, symbols=(*awkward.SYMBOLS, awkward.NEVER), minute=minute)
+
+
+def with_newer_clauses(rng: random.Random, query: Query) -> Query:
+    """Perhaps gives a drawn query kinds, last prices or a period."""
+    if query in MARKET_QUERIES:
+        return query
+    if rng.random() < 0.3:
+        kinds = tuple(rng.sample(awkward.KINDS, rng.randint(1, len(awkward.KINDS))))
+        query = replace(query, kinds=kinds, by_kind=bool(query.columns) and rng.random() < 0.5)
+    if query.columns and not query.filtered and rng.random() < 0.5:
+        query = replace(query, columns=(*query.columns, *rng.sample(LASTS, rng.randint(1, 2))))
+    if rng.random() < 0.3:
+        period = max(1, query.window // query.step) * query.step
+        query = replace(query, window=period, since=True, aligned=True)
+    return query
+
 
 def sample_prices(program: Path, seed: int, rate: int) -> dict[str, list[int]]:
     """COPPER and some quieter symbols of the background market, with their first prices."""
@@ -73,8 +103,11 @@ def sample_prices(program: Path, seed: int, rate: int) -> dict[str, list[int]]:
     return prices
 
 
-def draw_some(rng: random.Random, tracked: dict[str, list[int]], brief: bool) -> list[Query]:
-    return [draw(rng, tracked, brief) for _ in range(rng.randint(1, 4))]
+def draw_some(
+    rng: random.Random, tracked: dict[str, list[int]], brief: bool, for_old_release: bool = False
+) -> list[Query]:
+    drawn = [draw(rng, tracked, brief) for _ in range(rng.randint(1, 4))]
+    return drawn if for_old_release else [with_newer_clauses(rng, query) for query in drawn]
 
 
 def draw(rng: random.Random, tracked: dict[str, list[int]], brief: bool) -> Query:

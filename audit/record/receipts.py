@@ -25,7 +25,9 @@ class Receipt:
     ) -> None:
         self._desk = desk
         self._name = name
-        self._query = replace(query, window=min(query.window, epoch + 1), step=1, aligned=False)
+        self._query = replace(
+            query, window=min(query.window, epoch + 1), step=1, aligned=False, since=False
+        )
         self._epoch = epoch
         self._client = client
         argv = client.command("query", desk.feed, relays)

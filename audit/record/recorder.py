@@ -83,6 +83,7 @@ class Recorder:
             self.log,
             Growth(plan.folder),
             plan.sandboxed,
+            has_kinds=not plan.old,
         )
         self._observers = [children.thread(lambda: self._desk.growth.run(self._quiet))]
 
@@ -332,7 +333,7 @@ class Recorder:
                     unsettled.remove(receipt)
             if not self.over.is_set():
                 query, client = (
-                    questions.draw(rng, self._prices, False),
+                    questions.with_newer_clauses(rng, questions.draw(rng, self._prices, False)),
                     rng.choice(self._roaming()),
                 )
                 ago = rng.choice(

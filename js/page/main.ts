@@ -14,6 +14,8 @@ const EXAMPLES = {
   "Copper above 9,100": "SELECT * FROM trades WHERE symbol = 'COPPER' AND price > 9100 WINDOW 5m",
   "VWAP per symbol": "SELECT symbol, vwap FROM trades GROUP BY symbol WINDOW 60s EVERY 1s",
   "Large buys": "SELECT count, volume FROM trades WHERE side = 'buy' AND qty >= 100 WINDOW 10s",
+  Today: "SELECT symbol, last, prev_close, high, low, volume FROM trades GROUP BY symbol SINCE '09:30 America/New_York' EVERY 1s",
+  "Forming candle": "SELECT close, open, high, low, volume FROM trades WHERE symbol = 'COPPER' SINCE EACH 1m",
 };
 const FRAME_MS = 100;
 /** A relay whose results come within this time of each other is in use, however old they are. */
@@ -46,7 +48,7 @@ class App {
     }
     if (this.#results) this.client.unsubscribe(this.#results.query.id);
     [this.#results, this.#symbol] = [results, undefined];
-    const columns = results?.query.columns.filter((column) => column !== "symbol") ?? [];
+    const columns = results?.query.columns.filter((column) => column !== "symbol" && column !== "kind") ?? [];
     byId("column").replaceChildren(...columns.map((column) => make("option", "", column)));
     byId("column").hidden = columns.length < 2;
     this.#table.reset(results);
@@ -91,7 +93,7 @@ class App {
   /** Groups that do not select their symbol could not be told apart, so it is added. */
   #subscribe(text: string): Query {
     const query = this.client.subscribe(text);
-    const isGrouped = hasClause(text, /\bgroup\s+by\b/i);
+    const isGrouped = hasClause(text, /\bgroup\s+by\s+(kind\s*,\s*)?symbol\b/i);
     if (!isGrouped || query.columns.includes("symbol")) return query;
     this.client.unsubscribe(query.id);
     return this.client.subscribe(text.replace(/select\s/i, "$&symbol, "));

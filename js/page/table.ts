@@ -1,14 +1,14 @@
 import type { Result, Row, Trade } from "../dist/index.js";
 import { byId, count, fill, make, timeOfDay, toMs } from "./dom.js";
 import { Paced } from "./paced.js";
-import type { Results } from "./results.js";
+import { hasClause, type Results } from "./results.js";
 import { byRuns, sorted, type Work } from "./work.js";
 
 /** More rows than this would make each redraw slow. */
 const PAGE_ROWS = 100;
 /** Prices come early, so that a narrow screen shows them. */
 const TRADE_COLUMNS = ["symbol", "price", "qty", "side", "time", "seq", "ref"];
-const TEXT_COLUMNS = new Set(["symbol", "side", "ref"]);
+const TEXT_COLUMNS = new Set(["symbol", "kind", "side", "ref"]);
 
 type Cells = Partial<Record<string, string | number | null>>;
 
@@ -33,7 +33,8 @@ export class Table {
 
   /** Starts afresh for a new query, or for none. */
   reset(results: Results | undefined): void {
-    this.#columns = results?.selectsTrades ? TRADE_COLUMNS : (results?.query.columns ?? []);
+    const kind = hasClause(results?.query.text ?? "", /\bkind\b/i) ? ["kind"] : [];
+    this.#columns = results?.selectsTrades ? [...TRADE_COLUMNS, ...kind] : (results?.query.columns ?? []);
     [this.#order, this.#page, this.#search.value] = [undefined, 0, ""];
     const heading = (column: string) => {
       const onclick = () => this.#sortBy(column);

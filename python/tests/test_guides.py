@@ -56,6 +56,16 @@ def test_a_settlement_receipt(market: Network) -> None:
     assert re.fullmatch(rb"settled at \d+\.?\d*\n", settled)
 
 
+def test_a_brokers_screen(market: Network) -> None:
+    command = [sys.executable, "-c", *examples("A broker's screen", "python")]
+    with subprocess.Popen(command, cwd=market.folder, stdout=subprocess.PIPE, text=True) as process:
+        assert process.stdout is not None
+        shown = "".join(process.stdout.readline() for _ in range(12))
+        process.kill()
+    assert re.search(r"^COPPER [\d.]+ change \S+ volume [\d.]+$", shown, re.MULTILINE)
+    assert re.search(r"^candle of \S+ \d\d:\d\d:\S+ {'open': Decimal", shown, re.MULTILINE)
+
+
 def test_the_days_bars_and_then_live(market: Network) -> None:
     (program,) = examples("The day's bars, and then live", "python")
     command = [sys.executable, "-c", program.replace("1m", "1s")]

@@ -352,7 +352,7 @@ impl Acknowledger<'_> {
                 }
                 if ledger.streams.is_fading(stream) {
                     // No stream expects row 0, so this adds nothing, and only counts as a use.
-                    self.door.rows.try_send((self.writer, TradeBatch::default().into_rows(0))).ok();
+                    self.door.rows.try_send((self.writer, 0, TradeBatch::default().into_rows(0))).ok();
                 }
                 let unsent = stream.acks.range(stream.acks.partition_point(|ack| ack.end_row() <= row)..);
                 unsent.take_while(|ack| ack.epoch < end.0).copied().collect()

@@ -74,6 +74,11 @@ pub struct Format {
 }
 
 impl Format {
+    /// Whether a column of kinds is named.
+    pub fn has_kinds(&self) -> bool {
+        self.columns.0[KIND].as_ref().is_some_and(|name| !name.is_empty())
+    }
+
     pub(super) fn rules(&self) -> RowRules {
         RowRules {
             no_totals: self.no_totals,

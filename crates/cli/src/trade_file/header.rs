@@ -124,7 +124,7 @@ fn is_needed(part: usize, format: &Format) -> bool {
 impl Header {
     /// Reads up to and including the header, if there is one.
     pub fn find(lines: &mut Lines, format: &Format) -> Result<Self> {
-        if format.kinds.is_some() && !is_needed(KIND, format) {
+        if format.kinds.is_some() && !format.has_kinds() {
             bail!(BadInput("--kinds needs the column that it reads, as in --columns kind=COND".into()));
         }
         let (mut line, mut above, mut open) = (Vec::new(), Vec::new(), Vec::<Candidate>::new());

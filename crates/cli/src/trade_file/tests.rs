@@ -309,7 +309,7 @@ fn a_column_of_actions_is_never_ignored() {
 fn a_line_that_is_cut_at_any_byte_gives_its_own_trade_or_none() {
     let trade = |text: &str, flags| {
         let mut reader = Reader::new(Cursor::new(text.to_owned()), &format_of(flags)).unwrap();
-        let trade = reader.next_row().ok()?.map(|trade| format!("{trade:?}"));
+        let trade = reader.next_row().ok()?.map(|Row { trade, .. }| format!("{trade:?}"));
         reader.finish().ok().map(|()| trade.expect("no row is left out unannounced"))
     };
     for (header, row, flags, needs_no_end) in [

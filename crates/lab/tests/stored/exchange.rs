@@ -20,18 +20,18 @@ use crate::world::update;
 
 /// An acknowledged batch: the next [`BATCH`] trades of [`history`].
 #[derive(Serialize, Deserialize)]
-struct Acknowledged {
+pub struct Acknowledged {
     first_seq: u64,
     time_ns: u64,
-    epoch: Epoch,
+    pub epoch: Epoch,
     /// The digest of the head that signed it.
-    head: Digest,
+    pub head: Digest,
 }
 
 const BATCH: usize = 100;
 
 /// A clock that is set back by this many nanoseconds, so that the node has no years of epochs to sign.
-struct SetBack(u64);
+pub struct SetBack(pub u64);
 
 impl tickproof_disk::Disk for SetBack {}
 
@@ -41,13 +41,13 @@ impl Host for SetBack {
     }
 }
 
-struct Running {
-    node: Node,
+pub struct Running {
+    pub node: Node,
     views: watch::Receiver<Option<View>>,
 }
 
 impl Running {
-    async fn start(file: NodeFile, host: SetBack) -> Self {
+    pub async fn start(file: NodeFile, host: SetBack) -> Self {
         let (sender, views) = watch::channel(None);
         let on_view = Box::new(move |view: &View| _ = sender.send(Some(view.clone())));
         Self {
@@ -59,7 +59,7 @@ impl Running {
     }
 
     /// Waits until it has signed `epoch`.
-    async fn view_of(&mut self, epoch: Epoch) -> View {
+    pub async fn view_of(&mut self, epoch: Epoch) -> View {
         let signed = self.views.wait_for(|view| view.as_ref().is_some_and(|view| view.end() > epoch));
         match tokio::time::timeout(Duration::from_secs(60), signed).await.expect("the node signs") {
             Ok(view) => view.clone().unwrap(),
@@ -68,7 +68,7 @@ impl Running {
     }
 }
 
-fn copy_folder(from: &Path, to: &Path) {
+pub fn copy_folder(from: &Path, to: &Path) {
     fs::create_dir_all(to).unwrap();
     for entry in fs::read_dir(from).unwrap().map(Result::unwrap) {
         let (from, to) = (entry.path(), to.join(entry.file_name()));

@@ -4,6 +4,7 @@ mod exchange;
 #[allow(dead_code, reason = "shared with the verifier's tests")]
 #[path = "../../../core/tests/proofs/history.rs"]
 mod history;
+mod kinds;
 #[allow(dead_code, reason = "shared with the verifier's tests")]
 #[path = "../../../core/tests/proofs/random.rs"]
 mod random;

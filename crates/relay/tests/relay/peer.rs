@@ -43,6 +43,8 @@ pub struct Peer {
     pub bundles: usize,
     /// The most fragments that a train has had.
     pub longest_train: u8,
+    /// What it says of its release.
+    pub is_current: bool,
 }
 
 /// Whatever is no update.
@@ -80,6 +82,7 @@ impl Peer {
             notes: VecDeque::new(),
             bundles: 0,
             longest_train: 0,
+            is_current: true,
         }
     }
 
@@ -167,7 +170,7 @@ impl Peer {
             key_serial: keyring.lowest_serial(),
             has_key: false,
             list_serial: None,
-            is_current: true,
+            is_current: self.is_current,
             nonce,
             cookie: if let Way::Datagrams { cookie, .. } = &mut self.way { cookie.take() } else { None },
             holes: None,

@@ -129,10 +129,15 @@ impl Source {
 
     /// Signs and publishes one epoch of just these trades.
     pub fn step_with<'a>(&mut self, trades: impl Iterator<Item = Submission<'a>>) {
+        self.step_as(TradeKind::REGULAR, trades);
+    }
+
+    /// The same for trades of any kind.
+    pub fn step_as<'a>(&mut self, kind: TradeKind, trades: impl Iterator<Item = Submission<'a>>) {
         let (feed, epoch) = (self.file.feed, self.forest.view().end());
         let mut batch = Batch::new(Seq(self.next_seq));
         for (time_ns, trade) in (feed.start_ns(epoch)..).zip(trades) {
-            batch.push(time_ns, &trade);
+            batch.push_as(kind, time_ns, &trade);
             self.next_seq += 1;
         }
         let body = batch.index(&feed, epoch);

@@ -70,7 +70,9 @@ pub struct Args {
 
 pub fn run(args: Args) -> Result<()> {
     let open_input = || Input::open(&args.file, &args.format, args.stream.is_some() && args.resume);
-    let Some(to) = args.to.as_ref().filter(|_| !args.dry_run) else { return print(open_input()?) };
+    let Some(to) = args.to.as_ref().filter(|_| !args.dry_run) else {
+        return print(open_input()?, args.format.has_kinds());
+    };
     let (started, credentials) = (Instant::now(), PublisherFile::load(to)?);
     let ack_file = args.open_acks(Path::exists)?;
     let input = open_input()?;
@@ -91,10 +93,10 @@ impl Args {
     }
 }
 
-fn print(mut input: Input) -> Result<()> {
-    let mut out = Writer::new(output::Stdout)?;
-    while let Some(trade) = input.next()? {
-        out.write(&trade)?;
+fn print(mut input: Input, has_kinds: bool) -> Result<()> {
+    let mut out = Writer::with_kinds(output::Stdout, has_kinds)?;
+    while let Some(row) = input.next()? {
+        out.write_as(has_kinds.then_some(row.kind), &row.trade)?;
     }
     out.flush()?;
     input.finish()

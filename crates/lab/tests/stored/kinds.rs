@@ -1,0 +1,103 @@
+//! Feeds that release 0.3.0 made, before there were kinds of trade.
+
+use std::fs;
+use std::net::TcpListener;
+
+use tempfile::TempDir;
+use tickproof_core::{Epoch, FeedFile, Price, Qty, Side, Submission, TradeKind};
+use tickproof_exchange::{Host, NodeFile, Operator, RealHost};
+use tickproof_forest::PAGE_EPOCHS;
+use tickproof_publisher::{Publisher, PublisherFile, Start, TradeBatch};
+
+use crate::exchange::{Acknowledged, Running, SetBack, copy_folder};
+use crate::stored::stored;
+
+/// Where the stored files say that the node listens.
+const STORED_ADDRESS: &str = "127.0.0.1:26700";
+
+/// A copy of a stored feed, in which each acknowledged batch has one regular trade of each of some symbols.
+struct OldFeed {
+    dir: TempDir,
+    address: String,
+    set_back_ns: u64,
+}
+
+impl OldFeed {
+    /// Starts its node, and checks that it has those trades under the heads that 0.3.0 signed.
+    async fn open(name: &str, symbols: &[&str]) -> (Self, Running) {
+        let dir = tempfile::tempdir().unwrap();
+        copy_folder(&stored(name, |_| {}), dir.path());
+        let read = |name| fs::read_to_string(dir.path().join(name)).unwrap();
+        let address = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap().to_string();
+        for name in ["operator.toml", "publisher.toml"] {
+            fs::write(dir.path().join(name), read(name).replace(STORED_ADDRESS, &address)).unwrap();
+        }
+        let feed = read("feed.toml").parse::<FeedFile>().unwrap().feed;
+        let acknowledged: Vec<Acknowledged> = serde_json::from_str(&read("acknowledged.json")).unwrap();
+        let resumed = Epoch(acknowledged.last().unwrap().epoch.0 + PAGE_EPOCHS);
+        let old =
+            Self { dir, address, set_back_ns: RealHost.wall_ns().saturating_sub(feed.start_ns(resumed)) };
+        let mut running = old.start().await;
+        let view = running.view_of(resumed).await;
+        for ack in acknowledged {
+            let signed = view.epoch(ack.epoch).unwrap();
+            assert_eq!(signed.head.head.digest(&feed), ack.head);
+            let trades = signed.body.trades(&feed, ack.epoch);
+            assert!(trades.iter().map(|trade| &*trade.symbol).eq(symbols.iter().copied()));
+            assert!(trades.iter().all(|trade| trade.kind.is_regular()));
+        }
+        (old, running)
+    }
+
+    async fn start(&self) -> Running {
+        let mut file = NodeFile::load(&self.dir.path().join("exchange-0/node.toml")).unwrap();
+        file.addresses.listen = Some(self.address.clone());
+        file.addresses.feed_listen = Some("127.0.0.1:0".into());
+        Running::start(file, SetBack(self.set_back_ns)).await
+    }
+
+    /// Publishes one trade, and returns its epoch.
+    async fn publish(&self, stream: &str, kind: &str, symbol: &str) -> Result<Epoch, String> {
+        let file = PublisherFile::load(&self.dir.path().join("publisher.toml")).unwrap();
+        let (mut publisher, mut acks) = Publisher::open(&file, stream, Start::New).await.unwrap();
+        let (mut batch, kind) = (TradeBatch::default(), kind.parse::<TradeKind>().unwrap());
+        batch.push_as(
+            kind,
+            &Submission { symbol, price: Price(1), qty: Qty(1), side: Side::Buy, reference: "" },
+        );
+        publisher.send(batch).await.unwrap();
+        acks.next().await.map(|ack| Epoch(ack.unwrap().epoch)).map_err(|error| error.to_string())
+    }
+
+    async fn enable_kinds(&self) -> anyhow::Result<()> {
+        Operator::load(self.dir.path().join("operator.toml"))?.enable_kinds().await
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_old_feed_takes_kinds_only_once_they_are_enabled_and_then_for_good() {
+    let (old, mut running) = OldFeed::open("v2/before-kinds", &["A", "A\x1fodd", "\x1fB"]).await;
+    let refusal = old.publish("early", "odd", "A").await.unwrap_err();
+    assert!(refusal.contains("tickproof kinds enable"), "{refusal}");
+    let refusal = old.publish("sly", "", "\x1fodd\x1fA").await.unwrap_err();
+    assert!(refusal.contains("U+001F"), "{refusal}");
+
+    old.enable_kinds().await.unwrap();
+    let epoch = old.publish("enabled", "odd", "A").await.unwrap();
+    running.view_of(Epoch(epoch.0 + PAGE_EPOCHS)).await;
+    running.node.stop().await;
+    let mut running = old.start().await;
+    let epoch = old.publish("restarted", "late", "A").await.unwrap();
+    let view = running.view_of(epoch).await;
+    assert_eq!(view.epoch(epoch).unwrap().body.trades(view.feed(), epoch)[0].kind.name(), "late");
+    old.enable_kinds().await.unwrap();
+    running.node.stop().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn old_symbols_that_read_as_lanes_of_kinds_replay_to_the_same_heads_and_bar_kinds() {
+    let (old, running) = OldFeed::open("v2/marked-symbols", &["A", "\x1fodd\x1fA", "\x1flate\x1f"]).await;
+    let refusal = old.enable_kinds().await.unwrap_err().to_string();
+    assert!(refusal.contains("would pass for a kind"), "{refusal}");
+    running.node.stop().await;
+}

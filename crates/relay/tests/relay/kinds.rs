@@ -1,0 +1,39 @@
+//! Clients from before there were kinds of trade.
+
+use tickproof_core::{Price, Qty, Refusal, Side, Submission};
+
+use crate::peer::Peer;
+use crate::source::Source;
+
+#[test]
+fn at_the_first_kind_an_old_client_is_told_to_upgrade_if_its_proofs_list_every_lane() {
+    let mut source = Source::new(20);
+    source.step(5);
+    let relay = source.relay(|_| {});
+    relay.catch_up(&source);
+    let queries = [
+        ("symbol, count FROM trades GROUP BY symbol", true),
+        ("symbol, count FROM trades WHERE side = 'buy' GROUP BY symbol", true),
+        ("count FROM trades", false),
+        ("* FROM trades WHERE symbol = 'COPPER'", false),
+    ];
+    let mut peers = Vec::new();
+    for ((query, lists_lanes), is_current) in queries.into_iter().flat_map(|it| [(it, false), (it, true)]) {
+        let mut peer = Peer::connect(&source, &relay);
+        peer.is_current = is_current;
+        peer.subscribe(&format!("SELECT {query} WINDOW 1s"), source.newest());
+        peer.follow(&source);
+        peers.push((peer, lists_lanes && !is_current));
+    }
+    let trade = Submission { symbol: "COPPER", price: Price(1), qty: Qty(1), side: Side::Buy, reference: "" };
+    source.step_as("odd".parse().unwrap(), [trade].into_iter());
+    for (mut peer, is_refused) in peers {
+        if is_refused {
+            peer.expect_refusal(Some(0), Refusal::Invalid, "upgrade");
+            assert_eq!(peer.queries[0].1.len(), 1);
+        } else {
+            peer.follow(&source);
+        }
+        peer.assert_exact(&source);
+    }
+}
