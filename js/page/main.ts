@@ -14,7 +14,8 @@ const EXAMPLES = {
   "Copper above 9,100": "SELECT * FROM trades WHERE symbol = 'COPPER' AND price > 9100 WINDOW 5m",
   "VWAP per symbol": "SELECT symbol, vwap FROM trades GROUP BY symbol WINDOW 60s EVERY 1s",
   "Large buys": "SELECT count, volume FROM trades WHERE side = 'buy' AND qty >= 100 WINDOW 10s",
-  Today: "SELECT symbol, last, prev_close, high, low, volume FROM trades GROUP BY symbol SINCE '09:30 America/New_York' EVERY 1s",
+  Today:
+    "SELECT symbol, last, prev_close, high, low, volume FROM trades GROUP BY symbol SINCE '09:30 America/New_York' EVERY 1s",
   "Forming candle": "SELECT close, open, high, low, volume FROM trades WHERE symbol = 'COPPER' SINCE EACH 1m",
 };
 const FRAME_MS = 100;

@@ -55,15 +55,24 @@ test("kinds, growing windows and last prices are what the native client gives", 
   writeFileSync(csv, "symbol,price,qty,kind\nJSK,5,1,odd\nJSK,6,1,block\n");
   await run(PROGRAM, ["publish", "--to", cluster.publisher, "--columns", "kind=kind", csv]);
   const among = "FROM trades WHERE kind IN ('odd', 'block')";
-  const queries = [`SELECT * ${among} WINDOW 10m`, `SELECT kind, last, count ${among} GROUP BY kind SINCE EACH 300ms`];
+  const queries = [
+    `SELECT * ${among} WINDOW 10m`,
+    `SELECT kind, last, count ${among} GROUP BY kind SINCE EACH 300ms`,
+  ];
   const client = await Client.open(feed, queries);
   const results = await takeResults(client, 30);
   client.close();
   const [listed = [], grown = []] = queries.map((_, id) => results.filter((result) => result.query === id));
   const [trades, last] = [listed.flatMap((result) => ("added" in result ? result.added : [])), grown.at(-1)];
-  assert.deepEqual(trades.map((trade) => `${trade.symbol} ${trade.kind}`), ["JSK odd", "JSK block"]);
+  assert.deepEqual(
+    trades.map((trade) => `${trade.symbol} ${trade.kind}`),
+    ["JSK odd", "JSK block"],
+  );
   assert.ok(last && "rows" in last && BigInt(last.start_ns ?? 1) % 300_000_000n === 0n);
-  assert.deepEqual(last.rows, [{ kind: "block", last: "6", count: 0 }, { kind: "odd", last: "5", count: 0 }]);
+  assert.deepEqual(last.rows, [
+    { kind: "block", last: "6", count: 0 },
+    { kind: "odd", last: "5", count: 0 },
+  ]);
   await assertExact(cluster, queries[0] ?? "", listed);
   await assertExact(cluster, queries[1] ?? "", grown);
 });

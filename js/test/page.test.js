@@ -115,7 +115,14 @@ test("a bad query gets its error, and every example runs", async () => {
   await ask("SELECT <i>vwap</i> FROM trades WINDOW 1s");
   await shows("#query-error", "SELECT <i>vwap</i>");
   assert.deepEqual([await page.innerText("#freshness"), await page.locator("td").count()], ["–", 0]);
-  const columns = { "Copper above": "seq", "VWAP per": "vwap", "Large buys": "count", Today: "prev_close", "Forming candle": "open", "Live prices": "high" };
+  const columns = {
+    "Copper above": "seq",
+    "VWAP per": "vwap",
+    "Large buys": "count",
+    Today: "prev_close",
+    "Forming candle": "open",
+    "Live prices": "high",
+  };
   for (const [example, column] of Object.entries(columns)) {
     await click(example);
     await shows("th", column);

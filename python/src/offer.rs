@@ -38,7 +38,8 @@ impl Parts {
         let (class, fields) = match self {
             Self::Aggregate((fresh, query, epoch, [start_ns, end_ns], relay, history), rows) => (
                 "Aggregate",
-                (fresh, query, epoch, start_ns, end_ns, relay.as_deref(), history, Table(rows)).into_pyobject(py)?,
+                (fresh, query, epoch, start_ns, end_ns, relay.as_deref(), history, Table(rows))
+                    .into_pyobject(py)?,
             ),
             Self::Trades(
                 (fresh, query, epoch, [start_ns, end_ns], relay, history),
@@ -46,8 +47,20 @@ impl Parts {
                 window,
             ) => {
                 let relay = relay.as_deref();
-                let fields =
-                    (fresh, query, epoch, start_ns, end_ns, relay, history, reset, expired, size, added, Tape(window));
+                let fields = (
+                    fresh,
+                    query,
+                    epoch,
+                    start_ns,
+                    end_ns,
+                    relay,
+                    history,
+                    reset,
+                    expired,
+                    size,
+                    added,
+                    Tape(window),
+                );
                 ("Trades", fields.into_pyobject(py)?)
             }
             Self::Notice(json) => ("notice", PyTuple::new(py, [PyBytes::new(py, &json)])?),

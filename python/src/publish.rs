@@ -76,11 +76,17 @@ impl Outbox {
         to: PathBuf,
         stream: String,
         resume: bool,
-        (no_totals, symbols, new_actions): (bool, Option<HashSet<String>>, Vec<String>),
+        rules: (bool, Option<HashSet<String>>, Vec<String>),
         kinds: Option<Vec<(String, String)>>,
     ) -> PyResult<Self> {
+        let (no_totals, symbols, new_actions) = rules;
         let kinds = kinds.map(|pairs| KindCodes::new(pairs.iter().map(|(kind, code)| (&**kind, &**code))));
-        let rules = RowRules { no_totals, symbols, new_actions, kinds: kinds.transpose().map_err(value_error)? };
+        let rules = RowRules {
+            no_totals,
+            symbols,
+            new_actions,
+            kinds: kinds.transpose().map_err(crate::errors::value_error)?,
+        };
         let (file, shared) = (PublisherFile::load(&to)?, Arc::<Shared>::default());
         let runtime =
             Builder::new_multi_thread().worker_threads(1).thread_name("tickproof").enable_all().build()?;

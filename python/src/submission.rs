@@ -31,8 +31,12 @@ impl From<RowError> for Fault {
         let remedy = match error {
             RowError::Total(_) => "; drop the row, or give Publisher no_totals=True if every row is a trade",
             RowError::Unlisted(_) => "; drop the row, or add the symbol to the Publisher's symbols",
-            RowError::Kind(_) => "; say what the values mean, as in Publisher's kinds={'odd': ['I', 'X'], 'regular': '*'}",
-            RowError::Code(_) => "; add it to the Publisher's kinds, where 'regular': '*' covers all the rest",
+            RowError::Kind(_) => {
+                "; say what the values mean, as in Publisher's kinds={'odd': ['I', 'X'], 'regular': '*'}"
+            }
+            RowError::Code(_) => {
+                "; add it to the Publisher's kinds, where 'regular': '*' covers all the rest"
+            }
             RowError::Action(_) => {
                 "; drop the row and any that it undoes. If it is a trade, give Publisher actions={'new': 'T'} with \
                  that value, or rename the column to side if it holds sides"
@@ -51,7 +55,8 @@ pub fn push(batch: &mut TradeBatch, rules: &RowRules, row: &[Bound<'_, PyAny>]) 
     // A frame has NaN for a missing value.
     let is_given =
         |value: &&Bound<'_, PyAny>| !value.cast::<PyFloat>().is_ok_and(|float| float.value().is_nan());
-    let [side, reference, action, kind] = [0, 1, 2, 3].map(|at| rest.get(at).filter(is_given).unwrap_or(&none));
+    let [side, reference, action, kind] =
+        [0, 1, 2, 3].map(|at| rest.get(at).filter(is_given).unwrap_or(&none));
     if !action.is_none() {
         rules.check_action(&action.str().map_err(Fault::Raised)?.to_string_lossy())?;
     }
@@ -68,7 +73,8 @@ pub fn push(batch: &mut TradeBatch, rules: &RowRules, row: &[Bound<'_, PyAny>]) 
     let qty = unsigned.map(Qty).map_or_else(|| number("qty", qty), Ok)?;
     let others = rest.iter().skip(3).filter_map(text).map(str::as_bytes);
     let kind = rules.kind(&code("kind", kind)?)?;
-    batch.push_as(kind, &rules.admit(Submission { symbol, price, qty, side, reference: &reference }, others)?);
+    batch
+        .push_as(kind, &rules.admit(Submission { symbol, price, qty, side, reference: &reference }, others)?);
     Ok(())
 }
 
@@ -91,7 +97,10 @@ fn text<'a>(value: &'a Bound<'_, PyAny>) -> Option<&'a str> {
 /// Text, or an integer's digits.
 fn code<'a>(part: &str, value: &'a Bound<'_, PyAny>) -> Result<Cow<'a, str>, String> {
     let digits = || Some(value.extract::<i128>().ok()?.to_string().into());
-    text(value).map(Cow::from).or_else(digits).ok_or_else(|| format!("the {part} {value:?} is no text or integer"))
+    text(value)
+        .map(Cow::from)
+        .or_else(digits)
+        .ok_or_else(|| format!("the {part} {value:?} is no text or integer"))
 }
 
 fn number<T: FromStr<Err = NumberError> + PartialEq + Display>(

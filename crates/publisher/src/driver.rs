@@ -18,6 +18,11 @@ use crate::search::{Answer, Search};
 use crate::trial::Padder;
 use crate::{PublishError, Published, PublisherFile};
 
+/// What an exchange of 0.3.0 or earlier says of a trade that has a kind, and what that means.
+const OLD_KIND_REFUSAL: &str = "malformed message: unknown side";
+const NO_KINDS: &str =
+    "it knows no kinds of trade; its operator must upgrade it, and run `tickproof kinds enable`";
+
 /// A leader that is silent this long is left. It is about what the others need to replace it, and
 /// leaving a live one costs only a handshake. The handshake's own time is added, up to as much again: a far leader's
 /// lost packets take longer to repair.
@@ -151,7 +156,7 @@ impl Driver {
                         members.iter().for_each(|member| self.search.note(member, "no answer".into()));
                     }
                     Ok(Update { reply: Reply::Refused(reason), .. }) => {
-                        return Err(PublishError::Refused(reason));
+                        return Err(PublishError::Refused(reason.replace(OLD_KIND_REFUSAL, NO_KINDS)));
                     }
                     Ok(other) => return Ok(Some(io::Error::other(format!("unexpected {other:?}")))),
                     Err(cause) => return Ok(Some(cause)),

@@ -58,5 +58,6 @@ fn a_stream_is_not_resumed_with_other_kinds() {
     let network = Network::start(1);
     publish(&network, &["--stream", "day", "--kinds", KINDS]).succeeds();
     publish(&network, &["--stream", "day", "--resume", "--kinds", KINDS]).succeeds();
-    publish(&network, &["--stream", "day", "--resume", "--kinds", "regular=*"]).refuses("differ");
+    publish(&network, &["--stream", "day", "--resume", "--kinds", "regular=*"])
+        .refuses("not the ones that were published");
 }

@@ -122,8 +122,12 @@ impl Verifier {
     }
 
     /// Ends a query that no relay will serve. [`Event::Ended`] follows its last result.
-    pub fn end(&mut self, query: QueryId, reason: String) {
+    pub fn end(&mut self, query: QueryId, mut reason: String) {
         if self.queries.remove(query) {
+            // Only a `QueryError` has such a line, and this release has found no mistake in the query.
+            if reason.contains("\n  ") {
+                reason.insert_str(0, "the relays must be upgraded to read this query: ");
+            }
             self.queue.push(Event::Ended { query, reason });
         }
     }

@@ -4,6 +4,7 @@
 //! verifies a workload. `-- sweep SYMBOLS` ranks the shapes of the query language by their proofs' bytes over their
 //! answers'. `-- idle SYMBOLS EPOCHS` times epochs without trades. `-- serve WORKLOAD [SUBSCRIBERS] [SECONDS]` times a
 //! relay's live threads. `-- stages RATE SYMBOLS EPOCHS` times each stage of an epoch's way to a relay.
+//! `-- texts RATE SYMBOLS PERCENT QUERY…` times each query on a market with that percentage of odd lots.
 
 mod idle;
 mod mix;
@@ -12,6 +13,7 @@ mod serve;
 mod stages;
 mod sweep;
 mod tape;
+mod texts;
 
 use std::path::Path;
 
@@ -25,10 +27,11 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 fn main() -> Result<()> {
     let args: Vec<String> = std::env::args().skip(1).collect();
     let number = |index: usize, default: u64| args.get(index).map_or(Ok(default), |text| text.parse());
-    match args.first().context("name a workload file, or sweep, idle, stages or serve")?.as_str() {
+    match args.first().context("name a workload file, or sweep, idle, stages, texts or serve")?.as_str() {
         "sweep" => sweep::run(number(1, 1000)? as u32),
         "idle" => idle::run(number(1, 10_000)? as u32, number(2, 9000)?),
         "stages" => stages::run(number(1, 400_000)?, number(2, 1000)? as u32, number(3, 320)?),
+        "texts" => texts::run(number(1, 0)?, number(2, 0)? as u32, number(3, 0)?, args.get(4..).context("give queries")?),
         "serve" => {
             let workload = Workload::load(Path::new(args.get(1).context("name a workload file")?))?;
             serve::run(workload, number(2, 18_000)?, number(3, 13)?)
