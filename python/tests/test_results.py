@@ -90,7 +90,7 @@ def test_aggregates_are_exact_decimals(network: Network) -> None:
     [
         ("SELECT count, vwap FROM trades WHERE symbol = 'NONE' WINDOW 1s", 2, 1),
         ("SELECT symbol, count, vwap FROM trades WHERE symbol = 'NONE' GROUP BY symbol WINDOW 1s", 3, 0),
-        ("SELECT * FROM trades WHERE symbol = 'NONE' WINDOW 1s", 7, 0),
+        ("SELECT * FROM trades WHERE symbol = 'NONE' WINDOW 1s", 8, 0),
     ],
 )
 def test_an_empty_window_keeps_its_columns(network: Network, query: str, columns: int, length: int) -> None:

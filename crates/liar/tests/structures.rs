@@ -17,7 +17,7 @@ const EPOCHS: u64 = 80;
 const MODES: [Mode; 4] = [Mode::Drop, Mode::Forge, Mode::Alter, Mode::Swap];
 
 /// Each with a query that reads it, and whether that is under a signed node.
-const STRUCTURES: [(&str, &str, bool); 9] = [
+const STRUCTURES: [(&str, &str, bool); 13] = [
     (
         "totals and the last price",
         "SELECT close, vwap FROM trades WHERE symbol = 'COPPER' WINDOW 9s EVERY 1s",
@@ -55,6 +55,22 @@ const STRUCTURES: [(&str, &str, bool); 9] = [
         true,
     ),
     ("tiles", "SELECT symbol, high, low FROM trades GROUP BY symbol WINDOW 9s EVERY 1s", false),
+    (
+        "a forming candle",
+        "SELECT high, last FROM trades WHERE symbol = 'COPPER' SINCE EACH 3s EVERY 1s",
+        true,
+    ),
+    (
+        "a session's tables",
+        "SELECT symbol, prev_close, low FROM trades GROUP BY symbol SINCE EACH 3s EVERY 1s",
+        false,
+    ),
+    ("a kind's market", "SELECT close, volume FROM trades WHERE kind = 'odd' WINDOW 9s EVERY 1s", true),
+    (
+        "a kind's lane",
+        "SELECT * FROM trades WHERE symbol = 'COPPER' AND kind = 'odd' WINDOW 9s EVERY 1s",
+        true,
+    ),
 ];
 
 fn offer(bundle: &[u8], subscription: &mut Subscription, keyring: &mut Keyring) -> Result<(), Rejection> {
@@ -85,7 +101,13 @@ fn each_structure_is_forged_in_each_mode_and_no_forgery_verifies() {
         let (mut fills, start_ms) = (Vec::new(), 100 * epoch.0 as i64);
         (start_ms..start_ms + 100).for_each(|ms| market.slice(ms, &mut fills));
         let mut batch = Batch::new(Seq(market.count_before(start_ms) as u64 + 1));
-        fills.iter().for_each(|fill| batch.push(feed.start_ns(epoch), &market.submission(fill)));
+        fills.iter().for_each(|fill| {
+            batch.push_as(
+                if batch.len() % 5 == 0 { "odd" } else { "" }.parse().unwrap(),
+                feed.start_ns(epoch),
+                &market.submission(fill),
+            )
+        });
         let view = forest.extend(batch.index(&feed, epoch), Vec::new(), &signer).unwrap();
         doctor.observe(view.clone());
 

@@ -195,8 +195,9 @@ fn for_forks(count: u64, recovers: bool, mut test: impl FnMut(&mut StdRng, &Fork
         }
         let fork =
             Fork::new(&trades, edges, &[(Timeline::SERIALS, branch)][..usize::from(recovers)], &stints);
-        for _ in 0..40 {
-            let query = random::query(rng, &trades, epochs);
+        for draw in 0..55 {
+            let query =
+                if draw < 40 { random::query } else { random::query_of_sessions }(rng, &trades, epochs);
             let mut follower = Follower::new(&query, rng.random_range(0..halt));
             let last = *[halt - 1, branch - 1, branch, rng.random_range(0..halt)].choose(rng).unwrap();
             follower.follow(&fork.lost, last, || *[0, 0, 1, 9].choose(rng).unwrap());
@@ -421,8 +422,9 @@ fn within_one_history_no_cut_head_or_restart_causes_a_notice() {
         let (rng, epochs) = (&mut StdRng::seed_from_u64(seed.0), 250);
         let trades = random::market(rng, epochs);
         let fork = Fork::new(&trades, [epochs; 4], &[], &[random::stints(rng, 0..epochs), vec![], vec![]]);
-        for _ in 0..40 {
-            let query = random::query(rng, &trades, epochs);
+        for draw in 0..55 {
+            let query =
+                if draw < 40 { random::query } else { random::query_of_sessions }(rng, &trades, epochs);
             let mut follower = Follower::new(&query, rng.random_range(0..epochs / 2));
             let mut head = 0;
             while follower.due() < epochs {

@@ -31,7 +31,12 @@ fn main() -> Result<()> {
         "sweep" => sweep::run(number(1, 1000)? as u32),
         "idle" => idle::run(number(1, 10_000)? as u32, number(2, 9000)?),
         "stages" => stages::run(number(1, 400_000)?, number(2, 1000)? as u32, number(3, 320)?),
-        "texts" => texts::run(number(1, 0)?, number(2, 0)? as u32, number(3, 0)?, args.get(4..).context("give queries")?),
+        "texts" => texts::run(
+            number(1, 0)?,
+            number(2, 0)? as u32,
+            number(3, 0)?,
+            args.get(4..).context("give queries")?,
+        ),
         "serve" => {
             let workload = Workload::load(Path::new(args.get(1).context("name a workload file")?))?;
             serve::run(workload, number(2, 18_000)?, number(3, 13)?)

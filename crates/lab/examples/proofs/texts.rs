@@ -21,7 +21,8 @@ pub fn run(rate: u64, symbols: u32, odd_percent: u64, queries: &[String]) -> Res
     let (mut seats, mut building) = (queries.iter().map(seat).collect::<Result<Vec<_>>>()?, Vec::new());
     for epoch in (0..EPOCHS).map(Epoch) {
         let trades = tape.next_body().0.trades(&feed, epoch);
-        let (started, mut batch) = (Instant::now(), Batch::new(trades.first().map(|it| it.seq).unwrap_or_default()));
+        let (started, mut batch) =
+            (Instant::now(), Batch::new(trades.first().map(|it| it.seq).unwrap_or_default()));
         for trade in &trades {
             let kind = if trade.seq.0 * 37 % 100 < odd_percent { odd } else { TradeKind::REGULAR };
             batch.push_as(kind, trade.time_ns, &trade.submission());
@@ -30,7 +31,8 @@ pub fn run(rate: u64, symbols: u32, odd_percent: u64, queries: &[String]) -> Res
         building.push(started.elapsed());
         view.prepare_steps();
         for (seat, costs) in seats.iter_mut().filter(|(seat, _)| seat.is_due(&view)) {
-            let ((bytes, proving), (_, verifying)) = (seat.prove(&view, prover, usize::MAX)?, seat.verify(&keyring)?);
+            let ((bytes, proving), (_, verifying)) =
+                (seat.prove(&view, prover, usize::MAX)?, seat.verify(&keyring)?);
             costs.push([bytes as f64, proving.as_secs_f64() * 1e6, verifying.as_secs_f64() * 1e6]);
         }
     }
