@@ -19,9 +19,14 @@ impl Periods {
         Self { timetable, starts: Vec::new() }
     }
 
+    /// The start of the first window of `schedule`.
+    pub fn first_start(&self, schedule: &Schedule) -> u64 {
+        self.timetable.boundary_before(schedule.first)
+    }
+
     /// Moves to the first window of `schedule`, and returns its start.
     pub fn begin(&mut self, schedule: &Schedule) -> u64 {
-        self.starts = vec![self.timetable.boundary_before(schedule.first)];
+        self.starts = vec![self.first_start(schedule)];
         self.starts[0]
     }
 

@@ -103,7 +103,7 @@ fn each_structure_is_forged_in_each_mode_and_no_forgery_verifies() {
         let mut batch = Batch::new(Seq(market.count_before(start_ms) as u64 + 1));
         fills.iter().for_each(|fill| {
             batch.push_as(
-                if batch.len() % 5 == 0 { "odd" } else { "" }.parse().unwrap(),
+                if batch.len().is_multiple_of(5) { "odd" } else { "" }.parse().unwrap(),
                 feed.start_ns(epoch),
                 &market.submission(fill),
             )
@@ -126,10 +126,10 @@ fn each_structure_is_forged_in_each_mode_and_no_forgery_verifies() {
             };
             assert_eq!(
                 (matches!(anchor, Anchor::Node(_)), update.method == Method::Held),
-                (*is_under_cut, epoch.0 > FIRST),
+                (*is_under_cut, cursor.known > cursor.first),
                 "{name}"
             );
-            for mode in MODES.into_iter().filter(|_| epoch.0 > FIRST) {
+            for mode in MODES.into_iter().filter(|_| cursor.known > cursor.first) {
                 let victim = Victim { mode, id: 0, plan: plan.clone(), cursor, to: epoch.next() };
                 if let Some(lie) = doctor.lies(&[victim]).remove(0) {
                     assert!(

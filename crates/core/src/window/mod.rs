@@ -134,8 +134,10 @@ impl Subscription {
 
     /// The first epoch of which its window holds nothing. A piece of a first window can hold nodes up to that one's end.
     fn reach(&self) -> Epoch {
-        let is_new = self.known == self.schedule.start_of(self.schedule.first);
-        Epoch(if is_new { 0 } else { self.known.max(self.schedule.first) })
+        let schedule = &self.schedule;
+        let start =
+            self.periods.as_ref().map_or(schedule.start_of(schedule.first), |it| it.first_start(schedule));
+        Epoch(if self.known == start { 0 } else { self.known.max(schedule.first) })
     }
 
     /// Drops all that came from a history that was given up, to go on in `stint` or else in any.
