@@ -220,10 +220,10 @@ impl Agreement {
     }
 
     /// All that was logged before this node started has been applied, and has left this epoch `open`.
-    pub(crate) fn declare_caught_up(&self, open: Epoch) {
+    pub(crate) fn declare_caught_up(&self, open: Epoch, continues_proven: bool) {
         self.caught_up.get_or_init(|| open);
         self.ask_anew();
-        self.change_runs(|runs| runs.note_caught_up(rand::random()));
+        self.change_runs(|runs| runs.note_caught_up(rand::random(), continues_proven));
     }
 
     /// The log has recorded the head of `epoch`. Only a current leader closes epochs, so one that was closed since this

@@ -179,7 +179,8 @@ impl Node {
             (shared.clone(), addresses.feed_listen.as_ref().unwrap_or(&addresses.feed).clone());
         work.spawn(halt.clone().on_error(async move {
             node.consensus.caught_up().await;
-            node.agreement.declare_caught_up(node.ledger.lock().open.epoch);
+            let open = node.ledger.lock().open.epoch;
+            node.agreement.declare_caught_up(open, node.consensus.continues_proven_run());
             node.outlet.listen(&feed_listen)?;
             tokio::join!(
                 sequencer::run(&node),
@@ -220,7 +221,8 @@ impl Node {
         self.shared.consensus.hand_over().await;
         self.membership.shutdown().await;
         self.shared.consensus.close().await;
-        self.shared.consensus.leave_position().await;
+        let is_proven = self.shared.agreement.runs(|runs, _| runs.is_proven(self.shared.id));
+        self.shared.consensus.leave_position(is_proven).await;
         self.abort().await;
     }
 

@@ -26,10 +26,13 @@ impl Consensus {
         }
         match message {
             Message::Standing(boot) => {
-                let position = self.keeper.lock().hand_back(from, boot, self.log.admissions());
+                let (position, has_proof) = {
+                    let mut keeper = self.keeper.lock();
+                    (keeper.hand_back(from, boot, self.log.admissions()), keeper.has_proof(from))
+                };
                 // Read first, so that it never speaks for a log from before the doubt ended.
                 let is_in_doubt = Some(doubt.is_own());
-                encoded(Surveyed { standing: self.standing(), position, is_in_doubt })
+                encoded(Surveyed { standing: self.standing(), position, is_in_doubt, has_proof })
             }
             Message::Introduce(members) => {
                 self.introduced.lock().extend(members);
@@ -46,8 +49,8 @@ impl Consensus {
                 );
                 encoded(ticket)
             }
-            Message::Keep(ticket, position) => {
-                self.keeper.lock().keep(from, ticket, position);
+            Message::Keep(ticket, position, is_proven) => {
+                self.keeper.lock().keep(from, ticket, position, is_proven);
                 encoded(())
             }
             Message::KeepsUp => encoded(Pace {

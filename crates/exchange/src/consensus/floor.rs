@@ -6,6 +6,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::pin::pin;
+use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
@@ -129,8 +130,8 @@ pub(super) struct Survey<'a> {
     refusals: BTreeMap<NodeId, Instant>,
     /// Where each node's log last ended. One that only its own log names is not forgotten for missing a round.
     shown: BTreeMap<NodeId, Option<LogId>>,
-    /// What the members have handed back of this node's last stop.
-    positions: BTreeMap<NodeId, Position>,
+    /// What the members have handed back of this node's last stop, and whether that carried its proof.
+    positions: BTreeMap<NodeId, (Position, bool)>,
     /// The members to go on with, if the last floor was found without a majority of the log's own.
     pub(super) successors: Option<(LogId, Members)>,
 }
@@ -172,11 +173,11 @@ impl<'a> Survey<'a> {
             if answer.as_ref().is_err_and(is_replaced) {
                 self.refusals.insert(id, Instant::now());
             }
-            let Ok(Surveyed { standing, position, is_in_doubt }) = answer else { continue };
+            let Ok(Surveyed { standing, position, is_in_doubt, has_proof }) = answer else { continue };
             self.doubts.extend(Some(id).zip(is_in_doubt));
             self.consensus.note_own_log(id, &standing);
             round.insert(id, standing);
-            self.positions.extend(Option::map(position, |position| (id, position)));
+            self.positions.extend(Option::map(position, |position| (id, (position, has_proof))));
         }
         round.insert(self.consensus.id, self.consensus.standing());
         let snapshots = round.values().map(|standing| &standing.snapshot.1);
@@ -252,8 +253,8 @@ impl<'a> Survey<'a> {
                 Ok(floor) => return floor,
                 Err(reason) => reason,
             };
-            if let Some(floor) = self.left_position() {
-                return floor;
+            if let Some(position) = self.left_position() {
+                return position.floor;
             }
             if booting.is_terminated() {
                 booting.set(self.commit_boot().fuse());
@@ -307,10 +308,19 @@ impl<'a> Survey<'a> {
     }
 
     /// Where this node stood when it last stopped, once all who kept that have handed it back.
-    fn left_position(&self) -> Option<Floor> {
-        let is_whole =
-            |it: &&Position| it.keepers.iter().all(|keeper| self.positions.get(keeper) == Some(it));
-        self.positions.values().find(is_whole).map(|position| position.floor)
+    fn left_position(&self) -> Option<&Position> {
+        let from = |keeper: &NodeId| self.positions.get(keeper).map(|(position, _)| position);
+        self.positions
+            .keys()
+            .filter_map(from)
+            .find(|it| it.keepers.iter().all(|keeper| from(keeper) == Some(it)))
+    }
+
+    /// Whether a proven run left that, and this node's log is as it was then. Ask before anything changes the log.
+    pub(super) fn continues_proven_run(&self) -> bool {
+        let Standing { ballot, last, whole, .. } = self.consensus.standing();
+        let position = self.left_position().filter(|it| whole && it.floor == Floor { ballot, last });
+        position.is_some_and(|it| it.keepers.iter().all(|keeper| self.positions[keeper].1))
     }
 
     /// Has a leader commit this run's boot id. This node takes no entries yet, so a majority without it
@@ -328,19 +338,24 @@ impl<'a> Survey<'a> {
 }
 
 impl Consensus {
+    /// Whether this run goes on exactly where a [proven](crate::recovery::runs) one stopped.
+    pub(crate) fn continues_proven_run(&self) -> bool {
+        self.continues_proven.load(Ordering::SeqCst)
+    }
+
     /// Leaves this node's position with other members, so that its next run needs only those. Raft must be closed.
     ///
     /// They are one fewer than a majority, so each majority without this node has one of them in it. That one voids
     /// the position if a later run is let in by a boot id, or if the members change.
-    pub(crate) async fn leave_position(&self) {
-        if let Err(reason) = self.try_to_leave_position().await {
+    pub(crate) async fn leave_position(&self, is_proven: bool) {
+        if let Err(reason) = self.try_to_leave_position(is_proven).await {
             tracing::warn!(
                 "{reason:#}, so its next start waits for every member, unless a majority is running without it"
             );
         }
     }
 
-    async fn try_to_leave_position(&self) -> Result<()> {
+    async fn try_to_leave_position(&self, is_proven: bool) -> Result<()> {
         let Standing { boot, ballot, last, members, .. } = self.standing();
         let (mut peers, needed) = (BTreeMap::new(), members.voters.len() / 2);
         if members.addresses.len() == 1 {
@@ -360,9 +375,9 @@ impl Consensus {
         ensure!(keepers.len() == needed, "too few members are up to note where this node stopped");
         let (floor, ids) = (Floor { ballot, last }, keepers.iter().map(|(peer, _)| peer.id).collect());
         let position = Position { boot, floor, keepers: ids };
-        let keep = keepers
-            .iter_mut()
-            .map(|(peer, ticket)| ask::<()>(peer, Message::Keep(*ticket, position.clone()), LEAVING_TIME));
+        let keep = keepers.iter_mut().map(|(peer, ticket)| {
+            ask::<()>(peer, Message::Keep(*ticket, position.clone(), is_proven), LEAVING_TIME)
+        });
         ensure!(try_join_all(keep).await.is_ok(), "a member may not have noted where this node stopped");
         Ok(())
     }

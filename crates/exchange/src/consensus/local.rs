@@ -63,6 +63,7 @@ pub(crate) struct Consensus {
     pub(super) leader: watch::Sender<Option<NodeId>>,
     pub(super) caught_up: watch::Sender<bool>,
     pub(super) keeper: Mutex<Keeper>,
+    pub(super) continues_proven: AtomicBool,
     /// Whether this node's disk and signing keep up with the log.
     pub(super) keeps_up: AtomicBool,
     /// What each member last told this leader of its pace, and when.
@@ -108,6 +109,7 @@ impl Consensus {
             leader: watch::Sender::default(),
             caught_up: watch::Sender::default(),
             keeper: Mutex::new(Keeper::new(boot)),
+            continues_proven: AtomicBool::new(false),
             keeps_up: AtomicBool::new(false),
             paces: Mutex::default(),
             trials: Arc::default(),

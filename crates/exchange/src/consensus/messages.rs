@@ -39,8 +39,8 @@ pub(crate) enum Message {
     Introduce(BTreeMap<NodeId, Member>),
     /// A [`Ticket`] for a stopping node, if these are the members here too.
     Ticket(Members),
-    /// Nothing. Leaves a stopping node's position.
-    Keep(Ticket, Position),
+    /// Nothing. Leaves a stopping node's position, and says whether its run was proven.
+    Keep(Ticket, Position, #[serde(deserialize_with = "if_sent")] bool),
     /// [`Pace`].
     KeepsUp,
 }
@@ -72,6 +72,9 @@ pub(super) struct Surveyed {
     /// Whether the member is in [doubt](crate::recovery::doubt), unless it is of the release before.
     #[serde(deserialize_with = "if_sent")]
     pub(super) is_in_doubt: Option<bool>,
+    /// Whether the position still carries the proof of the run that left it.
+    #[serde(deserialize_with = "if_sent")]
+    pub(super) has_proof: bool,
 }
 
 /// What a member says about itself, even while it recovers.

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use anyhow::{Result, bail};
@@ -50,6 +51,7 @@ impl Consensus {
     ) -> Result<()> {
         let mut survey = Survey::new(self, seeds, vouched);
         let floor = self.floor_to_enter_by(&mut survey, doubt).await;
+        self.continues_proven.store(survey.continues_proven_run() && !doubt.is_own(), Ordering::SeqCst);
         let floor = self.enter_generation(&mut survey, floor, doubt).await?;
         if let Some(ballot) = floor.ballot.filter(|ballot| Some(*ballot) > self.ballot()) {
             self.log.clone().save_vote(&Vote::new(ballot.term, ballot.node_id)).await?;

@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use futures_util::StreamExt;
+use futures_util::future::join;
 use futures_util::stream::FuturesUnordered;
 use tickproof_core::Epoch;
 use tickproof_feed::wire::endpoint;
@@ -93,6 +94,8 @@ async fn start_from_cold<T>(
     let (agreement, doubt) = (&node.agreement, &node.agreement.doubt);
     // The runs that are to be proven, and the relays that have answered since all of those caught up.
     let (mut unproven, mut heard) = (BTreeSet::new(), BTreeSet::new());
+    // Outside a recovery, a proven majority ends the hearing. A leader that has just restarted finds one within moments.
+    let mut may_be_warm = !doubt.blocks() && !node.ledger.lock().is_halted();
     *node.cold_start.lock() = HEARING.into();
     loop {
         agreement.set_current(false);
@@ -101,8 +104,16 @@ async fn start_from_cold<T>(
             unproven = agreement.runs(|runs, _| runs.unproven());
             heard.clear();
         }
-        let needs_witnesses = needs_witnesses(node, clock).await?;
-        heard.extend(hear_relays(node, true).await.keys().map(|relay| endpoint(relay).to_owned()));
+        // `None` if the relays were not heard out.
+        let needs_witnesses = tokio::select! {
+            biased;
+            () = agreement.until_runs(Runs::is_warm), if may_be_warm => None,
+            (needed, answers) = join(needs_witnesses(node, clock), hear_relays(node, true)) => {
+                heard.extend(answers.keys().map(|relay| endpoint(relay).to_owned()));
+                Some(needed?)
+            }
+        };
+        may_be_warm &= needs_witnesses.is_some() && !doubt.blocks();
         // No publisher may be waiting for epochs that are about to be dropped.
         door.subscribe().wait_for(Result::is_err).await.map(drop)?;
         if !take_back(node, term).await? {
@@ -122,7 +133,8 @@ async fn start_from_cold<T>(
             (Vec::from_iter(node.relays.own().present().cloned()), node.outlet.server.relays());
         let silent = missing_witnesses(&own, &listed, |relay| heard.contains(endpoint(relay)));
         let is_cold = !agreement.runs(Runs::has_proven_majority);
-        let mut missing = Vec::from_iter(silent.into_iter().filter(|_| is_cold && needs_witnesses).cloned());
+        let Some(needs_witnesses) = (if is_cold { needs_witnesses } else { Some(false) }) else { continue };
+        let mut missing = Vec::from_iter(silent.into_iter().filter(|_| needs_witnesses).cloned());
         // What is given up may be signed anew only in a new timeline.
         for (relay, head) in node.relays.ever_shown() {
             if matches!(compare(node, &head).await, Finding::Lacking | Finding::Contradicted) {

@@ -5,6 +5,7 @@
 //!
 //! - It has caught up, and a majority of proven runs has reported to it since.
 //! - Or it has caught up, and a leader has heard the witnesses since.
+//! - Or it has caught up, and continues a proven run as if that had only paused. See `consensus/stop_positions.rs`.
 //!
 //! Only proven runs' heads are recorded. So without a majority of them the start is from cold, whoever has kept running.
 
@@ -21,9 +22,10 @@ pub(crate) type RunId = u64;
 enum Phase {
     Starting,
     CaughtUp(RunId),
-    /// Members of 0.3.0 report no phase and know of no witnesses, so they count as this.
-    #[default]
     Proven,
+    /// Members of 0.3.0 report no phase and know of no witnesses, so they count as proven.
+    #[default]
+    Unreported,
 }
 
 /// What a member reports of its run.
@@ -53,8 +55,8 @@ impl Runs {
 
     /// Voids the reports so far: a member that was proven then may have been rolled back before this one copied its log.
     /// The caller must note no more of those.
-    pub(crate) fn note_caught_up(&mut self, run: RunId) {
-        self.phases = [(self.id, Phase::CaughtUp(run))].into();
+    pub(crate) fn note_caught_up(&mut self, run: RunId, continues_proven: bool) {
+        self.phases = [(self.id, if continues_proven { Phase::Proven } else { Phase::CaughtUp(run) })].into();
     }
 
     pub(crate) fn note_report(&mut self, members: &Members, from: NodeId, run: &Run) {
@@ -90,6 +92,11 @@ impl Runs {
         self.has_majority_with(members, &self.witnessed)
     }
 
+    /// Whether a majority has said that it is proven. No relay can then hold more than the log.
+    pub(crate) fn is_warm(&self, members: &Members) -> bool {
+        members.is_majority(|member| self.phases.get(&member) == Some(&Phase::Proven))
+    }
+
     /// Whether a majority would be proven if `runs` were.
     pub(crate) fn has_majority_with(&self, members: &Members, runs: &BTreeSet<RunId>) -> bool {
         members.is_majority(|member| self.is_proven_or_among(member, runs))
@@ -102,7 +109,7 @@ impl Runs {
 
     fn is_proven_or_among(&self, member: NodeId, runs: &BTreeSet<RunId>) -> bool {
         match self.phases.get(&member) {
-            Some(Phase::Proven) => true,
+            Some(Phase::Proven | Phase::Unreported) => true,
             Some(Phase::CaughtUp(run)) => runs.contains(run),
             Some(Phase::Starting) | None => false,
         }

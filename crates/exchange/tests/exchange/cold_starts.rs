@@ -2,6 +2,7 @@
 
 use std::sync::atomic::Ordering;
 use std::thread;
+use std::time::{Duration, Instant};
 
 use tickproof_core::Epoch;
 use tickproof_exchange::{Host, NodeId, RealHost};
@@ -26,13 +27,19 @@ fn open_epoch(cluster: &Cluster) -> u64 {
     cluster.feed_file().feed.epoch_at(RealHost.wall_ns()).unwrap().0
 }
 
+fn wait_until_ready(cluster: &Cluster, id: NodeId) {
+    eventually("it is ready", || Some(cluster.status(id)).filter(|it| it.serving && it.waiting.is_none()));
+}
+
 /// The members must wait for the second relay, and sign no epoch from `end` on.
 fn assert_waits_for_its_witness(cluster: &Cluster, end: u64) {
     let (silent, is_held) =
         (&cluster.feed_file().relays[1], || ALL.into_iter().all(|id| cluster.status(id).next_epoch <= end));
+    // A leader that kept running may have seen either relay's head before that fell silent.
+    let is_for_a_relay = |why: &String| why.contains(silent) || why.contains("whose log lacks it");
     eventually("they wait for the relay", || {
         assert!(is_held(), "they sign without their witness");
-        ALL.into_iter().filter_map(|id| cluster.status(id).waiting).find(|why| why.contains(silent))
+        ALL.into_iter().filter_map(|id| cluster.status(id).waiting).find(is_for_a_relay)
     });
     (0..2).for_each(|_| cluster.assert_halted());
     assert!(is_held(), "they sign without their witness");
@@ -136,10 +143,82 @@ fn members_that_restart_in_turn_as_soon_as_each_is_ready_need_no_witness() {
     for id in ALL.repeat(3) {
         cluster.kill(&[id]);
         cluster.restart(id);
-        eventually("it is ready", || {
-            Some(cluster.status(id)).filter(|it| it.serving && it.waiting.is_none())
-        });
+        wait_until_ready(&cluster, id);
     }
     cluster.stream("later").publish(5);
     cluster.finish(5);
+}
+
+#[test]
+#[ignore = "long"]
+fn nor_do_members_that_stop_cleanly_in_turn_while_another_is_down() {
+    let (mut cluster, relays) = running();
+    drop(relays);
+    let [leader, follower, dead] = cluster.roles();
+    ALL.into_iter().for_each(|id| wait_until_ready(&cluster, id));
+    cluster.kill(&[dead]);
+    for id in [follower, leader].repeat(2) {
+        cluster.stop(id);
+        cluster.restart(id);
+        wait_until_ready(&cluster, id);
+    }
+    cluster.stream("later").publish(5);
+    cluster.finish(5);
+}
+
+#[test]
+#[ignore = "long"]
+fn a_clean_stop_proves_nothing_of_a_run_that_was_not_proven() {
+    let (mut cluster, relays) = running();
+    drop(relays);
+    cluster.kill(&ALL);
+    let end = open_epoch(&cluster);
+    start_all(&mut cluster);
+    for id in ALL {
+        assert_waits_for_its_witness(&cluster, end);
+        cluster.stop(id);
+        cluster.restart(id);
+    }
+    assert_waits_for_its_witness(&cluster, end);
+}
+
+#[test]
+#[ignore = "long"]
+fn nor_of_a_disk_that_is_rolled_back_afterwards() {
+    let (mut cluster, relays) = running();
+    let [_, follower, dead] = cluster.roles();
+    cluster.stop(follower);
+    copy(&cluster, follower);
+    cluster.restart(follower);
+    wait_until_ready(&cluster, follower);
+    drop(relays);
+    cluster.kill(&[dead]);
+    cluster.stream("later").publish(5);
+    cluster.stop(follower);
+    put_back(&cluster, follower);
+    cluster.restart(follower);
+    cluster.wait_until_any_says(&cluster.feed_file().relays[1]);
+    cluster.assert_halted();
+}
+
+/// A hearing waits 3 s for silent relays.
+#[test]
+#[ignore = "long"]
+fn a_leader_that_has_just_restarted_does_not_wait_for_relays_beside_a_proven_majority() {
+    let (mut cluster, relays) = running();
+    drop(relays);
+    let [leader, a, b] = cluster.roles();
+    ALL.into_iter().for_each(|id| wait_until_ready(&cluster, id));
+    // Only the leader can be elected, and it has seen no epoch closed since its start.
+    cluster.join_only(&[]);
+    cluster.assert_halted();
+    cluster.kill(&[leader]);
+    cluster.restart(leader);
+    cluster.join_only(&[[leader, a], [leader, b]]);
+    eventually("it leads", || Some(cluster.status(leader)).filter(|it| it.leading && it.serving));
+    let (led, end) = (Instant::now(), open_epoch(&cluster));
+    eventually("it signs", || (cluster.status(leader).next_epoch >= end).then_some(()));
+    assert!(led.elapsed() < Duration::from_millis(2500), "it has waited for the relays");
+    cluster.heal();
+    cluster.finish(0);
 }

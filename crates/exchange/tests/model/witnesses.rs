@@ -1,8 +1,9 @@
 //! When a start needs witnesses (`history_guard.rs`), with the real record of runs.
 //!
-//! Two of three members have signed an epoch, and a witness keeps it. Each member may restart once, with its disk rolled
-//! back to before that epoch. Reports are read one at a time and go stale, so any member may be cut off or paused. Raft and
-//! the floor are taken as right: a member that catches up, or leads, gets the epoch if a member that it relies on has it.
+//! Two of three members have signed an epoch, and a witness keeps it. Each member may restart once, after a clean stop
+//! or with its disk rolled back to before that epoch. Reports are read one at a time and go stale, so any member may be cut
+//! off or paused. Raft, the floor and stop positions are taken as right: a member that catches up, or leads, gets the epoch
+//! if a member that it relies on has it.
 
 use std::collections::{BTreeSet, VecDeque};
 
@@ -22,6 +23,8 @@ enum Rule {
     OneProvenRunIsEnough,
     /// A member that restarts also counts the reports from before it has caught up.
     EarlyReportsCount,
+    /// A clean stop carries the proof over, even to a disk that is not as it was left.
+    AnyDiskContinues,
 }
 
 #[derive(Clone, PartialEq, Eq, Hash)]
@@ -30,12 +33,19 @@ struct Node {
     has_restarted: bool,
     has_caught_up: bool,
     has_epoch: bool,
+    continues_proven: bool,
 }
 
 type State = [Node; 3];
 
 fn restarted(i: usize) -> Node {
-    Node { runs: Runs::new(i as NodeId), has_restarted: true, has_caught_up: false, has_epoch: false }
+    Node {
+        runs: Runs::new(i as NodeId),
+        has_restarted: true,
+        has_caught_up: false,
+        has_epoch: false,
+        continues_proven: false,
+    }
 }
 
 fn step(
@@ -51,13 +61,15 @@ fn step(
     };
     for (i, node) in state.iter().enumerate() {
         if !node.has_restarted {
+            let has_epoch = node.has_epoch && rule != Rule::AnyDiskContinues;
             then(&|it| it[i] = restarted(i));
+            then(&|it| it[i] = Node { has_epoch, continues_proven: true, ..restarted(i) });
         }
         if !node.has_caught_up {
             then(&|it| {
                 it[i].has_epoch = state.iter().any(|node| node.has_epoch);
                 it[i].has_caught_up = true;
-                it[i].runs.note_caught_up(i as RunId);
+                it[i].runs.note_caught_up(i as RunId, node.continues_proven);
                 for other in (0..3).filter(|id| rule == Rule::EarlyReportsCount && node.runs.is_proven(*id)) {
                     it[i].runs.note_report(members, other, &Run::default());
                 }
@@ -112,7 +124,7 @@ fn explore(rule: Rule) -> Result<usize, &'static str> {
 #[test]
 fn disks_that_were_rolled_back_sign_nothing_anew_whoever_has_kept_running() {
     explore(Rule::AsBuilt).unwrap();
-    for rule in [Rule::OneProvenRunIsEnough, Rule::EarlyReportsCount] {
+    for rule in [Rule::OneProvenRunIsEnough, Rule::EarlyReportsCount, Rule::AnyDiskContinues] {
         assert_eq!(explore(rule), Err(SIGNED_TWICE), "{rule:?}");
     }
 }
