@@ -94,7 +94,8 @@ impl Stint {
             if self.resumed() >= edge {
                 branch = self.first();
             }
-            if self.follows(ours) {
+            // Every history begins with the default, and no stint before this one reaches a later edge.
+            if self.follows(ours) || (*ours == Self::default() && self.resumed() < edge) {
                 return Branch::At(branch);
             } else if self.0[LINK..] == ours.0[LINK..] {
                 return Branch::At(self.first().min(ours.first()));

@@ -347,6 +347,14 @@ impl Cursor {
         Place { mark: Some(answer.mark()), ..self.place_after_epoch(query, answer.epoch(), size) }
     }
 
+    /// A query's place just before this result, if the result shows that to be part of a newer history too. Whoever may
+    /// later know the result by its epoch alone stores this first.
+    pub fn place_before(&self, query: usize, answer: &Answer) -> Option<Place> {
+        let place = self.place(query);
+        let mark = Some(answer.mark().back_at(place.mark));
+        (mark != place.mark && answer.follows_rewrite().is_none()).then_some(Place { mark, ..place })
+    }
+
     /// A query's place after its result for `epoch`, which listed `size` trades.
     pub fn place_after_epoch(&self, query: usize, epoch: Epoch, size: u64) -> Place {
         let next = self.queries.get(&query).and_then(|entry| entry.timetable.after(epoch));

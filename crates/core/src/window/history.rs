@@ -36,9 +36,16 @@ impl Rewrite {
 }
 
 impl HistoryMark {
-    /// For a result of which only the epoch and the timeline are known.
+    /// For a result of which only the epoch and the timeline are known. Any stint may have proven it, so it counts as lost
+    /// if it lies within a stop of the exchange.
     pub fn new(epoch: Epoch, timeline: Timeline) -> Self {
-        Self { serial: timeline.0.saturating_mul(Timeline::SERIALS), ..Self::default() }.at(epoch)
+        let serial = timeline.0.saturating_mul(Timeline::SERIALS);
+        Self { serial, edge: 0, stint: Some(Stint::default()) }.at(epoch)
+    }
+
+    /// For the `earlier` result of the same query, if any, which this one has followed with no rewrite.
+    pub fn back_at(self, earlier: Option<Self>) -> Self {
+        Self { edge: earlier.map_or(0, |earlier| earlier.edge), ..self }
     }
 
     /// For another result of the same query and timeline, of which only the epoch is known.

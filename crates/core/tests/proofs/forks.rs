@@ -12,8 +12,8 @@ use tickproof_core::{
     Timeline, Trade,
 };
 use tickproof_forest::{Prover, Stream};
-use tickproof_session::Cursor;
 use tickproof_session::recording::{Entry, Outline, RecordingError};
+use tickproof_session::{Cursor, Place};
 
 use crate::properties::Seed;
 use crate::random;
@@ -301,6 +301,37 @@ fn a_rollback_is_told_before_any_result_of_a_long_catch_up() {
     follower.follow(&fork.kept, 399, || 399);
     assert_eq!(follower.told, [(21, Some(Epoch(40)))]);
     follower.assert_exact(&fork, 21);
+}
+
+#[test]
+fn a_place_that_names_no_stint_is_told_just_if_it_lies_within_a_stop() {
+    let trades = Vec::from_iter((0..200).map(|epoch| crate::rig::trade(&random::feed(), Epoch(epoch), 1)));
+    let fork =
+        Fork::new(&trades, [40, 50, 70, 200], &[], &[vec![0..3, 9..12], vec![], vec![90..95, 110..115]]);
+    for (world, last, told) in [(&fork.lost, 39, None), (&fork.lost, 45, Some(40)), (&fork.kept, 80, None)] {
+        let mut follower = Follower::new(COUNT, 30);
+        follower.follow(world, last, || 0);
+        let place = Place { mark: None, ..follower.cursor.place(0) };
+        follower.cursor.seek(0, place.on(Timeline(0)));
+        follower.restart();
+        follower.follow(&fork.kept, 130, || 130);
+        let branches = Vec::from_iter(follower.told.iter().map(|(_, from)| from.unwrap().0));
+        assert_eq!((branches.as_slice(), follower.rejections), (told.as_slice(), 0));
+        follower.assert_exact(&fork, if told.is_some() { 16 } else { 0 });
+    }
+}
+
+#[test]
+fn a_result_of_a_stop_that_is_read_back_by_its_epoch_causes_no_notice() {
+    let (fork, mut follower) = (Fork::simple(&[]), Follower::new(COUNT, 30));
+    follower.follow(&fork.kept, 39, || 0);
+    let mut stored = follower.cursor.clone();
+    follower.follow(&fork.kept, 40, || 0);
+    stored.seek(0, stored.place_before(0, follower.answers.last().unwrap()).unwrap());
+    stored.advance(0, Epoch(40));
+    follower.resume(&stored.lay_out().0);
+    follower.follow(&fork.kept, 80, || 0);
+    assert_eq!(follower.told, []);
 }
 
 #[test]

@@ -1,6 +1,7 @@
 //! The stored test vectors, which every version that reads their formats must go on passing.
 
 use std::fs;
+use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
@@ -8,6 +9,7 @@ use tickproof_core::evidence::{Bundle, Claim, Evidence};
 use tickproof_core::{Answer, Epoch, Feed, Keyring, Rejection, Subscription};
 
 use crate::history::{EPOCHS, FIRST, QUERIES, busy_history};
+use crate::random;
 use crate::stored::stored;
 use crate::world::{World, bundle, take_bundles};
 
@@ -80,13 +82,16 @@ fn receive(
 
 #[test]
 fn stored_updates_verify_to_the_stored_results() {
-    ["v1/updates.jsonl", "v1/refusals.jsonl", "v2/updates.jsonl"].into_iter().for_each(verify_stored);
+    for name in ["v1/updates.jsonl", "v1/refusals.jsonl", "v2/updates.jsonl"] {
+        verify_stored(name, &[]);
+    }
+    verify_stored("v2/stints.jsonl", &[0..3, FIRST + 12..FIRST + 14]);
 }
 
-fn verify_stored(name: &str) {
+fn verify_stored(name: &str, stints: &[Range<u64>]) {
     let path = stored(name, |path| {
         // Busy enough for a cut and for ladders.
-        let world = World::new(&busy_history(), EPOCHS);
+        let world = World::signed_by(random::feed(), &busy_history(), EPOCHS, 0, &[(1, 0)], stints);
         fs::write(
             path,
             QUERIES.map(|query| serde_json::to_string(&case(&world, query)).unwrap() + "\n").concat(),

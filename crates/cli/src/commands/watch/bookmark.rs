@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail};
 use rustix::fs::{FileType, fstat};
-use tickproof_client::{Cursor, CursorError, CursorFile, Epoch, Feed, Place, RecordFile};
+use tickproof_client::{Cursor, CursorError, CursorFile, Epoch, Event, Feed, Place, RecordFile};
 
 use super::Args;
 use super::printed::{Mark, OutputFile};
@@ -173,7 +173,12 @@ impl Bookmark {
     }
 
     /// Call before printing an event.
-    pub fn prepare(&mut self) -> Result<()> {
+    pub fn prepare(&mut self, event: &Event, lowest_serial: u32) -> Result<()> {
+        if let (Event::Result { query, answer, .. }, Receipt::File(_)) = (event, &self.receipt)
+            && let Some(place) = self.cursor().place_before(query.0 as usize, answer)
+        {
+            self.file.advance(query.0 as usize, place, lowest_serial).context(UNSAVED)?;
+        }
         if self.unmarked {
             self.mark().context(UNSAVED)?;
         }

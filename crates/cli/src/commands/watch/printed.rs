@@ -111,8 +111,17 @@ impl Mark {
         // A power cut can leave the saved places behind the file or ahead of it, so only the mark's count. A query that
         // had not started has printed nothing since, and keeps any place that it was given.
         let mut cursor = saved.cursor().clone();
+        // A saved place knows more of its history than a line or the mark shows.
+        let or_noted = |query, place: Place| {
+            let noted = saved.cursor().place(query);
+            if (noted.last_epoch, noted.next_epoch) == (place.last_epoch, place.next_epoch) {
+                noted
+            } else {
+                place
+            }
+        };
         for (query, place) in places.into_iter().enumerate().filter(|(_, it)| it.next_epoch.is_some()) {
-            cursor.seek(query, place);
+            cursor.seek(query, or_noted(query, place));
         }
         let old_run = self.run.is_none().then(|| OldRun::new(&file, saved));
         let mut spoilt = Vec::new();
@@ -132,10 +141,8 @@ impl Mark {
                 spoilt.push(bytes);
             } else if is_due {
                 let timeline = result.timeline.or(self.run.is_some().then_some(Timeline(0)));
-                let (read, noted) =
-                    (Printed { timeline, ..result }.place_after(&cursor), saved.cursor().place(result.query));
-                // A saved place knows more of its history than a line shows.
-                cursor.seek(result.query, if noted.last_epoch == read.last_epoch { noted } else { read });
+                let read = Printed { timeline, ..result }.place_after(&cursor);
+                cursor.seek(result.query, or_noted(result.query, read));
             }
         }
         *saved.cursor_mut() = cursor;
