@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
-use tickproof_core::{Head, Keyring};
+use tickproof_core::{Head, Keyring, Timeline};
 use tickproof_feed::{CallError, Report, Visit};
 use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
@@ -110,7 +110,10 @@ pub(crate) enum Finding {
 
 pub(crate) async fn compare(node: &Recovery, head: &Head) -> Finding {
     // An earlier key may have been replaced for leaking, and its holder must not be able to halt or move the feed.
-    if node.ledger.lock().delegation.is_some_and(|key| head.serial < key.serial) {
+    // But a rotation counts only once its key has signed, since a history that was rolled back may have gone on without it.
+    let signed = node.outlet.view().and_then(|view| Some(view.latest()?.head.head.serial));
+    let timeline = node.ledger.lock().delegation.map(|key| Timeline::of(key.serial));
+    if Some(head.serial) < signed || Some(Timeline::of(head.serial)) < timeline {
         return Finding::Nothing;
     }
     let is_signed = node.outlet.view().is_some_and(|view| head.epoch < view.end());

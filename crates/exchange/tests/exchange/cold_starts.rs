@@ -5,10 +5,12 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use tickproof_core::Epoch;
-use tickproof_exchange::{Host, NodeId, RealHost};
+use tickproof_exchange::{DEFAULT_KEY_LIFE, Host, NodeId, RealHost};
+use tokio::time::timeout;
 
 use crate::cluster::{Cluster, QUIET, eventually};
 use crate::doubts::ALL;
+use crate::machine::Disk;
 use crate::relay::{Relay, stuck_relay};
 use crate::restores::{copy, made_over_a_minute_ago, put_back, start_all, stop_and_keep_only_the_wanted};
 
@@ -121,6 +123,17 @@ fn a_majority_that_is_rolled_back_beside_a_cut_off_leader_needs_witnesses() {
     let scene = running();
     let roles = scene.0.roles();
     roll_back_beside(scene, roles);
+}
+
+#[test]
+#[ignore = "long"]
+fn a_key_that_only_the_cut_off_leader_has_logged_does_not_void_what_the_witnesses_show() {
+    let (cluster, relays) = running();
+    let roles @ [_, a, b] = cluster.roles();
+    [a, b].iter().for_each(|id| *cluster.machines[id].disk.lock() = Disk::Hangs);
+    let rotate = async { timeout(2 * QUIET, cluster.operator().rotate_key(DEFAULT_KEY_LIFE)).await };
+    assert!(!matches!(cluster.runtime.block_on(rotate), Ok(Ok(_))));
+    roll_back_beside((cluster, relays), roles);
 }
 
 #[test]
