@@ -26,5 +26,29 @@ The other options were weighed by argument or in that model, and were not built.
 ## What it costs
 
 A report grows by two bytes, or by about ten more for each run that its sender has had witnessed. No round trip is added to an epoch or to a failover.
-When one of three members is down and another restarts, the feed now waits for the witnesses, and up to 3 s for any other relay. The member that remains cannot tell that from the fault above.
 A member is not ready until its run is proven, so an operator who restarts the members in turn never needs a witness.
+
+## Waits that were not needed
+
+The rule's first form passed its tests, but real processes showed two new waits.
+
+- **A clean restart while another member was down needed the witnesses.** The guess was that the member which remains cannot tell this from the fault above. It can, because it keeps the position that the other left when it stopped.
+- **A leader that had just restarted heard the relays out,** even beside a proven majority. It first waited 2 s for a silent member, and then 3 s for a silent relay. The two waits now overlap, and a proven majority ends both.
+
+These are the longest pauses in signing, in seconds, with three members and 5,000 trades a second on a busy machine. Each cell has one run with no relay running, and one with a relay of three frozen.
+
+| Event | 0.3.0 | First form | Now |
+|---|---|---|---|
+| Members are killed in turn, each as soon as the last is ready | 1.1, 0.6 | 5.7, 1.3 | 0.9, 0.7 |
+| The leader is cut off just after another member's restart | 0.5, 0.4 | 5.5, 0.5 | 0.5, 0.4 |
+| A follower restarts cleanly while the other is down | 1.9, 1.7 | Until relays start, 6.7 | 2.1, 1.8 |
+| Then the leader does | 2.1, 4.9 | 3.5 with the relays back, 6.4 | 2.8, 2.2 |
+
+A position alone is not enough to carry a proof over. Its keeper may lack an epoch that the stopped member and the third had signed, and could then be elected once those two were rolled back.
+So the disk must still end at the position. The keeper also voids the proof when any other node surveys it, since a run with an old disk may have answered that survey in between.
+Members of 0.3.0 do not count towards the majority that ends a hearing, or a mixed exchange would skip the hearing that 0.3.0 holds.
+
+## A key that voided the witnesses
+
+Heads under an earlier key than the log's were ignored. But a leader can log a rotation just before it is cut off, and commit it once the others have been rolled back. Every witness then seemed to hold nothing new, and a test saw epochs signed twice.
+A rotation now counts only once its key has signed. A thief of the old key gains no more than if the rotation had come one epoch later.
