@@ -23,6 +23,9 @@ const GAUGES: &[Row<Shared, f64>] = &[
         shared.max_subscribers() as f64
     }),
     ("connections", "Open connections of subscribers", |shared| shared.files.taken() as f64),
+    ("standbys", "Idle connections that subscribers of other relays keep in case those fail", |shared| {
+        shared.census.standbys() as f64
+    }),
     ("max_connections", "The most connections that the limit on open files allows", |shared| {
         shared.files.max_connections as f64
     }),

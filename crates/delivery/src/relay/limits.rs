@@ -112,6 +112,11 @@ impl Census {
         self.buffered_bytes.fetch_add(change, Relaxed).wrapping_add(change)
     }
 
+    /// The connections that are kept as standbys.
+    pub fn standbys(&self) -> usize {
+        self.standbys.load(Relaxed)
+    }
+
     /// Counts connections that are kept as standbys.
     pub(super) fn count_standbys(&self, change: isize) {
         self.standbys.fetch_add(change.cast_unsigned(), Relaxed);
@@ -119,7 +124,7 @@ impl Census {
 
     /// The share of the files for streams that leases and standbys hold.
     pub(super) fn files_in_use(&self, limits: &Limits) -> f64 {
-        (self.held().streams as usize + self.standbys.load(Relaxed)) as f64 / limits.streams as f64
+        (self.held().streams as usize + self.standbys()) as f64 / limits.streams as f64
     }
 
     /// Fails if `user` may not have another lease.

@@ -66,7 +66,7 @@ impl Subscriber {
         (contact.transport, contact.suspicion) = (Transport::Stream, (!has_spoken).then(|| rejection.into()));
         if contact.role == Role::Home {
             self.update_home(now);
-            self.plan_race(now);
+            self.plan_placement(now);
         } else if contact.link.is_none() {
             self.ask_by_stream(index, now);
         }

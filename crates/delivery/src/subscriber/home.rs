@@ -248,7 +248,7 @@ impl Subscriber {
             (query.has_gap, query.rewound_to) = (false, None);
         }
         self.nonces.hurry(now);
-        self.plan_race(now);
+        self.plan_placement(now);
     }
 
     /// Gives up on a contact. If it is home, the next relay is asked for everything: at once if a result is near, and
@@ -271,7 +271,7 @@ impl Subscriber {
     pub(super) fn plan_to_leave(&mut self, reason: &str, now: Nanos) {
         if !std::mem::replace(&mut self.home.is_leaving, true) {
             self.left_because = Some(reason.into());
-            self.races.hurry(now + self.random.random_range(0..DRAIN_SPREAD));
+            self.placement.hurry(now + self.random.random_range(0..DRAIN_SPREAD));
         }
     }
 

@@ -39,7 +39,7 @@ use self::contact::{Contact, Role};
 use self::deadline::Timetable;
 use self::home::Home;
 use self::nonces::Nonces;
-use self::placement::Races;
+use self::placement::Placement;
 use self::query::Tracked;
 use self::relays::Relays;
 use self::search::Search;
@@ -59,7 +59,7 @@ pub struct Subscriber {
     contacts: Vec<Contact>,
     home: Home,
     search: Search,
-    races: Races,
+    placement: Placement,
     nonces: Nonces,
     budget: Budget,
     /// Limits the datagrams that changes to the queries take.
@@ -100,7 +100,7 @@ impl Subscriber {
             contacts: Vec::new(),
             home: Home::default(),
             search: Search::default(),
-            races: Races::default(),
+            placement: Placement::default(),
             nonces: Nonces::default(),
             budget: Budget::default(),
             edits: TokenBucket::default(),

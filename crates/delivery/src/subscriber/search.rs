@@ -159,14 +159,14 @@ impl Subscriber {
         }
         self.search.has_stepped = false;
         let noticed_at = self.search.noticed_at.take();
-        noticed_at.inspect(|at| self.put_off_race(now - at));
+        noticed_at.inspect(|at| self.put_off_placement(now - at));
         if (noticed_at.is_some() || self.search.steps > 0)
             && !self.home.deadline.lags()
             && self.home.deadline.slow_since.is_none()
         {
             self.search = Search::default();
             // Two relays that each serve for a moment must not hide those after them.
-            if self.races.has_settled(now) {
+            if self.placement.has_settled(now) {
                 self.relays.rewind();
             }
             for contact in 0..self.contacts.len() {

@@ -30,8 +30,8 @@ enum Timer {
     Renew,
     /// Keeps the place in this contact's queue.
     Place(usize),
-    /// Asks a relay that may be better than home.
-    Race,
+    /// Keeps the standby ready, or asks a relay that may be better than home.
+    Placement,
     /// Blames this contact, whose connection has not cleared it.
     Verdict(usize),
     /// Gives up on this contact, which has been silent.
@@ -91,7 +91,7 @@ impl Subscriber {
                 }
                 Timer::Step => self.step(&survey, now),
                 Timer::Renew => self.renew(now),
-                Timer::Race => self.race(now),
+                Timer::Placement => self.tend_placement(now),
                 Timer::Verdict(contact) => _ = self.uphold_suspicion(contact, now),
                 Timer::Forget(contact) => self.drop_contact(contact),
             }
@@ -138,7 +138,7 @@ impl Subscriber {
         if self.queries.is_empty() {
             self.returns |= home.is_some() && self.home.has_served && !self.must_move();
             (0..self.contacts.len()).rev().for_each(|contact| self.drop_contact(contact));
-            (self.search, self.races, self.nonces) = Default::default();
+            (self.search, self.placement, self.nonces) = Default::default();
             self.wake_at = NEVER;
             return (Timer::Stale, survey);
         } else if is_calm && home.is_some() {
@@ -193,10 +193,10 @@ impl Subscriber {
                 }
                 // A query that home does not serve must not keep the others there.
                 let is_served = now < survey.served_late_at && survey.served_late_at < NEVER;
-                let may_race = ((is_calm && self.home.deadline.slow_since.is_none())
+                let may_tend = ((is_calm && self.home.deadline.slow_since.is_none())
                     || (is_served && self.must_move()))
                     && !self.home.deadline.lacks_epoch;
-                set(Timer::Race, if may_race { self.race_at() } else { NEVER });
+                set(Timer::Placement, if may_tend { self.placement_at() } else { NEVER });
             }
             for (index, contact) in self.contacts.iter().enumerate() {
                 contact.partial.as_ref().inspect(|it| set(Timer::Holes(index), in_turn(it.ask_at, true)));

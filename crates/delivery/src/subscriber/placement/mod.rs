@@ -22,6 +22,8 @@ pub(super) const SLOW: Nanos = 100 * MS;
 const LOOK_EVERY: Nanos = 40 * SECOND;
 /// A look that may not be worth a packet is taken once in this many, and so is one that may not be worth a connection.
 const SELDOM: u32 = 4;
+/// How long a subscriber that a relay has misled stays where it is served. Where one relay lies or is full, others may be.
+const WARY: Nanos = 5 * 60 * SECOND;
 /// A joiner seeks its standby within this.
 const FIRST_STANDBY: Nanos = 2 * SECOND;
 /// Between the successors that are asked when home is to be left, and how many are asked before that doubles.
@@ -30,7 +32,7 @@ const LEAVING: (Backoff, u32) = (Backoff { first: 600 * MS, ..PATIENT }, 8);
 const MAX_MOVED_QUERIES: usize = 256;
 
 #[derive(Debug, Default)]
-pub(super) struct Races {
+pub(super) struct Placement {
     /// When to ask a successor, if home is to be left, and how many have been asked since a home was last kept for long.
     leave_at: Nanos,
     tries: u32,
@@ -38,6 +40,7 @@ pub(super) struct Races {
     /// When to look for a better relay, and how many looks in a row have asked none.
     look_at: Nanos,
     idle_looks: u32,
+    wary_until: Nanos,
     /// When to see whether the standby is the right one, and how many have been tried in vain.
     seek_at: Nanos,
     seeks: u32,
@@ -54,7 +57,7 @@ enum Wish {
     Datagrams,
 }
 
-impl Races {
+impl Placement {
     pub fn hurry(&mut self, at: Nanos) {
         (self.leave_at, self.tries) = (at, 0);
     }
@@ -67,17 +70,17 @@ impl Races {
 
 impl Subscriber {
     /// Leaves the time of an outage out, or a crowd would ping and move together just as it catches up.
-    pub(super) fn put_off_race(&mut self, searched: Nanos) {
-        self.races.look_at += searched;
-        self.races.seek_at += searched;
+    pub(super) fn put_off_placement(&mut self, searched: Nanos) {
+        self.placement.look_at += searched;
+        self.placement.seek_at += searched;
     }
 
     /// Call after a move. Tries of a successor go on backing off unless the last home was kept for long.
-    pub(super) fn plan_race(&mut self, now: Nanos) {
-        if self.races.has_settled(now) {
-            self.races.tries = 0;
+    pub(super) fn plan_placement(&mut self, now: Nanos) {
+        if self.placement.has_settled(now) {
+            self.placement.tries = 0;
         }
-        (self.races.moved_at, self.races.leave_at) = (now, now + self.successor_pause());
+        (self.placement.moved_at, self.placement.leave_at) = (now, now + self.successor_pause());
         let home = self.home().map(|home| &self.contacts[home].relay);
         if let Some(standby) = self.standby().filter(|standby| Some(&self.contacts[*standby].relay) == home) {
             self.release(standby, now);
@@ -85,30 +88,30 @@ impl Subscriber {
         // A crowd that has failed over is left to catch up.
         let seek =
             if self.announced.is_none() { 0..FIRST_STANDBY } else { REST.first / 2..REST.first * 3 / 2 };
-        self.races.seek_at = now + self.random.random_range(seek);
-        self.races.look_at = now + self.random.random_range(LOOK_EVERY / 2..LOOK_EVERY * 3 / 2);
+        self.placement.seek_at = now + self.random.random_range(seek);
+        self.placement.look_at = now + self.random.random_range(LOOK_EVERY / 2..LOOK_EVERY * 3 / 2);
     }
 
     /// When placement next has something to do.
-    pub(super) fn race_at(&self) -> Nanos {
-        let Races { leave_at, look_at, seek_at, ping_at, .. } = self.races;
+    pub(super) fn placement_at(&self) -> Nanos {
+        let Placement { leave_at, look_at, seek_at, ping_at, .. } = self.placement;
         leave_at.min(look_at).min(seek_at).min(ping_at)
     }
 
     /// Does the first thing that is due.
-    pub(super) fn race(&mut self, now: Nanos) {
+    pub(super) fn tend_placement(&mut self, now: Nanos) {
         let Some(home) = self.home() else { return };
-        if now >= self.races.leave_at {
+        if now >= self.placement.leave_at {
             self.leave_if_unlisted(now);
             self.ask_successor(home, now);
-        } else if now >= self.races.ping_at {
-            self.races.ping_at = NEVER;
+        } else if now >= self.placement.ping_at {
+            self.placement.ping_at = NEVER;
             self.standby().inspect(|standby| self.ping_standby(*standby, now));
         } else if self.queries.iter().all(|query| query.is_joining) {
             let later = now + self.pause(Backoff::steady(FIRST_STANDBY), 0);
-            (self.races.seek_at, self.races.look_at) =
-                (later.max(self.races.seek_at), later.max(self.races.look_at));
-        } else if now >= self.races.seek_at {
+            (self.placement.seek_at, self.placement.look_at) =
+                (later.max(self.placement.seek_at), later.max(self.placement.look_at));
+        } else if now >= self.placement.seek_at {
             self.seek_standby(home, now);
         } else {
             self.look(home, now);
@@ -120,8 +123,11 @@ impl Subscriber {
         let contact = &self.contacts[contact];
         // A candidate may only have been slower than home.
         if !matches!(contact.role, Role::Candidate | Role::Dismissed) && !self.queries.is_empty() {
-            let has_lured = contact.pings.was_chosen && !self.races.has_settled(now);
+            let has_lured = contact.pings.was_chosen && !self.placement.has_settled(now);
             let has_misled = contact.role == Role::Home && (has_lured || self.is_home_known_late());
+            if has_misled {
+                self.placement.wary_until = now + WARY;
+            }
             self.relays.note_failure(
                 &contact.relay,
                 has_misled,
@@ -164,15 +170,20 @@ impl Subscriber {
             && self.queries.iter().all(|query| !query.is_joining && now >= query.large_until)
     }
 
+    /// Whether it may move to a relay that has not proven to be quicker.
+    fn may_drift(&self, now: Nanos) -> bool {
+        now >= self.placement.wary_until && self.may_choose(now)
+    }
+
     fn seek_standby(&mut self, home: usize, now: Nanos) {
-        self.races.seek_at = now + self.pause(REST, self.races.seeks / SELDOM);
+        self.placement.seek_at = now + self.pause(REST, self.placement.seeks / SELDOM);
         let relay = self.contacts[home].relay.clone();
         let held = self.standby().map(|standby| &self.contacts[standby].relay);
         let Some(wanted) = self.relays.standby_for(&relay, now).filter(|it| Some(*it) != held).cloned()
         else {
             return;
         };
-        self.races.seeks = self.races.seeks.saturating_add(1);
+        self.placement.seeks = self.placement.seeks.saturating_add(1);
         self.ping(home, now);
         self.scout(wanted, home, now);
     }
@@ -180,23 +191,23 @@ impl Subscriber {
     /// Goes to the first choice, or else measures another zone, or else now and then pings the next relay of the list.
     /// That last keeps home and the standby from hiding a newer list, or a quicker relay.
     fn look(&mut self, home: usize, now: Nanos) {
-        self.races.look_at = now + self.pause(Backoff::steady(LOOK_EVERY), 0);
-        self.races.idle_looks += 1;
-        let (relay, may_choose) = (self.contacts[home].relay.clone(), self.may_choose(now));
+        self.placement.look_at = now + self.pause(Backoff::steady(LOOK_EVERY), 0);
+        self.placement.idle_looks += 1;
+        let (relay, may_choose) = (self.contacts[home].relay.clone(), self.may_drift(now));
         let by_stream = if self.contacts[home].transport == Transport::Stream { SELDOM } else { 1 };
         let is_worth =
-            |other: &&Arc<str>| self.races.idle_looks >= by_stream || self.relays.has_region(other);
+            |other: &&Arc<str>| self.placement.idle_looks >= by_stream || self.relays.has_region(other);
         let better = self.relays.first_choice(&relay, now).filter(|first| **first != relay && may_choose);
         if let Some(standby) = self.standby().filter(|standby| Some(&self.contacts[*standby].relay) == better)
         {
             return self.drift_to(standby, now);
         }
         let unmeasured = self.relays.unmeasured(&relay, now).filter(|other| may_choose && is_worth(other));
-        let tours = self.races.idle_looks >= if self.may_be_slow(now) { 1 } else { SELDOM * by_stream };
+        let tours = self.placement.idle_looks >= if self.may_be_slow(now) { 1 } else { SELDOM * by_stream };
         let other =
             better.or(unmeasured).cloned().or_else(|| tours.then(|| self.relays.tour(&relay, now))?);
         if let Some(other) = other {
-            self.races.idle_looks = 0;
+            self.placement.idle_looks = 0;
             self.ping(home, now);
             self.scout(other, home, now);
         }
@@ -211,9 +222,9 @@ impl Subscriber {
     }
 
     fn ask_successor(&mut self, home: usize, now: Nanos) {
-        let (wish, tries, relay) = (self.wish(), self.races.tries, self.contacts[home].relay.clone());
-        self.races.tries = if wish.is_some() { tries.saturating_add(1) } else { 0 };
-        self.races.leave_at = now + self.successor_pause();
+        let (wish, tries, relay) = (self.wish(), self.placement.tries, self.contacts[home].relay.clone());
+        self.placement.tries = if wish.is_some() { tries.saturating_add(1) } else { 0 };
+        self.placement.leave_at = now + self.successor_pause();
         let transport = match wish {
             Some(Wish::Datagrams) => Transport::Datagrams,
             // A successor may take no datagrams.
@@ -252,8 +263,8 @@ impl Subscriber {
 
     fn successor_pause(&mut self) -> Nanos {
         match self.wish() {
-            Some(Wish::Leave) => self.pause(LEAVING.0, self.races.tries.saturating_sub(LEAVING.1)),
-            Some(_) => self.pause(PREFERRED, self.races.tries),
+            Some(Wish::Leave) => self.pause(LEAVING.0, self.placement.tries.saturating_sub(LEAVING.1)),
+            Some(_) => self.pause(PREFERRED, self.placement.tries),
             // The archive is left once it is no longer needed.
             None => self.pause(Backoff::steady(PREFERRED.longest), 0),
         }

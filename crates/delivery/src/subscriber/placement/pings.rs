@@ -70,16 +70,16 @@ impl Subscriber {
         if let Some(home) = self.home().filter(|home| self.contacts[*home].transport == Transport::Stream)
             && is_urgent
             && !self.is_home_known_late()
-            && now >= self.races.nudge_at.max(self.budget.ready_at())
+            && now >= self.placement.nudge_at.max(self.budget.ready_at())
         {
-            self.races.nudge_at = now + PING_AGAIN;
+            self.placement.nudge_at = now + PING_AGAIN;
             self.tell(home, Transport::Stream, &Request::Ping(0));
         }
     }
 
     pub(super) fn ping_standby(&mut self, standby: usize, now: Nanos) {
         self.contacts[standby].pings.misses += 1;
-        self.races.ping_at = now + PING_AGAIN;
+        self.placement.ping_at = now + PING_AGAIN;
         if self.contacts[standby].pings.misses > MAX_MISSES {
             self.dismiss(standby, now);
         } else {
@@ -155,11 +155,11 @@ impl Subscriber {
             return self.release(index, now);
         };
         let relay = Some(&self.contacts[index].relay);
-        if relay != Some(home) && relay == self.relays.first_choice(home, now) && self.may_choose(now) {
+        if relay != Some(home) && relay == self.relays.first_choice(home, now) && self.may_drift(now) {
             self.drift_to(index, now);
         } else if relay == self.relays.standby_for(home, now) {
             self.standby().inspect(|old| self.release(*old, now));
-            (self.contacts[index].role, self.races.seeks) = (Role::Standby, 0);
+            (self.contacts[index].role, self.placement.seeks) = (Role::Standby, 0);
             self.plan_ping(index, RENEWAL, now);
         } else {
             self.release(index, now);
@@ -171,7 +171,7 @@ impl Subscriber {
         let at = now + self.pause(Backoff::steady(pause), 0);
         let (clock, contact) = (self.verifier.clock(), &mut self.contacts[standby]);
         let lead = self.home.deadline.lead(clock, Epoch(0), at + contact.round_trip).unwrap_or(0);
-        (self.races.ping_at, contact.pings.misses) =
+        (self.placement.ping_at, contact.pings.misses) =
             (at + (lead - SLOW * 11 / 10).rem_euclid(clock.span(1)), 0);
     }
 }
