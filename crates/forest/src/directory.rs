@@ -166,39 +166,35 @@ impl Directory {
 
     /// The same to the node at `height` and `index`.
     pub fn put_paths_under(&self, height: u32, index: u32, wanted: &[Wanted], paths: &mut impl PathSink) {
-        let lanes = self.len() as u32;
-        match *wanted {
-            [] => paths.digest(self.node(height, index)),
-            // Most of an opening is the path to one lane, whose turns a recursion would mispredict.
-            [(place, leaf)] => {
-                let sibling = |height: u32| self.node(height, (place >> height) ^ 1);
-                let mut lefts = place & ((1 << height) - 1);
-                while let Some(height) = lefts.checked_ilog2() {
-                    paths.digest(sibling(height));
-                    lefts ^= 1 << height;
-                }
-                match leaf {
-                    Some(leaf) => paths.leaf(leaf),
-                    None => paths.digest(self.node(0, place)),
-                }
-                for height in 0..height {
-                    if place >> height & 1 == 1 {
-                        paths.pair();
-                    } else if ((place >> height) + 1) << height < lanes {
-                        paths.digest(sibling(height));
-                        paths.pair();
-                    }
-                }
+        if wanted.is_empty() {
+            return paths.digest(self.node(height, index));
+        }
+        // Each bit of a place is a turn of its path. Masks of them spare the branches that a recursion would mispredict.
+        let (last, all) = (self.len() as u32 - 1, (1 << height) - 1);
+        let mut below_fork = all;
+        for (at, &(place, leaf)) in wanted.iter().enumerate() {
+            let sibling = |height: u32| self.node(height, (place >> height) ^ 1);
+            let mut lefts = place & below_fork;
+            while let Some(height) = lefts.checked_ilog2() {
+                paths.digest(sibling(height));
+                lefts ^= 1 << height;
             }
-            _ => {
-                let middle = (2 * index + 1) << (height - 1);
-                let (left, right) = wanted.split_at(wanted.partition_point(|(place, _)| *place < middle));
-                self.put_paths_under(height - 1, 2 * index, left, paths);
-                if middle < lanes {
-                    self.put_paths_under(height - 1, 2 * index + 1, right, paths);
-                    paths.pair();
-                }
+            match leaf {
+                Some(leaf) => paths.leaf(leaf),
+                None => paths.digest(self.node(0, place)),
             }
+            // It climbs to where the next path leaves it. Above the fork with the last place, nothing is to its right.
+            below_fork = wanted.get(at + 1).map_or(all, |(next, _)| (1 << (place ^ next).ilog2()) - 1);
+            let whole = below_fork & (((place ^ last) + 1).next_power_of_two() - 1);
+            let mut rights = !place & whole;
+            paths.pairs((place & whole).trailing_ones());
+            while rights != 0 {
+                let height = rights.trailing_zeros();
+                paths.digest(sibling(height));
+                paths.pairs(1 + ((place & whole) >> (height + 1)).trailing_ones());
+                rights &= rights - 1;
+            }
+            paths.pairs((place & (below_fork ^ whole)).count_ones());
         }
     }
 }
@@ -252,7 +248,11 @@ pub(crate) trait PathSink {
     fn digest(&mut self, digest: &Digest);
     fn leaf(&mut self, _index: u32) {}
     /// Joins the last two subtrees.
-    fn pair(&mut self) {}
+    fn pair(&mut self) {
+        self.pairs(1);
+    }
+    /// Does that so many times.
+    fn pairs(&mut self, _count: u32) {}
     /// Ends the paths with the stamp of the stint that signs them.
     fn stamp(&mut self, stint: &Stint);
 }
@@ -314,7 +314,7 @@ impl<'a> Paths<'a> {
 }
 
 impl PathSink for Paths<'_> {
-    #[inline]
+    #[inline(always)]
     fn digest(&mut self, digest: &Digest) {
         self.siblings += 1;
         if let Some(index) = self.held.and_then(|held| Some(self.counts.0 + held.find(digest)?)) {
@@ -331,8 +331,8 @@ impl PathSink for Paths<'_> {
     }
 
     #[inline]
-    fn pair(&mut self) {
-        self.out[self.code] += 2;
+    fn pairs(&mut self, count: u32) {
+        self.out[self.code] += 2 * count as u8;
     }
 
     #[inline]

@@ -4,7 +4,6 @@
 use std::collections::VecDeque;
 use std::sync::{Arc, OnceLock};
 
-use tickproof_core::proof::lane::Prices;
 use tickproof_core::{Digest, SignedHead, Stint};
 
 use crate::directory::{BLOCK_LANES, Directory, Places};
@@ -39,13 +38,7 @@ impl Moment {
         self.signed.head.epoch.0 + 1
     }
 
-    /// The link that its epoch added to a lane's chain, if any.
-    #[inline]
-    pub fn prices(&self, lane: u32) -> Option<Prices> {
-        self.link(lane).map(Link::prices)
-    }
-
-    /// That of the lane's segment in its epoch, if it has one.
+    /// The link of the lane's segment in its epoch, if it has one.
     #[inline]
     pub fn link(&self, lane: u32) -> Option<&Link> {
         let (strips, places) = self.strips.as_ref()?;

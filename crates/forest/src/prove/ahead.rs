@@ -7,12 +7,17 @@ use std::sync::Arc;
 
 use tickproof_core::proof::pass::Pass;
 
+use super::steps::Table;
 use super::{Prover, Stream};
+use crate::fetch::fetch;
 use crate::store::PageFile;
 use crate::{PAGE_EPOCHS, View};
 
 /// The most records that are fetched at once. More would push the first out of a core's own cache.
 const MAX_RECORDS: usize = 256;
+
+/// The most lanes of one stream that are fetched. More would push out those of the streams before it.
+const MAX_LANES: usize = 64;
 
 /// A lane's record in a page.
 pub(super) type Coming = (Arc<PageFile>, u32);
@@ -20,14 +25,14 @@ pub(super) type Coming = (Arc<PageFile>, u32);
 impl Prover {
     /// Makes it quicker to prove these streams next, and changes no proof. It never reads the disk.
     pub fn fetch_ahead<'a>(&mut self, view: &View, streams: impl Iterator<Item = &'a Stream> + Clone) {
-        let (end, steps) = (view.state.end, view.moments.steps.get());
+        let end = view.state.end;
         let streams =
             streams.filter(|stream| stream.holds && !stream.plan.is_board() && stream.due() < view.end());
         let cut = streams.clone().map(|stream| (stream, stream.schedule.horizon(end)));
         let cut = cut.filter(|(stream, horizon)| stream.held.is_cut(*horizon));
         streams.clone().for_each(|stream| stream.lanes.fetch());
         cut.clone().for_each(|(stream, _)| stream.held.fetch());
-        steps.into_iter().for_each(|steps| streams.clone().for_each(|stream| steps.fetch(view, stream)));
+        streams.for_each(|stream| fetch_steps(view, stream));
         let records = cut
             .flat_map(|(Stream { plan, schedule, known, held, .. }, horizon)| {
                 let leads = Pass::entering(plan, *schedule, *known, end).lead(2 * PAGE_EPOCHS) > 0;
@@ -37,5 +42,20 @@ impl Prover {
         self.coming.extend(records.filter_map(|(page, lane)| Some((view.archive.loaded_page(page)?, lane))));
         self.coming.iter().for_each(|(file, lane)| file.fetch_lane(*lane));
         self.coming.drain(..).for_each(|(file, lane)| file.fetch_record(lane));
+    }
+}
+
+/// Fetches the steps of a stream's lanes, and the foot of their paths.
+#[inline]
+fn fetch_steps(view: &View, stream: &Stream) {
+    let (state, directory) = (&*view.state, &*view.state.directory);
+    let pass = Pass::entering(&stream.plan, stream.schedule, stream.known, state.end);
+    let table = Table::of(view, &pass);
+    for (lane, _) in stream.lanes.each(state, pass.scope).take(MAX_LANES) {
+        let place = directory.places.of(lane);
+        if !table.is_some_and(|table| table.fetch(place)) {
+            fetch(directory.at(place));
+        }
+        directory.fetch_path(place);
     }
 }

@@ -53,12 +53,7 @@ impl Prover {
         let mut failed = Vec::new();
         self.clear();
         let mut streams = SmallVec::<[_; FEW_STREAMS]>::from_iter(streams);
-        if let ([(id, stream)], Some(steps), false) =
-            (&mut streams[..], view.moments.steps.get(), packing.delegation)
-            && steps.bundle(view, *id, stream, out).is_some()
-        {
-            return Packed { updates: 1, failed };
-        } else if streams.len() > FEW_STREAMS {
+        if streams.len() > FEW_STREAMS {
             streams.iter_mut().for_each(|(_, stream)| stream.lanes.resolve(&view.state, &stream.plan));
             streams.sort_by_cached_key(|(_, stream)| {
                 (stream.due(), view.state.directory.places.of(stream.locality()))
@@ -148,6 +143,9 @@ impl Prover {
         id: u32,
         target_bytes: usize,
     ) -> Result<bool, Unproven> {
+        if self.step(view, stream, id).is_some() {
+            return Ok(true);
+        }
         // An update that runs to the head leaves the subscriber holding its lanes, which makes the next one small.
         let last_result = stream.schedule.last_end(view.state.end).expect("a result is due");
         let limit = if stream.plan.is_board() { last_result } else { view.state.end }.min(stream.stop);
@@ -199,7 +197,7 @@ impl Prover {
             let places =
                 group.iter().flat_map(|update| &self.places[update.places.clone().unwrap_or_default()]);
             self.wanted.extend(places.map(|place| (*place, None)));
-            self.wanted.sort_unstable();
+            self.wanted.sort_unstable_by_key(|(place, _)| *place);
             self.wanted.dedup();
             self.buffer.clear();
             let mut paths = Paths::new(&mut self.buffer);
@@ -238,7 +236,7 @@ impl Prover {
         let builds_on = update.is_quiet && held > 0 && self.recall(view, at, update, held).is_some();
         self.wanted.clear();
         self.wanted.extend(self.places[places].iter().zip(0..).map(|(place, leaf)| (*place, Some(leaf))));
-        self.wanted.sort_unstable();
+        self.wanted.sort_unstable_by_key(|(place, _)| *place);
         self.put_frame(update, out, |out| {
             let mut paths =
                 Paths::new(out).building_on(held, builds_on.then_some(&self.siblings), self.wanted.len());
@@ -256,7 +254,7 @@ impl Prover {
         for place in &self.places[update.places.clone()?] {
             self.wanted.push((before.directory.find(at.directory.at(*place).lane)?.0, Some(0)));
         }
-        self.wanted.sort_unstable();
+        self.wanted.sort_unstable_by_key(|(place, _)| *place);
         let node = signed_node(before, self.wanted.iter().map(|(place, _)| *place));
         let mut anchors = node.map(|(node, _)| Some(node)).into_iter().chain([None]);
         let mut gather = |node| self.siblings.gather(|paths| put_paths(before, node, &self.wanted, paths));

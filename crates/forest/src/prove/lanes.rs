@@ -1,5 +1,7 @@
 //! Finds a query's lanes, and writes each in the shortest form that its subscriber can check.
 
+use std::ops::Range;
+
 use smallvec::SmallVec;
 use tickproof_core::codec::{Encoded, Put};
 use tickproof_core::kind::is_market;
@@ -12,13 +14,13 @@ use tickproof_core::query::Overlap;
 
 use super::steps::Table;
 use super::tree::Walk;
-use crate::Unproven;
 use crate::directory::Leaf;
 use crate::fetch::fetch;
 use crate::links::Link;
 use crate::moment::Moment;
 use crate::state::State;
 use crate::write::{put_change, put_prices};
+use crate::{Unproven, View};
 
 /// A lane to open, and whether the query wants its trades or only the absence that it proves.
 type Opened = (u32, bool);
@@ -50,11 +52,10 @@ impl Lanes {
         self.opened.first().map_or(0, |(lane, _)| *lane)
     }
 
-    /// The lane of a query of one symbol or market, if that has one and has been looked up.
+    /// Those of the named symbols, if they have been looked up in this state.
     #[inline]
-    pub fn only(&self, state: &State) -> Option<u32> {
-        let [(lane, true)] = self.opened[..] else { return None };
-        (self.resolved_at == state.lanes() as u32).then_some(lane)
+    pub fn named(&self, state: &State, plan: &Plan) -> Option<&[Opened]> {
+        (plan.symbols.is_some() && self.resolved_at == state.lanes() as u32).then_some(&self.opened)
     }
 
     #[inline]
@@ -94,15 +95,13 @@ impl Lanes {
     ) -> Result<bool, Unproven> {
         let (view, epochs) = (walk.view, walk.pass.epochs());
         let before = view.moments.at(epochs.start).filter(|_| held);
-        let is_live = held && epochs.end == at.end() && at.end() == view.state.end;
-        let steps =
-            view.moments.steps.get().filter(|_| is_live).map_or(Table::None, |steps| steps.table(&walk.pass));
+        let steps = held.then(|| Table::of(view, &walk.pass)).flatten();
         for (lane, wanted) in self.each(&view.state, walk.pass.scope) {
             walk.check_size()?;
             let Some((place, leaf)) = at.directory.find(lane) else { return Ok(false) };
             places.push(place);
             let form = walk.out.len();
-            if wanted && let Some(step) = steps.get(place, &walk.pass) {
+            if wanted && let Some(step) = steps.as_ref().and_then(|steps| steps.get(place)) {
                 walk.out.extend_from_slice(step);
                 walk.met_idle_lane |= step == [SAME];
                 continue;
@@ -179,11 +178,7 @@ fn follow(walk: &mut Walk<'_>, leaf: &Leaf, old: Option<&Leaf>) -> bool {
         return true;
     }
     let (Some(old), mut links) = (old, SmallVec::<[Prices; 16]>::new()) else { return false };
-    // All are found before any is read, so that their cache misses overlap.
-    let edges = (epochs.start + 1..=epochs.end).filter(|_| !is_idle);
-    let found = edges.filter_map(|edge| walk.view.moments.at(edge)?.link(leaf.lane));
-    found.clone().for_each(fetch);
-    for prices in found.map(Link::prices) {
+    for prices in links_of(walk.view, leaf, old, epochs) {
         if !plan.uses_bars && plan.filter.overlap(&prices.bounds()) != Overlap::Outside {
             return false;
         }
@@ -191,6 +186,20 @@ fn follow(walk: &mut Walk<'_>, leaf: &Leaf, old: Option<&Leaf>) -> bool {
     }
     put_links(leaf, old, &links, walk.out);
     true
+}
+
+/// The links that some remembered `epochs` added to a lane's chain of prices, on its way from `old` to `leaf`.
+#[inline]
+pub(super) fn links_of(
+    view: &View,
+    leaf: &Leaf,
+    old: &Leaf,
+    epochs: Range<u64>,
+) -> impl Iterator<Item = Prices> {
+    let epochs = if old.totals.sums.count == leaf.totals.sums.count { 0..0 } else { epochs };
+    // All are found before any is read, so that their cache misses overlap.
+    let found = epochs.filter_map(|epoch| view.moments.at(epoch + 1)?.link(leaf.lane));
+    SmallVec::<[_; 32]>::from_iter(found.inspect(|link| fetch(*link))).into_iter().map(Link::prices)
 }
 
 fn put_links(leaf: &Leaf, old: &Leaf, links: &[Prices], out: &mut Vec<u8>) {

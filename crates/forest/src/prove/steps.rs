@@ -1,197 +1,194 @@
-//! The commonest steps of the busiest lanes, encoded once for all who take them.
+//! The steps of held lanes to a view's newest edge, encoded once for all who take them.
 //!
-//! A lane's step is some tens of bytes, but it is made from ten cache lines that another core has just written. Here it
-//! is one or two. See `journal/relay-cost.md`.
+//! A lane's step is some tens of bytes, but it is made from cache lines in every epoch that it spans. Those of neighbouring
+//! lanes lie together, so steps are made for a *run* of places at once, when that has been asked for often enough. See
+//! `journal/cohorts.md`.
 
-use tickproof_core::evidence::{Anchor, Method};
-use tickproof_core::proof::lane::{ON_SIBLINGS, SAME};
+use std::sync::OnceLock;
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+
+use tickproof_core::evidence::Method;
+use tickproof_core::proof::lane::{Prices, SAME};
 use tickproof_core::proof::pass::Pass;
-use tickproof_core::query::{Bounds, Overlap};
-use tickproof_core::{Price, Qty, SECOND};
+use tickproof_core::query::{Bounds, Filter, Overlap};
 
-use super::Stream;
-use super::bundle::{put_paths, put_update, signed_node};
-use super::lanes::{is_one_piece, put_held_links, put_held_totals};
+use super::lanes::{is_one_piece, links_of, put_held_links, put_held_totals};
+use super::{Proven, Prover, Stream};
 use crate::View;
-use crate::directory::Paths;
 use crate::fetch::fetch;
-use crate::moment::Moment;
 
-/// The places that have steps. Later lanes seldom trade.
-const PLACES: usize = 2048;
-/// The most lanes of one stream that are fetched ahead. More would push out those of the streams before it.
-const FETCHED_LANES: usize = 64;
-/// The bounds of no trade, which every filter leaves out.
-const NO_TRADES: Bounds = Bounds { price: (Price(0), Price(-1)), qty: (Qty(0), Qty(0)) };
+/// The places that can have steps. Later lanes seldom trade.
+const PLACES: usize = 1 << 14;
+/// The places in a run.
+const RUN_PLACES: usize = 32;
+/// A run is made once this many of its steps have been made singly, which has cost about as much.
+const SINGLE_STEPS: u32 = 2;
+/// The most epochs in a step, each of which takes up to 51 bytes. Few subscribers with a longer one are due together.
+const MAX_EPOCHS: usize = 32;
 
-/// Steps to a view's newest edge, by place.
+/// By the epochs in a step: the runs that follow lanes by their chains of prices, and those that do by their totals.
 #[derive(Default)]
-pub(crate) struct Steps {
-    /// By totals, over one epoch and over a second, each with the edge that it starts from.
-    totals: [(u64, Vec<Step<(), 63>>); 2],
-    /// By the chain of prices, over one epoch, each with the bounds of its trades.
-    links: Vec<Step<Bounds, 95>>,
-    /// The signed node above each place, and then the path to that for a subscriber who holds one sibling.
-    anchors: Vec<Step<Anchored, 253>>,
-    /// If those paths refer to a stamp, the edge after which subscribers hold it.
-    resumed: Option<u64>,
-}
+pub(crate) struct Steps([[OnceLock<Box<[Slot]>>; 2]; MAX_EPOCHS]);
 
 #[derive(Default)]
-struct Anchored {
-    anchor_bytes: u8,
-    siblings: u8,
+struct Slot {
+    asked: AtomicU32,
+    /// Nobody waits while it is made, since that thread may have a lower priority.
+    run: OnceLock<Run>,
 }
 
-/// What a proof has for one lane. It is empty if the lane has no such step, or that is too long.
-#[repr(C, align(64))]
-pub(super) struct Step<T, const BYTES: usize> {
-    about: T,
-    length: u8,
-    bytes: [u8; BYTES],
+struct Run {
+    /// Each place's step, end to end. A lane that the subscriber cannot hold unchanged has an empty one.
+    bytes: Vec<u8>,
+    /// By the chain of prices, the bounds of each step's trades.
+    bounds: Vec<Option<Bounds>>,
+    starts: [u16; RUN_PLACES + 1],
 }
 
 /// The steps that suit one walk.
 #[derive(Clone, Copy)]
-pub(super) enum Table<'a> {
-    None,
-    Totals(&'a [Step<(), 63>]),
-    Links(&'a [Step<Bounds, 95>]),
-}
-
-impl<T, const BYTES: usize> Step<T, BYTES> {
-    /// One for each place. `put` writes it, and says something of it.
-    fn all(at: &Moment, mut put: impl FnMut(u32, &mut Vec<u8>) -> T) -> Vec<Self> {
-        let mut out = Vec::with_capacity(BYTES);
-        let step = |place| {
-            out.clear();
-            let about = put(place as u32, &mut out);
-            let length = if out.len() <= BYTES { out.len() as u8 } else { 0 };
-            out.resize(BYTES, 0);
-            Self { about, length, bytes: out[..].try_into().expect("it has that length") }
-        };
-        (0..at.directory.len().min(PLACES)).map(step).collect()
-    }
-
-    #[inline]
-    fn bytes(&self) -> &[u8] {
-        &self.bytes[..self.length.into()]
-    }
-}
-
-impl Steps {
-    fn new(view: &View, at: &Moment) -> Self {
-        let from = [1, SECOND as u64 / view.feed().epoch_ns].map(|epochs| at.end().saturating_sub(epochs));
-        let held = |from, place| {
-            let leaf = at.directory.at(place);
-            let (_, old) = view.moments.at(from)?.directory.find(leaf.lane)?;
-            (old.next == leaf.next).then_some((leaf, old))
-        };
-        let totals = |from| {
-            Step::all(at, |place, out| {
-                held(from, place).into_iter().for_each(|(leaf, old)| put_held_totals(leaf, old, out))
-            })
-        };
-        let links = Step::all(at, |place, out| {
-            let prices = at.prices(at.directory.at(place).lane);
-            held(from[0], place).inspect(|(leaf, old)| put_held_links(leaf, old, prices.as_slice(), out));
-            prices.map_or(NO_TRADES, |prices| prices.bounds())
-        });
-        let anchors = Step::all(at, |place, out| {
-            let Some((node, signed)) = signed_node(at, [place].into_iter()) else {
-                return Anchored::default();
-            };
-            Anchor::Node(signed).encode(out);
-            let (anchor_bytes, mut paths) = (out.len() as u8, Paths::new(out).building_on(1, None, 1));
-            put_paths(at, Some(node), &[(place, Some(0))], &mut paths);
-            Anchored { anchor_bytes, siblings: paths.finish() as u8 }
-        });
-        let resumed = at.stint.stamp().map(|_| at.stint.resumed().0);
-        Self { totals: from.map(|from| (from, totals(from))), links, anchors, resumed }
-    }
-
-    /// Appends the bundle of a stream's only due update, and advances the stream, if that is one step of one lane
-    /// that has traded, with nothing to open at the window's start. Most are.
-    #[inline]
-    pub(super) fn bundle(&self, view: &View, id: u32, stream: &mut Stream, out: &mut Vec<u8>) -> Option<()> {
-        let Stream { ref plan, schedule, known, holds, .. } = *stream;
-        let (end, place) = (view.state.end, view.state.directory.places.of(stream.lanes.only(&view.state)?));
-        let is_next =
-            holds && !plan.is_board() && schedule.next_end(known) == end && plan.renewal(&schedule).is_none();
-        let anchor = self.anchors.get(place as usize).filter(|anchor| is_next && anchor.length > 0)?;
-        if Pass::leaving(plan, schedule, known, end).is_some() && stream.held.is_cut(schedule.horizon(end)) {
-            return None;
-        }
-        if self.resumed.is_some_and(|resumed| known <= resumed || !(1..0x80).contains(&stream.siblings)) {
-            return None;
-        }
-        let pass = Pass::entering(plan, schedule, known, end);
-        let step = self.table(&pass).get(place, &pass).filter(|step| *step != [SAME])?;
-        let (signed, paths) = anchor.bytes().split_at(anchor.about.anchor_bytes.into());
-        out.extend_from_slice(signed);
-        put_update(Method::Held, id, &(known..end), out, |out| {
-            out.extend_from_slice(step);
-            let start = out.len();
-            out.extend_from_slice(paths);
-            if let [ON_SIBLINGS, count, .., stamp] = &mut out[start..] {
-                // The stamp is the last sibling, and indices start with the one leaf.
-                (*count, *stamp) = (stream.siblings as u8, stream.siblings as u8);
-            }
-        });
-        (stream.known, stream.siblings) = (end, anchor.about.siblings.into());
-        Some(())
-    }
-
-    /// Fetches the steps of a stream's lanes, and the foot of their paths.
-    #[inline]
-    pub(super) fn fetch(&self, view: &View, stream: &Stream) {
-        let (state, directory) = (&*view.state, &*view.state.directory);
-        let pass = Pass::entering(&stream.plan, stream.schedule, stream.known, state.end);
-        let (table, is_alone) = (self.table(&pass), stream.lanes.only(state).is_some());
-        for (lane, _) in stream.lanes.each(state, pass.scope).take(FETCHED_LANES) {
-            let Some((place, leaf)) = directory.find(lane) else { continue };
-            match table {
-                Table::Totals(steps) => steps.get(place as usize).map_or_else(|| fetch(leaf), fetch),
-                Table::Links(steps) => steps.get(place as usize).map_or_else(|| fetch(leaf), fetch),
-                Table::None => fetch(leaf),
-            }
-            match self.anchors.get(place as usize).filter(|_| is_alone && !matches!(table, Table::None)) {
-                Some(anchor) => fetch(anchor),
-                None => directory.fetch_path(place),
-            }
-        }
-    }
-
-    /// Those for a walk over held lanes that ends at the newest edge.
-    #[inline]
-    pub(super) fn table(&self, pass: &Pass<'_>) -> Table<'_> {
-        let (plan, from) = (pass.plan, pass.epochs().start);
-        match self.totals.iter().find(|(edge, _)| *edge == from) {
-            _ if plan.uses_bars && !is_one_piece(pass) => Table::None,
-            Some((_, steps)) if plan.uses_totals() => Table::Totals(steps),
-            Some(_) if from + 1 == pass.to() => Table::Links(&self.links),
-            _ => Table::None,
-        }
-    }
+pub(super) struct Table<'a> {
+    view: &'a View,
+    slots: &'a [Slot],
+    /// The edge that they start from.
+    from: u64,
+    by_totals: bool,
+    /// If there is one, a step serves only if this leaves out all its trades.
+    filter: Option<&'a Filter>,
 }
 
 impl<'a> Table<'a> {
-    /// The step of a lane that the walk wants, if it is here.
+    /// That for a walk over held lanes, if it ends at the newest edge and can do without trees.
     #[inline]
-    pub fn get(self, place: u32, pass: &Pass<'_>) -> Option<&'a [u8]> {
-        let suits = |bounds| pass.plan.uses_bars || pass.plan.filter.overlap(bounds) == Overlap::Outside;
-        let bytes = match self {
-            Self::None => return None,
-            Self::Totals(steps) => steps.get(place as usize)?.bytes(),
-            Self::Links(steps) => steps.get(place as usize).filter(|step| suits(&step.about))?.bytes(),
-        };
-        (!bytes.is_empty()).then_some(bytes)
+    pub fn of(view: &'a View, pass: &Pass<'a>) -> Option<Self> {
+        let (plan, epochs, by_totals) = (pass.plan, pass.epochs(), pass.plan.uses_totals());
+        if epochs.end != view.state.end || (plan.uses_bars && !is_one_piece(pass)) {
+            return None;
+        }
+        let tables = view.moments.steps.get()?.0.get((epochs.end - epochs.start).checked_sub(1)? as usize)?;
+        let runs = || 0..view.state.lanes().min(PLACES).div_ceil(RUN_PLACES);
+        let slots = tables[usize::from(by_totals)].get_or_init(|| runs().map(|_| Slot::default()).collect());
+        let filter = (!plan.uses_bars).then_some(&plan.filter);
+        Some(Self { view, slots, from: epochs.start, by_totals, filter })
+    }
+
+    /// The step of a lane that the walk wants. After a `None` the caller makes it singly.
+    #[inline]
+    pub fn get(&self, place: u32) -> Option<&'a [u8]> {
+        let slot = self.slots.get(place as usize / RUN_PLACES)?;
+        if slot.run.get().is_none() && slot.asked.fetch_add(1, Relaxed) == SINGLE_STEPS {
+            slot.run.get_or_init(|| self.make_run(place - place % RUN_PLACES as u32));
+        }
+        self.made(place)
+    }
+
+    /// That step, if its run has been made.
+    #[inline]
+    fn made(&self, place: u32) -> Option<&'a [u8]> {
+        let (run, index) =
+            (self.slots.get(place as usize / RUN_PLACES)?.run.get()?, place as usize % RUN_PLACES);
+        let is_left_out =
+            |filter: &Filter| run.bounds[index].is_none_or(|it| filter.overlap(&it) == Overlap::Outside);
+        Some(run.step(index)).filter(|step| !step.is_empty() && self.filter.is_none_or(is_left_out))
+    }
+
+    /// Fetches that step, and says whether it has been made.
+    #[inline]
+    pub fn fetch(&self, place: u32) -> bool {
+        let (slot, index) = (self.slots.get(place as usize / RUN_PLACES), place as usize % RUN_PLACES);
+        let Some(run) = slot.and_then(|slot| slot.run.get()) else { return false };
+        fetch(run.step(index));
+        self.filter.inspect(|_| fetch(&run.bounds[index]));
+        true
+    }
+
+    #[cold]
+    fn make_run(&self, first: u32) -> Run {
+        let (view, directory) = (self.view, &self.view.state.directory);
+        let (before, mut links) = (view.moments.at(self.from), Vec::new());
+        let leaves = (first..directory.len() as u32).take(RUN_PLACES).map(|place| directory.at(place));
+        leaves.clone().for_each(fetch);
+        let pairs =
+            leaves.map(|leaf| (leaf, before.and_then(|before| Some(before.directory.find(leaf.lane)?.1))));
+        pairs.clone().filter_map(|(_, old)| old).for_each(fetch);
+        let bounds = Vec::with_capacity(if self.by_totals { 0 } else { RUN_PLACES });
+        let mut run = Run { bytes: Vec::with_capacity(128 * RUN_PLACES), bounds, starts: [0; _] };
+        for ((leaf, old), end) in pairs.zip(&mut run.starts[1..]) {
+            let old = old.filter(|old| old.next == leaf.next);
+            if self.by_totals {
+                old.inspect(|old| put_held_totals(leaf, old, &mut run.bytes));
+            } else {
+                links.clear();
+                old.inspect(|old| links.extend(links_of(view, leaf, old, self.from..view.state.end)));
+                old.inspect(|old| put_held_links(leaf, old, &links, &mut run.bytes));
+                run.bounds.push(links.iter().map(Prices::bounds).reduce(union));
+            }
+            *end = run.bytes.len().try_into().expect("a step takes under 2 KiB");
+        }
+        run
+    }
+}
+
+impl Prover {
+    /// Proves the stream's next update if it is nothing but steps that are here, as most are.
+    #[inline]
+    pub(super) fn step(&mut self, view: &View, stream: &mut Stream, id: u32) -> Option<()> {
+        let (Stream { plan, schedule, known, .. }, end) = (&*stream, view.state.end);
+        let is_next = stream.holds
+            && stream.stints_since.is_none()
+            && end <= stream.stop
+            && schedule.next_end(*known) == end;
+        let lanes = stream.lanes.named(&view.state, plan).filter(|_| is_next && !stream.renews())?;
+        if Pass::leaving(plan, *schedule, *known, end).is_some() && stream.held.is_cut(schedule.horizon(end))
+        {
+            return None;
+        }
+        let table = Table::of(view, &Pass::entering(plan, *schedule, *known, end))?;
+        let (start, places, mut is_quiet) = (self.proofs.len(), self.places.len(), false);
+        for &(lane, is_wanted) in lanes {
+            let place = view.state.directory.places.of(lane);
+            let Some(step) = table.made(place).filter(|_| is_wanted) else {
+                self.proofs.truncate(start);
+                self.places.truncate(places);
+                return None;
+            };
+            self.proofs.extend_from_slice(step);
+            self.places.push(place);
+            is_quiet |= step == [SAME];
+        }
+        self.updates.push(Proven {
+            id,
+            stream: 0,
+            holds: true,
+            is_quiet,
+            method: Method::Held,
+            epochs: std::mem::replace(&mut stream.known, end)..end,
+            edge: end,
+            is_alone: false,
+            proof: [start..self.proofs.len(), 0..0],
+            places: Some(places..self.places.len()),
+        });
+        Some(())
+    }
+}
+
+impl Run {
+    #[inline]
+    fn step(&self, index: usize) -> &[u8] {
+        &self.bytes[self.starts[index] as usize..self.starts[index + 1] as usize]
+    }
+}
+
+fn union(a: Bounds, b: Bounds) -> Bounds {
+    Bounds {
+        price: (a.price.0.min(b.price.0), a.price.1.max(b.price.1)),
+        qty: (a.qty.0.min(b.qty.0), a.qty.1.max(b.qty.1)),
     }
 }
 
 impl View {
-    /// Makes live updates cheaper to prove, and changes none. Call it on the thread that has just made the view.
+    /// Lets the live updates that are proven from this view share their lanes' steps. That changes no update.
     pub fn prepare_steps(&self) {
-        self.moments.newest().inspect(|at| _ = self.moments.steps.get_or_init(|| Steps::new(self, at)));
+        self.moments.steps.get_or_init(Steps::default);
     }
 }

@@ -19,6 +19,9 @@ use super::{Relay, Source, Wire};
 /// The most that a train's frames take, whatever the path. It leaves room for a key and a few notices.
 pub(super) const TRAIN_ROOM: usize = Train::capacity(SAFE_DATAGRAM_BYTES) - 1024;
 
+/// The most queries of one lease that are fetched ahead. Of more, few are likely to be due.
+const FETCHED_QUERIES: usize = 8;
+
 /// A lease whose turn has come.
 #[derive(Clone, Copy)]
 pub(super) struct Due {
@@ -69,7 +72,9 @@ impl<S: Source> Relay<S> {
     #[inline]
     fn fetch_ahead(&mut self, batch: &[Due]) {
         if batch.len() > 1 {
-            let queries = batch.iter().filter_map(|due| self.leases[due.slot as usize].queries.first());
+            let queries = batch
+                .iter()
+                .flat_map(|due| self.leases[due.slot as usize].queries.iter().take(FETCHED_QUERIES));
             queries.clone().for_each(super::fetch);
             self.source.fetch_ahead(queries.map(|query| &query.stream));
         }
