@@ -138,9 +138,15 @@ impl Verifier {
 
         // The advice is unproven, so it may delay a first result by less than a step and a second.
         let spread = u64::from(spread).min((SECOND / self.clock.span(1)).cast_unsigned());
+        // One draw for all, so that queries that start together fall due together and share their packets.
+        let mut drawn = None;
         for query in self.queries().collect::<Vec<_>>() {
             if let Some(slot) = self.queries.get(query).filter(|slot| slot.awaits(made)) {
-                let phase = if slot.looks_back { 0 } else { self.nonces.below(spread.min(slot.step)) };
+                let phase = if slot.looks_back {
+                    0
+                } else {
+                    *drawn.get_or_insert_with(|| self.nonces.below(spread)) % slot.step
+                };
                 self.start_now(query, Epoch(epoch.0 + phase), now);
             }
         }

@@ -2,7 +2,7 @@
 
 use rand::prelude::*;
 use tickproof_core::evidence::{Bundle, Place};
-use tickproof_core::{Epoch, Event, MS, Outcome, QueryId, Rejection, Start};
+use tickproof_core::{Epoch, Event, Keyring, MS, Outcome, QueryId, Rejection, Start, Verifier};
 
 use crate::rig::{COUNT, Exchange, User, end};
 
@@ -92,12 +92,17 @@ fn a_query_that_starts_now_tells_its_place_before_its_first_result() {
 #[test]
 fn a_relay_spreads_first_results_by_less_than_a_step_and_a_second() {
     for (every, spread, phases) in [("300ms", 255, 3), ("5s", 255, 10), ("5s", 4, 4), ("5s", 0, 1)] {
-        let mut exchange = Exchange::new(10);
-        let mut user = User::new(&exchange);
-        let queries = [(); 100].map(|()| user.subscribe(&format!("{COUNT} EVERY {every}"), Start::Now));
-        let answer = exchange.answer(user.verifier.nonce(0), spread);
-        user.receive(&answer).unwrap();
-        let firsts = queries.map(|query| user.verifier.progress(query).unwrap().due.0);
+        let firsts: [_; 60] = std::array::from_fn(|seed| {
+            let mut exchange = Exchange::new(10);
+            let verifier = Verifier::new(Keyring::new(exchange.feed, 0), [seed as u8; 32], false);
+            let mut user = User { verifier, ..User::new(&exchange) };
+            let queries = [(); 3].map(|()| user.subscribe(&format!("{COUNT} EVERY {every}"), Start::Now));
+            let answer = exchange.answer(user.verifier.nonce(0), spread);
+            user.receive(&answer).unwrap();
+            let dues = queries.map(|query| user.verifier.progress(query).unwrap().due.0);
+            assert_eq!(dues, [dues[0]; 3], "one subscriber's queries fall due together");
+            dues[0]
+        });
         assert!(std::collections::BTreeSet::from(firsts).into_iter().eq(10..10 + phases), "{every} {spread}");
     }
 }
