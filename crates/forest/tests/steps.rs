@@ -1,4 +1,4 @@
-//! Prepared steps, and fetching ahead, change no byte of any update.
+//! Shared steps, and fetching ahead, change no byte of any update.
 
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
@@ -8,24 +8,36 @@ use tickproof_forest::{Batch, Forest, Packing, Prover, Retention, Stream, View};
 
 const COLUMNS: [&str; 5] = ["*", "vwap", "close, volume", "high, low", "open, close, count"];
 /// The first symbol is busy, and the last is absent until late.
-const CONDITIONS: [&str; 6] = [
+const CONDITIONS: [&str; 8] = [
     "symbol = 'S0'",
     "symbol = 'S20'",
     "symbol IN ('S1', 'S15', 'S1z', 'S29')",
+    "symbol IN ('S4', 'S18', 'S33', 'S50', 'S70')",
+    "symbol = 'S60' AND price < 5",
     "symbol = 'S3' AND price > 97",
     "symbol = 'S2' AND qty >= 98",
     "side = 'buy' AND price > 99",
 ];
-const WINDOWS: [&str; 4] = ["3s", "3s EVERY 1s", "2500ms EVERY 1s", "300ms EVERY 1s"];
+const WINDOWS: [&str; 7] = [
+    "3s",
+    "24h EVERY 1s",
+    "4s EVERY 500ms",
+    "10s EVERY 3200ms",
+    "3s EVERY 1s",
+    "2500ms EVERY 1s",
+    "300ms EVERY 1s",
+];
 
 fn bundles(view: &View, streams: &mut [Stream]) -> Vec<Vec<u8>> {
     let (mut prover, packing) = (Prover::default(), Packing { budget_bytes: usize::MAX, delegation: false });
-    let bundle = |stream| {
+    let bundle = |streams: &mut [Stream]| {
         let mut out = Vec::new();
-        assert_eq!(prover.bundle(view, [(0, stream)], packing, &mut out).failed, []);
+        assert_eq!(prover.bundle(view, (0..).zip(streams), packing, &mut out).failed, []);
         out
     };
-    streams.iter_mut().map(bundle).collect()
+    // Each query comes twice: alone, and as one of three of a subscriber.
+    let (alone, together) = streams.split_at_mut(streams.len() / 2);
+    alone.chunks_mut(1).chain(together.chunks_mut(3)).map(bundle).collect()
 }
 
 #[test]
@@ -41,18 +53,19 @@ fn updates_are_the_same_with_and_without_them() {
     {
         for (window, first) in WINDOWS.into_iter().zip(40..) {
             let text = format!("SELECT {columns} FROM trades WHERE {condition} WINDOW {window}");
-            let plan = Plan::new(&feed, &text.parse().unwrap()).unwrap();
+            // A filter cannot have a day's window.
+            let Ok(plan) = Plan::new(&feed, &text.parse().unwrap()) else { continue };
             let schedule = plan.schedule(Epoch(first));
             plain.push(Stream::new(plan, schedule.cursor(schedule.start_of(schedule.first), false)).unwrap());
         }
     }
+    plain.extend_from_within(..);
     let (mut stepped, mut random, mut next_seq, mut updates) =
         (plain.clone(), SmallRng::seed_from_u64(1), 1, 0);
     for epoch in (0..200).map(Epoch) {
         let mut batch = Batch::new(Seq(next_seq));
-        for _ in 0..random.random_range(0..2000) {
-            let symbol =
-                &format!("S{}", (random.random::<f64>().powi(6) * (20 + epoch.0 / 10) as f64) as u32);
+        for _ in 0..random.random_range(0..if epoch.0 % 50 < 25 { 2000 } else { 50 }) {
+            let symbol = &format!("S{}", (random.random::<f64>().powi(6) * (20 + epoch.0 / 2) as f64) as u32);
             // Now and then a number is so long that its step does not fit.
             let finer =
                 if epoch.0 > 150 { random.random_range(0..1 << 60) >> random.random_range(0..60) } else { 0 };
