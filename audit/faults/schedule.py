@@ -26,7 +26,8 @@ from audit.record.plan import Plan
 from audit.record.recorder import Recorder
 
 FORGERIES = ["drop", "forge", "alter", "swap", "garbage"]
-TRICKS = "replay skip lag stall any full heads late slip refuse hold-nonces old-list feign-late fitful queue".split()  # noqa: SIM905
+TRICKS = "replay skip lag stall any full heads late slip refuse hold-nonces old-list".split()  # noqa: SIM905
+TRICKS += ["feign-late", "fitful", "queue"]
 LIE_S = 3.5
 T = TypeVar("T")
 

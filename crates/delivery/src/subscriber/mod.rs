@@ -62,8 +62,9 @@ pub struct Subscriber {
     placement: Placement,
     nonces: Nonces,
     budget: Budget,
-    /// Limits the datagrams that changes to the queries take.
-    edits: TokenBucket,
+    /// Counts all packets that nothing prompted. Changes to the queries wait for it, and so do repairs, however many
+    /// results pay for them.
+    packets: TokenBucket,
     datagrams: bool,
     /// When a relay's datagram last came.
     heard_at: Nanos,
@@ -103,7 +104,7 @@ impl Subscriber {
             placement: Placement::default(),
             nonces: Nonces::default(),
             budget: Budget::default(),
-            edits: TokenBucket::default(),
+            packets: TokenBucket::default(),
             datagrams,
             heard_at: -NEVER,
             has_streamed: false,

@@ -16,7 +16,7 @@ use crate::tuning::{
 #[derive(Debug, Default)]
 pub(super) struct Pace {
     /// When the last step was taken, and how, until its relay has said no.
-    stepped_at: Option<Nanos>,
+    pub stepped_at: Option<Nanos>,
     pub awaited: Option<Transport>,
     /// Until when the last relay's answer is waited for.
     pub not_before: Nanos,
@@ -109,8 +109,13 @@ impl Subscriber {
             _ if contact.unread_bytes() > 0 => contact.active_at + PIECE_TIME,
             _ => -NEVER,
         };
-        if pace.refusals > self.free_refusals() || pace.full_relays > if is_joiner { 0 } else { FIRST_STEPS }
-        {
+        // Of a long list, a few may be full or lie by chance.
+        let few = if is_joiner {
+            (self.relays.count() as u32 / FIRST_STEPS).min(FIRST_STEPS / 2)
+        } else {
+            FIRST_STEPS
+        };
+        if pace.refusals > self.free_refusals() || pace.full_relays > few {
             NEVER
         } else {
             self.contacts.iter().filter(|_| is_joiner).map(coming_until).max().unwrap_or(-NEVER)

@@ -62,6 +62,8 @@ impl Subscriber {
             standby.filter(|standby| Some(&self.contacts[*standby].relay) == relay.as_ref())
         {
             self.note_step(Transport::Datagrams, survey, now);
+            // It may yet be asked, and must not take two turns of a round.
+            self.search.steps -= 1;
             return self.ping(standby, now);
         }
         self.search.stream_steps += u32::from(transport == Transport::Stream);
@@ -80,7 +82,8 @@ impl Subscriber {
         let Some(relay) = relay.filter(|relay| self.home().is_none() || !is_asked(relay)) else { return };
         let is_first_dial = !self.contacts.iter().any(|it| it.is_awaited && it.is_dialling(now));
         let contact = self.add_contact(relay, Role::Candidate, transport, now);
-        self.contacts[contact].is_awaited = is_first_dial && survey.overdue_at <= now;
+        self.contacts[contact].is_awaited =
+            (is_first_dial || now < survey.late_at) && survey.overdue_at <= now;
         self.try_candidate(contact, now);
     }
 
@@ -160,7 +163,7 @@ impl Subscriber {
         self.search.has_stepped = false;
         let noticed_at = self.search.noticed_at.take();
         noticed_at.inspect(|at| self.put_off_placement(now - at));
-        if (noticed_at.is_some() || self.search.steps > 0)
+        if (noticed_at.is_some() || self.search.pace.stepped_at.is_some())
             && !self.home.deadline.lags()
             && self.home.deadline.slow_since.is_none()
         {
@@ -218,9 +221,10 @@ impl Subscriber {
         let by_stream = match () {
             () if !self.datagrams || (is_streaming && datagrams_work) => true,
             () if !datagrams_work && self.has_streamed => !is_others_turn,
-            () if self.search.pace.refusals >= steps => false,
+            () if self.search.pace.refusals >= steps.max(1) => false,
             // Relays that a user has named may stand behind proxies, so their second round is by stream.
-            () if is_named && steps / count == 1 => true,
+            // A repair was home's turn in the first.
+            () if is_named && (steps + u32::from(self.was_served())) / count == 1 => true,
             () => is_others_turn,
         };
         if by_stream { Transport::Stream } else { Transport::Datagrams }

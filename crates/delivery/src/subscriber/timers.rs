@@ -96,19 +96,17 @@ impl Subscriber {
                 Timer::Forget(contact) => self.drop_contact(contact),
             }
             if !is_free && !matches!(timer, Timer::Fetch(_)) {
-                self.count_actions(before, timer, now);
+                self.count_actions(before, now);
             }
         }
     }
 
     /// Counts what a timer has sent. A connection's first write waits for the handshake, which prompts it.
-    fn count_actions(&mut self, first: usize, timer: Timer, now: Nanos) {
+    fn count_actions(&mut self, first: usize, now: Nanos) {
         let opened = self.actions.range(first..).filter(|action| matches!(action, Action::Connect { .. }));
         let packets = self.actions.len() - first - opened.count();
         self.counts.unprompted += packets as u64;
-        if timer == Timer::Edit {
-            self.edits.spend(UNPROMPTED, packets as f64, now);
-        }
+        self.packets.spend(UNPROMPTED, packets as f64, now);
     }
 
     /// Call after taking in what a relay has sent. What that prompts goes at once.
@@ -158,7 +156,10 @@ impl Subscriber {
             let step_at = if is_searching { self.step_at(&survey, now).max(now) } else { NEVER };
             set(Timer::Step, step_at);
             let in_turn = |at: Nanos, has_spoken: bool| {
-                let at = at.max(self.budget.ready_at()).max(now);
+                let at = at
+                    .max(self.budget.ready_at())
+                    .max(self.packets.ready_at(UNPROMPTED, UNPROMPTED.burst / 2.0))
+                    .max(now);
                 if (at < step_at && (has_spoken || self.search.pace.is_held(at)))
                     || self.is_repairs_turn(has_spoken)
                 {
@@ -172,7 +173,11 @@ impl Subscriber {
                 if self.home.is_outdated {
                     set(
                         Timer::Edit,
-                        if self.edit_is_free() { now } else { self.edits.ready_at(UNPROMPTED, 2.0) },
+                        if self.edit_is_free() {
+                            now
+                        } else {
+                            self.packets.ready_at(UNPROMPTED, UNPROMPTED.burst / 2.0 + 1.0)
+                        },
                     );
                 }
                 if self.contacts[home].ticket.is_none() {

@@ -14,6 +14,9 @@ use tickproof_sim::{User, ms};
 
 use crate::runs::{each, judge, judge_with};
 
+/// The target for finding the only honest relay, which is the price of a search that cannot swamp a network.
+const ONE_OF_SIXTY_MS: u64 = 130_000;
+
 fn runs(subscribers: usize) -> [Setup; 4] {
     each(Setup { subscribers, symbols: 30, ..Setup::USUAL }, [Nothing; 4])
 }
@@ -39,8 +42,7 @@ fn nearly_all_at_the_first(crowd: &Crowd, score: &mut Score) {
 #[ignore = "sweep"]
 fn one_relay_of_sixty_is_honest() {
     judge_with(&runs(240), &tricks(), |crowd, score, trick| {
-        let limits_ms = if crowd.setup.transport == Datagram { [20_000, 30_000] } else { [90_000; 2] };
-        most_within(score, &search::find(crowd, 1, trick, 200_000).unserved, limits_ms);
+        most_within(score, &search::find(crowd, 1, trick, 200_000).unserved, [ONE_OF_SIXTY_MS; 2]);
     });
 }
 
@@ -54,7 +56,8 @@ pub fn half_are_honest(crowd: &mut Crowd, score: &mut Score, trick: Trick) {
 #[test]
 #[ignore = "sweep"]
 fn half_of_the_relays_are_honest() {
-    judge_with(&runs(240), &tricks(), half_are_honest);
+    let holders = [Mode::FeignLate, Mode::Fitful, Mode::Queue].map(Trick::Lie);
+    judge_with(&runs(240), &[tricks(), holders.into()].concat(), half_are_honest);
 }
 
 #[test]
@@ -87,8 +90,8 @@ fn relays_that_slip_by_20_ms_a_second_are_left_before_anything_is_stale() {
 #[ignore = "sweep"]
 fn all_relays_but_one_slip_by_20_ms_a_second() {
     judge(&runs(120), |crowd, score| {
-        // Half a second late after 25 s, and then the search has its usual time.
-        for tenths in 0..if crowd.setup.transport == Datagram { 250 + 450 } else { 250 + 900 } {
+        // Results are overdue after a minute, and then the search has its usual time.
+        for tenths in 0..600 + ONE_OF_SIXTY_MS / 100 {
             (1..60).for_each(|relay| crowd.world.conduct(relay).lag = ms(2 * tenths));
             crowd.world.run(100);
         }
@@ -125,7 +128,7 @@ fn an_old_list_of_relays_hides_no_new_one() {
         crowd.world.run(2000);
         assert!(crowd.world.relays.iter().any(|relay| relay.lies() > 0));
         (1..60).for_each(|relay| crowd.world.kill(relay));
-        crowd.watch(if crowd.setup.transport == Datagram { 30_000 } else { 90_000 });
+        crowd.watch(ONE_OF_SIXTY_MS);
         nearly_all_at_the_first(crowd, score);
     });
 }
