@@ -86,22 +86,23 @@ fn a_nat_forgets_a_silent_subscriber_and_gives_it_another_port() {
     assert_ne!(ask(&mut net), first);
 }
 
-/// A timeout stays doubled until a round trip has been measured again (RFC 6298, section 5).
+/// A real Linux sent 2 of these 15 segments again with timestamps, and all of them without.
 #[test]
-fn a_slow_writer_learns_a_round_trip_that_has_outgrown_its_timeout() {
-    let mut net = Net::new(Paths::Near, 1, 0);
-    let user = net.add_access();
-    let id = net.connect(user, 0);
-    let mut packets = |one_way_ms| {
-        net.lines[0].impairment.delay = ms(one_way_ms);
-        let before = net.lines[0].packets[End::User as usize];
-        for _ in 0..15 {
-            net.write(id, End::Relay, &[0; 500]);
-            run(&mut net, ms(1000));
-        }
-        net.lines[0].packets[End::User as usize] - before
-    };
-    packets(20);
-    let packets = packets(220);
-    assert!((16..20).contains(&packets), "{packets} packets for 15 writes");
+fn a_slow_writer_needs_timestamps_to_learn_a_round_trip_that_has_outgrown_its_timeout() {
+    for (has_timestamps, expected) in [(true, 16..19), (false, 30..31)] {
+        let mut net = Net::new(Paths::Near, 1, 0);
+        let user = net.add_access();
+        net.accesses[user].has_timestamps = has_timestamps;
+        let id = net.connect(user, 0);
+        let [_, packets] = [20, 220].map(|one_way_ms| {
+            net.lines[0].impairment.delay = ms(one_way_ms);
+            let before = net.lines[0].packets[End::User as usize];
+            for _ in 0..15 {
+                net.write(id, End::Relay, &[0; 500]);
+                run(&mut net, ms(1000));
+            }
+            net.lines[0].packets[End::User as usize] - before
+        });
+        assert!(expected.contains(&packets), "{packets} packets for 15 writes");
+    }
 }

@@ -37,6 +37,8 @@ pub struct Access {
     pub link: Option<usize>,
     /// Whether it has the one address that all such share, as one party with many sockets has.
     pub shares_address: bool,
+    /// Whether its TCP offers timestamps. One in four does not, by default.
+    pub has_timestamps: bool,
     /// Whether its connections are a browser's.
     pub is_browser: bool,
     /// The packets that have set out from it or towards it.
@@ -120,6 +122,7 @@ impl Access {
             nat_timeout: None,
             link: None,
             shares_address: false,
+            has_timestamps: number % 4 != 3,
             is_browser: false,
             packets: 0,
             dropped: 0,

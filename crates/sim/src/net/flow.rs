@@ -81,12 +81,14 @@ pub(super) struct Flow {
     timeouts: u32,
     /// The timeouts since a round trip was last measured. Each doubles the next (RFC 6298, section 5).
     doublings: u32,
+    /// Without timestamps, Linux learns nothing from a segment that it has sent again once.
+    has_timestamps: bool,
     probed: bool,
     quiet_since: Duration,
 }
 
 impl Flow {
-    pub fn new(round_trip: Duration) -> Self {
+    pub fn new(round_trip: Duration, has_timestamps: bool) -> Self {
         Self {
             buffer: VecDeque::new(),
             written: 0,
@@ -110,6 +112,7 @@ impl Flow {
             prior: 0.0,
             timeouts: 0,
             doublings: 0,
+            has_timestamps,
             probed: false,
             quiet_since: Duration::ZERO,
         }
@@ -233,6 +236,8 @@ impl Flow {
             }
             self.variation = (self.variation * 3 + self.round_trip.abs_diff(now - newest)) / 4;
             self.round_trip = (self.round_trip * 7 + (now - newest)) / 8;
+        }
+        if !resent || (!self.has_timestamps && self.doublings == 1) {
             self.doublings = 0;
         }
         // An answer to a packet that was never sent again shows that a timeout was needless (RFC 5682).

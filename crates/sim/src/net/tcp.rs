@@ -61,7 +61,7 @@ impl Net {
             relay,
             address: SocketAddr::new(self.accesses[user].address().ip(), self.opened as u16),
             states: [State::Opening; 2],
-            flows: [Flow::new(round_trip), Flow::new(round_trip)],
+            flows: [(); 2].map(|()| Flow::new(round_trip, self.accesses[user].has_timestamps)),
             timers: [Some(self.now), None],
             syns: 0,
             floods: false,
