@@ -23,6 +23,8 @@ use crate::heaviest::Sampler;
 const TURN_EXCHANGES: usize = 16;
 /// Writes up to this size are made together, since the kernel's code and the prover's push each other out of the cache.
 const SMALL_BYTES: usize = 16 << 10;
+/// Connections whose layers are fetched from memory together. They fit a core's first cache.
+const FETCHED_TOGETHER: usize = 8;
 
 #[derive(Default)]
 pub(super) struct Connections {
@@ -174,30 +176,48 @@ impl Connections {
         sampler.count(*peer, bytes.len());
         if bytes.len() > SMALL_BYTES || connection.is_blocked() {
             self.flush();
-            return self.send(key, bytes);
+            return self.send(key, |connection, buffers| connection.send(bytes, buffers));
         }
         self.batch.bytes.extend_from_slice(bytes);
         self.batch.writes.push((key, bytes.len()));
         true
     }
 
-    /// Makes the small writes, one after another. Call it before anything else after the machine has worked.
+    /// Wraps all the small writes, and then makes them. Call it before anything else after the machine has worked.
     pub fn flush(&mut self) {
-        let mut batch = std::mem::take(&mut self.batch);
+        let (mut batch, mut buffers) = (std::mem::take(&mut self.batch), std::mem::take(&mut self.buffers));
         let mut rest = &batch.bytes[..];
+        buffers.wire.clear();
+        for writes in batch.writes.chunks_mut(FETCHED_TOGETHER) {
+            writes.iter().for_each(|(key, _)| self.entries[*key].connection.fetch_ahead());
+            for (key, length) in writes {
+                let (plain, start) =
+                    (rest.split_off(..*length).expect("it has its bytes"), buffers.wire.len());
+                if self.entries[*key].connection.wrap(plain, &mut buffers).is_err() {
+                    self.failed.push(*key);
+                }
+                *length = buffers.wire.len() - start;
+            }
+        }
+        let mut rest = &buffers.wire[..];
         for (key, length) in batch.writes.drain(..) {
-            self.send(key, rest.split_off(..length).expect("each write has its bytes"));
+            let wire = rest.split_off(..length).expect("it has its bytes");
+            self.send(key, |connection, _| connection.write(wire));
         }
         batch.bytes.clear();
-        self.batch = batch;
+        (self.batch, self.buffers) = (batch, buffers);
     }
 
-    /// Says whether the socket took all.
+    /// Says whether the socket took all that `write` gave it.
     #[inline]
-    fn send(&mut self, key: usize, bytes: &[u8]) -> bool {
+    fn send(
+        &mut self,
+        key: usize,
+        write: impl FnOnce(&mut Connection, &mut Buffers) -> io::Result<()>,
+    ) -> bool {
         let connection = &mut self.entries[key].connection;
         self.unsent_bytes -= connection.unsent_bytes();
-        let sent = connection.send(bytes, &mut self.buffers);
+        let sent = write(connection, &mut self.buffers);
         self.unsent_bytes += connection.unsent_bytes();
         if sent.is_err() {
             self.failed.push(key);

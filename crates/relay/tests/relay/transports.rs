@@ -1,6 +1,7 @@
 //! WebSocket and TLS, on the same port as everything else.
 
 use std::io::{self, Read, Write};
+use std::net::TcpStream;
 use std::sync::Arc;
 
 use rustls::{ClientConfig, ClientConnection, RootCertStore, StreamOwned};
@@ -8,13 +9,13 @@ use tickproof_relay::Certificate;
 use tungstenite::{Bytes, Message, WebSocket};
 
 use crate::peer::{EVERYTHING, Note, Peer, Pipe, VWAP, dial, hold};
-use crate::source::{Source, TestRelay};
+use crate::source::Source;
 
 /// A byte stream over messages of a few bytes each, with a ping before each.
-struct Messages<S>(WebSocket<S>, Bytes);
+pub struct Messages<S>(WebSocket<S>, Bytes);
 
 impl<S: Pipe> Messages<S> {
-    fn open(pipe: S) -> Self {
+    pub fn open(pipe: S) -> Self {
         Self(
             tungstenite::client("ws://localhost/", pipe).map_err(|error| error.to_string()).unwrap().0,
             Bytes::new(),
@@ -69,8 +70,8 @@ impl<S: Write> Write for Trickle<S> {
     }
 }
 
-/// A relay's identity, and a way to dial that trusts it.
-fn certificate() -> (Arc<Certificate>, impl Fn(&TestRelay) -> Box<dyn Pipe>) {
+/// A relay's identity, and a way to speak TLS that trusts it.
+pub fn certificate() -> (Arc<Certificate>, impl Fn(TcpStream) -> Box<dyn Pipe>) {
     let made = rcgen::generate_simple_self_signed(["localhost".to_owned()]).unwrap();
     let dir = tempfile::tempdir().unwrap();
     let (chain, key) = (dir.path().join("chain.pem"), dir.path().join("key.pem"));
@@ -88,24 +89,24 @@ fn certificate() -> (Arc<Certificate>, impl Fn(&TestRelay) -> Box<dyn Pipe>) {
             .with_root_certificates(roots)
             .with_no_client_auth(),
     );
-    let dial = move |relay: &TestRelay| {
+    let encrypt = move |socket| {
         let connection = ClientConnection::new(config.clone(), "localhost".try_into().unwrap()).unwrap();
-        Box::new(StreamOwned::new(connection, dial(relay))) as _
+        Box::new(StreamOwned::new(connection, socket)) as _
     };
-    (Certificate::load(&chain, &key).unwrap().into(), dial)
+    (Certificate::load(&chain, &key).unwrap().into(), encrypt)
 }
 
 #[test]
 fn every_transport_carries_small_and_large_results() {
     let mut source = Source::new(2000);
     source.step(50);
-    let (identity, dial_tls) = certificate();
+    let (identity, encrypt) = certificate();
     let relay = source.relay(|config| config.certificate = Some(identity));
     let mut peers = [
         Peer::over(&source, dial(&relay)),
-        Peer::over(&source, dial_tls(&relay)),
+        Peer::over(&source, encrypt(dial(&relay))),
         Peer::over(&source, Messages::open(Trickle(dial(&relay)))),
-        Peer::over(&source, Messages::open(dial_tls(&relay))),
+        Peer::over(&source, Messages::open(encrypt(dial(&relay)))),
     ];
     for peer in &mut peers {
         peer.subscribe(VWAP, source.newest());
@@ -132,5 +133,5 @@ fn other_http_gets_plain_text_and_tls_needs_a_certificate() {
     socket.write_all(b"GET / HTTP/1.1\r\nHost: localhost\r\n\r\n").unwrap();
     socket.read_to_string(&mut answer).unwrap();
     assert!(answer.starts_with("HTTP/1.1 426") && answer.ends_with("serves no pages.\n"), "{answer}");
-    assert_eq!(Peer::over(&source, certificate().1(&relay)).note(), Note::Closed);
+    assert_eq!(Peer::over(&source, certificate().1(dial(&relay))).note(), Note::Closed);
 }
