@@ -1,7 +1,8 @@
 //! The state at a page's end: all that a node needs to follow the feed from there.
 
+use std::borrow::Cow;
 use std::fmt;
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 
 use tickproof_core::codec::{Encoded, Malformed, Put, Reader};
 use tickproof_core::format1::LaneLabel;
@@ -28,13 +29,19 @@ const REPLAYED_PAGE_BYTES: u64 = 256 << 10;
 #[derive(Clone)]
 pub struct Checkpoint {
     latest: Arc<SignedEpoch>,
-    state: Option<Arc<State>>,
-    trees: OnceLock<Vec<u8>>,
+    trees: Trees,
+}
+
+#[derive(Clone)]
+enum Trees {
+    Built(Arc<State>),
+    /// As another node or the disk gave them.
+    Encoded(Vec<u8>),
 }
 
 impl Checkpoint {
     pub(crate) fn new(state: Arc<State>, latest: Arc<SignedEpoch>) -> Self {
-        Self { latest, state: Some(state), trees: OnceLock::new() }
+        Self { latest, trees: Trees::Built(state) }
     }
 
     /// The last epoch that it covers.
@@ -49,14 +56,18 @@ impl Checkpoint {
             >= u64::from(self.latest.head.head.lanes) * LANE_BYTES as u64
     }
 
-    fn trees(&self) -> &[u8] {
-        self.trees.get_or_init(|| put_trees(self.state.as_ref().expect("it has its bytes or its state")))
+    fn trees(&self) -> Cow<'_, [u8]> {
+        match &self.trees {
+            Trees::Built(state) => encoded(state).into(),
+            Trees::Encoded(bytes) => bytes.into(),
+        }
     }
 
     /// The state that it holds, if that is what its head signs.
     pub(crate) fn open(&self, keyring: &mut Keyring) -> Result<(State, Arc<SignedEpoch>), Rejection> {
         let (head, details) = (*self.latest.check(keyring)?.head(), &self.latest.details);
-        let (reader, end) = (&mut Reader::new(self.trees()), head.epoch.0 + 1);
+        let trees = self.trees();
+        let (reader, end) = (&mut Reader::new(&trees), head.epoch.0 + 1);
         let (peaks, mut names) = (Vec::<Digest>::decode(reader)?, Names::default());
         let mut state = if head.format == Format::One {
             let (mut lanes, mut table) = (Vec::new(), Table::default());
@@ -92,46 +103,49 @@ impl Checkpoint {
             && state.market.root() == details.tables
             && state.root(&details.tables) == head.directory
             && state.carried == details.page
-            && put_trees(&state) == self.trees();
+            && encoded(&state) == *trees;
         if genuine { Ok((state, self.latest.clone())) } else { Err(Rejection::WrongRoot) }
     }
 }
 
-fn put_trees(state: &State) -> Vec<u8> {
-    let (mut out, lanes) = (state.market.open.peaks.to_bytes(), state.lanes() as u32);
+fn encoded(state: &State) -> Vec<u8> {
+    let mut out = Vec::new();
+    put_trees(state, &mut out);
+    out
+}
+
+fn put_trees(state: &State, out: &mut Vec<u8>) {
+    let lanes = state.lanes() as u32;
+    out.reserve(state.lanes() * LANE_BYTES);
+    state.market.open.peaks.encode(out);
     if state.format == Format::Two {
         (1..lanes).for_each(|lane| out.put_blob(state.names.get(lane).as_bytes()));
     }
     for place in 0..lanes {
         let (leaf, past, start) = (state.directory.at(place), state.past(place), out.len());
         if state.format == Format::One {
-            leaf.put_label(&state.names, &mut out);
+            leaf.put_label(&state.names, out);
             out.close_blob(start);
         } else {
             out.put_varint(leaf.lane.into());
-            put_change(&leaf.totals, &Totals::ZERO, Depth::Turnover, &mut out);
-            leaf.chain.encode(&mut out);
+            put_change(&leaf.totals, &Totals::ZERO, Depth::Turnover, out);
+            leaf.chain.encode(out);
             out.put_varint(past.pages_code());
-            past.spans.encode(&mut out);
-            past.waiting.encode(&mut out);
+            past.spans.encode(out);
+            past.waiting.encode(out);
         }
         let spans = past.peaks.spans();
         out.put_varint(spans.len() as u64);
         for span in spans {
             out.put_blob(span.label);
-            span.child.encode(&mut out);
+            span.child.encode(out);
         }
     }
     if state.format == Format::Two {
-        state.market.put_carried(&mut out);
-        state.page.encode(&mut out);
-        state
-            .stints
-            .iter()
-            .flat_map(|it| [it.first(), it.resumed()])
-            .for_each(|epoch| epoch.encode(&mut out));
+        state.market.put_carried(out);
+        state.page.encode(out);
+        state.stints.iter().flat_map(|it| [it.first(), it.resumed()]).for_each(|epoch| epoch.encode(out));
     }
-    out
 }
 
 /// Reads a lane of format 2, whose number must be one of those `unseen`.
@@ -158,12 +172,17 @@ fn read_peaks(reader: &mut Reader<'_>) -> Result<Peaks, Malformed> {
 impl Encoded for Checkpoint {
     fn encode(&self, out: &mut Vec<u8>) {
         self.latest.put_stored(out);
-        out.put_blob(self.trees());
+        let start = out.len();
+        match &self.trees {
+            Trees::Built(state) => put_trees(state, out),
+            Trees::Encoded(bytes) => out.extend_from_slice(bytes),
+        }
+        out.close_blob(start);
     }
 
     fn decode(reader: &mut Reader<'_>) -> Result<Self, Malformed> {
         let latest = Arc::new(SignedEpoch::read_stored(reader)?);
-        Ok(Self { latest, state: None, trees: reader.blob()?.to_vec().into() })
+        Ok(Self { latest, trees: Trees::Encoded(reader.blob()?.to_vec()) })
     }
 }
 

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use rustc_hash::FxHashMap;
 use tickproof_core::codec::{Encoded, Put};
 use tickproof_core::format1::LaneLabel;
-use tickproof_core::merkle::{self};
+use tickproof_core::merkle::{self, pair};
 use tickproof_core::proof::lane::{ON_SIBLINGS, history_digest, leaf_digest};
 use tickproof_core::proof::node::Node;
 use tickproof_core::proof::totals::Totals;
@@ -18,6 +18,7 @@ use crate::Tree;
 use crate::fetch::fetch;
 use crate::integers::offsets;
 use crate::names::Names;
+use crate::patched::Patched;
 use crate::span::EMPTY;
 use crate::write::put_lane_label;
 
@@ -37,13 +38,24 @@ pub(crate) struct Leaf {
     pub history: Digest,
     pub chain: Digest,
     pub tree: Digest,
+    /// Its own.
+    pub digest: Digest,
 }
 
 impl Leaf {
     /// A lane with no trades.
     pub fn new(lane: u32, next: u32) -> Self {
         let zeros = Digest::default();
-        Self { totals: Totals::ZERO, lane, next, tick: 0, history: zeros, chain: zeros, tree: *EMPTY }
+        Self {
+            totals: Totals::ZERO,
+            lane,
+            next,
+            tick: 0,
+            history: zeros,
+            chain: zeros,
+            tree: *EMPTY,
+            digest: zeros,
+        }
     }
 
     /// Its label in format 1.
@@ -55,28 +67,74 @@ impl Leaf {
     }
 }
 
-/// One block's leaves.
-#[derive(Clone, Debug, Default)]
+/// One block's leaves, and the nodes above them.
+#[derive(Clone, Debug)]
 pub(crate) struct Leaves {
-    pub leaves: Vec<Leaf>,
-    tree: Tree,
+    /// How many of its places have a lane.
+    pub len: usize,
+    pub leaves: Patched<Leaf>,
+    /// From the root down, and each level from the left.
+    nodes: Patched<Digest>,
+}
+
+impl Default for Leaves {
+    fn default() -> Self {
+        let leaves = Patched::repeat(Leaf::new(0, 0), BLOCK_LANES);
+        Self { len: 0, leaves, nodes: Patched::repeat(Digest::default(), BLOCK_LANES) }
+    }
 }
 
 impl Leaves {
+    /// The root is number 1, and the children of `number` are twice that and the next.
+    #[inline]
+    fn node(&self, number: usize) -> &Digest {
+        number
+            .checked_sub(BLOCK_LANES)
+            .map_or_else(|| &self.nodes[number], |index| &self.leaves[index].digest)
+    }
+
     /// Hashes the leaves that have a bit in `changed`, and their ancestors.
     pub fn rehash(&mut self, changed: u128, names: &Names, format: Format) {
+        // Names lie all over memory, and here their cache misses overlap.
+        let lanes = offsets(changed).flat_map(|index| [self.leaves[index].lane, self.leaves[index].next]);
+        lanes.clone().for_each(|lane| fetch(names.get(lane)));
+        lanes.for_each(|lane| fetch(&**names.get(lane)));
         let mut label = Vec::new();
-        let digest = |index: usize| {
-            let leaf = &mut self.leaves[index];
-            if format == Format::One {
+        for leaf in self.leaves.each_mut(changed) {
+            leaf.digest = if format == Format::One {
                 label.clear();
                 leaf.put_label(names, &mut label);
-                return (index, Node { tag: Tag::Lane, label: &label }.digest(&[leaf.tree]));
-            }
-            leaf.history = history_digest(&leaf.chain, &leaf.tree);
-            (index, leaf_digest(names.get(leaf.lane), names.get(leaf.next), &leaf.totals, &leaf.history))
-        };
-        self.tree.update(offsets(changed).map(digest));
+                Node { tag: Tag::Lane, label: &label }.digest(&[leaf.tree])
+            } else {
+                leaf.history = history_digest(&leaf.chain, &leaf.tree);
+                leaf_digest(names.get(leaf.lane), names.get(leaf.next), &leaf.totals, &leaf.history)
+            };
+        }
+        let mut hashed = Vec::with_capacity(BLOCK_LANES);
+        self.hash_node(BLOCK_HEIGHT, 0, changed, &mut hashed);
+        let mut nodes = self.nodes.edit(hashed.iter().fold(0, |numbers, (number, _)| numbers | 1 << number));
+        hashed.into_iter().for_each(|(number, digest)| nodes[number] = digest);
+    }
+
+    /// The node of `height` over the leaves from `first` on. Lists it, and those beneath, if it is above a `changed` leaf.
+    fn hash_node(
+        &self,
+        height: u32,
+        first: usize,
+        changed: u128,
+        hashed: &mut Vec<(usize, Digest)>,
+    ) -> Digest {
+        let number = (BLOCK_LANES + first) >> height;
+        if height == 0 || (changed >> first).trailing_zeros() >= 1 << height {
+            return *self.node(number);
+        }
+        let (mut digest, middle) =
+            (self.hash_node(height - 1, first, changed, hashed), first + (1 << (height - 1)));
+        if middle < self.len {
+            digest = pair(&digest, &self.hash_node(height - 1, middle, changed, hashed));
+        }
+        hashed.push((number, digest));
+        digest
     }
 }
 
@@ -104,7 +162,7 @@ pub(crate) type Wanted = (u32, Option<u32>);
 
 impl Directory {
     pub fn len(&self) -> usize {
-        self.blocks.last().map_or(0, |last| (self.blocks.len() - 1) * BLOCK_LANES + last.leaves.len())
+        self.blocks.last().map_or(0, |last| (self.blocks.len() - 1) * BLOCK_LANES + last.len)
     }
 
     pub fn root(&self) -> Digest {
@@ -118,23 +176,39 @@ impl Directory {
 
     /// Call [`Leaves::rehash`] and [`Self::rehash_top`] after the last change.
     pub fn at_mut(&mut self, place: u32) -> &mut Leaf {
-        &mut Arc::make_mut(&mut self.blocks[place as usize / BLOCK_LANES]).leaves
-            [place as usize % BLOCK_LANES]
+        Arc::make_mut(&mut self.blocks[place as usize / BLOCK_LANES])
+            .leaves
+            .get_mut(place as usize % BLOCK_LANES)
     }
 
     /// A lane's place and leaf, if it exists yet.
     #[inline]
     pub fn find(&self, lane: u32) -> Option<(u32, &Leaf)> {
         let place = self.places.of(lane);
-        Some((
-            place,
-            self.blocks.get(place as usize / BLOCK_LANES)?.leaves.get(place as usize % BLOCK_LANES)?,
-        ))
+        let (block, index) = (self.blocks.get(place as usize / BLOCK_LANES)?, place as usize % BLOCK_LANES);
+        (index < block.len).then(|| (place, &block.leaves[index]))
+    }
+
+    /// The memory that it does not share with an `earlier` one.
+    pub fn bytes_beyond(&self, earlier: &Self) -> usize {
+        let own = |(index, block): (usize, &Arc<Leaves>)| match earlier.blocks.get(index) {
+            Some(old) if Arc::ptr_eq(block, old) => 0,
+            old => {
+                block.leaves.bytes_beyond(old.map(|old| &old.leaves))
+                    + block.nodes.bytes_beyond(old.map(|old| &old.nodes))
+            }
+        };
+        let top = self.blocks.len() * size_of::<(Arc<Leaves>, [Digest; 2])>();
+        if std::ptr::eq(self, earlier) {
+            0
+        } else {
+            top + self.blocks.iter().enumerate().map(own).sum::<usize>()
+        }
     }
 
     /// Takes in the roots of these blocks, which are in rising order.
     pub fn rehash_top(&mut self, blocks: impl Iterator<Item = usize>) {
-        self.top.update(blocks.map(|block| (block, self.blocks[block].tree.root())));
+        self.top.update(blocks.map(|block| (block, *self.blocks[block].node(1))));
     }
 
     /// The node over the places from `index << height` on.
@@ -142,7 +216,7 @@ impl Directory {
     pub fn node(&self, height: u32, index: u32) -> &Digest {
         match BLOCK_HEIGHT.checked_sub(height) {
             Some(rise) => {
-                self.blocks[(index >> rise) as usize].tree.node(height, (index & ((1 << rise) - 1)) as usize)
+                self.blocks[(index >> rise) as usize].node((1 << rise | index & ((1 << rise) - 1)) as usize)
             }
             None => self.top.node(height - BLOCK_HEIGHT, index as usize),
         }
@@ -152,11 +226,9 @@ impl Directory {
     #[inline]
     pub fn fetch_path(&self, place: u32) {
         const HEIGHTS: usize = 3;
-        self.blocks[place as usize / BLOCK_LANES]
-            .tree
-            .siblings(place as usize % BLOCK_LANES)
-            .take(HEIGHTS)
-            .for_each(|(_, sibling)| fetch(sibling));
+        let (block, leaf) =
+            (&self.blocks[place as usize / BLOCK_LANES], BLOCK_LANES + place as usize % BLOCK_LANES);
+        (0..HEIGHTS).for_each(|height| fetch(block.node((leaf >> height) ^ 1)));
     }
 
     /// Writes the paths from some leaves, in rising order, to the root.

@@ -23,6 +23,7 @@ mod market;
 mod moment;
 mod names;
 mod outages;
+mod patched;
 mod prove;
 mod signed_body;
 mod signed_epoch;

@@ -187,9 +187,12 @@ impl FromIterator<(usize, Strip)> for Strips {
 }
 
 impl Strips {
-    /// How many blocks have one.
-    pub fn blocks(&self) -> usize {
-        self.0.iter().flatten().count()
+    /// Without the segments' ladders.
+    pub fn memory_bytes(&self) -> usize {
+        let bytes = |Strip { links, bars, .. }: &Strip| {
+            size_of::<Strip>() + size_of_val(&links.links[..]) + links.tops.capacity() + bars.capacity()
+        };
+        size_of_val(&*self.0) + self.0.iter().flatten().map(|strip| bytes(strip)).sum::<usize>()
     }
 
     #[inline]

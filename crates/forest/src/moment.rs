@@ -6,7 +6,7 @@ use std::sync::{Arc, OnceLock};
 
 use tickproof_core::{Digest, SignedHead, Stint};
 
-use crate::directory::{BLOCK_LANES, Directory, Places};
+use crate::directory::{Directory, Places};
 use crate::links::{Link, Strips};
 use crate::prove::Steps;
 use crate::state::State;
@@ -16,8 +16,6 @@ use crate::{Cut, SignedEpoch};
 const MAX_MOMENTS: usize = 112;
 /// About the most memory for them, which is enough for all of them if 4,000 symbols trade.
 const MAX_BYTES: usize = 192 << 20;
-/// What a lane takes in a block that has changed, and in a strip.
-const LANE_BYTES: usize = 400;
 
 /// The directory at the end of one epoch.
 pub(crate) struct Moment {
@@ -44,11 +42,6 @@ impl Moment {
         let (strips, places) = self.strips.as_ref()?;
         strips.find_link(places.of(lane))
     }
-
-    fn memory_bytes(&self) -> usize {
-        let changed = self.strips.as_ref().map_or(0, |(strips, _)| strips.blocks());
-        changed * BLOCK_LANES * LANE_BYTES + if changed > 0 { 80 * self.directory.blocks.len() } else { 0 }
-    }
 }
 
 /// Consecutive moments, of which the last is the view's own.
@@ -73,7 +66,8 @@ impl Moments {
             tables,
             strips,
         };
-        let bytes = moment.memory_bytes();
+        let bytes = self.newest().map_or(0, |before| moment.directory.bytes_beyond(&before.directory))
+            + moment.strips.as_ref().map_or(0, |(strips, _)| strips.memory_bytes());
         (self.bytes, self.steps) = (self.bytes + bytes, Arc::default());
         self.moments.push_back((Arc::new(moment), bytes));
         while self.moments.len() > MAX_MOMENTS || (self.bytes > MAX_BYTES && self.moments.len() > 2) {

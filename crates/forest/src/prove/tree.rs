@@ -267,7 +267,7 @@ impl<'a> Walk<'a> {
             self.out.push(Tag::Column as u8);
             record.columns[..opened].iter().for_each(|label| self.out.put_blob(label));
             record.digests.get(opened).unwrap_or(&EMPTY).encode(self.out);
-            file.closed_trades(lane, || ladders().digest(record.chain))?.encode(self.out);
+            file.closed_trades(&view.archive, lane, || ladders().digest(record.chain))?.encode(self.out);
             return self.check_room(epochs.end);
         }
         record.digests[0].encode(self.out);

@@ -14,10 +14,11 @@ use super::gathered::{Added, Gathered, GatheredBlock};
 use super::past::Past;
 use crate::directory::{BLOCK_LANES, Leaf, Leaves};
 use crate::fetch::fetch;
-use crate::integers::gcd;
+use crate::integers::{gcd, offsets};
 use crate::ladder::{Both, Ladders, Of, SPAN_HEIGHT, SPAN_TRADES, tally_loose};
 use crate::links::{Strip, chain_base};
 use crate::market::Traded;
+use crate::patched::Patched;
 use crate::span::EMPTY;
 use crate::store::Part;
 use crate::threads::Threads;
@@ -37,16 +38,32 @@ pub(crate) struct Lane {
 }
 
 /// In the order of places.
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug)]
 pub(crate) struct Block {
-    pub lanes: Vec<Lane>,
-    pub pasts: Arc<Vec<Past>>,
+    pub lanes: Patched<Lane>,
+    pub pasts: Patched<Past>,
 }
 
-/// The items at some rising indices.
-pub(super) fn pick<T>(items: &mut [T], indices: impl Iterator<Item = usize>) -> impl Iterator<Item = &mut T> {
-    let (mut items, mut next) = (items.iter_mut(), 0);
-    indices.filter_map(move |index| items.nth(index - std::mem::replace(&mut next, index + 1)))
+impl Default for Block {
+    fn default() -> Self {
+        let lanes = Patched::repeat(Lane::default(), BLOCK_LANES);
+        Self { lanes, pasts: Patched::repeat(Past::default(), BLOCK_LANES) }
+    }
+}
+
+impl Block {
+    /// The digest of its lanes' numbers and unfinished rungs.
+    pub fn carried(&self, Leaves { len, leaves, .. }: &Leaves) -> Digest {
+        // All is read before any is hashed, so that the cache misses overlap.
+        let mut bytes = Vec::with_capacity(len * (4 + 8 + 2 * size_of::<Digest>()));
+        for (leaf, past) in (0..*len).map(|index| (&leaves[index], &self.pasts[index])) {
+            bytes.extend_from_slice(&leaf.lane.to_le_bytes());
+            bytes.extend_from_slice(&past.pages_code().to_le_bytes());
+            bytes.extend_from_slice(&past.spans.digest().0);
+            bytes.extend_from_slice(&past.waiting.digest().0);
+        }
+        Digest::of(Tag::Carry, &bytes)
+    }
 }
 
 /// One block's share of an epoch.
@@ -69,10 +86,14 @@ impl Step<'_> {
     pub fn append(self, segments: &mut [Added<'_>]) -> (Strip, Vec<Traded>) {
         let (epoch, offset, count) = (self.epoch, self.epoch % PAGE_EPOCHS, segments.len());
         let (mut strip, mut traded) = (Strip::new(count), Vec::with_capacity(count));
-        let (block, leaves) = (Arc::make_mut(self.block), Arc::make_mut(self.leaves));
+        let indices =
+            segments.iter().fold(0, |indices, added| indices | 1 << (added.place as usize % BLOCK_LANES));
+        let (mut lanes, mut leaves) =
+            (Arc::make_mut(self.block).lanes.edit(indices), Arc::make_mut(self.leaves).leaves.edit(indices));
+        *self.changed |= indices;
         for &mut Added { place, segment, scale, ref stats, ref mut ladder } in segments {
             let index = place as usize % BLOCK_LANES;
-            let (lane, leaf) = (&mut block.lanes[index], &mut leaves.leaves[index]);
+            let (lane, leaf) = (&mut lanes[index], &mut leaves[index]);
             let [bars, links] =
                 if lane.mask == 0 { [chain_base(epoch - offset, lane.spine); 2] } else { lane.chains };
             lane.chains = [
@@ -97,7 +118,6 @@ impl Step<'_> {
                 scale,
                 prices,
             }));
-            *self.changed |= 1 << index;
         }
         (strip, traded)
     }
@@ -105,13 +125,15 @@ impl Step<'_> {
     /// Turns each lane's open page, if it has trades, into a peak. Returns the block's part of the page file, and each
     /// such lane with how often it traded.
     pub fn seal(self) -> (Part, Vec<(u32, u64)>) {
-        let (Block { lanes, pasts }, leaves) =
-            (Arc::make_mut(self.block), &mut Arc::make_mut(self.leaves).leaves);
-        let traded = lanes.iter().zip(0..).filter(|(lane, _)| lane.mask != 0);
-        traded.for_each(|(_, index)| *self.changed |= 1 << index);
+        let (Block { lanes, pasts }, Leaves { len, leaves, .. }) =
+            (Arc::make_mut(self.block), Arc::make_mut(self.leaves));
         let mut gathered = std::mem::take(self.gathered);
-        gathered.resize_with(lanes.len(), || None);
-        let mut all = Vec::from_iter(lanes.iter_mut().zip(leaves).zip(Arc::make_mut(pasts)).zip(gathered));
+        gathered.resize_with(*len, || None);
+        let due = (0..*len).filter(|index| gathered[*index].is_some() || self.format == Format::One);
+        let due = due.fold(0, |due, index| due | 1 << index);
+        *self.changed |= due;
+        let all = lanes.each_mut(due).zip(leaves.each_mut(due)).zip(pasts.each_mut(due));
+        let mut all = Vec::from_iter(all.zip(offsets(due).map(|index| gathered[index].take())));
         let jobs = all.chunks_mut(if self.threads.are_several() { JOB_LANES } else { BLOCK_LANES }).collect();
         let sealed = self.threads.map(jobs, |job| {
             // A record's digests, a merge, its rows and its ladders.

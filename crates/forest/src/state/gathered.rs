@@ -11,7 +11,6 @@ use tickproof_core::proof::stats::{Scale, Stats};
 use tickproof_core::proof::summary::Summary;
 use tickproof_core::{Format, Symbol};
 
-use super::block::pick;
 use super::{Past, State};
 use crate::GENUINE;
 use crate::body::{Segment, read_entries, summarise};
@@ -20,6 +19,7 @@ use crate::fetch::{fetch, fetch_end};
 use crate::ladder::{
     Both, Fill, Groups, Ladder, Of, PAGE_TRADES, PriceTally, QtyTally, SEGMENT_TRADES, put_loose,
 };
+use crate::patched::pick;
 use crate::threads::Threads;
 use crate::write::Columns;
 

@@ -12,9 +12,9 @@ use tickproof_core::codec::Malformed;
 use tickproof_core::merkle::pair;
 use tickproof_core::proof::node::PAGE_EPOCHS;
 use tickproof_core::proof::summary::Summary;
-use tickproof_core::{Digest, Epoch, Format, Hasher, MAX_SYMBOLS, Rejection, Stint, Tag};
+use tickproof_core::{Digest, Epoch, Format, MAX_SYMBOLS, Rejection, Stint, Tag};
 
-use self::block::{Block, Lane, Step, pick};
+use self::block::{Block, Lane, Step};
 use self::gathered::{Handover, Scratch};
 pub(crate) use self::past::{Carried, Past};
 use crate::Tree;
@@ -23,6 +23,7 @@ use crate::directory::{BLOCK_LANES, Directory, Leaf, Places};
 use crate::links::Strips;
 use crate::market::{Market, Traded};
 use crate::names::Names;
+use crate::patched::pick;
 use crate::store::{PageFile, PageHeader, Part};
 use crate::threads::Threads;
 use crate::{Body, ForestError, GENUINE};
@@ -262,7 +263,7 @@ impl State {
         let counts = counts.concat();
         let active = counts.len();
         if self.format == Format::Two {
-            self.reorder(counts, changed);
+            self.reorder(counts, changed, threads);
         }
         if scratch.lanes.len() > 4 * active + BLOCK_LANES {
             scratch.lanes = Default::default();
@@ -342,13 +343,13 @@ impl State {
     /// Gives a lane the next place. Its leaf is yet to be hashed.
     fn push_lane(&mut self, leaf: Leaf, past: Past) {
         let (directory, blocks) = (Arc::make_mut(&mut self.directory), Arc::make_mut(&mut self.blocks));
-        let last = directory.len() / BLOCK_LANES;
+        let (last, index) = (directory.len() / BLOCK_LANES, directory.len() % BLOCK_LANES);
         directory.blocks.resize_with(last + 1, Arc::default);
         blocks.resize_with(last + 1, Arc::default);
-        Arc::make_mut(&mut directory.blocks[last]).leaves.push(leaf);
-        let block = Arc::make_mut(&mut blocks[last]);
-        block.lanes.push(Lane { spine: leaf.tree, ..Lane::default() });
-        Arc::make_mut(&mut block.pasts).push(past);
+        let (leaves, block) = (Arc::make_mut(&mut directory.blocks[last]), Arc::make_mut(&mut blocks[last]));
+        (*leaves.leaves.get_mut(index), leaves.len) = (leaf, index + 1);
+        *block.lanes.get_mut(index) = Lane { spine: leaf.tree, ..Lane::default() };
+        *block.pasts.get_mut(index) = past;
     }
 
     /// The step of each block in `changed`.
@@ -382,18 +383,8 @@ impl State {
         let (directory, indices) = (Arc::make_mut(&mut self.directory), || changed.0.keys().copied());
         let jobs = pick(&mut directory.blocks, indices()).zip(&changed.0).collect();
         let carried = threads.map(jobs, |(leaves, (index, changed))| {
-            let (leaves, mut hasher) = (Arc::make_mut(leaves), Hasher::new(Tag::Carry));
-            leaves.rehash(*changed, &self.names, self.format);
-            self.end.is_multiple_of(PAGE_EPOCHS).then(|| {
-                for (leaf, past) in leaves.leaves.iter().zip(self.blocks[*index].pasts.iter()) {
-                    hasher
-                        .put(&leaf.lane.to_le_bytes())
-                        .put(&past.pages_code().to_le_bytes())
-                        .put(&past.spans.digest().0)
-                        .put(&past.waiting.digest().0);
-                }
-                (*index, hasher.finish())
-            })
+            Arc::make_mut(leaves).rehash(*changed, &self.names, self.format);
+            self.end.is_multiple_of(PAGE_EPOCHS).then(|| (*index, self.blocks[*index].carried(leaves)))
         });
         directory.rehash_top(indices());
         if carried[0].is_some() {

@@ -6,11 +6,13 @@ use std::sync::Arc;
 use super::block::{Block, Lane};
 use super::{Changed, Past, State};
 use crate::directory::{BLOCK_LANES, Leaf, Leaves};
+use crate::patched::Edit;
+use crate::threads::Threads;
 
 impl State {
     /// Moves the lanes that traded in the page to the first places, the busiest first. Those that they displace take
     /// the places that they leave, so the work follows the lanes that trade.
-    pub(super) fn reorder(&mut self, mut counts: Vec<(u32, u64)>, changed: &mut Changed) {
+    pub(super) fn reorder(&mut self, mut counts: Vec<(u32, u64)>, changed: &mut Changed, threads: Threads) {
         counts.sort_unstable_by_key(|(lane, count)| (Reverse(*count), *lane));
         let sources: Vec<u32> = counts.iter().map(|(lane, _)| self.directory.places.of(*lane)).collect();
         let (mut is_idle, mut left) = (vec![true; sources.len()], Vec::new());
@@ -34,19 +36,17 @@ impl State {
             .for_each(|(_, to)| moved[*to as usize / BLOCK_LANES] |= 1 << (*to as usize % BLOCK_LANES));
         // Each block is unshared once. That is an atomic operation, across which no two moves' cache misses would overlap.
         let blocks = Arc::make_mut(&mut self.blocks).iter_mut().zip(&mut directory.blocks).zip(&moved);
-        let mut blocks =
-            Vec::from_iter(blocks.map(
-                |((block, leaves), moved)| {
-                    if *moved == 0 { Slots::default() } else { Slots::of(block, leaves) }
-                },
-            ));
+        let mut slots = Vec::from_iter(moved.iter().map(|_| None));
+        let jobs = blocks.zip(&mut slots).filter(|((_, moved), _)| **moved != 0).collect();
+        threads
+            .map(jobs, |(((block, leaves), moved), slots)| *slots = Some(Slots::of(block, leaves, *moved)));
         // Pasts are moved, since a copy would touch all that they point to.
         let lift = |(from, to): (u32, u32)| {
-            let (leaf, lane, past) = at(&mut blocks, from);
+            let (leaf, lane, past) = at(&mut slots, from);
             (to, *leaf, *lane, std::mem::take(past))
         };
         for (place, leaf, lane, past) in Vec::from_iter(moves.into_iter().map(lift)) {
-            let slots = at(&mut blocks, place);
+            let slots = at(&mut slots, place);
             (*slots.0, *slots.1, *slots.2, places[leaf.lane as usize]) = (leaf, lane, past, place);
         }
         for (block, moved) in moved.into_iter().enumerate().filter(|(_, moved)| *moved != 0) {
@@ -56,19 +56,18 @@ impl State {
     }
 }
 
-/// What one block holds for each of its places.
-#[derive(Default)]
-struct Slots<'a>(&'a mut [Leaf], &'a mut [Lane], &'a mut [Past]);
+/// What one block holds for each of its places that change.
+struct Slots<'a>(Edit<'a, Leaf>, Edit<'a, Lane>, Edit<'a, Past>);
 
 impl<'a> Slots<'a> {
-    fn of(block: &'a mut Arc<Block>, leaves: &'a mut Arc<Leaves>) -> Self {
+    fn of(block: &'a mut Arc<Block>, leaves: &'a mut Arc<Leaves>, moved: u128) -> Self {
         let Block { lanes, pasts } = Arc::make_mut(block);
-        Self(&mut Arc::make_mut(leaves).leaves, lanes, Arc::make_mut(pasts).as_mut_slice())
+        Self(Arc::make_mut(leaves).leaves.edit(moved), lanes.edit(moved), pasts.edit(moved))
     }
 }
 
-fn at<'a>(blocks: &'a mut [Slots<'_>], place: u32) -> (&'a mut Leaf, &'a mut Lane, &'a mut Past) {
-    let (Slots(leaves, lanes, pasts), index) =
-        (&mut blocks[place as usize / BLOCK_LANES], place as usize % BLOCK_LANES);
+fn at<'a>(blocks: &'a mut [Option<Slots<'_>>], place: u32) -> (&'a mut Leaf, &'a mut Lane, &'a mut Past) {
+    let (block, index) = (&mut blocks[place as usize / BLOCK_LANES], place as usize % BLOCK_LANES);
+    let Slots(leaves, lanes, pasts) = block.as_mut().expect("a lane moves there");
     (&mut leaves[index], &mut lanes[index], &mut pasts[index])
 }

@@ -6,7 +6,6 @@ use std::ops::Range;
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
-use rustc_hash::FxHashMap;
 use tickproof_core::codec::{Encoded, Malformed, Put, Reader};
 use tickproof_core::proof::bars::COLUMNS;
 use tickproof_core::proof::ladder::Axis;
@@ -32,6 +31,8 @@ const TABLE_ENTRIES: usize = PAGE_EPOCHS as usize + 1;
 const FORMAT_2: u32 = 1 << 31;
 /// More than a header and the lengths of its entries take: for the market, and for each lane.
 const FRONT_BYTES: (usize, usize) = (64 << 10, 16);
+/// The most lanes of a page that are found without a search.
+const NUMBERED_LANES: usize = 12_000;
 
 #[derive(Debug)]
 pub(crate) struct PageHeader {
@@ -144,11 +145,10 @@ pub(crate) struct PageFile {
     /// Where the entries start.
     base: usize,
     ends: Vec<u32>,
-    /// The first `numbered` are by the lane's number, so that they can be fetched without a search.
-    loaded: Vec<Loaded>,
-    numbered: u32,
-    /// Where the later lanes are in `loaded`.
-    indices: FxHashMap<u32, u32>,
+    /// The first lanes by their numbers, so that they can be fetched without a search.
+    numbered: Vec<Loaded>,
+    /// The other lanes that have a record, by rising number.
+    listed: Vec<Listed>,
     /// The memory that has been added to those.
     loaded_bytes: AtomicUsize,
     /// For a page that has just been finished: all before the entries, and then each part, with where it starts.
@@ -169,6 +169,14 @@ struct Loaded {
     ladders: OnceLock<Box<[StoredLadder]>>,
 }
 
+/// A lane that takes little room until it is read, since a page may have a million.
+#[derive(Debug)]
+struct Listed {
+    lane: u32,
+    entry: u32,
+    loaded: OnceLock<Box<Loaded>>,
+}
+
 #[derive(Debug)]
 struct StoredLadder {
     key: u8,
@@ -180,7 +188,8 @@ impl Growing for PageFile {
     fn memory_bytes(&self) -> usize {
         self.base
             + 4 * self.ends.len()
-            + self.loaded.len() * (12 + size_of::<Loaded>())
+            + size_of_val(&self.numbered[..])
+            + size_of_val(&self.listed[..])
             + self.loaded_bytes.load(Relaxed)
     }
 }
@@ -206,28 +215,24 @@ impl PageFile {
 
     fn new(Front { header, lanes, ends }: Front, base: usize) -> Self {
         let entries = header.market_entries() as u32..ends.len() as u32;
-        let listed: Vec<(u32, u32)> = match header.format() {
+        let mut listed: Vec<(u32, u32)> = match header.format() {
             Format::One => {
                 (0..).zip(entries).filter(|(_, at)| ends[*at as usize] > ends[*at as usize - 1]).collect()
             }
             Format::Two => lanes.into_iter().flatten().zip(entries.step_by(2)).collect(),
         };
         // Lanes that lie idle take no more room than those that trade.
-        let low = listed.iter().map(|(lane, _)| *lane).filter(|lane| (*lane as usize) < 2 * listed.len());
-        let numbered = low.max().map_or(0, |lane| lane + 1);
-        let (mut loaded, mut indices) =
-            (Vec::from_iter((0..numbered).map(|_| Loaded::default())), FxHashMap::default());
-        loaded.reserve_exact(listed.iter().filter(|(lane, _)| *lane >= numbered).count());
-        for (lane, entry) in listed {
-            let new = Loaded { entry: Some(entry), ..Loaded::default() };
-            if lane < numbered {
-                loaded[lane as usize] = new;
-            } else {
-                indices.insert(lane, loaded.len() as u32);
-                loaded.push(new);
-            }
+        listed.sort_unstable_by_key(|(lane, _)| *lane);
+        let most = NUMBERED_LANES.min(2 * listed.len());
+        let (low, high) = listed.split_at(listed.partition_point(|(lane, _)| (*lane as usize) < most));
+        let mut numbered = Vec::with_capacity(low.last().map_or(0, |(lane, _)| *lane as usize + 1));
+        for &(lane, entry) in low {
+            numbered.resize_with(lane as usize, Loaded::default);
+            numbered.push(Loaded { entry: Some(entry), ..Loaded::default() });
         }
-        Self { header, base, ends, loaded, numbered, indices, loaded_bytes: 0.into(), memory: Vec::new() }
+        let listed =
+            high.iter().map(|&(lane, entry)| Listed { lane, entry, loaded: OnceLock::new() }).collect();
+        Self { header, base, ends, numbered, listed, loaded_bytes: 0.into(), memory: Vec::new() }
     }
 
     /// The page and the digest that [`Self::build`] gave, from the untrusted contents of a file of a feed that has
@@ -297,29 +302,34 @@ impl PageFile {
         FileId { kind: Kind::Page, page: self.header.page }
     }
 
-    #[inline]
-    fn loaded(&self, lane: u32) -> Option<&Loaded> {
-        self.loaded.get(if lane < self.numbered { lane } else { *self.indices.get(&lane)? } as usize)
-    }
-
     /// The entry of a lane's record, and what is loaded of it.
     #[inline]
-    fn find(&self, lane: u32) -> Result<(usize, &Loaded), Unavailable> {
-        self.loaded(lane)
-            .and_then(|loaded| Some((loaded.entry? as usize, loaded)))
-            .ok_or(Unavailable::Missing(self.id()))
+    fn find(&self, archive: &Archive, lane: u32) -> Result<(usize, &Loaded), Unavailable> {
+        let missing = || Unavailable::Missing(self.id());
+        let loaded = match self.numbered.get(lane as usize) {
+            Some(loaded) => loaded,
+            None => {
+                let at =
+                    self.listed.binary_search_by_key(&lane, |listed| listed.lane).map_err(|_| missing())?;
+                let Listed { entry, loaded, .. } = &self.listed[at];
+                let new = || Box::new(Loaded { entry: Some(*entry), ..Loaded::default() });
+                self.keep(archive, loaded, || Ok((size_of::<Loaded>(), new())))?
+            }
+        };
+        Ok((loaded.entry.ok_or_else(missing)? as usize, loaded))
     }
 
     /// Fetches what says where a lane's record is.
     #[inline]
     pub fn fetch_lane(&self, lane: u32) {
-        self.loaded(lane).into_iter().for_each(fetch);
+        self.numbered.get(lane as usize).into_iter().for_each(fetch);
     }
 
     /// Fetches the record, if it has been read.
     #[inline]
     pub fn fetch_record(&self, lane: u32) {
-        self.loaded(lane)
+        self.numbered
+            .get(lane as usize)
             .and_then(|loaded| loaded.record.get())
             .into_iter()
             .for_each(|bytes| fetch(&**bytes));
@@ -328,7 +338,7 @@ impl PageFile {
     /// The nodes of a lane that end with this page.
     #[inline]
     pub fn record(&self, archive: &Archive, lane: u32) -> Result<Record<'_>, Unavailable> {
-        let (entry, loaded) = self.find(lane)?;
+        let (entry, loaded) = self.find(archive, lane)?;
         let read = || self.read(archive, entry).map(|bytes| (bytes.len(), bytes.as_slice().into()));
         let bytes = match self.in_memory(entry) {
             Some(bytes) => bytes,
@@ -340,15 +350,20 @@ impl PageFile {
 
     /// The digest over a lane's ladders and chain, which each proof of its bars shows. `hash` makes it the first time.
     #[inline]
-    pub fn closed_trades(&self, lane: u32, hash: impl FnOnce() -> Digest) -> Result<&Digest, Unavailable> {
-        Ok(self.find(lane)?.1.closed_trades.get_or_init(hash))
+    pub fn closed_trades(
+        &self,
+        archive: &Archive,
+        lane: u32,
+        hash: impl FnOnce() -> Digest,
+    ) -> Result<&Digest, Unavailable> {
+        Ok(self.find(archive, lane)?.1.closed_trades.get_or_init(hash))
     }
 
     /// All of a lane's ladders, as [`Stored::each`] reads them.
     pub fn stored_ladders(&self, archive: &Archive, lane: u32) -> Result<Vec<u8>, Unavailable> {
         match self.header.format() {
             Format::One => Ok(Vec::new()),
-            Format::Two => self.read(archive, self.find(lane)?.0 + 1),
+            Format::Two => self.read(archive, self.find(archive, lane)?.0 + 1),
         }
     }
 
@@ -360,7 +375,7 @@ impl PageFile {
         height: u8,
         axis: Axis,
     ) -> Result<Option<&Ladder>, Unavailable> {
-        let all = self.keep(archive, &self.find(lane)?.1.ladders, || {
+        let all = self.keep(archive, &self.find(archive, lane)?.1.ladders, || {
             let bytes = self.stored_ladders(archive, lane)?;
             let spans = Stored::each(&bytes).filter(|stored| stored.key >= Of::Span(0, Axis::Qty).key());
             let all: Box<[_]> = spans
@@ -390,7 +405,7 @@ impl PageFile {
         climbs: bool,
         build: impl FnOnce() -> Result<Links, Unavailable>,
     ) -> Result<&Links, Unavailable> {
-        let [bare, whole] = &self.find(lane)?.1.links;
+        let [bare, whole] = &self.find(archive, lane)?.1.links;
         let cell = if climbs || whole.get().is_some() { whole } else { bare };
         Ok(self.keep(archive, cell, || build().map(|links| (links.memory_bytes(), Box::new(links))))?)
     }
