@@ -80,6 +80,13 @@ impl Moments {
         self.moments.back().map(|(moment, _)| &**moment)
     }
 
+    /// The same as [`Self::at`], if it has the newest key and stint. A subscriber that has met those refuses older ones.
+    #[inline]
+    pub fn current_at(&self, edge: u64) -> Option<&Moment> {
+        let signer = |moment: &Moment| (moment.signed.head.serial, moment.stint);
+        self.at(edge).filter(|moment| Some(signer(moment)) == self.newest().map(signer))
+    }
+
     /// The one at `edge`, if it is remembered.
     #[inline]
     pub fn at(&self, edge: u64) -> Option<&Moment> {

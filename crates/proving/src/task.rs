@@ -50,7 +50,7 @@ impl Task {
         }
         let before = query.stream.cursor();
         let packing = Packing { budget_bytes: self.job.budget_bytes, delegation: false };
-        let packed = prover.bundle(view, [(self.job.query, &mut query.stream)], packing, &mut bundle);
+        let packed = prover.bundle_once(view, (self.job.query, &mut query.stream), packing, &mut bundle);
         match packed.failed.first().filter(|_| bundle.is_empty()) {
             Some((_, Unproven::History(Unavailable::Missing(file)))) => return Err(*file),
             Some((_, Unproven::History(Unavailable::Expired))) => return Ok(self.lack_history(view)),

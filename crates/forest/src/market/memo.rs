@@ -12,6 +12,7 @@ use tickproof_core::Digest;
 use tickproof_core::proof::totals::Depth;
 
 use super::table::Table;
+use crate::prove::CostlyBundles;
 
 /// Memory for pieces: some hundreds for a few thousand symbols.
 const MAX_PIECE_BYTES: usize = 16 << 20;
@@ -29,15 +30,20 @@ pub(crate) enum Piece {
     Tile(u64, u32),
 }
 
-/// Each is remembered by the digest of a table's leaf, which tells one history from another.
+/// Pieces and tables are remembered by the digest of a table's leaf, which tells one history from another.
 pub(crate) struct Memo {
     pub pieces: Newest<(Digest, Piece), Arc<[u8]>>,
     pub tables: Newest<Digest, Table>,
+    pub bundles: CostlyBundles,
 }
 
 impl Default for Memo {
     fn default() -> Self {
-        Self { pieces: Newest::new(MAX_PIECE_BYTES), tables: Newest::new(MAX_TABLE_BYTES) }
+        Self {
+            pieces: Newest::new(MAX_PIECE_BYTES),
+            tables: Newest::new(MAX_TABLE_BYTES),
+            bundles: CostlyBundles::default(),
+        }
     }
 }
 

@@ -6,6 +6,7 @@ mod cut;
 mod held;
 mod lanes;
 mod market;
+mod once;
 mod segment;
 mod steps;
 mod stream;
@@ -16,6 +17,7 @@ use std::ops::Range;
 
 pub use bundle::{Packed, Packing};
 pub use cut::Room;
+pub(crate) use once::CostlyBundles;
 pub(crate) use steps::Steps;
 pub use stream::{Estimate, Stream, StreamKey};
 use tickproof_core::Cursor;
@@ -99,9 +101,7 @@ impl Prover {
         if !stream.holds || plan.is_board() || to >= view.state.end || !is_worth || stream.renews() {
             return Ok(false);
         }
-        // A subscriber that has met a newer key or stint refuses the old.
-        let signer = |moment: &Moment| (moment.signed.head.serial, moment.stint);
-        match view.moments.at(to).filter(|moment| Some(signer(moment)) == view.moments.newest().map(signer)) {
+        match view.moments.current_at(to) {
             Some(moment) => self.prove_lanes(view, moment, stream, id, to, usize::MAX),
             None => Ok(false),
         }
