@@ -18,6 +18,10 @@ const OVERHEAD_BYTES: (usize, usize) = (40, 80);
 /// More streams than this may take several bundles. They go by their lanes' places, so that each bundle's paths are short.
 const FEW_STREAMS: usize = 16;
 
+/// Up to this many updates that are due together each go under their own signed node, if they have one. That spares
+/// each about 250 bytes of paths, and costs its subscriber a signature's check. More share most of their paths.
+const MAX_SIGNATURES: usize = 8;
+
 /// The height and index of a node of the directory.
 type Node = (u32, u32);
 
@@ -182,11 +186,19 @@ impl Prover {
         out: &mut Vec<u8>,
     ) {
         let at = view.moments.at(group[0].edge).expect("it was proven at that moment");
-        if let [update @ Proven { is_alone: false, .. }] = group
-            && let Some((node, signed)) = signed_node(at, self.places_of(update).iter().copied())
-        {
-            Anchor::Node(signed).encode(out);
-            self.put_alone(view, at, Some(node), update, streams[update.stream].1, out);
+        let (mut rest, is_few) = (SmallVec::<[&Proven; FEW_STREAMS]>::new(), group.len() <= MAX_SIGNATURES);
+        for update in group {
+            let may = is_few && !update.is_alone;
+            match may.then(|| signed_node(at, self.places_of(update).iter().copied())).flatten() {
+                Some((node, signed)) => {
+                    Anchor::Node(signed).encode(out);
+                    self.put_alone(view, at, Some(node), update, streams[update.stream].1, out);
+                }
+                None => rest.push(update),
+            }
+        }
+        let group = &rest[..];
+        if group.is_empty() {
         } else if group.len() == 1 || group[0].is_alone {
             Anchor::Head(at.signed).encode(out);
             group
