@@ -94,7 +94,7 @@ impl<'a> Walk<'a> {
         let (leaf, lane, epochs) = (state.directory.at(place), state.lane(place), 0..state.end);
         (self.lane, self.lane_start) = (leaf.lane, self.out.len());
         if lane.mask == 0 {
-            return self.finished_pages(&lane.spine, epochs);
+            return self.finished_pages(&leaf.tree, epochs);
         } else if self.closes(&epochs, &leaf.tree) {
             return Ok(());
         }

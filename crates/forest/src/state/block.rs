@@ -1,6 +1,6 @@
 //! A run of places, and its step from one epoch to the next. Blocks share nothing, so threads can share them out.
 
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 
 use tickproof_core::codec::Encoded;
 use tickproof_core::proof::bars::COLUMNS;
@@ -26,16 +26,19 @@ use crate::threads::Threads;
 /// The lanes that one thread seals at a time, where a block is shared out.
 const JOB_LANES: usize = 8;
 
-/// The top of one symbol's tree over time, or the market's.
+/// The top of one symbol's tree over time, or the market's. It is zeros while the lane has no segment in the open page.
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct Lane {
     /// A bit for each epoch of the open page in which it has a segment.
     pub mask: u32,
     /// The digest over its finished pages.
     pub spine: Digest,
-    /// The digests of the open page's chains of bars and of links, if it has a segment there.
+    /// The digests of the open page's chains of bars and of links.
     pub chains: [Digest; 2],
 }
+
+/// What every block starts a page with, so that idle lanes take no memory here.
+static IDLE_LANES: LazyLock<Patched<Lane>> = LazyLock::new(|| Patched::repeat(Lane::default(), BLOCK_LANES));
 
 /// In the order of places.
 #[derive(Clone, Debug)]
@@ -46,8 +49,7 @@ pub(crate) struct Block {
 
 impl Default for Block {
     fn default() -> Self {
-        let lanes = Patched::repeat(Lane::default(), BLOCK_LANES);
-        Self { lanes, pasts: Patched::repeat(Past::default(), BLOCK_LANES) }
+        Self { lanes: IDLE_LANES.clone(), pasts: Patched::repeat(Past::default(), BLOCK_LANES) }
     }
 }
 
@@ -94,8 +96,10 @@ impl Step<'_> {
         for &mut Added { place, segment, scale, ref stats, ref mut ladder } in segments {
             let index = place as usize % BLOCK_LANES;
             let (lane, leaf) = (&mut lanes[index], &mut leaves[index]);
-            let [bars, links] =
-                if lane.mask == 0 { [chain_base(epoch - offset, lane.spine); 2] } else { lane.chains };
+            if lane.mask == 0 {
+                (lane.spine, lane.chains) = (leaf.tree, [chain_base(epoch - offset, leaf.tree); 2]);
+            }
+            let [bars, links] = lane.chains;
             lane.chains = [
                 strip.push_bar(place, bars, epoch, scale, stats),
                 strip.links.push(links, epoch, segment, stats, ladder.take()),
@@ -132,7 +136,8 @@ impl Step<'_> {
         let due = (0..*len).filter(|index| gathered[*index].is_some() || self.format == Format::One);
         let due = due.fold(0, |due, index| due | 1 << index);
         *self.changed |= due;
-        let all = lanes.each_mut(due).zip(leaves.each_mut(due)).zip(pasts.each_mut(due));
+        let lanes = std::mem::replace(lanes, IDLE_LANES.clone());
+        let all = offsets(due).map(|index| &lanes[index]).zip(leaves.each_mut(due)).zip(pasts.each_mut(due));
         let mut all = Vec::from_iter(all.zip(offsets(due).map(|index| gathered[index].take())));
         let jobs = all.chunks_mut(if self.threads.are_several() { JOB_LANES } else { BLOCK_LANES }).collect();
         let sealed = self.threads.map(jobs, |job| {
@@ -156,7 +161,7 @@ impl Step<'_> {
                 counts.push((leaf.lane, gathered.summary.total().sums.count));
                 let ending = Ending { page: self.epoch / PAGE_EPOCHS, format: self.format, lane, past };
                 **past = ending.finish(*gathered, leaf, &mut records);
-                (lane.mask, lane.spine, leaf.tree) = (0, past.peaks.spine(), past.peaks.spine());
+                leaf.tree = past.peaks.spine();
             }
             (records, counts)
         });

@@ -83,16 +83,17 @@ pub(super) struct Gathered {
 }
 
 impl Gathered {
-    fn new(is_market: bool, format: Format) -> Box<Self> {
+    /// A lane that `is_busy` gets room for a whole page at once. On a wide market most trade once or twice.
+    fn new(is_market: bool, is_busy: bool, format: Format) -> Box<Self> {
         let has_ladders = format == Format::Two;
         let (summary, columns) = (Summary::EMPTY, Columns::default());
         Box::new(Self {
             summary,
             columns,
-            places: Vec::with_capacity(128),
+            places: Vec::with_capacity(if is_busy { 128 } else { 0 }),
             by_qty: has_ladders.then(QtyTally::new),
             by_price: (has_ladders && !is_market).then(PriceTally::new),
-            untallied: Vec::with_capacity(32),
+            untallied: Vec::with_capacity(if is_busy { 32 } else { 0 }),
             ladders: Vec::new(),
             settled: None,
         })
@@ -211,6 +212,13 @@ impl From<Scratch> for Handover {
     }
 }
 
+impl Handover {
+    /// About how many lanes have traded lately.
+    pub fn lanes(&self) -> usize {
+        self.0.lock().as_ref().map_or(0, |scratch| scratch.lanes.len())
+    }
+}
+
 impl State {
     /// It is worked out again if an earlier successor, even a failed one, has taken it.
     pub(super) fn take_scratch(&self) -> Scratch {
@@ -309,7 +317,8 @@ impl State {
         let (offset, summary) = (epoch % PAGE_EPOCHS, summarise(segment.root)?);
         let stats =
             Some(summary.total()).filter(|stats| !stats.is_empty()).ok_or(Malformed("a segment is empty"))?;
-        let gathered = gathered.get_or_insert_with(|| Gathered::new(segment.is_market(), self.format));
+        let gathered =
+            gathered.get_or_insert_with(|| Gathered::new(segment.is_market(), offset == 0, self.format));
         if gathered.settled.is_none() && offset >= u64::from(place) % SETTLING_EPOCHS {
             gathered.settled = Some(self.past(place).settled(self.directory.at(place).lane, self.format));
         }

@@ -30,6 +30,8 @@ use crate::{Body, ForestError, GENUINE};
 
 /// About how many bytes of a body one thread rebuilds in a microsecond, and how many of a page's bodies it seals.
 const BYTES_A_MICRO: (usize, usize) = (40, 500);
+/// About how many microseconds it takes to seal a lane with few trades, and to give it its next place.
+const MICROS_A_LANE: usize = 5;
 
 /// Immutable once shared.
 #[derive(Clone, Debug)]
@@ -182,7 +184,9 @@ impl State {
     ) -> Result<(Self, Digest, Option<Finished>), ForestError> {
         let (mut next, ends_page) = (self.clone(), (self.end + 1).is_multiple_of(PAGE_EPOCHS));
         let sealed = self.bodies.iter().filter(|_| ends_page).map(|body| body.bytes().len());
-        let threads = threads(body.bytes().len() / BYTES_A_MICRO.0 + sealed.sum::<usize>() / BYTES_A_MICRO.1);
+        let lanes = if ends_page { self.scratch.lanes() } else { 0 };
+        let sealing = (sealed.sum::<usize>() / BYTES_A_MICRO.1).max(lanes * MICROS_A_LANE);
+        let threads = threads(body.bytes().len() / BYTES_A_MICRO.0 + sealing);
         let (appended, body_digest) =
             threads.join(|| next.append(self, body, format, threads), || body.digest());
         let (mut scratch, mut changed, traded) = appended?;
@@ -348,7 +352,6 @@ impl State {
         blocks.resize_with(last + 1, Arc::default);
         let (leaves, block) = (Arc::make_mut(&mut directory.blocks[last]), Arc::make_mut(&mut blocks[last]));
         (*leaves.leaves.get_mut(index), leaves.len) = (leaf, index + 1);
-        *block.lanes.get_mut(index) = Lane { spine: leaf.tree, ..Lane::default() };
         *block.pasts.get_mut(index) = past;
     }
 

@@ -3,7 +3,7 @@
 use std::cmp::Reverse;
 use std::sync::Arc;
 
-use super::block::{Block, Lane};
+use super::block::Block;
 use super::{Changed, Past, State};
 use crate::directory::{BLOCK_LANES, Leaf, Leaves};
 use crate::patched::Edit;
@@ -42,12 +42,12 @@ impl State {
             .map(jobs, |(((block, leaves), moved), slots)| *slots = Some(Slots::of(block, leaves, *moved)));
         // Pasts are moved, since a copy would touch all that they point to.
         let lift = |(from, to): (u32, u32)| {
-            let (leaf, lane, past) = at(&mut slots, from);
-            (to, *leaf, *lane, std::mem::take(past))
+            let (leaf, past) = at(&mut slots, from);
+            (to, *leaf, std::mem::take(past))
         };
-        for (place, leaf, lane, past) in Vec::from_iter(moves.into_iter().map(lift)) {
+        for (place, leaf, past) in Vec::from_iter(moves.into_iter().map(lift)) {
             let slots = at(&mut slots, place);
-            (*slots.0, *slots.1, *slots.2, places[leaf.lane as usize]) = (leaf, lane, past, place);
+            (*slots.0, *slots.1, places[leaf.lane as usize]) = (leaf, past, place);
         }
         for (block, moved) in moved.into_iter().enumerate().filter(|(_, moved)| *moved != 0) {
             *changed.0.entry(block).or_default() |= moved;
@@ -57,17 +57,16 @@ impl State {
 }
 
 /// What one block holds for each of its places that change.
-struct Slots<'a>(Edit<'a, Leaf>, Edit<'a, Lane>, Edit<'a, Past>);
+struct Slots<'a>(Edit<'a, Leaf>, Edit<'a, Past>);
 
 impl<'a> Slots<'a> {
     fn of(block: &'a mut Arc<Block>, leaves: &'a mut Arc<Leaves>, moved: u128) -> Self {
-        let Block { lanes, pasts } = Arc::make_mut(block);
-        Self(Arc::make_mut(leaves).leaves.edit(moved), lanes.edit(moved), pasts.edit(moved))
+        Self(Arc::make_mut(leaves).leaves.edit(moved), Arc::make_mut(block).pasts.edit(moved))
     }
 }
 
-fn at<'a>(blocks: &'a mut [Option<Slots<'_>>], place: u32) -> (&'a mut Leaf, &'a mut Lane, &'a mut Past) {
+fn at<'a>(blocks: &'a mut [Option<Slots<'_>>], place: u32) -> (&'a mut Leaf, &'a mut Past) {
     let (block, index) = (&mut blocks[place as usize / BLOCK_LANES], place as usize % BLOCK_LANES);
-    let Slots(leaves, lanes, pasts) = block.as_mut().expect("a lane moves there");
-    (&mut leaves[index], &mut lanes[index], &mut pasts[index])
+    let Slots(leaves, pasts) = block.as_mut().expect("a lane moves there");
+    (&mut leaves[index], &mut pasts[index])
 }

@@ -13,7 +13,7 @@ use parking_lot::{Condvar, Mutex};
 use tickproof_core::Epoch;
 
 use super::FileId;
-use crate::{PAGE_EPOCHS, View};
+use crate::{Archive, Checkpoint, PAGE_EPOCHS, View};
 
 /// Files are synced once no page has followed for this long, so that a catch-up is not synced page by page.
 const QUIET: Duration = Duration::from_millis(20);
@@ -32,6 +32,9 @@ const WRITING_NICENESS: i32 = 10;
 
 /// A file and its size.
 type Written = (FileId, usize);
+
+/// An archive, and the checkpoint at one of its pages' ends.
+type PageEnd = (Arc<Archive>, Checkpoint);
 
 enum Job {
     Write(Arc<View>),
@@ -79,8 +82,8 @@ struct Backlog {
     unwritten: Vec<u64>,
     /// The files that are written and not yet synced, oldest first.
     files: Vec<Written>,
-    /// The view of the newest of them, unless its sync has begun.
-    newest: Option<Arc<View>>,
+    /// The checkpoint after the newest of them, unless its sync has begun. A view would keep seconds of directories.
+    newest: Option<PageEnd>,
     /// Whether somebody waits for all of them to be synced.
     flushing: bool,
     /// Somebody has waited for the pages before this one.
@@ -201,7 +204,7 @@ impl Shared {
         let files = files.map(|(id, contents)| (id, contents.len()));
         let mut backlog = self.backlog.lock();
         backlog.files.extend(files);
-        backlog.newest = Some(view);
+        backlog.newest = view.checkpoint().map(|checkpoint| (view.archive.clone(), checkpoint));
         self.changed.notify_all();
         Ok(())
     }
@@ -211,43 +214,42 @@ impl Shared {
         let mut doubtful = Vec::new();
         // The pages and bytes since the stored checkpoint.
         let mut since = (0, 0);
-        while let Some((view, files)) = self.next_sync() {
+        while let Some(((archive, checkpoint), files)) = self.next_sync() {
             let (began, (ids, sizes)): (_, (Vec<_>, Vec<_>)) = (Instant::now(), files.into_iter().unzip());
             since = (since.0 + ids.len() as u64 / 2, since.1 + sizes.iter().sum::<usize>());
             // The checkpoint goes last. A crash before it leaves the one before, and these pages are made again.
-            let checkpoint = view.checkpoint().expect("the view has finished a page");
             let mut store = || {
-                view.archive.sync(&ids).inspect_err(|_| doubtful.extend(&ids))?;
+                archive.sync(&ids).inspect_err(|_| doubtful.extend(&ids))?;
                 while let Some(id) = doubtful.last() {
-                    view.archive.rewrite(*id)?.map(|_| view.archive.sync(&[*id])).transpose()?;
+                    archive.rewrite(*id)?.map(|_| archive.sync(&[*id])).transpose()?;
                     doubtful.pop();
                 }
                 let is_awaited = self.backlog.lock().is_awaited();
                 if is_awaited || checkpoint.is_worth_storing(since.0, since.1) {
-                    view.archive.write_checkpoint(&checkpoint)?;
+                    archive.write_checkpoint(&checkpoint)?;
                     since = (0, 0);
                 }
                 Ok(())
             };
             self.note(store());
             if let Ok(durable) = &mut *self.progress.lock() {
-                *durable = view.end();
+                *durable = checkpoint.epoch().next();
             }
             self.backlog.lock().files.drain(..ids.len());
             self.changed.notify_all();
             let took = began.elapsed();
             if took >= SLOW {
-                let (folder, took_ms) = (view.archive.location.dir.display(), took.as_millis() as u64);
+                let (folder, took_ms) = (archive.location.dir.display(), took.as_millis() as u64);
                 tracing::warn!(%folder, took_ms, "the disk is slow, and history waits for it");
             }
         }
     }
 
     /// Waits for files to sync. `None` once there will be no more.
-    fn next_sync(&self) -> Option<(Arc<View>, Vec<Written>)> {
+    fn next_sync(&self) -> Option<(PageEnd, Vec<Written>)> {
         let backlog = &mut self.backlog.lock();
         self.changed.wait_while(backlog, |backlog| backlog.newest.is_none() && !backlog.closed);
-        let delay = stagger(backlog.newest.as_ref()?.archive.feed().epoch_ns);
+        let delay = stagger(backlog.newest.as_ref()?.0.feed().epoch_ns);
         self.changed.wait_while_for(backlog, |backlog| backlog.may_wait(), delay);
         // Half, so that writing can go on meanwhile.
         while !backlog.closed && !backlog.fills(2) && !self.changed.wait_for(backlog, QUIET).timed_out() {}

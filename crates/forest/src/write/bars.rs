@@ -36,7 +36,8 @@ pub struct Columns {
 impl Columns {
     /// Adds the epoch at `offset` in the page, which is later than all before it and has trades.
     pub fn push(&mut self, offset: u8, scale: Scale, stats: &Stats) {
-        if self.rows == 0 {
+        // A lane that misses a page's first epoch may well have just one row.
+        if offset == 0 {
             self.labels = std::array::from_fn(|_| Vec::with_capacity(USUAL_BYTES));
         }
         let [sums, prices, seqs] = &mut self.labels;
@@ -85,8 +86,10 @@ pub fn put_prices(link: &Prices, last: Price, tick: i64, lot: u64, out: &mut Vec
 pub fn put_bars<'a>(bars: &[Bar], table: impl Fn(u32) -> Option<&'a Totals>, out: &mut Vec<u8>) {
     out.put_varint(bars.len() as u64);
     let mut next = 0;
-    for &Bar { lane, open, high, low } in bars {
-        let base = table(lane).map(|row| (row.close, row.scale.price_unit()));
+    // Rows lie all over a large table, so all are read first, where their cache misses overlap.
+    let bases = Vec::from_iter(bars.iter().map(|bar| table(bar.lane).map(|row| (row.close, row.scale))));
+    for (&Bar { lane, open, high, low }, base) in bars.iter().zip(bases) {
+        let base = base.map(|(close, scale)| (close, scale.price_unit()));
         let base = base.filter(|(_, unit)| [open, high, low].iter().all(|price| price.0 % unit == 0));
         let (close, unit) = base.unwrap_or((Price(0), 1));
         let shape = [high == low, open == low, open == high].iter().position(|fits| *fits).unwrap_or(3);
