@@ -4,9 +4,10 @@
     TICKPROOF=target/release/tickproof PYTHONPATH=python/tests python python/benchmarks/clients.py
 
 Each figure is a whole process's CPU time and wall time in ms, the median of three runs. "One result" shows
-what a process costs by itself.
+what a process costs by itself. With the argument `shapes`, the cases are every shape of query, run once each.
 """
 
+import itertools
 import resource
 import statistics
 import subprocess
@@ -24,7 +25,10 @@ ROOT = Path(__file__).parents[2]
 MARKET = ["--rate", "100000", "--symbols", "5000", "--seed", "77"]
 HISTORY_S = 25
 VWAP = "SELECT vwap FROM trades WHERE symbol = '{}' WINDOW 5s"
-RUNS = 3
+SHAPES = sys.argv[1:] == ["shapes"]
+RUNS = 1 if SHAPES else 3
+COLUMNS = ["*", "count, vwap", "open, high, low, close", "last, prev_close"]
+FILTERS = ["", "qty >= 150", "side = 'sell'", "price > 300 AND qty >= 40"]
 
 
 def cases(symbols: list[str]) -> list[tuple[str, list[str], int]]:
@@ -38,6 +42,22 @@ def cases(symbols: list[str]) -> list[tuple[str, list[str], int]]:
         ("The whole tape", ["SELECT * FROM trades WHERE qty >= 10 WINDOW 100ms"], 100),
         ("A first window", ["SELECT * FROM trades WHERE symbol = 'CRUDE' WINDOW 10s"], 1),
     ]
+
+
+def shapes(symbols: list[str]) -> list[tuple[str, list[str], int]]:
+    """Columns, by filters, by one symbol, a list, the market's total and a row for every symbol."""
+    listed = ", ".join(f"'{symbol}'" for symbol in symbols[::100])
+    scopes = {"one": "symbol = 'GOLD'", "list": f"symbol IN ({listed})", "market": "", "board": ""}
+    found = cases(symbols)[:1]
+    for (scope, names), columns, condition in itertools.product(scopes.items(), COLUMNS, FILTERS):
+        if (condition and "last" in columns) or (columns == "*" and scope == "board"):
+            continue
+        grouped = scope in ("list", "board") and columns != "*"
+        where = " AND ".join(filter(None, [names, condition]))
+        clauses = f"{where and 'WHERE ' + where} {'GROUP BY symbol' * grouped} WINDOW 4s EVERY 1s"
+        query = f"SELECT {'symbol, ' * grouped}{columns} FROM trades {clauses}"
+        found.append((f"{scope}: {columns} {condition and 'WHERE ' + condition}", [query], 10))
+    return found
 
 
 def clients(feed: str, first: int, count: int) -> dict[str, list[str]]:
@@ -91,11 +111,11 @@ def main() -> None:
             print("| Case | Results | Rows |", " | ".join(NAMES), "|")
             report(network, "One VWAP, live", [VWAP.format("COPPER")], 30, present)
             market.terminate()
-        for name, queries, count in cases(symbols):
+        for name, queries, count in (shapes if SHAPES else cases)(symbols):
             report(network, name, queries, count, lambda: first)
 
 
-NAMES = list(clients("", 0, 0))
+NAMES = [name for name in clients("", 0, 0) if name != "pandas" or not SHAPES]
 
 if __name__ == "__main__":
     main()
