@@ -80,7 +80,7 @@ pub fn share_equal_streams(rng: &mut StdRng, world: &World, queries: &[String]) 
 #[ignore = "long"]
 fn every_byte_of_a_bundle_is_checked_under_each_kind_of_anchor() {
     let (world, mut kinds) = (World::new(&busy_history(), EPOCHS), HashSet::new());
-    let sets: [&[usize]; 8] = [&[0], &[4], &[10], &[11], &[12], &[14], &[8], &[0, 2, 4]];
+    let sets: [&[usize]; 8] = [&[0], &[4], &[10], &[11], &[12], &[14], &[8], &[0, 2, 4, 6]];
     for (set, head) in sets.into_iter().flat_map(|set| [(set, 164), (set, 167)]) {
         let mut clients = Vec::from_iter(set.iter().map(|query| world.subscribe(QUERIES[*query], FIRST)));
         (FIRST..164).for_each(|head| _ = take_bundles(&world.views[head as usize], &mut clients, usize::MAX));

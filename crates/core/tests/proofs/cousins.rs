@@ -64,7 +64,9 @@ fn shared_paths_prove_no_lane_of_another_history() {
     let mut doctored = history();
     doctored.iter_mut().for_each(|trade| trade.price = Price(trade.price.0 + 1));
     let worlds = [history(), doctored].map(|trades| World::new(&trades, EPOCHS));
-    let subscribe = |world| [2, 4, 10].map(|query| World::subscribe(world, QUERIES[query], FIRST));
+    // Fewer queries would go under signed nodes.
+    let subscribe =
+        |world| [2, 4, 10, 2, 4, 10, 2, 4, 10].map(|query| World::subscribe(world, QUERIES[query], FIRST));
     let [genuine, lie] = worlds
         .each_ref()
         .map(|world| bundle(&world.views[FIRST as usize], &mut subscribe(world), usize::MAX));

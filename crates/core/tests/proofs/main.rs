@@ -22,6 +22,7 @@ mod memory;
 mod mixtures;
 mod old_keys;
 mod old_tables;
+mod once;
 mod oracle;
 mod places;
 mod properties;
