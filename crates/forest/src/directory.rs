@@ -329,6 +329,27 @@ pub(crate) trait PathSink {
     fn stamp(&mut self, stint: &Stint);
 }
 
+/// Counts the nodes that are no leaves.
+pub(crate) struct Counter(u32);
+
+/// How many siblings the paths have that `write` makes.
+pub(crate) fn count_siblings(write: impl FnOnce(&mut Counter)) -> u32 {
+    let mut counter = Counter(0);
+    write(&mut counter);
+    counter.0
+}
+
+impl PathSink for Counter {
+    #[inline]
+    fn digest(&mut self, _: &Digest) {
+        self.0 += 1;
+    }
+
+    fn stamp(&mut self, stint: &Stint) {
+        self.0 += u32::from(stint.stamp().is_some());
+    }
+}
+
 impl PathSink for Siblings {
     #[inline]
     fn digest(&mut self, digest: &Digest) {

@@ -1,7 +1,8 @@
-//! Shared steps, and fetching ahead, change no byte of any update.
+//! Shared steps and updates, and fetching ahead, change no byte of any update.
 
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
+use tickproof_core::evidence::{Bundle, Claim, Evidence};
 use tickproof_core::proof::plan::Plan;
 use tickproof_core::*;
 use tickproof_forest::{Batch, Forest, Packing, Prover, Retention, Stream, View};
@@ -28,12 +29,21 @@ const WINDOWS: [&str; 7] = [
     "300ms EVERY 1s",
 ];
 
-fn bundles(view: &View, streams: &mut [Stream]) -> Vec<Vec<u8>> {
+/// The updates of each bundle with their anchors, by query.
+fn bundles(view: &View, streams: &mut [Stream]) -> Vec<Vec<(u32, Vec<u8>)>> {
     let (mut prover, packing) = (Prover::default(), Packing { budget_bytes: usize::MAX, delegation: false });
     let bundle = |streams: &mut [Stream]| {
         let mut out = Vec::new();
-        assert_eq!(prover.bundle(view, (0..).zip(streams), packing, &mut out).failed, []);
-        out
+        assert_eq!(prover.bundle(view, (126..).zip(streams), packing, &mut out).failed, []);
+        let mut updates = Vec::from_iter(Bundle::new(&out).map(|claim| {
+            let Ok(Claim::Update { anchor, update, .. }) = claim else { panic!("{claim:?}") };
+            let mut bytes = Vec::new();
+            anchor.encode(&mut bytes);
+            Evidence::Update(update).encode(&mut bytes);
+            (update.id, bytes)
+        }));
+        updates.sort_by_key(|(id, _)| *id);
+        updates
     };
     // Each query comes twice: alone, and as one of three of a subscriber.
     let (alone, together) = streams.split_at_mut(streams.len() / 2);

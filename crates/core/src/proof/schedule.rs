@@ -80,7 +80,7 @@ impl Schedule {
     /// The last end of a window at or before `edge`.
     #[inline]
     pub fn last_end(&self, edge: u64) -> Option<u64> {
-        edge.checked_sub(self.first).map(|since| edge - since % self.step)
+        edge.checked_sub(self.first).map(|since| if self.step == 1 { edge } else { edge - since % self.step })
     }
 
     /// The first start of a window after `edge`.

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use tickproof_core::proof::pass::Pass;
 
-use super::steps::Table;
+use super::steps::Stride;
 use super::{Prover, Stream};
 use crate::fetch::fetch;
 use crate::store::PageFile;
@@ -45,15 +45,17 @@ impl Prover {
     }
 }
 
-/// Fetches the steps of a stream's lanes, and the foot of their paths.
+/// Fetches the update of a stream's cohort, or else the steps of its lanes and the foot of their paths.
 #[inline]
 fn fetch_steps(view: &View, stream: &Stream) {
     let (state, directory) = (&*view.state, &*view.state.directory);
     let pass = Pass::entering(&stream.plan, stream.schedule, stream.known, state.end);
-    let table = Table::of(view, &pass);
+    let (stride, is_alone) = (Stride::of(view, &pass), stream.lanes.count(state, pass.scope) == 1);
     for (lane, _) in stream.lanes.each(state, pass.scope).take(MAX_LANES) {
         let place = directory.places.of(lane);
-        if !table.is_some_and(|table| table.fetch(place)) {
+        if is_alone && stride.is_some_and(|stride| stride.shared.updates.fetch(place, stride.filter)) {
+            return;
+        } else if !stride.is_some_and(|stride| stride.shared.steps.fetch(place, stride.filter)) {
             fetch(directory.at(place));
         }
         directory.fetch_path(place);

@@ -63,13 +63,22 @@ impl Prover {
                 (stream.due(), view.state.directory.places.of(stream.locality()))
             });
         }
+        let (start, mut shared) = (out.len(), 0);
+        let may_share = streams.len() <= MAX_SIGNATURES && !packing.delegation;
         'streams: for (index, &mut (id, ref mut stream)) in streams.iter_mut().enumerate() {
             while stream.due() < view.end() {
-                let bytes = self.proofs.len()
+                let bytes = out.len() - start
+                    + self.proofs.len()
                     + OVERHEAD_BYTES.0 * self.updates.len()
                     + OVERHEAD_BYTES.1 * self.places.len();
-                if !self.updates.is_empty() && bytes >= packing.budget_bytes {
+                if bytes > 0 && bytes >= packing.budget_bytes {
                     break 'streams;
+                }
+                // It goes ahead of the bundle's other updates, so it must be its stream's first.
+                let is_first = self.updates.last().is_none_or(|last| last.stream != index);
+                if may_share && is_first && stream.follow_cohort(view, id, out).is_some() {
+                    shared += 1;
+                    break;
                 }
                 match self.next(view, stream, id, packing.budget_bytes.min(TARGET_BYTES)) {
                     Ok(true) => {
@@ -92,7 +101,7 @@ impl Prover {
             self.put_group(view, group, &mut streams, out);
         }
         self.updates = updates;
-        Packed { updates: self.updates.len() as u32, failed }
+        Packed { updates: shared + self.updates.len() as u32, failed }
     }
 
     /// Appends the stream's next update as a frame with its own paths to the view's head, and advances the stream.
@@ -124,7 +133,7 @@ impl Prover {
         let proven =
             self.after_stints(view, stream, |it, stream| it.prove(view, stream, id, limit.0, TARGET_BYTES))?;
         if let Some((update, newest)) = self.updates.pop().zip(view.moments.newest()) {
-            self.put_alone(view, newest, None, &update, stream, out);
+            self.put_alone(view, newest, None, &update, &mut stream.siblings, out);
         }
         Ok(proven)
     }
@@ -134,7 +143,7 @@ impl Prover {
         self.proofs.len()
     }
 
-    fn clear(&mut self) {
+    pub(super) fn clear(&mut self) {
         self.updates.clear();
         self.proofs.clear();
         self.places.clear();
@@ -192,7 +201,7 @@ impl Prover {
             match may.then(|| signed_node(at, self.places_of(update).iter().copied())).flatten() {
                 Some((node, signed)) => {
                     Anchor::Node(signed).encode(out);
-                    self.put_alone(view, at, Some(node), update, streams[update.stream].1, out);
+                    self.put_alone(view, at, Some(node), update, &mut streams[update.stream].1.siblings, out);
                 }
                 None => rest.push(update),
             }
@@ -201,9 +210,9 @@ impl Prover {
         if group.is_empty() {
         } else if group.len() == 1 || group[0].is_alone {
             Anchor::Head(at.signed).encode(out);
-            group
-                .iter()
-                .for_each(|update| self.put_alone(view, at, None, update, streams[update.stream].1, out));
+            group.iter().for_each(|update| {
+                self.put_alone(view, at, None, update, &mut streams[update.stream].1.siblings, out)
+            });
         } else {
             self.wanted.clear();
             let places =
@@ -227,24 +236,25 @@ impl Prover {
         &self.places[update.places.clone().unwrap_or_default()]
     }
 
-    /// Writes an update with its own paths to a signed node or else the head, and notes them in its stream.
-    fn put_alone(
+    /// Writes an update with its own paths to a signed node or else the head, and brings the count of its
+    /// subscriber's `siblings` up to date.
+    pub(super) fn put_alone(
         &mut self,
         view: &View,
         at: &Moment,
         node: Option<Node>,
         update: &Proven,
-        stream: &mut Stream,
+        siblings: &mut u32,
         out: &mut Vec<u8>,
     ) {
         let Some(places) = update.places.clone() else {
             if update.method == Method::Table {
-                stream.siblings = Cursor::RENEWABLE;
+                *siblings = Cursor::RENEWABLE;
             }
             return self.put_frame(update, out, |_| {});
         };
         // Up to the epoch at which the exchange resumed, the subscriber may hold another stint's siblings.
-        let held = if update.epochs.start > at.stint.resumed().0 { stream.siblings } else { 0 };
+        let held = if update.epochs.start > at.stint.resumed().0 { *siblings } else { 0 };
         let builds_on = update.is_quiet && held > 0 && self.recall(view, at, update, held).is_some();
         self.wanted.clear();
         self.wanted.extend(self.places[places].iter().zip(0..).map(|(place, leaf)| (*place, Some(leaf))));
@@ -253,8 +263,8 @@ impl Prover {
             let mut paths =
                 Paths::new(out).building_on(held, builds_on.then_some(&self.siblings), self.wanted.len());
             put_paths(at, node, &self.wanted, &mut paths);
-            let siblings = paths.finish();
-            stream.siblings = if update.holds && !self.wanted.is_empty() { siblings } else { 0 };
+            let shown = paths.finish();
+            *siblings = if update.holds && !self.wanted.is_empty() { shown } else { 0 };
         });
     }
 

@@ -12,7 +12,7 @@ use tickproof_core::proof::plan::{Plan, Scope};
 use tickproof_core::proof::totals::{Depth, Totals};
 use tickproof_core::query::Overlap;
 
-use super::steps::Table;
+use super::steps::Stride;
 use super::tree::Walk;
 use crate::directory::Leaf;
 use crate::fetch::fetch;
@@ -23,7 +23,7 @@ use crate::write::{put_change, put_prices};
 use crate::{Unproven, View};
 
 /// A lane to open, and whether the query wants its trades or only the absence that it proves.
-type Opened = (u32, bool);
+pub(super) type Opened = (u32, bool);
 
 /// Which lanes cover a query's named symbols, or else its markets. That changes only when the feed gains a symbol.
 #[derive(Clone, Debug, Default)]
@@ -95,13 +95,13 @@ impl Lanes {
     ) -> Result<bool, Unproven> {
         let (view, epochs) = (walk.view, walk.pass.epochs());
         let before = view.moments.at(epochs.start).filter(|_| held);
-        let steps = held.then(|| Table::of(view, &walk.pass)).flatten();
+        let stride = held.then(|| Stride::of(view, &walk.pass)).flatten();
         for (lane, wanted) in self.each(&view.state, walk.pass.scope) {
             walk.check_size()?;
             let Some((place, leaf)) = at.directory.find(lane) else { return Ok(false) };
             places.push(place);
             let form = walk.out.len();
-            if wanted && let Some(step) = steps.as_ref().and_then(|steps| steps.get(place)) {
+            if wanted && let Some(step) = stride.and_then(|stride| stride.step(place)) {
                 walk.out.extend_from_slice(step);
                 walk.met_idle_lane |= step == [SAME];
                 continue;
@@ -111,6 +111,7 @@ impl Lanes {
             if let Some(old) = old {
                 if !put_held(leaf, old, walk.out) {
                     walk.met_idle_lane = true;
+                    stride.inspect(|stride| stride.count(place));
                     continue;
                 }
             } else {
@@ -123,6 +124,7 @@ impl Lanes {
             if !wanted {
                 leaf.history.encode(walk.out);
             } else if held && walk.pass.to() == at.end() && follow(walk, leaf, old) {
+                stride.inspect(|stride| stride.count(place));
             } else if at.end() == view.state.end {
                 walk.out[form] |= WALKED;
                 leaf.chain.encode(walk.out);
@@ -178,7 +180,10 @@ fn follow(walk: &mut Walk<'_>, leaf: &Leaf, old: Option<&Leaf>) -> bool {
         return true;
     }
     let (Some(old), mut links) = (old, SmallVec::<[Prices; 16]>::new()) else { return false };
-    for prices in links_of(walk.view, leaf, old, epochs) {
+    // All are found before any is read, so that their cache misses overlap.
+    for prices in
+        SmallVec::<[_; 16]>::from_iter(links_of(walk.view, leaf, old, epochs)).into_iter().map(Link::prices)
+    {
         if !plan.uses_bars && plan.filter.overlap(&prices.bounds()) != Overlap::Outside {
             return false;
         }
@@ -188,18 +193,16 @@ fn follow(walk: &mut Walk<'_>, leaf: &Leaf, old: Option<&Leaf>) -> bool {
     true
 }
 
-/// The links that some remembered `epochs` added to a lane's chain of prices, on its way from `old` to `leaf`.
+/// Fetches the links that some remembered `epochs` added to a lane's chain of prices, on its way from `old` to `leaf`.
 #[inline]
-pub(super) fn links_of(
-    view: &View,
+pub(super) fn links_of<'a>(
+    view: &'a View,
     leaf: &Leaf,
     old: &Leaf,
     epochs: Range<u64>,
-) -> impl Iterator<Item = Prices> {
+) -> impl Iterator<Item = &'a Link> {
     let epochs = if old.totals.sums.count == leaf.totals.sums.count { 0..0 } else { epochs };
-    // All are found before any is read, so that their cache misses overlap.
-    let found = epochs.filter_map(|epoch| view.moments.at(epoch + 1)?.link(leaf.lane));
-    SmallVec::<[_; 32]>::from_iter(found.inspect(|link| fetch(*link))).into_iter().map(Link::prices)
+    epochs.filter_map(|epoch| view.moments.at(epoch + 1)?.link(leaf.lane)).inspect(|link| fetch(*link))
 }
 
 fn put_links(leaf: &Leaf, old: &Leaf, links: &[Prices], out: &mut Vec<u8>) {

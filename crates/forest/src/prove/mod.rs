@@ -2,11 +2,13 @@
 
 mod ahead;
 mod bundle;
+mod cohorts;
 mod cut;
 mod held;
 mod lanes;
 mod market;
 mod once;
+mod runs;
 mod segment;
 mod steps;
 mod stream;

@@ -1,155 +1,150 @@
 //! The steps of held lanes to a view's newest edge, encoded once for all who take them.
 //!
-//! A lane's step is some tens of bytes, but it is made from cache lines in every epoch that it spans. Those of neighbouring
-//! lanes lie together, so steps are made for a *run* of places at once, when that has been asked for often enough. See
+//! A lane's step is some tens of bytes, but it is made from cache lines in every epoch that it spans. See
 //! `journal/cohorts.md`.
 
-use std::sync::OnceLock;
-use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+use std::ops::Range;
 
+use smallvec::SmallVec;
 use tickproof_core::evidence::Method;
 use tickproof_core::proof::lane::{Prices, SAME};
 use tickproof_core::proof::pass::Pass;
-use tickproof_core::query::{Bounds, Filter, Overlap};
+use tickproof_core::query::{Bounds, Filter};
 
-use super::lanes::{is_one_piece, links_of, put_held_links, put_held_totals};
+use super::lanes::{Opened, is_one_piece, links_of, put_held_links, put_held_totals};
+use super::runs::{RUN_PLACES, Run, Runs};
 use super::{Proven, Prover, Stream};
 use crate::View;
 use crate::fetch::fetch;
 
-/// The places that can have steps. Later lanes seldom trade.
-const PLACES: usize = 1 << 14;
-/// The places in a run.
-const RUN_PLACES: usize = 32;
-/// A run is made once this many of its steps have been made singly, which has cost about as much.
-const SINGLE_STEPS: u32 = 2;
-/// The most epochs in a step, each of which takes up to 51 bytes. Few subscribers with a longer one are due together.
+/// The steps that cost as much singly as a whole run of them.
+const SINGLE_STEPS: u32 = 3;
+/// The most epochs in a step. Few subscribers with a longer one are due together.
 const MAX_EPOCHS: usize = 32;
 
-/// By the epochs in a step: the runs that follow lanes by their chains of prices, and those that do by their totals.
+/// By the epochs in a step: what is shared by those who follow chains of prices, and by those who follow totals.
 #[derive(Default)]
-pub(crate) struct Steps([[OnceLock<Box<[Slot]>>; 2]; MAX_EPOCHS]);
+pub(crate) struct Steps([[Shared; 2]; MAX_EPOCHS]);
 
+/// What is shared by those who take steps of one length and form.
 #[derive(Default)]
-struct Slot {
-    asked: AtomicU32,
-    /// Nobody waits while it is made, since that thread may have a lower priority.
-    run: OnceLock<Run>,
-}
-
-struct Run {
-    /// Each place's step, end to end. A lane that the subscriber cannot hold unchanged has an empty one.
-    bytes: Vec<u8>,
-    /// By the chain of prices, the bounds of each step's trades.
-    bounds: Vec<Option<Bounds>>,
-    starts: [u16; RUN_PLACES + 1],
+pub(super) struct Shared {
+    pub steps: Runs,
+    /// See [`super::cohorts`].
+    pub updates: Runs,
 }
 
 /// The steps that suit one walk.
 #[derive(Clone, Copy)]
-pub(super) struct Table<'a> {
-    view: &'a View,
-    slots: &'a [Slot],
+pub(super) struct Stride<'a> {
+    pub view: &'a View,
+    pub shared: &'a Shared,
     /// The edge that they start from.
-    from: u64,
-    by_totals: bool,
+    pub from: u64,
+    pub by_totals: bool,
     /// If there is one, a step serves only if this leaves out all its trades.
-    filter: Option<&'a Filter>,
+    pub filter: Option<&'a Filter>,
 }
 
-impl<'a> Table<'a> {
-    /// That for a walk over held lanes, if it ends at the newest edge and can do without trees.
+impl<'a> Stride<'a> {
+    /// That of a walk over held lanes, if it ends at the newest edge and may do without trees.
     #[inline]
     pub fn of(view: &'a View, pass: &Pass<'a>) -> Option<Self> {
         let (plan, epochs, by_totals) = (pass.plan, pass.epochs(), pass.plan.uses_totals());
         if epochs.end != view.state.end || (plan.uses_bars && !is_one_piece(pass)) {
             return None;
         }
-        let tables = view.moments.steps.get()?.0.get((epochs.end - epochs.start).checked_sub(1)? as usize)?;
-        let runs = || 0..view.state.lanes().min(PLACES).div_ceil(RUN_PLACES);
-        let slots = tables[usize::from(by_totals)].get_or_init(|| runs().map(|_| Slot::default()).collect());
+        let forms = view.moments.steps.get()?.0.get((epochs.end - epochs.start).checked_sub(1)? as usize)?;
         let filter = (!plan.uses_bars).then_some(&plan.filter);
-        Some(Self { view, slots, from: epochs.start, by_totals, filter })
+        Some(Self { view, shared: &forms[usize::from(by_totals)], from: epochs.start, by_totals, filter })
     }
 
-    /// The step of a lane that the walk wants. After a `None` the caller makes it singly.
+    /// The step of a lane that the walk wants, if it has been made and serves.
     #[inline]
-    pub fn get(&self, place: u32) -> Option<&'a [u8]> {
-        let slot = self.slots.get(place as usize / RUN_PLACES)?;
-        if slot.run.get().is_none() && slot.asked.fetch_add(1, Relaxed) == SINGLE_STEPS {
-            slot.run.get_or_init(|| self.make_run(place - place % RUN_PLACES as u32));
-        }
-        self.made(place)
+    pub fn step(&self, place: u32) -> Option<&'a [u8]> {
+        self.shared.steps.get(place, self.filter)
     }
 
-    /// That step, if its run has been made.
-    #[inline]
-    fn made(&self, place: u32) -> Option<&'a [u8]> {
-        let (run, index) =
-            (self.slots.get(place as usize / RUN_PLACES)?.run.get()?, place as usize % RUN_PLACES);
-        let is_left_out =
-            |filter: &Filter| run.bounds[index].is_none_or(|it| filter.overlap(&it) == Overlap::Outside);
-        Some(run.step(index)).filter(|step| !step.is_empty() && self.filter.is_none_or(is_left_out))
+    /// Notes that such a step has been made singly.
+    pub fn count(&self, place: u32) {
+        self.shared
+            .steps
+            .count(place, self.view.state.lanes(), SINGLE_STEPS, |places, run| self.make_steps(places, run));
     }
 
-    /// Fetches that step, and says whether it has been made.
-    #[inline]
-    pub fn fetch(&self, place: u32) -> bool {
-        let (slot, index) = (self.slots.get(place as usize / RUN_PLACES), place as usize % RUN_PLACES);
-        let Some(run) = slot.and_then(|slot| slot.run.get()) else { return false };
-        fetch(run.step(index));
-        self.filter.inspect(|_| fetch(&run.bounds[index]));
-        true
-    }
-
+    /// Each kind of memory is fetched for the whole run before any is read, so that the cache misses overlap.
     #[cold]
-    fn make_run(&self, first: u32) -> Run {
-        let (view, directory) = (self.view, &self.view.state.directory);
-        let (before, mut links) = (view.moments.at(self.from), Vec::new());
-        let leaves = (first..directory.len() as u32).take(RUN_PLACES).map(|place| directory.at(place));
+    fn make_steps(&self, places: Range<u32>, run: &mut Run) {
+        let (view, before) = (self.view, self.view.moments.at(self.from));
+        let leaves = places.clone().map(|place| view.state.directory.at(place));
         leaves.clone().for_each(fetch);
-        let pairs =
-            leaves.map(|leaf| (leaf, before.and_then(|before| Some(before.directory.find(leaf.lane)?.1))));
-        pairs.clone().filter_map(|(_, old)| old).for_each(fetch);
-        let bounds = Vec::with_capacity(if self.by_totals { 0 } else { RUN_PLACES });
-        let mut run = Run { bytes: Vec::with_capacity(128 * RUN_PLACES), bounds, starts: [0; _] };
-        for ((leaf, old), end) in pairs.zip(&mut run.starts[1..]) {
-            let old = old.filter(|old| old.next == leaf.next);
-            if self.by_totals {
-                old.inspect(|old| put_held_totals(leaf, old, &mut run.bytes));
-            } else {
-                links.clear();
-                old.inspect(|old| links.extend(links_of(view, leaf, old, self.from..view.state.end)));
-                old.inspect(|old| put_held_links(leaf, old, &links, &mut run.bytes));
-                run.bounds.push(links.iter().map(Prices::bounds).reduce(union));
-            }
-            *end = run.bytes.len().try_into().expect("a step takes under 2 KiB");
+        let olds =
+            leaves.clone().map(|leaf| Some(before?.directory.find(leaf.lane)?.1).inspect(|old| fetch(*old)));
+        let olds = SmallVec::<[_; RUN_PLACES]>::from_iter(olds);
+        let (mut links, mut counts) = (Vec::new(), [0; RUN_PLACES]);
+        for ((leaf, old), count) in leaves.clone().zip(&olds).zip(&mut counts).filter(|_| !self.by_totals) {
+            let found = old.iter().flat_map(|old| links_of(view, leaf, old, self.from..view.state.end));
+            *count = found.map(|link| links.push(link)).count();
         }
-        run
+        let (mut links, mut prices) = (links.into_iter(), SmallVec::<[Prices; MAX_EPOCHS]>::new());
+        for (((place, leaf), old), count) in places.zip(leaves).zip(olds).zip(counts) {
+            prices.clear();
+            prices.extend(links.by_ref().take(count).map(|link| link.prices()));
+            run.put(place, |out| {
+                match old.filter(|old| old.next == leaf.next)? {
+                    old if self.by_totals => put_held_totals(leaf, old, out),
+                    old => put_held_links(leaf, old, &prices, out),
+                }
+                prices.iter().map(Prices::bounds).reduce(union)
+            });
+        }
+    }
+}
+
+impl Stream {
+    /// Its stride and its lanes, if it is due and its next update may be nothing but their steps, as most are.
+    #[inline]
+    pub(super) fn stride<'a>(&'a self, view: &'a View) -> Option<(Stride<'a>, &'a [Opened])> {
+        let (&Self { ref plan, schedule, known, .. }, end) = (self, view.state.end);
+        let is_next =
+            self.holds && self.stints_since.is_none() && end <= self.stop && schedule.next_end(known) == end;
+        let lanes = self.lanes.named(&view.state, plan).filter(|_| is_next && !self.renews())?;
+        if !plan.lists_trades
+            && self.held.is_cut(schedule.start_of(end))
+            && Pass::leaving(plan, schedule, known, end).is_some()
+        {
+            return None;
+        }
+        Some((Stride::of(view, &Pass::entering(plan, schedule, known, end))?, lanes))
     }
 }
 
 impl Prover {
-    /// Proves the stream's next update if it is nothing but steps that are here, as most are.
+    /// Proves the stream's next update if that is nothing but steps which have been made.
     #[inline]
     pub(super) fn step(&mut self, view: &View, stream: &mut Stream, id: u32) -> Option<()> {
-        let (Stream { plan, schedule, known, .. }, end) = (&*stream, view.state.end);
-        let is_next = stream.holds
-            && stream.stints_since.is_none()
-            && end <= stream.stop
-            && schedule.next_end(*known) == end;
-        let lanes = stream.lanes.named(&view.state, plan).filter(|_| is_next && !stream.renews())?;
-        if Pass::leaving(plan, *schedule, *known, end).is_some() && stream.held.is_cut(schedule.horizon(end))
-        {
-            return None;
-        }
-        let table = Table::of(view, &Pass::entering(plan, *schedule, *known, end))?;
-        let (start, places, mut is_quiet) = (self.proofs.len(), self.places.len(), false);
-        for &(lane, is_wanted) in lanes {
-            let place = view.state.directory.places.of(lane);
-            let Some(step) = table.made(place).filter(|_| is_wanted) else {
+        let (stride, lanes) = stream.stride(view)?;
+        let places =
+            lanes.iter().map(|&(lane, is_wanted)| is_wanted.then(|| view.state.directory.places.of(lane)));
+        self.add_steps(&stride, places, id)?;
+        stream.known = view.state.end;
+        Some(())
+    }
+
+    /// Adds an update of the steps at some places, unless a place or its step is lacking.
+    #[inline]
+    pub(super) fn add_steps(
+        &mut self,
+        stride: &Stride<'_>,
+        places: impl Iterator<Item = Option<u32>>,
+        id: u32,
+    ) -> Option<()> {
+        let (start, first_place, end) = (self.proofs.len(), self.places.len(), stride.view.state.end);
+        let mut is_quiet = false;
+        for place in places {
+            let Some((place, step)) = place.and_then(|place| Some((place, stride.step(place)?))) else {
                 self.proofs.truncate(start);
-                self.places.truncate(places);
+                self.places.truncate(first_place);
                 return None;
             };
             self.proofs.extend_from_slice(step);
@@ -162,20 +157,13 @@ impl Prover {
             holds: true,
             is_quiet,
             method: Method::Held,
-            epochs: std::mem::replace(&mut stream.known, end)..end,
+            epochs: stride.from..end,
             edge: end,
             is_alone: false,
             proof: [start..self.proofs.len(), 0..0],
-            places: Some(places..self.places.len()),
+            places: Some(first_place..self.places.len()),
         });
         Some(())
-    }
-}
-
-impl Run {
-    #[inline]
-    fn step(&self, index: usize) -> &[u8] {
-        &self.bytes[self.starts[index] as usize..self.starts[index + 1] as usize]
     }
 }
 
@@ -187,7 +175,7 @@ fn union(a: Bounds, b: Bounds) -> Bounds {
 }
 
 impl View {
-    /// Lets the live updates that are proven from this view share their lanes' steps. That changes no update.
+    /// Lets the live updates that are proven from this view share their pieces. That changes no update.
     pub fn prepare_steps(&self) {
         self.moments.steps.get_or_init(Steps::default);
     }

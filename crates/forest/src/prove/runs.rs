@@ -1,0 +1,109 @@
+//! Pieces of proofs, one for each place in the directory, that are made on demand and shared by all threads.
+//!
+//! Neighbouring lanes lie together in memory, so pieces are made for a *run* of places at once. That is done once so many
+//! have been made singly that the run would have cost no more.
+
+use std::ops::Range;
+use std::sync::OnceLock;
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+
+use tickproof_core::query::{Bounds, Filter, Overlap};
+
+use crate::fetch::fetch;
+
+/// The places that can have pieces. Later lanes seldom trade.
+const PLACES: usize = 1 << 14;
+/// The places in a run.
+pub(super) const RUN_PLACES: usize = 32;
+/// Enough for most pieces.
+const USUAL_BYTES: usize = 256;
+
+/// All the runs of one kind of piece.
+#[derive(Default)]
+pub(super) struct Runs(OnceLock<Box<[Slot]>>);
+
+#[derive(Default)]
+#[repr(align(128))]
+struct Slot {
+    made_singly: AtomicU32,
+    /// Nobody waits while it is made, since that thread may have a lower priority.
+    run: OnceLock<Run>,
+}
+
+/// The pieces of neighbouring places.
+pub(super) struct Run {
+    bytes: Vec<u8>,
+    /// For each piece, the bounds of the trades that it passes over.
+    bounds: Box<[Option<Bounds>; RUN_PLACES]>,
+    starts: [u16; RUN_PLACES + 1],
+}
+
+impl Runs {
+    /// A place's piece, if it has been made and the `filter`, if any, leaves out all its trades.
+    #[inline]
+    pub fn get(&self, place: u32, filter: Option<&Filter>) -> Option<&[u8]> {
+        let run = self.run(place)?;
+        let leaves_out =
+            |filter: &Filter| run.bounds(place).is_none_or(|it| filter.overlap(&it) == Overlap::Outside);
+        Some(run.piece(place)).filter(|piece| !piece.is_empty() && filter.is_none_or(leaves_out))
+    }
+
+    /// Fetches what [`Self::get`] reads, and says whether that has been made.
+    #[inline]
+    pub fn fetch(&self, place: u32, filter: Option<&Filter>) -> bool {
+        let Some(run) = self.run(place) else { return false };
+        fetch(run.piece(place));
+        filter.inspect(|_| fetch(run.bounds(place)));
+        true
+    }
+
+    /// The run that holds a place, if it has been made.
+    #[inline]
+    pub fn run(&self, place: u32) -> Option<&Run> {
+        self.0.get()?.get(place as usize / RUN_PLACES)?.run.get()
+    }
+
+    /// Notes that a piece has been made singly, in a directory of so many `lanes`. If that is the `limit` for its run,
+    /// `make` gets the run's places, and puts each one's piece in order.
+    #[inline]
+    pub fn count(&self, place: u32, lanes: usize, limit: u32, make: impl FnOnce(Range<u32>, &mut Run)) {
+        let slots = self
+            .0
+            .get_or_init(|| (0..lanes.min(PLACES)).step_by(RUN_PLACES).map(|_| Slot::default()).collect());
+        let Some(slot) = slots.get(place as usize / RUN_PLACES).filter(|slot| slot.run.get().is_none())
+        else {
+            return;
+        };
+        if slot.made_singly.fetch_add(1, Relaxed) + 1 == limit {
+            let (first, bytes) =
+                (place - place % RUN_PLACES as u32, Vec::with_capacity(RUN_PLACES * USUAL_BYTES));
+            let mut run = Run { bytes, bounds: Box::default(), starts: [0; _] };
+            make(first..(lanes as u32).min(first + RUN_PLACES as u32), &mut run);
+            slot.run.get_or_init(|| run);
+        }
+    }
+}
+
+impl Run {
+    /// Has `write` append the next place's piece and return its bounds. A piece that is empty, or has no room, is none.
+    #[inline]
+    pub fn put(&mut self, place: u32, write: impl FnOnce(&mut Vec<u8>) -> Option<Bounds>) {
+        let (index, start) = (place as usize % RUN_PLACES, self.bytes.len());
+        self.bounds[index] = write(&mut self.bytes);
+        if self.bytes.len() > u16::MAX.into() {
+            self.bytes.truncate(start);
+        }
+        self.starts[index + 1] = self.bytes.len() as u16;
+    }
+
+    #[inline]
+    pub fn piece(&self, place: u32) -> &[u8] {
+        let index = place as usize % RUN_PLACES;
+        &self.bytes[self.starts[index].into()..self.starts[index + 1].into()]
+    }
+
+    #[inline]
+    pub fn bounds(&self, place: u32) -> &Option<Bounds> {
+        &self.bounds[place as usize % RUN_PLACES]
+    }
+}
