@@ -87,6 +87,3 @@ pub const OPENING: Nanos = 5 * SECOND;
 pub const TRAIN_BYTES: usize = Train::capacity(SAFE_DATAGRAM_BYTES) / 2;
 /// A live update that has waited this long is late anyway, and becomes a catch-up.
 pub const SHED_WAIT: Nanos = 200 * MS;
-/// How long room stays short before a crowd is told, which outlasts its quick tries, and before a few joiners are, which
-/// outlasts the recovery from an outage.
-pub const FULL_AFTER: [Nanos; 2] = [8 * SECOND, 32 * SECOND];

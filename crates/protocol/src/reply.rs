@@ -59,8 +59,8 @@ pub enum Reply<'a> {
     /// The relay lacks an epoch that is overdue, or that a request [needs](crate::Want::needs). It will send the update
     /// unasked.
     Late,
-    /// The stranger has a place in the relay's queue, and will be served unasked in its turn. It is sent only to one that
-    /// [can wait](crate::Want::can_wait).
+    /// The relay has no seat yet. A stranger whose address is proven has a place in its queue, and will be served unasked.
+    /// It is sent only to one that [can wait](crate::Want::can_wait).
     Wait {
         /// If it has heard nothing more after so many milliseconds, it should repeat its Want to keep the place.
         millis: u32,
@@ -93,16 +93,14 @@ pub struct Advice {
     pub more: bool,
     /// The relay is short of capacity, so the next updates may come late and cover several epochs, without being lost.
     pub full: bool,
-    /// The relay has far fewer subscribers than others, so a racer should move even for no gain in time.
-    pub sparse: bool,
 }
 
 impl Advice {
     /// The kind of a frame of evidence with this advice, for a writer that proves straight into the frame.
     #[inline]
     pub fn kind(self) -> u8 {
-        let Self { resent, more, full, sparse } = self;
-        EVIDENCE | u8::from(resent) | u8::from(more) << 1 | u8::from(full) << 2 | u8::from(sparse) << 3
+        let Self { resent, more, full } = self;
+        EVIDENCE | u8::from(resent) | u8::from(more) << 1 | u8::from(full) << 2
     }
 }
 
@@ -144,8 +142,8 @@ impl<'a> Reply<'a> {
         let reader = &mut Reader::new(frame);
         let reply = match reader.byte()? {
             kind if kind & !15 == EVIDENCE => {
-                let [resent, more, full, sparse] = [1, 2, 4, 8].map(|bit| kind & bit != 0);
-                return Ok(Self::Evidence(Advice { resent, more, full, sparse }, reader.rest()));
+                let [resent, more, full] = [1, 2, 4].map(|bit| kind & bit != 0);
+                return Ok(Self::Evidence(Advice { resent, more, full }, reader.rest()));
             }
             REFUSED => Self::Refused {
                 id: reader.varint32()?.checked_sub(1),
@@ -179,7 +177,7 @@ mod tests {
     fn replies_round_trip() {
         let refusals = REFUSALS.map(|refusal| Reply::Refused { id: Some(3), refusal, reason: "no" });
         let others = [
-            Reply::Evidence(Advice { resent: true, more: false, full: true, sparse: true }, b"proof"),
+            Reply::Evidence(Advice { resent: true, more: false, full: true }, b"proof"),
             Reply::Evidence(Advice { more: true, ..Advice::default() }, b""),
             Reply::Relays(Box::new(RelayList {
                 serial: 2,

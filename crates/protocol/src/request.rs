@@ -116,6 +116,16 @@ impl Entry<'_> {
 }
 
 impl<'a> Request<'a> {
+    /// Whether a swamped relay drops it unread: a ping, a first Want, or one for an overdue update. Each is repeated
+    /// if it is still needed.
+    pub fn is_retry(&self) -> bool {
+        match self {
+            Self::Want(want) => want.counter == 1 || want.needs > Epoch(0),
+            Self::Echo(_) | Self::Bye => false,
+            Self::Drop(_) | Self::Ping(_) => true,
+        }
+    }
+
     /// Appends this as a frame.
     pub fn encode_frame(&self, out: &mut Vec<u8>) {
         let start = out.len();

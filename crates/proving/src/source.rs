@@ -16,6 +16,9 @@ use crate::query::QUICK_BYTES;
 use crate::shared::SharedBundles;
 use crate::{OpenQuery, Proved, Tamper, Task};
 
+/// A step of this many bytes takes some tens of milliseconds to prove.
+const HEAVY_BYTES: u64 = 2 << 20;
+
 /// What a [`Proving`] starts from.
 #[derive(Clone, Copy, Debug)]
 pub struct Config {
@@ -178,6 +181,12 @@ impl Source for Proving {
             self.newest.as_ref().filter(|(view, _)| !query.is_costly && !query.is_outdated(view))?;
         let estimate = query.stream.estimate(view);
         (!estimate.reads_history && estimate.bytes <= QUICK_BYTES as u64).then_some(estimate.bytes as usize)
+    }
+
+    fn is_heavy(&self, query: &OpenQuery) -> bool {
+        let Some((view, _)) = &self.newest else { return false };
+        let steps = self.end.0.saturating_sub(query.cursor().known.0) / query.stream.plan().step;
+        query.stream.estimate(view).bytes / steps.max(1) > HEAVY_BYTES
     }
 
     #[inline]

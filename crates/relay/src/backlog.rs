@@ -28,14 +28,16 @@ type Name = (usize, JobId);
 #[derive(Default)]
 pub(crate) struct Backlog {
     state: Mutex<State>,
-    changed: Condvar,
+    /// For the threads of urgent tasks, and for those of [patient](tickproof_delivery::relay::Job::is_patient) ones.
+    changed: [Condvar; 2],
 }
 
 #[derive(Default)]
 struct State {
-    /// Each task that is neither done nor cancelled, with its deadline. It is `None` while it runs.
-    tasks: HashMap<Name, (Instant, Option<Box<Task>>)>,
-    ready: BTreeSet<(Instant, Name)>,
+    /// Each task that is neither done nor cancelled, with its deadline and its line. It is `None` while it runs.
+    tasks: HashMap<Name, (Instant, usize, Option<Box<Task>>)>,
+    /// The line of urgent tasks, and that of patient ones.
+    ready: [BTreeSet<(Instant, Name)>; 2],
     /// Those that lack a file, and when to try each again.
     postponed: VecDeque<(Instant, Name)>,
     /// The newest last.
@@ -48,26 +50,26 @@ impl Backlog {
         let (name, weight) = ((worker, task.job.id), task.job.weight);
         let patience =
             PATIENCE[task.job.urgency as usize] + YIELD_PER_PACKET.mul_f32(weight).min(LONGEST_YIELD);
-        let deadline = Instant::now() + patience;
+        let (deadline, line) = (Instant::now() + patience, usize::from(task.job.is_patient()));
         let mut state = self.state.lock();
-        state.tasks.insert(name, (deadline, Some(task)));
-        state.ready.insert((deadline, name));
+        state.tasks.insert(name, (deadline, line, Some(task)));
+        state.ready[line].insert((deadline, name));
         drop(state);
-        self.changed.notify_one();
+        self.changed[line].notify_one();
     }
 
     /// Forgets a task that is done, or no longer wanted.
     pub fn remove(&self, worker: usize, job: JobId) {
         let mut state = self.state.lock();
-        if let Some((deadline, _)) = state.tasks.remove(&(worker, job)) {
-            state.ready.remove(&(deadline, (worker, job)));
+        if let Some((deadline, line, _)) = state.tasks.remove(&(worker, job)) {
+            state.ready[line].remove(&(deadline, (worker, job)));
         }
     }
 
     /// Takes back a task that lacks a file.
     pub fn postpone(&self, worker: usize, task: Box<Task>) {
         let (mut state, name) = (self.state.lock(), (worker, task.job.id));
-        if let Some((_, place)) = state.tasks.get_mut(&name) {
+        if let Some((.., place)) = state.tasks.get_mut(&name) {
             *place = Some(task);
             state.postponed.push_back((Instant::now() + RETRY_EVERY, name));
         }
@@ -79,7 +81,7 @@ impl Backlog {
         tell_workers();
         state.views.push_back(view);
         drop(state);
-        self.changed.notify_one();
+        self.changed[0].notify_one();
     }
 
     pub fn view(&self) -> Option<Arc<View>> {
@@ -92,29 +94,30 @@ impl Backlog {
 
     pub fn stop(&self) {
         self.state.lock().is_stopped = true;
-        self.changed.notify_all();
+        self.changed.iter().for_each(|changed| _ = changed.notify_all());
     }
 
-    /// Waits for the most urgent task, and returns it with its worker and the newest view. `None` once stopped.
-    pub fn next(&self) -> Option<(usize, Box<Task>, Arc<View>)> {
+    /// Waits for the most urgent task of a line, and returns it with its worker and the newest view. `None` once stopped.
+    pub fn next(&self, is_patient: bool) -> Option<(usize, Box<Task>, Arc<View>)> {
+        let line = usize::from(is_patient);
         let mut state = self.state.lock();
         while !state.is_stopped {
             while let Some((_, name)) = state.postponed.pop_front_if(|(at, _)| *at <= Instant::now()) {
-                if let Some(&(deadline, _)) = state.tasks.get(&name) {
-                    state.ready.insert((deadline, name));
+                if let Some(&(deadline, line, _)) = state.tasks.get(&name) {
+                    state.ready[line].insert((deadline, name));
                 }
             }
             if state.views.len() > KEPT_VIEWS {
                 let oldest = state.views.pop_front();
                 MutexGuard::unlocked(&mut state, || drop(oldest));
-            } else if let Some((_, name)) = state.ready.pop_first() {
-                let task = state.tasks.get_mut(&name).and_then(|(_, task)| task.take());
+            } else if let Some((_, name)) = state.ready[line].pop_first() {
+                let task = state.tasks.get_mut(&name).and_then(|(.., task)| task.take());
                 let view = state.views.back().expect("a worker has had one").clone();
                 return Some((name.0, task.expect("a task that is ready is not running"), view));
             } else if let Some(&(at, _)) = state.postponed.front() {
-                self.changed.wait_until(&mut state, at);
+                self.changed[line].wait_until(&mut state, at);
             } else {
-                self.changed.wait(&mut state);
+                self.changed[line].wait(&mut state);
             }
         }
         None

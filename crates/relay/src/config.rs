@@ -38,7 +38,7 @@ pub struct Config {
     pub keep_trades: Duration,
     /// How long summaries are kept: by default the longest window of all, and an hour to resume.
     pub keep_summaries: Duration,
-    /// Threads that send live updates. Twice as many, at a lower priority, prove first windows.
+    /// Threads that send live updates. Four times as many, at lower priorities, prove catch-ups and first windows.
     pub threads: usize,
     /// Whether subscribers may use datagrams, on the listener's port.
     pub datagrams: bool,

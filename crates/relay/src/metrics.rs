@@ -57,6 +57,12 @@ const GAUGES: &[Row<Shared, f64>] = &[
         "The share of the processor or the link that is in use. Joiners are admitted up to 0.8",
         |shared| reports(shared).map(|report| report.machine.load).fold(0.0, f64::max),
     ),
+    ("merging", "The share of subscribers that get one update for two epochs, to save capacity", |shared| {
+        reports(shared).map(|report| report.machine.merging).fold(0.0, f64::max)
+    }),
+    ("waiting", "Subscribers that wait in the queue for a seat", |shared| {
+        reports(shared).map(|report| report.machine.waiting as f64).sum()
+    }),
     ("shut", "Live threads that have no room for all who would join", |shared| {
         reports(shared).filter(|report| report.machine.is_shut).count() as f64
     }),
@@ -112,14 +118,13 @@ const COUNTERS: &[Row<Report, u64>] = &[
     ("link_rounds", "Times that the link was judged by the echoes of marked packets", |report| {
         report.machine.link.rounds
     }),
-    ("link_loss_cuts", "Times that the rate was cut for loss", |report| report.machine.link.cuts_for_loss),
-    ("link_queue_cuts", "Times that the rate was cut for a queue", |report| {
-        report.machine.link.cuts_for_queue
-    }),
+    ("link_cuts", "Times that the rate was cut", |report| report.machine.link.cuts),
     ("delayed", "Times that a query was held back by its byte budget", |report| report.delayed),
     ("admitted", "Leases opened", |report| report.machine.admitted),
     ("refused", "Subscribers and queries that were told no", |report| report.machine.refused),
-    ("ignored", "Requests of strangers that got no answer", |report| report.machine.ignored),
+    ("ignored", "Requests of strangers that got no answer, or only word to ask later", |report| {
+        report.machine.ignored
+    }),
     ("evicted", "Connections closed because they did not read while memory was short", |report| {
         report.evicted
     }),

@@ -10,8 +10,10 @@ pub(crate) enum Priority {
     Feed = 0,
     /// Requests, connections and live updates.
     Live = 5,
-    /// First windows and catch-ups.
+    /// Catch-ups and costly steps.
     Backlog = 10,
+    /// First windows and heavy steps.
+    Patient = 15,
 }
 
 impl Priority {

@@ -8,9 +8,10 @@ use tickproof_proving::{Proved, Task};
 use crate::mailbox::Mail;
 use crate::shared::Shared;
 
-pub(crate) fn run(shared: &Shared, follower: &Follower) {
+/// Proves the patient tasks, or all others.
+pub(crate) fn run(shared: &Shared, follower: &Follower, is_patient: bool) {
     let mut prover = Prover::default();
-    while let Some((worker, mut task, view)) = shared.backlog.next() {
+    while let Some((worker, mut task, view)) = shared.backlog.next(is_patient) {
         let (job, mailbox) = (task.job.id, &shared.mailboxes[worker]);
         let mail = match task.awaited {
             Some(file)

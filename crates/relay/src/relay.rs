@@ -64,7 +64,12 @@ impl Relay {
         }
         // Twice as many, since they wait for the disk.
         for _ in 0..2 * relay.shared.config.threads {
-            relay.spawn("relay-backlog", Priority::Backlog, prover::run)?;
+            relay.spawn("relay-backlog", Priority::Backlog, |shared, follower| {
+                prover::run(shared, follower, false)
+            })?;
+            relay.spawn("relay-patient", Priority::Patient, |shared, follower| {
+                prover::run(shared, follower, true)
+            })?;
         }
         relay.spawn("relay-listener", Priority::Live, |shared, _| listener.run(shared))?;
         relay.spawn("relay-upkeep", Priority::Feed, move |shared, follower| {

@@ -12,14 +12,16 @@ pub(crate) enum Thread {
     Feed,
     /// It reads requests and sends updates.
     Live,
-    /// The two that prove first windows, catch-ups and costly steps.
+    /// The two that prove catch-ups and costly steps.
     Backlog,
     /// The part of the live thread's time that TLS handshakes get.
     Handshakes,
+    /// The two that prove first windows and heavy steps.
+    Patient,
 }
 
-/// By [`Thread`], Linux's weights for the nicenesses 0, 5 and twice 10. Handshakes have a fifth of the second.
-const WEIGHTS: [f64; 4] = [1024.0, 268.0, 220.0, 67.0];
+/// By [`Thread`], Linux's weights for the nicenesses 0, 5, twice 10 and twice 15. Handshakes have a fifth of the second.
+const WEIGHTS: [f64; 5] = [1024.0, 268.0, 220.0, 67.0, 72.0];
 
 /// Work takes effect when it starts, and its thread starts nothing more until the processor has paid for it.
 #[derive(Clone, Debug)]
@@ -30,13 +32,13 @@ pub struct Processor {
     pub used: Duration,
     /// The seconds of a core that are yet to be paid for the kernel, and for each [`Thread`], as of `paid_at`.
     kernel: f64,
-    threads: [f64; 4],
+    threads: [f64; 5],
     paid_at: Duration,
 }
 
 impl Processor {
     pub(crate) fn new() -> Self {
-        Self { cores: 1.0, used: Duration::ZERO, kernel: 0.0, threads: [0.0; 4], paid_at: Duration::ZERO }
+        Self { cores: 1.0, used: Duration::ZERO, kernel: 0.0, threads: [0.0; 5], paid_at: Duration::ZERO }
     }
 
     /// Takes the machine away from the relay for a while.

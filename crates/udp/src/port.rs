@@ -6,7 +6,7 @@ use std::os::fd::{AsRawFd, RawFd};
 
 use nix::sys::socket::{setsockopt, sockopt as nix_sockopt};
 use rustix::net::sockopt::{self, Ipv4PathMtuDiscovery, Ipv6PathMtuDiscovery};
-use socket2::{Domain, Socket, Type};
+use socket2::{Domain, SockFilter, SockRef, Socket, Type};
 
 use crate::batch::Batch;
 use crate::queue::{Queue, Train};
@@ -69,6 +69,12 @@ impl Port {
     pub fn send_raw(&mut self, interface: &Interface) -> io::Result<()> {
         self.framer = Some(Framer::new(interface, self.address)?);
         Ok(())
+    }
+
+    /// Has the kernel drop the datagrams that a classic BPF program rejects, or with `None` ends that.
+    pub fn set_filter(&self, program: Option<&[SockFilter]>) -> io::Result<()> {
+        let socket = SockRef::from(&self.socket);
+        program.map_or_else(|| socket.detach_filter(), |program| socket.attach_filter(program))
     }
 
     /// Replaces what `inbox` holds, and says whether more may wait.

@@ -6,7 +6,7 @@ use tickproof_core::{NEVER, Nanos, Refusal};
 use tickproof_protocol::MAX_REPLY_BYTES;
 
 use super::lease::Lease;
-use super::queues::{Queue, Rank};
+use super::queues::Queue;
 use super::send::TRAIN_ROOM;
 use super::tuning::{MAX_JOBS, PIECE_BYTES};
 use super::{Declined, Job, JobId, Place, Relay, Source, Urgency};
@@ -21,8 +21,10 @@ impl<S: Source> Relay<S> {
         lease.take_job(slot, index);
         // A first window is not late yet, and must not make others so.
         let is_first = lease.queries[index].urgency(end, self.behind_epochs) == Urgency::FirstWindow;
-        if is_first && std::mem::replace(&mut lease.timed_at, end) != end {
-            self.load.note_first_window(now - lease.job_at);
+        if lease.queries[index].urgency(end, self.behind_epochs) != Urgency::Live
+            && !lease.rank(slot, now).is_bulk()
+        {
+            self.load.note_job(now - lease.job_at);
         }
         match outcome {
             Err(declined) => self.refuse_query(slot, job.query, &declined),
@@ -43,14 +45,14 @@ impl<S: Source> Relay<S> {
                 (query.sent, query.due) = ((query.stream.cursor().known, NEVER), stream.due());
                 query.stream = stream;
                 let more = query.has_more(bundle.len() >= self.rate.train_bytes(), end, self.behind_epochs);
-                let advice = self.advice(slot);
+                let advice = self.advice(slot, now);
                 let advice = self.leases[slot as usize].advise(advice, more);
                 self.tell_evidence(slot, advice, &bundle);
                 self.stats.bundles += 1;
                 self.stats.pieces += 1;
             }
         }
-        self.file(slot, if is_first { Queue::Live } else { Queue::Repairs }, now);
+        self.file(slot, if is_first { Queue::CatchUps } else { Queue::Repairs }, now);
         self.limit_memory();
     }
 
@@ -80,7 +82,7 @@ impl<S: Source> Relay<S> {
             false => (1, self.rate.train_bytes()),
         };
         let weight = lease.usage(now);
-        let must_yield = is_short && Rank { slot, birth: lease.birth, usage: weight }.is_bulk();
+        let must_yield = is_short && lease.rank(slot, now).is_bulk();
         let Lease { queries, jobs, job_at, .. } = lease;
         for urgency in [Urgency::Live, Urgency::CatchUp, Urgency::FirstWindow] {
             for query in
@@ -94,10 +96,9 @@ impl<S: Source> Relay<S> {
                     self.numbers += 1;
                     (query.job, *jobs, *job_at) = (NonZeroU64::new(self.numbers), *jobs + 1, now);
                     let id = JobId { number: self.numbers, slot, query: query.id };
-                    self.source.prove_later(
-                        Job { id, query: query.id, budget_bytes, urgency, weight },
-                        &query.stream,
-                    );
+                    let is_heavy = self.source.is_heavy(&query.stream);
+                    let job = Job { id, query: query.id, budget_bytes, urgency, weight, is_heavy };
+                    if is_heavy { self.heavy.push(job) } else { self.source.prove_later(job, &query.stream) }
                 }
             }
         }
@@ -116,7 +117,7 @@ impl<S: Source> Relay<S> {
     }
 
     /// Whether unsent proofs take more than `bytes` in the whole relay, and more than an even part of that here.
-    fn buffers_more_than(&mut self, bytes: usize) -> bool {
+    pub(super) fn buffers_more_than(&mut self, bytes: usize) -> bool {
         let own = self.stats.buffered_bytes;
         let is_over = own > bytes / self.limits.machines.max(1);
         if !is_over && own == self.counted_bytes {
@@ -127,7 +128,7 @@ impl<S: Source> Relay<S> {
     }
 
     /// The place in its lease of the query that still awaits a job.
-    fn query_of(&self, job: JobId) -> Option<usize> {
+    pub(super) fn query_of(&self, job: JobId) -> Option<usize> {
         let queries = &self.leases.get(job.slot as usize)?.queries;
         queries.find(job.query).filter(|index| queries[*index].job == NonZeroU64::new(job.number))
     }

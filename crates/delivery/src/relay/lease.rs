@@ -1,15 +1,16 @@
 //! What a relay remembers of one subscriber on one transport. It is a cache: a Want makes it again.
 
 use tickproof_core::{Epoch, NEVER, Nanos, SECOND};
-use tickproof_protocol::{Advice, Holes, MAX_DATAGRAM_BYTES, SAFE_DATAGRAM_BYTES, Tag, TokenBucket};
+use tickproof_protocol::{Advice, Holes, Intent, MAX_DATAGRAM_BYTES, SAFE_DATAGRAM_BYTES, Tag, TokenBucket};
 
 use super::limits::User;
 use super::marks::Marks;
 use super::queries::Queries;
-use super::queues::Filing;
+use super::queues::{Filing, Rank};
 use super::send::Kept;
+use super::tuning::{SHORT_FOR, TRIAL};
 use super::{JobId, Path, Place, StreamId};
-use crate::relay::tuning::SHORT_FOR;
+use crate::tuning::LEASE;
 use crate::tuning::MARGIN;
 
 /// A loss of all long datagrams counts as this many trains with one that were sent. Two such losses close together
@@ -21,8 +22,10 @@ pub(super) struct Lease<T> {
     pub user: User,
     /// Counts the machine's leases. It tells this one from others that have had its slot, and is its rank.
     pub birth: u64,
-    /// Whether it has a seat. If not, it is a stream that has yet to ask, or it is closed and repels replays.
+    /// Whether it counts against the limits. If not, it is a stream that has yet to ask, or it is closed and repels replays.
     pub is_open: bool,
+    /// Its wait in the queue at the door, while that lasts. It is sent no evidence meanwhile.
+    pub wait: Option<Wait>,
     pub until: Nanos,
     pub filing: Filing,
     pub queries: Queries<T>,
@@ -32,8 +35,8 @@ pub(super) struct Lease<T> {
     pub jobs: u8,
     /// When it last started one.
     pub job_at: Nanos,
-    /// The end of the source when one of its first windows was last timed.
-    pub timed_at: Epoch,
+    /// Its next update waits for this epoch, to be merged with those before.
+    pub held_for: Epoch,
     /// Frames that wait for its turn.
     pub outgoing: Vec<u8>,
     /// The serial of the signing key that the subscriber has, or has been sent.
@@ -48,6 +51,15 @@ pub(super) struct Lease<T> {
     pub marks: Marks,
     usage: f32,
     pub sent_at: Nanos,
+}
+
+/// A wait for a seat.
+#[derive(Clone, Copy)]
+pub(super) struct Wait {
+    pub since: Nanos,
+    pub intent: Intent,
+    /// Whether it has asked for the time meanwhile.
+    pub has_nonce: bool,
 }
 
 pub(super) enum Route {
@@ -100,13 +112,14 @@ impl<T: Place> Lease<T> {
             user,
             birth,
             is_open: false,
+            wait: None,
             until,
             filing: Filing::default(),
             queries: Queries::new(),
             weight: 0,
             jobs: 0,
             job_at: 0,
-            timed_at: Epoch(0),
+            held_for: Epoch(0),
             outgoing: Vec::new(),
             key_serial: None,
             list_serial: None,
@@ -121,6 +134,23 @@ impl<T: Place> Lease<T> {
 
     pub fn is_stream(&self) -> bool {
         matches!(self.route, Route::Stream(_))
+    }
+
+    /// Starts its term afresh.
+    pub fn renew(&mut self, now: Nanos) {
+        let is_trial = matches!(&self.route, Route::Datagrams(route) if route.is_trial);
+        self.until = now + if is_trial { TRIAL } else { LEASE };
+    }
+
+    /// Whether nothing is to be proven for it.
+    #[inline]
+    pub fn is_paused(&self) -> bool {
+        self.wait.is_some() || matches!(&self.route, Route::Datagrams(route) if route.is_paused)
+    }
+
+    #[inline]
+    pub fn rank(&self, slot: u32, now: Nanos) -> Rank {
+        Rank { slot, birth: self.birth, usage: self.usage(now), is_held: false }
     }
 
     /// Whether it has had the one train of a trial. Its subscriber has most likely gone elsewhere.

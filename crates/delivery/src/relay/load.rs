@@ -1,140 +1,165 @@
-//! How much of its capacity a machine uses.
+//! How much of its capacity a machine uses, and how much it merges to stay within that.
 //!
-//! Each epoch's updates leave together, and queue at whatever is slowest. The share of the time for which that queue
-//! lasts is the load, so it shows long before anything is late. Load lasts or recurs, and a stall does neither.
+//! Each epoch's updates queue together, for the processor, the rate or the link. The share of the time for which that
+//! queue lasts shows the load long before anything is late.
 
-use tickproof_core::{NEVER, Nanos, SECOND};
+use tickproof_core::Nanos;
 
-use super::limits::User;
-use super::voices::Tally;
-use crate::relay::tuning::{
-    BUSY_WAIT, CATCHING_UP, FEW, FULL_LOAD, PROCESSOR_LOAD, SATURATED, SETTLING, SPREAD_LOAD,
-};
-use crate::tuning::SHED_WAIT;
+use super::tuning::{BACKLOG_WAIT, FULL_LOAD, MERGE_FROM, SETTLING, TICK};
 
-/// What updates wait for.
-#[derive(Clone, Copy, Default, PartialEq, Eq)]
-pub(super) enum Holdup {
-    #[default]
-    Nothing,
-    Processor,
-    /// A rate that may be all that the link takes.
-    Rate,
-    /// A rate that only noise has set, and that will grow with the load.
-    Spread,
+/// What a recent sum keeps from one tick to the next.
+pub(super) const KEPT: f64 = 1.0 - TICK as f64 / SETTLING as f64;
+/// What a tick counts for in a present measure, and in a usual one.
+const WEIGHTS: [f64; 2] = [0.3, 0.1];
+/// How much merging rises in a tick for each unit of excess, and how much it falls for each unit of headroom.
+const GAINS: [f64; 2] = [4.0, 0.5];
+/// What waiting for the rate counts as while nothing shows that the link is short. Such a rate will grow with the load.
+const SPREAD_LOAD: f64 = 0.7;
+
+/// What waits at some moment.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Waiting {
+    /// Since when the first live update or repair has.
+    pub live_since: Option<Nanos>,
+    pub has_catch_ups: bool,
+    /// Until when the rate holds them back. After that they wait for the processor.
+    pub paced_until: Nanos,
+}
+
+/// What is known at the end of a tick, beside the waits.
+pub(super) struct Signs {
+    /// The share of the time for which the link has a queue.
+    pub link_share: f64,
+    /// Whether the rate may be all that the link takes.
+    pub is_rate_final: bool,
+    /// How long the first of the catch-ups has waited.
+    pub catch_up_wait: Nanos,
+    /// Whether anybody waits for a seat.
+    pub has_queue: bool,
 }
 
 #[derive(Default)]
 pub(super) struct Load {
-    /// The share of the time in which updates have lately waited for the processor or the rate, and for the first alone.
-    own: f64,
-    processor: f64,
-    /// The link's load, and since when it has been full.
-    link: f64,
-    link_full_since: Option<Nanos>,
     noted_at: Nanos,
-    /// What updates have waited for since then.
-    holdup: Holdup,
-    /// The longest wait of a live update in this second, and in each of the last three.
-    waits: [Nanos; 4],
-    /// The first windows that were proven in this epoch, and the least that one took.
-    first_windows: (usize, Nanos),
-    /// The queue that those of the last epoch all met.
+    waiting: Waiting,
+    /// For how long in this tick live updates have waited, those or catch-ups have, and either has for the processor.
+    waited: [Nanos; 3],
+    /// The same as shares of the recent time.
+    live_share: f64,
+    busy_share: f64,
+    processor_share: f64,
+    link_share: f64,
+    usual_share: f64,
+    usual_demand: f64,
+    /// The recent packets that left while live updates waited, and those that live updates would take with no merging.
+    sent: f64,
+    needed: f64,
+    /// The longest wait of a live update, which fades.
+    wait: Nanos,
+    /// The least time that a job has taken in this tick.
+    quickest_job: Option<Nanos>,
     backlog: Nanos,
-    /// The catch-ups that have left within [`CATCHING_UP`].
-    catch_ups: Tally,
-    /// The leases that have come back from a cut within [`SETTLING`].
-    returns: Tally,
+    merging: f64,
 }
 
 impl Load {
-    /// Call whenever the `holdup` may have changed, with the `longest` wait of a live update since the last call.
+    /// Call whenever work may have begun or ceased to wait.
     #[inline]
-    pub fn note(&mut self, holdup: Holdup, longest: Nanos, link: f64, now: Nanos) {
-        let (passed, before) = (now - self.noted_at, std::mem::replace(&mut self.holdup, holdup));
-        // Turns follow each other closely while updates wait, unless the machine has stalled.
-        let (busy, counted) = match before {
-            Holdup::Nothing => (0.0, NEVER),
-            Holdup::Processor => (PROCESSOR_LOAD, BUSY_WAIT),
-            Holdup::Rate => (1.0, BUSY_WAIT),
-            Holdup::Spread => (SPREAD_LOAD, BUSY_WAIT),
-        };
-        self.catch_ups.fade(1.0 - weight(passed, CATCHING_UP));
-        self.returns.fade(1.0 - weight(passed, SETTLING));
-        let weight = weight(passed.min(counted), SETTLING / 2);
-        self.own += (busy - self.own) * weight;
-        self.processor += (f64::from(u8::from(before == Holdup::Processor)) - self.processor) * weight;
-        if now / SECOND != self.noted_at / SECOND {
-            let [last, second, third, _] = if passed < SECOND { self.waits } else { [0; 4] };
-            self.waits = [0, last, second, third];
+    pub fn note(&mut self, waiting: Waiting, now: Nanos) {
+        let (before, since) = (self.waiting, self.noted_at);
+        if before.live_since.is_some() {
+            self.waited[0] += now - since;
         }
-        self.waits[0] = self.waits[0].max(longest);
-        self.link_full_since = (link > FULL_LOAD).then(|| self.link_full_since.unwrap_or(now));
-        (self.link, self.noted_at) = (link, now);
+        if before.live_since.is_some() || before.has_catch_ups {
+            self.waited[1] += now - since;
+            self.waited[2] += (now - since.max(before.paced_until)).max(0);
+        }
+        self.wait = self.wait.max(now - waiting.live_since.unwrap_or(now));
+        (self.waiting, self.noted_at) = (waiting, now);
     }
 
-    /// Notes a first window that was handed over so long ago. Each lease has one say in an epoch.
-    pub fn note_first_window(&mut self, wait: Nanos) {
-        let (count, least) = self.first_windows;
-        self.first_windows = (count + 1, if count == 0 { wait } else { least.min(wait) });
+    #[inline]
+    pub fn note_sent(&mut self, packets: usize, are_live: bool) {
+        self.sent += if self.waiting.live_since.is_some() { packets as f64 } else { 0.0 };
+        self.needed += if are_live { packets as f64 } else { 0.0 };
     }
 
-    pub fn note_catch_up(&mut self, user: User) {
-        self.catch_ups.add(user);
+    /// Notes that merging has saved a packet.
+    #[inline]
+    pub fn note_saved(&mut self) {
+        self.needed += 1.0;
     }
 
-    /// How many have lately been noted, as far as that bears on a stranger at this address.
-    pub fn catch_ups(&self, stranger: User) -> f64 {
-        self.catch_ups.against(stranger)
+    /// Notes how long a job took. One may be slow by itself, so only the quickest of a tick shows a queue.
+    pub fn note_job(&mut self, took: Nanos) {
+        self.quickest_job = Some(self.quickest_job.map_or(took, |least| least.min(took)));
     }
 
-    pub fn note_return(&mut self, user: User) {
-        self.returns.add(user);
+    /// Ends a tick that lasted for `passed`. A stall is one long tick, and counts as no more than any other.
+    pub fn tick(&mut self, passed: Nanos, signs: &Signs) {
+        let [live, busy, processor] = std::mem::take(&mut self.waited).map(|it| it as f64 / passed as f64);
+        let for_rate = if signs.is_rate_final { 1.0 } else { SPREAD_LOAD };
+        let counted = |share: f64| {
+            (share.min(processor) + (share - processor).max(0.0) * for_rate).max(signs.link_share).min(1.0)
+        };
+        self.live_share += (counted(live) - self.live_share) * WEIGHTS[0];
+        self.busy_share += (counted(busy) - self.busy_share) * WEIGHTS[0];
+        self.processor_share += (processor - self.processor_share) * WEIGHTS[0];
+        self.link_share = signs.link_share;
+        self.usual_share += (self.live_share - self.usual_share) * WEIGHTS[1];
+        self.usual_demand += (self.demand() - self.usual_demand) * WEIGHTS[1];
+        (self.sent, self.needed, self.wait) = (self.sent * KEPT, self.needed * KEPT, self.wait / 32 * 31);
+        let job_wait = self.quickest_job.take().unwrap_or((self.backlog as f64 * KEPT) as Nanos);
+        self.backlog = job_wait.max(signs.catch_up_wait);
+
+        // A crowd's first windows need the time too, unless live updates have next to none to give.
+        let has_crowd = signs.has_queue && job_wait > BACKLOG_WAIT / 4 && self.live_share > FULL_LOAD / 4.0;
+        let excess = if has_crowd { 1.0 } else { self.busy_share } - MERGE_FROM;
+        self.merging = (self.merging + excess * GAINS[usize::from(excess < 0.0)]).clamp(0.0, 1.0);
     }
 
-    pub fn returns(&self, stranger: User) -> f64 {
-        self.returns.against(stranger)
+    /// The share of the time for which live updates wait now, and usually.
+    pub fn shares(&self) -> [f64; 2] {
+        [self.live_share, self.usual_share]
     }
 
-    /// A few first windows may be slow by themselves.
-    pub fn next_epoch(&mut self) {
-        let (count, least) = std::mem::take(&mut self.first_windows);
-        self.backlog = if count < FEW { 0 } else { least };
+    /// The share of the capacity that they would take by themselves, with no merging. It may be over 1.
+    pub fn demand(&self) -> f64 {
+        self.live_share * (1.0 + self.needed) / (1.0 + self.sent)
     }
 
-    /// The longest wait of a live update in the last second or two.
+    pub fn usual_demand(&self) -> f64 {
+        self.usual_demand
+    }
+
+    /// The share of the time for which work waits for the processor.
+    pub fn processor_share(&self) -> f64 {
+        self.processor_share
+    }
+
+    pub fn link_share(&self) -> f64 {
+        self.link_share
+    }
+
+    /// Whether updates hardly ever cease to wait, although they are merged.
+    pub fn is_saturated(&self) -> bool {
+        self.usual_share > MERGE_FROM.midpoint(1.0)
+    }
+
+    /// The share of the leases that get one update for two epochs.
+    #[inline]
+    pub fn merging(&self) -> f64 {
+        self.merging
+    }
+
+    /// The longest recent wait of a live update.
     #[inline]
     pub fn wait(&self) -> Nanos {
-        self.waits[0].max(self.waits[1])
+        self.wait
     }
 
-    /// Whether they wait for the processor for more of the time than joiners may cause.
-    pub fn is_processor_full(&self) -> bool {
-        self.processor > FULL_LOAD
+    /// How long first windows and catch-ups wait.
+    pub fn backlog(&self) -> Nanos {
+        self.backlog
     }
-
-    /// Whether updates hardly ever cease to wait.
-    pub fn is_saturated(&self) -> bool {
-        self.own > SATURATED
-    }
-
-    /// Whether the processor or the link is full beyond doubt. The rate shows that only if the link `was_limited`.
-    #[inline]
-    pub fn is_filled(&self, was_limited: bool) -> bool {
-        (if was_limited { self.own } else { self.processor }) > FULL_LOAD
-            || self.link_full_since.is_some_and(|since| self.noted_at - since >= SETTLING)
-    }
-
-    /// The load. Where one epoch of each second is far heavier than the others, its wait is the limit.
-    #[inline]
-    pub fn share(&self) -> f64 {
-        let recurring = self.waits[1].min(self.waits[2]).min(self.waits[3]);
-        self.own.max(self.link).max((recurring.max(self.backlog) as f64 / SHED_WAIT as f64).powi(2))
-    }
-}
-
-/// What a span of time counts for in a mean that forgets within `memory`.
-#[inline]
-pub(super) fn weight(span: Nanos, memory: Nanos) -> f64 {
-    span as f64 / (span + memory) as f64
 }

@@ -2,10 +2,14 @@
 //!
 //! A driver passes in what it reads, and calls [`Relay::work`] between reads, so that neither starves the other.
 
+mod admission;
 mod door;
+mod heavy;
 mod jobs;
+mod late;
 mod lease;
 mod limits;
+mod link;
 mod load;
 mod marks;
 mod probes;
@@ -16,13 +20,10 @@ mod requests;
 mod room;
 mod schedule;
 mod send;
-mod share;
 mod source;
-mod spared;
 mod standby;
 mod stats;
 mod tuning;
-mod voices;
 
 use std::collections::{HashMap, VecDeque};
 use std::net::IpAddr;
@@ -36,12 +37,15 @@ use rustc_hash::FxHashMap;
 use slab::Slab;
 pub use source::{Asker, Declined, Job, JobId, Path, Place, Source, StreamId, Urgency, Wire};
 pub use stats::{LinkStats, Stats};
-use tickproof_core::{Cursor, Epoch, FRESH_FOR, Feed, Nanos, SECOND};
-use tickproof_protocol::{CookieKey, FeedPrefix, Reply, Tag, TokenBucket};
+use tickproof_core::{Cursor, Epoch, Feed, Nanos, SECOND};
+use tickproof_protocol::{CookieKey, FeedPrefix, Intent, Reply, Tag, TokenBucket};
 
 use self::door::Stranger;
+use self::heavy::HeavyJobs;
+use self::late::Arrivals;
 use self::lease::{ByStream, Lease, Route};
-use self::load::Load;
+use self::link::Addresses;
+use self::load::{Load, Signs};
 use self::marks::{Losses, Marks};
 use self::probes::Probes;
 use self::queries::Queries;
@@ -49,11 +53,10 @@ use self::queues::{Filing, Queue, Queues};
 use self::rate::Rate;
 use self::room::Room;
 use self::send::{Due, Recent};
-use self::spared::Spared;
 use self::standby::Standbys;
-use self::voices::Voices;
+use self::tuning::TICK;
 use crate::secret;
-use crate::tuning::{BEHIND, OPENING};
+use crate::tuning::{BEHIND, OPENING, SHED_WAIT};
 
 /// What a [`Relay`] starts from.
 #[derive(Clone, Debug)]
@@ -74,8 +77,8 @@ pub struct Relay<S: Source> {
     feed: FeedPrefix,
     /// A query is behind once this many epochs have come since the one that it is due in.
     behind_epochs: u64,
-    /// A subscriber that has lost more than this many was cut off.
-    fresh_epochs: u64,
+    /// Whether epochs are so short that an update which waits for the next is still on time.
+    can_merge: bool,
     limits: Limits,
     census: Arc<Census>,
     cookies: CookieKey,
@@ -86,22 +89,19 @@ pub struct Relay<S: Source> {
     by_stream: FxHashMap<StreamId, u32>,
     queues: Queues,
     door: VecDeque<Stranger>,
-    /// Strangers that are answered out of turn. Most are joiners who are about to be told that the relay is full.
-    unwanted: Vec<Stranger>,
     /// Streams to close, each with its last words.
     closing: Vec<(StreamId, Vec<u8>)>,
     standbys: Standbys,
     rate: Rate,
     load: Load,
     probes: Probes,
-    voices: Voices,
-    spared: Spared,
-    room: Room,
-    /// The room for an address that holds most leases, by its own word on the link. The others may not cross that.
-    own_room: Room,
+    addresses: Addresses,
     /// Leases whose mark may have been lost: since when, with the slot and birth of each.
     doubted: VecDeque<(Nanos, u32, u64)>,
     losses: Losses,
+    room: Room,
+    heavy: HeavyJobs,
+    arrivals: Arrivals,
     recent: Recent,
     /// Limits the leases that are sent to a stream for the list of relays.
     referrals: TokenBucket,
@@ -110,7 +110,7 @@ pub struct Relay<S: Source> {
     /// Counts leases and jobs.
     numbers: u64,
     is_draining: bool,
-    second_ends: Nanos,
+    ticked_at: Nanos,
     /// The next slot to check for a lease that has run out.
     swept: usize,
     stats: Stats,
@@ -126,11 +126,10 @@ pub struct Relay<S: Source> {
 impl<S: Source> Relay<S> {
     /// A machine with no lease.
     pub fn new(config: Config, source: S, now: Nanos) -> Self {
-        let mut random = secret::generator(&config.seed);
         Self {
             feed: FeedPrefix::of(&config.feed),
             behind_epochs: 1 + BEHIND.cast_unsigned().div_ceil(config.feed.epoch_ns),
-            fresh_epochs: FRESH_FOR.cast_unsigned().div_ceil(config.feed.epoch_ns),
+            can_merge: config.feed.epoch_ns.cast_signed() <= SHED_WAIT / 2,
             limits: config.limits,
             census: config.census,
             cookies: CookieKey::new(&secret::derive(&config.seed, "cookie", 0)),
@@ -139,31 +138,30 @@ impl<S: Source> Relay<S> {
             by_stream: FxHashMap::default(),
             queues: Queues::new(source.end()),
             door: VecDeque::new(),
-            unwanted: Vec::new(),
             closing: Vec::new(),
             standbys: Standbys::default(),
             rate: Rate::new(&config.limits),
             load: Load::default(),
             probes: Probes::new(config.feed.epoch_ns.cast_signed()),
-            voices: Voices::default(),
-            spared: Spared::default(),
-            room: Room::new(config.limits.first_seats, now),
-            own_room: Room::new(config.limits.first_seats, now),
+            addresses: Addresses::default(),
             doubted: VecDeque::new(),
             losses: Losses::default(),
+            heavy: HeavyJobs::default(),
+            room: Room::new(config.limits.first_seats),
+            arrivals: Arrivals::new(config.feed.epoch_ns.cast_signed(), now),
             recent: Recent::default(),
             referrals: TokenBucket::default(),
             counted_bytes: 0,
             numbers: 0,
             is_draining: false,
-            second_ends: now + random.random_range(0..SECOND),
+            ticked_at: now,
             swept: 0,
             stats: Stats::default(),
             batch: Vec::new(),
             frames: Vec::new(),
             packets: Vec::new(),
             cursors: Vec::new(),
-            random,
+            random: secret::generator(&config.seed),
             source,
         }
     }
@@ -181,17 +179,19 @@ impl<S: Source> Relay<S> {
     /// Queues the leases that the source's new epochs make due.
     pub fn handle_epoch(&mut self, now: Nanos) {
         let end = self.source.end();
-        self.queues.advance(end, Epoch(end.0.saturating_sub(self.behind_epochs)), now);
+        if end > self.queues.end() {
+            self.arrivals.note(end.0 - self.queues.end().0, now);
+        }
         self.probes.epoch_at = now;
-        self.load.next_epoch();
-        self.note_load(false, now);
+        self.queues.advance(end, Epoch(end.0.saturating_sub(self.behind_epochs)), now);
+        self.note_load(now);
     }
 
     /// Takes a new connection from `remote`. It is closed unless it soon asks for something.
     pub fn handle_connect(&mut self, stream: StreamId, remote: IpAddr, now: Nanos) {
         self.handle_closed(stream);
         self.spare_files();
-        self.room.note_connections(1.0);
+        self.room.note_connection();
         let slot = self.insert(Route::Stream(ByStream::new(stream)), User::of(remote), None, now);
         self.by_stream.insert(stream, slot);
     }
@@ -228,27 +228,55 @@ impl<S: Source> Relay<S> {
             standbys: self.standbys.count(),
             catch_ups: self.queues.catch_ups(),
             wait: self.load.wait(),
-            load: self.room.load(),
-            is_shut: self.room.is_short() || (self.voices.has_doubted_most() && self.own_room.is_short()),
-            is_full: self.room.is_full(),
+            load: self.load.demand(),
+            merging: self.load.merging(),
+            is_shut: self.room.is_short(),
+            is_full: self.room.is_full(Intent::Join),
             link: self.rate.stats(),
             ..self.stats
         }
     }
 
-    /// Moves the measures on, and ends leases that have run out. It looks at each within [`OPENING`].
-    fn next_second(&mut self, now: Nanos) {
-        self.second_ends = now + SECOND;
-        self.rate.next_second(self.stats.leases, now);
-        self.losses.next_second(self.stats.leases, now);
-        self.find_spared();
+    /// Moves the measures on, gives out seats, and ends leases that have run out. It looks at each within [`OPENING`].
+    fn tick(&mut self, wire: &mut impl Wire, now: Nanos) {
+        let passed = now - std::mem::replace(&mut self.ticked_at, now);
+        let served = self.served();
+        if now / SECOND > (now - passed) / SECOND {
+            self.rate.next_second(served, now);
+            self.losses.next_second(served, now);
+        }
+        let signs = Signs {
+            link_share: self.link_share(now),
+            // Streams take seconds to recover from a full queue, so with them no chance is taken.
+            is_rate_final: self.rate.was_limited()
+                || self.rate.was_congested()
+                || self.by_stream.len() >= served / 2,
+            catch_up_wait: now - self.queues.since(Queue::CatchUps).unwrap_or(now),
+            has_queue: self.stats.waiting > 0,
+        };
+        self.load.tick(passed, &signs);
+        self.room.tick(served, &self.load, self.rate.was_congested());
+        self.call_waiting(now);
+        self.queues.is_strict = self.room.is_overloaded();
         let slots = self.leases.capacity();
-        for _ in 0..slots.div_ceil((OPENING / SECOND) as usize) {
+        for _ in 0..slots.div_ceil((OPENING / TICK) as usize) {
             self.swept = (self.swept + 1) % slots;
-            if self.leases.get(self.swept).is_some_and(|lease| lease.until <= now) {
-                self.dismiss(self.swept as u32, &Reply::Bye);
+            match self.leases.get(self.swept) {
+                Some(lease) if lease.until <= now => self.dismiss(self.swept as u32, &Reply::Bye),
+                Some(_) => self.end_hopeless_wait(self.swept as u32, wire, now),
+                None => {}
+            }
+            if self.swept == 0 {
+                self.forget_lapsed_tickets();
+                self.forget_cancelled_jobs();
             }
         }
+    }
+
+    /// The leases that have a seat.
+    #[inline]
+    fn served(&self) -> usize {
+        self.stats.leases - self.stats.waiting
     }
 
     fn insert(&mut self, route: Route, user: User, round_trip: Option<Nanos>, now: Nanos) -> u32 {
@@ -269,7 +297,7 @@ impl<S: Source> Relay<S> {
         if std::mem::take(&mut lease.is_open) {
             let (streams, queries) = (lease.is_stream().into(), std::mem::take(&mut lease.weight));
             self.census.give_back(lease.user, Held { subscribers: 1, streams, queries });
-            self.voices.close(lease.user);
+            self.stats.waiting -= usize::from(lease.wait.take().is_some());
             self.stats.leases -= 1;
         }
     }

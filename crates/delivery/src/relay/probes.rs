@@ -10,9 +10,10 @@ use tickproof_core::{Nanos, SECOND};
 use tickproof_protocol::{MAX_DATAGRAM_BYTES, Reply, Train};
 
 use super::lease::Route;
-use super::room::Room;
+use super::limits::User;
+
 use super::{Relay, Source, Wire};
-use crate::relay::tuning::{DOOR_MEMORY, EMPTY_QUEUE, FEW, MARKS_PER_SECOND, ROUND};
+use crate::relay::tuning::{ECHO_MEMORY, EMPTY_QUEUE, FEW, MARKS_PER_SECOND, ROUND};
 use crate::tuning::MARGIN;
 
 pub(super) struct Probes {
@@ -34,6 +35,7 @@ pub(super) struct Probes {
 struct Witness {
     slot: u32,
     birth: u64,
+    user: User,
     /// Its round trip without a queue.
     baseline: Option<Nanos>,
     /// The probe that it has yet to echo, and when that left.
@@ -48,7 +50,7 @@ impl Probes {
 
     /// The share of the time for which the link is busy. Past 1, a queue stands on it.
     pub fn load(&self, now: Nanos) -> f64 {
-        if self.delays.front().is_some_and(|(at, _)| now - at < DOOR_MEMORY) { self.load } else { 0.0 }
+        if self.delays.front().is_some_and(|(at, _)| now - at < ECHO_MEMORY) { self.load } else { 0.0 }
     }
 
     /// Call when somebody asks to join. The load matters only then, so that is when probes are many.
@@ -58,13 +60,11 @@ impl Probes {
             .min(self.sent_at + (SECOND as f64 / per_second.clamp(1.0, MARKS_PER_SECOND.into())) as Nanos);
     }
 
-    /// Takes in an echo from the lease in `slot`, and says whether it was a probe's. Of its delay, only what is
-    /// `borne_out` counts.
+    /// Takes in an echo from the lease in `slot`, and says whether it was a probe's.
     pub fn echo(
         &mut self,
         (slot, number): (u32, u8),
-        borne_out: impl Fn(Nanos) -> Nanos,
-        room: &Room,
+        (has_crowd, was_limited): (bool, bool),
         is_dropping: bool,
         now: Nanos,
     ) -> bool {
@@ -81,11 +81,14 @@ impl Probes {
             if (sent_at - self.epoch_at).rem_euclid(self.epoch) > self.epoch * 4 / 5 {
                 // A crowd brings many more probes. Once it has filled the link there is no idle moment, and the queue
                 // must not pass for jitter.
-                let fall = if room.has_crowd() { EMPTY_QUEUE / 8 } else { EMPTY_QUEUE };
-                let rise = if room.is_besieged() { 0 } else { fall };
+                let fall = if has_crowd { EMPTY_QUEUE / 8 } else { EMPTY_QUEUE };
+                let rise = if has_crowd && was_limited { 0 } else { fall };
                 self.jitter = (self.jitter + (delay - self.jitter).clamp(-fall, rise)).min(MARGIN);
             }
-            self.take_in(borne_out(delay) - self.jitter, is_dropping, now);
+            // Each witness is at another address, and a few could all be lying.
+            if self.witnesses.iter().flatten().count() > 2 {
+                self.take_in(delay - self.jitter, is_dropping, now);
+            }
         }
         true
     }
@@ -96,7 +99,7 @@ impl Probes {
     ///
     /// On a link that `is_dropping`, a short queue lasts longer than it is deep, so any share over a half counts.
     fn take_in(&mut self, delay: Nanos, is_dropping: bool, now: Nanos) {
-        self.delays.retain(|(at, _)| now - at < DOOR_MEMORY);
+        self.delays.retain(|(at, _)| now - at < ECHO_MEMORY);
         self.delays.truncate(2 * ROUND - 1);
         self.delays.push_front((now, delay));
         let mut delays: Vec<_> =
@@ -118,7 +121,8 @@ impl Probes {
 impl<S: Source> Relay<S> {
     /// When the next probe is due. A few leases cannot tell their own paths from the link.
     pub(super) fn probe_at(&self) -> Option<Nanos> {
-        (self.limits.admission && self.stats.leases >= FEW).then_some(self.probes.due_at)
+        (self.limits.admission && self.stats.leases >= FEW && self.arrivals.late_for() == 0)
+            .then_some(self.probes.due_at)
     }
 
     pub(super) fn probe(&mut self, wire: &mut impl Wire, now: Nanos) {
@@ -126,6 +130,7 @@ impl<S: Source> Relay<S> {
         let pause = SECOND * FEW as Nanos / self.stats.leases.clamp(1, FEW * ROUND) as Nanos;
         (probes.sent_at, probes.due_at) = (now, now + self.random.random_range(pause..3 * pause));
         probes.number = probes.number.wrapping_add(1);
+        let users = probes.witnesses.map(|witness| witness.map(|it| it.user));
         let (number, place) = (probes.number, &mut probes.witnesses[usize::from(probes.number) % FEW]);
         place.take_if(|witness| {
             witness.awaited.is_some_and(|(_, sent_at)| now - sent_at > SECOND)
@@ -135,10 +140,13 @@ impl<S: Source> Relay<S> {
         });
         if place.is_none() {
             let slot = self.random.random_range(0..leases.len()) as u32;
-            let lease = leases.get(slot as usize).filter(|lease| lease.is_open);
+            let lease = leases
+                .get(slot as usize)
+                .filter(|it| it.is_open && it.wait.is_none() && !users.contains(&Some(it.user)));
             *place = lease.map(|lease| Witness {
                 slot,
                 birth: lease.birth,
+                user: lease.user,
                 baseline: lease.marks.baseline(),
                 awaited: None,
             });
@@ -161,7 +169,6 @@ impl<S: Source> Relay<S> {
                 wire.datagrams(&route.path, &self.packets, MAX_DATAGRAM_BYTES);
             }
         }
-        let by_datagram = !lease.is_stream();
-        self.count_sent(1, self.frames.len(), by_datagram, now);
+        self.rate.spend(1, self.frames.len(), false, now);
     }
 }

@@ -5,8 +5,8 @@ use std::collections::{BinaryHeap, VecDeque};
 
 use tickproof_core::{Epoch, Nanos};
 
-use crate::relay::tuning::{BUSY_WAIT, HEAVY_PACKETS};
-use crate::tuning::SHED_WAIT;
+use crate::relay::tuning::HEAVY_PACKETS;
+use crate::tuning::{MARGIN, SHED_WAIT};
 
 /// Epochs ahead that have a list of their own. A lease that is due later takes an idle turn on the way.
 const WHEEL_EPOCHS: u64 = 64;
@@ -23,6 +23,8 @@ pub(super) enum Queue {
     /// The heaviest users, whatever they wait for. They get what is left, the lightest first.
     Bulk,
 }
+
+const ORDER: [Queue; 4] = [Queue::Repairs, Queue::Live, Queue::CatchUps, Queue::Bulk];
 
 /// A lease's own note of where it waits. An entry of a queue counts only if it has the same turn.
 #[derive(Clone, Copy, Default)]
@@ -72,6 +74,8 @@ pub(super) struct Rank {
     pub slot: u32,
     pub birth: u64,
     pub usage: f32,
+    /// Whether its update has been held back already, to be merged with the next.
+    pub is_held: bool,
 }
 
 pub(super) struct Queues {
@@ -83,10 +87,11 @@ pub(super) struct Queues {
     lines: [VecDeque<(Nanos, Turn)>; 3],
     bulk: BinaryHeap<Reverse<(u64, Nanos, Turn)>>,
     turns_issued: u32,
-    /// Whether the oldest leases go first whatever it costs the newest, since not all can be served.
+    /// Whether a stranger had the last turn.
+    was_strangers: bool,
+    /// Whether live updates go first, and those that are late anyway get what is left. Otherwise live updates and
+    /// catch-ups go in the order in which they came, so that everybody soon hears from the relay and stops asking.
     pub is_strict: bool,
-    /// The longest wait of a live update since it was last taken.
-    longest_wait: Nanos,
 }
 
 impl Rank {
@@ -94,13 +99,13 @@ impl Rank {
         self.usage > HEAVY_PACKETS[1]
     }
 
-    /// Light leases go first, and the oldest of them. So each has a steady lateness, and the newest are shed.
+    /// Light leases go first: those that were held back, and then the oldest. So each has a steady lateness, and the newest are shed.
     #[inline]
     fn order(self) -> u64 {
         if self.is_bulk() {
             BULK | self.usage as u64
         } else {
-            u64::from(self.usage > HEAVY_PACKETS[0]) << 62 | self.birth
+            u64::from(self.usage > HEAVY_PACKETS[0]) << 62 | u64::from(!self.is_held) << 61 | self.birth
         }
     }
 }
@@ -115,8 +120,8 @@ impl Queues {
             lines: Default::default(),
             bulk: BinaryHeap::new(),
             turns_issued: 0,
+            was_strangers: false,
             is_strict: false,
-            longest_wait: 0,
         }
     }
 
@@ -147,18 +152,12 @@ impl Queues {
 
     /// Queues the leases that wait for epochs before `end`. Those whose epoch is before `behind` are catch-ups.
     pub fn advance(&mut self, end: Epoch, behind: Epoch, now: Nanos) {
-        if self.is_strict && end > self.end {
-            let [_, live, catch_ups] = &mut self.lines;
-            catch_ups.append(live);
-        }
         for epoch in self.end.0..end.0.min(self.end.0 + WHEEL_EPOCHS) {
             let due = &mut self.wheel[(epoch % WHEEL_EPOCHS) as usize];
             due.sort_unstable_by_key(|(order, _)| *order);
             let (light, heavy) = due.split_at(due.partition_point(|(order, _)| *order < BULK));
-            // Those are as late as one that was shed, so strangers find the relay backed up from the start.
-            let (queue, since) =
-                if epoch < behind.0 { (Queue::CatchUps, now - SHED_WAIT) } else { (Queue::Live, now) };
-            self.lines[queue as usize].extend(light.iter().map(|(_, turn)| (since, *turn)));
+            let queue = if epoch < behind.0 { Queue::CatchUps } else { Queue::Live };
+            self.lines[queue as usize].extend(light.iter().map(|(_, turn)| (now, *turn)));
             self.bulk.extend(heavy.iter().map(|(order, turn)| Reverse((*order, now, *turn))));
             // The next to be filled takes over the memory, or each list of the wheel would grow to the longest.
             let mut spare = std::mem::take(due);
@@ -171,14 +170,13 @@ impl Queues {
         self.end = self.end.max(end);
     }
 
-    /// Drops void entries from the fronts, notes how long live updates wait, and sheds those that are late anyway.
+    /// Drops void entries from the fronts, and sheds those that are late anyway.
     #[inline]
     pub fn tidy(&mut self, counts: impl Fn(Turn) -> bool, now: Nanos) -> u64 {
         let mut shed = 0;
         while let Some(&(since, turn)) = self.lines[Queue::Live as usize].front() {
             if counts(turn) {
-                self.longest_wait = self.longest_wait.max(now - since);
-                if now - since < SHED_WAIT {
+                if !self.is_strict || now - since < SHED_WAIT {
                     break;
                 }
                 self.lines[Queue::CatchUps as usize].push_back((since, turn));
@@ -195,20 +193,17 @@ impl Queues {
         shed
     }
 
-    /// Whose turn it is, after [`Self::tidy`].
+    /// Whose turn it is, after [`Self::tidy`]. Strangers get every second one, since one that is ignored soon asks again.
     #[inline]
-    pub fn next(&self, has_stranger: bool, now: Nanos) -> Option<Next> {
-        let live = self.since(Queue::Live);
-        Some(match () {
-            () if self.since(Queue::Repairs).is_some() => Next::Lease(Queue::Repairs),
-            () if live.is_some_and(|since| self.is_strict || now - since >= BUSY_WAIT) => {
-                Next::Lease(Queue::Live)
-            }
-            () if self.since(Queue::CatchUps).is_some() => Next::Lease(Queue::CatchUps),
-            () if has_stranger => Next::Stranger,
-            () if live.is_some() => Next::Lease(Queue::Live),
-            () => self.bulk.peek().map(|_| Next::Lease(Queue::Bulk))?,
-        })
+    pub fn next(&mut self, has_stranger: bool, now: Nanos) -> Option<Next> {
+        let mut queue = ORDER.into_iter().find(|queue| self.since(*queue).is_some());
+        let overtakes =
+            |since: Nanos| self.since(Queue::Live) >= Some(if self.is_strict { now - MARGIN } else { since });
+        if queue == Some(Queue::Live) && self.since(Queue::CatchUps).is_some_and(overtakes) {
+            queue = Some(Queue::CatchUps);
+        }
+        self.was_strangers = has_stranger && (queue.is_none() || !self.was_strangers);
+        if self.was_strangers { Some(Next::Stranger) } else { queue.map(Next::Lease) }
     }
 
     #[inline]
@@ -236,20 +231,18 @@ impl Queues {
 
     /// Since when the first of any queue has waited.
     pub fn earliest(&self) -> Option<Nanos> {
-        [Queue::Repairs, Queue::Live, Queue::CatchUps, Queue::Bulk]
-            .into_iter()
-            .filter_map(|queue| self.since(queue))
-            .min()
+        ORDER.into_iter().filter_map(|queue| self.since(queue)).min()
     }
 
     pub fn catch_ups(&self) -> usize {
         self.lines[Queue::CatchUps as usize].len()
     }
 
-    /// The longest wait of a live update since the last call.
-    #[inline]
-    pub fn take_wait(&mut self) -> Nanos {
-        std::mem::take(&mut self.longest_wait)
+    /// Those that wait for the epochs which are so far `ahead` of the end, in rising order. Some may be void.
+    pub fn coming(&self, ahead: impl Iterator<Item = u64>) -> Vec<Turn> {
+        let lists =
+            ahead.take_while(|ahead| *ahead < WHEEL_EPOCHS).map(|ahead| (self.end.0 + ahead) % WHEEL_EPOCHS);
+        lists.flat_map(|list| &self.wheel[list as usize]).map(|(_, turn)| *turn).collect()
     }
 
     #[inline]

@@ -9,13 +9,12 @@ use tickproof_protocol::{
 };
 
 use super::lease::Route;
-use super::marks::{Marks, Sample};
+use super::marks::Marks;
 use super::queries::Served;
 use super::queues::{Filing, Queue};
-use super::rate::Demand;
-use super::{Asker, Declined, Held, Path, Place, Relay, Source, StreamId, User};
-use crate::relay::tuning::{CLEAR, ECHO_TIME, NONCES, TRIAL};
-use crate::tuning::{LEASE, MARGIN, RENEWAL};
+use super::{Asker, Declined, Held, Path, Place, Relay, Source, StreamId};
+use crate::relay::tuning::{NONCES, TRIAL};
+use crate::tuning::{MARGIN, RENEWAL};
 
 /// A query counts once more for each this many bytes of its text, which are mostly symbols.
 const BYTES_PER_WEIGHT: usize = 256;
@@ -35,7 +34,7 @@ impl<S: Source> Relay<S> {
             (Request::Want(want), Some(slot)) if self.is_new(slot, &want) => {
                 self.read_datagram_want(slot, path, &want, now)
             }
-            (Request::Want(want), None) => self.queue_stranger(path, tag, bytes, &want, now),
+            (Request::Want(_), None) => self.queue_stranger(path, bytes, now),
             (Request::Echo(number), Some(slot)) => self.read_echo(slot, number, now),
             (Request::Ping(number), _) => self.read_datagram_ping(path, tag, number, now),
             (Request::Bye, Some(slot)) => {
@@ -81,11 +80,7 @@ impl<S: Source> Relay<S> {
             .get(asker.slot as usize)
             .is_some_and(|lease| lease.is_open && lease.birth == asker.birth)
         {
-            self.tell_evidence(
-                asker.slot,
-                Advice { resent: true, full: self.is_late(asker.slot), ..Advice::default() },
-                evidence,
-            );
+            self.tell_evidence(asker.slot, Advice { resent: true, ..self.advice(asker.slot, now) }, evidence);
             self.file(asker.slot, Queue::Repairs, now);
         }
     }
@@ -120,16 +115,6 @@ impl<S: Source> Relay<S> {
         };
         let is_loss = want.holes.is_some()
             || want.entries.iter().zip(&lacking).any(|(entry, lacks)| *lacks && was_sent(entry));
-        // This goes by where the last update started, so that a lost piece of a catch-up is no new return.
-        let was_cut_off = |entry: &Entry<'_>| {
-            let from = lease.queries.find(entry.id).map(|index| lease.queries[index].sent.0);
-            from.is_some_and(|from| {
-                from < Epoch::MAX && from.0.saturating_sub(entry.cursor.known.0) > self.fresh_epochs
-            })
-        };
-        if want.entries.iter().zip(&lacking).any(|(entry, lacks)| *lacks && was_cut_off(entry)) {
-            self.load.note_return(lease.user);
-        }
 
         let Route::Datagrams(route) = &mut lease.route else { return };
         if route.path != path {
@@ -226,7 +211,7 @@ impl<S: Source> Relay<S> {
     /// Takes in all of a Want but its queries.
     fn renew(&mut self, slot: u32, want: &Want<'_>, now: Nanos) {
         let lease = &mut self.leases[slot as usize];
-        lease.until = now + if want.is_trial && !lease.is_stream() { TRIAL } else { LEASE };
+        lease.renew(now);
         // A stream loses nothing, so what was sent on it counts even if it has not arrived yet.
         if !lease.is_stream() || lease.key_serial.is_none() {
             lease.key_serial = want.has_key.then_some(want.key_serial);
@@ -238,7 +223,15 @@ impl<S: Source> Relay<S> {
             lease.marks.lot = self.random.random();
         }
 
-        if let Some(nonce) = want.nonce
+        if let Some(wait) = &mut lease.wait {
+            lease.until = now + TRIAL;
+            wait.has_nonce |= want.nonce.is_some();
+            // A stream's Wants come many at a time.
+            if lease.outgoing.is_empty() {
+                let is_stream = lease.is_stream();
+                self.tell(slot, &self.word_to_wait(is_stream));
+            }
+        } else if let Some(nonce) = want.nonce
             && lease.nonces.try_spend(NONCES, 1.0, now)
         {
             self.source.ask_time(
@@ -320,48 +313,5 @@ impl<S: Source> Relay<S> {
         self.stats.refused += 1;
         let reason = &reason[..reason.floor_char_boundary(MAX_REASON_BYTES)];
         self.tell(slot, &Reply::Refused { id: Some(id), refusal: *refusal, reason });
-    }
-
-    /// Counts as lost the marks whose echoes have not come soon after a request for a repair.
-    pub(super) fn settle_doubts(&mut self, now: Nanos) {
-        while let Some((at, slot, birth)) = self.doubted.pop_front_if(|(at, ..)| now - *at >= ECHO_TIME) {
-            let lease = self.leases.get_mut(slot as usize).filter(|lease| lease.birth == birth);
-            if let Some((user, lost)) = lease.and_then(|lease| Some((lease.user, lease.marks.give_up(at)?))) {
-                self.steer(user, lost, now);
-            }
-        }
-    }
-
-    fn read_echo(&mut self, slot: u32, number: u8, now: Nanos) {
-        let user = self.leases[slot as usize].user;
-        let borne_out = |delay| self.voices.borne_out(user, delay, now);
-        if self.probes.echo((slot, number), borne_out, &self.room, self.rate.gauge().loss() > CLEAR, now) {
-            return;
-        }
-        let lease = &mut self.leases[slot as usize];
-        let is_stream = lease.is_stream();
-        let queue = self.rate.gauge().queue();
-        self.rate.note_echo();
-        let Some(sample) = lease.marks.echo(number, is_stream, queue, now) else { return };
-        if sample.is_lost(queue) {
-            lease.marks.note_loss(&mut self.losses, now);
-        }
-        self.steer(user, sample, now);
-    }
-
-    fn steer(&mut self, user: User, sample: Sample, now: Nanos) {
-        let Some(sample) = self.voices.weigh(user, sample, self.rate.gauge().queue(), now) else { return };
-        // A full processor reads its echoes late or never, and a lower rate would only add to its backlog.
-        if self.load.is_processor_full() {
-            return;
-        }
-        let demand = Demand {
-            leases: self.stats.leases,
-            behind: self.queues.catch_ups(),
-            link: self.probes.load(now),
-            has_joiners: self.room.is_wanted(),
-            has_crowd: self.room.has_crowd(),
-        };
-        self.rate.take_in(sample, demand, now);
     }
 }

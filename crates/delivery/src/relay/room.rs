@@ -1,195 +1,220 @@
-//! How many more may join. Like a congestion window, it grows with the headroom, and no faster than a joiner's load shows.
+//! How many more a machine can take, and the queue of those who wait for that.
 
-use tickproof_core::{NEVER, Nanos, SECOND};
-use tickproof_protocol::{Allowance, Intent, TokenBucket};
+use std::collections::VecDeque;
 
-use super::load::{Load, weight};
-use super::share::Share;
-use crate::relay::tuning::{
-    CROWD, DOOR_MEMORY, FEW, FULL_LOAD, JOIN_COST, QUICKENING, SETTLING, SLACK, WARY_PACE,
-};
-use crate::tuning::FULL_AFTER;
+use tickproof_core::{Nanos, SECOND};
+use tickproof_protocol::Intent;
 
-/// A lower load says nothing of the capacity.
-const LEAST_LOAD: f64 = FULL_LOAD / 10.0;
+use super::load::{KEPT, Load};
+use super::tuning::{BACKLOG_WAIT, FEW, FULL_AFTER, FULL_LOAD, MERGE_FROM, QUIET, TICK};
+
+/// The least and the most of the spare room that joiners get in a tick. The first pays for a usual join, and with the
+/// second their load still shows before the room is gone.
+const PACE: [f64; 2] = [1.0 / 60.0, 1.0 - KEPT];
+/// What the pace changes by in a tick. On an idle machine it rises three times as fast.
+const PACE_STEP: f64 = 0.25;
+/// Strangers are a crowd once they are this many for each lease. Fewer gather during any outage.
+const CROWD: f64 = 0.25;
+
+/// A lease that waits for a seat: its slot and its birth.
+pub(super) type Ticket = (u32, u64);
 
 pub(super) struct Room {
-    /// Those who may join now. It runs into debt, so that noise in the load admits nobody in the long run.
-    seats: f64,
-    /// Those that it has while nothing is known of its capacity.
+    joiners: Line,
+    resumers: Line,
     first_seats: f64,
-    /// The seats that come in a second.
+    /// The seats that joiners get in a tick.
     pace: f64,
     /// The leases whose load has had time to show.
     settled: f64,
-    /// The load now, and over [`DOOR_MEMORY`]. A joiner cannot be taken back, so the higher counts.
-    load: f64,
-    usual_load: f64,
-    /// Whether the processor or the link is full beyond doubt.
-    is_filled: bool,
-    /// Whether the link has lately been.
-    was_limited: bool,
-    noted_at: Nanos,
-    /// Since when there has been no room for all who would join.
-    short_since: Nanos,
-    /// The packets of joiners who have found no seat within [`DOOR_MEMORY`].
+    /// The seats that joiners had when this tick began.
+    offered: f64,
+    /// The connections that may be accepted while the queue is long.
+    connections: f64,
+}
+
+struct Line {
+    /// How many may come in now.
+    seats: f64,
+    /// How many would fit, given time.
+    spare: f64,
+    /// Some of these may have gone.
+    tickets: VecDeque<Ticket>,
+    /// The strangers who have lately got no place.
     turned_away: f64,
-    turned_away_at: Nanos,
-    /// Limits the connections that a crowd may open.
-    connections: TokenBucket,
-    pub share: Share,
+    /// For how long there has been no room.
+    short_for: Nanos,
+}
+
+impl Line {
+    fn tick(&mut self, spare: f64, served: f64, is_in_trouble: bool) {
+        (self.spare, self.turned_away) =
+            (spare.max(0.0), self.turned_away * (1.0 - 2.0 * TICK as f64 / QUIET[1] as f64));
+        if spare < 1.0 {
+            // A relay in trouble is most likely recovering, and will have room afterwards.
+            self.short_for += if is_in_trouble { TICK / 4 } else { TICK };
+        } else if spare > self.wanted().min(served * CROWD) {
+            self.short_for = 0;
+        }
+    }
+
+    fn wanted(&self) -> f64 {
+        self.tickets.len() as f64 + self.turned_away
+    }
 }
 
 impl Room {
-    pub fn new(first_seats: usize, now: Nanos) -> Self {
+    pub fn new(first_seats: usize) -> Self {
+        let first_seats = first_seats as f64;
+        let line = || Line {
+            seats: first_seats,
+            spare: first_seats,
+            tickets: VecDeque::new(),
+            turned_away: 0.0,
+            short_for: 0,
+        };
         Self {
-            seats: first_seats as f64,
-            first_seats: first_seats as f64,
+            joiners: line(),
+            resumers: line(),
+            first_seats,
             pace: 0.0,
             settled: 0.0,
-            load: 0.0,
-            usual_load: 0.0,
-            is_filled: false,
-            was_limited: false,
-            noted_at: now,
-            short_since: NEVER,
-            turned_away: 0.0,
-            turned_away_at: -NEVER,
-            connections: TokenBucket::default(),
-            share: Share::default(),
+            offered: first_seats,
+            connections: first_seats,
         }
     }
 
-    /// Takes in that there are so many `leases`, and this `load`, or the `claimed` one if that is higher.
-    pub fn note(&mut self, leases: usize, load: &Load, claimed: f64, was_limited: bool, now: Nanos) {
-        let (passed, leases) = (now - std::mem::replace(&mut self.noted_at, now), leases as f64);
-        let forgotten = weight(passed, DOOR_MEMORY);
-        self.load = load.share().max(claimed).clamp(LEAST_LOAD, 1.0);
-        (self.is_filled, self.was_limited) = (load.is_filled(was_limited), was_limited);
-        self.usual_load += (self.load - self.usual_load) * forgotten;
-        self.settled += (leases - self.settled) * weight(passed, SETTLING);
-        self.turned_away *= 1.0 - forgotten;
-        self.share.age(now);
+    /// Works out the seats of the next tick, now that so many are `served`.
+    pub fn tick(&mut self, served: usize, load: &Load, is_congested: bool) {
+        let (served, few) = (served as f64, FEW as f64);
+        let is_in_trouble = is_congested || load.is_saturated();
+        self.settled = served + (self.settled - served) * KEPT;
+        let spare = |used: f64| (self.settled + few) / used - few - served;
+        let slack = (1.0 - load.backlog() as f64 / BACKLOG_WAIT as f64).max(-1.0);
+        // A seat cannot be taken back, so the higher of the present and the usual load counts.
+        let ([share, usual_share], demand) = (load.shares(), load.demand().max(load.usual_demand()));
 
-        let load = self.load.max(self.usual_load);
-        let (few, headroom) = (FEW as f64, FULL_LOAD - load);
-        let spare = (self.settled + few) * FULL_LOAD / load - few - leases;
-        // Joiners may always take the headroom with their first windows. While they want more, the pace quickens
-        // for as long as the load allows.
-        let quickening = if self.turned_away > 1.0 { QUICKENING * headroom } else { -1.0 };
-        let wish = self.pace * (1.0 + quickening * seconds(passed));
-        self.pace = wish.min(spare / seconds(SETTLING)).max(spare / seconds(JOIN_COST));
-        if self.is_besieged() {
-            self.pace = self.pace.min(1.0 + leases * WARY_PACE);
+        // Resuming is cheap, so it needs no pace until catch-ups queue. Not every load can be merged, though.
+        let for_resumers = spare(demand.max(share.max(usual_share) / MERGE_FROM).max(0.01));
+        self.resumers.seats = if slack > 0.5 { for_resumers } else { for_resumers.min(self.pace.max(1.0)) };
+        self.resumers.tick(for_resumers, served, is_in_trouble);
+
+        // A very low load says little of the capacity.
+        let used = demand.midpoint(load.usual_demand()).max(usual_share).max(load.link_share()) / FULL_LOAD;
+        let for_joiners = spare(used.max(0.1));
+        let idle = ((1.0 - used).max(0.0) * slack.max(0.0)).powi(3);
+        self.set_pace(for_joiners.max(0.0), slack, idle);
+        let saved = self.first_seats * idle;
+        self.offered =
+            (self.joiners.seats + self.pace).min(1.0 + self.pace.max(saved)).min(for_joiners.max(saved));
+        self.joiners.seats = self.offered;
+        self.joiners.tick(for_joiners, served, is_in_trouble);
+
+        // As many as seats come, and a few for those who resume or should be told.
+        let more = self.pace + (few + served) / 300.0;
+        self.connections = (self.connections.max(-more) + more).min(1.0 + more);
+    }
+
+    /// Joins differ in cost by a hundred times, so the pace follows the `slack` that their first windows leave: 1 if
+    /// none waits, and 0 if they wait as long as they may.
+    fn set_pace(&mut self, spare: f64, slack: f64, idle: f64) {
+        if self.joiners.seats >= 1.0 {
+            self.pace = (self.pace * KEPT).max(self.offered - self.joiners.seats);
         }
-        // Few are saved up, unless the machine is nearly idle.
-        let idle = (headroom / (FULL_LOAD - LEAST_LOAD)).max(0.0);
-        let most = 1.0 + (self.pace / 10.0).max(self.first_seats * idle.powi(3));
-        self.seats = (self.seats + self.pace * seconds(passed)).clamp(self.seats.min(-leases * SLACK), most);
-
-        if spare > self.turned_away.min(leases / 2.0) || (self.seats >= 1.0 && !self.has_crowd()) {
-            self.short_since = NEVER;
-        } else if self.seats < 1.0 {
-            self.short_since = self.short_since.min(now);
-        }
+        let [least, most] = PACE.map(|share| share * spare);
+        let wish = self.pace * (1.0 + PACE_STEP * (slack + 2.0 * idle));
+        self.pace = wish.clamp(if slack > 0.0 { least } else { least / 5.0 }, most);
     }
 
-    pub fn load(&self) -> f64 {
-        self.load
+    /// The seats that joiners get in a second.
+    pub fn seats_per_second(&self) -> f64 {
+        self.pace * (SECOND / TICK) as f64
     }
 
-    /// The seats that come in a second.
-    pub fn pace(&self) -> f64 {
-        self.pace.max(0.0)
-    }
-
-    /// Those who resume are kept out only where they would make results late for good.
+    /// Whether a stranger could come in without waiting.
     pub fn has_seat(&self, intent: Intent) -> bool {
-        match intent {
-            Intent::Resume => {
-                !self.is_full_for_good() || (self.load < 1.0 && self.seats > -2.0 * self.settled * SLACK)
+        let line = self.line(intent);
+        line.seats >= 1.0 && line.tickets.is_empty() && self.resumers.tickets.is_empty()
+    }
+
+    /// Whether a place in the queue would be of use. It costs several packets.
+    pub fn has_place(&self, intent: Intent) -> bool {
+        let line = self.line(intent);
+        (line.tickets.len() as f64) < line.spare + self.crowd()
+    }
+
+    fn crowd(&self) -> f64 {
+        1.0 + self.settled * CROWD
+    }
+
+    /// Whether a connection is worth its handshake.
+    pub fn takes_connections(&self) -> bool {
+        self.connections >= 1.0 || (self.has_place(Intent::Join) && self.has_place(Intent::Resume))
+    }
+
+    pub fn note_connection(&mut self) {
+        self.connections -= 1.0;
+    }
+
+    pub fn note_turned_away(&mut self, intent: Intent) {
+        self.line_mut(intent).turned_away += 1.0;
+    }
+
+    pub fn take_seat(&mut self, intent: Intent) {
+        self.line_mut(intent).seats -= 1.0;
+    }
+
+    pub fn queue(&mut self, intent: Intent, ticket: Ticket) {
+        self.line_mut(intent).tickets.push_back(ticket);
+    }
+
+    /// Gives a seat to the next who still `waits`.
+    pub fn call(&mut self, waits: impl Fn(&Ticket) -> bool) -> Option<Ticket> {
+        for line in [&mut self.resumers, &mut self.joiners] {
+            while line.tickets.pop_front_if(|ticket| !waits(ticket)).is_some() {}
+            if !line.tickets.is_empty() {
+                return line.tickets.pop_front_if(|_| line.seats >= 1.0).inspect(|_| line.seats -= 1.0);
             }
-            Intent::Join => self.seats >= 1.0,
-            Intent::Race => !self.is_short(),
         }
+        None
     }
 
-    pub fn take_seat(&mut self, intent: Intent, is_stream: bool) {
-        self.seats -= f64::from(u8::from(intent == Intent::Join || self.is_full_for_good()));
-        // The more of a crowd's connections are resumes, the more are taken.
-        if is_stream && intent == Intent::Resume {
-            self.note_connections(-2.0);
-        }
-    }
-
-    /// Call for a stranger who gets no lease, with the `packets` that it has cost.
-    pub fn note_turned_away(&mut self, intent: Intent, packets: f64) {
-        if intent == Intent::Join && !self.has_seat(intent) {
-            (self.turned_away, self.turned_away_at) = (self.turned_away + packets, self.noted_at);
-        }
-    }
-
-    /// Whether joiners wait for seats.
-    pub fn is_wanted(&self) -> bool {
-        self.is_short() && self.turned_away > 1.0
-    }
-
-    /// Whether so many do that they are a burden. Each relay meets an even share of the joiners, however few it holds.
-    pub fn has_crowd(&self) -> bool {
-        self.turned_away > FEW as f64 / 2.0 + self.settled.max(self.share.even()) * CROWD
-    }
-
-    /// Whether they wait at a link that has been found full. Their requests hide what room it has, and one joiner too
-    /// many sets the late ones searching, which keeps it full for ten seconds.
-    pub fn is_besieged(&self) -> bool {
-        self.was_limited && self.has_crowd()
+    /// Keeps only those who still wait.
+    pub fn retain(&mut self, waits: impl Fn(&Ticket) -> bool) {
+        self.resumers.tickets.retain(&waits);
+        self.joiners.tickets.retain(&waits);
     }
 
     /// Whether there is no room for all who would join.
     pub fn is_short(&self) -> bool {
-        self.short_since < NEVER
+        self.joiners.short_for > 0
     }
 
-    /// Whether they are told so. That sends them away for seconds, so it takes a crowd whose requests would come on top
-    /// of a full load, or a shortage that has lasted. A relay that is raced is one of several, so a few joiners will find
-    /// another, and if all are full they soon are a crowd.
-    pub fn is_full(&self) -> bool {
-        (self.has_crowd() && (self.is_filled || self.has_been_short(FULL_AFTER[0])))
-            || (self.has_been_short(FULL_AFTER[1]) && !self.share.was_raced())
+    /// Whether not all can be served on time, for no trouble that is about to pass.
+    pub fn is_overloaded(&self) -> bool {
+        self.resumers.short_for > FULL_AFTER / 4 || self.has_crowd(Intent::Join)
     }
 
-    /// Whether that is for no trouble that passes: a crowd has filled the relay, or it has outlasted any recovery.
-    pub fn is_full_for_good(&self) -> bool {
-        (self.is_short() && self.has_crowd() && self.noted_at - self.turned_away_at < SECOND)
-            || self.has_been_short(FULL_AFTER[1])
+    /// Whether there has been no room for such strangers for longer than trouble takes to pass.
+    pub fn is_full(&self, intent: Intent) -> bool {
+        self.line(intent).short_for >= FULL_AFTER
     }
 
-    fn has_been_short(&self, span: Nanos) -> bool {
-        self.noted_at - self.short_since >= span
+    /// Whether more would join than fit.
+    pub fn is_wanted(&self) -> bool {
+        self.joiners.wanted() > self.joiners.spare.max(1.0)
     }
 
-    /// Until when a crowd has had all the connections that it may.
-    pub fn closed_until(&self) -> Option<Nanos> {
-        self.has_crowd()
-            .then(|| self.connections.ready_at(self.allowance(), 0.0))
-            .filter(|at| *at > self.noted_at)
+    /// Whether so many such strangers wait, or have been turned away, that they are a burden.
+    pub fn has_crowd(&self, intent: Intent) -> bool {
+        self.line(intent).wanted() > self.crowd()
     }
 
-    /// Those that gathered in a stall come all at once. Their debt must not outlast the pace by which it was reckoned.
-    pub fn note_connections(&mut self, count: f64) {
-        let may_owe = self.closed_until().is_none_or(|at| at - self.noted_at < SETTLING / 2);
-        if self.has_crowd() && (may_owe || count < 0.0) {
-            self.connections.spend(self.allowance(), count, self.noted_at);
-        }
+    fn line(&self, intent: Intent) -> &Line {
+        if intent == Intent::Resume { &self.resumers } else { &self.joiners }
     }
 
-    /// As many as seats come, and a few for those who resume or should be told.
-    fn allowance(&self) -> Allowance {
-        let per_second = self.pace() + 1.0 + self.settled * SLACK;
-        Allowance { per_second, burst: per_second / 20.0 }
+    fn line_mut(&mut self, intent: Intent) -> &mut Line {
+        if intent == Intent::Resume { &mut self.resumers } else { &mut self.joiners }
     }
-}
-
-fn seconds(span: Nanos) -> f64 {
-    span as f64 / SECOND as f64
 }

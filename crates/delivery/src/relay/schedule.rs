@@ -1,13 +1,14 @@
 //! Whose turn it is, and where each lease waits for its next. [Sending](super::send) takes the turns.
 
-use tickproof_core::{MS, Nanos};
+use tickproof_core::{Epoch, MS, Nanos};
 use tickproof_protocol::Advice;
 
 use super::lease::Route;
+use super::load::Waiting;
 use super::queries::Served;
 use super::queues::{Filing, Next, Queue, Rank, Turn};
-use super::send::{Budget, Cost, Due, TRAIN_ROOM};
-use super::tuning::{BUSY_WAIT, COSTLY_BYTES, MANY_QUERIES, MAX_JOBS};
+use super::send::{Cost, Due, TRAIN_ROOM};
+use super::tuning::{BUSY_WAIT, COSTLY_BYTES, MANY_QUERIES, MAX_JOBS, TICK};
 use super::{Relay, Source, Wire};
 use crate::tuning::{MARGIN, TRAIN_BYTES};
 
@@ -17,21 +18,19 @@ const BATCH: usize = 16;
 impl<S: Source> Relay<S> {
     /// Does what is most urgent, until about `max_packets` have been sent. Returns whether it could go on at once.
     pub fn work(&mut self, now: Nanos, wire: &mut impl Wire, max_packets: usize) -> bool {
-        if now >= self.second_ends {
-            self.next_second(now);
+        self.note_load(now);
+        if now >= self.ticked_at + TICK {
+            self.tick(wire, now);
         }
         while self.door.pop_front_if(|stranger| now - stranger.since > BUSY_WAIT).is_some() {
             self.stats.ignored += 1;
         }
         self.answer_pings(wire, now);
+        self.tell_late(now);
         self.settle_doubts(now);
-        while let Some(joiner) = self.unwanted.pop() {
-            self.answer_stranger(joiner, wire, now);
-        }
         if self.probe_at().is_some_and(|at| at <= now) {
             self.probe(wire, now);
         }
-        self.serve_spared(wire, now);
         let mut spent = 0;
         let has_more = loop {
             let leases = &self.leases;
@@ -45,19 +44,17 @@ impl<S: Source> Relay<S> {
             } else if spent >= max_packets {
                 break true;
             }
-            let before = self.rate.sent();
             let packets = match next {
                 Next::Stranger => {
                     self.door.pop_front().map_or(0, |stranger| self.answer_stranger(stranger, wire, now))
                 }
                 Next::Lease(queue) => self.serve(queue, max_packets - spent, wire, now),
             };
-            if next == Next::Lease(Queue::Live) || self.queues.is_strict {
-                self.rate.count_live(before);
-            }
+            self.load.note_sent(packets, next == Next::Lease(Queue::Live));
             spent += packets.max(1);
         };
-        self.note_load(!has_more, now);
+        self.note_load(now);
+        self.start_heavy_job();
         self.limit_memory();
         for (stream, last_words) in self.closing.drain(..) {
             if !last_words.is_empty() {
@@ -72,24 +69,20 @@ impl<S: Source> Relay<S> {
     pub fn poll_timeout(&self) -> Option<Nanos> {
         // Waiting a little beyond the rate's first packet lets several leave together.
         let for_rate = self.waiting_since().map(|since| since.max(self.rate.ready_at() + MS / 2));
-        let for_closing =
-            (!self.closing.is_empty() || !self.unwanted.is_empty() || self.standbys.have_pinged())
-                .then_some(0);
-        let for_second = (!self.leases.is_empty() || self.load.wait() > 0).then_some(self.second_ends);
-        [for_rate, for_closing, for_second, self.room.closed_until(), self.probe_at()]
-            .into_iter()
-            .flatten()
-            .min()
+        let for_closing = (!self.closing.is_empty() || self.standbys.have_pinged()).then_some(0);
+        let for_tick = (!self.leases.is_empty() || self.load.wait() > 0).then_some(self.ticked_at + TICK);
+        let for_epoch = (self.stats.leases > 0).then(|| self.arrivals.overdue_at());
+        [for_rate, for_closing, for_tick, for_epoch, self.probe_at()].into_iter().flatten().min()
     }
 
     /// Has a lease wait where it should. If it has something to send now, that is in `queue`, unless it is behind.
     #[inline]
     pub(super) fn file(&mut self, slot: u32, queue: Queue, now: Nanos) {
         let (lease, end) = (&mut self.leases[slot as usize], self.queues.end());
-        let (is_paused, has_holes, max_jobs) = match &lease.route {
+        let (has_holes, max_jobs) = match &lease.route {
             Route::Stream(route) if route.is_blocked => return,
-            Route::Stream(_) => (false, false, MAX_JOBS),
-            Route::Datagrams(route) => (route.is_paused, route.holes.is_some(), 1),
+            Route::Stream(_) => (false, MAX_JOBS),
+            Route::Datagrams(route) => (route.holes.is_some(), 1),
         };
         if lease.filing.queue(end).is_some() {
             return;
@@ -107,7 +100,7 @@ impl<S: Source> Relay<S> {
         }
         // One that waits for a job, or for room for one, is filed again when a job ends.
         let can_go = |query: &&Served<S::Stream>| {
-            !is_paused
+            !lease.is_paused()
                 && query.job.is_none()
                 && (query.due >= end
                     || lease.jobs < max_jobs
@@ -119,8 +112,11 @@ impl<S: Source> Relay<S> {
         } else if due.is_some_and(|due| due < end) {
             self.enqueue(slot, queue, now);
         } else if let Some(due) = due {
-            let rank = Rank { slot, birth: lease.birth, usage: lease.usage(now) };
-            self.queues.push_for(&mut lease.filing, rank, due);
+            let rank = Rank { is_held: due < lease.held_for, ..lease.rank(slot, now) };
+            self.queues.push_for(&mut lease.filing, rank, due.max(lease.held_for));
+            if rank.is_held {
+                self.load.note_saved();
+            }
         }
     }
 
@@ -128,22 +124,38 @@ impl<S: Source> Relay<S> {
     pub(super) fn enqueue(&mut self, slot: u32, queue: Queue, now: Nanos) {
         let lease = &mut self.leases[slot as usize];
         if lease.filing.queue(self.queues.end()).is_none() {
-            let rank = Rank { slot, birth: lease.birth, usage: lease.usage(now) };
+            let rank = lease.rank(slot, now);
             self.queues.push(&mut lease.filing, rank, queue, now);
         }
     }
 
-    pub(super) fn count_sent(&mut self, packets: usize, bytes: usize, by_datagram: bool, now: Nanos) {
-        self.rate.spend(packets, bytes, now);
-        self.stats.bytes += bytes as u64;
-        self.stats.datagrams += if by_datagram { packets as u64 } else { 0 };
-    }
-
     /// What a lease's evidence is to say about the relay.
     #[inline]
-    pub(super) fn advice(&self, slot: u32) -> Advice {
-        let sparse = self.room.share.is_sparse(self.stats.leases);
-        Advice { full: self.is_late(slot), sparse, ..Advice::default() }
+    pub(super) fn advice(&self, slot: u32, now: Nanos) -> Advice {
+        let is_slowed =
+            self.load.merging() > 0.0 || self.load.wait() >= BUSY_WAIT || self.rate.was_congested();
+        Advice { full: is_slowed || self.is_merged(slot, now), ..Advice::default() }
+    }
+
+    /// Whether a lease gets one update for two epochs. Merging spreads over the leases as it rises.
+    #[inline]
+    fn is_merged(&self, slot: u32, now: Nanos) -> bool {
+        let is_drawn = f64::from(slot % 16 + 1) / 16.0 <= self.load.merging();
+        let lease = &self.leases[slot as usize];
+        self.can_merge && (is_drawn || self.addresses.is_troubled(lease.user, now))
+    }
+
+    /// Call whenever work may have begun or ceased to wait.
+    #[inline]
+    pub(super) fn note_load(&mut self, now: Nanos) {
+        let [repairs, live, catch_ups] =
+            [Queue::Repairs, Queue::Live, Queue::CatchUps].map(|queue| self.queues.since(queue));
+        // A driver's timer counts in milliseconds.
+        let paced_until = if self.rate.ready_at() > now { self.rate.ready_at() + MS } else { now };
+        self.load.note(
+            Waiting { live_since: live.or(repairs), has_catch_ups: catch_ups.is_some(), paced_until },
+            now,
+        );
     }
 
     /// Gives turns to the first leases of a queue, and returns how many packets that sent. A turn counts as one at least.
@@ -162,42 +174,43 @@ impl<S: Source> Relay<S> {
         } else if let Some(turn) =
             self.queues.pop(queue).filter(|turn| !self.makes_way(turn.slot, queue, now))
         {
-            if queue == Queue::CatchUps {
-                self.note_catch_up(turn.slot, now);
-            }
             batch.push(self.due(turn.slot, true, now));
         }
         self.send_batch(&mut batch, budget, wire, now);
         let taken = batch.drain(..).filter_map(|due| Some((due.slot, due.cost?)));
-        let packets = taken.map(|(slot, cost)| self.settle(slot, cost, now)).sum();
+        let packets = taken.map(|(slot, cost)| self.settle(slot, queue, cost, now)).sum();
         self.batch = batch;
         packets
     }
 
-    /// Gives one lease its turn at once.
-    pub(super) fn serve_now(&mut self, slot: u32, wire: &mut impl Wire, now: Nanos) {
-        let mut batch = [self.due(slot, true, now)];
-        self.send_batch(&mut batch, Budget { packets: 1, bytes: 1 }, wire, now);
-        batch[0].cost.map(|cost| self.settle(slot, cost, now));
-    }
-
     #[inline]
     fn due(&self, slot: u32, is_first: bool, now: Nanos) -> Due {
-        let (lease, leases) = (&self.leases[slot as usize], self.stats.leases);
+        let (lease, leases) = (&self.leases[slot as usize], self.stats.leases - self.stats.waiting);
         let wants_mark = lease.marks.may_mark(now)
+            && lease.wait.is_none()
+            && self.arrivals.late_for() == 0
             && lease.marks.is_witness(&self.losses, leases, now)
-            && (self.rate.wants_mark(&lease.marks, leases, is_first, now) || self.voices.wants(lease.user));
-        Due { slot, advice: self.advice(slot), wants_mark, cost: None }
+            && self.rate.wants_mark(&lease.marks, leases, is_first, now);
+        Due { slot, advice: self.advice(slot, now), wants_mark, cost: None }
     }
 
     /// Takes in what a turn cost, and has its lease wait for the next. Returns the packets that it counts as.
     #[inline]
-    fn settle(&mut self, slot: u32, cost: Cost, now: Nanos) -> usize {
-        let lease = &mut self.leases[slot as usize];
+    fn settle(&mut self, slot: u32, queue: Queue, cost: Cost, now: Nanos) -> usize {
+        let (is_merged, end, lease) =
+            (self.is_merged(slot, now), self.queues.end(), &mut self.leases[slot as usize]);
         lease.filing = Filing::default();
+        if is_merged {
+            // Births spread the merged updates evenly over the epochs.
+            lease.held_for = Epoch((end.0 + lease.birth).next_multiple_of(2) - lease.birth);
+        }
+        if queue == Queue::CatchUps {
+            lease.marks.note_catch_up(now);
+        }
+        self.stats.bytes += cost.bytes as u64;
+        self.stats.datagrams += if lease.is_stream() { 0 } else { cost.packets as u64 };
+        self.rate.spend(cost.packets, cost.bytes, queue == Queue::Live, now);
         cost.mark.inspect(|number| self.rate.mark(&mut lease.marks, *number, cost.bytes, now));
-        let by_datagram = !lease.is_stream();
-        self.count_sent(cost.packets, cost.bytes, by_datagram, now);
         if cost.slow_queries > 0 {
             self.start_jobs(slot, cost.slow_queries, now);
         }

@@ -32,6 +32,9 @@ pub trait Source {
     /// About how many bytes bring a due stream up to date, if that is cheap enough to prove while others wait.
     fn quick_bytes(&self, stream: &Self::Stream) -> Option<usize>;
 
+    /// Whether even one step of a stream that is not quick takes megabytes.
+    fn is_heavy(&self, stream: &Self::Stream) -> bool;
+
     /// Hears of the streams that are about to be proven, so that it can have the processor fetch what they need.
     #[inline]
     fn fetch_ahead<'a>(&mut self, _streams: impl Iterator<Item = &'a Self::Stream> + Clone)
@@ -142,6 +145,15 @@ pub struct Job {
     pub urgency: Urgency,
     /// The packets that its subscriber has had in about the last two seconds. The heaviest should yield first.
     pub weight: f32,
+    /// Whether it is [heavy](Source::is_heavy). A machine has one such job at a time.
+    pub is_heavy: bool,
+}
+
+impl Job {
+    /// Whether it should get only the processor time that live updates and catch-ups leave.
+    pub fn is_patient(&self) -> bool {
+        self.is_heavy || self.urgency == Urgency::FirstWindow
+    }
 }
 
 /// Why a job is wanted, the most urgent first.

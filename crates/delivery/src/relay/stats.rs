@@ -21,20 +21,24 @@ pub struct Stats {
     pub admitted: u64,
     /// Subscribers and queries that were told no.
     pub refused: u64,
-    /// Strangers that were not answered.
+    /// Strangers that were not answered, or only told to ask later.
     pub ignored: u64,
     /// Leases that are open now.
     pub leases: usize,
     /// Idle connections that subscribers keep in case their own relays fail.
     pub standbys: usize,
+    /// Those of them that wait for a seat.
+    pub waiting: usize,
     /// Leases that wait to catch up.
     pub catch_ups: usize,
     /// Bytes that wait for their subscribers.
     pub buffered_bytes: usize,
-    /// The longest wait of a live update in the last second or two, the link's standing queue included.
+    /// The longest recent wait of a live update.
     pub wait: Nanos,
-    /// The share of its capacity that is in use, of the processor, the rate or the link, up to 1.
+    /// The share of its capacity that live updates would take with no merging. It may be over 1.
     pub load: f64,
+    /// The share of the leases that get one update for two epochs.
+    pub merging: f64,
     /// Whether there is no room for all who would join.
     pub is_shut: bool,
     /// Whether they are refused, too.
@@ -54,12 +58,10 @@ pub struct LinkStats {
     pub usage: f64,
     /// The queue that stands on it.
     pub queue: Nanos,
-    /// The share of marked packets that it has lately lost.
+    /// The share of marked packets that it has lately lost or held up.
     pub loss: f64,
     /// Rounds of marks that have been judged.
     pub rounds: u64,
-    /// Those that cut the rates, mostly for loss.
-    pub cuts_for_loss: u64,
-    /// Those that cut them mostly for a queue.
-    pub cuts_for_queue: u64,
+    /// Those that cut the rates.
+    pub cuts: u64,
 }

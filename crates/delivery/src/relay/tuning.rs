@@ -27,57 +27,47 @@ pub const RECENT_BYTES: usize = 16 << 20;
 pub const NONCES: Allowance = Allowance { per_second: 4.0, burst: 8.0 };
 /// How long datagrams are kept short after the loss of a long one.
 pub const SHORT_FOR: Nanos = 600 * MS;
-/// How long an echo may follow a request for a repair.
-pub const ECHO_TIME: Nanos = 80 * MS;
-/// The packets that opening and closing a connection takes.
-pub const CONNECTION_PACKETS: f64 = 4.0;
-/// Between a subscriber's races.
-pub const RACE_EVERY: Nanos = 40 * SECOND;
 
 // The relay's order.
 
-/// Live updates yield until they have waited this long: just under an epoch. It is a stranger's patience too.
+/// An update that has waited this long is nearly an epoch late. It is a stranger's patience too.
 pub const BUSY_WAIT: Nanos = 90 * MS;
-/// A link is found full if it seems so again after the first of these and within the second. A burst is over sooner.
-pub const CONFIRMATION: [Nanos; 2] = [2 * SECOND, 8 * SECOND];
-/// How long a link that was found full counts as a limit.
-pub const LIMIT_COUNTS: Nanos = 20 * SECOND;
+/// The machine is backed up while a turn has waited this long, which a heavy epoch alone hardly causes.
+pub const BACKED_UP: Nanos = 120 * MS;
 /// Packets in about two seconds from which a lease goes after the small ones, and after everything.
 pub const HEAVY_PACKETS: [f32; 2] = [64.0, 512.0];
 /// An address, and a lease, may hold this many times what it leaves free. So no few can take all.
 pub const SHARES: [usize; 2] = [16, 4];
 
-// The relay's door.
+// Load.
 
-/// The load up to which joiners are admitted. The rest is for repairs, heavy epochs and the error of the measure.
-pub const FULL_LOAD: f64 = 0.8;
-/// What waiting for the processor counts as. Its load is measured without error, so more of it may be used.
-pub const PROCESSOR_LOAD: f64 = 0.92;
-/// What waiting for a rate counts as while nothing shows that the link is short.
-pub const SPREAD_LOAD: f64 = 0.7;
-/// The load from which updates hardly ever cease to wait.
-pub const SATURATED: f64 = 0.86;
-/// How long a joiner's load takes to show: an epoch for its nonce, three round trips, and some probes.
+/// How often the load is measured and acted on.
+pub const TICK: Nanos = 100 * MS;
+/// How long a newcomer's load takes to show, and so how long measures are averaged over.
 pub const SETTLING: Nanos = 500 * MS;
-/// The service that a join costs as much as, with its handshake and its first window.
-pub const JOIN_COST: Nanos = 2200 * MS;
-/// How fast the pace of seats rises in a second, as a multiple of the headroom. Any faster overshoots before load shows.
-pub const QUICKENING: f64 = 2.5;
-/// The most seats in a second, for each lease, while a crowd waits at a link that has been found full.
-pub const WARY_PACE: f64 = 0.06;
-/// How long the door remembers a load, a probe's delay and a joiner whom it turned away: a few of that joiner's steps.
-pub const DOOR_MEMORY: Nanos = 2 * SECOND;
-/// The requests in that time, for each lease, from which joiners are a crowd. Fewer gather during any outage.
-pub const CROWD: f64 = 0.1;
+/// The load up to which joiners are admitted. The rest is for heavy epochs and for those who resume.
+pub const FULL_LOAD: f64 = 0.8;
+/// Updates are merged while work waits for more than this share of the time.
+pub const MERGE_FROM: f64 = 0.85;
+/// Joiners are admitted ever faster until first windows wait this long: half of what a subscriber gives each piece.
+pub const BACKLOG_WAIT: Nanos = 300 * MS;
+/// How long the relay must have had no room before it refuses anybody. That outlasts the recovery from an outage.
+pub const FULL_AFTER: Nanos = 10 * SECOND;
+/// How long a stranger is asked to keep quiet while seats are coming, and while none are.
+pub const QUIET: [Nanos; 2] = [2 * SECOND, 8 * SECOND];
+
+// The link.
+
 /// Fewer leases than this cannot tell their own paths from the relay's link.
 pub const FEW: usize = 8;
-/// The share of its leases that a full relay may owe in seats, and may take each second in connections that it turns away.
-pub const SLACK: f64 = 0.03;
-/// The share of the rate that refusals may take. Each spares the link several requests.
-pub const REFUSALS: f64 = 0.75;
-
-// The relay's rate.
-
+/// How long an echo may follow a request for a repair.
+pub const ECHO_TIME: Nanos = 80 * MS;
+/// A link is found full if it seems so again after the first of these and within the second. A burst is over sooner.
+pub const CONFIRMATION: [Nanos; 2] = [2 * SECOND, 8 * SECOND];
+/// How long a link that was found full counts as a limit.
+pub const LIMIT_COUNTS: Nanos = 20 * SECOND;
+/// How long the delay of an echo is remembered.
+pub const ECHO_MEMORY: Nanos = 2 * SECOND;
 /// Leases that are marked each second: eight rounds, at a cost that does not grow with the crowd.
 pub const MARKS_PER_SECOND: u32 = 128;
 /// Marks in a round: enough that no one path sways it.

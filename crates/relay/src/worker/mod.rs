@@ -2,6 +2,7 @@
 
 mod connections;
 mod datagrams;
+mod filter;
 mod handshakes;
 mod nonces;
 
@@ -17,6 +18,7 @@ use tickproof_udp::{Ends, Port};
 
 use self::connections::Connections;
 use self::datagrams::Reader;
+use self::filter::Filter;
 use self::nonces::Nonces;
 use crate::heaviest::Sampler;
 use crate::mailbox::{MAIL, Mail};
@@ -38,6 +40,7 @@ pub(crate) struct Worker<'a> {
     machine: Machine,
     sockets: Sockets,
     reader: Reader,
+    filter: Filter,
     is_flushed: bool,
     nonces: Nonces,
     /// When the current second began, and how much of it went to work.
@@ -75,6 +78,7 @@ impl<'a> Worker<'a> {
             machine: Machine::new(start, source, 0),
             sockets: Sockets { port, connections, sampler: Sampler::default() },
             reader: Reader::new(DATAGRAMS),
+            filter: Filter::default(),
             is_flushed: true,
             nonces: Nonces::new(config),
             second: (0, 0),
@@ -142,6 +146,7 @@ impl<'a> Worker<'a> {
     fn take_turn(&mut self, now: Nanos) -> bool {
         let (machine, Sockets { port, connections, .. }) = (&mut self.machine, &mut self.sockets);
         if let Some(port) = port {
+            self.filter.set(port, machine.swamped_at().is_some_and(|at| at < now));
             self.reader.read(port, self.poll.registry(), now, |Ends { remote, local }, bytes| {
                 machine.handle_datagram(Path { remote, local }, bytes, now);
             });

@@ -254,7 +254,9 @@ fn threads_that_serve_subscribers_yield_to_the_feed() {
         })
     };
     let own = rustix::process::getpriority_process(None).unwrap();
-    for (name, added) in [("relay-live", 5), ("relay-listener", 5), ("relay-backlog", 10)] {
+    for (name, added) in
+        [("relay-live", 5), ("relay-listener", 5), ("relay-backlog", 10), ("relay-patient", 15)]
+    {
         wait_until(name, || threads().any(|thread| thread == (name.into(), (own + added).min(19))));
     }
     let feed = Vec::from_iter(threads().filter(|(name, _)| ["feed", "rebuild"].contains(&&**name)));

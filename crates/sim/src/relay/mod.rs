@@ -137,6 +137,7 @@ impl Relay {
         let room = self.scaled(SOCKET_PACKETS) as usize;
         if let Some(process) = &mut self.process
             && (process.socket.len() < room || !matches!(notice, Notice::Datagram(..)))
+            && !process.filters_out(&notice, net.now())
         {
             process.socket.push_back(notice);
             self.run_kernel(net);
@@ -197,9 +198,12 @@ impl Relay {
         let (now, processor) = (net.now(), &mut self.processor);
         let Some(process) = self.process.as_mut().filter(|_| !self.conduct.frozen) else { return };
         loop {
-            let can_prove = !process.backlog.is_empty() && !self.conduct.lacks_files;
-            let (thread, spent) = if can_prove && processor.is_free(Thread::Backlog, now) {
-                (Thread::Backlog, process.prove(now))
+            let can_prove =
+                |backlog: usize| !process.backlogs[backlog].is_empty() && !self.conduct.lacks_files;
+            let (thread, spent) = if can_prove(0) && processor.is_free(Thread::Backlog, now) {
+                (Thread::Backlog, process.prove(0, now))
+            } else if can_prove(1) && processor.is_free(Thread::Patient, now) {
+                (Thread::Patient, process.prove(1, now))
             } else if process.handshakes.are_waiting() && processor.is_free(Thread::Handshakes, now) {
                 (Thread::Handshakes, cost::HANDSHAKE * process.handshakes.answer(net).into())
             } else if process.has_live_work(now) && processor.is_free(Thread::Live, now) {
@@ -224,7 +228,7 @@ impl Relay {
             || process.handshakes.are_backed_up(now)
             || process.socket.len() > self.scaled(UNREAD_CONNECTIONS) as usize;
         let has_work = !process.socket.is_empty()
-            || !process.backlog.is_empty()
+            || process.backlogs.iter().any(|backlog| !backlog.is_empty())
             || process.handshakes.are_waiting()
             || process.nonces.are_held();
         let times = [backed_up_at, process.wake_at, has_work.then_some(0)].into_iter().flatten();

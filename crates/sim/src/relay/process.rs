@@ -7,6 +7,7 @@ use std::time::Duration;
 use tickproof_core::{Nanos, nanos};
 use tickproof_delivery::relay::{Path, Relay, StreamId, Wire};
 use tickproof_forest::{Prover, View};
+use tickproof_protocol::Request;
 use tickproof_proving::{Errand, Proving};
 
 use super::backlog::Backlog;
@@ -25,7 +26,8 @@ pub(super) struct Process {
     pub machine: Relay<Proving>,
     pub view: Option<Arc<View>>,
     pub socket: VecDeque<Notice>,
-    pub backlog: Backlog,
+    /// Of urgent tasks, and of patient ones.
+    pub backlogs: [Backlog; 2],
     pub handshakes: Handshakes,
     pub nonces: Nonces,
     /// Whether the processor has been charged for the next epoch.
@@ -64,7 +66,7 @@ impl Process {
             machine,
             view: None,
             socket: VecDeque::new(),
-            backlog: Backlog::default(),
+            backlogs: Default::default(),
             handshakes: Handshakes::default(),
             nonces: Nonces::default(),
             is_rebuilding: false,
@@ -84,6 +86,13 @@ impl Process {
         }
     }
 
+    /// Whether the kernel drops this unread.
+    pub fn filters_out(&self, notice: &Notice, now: Duration) -> bool {
+        let Notice::Datagram(_, bytes) = notice else { return false };
+        self.machine.swamped_at().is_some_and(|at| at < nanos(now))
+            && Request::from_datagram(bytes).is_ok_and(|(_, request)| request.is_retry())
+    }
+
     /// Whether the live thread has something to read or send.
     pub fn has_live_work(&self, now: Duration) -> bool {
         !self.socket.is_empty() || self.wake_at.is_some_and(|at| at <= nanos(now))
@@ -96,8 +105,8 @@ impl Process {
         let has_more = self.machine.work(nanos(now), sockets, TURN_PACKETS);
         while let Some(errand) = self.machine.source_mut().poll_errand() {
             match errand {
-                Errand::Prove(task) => self.backlog.push(task, now),
-                Errand::Cancel(job) => self.backlog.cancel(job),
+                Errand::Prove(task) => self.backlogs[usize::from(task.job.is_patient())].push(task, now),
+                Errand::Cancel(job) => self.backlogs.iter_mut().for_each(|it| it.cancel(job)),
                 Errand::Time(asker, nonce) => {
                     nonces += 1;
                     self.nonces.push(asker, nonce, now);
@@ -114,8 +123,8 @@ impl Process {
     }
 
     /// Runs the most urgent task, and says what that cost.
-    pub fn prove(&mut self, now: Duration) -> Duration {
-        let (Some(task), Some(view)) = (self.backlog.pop(), &self.view) else {
+    pub fn prove(&mut self, backlog: usize, now: Duration) -> Duration {
+        let (Some(task), Some(view)) = (self.backlogs[backlog].pop(), &self.view) else {
             panic!("a task waits, and its machine had a view");
         };
         let proved = task.run(view, &mut self.prover).expect("all history is kept");

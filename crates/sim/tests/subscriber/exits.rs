@@ -293,7 +293,7 @@ fn a_joiner_takes_one_dead_and_one_stalled_relay_for_no_crowd() {
 
 /// Loss has shut its door for some seconds. A refusal on a connection would send each away for four times as long.
 #[test]
-fn joiners_whom_their_only_relay_refuses_by_datagram_are_soon_back() {
+fn joiners_whom_their_only_relay_keeps_out_by_datagram_are_soon_in() {
     let mut world = crowd(true, 1, 40, Choice::InOrder);
     for (loss, milliseconds) in [(0.0, 3000), (0.6, 10_000), (0.0, 0)] {
         world.net.lines[0].impairment.loss = loss;
@@ -301,7 +301,10 @@ fn joiners_whom_their_only_relay_refuses_by_datagram_are_soon_back() {
     }
     join(&mut world, 20, &[VWAP]);
     world.run(25_000);
-    assert!(world.users[40..].iter().all(|user| user.was_refused_since(ms(0))), "the relay had room");
+    assert!(
+        world.users[40..].iter().all(|user| user.queries[0].first_wait() > ms(1000)),
+        "the relay had room"
+    );
     assert_well(&world);
 }
 

@@ -178,13 +178,12 @@ fn feigned_losses_leave_the_rate_to_the_others() {
     }
 }
 
-/// So few look like monitors beside a full link, so the rate is cut. The last joiners are enough to doubt that.
 #[test]
-fn a_rate_that_feigned_losses_have_cut_does_not_bind_a_few_others() {
+fn feigned_losses_do_not_bind_even_a_few_others() {
     for (honest, leases) in [(2, 40), (0, 300)] {
         let world = feign_losses(started(true, 1), honest, leases, 45_000, |world, turn| {
             if turn == 25_000 {
-                assert!(world.relays[0].stats().link.usage > 1.0, "the rate was not cut");
+                assert!(world.relays[0].stats().link.usage < 0.1, "the rate was cut");
             }
             if (25_000..32_000).contains(&turn) && turn % 1000 == 0 {
                 world.options.datagrams = turn % 2000 == 0;
@@ -264,15 +263,14 @@ fn late_echoes_from_the_only_address_keep_no_other_out() {
             party.send(&mut world, mark.lease, &Request::Echo(mark.number));
         }
         if turn == 12_000 {
-            assert!(world.relays[0].stats().load > 0.8, "the echoes did nothing");
+            assert!(world.relays[0].stats().load < 0.3, "the echoes were believed");
         }
         if (12_000..27_000).contains(&turn) && turn % 1000 == 0 {
             world.join(&[VWAP]);
         }
     }
     let waits = Vec::from_iter(world.users[1..].iter().map(|user| user.queries[0].first_wait()));
-    // Seven are let in to check the load, which then takes some seconds to be forgotten.
-    assert!(waits[..7].iter().chain(&waits[12..]).all(|wait| *wait < ms(1000)), "{waits:?}");
+    assert!(waits.iter().all(|wait| *wait < ms(1000)), "{waits:?}");
 }
 
 /// It does not cross the link on which the others' packets queue.
@@ -297,7 +295,7 @@ fn fill_a_proxys_link(monitors: usize) {
         world.run(200);
     }
     let stats = world.relays[0].stats();
-    assert!(stats.is_shut && stats.leases < 100, "the door is open: {stats:?}");
+    assert!(stats.ignored > 0 && stats.leases < 100, "the door is open: {stats:?}");
     let other = world.join(&[VWAP]);
     world.run(1000);
     assert_current(&world, other, 0);
@@ -354,26 +352,4 @@ fn spent_trials_give_up_their_seats() {
     let user = world.join(&[VWAP]);
     world.run(1000);
     assert_current(&world, user, 0);
-}
-
-#[test]
-fn one_racer_is_not_believed_for_ever() {
-    let mut world = started(true, 1);
-    let mut party = Party::open(&mut world, 0, Vec::new());
-    world.options.relays = World::listed([0]);
-    world.join(&[EVERY_SECOND]);
-    let racer = Want { intent: Intent::Race, ..want(&world, Vec::new()) };
-    let is_sparse = |world: &mut World| {
-        world.net.tap = Some(Vec::new());
-        world.run(1000);
-        world.net.tap.take().unwrap().iter().any(|sent| {
-            let Ok((_, Datagram::Fragment(fragment))) = Datagram::decode(&sent.bytes) else { return false };
-            let frame = tickproof_core::evidence::split_frame(fragment.bytes, usize::MAX).ok().flatten();
-            matches!(frame.map(|it| Reply::decode(it.0)), Some(Ok(Reply::Evidence(it, _))) if it.sparse)
-        })
-    };
-    party.ask(&mut world, 0, racer);
-    assert!(is_sparse(&mut world));
-    world.run(210_000);
-    assert!(!is_sparse(&mut world));
 }

@@ -45,17 +45,17 @@ fn a_relay_takes_joiners_soon_after_most_packets_were_lost() {
     assert!(wait < ms(1000), "the door stays shut: {wait:?}");
 }
 
-/// Seven others whose marks are well make the proxy look like one party that feigns its losses.
+/// A proxy looks like one party that feigns its losses, so its updates are merged and the rate stays.
 #[test]
 #[should_panic(expected = "it has not slowed down")]
 fn a_relay_slows_down_for_a_proxys_full_link_beside_seven_others() {
-    let usage_of_rate = |others| {
+    let usage_of_rate = |is_proxy| {
         let mut world = started(true, 1);
-        join(&mut world, others, &[VWAP]);
+        join(&mut world, 7, &[VWAP]);
         let link = world.net.add_link(Link::queueing(Unit::Packets, 6000.0, ms(20)));
         for _ in 0..100 {
             let user = world.join(&[VWAP]);
-            (world.net.accesses[user].shares_address, world.net.accesses[user].link) = (true, Some(link));
+            (world.net.accesses[user].shares_address, world.net.accesses[user].link) = (is_proxy, Some(link));
             world.run(50);
         }
         world.run(5000);
@@ -64,8 +64,8 @@ fn a_relay_slows_down_for_a_proxys_full_link_beside_seven_others() {
         assert_safe(&world);
         world.relays[0].stats().link.usage
     };
-    assert!(usage_of_rate(6) > 0.5, "the control has kept its rate");
-    let usage = usage_of_rate(7);
+    assert!(usage_of_rate(false) > 0.5, "the control has kept its rate");
+    let usage = usage_of_rate(true);
     assert!(usage > 0.5, "it has not slowed down: updates take {usage} of its rate");
 }
 

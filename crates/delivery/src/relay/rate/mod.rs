@@ -5,7 +5,7 @@ mod pacer;
 mod steering;
 
 use tickproof_core::{NEVER, Nanos, SECOND};
-use tickproof_protocol::{Allowance, MAX_DATAGRAM_BYTES, TokenBucket};
+use tickproof_protocol::MAX_DATAGRAM_BYTES;
 
 use self::gauge::Gauge;
 use self::pacer::Pacer;
@@ -14,7 +14,7 @@ use self::steering::Steering;
 use super::marks::Marks;
 use super::send::Budget;
 use super::{Limits, LinkStats};
-use crate::relay::tuning::{CARRIED_FADE, MARKS_PER_SECOND, REFUSALS, ROUND};
+use crate::relay::tuning::{CARRIED_FADE, MARKS_PER_SECOND, ROUND};
 use crate::tuning::{MARGIN, TRAIN_BYTES};
 
 /// What a link carries for a packet beside its payload.
@@ -23,10 +23,6 @@ const HEADER_BYTES: usize = 50;
 pub(super) struct Rate {
     /// Of packets and of bytes.
     pacers: [Pacer; 2],
-    /// The same at the operator's limits, which alone count while the rates are lifted.
-    limits: [Pacer; 2],
-    pub is_lifted: bool,
-    refusals: TokenBucket,
     gauge: Gauge,
     marked_at: Nanos,
     /// The marks since the last echo, and when the first of them left.
@@ -41,12 +37,9 @@ impl Rate {
         let bytes = limits
             .bytes_per_second
             .map_or(packets * (MAX_DATAGRAM_BYTES + HEADER_BYTES) as f64, |bytes| bytes.max(1) as f64);
-        let pacers = || [Pacer::new(packets, 1.0), Pacer::new(bytes, MAX_DATAGRAM_BYTES as f64 / 4.0)];
+        let pacers = [Pacer::new(packets, 1.0), Pacer::new(bytes, MAX_DATAGRAM_BYTES as f64 / 4.0)];
         Self {
-            pacers: pacers(),
-            limits: pacers(),
-            is_lifted: false,
-            refusals: TokenBucket::default(),
+            pacers,
             gauge: Gauge::default(),
             marked_at: -NEVER,
             unanswered: (0, NEVER),
@@ -74,8 +67,7 @@ impl Rate {
             queue: self.gauge.standing(),
             loss: self.gauge.loss(),
             rounds: self.steering.rounds,
-            cuts_for_loss: self.steering.cuts[0],
-            cuts_for_queue: self.steering.cuts[1],
+            cuts: self.steering.cuts,
         }
     }
 
@@ -94,40 +86,15 @@ impl Rate {
     /// From when more may be sent.
     #[inline]
     pub fn ready_at(&self) -> Nanos {
-        self.pacers.iter().chain(&self.limits).map(Pacer::ready_at).fold(-NEVER, Nanos::max)
-    }
-
-    /// Whether more may be sent while the rates are lifted.
-    pub fn limits_allow(&self, now: Nanos) -> bool {
-        self.limits.iter().all(|limit| limit.ready_at() <= now)
+        self.pacers.iter().map(Pacer::ready_at).fold(-NEVER, Nanos::max)
     }
 
     #[inline]
-    pub fn spend(&mut self, packets: usize, bytes: usize, now: Nanos) {
-        for (kind, amount) in [packets, bytes + packets * HEADER_BYTES].into_iter().enumerate() {
-            self.limits[kind].spend(amount as f64, now);
-            if !self.is_lifted {
-                self.pacers[kind].spend(amount as f64, now);
-            }
+    pub fn spend(&mut self, packets: usize, bytes: usize, is_live: bool, now: Nanos) {
+        for (pacer, amount) in self.pacers.iter_mut().zip([packets, bytes + packets * HEADER_BYTES]) {
+            pacer.spend(amount as f64, now);
+            pacer.live += if is_live { amount as f64 } else { 0.0 };
         }
-    }
-
-    /// What has been sent in this second, for [`Self::count_live`].
-    #[inline]
-    pub fn sent(&self) -> [f64; 2] {
-        self.pacers.each_ref().map(|pacer| pacer.sent[0])
-    }
-
-    /// Notes that all that was sent since `before` was a live update.
-    #[inline]
-    pub fn count_live(&mut self, before: [f64; 2]) {
-        self.pacers.iter_mut().zip(before).for_each(|(pacer, before)| pacer.live += pacer.sent[0] - before);
-    }
-
-    /// Whether a refusal may go ahead of everything else.
-    pub fn allows_refusal(&mut self, now: Nanos) -> bool {
-        let per_second = self.pacers[0].per_second * REFUSALS;
-        self.refusals.try_spend(Allowance { per_second, burst: 1.0 + per_second / 10.0 }, 1.0, now)
     }
 
     /// Notes that work has waited this long, and is held back.

@@ -41,9 +41,9 @@ pub(super) struct Steering {
     wanting_since: Nanos,
     /// When the last sure sign of a full link came, if that was by loss alone. Such a link gives no warning.
     dropped_at: Nanos,
-    /// Rounds that ended, and those that cut the rate for a loss and for a queue.
+    /// Rounds that ended, and those that cut the rate.
     pub rounds: u64,
-    pub cuts: [u64; 2],
+    pub cuts: u64,
 }
 
 impl Steering {
@@ -56,7 +56,7 @@ impl Steering {
             wanting_since: NEVER,
             dropped_at: long_ago,
             rounds: 0,
-            cuts: [0; 2],
+            cuts: 0,
         }
     }
 }
@@ -157,7 +157,7 @@ impl Rate {
     /// Takes away the excess beyond the `tolerance`.
     fn cut(&mut self, round: Round, tolerance: f64, now: Nanos) {
         let gauge = &self.gauge;
-        self.steering.cuts[usize::from(gauge.loss() < gauge.excess() / 2.0)] += 1;
+        self.steering.cuts += 1;
         let share = (gauge.excess() - tolerance).min((gauge.unpassed() - tolerance).max(0.0) + DRAIN);
         let is_certain = (gauge.excess() > CONGESTED[0] && round.lost >= SURE_LOSSES) || gauge.standing() > 0;
         if is_certain {

@@ -87,8 +87,8 @@ impl<S: Source> Relay<S> {
             Route::Stream(route) if route.is_blocked => Cost::default(),
             Route::Stream(route) if route.written > 0 => self.write_more(due.slot, wire),
             Route::Datagrams(route) if route.holes.is_some() => self.fill_holes(due.slot, wire, now),
-            route => {
-                let is_paused = matches!(route, Route::Datagrams(route) if route.is_paused);
+            _ => {
+                let is_paused = self.leases[due.slot as usize].is_paused();
                 self.gather_notices(due.slot, now);
                 let slow_queries = if is_paused { 0 } else { self.prove(due, now) };
                 self.source.amend(&mut self.frames);
