@@ -48,6 +48,11 @@ A position alone is not enough to carry a proof over. Its keeper may lack an epo
 So the disk must still end at the position. The keeper also voids the proof when any other node surveys it, since a run with an old disk may have answered that survey in between.
 Members of 0.3.0 do not count towards the majority that ends a hearing, or a mixed exchange would skip the hearing that 0.3.0 holds.
 
+## A proof that its member never heard of
+
+The witnesses prove the first majority that has caught up. With five members, one of those three could send to the leader but not hear it. The leader counted it as proven, but it built no heads, and the other two never saw three proven runs.
+So nothing was signed, in about one run of fifteen. A leader now forgets after 2 s whom the witnesses proved, and asks them again if too few members have said that they know.
+
 ## A key that voided the witnesses
 
 Heads under an earlier key than the log's were ignored. But a leader can log a rotation just before it is cut off, and commit it once the others have been rolled back. Every witness then seemed to hold nothing new, and a test saw epochs signed twice.

@@ -16,6 +16,7 @@ use tickproof_feed::wire::endpoint;
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
+use crate::agreement::Agreement;
 use crate::clock::Clock;
 use crate::command::Command;
 use crate::consensus::Term;
@@ -41,7 +42,7 @@ const RECORD_GAP: Duration = Duration::from_millis(2);
 /// A feed that is younger than this starts without witnesses.
 const DEPLOYING_TIME: Duration = Duration::from_secs(60);
 
-/// How long a member has to say whether the start needs witnesses.
+/// How long a member has to say whether the start needs witnesses, and to say that they have proven its run.
 const MEMBER_TIME: Duration = Duration::from_secs(2);
 
 pub(crate) const HEARING: &str = "asking the relays for their newest heads, as after every start from cold";
@@ -80,7 +81,14 @@ async fn lead<T>(node: &Recovery, clock: &Clock, door: &watch::Sender<Result<T, 
             node.agreement.set_current(false);
             Ok(())
         }
-        () = node.agreement.until_runs(Runs::is_cold) => Ok(()),
+        () = until_cold(&node.agreement) => Ok(()),
+    }
+}
+
+/// Waits until the witnesses are needed again, as when too few members have heard what the witnesses proved.
+async fn until_cold(agreement: &Agreement) {
+    while timeout(MEMBER_TIME, agreement.until_runs(Runs::is_cold)).await.is_err() {
+        agreement.change_runs(Runs::forget_witnessed);
     }
 }
 

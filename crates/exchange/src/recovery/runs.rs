@@ -78,6 +78,11 @@ impl Runs {
         self.phases.insert(self.id, Phase::Proven);
     }
 
+    /// From now on only the runs count that have heard of their proof. One that cannot hear proves no other member's.
+    pub(crate) fn forget_witnessed(&mut self) {
+        self.witnessed.clear();
+    }
+
     /// The runs that the witnesses can prove, if they are asked from now on.
     pub(crate) fn unproven(&self) -> BTreeSet<RunId> {
         let id = |phase: &Phase| if let Phase::CaughtUp(run) = phase { Some(*run) } else { None };
