@@ -159,16 +159,18 @@ impl Scene {
     }
 
     pub fn kill_as_cut(&mut self, lost: &[NodeId]) {
+        self.cluster.assert_halted();
+        eventually("the relay has the feed", || self.level_report().filter(|it| it.missing_files == 0));
+        self.cluster.kill(lost);
+        self.cluster.heal();
+    }
+
+    /// The relay's report, if it has the last epoch that was signed.
+    fn level_report(&self) -> Option<tickproof_feed::Report> {
         let Self { cluster, relay, .. } = self;
-        cluster.assert_halted();
-        let (feed, last) =
-            (cluster.feed_file().feed, *cluster.witness.lock().heads.last_key_value().unwrap().0);
-        eventually("the relay has the feed", || {
-            let report = cluster.runtime.block_on(inspect(&feed, &relay.inner)).ok()?;
-            report.newest.filter(|(_, it)| it.head.epoch == Epoch(last) && report.missing_files == 0)
-        });
-        cluster.kill(lost);
-        cluster.heal();
+        let report = cluster.runtime.block_on(inspect(&cluster.feed_file().feed, &relay.inner)).ok()?;
+        let last = *cluster.witness.lock().heads.last_key_value()?.0;
+        (report.newest?.1.head.epoch == Epoch(last)).then_some(report)
     }
 
     pub fn stop_relay(&mut self) {
@@ -973,7 +975,16 @@ fn salvage_from_within_a_gap(trouble: Trouble) {
         cluster.runtime.block_on(has_let_go()).ok()?.then_some(())
     });
     drop(stream);
-    scene.lose(&ALL);
+    // A relay that is behind when the feed halts stays there, since catching up would make its files expire.
+    eventually("the feed halts while the relay is level", || {
+        cluster.heal();
+        cluster.wait_until_all_serve();
+        eventually("the relay is level", || scene.level_report());
+        cluster.join_only(&[]);
+        cluster.assert_halted();
+        scene.level_report()
+    });
+    scene.lose_as_cut(&ALL);
 
     // Its trades no longer reach back to the backup, from which they could be followed.
     let retention = Retention { trades_epochs: (end - page + 1) * PAGE_EPOCHS, ..Retention::FOR_EVER };

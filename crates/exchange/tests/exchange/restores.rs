@@ -266,8 +266,9 @@ fn a_node_that_is_the_last_to_take_history_back_is_not_taken_for_faulty() {
     stream.assert_unacknowledged();
     drop(stream);
     // After a stall the trades lie in a later epoch. Unless the relay has that one, a restore may rightly keep them.
-    let newest = (cluster.status(leader).next_epoch + 3).max(logged.try_recv().unwrap_or(0));
+    let soon = cluster.status(leader).next_epoch + 3;
     cluster.kill(&[leader]);
+    let newest = logged.try_iter().fold(soon, u64::max);
     all.into_iter().for_each(|id| copy(&cluster, id));
 
     cluster.witness.lock().wanted = Some((newest, None));
