@@ -90,7 +90,6 @@ fn a_liar_is_caught_on_every_transport() {
         let report = checked_report(&run.stdout());
         assert!(report["rejections"].as_u64() > Some(0), "{transport:?}: {report}");
         assert!(report["faults"][0]["left"].as_u64() > Some(0), "{transport:?}: {report}");
-        // About one in forty races the liar each second, and may be in its honest spell at the end.
         assert!(report["subscribers_by_relay"][1].as_u64() >= Some(35), "{transport:?}: {report}");
     }
 }

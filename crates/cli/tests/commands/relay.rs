@@ -303,3 +303,17 @@ fn raw_frames_take_only_the_capability_of_the_systemd_unit_and_give_it_up() {
         assert!(status.contains("CapPrm:\t0000000000000000"), "{status}");
     }
 }
+
+#[test]
+fn a_subscriber_keeps_a_connection_to_its_standby_and_fails_over_to_it() {
+    let network = Network::start(1);
+    let standby = OwnRelay::start(&network, &[]);
+    let second = format!("ws://{}", standby.address);
+    let mut watch = watch(&network, &network.relay(0), &["--relay", &second, COUNT]);
+    wait_until("it has a standby", || standby.metric("standbys") == 1.0);
+    network.kill(Node::Relay(0)).unwrap();
+    watch.wait_for_event("a move", |event| event["event"] == "switched");
+    wait_until("the standby has become a subscriber", || {
+        ["standbys", "subscribers", "connections"].map(|name| standby.metric(name)) == [0.0, 1.0, 1.0]
+    });
+}
