@@ -37,6 +37,7 @@ pub(super) struct Search {
 impl Subscriber {
     /// Asks the next relay for what is overdue. With no home, that relay becomes it.
     pub(super) fn step(&mut self, survey: &Survey, now: Nanos) {
+        self.nudge_standby();
         let standby = self.standby();
         if let Some(standby) =
             standby.filter(|_| self.search.steps == 0).map(|standby| &self.contacts[standby])

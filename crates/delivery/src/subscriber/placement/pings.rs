@@ -8,7 +8,7 @@ use tickproof_protocol::{Backoff, Pong, Request};
 
 use super::SLOW;
 use crate::subscriber::Subscriber;
-use crate::subscriber::contact::{Role, Transport};
+use crate::subscriber::contact::{Contact, Role, Transport};
 use crate::subscriber::search::usable;
 use crate::tuning::{OPENING, RENEWAL};
 
@@ -27,6 +27,8 @@ pub struct Pings {
     lead: Nanos,
     /// The edge that the last pong claimed.
     pub end: Epoch,
+    /// What its stream had brought when a search took it from standby, until it has been nudged.
+    bytes_when_asked: Option<u64>,
     /// Whether its pongs have drawn the subscriber from a home that served.
     pub(super) was_chosen: bool,
 }
@@ -37,6 +39,7 @@ impl Subscriber {
         let (index, key_serial) = (self.standby()?, self.lowest_serial());
         let contact = &mut self.contacts[index];
         contact.enlist(Role::Candidate, key_serial, now);
+        contact.pings.bytes_when_asked = Some(contact.bytes);
         Some(index)
     }
 
@@ -74,6 +77,16 @@ impl Subscriber {
         {
             self.placement.nudge_at = now + PING_AGAIN;
             self.tell(home, Transport::Stream, &Request::Ping(0));
+        }
+    }
+
+    /// Call at each step. The same goes for a standby that the step before has asked, and that has not answered.
+    pub(in crate::subscriber) fn nudge_standby(&mut self) {
+        let is_silent =
+            |it: &Contact| it.role == Role::Candidate && it.pings.bytes_when_asked == Some(it.bytes);
+        if let Some(standby) = self.contacts.iter().position(is_silent) {
+            self.contacts[standby].pings.bytes_when_asked = None;
+            self.tell(standby, Transport::Stream, &Request::Ping(0));
         }
     }
 
