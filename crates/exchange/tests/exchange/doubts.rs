@@ -160,17 +160,22 @@ impl Scene {
 
     pub fn kill_as_cut(&mut self, lost: &[NodeId]) {
         self.cluster.assert_halted();
-        eventually("the relay has the feed", || self.level_report().filter(|it| it.missing_files == 0));
+        eventually("the relay has the feed", || {
+            self.report_with(self.last_signed()).filter(|it| it.missing_files == 0)
+        });
         self.cluster.kill(lost);
         self.cluster.heal();
     }
 
-    /// The relay's report, if it has the last epoch that was signed.
-    fn level_report(&self) -> Option<tickproof_feed::Report> {
+    fn last_signed(&self) -> Epoch {
+        Epoch(*self.cluster.witness.lock().heads.last_key_value().unwrap().0)
+    }
+
+    /// The relay's report, if it has that epoch.
+    fn report_with(&self, epoch: Epoch) -> Option<tickproof_feed::Report> {
         let Self { cluster, relay, .. } = self;
         let report = cluster.runtime.block_on(inspect(&cluster.feed_file().feed, &relay.inner)).ok()?;
-        let last = *cluster.witness.lock().heads.last_key_value()?.0;
-        (report.newest?.1.head.epoch == Epoch(last)).then_some(report)
+        (report.newest?.1.head.epoch >= epoch).then_some(report)
     }
 
     pub fn stop_relay(&mut self) {
@@ -979,10 +984,11 @@ fn salvage_from_within_a_gap(trouble: Trouble) {
     eventually("the feed halts while the relay is level", || {
         cluster.heal();
         cluster.wait_until_all_serve();
-        eventually("the relay is level", || scene.level_report());
+        let last = scene.last_signed();
+        eventually("the relay follows", || scene.report_with(last));
         cluster.join_only(&[]);
         cluster.assert_halted();
-        scene.level_report()
+        scene.report_with(scene.last_signed())
     });
     scene.lose_as_cut(&ALL);
 
