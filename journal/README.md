@@ -77,6 +77,8 @@ were measured at the time; [the manual](../docs/performance.md) has the current 
 | [stints](stints.md) | Every signature names the exchange's last stop, so that any rollback is told |
 | [proven-runs](proven-runs.md) | A start is from cold unless most members are known not to be rolled back |
 | [fronts](fronts.md) | Working behind web servers, proxies, balancers and containers |
+| [kinds-of-trade](kinds-of-trade.md) | Each kind of trade has lanes and a market of its own |
+| [since-and-last](since-and-last.md) | Windows that start at a session's start, and prices of any age |
 | [fresh-in-hand](fresh-in-hand.md) | Freshness describes what the user holds |
 | [cursor-acknowledgements](cursor-acknowledgements.md) | A cursor moves only on an acknowledgement |
 | [zones-and-places](zones-and-places.md) | A place is an instant, and zones come from one bundle |
