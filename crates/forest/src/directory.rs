@@ -19,6 +19,7 @@ use crate::fetch::fetch;
 use crate::integers::offsets;
 use crate::names::Names;
 use crate::patched::Patched;
+use crate::prove::Flat;
 use crate::span::EMPTY;
 use crate::write::put_lane_label;
 
@@ -231,13 +232,20 @@ impl Directory {
         (0..HEIGHTS).for_each(|height| fetch(block.node((leaf >> height) ^ 1)));
     }
 
-    /// Writes the paths from some leaves, in rising order, to the root.
-    pub fn put_paths(&self, wanted: &[Wanted], paths: &mut impl PathSink) {
-        self.put_paths_under(merkle::height(self.len() as u32), 0, wanted, paths);
+    /// Writes the paths from some leaves, in rising order, to the root. It reads what it can from its `flat` copy.
+    pub fn put_paths(&self, flat: Flat<'_>, wanted: &[Wanted], paths: &mut impl PathSink) {
+        self.put_paths_under(flat, merkle::height(self.len() as u32), 0, wanted, paths);
     }
 
     /// The same to the node at `height` and `index`.
-    pub fn put_paths_under(&self, height: u32, index: u32, wanted: &[Wanted], paths: &mut impl PathSink) {
+    pub fn put_paths_under(
+        &self,
+        flat: Flat<'_>,
+        height: u32,
+        index: u32,
+        wanted: &[Wanted],
+        paths: &mut impl PathSink,
+    ) {
         if wanted.is_empty() {
             return paths.digest(self.node(height, index));
         }
@@ -245,7 +253,10 @@ impl Directory {
         let (last, all) = (self.len() as u32 - 1, (1 << height) - 1);
         let mut below_fork = all;
         for (at, &(place, leaf)) in wanted.iter().enumerate() {
-            let sibling = |height: u32| self.node(height, (place >> height) ^ 1);
+            let sibling = |height: u32| {
+                let index = (place >> height) ^ 1;
+                flat.node(height, index).unwrap_or_else(|| self.node(height, index))
+            };
             let mut lefts = place & below_fork;
             while let Some(height) = lefts.checked_ilog2() {
                 paths.digest(sibling(height));

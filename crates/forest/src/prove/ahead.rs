@@ -5,6 +5,7 @@
 
 use std::sync::Arc;
 
+use smallvec::SmallVec;
 use tickproof_core::proof::pass::Pass;
 
 use super::steps::Stride;
@@ -18,6 +19,8 @@ const MAX_RECORDS: usize = 256;
 
 /// The most lanes of one stream that are fetched. More would push out those of the streams before it.
 const MAX_LANES: usize = 64;
+/// More lanes than most batches have.
+const USUAL_LANES: usize = 512;
 
 /// A lane's record in a page.
 pub(super) type Coming = (Arc<PageFile>, u32);
@@ -32,7 +35,7 @@ impl Prover {
         let cut = cut.filter(|(stream, horizon)| stream.held.is_cut(*horizon));
         streams.clone().for_each(|stream| stream.lanes.fetch());
         cut.clone().for_each(|(stream, _)| stream.held.fetch());
-        streams.for_each(|stream| fetch_steps(view, stream));
+        fetch_steps(view, streams);
         let records = cut
             .flat_map(|(Stream { plan, schedule, known, held, .. }, horizon)| {
                 let leads = Pass::entering(plan, *schedule, *known, end).lead(2 * PAGE_EPOCHS) > 0;
@@ -45,19 +48,31 @@ impl Prover {
     }
 }
 
-/// Fetches the update of a stream's cohort, or else the steps of its lanes and the foot of their paths.
+/// Fetches the update of each stream's cohort, or else the steps of its lanes and the foot of their paths.
 #[inline]
-fn fetch_steps(view: &View, stream: &Stream) {
+fn fetch_steps<'a>(view: &View, streams: impl Iterator<Item = &'a Stream>) {
     let (state, directory) = (&*view.state, &*view.state.directory);
-    let pass = Pass::entering(&stream.plan, stream.schedule, stream.known, state.end);
-    let (stride, is_alone) = (Stride::of(view, &pass), stream.lanes.count(state, pass.scope) == 1);
-    for (lane, _) in stream.lanes.each(state, pass.scope).take(MAX_LANES) {
-        let place = directory.places.of(lane);
-        if is_alone && stride.is_some_and(|stride| stride.shared.updates.fetch(place, stride.filter)) {
-            return;
-        } else if !stride.is_some_and(|stride| stride.shared.steps.fetch(place, stride.filter)) {
+    let mut lanes = SmallVec::<[_; USUAL_LANES]>::new();
+    for stream in streams {
+        let pass = Pass::entering(&stream.plan, stream.schedule, stream.known, state.end);
+        let (stride, is_alone) = (Stride::of(view, &pass), stream.lanes.count(state, pass.scope) == 1);
+        let (shared, filter) = (stride.map(|stride| stride.shared), stride.and_then(|stride| stride.filter));
+        for (lane, _) in stream.lanes.each(state, pass.scope).take(MAX_LANES) {
+            let place = directory.places.of(lane);
+            shared.inspect(|shared| if is_alone { &shared.updates } else { &shared.steps }.fetch_slot(place));
+            lanes.push((place, is_alone, shared, filter));
+        }
+    }
+    let flat = view.moments.steps.get().map(|steps| steps.flat.get()).unwrap_or_default();
+    for &(place, is_alone, shared, filter) in &lanes {
+        if is_alone && shared.is_some_and(|shared| shared.updates.fetch(place, filter)) {
+            continue;
+        }
+        if !shared.is_some_and(|shared| shared.steps.fetch(place, filter)) {
             fetch(directory.at(place));
         }
-        directory.fetch_path(place);
+        if !flat.fetch_path(place) {
+            directory.fetch_path(place);
+        }
     }
 }

@@ -76,7 +76,7 @@ impl Prover {
                 }
                 // It goes ahead of the bundle's other updates, so it must be its stream's first.
                 let is_first = self.updates.last().is_none_or(|last| last.stream != index);
-                if may_share && is_first && stream.follow_cohort(view, id, out).is_some() {
+                if may_share && is_first && self.follow_cohort(view, stream, id, out).is_some() {
                     shared += 1;
                     break;
                 }
@@ -143,7 +143,7 @@ impl Prover {
         self.proofs.len()
     }
 
-    pub(super) fn clear(&mut self) {
+    fn clear(&mut self) {
         self.updates.clear();
         self.proofs.clear();
         self.places.clear();
@@ -222,7 +222,7 @@ impl Prover {
             self.wanted.dedup();
             self.buffer.clear();
             let mut paths = Paths::new(&mut self.buffer);
-            put_paths(at, None, &self.wanted, &mut paths);
+            put_paths(view, at, None, &self.wanted, &mut paths);
             paths.finish();
             SharedPaths::put(&at.signed, &self.buffer, out);
             for update in group {
@@ -262,7 +262,7 @@ impl Prover {
         self.put_frame(update, out, |out| {
             let mut paths =
                 Paths::new(out).building_on(held, builds_on.then_some(&self.siblings), self.wanted.len());
-            put_paths(at, node, &self.wanted, &mut paths);
+            put_paths(view, at, node, &self.wanted, &mut paths);
             let shown = paths.finish();
             *siblings = if update.holds && !self.wanted.is_empty() { shown } else { 0 };
         });
@@ -279,7 +279,8 @@ impl Prover {
         self.wanted.sort_unstable_by_key(|(place, _)| *place);
         let node = signed_node(before, self.wanted.iter().map(|(place, _)| *place));
         let mut anchors = node.map(|(node, _)| Some(node)).into_iter().chain([None]);
-        let mut gather = |node| self.siblings.gather(|paths| put_paths(before, node, &self.wanted, paths));
+        let mut gather =
+            |node| self.siblings.gather(|paths| put_paths(view, before, node, &self.wanted, paths));
         anchors.any(|node| gather(node) == held).then_some(())
     }
 
@@ -324,11 +325,19 @@ pub(super) fn signed_node(at: &Moment, mut places: impl Iterator<Item = u32>) ->
 }
 
 /// Writes the paths to a node, or else to the head.
-pub(super) fn put_paths(at: &Moment, node: Option<Node>, wanted: &[Wanted], paths: &mut impl PathSink) {
+pub(super) fn put_paths(
+    view: &View,
+    at: &Moment,
+    node: Option<Node>,
+    wanted: &[Wanted],
+    paths: &mut impl PathSink,
+) {
+    let steps = view.moments.steps.get().filter(|_| at.end() == view.state.end);
+    let flat = steps.map(|steps| steps.flat.get_for(&at.directory, wanted.len())).unwrap_or_default();
     if let Some((height, index)) = node {
-        at.directory.put_paths_under(height, index, wanted, paths);
+        at.directory.put_paths_under(flat, height, index, wanted, paths);
     } else {
-        at.directory.put_paths(wanted, paths);
+        at.directory.put_paths(flat, wanted, paths);
         paths.digest(&at.tables);
         paths.pair();
     }

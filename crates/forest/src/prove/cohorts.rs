@@ -20,50 +20,58 @@ const SINGLE_UPDATES: u32 = 16;
 /// Lower ids take one byte, as the one in a shared update does.
 const SHORT_IDS: u32 = 0x80;
 
-impl Stream {
-    /// Appends its cohort's update, with the anchor, and advances it, if it has a cohort whose update has been made.
+impl Prover {
+    /// Appends the update of a stream's cohort with its anchor, and advances the stream, if that update has been made.
     #[inline]
-    pub(super) fn follow_cohort(&mut self, view: &View, id: u32, out: &mut Vec<u8>) -> Option<()> {
-        let (stride, &[(lane, true)]) = self.stride(view).filter(|_| id < SHORT_IDS)? else { return None };
+    pub(super) fn follow_cohort(
+        &mut self,
+        view: &View,
+        stream: &mut Stream,
+        id: u32,
+        out: &mut Vec<u8>,
+    ) -> Option<()> {
+        let (stride, &[(lane, true)]) = stream.stride(view).filter(|_| id < SHORT_IDS)? else { return None };
         let place = view.state.directory.places.of(lane);
         let Some(&[held, siblings, id_at, ref update @ ..]) = stride.shared.updates.get(place, stride.filter)
         else {
-            let make = |places, run: &mut Run| make_updates(Stride { filter: None, ..stride }, places, run);
+            let make =
+                |places, run: &mut Run| self.make_updates(Stride { filter: None, ..stride }, places, run);
             stride
                 .step(place)
                 .inspect(|_| stride.shared.updates.count(place, view.state.lanes(), SINGLE_UPDATES, make));
             return None;
         };
-        let start = (self.siblings == u32::from(held)).then_some(out.len())?;
+        let start = (stream.siblings == u32::from(held)).then_some(out.len())?;
         out.extend_from_slice(update);
         out[start + usize::from(id_at)] = id as u8;
-        (self.known, self.siblings) = (view.state.end, siblings.into());
+        (stream.known, stream.siblings) = (view.state.end, siblings.into());
         Some(())
     }
-}
 
-/// Each starts with three bytes: how many siblings a member holds before it and after it, and where its id is.
-#[cold]
-fn make_updates(stride: Stride<'_>, places: Range<u32>, run: &mut Run) {
-    let mut prover = Prover::default();
-    places.for_each(|place| {
-        run.put(place, |out| {
-            prover.put_for_cohort(&stride, place, out)?;
-            *stride.shared.steps.run(place)?.bounds(place)
-        })
-    });
-}
+    #[cold]
+    fn make_updates(&mut self, stride: Stride<'_>, places: Range<u32>, run: &mut Run) {
+        // A bundle is in the making.
+        let (proof_bytes, leaves) = (self.proofs.len(), self.places.len());
+        for place in places {
+            run.put(place, |out| {
+                self.put_for_cohort(&stride, place, out)?;
+                *stride.shared.steps.run(place)?.bounds(place)
+            });
+            self.proofs.truncate(proof_bytes);
+            self.places.truncate(leaves);
+        }
+    }
 
-impl Prover {
-    /// Proves a step for a member whose last update was under the lane's signed node too.
+    /// Proves a step for a member whose last update was under the lane's signed node too. Three bytes come first:
+    /// how many siblings the member holds before the update and after it, and where its id is.
     fn put_for_cohort(&mut self, stride: &Stride<'_>, place: u32, out: &mut Vec<u8>) -> Option<()> {
         let view = stride.view;
         let (before, at) = (view.moments.at(stride.from)?, view.moments.newest()?);
         let (old_place, _) = before.directory.find(at.directory.at(place).lane)?;
         let ((old_node, _), (node, signed)) =
             (signed_node(before, [old_place].into_iter())?, signed_node(at, [place].into_iter())?);
-        let held = count_siblings(|paths| put_paths(before, Some(old_node), &[(old_place, Some(0))], paths));
-        self.clear();
+        let held =
+            count_siblings(|paths| put_paths(view, before, Some(old_node), &[(old_place, Some(0))], paths));
         self.add_steps(stride, [Some(place)].into_iter(), 0)?;
         let (update, mut siblings) = (self.updates.pop()?, held);
         out.extend([0; 3]);

@@ -4,6 +4,7 @@ mod ahead;
 mod bundle;
 mod cohorts;
 mod cut;
+mod flat;
 mod held;
 mod lanes;
 mod market;
@@ -19,6 +20,7 @@ use std::ops::Range;
 
 pub use bundle::{Packed, Packing};
 pub use cut::Room;
+pub(crate) use flat::Flat;
 pub(crate) use once::CostlyBundles;
 pub(crate) use steps::Steps;
 pub use stream::{Estimate, Stream, StreamKey};

@@ -12,7 +12,7 @@ use tickproof_core::query::{Bounds, Filter, Overlap};
 use crate::fetch::fetch;
 
 /// The places that can have pieces. Later lanes seldom trade.
-const PLACES: usize = 1 << 14;
+pub(super) const PLACES: usize = 1 << 14;
 /// The places in a run.
 pub(super) const RUN_PLACES: usize = 32;
 /// Enough for most pieces.
@@ -55,6 +55,12 @@ impl Runs {
         fetch(run.piece(place));
         filter.inspect(|_| fetch(run.bounds(place)));
         true
+    }
+
+    /// Fetches what says where a place's piece is.
+    #[inline]
+    pub fn fetch_slot(&self, place: u32) {
+        self.0.get().and_then(|slots| slots.get(place as usize / RUN_PLACES)).into_iter().for_each(fetch);
     }
 
     /// The run that holds a place, if it has been made.

@@ -11,6 +11,7 @@ use tickproof_core::proof::lane::{Prices, SAME};
 use tickproof_core::proof::pass::Pass;
 use tickproof_core::query::{Bounds, Filter};
 
+use super::flat::LazyFlat;
 use super::lanes::{Opened, is_one_piece, links_of, put_held_links, put_held_totals};
 use super::runs::{RUN_PLACES, Run, Runs};
 use super::{Proven, Prover, Stream};
@@ -22,9 +23,13 @@ const SINGLE_STEPS: u32 = 3;
 /// The most epochs in a step. Few subscribers with a longer one are due together.
 const MAX_EPOCHS: usize = 32;
 
-/// By the epochs in a step: what is shared by those who follow chains of prices, and by those who follow totals.
+/// All that one view's live updates share.
 #[derive(Default)]
-pub(crate) struct Steps([[Shared; 2]; MAX_EPOCHS]);
+pub(crate) struct Steps {
+    /// By the epochs in a step: for those who follow chains of prices, and for those who follow totals.
+    strides: [[Shared; 2]; MAX_EPOCHS],
+    pub(super) flat: LazyFlat,
+}
 
 /// What is shared by those who take steps of one length and form.
 #[derive(Default)]
@@ -54,7 +59,8 @@ impl<'a> Stride<'a> {
         if epochs.end != view.state.end || (plan.uses_bars && !is_one_piece(pass)) {
             return None;
         }
-        let forms = view.moments.steps.get()?.0.get((epochs.end - epochs.start).checked_sub(1)? as usize)?;
+        let forms =
+            view.moments.steps.get()?.strides.get((epochs.end - epochs.start).checked_sub(1)? as usize)?;
         let filter = (!plan.uses_bars).then_some(&plan.filter);
         Some(Self { view, shared: &forms[usize::from(by_totals)], from: epochs.start, by_totals, filter })
     }
@@ -81,12 +87,12 @@ impl<'a> Stride<'a> {
         let olds =
             leaves.clone().map(|leaf| Some(before?.directory.find(leaf.lane)?.1).inspect(|old| fetch(*old)));
         let olds = SmallVec::<[_; RUN_PLACES]>::from_iter(olds);
-        let (mut links, mut counts) = (Vec::new(), [0; RUN_PLACES]);
+        let (mut links, mut counts) = (SmallVec::<[_; 10 * RUN_PLACES]>::new(), [0; RUN_PLACES]);
         for ((leaf, old), count) in leaves.clone().zip(&olds).zip(&mut counts).filter(|_| !self.by_totals) {
             let found = old.iter().flat_map(|old| links_of(view, leaf, old, self.from..view.state.end));
             *count = found.map(|link| links.push(link)).count();
         }
-        let (mut links, mut prices) = (links.into_iter(), SmallVec::<[Prices; MAX_EPOCHS]>::new());
+        let (mut links, mut prices) = (links.iter(), SmallVec::<[Prices; MAX_EPOCHS]>::new());
         for (((place, leaf), old), count) in places.zip(leaves).zip(olds).zip(counts) {
             prices.clear();
             prices.extend(links.by_ref().take(count).map(|link| link.prices()));
