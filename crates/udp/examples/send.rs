@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use clap::Parser;
 use rustix::time::{ClockId, clock_gettime};
-use tickproof_udp::{Ends, Interface, Port};
+use tickproof_udp::{Ends, Interface, Port, RouteNote};
 
 /// Datagrams that leave together, about once a millisecond.
 const BURST: u32 = 100;
@@ -44,6 +44,7 @@ fn main() -> std::io::Result<()> {
 
 fn time(mut port: Port, args: &Args) {
     let (train, mut next) = (vec![7; args.bytes], 0);
+    let mut notes = vec![RouteNote::default(); args.peers as usize];
     let cpu = || Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).expect("it is not negative");
     let mut run = |bursts: u32| {
         let start = cpu();
@@ -51,7 +52,7 @@ fn time(mut port: Port, args: &Args) {
             for _ in 0..BURST {
                 next = (next + 7919) % args.peers;
                 let remote = (Ipv4Addr::from(args.to.ip().to_bits() + next), args.to.port()).into();
-                port.send(Ends { remote, local: None }, &train, 1452);
+                port.send_noted(Ends { remote, local: None }, &mut notes[next as usize], &train, 1452);
             }
             port.flush();
             thread::sleep(Duration::from_millis(1));

@@ -25,3 +25,7 @@ pub struct Ends {
     /// The one that the peer asked, if the port is bound to all of the machine's.
     pub local: Option<IpAddr>,
 }
+
+/// What a [`Port`] has learnt of the route to one peer. The caller keeps it beside the peer's [`Ends`], which spares the port
+/// a table of peers and a cache miss for each train. It starts as zeros, and must again whenever the ends change.
+pub type RouteNote = [u32; 3];

@@ -11,7 +11,7 @@ use socket2::{Domain, SockFilter, SockRef, Socket, Type};
 use crate::batch::Batch;
 use crate::queue::{Queue, Train};
 use crate::raw::Framer;
-use crate::{Ends, Inbox, Interface, Sent};
+use crate::{Ends, Inbox, Interface, RouteNote, Sent};
 
 /// Asked of the kernel for each direction: an epoch's datagrams, or the requests of a mass failover.
 const SOCKET_BUFFER_BYTES: usize = 8 << 20;
@@ -65,7 +65,7 @@ impl Port {
         self.address
     }
 
-    /// From now on, datagrams whose route leads through `interface` leave as raw frames.
+    /// From now on, [noted](Self::send_noted) datagrams whose route leads through `interface` leave as raw frames.
     pub fn send_raw(&mut self, interface: &Interface) -> io::Result<()> {
         self.framer = Some(Framer::new(interface, self.address)?);
         Ok(())
@@ -93,10 +93,21 @@ impl Port {
         }
     }
 
+    /// The same for a peer that is sent to again and again, and so may get raw frames.
+    #[inline]
+    pub fn send_noted(&mut self, ends: Ends, note: &mut RouteNote, train: &[u8], segment: usize) {
+        if !self
+            .framer
+            .as_mut()
+            .is_some_and(|framer| framer.offer(ends, note, train, segment, &mut self.sent))
+        {
+            self.send(ends, train, segment);
+        }
+    }
+
     /// Sends all that is queued. After a false, raw frames still wait for the card: call it again in a millisecond.
     pub fn flush(&mut self) -> bool {
-        let is_flushed =
-            self.framer.as_mut().is_none_or(|framer| framer.take(&mut self.queue, &mut self.sent));
+        let is_flushed = self.framer.as_mut().is_none_or(Framer::flush);
         self.batch.send(&self.queue, &self.socket, &mut self.sent);
         self.queue.bytes.clear();
         self.queue.trains.clear();

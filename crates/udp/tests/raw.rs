@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use rustix::thread::{CapabilitySet, capabilities, move_into_link_name_space, set_capabilities};
 use socket2::{Socket, Type};
-use tickproof_udp::{Ends, Interface, Port};
+use tickproof_udp::{Ends, Interface, Port, RouteNote};
 
 /// Set once the test runs in its own namespace.
 const INSIDE: &str = "TICKPROOF_TEST_INSIDE";
@@ -60,6 +60,7 @@ fn wire() {
 struct Peer {
     socket: UdpSocket,
     ends: Ends,
+    note: RouteNote,
     sent: u64,
 }
 
@@ -79,7 +80,7 @@ impl Peer {
         };
         let [remote, local] =
             [socket.local_addr(), socket.peer_addr()].map(|address| mapped(address.unwrap()));
-        Self { socket, ends: Ends { remote, local: Some(local.ip()) }, sent: 0 }
+        Self { socket, ends: Ends { remote, local: Some(local.ip()) }, note: RouteNote::default(), sent: 0 }
     }
 
     /// Sends it trains of two until one arrives whole that went as raw frames, or that did not.
@@ -91,7 +92,7 @@ impl Peer {
             self.sent += 1;
             let train: Vec<u8> = self.sent.to_le_bytes().into_iter().cycle().take(SEGMENT + 301).collect();
             let before = port.sent().frames;
-            port.send(self.ends, &train, SEGMENT);
+            port.send_noted(self.ends, &mut self.note, &train, SEGMENT);
             port.flush();
             let mut came = Vec::new();
             while let Ok(count) = self.socket.recv(&mut bytes) {

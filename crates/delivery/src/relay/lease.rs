@@ -9,7 +9,7 @@ use super::queries::Queries;
 use super::queues::{Filing, Rank};
 use super::send::Kept;
 use super::tuning::{SHORT_FOR, TRIAL};
-use super::{JobId, Path, Place, StreamId};
+use super::{JobId, Path, PathNote, Place, StreamId};
 use crate::tuning::LEASE;
 use crate::tuning::MARGIN;
 
@@ -70,6 +70,7 @@ pub(super) enum Route {
 pub(super) struct ByDatagram {
     pub tag: Tag,
     pub path: Path,
+    pub note: PathNote,
     pub counter: u32,
     /// The number of the last train.
     pub train: u8,
@@ -192,6 +193,7 @@ impl ByDatagram {
         Self {
             tag,
             path,
+            note: PathNote::default(),
             counter: 0,
             train: 0,
             kept: None,

@@ -35,7 +35,7 @@ use rand::Rng;
 use rand::rngs::SmallRng;
 use rustc_hash::FxHashMap;
 use slab::Slab;
-pub use source::{Asker, Declined, Job, JobId, Path, Place, Source, StreamId, Urgency, Wire};
+pub use source::{Asker, Declined, Job, JobId, Path, PathNote, Place, Source, StreamId, Urgency, Wire};
 pub use stats::{LinkStats, Stats};
 use tickproof_core::{Cursor, Epoch, Feed, Nanos, SECOND};
 use tickproof_protocol::{CookieKey, FeedPrefix, Intent, Reply, Tag, TokenBucket};

@@ -118,6 +118,7 @@ impl<S: Source> Relay<S> {
 
         let Route::Datagrams(route) = &mut lease.route else { return };
         if route.path != path {
+            route.note = Default::default();
             lease.marks.void();
         }
         (route.counter, route.path) = (want.counter, path);

@@ -84,6 +84,12 @@ pub trait Wire {
     /// Sends datagrams that lie end to end. Each but the last is `segment_bytes` long.
     fn datagrams(&mut self, path: &Path, bytes: &[u8], segment_bytes: usize);
 
+    /// The same to a lease, which keeps a `note` of its path for the driver.
+    #[inline]
+    fn train(&mut self, path: &Path, _note: &mut PathNote, bytes: &[u8], segment_bytes: usize) {
+        self.datagrams(path, bytes, segment_bytes);
+    }
+
     /// Takes all of `bytes` for a stream. After a false, nothing more is written until
     /// [`Relay::handle_writable`](super::Relay::handle_writable).
     fn write(&mut self, stream: StreamId, bytes: &[u8]) -> bool;
@@ -100,6 +106,9 @@ pub struct Path {
     /// The address that it reached, which replies must come from, if the socket has several.
     pub local: Option<IpAddr>,
 }
+
+/// Whatever a driver has learnt of a [`Path`]. It is zeros for a new one.
+pub type PathNote = [u32; 3];
 
 /// The driver's name for a connection. It may be used again once the connection has closed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]

@@ -8,7 +8,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use socket2::{Domain, Socket, Type};
 use tickproof_protocol::MAX_DATAGRAM_BYTES;
-use tickproof_udp::{Inbox, Interface, Port};
+use tickproof_udp::{Inbox, Interface, Port, RouteNote};
 
 use super::script::Script;
 use super::{Orders, Peer, dialect};
@@ -69,14 +69,15 @@ pub fn serve_datagrams(orders: &Orders) -> Result<()> {
             *seat.context("a stranger called")? = Some(ends);
         }
     }
-    let seats: Vec<_> = seats.into_iter().flatten().collect();
+    let mut seats: Vec<_> = seats.into_iter().flatten().map(|ends| (ends, RouteNote::default())).collect();
     for (tick, frames) in (0..).zip(&due) {
         clock.sleep_until(orders.time_ns(tick));
         let mut trains = frames.chunk_by(|a, b| a.0 == b.0).peekable();
         while trains.peek().is_some() {
             for frames in trains.by_ref().take(TURN_TRAINS) {
                 put_frames(frames, tick, &mut out);
-                port.send(seats[frames[0].0], &out, MAX_DATAGRAM_BYTES);
+                let (ends, note) = &mut seats[frames[0].0];
+                port.send_noted(*ends, note, &out, MAX_DATAGRAM_BYTES);
             }
             while !port.flush() {
                 thread::sleep(Duration::from_millis(1));

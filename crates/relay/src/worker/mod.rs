@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 
 use mio::{Events, Poll, Token};
 use tickproof_core::{MS, Nanos, SECOND, nanos};
-use tickproof_delivery::relay::{self as machine, Path, StreamId, Wire};
+use tickproof_delivery::relay::{self as machine, Path, PathNote, StreamId, Wire};
 use tickproof_feed::Follower;
 use tickproof_proving::{Errand, Proving};
 use tickproof_udp::{Ends, Port};
@@ -209,6 +209,20 @@ impl Wire for Sockets {
     fn datagrams(&mut self, &Path { remote, local }: &Path, bytes: &[u8], segment_bytes: usize) {
         self.sampler.count(remote.ip(), bytes.len());
         self.port.iter_mut().for_each(|port| port.send(Ends { remote, local }, bytes, segment_bytes));
+    }
+
+    #[inline]
+    fn train(
+        &mut self,
+        &Path { remote, local }: &Path,
+        note: &mut PathNote,
+        bytes: &[u8],
+        segment_bytes: usize,
+    ) {
+        self.sampler.count(remote.ip(), bytes.len());
+        self.port
+            .iter_mut()
+            .for_each(|port| port.send_noted(Ends { remote, local }, note, bytes, segment_bytes));
     }
 
     #[inline]

@@ -1,11 +1,12 @@
 //! A running relay: the production machine and prover, and a turn of each of its threads.
 
 use std::collections::VecDeque;
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::sync::Arc;
 use std::time::Duration;
 
 use tickproof_core::{Nanos, nanos};
-use tickproof_delivery::relay::{Path, Relay, StreamId, Wire};
+use tickproof_delivery::relay::{Path, PathNote, Relay, StreamId, Wire};
 use tickproof_forest::{Prover, View};
 use tickproof_protocol::Request;
 use tickproof_proving::{Errand, Proving};
@@ -46,6 +47,13 @@ struct Sockets<'a> {
 }
 
 impl Wire for Sockets<'_> {
+    fn train(&mut self, path: &Path, note: &mut PathNote, bytes: &[u8], segment_bytes: usize) {
+        let own = [BuildHasherDefault::<DefaultHasher>::new().hash_one(path.remote) as u32; 3];
+        assert!([PathNote::default(), own].contains(note), "a lease has kept the note of another path");
+        *note = own;
+        self.datagrams(path, bytes, segment_bytes);
+    }
+
     fn datagrams(&mut self, path: &Path, bytes: &[u8], segment_bytes: usize) {
         self.net.send_batch(self.relay, path.remote, bytes, segment_bytes);
     }

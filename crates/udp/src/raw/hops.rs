@@ -1,16 +1,16 @@
-//! Remembers where the kernel would send each peer's frames, for as long as that holds.
+//! Finds where the kernel would send a peer's frames. The answer is kept by whoever keeps the peer, and holds until
+//! the routes change.
 
 use std::collections::HashMap;
 use std::io;
 use std::net::IpAddr;
 use std::time::{Duration, Instant};
 
-use rustc_hash::FxHashMap;
-
 use super::netlink::{Card, Change, Mac, Netlink};
+use crate::RouteNote;
 
-/// All is forgotten at this many peers, since nothing says when one has left.
-const MAX_PEERS: usize = 1 << 18;
+/// All is forgotten at this many neighbours, since nothing says when one is no longer needed.
+const MAX_NEIGHBOURS: usize = 1 << 18;
 /// The time between looks at what has changed.
 const LOOK_EVERY: Duration = Duration::from_millis(20);
 /// Routes asked for between looks, at about 5 µs each. Other peers' datagrams go by the socket meanwhile.
@@ -34,7 +34,8 @@ pub(super) struct Hops {
     port: u16,
     /// `None` while the interface is gone.
     card: Option<Card>,
-    peers: Peers,
+    /// Counts the times that all was forgotten, from 1. A note of an earlier era is void.
+    era: u32,
     neighbours: Vec<Neighbour>,
     places: HashMap<IpAddr, u32>,
     looked_at: Instant,
@@ -48,37 +49,8 @@ struct Neighbour {
     needs_reminder: bool,
 }
 
-/// The place in `neighbours` and the MTU, unless the route leads elsewhere.
-type Route = Option<(u32, u16)>;
-
-/// By local address, remote address and remote port. Each family has its own table, so that the commoner takes few cache lines.
-#[derive(Default)]
-struct Peers {
-    v4: FxHashMap<(u32, u32, u16), Route>,
-    v6: FxHashMap<Peer, Route>,
-}
-
+/// The local address, the remote address and the remote port.
 type Peer = (IpAddr, IpAddr, u16);
-
-impl Peers {
-    #[inline]
-    fn v4_key(peer: Peer) -> Option<(u32, u32, u16)> {
-        let (IpAddr::V4(from), IpAddr::V4(to), port) = peer else { return None };
-        Some((from.to_bits(), to.to_bits(), port))
-    }
-
-    #[inline]
-    fn get(&self, peer: Peer) -> Option<Route> {
-        Self::v4_key(peer).map_or_else(|| self.v6.get(&peer), |key| self.v4.get(&key)).copied()
-    }
-
-    fn insert(&mut self, peer: Peer, route: Route) {
-        match Self::v4_key(peer) {
-            Some(key) => self.v4.insert(key, route),
-            None => self.v6.insert(peer, route),
-        };
-    }
-}
 
 impl Hops {
     pub fn new(name: &str, index: u32, port: u16) -> io::Result<Self> {
@@ -89,7 +61,7 @@ impl Hops {
             name: name.into(),
             index,
             port,
-            peers: Peers::default(),
+            era: 1,
             neighbours: Vec::new(),
             places: HashMap::new(),
             looked_at: Instant::now(),
@@ -108,7 +80,7 @@ impl Hops {
             self.reminded_at = now;
             self.neighbours.iter_mut().for_each(|neighbour| neighbour.needs_reminder = true);
         }
-        let mut forget = self.peers.v4.len() + self.peers.v6.len() >= MAX_PEERS;
+        let mut forget = self.neighbours.len() >= MAX_NEIGHBOURS;
         while let Some(change) = self.netlink.change() {
             match change {
                 Change::Neighbour { interface, address, mac } if interface == self.index => {
@@ -119,7 +91,7 @@ impl Hops {
             }
         }
         if forget {
-            self.peers = Peers::default();
+            self.era = self.era.checked_add(1).unwrap_or(1);
             self.neighbours.clear();
             self.places.clear();
             let had_card = self.card.is_some();
@@ -133,20 +105,24 @@ impl Hops {
         }
     }
 
-    /// `None` leaves this datagram to the kernel.
+    /// `None` leaves this datagram to the kernel. The peer's `note` has an era, a place in `neighbours` and an MTU, which is
+    /// 0 if the route leads elsewhere.
     #[inline]
-    pub fn find(&mut self, peer: Peer) -> Option<Hop> {
+    pub fn find(&mut self, peer: Peer, note: &mut RouteNote) -> Option<Hop> {
         let card = self.card?;
-        let (place, mtu) = self.peers.get(peer).or_else(|| self.learn(peer, card))??;
+        if note[0] != self.era {
+            *note = self.learn(peer, card)?;
+        }
+        let [_, place, mtu @ (1..)] = *note else { return None };
         let neighbour = &mut self.neighbours[place as usize];
         if std::mem::take(&mut neighbour.needs_reminder) {
             return None;
         }
-        Some(Hop { from: card.mac, to: neighbour.mac?, mtu: mtu.into() })
+        Some(Hop { from: card.mac, to: neighbour.mac?, mtu: mtu as usize })
     }
 
     #[cold]
-    fn learn(&mut self, peer @ (from, to, port): Peer, card: Card) -> Option<Route> {
+    fn learn(&mut self, (from, to, port): Peer, card: Card) -> Option<RouteNote> {
         self.questions = self.questions.checked_sub(1)?;
         let route = self
             .netlink
@@ -158,9 +134,9 @@ impl Hops {
                 self.neighbours.push(Neighbour { mac, needs_reminder: false });
                 self.neighbours.len() as u32 - 1
             });
-            (place, route.mtu.unwrap_or(usize::MAX).min(card.mtu).min(u16::MAX.into()) as u16)
+            (place, route.mtu.unwrap_or(usize::MAX).min(card.mtu) as u32)
         });
-        self.peers.insert(peer, learnt);
-        Some(learnt)
+        let (place, mtu) = learnt.unwrap_or_default();
+        Some([self.era, place, mtu])
     }
 }

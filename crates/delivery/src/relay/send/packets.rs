@@ -31,7 +31,7 @@ impl<S: Source> Relay<S> {
                 let slice = route.take_slice(whole, self.rate.slice_bytes());
                 train.encode(route.tag, slice, is_marked, &mut self.packets);
                 route.note_sent(self.packets.len(), now);
-                wire.datagrams(&route.path, &self.packets, datagram_bytes);
+                wire.train(&route.path, &mut route.note, &self.packets, datagram_bytes);
                 (slice.count_ones() as usize, self.packets.len(), train.number)
             }
             Route::Stream(route) => {
@@ -88,7 +88,7 @@ impl<S: Source> Relay<S> {
         let packets = self.packets.len().div_ceil(datagram_bytes);
         if packets > 0 {
             route.note_sent(self.packets.len(), now);
-            wire.datagrams(&route.path, &self.packets, datagram_bytes);
+            wire.train(&route.path, &mut route.note, &self.packets, datagram_bytes);
             // A request that has crossed these is as idle as one that crossed the train.
             let train_left = lease.sent_at;
             lease
