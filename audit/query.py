@@ -68,6 +68,7 @@ class Query:
     """Whether the window is a period that starts anew. Such a query is aligned."""
     phase: int = 0
     """How many epochs of the first period lie before the genesis. See `placed`."""
+    on_change: bool = False
 
     @classmethod
     def from_json(cls, fields: dict[str, Any]) -> Self:
@@ -123,6 +124,9 @@ class Query:
         return text + f" GROUP BY {', '.join(self.groups[::order])}" * bool(self.groups)
 
     def text(self, epoch_ns: int, respelt: bool = False) -> str:
+        return self._timed(epoch_ns, respelt) + " ON CHANGE" * self.on_change
+
+    def _timed(self, epoch_ns: int, respelt: bool) -> str:
         def duration(epochs: int) -> str:
             ns = epochs * epoch_ns
             return f"{decimals.show(ns)}s" if respelt else f"{ns // 10**6}ms"

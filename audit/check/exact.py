@@ -5,6 +5,7 @@ import json
 from collections.abc import Iterator
 from itertools import zip_longest
 
+from audit.check.changes import spelt_out
 from audit.check.history import Subscriber
 from audit.check.oracle import Aggregate, Series, printed, window
 from audit.check.tape import Tape
@@ -20,7 +21,8 @@ Opinions = dict[tuple[Query, int], bytes]
 def check(subscriber: Subscriber, tape: Tape, settings: Settings, verdict: Verdict) -> Opinions:
     opinions: Opinions = {}
     for number, query in enumerate(subscriber.queries):
-        if results := list(subscriber.results(number)):
+        claimed = spelt_out(subscriber, number, settings, verdict)
+        if results := list(claimed if query.on_change else subscriber.results(number)):
             name = f"{subscriber.name} query {number}"
             opinions |= check_query(name, query, results, tape, settings, verdict)
     _check_never_traded(subscriber, tape, verdict)

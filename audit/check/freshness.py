@@ -33,6 +33,8 @@ def check_fresh(subscriber: Subscriber, settings: Settings, verdict: Verdict) ->
 def check_stale(subscriber: Subscriber, settings: Settings, verdict: Verdict) -> None:
     for run in subscriber.runs:
         for number, query in enumerate(subscriber.queries):
+            if query.on_change:  # its silence may be right
+                continue
             life = max(FRESH_NS, query.step * settings.epoch_ns + SECOND)
             news = [
                 (event, absent_at)

@@ -34,7 +34,8 @@ def _disorder(subscriber: Subscriber, number: int, query: Query, history: Histor
             if query.aligned and since_ns % (step * settings.epoch_ns):
                 problems.append(f"epoch {epoch} is not aligned")
             if due is not None:
-                if epoch not in (due, handed_over):
+                skips = query.on_change and epoch > due and (epoch - due) % step == 0
+                if epoch not in (due, handed_over) and not skips:
                     problems.append(f"epoch {epoch} came when {due} was due")
             elif first is not None and not 0 <= epoch - first < (step if query.aligned else 1):
                 problems.append(f"epoch {epoch} came first, with --from {first}")
@@ -42,7 +43,8 @@ def _disorder(subscriber: Subscriber, number: int, query: Query, history: Histor
         cut_short = subscriber.place is Place.PIPE and run.stop["killed"]
         if cut_short and results and results[-1]["query"] == number:
             handed_over = results[-1]["epoch"]
-    if subscriber.runs[-1].stop["final"] and (due is None or due <= history.last_epoch):
+    is_short = due is None or (due <= history.last_epoch and not query.on_change)
+    if subscriber.runs[-1].stop["final"] and is_short:
         problems.append(f"epoch {due} never came, and the run went to {history.last_epoch}")
     return problems
 

@@ -107,7 +107,11 @@ def draw_some(
     rng: random.Random, tracked: dict[str, list[int]], brief: bool, for_old_release: bool = False
 ) -> list[Query]:
     drawn = [draw(rng, tracked, brief) for _ in range(rng.randint(1, 4))]
-    return drawn if for_old_release else [with_newer_clauses(rng, query) for query in drawn]
+    if for_old_release:
+        return drawn
+    # The first shows how far its subscriber has come.
+    first, *others = (with_newer_clauses(rng, query) for query in drawn)
+    return [first, *(replace(query, on_change=rng.random() < 0.3) for query in others)]
 
 
 def draw(rng: random.Random, tracked: dict[str, list[int]], brief: bool) -> Query:

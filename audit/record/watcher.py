@@ -1,6 +1,7 @@
 """The `watch` process, which can be paused, stopped and resumed."""
 
 import json
+import math
 import os
 import random
 import signal
@@ -52,7 +53,7 @@ class Watcher:
         self._kept: dict[int, int] = {}
         """Each query's last epoch, as a reader that passes `--after` knows it."""
         self._read_to = 0
-        self._reached = [-1] * len(queries)
+        self._reached = [math.inf if query.on_change else -1 for query in queries]
         self._argv = client.command("watch", desk.feed, relays)
         if first_epoch is not None:
             self._argv += ["--from", str(first_epoch)]
@@ -216,5 +217,6 @@ class Watcher:
                     break
                 self._read_to += len(line)
                 if line.startswith(b'{"') and (event := json.loads(line)).get("fresh"):
-                    self._reached[event["query"]] = event["epoch"]
+                    number = event["query"]
+                    self._reached[number] = max(self._reached[number], event["epoch"])
         return min(self._reached) >= epoch

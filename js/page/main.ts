@@ -109,6 +109,7 @@ class App {
       }
       if (results) {
         results.stale ||= event.event === "stale";
+        if (event.event === "unchanged") results.stale = !event.fresh;
         results.ended ||= event.event === "ended";
       }
       this.#incidents.add(event, endMs(results?.last));
@@ -137,6 +138,7 @@ class App {
     else if (results.final) say("Final", "exact, over a fixed interval", "good");
     else if (results.stale) say("Stale", `exact, as of epoch ${count(shown.epoch)}`, "warn");
     else if (this.client.isFresh(shown)) say("Fresh", "proven under 2 s old", "good");
+    else if (results.onChange && shown === results.last) say("Fresh", "proven unchanged", "good");
     else say("Over 2 s old", `exact, as of epoch ${count(shown.epoch)}`);
   }
 

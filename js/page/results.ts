@@ -52,10 +52,16 @@ export class Results {
     return bytes.length ? bytes.reduce((sum, each) => sum + each) / bytes.length : this.firstBytes;
   }
 
+  /** Whether its last result holds until it is said to be stale. */
+  get onChange(): boolean {
+    return hasClause(this.query.text, /\bon\s+change\b/i);
+  }
+
   add(result: Result): void {
     if (!this.last) this.firstBytes = result.bytes;
     else this.#laterBytes = [...this.#laterBytes, result.bytes].slice(-MEAN_OF);
-    if (this.last && result.epoch !== this.last.epoch + this.query.step) this.outOfStep++;
+    const gap = this.last ? result.epoch - this.last.epoch - this.query.step : 0;
+    if (gap < 0 || (gap > 0 && !this.onChange)) this.outOfStep++;
     [this.last, this.stale] = [result, !result.fresh];
     this.takenAtMs = performance.now();
     this.count++;

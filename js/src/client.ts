@@ -200,7 +200,7 @@ export class Client implements AsyncIterableIterator<ClientEvent, undefined> {
   }
 
   readonly #judge = (event: ClientEvent): ClientEvent => {
-    if (event.event === "result" && event.fresh && !this.isFresh(event)) event.fresh = false;
+    if ("fresh" in event && event.fresh && !this.isFresh(event)) event.fresh = false;
     return event;
   };
 

@@ -87,6 +87,17 @@ export interface Started {
   epoch: number;
 }
 
+/**
+ * The last result of a query with `ON CHANGE` still holds at `epoch`, and the cursor has moved there. It comes every
+ * 10 s, and at once when the query is fresh again.
+ */
+export interface Unchanged {
+  event: "unchanged";
+  query: number;
+  epoch: number;
+  fresh: boolean;
+}
+
 /** A query that started at an epoch or resumed has no result left that is over 2 s old. */
 export interface CaughtUp {
   event: "caught_up";
@@ -153,6 +164,16 @@ export interface Switched {
 }
 
 export type Notice =
-  Started | CaughtUp | NeverTraded | Stale | Rewritten | Ended | Rejected | Refused | Unreachable | Switched;
+  | Started
+  | Unchanged
+  | CaughtUp
+  | NeverTraded
+  | Stale
+  | Rewritten
+  | Ended
+  | Rejected
+  | Refused
+  | Unreachable
+  | Switched;
 
 export type ClientEvent = Result | Notice;

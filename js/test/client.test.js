@@ -77,6 +77,25 @@ test("kinds, growing windows and last prices are what the native client gives", 
   await assertExact(cluster, queries[1] ?? "", grown);
 });
 
+test("ON CHANGE gives only changes, and moves the cursor between them", async () => {
+  const csv = join(cluster.dir, "change.csv");
+  writeFileSync(csv, "symbol,price,qty\nJSC,5,1\n");
+  const client = await Client.open(feed, [
+    "SELECT * FROM trades WHERE symbol = 'JSC' WINDOW 300ms ON CHANGE",
+  ]);
+  const sizes = [];
+  for await (const event of client) {
+    if ("added" in event) {
+      sizes.push(event.size);
+      if (event.reset) await run(PROGRAM, ["publish", "--to", cluster.publisher, csv]);
+    } else if (event.event === "unchanged" && sizes.length > 2) {
+      assert.equal(client.cursor().queries[0]?.next_epoch, event.epoch + 1);
+      break;
+    }
+  }
+  assert.deepEqual(sizes, [0, 1, 0]);
+});
+
 test("values that no float holds, and any text, arrive unchanged", async () => {
   const [symbol, price, qty] = ["<b>é😀", "9223372036.854775807", "18446744073.709551615"];
   const [csv, acks] = [join(cluster.dir, "odd.csv"), join(cluster.dir, "acks")];

@@ -331,6 +331,9 @@ impl State {
         let (query, mut first, mut after) = (event.query(), None, None);
         match event {
             Event::Started { first: epoch, .. } => first = Some(epoch),
+            Event::Unchanged { query, ref answer, .. } => {
+                after = Some(self.bookmark.cursor().place_after(query.0 as usize, answer))
+            }
             Event::Ended { query, .. } => self.windows.remove(query.0),
             _ => {}
         }

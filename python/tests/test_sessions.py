@@ -1,5 +1,6 @@
-"""Kinds of trade, windows that grow and last prices."""
+"""Kinds of trade, windows that grow, last prices and results only on a change."""
 
+import json
 import pickle
 from decimal import Decimal
 from itertools import islice
@@ -54,3 +55,18 @@ def test_a_candle_starts_anew_at_each_boundary_and_keeps_the_last_price(network:
     assert (finished.start_ns, forming.start) == (second_ns, finished.end)
     assert finished.rows == [{"close": price, "last": price, "prev_close": None}]
     assert forming.rows == [{"close": None, "last": price, "prev_close": price}]
+
+
+def test_on_change_gives_only_changes_and_moves_the_place_between_them(network: Network) -> None:
+    query = "SELECT * FROM trades WHERE symbol = 'PYC' WINDOW 300ms ON CHANGE"
+    with tickproof.Client(network.feed, query) as client:
+        sizes = []
+        for event in client:
+            if isinstance(event, Trades):
+                sizes.append(event.size)
+                if event.reset:
+                    network.publish([("PYC", "1", "1", None, None)])
+            elif isinstance(event, tickproof.Unchanged) and len(sizes) > 2:
+                assert json.loads(client.place())["queries"][0]["next_epoch"] == event.epoch + 1
+                break
+    assert sizes == [0, 1, 0]

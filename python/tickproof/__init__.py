@@ -24,6 +24,7 @@ from ._notices import (
     Stale,
     Started,
     Switched,
+    Unchanged,
     Unreachable,
 )
 from ._once import Recorded, query, symbols, verify
@@ -59,6 +60,7 @@ __all__ = [
     "Switched",
     "Trade",
     "Trades",
+    "Unchanged",
     "Unreachable",
     "query",
     "subscribe",

@@ -18,7 +18,7 @@ from typing import Any, Generic, TypeVar
 
 from ._bell import Bell
 from ._native import Session, Witness, after_fork, before_fork
-from ._notices import CaughtUp, Ended, Notice, Started, Switched, read_notice
+from ._notices import CaughtUp, Ended, Notice, Started, Switched, Unchanged, read_notice
 from ._results import RESULTS, Aggregate, Result, Trades
 from ._stats import Stats, read_stats
 
@@ -193,7 +193,10 @@ class _Stream(Generic[_Item]):
                 break
             if name == "end":
                 raise end
-            event = read_notice(*fields) if witness is None else self._result(name, fields, witness)
+            if witness is None or name not in RESULTS:
+                event: Event = read_notice(*fields)
+            else:
+                event = self._result(name, fields, witness)
             if (item := self._select(event)) is not None:
                 return turn, item
             self._taken = turn
@@ -309,7 +312,7 @@ class Subscription(_Stream[Result]):
         if isinstance(event, Ended):
             raise SubscriptionEnded(repr(event.reason))
         self.caught_up |= isinstance(event, CaughtUp)
-        is_trouble = not isinstance(event, (Started, CaughtUp, Switched))
+        is_trouble = not isinstance(event, (Started, Unchanged, CaughtUp, Switched))
         _log.log(logging.WARNING if is_trouble else logging.INFO, "%r", event)
         return None
 

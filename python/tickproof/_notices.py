@@ -16,6 +16,18 @@ class Started:
 
 
 @dataclass(frozen=True)
+class Unchanged:
+    """The last result of a query with `ON CHANGE` still holds at `epoch`, and `place()` has moved there.
+
+    It comes every 10 s, and at once when the query is fresh again.
+    """
+
+    query: int
+    epoch: int
+    fresh: bool
+
+
+@dataclass(frozen=True)
 class CaughtUp:
     """A query that started at an epoch or resumed has no result left that is over 2 s old."""
 
@@ -92,7 +104,17 @@ class Switched:
 
 
 Notice = (
-    Started | CaughtUp | NeverTraded | Stale | Rewritten | Ended | Rejected | Refused | Unreachable | Switched
+    Started
+    | Unchanged
+    | CaughtUp
+    | NeverTraded
+    | Stale
+    | Rewritten
+    | Ended
+    | Rejected
+    | Refused
+    | Unreachable
+    | Switched
 )
 _CLASSES: dict[str, type[Notice]] = {kind.__name__.lower(): kind for kind in get_args(Notice)}
 

@@ -36,6 +36,7 @@ pub async fn count(feed: &Path, state: &Path) -> Result<(), Box<dyn Error>> {
     while let Some(event) = client.next().await {
         match event {
             Event::Started { first, .. } => _ = cursor.anchor(0, first),
+            Event::Unchanged { answer, .. } => cursor.pass(0, &answer),
             Event::Result { answer, .. } => {
                 if let Content::Trades(change) = answer.content() {
                     let repeated = cursor.overlap(0, &answer).map_or(0, |overlap| overlap.repeated);

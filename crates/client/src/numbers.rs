@@ -36,6 +36,7 @@ impl Numbers {
     pub fn renumber(&self, mut event: Event) -> Event {
         if let Event::Started { query, .. }
         | Event::Result { query, .. }
+        | Event::Unchanged { query, .. }
         | Event::CaughtUp { query }
         | Event::NeverTraded { query, .. }
         | Event::Stale { query }

@@ -95,6 +95,7 @@ impl Event {
             Self::Switched { from, to, reason } => ([Some(from), Some(to)], Some(reason)),
             Self::Ended { reason, .. } => ([None, None], Some(reason)),
             Self::Started { .. }
+            | Self::Unchanged { .. }
             | Self::CaughtUp { .. }
             | Self::NeverTraded { .. }
             | Self::Stale { .. }

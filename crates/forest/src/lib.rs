@@ -44,7 +44,7 @@ pub use draft::{Draft, Tip};
 pub use error::{ForestError, Unavailable, Unproven};
 pub use file_id::{FileId, Kind, count_files};
 pub use forest::Forest;
-pub use prove::{Estimate, Packed, Packing, Prover, Room, Stream, StreamKey};
+pub use prove::{Estimate, Packed, Packing, Prover, Quiet, Room, Stream, StreamKey};
 pub use signed_body::SignedBody;
 pub use signed_epoch::{MAX_NONCE_ROOTS, SignedEpoch};
 pub use store::{Archive, Flusher, LOADED_BYTES, Location, MAX_OPEN_FILES, Retention, SCRUB_BYTES, Spared};

@@ -17,6 +17,7 @@ pub fn write_event(out: &mut Vec<u8>, event: &Event) {
             return write_result(out, query.0, answer, *fresh, Some(relay));
         }
         Event::Started { .. } => "started",
+        Event::Unchanged { .. } => "unchanged",
         Event::CaughtUp { .. } => "caught_up",
         Event::NeverTraded { .. } => "never_traded",
         Event::Stale { .. } => "stale",
@@ -36,6 +37,10 @@ pub fn write_event(out: &mut Vec<u8>, event: &Event) {
     match event {
         Event::Result { .. } | Event::CaughtUp { .. } | Event::Stale { .. } => {}
         Event::Started { first, .. } => integer_field(out, "epoch", first.0),
+        Event::Unchanged { answer, fresh, .. } => {
+            integer_field(out, "epoch", answer.epoch().0);
+            out.extend_from_slice(if *fresh { br#","fresh":true"# } else { br#","fresh":false"# });
+        }
         Event::Rewritten { from: Some(from), .. } => integer_field(out, "epoch", from.0),
         Event::Rewritten { from: None, .. } => out.extend_from_slice(br#","epoch":null"#),
         Event::NeverTraded { symbols, .. } => {

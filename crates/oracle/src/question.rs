@@ -114,9 +114,11 @@ impl Question {
                 }
                 ["every", length, ref after @ ..] => {
                     question.step = epochs(length)?;
-                    question.aligned = after == ["aligned"];
+                    question.aligned = after.starts_with(&["aligned"]);
                     2 + usize::from(question.aligned)
                 }
+                // Every result is still verified, and judged here.
+                ["on", "change"] => 2,
                 _ => bail!("unknown clause {rest:?}"),
             };
             rest = &rest[used..];

@@ -1,8 +1,9 @@
 //! One subscriber's query at a relay.
 
+use tickproof_core::proof::plan::Plan;
 use tickproof_core::{Cursor, Epoch};
 use tickproof_delivery::relay::Place;
-use tickproof_forest::{Stream, View};
+use tickproof_forest::{Quiet, Stream, View};
 use tickproof_protocol::TokenBucket;
 
 use crate::budget::Budget;
@@ -28,6 +29,8 @@ pub struct OpenQuery {
     pub(crate) is_fixed: bool,
     /// Whether its proofs list every lane, for a client that takes each for a symbol.
     pub(crate) would_mix_kinds: bool,
+    /// For `ON CHANGE`: the view's end when its results were last found unchanged, and what that search has learnt.
+    pub(crate) quiet: (Epoch, Quiet),
 }
 
 impl OpenQuery {
@@ -47,6 +50,7 @@ impl OpenQuery {
             is_unweighed,
             is_fixed,
             would_mix_kinds: false,
+            quiet: Default::default(),
         }
     }
 
@@ -54,6 +58,17 @@ impl OpenQuery {
     #[inline]
     pub(crate) fn is_outdated(&self, view: &View) -> bool {
         self.would_mix_kinds && view.has_kinds()
+    }
+
+    /// Whether it has `ON CHANGE` and nothing to send. It is then due again with the next view.
+    #[inline]
+    pub(crate) fn stays_quiet(&mut self, view: &View) -> bool {
+        let Plan { step, stride, .. } = *self.stream.plan();
+        let is_quiet = stride > step && self.quiet.1.holds(view, &mut self.stream);
+        if is_quiet {
+            self.quiet.0 = view.end();
+        }
+        is_quiet
     }
 
     /// Notes that it has moved on from `before` in a bundle of `bytes`, of which it may have caused any part.
@@ -73,6 +88,6 @@ impl Place for OpenQuery {
 
     #[inline]
     fn due(&self) -> Epoch {
-        self.stream.due().max(self.not_before)
+        self.stream.due().max(self.not_before).max(self.quiet.0)
     }
 }

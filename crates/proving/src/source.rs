@@ -169,6 +169,7 @@ impl Source for Proving {
         if self.tamper.is_some() {
             query.not_before = Epoch(0);
         }
+        query.quiet = Default::default();
         query.stream.rewind(cursor).map_err(Declined::invalid)
     }
 
@@ -204,7 +205,9 @@ impl Source for Proving {
         out: &mut Vec<u8>,
     ) -> Vec<(u32, Declined)> {
         let Some((view, _)) = &self.newest else { return Vec::new() };
-        let mut queries: SmallVec<[_; 4]> = queries.map(|(id, query)| (id, query.cursor(), query)).collect();
+        let mut queries: SmallVec<[_; 4]> = queries
+            .filter_map(|(id, query)| (!query.stays_quiet(view)).then_some((id, query.cursor(), query)))
+            .collect();
         let (start, packing) = (out.len(), Packing { budget_bytes, delegation: false });
         let mut declined = Vec::new();
         if let Some(tamper) = &mut self.tamper {

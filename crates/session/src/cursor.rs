@@ -273,6 +273,11 @@ impl Cursor {
         self.queries.get(&query).is_some_and(is_past)
     }
 
+    /// Whether a query has `ON CHANGE`, so that its next result may lie past its place.
+    pub fn skips_results(&self, query: usize) -> bool {
+        self.queries.get(&query).is_some_and(|entry| entry.meaning.plan.on_change)
+    }
+
     /// The queries that have a place here and are not being followed.
     pub fn resting(&self) -> impl Iterator<Item = &str> {
         self.resting.iter().map(|entry| entry.text.as_str())

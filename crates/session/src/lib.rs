@@ -1,6 +1,7 @@
 //! What every client does around its subscriber, without I/O. The command and the Rust, Python and JavaScript
 //! libraries share it.
 
+mod changes;
 mod cursor;
 mod first;
 mod front;
@@ -12,6 +13,7 @@ mod replays;
 mod stats;
 mod zone;
 
+pub use changes::LastChange;
 pub use cursor::{Cursor, CursorError, Overlap, Place};
 pub use first::{First, FirstError};
 pub use front::front_refusal;

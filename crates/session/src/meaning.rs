@@ -11,7 +11,7 @@ use crate::zone;
 /// Equal for two spellings of one query, whatever the order of its columns or the name of its zone.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub(crate) struct Meaning {
-    plan: Plan,
+    pub plan: Plan,
     columns: BTreeSet<&'static str>,
     beats: Vec<(Option<Epoch>, Epoch)>,
     interval: Option<Range<u64>>,

@@ -1,4 +1,4 @@
-//! Tells when a query that started in the past has reached the present.
+//! Tells when a query that started in the past has reached the present, and has results sifted for `ON CHANGE`.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -7,6 +7,7 @@ use std::time::Duration;
 use tickproof_core::{Epoch, Event, Feed, Query, QueryError, QueryId, Start, Timetable};
 use tickproof_delivery::Subscriber;
 
+use crate::changes::Changes;
 use crate::zone::check_coverage;
 
 /// The queries that have yet to have their [`Event::CaughtUp`].
@@ -16,6 +17,7 @@ pub struct Replays {
     behind: BTreeMap<QueryId, (Timetable, Epoch)>,
     /// The query of the last event, if that was one of their results.
     moved: Option<QueryId>,
+    changes: Changes,
 }
 
 impl Replays {
@@ -31,28 +33,44 @@ impl Replays {
     ) -> Result<QueryId, QueryError> {
         let timetable = Timetable::new(feed, &query)?;
         check_coverage(feed, &query)?;
-        let Some(first) = start.epoch() else { return subscriber.subscribe(query, start, now) };
-        let first = match start {
+        let first = start.epoch().map(|first| match start {
             Start::Resume(..) => timetable.resume_at(first),
             _ => timetable.first_from(first),
-        };
-        let Some(first) = first else { return Ok(subscriber.skip_number()) };
-        let slides = query.interval.is_none();
+        });
+        if first == Some(None) {
+            return Ok(subscriber.skip_number());
+        }
+        let (slides, on_change) = (query.interval.is_none(), query.on_change);
         let id = subscriber.subscribe(query, start, now)?;
-        self.behind.extend(slides.then_some((id, (timetable, first))));
+        self.behind.extend(first.flatten().filter(|_| slides).map(|first| (id, (timetable, first))));
+        if on_change {
+            self.changes.add(id);
+        }
         Ok(id)
     }
 
     /// Call when a query is unsubscribed.
     pub fn remove(&mut self, id: QueryId) {
         self.behind.remove(&id);
+        self.changes.remove(id);
+    }
+
+    /// The next event for the application.
+    pub fn poll_event(&mut self, subscriber: &mut Subscriber, now: Duration) -> Option<Event> {
+        loop {
+            let (was_full, event) = (!subscriber.wants_bytes(), self.next_event(subscriber, now)?);
+            // A driver that has stopped reading looks again only after an event.
+            if let Some(event) = self.changes.sift(event, was_full && subscriber.wants_bytes()) {
+                return Some(event);
+            }
+        }
     }
 
     /// The subscriber's next event, or news that a query has caught up.
     ///
     /// That is judged by the result to come, and not by the last: the last of a day's hourly bars may be 59 minutes
     /// old with none missing.
-    pub fn poll_event(&mut self, subscriber: &mut Subscriber, now: Duration) -> Option<Event> {
+    fn next_event(&mut self, subscriber: &mut Subscriber, now: Duration) -> Option<Event> {
         if let Some(query) = self.moved.take()
             && self.behind.get(&query).is_some_and(|(_, next)| subscriber.is_fresh(*next, now))
         {

@@ -196,6 +196,8 @@ pub extern "C" fn poll_event(client: u32, now_ms: f64) -> bool {
         let Some(event) = replays.poll_event(subscriber, time(now_ms)) else { return false };
         if let Event::Started { query, first } = event {
             cursor.anchor(query.0 as usize, first);
+        } else if let Event::Unchanged { query, answer, .. } = &event {
+            cursor.pass(query.0 as usize, answer);
         }
         attempt(|_, output| {
             let Event::Result { query, answer, fresh, relay, bytes, .. } = &event else {

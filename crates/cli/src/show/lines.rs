@@ -15,6 +15,9 @@ pub fn write_event(out: &mut Vec<u8>, event: &Event) {
         Event::Result { query, answer, fresh, .. } => {
             write_result(out, query.0, answer, if *fresh { "fresh" } else { "stale" });
         }
+        Event::Unchanged { query, .. } => {
+            writeln!(out, "# unchanged: query {} is fresh again", query.0).expect(IN_MEMORY)
+        }
         _ => writeln!(out, "# {}", notice(event).unwrap_or_default()).expect(IN_MEMORY),
     }
 }

@@ -36,10 +36,10 @@ pub fn harmless(text: &str) -> Cow<'_, str> {
     text.chars().map(shown).collect()
 }
 
-/// Any event but a start or a result, as a harmless sentence.
+/// Any event but a start or a result, changed or not, as a harmless sentence.
 pub fn notice(event: &Event) -> Option<String> {
     let text = match event {
-        Event::Started { .. } | Event::Result { .. } => return None,
+        Event::Started { .. } | Event::Result { .. } | Event::Unchanged { .. } => return None,
         Event::NeverTraded { query, symbols } => {
             format!(
                 "never traded: query {}: '{}'; symbols match exactly, in letter case too",

@@ -78,6 +78,10 @@ impl Screen {
                 (panel.last, panel.state) =
                     (Some((answer, relay)), if fresh { State::Fresh } else { State::Stale });
             }
+            Event::Unchanged { answer, fresh, .. } => {
+                panel.last = panel.last.take().map(|(_, relay)| (answer, relay));
+                panel.state = if fresh { State::Fresh } else { State::Stale };
+            }
             Event::Stale { .. } => panel.state = State::Stale,
             Event::Ended { .. } => panel.state = State::Ended,
             _ => {}

@@ -17,6 +17,7 @@ mod keys;
 mod kinds;
 mod lies;
 mod members;
+mod on_change;
 mod operator;
 mod outputs;
 mod peers;

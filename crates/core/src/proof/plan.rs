@@ -18,6 +18,8 @@ use crate::{Column, Epoch, Feed, Query, QueryError, Symbol, TradeKind};
 const MAX_DETAILED_WINDOW: Duration = Duration::from_secs(3600);
 /// The longest window or step of all.
 const MAX_WINDOW: Duration = Duration::from_secs(24 * 3600);
+/// How much of the feed one proof of unchanged results covers. It leaves time to move to another relay while they are fresh.
+const QUIET_NS: u64 = 500_000_000;
 /// The most results in one update, which bounds the work that a few bytes can cause.
 const MAX_RESULTS_PER_UPDATE: u64 = 256;
 /// The most rows in all of them together, which bounds the memory.
@@ -80,6 +82,10 @@ pub struct Plan {
     pub grows: bool,
     /// Epochs between results.
     pub step: u64,
+    /// The most epochs between proofs, which is whole steps. Only `ON CHANGE` makes it more than one.
+    pub stride: u64,
+    /// Whether the application gets only the results that differ from the one before.
+    pub on_change: bool,
     /// The conditions other than the symbol and the kind.
     pub filter: Filter,
     /// Whether results list trades.
@@ -170,6 +176,8 @@ impl Plan {
             window,
             grows: query.since,
             step,
+            stride: step * if query.on_change { (QUIET_NS / feed.epoch_ns / step).max(1) } else { 1 },
+            on_change: query.on_change,
             filter: query.filter,
             lists_trades,
             grouped: query.grouped,
@@ -203,6 +211,14 @@ impl Plan {
     /// The windows of a subscription whose first result is for `first`.
     pub fn schedule(&self, first: Epoch) -> Schedule {
         Schedule { first: first.0 + 1, window: self.window, step: self.step, grows: self.grows }
+    }
+
+    /// The epoch by which a subscriber who knows all before the edge `known` is owed a proof, even if nothing changes.
+    ///
+    /// Strides count from the first result, so that queries which start together share their packets.
+    #[inline]
+    pub fn proof_due(&self, schedule: &Schedule, known: u64) -> Epoch {
+        Schedule { step: self.stride, ..*schedule }.due(known)
     }
 
     /// The most results that one update may complete, against a head with this many lanes.

@@ -55,6 +55,8 @@ pub struct Query {
     pub aligned: bool,
     /// The time of day in `ALIGNED TO` or `SINCE`.
     pub anchor: Option<Anchor>,
+    /// Whether it has `ON CHANGE`.
+    pub on_change: bool,
     /// The `DURING`, in nanoseconds since 1970.
     pub interval: Option<Range<u64>>,
     /// Whether it is from an old recording, whose proofs have [another shape](crate::proof::plan::Plan::new). No relay serves that.

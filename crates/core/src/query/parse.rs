@@ -145,7 +145,7 @@ impl<'a> Parser<'a> {
             return Err(self.error(place.clone(), &format!("{} {advice}", column.name())));
         }
 
-        let Timing { window, since, every, aligned, anchor, interval } = timing(&mut self)?;
+        let Timing { window, since, every, aligned, anchor, interval, on_change } = timing(&mut self)?;
         Ok(Query {
             text: self.text.to_owned(),
             columns: columns.into_iter().map(|(column, _)| column).collect(),
@@ -160,6 +160,7 @@ impl<'a> Parser<'a> {
             aligned,
             anchor,
             interval,
+            on_change,
             has_old_shape: false,
         })
     }

@@ -28,6 +28,16 @@ pub enum Event {
         /// The bytes of the query's updates since its last result.
         bytes: u32,
     },
+    /// The last result of a query with `ON CHANGE` still holds. It is said every 10 s of the feed, and at once when the
+    /// query is fresh again. Move the query's place past it, as for a result.
+    Unchanged {
+        /// The query.
+        query: QueryId,
+        /// A later result, which says nothing new.
+        answer: Answer,
+        /// Whether that one is fresh.
+        fresh: bool,
+    },
     /// A query that started at an epoch has no result left that is over 2 s old. It is said once.
     CaughtUp {
         /// The query.
@@ -121,6 +131,7 @@ impl Event {
         match self {
             Self::Started { query, .. }
             | Self::Result { query, .. }
+            | Self::Unchanged { query, .. }
             | Self::CaughtUp { query }
             | Self::NeverTraded { query, .. }
             | Self::Stale { query }

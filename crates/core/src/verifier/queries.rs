@@ -22,6 +22,10 @@ pub struct Progress {
     pub due: Epoch,
     /// Epochs between results.
     pub step: u64,
+    /// The epoch by which a relay owes it a proof. With `ON CHANGE` that may be later than `due`.
+    pub proof_due: Epoch,
+    /// The most epochs between proofs.
+    pub stride: u64,
     /// When it turns or turned stale, unless a result comes first.
     pub stale_at: Nanos,
 }
@@ -68,7 +72,14 @@ impl Slot {
     pub fn progress(&self) -> Option<Progress> {
         let (subscription, step, stale_at) =
             (self.series.as_ref()?.subscription()?, self.step, self.stale_at);
-        Some(Progress { cursor: subscription.cursor(), due: subscription.due(), step, stale_at })
+        Some(Progress {
+            cursor: subscription.cursor(),
+            due: subscription.due(),
+            step,
+            proof_due: subscription.proof_due(),
+            stride: subscription.plan().stride,
+            stale_at,
+        })
     }
 
     /// Notes that a result has come, at this age.

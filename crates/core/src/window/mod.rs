@@ -200,6 +200,11 @@ impl Subscription {
         self.schedule.due(self.known)
     }
 
+    /// See [`Plan::proof_due`].
+    pub(crate) fn proof_due(&self) -> Epoch {
+        self.plan.proof_due(&self.schedule, self.known)
+    }
+
     /// Once, after the first result: the query's symbols that its proof showed never to have traded.
     pub(crate) fn take_never_traded(&mut self) -> Vec<Symbol> {
         std::mem::take(&mut self.never_traded).into()

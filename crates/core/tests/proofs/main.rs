@@ -22,6 +22,7 @@ mod memory;
 mod mixtures;
 mod old_keys;
 mod old_tables;
+mod on_change;
 mod once;
 mod oracle;
 mod places;

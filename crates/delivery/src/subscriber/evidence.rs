@@ -141,14 +141,14 @@ impl Subscriber {
 
     /// Whether the result after an update would be past the cap already.
     fn leaves_late(&self, place: &Place, now: Nanos) -> bool {
-        let step = self.verifier.progress(place.query).map_or(1, |progress| progress.step);
+        let step = self.verifier.progress(place.query).map_or(1, |progress| progress.stride);
         self.timetable(now).is_some_and(|timetable| timetable.cap(Epoch(place.to.0 + step - 1)) < now)
     }
 
     /// Whether a candidate's update is as late as those that home goes on sending.
     fn is_no_better(&self, place: &Place, now: Nanos) -> bool {
         let (progress, (active_at, timeout)) = (self.verifier.progress(place.query), self.activity());
-        let step = progress.map_or(0, |progress| self.verifier.clock().span(progress.step));
+        let step = progress.map_or(0, |progress| self.verifier.clock().span(progress.stride));
         let is_served = self
             .find(place.query)
             .is_some_and(|index| matches!(self.queries[index].at_home, AtHome::Asked(_)));
@@ -156,7 +156,7 @@ impl Subscriber {
             && self.home.deadline.was_past_cap
             && now - active_at < step + timeout
             && self.leaves_late(place, now)
-            && progress.is_some_and(|progress| place.to.0 - place.from.0 <= 2 * progress.step)
+            && progress.is_some_and(|progress| place.to.0 - place.from.0 <= 2 * progress.stride)
     }
 
     /// Gives up on a candidate's updates. It is kept for its answer to a nonce, which takes an epoch longer, if results
@@ -227,7 +227,9 @@ impl Subscriber {
         let Some(progress) = self.verifier.progress(place.query) else { return self.forget(place.query) };
         let (timetable, clock, query) =
             (self.timetable(now), self.verifier.clock(), &mut self.queries[index]);
-        let (was_joining, due) = (query.is_joining, query.due);
+        // A change comes before it is owed, and so says nothing of how late home is.
+        let due = query.due.filter(|due| progress.stride == progress.step || *due < place.to);
+        let was_joining = query.is_joining;
         query.advance(&progress, clock.span(place.to.0 - place.from.0), now);
         query.has_gap = advice.more;
         if !was_joining && is_large {

@@ -13,7 +13,7 @@ pub(super) struct Tracked {
     pub id: QueryId,
     /// The length of its text.
     pub text_bytes: usize,
-    /// The epoch of its next result, once it has started.
+    /// The epoch by which it is owed its next proof, once it has started.
     pub due: Option<Epoch>,
     /// Whether it has yet to have a result.
     pub is_joining: bool,
@@ -67,7 +67,7 @@ impl Tracked {
     }
 
     pub fn follow(&mut self, progress: &Progress) {
-        (self.due, self.is_joining) = (Some(progress.due), progress.is_joining());
+        (self.due, self.is_joining) = (Some(progress.proof_due), progress.is_joining());
     }
 
     /// Takes in an update that covered `span` of the feed. A relay that gains on the feed quickly earns grace faster

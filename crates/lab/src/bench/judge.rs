@@ -51,10 +51,12 @@ pub struct Judge<'a> {
 struct Owed {
     end_ns: u64,
     wait_ns: u64,
-    /// The wait, less what is allowed for a long path.
+    /// The wait, less what is allowed for a long path, and for proving unchanged results together.
     judged_ns: u64,
     /// The part of the wait that passed in the swarm's own queue.
     queued_ns: u64,
+    /// Whether `ON CHANGE` keeps it from an application, so that nobody waits for it.
+    is_unchanged: bool,
 }
 
 impl Owed {
@@ -197,9 +199,11 @@ impl Judge<'_> {
                 let group = &mut tally.groups[visit.group];
                 let transport = tally.transports.entry(visit.transport).or_default();
                 for (result, _) in owed.iter().zip(disturbed).filter(|(_, disturbed)| !disturbed) {
-                    group.waits.record(result.wait_ns, 1);
                     group.judged_waits.record(result.judged_ns, 1);
-                    transport.waits.record(result.wait_ns, 1);
+                    if !result.is_unchanged {
+                        group.waits.record(result.wait_ns, 1);
+                        transport.waits.record(result.wait_ns, 1);
+                    }
                     let second = (result.end_ns - self.run.start_ns) / SECOND;
                     tally.late_by_second[second as usize] += u64::from(result.is_late());
                 }
@@ -332,7 +336,11 @@ impl Judge<'_> {
             self.round_trip.unwrap_or_else(path).saturating_sub(USUAL_ROUND_TRIP).as_nanos() as u64;
         let delivered = |(end_ns, arrival): (u64, Arrival)| {
             let [wait_ns, queued_ns] = [arrival.wait_us, arrival.queued_us].map(|us| u64::from(us) * 1000);
-            Owed { end_ns, wait_ns, judged_ns: wait_ns.saturating_sub(allowed_ns), queued_ns }
+            let (feed, is_unchanged) = (&self.run.feed.feed, arrival.is_unchanged);
+            let since_ns = end_ns.saturating_sub(feed.end_ns(track.seen[0].epoch));
+            let stride = track.stride.filter(|_| is_unchanged).unwrap_or(1);
+            let allowed_ns = allowed_ns + since_ns.next_multiple_of(stride * feed.epoch_ns) - since_ns;
+            Owed { end_ns, wait_ns, judged_ns: wait_ns.saturating_sub(allowed_ns), queued_ns, is_unchanged }
         };
         let mut owed: Vec<_> = self.results(track).map(delivered).collect();
         if let Some(last) = owed.last().copied() {
@@ -342,6 +350,7 @@ impl Judge<'_> {
                 wait_ns: FOR_EVER_NS,
                 judged_ns: FOR_EVER_NS,
                 queued_ns: 0,
+                is_unchanged: false,
             }));
             owed.drain(..usize::from(track.asked_ns >= self.run.start_ns));
         }

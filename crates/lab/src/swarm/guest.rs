@@ -1,5 +1,6 @@
 //! One subscriber: the product's state machine, its sockets, and the record of what it saw.
 
+use std::collections::BTreeMap;
 use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -8,8 +9,10 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use mio::net::UdpSocket;
 use mio::{Interest, Registry, Token};
-use tickproof_core::{Epoch, Fetch, QueryId};
+use tickproof_core::proof::plan::Plan;
+use tickproof_core::{Epoch, Feed, Fetch, QueryId};
 use tickproof_delivery::{Action, Event, LinkId, Options, Subscriber};
+use tickproof_session::LastChange;
 
 use super::Scene;
 use super::browser::Browser;
@@ -87,6 +90,8 @@ pub struct Guest {
     passing: Vec<usize>,
     /// The queries that it joined with and that have had no result yet.
     unanswered: usize,
+    /// For its queries with `ON CHANGE`, whose unchanged results are recorded and checked too.
+    changes: BTreeMap<QueryId, LastChange>,
     /// Spent since the last result.
     bytes: u64,
     verify_ns: u64,
@@ -111,6 +116,7 @@ impl Guest {
             asks,
             passing: Vec::new(),
             unanswered: 0,
+            changes: BTreeMap::new(),
             bytes: 0,
             verify_ns: 0,
             is_prompted: false,
@@ -156,7 +162,7 @@ impl Guest {
 
     /// Reads a buffer from each socket that is `ready`, and does what is due. Says whether more may be waiting.
     pub fn take_turn(&mut self, turn: &mut Turn<'_>, ready: Ready) -> Result<bool> {
-        self.ask(turn.now_ns)?;
+        self.ask(&turn.scene.run.feed.feed, turn.now_ns)?;
         // What has arrived is read before a timeout can blame the relay for the swarm's own delay.
         let known_ns = if self.outlet.is_some() { turn.emptied_ns } else { turn.now_ns };
         let timed_out = self.subscriber.poll_timeout().is_some_and(|at| at.as_nanos() as u64 <= known_ns);
@@ -182,15 +188,19 @@ impl Guest {
     }
 
     /// Subscribes the queries whose time has come.
-    fn ask(&mut self, now_ns: u64) -> Result<()> {
+    fn ask(&mut self, feed: &Feed, now_ns: u64) -> Result<()> {
         while let Some(ask) = self.asks.pop_if(|ask| ask.since_ns <= now_ns) {
             let Ask { text, query, step, start, until_ns, .. } = ask;
-            self.subscriber.subscribe(Arc::new(query), start, Duration::from_nanos(now_ns))?;
+            let stride =
+                query.on_change.then(|| Plan::new(feed, &query)).transpose()?.map(|plan| plan.stride);
+            let id = self.subscriber.subscribe(Arc::new(query), start, Duration::from_nanos(now_ns))?;
+            self.changes.extend(stride.map(|_| (id, LastChange::default())));
             self.passing.extend((until_ns < self.visit.until_ns).then_some(self.visit.tracks.len()));
             self.unanswered += usize::from(now_ns == self.visit.joined_ns);
             self.visit.tracks.push(Track {
                 query: text,
                 step,
+                stride,
                 asked_ns: now_ns,
                 until_ns,
                 ..Track::default()
@@ -341,6 +351,7 @@ impl Guest {
                     bare_bytes: narrow(bare_bytes),
                     verify_ns: narrow(std::mem::take(&mut self.verify_ns)),
                     fresh,
+                    is_unchanged: self.changes.get_mut(&query).is_some_and(|last| !last.is_new(&answer)),
                 });
                 return;
             }
@@ -352,7 +363,10 @@ impl Guest {
                 self.visit.rejections += 1;
                 format!("rejected: {rejection}")
             }
-            Event::Started { .. } | Event::CaughtUp { .. } | Event::NeverTraded { .. } => return,
+            Event::Started { .. }
+            | Event::Unchanged { .. }
+            | Event::CaughtUp { .. }
+            | Event::NeverTraded { .. } => return,
             Event::Stale { .. } => "turned stale".into(),
             Event::Rewritten { .. } => "was rewritten".into(),
             Event::Ended { reason, .. } => format!("ended: {reason}"),

@@ -51,6 +51,8 @@ pub struct Track {
     pub query: String,
     /// Epochs between results.
     pub step: u64,
+    /// With `ON CHANGE`, the most epochs between proofs.
+    pub stride: Option<u64>,
     /// When it was subscribed.
     pub asked_ns: u64,
     /// It was owed every result whose window ended before this.
@@ -76,6 +78,8 @@ pub struct Arrival {
     pub verify_ns: u32,
     /// Whether it was marked fresh.
     pub fresh: bool,
+    /// Whether `ON CHANGE` keeps it from an application.
+    pub is_unchanged: bool,
 }
 
 /// What a service without proofs would send for a result: 8 bytes for its time and for each number, and the texts.

@@ -141,7 +141,8 @@ impl Replay {
         self.retired = self.retired.or(query.first_serial.filter(|serial| *serial < self.lowest_serial));
         let renamed = query.rename(self.extents.timetable(query.place), epoch)?;
         self.extents.add(query.place, &answer, query.strays, self.keyring.feed())?;
-        Ok([renamed.map(|query| Entry::Query(id, query)), Some(Entry::Result(id, answer))])
+        let is_new = query.last_change.as_mut().is_none_or(|last| last.is_new(&answer)) || query.strays;
+        Ok([renamed.map(|query| Entry::Query(id, query)), is_new.then_some(Entry::Result(id, answer))])
     }
 
     fn read_step(&mut self, id: u32, frame: &[u8]) -> Result<(), RecordingError> {

@@ -8,6 +8,7 @@ use tickproof_core::recording::{ANEW, CROSSED};
 use tickproof_core::{Answer, Delegation, Epoch, Feed, Keyring, Query, Rewrite, Series, Timetable};
 
 use super::RecordingError;
+use crate::LastChange;
 
 /// Results that may be proven ahead of their delivery: more than a subscriber ever holds.
 const MAX_UNDELIVERED: usize = 8192;
@@ -30,6 +31,8 @@ pub(super) struct Replayed {
     last: Option<Epoch>,
     /// Whether its last result was another than the timetable has next.
     pub strays: bool,
+    /// For `ON CHANGE`.
+    pub last_change: Option<LastChange>,
 }
 
 impl Replayed {
@@ -46,6 +49,7 @@ impl Replayed {
             written,
             last: None,
             strays: false,
+            last_change: query.on_change.then(LastChange::default),
         })
     }
 

@@ -24,6 +24,7 @@ mod by_datagram {
     mod freshness;
     mod holds;
     mod liars;
+    mod on_change;
     mod order;
     mod placement;
     mod recording;
@@ -41,6 +42,7 @@ mod by_stream {
     mod freshness;
     mod holds;
     mod liars;
+    mod on_change;
     mod order;
     mod placement;
     mod recording;

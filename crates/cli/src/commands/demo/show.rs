@@ -109,6 +109,7 @@ impl Show {
                 self.shunned.insert(relay);
             }
             Event::Started { .. }
+            | Event::Unchanged { .. }
             | Event::CaughtUp { .. }
             | Event::NeverTraded { .. }
             | Event::Rewritten { .. } => {}

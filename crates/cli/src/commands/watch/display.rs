@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::io;
 use std::time::Duration;
 
-use tickproof_client::{Client, Event, Overlap};
+use tickproof_client::{Client, Event, Overlap, QueryId};
 use tokio::time::Instant;
 
 use super::{Args, Taken};
@@ -14,8 +14,14 @@ use crate::show::{Screen, lines, notice};
 /// The shortest time between two drawings.
 const FRAME: Duration = Duration::from_millis(50);
 
+pub struct Display {
+    form: Form,
+    /// The queries that the reader last saw stale.
+    stale: BTreeSet<QueryId>,
+}
+
 /// Results carry the id of their `run`, if it has one.
-pub enum Display {
+enum Form {
     Json { run: Option<String> },
     Lines { run: Option<String> },
     Live { screen: Screen, drawn_at: Instant, changed: bool },
@@ -24,31 +30,33 @@ pub enum Display {
 impl Display {
     pub fn new(args: &Args, run: Option<&str>) -> Self {
         let run = run.map(String::from);
-        if args.json {
-            Self::Json { run }
+        let form = if args.json {
+            Form::Json { run }
         } else if args.exec.is_none() && is_terminal() {
-            Self::Live { screen: Screen::new(&args.queries), drawn_at: Instant::now(), changed: true }
+            Form::Live { screen: Screen::new(&args.queries), drawn_at: Instant::now(), changed: true }
         } else {
-            Self::Lines { run }
-        }
+            Form::Lines { run }
+        };
+        Self { form, stale: BTreeSet::new() }
     }
 
     /// Returns the text to print at once, if any. A result's freshness is judged last, since the disk or its text may have
     /// taken long.
     pub fn show(&mut self, mut event: Event, overlap: Option<Overlap>, client: &Client) -> Vec<u8> {
         let (mut out, is_result) = (Vec::new(), matches!(event, Event::Result { .. }));
-        match self {
-            Self::Live { screen, changed, .. } => {
-                unmark_if_aged(&mut event, client);
+        let is_news = self.note_freshness(&mut event, client);
+        match &mut self.form {
+            Form::Live { screen, changed, .. } => {
                 screen.note(event);
                 *changed = true;
                 return out;
             }
+            _ if !is_news => return out,
             // It changes nothing for a reader of the results, and is for whoever wonders why there are none.
             _ if matches!(event, Event::Unreachable { .. }) => {
                 errln!("{}", notice(&event).unwrap_or_default())
             }
-            Self::Json { run } => {
+            Form::Json { run } => {
                 tickproof_json::write_event(&mut out, &event);
                 out.pop();
                 if let Some(Overlap { repeated, .. }) = overlap {
@@ -59,7 +67,7 @@ impl Display {
                 }
                 out.extend(b"}\n");
             }
-            Self::Lines { run } => {
+            Form::Lines { run } => {
                 lines::write_event(&mut out, &event);
                 if let Some(Overlap { repeated, .. }) = overlap {
                     lines::note_repeated(&mut out, repeated);
@@ -70,6 +78,22 @@ impl Display {
             }
         }
         if unmark_if_aged(&mut event, client) { self.show(event, overlap, client) } else { out }
+    }
+
+    /// Says whether an event is worth a line. That a result is unchanged is so only if its freshness is not.
+    fn note_freshness(&mut self, event: &mut Event, client: &Client) -> bool {
+        unmark_if_aged(event, client);
+        match *event {
+            Event::Unchanged { query, fresh: true, .. } => return self.stale.remove(&query),
+            Event::Unchanged { query, .. } => {
+                *event = Event::Stale { query };
+                return self.stale.insert(query);
+            }
+            Event::Result { query, fresh: true, .. } => _ = self.stale.remove(&query),
+            Event::Result { query, .. } | Event::Stale { query } => _ = self.stale.insert(query),
+            _ => {}
+        }
+        true
     }
 
     /// The text of events that have waited. The client could not see them age, so this says which queries turned stale.
@@ -88,21 +112,21 @@ impl Display {
 
     /// See [`Screen::finish`].
     pub fn finish(&mut self, query: usize) {
-        if let Self::Live { screen, .. } = self {
+        if let Form::Live { screen, .. } = &mut self.form {
             screen.finish(query);
         }
     }
 
     /// Completes when the screen should be drawn again.
     pub async fn wants_refresh(&self) {
-        match self {
-            Self::Live { drawn_at, changed: true, .. } => tokio::time::sleep_until(*drawn_at + FRAME).await,
+        match &self.form {
+            Form::Live { drawn_at, changed: true, .. } => tokio::time::sleep_until(*drawn_at + FRAME).await,
             _ => std::future::pending().await,
         }
     }
 
     pub fn refresh(&mut self) -> io::Result<()> {
-        if let Self::Live { screen, drawn_at, changed } = self {
+        if let Form::Live { screen, drawn_at, changed } = &mut self.form {
             screen.draw()?;
             (*drawn_at, *changed) = (Instant::now(), false);
         }
@@ -113,7 +137,11 @@ impl Display {
 /// Takes the mark off a result that is no longer fresh, and returns whether it did.
 fn unmark_if_aged(event: &mut Event, client: &Client) -> bool {
     match event {
-        Event::Result { answer, fresh, .. } if !client.is_fresh(answer.epoch()) => std::mem::take(fresh),
+        Event::Result { answer, fresh, .. } | Event::Unchanged { answer, fresh, .. }
+            if !client.is_fresh(answer.epoch()) =>
+        {
+            std::mem::take(fresh)
+        }
         _ => false,
     }
 }

@@ -58,15 +58,17 @@ impl<'a> Exec<'a> {
         self.waiting.push(taken);
     }
 
-    /// Runs the command on the text that `show` makes of the waiting events, unless there is none.
-    pub fn start(&mut self, show: impl FnOnce(Vec<Taken>) -> Vec<u8>) -> Result<()> {
+    /// Runs the command on the text that `show` makes of the waiting events. If there is none, it returns the places
+    /// that they have moved to.
+    pub fn start(&mut self, show: impl FnOnce(Vec<Taken>) -> Vec<u8>) -> Result<Vec<Step>> {
         let steps = self.waiting.iter().filter_map(|taken| taken.after).collect();
         let text = show(mem::take(&mut self.waiting));
         self.waiting_lines = 0;
-        if !text.is_empty() {
-            self.running = Some((self.spawn(&text).context("cannot start the command of --exec")?, steps));
+        if text.is_empty() {
+            return Ok(steps);
         }
-        Ok(())
+        self.running = Some((self.spawn(&text).context("cannot start the command of --exec")?, steps));
+        Ok(Vec::new())
     }
 
     /// Waits for the command, and returns the places that it has acknowledged. Cancelling loses nothing.

@@ -226,7 +226,8 @@ impl Watch {
                     None => has_more = false,
                 },
                 () = ready(()), if has_waiting && !is_running => {
-                    exec.start(|batch| self.display.show_batch(batch, &self.client))?
+                    let unshown = exec.start(|batch| self.display.show_batch(batch, &self.client))?;
+                    self.acknowledge(unshown)?
                 }
             }
         }
@@ -257,7 +258,7 @@ impl Watch {
                     .try_for_each(|bookmark| bookmark.anchor(query.0 as usize, *first))?;
                 Ok(None)
             }
-            Event::Result { query, answer, .. } => {
+            Event::Result { query, answer, .. } | Event::Unchanged { query, answer, .. } => {
                 if let Some(record) = &mut self.record {
                     record.append(&self.client.take_recording()).context(UNRECORDED)?;
                 }

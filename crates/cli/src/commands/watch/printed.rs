@@ -136,7 +136,10 @@ impl Mark {
             {
                 continue;
             }
-            let is_due = cursor.next_epoch(result.query) == Some(result.epoch);
+            // What is spoilt may have been a change.
+            let may_skip = cursor.skips_results(result.query) && spoilt.is_empty();
+            let next = cursor.next_epoch(result.query);
+            let is_due = next.is_some_and(|next| next == result.epoch || may_skip && next < result.epoch);
             if saved.lacks_proof(result.query, result.epoch) || !is_due && !spoilt.is_empty() {
                 spoilt.push(bytes);
             } else if is_due {

@@ -33,7 +33,7 @@ pub async fn record(args: &Args, file: &FeedFile, record: &mut RecordFile, heir:
     }
     while let Some(event) = client.next().await {
         match &event {
-            Event::Result { query, answer, .. } => {
+            Event::Result { query, answer, .. } | Event::Unchanged { query, answer, .. } => {
                 record.append(&client.take_recording()).context(UNRECORDED)?;
                 places.pass(query.0 as usize, answer);
                 if !lacks_one(&places, query.0 as usize) {

@@ -29,6 +29,7 @@ pub(super) struct Timing {
     pub aligned: bool,
     pub anchor: Option<Anchor>,
     pub interval: Option<Range<u64>>,
+    pub on_change: bool,
 }
 
 impl Parser<'_> {
@@ -38,7 +39,7 @@ impl Parser<'_> {
         let every = self.accept("EVERY").then(|| self.length()).transpose()?;
         let aligned = every.is_some() && self.accept("ALIGNED");
         let anchor = (aligned && self.accept("TO")).then(|| self.anchor()).transpose()?;
-        self.end(match (&every, aligned) {
+        let on_change = self.end_or_on_change(match (&every, aligned) {
             _ if self.next.is("DURING") => {
                 "a query over a fixed interval takes no WINDOW or EVERY; leave them out"
             }
@@ -57,6 +58,7 @@ impl Parser<'_> {
             aligned: aligned && anchor.is_none(),
             anchor,
             interval: None,
+            on_change,
         })
     }
 
@@ -72,7 +74,7 @@ impl Parser<'_> {
             ));
         };
         let every = self.accept("EVERY").then(|| self.length()).transpose()?;
-        self.end(match every {
+        let on_change = self.end_or_on_change(match every {
             _ if self.next.is("DURING") => {
                 "a query over a fixed interval takes no SINCE or EVERY; leave them out"
             }
@@ -81,7 +83,16 @@ impl Parser<'_> {
             None => "expected EVERY and a step, or the end of the query",
             Some(_) => "expected the end of the query",
         })?;
-        Ok(Timing { window, since: true, every, aligned: false, anchor, interval: None })
+        Ok(Timing { window, since: true, every, aligned: false, anchor, interval: None, on_change })
+    }
+
+    /// Reads the end of the query, and says whether that is `ON CHANGE`. The `advice` is for anything else.
+    fn end_or_on_change(&mut self, advice: &str) -> Result<bool, QueryError> {
+        if !self.accept("ON") {
+            return self.end(advice).map(|()| false);
+        }
+        self.expect("CHANGE", "expected ON CHANGE")?;
+        self.end("expected the end of the query, since ON CHANGE comes last").map(|()| true)
     }
 
     /// All that follows `DURING`.
@@ -103,6 +114,7 @@ impl Parser<'_> {
             aligned: false,
             anchor: None,
             interval: Some(start_ns..end_ns),
+            on_change: false,
         })
     }
 

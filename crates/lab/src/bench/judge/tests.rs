@@ -47,6 +47,7 @@ fn report_on(run: Run, hits: &[Hit], plant: impl FnOnce(&mut Visit)) -> Report {
         tracks: vec![Track {
             query: QUERY.into(),
             step: 1,
+            stride: None,
             seen,
             arrivals,
             asked_ns: 9 * SECOND,
@@ -281,4 +282,19 @@ fn the_swarm_is_the_limit_only_if_late_results_waited_in_it() {
         report(&[], |visit| visit.tracks[0].arrivals[50..55].fill(late)).limited_by
     };
     assert_eq!([200_000, 5_000].map(limited_by), [vec![crate::bench::limits::Part::Swarm], vec![]]);
+}
+
+#[test]
+fn only_an_unchanged_result_may_wait_and_only_for_the_end_of_its_stride() {
+    let on_time = |is_unchanged, more_ms: u32| {
+        let report = report(&[], |visit| {
+            visit.tracks[0].stride = Some(5);
+            for (arrival, place) in visit.tracks[0].arrivals.iter_mut().zip(0u32..) {
+                let wait_ms = 100 * (place.next_multiple_of(5) - place) + more_ms;
+                *arrival = Arrival { wait_us: 1000 * wait_ms, is_unchanged, ..*arrival };
+            }
+        });
+        serde_json::to_value(report).unwrap()["on_time"].as_f64().unwrap()
+    };
+    assert!(on_time(true, 200) > 0.98 && on_time(true, 300) < 0.02 && on_time(false, 200) < 0.22);
 }
