@@ -20,7 +20,7 @@ def test_kinds_are_published_only_when_named_and_come_back(network: Network) -> 
         coded.send(frame)
         with pytest.raises(ValueError, match="cond missing"):
             coded.send([{"symbol": "PYK", "price": 9, "qty": 1}])
-    with Publisher(to, "named", kind="kind") as named:
+    with Publisher(to, "kinded", kind="kind") as named:
         named.send([("PYK", 5, 1, None, None, "odd"), {"symbol": "PYK", "price": 6, "qty": 1, "kind": ""}])
         with pytest.raises(ValueError, match="is no kind"):
             named.send([("PYK", 9, 1, None, None, "I")])
