@@ -244,7 +244,11 @@ impl Kind {
     fn of(first_byte: u8, certificate: Option<&Certificate>) -> io::Result<Self> {
         let tls = match first_byte {
             BARE => return Ok(Self::Bare),
-            TLS_HANDSHAKE => Some(Box::new(Tls::accept(certificate)?)),
+            TLS_HANDSHAKE => {
+                let certificate =
+                    certificate.ok_or_else(|| io::Error::other("this relay has no TLS certificate"))?;
+                Some(Box::new(Tls::accept(certificate.server())?))
+            }
             _ => None,
         };
         Ok(Self::Layered(Layers { tls, framing: Framing::Unknown }))

@@ -3,11 +3,11 @@
 //! It uses the library's unbuffered interface, since the other keeps 4 KiB for each connection's reading.
 
 use std::io::{self, ErrorKind};
+use std::sync::Arc;
 
+use rustls::ServerConfig;
 use rustls::server::UnbufferedServerConnection;
 use rustls::unbuffered::{ConnectionState, EncodeError, EncryptError, UnbufferedStatus};
-
-use crate::Certificate;
 
 /// The most that may wait for the end of its record, or of a handshake's message in several records.
 const MAX_UNREAD_BYTES: usize = 64 << 10;
@@ -23,9 +23,8 @@ pub(super) struct Tls {
 }
 
 impl Tls {
-    pub fn accept(certificate: Option<&Certificate>) -> io::Result<Self> {
-        let certificate = certificate.ok_or_else(|| io::Error::other("this relay has no TLS certificate"))?;
-        let connection = UnbufferedServerConnection::new(certificate.server()).map_err(io::Error::other)?;
+    pub fn accept(config: Arc<ServerConfig>) -> io::Result<Self> {
+        let connection = UnbufferedServerConnection::new(config).map_err(io::Error::other)?;
         Ok(Self { connection, unread: Vec::new(), has_failed: false })
     }
 
@@ -120,10 +119,23 @@ fn append(
 mod tests {
     use std::io::{Read, Write};
 
+    use rustls::crypto::{CipherSuiteCommon, CryptoProvider};
     use rustls::version::{TLS12, TLS13};
-    use rustls::{ClientConfig, ClientConnection, RootCertStore, SupportedProtocolVersion};
+    use rustls::{ClientConfig, ClientConnection, RootCertStore, SupportedProtocolVersion, Tls13CipherSuite};
 
     use super::*;
+
+    /// A real key lasts for 2^24, which a browser is sent in 19 days.
+    const RECORDS_PER_KEY: u64 = 1000;
+
+    fn provider() -> Arc<CryptoProvider> {
+        #[allow(deprecated, reason = "it is the relay's own provider")]
+        let mut provider = rustls::crypto::ring::default_provider();
+        let usual = provider.cipher_suites[0].tls13().unwrap();
+        let common = CipherSuiteCommon { confidentiality_limit: RECORDS_PER_KEY, ..usual.common };
+        provider.cipher_suites[0] = (&*Box::leak(Box::new(Tls13CipherSuite { common, ..*usual }))).into();
+        provider.into()
+    }
 
     struct Pair {
         client: ClientConnection,
@@ -137,17 +149,18 @@ mod tests {
         /// The client cuts its handshake into many records.
         fn new(version: &'static SupportedProtocolVersion) -> Self {
             let made = rcgen::generate_simple_self_signed(["relay".to_owned()]).unwrap();
-            let file = tempfile::NamedTempFile::new().unwrap();
-            std::fs::write(&file, made.cert.pem() + &made.signing_key.serialize_pem()).unwrap();
-            let (certificate, mut roots) =
-                (Certificate::load(file.path(), file.path()).unwrap(), RootCertStore::empty());
+            let (mut roots, chain) = (RootCertStore::empty(), vec![made.cert.der().clone()]);
             roots.add(made.cert.der().clone()).unwrap();
-            let builder = ClientConfig::builder_with_provider(certificate.server().crypto_provider().clone());
+            let builder =
+                ServerConfig::builder_with_provider(provider()).with_safe_default_protocol_versions();
+            let config =
+                builder.unwrap().with_no_client_auth().with_single_cert(chain, made.signing_key.into());
+            let server = Tls::accept(config.unwrap().into()).unwrap();
+            let builder = ClientConfig::builder_with_provider(provider());
             let builder = builder.with_protocol_versions(&[version]).unwrap();
             let mut config = builder.with_root_certificates(roots).with_no_client_auth();
             config.max_fragment_size = Some(64);
             let client = ClientConnection::new(config.into(), "relay".try_into().unwrap()).unwrap();
-            let server = Tls::accept(Some(&certificate)).unwrap();
             Self { client, server, wire: Vec::new(), received: Default::default() }
         }
 
@@ -191,6 +204,18 @@ mod tests {
             assert_eq!(pair.settle(size).unwrap_err().kind(), ErrorKind::UnexpectedEof);
             assert!(pair.received.iter().all(|received| *received == long));
         }
+    }
+
+    #[test]
+    fn a_worn_out_key_is_replaced_and_nothing_is_lost() {
+        let (mut pair, mut sent) = (Pair::new(&TLS13), Vec::new());
+        pair.settle(4096).unwrap();
+        for (round, length) in (0..3 * RECORDS_PER_KEY).zip([1, 1, 40_000].into_iter().cycle()) {
+            sent.resize(sent.len() + length, round as u8);
+            pair.server.seal(&sent[sent.len() - length..], &mut pair.wire).unwrap();
+        }
+        pair.settle(4096).unwrap();
+        assert!(pair.received[0] == sent);
     }
 
     #[test]
