@@ -238,6 +238,19 @@ fn subscribers_who_are_cut_off_on_a_wire_lose_nothing() {
 
 #[test]
 #[ignore = "long"]
+fn a_wire_that_coalesces_interrupts_serves_browsers_or_says_what_it_needs() {
+    let flags = ["--wire", "--coalesce", "--browsers"];
+    if tickproof_lab::line::can_poll() {
+        cut_off(&flags);
+    } else {
+        let design =
+            tickproof_lab::line::Design { conditions: None, cores: None, coalesces: true, last_address: 0 };
+        assert!(tickproof_lab::line::Line::open(design).is_err_and(|it| it.to_string().contains("ethtool")));
+    }
+}
+
+#[test]
+#[ignore = "long"]
 fn far_subscribers_who_are_cut_off_lose_nothing() {
     let Some(report) = cut_off(&["--far"]) else { return };
     assert!(report["wait_ms"]["p50"].as_f64().is_none_or(|ms| ms >= 20.0), "{report}");

@@ -69,26 +69,46 @@ fn set_of(cores: &[usize]) -> CpuSet {
     set
 }
 
-/// Whether devices can be [polled](poll_on): that takes `ethtool`, and the machine's own root.
-pub(super) fn can_poll() -> bool {
+/// Whether devices can be polled by threads: that takes `ethtool`, and the machine's own root.
+pub fn can_poll() -> bool {
     let is_outermost = fs::read_to_string("/proc/self/uid_map").is_ok_and(|map| map.contains("4294967295"));
     is_outermost && super::run(Command::new("ethtool").arg("--version")).is_ok()
+}
+
+/// How a device is polled once a packet has woken its thread.
+pub(super) struct Polling {
+    every_ns: u64,
+    /// After so many it sleeps until the next packet.
+    empty_polls: u32,
+}
+
+impl Polling {
+    /// It goes on from one epoch to the next, so that the sender does not even wake the threads.
+    pub const STEADY: Self = Self { every_ns: 200_000, empty_polls: 5000 };
+    /// As a card that coalesces its interrupts is.
+    pub const COALESCED: Self = Self { every_ns: 500_000, empty_polls: 2 };
 }
 
 /// Has threads on these cores poll a device of this thread's namespace.
 ///
 /// Otherwise the sender interrupts another core for each packet, which in a virtual machine costs it more than the
-/// packet does. The threads keep polling from one epoch to the next, so that it does not even wake them.
-pub(super) fn poll_on(device: &str, cores: &[usize]) -> Result<()> {
+/// packet does.
+pub(super) fn poll_on(
+    device: &str,
+    cores: &[usize],
+    Polling { every_ns, empty_polls }: Polling,
+) -> Result<()> {
     // The threads are named after the device, so it has a name of its own while they start.
-    let script = r#"
+    let script = format!(
+        r#"
         ip link set $0 name t$$
         ethtool --features t$$ gro on
         cd /sys/class/net/t$$
-        echo 1 > threaded; echo 200000 > gro_flush_timeout; echo 5000 > napi_defer_hard_irqs
+        echo 1 > threaded; echo {every_ns} > gro_flush_timeout; echo {empty_polls} > napi_defer_hard_irqs
         for thread in $(pgrep "^napi/t$$-"); do taskset --pid --cpu-list $1 $thread; chrt --fifo --pid 1 $thread; done
-        ip link set t$$ name $0"#;
-    with_sysfs(script, device, &list(cores))
+        ip link set t$$ name $0"#
+    );
+    with_sysfs(&script, device, &list(cores))
 }
 
 /// A veth is polled only if its peer does not offload TCP's segmentation, and holds back only a peer with a queue.

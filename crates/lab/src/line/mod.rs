@@ -21,7 +21,8 @@ use anyhow::{Context, Result, ensure};
 use rustix::thread::{LinkNameSpaceType, move_into_link_name_space};
 
 use self::carrier::Carrier;
-pub use self::cores::Cores;
+use self::cores::Polling;
+pub use self::cores::{Cores, can_poll};
 pub use self::shaper::Conditions;
 use crate::threads::joined;
 
@@ -54,6 +55,8 @@ pub struct Design {
     pub conditions: Option<Conditions>,
     /// With these, each side's packets are received on that side's own cores.
     pub cores: Option<Cores>,
+    /// Whether the servers' cores take the pair's packets by a timer, and not by an interrupt for each.
+    pub coalesces: bool,
     /// The place of the subscribers' last address.
     pub last_address: u32,
 }
@@ -87,7 +90,8 @@ pub fn on_far_side<T: Send>(line: Option<&Line>, work: impl FnOnce() -> Result<T
 
 impl Line {
     /// Call [`isolate`] first. If there are cores, this thread and all that it starts keep off the servers'.
-    pub fn open(Design { conditions, cores, last_address }: Design) -> Result<Self> {
+    pub fn open(Design { conditions, cores, coalesces, last_address }: Design) -> Result<Self> {
+        ensure!(!coalesces || cores::can_poll(), "coalescing interrupts needs root and ethtool");
         ensure!(env::var_os(ISOLATED).is_some(), "a line needs a network namespace of its own");
         let mut holder = Command::new("unshare");
         holder.args(["--net", "sh", "-c", "echo; exec cat"]).stdin(Stdio::piped()).stdout(Stdio::piped());
@@ -122,10 +126,15 @@ impl Line {
         line.on_far_side(|| join(FAR_DEVICE, GATEWAY, &far))?;
         line.set_cut(false)?;
         if let Some(cores) = &line.cores {
-            cores::receive_on(NEAR_DEVICE, &cores.servers)?;
+            if coalesces {
+                line.on_far_side(|| cores::send_to_polled(FAR_DEVICE))?;
+                cores::poll_on(NEAR_DEVICE, &cores.servers, Polling::COALESCED)?;
+            } else {
+                cores::receive_on(NEAR_DEVICE, &cores.servers)?;
+            }
             if line.carrier.is_none() && cores::can_poll() {
                 cores::send_to_polled(NEAR_DEVICE)?;
-                line.on_far_side(|| cores::poll_on(FAR_DEVICE, &cores.others))?;
+                line.on_far_side(|| cores::poll_on(FAR_DEVICE, &cores.others, Polling::STEADY))?;
             } else {
                 line.on_far_side(|| cores::receive_on(FAR_DEVICE, &cores.others))?;
             }

@@ -27,6 +27,11 @@ pub struct LineArgs {
     /// Relays send their datagrams as raw frames
     #[arg(long, requires = "wire")]
     raw: bool,
+    /// Servers take received packets every 500 µs, as from a card that coalesces interrupts
+    // It saves browsers' relays about a third, and is off so that figures compare with earlier ones. Turn it on to
+    // size a relay whose card is set up so. See `journal/browser-cost.md`.
+    #[arg(long, requires = "wire")]
+    coalesce: bool,
     /// Round trips of 40 ms, and 0.5% loss each way
     #[arg(long)]
     far: bool,
@@ -79,11 +84,13 @@ impl LineArgs {
                     .into()
             )
         );
+        ensure!(!(self.coalesce && regions.is_some()), BadInput("--coalesce cannot lose a region".into()));
         let cores =
             (self.wire || self.server_cores.is_some()).then(|| Cores::split(self.server_cores.or(regions)));
         let cores = cores.transpose().map_err(bad_input)?;
         Ok((is_carried || cores.is_some() || has(Action::Cut)).then_some(Design {
             conditions,
+            coalesces: self.coalesce,
             cores,
             last_address,
         }))
