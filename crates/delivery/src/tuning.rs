@@ -47,7 +47,7 @@ pub const DIAL_COST: Nanos = 2700 * MS;
 pub const FREE_DEBT: Nanos = 4 * SECOND;
 /// The pause after a retry is one part in this many of the debt beyond that. It passes ten silent relays in 6 s.
 pub const DEBT_PARTS: Nanos = 14;
-/// How long a home that has begun to send a catch-up holds the search.
+/// How long a home that has begun to send a catch-up holds the search, and one that is late holds its connections.
 pub const HOLD: Nanos = 1500 * MS;
 /// The least time between steps whose relays say no: by datagram, and on a connection, which has cost far more.
 pub const REFUSED_STEP: [Nanos; 2] = [250 * MS, 600 * MS];
@@ -59,6 +59,9 @@ pub const FIRST_STEPS: u32 = 8;
 pub const JOIN_STEP: Nanos = 500 * MS;
 /// What a round of relays that have no room should take, as far as the budget allows.
 pub const PATIENT_ROUND: Nanos = 120 * SECOND;
+/// After a search, a subscriber on a stream seeks a new standby at a random time within this. That adds about a fiftieth
+/// to a crowd's packets.
+pub const QUIET_SPREAD: Nanos = 90 * SECOND;
 /// Between tries that are unlikely to help.
 pub const PATIENT: Backoff = Backoff { first: SECOND, longest: 8 * SECOND };
 /// Between tries of a preferred relay that is not in use.

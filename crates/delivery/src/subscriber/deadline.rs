@@ -88,9 +88,12 @@ impl Deadline {
         self.lags_since.is_some()
     }
 
-    /// Whether the last update was late for a reason that passes: it made up for lost ones, or was the first.
+    /// Whether the last update was late for a reason that passes: it made up for lost ones, or a queue has just grown.
     pub fn was_late_once(&self, now: Nanos) -> bool {
-        self.was_past_cap && self.lags_since.is_none_or(|since| now - since <= HOLD)
+        self.was_past_cap
+            && self
+                .lags_since
+                .is_none_or(|since| now - since <= if self.is_full { PEAK_MEMORY } else { HOLD })
     }
 
     /// How much sooner `at` is than home's updates reach `to`, at their best.

@@ -62,9 +62,11 @@ pub struct Subscriber {
     placement: Placement,
     nonces: Nonces,
     budget: Budget,
-    /// Counts all packets that nothing prompted. Changes to the queries wait for it, and so do repairs, however many
-    /// results pay for them.
+    /// Counts all packets that nothing prompted. It caps them however many results pay the debt, and its last are
+    /// kept for steps.
     packets: TokenBucket,
+    /// Until when no standby or better relay is sought.
+    quiet_until: Nanos,
     datagrams: bool,
     /// When a relay's datagram last came.
     heard_at: Nanos,
@@ -105,6 +107,7 @@ impl Subscriber {
             nonces: Nonces::default(),
             budget: Budget::default(),
             packets: TokenBucket::default(),
+            quiet_until: -NEVER,
             datagrams,
             heard_at: -NEVER,
             has_streamed: false,

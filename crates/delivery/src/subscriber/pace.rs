@@ -9,8 +9,8 @@ use super::contact::{Contact, Role, Transport};
 use super::search::cost;
 use super::timers::Survey;
 use crate::tuning::{
-    ANSWER_TIME, FIRST_STEPS, HOLD, JOIN_STEP, MARGIN, PATIENT, PATIENT_ROUND, PIECE_TIME, REFUSED_STEP,
-    RENEWAL, REQUEST_COST,
+    ANSWER_TIME, FIRST_STEPS, HOLD, JOIN_STEP, LONGEST_ROUND_TRIP, MARGIN, PATIENT, PATIENT_ROUND,
+    PEAK_MEMORY, PIECE_TIME, REFUSED_STEP, RENEWAL, REQUEST_COST,
 };
 
 #[derive(Debug, Default)]
@@ -81,7 +81,8 @@ impl Subscriber {
             at + Backoff { longest, ..PATIENT }.pause(pace.patient_steps + 1, pace.jitter)
         };
         let turn = (PATIENT_ROUND / self.relays.count().max(1) as Nanos).clamp(REQUEST_COST, PATIENT.longest);
-        let patient_at = pace.stepped_at.map_or(-NEVER, |at| after(at, turn)).min(self.patient_until(survey));
+        let patient_at =
+            pace.stepped_at.map_or(-NEVER, |at| after(at, turn)).min(self.patient_until(survey, now));
         // A slow home keeps the results fresh, so there is no hurry to find a better one.
         let better_at = self.home.deadline.slow_since.map_or(NEVER, |since| {
             let rested_at = after(since.max(pace.stepped_at.unwrap_or(since)), PATIENT.longest);
@@ -101,7 +102,7 @@ impl Subscriber {
     }
 
     /// Until when asking quickly is unlikely to help. No few relays can bring that about for a query that has had results.
-    fn patient_until(&self, survey: &Survey) -> Nanos {
+    fn patient_until(&self, survey: &Survey, now: Nanos) -> Nanos {
         let (pace, is_joiner) = (&self.search.pace, !survey.is_urgent && !self.was_served());
         let coming_until = |contact: &Contact| match (contact.ticket, &contact.partial) {
             (Some(_), _) => NEVER,
@@ -117,9 +118,24 @@ impl Subscriber {
         };
         if pace.refusals > self.free_refusals() || pace.full_relays > few {
             NEVER
+        } else if survey.is_urgent
+            && !survey.is_declined
+            && self.is_home_troubled(now)
+            && self.would_dial(now)
+        {
+            // Its stream has most likely stalled behind a queue, which a crowd's connections would keep full.
+            survey.limit_at + HOLD
         } else {
             self.contacts.iter().filter(|_| is_joiner).map(coming_until).max().unwrap_or(-NEVER)
         }
+    }
+
+    /// Whether home has lately said or shown that it is late, unless it has lagged for long.
+    fn is_home_troubled(&self, now: Nanos) -> bool {
+        let (it, is_recent) = (&self.home.deadline, |at| now - at < PEAK_MEMORY);
+        let is_late =
+            it.lacks_epoch || it.is_full || it.slow_since.is_some() || it.caught_up_at.is_some_and(is_recent);
+        self.home().is_some() && is_late && it.lags_since.is_none_or(is_recent)
     }
 
     pub(super) fn was_served(&self) -> bool {
@@ -136,10 +152,13 @@ impl Subscriber {
     pub(super) fn note_step(&mut self, transport: Transport, survey: &Survey, now: Nanos) {
         self.search.steps = self.search.steps.saturating_add(1);
         let is_patient =
-            now < self.patient_until(survey) || (self.home().is_some() && now < survey.overdue_at);
-        let trips = if transport == Transport::Stream { 2 } else { 1 };
+            now < self.patient_until(survey, now) || (self.home().is_some() && now < survey.overdue_at);
+        let takes = match transport {
+            Transport::Stream => self.opening.clamp(2 * self.round_trip(), 2 * LONGEST_ROUND_TRIP),
+            Transport::Datagrams => self.round_trip(),
+        };
         let answer_time = match self.search.steps {
-            _ if self.was_served() => (trips * self.round_trip() + MARGIN).max(ANSWER_TIME),
+            _ if self.was_served() => (takes + MARGIN).max(ANSWER_TIME),
             1 => JOIN_STEP / 2,
             ..FIRST_STEPS => JOIN_STEP,
             // A joiner's requests come on top of the service of others, so it asks each relay seldom.

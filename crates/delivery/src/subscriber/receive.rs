@@ -277,6 +277,8 @@ impl Subscriber {
                 }
             }
             Reply::Large(id) => self.read_large(origin.contact, QueryId(id), now),
+            // The path is congested. Silence tells the relay so, and spares the path two packets.
+            Reply::Mark(_) if origin.transport == Transport::Stream && self.home.deadline.was_past_cap => {}
             Reply::Mark(number) => self.tell(origin.contact, origin.transport, &Request::Echo(number)),
             Reply::Bye if origin.transport == Transport::Stream => {
                 self.note_no(origin.contact, No::Unexplained, now);
@@ -334,12 +336,17 @@ impl Subscriber {
             self.dismiss(origin.contact, now);
             return Effect::Useless;
         }
-        self.verifier.notify(Event::Refused {
-            relay: relay.clone(),
-            query,
-            refusal,
-            reason: reason.to_owned(),
-        });
+        // That another relay has no room is no news to an application which home still serves, however slowly.
+        let is_served =
+            role == Role::Candidate && self.home.deadline.was_past_cap && now - self.activity().0 < RENEWAL;
+        if refusal != Refusal::Congested || query.is_some() || !is_served {
+            self.verifier.notify(Event::Refused {
+                relay: relay.clone(),
+                query,
+                refusal,
+                reason: reason.to_owned(),
+            });
+        }
         self.note_no(origin.contact, if refusal == Refusal::Congested { No::Full } else { No::Itself }, now);
         let said = format!("it refused: {reason}");
         match query.and_then(|query| self.find(query)) {

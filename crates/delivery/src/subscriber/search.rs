@@ -14,7 +14,8 @@ use super::timers::Survey;
 use super::{Choice, Subscriber};
 use crate::secret;
 use crate::tuning::{
-    ANSWER_TIME, DIAL_COST, FIRST_STEPS, HEARING, LEASE, OPENING, PATIENT, PIECE_TIME, REQUEST_COST,
+    ANSWER_TIME, DIAL_COST, FIRST_STEPS, HEARING, LEASE, OPENING, PATIENT, PIECE_TIME, QUIET_SPREAD,
+    REQUEST_COST,
 };
 
 /// It lasts from when something is overdue until home is on time.
@@ -27,6 +28,8 @@ pub(super) struct Search {
     stream_steps: u32,
     /// Whether one was asked since nothing was last late.
     pub has_stepped: bool,
+    /// Whether one was asked for a query that had had results.
+    was_urgent: bool,
     pub pace: Pace,
     /// Until when a candidate's catch-up is awaited.
     pub fetches_until: Nanos,
@@ -38,6 +41,7 @@ impl Subscriber {
     /// Asks the next relay for what is overdue. With no home, that relay becomes it.
     pub(super) fn step(&mut self, survey: &Survey, now: Nanos) {
         self.nudge_standby();
+        self.search.was_urgent |= self.was_served();
         let standby = self.standby();
         if let Some(standby) =
             standby.filter(|_| self.search.steps == 0).map(|standby| &self.contacts[standby])
@@ -45,8 +49,7 @@ impl Subscriber {
             self.relays.carry_on_after(&standby.relay, standby.transport);
         }
         let is_first = !std::mem::replace(&mut self.search.has_stepped, true);
-        let awaits_feed = self.home().is_some() && self.home.deadline.lacks_epoch;
-        if (!awaits_feed || self.standby_is_ahead())
+        if self.standby_may_help()
             && let Some(standby) = self.take_standby(now)
         {
             self.note_step(Transport::Datagrams, survey, now);
@@ -86,6 +89,17 @@ impl Subscriber {
         self.contacts[contact].is_awaited =
             (is_first_dial || now < survey.late_at) && survey.overdue_at <= now;
         self.try_candidate(contact, now);
+    }
+
+    /// Whether the next step would open a connection.
+    pub(super) fn would_dial(&self, now: Nanos) -> bool {
+        !self.standby_may_help() && self.next_transport(now) == Transport::Stream
+    }
+
+    /// Whether there is a standby, and no reason to think that it waits for the same epoch as home.
+    fn standby_may_help(&self) -> bool {
+        let awaits_feed = self.home().is_some() && self.home.deadline.lacks_epoch;
+        self.standby().is_some() && (!awaits_feed || self.standby_is_ahead())
     }
 
     /// Whether the standby's last pong has claimed an epoch whose result is missing.
@@ -168,6 +182,14 @@ impl Subscriber {
             && !self.home.deadline.lags()
             && self.home.deadline.slow_since.is_none()
         {
+            // A crowd that has used up its standbys' connections must not open new ones together.
+            let home = self.home().map(|home| &self.contacts[home].relay);
+            let is_listed =
+                self.relays.all().any(|relay| Some(relay) == home && !self.relays.is_unlisted(relay));
+            if self.search.was_urgent && is_listed && self.standby().is_none() && now - self.heard_at >= LEASE
+            {
+                self.quiet_until = now + self.random.random_range(0..QUIET_SPREAD);
+            }
             self.search = Search::default();
             // Two relays that each serve for a moment must not hide those after them.
             if self.placement.has_settled(now) {

@@ -153,7 +153,11 @@ impl Subscriber {
         if self.wants_bytes() {
             let is_noticed = self.search.noticed_at.is_some();
             let is_searching = is_noticed || home.is_none() || self.home.deadline.slow_since.is_some();
-            let step_at = if is_searching { self.step_at(&survey, now).max(now) } else { NEVER };
+            let step_at = if is_searching {
+                self.step_at(&survey, now).max(self.packets.ready_at(UNPROMPTED, 2.0)).max(now)
+            } else {
+                NEVER
+            };
             set(Timer::Step, step_at);
             let in_turn = |at: Nanos, has_spoken: bool| {
                 let at = at
@@ -201,7 +205,14 @@ impl Subscriber {
                 let may_tend = ((is_calm && self.home.deadline.slow_since.is_none())
                     || (is_served && self.must_move()))
                     && !self.home.deadline.lacks_epoch;
-                set(Timer::Placement, if may_tend { self.placement_at() } else { NEVER });
+                set(
+                    Timer::Placement,
+                    if may_tend {
+                        self.placement_at().max(if self.must_move() { now } else { self.quiet_until })
+                    } else {
+                        NEVER
+                    },
+                );
             }
             for (index, contact) in self.contacts.iter().enumerate() {
                 contact.partial.as_ref().inspect(|it| set(Timer::Holes(index), in_turn(it.ask_at, true)));

@@ -25,7 +25,7 @@ pub struct Row {
 }
 
 /// For loads so high that chance alone would overfill some of the usual relays.
-const BUSY: Setup = Setup { relays: 12, subscribers: 960, steps: 4, is_even: true, ..Setup::USUAL };
+pub const BUSY: Setup = Setup { relays: 12, subscribers: 960, steps: 4, is_even: true, ..Setup::USUAL };
 /// The relays and the market of the real runs that the costs were fitted to, with a tenth of their subscribers.
 const REAL: Setup = Setup {
     paths: Paths::Near,

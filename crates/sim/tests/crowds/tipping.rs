@@ -13,6 +13,7 @@ use crate::runs::{judge, judge_with, on};
 #[derive(Clone, Copy, Debug)]
 pub enum Jolt {
     Feed(u64),
+    Halt(u64),
     Cut(u64),
 }
 
@@ -21,6 +22,7 @@ pub fn jolt(crowd: &mut Crowd, score: &mut Score, (jolt, most_ms): (Jolt, u64)) 
     crowd.world.run(3000);
     match jolt {
         Jolt::Feed(milliseconds) => passing::late_feed(crowd, milliseconds).score(score, most_ms),
+        Jolt::Halt(milliseconds) => passing::halt(crowd, milliseconds, 0).score(score, most_ms),
         Jolt::Cut(milliseconds) => passing::cut(crowd, milliseconds, Ways::Both).score(score, most_ms),
     }
 }
@@ -59,6 +61,14 @@ fn the_searches_of_those_behind_a_deep_queue_let_it_drain() {
         &[(Jolt::Cut(300), 17_000), (Jolt::Cut(5000), 17_000)],
         jolt,
     );
+}
+
+/// Release 0.3.0 never did.
+#[test]
+#[ignore = "sweep"]
+fn browsers_behind_a_deep_queue_get_clear() {
+    let setup = Setup { transport: Browser, bottleneck: Gateway(600), load: 0.85, ..targets::BUSY };
+    judge_with(&[setup], &[Jolt::Feed(1000), Jolt::Halt(3000), Jolt::Cut(5000)].map(|it| (it, 20_000)), jolt);
 }
 
 /// The same leases lose the end of every burst. Suspicion of them returns after 10 s, so the run goes on past that.
