@@ -1,11 +1,14 @@
 //! Queries whose unchanged results are proven together. All times are simulated.
 
+use std::sync::Arc;
 use std::time::Duration;
 
+use tickproof_core::{Event, QueryId, Start};
 use tickproof_delivery::Choice;
 use tickproof_liar::Mode;
+use tickproof_session::Replays;
 use tickproof_sim::judge::assert_safe;
-use tickproof_sim::{Taken, User, World, ms};
+use tickproof_sim::{Activity, Taken, User, World, ms};
 
 use super::DATAGRAMS;
 use crate::support::*;
@@ -122,4 +125,30 @@ fn a_draining_relay_is_left_with_no_result_late() {
     world.run(5000);
     assert_served(&world);
     assert!(world.users.iter().all(|user| user.relay() == Some(1)) && longest_wait(&world) < ms(500));
+}
+
+/// A driver that has stopped reading would otherwise sleep on.
+#[test]
+fn a_queue_full_of_unchanged_results_gives_an_event_as_it_gains_room() {
+    let mut world = started(DATAGRAMS, 1);
+    let (user, now, mut replays) = (world.join(&[SILENT]), world.now(), Replays::default());
+    world.set_activity(user, Activity::Busy);
+    let (query, feed) =
+        (Arc::new(format!("{SILENT} ON CHANGE").parse().unwrap()), *world.options.keyring.feed());
+    world.unsubscribe(user, QueryId(0));
+    for _ in 0..100 {
+        let now = world.users[user].clock(now);
+        replays
+            .subscribe(&mut world.users[user].subscriber, Arc::clone(&query), Start::Now, &feed, now)
+            .unwrap();
+    }
+    world.run(6000);
+    let now = world.users[user].clock(world.now());
+    let subscriber = &mut world.users[user].subscriber;
+    assert!(!subscriber.wants_bytes());
+    let mut last = None;
+    while !subscriber.wants_bytes() {
+        last = replays.poll_event(subscriber, now);
+    }
+    assert!(matches!(last, Some(Event::Unchanged { fresh: false, .. })), "{last:?}");
 }
