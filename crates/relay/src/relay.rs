@@ -9,6 +9,7 @@ use std::thread::{self, JoinHandle};
 use anyhow::{Context, Result};
 use mio::{Poll, Waker};
 use parking_lot::Mutex;
+use tickproof_delivery::relay::is_worth_serving;
 use tickproof_disk::Lock;
 use tickproof_feed::{Event, Follower};
 use tickproof_forest::{PAGE_EPOCHS, View};
@@ -182,7 +183,8 @@ fn follow(shared: &Arc<Shared>, address: SocketAddr) -> Result<Follower> {
     let limit_disk = move |view: &View| disk.iter().for_each(|disk| disk.lock().enforce(view));
     let shared = shared.clone();
     let handle = move |event| match event {
-        Event::View(view) => {
+        Event::View(view, waiting) if !is_worth_serving(view.end(), waiting) => {}
+        Event::View(view, _) => {
             if shared.census.held().subscribers > 0 {
                 view.prepare_steps();
             }

@@ -1,13 +1,20 @@
 //! Tells subscribers that the feed is late before they ask. Silence would set them all searching, and most often the
 //! epoch is late everywhere.
 
-use tickproof_core::{Nanos, SECOND};
+use tickproof_core::{Epoch, Nanos, SECOND};
 use tickproof_protocol::Reply;
 
 use super::queues::Queue;
 use super::tuning::BUSY_WAIT;
 use super::{Relay, Source};
 use crate::tuning::MARGIN;
+
+/// Whether a driver should pass on what it has rebuilt up to `end`, while so many more epochs wait to be rebuilt. After
+/// a halt, a few catch-ups for each lease cost far less than an update for each epoch. One catch-up for the whole halt
+/// would cost more again, since it must be proven from history.
+pub fn is_worth_serving(end: Epoch, waiting_epochs: u64) -> bool {
+    waiting_epochs == 0 || end.0.is_multiple_of(16)
+}
 
 /// When epochs are expected.
 pub(super) struct Arrivals {
@@ -56,6 +63,7 @@ impl<S: Source> Relay<S> {
                 && lease.queries.iter().any(|query| query.due.0 < end.0 + missing)
             {
                 lease.resends = true;
+
                 self.tell(turn.slot, &Reply::Late);
                 self.file(turn.slot, Queue::Live, now);
             }

@@ -112,7 +112,7 @@ impl<S: Source> Relay<S> {
         }
         let demand = Demand {
             leases: self.served(),
-            behind: self.queues.catch_ups(),
+            behind: self.queues.behind(now),
             link: self.probes.load(now),
             has_joiners: self.room.is_wanted(),
             has_crowd: self.room.has_crowd(Intent::Join),

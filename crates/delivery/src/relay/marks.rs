@@ -7,6 +7,8 @@ use crate::relay::tuning::{CATCHING_UP, EMPTY_QUEUE, FEW, RETRANSMISSION, SUSPIC
 use crate::tuning::MARGIN;
 
 const LONG_TRAIN_BYTES: usize = 4 * MAX_DATAGRAM_BYTES;
+/// An echo may cross a deep queue twice, and TCP may have to send it again.
+const LONGEST_DELAY: Nanos = 3 * SECOND;
 
 /// What became of a mark.
 #[derive(Clone, Copy)]
@@ -87,7 +89,7 @@ impl Marks {
     pub fn may_mark(&self, now: Nanos) -> bool {
         match self.awaited {
             // Its echo may yet come, and show that the path has grown long.
-            Some(_) => now - self.marked_at >= 3 * SECOND,
+            Some(_) => now - self.marked_at >= LONGEST_DELAY,
             None => self.is_rested(now) || self.was_long,
         }
     }
@@ -133,8 +135,11 @@ impl Marks {
         let round_trip = now - self.marked_at;
         let baseline = self.baseline.replace(round_trip)?;
         // A longer silence was an outage or another path, which says nothing of the rate.
-        let delay = Some(round_trip - baseline).filter(|delay| *delay < SECOND)?;
-        self.baseline = Some(round_trip.min(baseline + EMPTY_QUEUE.max(delay / 32)));
+        let delay = Some(round_trip - baseline).filter(|delay| *delay < LONGEST_DELAY)?;
+        // A delay of over a second counts only once, in case it is the path that has grown.
+        if delay < SECOND {
+            self.baseline = Some(round_trip.min(baseline + EMPTY_QUEUE.max(delay / 32)));
+        }
         // A stream shows a loss only as a delay, and behind its own catch-up a delay shows none.
         let shows_loss = is_stream && self.marked_at - self.caught_up_at > CATCHING_UP;
         let lost_from = if shows_loss { baseline + RETRANSMISSION } else { NEVER };

@@ -30,6 +30,7 @@ use std::net::IpAddr;
 use std::sync::Arc;
 
 use branches::prefetch_read_data;
+pub use late::is_worth_serving;
 pub use limits::{Census, Held, Limits, User};
 use rand::Rng;
 use rand::rngs::SmallRng;

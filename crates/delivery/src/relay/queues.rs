@@ -6,7 +6,7 @@ use std::collections::{BinaryHeap, VecDeque};
 use tickproof_core::{Epoch, Nanos};
 
 use crate::relay::tuning::HEAVY_PACKETS;
-use crate::tuning::{MARGIN, SHED_WAIT};
+use crate::tuning::{BEHIND, MARGIN, SHED_WAIT};
 
 /// Epochs ahead that have a list of their own. A lease that is due later takes an idle turn on the way.
 const WHEEL_EPOCHS: u64 = 64;
@@ -89,8 +89,8 @@ pub(super) struct Queues {
     turns_issued: u32,
     /// Whether a stranger had the last turn.
     was_strangers: bool,
-    /// Whether live updates go first, and those that are late anyway get what is left. Otherwise live updates and
-    /// catch-ups go in the order in which they came, so that everybody soon hears from the relay and stops asking.
+    /// Whether live updates go first, and those that are late anyway get a turn just often enough to stay fresh.
+    /// Otherwise all go in the order in which they came, so that everybody soon hears from the relay and stops asking.
     pub is_strict: bool,
 }
 
@@ -197,8 +197,10 @@ impl Queues {
     #[inline]
     pub fn next(&mut self, has_stranger: bool, now: Nanos) -> Option<Next> {
         let mut queue = ORDER.into_iter().find(|queue| self.since(*queue).is_some());
-        let overtakes =
-            |since: Nanos| self.since(Queue::Live) >= Some(if self.is_strict { now - MARGIN } else { since });
+        let overtakes = |since: Nanos| {
+            self.since(Queue::Live)
+                >= Some(if self.is_strict && now - since < BEHIND + SHED_WAIT { now - MARGIN } else { since })
+        };
         if queue == Some(Queue::Live) && self.since(Queue::CatchUps).is_some_and(overtakes) {
             queue = Some(Queue::CatchUps);
         }
@@ -232,6 +234,12 @@ impl Queues {
     /// Since when the first of any queue has waited.
     pub fn earliest(&self) -> Option<Nanos> {
         ORDER.into_iter().filter_map(|queue| self.since(queue)).min()
+    }
+
+    /// How many leases wait to catch up, or for a live update that is late already.
+    pub fn behind(&self, now: Nanos) -> usize {
+        self.catch_ups()
+            + self.lines[Queue::Live as usize].partition_point(|(since, _)| now - since >= SHED_WAIT)
     }
 
     pub fn catch_ups(&self) -> usize {

@@ -102,6 +102,8 @@ impl Room {
         // A very low load says little of the capacity.
         let used = demand.midpoint(load.usual_demand()).max(usual_share).max(load.link_share()) / FULL_LOAD;
         let for_joiners = spare(used.max(0.1));
+        // A link shows its load later than a processor does, so the pace eases as it fills.
+        let slack = slack.min(1.0 - load.link_share()).max(-1.0);
         let idle = ((1.0 - used).max(0.0) * slack.max(0.0)).powi(3);
         self.set_pace(for_joiners.max(0.0), slack, idle);
         let saved = self.first_seats * idle;

@@ -27,7 +27,7 @@ impl Relay {
         let (address, seen) = (file.relays[index].clone(), end.clone());
         let config = Config::new(file, cluster.dir.path().join(format!("relay-{index}")));
         let on_event = move |event| {
-            if let Event::View(view) = event {
+            if let Event::View(view, _) = event {
                 seen.store(view.end().0, Ordering::Relaxed);
             }
         };

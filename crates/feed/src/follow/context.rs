@@ -22,8 +22,8 @@ use crate::wire::Fork;
 #[derive(Clone)]
 pub enum Event {
     /// An epoch has been rebuilt to its signed head. Each view ends later than the last: by one epoch, or by
-    /// more after a checkpoint.
-    View(Arc<View>),
+    /// more after a checkpoint. The number says how many later epochs have come, and wait to be rebuilt.
+    View(Arc<View>, u64),
     /// The operator's newest list: the stored one at the start, and then each newer one.
     Relays(Arc<RelayList>),
     /// A history file that was missing is there now.
@@ -75,6 +75,8 @@ impl Context {
 pub(super) struct Progress {
     /// The first epoch that no upstream has announced.
     pub announced: AtomicU64,
+    /// The first epoch that has not come.
+    pub received: AtomicU64,
     /// The first epoch not rebuilt.
     pub rebuilt: AtomicU64,
     /// When an epoch last came from upstream.
@@ -88,6 +90,7 @@ impl Progress {
         let bounds = [0.01, 0.02, 0.03, 0.04, 0.05, 0.06, 0.07, 0.09, 0.11, 0.14, 0.2, 0.3, 0.5, 1.0, 2.0];
         Self {
             announced: 0.into(),
+            received: 0.into(),
             rebuilt: 0.into(),
             took_at: Mutex::default(),
             delays: Histogram::new(bounds),

@@ -137,6 +137,7 @@ impl Driver {
             Output::Epoch(parcel) => {
                 let epoch = parcel.signed().epoch();
                 tracing::trace!(epoch = epoch.0, received_us = context.delay_us(epoch));
+                context.progress.received.store(epoch.next().0, Relaxed);
                 let _ = self.jobs.send(Job::Follow(parcel.signed().clone()));
                 self.followers.publish(parcel);
                 *context.progress.took_at.lock() = Some(now());

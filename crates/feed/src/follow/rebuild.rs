@@ -103,7 +103,8 @@ impl Worker {
         self.context.progress.rebuilt.store(view.end().0, Relaxed);
         if view.end() > self.shown {
             self.shown = view.end();
-            (self.context.on_event)(Event::View(view.clone()));
+            let waiting = self.context.progress.received.load(Relaxed).saturating_sub(view.end().0);
+            (self.context.on_event)(Event::View(view.clone(), waiting));
             self.context.node.set_view(view.clone());
         }
         let _ = self.context.done.send(Done::Rebuilt(view.end()));

@@ -109,7 +109,7 @@ fn nor_if_it_hears_the_other_before_it_has_shown_what_it_holds() {
 
     let (shown, ends) = mpsc::channel();
     let show_slowly = move |event| {
-        if let Event::View(view) = event {
+        if let Event::View(view, _) = event {
             (view.end() == end).then(|| thread::sleep(Duration::from_secs(1)));
             _ = shown.send(view.end());
         }

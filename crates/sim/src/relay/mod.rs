@@ -12,7 +12,7 @@ use std::time::Duration;
 
 pub use conduct::{Conduct, Pick};
 use tickproof_core::{Feed, nanos};
-use tickproof_delivery::relay::{self, Limits, Source, Stats};
+use tickproof_delivery::relay::{self, Limits, Stats};
 use tickproof_liar::{Liar, Orders};
 use tickproof_market::Random;
 use tickproof_proving::Proving;
@@ -176,21 +176,25 @@ impl Relay {
         let process = self.process.as_mut().filter(|_| !conduct.frozen)?;
         let delay = conduct.lag + FEED_DELAY;
         let seen_at = now.saturating_sub(delay).min(conduct.cut_off_at.unwrap_or(now));
-        while let Some(newest) = exchange.view_after(process.machine.source().end(), seen_at) {
+        while let Some(newest) = exchange.view_after(process.rebuilt, seen_at) {
             // A relay that starts has the past on its disk.
             if self.rebuild_cost.is_zero() || process.view.is_none() {
                 process.set_view(newest, conduct, exchange, now);
             } else if !processor.is_free(Thread::Feed, now) {
                 break;
             } else if std::mem::take(&mut process.is_rebuilding) {
-                process.set_view(exchange.view_of(process.machine.source().end())?, conduct, exchange, now);
+                let view = exchange.view_of(process.rebuilt)?;
+                process.rebuilt = view.end();
+                if relay::is_worth_serving(view.end(), newest.end().0 - view.end().0) {
+                    process.set_view(view, conduct, exchange, now);
+                }
             } else {
                 process.is_rebuilding = true;
                 processor.spend(Thread::Feed, self.rebuild_cost);
             }
         }
         process.nonces.commit(conduct, exchange, now);
-        Some(exchange.signed_at(process.machine.source().end())? + delay)
+        Some(exchange.signed_at(process.rebuilt)? + delay)
     }
 
     /// Reads, sends, proves and shakes hands, while the processor has time for any of them in this tick.

@@ -5,7 +5,7 @@ use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::sync::Arc;
 use std::time::Duration;
 
-use tickproof_core::{Nanos, nanos};
+use tickproof_core::{Epoch, Nanos, nanos};
 use tickproof_delivery::relay::{Path, PathNote, Relay, StreamId, Wire};
 use tickproof_forest::{Prover, View};
 use tickproof_protocol::Request;
@@ -33,6 +33,8 @@ pub(super) struct Process {
     pub nonces: Nonces,
     /// Whether the processor has been charged for the next epoch.
     pub is_rebuilding: bool,
+    /// The first epoch that it has not rebuilt.
+    pub rebuilt: Epoch,
     /// When the machine next has work.
     pub wake_at: Option<Nanos>,
     prover: Prover,
@@ -78,6 +80,7 @@ impl Process {
             handshakes: Handshakes::default(),
             nonces: Nonces::default(),
             is_rebuilding: false,
+            rebuilt: Epoch(0),
             wake_at: None,
             prover: Prover::default(),
             charged: Duration::ZERO,
@@ -87,6 +90,7 @@ impl Process {
     /// Serves from a later view, and hands over the time proofs that waited for it.
     pub fn set_view(&mut self, view: &Arc<View>, conduct: &Conduct, exchange: &Exchange, now: Duration) {
         self.machine.source_mut().set_view(view.clone());
+        self.rebuilt = view.end();
         self.machine.handle_epoch(nanos(now));
         (self.view, self.wake_at) = (Some(view.clone()), Some(0));
         while let Some((asker, proof)) = self.nonces.poll(self.machine.source(), conduct, exchange) {

@@ -24,6 +24,7 @@ mod by_datagram {
     mod freshness;
     mod holds;
     mod liars;
+    mod load;
     mod on_change;
     mod order;
     mod placement;
@@ -42,6 +43,7 @@ mod by_stream {
     mod freshness;
     mod holds;
     mod liars;
+    mod load;
     mod on_change;
     mod order;
     mod placement;

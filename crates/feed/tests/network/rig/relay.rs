@@ -99,7 +99,7 @@ impl Relay {
 impl Seen {
     fn note(&mut self, event: Event) {
         match event {
-            Event::View(view) => {
+            Event::View(view, _) => {
                 self.epochs.push((view.latest().unwrap().epoch(), Instant::now()));
                 self.view = Some(view);
             }

@@ -1,0 +1,90 @@
+//! What a relay does as it runs short: it says that it is late, merges, queues, and at last refuses.
+
+use tickproof_core::nanos;
+use tickproof_delivery::Choice;
+use tickproof_sim::judge::{Waits, assert_current, assert_safe, assert_well};
+use tickproof_sim::net::End;
+use tickproof_sim::{World, ms};
+
+use super::DATAGRAMS;
+use crate::support::*;
+
+/// A relay whose hundred subscribers, each due in every epoch, take this share of its processor.
+fn loaded(share: f64) -> World {
+    let mut world = started(DATAGRAMS, 1);
+    join(&mut world, 100, &[VWAP]);
+    world.run(3000);
+    let before = world.relays[0].processor.used;
+    world.run(2000);
+    world.relays[0].processor.cores = (world.relays[0].processor.used - before).as_secs_f64() / 2.0 / share;
+    world
+}
+
+/// The share of the first hundred's results that are late in the next five seconds.
+fn late_share(world: &mut World) -> f64 {
+    let start = world.now();
+    world.run(6000);
+    Waits::of(world, start..start + ms(5000), 0..100).late()
+}
+
+#[test]
+fn a_pause_of_the_feed_sets_nobody_asking() {
+    let mut world = crowd(DATAGRAMS, 4, 200, Choice::Spread);
+    world.run(10_000);
+    let received =
+        |world: &World| world.net.lines.iter().map(|line| line.packets[End::Relay as usize]).sum::<u64>();
+    let [calm, paused] = [false, true].map(|is_down| {
+        let before = received(&world);
+        world.exchange.down = is_down;
+        world.run(500);
+        received(&world) - before
+    });
+    assert!(paused < calm, "{paused} packets against {calm}");
+    world.exchange.down = false;
+    world.run(1500);
+    assert_well(&world);
+}
+
+#[test]
+fn merging_keeps_results_on_time_past_capacity_and_ends_with_its_cause() {
+    let mut world = loaded(1.1);
+    world.run(3000);
+    assert_eq!(late_share(&mut world), 0.0);
+    let stats = world.relays[0].stats();
+    assert!(stats.merging > 0.0 && stats.wait < nanos(ms(150)), "{stats:?}");
+    world.relays[0].processor.cores *= 2.0;
+    world.run(3000);
+    assert_eq!(world.relays[0].stats().merging, 0.0);
+    assert_well(&world);
+}
+
+#[test]
+fn a_joiner_waits_quietly_in_the_queue_and_is_served_once_there_is_room() {
+    let mut world = loaded(0.95);
+    world.run(3000);
+    let user = world.join(&[VWAP]);
+    world.run(4000);
+    assert_eq!((world.relays[0].stats().waiting, world.users[user].results(0).len()), (1, 0));
+    assert!(world.users[user].packets.count < 8, "{} packets", world.users[user].packets.count);
+    world.relays[0].processor.cores *= 4.0;
+    world.run(2000);
+    assert_current(&world, user, 0);
+    assert!(!world.users[user].was_refused_since(ms(0)));
+}
+
+#[test]
+fn joiners_are_refused_once_the_shortage_has_lasted_and_the_admitted_stay_on_time() {
+    for joiners in [1, 60] {
+        let mut world = loaded(0.95);
+        world.run(3000);
+        join(&mut world, joiners, &[VWAP]);
+        world.run(50_000);
+        assert!(
+            world.users[100..].iter().all(|user| user.was_refused_since(ms(0))),
+            "one of {joiners} was not told"
+        );
+        let late = late_share(&mut world);
+        assert!(late < 0.01, "{late} late beside {joiners}");
+        assert_safe(&world);
+    }
+}
