@@ -217,6 +217,18 @@ impl Subscriber {
         }
     }
 
+    /// Call when a relay has shown that it lives. If it is the standby and has been asked, it holds the search in home's
+    /// place, since a crowd that went on to other relays would only lengthen every queue.
+    pub(super) fn hold_for_standby(&mut self, contact: usize, now: Nanos) {
+        let contact = &self.contacts[contact];
+        if contact.role == Role::Candidate
+            && contact.pings.was_standby
+            && self.search.pace.held_until.is_none()
+        {
+            self.search.pace.held_until = Some(now + self.pause(Backoff::steady(HOLD), 0));
+        }
+    }
+
     /// Until when a home that waits for its feed holds the search. The others most likely wait too, so only one is
     /// asked before the limit, just in time for no query to turn stale. That excuse does not work twice running.
     fn awaits_feed_until(&self, survey: &Survey, noticed_at: Nanos) -> Nanos {

@@ -262,7 +262,11 @@ impl Subscriber {
     }
 
     fn read_frame(&mut self, origin: Origin, frame: &[u8], now: Nanos) -> Result<Effect, Rejection> {
-        match Reply::decode(frame)? {
+        let reply = Reply::decode(frame)?;
+        if matches!(reply, Reply::Late | Reply::Wait { .. } | Reply::Pong(_)) {
+            self.hold_for_standby(origin.contact, now);
+        }
+        match reply {
             Reply::Pong(pong) => self.read_pong(origin.contact, pong, now),
             _ if self.contacts[origin.contact].role.is_only_pinged() => self.dismiss(origin.contact, now),
             Reply::Evidence(advice, bytes) => return self.read_evidence(origin, advice, bytes, now),

@@ -40,8 +40,12 @@ pub(super) struct Search {
 impl Subscriber {
     /// Asks the next relay for what is overdue. With no home, that relay becomes it.
     pub(super) fn step(&mut self, survey: &Survey, now: Nanos) {
-        self.nudge_standby();
         self.search.was_urgent |= self.was_served();
+        if let Some(answer_time) = self.remind_standby() {
+            self.note_step(Transport::Datagrams, survey, now);
+            self.search.pace.not_before = now + answer_time;
+            return;
+        }
         let standby = self.standby();
         if let Some(standby) =
             standby.filter(|_| self.search.steps == 0).map(|standby| &self.contacts[standby])

@@ -219,6 +219,8 @@ impl Subscriber {
                 _ => Intent::Resume,
             },
             needs: match (role, asked.filter_map(needs).min()) {
+                // A standby that lacks the epoch should wait for it, and not hang up.
+                (Role::Candidate, _) if self.contacts[contact].pings.was_standby => Epoch(0),
                 (Role::Home, Some(edge)) => edge,
                 (Role::Candidate, Some(edge)) => self.worth_a_move(edge, now),
                 _ => Epoch(0),

@@ -79,3 +79,18 @@ fn standbys_take_no_file_that_a_subscriber_needs() {
     let stats = world.relays[1].stats();
     assert!(stats.refused == 0 && stats.leases + stats.standbys <= 100, "{stats:?}");
 }
+
+/// The exchange's leader is often lost together with relays.
+#[test]
+fn a_standby_keeps_its_connection_while_it_waits_for_a_late_epoch() {
+    let mut world = started(false, 4);
+    join(&mut world, 20, &[VWAP]);
+    world.run(6000);
+    world.switch_off(0);
+    for (is_down, milliseconds) in [(true, 1200), (false, 1500)] {
+        world.exchange.down = is_down;
+        world.run(milliseconds);
+    }
+    assert_well(&world);
+    assert!(world.users.iter().all(|user| (user.relay(), user.connections) == (Some(1), 2)));
+}

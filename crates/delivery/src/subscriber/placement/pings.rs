@@ -27,8 +27,9 @@ pub struct Pings {
     lead: Nanos,
     /// The edge that the last pong claimed.
     pub end: Epoch,
-    /// What its stream had brought when a search took it from standby, until it has been nudged.
-    bytes_when_asked: Option<u64>,
+    /// Whether a search has taken its open connection from standby, and whether that has nudged it.
+    pub was_standby: bool,
+    was_reminded: bool,
     /// Whether its pongs have drawn the subscriber from a home that served.
     pub(super) was_chosen: bool,
 }
@@ -39,7 +40,7 @@ impl Subscriber {
         let (index, key_serial) = (self.standby()?, self.lowest_serial());
         let contact = &mut self.contacts[index];
         contact.enlist(Role::Candidate, key_serial, now);
-        contact.pings.bytes_when_asked = Some(contact.bytes);
+        contact.pings.was_standby = contact.link.is_some();
         Some(index)
     }
 
@@ -80,14 +81,15 @@ impl Subscriber {
         }
     }
 
-    /// Call at each step. The same goes for a standby that the step before has asked, and that has not answered.
-    pub(in crate::subscriber) fn nudge_standby(&mut self) {
-        let is_silent =
-            |it: &Contact| it.role == Role::Candidate && it.pings.bytes_when_asked == Some(it.bytes);
-        if let Some(standby) = self.contacts.iter().position(is_silent) {
-            self.contacts[standby].pings.bytes_when_asked = None;
-            self.tell(standby, Transport::Stream, &Request::Ping(0));
-        }
+    /// Nudges the standby's stream, once, if a search has taken it. It was ready lately, so a lost packet or a queue is
+    /// likelier than its death, and any other relay costs a handshake. Returns how long its answer may take.
+    pub(in crate::subscriber) fn remind_standby(&mut self) -> Option<Nanos> {
+        let is_owed =
+            |it: &Contact| it.role == Role::Candidate && it.pings.was_standby && !it.pings.was_reminded;
+        let index = self.contacts.iter().position(is_owed)?;
+        self.contacts[index].pings.was_reminded = true;
+        self.tell(index, Transport::Stream, &Request::Ping(0));
+        Some(self.contacts[index].round_trip + self.contacts[index].timeout())
     }
 
     pub(super) fn ping_standby(&mut self, standby: usize, now: Nanos) {
