@@ -3,6 +3,7 @@
 use std::ops::Range;
 
 use smallvec::SmallVec;
+use tickproof_core::Symbol;
 use tickproof_core::codec::{Encoded, Put};
 use tickproof_core::kind::is_market;
 use tickproof_core::proof::bars::COLUMNS;
@@ -40,11 +41,25 @@ impl Lanes {
             return;
         }
         let symbols = plan.symbols.as_ref().unwrap_or(&plan.markets);
-        let covers = symbols.iter().map(|symbol| (state.names.cover(symbol), symbol));
-        self.opened = covers.map(|(lane, symbol)| (lane, state.names.get(lane) == symbol)).collect();
+        let is_own =
+            |lane: u32, symbol: &Symbol| (lane as usize) < state.lanes() && state.names.get(lane) == symbol;
+        // A search of a million names takes microseconds, and such a market gains some in every epoch.
+        let cover = |(index, symbol): (usize, &Symbol)| match self.opened.get(index) {
+            Some(&(lane, _)) if is_own(lane, symbol) => (lane, true),
+            _ => {
+                let lane = state.names.cover(symbol);
+                (lane, is_own(lane, symbol))
+            }
+        };
+        self.opened = symbols.iter().enumerate().map(cover).collect();
         // A symbol comes before the absent ones that its lane also covers, so it is the one that stays.
         self.opened.dedup_by_key(|(lane, _)| *lane);
         self.resolved_at = state.lanes() as u32;
+    }
+
+    /// The same as guesses, which the next [`Self::resolve`] checks.
+    pub fn doubted(self) -> Self {
+        Self { resolved_at: 0, ..self }
     }
 
     /// The first lane that the query names, as far as that is known.

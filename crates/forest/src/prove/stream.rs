@@ -89,7 +89,8 @@ impl Stream {
     /// Goes back or ahead to where the subscriber says that it is. On an error nothing changes.
     pub fn rewind(&mut self, cursor: Cursor) -> Result<(), Malformed> {
         if cursor != self.cursor() {
-            *self = Self::new(self.plan.clone(), cursor)?.until(Epoch(self.stop));
+            let new = Self::new(self.plan.clone(), cursor)?.until(Epoch(self.stop));
+            *self = Self { lanes: std::mem::take(&mut self.lanes).doubted(), ..new };
         }
         Ok(())
     }
