@@ -6,7 +6,7 @@
 The verifier computes the digest, so the envelope is only the epoch, the serial and the signature. A leaf names the range that it covers, so its place means nothing, and the cut's shape
 is no part of the format. One symbol's update fell from 612 to 189 B ([method](small-proofs.md)).
 
-Several queries due at once use the head, as each node would cost a signature check. A cut is at most a tenth of its body, or it would double a quiet feed.
+Several queries due at once used the head, as each node would cost a signature check. [That has changed](costly-shapes.md#several-queries-of-one-subscriber) for up to eight. A cut is at most a tenth of its body, or it would double a quiet feed.
 
 ## Busy lanes first
 
