@@ -45,7 +45,7 @@ fn bundles(view: &View, streams: &mut [Stream]) -> Vec<Vec<(u32, Vec<u8>)>> {
         updates.sort_by_key(|(id, _)| *id);
         updates
     };
-    // Each query comes twice: alone, and as one of three of a subscriber.
+    // Each query comes alone, and as one of three of a subscriber.
     let (alone, together) = streams.split_at_mut(streams.len() / 2);
     alone.chunks_mut(1).chain(together.chunks_mut(3)).map(bundle).collect()
 }
@@ -69,7 +69,8 @@ fn updates_are_the_same_with_and_without_them() {
             plain.push(Stream::new(plan, schedule.cursor(schedule.start_of(schedule.first), false)).unwrap());
         }
     }
-    plain.extend_from_within(..);
+    // So many of each make cohorts.
+    (0..4).for_each(|_| plain.extend_from_within(..));
     let (mut stepped, mut random, mut next_seq, mut updates) =
         (plain.clone(), SmallRng::seed_from_u64(1), 1, 0);
     for epoch in (0..200).map(Epoch) {
