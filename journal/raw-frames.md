@@ -30,7 +30,8 @@ ring layouts, with the `netlink-packet` crates for routes. The ring itself is ab
 | **Ask the kernel for each peer's route, and forget all at any change** | Chosen. Until the answer is in, and for whatever is not a plain route through the interface, the socket sends |
 
 The kernel checks on a neighbour only while it sends to it, so it is left one datagram for each every 5 s. Trains of more than three datagrams also take the
-socket, where they stay in one piece. Reading the table of peers ahead gained nothing, so IPv4 has a smaller one of its own ([relay-cost.md](relay-cost.md)).
+socket, where they stay in one piece. Reading the table of peers ahead gained nothing, so IPv4 got a smaller one of its own ([relay-cost.md](relay-cost.md)).
+The table has since given way to [a note in each lease](cohorts.md#routes-for-raw-frames).
 
 ## Gain
 

@@ -97,7 +97,7 @@ fn updates_are_the_same_with_and_without_them() {
         // Some epochs are served late.
         if epoch.0 % 17 > 0 {
             let expected = bundles(&view, &mut plain);
-            view.prepare_steps();
+            view.share_steps();
             Prover::default().fetch_ahead(&view, stepped.iter());
             assert_eq!(bundles(&view, &mut stepped), expected, "in epoch {epoch}");
             assert!(stepped.iter().map(Stream::cursor).eq(plain.iter().map(Stream::cursor)));

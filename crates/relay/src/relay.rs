@@ -186,7 +186,7 @@ fn follow(shared: &Arc<Shared>, address: SocketAddr) -> Result<Follower> {
         Event::View(view, waiting) if !is_worth_serving(view.end(), waiting) => {}
         Event::View(view, _) => {
             if shared.census.held().subscribers > 0 {
-                view.prepare_steps();
+                view.share_steps();
             }
             let first = shared.backlog.view().is_none();
             shared.backlog.set_view(view.clone(), || shared.tell_workers(|| Mail::View(view.clone())));

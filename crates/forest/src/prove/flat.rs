@@ -13,7 +13,7 @@ use crate::directory::Directory;
 use crate::fetch::fetch;
 
 /// Copying this many places costs what the copy saves one leaf's path.
-const PLACES_PER_LEAF: usize = 16;
+const PLACES_PER_LEAF: usize = 4;
 /// The siblings above a leaf that are fetched. The higher ones are shared by many, and so at hand.
 const FETCHED_HEIGHTS: u32 = 4;
 

@@ -19,7 +19,7 @@ use crate::View;
 use crate::fetch::fetch;
 
 /// The steps that cost as much singly as a whole run of them.
-const SINGLE_STEPS: u32 = 3;
+const SINGLE_STEPS: u32 = 8;
 /// The most epochs in a step. Few subscribers with a longer one are due together.
 const MAX_EPOCHS: usize = 32;
 
@@ -182,7 +182,7 @@ fn union(a: Bounds, b: Bounds) -> Bounds {
 
 impl View {
     /// Lets the live updates that are proven from this view share their pieces. That changes no update.
-    pub fn prepare_steps(&self) {
+    pub fn share_steps(&self) {
         self.moments.steps.get_or_init(Steps::default);
     }
 }

@@ -162,20 +162,23 @@ pub fn run(mut workload: Workload, subscribers: u64, seconds: u64) -> Result<()>
             query_bytes_per_second: 2 << 20,
             linger_epochs: 0,
         };
-        let config = relay::Config { feed, limits: Limits::default(), census: Default::default(), seed };
+        let config = relay::Config {
+            feed,
+            limits: Limits { admission: false, ..Limits::default() },
+            census: Default::default(),
+            seed,
+        };
         Relay::new(config, Proving::new(proving), 0)
     };
     let (mut machines, mut prover) = ([[1; 32]; MACHINES].map(start), Prover::default());
-    let (mut evicting, mut preparing) = (vec![0u8; EVICTING_BYTES], Duration::ZERO);
+    let mut evicting = vec![0u8; EVICTING_BYTES];
 
     for epoch in 0..(WARM_UP + seconds) * EPOCHS_A_SECOND {
         if epoch == 0 || epoch == WARM_UP * EPOCHS_A_SECOND {
             wire.costs = vec![Cost::default(); templates.len()];
         }
         let view = tape.forest.extend(tape.next_body().0, Vec::new(), &tape.signer)?;
-        let started = Instant::now();
-        view.prepare_steps();
-        preparing += started.elapsed();
+        view.share_steps();
         let now = (epoch * EPOCH_MS) as Nanos * MS;
         for (index, machine) in (0..).zip(&mut machines) {
             for tag in (index..subscribers).step_by(MACHINES).map(Tag).filter(|_| epoch % RENEWAL_EPOCHS == 1)
@@ -193,7 +196,6 @@ pub fn run(mut workload: Workload, subscribers: u64, seconds: u64) -> Result<()>
     }
     let leases: usize = machines.iter().map(|machine| machine.stats().leases).sum();
     println!("{leases} are served; an update that fits no train ends its query here");
-    println!("preparing steps: {:.2?} a second", preparing / (WARM_UP + seconds) as u32);
     print(&wire.costs, (subscribers * seconds) as f64);
     Ok(())
 }

@@ -29,7 +29,7 @@ pub fn run(rate: u64, symbols: u32, odd_percent: u64, queries: &[String]) -> Res
         }
         let view = tape.forest.extend(batch.index(&feed, epoch), Vec::new(), &tape.signer)?;
         building.push(started.elapsed());
-        view.prepare_steps();
+        view.share_steps();
         for (seat, costs) in seats.iter_mut().filter(|(seat, _)| seat.is_due(&view)) {
             let ((bytes, proving), (_, verifying)) =
                 (seat.prove(&view, prover, usize::MAX)?, seat.verify(&keyring)?);
