@@ -13,7 +13,8 @@ libfuzzer_sys::fuzz_target!(|input: Input| {
     let [first, known] =
         epochs.map(|(far, epoch)| Epoch(if far { Epoch::MAX.0 - u64::from(epoch) } else { epoch.into() }));
     let plan = world.subscribe(&queries[usize::from(query)], 0).stream.plan().clone();
-    let cursor = Cursor { first, known, held: held.is_some(), siblings: held.unwrap_or(0).into(), stints_since: None };
+    let cursor =
+        Cursor { first, known, held: held.is_some(), siblings: held.unwrap_or(0).into(), stints_since: None };
     let Ok(mut stream) = Stream::new(plan, cursor) else { return };
     let prover = &mut Prover::default();
     // A relay proves against older heads too, when it does so in the background.

@@ -8,6 +8,7 @@ use jiff::tz::{TimeZone, TimeZoneDatabase};
 
 use crate::proof::plan::Plan;
 use crate::query::{Anchor, timestamp};
+use crate::recording::ZoneRules;
 use crate::{Epoch, Feed, Query, QueryError};
 
 const SECOND_NS: u64 = 1_000_000_000;
@@ -48,9 +49,8 @@ impl Timetable {
         let once = once.transpose().map_err(|message| fail(&query.window.place, message))?;
         let plan = Plan::new(feed, query)?;
         let ends = match &query.anchor {
-            Some(anchor) => {
-                local_ends(feed, plan.step, anchor).map_err(|message| fail(&anchor.place, message))?
-            }
+            Some(anchor) => local_ends(feed, plan.step, anchor, query.zone_rules.as_ref())
+                .map_err(|message| fail(&anchor.place, message))?,
             None => once.map_or(Ends::Regular, Ends::Once),
         };
         let daily = match &ends {
@@ -201,7 +201,12 @@ fn last_epoch(feed: &Feed, interval: &Range<u64>) -> Result<Epoch, String> {
     }
 }
 
-fn local_ends(feed: &Feed, step: u64, Anchor { minutes, zone, .. }: &Anchor) -> Result<Ends, String> {
+fn local_ends(
+    feed: &Feed,
+    step: u64,
+    Anchor { minutes, zone, .. }: &Anchor,
+    recorded: Option<&ZoneRules>,
+) -> Result<Ends, String> {
     if !MINUTE_NS.is_multiple_of(feed.epoch_ns) {
         return Err("this feed's epochs do not divide a minute, so it has no ends at a time of day".into());
     } else if !DAY_NS.is_multiple_of(step * feed.epoch_ns) {
@@ -219,7 +224,7 @@ fn local_ends(feed: &Feed, step: u64, Anchor { minutes, zone, .. }: &Anchor) -> 
             let example = named.as_ref().map_or("America/New_York", |name| name.as_str());
             format!("no such time zone; write its full name, as {example}, or an offset, as -05:00")
         })?;
-    Ok(Ends::Local(u64::from(*minutes) * MINUTE_NS, zone))
+    Ok(Ends::Local(u64::from(*minutes) * MINUTE_NS, recorded.map_or(zone, |rules| rules.0.clone())))
 }
 
 /// The first instant from `from_ns` on at which the zone's clocks show `time_ns`, give or take whole steps.

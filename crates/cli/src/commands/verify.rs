@@ -130,11 +130,15 @@ impl Printer {
     }
 }
 
-fn describe(Extent { query, results, epochs, keeps_timetable, timelines }: &Extent, feed: &Feed) -> String {
+fn describe(
+    Extent { query, results, epochs, start_ns, keeps_timetable, timelines }: &Extent,
+    feed: &Feed,
+) -> String {
     let text = harmless(&query.text);
-    let Some((first, last)) = *epochs else { return format!("no result of: {text}") };
-    let timetable = tickproof_core::Timetable::new(feed, query).expect("the query has results");
-    let (start, end) = (timestamp(timetable.start_ns(first)), timestamp(feed.end_ns(last)));
+    let Some(((first, last), start_ns)) = epochs.zip(*start_ns) else {
+        return format!("no result of: {text}");
+    };
+    let (start, end) = (timestamp(start_ns), timestamp(feed.end_ns(last)));
     let mut note = String::from(if *keeps_timetable { "" } else { OTHER_RULES });
     for (Timeline(timeline), last) in timelines.iter().take(timelines.len() - 1) {
         note += &format!(

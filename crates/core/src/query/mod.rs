@@ -61,6 +61,8 @@ pub struct Query {
     pub interval: Option<Range<u64>>,
     /// Whether it is from an old recording, whose proofs have [another shape](crate::proof::plan::Plan::new). No relay serves that.
     pub has_old_shape: bool,
+    /// The rules of its zone, if a recording's are to be used and not this release's.
+    pub zone_rules: Option<crate::recording::ZoneRules>,
 }
 
 impl Query {

@@ -162,6 +162,7 @@ impl<'a> Parser<'a> {
             interval,
             on_change,
             has_old_shape: false,
+            zone_rules: None,
         })
     }
 

@@ -273,7 +273,7 @@ impl Verifier {
         let slot = self.queries.get_mut(id).expect("only live queries start");
         let first = slot.series.insert(series).subscription().expect("it has had no result").due();
         if let Some(recorder) = &mut self.recorder {
-            recorder.query(id.0, first, &slot.query.text);
+            recorder.query(id.0, first, &slot.query);
         }
         self.queries.set_timer(id, &self.clock, now);
         first

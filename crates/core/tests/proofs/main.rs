@@ -44,3 +44,4 @@ mod vectors;
 mod verifier;
 mod work;
 mod world;
+mod zone_rules;

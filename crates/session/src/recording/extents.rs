@@ -18,8 +18,10 @@ pub struct Extent {
     pub results: u64,
     /// The first and the last of them, if there is any.
     pub epochs: Option<(Epoch, Epoch)>,
-    /// False if they end at other instants than this release's zone rules give, as they do when those rules have changed
-    /// since. Each result is still proven for the window that ends at its own instant.
+    /// The first instant of their windows.
+    pub start_ns: Option<u64>,
+    /// False if they start or end at other instants than this release's zone rules give, as they do when those rules have changed
+    /// since. Each result is still proven for the window that it states.
     pub keeps_timetable: bool,
     /// The timelines that they are of, each with the epoch of its last.
     pub timelines: BTreeMap<Timeline, Epoch>,
@@ -40,8 +42,9 @@ pub(super) struct Extents {
 struct Results {
     query: Query,
     timetable: Timetable,
-    fingerprints: BTreeMap<(Epoch, Timeline), u64>,
-    /// The epochs of those that were given without their `ALIGNED TO`.
+    /// The last part of a key is the window's start, which depends on the recorder's zone rules.
+    fingerprints: BTreeMap<(Epoch, Timeline, u64), u64>,
+    /// The epochs of those that this release's zone rules do not give.
     strays: BTreeSet<Epoch>,
 }
 
@@ -97,9 +100,8 @@ impl Extents {
             }
         }
         let fingerprint = hasher.finish();
-        if *results.fingerprints.entry((answer.epoch(), answer.mark().timeline())).or_insert(fingerprint)
-            != fingerprint
-        {
+        let window = (answer.epoch(), answer.mark().timeline(), answer.start_ns());
+        if *results.fingerprints.entry(window).or_insert(fingerprint) != fingerprint {
             return Err(RecordingError::Fork(answer.epoch()));
         }
         Ok(())
@@ -130,7 +132,7 @@ impl Extents {
 impl Results {
     fn finish(self) -> Result<Extent, RecordingError> {
         let Self { query, timetable, fingerprints, strays } = self;
-        let all = BTreeSet::from_iter(fingerprints.keys().map(|(epoch, _)| *epoch));
+        let all = BTreeSet::from_iter(fingerprints.keys().map(|(epoch, ..)| *epoch));
         let mut epochs = all.iter().copied();
         let mut pairs = epochs.clone().zip(epochs.clone().skip(1));
         // Other zone rules excuse a missing result only where the reader has been shown that they applied.
@@ -146,7 +148,8 @@ impl Results {
             keeps_timetable: strays.is_empty(),
             query,
             results: all.len() as u64,
-            timelines: fingerprints.keys().map(|(epoch, timeline)| (*timeline, *epoch)).collect(),
+            start_ns: fingerprints.keys().map(|(.., start_ns)| *start_ns).min(),
+            timelines: fingerprints.keys().map(|(epoch, timeline, _)| (*timeline, *epoch)).collect(),
             epochs: epochs.clone().next().zip(epochs.next_back()),
         })
     }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use tickproof_core::codec::{Encoded, Malformed, Reader};
 use tickproof_core::evidence::{Anchor, Evidence, MAX_FRAME_BYTES, split_frame};
-use tickproof_core::recording::{ANEW, CROSSED, DELIVERED, MAGIC, QUERY, checksum};
+use tickproof_core::recording::{ANEW, CROSSED, DELIVERED, MAGIC, QUERY, ZONE, ZoneRules, checksum};
 use tickproof_core::{Answer, Digest, Epoch, Feed, Keyring, Query, Timeline};
 
 use super::extents::{Extent, Extents};
@@ -18,7 +18,7 @@ const OLD_QUERY: u8 = 128;
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Entry {
     /// The query with this number. Whoever checks a recording must see that it is the one they mean. It comes
-    /// again, without its `ALIGNED TO`, before results that stray from this release's timetable.
+    /// again, without its `ALIGNED TO` or with `DURING` for its `SINCE`, before results that stray from this release's timetable.
     Query(u32, Query),
     /// A verified result of the query with this number. It may [follow a rewrite](Answer::follows_rewrite).
     Result(u32, Answer),
@@ -35,6 +35,8 @@ pub struct Replay {
     anchor: Option<Anchor>,
     heads: BTreeMap<(Timeline, Epoch), Digest>,
     queries: BTreeMap<u32, Replayed>,
+    /// The rules that the present part's subscriber had, by the zone's name.
+    zones: BTreeMap<String, ZoneRules>,
     extents: Extents,
     unread: Vec<u8>,
     checked_bytes: u64,
@@ -50,6 +52,7 @@ impl Replay {
             anchor: None,
             heads: BTreeMap::new(),
             queries: BTreeMap::new(),
+            zones: BTreeMap::new(),
             extents: Extents::default(),
             unread: Vec::new(),
             checked_bytes: 0,
@@ -91,6 +94,7 @@ impl Replay {
     fn end_part(&mut self) {
         self.extents.end_part(self.queries.values().map(|query| query.place));
         self.queries.clear();
+        self.zones.clear();
     }
 
     fn read_next(&mut self, bytes: &[u8], entries: &mut Vec<Entry>) -> Result<Option<usize>, RecordingError> {
@@ -112,6 +116,11 @@ impl Replay {
                 [Some(self.read_query(kind, &mut Reader::new(payload))?), None]
             }
             Some((&DELIVERED, payload)) => self.read_delivery(&mut Reader::new(payload))?,
+            Some((&ZONE, payload)) => {
+                let (name, rules) = ZoneRules::read(payload)?;
+                self.zones.insert(name.into(), rules);
+                [None, None]
+            }
             Some((&(ANEW | CROSSED), payload)) => {
                 self.read_step(Reader::new(payload).varint32()?, frame).map(|()| [None, None])?
             }
@@ -129,6 +138,8 @@ impl Replay {
         let query: Query = text.parse()?;
         let mut proven = query.clone();
         proven.has_old_shape = kind == OLD_QUERY;
+        let since = query.anchor.as_ref().filter(|_| query.since);
+        proven.zone_rules = since.and_then(|anchor| self.zones.get(&anchor.zone)).cloned();
         let place = self.extents.place(&query, self.keyring.feed())?;
         self.queries.insert(id, Replayed::new(self.keyring.feed(), proven, first, place)?);
         Ok(Entry::Query(id, query))
@@ -139,7 +150,7 @@ impl Replay {
         let query = self.queries.get_mut(&id).ok_or(Malformed("no such query"))?;
         let answer = query.deliver(self.keyring.feed(), epoch)?;
         self.retired = self.retired.or(query.first_serial.filter(|serial| *serial < self.lowest_serial));
-        let renamed = query.rename(self.extents.timetable(query.place), epoch)?;
+        let renamed = query.rename(self.extents.timetable(query.place), &answer)?;
         self.extents.add(query.place, &answer, query.strays, self.keyring.feed())?;
         let is_new = query.last_change.as_mut().is_none_or(|last| last.is_new(&answer)) || query.strays;
         Ok([renamed.map(|query| Entry::Query(id, query)), is_new.then_some(Entry::Result(id, answer))])

@@ -27,7 +27,7 @@ pub(super) struct Replayed {
     /// The frames of the steps that wait for that, each with the keys and the anchor of its moment.
     waiting: VecDeque<(Keyring, Option<Anchor>, Vec<u8>)>,
     /// The query as it was recorded.
-    written: String,
+    written: Query,
     last: Option<Epoch>,
     /// Whether its last result was another than the timetable has next.
     pub strays: bool,
@@ -37,7 +37,7 @@ pub(super) struct Replayed {
 
 impl Replayed {
     pub fn new(feed: &Feed, mut query: Query, first: Epoch, place: usize) -> Result<Self, RecordingError> {
-        let written = query.text.clone();
+        let written = query.text.parse()?;
         let sliding = query.anchor.take_if(|_| !query.since).map(|_| query.clone());
         Ok(Self {
             series: Series::new(feed, &query, first)?,
@@ -53,16 +53,29 @@ impl Replayed {
         })
     }
 
-    /// Call with each result's epoch. Returns the query that it answers, if the last result answered another.
+    /// Call with each result. Returns the query that it answers, if the last result answered another.
     ///
     /// Nothing tells other zone rules from a recorder's own choice of instants. So a result that strays is given only as
-    /// what it proves: a result of the query without `ALIGNED TO`.
-    pub fn rename(&mut self, timetable: &Timetable, epoch: Epoch) -> Result<Option<Query>, RecordingError> {
-        let Some(every) = self.sliding.as_ref().and_then(|it| it.every.as_ref()) else { return Ok(None) };
+    /// what it proves: a result of the query without `ALIGNED TO`, or in place of `SINCE` one over its own interval.
+    pub fn rename(
+        &mut self,
+        timetable: &Timetable,
+        answer: &Answer,
+    ) -> Result<Option<Query>, RecordingError> {
+        let Query { text, since, every, anchor: Some(anchor), .. } = &self.written else { return Ok(None) };
+        let epoch = answer.epoch();
         let from = self.last.replace(epoch).map_or(epoch, |last| last.next().min(epoch));
-        let strays = timetable.first_from(from) != Some(epoch);
-        let text = if strays { &self.written[..every.place.end] } else { &self.written };
-        Ok((std::mem::replace(&mut self.strays, strays) != strays).then(|| text.parse()).transpose()?)
+        let strays =
+            timetable.first_from(from) != Some(epoch) || timetable.start_ns(epoch) != answer.start_ns();
+        let strayed = std::mem::replace(&mut self.strays, strays);
+        Ok(if !strays {
+            strayed.then(|| self.written.clone())
+        } else if *since {
+            let clause = text[..anchor.place.start].trim_end().len() - "SINCE".len();
+            Some(Query::over(&text[..clause], answer.start_ns(), answer.end_ns())?)
+        } else {
+            every.as_ref().filter(|_| !strayed).map(|every| text[..every.place.end].parse()).transpose()?
+        })
     }
 
     /// Takes the frame of an update, a new window or a change of timeline.
