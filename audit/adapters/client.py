@@ -36,7 +36,7 @@ def _trade(trade: Any) -> dict[str, object]:
     if trade.ref is None:
         del fields["ref"]
     if trade.kind == "regular":
-        del fields["kind"]
+        fields.pop("kind", None)
     return fields
 
 

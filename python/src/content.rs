@@ -89,18 +89,26 @@ impl Table {
 
 /// The trades in one result's window.
 #[pyclass(frozen, module = "tickproof._native")]
-pub struct Tape(pub TradeWindow);
+#[derive(Clone)]
+pub struct Tape {
+    pub window: TradeWindow,
+    /// Whether its query counts any kind but the regular one. Only then is the kind a field of each trade.
+    #[pyo3(get)]
+    pub names_kinds: bool,
+}
 
 #[pymethods]
 impl Tape {
-    /// Only for unpickling, which is as trustworthy as the pickle. `kinds` has those that are not regular, by `seq`.
+    /// Only for unpickling, which is as trustworthy as the pickle. `kinds` has those that are not regular, by `seq`,
+    /// if the query names any.
     #[new]
-    #[pyo3(signature = (trades, kinds = FxHashMap::default()))]
-    fn new(trades: Vec<PlainTrade<String>>, kinds: FxHashMap<u64, String>) -> PyResult<Self> {
+    #[pyo3(signature = (trades, kinds = None))]
+    fn new(trades: Vec<PlainTrade<String>>, kinds: Option<FxHashMap<u64, String>>) -> PyResult<Self> {
         let trade = |(seq, time_ns, symbol, price, qty, side, reference): PlainTrade<String>| {
             let side = *Side::ALL.get(usize::from(side)).ok_or_else(|| value_error("no such side"))?;
             let (symbol, reference) = (symbol.into(), reference.into());
-            let kind = kinds.get(&seq).map_or("", String::as_str).parse().map_err(value_error)?;
+            let name = kinds.as_ref().and_then(|kinds| kinds.get(&seq));
+            let kind = name.map_or("", String::as_str).parse().map_err(value_error)?;
             Ok(Trade {
                 seq: Seq(seq),
                 time_ns,
@@ -114,19 +122,26 @@ impl Tape {
         };
         let mut window = TradeWindow::default();
         window.extend(trades.into_iter().map(trade).collect::<PyResult<_>>()?);
-        Ok(Self(window))
+        Ok(Self { window, names_kinds: kinds.is_some() })
     }
 
-    fn __getnewargs__<'py>(&self, py: Python<'py>) -> PyResult<(Bound<'py, PyList>, Bound<'py, PyDict>)> {
+    fn __getnewargs__<'py>(
+        &self,
+        py: Python<'py>,
+    ) -> PyResult<(Bound<'py, PyList>, Option<Bound<'py, PyDict>>)> {
         let (trades, kinds) = (PyList::empty(py), PyDict::new(py));
-        self.0.visit(self.0.len(), |Trade { seq, time_ns, symbol, price, qty, side, reference, kind }| {
-            if !kind.is_regular() {
-                kinds.set_item(seq.0, kind.name())?;
-            }
-            let plain: PlainTrade<&str> = (seq.0, *time_ns, symbol, price.0, qty.0, *side as u8, reference);
-            trades.append(plain)
-        })?;
-        Ok((trades, kinds))
+        self.window.visit(
+            self.window.len(),
+            |Trade { seq, time_ns, symbol, price, qty, side, reference, kind }| {
+                if !kind.is_regular() {
+                    kinds.set_item(seq.0, kind.name())?;
+                }
+                let plain: PlainTrade<&str> =
+                    (seq.0, *time_ns, symbol, price.0, qty.0, *side as u8, reference);
+                trades.append(plain)
+            },
+        )?;
+        Ok((trades, self.names_kinds.then_some(kinds)))
     }
 
     /// The newest `count` trades, as tuples of type `class`.
@@ -135,14 +150,16 @@ impl Tape {
         let new = py.get_type::<PyTuple>().getattr(intern!(py, "__new__"))?;
         let (mut objects, mut trades) = (Objects::new(py), Vec::new());
         let _paused = (count >= MANY_TRADES).then(|| CollectorPause::new(py)).transpose()?;
-        self.0.visit(count, |trade| {
+        self.window.visit(count, |trade| {
             let ([symbol, side, reference, kind], [price, qty]) =
                 (objects.texts(trade), objects.decimals(trade)?);
             let [symbol, price, qty, side, reference, kind] =
                 [symbol, price, qty, side, reference, kind].map(|code| &objects.all[code as usize]);
-            trades.push(
-                new.call1((&class, (trade.seq.0, trade.time_ns, symbol, price, qty, side, reference, kind)))?,
-            );
+            let (seq, time_ns) = (trade.seq.0, trade.time_ns);
+            trades.push(match self.names_kinds {
+                true => new.call1((&class, (seq, time_ns, symbol, price, qty, side, reference, kind)))?,
+                false => new.call1((&class, (seq, time_ns, symbol, price, qty, side, reference)))?,
+            });
             PyResult::Ok(())
         })?;
         Ok(trades)
@@ -152,9 +169,9 @@ impl Tape {
     /// A column holds 64-bit numbers, or 32-bit places in that list.
     fn columns<'py>(&self, py: Python<'py>, floats: bool) -> PyResult<(Vec<Object<'py>>, [Object<'py>; 8])> {
         let mut objects = Objects::new(py);
-        let mut columns: [_; 8] = std::array::from_fn(|_| Vec::<u8>::with_capacity(8 * self.0.len()));
+        let mut columns: [_; 8] = std::array::from_fn(|_| Vec::<u8>::with_capacity(8 * self.window.len()));
         let [seqs, times, symbols, prices, qtys, sides, references, kinds] = &mut columns;
-        self.0.visit(self.0.len(), |trade| {
+        self.window.visit(self.window.len(), |trade| {
             seqs.extend_from_slice(&trade.seq.0.to_ne_bytes());
             times.extend_from_slice(&trade.time_ns.to_ne_bytes());
             let [symbol, side, reference, kind] = objects.texts(trade);

@@ -17,7 +17,7 @@ pub type Fields = (&'static str, Py<PyTuple>);
 pub enum Parts {
     Aggregate(Head, Arc<Rows>),
     /// With `reset`, `expired`, `size` and how many were added.
-    Trades(Head, (bool, u64, u64, usize), TradeWindow),
+    Trades(Head, (bool, u64, u64, usize), Tape),
     /// Any other event, in its JSON form.
     Notice(Vec<u8>),
 }
@@ -44,22 +44,11 @@ impl Parts {
             Self::Trades(
                 (fresh, query, epoch, [start_ns, end_ns], relay, history),
                 (reset, expired, size, added),
-                window,
+                tape,
             ) => {
                 let relay = relay.as_deref();
                 let fields = (
-                    fresh,
-                    query,
-                    epoch,
-                    start_ns,
-                    end_ns,
-                    relay,
-                    history,
-                    reset,
-                    expired,
-                    size,
-                    added,
-                    Tape(window),
+                    fresh, query, epoch, start_ns, end_ns, relay, history, reset, expired, size, added, tape,
                 );
                 ("Trades", fields.into_pyobject(py)?)
             }
@@ -84,6 +73,7 @@ impl Windows {
         let from = answer.follows_rewrite().map(|rewrite| rewrite.from.map(|from| from.0));
         let history = (answer.mark().timeline().0, from.is_some(), from.flatten());
         let head = (fresh, query, answer.epoch().0, [answer.start_ns(), answer.end_ns()], relay, history);
+        let names_kinds = answer.names_kinds();
         let change = match answer.into_content() {
             Content::Trades(change) => change,
             Content::Rows(rows) => return Parts::Aggregate(head, rows.into()),
@@ -94,7 +84,7 @@ impl Windows {
         };
         let (size, window) = (change.size, self.0.entry(query).or_default());
         window.apply(change);
-        Parts::Trades(head, (reset, expired, size, added), window.clone())
+        Parts::Trades(head, (reset, expired, size, added), Tape { window: window.clone(), names_kinds })
     }
 
     pub fn remove(&mut self, query: u32) {

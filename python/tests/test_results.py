@@ -52,9 +52,10 @@ def test_numbers_and_text_arrive_unchanged(network: Network) -> None:
         assert result.window == trades
         frame, floats = result.to_pandas(), result.to_pandas(floats=True)
 
-    assert list(frame) == ["seq", "time", "symbol", "price", "qty", "side", "ref", "kind"]
+    assert list(frame) == ["seq", "time", "symbol", "price", "qty", "side", "ref"]
+    assert {(len(trade), trade.kind) for trade in result.window} == {(7, "regular")}
     assert list(frame["time"]) == [pandas.Timestamp(trade.time_ns, tz="UTC") for trade in trades]
-    for column in ["seq", "symbol", "price", "qty", "side", "ref", "kind"]:
+    for column in ["seq", "symbol", "price", "qty", "side", "ref"]:
         values = [None if pandas.isna(value) else value for value in frame[column]]
         assert values == [getattr(trade, column) for trade in trades]
     assert list(floats["price"]) == [float(trade.price) for trade in trades]
@@ -90,7 +91,8 @@ def test_aggregates_are_exact_decimals(network: Network) -> None:
     [
         ("SELECT count, vwap FROM trades WHERE symbol = 'NONE' WINDOW 1s", 2, 1),
         ("SELECT symbol, count, vwap FROM trades WHERE symbol = 'NONE' GROUP BY symbol WINDOW 1s", 3, 0),
-        ("SELECT * FROM trades WHERE symbol = 'NONE' WINDOW 1s", 8, 0),
+        ("SELECT * FROM trades WHERE symbol = 'NONE' WINDOW 1s", 7, 0),
+        ("SELECT * FROM trades WHERE symbol = 'NONE' AND kind = 'odd' WINDOW 1s", 8, 0),
     ],
 )
 def test_an_empty_window_keeps_its_columns(network: Network, query: str, columns: int, length: int) -> None:

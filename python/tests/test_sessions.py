@@ -40,6 +40,9 @@ def test_kinds_are_published_only_when_named_and_come_back(network: Network) -> 
     assert isinstance(trades, Trades)
     assert [trade.kind for trade in trades.window] == list(trades.to_pandas()["kind"]) == kinds
     assert pickle.loads(pickle.dumps(trades)).window == trades.window
+    assert pickle.loads(pickle.dumps(trades.added)) == trades.window
+    assert list(pandas.DataFrame(trades.window)["kind"]) == kinds
+    assert all(isinstance(trade, tickproof.Trade) for trade in trades.window)
     highs = ask(f"kind, high {among} GROUP BY kind").to_pandas(floats=True)
     assert highs.to_dict("list") == {"kind": ["odd", "regular"], "high": [5.0, 7.0]}
 

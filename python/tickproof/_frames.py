@@ -42,6 +42,7 @@ def tape_frame(tape: Tape, floats: bool) -> pandas.DataFrame:
         "qty": numbers(qty),
         "side": objects(side),
         "ref": objects(ref),
-        "kind": objects(kind),
     }
+    if tape.names_kinds:
+        columns["kind"] = objects(kind)
     return pandas.DataFrame(columns, copy=False)

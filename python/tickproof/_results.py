@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+from collections import namedtuple
 from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass, field
 from datetime import datetime, timedelta, timezone
@@ -34,7 +35,17 @@ class Trade(NamedTuple):
     qty: Decimal
     side: Literal["buy", "sell"] | None
     ref: str | None
-    kind: str = "regular"
+
+    @property
+    def kind(self) -> str:
+        """What its publisher said that it is. This is an eighth field only if the query names other kinds."""
+        return "regular"
+
+
+class TradeOfKind(namedtuple("TradeOfKind", [*Trade._fields, "kind"]), Trade):  # type: ignore[misc]
+    """A trade from a query that names a kind other than `regular`."""
+
+    __slots__ = ()
 
 
 class Row(TypedDict, total=False):
@@ -150,15 +161,19 @@ class Trades(_Result):
     _added: int
     _tape: Tape
 
+    @property
+    def _trade_class(self) -> type[Trade]:
+        return TradeOfKind if self._tape.names_kinds else Trade
+
     @cached_property
     def added(self) -> list[Trade]:
         """The trades that entered since the last result, in sequence order. A resume repeats none."""
-        return self._tape.trades(Trade, self._added)
+        return self._tape.trades(self._trade_class, self._added)
 
     @cached_property
     def window(self) -> list[Trade]:
         """All trades in the window, in sequence order."""
-        return self._tape.trades(Trade, self.size)
+        return self._tape.trades(self._trade_class, self.size)
 
     def to_pandas(self, *, floats: bool = False) -> pandas.DataFrame:
         """The whole window as a DataFrame. Numbers are `Decimal`, or with `floats` the nearest float64."""
@@ -167,9 +182,10 @@ class Trades(_Result):
         return tape_frame(self._tape, floats)
 
     def __repr__(self) -> str:
-        newest = self._tape.trades(Trade, _SHOWN_ROWS)
+        newest = self._tape.trades(self._trade_class, _SHOWN_ROWS)
         counts = f"{self.size:,} trades, {self._added:,} added, {self.expired:,} expired. The newest:"
-        return f"{self._title()}: {counts}\n{_show(Trade._fields, newest, self.size - len(newest))}"
+        table = _show(self._trade_class._fields, newest, self.size - len(newest))
+        return f"{self._title()}: {counts}\n{table}"
 
 
 def _show(columns: Sequence[str], rows: Sequence[Iterable[object]], more: int) -> str:

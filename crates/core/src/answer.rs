@@ -59,6 +59,7 @@ pub struct Answer {
     start_ns: u64,
     end_ns: u64,
     is_since: bool,
+    names_kinds: bool,
     content: Content,
     mark: HistoryMark,
     rewrite: Option<Rewrite>,
@@ -83,7 +84,16 @@ impl Answer {
             true => feed.start_ns(Epoch(advance.start_of(epoch.0 + 1))),
             false => end_ns.saturating_sub(advance.plan.window * feed.epoch_ns),
         };
-        Self { epoch, start_ns, end_ns, is_since, content, mark, rewrite }
+        Self {
+            epoch,
+            start_ns,
+            end_ns,
+            is_since,
+            names_kinds: advance.plan.names_kinds(),
+            content,
+            mark,
+            rewrite,
+        }
     }
 
     /// The last epoch of its window.
@@ -99,6 +109,11 @@ impl Answer {
     /// Whether its query has `SINCE`, so that its window's length differs from result to result.
     pub fn is_since(&self) -> bool {
         self.is_since
+    }
+
+    /// Whether its query counts any kind of trade but the regular one.
+    pub fn names_kinds(&self) -> bool {
+        self.names_kinds
     }
 
     /// The first instant after its window.

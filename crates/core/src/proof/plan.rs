@@ -254,6 +254,11 @@ impl Plan {
         self.markets.iter().any(|market| **market == *market_of(lane))
     }
 
+    /// Whether it allows any kind but the regular one.
+    pub(crate) fn names_kinds(&self) -> bool {
+        self.markets.iter().any(|market| !market.is_empty())
+    }
+
     /// Lanes with equal keys make one row, and rows are sorted by them.
     pub(crate) fn row_key<'a>(&self, lane: &'a str) -> [&'a str; 2] {
         let (kind, symbol) = kind::split(lane);
@@ -262,7 +267,7 @@ impl Plan {
 
     /// Whether proofs of format 1 can answer it.
     pub(crate) fn suits_format_one(&self) -> bool {
-        !self.grows && !self.looks_back && self.markets.iter().all(|market| market.is_empty())
+        !self.grows && !self.looks_back && !self.names_kinds()
     }
 
     /// How much it reads of the table at a window's start, and of that at its end.
