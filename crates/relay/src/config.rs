@@ -121,7 +121,8 @@ impl Config {
             feed_limits: tickproof_feed::Limits::RELAY,
             feed_port: 0,
             keep_trades: Duration::from_secs(75 * 60),
-            keep_summaries: Duration::from_secs(25 * 3600),
+            // A `SINCE` window lasts 25 hours on the day that clocks go back, and its subscriber may be behind.
+            keep_summaries: Duration::from_secs(26 * 3600),
             threads: std::thread::available_parallelism().map_or(1, usize::from).min(4),
             datagrams: true,
             raw: None,
