@@ -15,6 +15,7 @@ mod freshness;
 mod history;
 mod keys;
 mod kinds;
+mod known_issues;
 mod ladders;
 mod lies;
 mod limits;
