@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use tickproof_core::codec::{Encoded, Malformed, Put, Reader};
 use tickproof_core::format1::LaneLabel;
+use tickproof_core::proof::name::SignedName;
 use tickproof_core::proof::node::PAGE_EPOCHS;
 use tickproof_core::proof::totals::{Depth, Totals};
 use tickproof_core::{Digest, Epoch, Format, Keyring, Rejection};
@@ -85,7 +86,11 @@ impl Checkpoint {
             let market = Market::with_table(peaks, table, Format::One, &names);
             State::with_lanes(end, Format::One, names, lanes, market, details.page)
         } else {
-            (1..head.lanes).try_for_each(|_| reader.text().map(|name| _ = names.add(name)))?;
+            for _ in 1..head.lanes {
+                let name = SignedName::read(reader)?;
+                names.has_kinds |= name.is_fenced;
+                names.add(name.text);
+            }
             let mut unseen = vec![true; names.len()];
             let lanes = (0..names.len()).map(|_| read_lane(reader, &mut unseen)).collect::<Result<_, _>>()?;
             let market = Market::read_carried(end, peaks, &names, reader)?;
@@ -119,7 +124,7 @@ fn put_trees(state: &State, out: &mut Vec<u8>) {
     out.reserve(state.lanes() * LANE_BYTES);
     state.market.open.peaks.encode(out);
     if state.format == Format::Two {
-        (1..lanes).for_each(|lane| out.put_blob(state.names.get(lane).as_bytes()));
+        (1..lanes).for_each(|lane| state.names.listed(lane).put(out));
     }
     for place in 0..lanes {
         let (leaf, past, start) = (state.directory.at(place), state.past(place), out.len());

@@ -108,7 +108,7 @@ impl Leaves {
                 Node { tag: Tag::Lane, label: &label }.digest(&[leaf.tree])
             } else {
                 leaf.history = history_digest(&leaf.chain, &leaf.tree);
-                leaf_digest(names.get(leaf.lane), names.get(leaf.next), &leaf.totals, &leaf.history)
+                leaf_digest(names.of_leaf(leaf.lane), names.get(leaf.next), &leaf.totals, &leaf.history)
             };
         }
         let mut hashed = Vec::with_capacity(BLOCK_LANES);

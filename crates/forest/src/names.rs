@@ -4,7 +4,8 @@
 use std::sync::Arc;
 
 use tickproof_core::Symbol;
-use tickproof_core::kind::is_market;
+use tickproof_core::kind::{is_market, market_of};
+use tickproof_core::proof::name::SignedName;
 
 /// Both lists are cut into runs of about this length, so that a new name copies only one run of each.
 const RUN: usize = 512;
@@ -14,7 +15,8 @@ pub(crate) struct Names {
     by_lane: Vec<Arc<Vec<Symbol>>>,
     /// The lanes in the order of their names.
     sorted: Vec<Arc<Vec<u32>>>,
-    /// Whether a kind of trade has a market beside the regular one.
+    /// Whether a kind of trade has a market beside the regular one. Otherwise a name that reads as a kind's is a symbol
+    /// that an earlier release has signed.
     pub has_kinds: bool,
 }
 
@@ -38,6 +40,20 @@ impl Names {
         &self.by_lane[lane as usize / RUN][lane as usize % RUN]
     }
 
+    /// A lane's name in a table or a checkpoint.
+    #[inline]
+    pub fn listed(&self, lane: u32) -> SignedName<'_> {
+        let text = &**self.get(lane);
+        SignedName { text, is_fenced: self.has_kinds && !market_of(text).is_empty() }
+    }
+
+    /// A lane's name in its leaf. A symbol's has no fence, since that leaf may prove a regular symbol absent.
+    #[inline]
+    pub fn of_leaf(&self, lane: u32) -> SignedName<'_> {
+        let name = self.listed(lane);
+        SignedName { is_fenced: name.is_fenced && is_market(name.text), ..name }
+    }
+
     /// The lane of `name`, or else of the last name before it.
     pub fn cover(&self, name: &str) -> u32 {
         let (run, index) = self.find(name);
@@ -57,7 +73,6 @@ impl Names {
     /// Gives a new name the next lane. Returns that, and the lane that covered the name until now.
     pub fn add(&mut self, name: &str) -> (u32, u32) {
         let (lane, (run, index)) = (self.len(), self.find(name));
-        self.has_kinds |= is_market(name);
         self.by_lane.resize_with(lane / RUN + 1, Arc::default);
         Arc::make_mut(&mut self.by_lane[lane / RUN]).push(name.into());
         let lanes = Arc::make_mut(&mut self.sorted[run]);

@@ -1,5 +1,6 @@
 //! A leaf of the directory, and the chain of prices by which a subscriber follows a lane without opening its tree.
 
+use super::name::SignedName;
 use super::stats::Stats;
 use super::totals::{Depth, Totals};
 use crate::codec::{Malformed, Reader};
@@ -26,11 +27,10 @@ pub const WIDE: u8 = u8::MAX;
 
 /// The digest of a leaf. The lane covers the names from `name` up to `next`, which is empty for the last.
 #[inline]
-pub fn leaf_digest(name: &str, next: &str, totals: &Totals, history: &Digest) -> Digest {
+pub fn leaf_digest(name: SignedName<'_>, next: &str, totals: &Totals, history: &Digest) -> Digest {
     let mut hasher = Hasher::new(Tag::Leaf);
-    for text in [name, next] {
-        hasher.put(&(text.len() as u32).to_le_bytes()).put(text.as_bytes());
-    }
+    name.hash(hasher.put(&(name.bytes() as u32).to_le_bytes()));
+    hasher.put(&(next.len() as u32).to_le_bytes()).put(next.as_bytes());
     Depth::ALL.into_iter().for_each(|column| totals.column(column, |bytes| _ = hasher.put(bytes)));
     hasher.put(&history.0).finish()
 }

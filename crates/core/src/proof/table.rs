@@ -2,6 +2,7 @@
 //!
 //! A new era starts when most rows have fallen idle, so a table's cost follows the symbols that trade.
 
+use super::name::SignedName;
 use super::stats::Sums;
 use super::totals::{Depth, Totals};
 use crate::codec::{Malformed, Reader};
@@ -18,8 +19,8 @@ pub(crate) const CHUNK_ROWS: usize = 256;
 pub const IDLE_RUN: u64 = 1;
 
 /// Extends the hash chain of a table's lane numbers and names, which starts at zeros.
-pub fn chain_name(chain: &Digest, lane: u32, name: &str) -> Digest {
-    Hasher::new(Tag::Name).put(&chain.0).put(&lane.to_le_bytes()).put(name.as_bytes()).finish()
+pub fn chain_name(chain: &Digest, lane: u32, name: SignedName<'_>) -> Digest {
+    name.hash(Hasher::new(Tag::Name).put(&chain.0).put(&lane.to_le_bytes())).finish()
 }
 
 /// Hashes some columns of each row in turn.

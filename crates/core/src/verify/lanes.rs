@@ -10,6 +10,7 @@ use crate::proof::bars::COLUMNS;
 use crate::proof::lane::{
     MAX_NAME_BYTES, NAMED, ON_SIBLINGS, Prices, SAME, WALKED, history_digest, leaf_digest,
 };
+use crate::proof::name::SignedName;
 use crate::proof::pass::Use;
 use crate::proof::stats::Stats;
 use crate::proof::totals::{Depth, Totals};
@@ -20,6 +21,8 @@ use crate::{Digest, Epoch, Rejection, Symbol, TradeKind};
 #[derive(Clone, Debug)]
 pub(crate) struct Lane {
     pub name: Symbol,
+    /// See [`SignedName`].
+    pub is_fenced: bool,
     /// The symbol that sorts next, or empty if none does. It proves that nothing lies between.
     pub next: Symbol,
     pub totals: Totals,
@@ -32,7 +35,14 @@ impl Lane {
     /// Before its first trade.
     pub fn new(name: &str, next: &str) -> Self {
         let zeros = Digest::default();
-        Self { name: name.into(), next: next.into(), totals: Totals::ZERO, chain: zeros, digest: zeros }
+        Self {
+            name: name.into(),
+            is_fenced: false,
+            next: next.into(),
+            totals: Totals::ZERO,
+            chain: zeros,
+            digest: zeros,
+        }
     }
 }
 
@@ -101,11 +111,12 @@ fn read_lane<'a>(
         SAME => return before.cloned().ok_or(UNHELD),
         0 | WALKED => before.map(|lane| (&*lane.name, lane.clone())).ok_or(UNHELD)?,
         _ if form & !WALKED == NAMED => {
-            let (name, next) = (walk.reader.text()?, walk.reader.text()?);
+            let (SignedName { text: name, is_fenced }, next) =
+                (SignedName::read(walk.reader)?, walk.reader.text()?);
             if name.len().max(next.len()) > MAX_NAME_BYTES {
                 return Err(Rejection::Shape("a name is too long"));
             }
-            (name, Lane::new(name, next))
+            (name, Lane { is_fenced, ..Lane::new(name, next) })
         }
         _ => return Err(Rejection::Shape("a lane has no such form")),
     };
@@ -130,6 +141,7 @@ fn read_lane<'a>(
         lane.chain = chain;
         follow(walk, name, &totals, &mut lane)?
     };
+    let name = SignedName { text: name, is_fenced: lane.is_fenced };
     lane.digest = leaf_digest(name, &lane.next, &lane.totals, &history);
     Ok(lane)
 }

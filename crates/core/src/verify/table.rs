@@ -4,6 +4,7 @@ use std::borrow::Cow;
 use std::ops::Range;
 
 use crate::codec::{Encoded, Malformed, Reader};
+use crate::proof::name::SignedName;
 use crate::proof::stats::Scale;
 use crate::proof::table::{CHUNK_ROWS, Changes, SPARE_ROWS, chain_name, hash_rows, table_digest};
 use crate::proof::tile::{Bar, bars, tile_hasher};
@@ -54,6 +55,7 @@ impl Hop<'_> {
         let mut reader = Reader::new(&self.names);
         (self.kept..self.to.rows)
             .map(move |row| read_name(row, self.is_old, &mut reader).expect("it was read before"))
+            .map(|(lane, name)| (lane, name.text))
     }
 
     pub fn changes(&self) -> Changes<'_> {
@@ -66,8 +68,15 @@ impl Hop<'_> {
     }
 }
 
-fn read_name<'a>(row: usize, is_old: bool, reader: &mut Reader<'a>) -> Result<(u32, &'a str), Malformed> {
-    Ok((if is_old { row as u32 + 1 } else { reader.varint32()? }, reader.text()?))
+fn read_name<'a>(
+    row: usize,
+    is_old: bool,
+    reader: &mut Reader<'a>,
+) -> Result<(u32, SignedName<'a>), Malformed> {
+    Ok(match is_old {
+        true => (row as u32 + 1, SignedName { text: reader.text()?, is_fenced: false }),
+        false => (reader.varint32()?, SignedName::read(reader)?),
+    })
 }
 
 impl<'a, 'h> Trail<'a, 'h> {
@@ -116,7 +125,8 @@ impl<'a, 'h> Trail<'a, 'h> {
             if lane.max(row as u32) >= self.lanes {
                 return Err(Rejection::Shape("too many symbols"));
             }
-            names = if is_old { format1::chain_name(&names, name) } else { chain_name(&names, lane, name) };
+            names =
+                if is_old { format1::chain_name(&names, name.text) } else { chain_name(&names, lane, name) };
         }
         self.at = Heading { edge, era: Some(era), names, rows: kept + added };
 

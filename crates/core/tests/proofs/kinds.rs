@@ -3,8 +3,8 @@
 use std::collections::HashSet;
 
 use rand::prelude::*;
-use tickproof_core::evidence::Method;
-use tickproof_core::{Epoch, Seq, Series, Symbol, Trade, TradeKind};
+use tickproof_core::evidence::{Method, Update};
+use tickproof_core::{Epoch, Rejection, Seq, Series, Symbol, Trade, TradeKind};
 use tickproof_forest::Body;
 
 use crate::bundles::serve_at_random;
@@ -18,7 +18,7 @@ fn for_markets(count: u64, test: impl FnMut(&mut StdRng, &World, &[String])) {
 }
 
 /// Every third trade is odd, and all of D's are blocks.
-fn history() -> Vec<Trade> {
+pub fn history() -> Vec<Trade> {
     let kind = |trade: &Trade| match (&*trade.symbol, trade.seq.0 % 3) {
         ("D", _) => "block",
         (_, 0) => "odd",
@@ -102,6 +102,29 @@ fn no_proof_for_other_kinds_or_from_a_relabelled_feed_gives_a_wrong_result() {
     }
     // Each query takes its own proof, and one table serves every kind.
     assert_eq!(offered - rejected, 4 * kinds.len() + kinds.len().pow(2));
+}
+
+/// A verifier of 0.3.0 reads each name as text, and would count every lane and row that it can read.
+#[test]
+fn no_proof_that_lists_another_kind_verifies_with_names_that_are_text() {
+    let world = World::new(&history(), EPOCHS);
+    for query in [
+        "SELECT symbol, count FROM trades GROUP BY symbol WINDOW 3s",
+        "SELECT count FROM trades WHERE kind IN ('block', 'odd', 'regular') AND price > 1 AND qty > 1 WINDOW 1m",
+    ] {
+        let mut victim = world.subscribe(query, FIRST);
+        let frame = victim.peek(&world.views[FIRST as usize]).unwrap();
+        let mut proof = update(&frame).proof.to_vec();
+        while let Some(at) = proof.windows(5).position(|it| matches!(it, b"\xff\x1fodd" | b"\xff\x1fblo")) {
+            proof[at - 1] -= 1;
+            proof.remove(at);
+        }
+        assert_eq!(
+            victim.offer(FIRST, &Update { proof: &proof, ..update(&frame) }),
+            Err(Rejection::WrongRoot)
+        );
+        victim.follow(FIRST + 1).assert_exact();
+    }
 }
 
 #[test]

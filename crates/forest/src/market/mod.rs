@@ -135,7 +135,7 @@ impl Market {
     fn chain_name(&mut self, lane: u32, format: Format, names: &Names) {
         self.names = match format {
             Format::One => format1::chain_name(&self.names, names.get(lane)),
-            Format::Two => chain_name(&self.names, lane, names.get(lane)),
+            Format::Two => chain_name(&self.names, lane, names.listed(lane)),
         };
     }
 

@@ -131,9 +131,8 @@ impl Lanes {
                 }
             } else {
                 walk.out.push(NAMED);
-                [lane, leaf.next]
-                    .into_iter()
-                    .for_each(|lane| walk.out.put_blob(view.state.names.get(lane).as_bytes()));
+                view.state.names.of_leaf(lane).put(walk.out);
+                walk.out.put_blob(view.state.names.get(leaf.next).as_bytes());
                 put_change(&leaf.totals, &Totals::ZERO, Depth::Turnover, walk.out);
             }
             if !wanted {

@@ -268,7 +268,7 @@ impl Update<'_> {
                 if !is_old {
                     out.put_varint((*lane).into());
                 }
-                out.put_blob(view.state.names.get(*lane).as_bytes());
+                view.state.names.listed(*lane).put(out);
             }
             put_changes(&old.rows, &new.rows, depth, out);
             let unread = Depth::ALL.into_iter().filter(|column| *column > depth);

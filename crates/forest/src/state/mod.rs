@@ -324,7 +324,9 @@ impl State {
         // Busy symbols are asked for together, and neighbours share their paths through the directory.
         new.sort_by_key(|segment| (std::cmp::Reverse(segment.place.len), segment.place.offset));
         for segment in new {
-            let (lane, before) = Arc::make_mut(&mut self.names).add(segment.name);
+            let names = Arc::make_mut(&mut self.names);
+            names.has_kinds |= !segment.market.is_empty();
+            let (lane, before) = names.add(segment.name);
             if **self.names.get(before) == *segment.name {
                 return Err(Malformed("a symbol has two segments in one epoch").into());
             }
