@@ -19,6 +19,24 @@ A flag in the logged row says that a trade has a kind, and its name does not. So
 
 The price is that a relay of 0.3.0 cannot rebuild an epoch that has a kind. On real processes it logged that, accused nobody of a fork, and followed again once upgraded. That is why kinds wait for `tickproof kinds enable`.
 
+## Keeping kinds from earlier clients
+
+At first only an upgraded relay kept kinds from a client of 0.3.0, by refusing its query. We guessed that a relay of 0.3.0 would simply stop. On real processes it started again from each checkpoint and served from there.
+With one regular trade of 100 and one odd lot of 7, the client then verified a count of 3 and a volume of 114, for the whole market with bounds on price and quantity. It had added the odd lot's lane and that kind's market lane.
+Its board had a row for the odd lot, as if that were a symbol.
+
+| Option | Outcome |
+|---|---|
+| A checkpoint that 0.3.0 cannot read | Not built. It stops an honest relay, but a lying one could still send the proof |
+| Another format of head once a feed has kinds | Not built. Every earlier client would stop, even one that names its symbols |
+| Another hash for every name that reads as a kind's | Not built. An old log with such a symbol would replay to other heads |
+| A hashed byte that is no text, before the names of true kinds | Chosen. No relay can make an earlier verifier hash it, and an earlier relay cannot read it in a checkpoint |
+
+It costs one byte for each such name in a first result, and nothing on a feed without kinds. Against a relay whose refusal was taken out, the client of 0.3.0 rejected all five shapes that we tried.
+It still got right results for named symbols, absent ones and the whole market's trades. A relay of 0.3.0 now stays stale, and asks for a checkpoint about six times a second until it is upgraded.
+
+Python's `Trade` first had the kind as an eighth field, and each frame a `kind` column. That broke a program that unpacks a trade or appends a frame to an existing table. Now only a query that names other kinds gives them.
+
 ## What it costs
 
 These are three runs of `cargo run --release --example proofs -- texts 100000 1000 PERCENT QUERY…`, on a machine with a load average near 80. The market has 100,000 trades a second and 1,000 symbols.

@@ -49,6 +49,16 @@ With 1,000 trades a second and 50 symbols, later results took 53 to 90% of the w
 The late seconds did not follow the period. With 100,000 subscribers and a step of 5 s those cores were full, half were refused, and under 2% of results were on time.
 Alignment is what costs: every result of `SINCE` is aligned, so subscribers with one step are all due in one epoch, at a boundary or not.
 
+## Recordings after a zone's rules change
+
+No proof says where a session starts, so a recording at first depended on its checker having the subscriber's zone rules.
+
+| Option | Outcome |
+|---|---|
+| Work the boundaries out from the proofs, as for `ALIGNED TO` | Not built. Only the first window's start shows there, so later results could differ from those that the subscriber saw |
+| Name the version of the rules | Not built. Every release would have to carry all earlier versions |
+| Put the zone's rules in the recording | Chosen. New York's add 1.8 KB, once. A recorder can make rules up, so a result that the checker's rules do not give is shown as one over its own interval |
+
 ## What the property tests found
 
 - A subscription that resumed off its grid of steps took the wrong first result.
