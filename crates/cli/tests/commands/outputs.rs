@@ -5,12 +5,14 @@ use std::io::Write;
 use std::os::unix::fs::PermissionsExt;
 use std::path::PathBuf;
 use std::process::Stdio;
+use std::time::{Duration, UNIX_EPOCH};
 
 use rustix::fs::XattrFlags;
 use rustix::thread::{CapabilitySet, remove_capability_from_bounding_set};
 use serde_json::{Value, json};
 use sha2::{Digest, Sha256};
 use tickproof_core::{Epoch, Query};
+use tickproof_lab::cluster::Node;
 
 use crate::support::{Network, command, results, wait_until};
 
@@ -301,6 +303,28 @@ fn a_run_stops_when_its_file_is_removed() {
     fs::remove_file(desk.path("out")).unwrap();
     assert_eq!(run.wait().unwrap().code(), Some(1));
     assert_eq!(desk.watch(&with(&["--count", "1"]), desk.append("out")).wait().unwrap().code(), Some(2));
+}
+
+#[test]
+#[ignore = "long"]
+fn a_power_cut_after_the_exchanges_restart_is_not_taken_for_a_rewrite() {
+    let network = Network::start(1);
+    let desk = Desk::new(&network);
+    desk.finish(&with(&["--count", "5"]));
+    let members = [0, 1, 2].map(Node::Exchange);
+    network.kill_together(&members).unwrap();
+    std::thread::sleep(Duration::from_millis(300));
+    let now_ns = UNIX_EPOCH.elapsed().unwrap().as_nanos() as u64;
+    let within_stop = network.feed_file().feed.epoch_at(now_ns).unwrap().0 - 1;
+    members.into_iter().for_each(|member| network.restart(member).unwrap());
+    network.run(&["watch", "--feed", "feed.toml", "--count", "20", COUNT]).succeeds();
+    let synced = desk.kill(&RESUMING, || desk.append("out").into())["output"]["length"].as_u64().unwrap();
+    let text = desk.text("out");
+    let kept = text.find(&format!(" epoch={within_stop} ")).unwrap_or(text.len());
+    desk.append("out").set_len(synced.max(kept as u64)).unwrap();
+    desk.finish(&with(&["--count", "5"]));
+    assert!(!desk.text("out").contains("rewritten"));
+    desk.assert_each_once("count");
 }
 
 #[test]

@@ -173,11 +173,13 @@ impl Bookmark {
     }
 
     /// Call before printing an event.
-    pub fn prepare(&mut self, event: &Event, lowest_serial: u32) -> Result<()> {
+    pub fn prepare(&mut self, event: &Event) -> Result<()> {
         if let (Event::Result { query, answer, .. }, Receipt::File(_)) = (event, &self.receipt)
             && let Some(place) = self.cursor().place_before(query.0 as usize, answer)
         {
-            self.file.advance(query.0 as usize, place, lowest_serial).context(UNSAVED)?;
+            // A line does not name its history, so the mark that it is read back from must.
+            self.file.cursor_mut().seek(query.0 as usize, place);
+            self.unmarked = true;
         }
         if self.unmarked {
             self.mark().context(UNSAVED)?;

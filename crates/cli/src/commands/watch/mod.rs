@@ -273,9 +273,7 @@ impl Watch {
     }
 
     fn print(&mut self, Taken { event, overlap, after }: Taken) -> Result<()> {
-        self.bookmark
-            .iter_mut()
-            .try_for_each(|bookmark| bookmark.prepare(&event, self.client.lowest_serial()))?;
+        self.bookmark.iter_mut().try_for_each(|bookmark| bookmark.prepare(&event))?;
         let must_last = matches!(event, Event::Rewritten { .. });
         output::print(&self.display.show(event, overlap, &self.client))?;
         self.bookmark.iter_mut().filter(|_| must_last).for_each(Bookmark::sync_before_next);
