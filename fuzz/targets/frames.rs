@@ -25,7 +25,9 @@ libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
         assert_eq!(Request::from_datagram(&datagram), Ok((Tag(0), request)));
     }
     if let Ok(reply) = Reply::decode(bytes) {
-        assert_canonical(bytes, |out| reply.encode(out));
+        // One bit of a relay's unproven advice has no meaning, and is ignored.
+        let ignored = if matches!(reply, Reply::Evidence(..)) { 8 } else { 0 };
+        assert_canonical(&[&[bytes[0] & !ignored], &bytes[1..]].concat(), |out| reply.encode(out));
     }
     if let Ok(evidence) = Evidence::decode(bytes) {
         assert_canonical(bytes, |out| evidence.encode(out));

@@ -18,7 +18,8 @@ def scene():
         for node in rig.members if CONTROL else (behind, erased):
             node.start(*[] if CONTROL else ["--vouch"])
         relay.start()
-        rig.must("recover", "--operator", rig.operator, timeout=60)
+        if not CONTROL:
+            rig.recover()
         (later,) = rig.publish(["later"])
         refs = [trade["ref"] for trade in need(rig.trades(), "a result")]
         say(ack, later, "verified:", refs)
