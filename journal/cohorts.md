@@ -9,7 +9,7 @@ The relay also sent 3.2 packets a subscriber-second, where the queries need abou
 ## The limit
 
 A subscriber of `audience.toml` needs 2.27 trains a second, whatever the relay does: 1.2 for alerts, 0.45 for watchlists, 0.36 for single symbols and 0.26 for the rest. A train is one send, since the kernel or the card cuts it up.
-This account is from one run of 30,000 subscribers on an idle 32-core EPYC, at dc6da506, which has the first two changes below. It took 1.32 cores, which is 22,800 subscribers a core.
+This account is from one run of 30,000 subscribers on an idle 32-core EPYC, at dc6da506, which has the first four changes below. It took 1.32 cores, which is 22,800 subscribers a core.
 
 | Part | µs a subscriber-second |
 |---|---|
@@ -40,7 +40,18 @@ Each figure is one run, in µs a subscriber-second, with 30,000 of `audience.tom
 | Cohorts: a lane's whole update is proven once, and a member gets a copy with its id | 14.2 to 14.0, and 15.0 to 14.4 | 6.6 to 6.4, and 6.8 to 6.8 | Kept (566d4ae7) |
 | A flat copy of the directory's digests, for the paths of lists | 9.1 to 8.5 | Nothing | Kept (93d00987) |
 | Fetching a run's index before its pieces | 9.1 to 8.5; with the flat copy 8.3 | Nothing | Kept |
-| A peer's route kept in its lease, in place of a table | | The lookup had taken 0.6 with raw frames, and is gone | Kept (17522fdb) |
+| A peer's route kept in its lease, in place of a table | | The lookup had taken about 0.6 with raw frames, and is gone | Kept (17522fdb) |
+
+All together, against 199e271d on the busy machine. The new build, a79ebd4c, also has shorter proofs and another policy, which these figures cannot tell from the changes above.
+
+| Measure | Before | After |
+|---|---|---|
+| The live threads' own code, 30,000 of `audience.toml`, µs | 17.3, 15.8, 15.4 | 11.3, 10.7, 9.8 |
+| The same, 100,000 of the standard mix | 5.1, 5.2, 4.9 | **4.9, 5.0, 5.0: no gain** |
+| A real relay with 4,000 of `audience.toml` and 100,000 trades/s: live and rebuilding threads, ms a second | 256, 262 (none held), 252 | 247, 220, 222 (3,960 held) |
+| Its peak memory, MiB | 545, 526, 542 | 546, 523, 517 |
+| Its first results, p99 in ms | 105, 186, 68 | 58, 99, 72 |
+| One of two relays killed under 2,000 subscribers: the longest wait, p99 in ms, one run | 199 | 213 |
 
 Sharing changes no update, which `forest/tests/steps.rs` checks byte for byte. At first that test had too few queries to make a cohort, and passed with every cohort's id wrong. It now has enough.
 
