@@ -95,8 +95,8 @@ fn true_results(feed: &Feed, entries: Vec<Entry>) -> Vec<Answer> {
 fn a_recording_gives_its_subscribers_results_whatever_the_rules_are_now() {
     let (exchange, zones) = (exchange(), [CHANGING, STEADY, "America/Denver", "Asia/Kolkata"]);
     for (real, named) in zones.into_iter().flat_map(|real| zones.map(|named| (real, named))) {
-        for step in ["1m", "30m", "2h"] {
-            let (recording, answers) = recorded_as(&exchange, [real, named, step], 0..MINUTES, |_| {});
+        for (step, first) in ["1m", "30m", "2h"].into_iter().flat_map(|step| [(step, 610), (step, 0)]) {
+            let (recording, answers) = recorded_as(&exchange, [real, named, step], first..MINUTES, |_| {});
             let (entries, extents) = replay(exchange.feed, 0, &recording);
             assert_eq!(extents.map(|all| all[0].keeps_timetable), Ok(real == named), "{real} {named} {step}");
             assert!(true_results(&exchange.feed, entries) == answers, "{real} {named} {step}");
