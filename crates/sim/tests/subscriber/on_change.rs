@@ -96,7 +96,7 @@ fn a_dead_relay_is_noticed_four_epochs_later_and_nobody_turns_stale() {
 /// No next packet soon shows the gap, and the answer to a repair may be lost too.
 #[test]
 fn a_lost_change_comes_within_a_second() {
-    for clause in ["", "ON CHANGE"] {
+    let [plain, on_change] = ["", "ON CHANGE"].map(|clause| {
         let mut world = settled(PLAIN, clause);
         for (is_cut, milliseconds) in [(true, 100), (false, 6200)].repeat(30) {
             world.net.accesses.iter_mut().for_each(|access| access.cut_down = is_cut);
@@ -104,9 +104,12 @@ fn a_lost_change_comes_within_a_second() {
         }
         assert_served(&world);
         let longest = world.users.iter().flat_map(changes).map(Taken::wait).max().unwrap();
-        println!("a lost change, datagrams {DATAGRAMS}: {longest:.0?} {clause}");
-        assert!(longest > ms(50) && longest_wait(&world) < ms(1000));
-    }
+        let any = longest_wait(&world);
+        println!("a lost change, datagrams {DATAGRAMS}: {longest:.0?}, and any result {any:.0?} {clause}");
+        assert!(longest > ms(50) && any < ms(1000));
+        longest
+    });
+    assert!(on_change < plain + ms(450));
 }
 
 #[test]
