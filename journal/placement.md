@@ -103,3 +103,7 @@ On real processes, one of four far relays froze. The machine was busy, the build
 |---|---|---|
 | 4,000 by datagram | 370, 365, 358 | 280, 260, 364 |
 | 2,000 browsers | 634, 623, 623 | 490, 488, 448 |
+
+`workloads/region.toml` ran on four cores that other programs kept full, with a twentieth of its market and all of the new rules.
+With 900 subscribers its longest wait p99 was 4.0, 1.6 and 1.4 s before, and 1.3, 1.1 and 1.4 s after. The others were 88 to 96% on time before, and 95 to 98% after.
+With 1,200 and 1,500 subscribers the machine made about half of all results late before the fault, and the waits were 13 and 28 s before, and 5 and 32 s after. None of these runs confirms the target at 75%.
