@@ -27,20 +27,3 @@ mod worker;
 pub use certificate::Certificate;
 pub use config::{Config, Limits, MAX_LINGER};
 pub use relay::Relay;
-
-/// A trial's switch.
-#[macro_export]
-macro_rules! knob {
-    ($name:literal) => {{
-        static VALUE: std::sync::LazyLock<usize> =
-            std::sync::LazyLock::new(|| std::env::var($name).map_or(0, |it| it.parse().unwrap()));
-        *VALUE
-    }};
-}
-
-/// Whether this second's word of MODES has that letter.
-fn mode(letter: char) -> bool {
-    static MODES: std::sync::LazyLock<Vec<String>> =
-        std::sync::LazyLock::new(|| std::env::var("MODES").unwrap_or_default().split(',').map(Into::into).collect());
-    MODES[std::time::UNIX_EPOCH.elapsed().unwrap().as_secs() as usize % MODES.len()].contains(letter)
-}

@@ -87,7 +87,7 @@ impl Listener {
             let pause = match accepted {
                 Ok((next, (mut socket, from))) => {
                     if let Some(file) = shared.files.take(from.ip()) {
-                        turn = if crate::knob!("DEAL") > 0 { SockRef::from(&socket).cpu_affinity().unwrap() % workers } else { next };
+                        turn = next;
                         shared.mailboxes[turn].post(Mail::Accepted(socket, from.ip(), file));
                     } else {
                         let since = over_share

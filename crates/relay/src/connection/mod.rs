@@ -3,10 +3,12 @@
 mod tls;
 
 use std::io::{self, ErrorKind, Read, Write};
+use std::slice;
 
 use mio::net::TcpStream;
 use socket2::SockRef;
 use tickproof_feed::Arrival;
+use tickproof_forest::fetch::fetch_all;
 use tickproof_protocol::PREAMBLE;
 
 use self::tls::Tls;
@@ -33,7 +35,7 @@ enum Kind {
     /// Too few bytes have come to tell.
     Unknown(Vec<u8>),
     Bare,
-    Layered(Box<Layers>),
+    Layered(Layers),
 }
 
 struct Layers {
@@ -52,10 +54,10 @@ enum Framing {
 pub(crate) struct Buffers {
     /// What the last [`Connection::receive`] gave.
     pub plain: Vec<u8>,
-    /// Bytes inside TLS, and outside.
+    /// Bytes that are to go inside TLS.
     inner: Vec<u8>,
-    wire: Vec<u8>,
-    out: Vec<u8>,
+    /// Bytes for a socket. [`Connection::wrap`] adds to them, and its other methods replace them.
+    pub wire: Vec<u8>,
 }
 
 #[derive(PartialEq, Eq)]
@@ -139,18 +141,32 @@ impl Connection {
     }
 
     /// Sends whole frames in one write, and keeps what the kernel does not take.
-    #[inline]
     pub fn send(&mut self, plain: &[u8], buffers: &mut Buffers) -> io::Result<()> {
-        let mut out = std::mem::take(&mut buffers.out);
-        out.clear();
-        let sent = self.wrap(plain, buffers, &mut out).and_then(|()| self.write(&out));
-        buffers.out = out;
-        sent
+        if let Kind::Bare = self.kind {
+            return self.write(plain);
+        }
+        buffers.wire.clear();
+        self.wrap(plain, buffers)?;
+        self.write(&buffers.wire)
     }
 
-    pub fn wrap(&mut self, plain: &[u8], buffers: &mut Buffers, out: &mut Vec<u8>) -> io::Result<()> {
+    /// Has the processor fetch what [`Self::wrap`] will read, which was last used an epoch or more ago.
+    #[inline]
+    pub fn fetch_ahead(&self) {
+        let Kind::Layered(Layers { tls, framing }) = &self.kind else { return };
+        if let Some(tls) = tls {
+            fetch_all::<Tls>(slice::from_ref(tls));
+        }
+        if let Framing::WebSocket(socket) = framing {
+            fetch_all::<WebSocket>(slice::from_ref(socket));
+        }
+    }
+
+    /// The first half of [`Self::send`]. What it adds to `buffers.wire` must be this connection's next write.
+    #[inline]
+    pub fn wrap(&mut self, plain: &[u8], buffers: &mut Buffers) -> io::Result<()> {
         let layers = match &mut self.kind {
-            Kind::Bare => return out.write_all(plain),
+            Kind::Bare => return buffers.wire.write_all(plain),
             Kind::Layered(layers) => layers,
             // Frames would be nonsense to a peer that speaks TLS or HTTP.
             Kind::Unknown(_) => return Err(ErrorKind::NotConnected.into()),
@@ -164,8 +180,15 @@ impl Connection {
             _ => return Err(ErrorKind::NotConnected.into()),
         }
         buffers.inner.extend_from_slice(plain);
-        layers.seal(buffers)?;
-        out.write_all(&buffers.wire)
+        layers.seal(buffers)
+    }
+
+    /// The second half of [`Self::send`].
+    #[inline]
+    pub fn write(&mut self, wire: &[u8]) -> io::Result<()> {
+        let taken = if self.is_blocked() { 0 } else { write_some(&self.socket, wire)? };
+        self.unsent.extend_from_slice(&wire[taken..]);
+        Ok(())
     }
 
     /// Writes what is waiting, as far as the kernel takes it.
@@ -181,6 +204,7 @@ impl Connection {
     pub fn close(mut self, buffers: &mut Buffers) {
         if let Kind::Layered(layers) = &mut self.kind {
             buffers.inner.clear();
+            buffers.wire.clear();
             if let Framing::WebSocket(socket) = &mut layers.framing {
                 socket.close(&mut buffers.inner);
             }
@@ -195,13 +219,6 @@ impl Connection {
     pub fn into_socket(self) -> TcpStream {
         close_in_order(&self.socket);
         self.socket
-    }
-
-    #[inline]
-    pub fn write(&mut self, wire: &[u8]) -> io::Result<()> {
-        let taken = if self.is_blocked() { 0 } else { write_some(&self.socket, wire)? };
-        self.unsent.extend_from_slice(&wire[taken..]);
-        Ok(())
     }
 }
 
@@ -227,10 +244,14 @@ impl Kind {
     fn of(first_byte: u8, certificate: Option<&Certificate>) -> io::Result<Self> {
         let tls = match first_byte {
             BARE => return Ok(Self::Bare),
-            TLS_HANDSHAKE => Some(Box::new(Tls::accept(certificate)?)),
+            TLS_HANDSHAKE => {
+                let certificate =
+                    certificate.ok_or_else(|| io::Error::other("this relay has no TLS certificate"))?;
+                Some(Box::new(Tls::accept(certificate.server())?))
+            }
             _ => None,
         };
-        Ok(Self::Layered(Box::new(Layers { tls, framing: Framing::Unknown })))
+        Ok(Self::Layered(Layers { tls, framing: Framing::Unknown }))
     }
 }
 
@@ -242,9 +263,10 @@ impl Layers {
     /// Unwraps `wire` into `plain`. What the layers themselves must say is left in `buffers.wire`, even on failure.
     fn open(&mut self, wire: &[u8], buffers: &mut Buffers) -> io::Result<()> {
         let mut decrypted = Vec::new();
+        buffers.wire.clear();
         let (bytes, ended) = match &mut self.tls {
             Some(tls) => {
-                let ended = tls.open(wire, &mut decrypted);
+                let ended = tls.open(wire, &mut decrypted, &mut buffers.wire);
                 (&decrypted[..], ended)
             }
             None => (wire, Ok(())),
@@ -260,14 +282,12 @@ impl Layers {
         self.seal(buffers).and(opened).and(ended)
     }
 
-    /// Turns `buffers.inner` into `buffers.wire`.
+    /// Adds `buffers.inner` to `buffers.wire`.
     #[inline]
     fn seal(&mut self, Buffers { inner, wire, .. }: &mut Buffers) -> io::Result<()> {
-        wire.clear();
         match &mut self.tls {
-            Some(tls) => tls.seal(inner, wire)?,
-            None => std::mem::swap(inner, wire),
+            Some(tls) => tls.seal(inner, wire),
+            None => wire.write_all(inner),
         }
-        Ok(())
     }
 }

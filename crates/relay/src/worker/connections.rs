@@ -23,6 +23,8 @@ use crate::heaviest::Sampler;
 const TURN_EXCHANGES: usize = 16;
 /// Writes up to this size are made together, since the kernel's code and the prover's push each other out of the cache.
 const SMALL_BYTES: usize = 16 << 10;
+/// Connections whose layers are fetched from memory together. They fit a core's first cache.
+const FETCHED_TOGETHER: usize = 8;
 
 #[derive(Default)]
 pub(super) struct Connections {
@@ -35,7 +37,6 @@ pub(super) struct Connections {
     /// Those that have turned out to be the feed's.
     pub downstream: Vec<(std::net::TcpStream, tickproof_feed::Arrival)>,
     batch: Batch,
-    pub index: usize,
     buffers: Buffers,
     max_unsent_bytes: usize,
     pub unsent_bytes: usize,
@@ -47,13 +48,12 @@ pub(super) struct Connections {
 #[derive(Default)]
 struct Batch {
     bytes: Vec<u8>,
-    writes: Vec<(usize, usize, usize, usize)>,
+    writes: Vec<(usize, usize)>,
 }
 
 struct Entry {
     connection: Connection,
     peer: IpAddr,
-    core: usize,
     /// The count of writes when the socket last had room.
     last_write: u64,
     is_ready: bool,
@@ -79,10 +79,9 @@ impl Connections {
         let token = Token(self.entries.vacant_key());
         let watched = registry.register(&mut socket, token, Interest::READABLE | Interest::WRITABLE);
         watched.inspect_err(|error| tracing::debug!(%error, "cannot watch a connection")).ok()?;
-        let core = socket2::SockRef::from(&socket).cpu_affinity().unwrap_or(0);
         let (connection, (is_ready, is_readable, has_hung_up)) =
             (Connection::new(socket), Default::default());
-        let entry = Entry { core, connection, peer, last_write: 0, is_ready, is_readable, has_hung_up, _file };
+        let entry = Entry { connection, peer, last_write: 0, is_ready, is_readable, has_hung_up, _file };
         Some(StreamId(self.entries.insert(entry)))
     }
 
@@ -154,7 +153,6 @@ impl Connections {
             Ok(Received::All) => {}
             Ok(Received::Feed(arrival)) => {
                 machine.handle_closed(StreamId(key));
-                self.flush();
                 let mut socket = self.entries.remove(key).connection.into_socket();
                 self.downstream
                     .extend(registry.deregister(&mut socket).ok().map(|()| (socket.into(), arrival)));
@@ -170,56 +168,56 @@ impl Connections {
     /// Says whether it takes more. Small writes wait for [`Self::flush`], so that may be one write too late.
     #[inline]
     pub fn write(&mut self, StreamId(key): StreamId, bytes: &[u8], sampler: &mut Sampler) -> bool {
-        let Some(Entry { core, connection, peer, last_write, .. }) = self.entries.get_mut(key) else {
+        let Some(Entry { connection, peer, last_write, .. }) = self.entries.get_mut(key) else {
             return false;
         };
         self.writes += 1;
         *last_write = self.writes;
         sampler.count(*peer, bytes.len());
         if bytes.len() > SMALL_BYTES || connection.is_blocked() {
-            if !crate::mode('h') || self.batch.writes.iter().any(|it| it.3 == key) { self.flush(); }
-            return self.send(key, bytes);
+            self.flush();
+            return self.send(key, |connection, buffers| connection.send(bytes, buffers));
         }
-        self.batch.writes.push((*core, self.batch.bytes.len(), bytes.len(), key));
         self.batch.bytes.extend_from_slice(bytes);
+        self.batch.writes.push((key, bytes.len()));
         true
     }
 
-    pub fn held(&self) -> usize { self.batch.writes.len() }
-
-    /// Makes the small writes, one after another. Call it before anything else after the machine has worked.
+    /// Wraps all the small writes, and then makes them. Call it before anything else after the machine has worked.
     pub fn flush(&mut self) {
-        let mut batch = std::mem::take(&mut self.batch);
-        static TURNS: [parking_lot::Mutex<()>; 2] = [const { parking_lot::Mutex::new(()) }; 2];
-        let _turn = (batch.writes.len() > 50 && (crate::mode('1') || crate::mode('2'))).then(|| TURNS[if crate::mode('2') { self.index % 2 } else { 0 }].lock());
-        if crate::mode('s') { batch.writes.sort_unstable(); }
-        if crate::mode('e') {
-            let mut sealed = Vec::with_capacity(batch.bytes.len() + 40 * batch.writes.len());
-            for (_, start, length, key) in &mut batch.writes {
-                let at = sealed.len();
-                if self.entries[*key].connection.wrap(&batch.bytes[*start..][..*length], &mut self.buffers, &mut sealed).is_err() { self.failed.push(*key); }
-                (*start, *length) = (at, sealed.len() - at);
-            }
-            for (_, start, length, key) in batch.writes.drain(..) {
-                let connection = &mut self.entries[key].connection;
-                self.unsent_bytes -= connection.unsent_bytes();
-                if connection.write(&sealed[start..][..length]).is_err() { self.failed.push(key); }
-                self.unsent_bytes += connection.unsent_bytes();
+        let (mut batch, mut buffers) = (std::mem::take(&mut self.batch), std::mem::take(&mut self.buffers));
+        let mut rest = &batch.bytes[..];
+        buffers.wire.clear();
+        for writes in batch.writes.chunks_mut(FETCHED_TOGETHER) {
+            writes.iter().for_each(|(key, _)| self.entries[*key].connection.fetch_ahead());
+            for (key, length) in writes {
+                let (plain, start) =
+                    (rest.split_off(..*length).expect("it has its bytes"), buffers.wire.len());
+                if self.entries[*key].connection.wrap(plain, &mut buffers).is_err() {
+                    self.failed.push(*key);
+                }
+                *length = buffers.wire.len() - start;
             }
         }
-        for (_, start, length, key) in batch.writes.drain(..) {
-            self.send(key, &batch.bytes[start..][..length]);
+        let mut rest = &buffers.wire[..];
+        for (key, length) in batch.writes.drain(..) {
+            let wire = rest.split_off(..length).expect("it has its bytes");
+            self.send(key, |connection, _| connection.write(wire));
         }
         batch.bytes.clear();
-        self.batch = batch;
+        (self.batch, self.buffers) = (batch, buffers);
     }
 
-    /// Says whether the socket took all.
+    /// Says whether the socket took all that `write` gave it.
     #[inline]
-    fn send(&mut self, key: usize, bytes: &[u8]) -> bool {
+    fn send(
+        &mut self,
+        key: usize,
+        write: impl FnOnce(&mut Connection, &mut Buffers) -> io::Result<()>,
+    ) -> bool {
         let connection = &mut self.entries[key].connection;
         self.unsent_bytes -= connection.unsent_bytes();
-        let sent = connection.send(bytes, &mut self.buffers);
+        let sent = write(connection, &mut self.buffers);
         self.unsent_bytes += connection.unsent_bytes();
         if sent.is_err() {
             self.failed.push(key);

@@ -87,9 +87,6 @@ impl<'a> Worker<'a> {
     }
 
     pub fn run(mut self) {
-        let (all, mut own, mut is_pinned) = (rustix::thread::sched_getaffinity(None).unwrap(), rustix::thread::CpuSet::new(), false);
-        (0..256).filter(|core| all.is_set(*core) && core % self.shared.config.threads == self.index).for_each(|core| own.set(core));
-        self.sockets.connections.index = self.index;
         let (mut events, mut pause) = (Events::with_capacity(256), 0);
         loop {
             match self.poll.poll(&mut events, Some(Duration::from_nanos(pause as u64))) {
@@ -97,10 +94,6 @@ impl<'a> Worker<'a> {
                 polled => polled.expect("a valid epoll can be waited on"),
             }
             let woke = self.now();
-            if is_pinned != crate::mode('p') {
-                is_pinned = !is_pinned;
-                rustix::thread::sched_setaffinity(None, if is_pinned { &own } else { &all }).unwrap();
-            }
             for event in &events {
                 match event.token() {
                     MAIL => {}
@@ -166,7 +159,7 @@ impl<'a> Worker<'a> {
         let has_work = self.is_flushed && machine.work(now, &mut self.sockets, TURN_PACKETS);
         self.is_flushed = self.sockets.port.as_mut().is_none_or(Port::flush);
         let connections = &mut self.sockets.connections;
-        if !has_work || !crate::mode('h') || connections.held() >= 4096 { connections.flush(); }
+        connections.flush();
         if let Some(key) = connections.handshakes.pop(has_work, now) {
             let begun = nanos(self.started.elapsed());
             connections.shake_hands(key, machine, &self.shared.config, self.poll.registry(), begun);
