@@ -35,7 +35,7 @@ the relay's cores took 14,000 interrupts from other cores, Valkey's 6,400, and t
 
 The guess was that the swarm causes it: TCP acknowledges when it is read, and the swarm checks a proof between two reads. So a trial swarm read a round's connections before it checked any.
 Interrupts fell by a quarter on the busy machine and at 2,000 subscribers, and not at all at 18,000 on the idle one, in a run that refused three tenths of them. The CPU did not fall in any. It was dropped, and **why the relay's
-acknowledgements share fewer interrupts is still unknown.** Its four senders, against Valkey's one, are the next suspect.
+acknowledgements share fewer interrupts is still unknown.** Its four senders, against Valkey's one, are the next suspect. [A later entry](browser-cost.md) traces the interrupts.
 
 Polling the servers' side every 200 µs, as a card gathers interrupts, took Valkey from 0.27–0.32 to 0.18 core in one run. The relay's run beside it was overloaded and says nothing. So perhaps two fifths of the yardstick is this rig's
 interrupts, and on a real card the ratios for datagrams could be worse.

@@ -28,7 +28,7 @@ pub struct LineArgs {
     #[arg(long, requires = "wire")]
     raw: bool,
     /// Servers take received packets every 500 µs, as from a card that coalesces interrupts
-    // It saves browsers' relays about a third, and is off so that figures compare with earlier ones. Turn it on to
+    // It saves browsers' relays about a fifth, and is off so that figures compare with earlier ones. Turn it on to
     // size a relay whose card is set up so. See `journal/browser-cost.md`.
     #[arg(long, requires = "wire")]
     coalesce: bool,
