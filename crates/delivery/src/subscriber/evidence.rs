@@ -53,6 +53,7 @@ impl Subscriber {
                 && let Some(place) = place.filter(|place| self.find(place.query).is_some())
             {
                 self.home.note_update(advice.resent, self.contacts[origin.contact].timeout());
+                self.home.updated_at = Some(now);
                 self.hold_search(place.query, now);
             }
             let first = place

@@ -41,6 +41,8 @@ pub(super) struct Home {
     pub has_served: bool,
     /// Whether it has sent an update on time that has yet to pay off any debt.
     pub has_earned: bool,
+    /// When it last sent an update, in place or not.
+    pub updated_at: Option<Nanos>,
     /// Whether it is to be left although it serves.
     pub is_leaving: bool,
 }

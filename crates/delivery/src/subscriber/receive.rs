@@ -15,7 +15,7 @@ use super::pace::No;
 use super::query::AtHome;
 use super::train::Partial;
 use super::{LinkId, Subscriber};
-use crate::tuning::{ANSWER_TIME, RENEWAL, WASTE, WASTED_FRAME_BYTES};
+use crate::tuning::{ANSWER_TIME, PEAK_MEMORY, RENEWAL, WASTE, WASTED_FRAME_BYTES};
 
 /// Where frames came from.
 #[derive(Clone, Copy)]
@@ -341,8 +341,11 @@ impl Subscriber {
             return Effect::Useless;
         }
         // That another relay has no room is no news to an application which home still serves, however slowly.
-        let is_served =
-            role == Role::Candidate && self.home.deadline.was_past_cap && now - self.activity().0 < RENEWAL;
+        let is_served = role == Role::Candidate
+            && self
+                .home
+                .updated_at
+                .is_some_and(|at| now - at < PEAK_MEMORY && Some(at) > self.search.began_at);
         if refusal != Refusal::Congested || query.is_some() || !is_served {
             self.verifier.notify(Event::Refused {
                 relay: relay.clone(),

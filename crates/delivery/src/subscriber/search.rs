@@ -30,6 +30,8 @@ pub(super) struct Search {
     pub has_stepped: bool,
     /// Whether one was asked for a query that had had results.
     was_urgent: bool,
+    /// When the first was asked.
+    pub began_at: Option<Nanos>,
     pub pace: Pace,
     /// Until when a candidate's catch-up is awaited.
     pub fetches_until: Nanos,
@@ -40,6 +42,7 @@ pub(super) struct Search {
 impl Subscriber {
     /// Asks the next relay for what is overdue. With no home, that relay becomes it.
     pub(super) fn step(&mut self, survey: &Survey, now: Nanos) {
+        self.search.began_at.get_or_insert(now);
         self.search.was_urgent |= self.was_served();
         if let Some(answer_time) = self.remind_standby() {
             self.note_step(Transport::Datagrams, survey, now);
