@@ -76,7 +76,7 @@ Each was run once, with 400 subscribers on a small market, to see that its fault
 ## A first find
 
 350 subscribers with one result an epoch were run 200 ms away with no loss. By datagram, each sent 1.1 packets a second and was sent 10. As browsers, each sent 32 and was sent 28.
-The figures were the same for 6400c78 on its own line as for the new line, so the line is not the cause. The cause has not been looked for.
+The figures were the same for 6400c78 on its own line as for the new line, so the line is not the cause. [The cause](retry-budget.md#browsers) was a loose first bound.
 
 ## First marks of 0.3.0
 
