@@ -54,3 +54,56 @@ So each relay is now sized for its own subscribers, and its link counts packets.
 | all relays but one are bad | seconds unserved p99: 30.7, by `Behind(1700)` | seconds unserved p99: 51.9, by `Lie(Late)` |
 
 `heavy.toml` is not met by real processes, so its row proves nothing. With 240 relays and 7,200 subscribers, the loss of a region gave a longest wait p99 of 6.9 s by datagram, on one seed.
+
+## After the new rules
+
+This is the same table with [the retry budget](retry-budget.md), the standby and the relay's new policy. Each figure is the worst of seeds 100 to 104, on which no rule was tuned, and the last row is the worse of two.
+The model of TCP [has changed too](retry-budget.md#browsers), which helps browsers. One change followed a first look at these seeds: an application is no longer told that another relay is full once its own home sends again.
+That moved no packet, and cut the refusals after a cut from 45 to 3.
+
+| Case | By datagram | As browsers |
+|---|---|---|
+| feed 1 s late, Processor at 75% | 2.4; 0; 0; 0.12; 1.51 | 0.9; 0; 0; 0.0012; 1.06 |
+| halt of 3 s, Processor at 75% | 8.8; 0; 0; 0.12; 1.59 | 3.2; 0; 0; 0.0012; 1.06 |
+| cut of 5 s, Processor at 75% | 8.1; 0; 0; 0.12; 2.32 | 5.5; 0; 0; 0.0012; 1.55 |
+| feed 1 s late, Packets at 75% | 1.9; 0; 0; 0.007; 1.92 | 1.4; 0; 0; 0.0098; 1.61 |
+| halt of 3 s, Packets at 75% | 3.4; 0; 0; 0.007; 2.07 | 5.1; 0; 0; 0.0098; 2.72 |
+| cut of 5 s, Packets at 75% | 7.6; 0; 0; 0.007; 2.3 | 5.7; 0; 0; 0.0098; 1.62 |
+| feed 1 s late, Gateway(200) at 75% | 0.8; 0; 0; 0.0011; 1.73 | 0; 0; 0; 0.0009; 1.13 |
+| halt of 3 s, Gateway(200) at 75% | 2.6; 0; 0; 0.0011; 1.92 | 4.3; 0; 0; 0.0009; 2.41 |
+| cut of 5 s, Gateway(200) at 75% | 4.6; 0; 0; 0.0011; 2.29 | 6.9; 0; 0; 0.0009; 1.57 |
+| feed 1 s late, Gateway(600) at 75% | 0.5; 0; 0; 0.0011; 1.72 | 0; 0; 0; 0.0009; 1.13 |
+| halt of 3 s, Gateway(600) at 75% | 3.4; 0; 0; 0.0011; 1.9 | 9.6; 0; 0; 0.0009; 2.29 |
+| cut of 5 s, Gateway(600) at 75% | 2.5; 0; 0; 0.0011; 2.29 | 8.5; 0; 0; 0.0009; 1.52 |
+| feed 1 s late, Processor at 85% | 4.9; 0; 0; 0.461; 1.32 | 0.1; 0; 0; 0.0079; 1.05 |
+| halt of 3 s, Processor at 85% | 13.9; 0; 0; 0.461; 1.36 | 5.1; 0; 0; 0.0079; 1.03 |
+| cut of 5 s, Processor at 85% | 15.2; **3**; 0; 0.461; 2.16 | 8.3; 0; 0; 0.0079; 1.43 |
+| feed 1 s late, Packets at 85% | 6.9; 0; 0; 0.181; 1.91 | 15; 0; 0; 0.0638; 1.62 |
+| halt of 3 s, Packets at 85% | 4; 0; 0; 0.181; 1.86 | 14.1; 0; 0; 0.0638; **2.52** |
+| cut of 5 s, Packets at 85% | 15.2; 0; 0; 0.181; 2.28 | 11.8; 0; 0; 0.0638; 1.54 |
+| feed 1 s late, Gateway(200) at 85% | 3.1; 0; 0; 0.0024; 1.81 | 0; 0; 0; 0.0022; 1.17 |
+| halt of 3 s, Gateway(200) at 85% | 3.4; 0; 0; 0.0024; 1.87 | 6.2; 0; 0; 0.0022; 2.25 |
+| cut of 5 s, Gateway(200) at 85% | 6.7; 0; 0; 0.0024; 2.3 | 9.8; 0; 0; 0.0022; 1.58 |
+| feed 1 s late, Gateway(600) at 85% | 4.3; 0; 0; 0.0024; 1.79 | 0; 0; 0; 0.0022; 1.17 |
+| halt of 3 s, Gateway(600) at 85% | 6.9; 0; 0; 0.0024; 2.02 | 12.4; 0; 0; 0.0022; 2.17 |
+| cut of 5 s, Gateway(600) at 85% | 5.1; 0; 0; 0.0024; 2.3 | 19.6; 0; 0; 0.0022; 1.46 |
+| tipping.toml at 80% | 2 bad seconds | 1 |
+| one relay dies at 60% | 0.425 | **0.729** |
+| a region is lost, which leaves 75% | **3.66**, and **2.8%** of the others late | 1.01, and 0.2% |
+| two regions are lost | 95% of what fits on time, and **38** not told | 99.9%, and **234** |
+| bell.toml at 70% | Nobody refused, and a first result p99 of **16** | Nobody, and **15.3** |
+| heavy.toml | **0.134** | 0.045 |
+| half of the relays are bad | 2.52, by `Lie(FeignLate)` | 5.47, by `Lie(Queue)` |
+| all relays but one are bad | **173**, by `Lie(Queue)`, and at most 129 by the others | 121, by `Behind(1700)` |
+
+A queue that never ends looks like a full network, where a round of the list takes two minutes. A subscriber that loses a packet to the one honest relay then needs a second round.
+`Lie(Fitful)` scores 69 s only because the run ends at 200 s and its timely results count as service. With 59 such relays, many subscribers have not found the honest one by then.
+
+The sweep's list of known misses went from 133 lines to 84, but it is now recorded on three seeds where it had six, and the limits on searches were raised to the new targets. **30 of the 84 lines are new**, and these are the worst changes:
+
+| Case | Now | Before |
+|---|---|---|
+| A site dies behind a policer, on a mixed network by stream | Never recovers, on three seeds of three | On three of six |
+| Twice the processors' capacity comes to 60 small relays | 11 to 21% of the first crowd's results are late | Under 10% |
+| A link carries a third of the demand, or one direction is cut for 30 s | Up to 28 of 1,800 are refused | None |
+| A relay's own feed lags, by stream | Up to 10 subscribers have not left it in time | None |

@@ -74,6 +74,13 @@ Two holds remain, because they look exactly like real trouble. Relays that all s
 - Raising the deadline to 1.4 s after each catch-up made a second failure slow to notice. It now rises only to the cap.
 - Closing every connection after twice home's opening time passed the one honest relay whenever a packet was lost, and took over 200 s. After 16 steps each gets 1.5 s more.
 
+## On real processes
+
+With these subscribers and the relays' old policy, `tipping.toml` at 23,000 had 1 late second where it had had 29, and at most 19,600 packets a second reached the relays where 90,000 had. Each was one run on a quiet machine.
+
+I also cut 2,000 far browsers off for 5 s, alternating the builds on six cores of an overloaded machine. Release 0.3.0 recovered in 0.7, 8.8 and 1.1 s, and a development build of the new rules in 2.1, 1.9 and 1.6 s.
+So a network with room now takes about a second longer. The second old run left 4 subscribers unserved, and the first new run 330. The benchmark named the machine as a limit in each new run, and I did not find the cause of the 330.
+
 ## What was not reached
 
 The aim was a third of the layer's 118 constants. The subscriber's own went from about 40 to 37, and with placement and the relay's queue the layer now has 130.
