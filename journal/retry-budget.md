@@ -79,7 +79,8 @@ Two holds remain, because they look exactly like real trouble. Relays that all s
 With these subscribers and the relays' old policy, `tipping.toml` at 23,000 had 1 late second where it had had 29, and at most 19,600 packets a second reached the relays where 90,000 had. Each was one run on a quiet machine.
 
 I also cut 2,000 far browsers off for 5 s, alternating the builds on six cores of an overloaded machine. Release 0.3.0 recovered in 0.7, 8.8 and 1.1 s, and a development build of the new rules in 2.1, 1.9 and 1.6 s.
-So a network with room now takes about a second longer. The second old run left 4 subscribers unserved, and the first new run 330. The benchmark named the machine as a limit in each new run, and I did not find the cause of the 330.
+So a network with room now takes about a second longer. The second old run left 4 subscribers unserved, and the first new run 330. The benchmark named the machine as a limit in each new run, and three of six more new runs left 114 to 664 joiners without a first result in time, with the relays using about one core of six in the run that I looked into.
+My guess is that relays took the starved line for a full link and kept joiners queued. I did not confirm that.
 
 ## What was not reached
 
