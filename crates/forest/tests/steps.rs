@@ -7,9 +7,10 @@ use tickproof_core::proof::plan::Plan;
 use tickproof_core::*;
 use tickproof_forest::{Batch, Forest, Packing, Prover, Retention, Stream, View};
 
-const COLUMNS: [&str; 5] = ["*", "vwap", "close, volume", "high, low", "open, close, count"];
+const COLUMNS: [&str; 6] =
+    ["*", "vwap", "close, volume", "last, prev_close", "high, low", "open, close, count"];
 /// The first symbol is busy, and the last is absent until late.
-const CONDITIONS: [&str; 8] = [
+const CONDITIONS: [&str; 10] = [
     "symbol = 'S0'",
     "symbol = 'S20'",
     "symbol IN ('S1', 'S15', 'S1z', 'S29')",
@@ -18,15 +19,19 @@ const CONDITIONS: [&str; 8] = [
     "symbol = 'S3' AND price > 97",
     "symbol = 'S2' AND qty >= 98",
     "side = 'buy' AND price > 99",
+    "symbol = 'S0' AND kind = 'odd'",
+    "symbol = 'S1' AND kind IN ('regular', 'odd')",
 ];
-const WINDOWS: [&str; 7] = [
-    "3s",
-    "24h EVERY 1s",
-    "4s EVERY 500ms",
-    "10s EVERY 3200ms",
-    "3s EVERY 1s",
-    "2500ms EVERY 1s",
-    "300ms EVERY 1s",
+const WINDOWS: [&str; 9] = [
+    "WINDOW 3s",
+    "WINDOW 24h EVERY 1s",
+    "WINDOW 4s EVERY 500ms",
+    "WINDOW 10s EVERY 3200ms",
+    "WINDOW 3s EVERY 1s",
+    "WINDOW 2500ms EVERY 1s",
+    "WINDOW 300ms EVERY 1s",
+    "SINCE EACH 2s EVERY 200ms",
+    "SINCE '00:00 UTC' EVERY 1s",
 ];
 
 /// The updates of each bundle with their anchors, by query.
@@ -62,9 +67,9 @@ fn updates_are_the_same_with_and_without_them() {
         COLUMNS.iter().flat_map(|columns| CONDITIONS.map(|condition| (columns, condition)))
     {
         for (window, first) in WINDOWS.into_iter().zip(40..) {
-            let text = format!("SELECT {columns} FROM trades WHERE {condition} WINDOW {window}");
-            // A filter cannot have a day's window.
-            let Ok(plan) = Plan::new(&feed, &text.parse().unwrap()) else { continue };
+            let text = format!("SELECT {columns} FROM trades WHERE {condition} {window}");
+            // A filter cannot have a day's window, or `last`.
+            let Ok(plan) = text.parse().and_then(|query| Plan::new(&feed, &query)) else { continue };
             let schedule = plan.schedule(Epoch(first));
             plain.push(Stream::new(plan, schedule.cursor(schedule.start_of(schedule.first), false)).unwrap());
         }
@@ -83,7 +88,8 @@ fn updates_are_the_same_with_and_without_them() {
             let (price, qty) = (random.random_range(1..=100), random.random_range(1..=100));
             let (price, qty) =
                 (Price(price * 1_000_000_000 + finer), Qty(qty * 1_000_000_000 + finer as u64));
-            batch.push(
+            batch.push_as(
+                if epoch.0 > 60 && next_seq % 5 == 0 { "odd".parse().unwrap() } else { TradeKind::REGULAR },
                 feed.start_ns(epoch),
                 &Submission { symbol, price, qty, side: Side::Buy, reference: "" },
             );

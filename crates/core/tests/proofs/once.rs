@@ -1,11 +1,13 @@
 //! A bundle that is proven once serves each subscriber that is given it.
 
+use std::sync::Barrier;
+
 use tickproof_core::Epoch;
 use tickproof_core::evidence::Bundle;
 use tickproof_forest::{Packing, Prover};
 
 use crate::history::{EPOCHS, FIRST, QUERIES, history};
-use crate::properties::for_markets;
+use crate::properties::{for_drawn, for_markets};
 use crate::random;
 use crate::world::{Client, World, offer_bundle};
 
@@ -47,7 +49,7 @@ fn none_is_given_under_a_newer_key_or_stint_or_from_an_earlier_view() {
 #[test]
 fn subscribers_who_joined_apart_and_are_served_in_any_order_stay_exact() {
     use rand::prelude::*;
-    for_markets(2, |rng, world, queries| {
+    let test = |rng: &mut StdRng, world: &World, queries: &[String]| {
         for query in queries {
             let (first, step) = (rng.random_range(0..=world.last() / 2), world.oracle.step(query).unwrap());
             let mut clients = [0, 0, 1, 3].map(|later| world.subscribe(query, first + later * step));
@@ -56,5 +58,28 @@ fn subscribers_who_joined_apart_and_are_served_in_any_order_stay_exact() {
             }
             clients.iter_mut().for_each(|client| client.catch_up(world.last()).assert_exact());
         }
-    });
+    };
+    for_markets(2, test);
+    for_drawn(1, random::market_of_kinds, random::query_of_kinds, test);
+    for_drawn(1, random::market_of_kinds, random::query_of_sessions, test);
+}
+
+#[test]
+fn threads_that_ask_at_once_from_views_of_different_keys_and_stints_stay_exact() {
+    const THREADS: u64 = 6;
+    let (keys, stints) = ([(1, 0), (2, FIRST + 2)], [0..3, FIRST + 9..FIRST + 10]);
+    let world = &World::signed_by(random::feed(), &history(), EPOCHS, 0, &keys, &stints);
+    for query in QUERIES {
+        let start = &Barrier::new(THREADS as usize);
+        std::thread::scope(|scope| {
+            for thread in 0..THREADS {
+                scope.spawn(move || {
+                    let mut clients = [world.subscribe(query, FIRST)];
+                    start.wait();
+                    (FIRST + thread / 2..FIRST + 40).for_each(|head| _ = serve(&mut clients, 0, head));
+                    clients[0].catch_up(FIRST + 40).assert_exact();
+                });
+            }
+        });
+    }
 }
