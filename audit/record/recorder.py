@@ -194,7 +194,8 @@ class Recorder:
         self, rng: random.Random, first_relay: str | None = None, client: Client | None = None
     ) -> Watcher:
         """Starts a short-lived subscriber, which the caller stops."""
-        queries = questions.draw_some(rng, self._prices, brief=True)
+        is_old = self._installed.readlink() == self._plan.old
+        queries = questions.draw_some(rng, self._prices, brief=True, for_old_release=is_old)
         relays = sorted(self._shuffled_relays(rng), key=lambda relay: relay != first_relay)
         if relays[0] in self._plan.liars:
             queries.append(questions.BAIT)
