@@ -57,6 +57,11 @@ were measured at the time; [the manual](../docs/performance.md) has the current 
 | [tls-handshakes](tls-handshakes.md) | Handshakes yield to updates |
 | [linger](linger.md) | Two epochs may share a packet, at the operator's choice |
 | [spread-and-pacing](spread-and-pacing.md) | A crowd is spread over epochs, and a burst is paced |
+| [relay-under-load](relay-under-load.md) | A relay's policy under load: what each rule gains, and why the link's measure stayed |
+| [cohorts](cohorts.md) | Sharing the work of live updates, and the limit for a real audience |
+| [browser-cost](browser-cost.md) | Why a browser costs what it does, and the limit that acknowledgements set |
+| [costly-shapes](costly-shapes.md) | Boards of one side, several queries of one subscriber, and a quiet feed |
+| [wide-markets](wide-markets.md) | A million listed symbols |
 | **Subscribers** | |
 | [delivery-layer](delivery-layer.md) | Leases over datagrams, with both ends as state machines |
 | [trains-streams-and-quic](trains-streams-and-quic.md) | Trains for all but the largest updates, and why not QUIC |
@@ -83,6 +88,9 @@ were measured at the time; [the manual](../docs/performance.md) has the current 
 | [cursor-acknowledgements](cursor-acknowledgements.md) | A cursor moves only on an acknowledgement |
 | [zones-and-places](zones-and-places.md) | A place is an instant, and zones come from one bundle |
 | [secrets-in-output](secrets-in-output.md) | One module keeps secrets out of output |
+| [retry-budget](retry-budget.md) | One budget for a subscriber's retries, what each rule gains, and why browsers collapsed |
+| [placement](placement.md) | Regions, rendezvous hashing and a standby, in place of races |
+| [on-change](on-change.md) | Results only on a change, with quiet epochs proven together |
 | **Checking and measuring** | |
 | [simulation](simulation.md) | Both ends' production code on a modelled network: what that found, and what it missed |
 | [trouble-table](trouble-table.md) | Each kind of trouble with real processes |
