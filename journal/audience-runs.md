@@ -1,0 +1,43 @@
+# The new delivery and shared proofs, against 0.3.0
+
+Each build ran its own benchmark, and so its own subscribers, alternately on one virtual machine of 32 cores. [Performance](../docs/performance.md) has the commands.
+The old build is 6400c78. It cannot read a workload's `transport`, so both builds were given `audience.toml` without that line, and used datagrams by default.
+
+## audience.toml, with 0eb2e309
+
+*Withheld* is how long the machine's processors waited for the host's, over both runs of a row. The first round was quiet, and the others were not.
+
+| Round | Build | Withheld, s | 18,000 browsers: cores | Wait p99, ms | 30,000 by datagram: cores | Wait p99, ms |
+|---|---|---|---|---|---|---|
+| 1 | Old | 1 | 1.62 | 96 | 1.69 | 106 |
+| | New | 1 | 1.29 | 79 | 1.25 | 81 |
+| 2 | Old | 111 | 1.88 | 120 | 1.66 | 99 |
+| | New | 112 | 1.76, not held | 721 | 1.28 | 79 |
+| 3 | Old | 588 | 1.59 | 92 | 2.36, not held and 20 refused | 364 |
+| | New | 460 | 1.55 | 98 | 1.71 | 123 |
+
+The quiet round gained 1.26 times as browsers and 1.34 by datagram, where the aim was 2. Bytes fell from about 5,780 a second to 4,430. Memory rose by up to 4%, and first results took about as long.
+[Browsers' cost](browser-cost.md) and [cohorts](cohorts.md) say what limits each.
+
+## tipping.toml, with 30b3985c
+
+| Build | Seconds with under 99% on time | Stale results | Refused | Wait p99, ms |
+|---|---|---|---|---|
+| Old | 13; 12; 27 | 417,042; 12,402; 780,757 | 780; 0; 0 | 2,302; 1,320; 6,906 |
+| New | 1; 2; 5 | None | None | 136; 168; 387 |
+
+The old build's report does not count those seconds, so they are the ones with over 640 late results. Its first and third runs were late before the pause.
+The new build's third run was late twice for about two seconds, far from the pause. The cause is not known.
+
+## Single runs, with no old build beside them
+
+| Build | Run | Outcome |
+|---|---|---|
+| 30b3985c | The standard mix, 100,000 on sockets | All held; 40,500 a core |
+| | The same with raw frames | All held; 63,800 a core |
+| | `sessions.toml`, 100,000 on eight cores | 99.7% on time and a wait p99 of 236 ms, since all are due in one epoch. 99 had no result in time for the start |
+| 2b264ea7, on a noisy host | The standard mix, 18,000 browsers | All held; 14,300 a core |
+| | `bell.toml`, 20,000 | Nobody refused; first result p99 8.1 s; 21 late seconds, so not held |
+| | `heavy.toml` | 1.93 cores; the light groups' wait p99 was 560 ms, with the swarm and the machine named as limits |
+| | `chains.toml` | All held, on 1.63 cores and 2,465 MiB |
+| | `region.toml`, 12,000 | The displaced waited 7.9 s at p99, and 63% of the others' results were on time, with the line and the machine named as limits |
