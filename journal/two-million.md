@@ -47,7 +47,7 @@ In the runs of 368d0f2 the report's `recovery_ms` says 11 to 48 s for the leader
 
 - **The failed run** tipped over for two seconds at the burst. The median relay went from 0.9 to 1.6 busy cores, with 0.2 withheld, and opened 980 leases in a second where 150 was usual. Epochs reached sites 330 ms late at p99, though the operator's relays had them after 58.
   What began it is not known. **The next three differ in both the build and a third core,** so they do not show that this is cured. One change to the relay's advice on spreading joiners came after them.
-- **The judge was wrong about a move during a cut.** It ended the cut's trouble at the move, so one who then left before the cut's end was "behind". The report now [says what happened](../docs/benchmarking.md#the-report) to a few who are not held,
+- **The judge was wrong about a move during a cut.** It ended the cut's trouble at the move, so one who then left before the cut's end was "behind". The report now [says what happened](../docs/benchmarking.md) to a few who are not held,
   which showed that for one subscriber of the second run. The first run's four were probably the same. Later runs have the mended judge, 2be01c3.
 - **A relay overflows its own machine's queue** of 2,000 packets once a second at 9,000 subscribers. That doubles or trebles their loss, and [the rate does not learn it](delivery-margins.md#what-is-missed).
 - **The liars are slow as well,** since forging fills their processors. Lone first results took up to 31 s, and lone waits after the cut up to 17 s. Those tails are not traced.
