@@ -58,6 +58,8 @@ pub enum Tag {
     RelayList = 20,
     /// The exchange's members and upstreams.
     Lineup = 21,
+    /// In a body, the amendments that take effect at its end. No proof shows it.
+    Amendments = 30,
     /// In a body, names the market lane of the tree that follows. No proof shows it.
     Market = 31,
     /// Tree node: ladders of some trades, and then those trades by time.
@@ -86,6 +88,12 @@ pub enum Tag {
     Carry = 43,
     /// The trades that give the prices of a ladder by quantity.
     Extremes = 44,
+    /// A leaf of the directory, with its lane's log of amendments.
+    Amended = 45,
+    /// A link in such a log.
+    Notice = 46,
+    /// The amendments of one notice.
+    Records = 47,
     /// A stint, as the next one names it.
     Stint = 48,
     /// A subscriber's nonce, from its secret.

@@ -6,6 +6,7 @@
 #![forbid(unsafe_code)]
 
 mod advance;
+mod amendment;
 mod answer;
 pub mod codec;
 mod epoch;
@@ -39,6 +40,9 @@ mod verifier;
 mod verify;
 mod window;
 
+pub use amendment::{
+    Amended, Amendment, MAX_AMENDMENT_BYTES, MAX_AMENDMENT_ID_BYTES, MAX_EDGE_AMENDMENTS, Restated,
+};
 pub use answer::{Answer, Change, Content, Row, Rows, Value};
 pub use epoch::Epoch;
 pub use ethnum::I256;

@@ -9,7 +9,7 @@ use tickproof_core::proof::node::Node;
 use tickproof_core::{Epoch, Feed, Seq, Submission, Tag, TradeKind};
 
 use crate::index::{self, Context, Item, Shape};
-use crate::{Body, MAX_BODY_BYTES};
+use crate::{Body, MAX_TREE_BYTES};
 
 /// From this many trades on, an epoch's symbols are indexed on several cores.
 const PARALLEL_TRADES: usize = 20_000;
@@ -91,7 +91,7 @@ impl Batch {
     }
 
     /// Lays the trades out as trees. The same trades give the same bytes on every node. Trees that
-    /// would pass [`MAX_BODY_BYTES`] give way to plainer ones, which make filtered proofs larger.
+    /// would pass [`MAX_TREE_BYTES`] give way to plainer ones, which make filtered proofs larger.
     ///
     /// # Panics
     /// If a trade's time is outside `epoch`, or before that of an earlier trade of its symbol.
@@ -111,7 +111,7 @@ impl Batch {
             body
         };
         let body = lay_out(Shape::Selective);
-        if body.len() <= MAX_BODY_BYTES { body } else { lay_out(Shape::Plain) }.into()
+        if body.len() <= MAX_TREE_BYTES { body } else { lay_out(Shape::Plain) }.into()
     }
 
     /// The tree of one kind's trades.

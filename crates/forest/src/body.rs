@@ -4,6 +4,7 @@
 //! it without hashing or reading further. An epoch without trades has no trees.
 //!
 //! The tree of the regular trades comes first. That of each other kind follows a [`Tag::Market`] with its lane's name.
+//! A page's last epoch may then have a [`Tag::Amendments`].
 //! The first epoch of a [stint](tickproof_core::Stint) ends with one more node, which says when the exchange resumed.
 
 use std::ops::Range;
@@ -14,12 +15,17 @@ use tickproof_core::codec::{Encoded, Malformed, Put, Reader, utf8};
 use tickproof_core::proof::leaf::{Entry, read_leaf};
 use tickproof_core::proof::node::Node;
 use tickproof_core::proof::summary::Summary;
-use tickproof_core::{Digest, Epoch, Feed, Symbol, Tag, Trade, TradeKind};
+use tickproof_core::{
+    Amendment, Digest, Epoch, Feed, MAX_AMENDMENT_BYTES, MAX_EDGE_AMENDMENTS, Symbol, Tag, Trade, TradeKind,
+};
 
 use crate::threads::Threads;
+use crate::{GENUINE, logs};
 
-/// The largest body. It leaves room in a frame for a proof that opens all of it.
-pub const MAX_BODY_BYTES: usize = 48 << 20;
+/// The largest body without its amendments. It leaves room in a frame for a proof that opens all of it.
+pub const MAX_TREE_BYTES: usize = 48 << 20;
+/// The largest body.
+pub const MAX_BODY_BYTES: usize = MAX_TREE_BYTES + MAX_EDGE_AMENDMENTS * MAX_AMENDMENT_BYTES;
 /// Deeper than any body that the exchange builds.
 const MAX_DEPTH: u32 = 160;
 /// The most that one thread rehashes at a time.
@@ -78,6 +84,15 @@ impl Segment<'_> {
     }
 }
 
+/// What a body has after its trees.
+#[derive(Default)]
+pub(crate) struct Trailer<'a> {
+    /// The epoch at which the exchange resumed, if a stint begins.
+    pub resumed: Option<Epoch>,
+    /// The encoded amendments, end to end.
+    pub records: &'a [u8],
+}
+
 /// The start of a segment's bytes that is its [`Segment::root`], and that node with its child's digest.
 pub(crate) fn closed_root(bytes: &[u8]) -> Result<(&[u8], Node<'_>, Option<Digest>), Malformed> {
     let reader = &mut Reader::new(bytes);
@@ -131,9 +146,45 @@ impl Body {
 
     /// The same trades as the first epoch of a stint that [`resumed`](tickproof_core::Stint::resumed) then.
     pub fn beginning_stint(self, resumed: Epoch) -> Self {
+        self.followed_by(Node { tag: Tag::Empty, label: &resumed.to_bytes() })
+    }
+
+    /// The same trades as the last epoch of a page, at whose end these amendments take effect in order. There may be up
+    /// to [`MAX_EDGE_AMENDMENTS`]. With none it is unchanged.
+    pub fn amending(self, amendments: &[Amendment]) -> Self {
+        let mut records = Vec::new();
+        amendments.iter().for_each(|amendment| amendment.encode(&mut records));
+        if records.is_empty() {
+            self
+        } else {
+            self.followed_by(Node { tag: Tag::Amendments, label: &records })
+        }
+    }
+
+    fn followed_by(self, node: Node<'_>) -> Self {
         let mut bytes = Vec::from(self.bytes);
-        Node { tag: Tag::Empty, label: &resumed.to_bytes() }.put(&mut bytes);
+        node.put(&mut bytes);
         Self { is_hashed: self.is_hashed, ..bytes.into() }
+    }
+
+    /// Those that take effect at its end.
+    ///
+    /// # Panics
+    /// As [`Self::trades`] does.
+    pub fn amendments(&self) -> Vec<Amendment> {
+        let read = |reader: &mut Reader<'_>| {
+            while !reader.is_empty() {
+                match Node::read(reader)? {
+                    Node { tag: Tag::Sum, .. } => _ = (Digest::decode(reader)?, reader.blob()?),
+                    Node { tag: Tag::Amendments, label } => {
+                        return Ok(logs::split(label)?.into_iter().map(|(amendment, _)| amendment).collect());
+                    }
+                    _ => {}
+                }
+            }
+            Ok::<_, Malformed>(Vec::new())
+        };
+        read(&mut Reader::new(&self.bytes)).expect(GENUINE)
     }
 
     /// The bytes.
@@ -177,19 +228,29 @@ impl Body {
     }
 
     /// Hashes every node from the trades up, unless that is done, and returns each market's segment and each symbol's.
-    /// With them comes the epoch at which the exchange resumed, if a stint begins.
-    pub(crate) fn rebuild(&self, threads: Threads) -> Result<(Vec<Segment<'_>>, Option<Epoch>), Malformed> {
+    pub(crate) fn rebuild(&self, threads: Threads) -> Result<(Vec<Segment<'_>>, Trailer<'_>), Malformed> {
         let mut top =
             Rebuild::new(self, 0..self.bytes.len(), if threads.are_several() { JOB_BYTES } else { 0 });
-        while top.reader.rest().first().is_some_and(|tag| *tag != Tag::Empty as u8) {
+        while top
+            .reader
+            .rest()
+            .first()
+            .is_some_and(|tag| ![Tag::Empty as u8, Tag::Amendments as u8].contains(tag))
+        {
             if top.reader.skip(Tag::Market as u8) {
                 top.market = top.reader.text()?;
             }
             top.segment(top.market, Depth::default())?;
         }
-        let resumed =
-            top.reader.skip(Tag::Empty as u8).then(|| Epoch::from_bytes(top.reader.blob()?)).transpose()?;
-        top.reader.finish()?;
+        let mut trailer = Trailer::default();
+        while !top.reader.is_empty() {
+            let Node { tag, label } = Node::read(&mut top.reader)?;
+            match tag {
+                Tag::Empty if trailer.resumed.is_none() => trailer.resumed = Some(Epoch::from_bytes(label)?),
+                Tag::Amendments if trailer.records.is_empty() => trailer.records = label,
+                _ => return Err(OUT_OF_PLACE),
+            }
+        }
         let check = |(market, child): (_, Child)| {
             let mut job = Rebuild { market, ..Rebuild::new(self, child.place.range(), 0) };
             job.check(&child).map(|()| job.segments)
@@ -197,7 +258,7 @@ impl Body {
         for segments in threads.map(top.jobs, check) {
             top.segments.append(&mut segments?);
         }
-        Ok((top.segments, resumed))
+        Ok((top.segments, trailer))
     }
 }
 

@@ -13,6 +13,7 @@ use tickproof_core::{Digest, Epoch, Format, Keyring, Rejection};
 
 use crate::SignedEpoch;
 use crate::directory::Leaf;
+use crate::logs::Logs;
 use crate::market::{Market, Table};
 use crate::names::Names;
 use crate::span::Peaks;
@@ -21,6 +22,8 @@ use crate::write::put_change;
 
 /// About what an idle lane takes in a checkpoint.
 const LANE_BYTES: usize = 200;
+/// Comes before the logs of amendments, in the place of a stint's two epochs. No stint resumes at epoch 0.
+const LOGS_FOLLOW: [u8; 2] = [0, 0];
 /// Replaying an empty page takes about as long as storing this much.
 const REPLAYED_PAGE_BYTES: u64 = 256 << 10;
 
@@ -84,7 +87,7 @@ impl Checkpoint {
                 ));
             }
             let market = Market::with_table(peaks, table, Format::One, &names);
-            State::with_lanes(end, Format::One, names, lanes, market, details.page)
+            State::with_lanes(end, Format::One, names, (lanes, Logs::default()), market, details.page)
         } else {
             for _ in 1..head.lanes {
                 let name = SignedName::read(reader)?;
@@ -94,18 +97,23 @@ impl Checkpoint {
             let mut unseen = vec![true; names.len()];
             let lanes = (0..names.len()).map(|_| read_lane(reader, &mut unseen)).collect::<Result<_, _>>()?;
             let market = Market::read_carried(end, peaks, &names, reader)?;
-            let mut state =
-                State::with_lanes(end, Format::Two, names, lanes, market, Digest::decode(reader)?);
-            while !reader.is_empty() {
-                state.begin_stint(Epoch::decode(reader)?, Epoch::decode(reader)?)?;
+            let (page, mut stints) = (Digest::decode(reader)?, Vec::new());
+            while !reader.is_empty() && !reader.rest().starts_with(&LOGS_FOLLOW) {
+                stints.push((Epoch::decode(reader)?, Epoch::decode(reader)?));
             }
+            let logs = Logs::from_bytes(reader.rest().strip_prefix(&LOGS_FOLLOW).unwrap_or_default())?;
+            if logs.lanes_after(0).any(|lane| lane >= head.lanes) {
+                return Err(Malformed("no such lane").into());
+            }
+            let mut state = State::with_lanes(end, Format::Two, names, (lanes, logs), market, page);
+            stints.into_iter().try_for_each(|(first, resumed)| state.begin_stint(first, resumed))?;
             state
         };
         state.trade_count = details.trade_count;
         // Encoding the state again rules out other bytes that happen to lead to the same roots.
         let genuine = end.is_multiple_of(PAGE_EPOCHS)
             && state.market.open.peaks.len() == (end / PAGE_EPOCHS).count_ones() as usize
-            && state.market.root() == details.tables
+            && state.tables_root() == details.tables
             && state.root(&details.tables) == head.directory
             && state.carried == details.page
             && encoded(&state) == *trees;
@@ -150,6 +158,10 @@ fn put_trees(state: &State, out: &mut Vec<u8>) {
         state.market.put_carried(out);
         state.page.encode(out);
         state.stints.iter().flat_map(|it| [it.first(), it.resumed()]).for_each(|epoch| epoch.encode(out));
+        if state.directory.logs.edge > 0 {
+            out.extend(LOGS_FOLLOW);
+            state.directory.logs.encode(out);
+        }
     }
 }
 

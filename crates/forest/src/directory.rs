@@ -17,6 +17,7 @@ use tickproof_core::{Digest, Format, Stint, Tag};
 use crate::Tree;
 use crate::fetch::fetch;
 use crate::integers::offsets;
+use crate::logs::Logs;
 use crate::names::Names;
 use crate::patched::Patched;
 use crate::prove::Flat;
@@ -95,7 +96,7 @@ impl Leaves {
     }
 
     /// Hashes the leaves that have a bit in `changed`, and their ancestors.
-    pub fn rehash(&mut self, changed: u128, names: &Names, format: Format) {
+    pub fn rehash(&mut self, changed: u128, names: &Names, logs: &Logs, format: Format) {
         // Names lie all over memory, and here their cache misses overlap.
         let lanes = offsets(changed).flat_map(|index| [self.leaves[index].lane, self.leaves[index].next]);
         lanes.clone().for_each(|lane| fetch(names.get(lane)));
@@ -108,7 +109,8 @@ impl Leaves {
                 Node { tag: Tag::Lane, label: &label }.digest(&[leaf.tree])
             } else {
                 leaf.history = history_digest(&leaf.chain, &leaf.tree);
-                leaf_digest(names.of_leaf(leaf.lane), names.get(leaf.next), &leaf.totals, &leaf.history)
+                let (name, next) = (names.of_leaf(leaf.lane), names.get(leaf.next));
+                logs.of(leaf.lane).wrap(leaf_digest(name, next, &leaf.totals, &leaf.history))
             };
         }
         let mut hashed = Vec::with_capacity(BLOCK_LANES);
@@ -154,6 +156,7 @@ impl Places {
 pub(crate) struct Directory {
     pub blocks: Vec<Arc<Leaves>>,
     pub places: Places,
+    pub logs: Logs,
     /// Over the blocks' roots.
     top: Tree,
 }

@@ -71,7 +71,7 @@ impl Tip {
             previous: self.head,
             body: body_digest,
             page: state.carried,
-            tables: state.market.root(),
+            tables: state.tables_root(),
             nonces: Digest::default(),
         };
         let (lanes, directory) = (state.lanes() as u32, state.root(&details.tables));

@@ -7,6 +7,7 @@ pub mod bars;
 pub mod ladder;
 pub mod lane;
 pub mod leaf;
+pub mod log;
 pub mod name;
 pub mod node;
 pub mod pass;

@@ -41,6 +41,7 @@ const NODE_TAGS: [Option<Tag>; Tag::Rungs as usize + 1] = {
         Fork,
         Rungs,
         Tag::Market,
+        Tag::Amendments,
     ];
     while let [tag, rest @ ..] = all {
         (tags[*tag as usize], all) = (Some(*tag), rest);

@@ -256,7 +256,7 @@ impl Stats {
 
     /// Always inlined, so that a caller who needs only the bounds does not pay for the rest.
     #[inline(always)]
-    pub(super) fn decode(scale: Scale, base: Mark, reader: &mut Reader<'_>) -> Result<Self, Malformed> {
+    pub(crate) fn decode(scale: Scale, base: Mark, reader: &mut Reader<'_>) -> Result<Self, Malformed> {
         let count = reader.varint()?;
         let low_steps = reader.signed()?.wrapping_add(base.price.0 / scale.price_unit());
         let price =

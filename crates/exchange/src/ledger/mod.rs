@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 use tickproof_core::{Delegation, Epoch, Feed, MAX_EPOCH_SYMBOLS};
-use tickproof_forest::{MAX_BODY_BYTES, MAX_NONCE_ROOTS};
+use tickproof_forest::{MAX_NONCE_ROOTS, MAX_TREE_BYTES};
 use tickproof_publisher::Ack;
 use tickproof_publisher::protocol::Rows;
 
@@ -25,7 +25,7 @@ const BODY_BYTES_PER_TRADE: usize = 20;
 
 /// What an epoch's trades may take of its body. The rest is for each symbol's summary, of up to 365 bytes,
 /// and its share of the tree above. A body past its limit could not be signed, and would stop every node.
-const BODY_BUDGET: usize = MAX_BODY_BYTES - 448 * MAX_EPOCH_SYMBOLS;
+const BODY_BUDGET: usize = MAX_TREE_BYTES - 448 * MAX_EPOCH_SYMBOLS;
 
 /// The epoch that takes trades, and how full it is.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -193,7 +193,7 @@ mod tests {
         }
         let (count, body) = (batch.len(), batch.index(&feed, Epoch(0)));
         let bytes = body.bytes().len();
-        assert!(bytes <= MAX_BODY_BYTES, "{bytes} bytes would stop every node");
+        assert!(bytes <= MAX_TREE_BYTES, "{bytes} bytes would stop every node");
         let seqs = body.trades(&feed, Epoch(0)).into_iter().map(|trade| trade.seq.0);
         assert!(seqs.eq((1 << 50..).take(count)));
     }

@@ -7,6 +7,7 @@ use std::sync::Arc;
 use rustc_hash::FxHashMap;
 use tickproof_core::codec::{Encoded, Put, Reader};
 use tickproof_core::merkle::Step;
+use tickproof_core::proof::log::flag;
 use tickproof_core::proof::node::PAGE_EPOCHS;
 use tickproof_core::proof::plan::Plan;
 use tickproof_core::proof::schedule::Schedule;
@@ -89,6 +90,10 @@ impl TablePaths {
             (Vec::from_iter(update.paths.iter().map(|path| &path[..]).zip(0..)), Paths::new(update.out));
         paths.digest(&view.state.directory.root());
         put_paths(steps, &mut paths);
+        if let Some(flag) = flag(view.state.directory.logs.edge) {
+            paths.digest(&flag);
+            paths.pair();
+        }
         paths.pair();
         paths.stamp(&view.state.stint());
         paths.finish();

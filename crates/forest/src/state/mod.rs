@@ -18,9 +18,10 @@ use self::block::{Block, Lane, Step};
 use self::gathered::{Handover, Scratch};
 pub(crate) use self::past::{Carried, Past};
 use crate::Tree;
-use crate::body::Segment;
+use crate::body::{Segment, Trailer};
 use crate::directory::{BLOCK_LANES, Directory, Leaf, Places};
 use crate::links::Strips;
+use crate::logs::Logs;
 use crate::market::{Market, Traded};
 use crate::names::Names;
 use crate::patched::pick;
@@ -51,6 +52,8 @@ pub(crate) struct State {
     pub strips: Vec<Strips>,
     /// The open page's bodies.
     bodies: Vec<Body>,
+    /// What its file is to hold of the notices at its end.
+    notices: Vec<u8>,
     pub market: Market,
     /// The digest of the newest page file.
     pub page: Digest,
@@ -88,7 +91,14 @@ impl State {
     /// The state before epoch 0, which can go on in either format.
     pub fn genesis() -> Self {
         let lanes = vec![(Leaf::new(0, 0), Past::default())];
-        Self::with_lanes(0, Format::One, Names::default(), lanes, Market::default(), Digest::default())
+        Self::with_lanes(
+            0,
+            Format::One,
+            Names::default(),
+            (lanes, Logs::default()),
+            Market::default(),
+            Digest::default(),
+        )
     }
 
     /// A state at a page's end. The lanes are in the order of places, and each of `names` has one. Their leaves need
@@ -97,7 +107,7 @@ impl State {
         end: u64,
         format: Format,
         names: Names,
-        lanes: Vec<(Leaf, Past)>,
+        (lanes, logs): (Vec<(Leaf, Past)>, Logs),
         market: Market,
         page: Digest,
     ) -> Self {
@@ -112,6 +122,7 @@ impl State {
             scratch: Handover::default(),
             strips: Vec::new(),
             bodies: Vec::new(),
+            notices: Vec::new(),
             market,
             page,
             carried_lanes: Arc::default(),
@@ -129,7 +140,8 @@ impl State {
             places[leaf.lane as usize] = place;
             state.push_lane(Leaf { next, tick, tree, ..leaf }, past);
         }
-        Arc::make_mut(&mut state.directory).places.0 = Arc::new(places);
+        let directory = Arc::make_mut(&mut state.directory);
+        (directory.places.0, directory.logs) = (Arc::new(places), logs);
         let all = Changed::all(state.lanes());
         state.rehash(&all, Threads::new(state.lanes()));
         state.commit_carried();
@@ -152,6 +164,11 @@ impl State {
     #[inline]
     pub fn past(&self, place: u32) -> &Past {
         &self.blocks[place as usize / BLOCK_LANES].pasts[place as usize % BLOCK_LANES]
+    }
+
+    /// What its head's details name as the root of tables.
+    pub fn tables_root(&self) -> Digest {
+        self.directory.logs.flagged(self.market.root())
     }
 
     /// What its head names as the directory, given the root of tables.
@@ -223,7 +240,7 @@ impl State {
         format: Format,
         threads: Threads,
     ) -> Result<(Scratch, Changed, Vec<Traded>), ForestError> {
-        let ((segments, resumed), mut scratch, mut changed) =
+        let ((segments, Trailer { resumed, records }), mut scratch, mut changed) =
             (body.rebuild(threads)?, before.take_scratch(), Changed::default());
         if format != self.format {
             self.upgrade(format)?;
@@ -249,7 +266,21 @@ impl State {
             traded.extend(own);
         }
         self.strips.push(strips.into_iter().collect());
+        if !records.is_empty() {
+            self.amend(records, &mut changed)?;
+        }
         Ok((scratch, changed, traded))
+    }
+
+    /// Adds the amendments of the newest epoch to their lanes' logs.
+    fn amend(&mut self, records: &[u8], changed: &mut Changed) -> Result<(), Malformed> {
+        if self.format == Format::One || !self.end.is_multiple_of(PAGE_EPOCHS) {
+            return Err(Malformed("amendments take effect only at a page's end, in format 2"));
+        }
+        let Directory { logs, places, .. } = Arc::make_mut(&mut self.directory);
+        self.notices = logs.extend(self.end, records, &self.names)?;
+        logs.lanes_after(self.end - 1).for_each(|lane| changed.mark(places.of(lane)));
+        Ok(())
     }
 
     /// Ends the open page of each lane, and gives the lanes their next places. Returns each block's records, and how many
@@ -386,9 +417,10 @@ impl State {
             return;
         }
         let (directory, indices) = (Arc::make_mut(&mut self.directory), || changed.0.keys().copied());
-        let jobs = pick(&mut directory.blocks, indices()).zip(&changed.0).collect();
+        let (jobs, logs) =
+            (pick(&mut directory.blocks, indices()).zip(&changed.0).collect(), &directory.logs);
         let carried = threads.map(jobs, |(leaves, (index, changed))| {
-            Arc::make_mut(leaves).rehash(*changed, &self.names, self.format);
+            Arc::make_mut(leaves).rehash(*changed, &self.names, logs, self.format);
             self.end.is_multiple_of(PAGE_EPOCHS).then(|| (*index, self.blocks[*index].carried(leaves)))
         });
         directory.rehash_top(indices());
@@ -408,10 +440,13 @@ impl State {
     }
 
     /// Makes the file of the page that has just ended, from the market's part and each block's. `active` lanes traded in it.
-    fn finish_page(&mut self, parts: Vec<Part>, places: Places, active: usize) -> Finished {
+    fn finish_page(&mut self, mut parts: Vec<Part>, places: Places, active: usize) -> Finished {
         let page = self.end / PAGE_EPOCHS - 1;
         let tables = self.market.finish_page(page, self.format, active);
         let bodies = self.bodies.drain(..).map(|body| body.digest()).collect();
+        if let notices @ [_, ..] = &std::mem::take(&mut self.notices)[..] {
+            parts.push(Part::entries([notices].into_iter()));
+        }
         let file;
         (file, self.page) = PageFile::build(PageHeader { page, previous: self.page, bodies, tables }, parts);
         self.commit_carried();

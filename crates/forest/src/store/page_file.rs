@@ -1,5 +1,6 @@
 //! A page's file of nodes: its header's length, its header, and then *entries*: the table at the page's start, each
-//! epoch's change to it, the tiles, and each lane's record and ladders.
+//! epoch's change to it, the tiles, and each lane's record and ladders. If amendments take effect at the page's end,
+//! one more entry holds their notices.
 
 use std::io::{self, Read};
 use std::ops::Range;
@@ -17,12 +18,14 @@ use super::loaded::Growing;
 use super::record::Record;
 use super::vetting;
 use super::{Archive, FileId, Kind, damaged};
+use crate::GENUINE;
 use crate::Tree;
 use crate::Unavailable;
 use crate::directory::BLOCK_LANES;
 use crate::fetch::fetch;
 use crate::ladder::{Ladder, Of, Stored};
 use crate::links::Links;
+use crate::logs::{Notice, Notices};
 use crate::market::{Tables, tiles_before, tiles_ending};
 
 /// One entry for the table at the page's start, and one for each epoch.
@@ -133,10 +136,15 @@ impl Part {
 /// All that precedes the entries.
 struct Front {
     header: PageHeader,
-    /// In format 2, the lanes of each part after the market's.
+    /// In format 2, the lanes of each part after the market's. The part of the notices has none.
     lanes: Vec<Vec<u32>>,
     /// Where each entry ends, counted from the first one's start. Stored as lengths.
     ends: Vec<u32>,
+}
+
+/// Whether the last of the parts with these `lanes` is that of the notices.
+fn has_notices(lanes: &[Vec<u32>]) -> bool {
+    lanes.last().is_some_and(Vec::is_empty)
 }
 
 #[derive(Debug)]
@@ -149,6 +157,8 @@ pub(crate) struct PageFile {
     numbered: Vec<Loaded>,
     /// The other lanes that have a record, by rising number.
     listed: Vec<Listed>,
+    /// The entry of the notices, if it has any, and what has been read of them.
+    notices: Option<(usize, OnceLock<Notices>)>,
     /// The memory that has been added to those.
     loaded_bytes: AtomicUsize,
     /// For a page that has just been finished: all before the entries, and then each part, with where it starts.
@@ -215,6 +225,7 @@ impl PageFile {
 
     fn new(Front { header, lanes, ends }: Front, base: usize) -> Self {
         let entries = header.market_entries() as u32..ends.len() as u32;
+        let notices = has_notices(&lanes).then(|| (ends.len() - 1, OnceLock::new()));
         let mut listed: Vec<(u32, u32)> = match header.format() {
             Format::One => {
                 (0..).zip(entries).filter(|(_, at)| ends[*at as usize] > ends[*at as usize - 1]).collect()
@@ -232,7 +243,7 @@ impl PageFile {
         }
         let listed =
             high.iter().map(|&(lane, entry)| Listed { lane, entry, loaded: OnceLock::new() }).collect();
-        Self { header, base, ends, numbered, listed, loaded_bytes: 0.into(), memory: Vec::new() }
+        Self { header, base, ends, numbered, listed, notices, loaded_bytes: 0.into(), memory: Vec::new() }
     }
 
     /// The page and the digest that [`Self::build`] gave, from the untrusted contents of a file of a feed that has
@@ -251,7 +262,8 @@ impl PageFile {
             Format::One => records.chunks(BLOCK_LANES).collect(),
             Format::Two => lanes.iter().filter_map(|lanes| records.split_off(..2 * lanes.len())).collect(),
         };
-        for end in [market].into_iter().chain(blocks).filter_map(|ends| ends.last().copied()) {
+        let notices = has_notices(&lanes).then_some(records);
+        for end in [market].into_iter().chain(blocks).chain(notices).filter_map(|ends| ends.last().copied()) {
             let bytes = (end - std::mem::replace(&mut start, end)) as usize;
             parts.push(vetting::digest(&mut contents, Tag::PageFile, bytes)?);
         }
@@ -298,7 +310,18 @@ impl PageFile {
         self.read(archive, TABLE_ENTRIES + index)
     }
 
-    fn id(&self) -> FileId {
+    /// Those at the page's end, which a log has said that there are.
+    pub fn notices(&self, archive: &Archive) -> Result<&Notices, Unavailable> {
+        let (entry, loaded) = self.notices.as_ref().ok_or(Unavailable::Missing(self.id()))?;
+        let edge = (self.header.page + 1) * PAGE_EPOCHS;
+        self.keep(
+            archive,
+            loaded,
+            || Ok(Notice::read_all(edge, &self.read(archive, *entry)?).expect(GENUINE)),
+        )
+    }
+
+    pub fn id(&self) -> FileId {
         FileId { kind: Kind::Page, page: self.header.page }
     }
 
@@ -487,7 +510,9 @@ impl Encoded for Front {
             );
         }
         let header = PageHeader { page, previous, bodies, tables };
-        let listed = header.market_entries() + 2 * lanes.iter().map(Vec::len).sum::<usize>();
+        let listed = header.market_entries()
+            + 2 * lanes.iter().map(Vec::len).sum::<usize>()
+            + usize::from(has_notices(&lanes));
         let fits = if header.format() == Format::One { ends.len() >= listed } else { ends.len() == listed };
         fits.then_some(Self { header, lanes, ends }).ok_or(Malformed("a page file has the wrong entries"))
     }

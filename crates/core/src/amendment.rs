@@ -1,0 +1,137 @@
+//! Busts and corrections: what the exchange signs of one, and what a result says of it.
+
+use ethnum::I256;
+
+use crate::codec::{Encoded, Malformed, Put, Reader};
+use crate::proof::stats::{Mark, Scale, Stats};
+use crate::query::Filter;
+use crate::{Epoch, Price, Qty, Seq, Side, Symbol, Trade};
+
+/// The most amendments that take effect at one edge. A query of the whole market gets them all in one update.
+pub const MAX_EDGE_AMENDMENTS: usize = 4096;
+/// The longest [`Amendment::id`].
+pub const MAX_AMENDMENT_ID_BYTES: usize = 64;
+/// More than any amendment takes once it is encoded.
+pub const MAX_AMENDMENT_BYTES: usize = 600;
+
+/// In the byte that holds the side, says that a new price and quantity follow.
+const CORRECTS: u8 = 1 << 2;
+
+/// The signed record of one bust or correction.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Amendment {
+    /// The trade, as it was reported or as the amendment before this one left it.
+    pub was: Trade,
+    /// The epoch in which the trade lies.
+    pub epoch: Epoch,
+    /// The trade's new price and quantity. A bust has none.
+    pub now: Option<(Price, Qty)>,
+    /// What tells this amendment from an earlier one that made the same change. It may be empty.
+    pub id: Box<str>,
+    /// The trades of this symbol and kind in `epoch`, after this amendment and all before it. A relay keeps summaries for
+    /// longer than trades, so it could not work this out.
+    pub symbol_bar: Stats,
+    /// The same for all symbols of this kind.
+    pub market_bar: Stats,
+}
+
+/// How an amendment changes the trades that match a `SELECT *`. At least one of the two versions is there.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Amended {
+    /// The trade before, unless that version does not match the query.
+    pub was: Option<Trade>,
+    /// The trade after, unless it is busted or no longer matches the query.
+    pub now: Option<Trade>,
+}
+
+/// One epoch of one symbol, in which a trade that an aggregate counts has been amended.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Restated {
+    /// The symbol.
+    pub symbol: Symbol,
+    /// The first instant of the epoch.
+    pub from_ns: u64,
+    /// The first instant after it.
+    pub to_ns: u64,
+}
+
+impl Amendment {
+    /// Whether the trade matches `filter` before the amendment or after it.
+    pub fn concerns(&self, filter: &Filter) -> bool {
+        filter.matches(self.was.price, self.was.qty, self.was.side) || self.now_matching(filter).is_some()
+    }
+
+    /// The new price and quantity, if the trade then matches `filter`.
+    pub(crate) fn now_matching(&self, filter: &Filter) -> Option<(Price, Qty)> {
+        self.now.filter(|(price, qty)| filter.matches(*price, *qty, self.was.side))
+    }
+
+    /// What it changes among the trades that match `filter`.
+    pub(crate) fn amended(&self, filter: &Filter) -> Amended {
+        let was = &self.was;
+        Amended {
+            was: filter.matches(was.price, was.qty, was.side).then(|| was.clone()),
+            now: self.now_matching(filter).map(|(price, qty)| Trade { price, qty, ..was.clone() }),
+        }
+    }
+
+    fn versions(&self) -> impl Iterator<Item = (Price, Qty)> {
+        [(self.was.price, self.was.qty)].into_iter().chain(self.now)
+    }
+
+    /// Whether `scale` divides every number in it.
+    fn fits(&self, scale: Scale) -> bool {
+        let fits = |(price, qty): (Price, Qty)| {
+            price.0 % scale.price_unit() == 0 && qty.0.is_multiple_of(scale.qty_unit())
+        };
+        let fits_bar = |&Stats { sums, open, close, low, high, min_qty, max_qty }: &Stats| {
+            [(open.price, min_qty), (close.price, max_qty), (low, min_qty), (high, max_qty)]
+                .into_iter()
+                .all(fits)
+                && sums.volume.is_multiple_of(scale.qty_unit().into())
+                && sums.turnover % scale.turnover_unit() == I256::ZERO
+        };
+        let mut bars = [&self.symbol_bar, &self.market_bar].into_iter().filter(|bar| !bar.is_empty());
+        self.versions().all(fits) && bars.all(fits_bar)
+    }
+}
+
+impl Encoded for Amendment {
+    fn encode(&self, out: &mut Vec<u8>) {
+        let Self { was, epoch, now, id, symbol_bar, market_bar } = self;
+        let kind = if was.kind.is_regular() { "" } else { was.kind.name() };
+        [kind, &was.symbol, &was.reference, id].into_iter().for_each(|text| out.put_blob(text.as_bytes()));
+        [epoch.0, was.seq.0, was.time_ns].into_iter().for_each(|number| out.put_varint(number));
+        let scale = (0..=u8::MAX).map(Scale).rfind(|scale| self.fits(*scale)).expect("1 divides everything");
+        out.extend([was.side as u8 | if now.is_some() { CORRECTS } else { 0 }, scale.0]);
+        for (price, qty) in self.versions() {
+            out.put_signed(price.0 / scale.price_unit());
+            out.put_varint(qty.0 / scale.qty_unit());
+        }
+        for bar in [symbol_bar, market_bar] {
+            match bar.is_empty() {
+                true => out.push(0),
+                false => bar.encode(scale, Mark { seq: was.seq, price: was.price }, out),
+            }
+        }
+    }
+
+    fn decode(reader: &mut Reader<'_>) -> Result<Self, Malformed> {
+        let kind = reader.text()?.parse().map_err(|_| Malformed("unknown kind"))?;
+        let (symbol, reference, id) = (reader.text()?.into(), reader.text()?.into(), reader.text()?.into());
+        let (epoch, seq, time_ns) = (Epoch::decode(reader)?, Seq(reader.varint()?), reader.varint()?);
+        let (flags, scale) = (reader.byte()?, Scale(reader.byte()?));
+        let side = *Side::ALL.get(usize::from(flags & !CORRECTS)).ok_or(Malformed("unknown side"))?;
+        let mut version = || {
+            let price = Price(reader.signed()?.wrapping_mul(scale.price_unit()));
+            Ok((price, Qty(reader.varint()?.wrapping_mul(scale.qty_unit()))))
+        };
+        let ((price, qty), now) = (version()?, (flags & CORRECTS > 0).then(version).transpose()?);
+        let mut bar = || match reader.skip(0) {
+            true => Ok(Stats::EMPTY),
+            false => Stats::decode(scale, Mark { seq, price }, reader),
+        };
+        let was = Trade { seq, time_ns, symbol, price, qty, side, reference, kind };
+        Ok(Self { was, epoch, now, id, symbol_bar: bar()?, market_bar: bar()? })
+    }
+}

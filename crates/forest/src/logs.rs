@@ -1,0 +1,182 @@
+//! Each lane's log of amendments: its newest digest in the directory, and its notices in the files of their pages.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::Arc;
+
+use tickproof_core::codec::{Encoded, Malformed, Put, Reader};
+use tickproof_core::kind::is_market;
+use tickproof_core::merkle::pair;
+use tickproof_core::proof::log::{Log, flag};
+use tickproof_core::{Amendment, Digest, Epoch, MAX_EDGE_AMENDMENTS, Tag};
+
+use crate::names::Names;
+use crate::{PAGE_EPOCHS, Unavailable, View};
+
+/// The amendments of one lane that took effect together.
+#[derive(Debug)]
+pub struct Notice {
+    /// The end of a page. Results that end here or later reflect them.
+    pub edge: u64,
+    /// From the epoch of the oldest trade that they amend to just after that of the newest.
+    pub epochs: Range<u64>,
+    /// In the order in which they apply.
+    pub amendments: Vec<Amendment>,
+    pub(crate) before: Log,
+    /// The amendments as they were signed, and the digest of that.
+    pub(crate) records: Box<[u8]>,
+    pub(crate) digest: Digest,
+}
+
+/// The notices at one page's end, by lane.
+pub(crate) type Notices = BTreeMap<u32, Arc<Notice>>;
+
+impl Notice {
+    fn new(before: Log, edge: u64, records: &[u8]) -> Result<Self, Malformed> {
+        let amendments = Vec::from_iter(split(records)?.into_iter().map(|(amendment, _)| amendment));
+        let epochs = amendments.iter().map(|amendment| amendment.epoch.0);
+        let epochs = epochs.clone().min().unwrap_or(0)..epochs.max().map_or(0, |last| last + 1);
+        let digest = Digest::of(Tag::Records, records);
+        Ok(Self { edge, epochs, amendments, before, records: records.into(), digest })
+    }
+
+    /// Reads what [`Logs::extend`] has stored at `edge`, and says how much memory that takes.
+    pub(crate) fn read_all(edge: u64, stored: &[u8]) -> Result<(usize, Notices), Malformed> {
+        let (reader, mut notices, mut bytes) = (&mut Reader::new(stored), Notices::new(), 2 * stored.len());
+        while !reader.is_empty() {
+            let (lane, before) = read_log(reader)?;
+            let notice = Self::new(before, edge, reader.blob()?)?;
+            bytes += size_of::<Self>() + size_of_val(&notice.amendments[..]);
+            notices.insert(lane, Arc::new(notice));
+        }
+        Ok((bytes, notices))
+    }
+}
+
+/// Each amendment in some records, with its own bytes.
+pub(crate) fn split(records: &[u8]) -> Result<Vec<(Amendment, &[u8])>, Malformed> {
+    let (mut reader, mut all) = (Reader::new(records), Vec::new());
+    while let unread @ [_, ..] = reader.rest() {
+        if all.len() == MAX_EDGE_AMENDMENTS {
+            return Err(Malformed("too many amendments"));
+        }
+        all.push((Amendment::decode(&mut reader)?, &unread[..unread.len() - reader.rest().len()]));
+    }
+    Ok(all)
+}
+
+/// The logs that have a notice, as of one epoch.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Logs {
+    /// The edge of the newest notice of all, or 0.
+    pub edge: u64,
+    by_lane: Arc<BTreeMap<u32, Log>>,
+}
+
+impl Logs {
+    #[inline]
+    pub fn of(&self, lane: u32) -> Log {
+        self.after(0, lane).unwrap_or_default()
+    }
+
+    /// A lane's log, if that has a notice after `edge`.
+    #[inline]
+    pub fn after(&self, edge: u64, lane: u32) -> Option<Log> {
+        (self.edge > edge).then(|| self.by_lane.get(&lane).copied().filter(|log| log.edge > edge))?
+    }
+
+    /// The lanes that have a notice after `edge`.
+    pub fn lanes_after(&self, edge: u64) -> impl Iterator<Item = u32> {
+        let logs = (self.edge > edge).then_some(&*self.by_lane).into_iter().flatten();
+        logs.filter(move |(_, log)| log.edge > edge).map(|(lane, _)| *lane)
+    }
+
+    /// What a head holds for this root of tables.
+    pub fn flagged(&self, tables: Digest) -> Digest {
+        flag(self.edge).map_or(tables, |flag| pair(&tables, &flag))
+    }
+
+    /// Adds each of a body's `records` to its symbol's log and its market's. Returns what the page's file is to hold.
+    pub fn extend(&mut self, edge: u64, records: &[u8], names: &Names) -> Result<Vec<u8>, Malformed> {
+        let (mut by_lane, mut stored) = (BTreeMap::<u32, Vec<u8>>::new(), Vec::new());
+        for (Amendment { was, epoch, .. }, bytes) in split(records)? {
+            for name in [was.kind.lane(&was.symbol), was.kind.lane("")] {
+                let lane = names.cover(&name);
+                if **names.get(lane) != *name || was.symbol.is_empty() || epoch.0 >= edge {
+                    return Err(Malformed("an amendment is of no trade"));
+                }
+                by_lane.entry(lane).or_default().extend_from_slice(bytes);
+            }
+        }
+        for (lane, records) in by_lane {
+            let log = Arc::make_mut(&mut self.by_lane).entry(lane).or_default();
+            put_log(lane, log, &mut stored);
+            stored.put_blob(&records);
+            let Notice { epochs, digest, .. } = Notice::new(*log, edge, &records)?;
+            (*log, self.edge) = (log.then(edge, &epochs, &digest), edge);
+        }
+        Ok(stored)
+    }
+}
+
+/// As the end of a checkpoint.
+impl Encoded for Logs {
+    fn encode(&self, out: &mut Vec<u8>) {
+        self.by_lane.iter().for_each(|(lane, log)| put_log(*lane, log, out));
+    }
+
+    fn decode(reader: &mut Reader<'_>) -> Result<Self, Malformed> {
+        let all = std::iter::from_fn(|| (!reader.is_empty()).then(|| read_log(reader)));
+        let mut by_lane: BTreeMap<u32, Log> = all.collect::<Result<_, _>>()?;
+        // No leaf would hash these, so nothing could prove them.
+        by_lane.retain(|_, log| log.edge > 0);
+        Ok(Self { edge: by_lane.values().map(|log| log.edge).max().unwrap_or(0), by_lane: Arc::new(by_lane) })
+    }
+}
+
+fn put_log(lane: u32, log: &Log, out: &mut Vec<u8>) {
+    out.put_varint(lane.into());
+    out.put_varint(log.edge);
+    log.digest.encode(out);
+}
+
+fn read_log(reader: &mut Reader<'_>) -> Result<(u32, Log), Malformed> {
+    Ok((reader.varint32()?, Log { edge: reader.varint()?, digest: Digest::decode(reader)? }))
+}
+
+impl View {
+    /// The edge at which the feed's newest amendments took effect, if it has any. This reads no file.
+    #[inline]
+    pub fn amended_at(&self) -> Option<u64> {
+        Some(self.state.directory.logs.edge).filter(|edge| *edge > 0)
+    }
+
+    /// The notices of every kind's market that were signed with `epoch` or later, oldest first. They hold each amendment
+    /// of a trade from that epoch on, once.
+    pub fn notices_since(&self, Epoch(epoch): Epoch) -> Result<Vec<Arc<Notice>>, Unavailable> {
+        let (logs, mut all) = (&self.state.directory.logs, Vec::new());
+        for market in logs.lanes_after(epoch).filter(|lane| is_market(self.state.names.get(*lane))) {
+            all.append(&mut self.notices(market, logs.of(market), epoch)?);
+        }
+        all.sort_by_key(|notice| notice.edge);
+        Ok(all)
+    }
+
+    /// The notices in a lane's `log` that come after the edge `since`, oldest first.
+    pub(crate) fn notices(
+        &self,
+        lane: u32,
+        mut log: Log,
+        since: u64,
+    ) -> Result<Vec<Arc<Notice>>, Unavailable> {
+        let mut notices = Vec::new();
+        while log.edge > since {
+            let file = self.page(log.edge / PAGE_EPOCHS - 1)?;
+            let notice = file.notices(&self.archive)?.get(&lane).ok_or(Unavailable::Missing(file.id()))?;
+            log = notice.before;
+            notices.push(notice.clone());
+        }
+        notices.reverse();
+        Ok(notices)
+    }
+}
