@@ -1,8 +1,12 @@
 //! Busts and corrections: what the exchange signs of one, and what a result says of it.
 
+use std::borrow::Cow;
+use std::ops::Range;
+
 use ethnum::I256;
 
 use crate::codec::{Encoded, Malformed, Put, Reader};
+use crate::proof::plan::Plan;
 use crate::proof::stats::{Mark, Scale, Stats};
 use crate::query::Filter;
 use crate::{Epoch, Price, Qty, Seq, Side, Symbol, Trade};
@@ -44,21 +48,31 @@ pub struct Amended {
     pub now: Option<Trade>,
 }
 
-/// One epoch of one symbol, in which a trade that an aggregate counts has been amended.
+/// An interval in which trades of one symbol have been amended. It is whole epochs.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Restated {
     /// The symbol.
     pub symbol: Symbol,
-    /// The first instant of the epoch.
+    /// The first instant of the interval.
     pub from_ns: u64,
     /// The first instant after it.
     pub to_ns: u64,
 }
 
 impl Amendment {
-    /// Whether the trade matches `filter` before the amendment or after it.
-    pub fn concerns(&self, filter: &Filter) -> bool {
-        filter.matches(self.was.price, self.was.qty, self.was.side) || self.now_matching(filter).is_some()
+    /// The name of the lane of the trade's symbol.
+    pub fn lane(&self) -> Cow<'_, str> {
+        self.was.kind.lane(&self.was.symbol)
+    }
+
+    pub(crate) fn epochs(&self) -> Range<u64> {
+        self.epoch.0..self.epoch.0 + 1
+    }
+
+    /// Whether the trade matches a query before the amendment or after it.
+    pub(crate) fn concerns(&self, plan: &Plan) -> bool {
+        self.versions().any(|(price, qty)| plan.filter.matches(price, qty, self.was.side))
+            && plan.allows(&self.lane())
     }
 
     /// The new price and quantity, if the trade then matches `filter`.

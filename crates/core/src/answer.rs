@@ -7,7 +7,7 @@ use ethnum::I256;
 use crate::advance::Advance;
 use crate::number::DECIMALS;
 use crate::proof::stats::{Mark, Stats, Sums};
-use crate::{Column, Decimal, Epoch, HistoryMark, Price, Rewrite, Symbol, Trade, kind};
+use crate::{Amended, Column, Decimal, Epoch, HistoryMark, Price, Restated, Rewrite, Symbol, Trade, kind};
 
 /// One row, as lanes give it.
 #[derive(Clone, Debug)]
@@ -68,6 +68,7 @@ pub struct Answer {
 impl PartialEq for Answer {
     fn eq(&self, other: &Self) -> bool {
         (self.epoch, self.end_ns, &self.content) == (other.epoch, other.end_ns, &other.content)
+            && self.restated() == other.restated()
     }
 }
 
@@ -131,6 +132,15 @@ impl Answer {
         self.rewrite
     }
 
+    /// Whether it has any [amended trade](Change::amended) or [restated interval](Rows::restated).
+    pub fn tells_of_amendments(&self) -> bool {
+        !self.restated().is_empty() || matches!(&self.content, Content::Trades(it) if !it.amended.is_empty())
+    }
+
+    fn restated(&self) -> &[Restated] {
+        if let Content::Rows(rows) = &self.content { rows.restated() } else { &[] }
+    }
+
     /// What the window holds.
     pub fn content(&self) -> &Content {
         &self.content
@@ -151,7 +161,8 @@ pub enum Content {
     Rows(Rows),
 }
 
-/// Drop the `expired` oldest trades and append `added`. The window then holds `size`.
+/// Drop the `expired` oldest trades and append `added`. For `amended_trades`, then apply each of `amended` whose trade is
+/// from [the window's start](Answer::start_ns) or later. The window then holds `size`.
 #[derive(Clone, Debug, PartialEq, Eq)]
 #[non_exhaustive]
 pub struct Change {
@@ -161,6 +172,9 @@ pub struct Change {
     pub expired: u64,
     /// The trades that entered, in sequence order.
     pub added: Vec<Trade>,
+    /// The amendments that took effect in its last step, however old their trades. They are sorted by sequence number,
+    /// and one trade's are in the order in which they were made.
+    pub amended: Vec<Amended>,
     /// How many trades the window now holds.
     pub size: u64,
 }
@@ -170,6 +184,7 @@ pub struct Change {
 pub struct Rows {
     columns: Arc<[Column]>,
     groups: Groups,
+    restated: Vec<Restated>,
 }
 
 /// One row of an aggregate.
@@ -199,7 +214,16 @@ pub enum Value<'a> {
 
 impl Rows {
     pub(crate) fn new(columns: Arc<[Column]>, groups: Groups) -> Self {
-        Self { columns, groups }
+        Self { columns, groups, restated: Vec::new() }
+    }
+
+    pub(crate) fn telling(self, restated: Vec<Restated>) -> Self {
+        Self { restated, ..self }
+    }
+
+    /// Where the amendments that took effect in the result's last step have changed its symbols' trades, sorted.
+    pub fn restated(&self) -> &[Restated] {
+        &self.restated
     }
 
     /// The selected columns, in order.

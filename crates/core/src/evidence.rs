@@ -115,7 +115,7 @@ pub struct SharedPaths {
     signed: SignedHead,
     paths: Box<[u8]>,
     /// Sorted.
-    nodes: Vec<[u8; 32]>,
+    pub(crate) nodes: Vec<[u8; 32]>,
     /// The one whose stamp they end with.
     pub(crate) stint: Option<Stint>,
 }

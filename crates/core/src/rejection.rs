@@ -38,6 +38,10 @@ pub enum Rejection {
     /// [`Verifier`](crate::Verifier) blames no relay for that, and goes on in the new history.
     #[error("the proof is of another history than the results before it")]
     OtherHistory,
+    /// The proof is true, and shows that an amendment has changed the window. The query now asks for its next result from
+    /// nothing. A [`Verifier`](crate::Verifier) blames no relay for that.
+    #[error("an amendment has changed the window, which must be proven anew")]
+    Disturbed,
     /// A time proof is for another nonce.
     #[error("the time proof is not for this subscriber's nonce")]
     WrongNonce,

@@ -13,7 +13,7 @@ pub struct Series {
     /// `None` after the last result.
     subscription: Option<Subscription>,
     irregular: Option<Box<Timetable>>,
-    /// Whether it has begun anew at the end of its last result, where the updates for its old results start too.
+    /// Whether it has begun anew at an edge where an update for its old window may start too.
     is_ambiguous: bool,
 }
 
@@ -107,6 +107,10 @@ impl Series {
             subscription.accept(keyring, anchor, update).map_err(|rejection| match rejection {
                 Rejection::Malformed(_) | Rejection::Shape(_) | Rejection::WrongRoot if self.is_ambiguous => {
                     Rejection::OutOfPlace { expected: update.from, got: update.from }
+                }
+                Rejection::Disturbed => {
+                    self.is_ambiguous = true;
+                    rejection
                 }
                 _ => rejection,
             })?;

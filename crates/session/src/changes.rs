@@ -27,7 +27,7 @@ impl LastChange {
             }
         };
         let starts_period = answer.is_since() && last_start_ns != self.start_ns;
-        differs || starts_period || answer.follows_rewrite().is_some()
+        differs || answer.tells_of_amendments() || starts_period || answer.follows_rewrite().is_some()
     }
 }
 

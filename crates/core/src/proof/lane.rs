@@ -17,6 +17,10 @@ pub const NAMED: u8 = 1;
 pub const WALKED: u8 = 2;
 /// It is this, with nothing more, if the lane is just as the subscriber holds it.
 pub const SAME: u8 = 4;
+/// It has this bit if it states its log of amendments. Otherwise that is as it is held, or empty if the lane is named.
+pub const AMENDED: u8 = 8;
+/// An update by lanes starts with this if it proves a result anew because an amendment has disturbed it.
+pub const RESTATES: u8 = 16;
 /// Paths that refer to the siblings of the last ones start with this, and then how many those were.
 pub const ON_SIBLINGS: u8 = 0;
 

@@ -41,3 +41,8 @@ pub fn flag(edge: u64) -> Option<Digest> {
     flag[FLAG_MAGIC.len()..].copy_from_slice(&edge.to_le_bytes());
     (edge > 0).then_some(Digest(flag))
 }
+
+/// The edge in a [`flag`], if `node` is one.
+pub(crate) fn flagged_edge(node: &[u8; 32]) -> Option<u64> {
+    node.strip_prefix(&FLAG_MAGIC)?.try_into().ok().map(u64::from_le_bytes)
+}

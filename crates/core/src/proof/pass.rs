@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 
+use super::amending::Amending;
 use super::ladder::Axis;
 use super::node::PAGE_EPOCHS;
 use super::plan::{Plan, Scope};
@@ -54,6 +55,10 @@ pub struct Pass<'a> {
     pub scope: Scope<'a>,
     /// How many of a finished page's columns it reads.
     pub columns: usize,
+    /// Whether it reads its lanes' trades, and not only their logs of amendments.
+    pub reads_trades: bool,
+    /// Whether the node that is being judged lies over a [hole](super::amending::Holes), and so cannot stand for its trades.
+    pub is_over_hole: bool,
     schedule: Schedule,
     from: u64,
     to: u64,
@@ -70,6 +75,8 @@ impl<'a> Pass<'a> {
             plan,
             scope: plan.scope(from < schedule.first),
             columns: plan.columns,
+            reads_trades: true,
+            is_over_hole: false,
             schedule,
             from,
             to,
@@ -89,6 +96,8 @@ impl<'a> Pass<'a> {
             scope: plan.scope(true),
             // The last price is that of the last trade to enter, whatever leaves.
             columns: if plan.uses_totals() && !plan.reads_prev_close { 1 } else { plan.columns },
+            reads_trades: true,
+            is_over_hole: false,
             schedule,
             // This is `next`, unless the update's first windows still reach back to the genesis.
             // `prev_close` lies in what leaves, so then none of that stays closed.
@@ -101,6 +110,22 @@ impl<'a> Pass<'a> {
             horizon,
             looks_back: false,
         })
+    }
+
+    /// The walk that reads only the logs of its markets.
+    pub fn of_market_logs(self) -> Self {
+        Self { scope: Scope::Market(&self.plan.markets), reads_trades: false, ..self }
+    }
+
+    /// The amendments that matter to it.
+    pub fn amending(&self) -> Amending<'a> {
+        Amending {
+            plan: self.plan,
+            schedule: self.schedule,
+            from: self.from,
+            to: self.to,
+            is_recalled: false,
+        }
     }
 
     /// The edge at which this walk ends.
@@ -209,7 +234,8 @@ impl<'a> Pass<'a> {
     /// Judges a node inside a segment, whose trades may be of several symbols.
     #[inline]
     pub fn sum_use(&self, one_symbol: bool) -> Use {
-        if self.plan.lists_trades || (self.plan.grouped && !one_symbol) { Use::Prune } else { Use::Take }
+        let needs_parts = self.is_over_hole || self.plan.lists_trades || (self.plan.grouped && !one_symbol);
+        if needs_parts { Use::Prune } else { Use::Take }
     }
 
     /// Judges a node by its encoded summary.

@@ -86,6 +86,10 @@ pub struct Plan {
     pub stride: u64,
     /// Whether the application gets only the results that differ from the one before.
     pub on_change: bool,
+    /// Whether it reads `amended_trades`.
+    pub nets: bool,
+    /// The edge of `AS OF`, or 0 without that. No earlier signature proves a result.
+    pub as_of: u64,
     /// The conditions other than the symbol and the kind.
     pub filter: Filter,
     /// Whether results list trades.
@@ -178,6 +182,8 @@ impl Plan {
             step,
             stride: step * if query.on_change { (QUIET_NS / feed.epoch_ns / step).max(1) } else { 1 },
             on_change: query.on_change,
+            nets: query.is_amended,
+            as_of: query.as_of.map_or(0, |time_ns| time_ns.saturating_sub(feed.genesis_ns) / feed.epoch_ns),
             filter: query.filter,
             lists_trades,
             grouped: query.grouped,
@@ -218,7 +224,7 @@ impl Plan {
     /// Strides count from the first result, so that queries which start together share their packets.
     #[inline]
     pub fn proof_due(&self, schedule: &Schedule, known: u64) -> Epoch {
-        Schedule { step: self.stride, ..*schedule }.due(known)
+        Schedule { step: self.stride, ..*schedule }.due(known).max(Epoch(self.as_of.saturating_sub(1)))
     }
 
     /// The most results that one update may complete, against a head with this many lanes.
@@ -226,6 +232,23 @@ impl Plan {
         let symbols = self.symbols.as_ref().map_or(lanes.into(), |symbols| symbols.len() as u64);
         let rows = if self.grouped { symbols.max(1) } else { 1 };
         (MAX_ROWS_PER_UPDATE / rows).clamp(1, MAX_RESULTS_PER_UPDATE)
+    }
+
+    /// Whether it is an aggregate of `amended_trades`, whose proofs leave [holes](super::amending::Holes).
+    #[inline]
+    pub fn has_holes(&self) -> bool {
+        self.nets && !self.lists_trades
+    }
+
+    /// For a board, the query with a row for each of these `lanes`, which are sorted.
+    pub fn of_lanes(&self, lanes: Arc<[Symbol]>) -> Self {
+        Self { symbols: Some(lanes), by_kind: true, ..self.clone() }
+    }
+
+    /// Whether it allows the symbol and the kind of this lane.
+    pub(crate) fn allows(&self, lane: &str) -> bool {
+        let is_named = |names: &[Symbol]| names.binary_search_by(|name| (**name).cmp(lane)).is_ok();
+        self.symbols.as_deref().map_or_else(|| self.allows_kind_of(lane), is_named)
     }
 
     /// Whether running totals and the last price are enough.
@@ -267,7 +290,7 @@ impl Plan {
 
     /// Whether proofs of format 1 can answer it.
     pub(crate) fn suits_format_one(&self) -> bool {
-        !self.grows && !self.looks_back && !self.names_kinds()
+        !self.grows && !self.looks_back && !self.nets && !self.names_kinds()
     }
 
     /// How much it reads of the table at a window's start, and of that at its end.

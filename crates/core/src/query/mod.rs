@@ -35,6 +35,10 @@ pub struct Query {
     pub text: String,
     /// The selected columns in order, or none for `SELECT *`.
     pub columns: Vec<Column>,
+    /// Whether it reads `amended_trades`, and not `trades`.
+    pub is_amended: bool,
+    /// The `AS OF`, in nanoseconds since 1970.
+    pub as_of: Option<u64>,
     /// The symbols allowed, sorted and distinct. `None` allows all.
     pub symbols: Option<Vec<Symbol>>,
     /// The kinds allowed, sorted and distinct. With no condition on them, that is the regular one.

@@ -29,7 +29,7 @@ impl FromStr for Query {
                 place: shown.len()..shown.len() + 3,
             });
         }
-        Parser { text, next: Token::after(text, 0) }.query()
+        Parser { text, next: Token::after(text, 0), as_of: None }.query()
     }
 }
 
@@ -81,6 +81,8 @@ impl Conditions {
 struct Parser<'a> {
     text: &'a str,
     next: Token<'a>,
+    /// The time of `AS OF` and its place, once that has been read.
+    as_of: Option<(u64, Range<usize>)>,
 }
 
 impl<'a> Parser<'a> {
@@ -93,7 +95,10 @@ impl<'a> Parser<'a> {
         }
         let separator = if columns.is_empty() { "" } else { ", or a comma and another column" };
         self.expect("FROM", &format!("expected FROM trades{separator}"))?;
-        self.expect("trades", "the only table is trades")?;
+        let is_amended = self.accept("amended_trades");
+        if !is_amended {
+            self.expect("trades", "the tables are trades and amended_trades")?;
+        }
 
         let mut conditions = Conditions::NONE;
         let mut may_follow = "WHERE, GROUP BY symbol or ";
@@ -145,8 +150,19 @@ impl<'a> Parser<'a> {
             return Err(self.error(place.clone(), &format!("{} {advice}", column.name())));
         }
 
+        if let Some((column, place)) = columns.iter().find(|(column, _)| is_amended && looks_back(column)) {
+            let advice = "cannot be proven for amended_trades, since an amendment of any age may change it; \
+                          select close, or read FROM trades";
+            return Err(self.error(place.clone(), &format!("{} {advice}", column.name())));
+        }
+
         let Timing { window, since, every, aligned, anchor, interval, on_change } = timing(&mut self)?;
+        if let Some((_, place)) = self.as_of.clone().filter(|_| !is_amended) {
+            return Err(self.error(place, "AS OF needs FROM amended_trades, since trades never change"));
+        }
         Ok(Query {
+            is_amended,
+            as_of: self.as_of.map(|(time_ns, _)| time_ns),
             text: self.text.to_owned(),
             columns: columns.into_iter().map(|(column, _)| column).collect(),
             filter: conditions.filter(),

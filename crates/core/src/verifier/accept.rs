@@ -99,7 +99,9 @@ impl Verifier {
                     false => Ok(Outcome::AskAgain),
                 };
             }
-            Err(Rejection::OtherHistory) => return Ok(self.handle_other_stint(query, cursor)),
+            Err(Rejection::OtherHistory | Rejection::Disturbed) => {
+                return Ok(self.handle_undoing(query, cursor));
+            }
             Err(rejection) => return self.handle_misfit(query, anchor, update, rejection),
         };
 

@@ -67,8 +67,8 @@ impl Verifier {
         Err(rejection)
     }
 
-    /// Acts on an update that is signed in a later stint, which may not share all that the query had at cursor `before`.
-    pub(super) fn handle_other_stint(&mut self, query: QueryId, before: Cursor) -> Outcome {
+    /// Acts on a true update that may undo what the query had at cursor `before`, by a later stint or an amendment.
+    pub(super) fn handle_undoing(&mut self, query: QueryId, before: Cursor) -> Outcome {
         let subscription = self.series(query).subscription_mut().expect("a query ends only with a result");
         let (notice, cursor) = (subscription.take_notice(), subscription.cursor());
         if notice.is_some() || place(cursor) != place(before) {

@@ -4,12 +4,13 @@
 
 use std::collections::BTreeSet;
 
-use super::{Finding, Found, Root, Walk};
+use super::{Finding, Found, Root, Walk, log};
 use crate::kind::is_market;
 use crate::proof::bars::COLUMNS;
 use crate::proof::lane::{
-    MAX_NAME_BYTES, NAMED, ON_SIBLINGS, Prices, SAME, WALKED, history_digest, leaf_digest,
+    AMENDED, MAX_NAME_BYTES, NAMED, ON_SIBLINGS, Prices, SAME, WALKED, history_digest, leaf_digest,
 };
+use crate::proof::log::Log;
 use crate::proof::name::SignedName;
 use crate::proof::pass::Use;
 use crate::proof::stats::Stats;
@@ -28,6 +29,7 @@ pub(crate) struct Lane {
     pub totals: Totals,
     /// Its chain of prices, if the query follows that.
     pub chain: Digest,
+    pub log: Log,
     pub digest: Digest,
 }
 
@@ -41,6 +43,7 @@ impl Lane {
             next: next.into(),
             totals: Totals::ZERO,
             chain: zeros,
+            log: Log::default(),
             digest: zeros,
         }
     }
@@ -107,10 +110,10 @@ fn read_lane<'a>(
     const UNHELD: Rejection = Rejection::Shape("it builds on a lane that is not held");
     let form = walk.reader.byte()?;
     let before = held[..held.partition_point(|lane| *lane.name <= *asked)].last();
-    let (name, mut lane) = match form {
-        SAME => return before.cloned().ok_or(UNHELD),
+    let (name, mut lane) = match form & !AMENDED {
+        _ if form == SAME => return before.cloned().ok_or(UNHELD),
         0 | WALKED => before.map(|lane| (&*lane.name, lane.clone())).ok_or(UNHELD)?,
-        _ if form & !WALKED == NAMED => {
+        form if form & !WALKED == NAMED => {
             let (SignedName { text: name, is_fenced }, next) =
                 (SignedName::read(walk.reader)?, walk.reader.text()?);
             if name.len().max(next.len()) > MAX_NAME_BYTES {
@@ -123,6 +126,11 @@ fn read_lane<'a>(
     lane.totals.read_change(walk.reader.varint()?, Depth::Turnover, walk.reader)?;
 
     let wanted = name == asked && !(walk.pass.scope.is_every() && is_market(name));
+    walk.holes = Default::default();
+    if form & AMENDED == AMENDED {
+        lane.log = if wanted { log::read_opened(walk, name)? } else { log::read_closed(walk.reader)? };
+    }
+    let wanted = wanted && walk.pass.reads_trades;
     let history = if !wanted && form & WALKED == WALKED {
         return Err(Rejection::Shape("a lane is another symbol's"));
     } else if !wanted {
@@ -142,7 +150,7 @@ fn read_lane<'a>(
         follow(walk, name, &totals, &mut lane)?
     };
     let name = SignedName { text: name, is_fenced: lane.is_fenced };
-    lane.digest = leaf_digest(name, &lane.next, &lane.totals, &history);
+    lane.digest = lane.log.wrap(leaf_digest(name, &lane.next, &lane.totals, &history));
     Ok(lane)
 }
 
@@ -174,7 +182,7 @@ fn follow<'a>(
         }
         history_digest(&lane.chain, &walk.closed()?)
     };
-    match walk.pass.span_use(&epochs) {
+    match walk.over(&epochs).span_use(&epochs) {
         _ if !plan.uses_bars || stats.is_empty() => {}
         Use::Skip => {}
         Use::Take if plan.columns < COLUMNS => {

@@ -2,12 +2,14 @@
 
 mod ladder;
 mod lanes;
+mod log;
 mod root;
 mod table;
 mod tree;
 mod work;
 
 pub(crate) use lanes::{Lane, Lanes, open_lanes};
+pub(crate) use log::Notice;
 pub(crate) use root::Root;
 pub(crate) use table::{Heading, Hop, Trail};
 pub(crate) use tree::{Finding, Found, Walk};

@@ -3,6 +3,7 @@
 use crate::codec::Reader;
 use crate::evidence::SharedPaths;
 use crate::merkle::{MAX_PATH_STEPS, read_paths};
+use crate::proof::log::flagged_edge;
 use crate::proof::plan::Scope;
 use crate::{Digest, Epoch, Head, Keyring, Rejection, SignedNode, Stint};
 
@@ -48,6 +49,15 @@ impl<'a> Root<'a> {
             _ => siblings.last().and_then(|last| Stint::from_stamp(&last.0)),
         };
         stamped.unwrap_or_default()
+    }
+
+    /// The edge of the feed's newest notice of amendments or else 0, given the siblings with which it has proven a table.
+    pub fn amended_at(&self, siblings: &[Digest]) -> u64 {
+        let flagged = match self {
+            Self::Shared(shared) => shared.nodes.iter().find_map(flagged_edge),
+            _ => siblings.iter().find_map(|sibling| flagged_edge(&sibling.0)),
+        };
+        flagged.unwrap_or(0)
     }
 
     /// The most lanes that a true proof of `scope` has. No signed node but the first lane's is above all of them.

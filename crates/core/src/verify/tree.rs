@@ -7,6 +7,7 @@ use super::work::Work;
 use crate::codec::{Encoded, Reader, utf8};
 use crate::kind::is_market;
 use crate::merkle::pair;
+use crate::proof::amending::Holes;
 use crate::proof::bars::{COLUMNS, read_bar};
 use crate::proof::ladder::Axis;
 use crate::proof::leaf::read_leaf;
@@ -40,6 +41,8 @@ pub(crate) enum Found<'a> {
     Leaf(&'a [u8]),
     /// Those that the query does not read are empty.
     Columns([&'a [u8]; COLUMNS]),
+    /// The edge of a notice that amends the finding's epochs, and its records if those are opened.
+    Notice(u64, &'a [u8]),
 }
 
 /// A walk in progress.
@@ -51,6 +54,8 @@ pub(crate) struct Walk<'a, 'r> {
     /// The most findings to keep.
     room: usize,
     pub(super) work: Work,
+    /// Those of the lane that it is in.
+    pub(super) holes: Holes,
     /// The summary that was opened last, for the ladders beneath it.
     above: Option<(Use, &'a [u8])>,
     /// Its matching trades, if a ladder has settled them.
@@ -74,6 +79,7 @@ impl<'a, 'r> Walk<'a, 'r> {
             reader,
             findings: Vec::new(),
             work,
+            holes: Holes::default(),
             room: MAX_UNPROVEN_FINDINGS,
             above: None,
             climbed: None,
@@ -131,7 +137,7 @@ impl<'a, 'r> Walk<'a, 'r> {
                 }
             }
             Tag::Sum => {
-                let (usable, beneath) = (self.pass.sum_use(!is_market(symbol)), self.beneath.take());
+                let (usable, beneath) = (self.over(&epochs).sum_use(!is_market(symbol)), self.beneath.take());
                 child(self.summarised(symbol, epochs, usable, node.label, depth)?);
                 if let Some(beneath) = beneath {
                     self.beneath.insert(beneath).merge(&Summary::from_bytes(node.label)?);
@@ -139,7 +145,8 @@ impl<'a, 'r> Walk<'a, 'r> {
             }
             Tag::Span => {
                 let SpanLabel { epochs, summary, .. } = SpanLabel::read(node.label)?;
-                let usable = if self.pass.recalls(&epochs) { Use::Take } else { self.pass.span_use(&epochs) };
+                let usable =
+                    if self.pass.recalls(&epochs) { Use::Take } else { self.over(&epochs).span_use(&epochs) };
                 child(self.summarised(symbol, epochs, usable, summary, depth)?);
             }
             Tag::Split | Tag::Link => {
@@ -184,6 +191,13 @@ impl<'a, 'r> Walk<'a, 'r> {
         Ok(hasher.finish())
     }
 
+    /// The pass that judges a node over `epochs`.
+    #[inline]
+    pub(super) fn over(&mut self, epochs: &Range<u64>) -> &Pass<'a> {
+        self.pass.is_over_hole = self.holes.any_in(epochs);
+        &self.pass
+    }
+
     /// Reads the digest of a subtree that the proof does not open.
     pub fn closed(&mut self) -> Result<Digest, Rejection> {
         Ok(Digest::decode(self.reader)?)
@@ -193,12 +207,13 @@ impl<'a, 'r> Walk<'a, 'r> {
     fn opened_sum(&mut self, symbol: &'a str, epochs: Range<u64>, depth: u32) -> Result<Digest, Rejection> {
         let outer = self.beneath.replace(Box::new(Summary::EMPTY));
         self.above = None;
+        let usable = self.over(&epochs).sum_use(!is_market(symbol));
         let child = self.subtree(symbol, epochs, depth)?;
         let own = std::mem::replace(&mut self.beneath, outer).expect("each node leaves one as it found one");
         self.beneath.iter_mut().for_each(|outer| outer.merge(&own));
         let mut label = Vec::with_capacity(128);
         own.encode(&mut label);
-        if !self.pass.opens(self.pass.sum_use(!is_market(symbol)), &label)? {
+        if !self.pass.opens(usable, &label)? {
             return Err(Rejection::Shape("a summary is opened for nothing"));
         }
         Ok(Node { tag: Tag::Sum, label: &label }.digest(&[child]))

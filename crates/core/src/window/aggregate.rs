@@ -1,8 +1,10 @@
 //! The window of an aggregate, held as stats for each lane.
 
+use std::borrow::Cow;
 use std::collections::BTreeMap;
 use std::ops::Range;
 
+use super::netted::{Netted, Untold, check_undisturbed};
 use super::pieces::{Piece, Pieces, append};
 use crate::advance::Advance;
 use crate::answer::Group;
@@ -13,13 +15,14 @@ use crate::proof::leaf::read_leaf;
 use crate::proof::pass::Pass;
 use crate::proof::plan::Plan;
 use crate::proof::stats::{Mark, Stats};
-use crate::verify::{Finding, Found, Walk};
-use crate::{Fetch, Format, Rejection, Seq, Symbol};
+use crate::verify::{Finding, Found, Notice, Walk};
+use crate::{Amendment, Fetch, Format, Rejection, Restated, Seq, Symbol};
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct AggregateWindow {
     /// By the lane's name.
     lanes: BTreeMap<Symbol, Share>,
+    untold: Untold,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -29,31 +32,49 @@ struct Share {
     lasts: [Mark; 2],
 }
 
+/// The rows of one result, and what it tells of.
+type Outcome = (Vec<Group>, Vec<Restated>);
+
 /// A held node and its verified parts.
 type Split = (Symbol, Range<u64>, Vec<Piece>);
 
 impl AggregateWindow {
-    /// Takes what the lanes have shown, and `reader` at the leaving edge. Returns the rows of each result.
+    /// Takes what the lanes have shown, and `reader` at the leaving edge. Returns the rows of each result, and what
+    /// that tells of.
     pub fn apply<'a>(
         &mut self,
         advance: &Advance<'a>,
+        notices: &[Notice<'_>],
         findings: Vec<Finding<'a>>,
         mut reader: Reader<'a>,
-    ) -> Result<Vec<Vec<Group>>, Rejection> {
-        let mut entered = Vec::new();
-        read_pieces(&advance.entering(), findings, |name, piece| entered.push((name, piece)))?;
+    ) -> Result<Vec<Outcome>, Rejection> {
+        let (pass, mut entered) = (advance.entering(), Vec::new());
+        let netted = Netted::new(&pass, notices);
+        read_pieces(&pass, findings, &netted, |name, piece| entered.push((name, piece)))?;
+        let corrected = corrected_pieces(&pass, &netted);
+        if !notices.is_empty() {
+            entered.extend(corrected.iter().map(|(lane, piece)| (kept_under(&pass, lane), piece.clone())));
+            entered.sort_by_key(|(_, piece)| piece.epochs.start);
+        }
         if advance.plan.looks_back && !advance.starts_window() {
             // A relay cannot tell that the update before has brought these.
             entered.retain(|(_, piece)| piece.epochs.end > advance.from);
         }
         let splits = self.verified_splits(advance, &mut reader)?;
         reader.finish()?;
+        check_undisturbed(advance, notices)?;
 
         // All is verified, and nothing below fails.
         for (name, epochs, parts) in splits {
             self.lane(&name).pieces.split(&epochs, parts);
         }
+        self.untold.add(advance, notices);
         Ok(self.slide(advance, entered))
+    }
+
+    /// Forgets the lanes that it is not to `keep`.
+    pub fn retain(&mut self, keep: impl Fn(&str) -> bool) {
+        self.lanes.retain(|name, _| keep(name));
     }
 
     /// Checks the openings of the held nodes that this update cuts, by symbol and then by time.
@@ -82,7 +103,7 @@ impl AggregateWindow {
                     }
                 })?;
                 let mut parts = Vec::new();
-                read_pieces(&pass, findings, |_, piece| {
+                read_pieces(&pass, findings, &Netted::default(), |_, piece| {
                     append(&mut parts, piece, |edge| schedule.next_start(edge))
                 })?;
                 splits.push((name.clone(), epochs.clone(), parts));
@@ -93,7 +114,7 @@ impl AggregateWindow {
     }
 
     /// Adds the pieces in the order of time, stopping at each end of a window to take its rows.
-    fn slide(&mut self, advance: &Advance<'_>, mut entered: Vec<(&str, Piece)>) -> Vec<Vec<Group>> {
+    fn slide(&mut self, advance: &Advance<'_>, mut entered: Vec<(&str, Piece)>) -> Vec<Outcome> {
         let (schedule, renews) = (advance.schedule, advance.renewal().is_some());
         if schedule.next_end(advance.from) < advance.to {
             entered.sort_by_key(|(_, piece)| piece.epochs.start);
@@ -114,7 +135,7 @@ impl AggregateWindow {
             if end == schedule.first {
                 self.lanes.values_mut().for_each(|lane| lane.pieces.turn_over());
             }
-            results.push(self.rows(advance.plan, advance.start_of(end)));
+            results.push((self.rows(advance.plan, advance.start_of(end)), self.untold.take(end)));
         }
         add_before(self, u64::MAX);
         results
@@ -171,13 +192,31 @@ impl AggregateWindow {
     }
 }
 
-/// Passes on verified findings as pieces, each with the name of the lane that it is kept under.
+/// The name under which the window keeps the trades of `lane`.
+#[inline]
+fn kept_under<'a>(pass: &Pass<'_>, lane: &'a str) -> &'a str {
+    if pass.scope.is_market() && !pass.plan.grouped { market_of(lane) } else { lane }
+}
+
+/// A piece for each corrected trade that matches the filter, with the name of its lane.
+#[inline]
+fn corrected_pieces<'a>(pass: &Pass<'_>, netted: &Netted<'a>) -> Vec<(Cow<'a, str>, Piece)> {
+    let piece = |amendment: &&'a Amendment| {
+        let (price, qty) = amendment.now_matching(&pass.plan.filter)?;
+        let stats = Stats::of(amendment.was.seq, price, qty);
+        Some((amendment.lane(), Piece { epochs: amendment.epochs(), stats, held: None }))
+    };
+    netted.trades.values().filter_map(piece).collect()
+}
+
+/// Passes on verified findings as pieces, each with the name that it is kept under. The trades and bars that are
+/// `netted` are left out, and the restated bars come last.
 fn read_pieces<'a>(
     pass: &Pass<'_>,
     findings: Vec<Finding<'a>>,
+    netted: &Netted<'a>,
     mut each: impl FnMut(&'a str, Piece),
 ) -> Result<(), Rejection> {
-    let pooled = pass.scope.is_market() && !pass.plan.grouped;
     let mut each = |name, mut piece: Piece| {
         if pass.plan.uses_bars && pass.plan.columns < COLUMNS {
             // Columns came without sequence numbers. No two pieces of a lane share an epoch, so epochs will do.
@@ -186,19 +225,25 @@ fn read_pieces<'a>(
         each(name, piece);
     };
     for Finding { symbol, epochs, found } in findings {
-        let name = if pooled { market_of(symbol) } else { symbol };
+        let (name, is_restated) =
+            (kept_under(pass, symbol), |epoch| netted.bars.contains_key(&(symbol, epoch)));
         match found {
+            Found::Notice(..) => {}
+            // Nothing but a bar is counted over a hole.
+            Found::Stats(..) if is_restated(epochs.start) => {}
             Found::Stats(stats, held) => each(name, Piece { epochs, stats, held: held.map(Box::new) }),
             Found::Columns(labels) => read_columns(labels, |offset, stats| {
                 let epoch = epochs.start + offset;
-                if pass.reads_bar(epoch) {
+                if pass.reads_bar(epoch) && !is_restated(epoch) {
                     each(name, Piece { epochs: epoch..epoch + 1, stats: *stats, held: None });
                 }
             })?,
             Found::Leaf(label) => {
                 let mut stats = Stats::EMPTY;
                 read_leaf(label, |entry| {
-                    if pass.plan.filter.matches(entry.price, entry.qty, entry.side) {
+                    if pass.plan.filter.matches(entry.price, entry.qty, entry.side)
+                        && !netted.trades.contains_key(&entry.seq)
+                    {
                         stats.merge(&entry.stats());
                     }
                 })?;
@@ -207,6 +252,9 @@ fn read_pieces<'a>(
                 }
             }
         }
+    }
+    for (&(lane, epoch), bar) in netted.bars.iter().filter(|(_, bar)| !bar.is_empty()) {
+        each(lane, Piece { epochs: epoch..epoch + 1, stats: **bar, held: None });
     }
     Ok(())
 }

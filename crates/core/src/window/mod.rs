@@ -1,10 +1,12 @@
 //! Slides one query's window by verified updates.
 //!
 //! Each kind of window first checks a whole update and only then changes, so a rejection leaves no trace. Only
-//! [`Rejection::OtherHistory`] may change the cursor.
+//! [`Rejection::OtherHistory`] and [`Rejection::Disturbed`] may change the cursor.
 
 mod aggregate;
 mod history;
+mod netted;
+mod patch;
 mod pieces;
 mod table;
 mod table_cache;
@@ -20,10 +22,11 @@ use crate::advance::Advance;
 use crate::answer::{Answer, Content, Groups, Rows};
 use crate::evidence::{Anchor, Method, Update};
 use crate::periods::Periods;
+use crate::proof::lane::RESTATES;
 use crate::proof::plan::Plan;
 use crate::proof::schedule::Schedule;
 use crate::stint::Branch;
-use crate::verify::{Lanes, Root, Walk, open_lanes};
+use crate::verify::{Lanes, Notice, Root, Walk, open_lanes};
 use crate::{
     Column, Cursor, Delegation, Epoch, Feed, Fetch, Format, Keyring, Query, QueryError, Rejection, Stint,
     Symbol, Timeline, Timetable, VerifiedHead, format1,
@@ -269,6 +272,7 @@ impl Subscription {
             Some((stint, Branch::At(branch))) => self.notice = self.part(Some(branch), Some(stint)),
             Some((stint, Branch::Unknown)) => self.notice = self.part(None, Some(stint)),
             Some((_, Branch::Unshown)) => self.asks_stints = true,
+            None if matches!(answers, Err(Rejection::Disturbed)) => self.begin_anew(self.due()),
             None => {}
         }
         answers
@@ -304,7 +308,7 @@ impl Subscription {
         let starts = periods.as_mut().map_or(&[][..], |periods| periods.between(schedule, from, to));
         let mut advance = Advance { feed, plan, format, schedule: *schedule, starts, from, to, proof };
         let old_head = root.head().filter(|_| format == Format::One);
-        let rows = |groups| Content::Rows(Rows::new(columns.clone(), groups));
+        let rows = |groups, restated| Content::Rows(Rows::new(columns.clone(), groups).telling(restated));
 
         let contents = match (&mut *window, method, old_head) {
             (Window::Aggregate(_) | Window::Format1Table(_), Method::Table, Some(head))
@@ -314,33 +318,41 @@ impl Subscription {
                     if let Window::Format1Table(table) = window { table.clone() } else { Box::default() };
                 let groups = table.apply(head, &advance)?;
                 *window = Window::Format1Table(table);
-                vec![rows(groups)]
+                vec![rows(groups, Vec::new())]
             }
             // Tables prove the window anew if it began on lanes, or if its relay no longer has the window before.
             (Window::Aggregate(_) | Window::Table(_), Method::Table, None) if plan.uses_table() => {
                 advance = advance.anew();
                 let mut table = Arc::new(match window {
                     Window::Table(table) if plan.grows => table.reopened(),
-                    _ => table::TableWindow::new(advance.from, advance.schedule.first > schedule.first),
+                    _ => table::TableWindow::new(
+                        advance.from..advance.schedule.first,
+                        advance.schedule.first > schedule.first,
+                    ),
                 });
                 let groups = table_cache::apply(tables, &mut table, &advance, root, admit)?;
                 stint = Some(table.stint);
+                let contents =
+                    Vec::from_iter(groups.map(|groups| rows(groups, table.patch.restated.clone())));
                 *window = Window::Table(table);
-                groups.into_iter().map(rows).collect()
+                contents
             }
             (Window::Table(table), Method::Held, None) => {
                 let groups = table_cache::apply(tables, table, &advance, root, admit)?;
                 stint = Some(table.stint);
-                groups.into_iter().map(rows).collect()
+                Vec::from_iter(groups.map(|groups| rows(groups, table.patch.restated.clone())))
             }
             (Window::Trades(_) | Window::Aggregate(_), Method::Trees | Method::Held, _)
                 if !plan.needs_table() =>
             {
-                let renews = advance.renewal().is_some_and(|last| to > last);
+                let (mut reader, usual) = (advance.reader(), advance);
+                let is_long = advance.renewal().is_some_and(|last| to > last);
+                let restates = !is_long && plan.has_holes() && reader.skip(RESTATES);
+                let renews = is_long || restates;
                 if renews {
                     advance = advance.renewed()?;
                 }
-                let (mut reader, pass, none) = (advance.reader(), advance.entering(), Lanes::default());
+                let (pass, none) = (advance.entering(), Lanes::default());
                 let before = held.as_ref().filter(|_| method == Method::Held && !renews);
                 let (lanes, findings) =
                     Walk::proven(pass, root.most_lanes(pass.scope), &mut reader, |walk| match old_head {
@@ -353,20 +365,27 @@ impl Subscription {
                 if old_head.is_none() && !lanes.lanes.is_empty() {
                     admit(*stint.insert(root.stint(&lanes.siblings)))?;
                 }
+                let notices = Notice::among(&findings)?;
+                if restates && !netted::is_disturbed(&usual, &notices) {
+                    return Err(Rejection::Shape("no amendment disturbs the result that it proves anew"));
+                }
                 let contents = if let Window::Trades(window) = window {
                     reader.finish()?;
-                    window.apply(&advance, findings)?.into_iter().map(Content::Trades).collect()
+                    window.apply(&advance, &notices, findings)?.into_iter().map(Content::Trades).collect()
                 } else {
                     let mut renewed = aggregate::AggregateWindow::default();
                     let aggregate = match window {
                         Window::Aggregate(aggregate) if !renews => aggregate,
                         _ => &mut renewed,
                     };
-                    let results = aggregate.apply(&advance, findings, reader)?;
+                    let results = aggregate.apply(&advance, &notices, findings, reader)?;
                     if renews {
                         *window = Window::Aggregate(renewed);
                     }
-                    results.into_iter().map(Groups::Listed).map(rows).collect()
+                    results
+                        .into_iter()
+                        .map(|(groups, restated)| rows(Groups::Listed(groups), restated))
+                        .collect()
                 };
                 if to == schedule.first {
                     *never_traded = lanes.never_traded(plan.symbols.as_deref().unwrap_or_default());
@@ -411,7 +430,7 @@ impl Subscription {
             Err(Rejection::OutOfPlace { expected: Epoch(self.known), got: update.from })
         } else if to <= from {
             Err(Rejection::Shape("it covers no epoch"))
-        } else if to.max(first) > root.epoch().0 + 1 {
+        } else if to.max(first).max(self.plan.as_of) > root.epoch().0 + 1 {
             // Also for a piece of the first window: a head from before its end may lack nodes that are to be held.
             Err(Rejection::Shape("its head is too old"))
         } else if to > if from < first { first } else { from + step * results } {

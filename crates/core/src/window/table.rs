@@ -2,10 +2,12 @@
 //! start, with prices from the tiles that make it up. A window that grows adds each update to what it has, and drops all that at a
 //! boundary.
 
+use std::borrow::Cow;
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 use std::sync::Arc;
 
+use super::patch::Patch;
 use crate::advance::Advance;
 use crate::answer::{Groups, TableRow};
 use crate::proof::node::PAGE_EPOCHS;
@@ -16,6 +18,9 @@ use crate::proof::tile::{Bar, tiling};
 use crate::proof::totals::Totals;
 use crate::verify::{Heading, Hop, Root, Trail};
 use crate::{Digest, Epoch, Price, Rejection, Stint, Symbol};
+
+/// The open, high and low of no trades.
+const NO_RANGE: [Price; 3] = [Price(0), Price(i64::MIN), Price(i64::MAX)];
 
 /// The bars of some epochs.
 type Tile = (Range<u64>, Arc<[Bar]>);
@@ -36,6 +41,7 @@ pub(super) struct TableWindow {
     sorted: (Vec<usize>, usize),
     /// Whether it began after the subscription's first result.
     is_renewed: bool,
+    pub patch: Patch,
 }
 
 /// Each symbol that has been met has a *slot* in these lists.
@@ -69,19 +75,29 @@ struct Verified<'a> {
     /// `None` if a move of the end is replayed.
     start: Option<Vec<Hop<'a>>>,
     tiles: Vec<Tile>,
+    /// See [`Root::amended_at`].
+    amended_at: u64,
+    /// What follows the paths, which is yet to be checked.
+    patch: &'a [u8],
 }
 
 impl TableWindow {
-    /// One that has nothing yet, and starts at `edge`.
-    pub fn new(edge: u64, is_renewed: bool) -> Self {
+    /// One that has nothing yet, and whose first window is to cover `epochs`.
+    pub fn new(epochs: Range<u64>, is_renewed: bool) -> Self {
         let mut table = Table::default();
-        table.heading.edge = edge;
-        Self { start: table.clone(), end: table, is_renewed, ..Self::default() }
+        table.heading.edge = epochs.start;
+        Self {
+            start: table.clone(),
+            end: table,
+            is_renewed,
+            patch: Patch::new(epochs.end),
+            ..Self::default()
+        }
     }
 
     /// The same window without the table at its end, which the next update states in full.
     pub fn reopened(&self) -> Self {
-        let Self { end, digest, .. } = Self::new(self.end.heading.edge, false);
+        let Self { end, digest, .. } = Self::new(self.end.heading.edge..self.end.heading.edge, false);
         Self { end, digest, ..self.clone() }
     }
 
@@ -92,8 +108,10 @@ impl TableWindow {
         root: &mut Root<'_>,
         admit: impl FnOnce(Stint) -> Result<(), Rejection>,
     ) -> Result<Option<Groups>, Rejection> {
-        let Verified { opening, end, digest, stint, start, tiles } = self.verify(advance, root)?;
+        let Verified { opening, end, digest, stint, start, tiles, amended_at, patch } =
+            self.verify(advance, root)?;
         admit(stint)?;
+        self.patch.apply(advance, root, amended_at, patch)?;
 
         // Nothing below fails.
         let (Advance { schedule, to, .. }, era) = (*advance, self.start.heading.era);
@@ -119,10 +137,23 @@ impl TableWindow {
         }
         let tiles = if schedule.grows { vec![joined(self.tiles.iter().chain(&tiles))] } else { tiles };
         (self.digest, self.stint, self.tiles) = (digest, stint, tiles);
+        if schedule.grows && !self.patch.lanes.is_empty() {
+            self.forget_patched();
+        }
         if to > schedule.first && self.start.heading.era != era {
             self.forget_idle();
         }
         Ok((to >= schedule.first).then(|| self.rows(advance.plan)))
+    }
+
+    /// Drops what a window that grows has had so far of the lanes that the patch has proven.
+    fn forget_patched(&mut self) {
+        let Symbols { slots, names, window } = &mut self.symbols;
+        let is_patched = |slot: &usize| self.patch.lanes.contains_key(&names[*slot]);
+        (0..names.len()).filter(is_patched).for_each(|slot| window[slot].sums = Sums::default());
+        for (_, bars) in &mut self.tiles {
+            *bars = bars.iter().filter(|bar| !is_patched(&slots[&bar.lane])).copied().collect();
+        }
     }
 
     /// Starts the window at its present end.
@@ -174,7 +205,7 @@ impl TableWindow {
             leaves.push(closes.tile_digest(&epochs, lanes, reader)?);
         }
         let siblings = root.prove(&leaves, &[], reader)?;
-        reader.finish()?;
+        let (amended_at, patch) = (root.amended_at(&siblings), reader.rest());
 
         let mut tiles = Vec::new();
         for (closes, epochs) in wanted() {
@@ -185,7 +216,7 @@ impl TableWindow {
         }
         let opening = opens.then(|| end.hops.remove(0));
         let (stint, start) = (root.stint(&siblings), (!replays).then_some(start.hops));
-        Ok(Verified { opening, end: end.hops, digest, stint, start, tiles })
+        Ok(Verified { opening, end: end.hops, digest, stint, start, tiles, amended_at, patch })
     }
 
     /// What tells it from another window of the same plan and schedule, at the same edge.
@@ -228,10 +259,18 @@ impl TableWindow {
             sorted.extend(new.filter(|slot| plan.allows_kind_of(&names[*slot])));
             sorted.sort_by_key(|slot| plan.row_key(&names[*slot]));
         }
-        let mut ranges = vec![[Price(0), Price(i64::MIN), Price(i64::MAX)]; names.len()];
+        let mut ranges = vec![NO_RANGE; names.len()];
         for bar in self.tiles.iter().rev().flat_map(|(_, bars)| bars.iter()) {
             let [open, high, low] = &mut ranges[slots[&bar.lane]];
             (*open, *high, *low) = (bar.open, bar.high.max(*high), bar.low.min(*low));
+        }
+        let mut window = Cow::from(window);
+        if !(self.patch.lanes.is_empty() && self.patch.rows.is_empty()) {
+            let rows = window.to_mut().iter_mut().zip(&mut ranges);
+            names
+                .iter()
+                .zip(rows)
+                .for_each(|(name, (totals, range))| patch_row(&self.patch, name, totals, range));
         }
         let mut prev_closes = vec![None; if plan.reads_prev_close { names.len() } else { 0 }];
         for (row, slot) in self.start.rows.iter().zip(&self.start.slots).take(prev_closes.len()) {
@@ -259,6 +298,20 @@ impl TableWindow {
             });
         }
         Groups::Table { names: names.clone(), rows: Arc::new(rows) }
+    }
+}
+
+/// Gives the row of the lane `name` what the `patch` has proven of it.
+fn patch_row(patch: &Patch, name: &str, totals: &mut Totals, range: &mut [Price; 3]) {
+    if patch.lanes.contains_key(name) {
+        (totals.sums, *range) = (Sums::default(), NO_RANGE);
+    }
+    if let Some(older) = patch.rows.get(name) {
+        if totals.sums.count == 0 {
+            totals.close = older.close.price;
+        }
+        totals.sums = totals.sums.plus(&older.sums);
+        *range = [older.open.price, older.high.max(range[1]), older.low.min(range[2])];
     }
 }
 

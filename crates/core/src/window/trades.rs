@@ -1,11 +1,13 @@
 //! The window of a `SELECT *`. The application keeps the trades, so this only counts them by epoch.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 
+use super::netted::Netted;
 use crate::advance::Advance;
 use crate::proof::leaf::read_leaf;
-use crate::verify::{Finding, Found};
-use crate::{Change, Epoch, Fetch, Rejection, Symbol, Trade, TradeKind};
+use crate::query::Filter;
+use crate::verify::{Finding, Found, Notice};
+use crate::{Amended, Amendment, Change, Epoch, Fetch, Rejection, Seq, Symbol, Trade, TradeKind};
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct TradeWindow {
@@ -14,6 +16,8 @@ pub(super) struct TradeWindow {
     /// For each epoch with trades in the last result: where it ends in time, and how many it has.
     counts: VecDeque<(u64, u64)>,
     size: u64,
+    /// The amendments that no result has told of yet, each with the edge of its notice.
+    untold: Vec<(u64, Amendment)>,
 }
 
 impl TradeWindow {
@@ -21,9 +25,19 @@ impl TradeWindow {
     pub fn apply(
         &mut self,
         advance: &Advance<'_>,
+        notices: &[Notice<'_>],
         findings: Vec<Finding<'_>>,
     ) -> Result<Vec<Change>, Rejection> {
         let mut entered = read_trades(advance, findings)?;
+        if !notices.is_empty() {
+            let pass = advance.entering();
+            substitute(&mut entered, &Netted::new(&pass, notices).trades, &pass.plan.filter);
+            for notice in notices.iter().filter(|notice| pass.amending().tells(notice.edge)) {
+                let told = notice.amendments.iter().filter(|amendment| amendment.concerns(pass.plan));
+                self.untold.extend(told.map(|amendment| (notice.edge, amendment.clone())));
+            }
+            self.untold.sort_by_key(|(_, amendment)| amendment.was.seq);
+        }
         if self.pending.is_empty() {
             self.pending = entered;
         } else {
@@ -46,7 +60,8 @@ impl TradeWindow {
         }
         let end_ns = feed.start_ns(Epoch(end));
         let later = self.pending.split_off(self.pending.partition_point(|trade| trade.time_ns < end_ns));
-        let added = std::mem::replace(&mut self.pending, later);
+        let mut added = std::mem::replace(&mut self.pending, later);
+        let amended = if self.untold.is_empty() { Vec::new() } else { self.tell(advance, end, &mut added) };
         for trade in &added {
             match self.counts.back_mut() {
                 Some((end_ns, count)) if trade.time_ns < *end_ns => *count += 1,
@@ -56,8 +71,38 @@ impl TradeWindow {
             }
         }
         self.size = self.size - expired + added.len() as u64;
-        Change { reset: end == advance.schedule.first, expired, added, size: self.size }
+        Change { reset: end == advance.schedule.first, expired, added, amended, size: self.size }
     }
+
+    /// What the result that ends at edge `end` tells of. For `amended_trades` that changes the counts, and the trades that
+    /// are `added` and yet to be counted. A first window is netted already, so there it changes nothing.
+    fn tell(&mut self, advance: &Advance<'_>, end: u64, added: &mut Vec<Trade>) -> Vec<Amended> {
+        let Advance { feed, plan, schedule, .. } = *advance;
+        let told = Vec::from_iter(self.untold.extract_if(.., |(edge, _)| *edge <= end).map(|(_, told)| told));
+        let (nets, mut newest) = (plan.nets && end > schedule.first, BTreeMap::new());
+        for amendment in told.iter().filter(|told| nets && told.epoch.0 >= advance.start_of(end)) {
+            if amendment.epoch.0 >= end - schedule.step {
+                newest.insert(amendment.was.seq, amendment);
+                continue;
+            }
+            let (Amended { was, now }, end_ns) =
+                (amendment.amended(&plan.filter), feed.end_ns(amendment.epoch));
+            let found = self.counts.binary_search_by_key(&end_ns, |(end_ns, _)| *end_ns);
+            let (Ok(at) | Err(at)) = found.inspect_err(|at| self.counts.insert(*at, (end_ns, 0)));
+            for count in [&mut self.counts[at].1, &mut self.size] {
+                *count = (*count + u64::from(now.is_some())).saturating_sub(was.is_some().into());
+            }
+        }
+        substitute(added, &newest, &plan.filter);
+        told.iter().map(|amendment| amendment.amended(&plan.filter)).collect()
+    }
+}
+
+/// Leaves each trade that has a `newest` amendment among `trades` just if that makes it match, and as that makes it.
+fn substitute(trades: &mut Vec<Trade>, newest: &BTreeMap<Seq, &Amendment>, filter: &Filter) {
+    trades.retain(|trade| !newest.contains_key(&trade.seq));
+    trades.extend(newest.values().filter_map(|amendment| amendment.amended(filter).now));
+    trades.sort_by_key(|trade| trade.seq);
 }
 
 fn read_trades(advance: &Advance<'_>, findings: Vec<Finding<'_>>) -> Result<Vec<Trade>, Rejection> {
@@ -66,6 +111,7 @@ fn read_trades(advance: &Advance<'_>, findings: Vec<Finding<'_>>) -> Result<Vec<
     for Finding { symbol, epochs, found } in findings {
         let label = match found {
             Found::Leaf(label) => label,
+            Found::Notice(..) => continue,
             _ => return Err(Rejection::Shape("a summary stands in for trades")),
         };
         let (kind, symbol) = TradeKind::of_lane(symbol);

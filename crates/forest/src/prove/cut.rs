@@ -20,6 +20,7 @@ pub struct Room {
     /// What no update may pass.
     pub frame_bytes: usize,
     /// Where a first window by tables passes that, each piece ends with the era in which it has this much.
+    /// A window that an amendment has disturbed comes in pieces too, if it takes more.
     pub piece_bytes: usize,
 }
 

@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 
+use tickproof_core::proof::amending::Holes;
 use tickproof_core::query::Overlap;
 
 use super::lanes::Lanes;
@@ -19,7 +20,7 @@ const MAX_REMEMBERED: usize = 1024;
 pub(super) struct Pending {
     lane: u32,
     height: u8,
-    /// If not, the filter cuts it and any ladder of it, and the subscriber holds only spans beneath it.
+    /// If not, it has a hole or the filter cuts it and any ladder of it, and the subscriber holds only spans beneath it.
     settled: bool,
     epochs: Range<u64>,
     /// The horizon that cuts it.
@@ -78,7 +79,9 @@ impl Held {
         }
         let (view, scope, mut known) = (walk.view, walk.pass.scope, self.spans.take());
         left.clear();
-        let mut search = Search { walk, first, horizons, left };
+        // No held span has a hole.
+        walk.holes = Holes::default();
+        let mut search = Search { walk, first, horizons, left, holes: None };
         match &mut known {
             Some(spans) => spans.drain(..).try_for_each(|span| search.visit(span, false))?,
             None => {
@@ -106,6 +109,8 @@ struct Search<'w, 'a> {
     first: u64,
     horizons: Range<u64>,
     left: &'w mut Vec<Pending>,
+    /// The lane that was judged last, and its holes.
+    holes: Option<(u32, Holes)>,
 }
 
 impl Search<'_, '_> {
@@ -117,12 +122,22 @@ impl Search<'_, '_> {
         };
         let settled = match pass.overlap(span.summary).expect(GENUINE) {
             Overlap::Outside => return Ok(()),
+            _ if self.walk.pass.plan.nets && self.has_hole(lane, &span.epochs)? => false,
             overlap => overlap == Overlap::Inside || self.ladder_settles(lane, span)?,
         };
         self.visit(
             Pending { lane, height: span.height, settled, epochs: span.epochs.clone(), cut_at },
             proven,
         )
+    }
+
+    /// A span that starts before the old horizon is no longer held in any case, so older holes do not matter.
+    fn has_hole(&mut self, lane: u32, epochs: &Range<u64>) -> Result<bool, Unavailable> {
+        if self.holes.as_ref().is_none_or(|(last, _)| *last != lane) {
+            let amending = self.walk.pass.amending().recalling(self.horizons.start);
+            self.holes = Some((lane, self.walk.view.holes(lane, amending)?));
+        }
+        Ok(self.holes.as_ref().is_some_and(|(_, holes)| holes.any_in(epochs)))
     }
 
     fn ladder_settles(&mut self, lane: u32, span: &Span<'_>) -> Result<bool, Unavailable> {

@@ -7,12 +7,13 @@ use tickproof_core::Symbol;
 use tickproof_core::codec::{Encoded, Put};
 use tickproof_core::kind::is_market;
 use tickproof_core::proof::bars::COLUMNS;
-use tickproof_core::proof::lane::{NAMED, Prices, SAME, WALKED};
+use tickproof_core::proof::lane::{AMENDED, NAMED, Prices, SAME, WALKED};
 use tickproof_core::proof::pass::{Pass, Use};
 use tickproof_core::proof::plan::{Plan, Scope};
 use tickproof_core::proof::totals::{Depth, Totals};
 use tickproof_core::query::Overlap;
 
+use super::amendments::put_closed;
 use super::steps::Stride;
 use super::tree::Walk;
 use crate::directory::Leaf;
@@ -65,6 +66,11 @@ impl Lanes {
     /// The first lane that the query names, as far as that is known.
     pub fn first(&self) -> u32 {
         self.opened.first().map_or(0, |(lane, _)| *lane)
+    }
+
+    /// Those of the named symbols, or else of the markets, that exist.
+    pub fn wanted(&self) -> impl Iterator<Item = u32> {
+        self.opened.iter().filter(|(_, is_wanted)| *is_wanted).map(|(lane, _)| *lane)
     }
 
     /// Those of the named symbols, if they have been looked up in this state.
@@ -123,8 +129,9 @@ impl Lanes {
             }
             let old = before.and_then(|before| before.directory.find(lane)).map(|(_, old)| old);
             let old = old.filter(|old| old.next == leaf.next);
+            let log = at.directory.logs.after(old.map_or(0, |_| epochs.start), lane);
             if let Some(old) = old {
-                if !put_held(leaf, old, walk.out) {
+                if !put_held(leaf, old, log.is_some(), walk.out) {
                     walk.met_idle_lane = true;
                     stride.inspect(|stride| stride.count(place));
                     continue;
@@ -135,7 +142,12 @@ impl Lanes {
                 walk.out.put_blob(view.state.names.get(leaf.next).as_bytes());
                 put_change(&leaf.totals, &Totals::ZERO, Depth::Turnover, walk.out);
             }
-            if !wanted {
+            walk.holes = Default::default();
+            if let Some(log) = log {
+                walk.out[form] |= AMENDED;
+                if wanted { walk.open_log(lane, log)? } else { put_closed(log, walk.out) }
+            }
+            if !wanted || !walk.pass.reads_trades {
                 leaf.history.encode(walk.out);
             } else if held && walk.pass.to() == at.end() && follow(walk, leaf, old) {
                 stride.inspect(|stride| stride.count(place));
@@ -153,8 +165,8 @@ impl Lanes {
 
 /// Starts a lane that the subscriber holds as `old`. Says whether it has changed, and so needs more.
 #[inline]
-fn put_held(leaf: &Leaf, old: &Leaf, out: &mut Vec<u8>) -> bool {
-    let has_changed = old.history != leaf.history;
+fn put_held(leaf: &Leaf, old: &Leaf, is_amended: bool, out: &mut Vec<u8>) -> bool {
+    let has_changed = is_amended || old.history != leaf.history;
     out.push(if has_changed { 0 } else { SAME });
     if has_changed {
         put_change(&leaf.totals, &old.totals, Depth::Turnover, out);
@@ -164,14 +176,14 @@ fn put_held(leaf: &Leaf, old: &Leaf, out: &mut Vec<u8>) -> bool {
 
 /// Writes all of a held lane that is followed by its totals.
 pub(super) fn put_held_totals(leaf: &Leaf, old: &Leaf, out: &mut Vec<u8>) {
-    if put_held(leaf, old, out) {
+    if put_held(leaf, old, false, out) {
         leaf.history.encode(out);
     }
 }
 
 /// Writes all of one that is followed by its `links`.
 pub(super) fn put_held_links(leaf: &Leaf, old: &Leaf, links: &[Prices], out: &mut Vec<u8>) {
-    if put_held(leaf, old, out) {
+    if put_held(leaf, old, false, out) {
         put_links(leaf, old, links, out);
     }
 }
@@ -186,6 +198,7 @@ pub(super) fn is_one_piece(pass: &Pass<'_>) -> bool {
 #[inline]
 fn follow(walk: &mut Walk<'_>, leaf: &Leaf, old: Option<&Leaf>) -> bool {
     let (plan, epochs) = (walk.pass.plan, walk.pass.epochs());
+    walk.pass.is_over_hole = walk.holes.any_in(&epochs);
     let is_idle = old.is_some_and(|old| old.totals.sums.count == leaf.totals.sums.count);
     if plan.uses_bars && !is_idle && !is_one_piece(&walk.pass) {
         return false;

@@ -1,6 +1,7 @@
 //! Makes the updates that `tickproof_core::Subscription` checks.
 
 mod ahead;
+mod amendments;
 mod bundle;
 mod cohorts;
 mod cut;
@@ -28,6 +29,7 @@ pub(crate) use steps::Steps;
 pub use stream::{Estimate, Stream, StreamKey};
 use tickproof_core::Cursor;
 use tickproof_core::evidence::Method;
+use tickproof_core::proof::lane::RESTATES;
 use tickproof_core::proof::pass::Pass;
 use tickproof_core::proof::schedule::Schedule;
 
@@ -87,6 +89,15 @@ struct Proven {
     places: Option<Range<usize>>,
 }
 
+/// What an update by lanes is to be.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Aim {
+    /// The usual one, cut near this size.
+    Bytes(usize),
+    /// The whole window of a result that an amendment has disturbed.
+    Restatement,
+}
+
 impl Prover {
     /// One that cuts its updates at other sizes than the default's.
     pub fn with_room(room: Room) -> Self {
@@ -107,8 +118,12 @@ impl Prover {
         if !stream.holds || plan.is_board() || to >= view.state.end || !is_worth || stream.renews() {
             return Ok(false);
         }
+        stream.lanes.resolve(&view.state, &stream.plan);
+        if stream.disturbance(view)?.is_some_and(|edge| schedule.last_end(edge - 1) < Some(to)) {
+            return Ok(false);
+        }
         match view.moments.current_at(to) {
-            Some(moment) => self.prove_lanes(view, moment, stream, id, to, usize::MAX),
+            Some(moment) => self.prove_lanes(view, moment, stream, id, to, Aim::Bytes(usize::MAX)),
             None => Ok(false),
         }
     }
@@ -134,21 +149,42 @@ impl Prover {
         } else if stream.holds && stream.plan.is_board() && !by_table {
             return Err(Unavailable::Expired.into());
         }
-        let to = if by_table || stream.renews() { next } else { limit.min(end).min(stream.furthest(view)) };
+        stream.lanes.resolve(&view.state, &stream.plan);
+        let disturbance = stream.disturbance(view)?;
+        let limit =
+            disturbance.and_then(|edge| schedule.last_end(edge - 1)).map_or(limit, |last| last.min(limit));
+        let disturbance = disturbance.filter(|edge| *edge <= next);
+        let (is_one, restates) =
+            (by_table || stream.renews() || disturbance.is_some(), disturbance.is_some() && !schedule.grows);
+        let to = if is_one { next } else { limit.min(end).min(stream.furthest(view)) };
         let Some(newest) = view.moments.newest().filter(|_| from < to && to.max(schedule.first) <= end)
         else {
             return Ok(false);
         };
         if !by_table {
-            return self.prove_lanes(view, newest, stream, id, to, target_bytes);
+            if restates && !stream.renews() {
+                match self.prove_lanes(view, newest, stream, id, to, Aim::Restatement) {
+                    Err(Unproven::TooManyBytes) => {}
+                    proven => return proven,
+                }
+            }
+            let proven = self.prove_lanes(view, newest, stream, id, to, Aim::Bytes(target_bytes))?;
+            stream.is_left |=
+                disturbance.is_some_and(|edge| stream.schedule.first < edge && edge <= stream.known);
+            return Ok(proven);
         }
         let mut prove = |anew| {
             self.proofs.truncate(start);
-            self.tables.prove(view, stream, anew, &mut self.proofs, &self.room)
+            let to = self.tables.prove(view, stream, anew, &mut self.proofs, &self.room)?;
+            let is_whole = anew && !schedule.grows;
+            let (own, from) =
+                if is_whole { (Schedule { first: next, ..schedule }, oldest) } else { (schedule, from) };
+            self.patch_board(view, (stream, own), from..to, start, disturbance.is_some() && !is_whole)
+                .map(|()| to)
         };
         // To move its tables takes the window before too. A result needs only its own.
         let renews = stream.siblings == Cursor::RENEWABLE && from >= schedule.first;
-        let (to, method) = match stream.holds.then(|| prove(false)) {
+        let (to, method) = match (stream.holds && !restates).then(|| prove(false)) {
             None => (prove(true)?, Method::Table),
             Some(Err(unmoved)) if renews => {
                 // A file that the move lacks may yet come, whereas a refusal for size is for good.
@@ -174,6 +210,7 @@ impl Prover {
             places: None,
         });
         (stream.known, stream.holds, stream.held) = (to, true, Held::default());
+        stream.is_left = disturbance.is_some() && !restates;
         Ok(true)
     }
 
@@ -185,9 +222,9 @@ impl Prover {
         stream: &mut Stream,
         id: u32,
         to: u64,
-        target_bytes: usize,
+        aim: Aim,
     ) -> Result<bool, Unproven> {
-        let renews = stream.renews();
+        let renews = stream.renews() || aim == Aim::Restatement;
         let Stream { plan, schedule, known, holds, is_left, lanes, held, .. } = stream;
         let (own, from) = if renews {
             (Schedule { first: to, ..*schedule }, schedule.start_of(to))
@@ -201,9 +238,13 @@ impl Prover {
             (lanes.count(&view.state, pass.scope).max(1), *holds && !renews && !plan.is_board());
 
         let (mut is_quiet, mut paths_at, mut has_split) = (false, start, renews);
-        let lane_bytes = (!renews).then(|| self.room.for_each_of(count, target_bytes));
-        let fitted = self.room.fit(from..to, lane_bytes, |Attempt { to, lane_bytes, most_bytes }| {
+        let (room, lane_bytes) = match aim {
+            Aim::Bytes(target) => (self.room, (!renews).then(|| self.room.for_each_of(count, target))),
+            Aim::Restatement => (Room { frame_bytes: self.room.piece_bytes, ..self.room }, None),
+        };
+        let fitted = room.fit(from..to, lane_bytes, |Attempt { to, lane_bytes, most_bytes }| {
             self.proofs.truncate(start);
+            self.proofs.extend((aim == Aim::Restatement).then_some(RESTATES));
             self.places.truncate(places);
             if std::mem::take(&mut has_split) {
                 *held = Held::default();

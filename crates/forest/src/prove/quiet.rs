@@ -38,6 +38,9 @@ impl Quiet {
             return false;
         }
         stream.lanes.resolve(&view.state, &stream.plan);
+        if stream.logs_after(view, from).next().is_some() {
+            return false;
+        }
         let search = Search { view, stream, filter: &stream.plan.filter };
         if search.lanes().count() > MAX_LANES || (from..to).any(|epoch| search.recent(epoch) != Some(false)) {
             return false;

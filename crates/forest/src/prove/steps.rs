@@ -97,7 +97,9 @@ impl<'a> Stride<'a> {
             prices.clear();
             prices.extend(links.by_ref().take(count).map(|link| link.prices()));
             run.put(place, |out| {
-                match old.filter(|old| old.next == leaf.next)? {
+                // What a notice of amendments shows depends on the query.
+                let is_amended = view.state.directory.logs.after(self.from, leaf.lane).is_some();
+                match old.filter(|old| old.next == leaf.next && !is_amended)? {
                     old if self.by_totals => put_held_totals(leaf, old, out),
                     old => put_held_links(leaf, old, &prices, out),
                 }

@@ -47,7 +47,8 @@ pub struct Stream {
     pub(super) siblings: u32,
     /// See [`Cursor::stints_since`].
     pub(super) stints_since: Option<Epoch>,
-    /// Whether its subscriber [begins anew](Plan::begins_anew) here. Nothing more is due until it has said so.
+    /// Whether its subscriber [begins anew](Plan::begins_anew) here, or has been shown a disturbing amendment.
+    /// Nothing more is due until it has said so.
     pub(super) is_left: bool,
     /// The edge from which nothing more is due.
     pub(super) stop: u64,
@@ -127,7 +128,11 @@ impl Stream {
             () if plan.uses_bars => 200 + 10 * epochs.min(8 * PAGE_EPOCHS),
             () => 200 + 100 * epochs,
         };
-        Estimate { bytes: 100 + lanes * lane_bytes, reads_history: joins || epochs > PAGE_EPOCHS }
+        let (bytes, reads_history) = (100 + lanes * lane_bytes, joins || epochs > PAGE_EPOCHS);
+        if reads_history || view.state.directory.logs.edge <= self.known {
+            return Estimate { bytes, reads_history };
+        }
+        Estimate { bytes: bytes + self.record_bytes(view), reads_history: self.disturbance(view) != Ok(None) }
     }
 
     /// The memory that it takes, with what it points to, but for the query's names.
@@ -179,9 +184,12 @@ impl Stream {
         self.lanes.first()
     }
 
-    /// The epoch of the next result. A view that holds it has something to send.
+    /// The epoch of the next result, or that of `AS OF`. A view that holds it has something to send.
     pub fn due(&self) -> Epoch {
-        if self.is_left || self.known >= self.stop { Epoch::MAX } else { self.schedule.due(self.known) }
+        if self.is_left || self.known >= self.stop {
+            return Epoch::MAX;
+        }
+        self.schedule.due(self.known).max(Epoch(self.plan.as_of.saturating_sub(1)))
     }
 
     /// Where the subscriber will be once it has all that was sent.

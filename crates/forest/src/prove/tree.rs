@@ -4,6 +4,7 @@ use std::ops::Range;
 
 use smallvec::SmallVec;
 use tickproof_core::codec::{Encoded, Put};
+use tickproof_core::proof::amending::Holes;
 use tickproof_core::proof::node::{EpochLabel, NEAR_LINK, Node, PAGE_EPOCHS, SHORT_RANGE};
 use tickproof_core::proof::pass::{Pass, Use};
 use tickproof_core::query::{Filter, Overlap};
@@ -42,6 +43,10 @@ pub(super) struct Walk<'a> {
     /// The lane that it is in.
     pub lane: u32,
     pub met_idle_lane: bool,
+    /// Those of that lane.
+    pub holes: Holes,
+    /// How many notices and records of amendments it has written.
+    pub shown: usize,
 }
 
 /// Where the links of a page's chain are.
@@ -85,6 +90,8 @@ impl<'a> Walk<'a> {
             lane_start: 0,
             lane: 0,
             met_idle_lane: false,
+            holes: Holes::default(),
+            shown: 0,
         }
     }
 
@@ -201,6 +208,7 @@ impl<'a> Walk<'a> {
             return Ok(());
         }
         Node { tag: Tag::Span, label: span.label }.put(self.out);
+        self.pass.is_over_hole = self.holes.any_in(&span.epochs);
         let usable = self.pass.span_use(&span.epochs);
         if self.pass.opens(usable, span.summary).expect(GENUINE) {
             return self.under_span(span.height, &span.epochs, self.axis(usable, span), file);
@@ -337,6 +345,7 @@ impl<'a> Walk<'a> {
     /// Proves a segment that starts with `top`. Its bounds mostly tell how, without reading its summary.
     #[inline]
     fn segment(&mut self, epoch: u64, link: &Link, top: &[u8]) -> Walked {
+        self.pass.is_over_hole = self.holes.any_in(&(epoch..epoch + 1));
         let (plan, one_symbol, root) =
             (self.pass.plan, !self.pass.scope.is_market(), &top[..link.root_len as usize]);
         let overlap = plan.filter.overlap(&link.bounds);

@@ -88,7 +88,11 @@ impl Parser<'_> {
 
     /// Reads the end of the query, and says whether that is `ON CHANGE`. The `advice` is for anything else.
     fn end_or_on_change(&mut self, advice: &str) -> Result<bool, QueryError> {
-        if !self.accept("ON") {
+        if self.next.is("AS") {
+            return Err(
+                self.unexpected("AS OF follows a fixed interval, as in DURING '...' TO '...' AS OF '...'")
+            );
+        } else if !self.accept("ON") {
             return self.end(advice).map(|()| false);
         }
         self.expect("CHANGE", "expected ON CHANGE")?;
@@ -103,6 +107,7 @@ impl Parser<'_> {
         if end_ns <= start_ns {
             return Err(self.error(place, "an interval must end after it starts"));
         }
+        self.read_as_of(end_ns)?;
         self.end("expected the end of the query, since a fixed interval has one result")?;
         let window = Length { duration: Duration::from_nanos(end_ns - start_ns), place };
         // Windows that do not overlap need nothing kept for the next.
@@ -116,6 +121,19 @@ impl Parser<'_> {
             interval: Some(start_ns..end_ns),
             on_change: false,
         })
+    }
+
+    /// Reads `AS OF`, if that follows an interval that ends at `end_ns`.
+    fn read_as_of(&mut self, end_ns: u64) -> Result<(), QueryError> {
+        if self.accept("AS") {
+            self.expect("OF", "expected AS OF and a time")?;
+            let (place, time_ns) = (self.next.place(), self.instant()?);
+            if time_ns < end_ns {
+                return Err(self.error(place, "AS OF must not be before the end of the interval"));
+            }
+            self.as_of = Some((time_ns, place));
+        }
+        Ok(())
     }
 
     fn instant(&mut self) -> Result<u64, QueryError> {

@@ -1,0 +1,119 @@
+//! Which amendments matter to one update. Prover and verifier both ask here.
+//!
+//! `docs/protocol.md` defines *told*, *netted* and *disturbing* amendments, and *holes*.
+
+use std::ops::Range;
+
+use super::plan::Plan;
+use super::schedule::Schedule;
+use crate::Amendment;
+
+/// The most notices and records that an update shows, which keeps it within a verifier's limit of work.
+pub const MAX_SHOWN: usize = 1 << 18;
+
+/// The amendments that matter to the update from edge `from` to edge `to`.
+#[derive(Clone, Copy, Debug)]
+pub struct Amending<'a> {
+    pub(super) plan: &'a Plan,
+    pub(super) schedule: Schedule,
+    pub(super) from: u64,
+    pub(super) to: u64,
+    pub(super) is_recalled: bool,
+}
+
+impl Amending<'_> {
+    /// The update shows every notice after this edge.
+    pub fn since(&self) -> u64 {
+        if self.plan.nets { self.told().start.min(self.netted().start) } else { self.told().start }
+    }
+
+    /// Whether it opens the records of a notice at `edge` that amends these `epochs`. A market's notice does not say
+    /// which symbols it restates.
+    pub fn opens(&self, edge: u64, epochs: &Range<u64>, is_market: bool) -> bool {
+        self.tells(edge) && (self.plan.lists_trades || is_market)
+            || self.may_net(edge, epochs)
+            || self.may_disturb(edge, epochs)
+    }
+
+    /// Whether a result is to tell of the notice at `edge` because of this update.
+    pub fn tells(&self, edge: u64) -> bool {
+        self.told().contains(&(edge - 1))
+    }
+
+    /// Those of the `amendments` at `edge` that are netted.
+    pub fn nets<'b>(self, edge: u64, amendments: &'b [Amendment]) -> impl Iterator<Item = &'b Amendment> {
+        amendments.iter().filter(move |it| self.may_net(edge, &it.epochs()) && it.concerns(self.plan))
+    }
+
+    /// Whether any of the `amendments` at `edge` is disturbing.
+    pub fn is_disturbed(&self, edge: u64, amendments: &[Amendment]) -> bool {
+        amendments.iter().any(|it| self.may_disturb(edge, &it.epochs()) && it.concerns(self.plan))
+    }
+
+    /// A board has a symbol proven by its lane if that has a hole at this epoch or later.
+    pub fn patched_from(&self) -> u64 {
+        if self.schedule.grows {
+            self.from
+        } else {
+            self.schedule.start_of(self.schedule.next_end(self.from))
+        }
+    }
+
+    /// The same for a relay, which must find again the holes from `epoch` on that earlier updates have shown.
+    pub fn recalling(self, epoch: u64) -> Self {
+        Self { from: epoch, to: self.to.max(self.schedule.first), is_recalled: true, ..self }
+    }
+
+    fn may_net(&self, edge: u64, epochs: &Range<u64>) -> bool {
+        let (netted, cutoff) = (self.netted(), self.plan.as_of.max(self.schedule.first));
+        self.plan.nets && edge <= cutoff && netted.start < epochs.end && epochs.start < netted.end
+    }
+
+    fn may_disturb(&self, edge: u64, epochs: &Range<u64>) -> bool {
+        let Self { plan, schedule, .. } = self;
+        plan.has_holes()
+            && edge > schedule.first
+            && self.tells(edge)
+            && epochs.end > schedule.start_of(schedule.next_end(edge - 1))
+    }
+
+    /// The epochs at whose ends the notices lie that it tells of.
+    fn told(&self) -> Range<u64> {
+        let Schedule { first, step, .. } = self.schedule;
+        match () {
+            () if self.plan.as_of > 0 || self.to < first => u64::MAX..u64::MAX,
+            () if self.from < first => first.saturating_sub(step)..first,
+            () => self.from..self.to,
+        }
+    }
+
+    /// The epochs whose netted amendments it shows. A piece of a first window may hold a span that reaches to that
+    /// window's end, or meet one that an earlier piece has held.
+    pub fn netted(&self) -> Range<u64> {
+        let Self { plan, schedule, from, to, is_recalled } = *self;
+        match () {
+            () if plan.lists_trades || from >= schedule.first || is_recalled => from..to,
+            () if schedule.grows => from..schedule.first,
+            () => schedule.start_of(schedule.first)..schedule.first,
+        }
+    }
+}
+
+/// The epochs of one lane that have a netted amendment.
+#[derive(Clone, Debug, Default)]
+pub struct Holes(Vec<u64>);
+
+impl Holes {
+    /// Whether any lies in `epochs`.
+    #[inline]
+    pub fn any_in(&self, epochs: &Range<u64>) -> bool {
+        self.0.get(self.0.partition_point(|hole| *hole < epochs.start)).is_some_and(|hole| *hole < epochs.end)
+    }
+}
+
+impl From<Vec<u64>> for Holes {
+    fn from(mut epochs: Vec<u64>) -> Self {
+        epochs.sort_unstable();
+        Self(epochs)
+    }
+}

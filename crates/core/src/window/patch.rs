@@ -1,0 +1,80 @@
+//! The amendments of a board. Tables hold only what was reported, so the symbols with a hole are proven by their lanes.
+
+use std::collections::BTreeMap;
+
+use super::aggregate::AggregateWindow;
+use super::netted::{Untold, check_undisturbed};
+use crate::advance::Advance;
+use crate::codec::Reader;
+use crate::proof::pass::Pass;
+use crate::proof::schedule::Schedule;
+use crate::proof::stats::Stats;
+use crate::verify::{Finding, Lanes, Notice, Root, Walk, open_lanes};
+use crate::{Rejection, Restated, Symbol};
+
+#[derive(Clone, Debug, Default)]
+pub(super) struct Patch {
+    /// Where the board's first window ended. A window that grows keeps this when its table is stated in full again.
+    first: u64,
+    /// The lanes that the last update has proven, each with its newest hole. Their rows in the tables do not count.
+    pub lanes: BTreeMap<Symbol, u64>,
+    window: AggregateWindow,
+    /// By lane, what `window` held at the last result. Whatever counts of the tables is newer.
+    pub rows: BTreeMap<Symbol, Stats>,
+    untold: Untold,
+    /// What the last result tells of.
+    pub restated: Vec<Restated>,
+}
+
+impl Patch {
+    pub fn new(first: u64) -> Self {
+        Self { first, ..Self::default() }
+    }
+
+    /// Takes all that follows the tables in an update. Their paths have shown that the feed was last `amended_at` this edge.
+    pub fn apply(
+        &mut self,
+        advance: &Advance<'_>,
+        root: &mut Root<'_>,
+        amended_at: u64,
+        proof: &[u8],
+    ) -> Result<(), Rejection> {
+        let advance = Advance { schedule: Schedule { first: self.first, ..advance.schedule }, ..*advance };
+        let (pass, mut reader) = (advance.entering().of_market_logs(), Reader::new(proof));
+        let amending = pass.amending();
+        let logs = if amended_at > amending.since() { open(pass, root, &mut reader)? } else { Vec::new() };
+        let (notices, mut lanes) = (Notice::among(&logs)?, self.lanes.clone());
+        check_undisturbed(&advance, &notices)?;
+        for netted in notices.iter().flat_map(|notice| amending.nets(notice.edge, &notice.amendments)) {
+            let newest = lanes.entry(netted.lane().into()).or_default();
+            *newest = netted.epoch.0.max(*newest);
+        }
+        lanes.retain(|_, newest| *newest >= amending.patched_from());
+        if !advance.schedule.grows {
+            // Any update from this edge drops these, so it does not matter if this one is rejected.
+            self.window.retain(|lane| lanes.contains_key(lane));
+        }
+
+        let plan = advance.plan.of_lanes(lanes.keys().cloned().collect());
+        let by_lanes = Advance { plan: &plan, ..advance };
+        let findings =
+            if lanes.is_empty() { Vec::new() } else { open(by_lanes.entering(), root, &mut reader)? };
+        let results = self.window.apply(&by_lanes, &Notice::among(&findings)?, findings, reader)?;
+
+        let rows = results.into_iter().flat_map(|(rows, _)| rows);
+        self.rows = rows.filter_map(|row| Some((row.lane?, row.stats))).collect();
+        self.untold.add(&advance, &notices);
+        (self.lanes, self.restated) = (lanes, advance.ends().flat_map(|end| self.untold.take(end)).collect());
+        Ok(())
+    }
+}
+
+/// Checks lanes that build on nothing, with their own paths.
+fn open<'a>(
+    pass: Pass<'a>,
+    root: &mut Root<'_>,
+    reader: &mut Reader<'a>,
+) -> Result<Vec<Finding<'a>>, Rejection> {
+    static NONE: Lanes = Lanes { lanes: Vec::new(), siblings: Vec::new() };
+    Ok(Walk::proven(pass, root.most_lanes(pass.scope), reader, |walk| open_lanes(walk, root, &NONE))?.1)
+}
