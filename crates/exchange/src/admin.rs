@@ -15,6 +15,7 @@ use tokio::time::timeout;
 
 use crate::command::{Command, Outcome};
 use crate::consensus::NOT_LEADING;
+use crate::features::Feature;
 use crate::holding::{Holding, own_holding};
 use crate::inventory::Inventory;
 use crate::member::{Member, Members, NodeId};
@@ -104,9 +105,13 @@ pub(crate) enum Order {
     SwapOwnRelays(OwnRelays),
     /// Answered by whether every relay confirms the node's history.
     RelaysAgree,
-    /// Answered by the status. A node that knows no kinds of trade hangs up.
-    KnowsKinds,
-    EnableKinds,
+    /// Answered by the status. A node that does not know the feature hangs up.
+    Knows(Feature),
+    Enable(Feature),
+    /// Lets a publisher bust and correct trades.
+    AllowAmending {
+        id: u64,
+    },
 }
 
 /// Sent as the value inside, since the asker knows its type.
@@ -173,6 +178,9 @@ pub struct NodeStatus {
     /// The nodes that have left for good, unless this one is of 0.3.0 and does not say.
     #[serde(deserialize_with = "if_sent")]
     pub retired: Option<BTreeSet<NodeId>>,
+    /// The publishers that may amend, unless the feed takes no amendments yet.
+    #[serde(deserialize_with = "if_sent")]
+    pub amenders: Option<Vec<String>>,
 }
 
 impl NodeStatus {
@@ -230,6 +238,7 @@ impl NodeStatus {
             last_trades_ns: ledger.streams.last_trades_ns(),
             warnings: shared.warnings.lock().clone(),
             retired: Some((0..ledger.unused_node_id()).filter(|id| ledger.is_retired(*id)).collect()),
+            amenders: ledger.has_amendments.then(|| ledger.streams.amenders()),
         }
     }
 }
@@ -237,8 +246,10 @@ impl NodeStatus {
 pub(crate) async fn obey(shared: &Shared, order: Order) -> Result<Answer> {
     let recovery = &shared.recovery;
     match order {
-        Order::Status | Order::KnowsKinds => {}
-        Order::EnableKinds => commit(shared, Command::EnableKinds).await?,
+        Order::Status | Order::Knows(_) => {}
+        Order::Enable(Feature::Kinds) => commit(shared, Command::EnableKinds).await?,
+        Order::Enable(Feature::Amendments) => commit(shared, Command::EnableAmendments).await?,
+        Order::AllowAmending { id } => commit(shared, Command::AllowAmending { id }).await?,
         Order::AddPublisher { name, id } => {
             add_publisher(shared, is_spent(recovery, &name), name, id).await?
         }

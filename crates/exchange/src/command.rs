@@ -48,6 +48,13 @@ pub(crate) enum Command {
     Resume { at: Epoch },
     /// Lets publishers give trades a kind.
     EnableKinds,
+    /// Lets the operator give publishers the right to amend.
+    EnableAmendments,
+    /// Gives a publisher that right, until it is revoked.
+    AllowAmending { id: u64 },
+    /// Adds encoded records to those that the open page will end with, if the feed's amendments still have the
+    /// [`version`](crate::ledger::Pending::version) from which the leader made them.
+    Amend { publisher: u64, version: u64, records: Bytes },
 }
 
 /// A publisher's batch with its exchange time.
@@ -75,6 +82,7 @@ impl Command {
                 trades + size_of_val(batches.as_slice()) + size_of_val(nonce_roots.as_slice())
             }
             Self::TakeBack { checkpoint, epochs } => checkpoint.iter().chain(epochs).map(Bytes::len).sum(),
+            Self::Amend { records, .. } => records.len(),
             _ => 0,
         }
     }
@@ -85,6 +93,7 @@ impl fmt::Display for Command {
         match self {
             Self::Add { epoch, batches, .. } => write!(f, "{} batches for epoch {epoch}", batches.len()),
             Self::TakeBack { .. } => f.write_str("history from a relay"),
+            Self::Amend { records, .. } => write!(f, "{} bytes of amendments", records.len()),
             other => write!(f, "{other:?}"),
         }
     }

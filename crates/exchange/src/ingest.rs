@@ -16,27 +16,17 @@ use tickproof_publisher::protocol::{
 use tokio::time::timeout;
 
 use crate::command::{Command, Outcome};
-use crate::kinds;
+use crate::conversation::{End, keep_told};
 use crate::ledger::{MAX_LIVE_STREAMS, to_log};
 use crate::listings::pacer::Pacer;
 use crate::peer::GREETING_TIME;
 use crate::shared::{Door, Shared};
+use crate::{amending, kinds};
 
 /// A survey looks for each name among all streams, with the ledger locked.
 const MAX_SURVEYED_NAMES: usize = 16;
 
-/// Why a connection ends.
-enum End {
-    /// The publisher should try again, wherever the leader is.
-    Dropped,
-    Refused(String),
-}
-
-impl From<io::Error> for End {
-    fn from(_: io::Error) -> Self {
-        Self::Dropped
-    }
-}
+const SLOW: &str = "it leads, and its commits are slow";
 
 pub(crate) async fn serve(shared: &Shared, publisher: u64, mut link: Link) {
     let Err(end) = converse(shared, publisher, &mut link).await;
@@ -53,7 +43,7 @@ pub(crate) async fn serve(shared: &Shared, publisher: u64, mut link: Link) {
 }
 
 async fn converse(shared: &Shared, publisher: u64, link: &mut Link) -> Result<Infallible, End> {
-    let Greeting { open, survey, is_trial, source } =
+    let Greeting { open, survey, is_trial, source, amending } =
         timeout(GREETING_TIME, link.incoming.receive()).await.map_err(io::Error::from)??;
     if is_trial {
         return take_padding(shared, publisher, &mut link.incoming).await;
@@ -62,6 +52,14 @@ async fn converse(shared: &Shared, publisher: u64, link: &mut Link) -> Result<In
     let is_running = open.mode == Mode::Reconnect && survey.is_none();
     let place = if is_running { shared.seats.take(publisher, &open) } else { shared.seats.wait(publisher) };
     let door = wait_to_lead(shared, &mut link.outgoing, place.is_some()).await?;
+    if let Some(how) = amending {
+        tell_members(&mut link.outgoing, &other_members(shared)).await?;
+        tokio::select! {
+            answered = amending::answer(shared, publisher, how, link) => answered?,
+            () = door.rows.closed() => {}
+        }
+        return Err(End::Dropped);
+    }
     if let Some(names) = survey {
         return answer_survey(shared, publisher, open.writer, names, source, link).await;
     }
@@ -148,22 +146,6 @@ async fn tell_members(outgoing: &mut Outgoing, members: &[String]) -> io::Result
         .await
 }
 
-/// Keeps a publisher from hanging up while its opening waits for slow disks.
-async fn keep_told<T>(outgoing: &mut Outgoing, work: impl Future<Output = T>) -> io::Result<T> {
-    let mut work = std::pin::pin!(work);
-    loop {
-        if let Ok(done) = timeout(4 * KEEPALIVE, &mut work).await {
-            return Ok(done);
-        }
-        outgoing
-            .send(&Reply::Waiting {
-                reason: "it leads, and its commits are slow".into(),
-                members: Vec::new(),
-            })
-            .await?;
-    }
-}
-
 async fn answer_survey(
     shared: &Shared,
     publisher: u64,
@@ -181,7 +163,7 @@ async fn answer_survey(
         if is_admitted {
             // Even if there is nothing to record, going through the log makes the answer current.
             let command = Command::Open { publisher, open: to_log(&source, writer), replaces: None };
-            keep_told(&mut link.outgoing, shared.consensus.commit(command))
+            keep_told(&mut link.outgoing, SLOW, shared.consensus.commit(command))
                 .await?
                 .map_err(|_| End::Dropped)?;
         }
@@ -213,7 +195,7 @@ async fn open_stream(
     let mode = shared.ledger.lock().streams.may_open(publisher, open).map_err(End::Refused)?;
     let logged = Open { mode, ..open.clone() };
     let commit = shared.consensus.commit(Command::Open { publisher, open: logged, replaces });
-    let outcome = keep_told(&mut link.outgoing, commit).await?;
+    let outcome = keep_told(&mut link.outgoing, SLOW, commit).await?;
     if let Outcome::Refused(reason) = outcome.map_err(|_| End::Dropped)? {
         return Err(if writer() == replaces { End::Refused(reason) } else { End::Dropped });
     }
@@ -242,7 +224,7 @@ async fn open_stream(
     };
     // A new writer takes the stream's rows as acknowledged, so they must be signed first.
     if open.mode == Mode::Resume && summary.rows > 0 {
-        keep_told(&mut link.outgoing, shared.outlet.until_announced(Epoch(last_epoch))).await?;
+        keep_told(&mut link.outgoing, SLOW, shared.outlet.until_announced(Epoch(last_epoch))).await?;
     }
     Ok((summary, last_seen_seq))
 }

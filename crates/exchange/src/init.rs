@@ -130,7 +130,7 @@ pub fn init_with_history(
     let mut ledger = Ledger::default();
     ledger.open = OpenEpoch::new(view.end());
     ledger.trades = view.latest().map_or(0, |epoch| epoch.details.trade_count);
-    (ledger.key, ledger.upgraded, ledger.has_kinds) = (Some(key), true, true);
+    (ledger.key, ledger.upgraded, ledger.has_kinds, ledger.has_amendments) = (Some(key), true, true, true);
     ledger.set_members(operator.members.keys().copied().collect());
     let publisher = files::new_publisher_id();
     operator.write_publisher(publisher, &publisher_path)?;

@@ -1,29 +1,10 @@
-//! The one-way step after which a feed takes trades of other kinds than the regular one. Members and relays of releases
-//! up to 0.3.0 cannot build an epoch that has such a trade.
+//! Which feeds can take trades of other kinds than the regular one, and from when. See [`Feature::Kinds`](crate::Feature).
 
-use anyhow::{Result, ensure};
 use tickproof_core::kind::market_of;
 use tickproof_publisher::protocol::Rows;
 
-use crate::admin::{NodeStatus, Order};
 use crate::listings::Symbols;
-use crate::operator::Operator;
 use crate::shared::Shared;
-
-impl Operator {
-    /// Lets publishers give trades a kind. It fails unless every member runs and knows of kinds.
-    pub async fn enable_kinds(&self) -> Result<()> {
-        let (_, leader) = self.wait_for_leader().await?;
-        let ready = self.ask_each::<NodeStatus>(&Order::KnowsKinds, |_| true).await;
-        for id in leader.members.keys() {
-            ensure!(
-                ready.iter().any(|member| member.id == *id),
-                "exchange-{id} is down or runs a release that knows no kinds; upgrade and start every member first"
-            );
-        }
-        self.tell_leader(&Order::EnableKinds).await.map(drop)
-    }
-}
 
 /// Refuses a feed in which a symbol of an earlier release would pass for a kind's lane. A true lane has its market's too.
 pub(crate) fn check_symbols(listed: &Symbols) -> Result<(), String> {

@@ -9,11 +9,14 @@
 mod addresses;
 mod admin;
 mod agreement;
+mod amending;
 mod archive;
 mod authority;
 mod clock;
 mod command;
 mod consensus;
+mod conversation;
+mod features;
 mod file_set;
 mod files;
 mod halt;
@@ -54,6 +57,7 @@ mod warnings;
 
 pub use addresses::{NodeAddresses, check_address, check_relay_address};
 pub use admin::NodeStatus;
+pub use features::Feature;
 pub use file_set::FileSet;
 pub use files::{NodeFile, NodeFiles};
 pub use host::{Host, RealHost};

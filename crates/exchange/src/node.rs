@@ -130,6 +130,7 @@ impl Node {
             recovery,
             warnings: Mutex::default(),
             seats: Default::default(),
+            amending: Arc::default(),
         });
         let metrics =
             addresses.metrics.as_ref().map(|address| metrics::serve(&shared, address)).transpose()?;

@@ -9,6 +9,7 @@ use tickproof_publisher::tls::{Caller, Identity};
 
 use crate::admin::Order;
 use crate::files::{self, FEED_FILE, FolderLock, OperatorFile};
+use crate::ledger::NOT_ENABLED;
 use crate::member::{Member, NodeId};
 
 /// The operator's handle on an exchange.
@@ -44,6 +45,15 @@ impl Operator {
     /// Lets a new publisher publish, and writes its file to `path`. That comes last, so that nothing is published under a
     /// name which a restore could take for new.
     pub async fn add_publisher(&self, name: &str, path: &Path) -> Result<()> {
+        self.admit_publisher(name, path, false).await
+    }
+
+    /// The same for a publisher that may also bust and correct the trades of every publisher.
+    pub async fn add_amender(&self, name: &str, path: &Path) -> Result<()> {
+        self.admit_publisher(name, path, true).await
+    }
+
+    async fn admit_publisher(&self, name: &str, path: &Path, may_amend: bool) -> Result<()> {
         let plain = |c: char| c.is_ascii_alphanumeric() || "-_.".contains(c);
         if !(1..=64).contains(&name.len()) || !name.chars().all(plain) {
             bail!("a publisher's name has 1 to 64 letters, digits, dots, hyphens and underscores");
@@ -51,6 +61,9 @@ impl Operator {
         let (_, status) = self.wait_for_leader().await?;
         if status.publishers.iter().any(|known| known == name) {
             bail!("there is a publisher {name:?} already; to give it a new file, revoke it first");
+        }
+        if may_amend && status.amenders.is_none() {
+            bail!(NOT_ENABLED);
         }
         // This also shows that the name can be recorded afterwards.
         let is_again = self.edit_operator_file(|file| file.publishers.contains(name))?;
@@ -61,6 +74,9 @@ impl Operator {
             false => Order::AddPublisher { name: name.into(), id },
         };
         self.tell_leader(&order).await?;
+        if may_amend {
+            self.tell_leader(&Order::AllowAmending { id }).await?;
+        }
         self.edit_operator_file(|file| file.publishers.insert(name.into()))?;
         self.spend_name(name).await;
         self.file.write_publisher(id, path)

@@ -7,8 +7,8 @@ use std::sync::Arc;
 use anyhow::{Context, Result};
 use bytes::Bytes;
 use parking_lot::Mutex;
-use tickproof_core::codec::Encoded;
-use tickproof_core::{Delegation, Digest, Epoch, Feed, Format, Nonce, Seq, Signer, Timeline};
+use tickproof_core::codec::{Encoded, Reader};
+use tickproof_core::{Amendment, Delegation, Digest, Epoch, Feed, Format, Nonce, Seq, Signer, Timeline};
 use tickproof_forest::{Batch, Checkpoint, PAGE_EPOCHS, SignedEpoch, View};
 use tokio::sync::watch;
 
@@ -140,6 +140,15 @@ impl Replica {
                 self.ledger.lock().has_kinds |= checked.is_ok();
                 checked.into()
             }
+            Command::EnableAmendments if self.format == Format::One => Outcome::Refused(
+                "the feed has the format of release 0.1.0 until its open page ends; repeat this then".into(),
+            ),
+            Command::EnableAmendments => {
+                self.ledger.lock().has_amendments = true;
+                Outcome::Done
+            }
+            Command::AllowAmending { id } => self.ledger.lock().allow_amending(id).into(),
+            Command::Amend { publisher, version, records } => self.amend(publisher, version, &records)?,
             Command::Upgrade => {
                 self.ledger.lock().upgraded = true;
                 self.choose_format();
@@ -179,6 +188,13 @@ impl Replica {
         Ok(Outcome::Done)
     }
 
+    fn amend(&mut self, publisher: u64, version: u64, records: &[u8]) -> Result<Outcome> {
+        let reader = &mut Reader::new(records);
+        let records = std::iter::from_fn(|| (!reader.is_empty()).then(|| Amendment::decode(reader)));
+        let (records, mut ledger) = (records.collect::<Result<_, _>>()?, self.ledger.lock());
+        Ok(ledger.may_amend(publisher).and_then(|()| ledger.pending.add(version, records)).into())
+    }
+
     /// Moves to format 2 if the log has decided so and the open epoch starts a page.
     fn choose_format(&mut self) {
         let ledger = self.ledger.lock();
@@ -201,13 +217,24 @@ impl Replica {
         for epoch in (first.0..until.0).map(Epoch) {
             let trades = std::mem::replace(&mut self.trades, Batch::new(next_seq));
             let (nonce_roots, mut checkpoint) = (std::mem::take(&mut self.nonce_roots), None);
+            let mut amendments = Vec::new();
             if epoch.next() == page_end(first) {
+                amendments = self.ledger.lock().pending.end_page();
                 let ledger = self.ledger.lock().encode()?.into();
                 let checkpoint = checkpoint.insert(watch::Sender::default()).subscribe();
                 self.image = Some(PendingImage { ledger, checkpoint });
             }
             let (format, resumed, signer) = (self.format, std::mem::take(&mut self.resumed), signer.clone());
-            closed.push(ClosedEpoch { epoch, format, resumed, trades, nonce_roots, signer, checkpoint });
+            closed.push(ClosedEpoch {
+                epoch,
+                format,
+                resumed,
+                trades,
+                amendments,
+                nonce_roots,
+                signer,
+                checkpoint,
+            });
         }
         self.sealer.close(closed).await?;
         self.choose_format();
@@ -250,6 +277,10 @@ impl Replica {
         // The streams stand only if no trade is new to the log, and none of the log's is dropped.
         if latest.details.trade_count != ledger.trades || had_open_trades || view.end() < ledger.open.epoch {
             ledger.streams.forget_all();
+        }
+        // Earlier releases count no versions, and a snapshot of theirs must lead to the same state as the log before it.
+        if ledger.has_amendments {
+            ledger.pending.give_up();
         }
         ledger.open = OpenEpoch::new(view.end());
         ledger.recorded = Recorded { end: view.end(), head: view.head(), taken_back_at: index };

@@ -7,7 +7,7 @@ use std::thread;
 use anyhow::{Context, Result, anyhow, ensure};
 use parking_lot::Mutex;
 use rayon::ThreadPoolBuilder;
-use tickproof_core::{Digest, Epoch, Feed, Format, Keyring, Nonce, Signer};
+use tickproof_core::{Amendment, Digest, Epoch, Feed, Format, Keyring, Nonce, Signer};
 use tickproof_forest::{
     Batch, Body, Checkpoint, Draft, Forest, Location, PAGE_EPOCHS, Retention, SignedEpoch, Spared, Tip, View,
 };
@@ -39,6 +39,8 @@ pub(crate) struct ClosedEpoch {
     /// See [`Command::Resume`](crate::command::Command::Resume).
     pub(crate) resumed: Epoch,
     pub(crate) trades: Batch,
+    /// Only a page's last epoch has any.
+    pub(crate) amendments: Vec<Amendment>,
     pub(crate) nonce_roots: Vec<Nonce>,
     pub(crate) signer: Arc<Signer>,
     /// At a page's end, who wants its checkpoint once the files before it are durable.
@@ -244,11 +246,12 @@ impl<'a> Worker<'a> {
     }
 
     fn build(&mut self, closed: ClosedEpoch) -> Result<Digest> {
-        let ClosedEpoch { epoch, format, resumed, mut trades, nonce_roots, signer, checkpoint } = closed;
+        let ClosedEpoch { epoch, format, resumed, mut trades, amendments, nonce_roots, signer, checkpoint } =
+            closed;
         let (feed, closed_ns) = (&self.around.feed, RealHost.wall_ns());
         self.around.host.before_building(epoch, &mut trades);
         self.tip.format = format;
-        let mut body = trades.index(feed, epoch);
+        let mut body = trades.index(feed, epoch).amending(&amendments);
         if format == Format::Two && resumed > epoch.max(self.tip.stint().resumed()) {
             body = body.beginning_stint(resumed);
         }

@@ -36,6 +36,8 @@ pub(crate) struct Shared {
     /// What will stop the node unless the operator acts.
     pub(crate) warnings: Mutex<Vec<String>>,
     pub(crate) seats: Seats,
+    /// Held by the request whose amendments are being judged and committed.
+    pub(crate) amending: Arc<tokio::sync::Mutex<()>>,
 }
 
 /// The way in to the sequencer. Its channels close when this spell of leading ends; what was sent

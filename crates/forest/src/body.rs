@@ -202,29 +202,35 @@ impl Body {
     /// # Panics
     /// If the body is neither from a [`crate::Batch`] nor checked against a head.
     pub fn trades(&self, feed: &Feed, epoch: Epoch) -> Vec<Trade> {
-        let read = || -> Result<Vec<Trade>, Malformed> {
-            let (mut reader, mut kind, mut symbol, mut trades) =
-                (Reader::new(&self.bytes), TradeKind::REGULAR, Symbol::default(), Vec::new());
+        let (mut shared, mut trades) = (Symbol::default(), Vec::new());
+        self.each_trade(|kind, symbol, entry| {
+            if *shared != *symbol {
+                shared = symbol.into();
+            }
+            trades.push(entry.trade(kind, shared.clone(), feed.start_ns(epoch)));
+        });
+        trades.sort_unstable_by_key(|trade| trade.seq);
+        trades
+    }
+
+    /// Passes `each` every trade with its kind and symbol, lane by lane. It panics as [`Self::trades`] does.
+    pub(crate) fn each_trade<'a>(&'a self, mut each: impl FnMut(TradeKind, &'a str, &Entry<'a>)) {
+        let mut read = || -> Result<(), Malformed> {
+            let (mut reader, mut kind, mut symbol) = (Reader::new(&self.bytes), TradeKind::REGULAR, "");
             while !reader.is_empty() {
                 let Node { tag, label } = Node::read(&mut reader)?;
                 match tag {
                     Tag::Market => kind = TradeKind::of_lane(utf8(label)?).0,
-                    Tag::Symbol if kind.is_regular() => symbol = utf8(label)?.into(),
-                    Tag::Symbol => symbol = TradeKind::of_lane(utf8(label)?).1.into(),
+                    Tag::Symbol if kind.is_regular() => symbol = utf8(label)?,
+                    Tag::Symbol => symbol = TradeKind::of_lane(utf8(label)?).1,
                     Tag::Sum => _ = (Digest::decode(&mut reader)?, reader.varint()?),
-                    Tag::Trades => {
-                        _ = read_leaf(label, |entry| {
-                            trades.push(entry.trade(kind, symbol.clone(), feed.start_ns(epoch)))
-                        })?
-                    }
+                    Tag::Trades => _ = read_leaf(label, |entry| each(kind, symbol, entry))?,
                     _ => {}
                 }
             }
-            Ok(trades)
+            Ok(())
         };
-        let mut trades = read().expect("a genuine body is well formed");
-        trades.sort_unstable_by_key(|trade| trade.seq);
-        trades
+        read().expect("a genuine body is well formed");
     }
 
     /// Hashes every node from the trades up, unless that is done, and returns each market's segment and each symbol's.

@@ -60,9 +60,14 @@ impl SignedEpoch {
         out.put_blob(self.body.bytes());
     }
 
+    pub(crate) fn read_front(
+        reader: &mut Reader<'_>,
+    ) -> Result<(Delegation, SignedHead, Details), Malformed> {
+        Ok((Delegation::decode(reader)?, SignedHead::decode(reader)?, Details::decode(reader)?))
+    }
+
     fn read(reader: &mut Reader<'_>, most_roots: usize) -> Result<Self, Malformed> {
-        let (delegation, head) = (Delegation::decode(reader)?, SignedHead::decode(reader)?);
-        let details = Details::decode(reader)?;
+        let (delegation, head, details) = Self::read_front(reader)?;
         let roots = Some(reader.length()?).filter(|roots| *roots <= most_roots);
         reader.take(roots.ok_or(Malformed("a list of nonce roots"))? * size_of::<Nonce>())?;
         Ok(Self { delegation, head, details, body: reader.blob()?.to_vec().into(), cut: None })

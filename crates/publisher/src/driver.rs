@@ -12,7 +12,7 @@ use tokio::time::{Instant, sleep_until};
 
 use crate::link::Link;
 use crate::protocol::{
-    Ack, Evidence, Greeting, Mode, Open, Reply, Rows, STREAM_EXISTS, Source, Summary, Trial, Update,
+    Ack, Evidence, Greeting, Mode, Open, Reply, Rows, STREAM_EXISTS, Summary, Trial, Update,
 };
 use crate::search::{Answer, Search};
 use crate::trial::Padder;
@@ -76,8 +76,7 @@ impl Driver {
 
     /// Opens the stream. Returns the leader's link and the rows that it has.
     pub(crate) async fn find_leader(&mut self) -> Result<(Link, Published), PublishError> {
-        let greeting =
-            Greeting { open: self.open.clone(), survey: None, is_trial: false, source: Source::default() };
+        let greeting = Greeting::new(self.open.clone());
         let since = self.stuck_since.unwrap_or_else(Instant::now);
         let Answer { address, handshake, link, reply, .. } = self.search.ask(&greeting, since).await?;
         if address != self.leader.0 {

@@ -17,8 +17,12 @@
 //! A second run of this fails with [`PublishError::StreamExists`], and [`Start::Resume`] continues the stream. Pass the
 //! rows of another program's table through [`RowRules`], as the command and the Python package do.
 //!
+//! [`amend`] busts and corrects trades that are signed.
+//!
 //! [`link`], [`protocol`] and [`tls`] are what the exchange shares with its publishers.
 
+mod amend;
+mod amendment;
 mod batch;
 mod beginning;
 mod congestion;
@@ -43,6 +47,8 @@ mod totals;
 mod trail;
 mod trial;
 
+pub use amend::{AmendError, amend, check_amendments};
+pub use amendment::{Amendment, AmendmentError};
 pub use batch::TradeBatch;
 pub use beginning::Beginning;
 pub use error::PublishError;
@@ -51,7 +57,7 @@ pub use file_name::FileName;
 pub use fingerprint::Fingerprint;
 pub use kind_codes::{KindCodes, KindCodesError};
 pub use limits::{TradeError, check_trade};
-pub use protocol::Ack;
+pub use protocol::{Ack, AmendAck, MAX_AMENDMENTS, Unmatched};
 pub use published::{Mismatch, Overlap, Published};
 pub use publisher::{Acks, Publisher, Start};
 pub use row_notes::RowNotes;

@@ -4,6 +4,8 @@
 //! the leader answers [`Reply::Opened`], then takes [`Rows`] and returns [`Reply::Acks`]. Before it gives a
 //! stream a new writer, it has the request repeated: see [`Reply::Repeat`].
 //!
+//! Amendments belong to no stream. The leader asks for them with [`Reply::SendAmendments`], and ends with [`Reply::Amended`].
+//!
 //! A reader ignores what follows the fields that it knows, so a message grows at its end.
 
 use std::collections::BTreeSet;
@@ -27,6 +29,12 @@ pub const MAX_STREAM_NAME_BYTES: usize = 128;
 
 /// The most that one batch may hold. Larger ones would delay the entry that closes an epoch.
 pub const MAX_BATCH_BYTES: usize = 512 << 10;
+
+/// The most amendments in one request: five times as many trades as were broken after the crash of May 2010.
+pub const MAX_AMENDMENTS: usize = 100_000;
+
+/// More than those take in a message, or their acknowledgements.
+pub const MAX_AMENDMENTS_BYTES: usize = MAX_AMENDMENTS * 192;
 
 /// A node says something at least this often, so that silence means a frozen or cut-off node.
 pub const KEEPALIVE: Duration = Duration::from_millis(50);
@@ -59,6 +67,63 @@ pub struct Greeting {
     /// What [`Survey::alike`] is to be about.
     #[serde(deserialize_with = "if_sent")]
     pub source: Source,
+    /// Says that the publisher has amendments, instead.
+    #[serde(deserialize_with = "if_sent")]
+    pub amending: Option<Amending>,
+}
+
+impl Greeting {
+    /// Only opens a stream.
+    pub fn new(open: Open) -> Self {
+        Self { open, survey: None, is_trial: false, source: Source::default(), amending: None }
+    }
+
+    pub(crate) fn of_survey(names: Vec<String>) -> Self {
+        let open = Open {
+            stream: String::new(),
+            writer: rand::random(),
+            mode: Mode::Reconnect,
+            first_unseen_row: 1,
+        };
+        Self { survey: Some(names), ..Self::new(open) }
+    }
+}
+
+/// What the leader is to do with amendments.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Amending {
+    /// Judge them, and acknowledge only those that it has.
+    Check,
+    /// Have them signed.
+    Apply,
+}
+
+/// Says that an amendment is committed, signed and on offer to relays.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AmendAck {
+    /// The epoch that holds it. Results that end with this epoch or later reflect it.
+    pub epoch: u64,
+    /// Whether the leader that answers had it already: from an earlier call or row, or from a leader that failed during
+    /// this call.
+    pub is_repeat: bool,
+    /// Whether a later amendment has changed the same trade again.
+    pub is_superseded: bool,
+}
+
+/// The amendments that do not fit the feed.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Unmatched {
+    /// How many they are.
+    pub count: usize,
+    /// For the first [`Self::MAX_REASONS`], the row's index from 0, and what is wrong with it.
+    pub reasons: Vec<(usize, String)>,
+    /// How many of the other rows the exchange had. It has applied none of the rest.
+    pub applied: usize,
+}
+
+impl Unmatched {
+    /// As many as fill a screen.
+    pub const MAX_REASONS: usize = 20;
 }
 
 /// The input that a stream's rows are read from.
@@ -165,6 +230,12 @@ pub enum Reply {
     },
     /// Part of that answer. Each stream comes by itself, so that a slow line is not taken for a silent one.
     Listed(Listed),
+    /// This node leads, and wants the amendments: one message that has them encoded one after another.
+    SendAmendments,
+    /// Some of them are signed, and the rest wait for another page.
+    PartlyAmended,
+    /// Ends the answer to [`Greeting::amending`].
+    Amended(Result<Vec<AmendAck>, Unmatched>),
 }
 
 /// A [`Reply`] on an open stream, with what may follow it.

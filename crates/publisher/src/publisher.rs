@@ -6,7 +6,7 @@ use tokio::sync::{Semaphore, mpsc};
 
 use crate::driver::{Driver, Slot};
 use crate::protocol::{Ack, MAX_BATCH_BYTES, MAX_STREAM_NAME_BYTES, Mode, Open, Rows, WINDOW_BATCHES};
-use crate::{PublishError, Published, PublisherFile, TradeBatch};
+use crate::{AmendAck, AmendError, Amendment, PublishError, Published, PublisherFile, TradeBatch};
 
 /// Where a stream starts.
 #[derive(Clone, Copy, Debug)]
@@ -33,6 +33,7 @@ impl Outcome {
 
 /// Sends the batches of one stream. Dropping it ends the stream once all of them are acknowledged.
 pub struct Publisher {
+    file: PublisherFile,
     published: Published,
     next_row: u64,
     window: Arc<Semaphore>,
@@ -71,8 +72,14 @@ impl Publisher {
 
         let window = Arc::new(Semaphore::new(WINDOW_BATCHES));
         let outcome = Outcome::default();
-        let publisher =
-            Self { published, next_row, window: window.clone(), batches, outcome: outcome.clone() };
+        let publisher = Self {
+            file: file.clone(),
+            published,
+            next_row,
+            window: window.clone(),
+            batches,
+            outcome: outcome.clone(),
+        };
         let acks = Acks { acks, outcome: outcome.clone() };
         tokio::spawn(async move {
             outcome.0.set(driver.run(link, next_row).await).ok();
@@ -107,6 +114,16 @@ impl Publisher {
             self.next_row += u64::from(count);
         }
         Ok(first_row)
+    }
+
+    /// Calls [`amend`](crate::amend()) with this publisher's file. The future does not borrow the publisher, which can go on
+    /// sending meanwhile.
+    pub fn amend<'a>(
+        &self,
+        rows: &'a [Amendment],
+    ) -> impl Future<Output = Result<Vec<AmendAck>, AmendError>> + use<'a> {
+        let file = self.file.clone();
+        async move { crate::amend(&file, rows).await }
     }
 
     fn failure(&self) -> PublishError {

@@ -14,7 +14,7 @@ pub enum RowError {
     #[error("{} may label a row of totals", quoted(.0))]
     Total(String),
     /// It has this action. See [`RowRules::new_actions`].
-    #[error("the action {} may not be a new trade, and a signed trade cannot be cancelled or corrected", quoted(.0))]
+    #[error("the action {} may not be a new trade, and publishing a row never cancels or corrects another", quoted(.0))]
     Action(String),
     /// It has this symbol. See [`RowRules::symbols`].
     #[error("the symbol {} is not listed", quoted(.0))]

@@ -4,12 +4,13 @@ use std::collections::BTreeMap;
 use std::io;
 use std::time::Duration;
 
+use bytes::Bytes;
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::link::{Link, connect_tcp};
-use crate::protocol::{Greeting, Listed, Reply};
+use crate::protocol::{Greeting, Listed, MAX_AMENDMENTS_BYTES, Reply};
 use crate::tls::{Caller, Identity};
 use crate::{PublishError, PublisherFile};
 
@@ -22,6 +23,8 @@ const REDIAL: Duration = Duration::from_millis(50);
 pub(crate) struct Search {
     pub(crate) caller: Caller,
     patience: Duration,
+    /// What the leader gets if it asks for amendments.
+    pub(crate) amendments: Bytes,
     /// Each known node, with the reason that it last gave or was for not taking trades.
     nodes: BTreeMap<String, String>,
 }
@@ -39,7 +42,13 @@ pub(crate) struct Answer {
 
 /// How a call to one node is going.
 enum Progress {
-    Waiting { address: String, reason: String, members: Vec<String> },
+    Waiting {
+        address: String,
+        reason: String,
+        members: Vec<String>,
+    },
+    /// The node has done a part of the work.
+    Advanced,
     Answered(Box<Answer>),
 }
 
@@ -52,6 +61,7 @@ impl Search {
             .map_err(|error| PublishError::Invalid(error.to_string()))?;
         Ok(Self {
             caller,
+            amendments: Bytes::new(),
             patience: Duration::from_secs(file.patience_s.min(u32::MAX.into())),
             nodes: file.nodes.iter().map(|address| (address.clone(), "no answer".into())).collect(),
         })
@@ -63,13 +73,14 @@ impl Search {
     }
 
     /// Asks all nodes at once, so that a frozen one delays nothing and a new leader answers the moment
-    /// that it is elected. Patience is counted from `since`.
+    /// that it is elected. Patience is counted from `since`, or from the last advance.
     pub(crate) async fn ask(&mut self, greeting: &Greeting, since: Instant) -> Result<Answer, PublishError> {
-        let deadline = since + self.patience;
+        let mut deadline = since + self.patience;
         let (report, mut reports) = mpsc::channel(self.nodes.len());
         let mut calls = JoinSet::new();
         let mut call = |address: String| {
-            calls.spawn(keep_calling(self.caller.clone(), address, greeting.clone(), report.clone()));
+            let request = (greeting.clone(), self.amendments.clone());
+            calls.spawn(keep_calling(self.caller.clone(), address, request, report.clone()));
         };
         self.nodes.keys().cloned().for_each(&mut call);
         loop {
@@ -79,6 +90,7 @@ impl Search {
             };
             match progress {
                 Progress::Answered(answer) => return Ok(*answer),
+                Progress::Advanced => deadline = Instant::now() + self.patience,
                 Progress::Waiting { address, reason, members } => {
                     self.nodes.insert(address, reason);
                     for member in members {
@@ -95,10 +107,15 @@ impl Search {
     }
 }
 
-async fn keep_calling(caller: Caller, address: String, greeting: Greeting, report: mpsc::Sender<Progress>) {
+async fn keep_calling(
+    caller: Caller,
+    address: String,
+    request: (Greeting, Bytes),
+    report: mpsc::Sender<Progress>,
+) {
     loop {
         let mut gave_reason = false;
-        match call(&caller, &address, &greeting, &report, &mut gave_reason).await {
+        match call(&caller, &address, &request, &report, &mut gave_reason).await {
             Ok(answer) => return drop(report.send(Progress::Answered(answer.into())).await),
             // A node that says why and hangs up has told more than the hanging up does.
             Err(_) if gave_reason => {}
@@ -115,7 +132,7 @@ async fn keep_calling(caller: Caller, address: String, greeting: Greeting, repor
 async fn call(
     caller: &Caller,
     address: &str,
-    greeting: &Greeting,
+    (greeting, amendments): &(Greeting, Bytes),
     report: &mpsc::Sender<Progress>,
     gave_reason: &mut bool,
 ) -> io::Result<Answer> {
@@ -132,6 +149,11 @@ async fn call(
                 report.send(Progress::Waiting { address: address.into(), reason, members }).await.ok();
             }
             Reply::Repeat => link.outgoing.send(&greeting.open).await?,
+            Reply::SendAmendments => {
+                link.incoming.allow(MAX_AMENDMENTS_BYTES);
+                link.outgoing.send(amendments).await?;
+            }
+            Reply::PartlyAmended => drop(report.send(Progress::Advanced).await),
             Reply::Acks(_) => {}
             Reply::Listed(stream) => listed.push(stream),
             reply => return Ok(Answer { address: address.into(), handshake, link, reply, listed }),

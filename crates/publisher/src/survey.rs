@@ -2,7 +2,7 @@
 
 use tokio::time::Instant;
 
-use crate::protocol::{Greeting, Mode, Open, Reply, Source, Survey};
+use crate::protocol::{Greeting, Reply, Source, Survey};
 use crate::search::{Answer, Search};
 use crate::{PublishError, PublisherFile};
 
@@ -17,9 +17,7 @@ pub async fn survey_source(
     names: &[String],
     source: Source,
 ) -> Result<Survey, PublishError> {
-    let open =
-        Open { stream: String::new(), writer: rand::random(), mode: Mode::Reconnect, first_unseen_row: 1 };
-    let greeting = Greeting { open, survey: Some(names.to_vec()), is_trial: false, source };
+    let greeting = Greeting { source, ..Greeting::of_survey(names.to_vec()) };
     let Answer { reply, listed: streams, .. } = Search::new(file)?.ask(&greeting, Instant::now()).await?;
     match reply {
         Reply::Surveyed { used, alike } => {

@@ -28,7 +28,7 @@ impl Padder {
     pub(crate) fn start(caller: Caller, open: Open, trial: &Trial) -> Self {
         let bytes_per_s = Arc::new(AtomicU64::new(trial.bytes_per_s));
         let (address, rate, mut task) = (trial.address.clone(), bytes_per_s.clone(), JoinSet::new());
-        let greeting = Greeting { open, survey: None, is_trial: true, source: Default::default() };
+        let greeting = Greeting { is_trial: true, ..Greeting::new(open) };
         task.spawn(async move {
             loop {
                 let Err(cause) = pad(&caller, &greeting, &address, &rate).await;

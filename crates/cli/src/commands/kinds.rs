@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use anyhow::Result;
-use tickproof_exchange::Operator;
+use tickproof_exchange::{Feature, Operator};
 
 /// Let a feed from an earlier release take kinds of trade
 #[derive(clap::Args)]
@@ -26,7 +26,7 @@ enum Action {
 #[tokio::main(flavor = "current_thread")]
 pub async fn run(args: Args) -> Result<()> {
     let Action::Enable { operator } = args.action;
-    Operator::load(operator)?.enable_kinds().await?;
+    Operator::load(operator)?.enable(Feature::Kinds).await?;
     outln!("publishers may now give trades a kind")?;
     outln!(
         "a relay of 0.3.0 or earlier stops following the feed at the first such trade, until it is upgraded"

@@ -1,18 +1,20 @@
 //! The replicated state apart from the trades themselves. It is a pure function of the log.
 
 mod beginnings;
+mod pending;
 mod revoked;
 mod streams;
 
 use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
-use tickproof_core::{Delegation, Epoch, Feed, MAX_EPOCH_SYMBOLS};
+use tickproof_core::{Amendment, Delegation, Epoch, Feed, MAX_EDGE_AMENDMENTS, MAX_EPOCH_SYMBOLS};
 use tickproof_forest::{MAX_NONCE_ROOTS, MAX_TREE_BYTES};
 use tickproof_publisher::Ack;
 use tickproof_publisher::protocol::Rows;
 
 pub(crate) use self::beginnings::to_log;
+pub(crate) use self::pending::Pending;
 pub(crate) use self::streams::{MAX_LIVE_STREAMS, Streams};
 use crate::agreement::Recorded;
 use crate::command::Stamped;
@@ -26,6 +28,9 @@ const BODY_BYTES_PER_TRADE: usize = 20;
 /// What an epoch's trades may take of its body. The rest is for each symbol's summary, of up to 365 bytes,
 /// and its share of the tree above. A body past its limit could not be signed, and would stop every node.
 const BODY_BUDGET: usize = MAX_TREE_BYTES - 448 * MAX_EPOCH_SYMBOLS;
+
+pub(crate) const NOT_ENABLED: &str =
+    "this feed takes no amendments until its operator runs `tickproof amendments enable`";
 
 /// The epoch that takes trades, and how full it is.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -83,6 +88,11 @@ pub(crate) struct Ledger {
     /// Whether publishers may give trades a kind.
     #[serde(skip)]
     pub(crate) has_kinds: bool,
+    /// Whether publishers may be given the right to amend.
+    #[serde(skip)]
+    pub(crate) has_amendments: bool,
+    #[serde(skip)]
+    pub(crate) pending: Pending<Amendment, MAX_EDGE_AMENDMENTS>,
 
     last_time_ns: u64,
     members: BTreeSet<NodeId>,
@@ -93,8 +103,9 @@ pub(crate) struct Ledger {
 impl Ledger {
     /// The fields of version 1, and then those added since.
     pub(crate) fn encode(&self) -> postcard::Result<Vec<u8>> {
-        let Streams { hints, records, beginnings, .. } = &self.streams;
-        postcard::to_stdvec(&(self, hints, self.upgraded, records, beginnings, self.has_kinds))
+        let Streams { hints, records, beginnings, amenders, .. } = &self.streams;
+        let amending = (self.has_amendments, amenders, self.pending.version);
+        postcard::to_stdvec(&(self, hints, self.upgraded, records, beginnings, self.has_kinds, amending))
     }
 
     pub(crate) fn decode(bytes: &[u8]) -> postcard::Result<Self> {
@@ -109,7 +120,11 @@ impl Ledger {
             (ledger.streams.beginnings, added) = postcard::take_from_bytes(added)?;
         }
         if !added.is_empty() {
-            ledger.has_kinds = postcard::from_bytes(added)?;
+            (ledger.has_kinds, added) = postcard::take_from_bytes(added)?;
+        }
+        if !added.is_empty() {
+            (ledger.has_amendments, ledger.streams.amenders, ledger.pending.version) =
+                postcard::from_bytes(added)?;
         }
         Ok(ledger)
     }
@@ -132,6 +147,16 @@ impl Ledger {
         self.trades += count;
         self.last_time_ns = time_ns;
         Some(time_ns)
+    }
+
+    pub(crate) fn allow_amending(&mut self, publisher: u64) -> Result<(), String> {
+        self.has_amendments.then_some(()).ok_or(NOT_ENABLED)?;
+        self.streams.allow_amending(publisher)
+    }
+
+    pub(crate) fn may_amend(&self, publisher: u64) -> Result<(), String> {
+        self.has_amendments.then_some(()).ok_or(NOT_ENABLED)?;
+        self.streams.may_amend(publisher)
     }
 
     /// Whether the feed waits for `tickproof recover`.

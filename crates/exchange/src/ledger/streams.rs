@@ -33,6 +33,9 @@ const TAKEN_OVER: &str = "another process has opened this stream since";
 const REVOKED: &str = "this publisher is unknown or revoked. Recovering a restored exchange also revokes its \
     publishers. The operator makes a new file with `tickproof publishers add`";
 
+const MAY_NOT_AMEND: &str = "this publisher may not amend trades. The operator makes a file for one \
+    that may with `tickproof publishers add NAME --may-amend`";
+
 const RESTORED: &str = "the exchange was restored from a copy that is older than the feed, so it cannot know which \
     rows this publisher published since, under any stream's name. Look in the feed for what is missing, and start a \
     stream of a new name with that, without resuming. Only a publisher of a new name, which the operator makes with \
@@ -79,6 +82,9 @@ pub(crate) struct Streams {
     /// By the publisher's name, so that they outlast it and its streams. Like [`Hints`], they decide nothing in the log.
     #[serde(skip)]
     pub(super) beginnings: BTreeMap<String, Beginnings>,
+    /// The publishers that may amend.
+    #[serde(skip)]
+    pub(super) amenders: BTreeSet<u64>,
 }
 
 /// What the leader tells publishers. It decides nothing when the log is applied, since a node that started
@@ -145,6 +151,7 @@ impl Streams {
         let id = self.numbers().remove(name).ok_or_else(|| format!("there is no publisher {name:?}"))?;
         self.keep_names(id);
         self.accounts.remove(&id);
+        self.amenders.remove(&id);
         self.by_writer.retain(|_, stream| stream.publisher != id);
         self.hints.fingerprints.retain(|writer, _| self.by_writer.contains_key(writer));
         self.records.trails.retain(|writer, _| self.by_writer.contains_key(writer));
@@ -176,6 +183,21 @@ impl Streams {
 
     pub(crate) fn publishers(&self) -> Vec<String> {
         self.accounts.values().map(|account| account.name.clone()).collect()
+    }
+
+    pub(crate) fn allow_amending(&mut self, publisher: u64) -> Result<(), String> {
+        self.account(publisher)?;
+        self.amenders.insert(publisher);
+        Ok(())
+    }
+
+    pub(crate) fn may_amend(&self, publisher: u64) -> Result<(), String> {
+        self.account(publisher)?;
+        self.amenders.contains(&publisher).then_some(()).ok_or_else(|| MAY_NOT_AMEND.into())
+    }
+
+    pub(crate) fn amenders(&self) -> Vec<String> {
+        self.amenders.iter().map(|id| self.accounts[id].name.clone()).collect()
     }
 
     pub(crate) fn numbers(&self) -> BTreeMap<String, u64> {

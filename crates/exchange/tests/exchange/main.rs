@@ -1,6 +1,7 @@
 //! Whole exchanges, with real sockets and files, under the faults that they must survive.
 
 mod agreement;
+mod amendments;
 mod backups;
 mod clocks;
 mod cluster;

@@ -115,7 +115,7 @@ fn a_publisher_that_feigns_to_be_behind_does_not_send_the_lead_round() {
     let (file, term) = (cluster.publisher_file(), cluster.status(0).term);
     let caller = Caller::new(&file.tls, Identity::Publisher(file.id)).unwrap();
     let open = Open { stream: String::new(), writer: 0, mode: Mode::Reconnect, first_unseen_row: 1 };
-    let greeting = Greeting { open, survey: None, is_trial: true, source: Default::default() };
+    let greeting = Greeting { is_trial: true, ..Greeting::new(open) };
     let pad = async |id: NodeId| {
         let mut link = caller.call(connect_tcp(&cluster.machines[&id].address).await?, None).await?;
         link.outgoing.send(&greeting).await?;

@@ -3,10 +3,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use tickproof_core::{Price, Qty, Side, SignedHead, Submission, Timeline, Trade};
+use tickproof_core::proof::stats::Stats;
+use tickproof_core::{Amendment as Record, Price, Qty, Side, SignedHead, Submission, Timeline, Trade};
 use tickproof_exchange::{Host, RealHost};
 use tickproof_forest::View;
-use tickproof_publisher::{Ack, TradeBatch};
+use tickproof_publisher::{Ack, AmendAck, Amendment, TradeBatch};
 
 /// Rows of a stream. Each trade's ref says which row it is.
 pub fn batch(stream: &str, first_row: u64, count: u64) -> TradeBatch {
@@ -23,6 +24,8 @@ pub struct Witness {
     pub heads: BTreeMap<u64, SignedHead>,
     /// By sequence number, with their epochs.
     pub trades: BTreeMap<u64, (u64, Trade)>,
+    /// By the epoch that holds them.
+    pub amendments: BTreeMap<u64, Vec<Record>>,
     /// An epoch, and its view once that is signed.
     pub wanted: Option<(u64, Option<Arc<View>>)>,
     /// Whether the test loses signed epochs for good, so that a later timeline may sign them anew.
@@ -41,6 +44,7 @@ impl Witness {
         if self.may_branch && self.heads.get(&epoch.0).is_some_and(|it| timeline(it) < timeline(&latest.head))
         {
             self.heads.split_off(&epoch.0);
+            self.amendments.split_off(&epoch.0);
             self.trades.retain(|_, (its, _)| *its < epoch.0);
         }
         if *self.heads.entry(epoch.0).or_insert(latest.head) != latest.head {
@@ -51,6 +55,7 @@ impl Witness {
         }
         let trades = latest.body.trades(view.feed(), epoch);
         self.trades.extend(trades.into_iter().map(|trade| (trade.seq.0, (epoch.0, trade))));
+        self.amendments.extend(Some((epoch.0, latest.body.amendments())).filter(|(_, all)| !all.is_empty()));
     }
 
     /// Checks that the rows are signed already, as the acknowledgement describes them.
@@ -64,6 +69,33 @@ impl Witness {
         }
     }
 
+    /// The same for amendments.
+    pub fn amendments_acknowledged(&self, rows: &[Amendment], acks: &[AmendAck]) {
+        assert_eq!(rows.len(), acks.len());
+        for (row, ack) in rows.iter().zip(acks) {
+            let is_row = |Record { was, now, id, .. }: &Record| {
+                (was.seq, (was.price, was.qty), *now, &**id) == (row.seq, row.was, row.now, &*row.id)
+            };
+            assert!(self.amendments[&ack.epoch].iter().any(is_row), "{row:?}");
+        }
+    }
+
+    /// Each record starts from the trade as the records before left it, and has the bars that they and it leave.
+    fn check_amendments(&self) {
+        let mut trades = self.trades.clone();
+        for Record { was, epoch, now, symbol_bar, market_bar, .. } in self.amendments.values().flatten() {
+            assert_eq!(trades.remove(&was.seq.0), Some((epoch.0, was.clone())));
+            trades
+                .extend(now.map(|(price, qty)| (was.seq.0, (epoch.0, Trade { price, qty, ..was.clone() }))));
+            let mut bars = [Stats::EMPTY; 2];
+            for (_, trade) in trades.values().filter(|(its, _)| *its == epoch.0) {
+                let bars = &mut bars[usize::from(trade.symbol != was.symbol)..];
+                bars.iter_mut().for_each(|bar| bar.merge(&Stats::of(trade.seq, trade.price, trade.qty)));
+            }
+            assert_eq!(bars, [*symbol_bar, *market_bar]);
+        }
+    }
+
     /// One head an epoch, none missing, and each row at most once. As each head commits to all before
     /// it, a node that signs the latest has lost no trade.
     pub fn check(&self) {
@@ -73,5 +105,6 @@ impl Witness {
         assert!(self.trades.values().is_sorted_by_key(|(_, trade)| trade.time_ns), "time went back");
         let rows: BTreeSet<_> = self.trades.values().map(|(_, trade)| &trade.reference).collect();
         assert_eq!(rows.len(), self.trades.len(), "a row became two trades");
+        self.check_amendments();
     }
 }

@@ -3,8 +3,9 @@
 //! `generations` that logs from before that do no harm, and `reports` that heads which were built from them do none.
 //! `leaps` shows when a generation must start, and `successors` that other members can go on from a backup.
 //! `timelines` shows that whatever is given up is signed anew only in a new timeline, and `witnesses` that disks which were
-//! rolled back sign nothing anew.
+//! rolled back sign nothing anew. `amendments` shows that the record of a bust is true wherever the log takes it.
 
+mod amendments;
 #[allow(dead_code, reason = "no model has a vouch for a whole disk")]
 #[path = "../../src/recovery/checklist.rs"]
 mod checklist;
@@ -16,6 +17,8 @@ mod leaps;
 #[allow(dead_code, unreachable_pub, reason = "the models need only its majorities")]
 #[path = "../../src/member.rs"]
 mod member;
+#[path = "../../src/ledger/pending.rs"]
+mod pending;
 mod reports;
 mod roles;
 #[allow(dead_code, reason = "the model lets a leader hear the witnesses whether or not it needs to")]

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use tickproof_core::codec::{Malformed, Reader};
 use tickproof_core::proof::node::PAGE_EPOCHS;
-use tickproof_core::{Digest, Nonce, Tag};
+use tickproof_core::{Details, Digest, Nonce, Tag};
 
 use super::blocks::Blocks;
 use super::{FileId, Kind, damaged, vetting};
@@ -78,10 +78,22 @@ impl TradesFile {
     }
 
     pub fn epoch(&self, epoch: u64) -> io::Result<SignedEpoch> {
+        let [start, _, end] = self.edges(epoch);
+        SignedEpoch::read_stored(&mut Reader::new(&self.blocks.read(start..end)?)).map_err(damaged)
+    }
+
+    /// Reads none of the epoch's body.
+    pub fn details(&self, epoch: u64) -> io::Result<Details> {
+        let [start, body, _] = self.edges(epoch);
+        let front = SignedEpoch::read_front(&mut Reader::new(&self.blocks.read(start..body)?));
+        front.map(|(.., details)| details).map_err(damaged)
+    }
+
+    /// Where an epoch starts, where its body does, and where both end.
+    fn edges(&self, epoch: u64) -> [usize; 3] {
         let index = (epoch % PAGE_EPOCHS) as usize;
-        let start = index.checked_sub(1).map_or(INDEX_BYTES, |before| self.bodies[before][1]);
-        SignedEpoch::read_stored(&mut Reader::new(&self.blocks.read(start..self.bodies[index][1])?))
-            .map_err(damaged)
+        let [body, end] = self.bodies[index];
+        [index.checked_sub(1).map_or(INDEX_BYTES, |before| self.bodies[before][1]), body, end]
     }
 
     /// Fills `buffer` with at least `len` bytes of an epoch's body from `offset` on, and returns where they start.

@@ -5,7 +5,7 @@ use std::net::TcpListener;
 
 use tempfile::TempDir;
 use tickproof_core::{Epoch, FeedFile, Price, Qty, Side, Submission, TradeKind};
-use tickproof_exchange::{Host, NodeFile, Operator, RealHost};
+use tickproof_exchange::{Feature, Host, NodeFile, Operator, RealHost};
 use tickproof_forest::PAGE_EPOCHS;
 use tickproof_publisher::{Publisher, PublisherFile, Start, TradeBatch};
 
@@ -70,7 +70,7 @@ impl OldFeed {
     }
 
     async fn enable_kinds(&self) -> anyhow::Result<()> {
-        Operator::load(self.dir.path().join("operator.toml"))?.enable_kinds().await
+        Operator::load(self.dir.path().join("operator.toml"))?.enable(Feature::Kinds).await
     }
 }
 

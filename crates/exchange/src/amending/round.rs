@@ -1,0 +1,168 @@
+//! Judges a request by the feed as it stands, and makes the records of its new rows.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use tickproof_core::{Amendment as Record, Epoch, Format, Seq, TradeKind};
+use tickproof_forest::{Kind, PAGE_EPOCHS, Restater, Unavailable, View};
+use tickproof_publisher::{AmendAck, Amendment, Unmatched};
+
+use super::verdicts::{Verdict, judge};
+use crate::replica::page_end;
+use crate::shared::Shared;
+
+/// The feed's amendments at one place in the log, and its trades up to there at least.
+pub(super) struct Basis {
+    pub(super) version: u64,
+    /// The epochs before this one have left for the relays.
+    pub(super) open: Epoch,
+    /// Those that the page of `open` ends with.
+    pending: Vec<Record>,
+    view: Arc<View>,
+}
+
+impl Basis {
+    pub(super) async fn of(shared: &Shared) -> Option<Self> {
+        let (version, open, pending) = {
+            let ledger = shared.ledger.lock();
+            (ledger.pending.version, ledger.open.epoch, ledger.pending.records().to_vec())
+        };
+        shared.outlet.until_announced(Epoch(open.0.saturating_sub(1))).await;
+        Some(Self { version, open, pending, view: shared.outlet.view().filter(|view| view.end() >= open)? })
+    }
+
+    /// By trade, every amendment of the trades from `first` on, in order, with the epoch that holds it. If that trade has
+    /// expired, so may its amendments have.
+    fn amendments_from(&self, first: Seq) -> Result<BTreeMap<Seq, Vec<(u64, Amendment)>>, Unavailable> {
+        let since = match self.view.epoch_of(first) {
+            Err(Unavailable::Expired) => {
+                let oldest = self.view.archive().files().find(|id| id.kind == Kind::Page);
+                Epoch(oldest.map_or(0, |oldest| oldest.page * PAGE_EPOCHS))
+            }
+            found => found?.unwrap_or(self.open),
+        };
+        let (notices, edge) = (self.view.notices_since(since)?, page_end(self.open).0);
+        let signed = notices
+            .iter()
+            .filter(|notice| notice.edge < edge)
+            .map(|notice| (notice.edge, &notice.amendments));
+        let mut by_trade = BTreeMap::<_, Vec<_>>::new();
+        for (edge, records) in signed.chain([(edge, &self.pending)]) {
+            for Record { was, now, id, .. } in records {
+                let (seq, symbol, id) = (was.seq, (*was.symbol).into(), (**id).into());
+                by_trade
+                    .entry(seq)
+                    .or_default()
+                    .push((edge - 1, Amendment { seq, symbol, was: (was.price, was.qty), now: *now, id }));
+            }
+        }
+        Ok(by_trade)
+    }
+}
+
+/// An epoch that is open for amending, and the number of its last trade.
+struct Opened {
+    restater: Restater,
+    last: Seq,
+}
+
+pub(super) struct Round {
+    /// For each row, its acknowledgement if the log has it already.
+    pub(super) acks: Vec<Option<AmendAck>>,
+    /// The rows that are new, by their indices.
+    pub(super) new: Vec<usize>,
+    /// The records of those, in the order in which they must be signed.
+    pub(super) records: Vec<Record>,
+    pub(super) unmatched: Unmatched,
+}
+
+impl Round {
+    /// Reads each epoch that has a trade to amend, once.
+    pub(super) fn judge(basis: &Basis, rows: &[Amendment]) -> Result<Self, Unavailable> {
+        let mut by_trade = BTreeMap::<_, Vec<_>>::new();
+        rows.iter().enumerate().for_each(|(index, row)| by_trade.entry(row.seq).or_default().push(index));
+        let first = by_trade.range(Seq(1)..).next().map_or(Seq(u64::MAX), |(seq, _)| *seq);
+        let (earlier, mut opened) = (basis.amendments_from(first)?, None::<Opened>);
+        let chosen: BTreeSet<_> = by_trade.keys().chain(earlier.keys()).copied().collect();
+        let (new, records, unmatched) = Default::default();
+        let mut round = Self { acks: vec![None; rows.len()], new, records, unmatched };
+        for (&seq, indices) in &by_trade {
+            let own = earlier.get(&seq).map_or(&[][..], Vec::as_slice);
+            let read = || {
+                if opened.as_ref().is_none_or(|opened| opened.last < seq) {
+                    match open(&basis.view, seq, &chosen, &earlier)? {
+                        Ok(epoch) => opened = Some(epoch),
+                        Err(reason) => return Ok(Err(reason)),
+                    }
+                }
+                let trade = opened.as_ref().and_then(|opened| opened.restater.reported(seq));
+                let trade = trade.expect("sequence numbers have no gaps");
+                if !TradeKind::of_lane(&trade.symbol).0.is_regular() {
+                    return Ok(Err(format!(
+                        "trade {} has a symbol that would pass for a kind of another",
+                        seq.0
+                    )));
+                }
+                Ok(Ok(((*trade.symbol).into(), (trade.price, trade.qty))))
+            };
+            let given = Vec::from_iter(indices.iter().map(|index| &rows[*index]));
+            let verdicts = judge(&given, &Vec::from_iter(own.iter().map(|(_, row)| row)), read)?;
+            for (&index, verdict) in indices.iter().zip(verdicts) {
+                match verdict {
+                    Verdict::Repeat(place) => {
+                        let is_superseded = place + 1 < own.len();
+                        round.acks[index] = own.get(place).map(|&(epoch, _)| AmendAck {
+                            epoch,
+                            is_repeat: true,
+                            is_superseded,
+                        });
+                    }
+                    Verdict::New => {
+                        let record = opened
+                            .as_mut()
+                            .and_then(|it| it.restater.amend(seq, rows[index].now, &rows[index].id));
+                        round.records.push(record.expect("the row matches its trade"));
+                        round.new.push(index);
+                    }
+                    Verdict::Unmatched(reason) => round.unmatched.reasons.push((index, reason)),
+                }
+            }
+        }
+        let Self { unmatched, acks, .. } = &mut round;
+        (unmatched.count, unmatched.applied) = (unmatched.reasons.len(), acks.iter().flatten().count());
+        unmatched.reasons.sort_unstable();
+        unmatched.reasons.truncate(Unmatched::MAX_REASONS);
+        Ok(round)
+    }
+}
+
+/// A trade's epoch after its `earlier` amendments, or why that trade can never be amended.
+fn open(
+    view: &View,
+    seq: Seq,
+    chosen: &BTreeSet<Seq>,
+    earlier: &BTreeMap<Seq, Vec<(u64, Amendment)>>,
+) -> Result<Result<Opened, String>, Unavailable> {
+    let number = seq.0;
+    let signed = match view.epoch_of(seq).and_then(|epoch| epoch.map(|epoch| view.epoch(epoch)).transpose()) {
+        Ok(Some(signed)) if signed.head.head.format != Format::One => signed,
+        Ok(Some(_)) => {
+            return Ok(Err(format!("trade {number} was signed by release 0.1.0, and cannot be amended")));
+        }
+        Ok(None) => return Ok(Err(format!("the feed has no trade {number}"))),
+        Err(Unavailable::Expired) => {
+            return Ok(Err(format!("trade {number} is older than the exchange keeps trades")));
+        }
+        Err(missing) => return Err(missing),
+    };
+    let last = Seq(signed.details.trade_count);
+    // Every trade takes a byte of its body at least.
+    let near = Seq(last.0.saturating_sub(signed.body.bytes().len() as u64))..=last;
+    let chosen = Vec::from_iter(chosen.range(near.clone()).copied());
+    let mut restater =
+        Restater::new(view.feed(), signed.epoch(), &signed.body, |seq| chosen.binary_search(&seq).is_ok());
+    for (_, amendment) in earlier.range(near).flat_map(|(_, own)| own) {
+        restater.amend(amendment.seq, amendment.now, "");
+    }
+    Ok(Ok(Opened { restater, last }))
+}

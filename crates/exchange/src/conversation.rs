@@ -1,0 +1,35 @@
+//! What every kind of request from a publisher shares.
+
+use std::io;
+
+use tickproof_publisher::link::Outgoing;
+use tickproof_publisher::protocol::{KEEPALIVE, Reply};
+use tokio::time::timeout;
+
+/// Why a connection ends.
+pub(crate) enum End {
+    /// The publisher should try again, wherever the leader is.
+    Dropped,
+    Refused(String),
+}
+
+impl From<io::Error> for End {
+    fn from(_: io::Error) -> Self {
+        Self::Dropped
+    }
+}
+
+/// Keeps a publisher from hanging up while it waits, for this reason.
+pub(crate) async fn keep_told<T>(
+    outgoing: &mut Outgoing,
+    reason: &str,
+    work: impl Future<Output = T>,
+) -> io::Result<T> {
+    let mut work = std::pin::pin!(work);
+    loop {
+        if let Ok(done) = timeout(4 * KEEPALIVE, &mut work).await {
+            return Ok(done);
+        }
+        outgoing.send(&Reply::Waiting { reason: reason.into(), members: Vec::new() }).await?;
+    }
+}

@@ -1,0 +1,32 @@
+//! The one-way steps after which a feed may hold what members and relays of releases up to 0.3.0 cannot build.
+
+use anyhow::{Result, ensure};
+use serde::{Deserialize, Serialize};
+
+use crate::admin::{NodeStatus, Order};
+use crate::operator::Operator;
+
+/// Something that a feed from an earlier release takes only once its operator has enabled it. A new feed has all of them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Feature {
+    /// Publishers may give trades a kind.
+    Kinds,
+    /// Trades may be busted and corrected.
+    Amendments,
+}
+
+impl Operator {
+    /// Enables a feature for good. It fails unless every member runs and knows of it. Repeating it changes nothing.
+    pub async fn enable(&self, feature: Feature) -> Result<()> {
+        let (_, leader) = self.wait_for_leader().await?;
+        let ready = self.ask_each::<NodeStatus>(&Order::Knows(feature), |_| true).await;
+        let name = format!("{feature:?}").to_lowercase();
+        for id in leader.members.keys() {
+            ensure!(
+                ready.iter().any(|member| member.id == *id),
+                "exchange-{id} is down or runs a release that knows no {name}; upgrade and start every member first"
+            );
+        }
+        self.tell_leader(&Order::Enable(feature)).await.map(drop)
+    }
+}

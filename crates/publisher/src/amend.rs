@@ -1,0 +1,71 @@
+//! Has the exchange sign a list of amendments. The exchange recognises a row that it has, so this simply asks each new
+//! leader for all of them.
+
+use tickproof_core::codec::Encoded;
+use tokio::time::Instant;
+
+use crate::protocol::{AmendAck, Amending, Greeting, MAX_AMENDMENTS, Reply, Unmatched};
+use crate::search::Search;
+use crate::{Amendment, PublishError, PublisherFile};
+
+/// Why amendments were not acknowledged. The same rows can always be given again.
+#[derive(Clone, Debug, thiserror::Error)]
+pub enum AmendError {
+    /// Some rows do not fit the feed.
+    #[error("{}", .0.describe(|index| format!("row {}", index + 1)))]
+    Unmatched(Unmatched),
+    /// The rows were not judged to the end. After [`PublishError::Unavailable`] they may yet be applied.
+    #[error(transparent)]
+    Failed(#[from] PublishError),
+}
+
+/// Applies the rows in order, and returns an acknowledgement for each once all are signed. That takes until the end of a
+/// page, which is 32 epochs long. A row that the feed has already is acknowledged again, and changes nothing.
+///
+/// Every row is checked before any is applied. The publisher needs the right to amend.
+pub async fn amend(file: &PublisherFile, rows: &[Amendment]) -> Result<Vec<AmendAck>, AmendError> {
+    ask(file, rows, Amending::Apply).await
+}
+
+/// Fails as [`amend`] would, and changes nothing. Returns how many of the rows the feed has already.
+pub async fn check_amendments(file: &PublisherFile, rows: &[Amendment]) -> Result<usize, AmendError> {
+    Ok(ask(file, rows, Amending::Check).await?.len())
+}
+
+async fn ask(file: &PublisherFile, rows: &[Amendment], how: Amending) -> Result<Vec<AmendAck>, AmendError> {
+    if rows.len() > MAX_AMENDMENTS {
+        return Err(
+            PublishError::Invalid(format!("at most {MAX_AMENDMENTS} rows can be amended at once")).into()
+        );
+    }
+    let (mut search, mut encoded) = (Search::new(file)?, Vec::new());
+    for (number, row) in (1..).zip(rows) {
+        row.check().map_err(|error| PublishError::Invalid(format!("row {number}: {error}")))?;
+        row.encode(&mut encoded);
+    }
+    search.amendments = encoded.into();
+    // A leader that knows no amendments takes this for a survey.
+    let greeting = Greeting { amending: Some(how), ..Greeting::of_survey(Vec::new()) };
+    let refusal = match search.ask(&greeting, Instant::now()).await?.reply {
+        Reply::Amended(outcome) => return outcome.map_err(AmendError::Unmatched),
+        Reply::Refused(reason) => reason,
+        _ => "its leader knows no amendments; upgrade the exchange's nodes first".into(),
+    };
+    Err(PublishError::Refused(refusal).into())
+}
+
+impl Unmatched {
+    /// A line for each reason, and one that says what became of the other rows. `name` is given a row's index.
+    pub fn describe(&self, name: impl Fn(usize) -> String) -> String {
+        let mut lines =
+            Vec::from_iter(self.reasons.iter().map(|(index, why)| format!("{}: {why}", name(*index))));
+        if self.count > self.reasons.len() {
+            lines.push(format!("{} more rows do not match", self.count - self.reasons.len()));
+        }
+        lines.push(match self.applied {
+            0 => "no row was applied".into(),
+            applied => format!("the feed has {applied} of the other rows, and the rest were not applied"),
+        });
+        lines.join("\n")
+    }
+}
