@@ -1,5 +1,6 @@
 //! `tickproof._native`: the Rust client, polled from Python. The public API is in the `tickproof` folder.
 
+mod amend;
 mod bell;
 mod bookmark;
 mod content;
@@ -21,6 +22,7 @@ mod _native {
 
     #[pymodule_export]
     use super::{
+        amend::amend,
         content::{Table, Tape},
         errors::QueryError,
         fork::{after_fork, before_fork},

@@ -27,7 +27,7 @@ create_exception!(
 );
 
 /// How long a wait lasts before signals are looked at.
-const SIGNAL_CHECK: Duration = Duration::from_millis(50);
+pub const SIGNAL_CHECK: Duration = Duration::from_millis(50);
 /// How long rows gather, so that many small sends make few batches.
 const GATHER: Duration = Duration::from_millis(1);
 /// Full batches that may wait before a send does.

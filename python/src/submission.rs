@@ -38,7 +38,8 @@ impl From<RowError> for Fault {
                 "; add it to the Publisher's kinds, where 'regular': '*' covers all the rest"
             }
             RowError::Action(_) => {
-                "; drop the row and any that it undoes. If it is a trade, give Publisher actions={'new': 'T'} with \
+                "; drop the row, and give a bust or correction to amend(). If it is a trade, \
+                 give Publisher actions={'new': 'T'} with \
                  that value, or rename the column to side if it holds sides"
             }
             _ => "",
@@ -52,15 +53,12 @@ impl From<RowError> for Fault {
 pub fn push(batch: &mut TradeBatch, rules: &RowRules, row: &[Bound<'_, PyAny>]) -> Result<(), Fault> {
     let [symbol, price, qty, rest @ ..] = row else { return Err(Fault::Bad("it is short".into())) };
     let none = symbol.py().None().into_bound(symbol.py());
-    // A frame has NaN for a missing value.
-    let is_given =
-        |value: &&Bound<'_, PyAny>| !value.cast::<PyFloat>().is_ok_and(|float| float.value().is_nan());
     let [side, reference, action, kind] =
-        [0, 1, 2, 3].map(|at| rest.get(at).filter(is_given).unwrap_or(&none));
+        [0, 1, 2, 3].map(|at| rest.get(at).filter(|value| is_given(value)).unwrap_or(&none));
     if !action.is_none() {
         rules.check_action(&action.str().map_err(Fault::Raised)?.to_string_lossy())?;
     }
-    let symbol = text(symbol).ok_or_else(|| format!("the symbol {symbol:?} is no text"))?;
+    let symbol = symbol_of(symbol)?;
     let is_side =
         |known: &Side| text(side).is_some_and(|word| word.eq_ignore_ascii_case(known.name().unwrap_or("")));
     let side = Side::ALL
@@ -68,14 +66,29 @@ pub fn push(batch: &mut TradeBatch, rules: &RowRules, row: &[Bound<'_, PyAny>]) 
         .find(is_side)
         .ok_or_else(|| format!("side {side:?} is not 'buy', 'sell' or None"))?;
     let reference = code("ref", reference)?;
-    let price = billionths(price).map(Price).map_or_else(|| number("price", price), Ok)?;
-    let unsigned = billionths(qty).and_then(|qty| qty.try_into().ok());
-    let qty = unsigned.map(Qty).map_or_else(|| number("qty", qty), Ok)?;
+    let (price, qty) = (price_of("price", price)?, qty_of("qty", qty)?);
     let others = rest.iter().skip(3).filter_map(text).map(str::as_bytes);
     let kind = rules.kind(&code("kind", kind)?)?;
     batch
         .push_as(kind, &rules.admit(Submission { symbol, price, qty, side, reference: &reference }, others)?);
     Ok(())
+}
+
+/// A frame has NaN for a missing value.
+pub fn is_given(value: &Bound<'_, PyAny>) -> bool {
+    !value.cast::<PyFloat>().is_ok_and(|float| float.value().is_nan())
+}
+
+pub fn symbol_of<'a>(value: &'a Bound<'_, PyAny>) -> Result<&'a str, String> {
+    text(value).ok_or_else(|| format!("the symbol {value:?} is no text"))
+}
+
+pub fn price_of(part: &str, value: &Bound<'_, PyAny>) -> Result<Price, Fault> {
+    billionths(value).map(Price).map_or_else(|| number(part, value), Ok)
+}
+
+pub fn qty_of(part: &str, value: &Bound<'_, PyAny>) -> Result<Qty, Fault> {
+    billionths(value).and_then(|qty| qty.try_into().ok()).map(Qty).map_or_else(|| number(part, value), Ok)
 }
 
 /// What [`number`] gives for most integers and floats, without writing them out.
@@ -95,7 +108,7 @@ fn text<'a>(value: &'a Bound<'_, PyAny>) -> Option<&'a str> {
 }
 
 /// Text, or an integer's digits.
-fn code<'a>(part: &str, value: &'a Bound<'_, PyAny>) -> Result<Cow<'a, str>, String> {
+pub fn code<'a>(part: &str, value: &'a Bound<'_, PyAny>) -> Result<Cow<'a, str>, String> {
     let digits = || Some(value.extract::<i128>().ok()?.to_string().into());
     text(value)
         .map(Cow::from)

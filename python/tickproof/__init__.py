@@ -9,9 +9,10 @@
 
 `subscribe` gives one query's results. `Client` carries many queries and reports every event.
 `query` gives one result, and `verify` checks its receipt.
-`Publisher` sends trades to the exchange.
+`Publisher` sends trades to the exchange, and `amend` busts and corrects them.
 """
 
+from ._amend import AmendAck, amend
 from ._client import Client, Closed, Event, Subscription, SubscriptionEnded, subscribe
 from ._native import PublishError, QueryError, RecordingError
 from ._notices import (
@@ -35,6 +36,7 @@ from ._stats import Shunned, Stats
 __all__ = [
     "Ack",
     "Aggregate",
+    "AmendAck",
     "CaughtUp",
     "Client",
     "Closed",
@@ -62,6 +64,7 @@ __all__ = [
     "Trades",
     "Unchanged",
     "Unreachable",
+    "amend",
     "query",
     "subscribe",
     "symbols",

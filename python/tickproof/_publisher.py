@@ -4,16 +4,16 @@ from __future__ import annotations
 
 import os
 import warnings
-from collections.abc import Iterable, Iterator, Mapping, Sequence, Set
-from functools import lru_cache
-from itertools import repeat
+from collections.abc import Iterable, Iterator, Mapping, Set
 from os import PathLike
 from typing import TYPE_CHECKING, Any, NamedTuple
 
+from ._amend import AmendAck, amend
 from ._native import Outbox, PublishError
+from ._tables import by_name, column_values, find, is_frame, names_of, warn_of, with_columns
 
 if TYPE_CHECKING:
-    import pandas
+    from ._tables import Rows
 
 _REQUIRED = ("symbol", "price", "qty")
 _OPTIONAL = ("side", "ref")
@@ -60,7 +60,7 @@ class Publisher:
         kinds: Mapping[str, str | Iterable[str]] | None = None,
     ) -> None:
         self._outbox: Outbox | None = None
-        self._was_send_interrupted = False
+        self._to, self._was_send_interrupted = os.path.abspath(to), False
         self._was_cut_short, self._process = False, os.getpid()
         if actions and set(actions) != {"new"}:
             raise ValueError(f"actions has only the key 'new', as in {{'new': 'T'}}, not {list(actions)}")
@@ -76,9 +76,7 @@ class Publisher:
         """For a source that can seek: returns how many rows the stream has. Send those after them."""
         return self._open.skip_published()
 
-    def send(
-        self, rows: pandas.DataFrame | Iterable[Mapping[str, Any] | Sequence[Any] | pandas.Series[Any]]
-    ) -> list[Ack]:
+    def send(self, rows: Rows) -> list[Ack]:
         """Queues all of `rows` or none, and returns the acknowledgements that have come since the last call.
 
         A row has `symbol`, `price`, `qty` and optionally `side` and `ref`: by name, in any case, if it has
@@ -92,13 +90,7 @@ class Publisher:
             raise PublishError(
                 "the last send had queued its rows when it was interrupted; close, and resume the stream"
             )
-        # A result of SQLAlchemy's has a method of that name.
-        is_frame = not callable(getattr(rows, "columns", list))
-        if is_frame and not hasattr(rows, "index"):
-            raise TypeError(
-                f"a {type(rows).__name__} that is not pandas' cannot be read; send its to_pandas()"
-            )
-        fields = (_columns if is_frame else _rows)(rows, self._kind)
+        fields = (_columns if is_frame(rows) else _rows)(rows, self._kind)
         returned: list[list[tuple[int, int, int, int, int]]] = []
         try:
             # No signal's handler can run between the call and the keeping of its result.
@@ -116,6 +108,10 @@ class Publisher:
         so a flush among them raises PublishError. `skip_published` avoids that.
         """
         return [Ack(*ack) for ack in self._open.flush()]
+
+    def amend(self, rows: Rows) -> list[AmendAck]:
+        """Busts and corrects trades, as `tickproof.amend` does. Other threads can go on sending meanwhile."""
+        return amend(self._to, rows)
 
     def close(self) -> None:
         """Flushes and ends the stream. Fails if a resumed stream was given fewer rows than it had."""
@@ -173,7 +169,7 @@ def _rows(rows: Any, kind: str | None) -> Iterator[tuple[Any, ...]]:
         if type(row) in (tuple, list) and len(row) in _PLAIN_LENGTHS:
             yield tuple(row)
             continue
-        names = tuple(row) if type(row) is dict else _names(row)
+        names = tuple(row) if type(row) is dict and None not in row else names_of(row)
         if names is None:
             if kind is not None and isinstance(row, tuple | list) and len(row) == len(_PARTS):
                 yield (*row[:-1], None, row[-1])
@@ -185,100 +181,28 @@ def _rows(rows: Any, kind: str | None) -> Iterator[tuple[Any, ...]]:
             yield tuple(row)
             continue
         if names != known:
-            # That is where `csv.DictReader` puts them.
-            if None in names:
-                raise ValueError(f"{row!r} has more fields than names; a number with a comma needs quotes")
             ignored = [name for name in names if name not in _find(names, kind)]
-            _warn_of(ignored)
+            warn_of(ignored)
             known, keys = names, (*_find(names, kind), *ignored)
-        named = row if type(row) is dict else _by_name(row, names)
+        named = row if type(row) is dict else by_name(row, names)
         yield tuple([None if key is None else named[key] for key in keys])
-
-
-def _by_name(row: Any, names: tuple[Any, ...]) -> Any:
-    named = row._asdict() if hasattr(row, "_asdict") else row
-    # A row of SQLite's would look a name up in any case.
-    if type(row).__module__ == "sqlite3" or (not hasattr(named, "keys") and _listed(row)):
-        return dict(zip(names, row, strict=True))
-    return named
-
-
-def _names(row: Any) -> tuple[Any, ...] | None:
-    """The names of a row's fields, unless it has only their positions."""
-    if type(row).__module__.partition(".")[0] == "pandas" and (
-        isinstance(row, tuple) or getattr(row, "name", None) is not None
-    ):
-        raise ValueError(
-            "the rows of itertuples() and iterrows() have lost their frame's index and types, which can "
-            "change refs and prices; use send(frame), or send(frame.iloc[start:end]) for some rows"
-        )
-    if hasattr(row, "_asdict"):
-        return tuple(row._asdict())
-    if hasattr(row, "keys"):
-        names = tuple(row.keys())
-        return (
-            None if not isinstance(row, Mapping) and all(isinstance(name, int) for name in names) else names
-        )
-    fields: tuple[str, ...] | None = getattr(getattr(row, "dtype", None), "names", None) or _listed(row)
-    if not fields and any(hasattr(row, part) for part in _REQUIRED):
-        raise ValueError(f"the names in {row!r} cannot be listed; send dicts, or tuples in the usual order")
-    return None if not fields or fields == tuple(f"f{at}" for at in range(len(fields))) else fields
-
-
-def _listed(row: Any) -> tuple[str, ...]:
-    """The names of a row of pyodbc, Spark or Snowflake, in the order of its values."""
-    if columns := getattr(row, "cursor_description", None):
-        return tuple(column[0] for column in columns)
-    return tuple(getattr(row, "__fields__", None) or getattr(row, "_fields", None) or ())
 
 
 def _columns(frame: Any, kind: str | None) -> Iterator[tuple[Any, ...]]:
     """Like `_rows`, for a frame."""
-    parts = {*_PARTS, kind.strip().lower()} if kind else set(_PARTS)
-    lacking = parts - {str(name).strip().lower() for name in frame.columns}
-    if levels := [name for name in frame.index.names if str(name).strip().lower() in lacking]:
-        frame = frame.reset_index(levels)
+    frame = with_columns(frame, (*_PARTS, kind) if kind else _PARTS)
     keys = _find(tuple(frame.columns), kind)
-    _warn_of([name for name in frame.columns if name not in keys])
-
-    def values(name: Any) -> Iterable[Any]:
-        if name is None:
-            return repeat(None, len(frame))
-        column = frame[name]
-        # A narrow float stays one, since widening it would hide its shortest digits.
-        is_plain = column.dtype.kind != "O" and hasattr(column.dtype, "itemsize")
-        held = column.dtype if is_plain else column.array[:0].to_numpy().dtype
-        is_narrow = held.kind == "f" and held.itemsize < 8
-        listed = list(column.to_numpy(f"f{held.itemsize}")) if is_narrow else column.tolist()
-        for gap in column.isna().to_numpy().nonzero()[0]:
-            listed[gap] = None
-        return listed
+    warn_of([name for name in frame.columns if name not in keys])
 
     # A total's label may be in any other text.
     others = [column for name, column in frame.items() if name not in keys]
     others += map(frame.index.get_level_values, range(frame.index.nlevels))
     labels = [other.tolist() for other in others if other.dtype.kind in "OU"]
-    return zip(*map(values, keys), *labels, strict=True)
+    return zip(*(column_values(frame, key) for key in keys), *labels, strict=True)
 
 
-@lru_cache(maxsize=64)
 def _find(names: tuple[Any, ...], kind: str | None) -> tuple[Any, ...]:
     """Each part's name among `names`, or None, and last that of the column `kind`."""
-
-    def find(part: str) -> Any:
-        sought = part.strip().lower()
-        alike = [name for name in names if isinstance(name, str) and name.strip().lower() == sought]
-        found = [name for name in alike if name == part != "action"] or alike
-        if len(found) > 1:
-            raise ValueError(f"{part} is named twice, as {found}; drop one")
-        return next(iter(found), None)
-
-    required = _REQUIRED if kind is None else (*_REQUIRED, kind)
-    if missing := [part for part in required if find(part) is None]:
-        raise ValueError(f"{' and '.join(missing)} missing among {list(names)}; rename or add the columns")
-    return (*map(find, _PARTS), None if kind is None else find(kind))
-
-
-def _warn_of(ignored: list[Any]) -> None:
-    if ignored:
-        warnings.warn(f"ignoring the columns {ignored}", stacklevel=4)
+    if kind is None:
+        return (*find(names, _PARTS, _REQUIRED), None)
+    return find(names, (*_PARTS, kind), (*_REQUIRED, kind))

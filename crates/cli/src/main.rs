@@ -15,6 +15,7 @@ mod progress;
 mod seconds;
 mod show;
 mod signals;
+mod stdin;
 mod survey;
 mod trade_file;
 mod trial;

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use indicatif::{HumanCount, ProgressBar, ProgressFinish, ProgressState, ProgressStyle};
+use tickproof_publisher::PublisherFile;
 
 /// So that the display also moves while nothing is acknowledged, as when the exchange has no leader.
 const TICK: Duration = Duration::from_millis(200);
@@ -37,4 +38,18 @@ pub fn acknowledged(done: u64, total: Option<u64>) -> ProgressBar {
 pub fn summary(trades: u64, took: Duration) -> String {
     let plural = if trades == 1 { "" } else { "s" };
     format!("{} trade{plural} in {:.1} s", HumanCount(trades), took.as_secs_f64())
+}
+
+/// Says so if the exchange takes longer than is `usual`, since it may be waited for for minutes.
+pub async fn patiently<T>(
+    credentials: &PublisherFile,
+    usual: Duration,
+    asking: impl Future<Output = T>,
+) -> T {
+    let mut asking = std::pin::pin!(asking);
+    if let Ok(answer) = tokio::time::timeout(usual, &mut asking).await {
+        return answer;
+    }
+    errln!("waiting up to {} s for the exchange at {}", credentials.patience_s, credentials.nodes.join(", "));
+    asking.await
 }

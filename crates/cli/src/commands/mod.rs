@@ -1,6 +1,8 @@
 //! The subcommands. Each module has `Args`, whose doc comment is its help, and `run(Args) -> Result<()>`,
 //! which starts the runtime that suits it.
 
+mod amend;
+mod amendments;
 mod archive;
 mod backup;
 mod bench;
@@ -50,6 +52,7 @@ commands! {
     Up => up,
     Relay => relay,
     Publish => publish,
+    Amend => amend,
     Watch => watch,
     Query => query,
     Symbols => symbols,
@@ -63,6 +66,7 @@ commands! {
     Archive => archive,
     Keys => keys,
     Kinds => kinds,
+    Amendments => amendments,
     Publishers => publishers,
     Members => members,
     Backup => backup,

@@ -30,6 +30,9 @@ enum Action {
         /// The secret file to create, for `publish --to`
         #[arg(long, value_name = "FILE")]
         out: PathBuf,
+        /// Also let it bust and correct the trades of every publisher, with `amend`
+        #[arg(long)]
+        may_amend: bool,
     },
     /// End a publisher's connections and refuse its file from now on
     Revoke(Which),
@@ -38,7 +41,11 @@ enum Action {
 #[tokio::main(flavor = "current_thread")]
 pub async fn run(args: Args) -> Result<()> {
     match args.action {
-        Action::Add { which: Which { operator, name }, out } => {
+        Action::Add { which: Which { operator, name }, out, may_amend: true } => {
+            Operator::load(operator)?.add_amender(&name, &out).await?;
+            outln!("{name} can publish and amend with {}", out.display())?;
+        }
+        Action::Add { which: Which { operator, name }, out, may_amend: false } => {
             Operator::load(operator)?.add_publisher(&name, &out).await?;
             outln!("{name} can publish with {}", out.display())?;
         }

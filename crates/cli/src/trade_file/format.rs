@@ -1,14 +1,19 @@
 //! What a file cannot say about itself, and the user says with flags.
 
 use std::collections::HashSet;
+use std::io::{self, Read};
 use std::path::Path;
 use std::str::FromStr;
 
 use encoding_rs::Encoding;
+use encoding_rs_io::DecodeReaderBytesBuilder;
 use tickproof_core::Side;
 use tickproof_publisher::{KindCodes, RowRules, clean_symbol};
 
+use super::header::Header;
+use super::layout::{Columns, Layout};
 use super::numbers::Mark;
+use super::records::Lines;
 
 /// The parts of a trade, and then what says whether the row is one, and of which kind.
 pub const PARTS: [&str; 7] = ["symbol", "price", "qty", "side", "ref", RowRules::ACTION, "kind"];
@@ -47,6 +52,20 @@ pub struct Format {
     /// Refuse any symbol that this file does not list. It has one on each line
     #[arg(long, value_name = "FILE", value_parser = read_symbols)]
     pub(super) symbols: Option<HashSet<String>>,
+    /// No row is a total, so a field such as Total or SUM belongs to a trade
+    #[arg(long)]
+    pub(super) no_totals: bool,
+    #[command(flatten)]
+    pub text: Text,
+    /// Whether the rest of a line that is cut may still come.
+    #[arg(skip)]
+    pub may_grow: bool,
+}
+
+// The flags that mean the same for every kind of file.
+#[derive(Clone, Debug, Default, clap::Args)]
+#[command(next_help_heading = "Reading the file")]
+pub struct Text {
     /// Prices are integers in units of 10^-N
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u8).range(..=18))]
     pub(super) price_scale: Option<u8>,
@@ -62,15 +81,89 @@ pub struct Format {
     /// How the text is packed [default: by the name's ending, .gz or .zst]
     #[arg(long, value_name = "KIND")]
     pub compression: Option<Compression>,
-    /// No row is a total, so a field such as Total or SUM belongs to a trade
-    #[arg(long)]
-    pub(super) no_totals: bool,
     /// The last line is whole, even without a line end
     #[arg(long)]
     pub(super) finished: bool,
-    /// Whether the rest of a line that is cut may still come.
-    #[arg(skip)]
-    pub may_grow: bool,
+}
+
+impl Text {
+    pub(super) fn lines(&self, source: impl Read + Send + 'static) -> io::Result<Lines> {
+        let source: Box<dyn Read + Send> = match self.compression {
+            None => Box::new(source),
+            Some(Compression::Gzip) => Box::new(flate2::read::MultiGzDecoder::new(source)),
+            Some(Compression::Zstd) => Box::new(zstd::Decoder::new(source)?),
+        };
+        // Unless asked to transcode, bytes pass unchanged, so damage in UTF-8 is reported and not replaced.
+        let encoding = self.encoding.filter(|encoding| *encoding != encoding_rs::UTF_8);
+        let mut decoder = DecodeReaderBytesBuilder::new();
+        decoder.encoding(encoding).utf8_passthru(true).strip_bom(true).bom_override(true);
+        Ok(Lines::new(Box::new(decoder.build(source))))
+    }
+}
+
+impl Layout for Format {
+    const ROW: &str = "a trade";
+    const PARTS: &[&str] = &PARTS;
+    const NUMBERS: [usize; 2] = NUMBERS;
+    const SIGNED: [usize; 2] = NUMBERS;
+    const USUAL_HEADER: &str = "symbol,price,qty";
+    const WITHOUT_HEADER: &str =
+        "give --no-header, and the columns' positions as in --columns symbol=1,price=2,qty=3";
+
+    fn text(&self) -> &Text {
+        &self.text
+    }
+
+    fn given_name(&self, part: usize) -> Option<&str> {
+        self.columns.0[part].as_deref().or((part == KIND).then_some(""))
+    }
+
+    fn is_required(&self, part: usize) -> bool {
+        NUMBERS.contains(&part) || part == SYMBOL && self.symbol.is_none()
+    }
+
+    fn has_header(&self) -> bool {
+        !self.no_header
+    }
+
+    fn position(&self, part: usize) -> Result<usize, String> {
+        let unnamed = self.columns.0.iter().all(Option::is_none) && self.symbol.is_none();
+        let position = if unnamed { Some(part + 1) } else { self.name(part).parse().ok() };
+        position.and_then(|position: usize| position.checked_sub(1)).ok_or_else(|| {
+            let or = if part == SYMBOL { ", or --symbol NAME" } else { "" };
+            format!("--no-header needs --columns {}=POSITION, counted from 1{or}", PARTS[part])
+        })
+    }
+
+    fn other_remedy(&self, missing: &[usize]) -> &'static str {
+        if missing.contains(&SYMBOL) { "give a file of one symbol --symbol NAME, and otherwise " } else { "" }
+    }
+
+    fn actions(&self, headings: &[String], columns: &Columns) -> Result<Vec<usize>, &'static str> {
+        if self.symbol.is_some() && columns[SYMBOL].is_some() {
+            return Err("it has a symbol column; leave out --symbol, or add --columns symbol=");
+        }
+        // No flag gets a column of this name ignored, but it may hold a part of the trade, such as its side.
+        let is_action = |at: &usize| {
+            headings[*at].eq_ignore_ascii_case(PARTS[ACTION]) && !columns[..ACTION].contains(&Some(*at))
+                || self.is_needed(ACTION) && columns[ACTION] == Some(*at)
+        };
+        Ok((0..headings.len()).filter(is_action).collect())
+    }
+
+    fn is_whole(&self, header: &Header, last: usize, word: &str, is_quoted: bool) -> bool {
+        let holds = |part: usize| header.columns[part] == Some(last);
+        // In text, what looks like the closing quote may be the first of two that stand for one.
+        let is_text = holds(SYMBOL) || holds(REF) || holds(KIND);
+        let may_go_on = NUMBERS.into_iter().any(holds)
+            || holds(SIDE) && !self.sides.is_whole(word)
+            || header.actions.contains(&last) && !word.eq_ignore_ascii_case("new");
+        !is_text && (is_quoted || !may_go_on)
+    }
+
+    fn could_be_row<'a>(&self, text: impl Fn(usize) -> &'a str) -> bool {
+        self.sides.side(text(SIDE)).is_some()
+    }
 }
 
 impl Format {
@@ -143,17 +236,26 @@ impl FromStr for ColumnNames {
     type Err = String;
 
     fn from_str(text: &str) -> Result<Self, String> {
-        let mut names = Self::default();
-        for (part, name) in pairs(text, &PARTS, "symbol=Ticker,qty=Size")? {
-            if name.is_empty() && matches!(PARTS[part], "price" | "qty") {
-                return Err(format!("{} needs a column", PARTS[part]));
-            }
-            if names.0[part].replace(name.into()).is_some() {
-                return Err(format!("{} is given twice", PARTS[part]));
-            }
-        }
-        Ok(names)
+        column_names(text, PARTS, &NUMBERS).map(Self)
     }
+}
+
+/// Reads `--columns`, in which the `required` parts cannot be left without a column.
+pub(super) fn column_names<const N: usize>(
+    text: &str,
+    parts: [&str; N],
+    required: &[usize],
+) -> Result<[Option<String>; N], String> {
+    let mut names = [const { None }; N];
+    for (part, name) in pairs(text, &parts, "symbol=Ticker,qty=Size")? {
+        if name.is_empty() && required.contains(&part) {
+            return Err(format!("{} needs a column", parts[part]));
+        }
+        if names[part].replace(name.into()).is_some() {
+            return Err(format!("{} is given twice", parts[part]));
+        }
+    }
+    Ok(names)
 }
 
 /// `--actions`: the words for a new trade.

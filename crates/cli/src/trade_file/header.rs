@@ -2,7 +2,7 @@
 
 use anyhow::{Result, bail};
 
-use super::format::{ACTION, Format, KIND, NUMBERS, PARTS, SYMBOL};
+use super::layout::{Columns, Layout};
 use super::numbers::is_number;
 use super::records::{Lines, Record};
 use super::{OPEN_QUOTE, bad_line, quoted, unpadded};
@@ -14,14 +14,9 @@ const MAX_TITLE_LINES: u64 = 100;
 const MAX_HEADING_BYTES: usize = 1 << 16;
 pub const SEPARATORS: [u8; 4] = *b",;\t|";
 
-/// For each of [`PARTS`], its field.
-type Columns = [Option<usize>; PARTS.len()];
-
-const NO_HEADER: &str = "this looks like a trade, so the file has no header; give --no-header, and the \
-                         columns' positions as in --columns symbol=1,price=2,qty=3";
-
 pub struct Header {
     pub separator: u8,
+    pub parts: &'static [&'static str],
     pub columns: Columns,
     /// The fields that say whether a row is a new trade.
     pub actions: Vec<usize>,
@@ -66,12 +61,12 @@ impl Candidate {
         !self.is_open && self.filled() == 0
     }
 
-    /// Whether it has a trade, perhaps behind a stray quote.
-    fn holds_trade(&self, columns: &Columns) -> bool {
+    /// Whether it has a row, perhaps behind a stray quote.
+    fn holds_row<L: Layout>(&self, columns: &Columns) -> bool {
         let bare = self.text.iter().copied().filter(|byte| *byte != b'"').collect();
-        self.is_trade(columns)
+        self.is_row::<L>(columns)
             || self.is_open
-                && Self::new(bare, self.line, self.separator).is_ok_and(|bare| bare.is_trade(columns))
+                && Self::new(bare, self.line, self.separator).is_ok_and(|bare| bare.is_row::<L>(columns))
     }
 
     fn filled(&self) -> usize {
@@ -84,101 +79,88 @@ impl Candidate {
         self.filled() > 2 && filled.enumerate().all(|(at, field)| *field == at.to_string())
     }
 
-    fn is_trade(&self, columns: &Columns) -> bool {
+    fn is_row<L: Layout>(&self, columns: &Columns) -> bool {
         let field = |part: usize| columns[part].and_then(|column| self.fields.get(column));
-        NUMBERS.into_iter().all(|part| field(part).is_some_and(|text| is_number(text)))
+        L::NUMBERS.into_iter().all(|part| field(part).is_some_and(|text| is_number(text)))
             && !self.counts_columns()
     }
 
     /// Where the column for `part` is, if this is the header.
-    fn places(&self, part: usize, format: &Format) -> Vec<usize> {
-        let name = name(part, format);
+    fn places<L: Layout>(&self, part: usize, layout: &L) -> Vec<usize> {
+        let name = layout.name(part);
         let named = |is_named: &dyn Fn(&str) -> bool| {
             Vec::from_iter(
                 (0..self.fields.len()).filter(|at| !name.is_empty() && is_named(&self.fields[*at])),
             )
         };
         // Case tells columns apart only in a name that the user has spelt.
-        let exact = named(&|field| format.columns.0[part].is_some() && field == name);
+        let exact = named(&|field| layout.given_name(part).is_some() && field == name);
         if exact.is_empty() { named(&|field| field.to_lowercase() == name.to_lowercase()) } else { exact }
     }
 
     /// The parts that need a column, and have none if this is the header.
-    fn missing(&self, format: &Format) -> Vec<usize> {
-        (0..PARTS.len())
-            .filter(|part| is_needed(*part, format) && self.places(*part, format).is_empty())
+    fn missing<L: Layout>(&self, layout: &L) -> Vec<usize> {
+        (0..L::PARTS.len())
+            .filter(|part| layout.is_needed(*part) && self.places(*part, layout).is_empty())
             .collect()
     }
 }
 
-fn name(part: usize, format: &Format) -> &str {
-    format.columns.0[part].as_deref().unwrap_or(if part == KIND { "" } else { PARTS[part] })
-}
-
-fn is_needed(part: usize, format: &Format) -> bool {
-    NUMBERS.contains(&part)
-        || part == SYMBOL && format.symbol.is_none()
-        || format.columns.0[part].as_ref().is_some_and(|name| !name.is_empty())
-}
-
 impl Header {
     /// Reads up to and including the header, if there is one.
-    pub fn find(lines: &mut Lines, format: &Format) -> Result<Self> {
-        if format.kinds.is_some() && !format.has_kinds() {
-            bail!(BadInput("--kinds needs the column that it reads, as in --columns kind=COND".into()));
-        }
+    pub fn find<L: Layout>(lines: &mut Lines, layout: &L) -> Result<Self> {
         let (mut line, mut above, mut open) = (Vec::new(), Vec::new(), Vec::<Candidate>::new());
         while lines.number < MAX_TITLE_LINES && lines.next(&mut line)? {
             let alone = Candidate::all(&line, lines.number)?;
-            if format.no_header && !alone.iter().any(Candidate::is_blank) {
+            if !layout.has_header() && !alone.iter().any(Candidate::is_blank) {
                 lines.again = Some(line);
-                return Self::by_position(&alone, format);
+                return Self::by_position(&alone, layout);
             }
             let go_on = |start: Candidate| {
                 Candidate::new([&start.text[..], &line].concat(), start.line, start.separator)
             };
             let joined: Vec<_> = open.drain(..).map(go_on).collect::<Result<_>>()?;
             let mut candidates = joined.iter().chain(&alone);
-            if let Some(header) = candidates.find(|it| !it.is_open && it.missing(format).is_empty()) {
+            if let Some(header) = candidates.find(|it| !it.is_open && it.missing(layout).is_empty()) {
                 if header.line < lines.number {
                     above.extend(alone.iter().cloned());
                 }
-                return Self::by_name(header, &above, format);
+                return Self::by_name(header, &above, layout);
             }
             open.extend(joined.into_iter().filter(|it| it.is_open && it.text.len() < MAX_HEADING_BYTES));
             open.extend(alone.iter().filter(|it| it.is_open).cloned());
             above.extend(alone);
         }
-        if let Some(header) = above.iter().find(|it| it.is_open && it.missing(format).is_empty()) {
+        if let Some(header) = above.iter().find(|it| it.is_open && it.missing(layout).is_empty()) {
             bail!(bad_line(header.line, OPEN_QUOTE));
         }
-        Err(not_found(&above, format))
+        Err(not_found(&above, layout))
     }
 
-    fn by_name(header: &Candidate, above: &[Candidate], format: &Format) -> Result<Self> {
-        let mut columns = [None; PARTS.len()];
+    fn by_name<L: Layout>(header: &Candidate, above: &[Candidate], layout: &L) -> Result<Self> {
+        let mut columns = Columns::default();
         for (part, column) in columns.iter_mut().enumerate() {
-            let places = header.places(part, format);
+            let places = header.places(part, layout);
             if places.len() > 1 {
                 bail!(bad_line(
                     header.line,
                     format!(
                         "two columns are named {:?}; rename one, or give its exact spelling with --columns {}=NAME",
-                        name(part, format),
-                        PARTS[part]
+                        layout.name(part),
+                        L::PARTS[part]
                     )
                 ));
             }
             *column = places.first().copied();
         }
-        if header.is_trade(&columns) {
-            bail!(bad_line(header.line, NO_HEADER));
+        if header.is_row::<L>(&columns) {
+            bail!(bad_line(header.line, no_header::<L>()));
         }
-        if let Some(row) = above.iter().find(|row| row.holds_trade(&columns)) {
+        if let Some(row) = above.iter().find(|row| row.holds_row::<L>(&columns)) {
             bail!(if row.line < header.line {
                 bad_line(
                     row.line,
-                    format!("this looks like a trade, but the header is on line {}", header.line),
+                    format!("this looks like {}, but the header is on line {}", L::ROW, header.line),
                 )
             } else {
                 bad_line(header.line, OPEN_QUOTE)
@@ -186,62 +168,43 @@ impl Header {
         }
         let title = above.iter().filter(|row| row.line < header.line && row.separator == header.separator);
         let title = title.flat_map(|row| row.fields.concat().into_bytes()).collect();
-        Ok(Self { title, ..Self::new(header, columns, format, |at| quoted(&header.fields[at]))? })
+        Ok(Self { title, ..Self::new(header, columns, layout, |at| quoted(&header.fields[at]))? })
     }
 
-    fn by_position(first_row: &[Candidate], format: &Format) -> Result<Self> {
-        let mut columns = [None; PARTS.len()];
-        let unnamed = format.columns.0.iter().all(Option::is_none) && format.symbol.is_none();
-        for part in (0..PARTS.len()).filter(|part| is_needed(*part, format)) {
-            let position = if unnamed { Some(part + 1) } else { name(part, format).parse().ok() };
-            let Some(column) = position.and_then(|position: usize| position.checked_sub(1)) else {
-                let or = if part == SYMBOL { ", or --symbol NAME" } else { "" };
-                bail!(BadInput(format!(
-                    "--no-header needs --columns {}=POSITION, counted from 1{or}",
-                    PARTS[part]
-                )));
-            };
-            columns[part] = Some(column);
+    fn by_position<L: Layout>(first_row: &[Candidate], layout: &L) -> Result<Self> {
+        let mut columns = Columns::default();
+        for part in (0..L::PARTS.len()).filter(|part| layout.is_needed(*part)) {
+            columns[part] = Some(layout.position(part).map_err(BadInput)?);
         }
         let width = columns.iter().flatten().max().map_or(0, |last| last + 1);
         // Commas come last, as they may be decimal marks.
         let Some(row) =
-            first_row.iter().rev().find(|row| row.fields.len() >= width && row.is_trade(&columns))
+            first_row.iter().rev().find(|row| row.fields.len() >= width && row.is_row::<L>(&columns))
         else {
-            if first_row.iter().any(|row| row.is_open && row.holds_trade(&columns)) {
+            if first_row.iter().any(|row| row.is_open && row.holds_row::<L>(&columns)) {
                 bail!(bad_line(first_row[0].line, OPEN_QUOTE));
             }
             let advice = "check the positions in --columns, or leave out --no-header if this is one";
-            bail!(bad_line(first_row[0].line, format!("this is not a trade in those columns; {advice}")));
+            bail!(bad_line(first_row[0].line, format!("this is not {} in those columns; {advice}", L::ROW)));
         };
-        let header = Self::new(row, columns, format, |at| (at + 1).to_string())?;
+        let header = Self::new(row, columns, layout, |at| (at + 1).to_string())?;
         Ok(Self { named_width: width, ..header })
     }
 
-    fn new(
+    fn new<L: Layout>(
         line: &Candidate,
         columns: Columns,
-        format: &Format,
+        layout: &L,
         show: impl Fn(usize) -> String,
     ) -> Result<Self> {
-        if format.symbol.is_some() && columns[SYMBOL].is_some() {
-            bail!(bad_line(
-                line.line,
-                "it has a symbol column; leave out --symbol, or add --columns symbol="
-            ));
-        }
         let Candidate { separator, padded, ref fields, .. } = *line;
         let named_width = fields.iter().rposition(|field| !field.is_empty()).map_or(0, |last| last + 1);
-        // No flag gets a column of this name ignored, but it may hold a part of the trade, such as its side.
-        let is_action = |at: &usize| {
-            fields[*at].eq_ignore_ascii_case(PARTS[ACTION]) && !columns[..ACTION].contains(&Some(*at))
-                || is_needed(ACTION, format) && columns[ACTION] == Some(*at)
-        };
-        let actions = Vec::from_iter((0..fields.len()).filter(is_action));
+        let actions = layout.actions(fields, &columns).map_err(|cause| bad_line(line.line, cause))?;
         let is_ignored = |at: &usize| !columns.contains(&Some(*at)) && !actions.contains(at);
         let ignored = (0..named_width).filter(is_ignored).map(show).collect();
         Ok(Self {
             separator,
+            parts: L::PARTS,
             columns,
             actions,
             ignored,
@@ -253,14 +216,22 @@ impl Header {
     }
 }
 
+fn no_header<L: Layout>() -> String {
+    format!("this looks like {}, so the file has no header; {}", L::ROW, L::WITHOUT_HEADER)
+}
+
 /// Describes the line that came closest to being a header.
-fn not_found(candidates: &[Candidate], format: &Format) -> anyhow::Error {
+fn not_found<L: Layout>(candidates: &[Candidate], layout: &L) -> anyhow::Error {
     let distance =
-        |candidate: &&Candidate| (candidate.missing(format).len(), usize::MAX - candidate.filled());
+        |candidate: &&Candidate| (candidate.missing(layout).len(), usize::MAX - candidate.filled());
     let Some(closest) = candidates.iter().filter(|candidate| candidate.filled() > 0).min_by_key(distance)
     else {
-        return BadInput("it is empty; a trade file starts with a header such as symbol,price,qty".into())
-            .into();
+        return BadInput(format!(
+            "it is empty; {} file starts with a header such as {}",
+            L::ROW,
+            L::USUAL_HEADER
+        ))
+        .into();
     };
     if candidates
         .iter()
@@ -271,21 +242,17 @@ fn not_found(candidates: &[Candidate], format: &Format) -> anyhow::Error {
                       UTF-16 without a byte-order mark needs --encoding utf-16le or utf-16be";
         return BadInput(format!("it is not text; {advice}")).into();
     }
-    if closest.fields.iter().filter(|field| is_number(field)).count() >= NUMBERS.len()
+    if closest.fields.iter().filter(|field| is_number(field)).count() >= L::NUMBERS.len()
         && !closest.counts_columns()
     {
-        return bad_line(closest.line, NO_HEADER);
+        return bad_line(closest.line, no_header::<L>());
     }
-    let missing = closest.missing(format);
-    let wanted: Vec<_> = missing.iter().map(|part| format!("{:?}", name(*part, format))).collect();
-    let flag: Vec<_> = missing.iter().map(|part| format!("{}=NAME", PARTS[*part])).collect();
+    let missing = closest.missing(layout);
+    let wanted: Vec<_> = missing.iter().map(|part| format!("{:?}", layout.name(*part))).collect();
+    let flag: Vec<_> = missing.iter().map(|part| format!("{}=NAME", L::PARTS[*part])).collect();
     let shown: Vec<_> = closest.fields.iter().take(30).map(|field| quoted(field)).collect();
     let (wanted, flag, shown) = (wanted.join(" or "), flag.join(","), shown.join(", "));
-    let one = if missing.contains(&SYMBOL) {
-        "give a file of one symbol --symbol NAME, and otherwise "
-    } else {
-        ""
-    };
+    let one = layout.other_remedy(&missing);
     let shown = tickproof_core::secret::hide_keys(&shown);
     bad_line(
         closest.line,

@@ -2,6 +2,7 @@ use std::io::Cursor;
 
 use clap::Parser;
 
+use super::format::Text;
 use super::numbers::Mark;
 use super::*;
 
@@ -11,7 +12,8 @@ const CLEAN: &str = "symbol,price,qty,side,ref\nCOPPER,9101.5,1500,buy,a 1\nOIL,
 fn read(file: impl AsRef<[u8]>, format: &Format) -> String {
     let open = || Ok(Cursor::new(file.as_ref().to_vec()));
     let rewrite = || -> Result<Vec<u8>> {
-        let ((), mut reader) = Reader::check(open, &Format { finished: true, ..format.clone() }, |(), _| {})?;
+        let text = Text { finished: true, ..format.text.clone() };
+        let ((), mut reader) = Reader::check(open, &Format { text, ..format.clone() }, |(), _| {})?;
         let mut out = Vec::new();
         let mut writer = Writer::new(&mut out)?;
         while let Some(Row { trade, .. }) = reader.next_row()? {
@@ -25,7 +27,10 @@ fn read(file: impl AsRef<[u8]>, format: &Format) -> String {
 
 fn prices(texts: &[&str], decimal: Option<Mark>) -> String {
     let rows: String = texts.iter().map(|price| format!("A;{price};1\n")).collect();
-    let out = read(format!("symbol;price;qty\n{rows}"), &Format { decimal, ..Format::default() });
+    let out = read(
+        format!("symbol;price;qty\n{rows}"),
+        &Format { text: Text { decimal, ..Text::default() }, ..Format::default() },
+    );
     out.replace("symbol,price,qty,side,ref\n", "").replace("A,", "").replace(",1,,\n", " ").trim().into()
 }
 
@@ -69,7 +74,13 @@ fn a_legacy_encoding_needs_its_name() {
     let file = encoding_rs::WINDOWS_1252.encode(CLEAN).0;
     assert!(read(&file, &Format::default()).starts_with("line 3: the ref is not UTF-8"));
     assert_eq!(
-        read(&file, &Format { encoding: Some(encoding_rs::WINDOWS_1252), ..Format::default() }),
+        read(
+            &file,
+            &Format {
+                text: Text { encoding: Some(encoding_rs::WINDOWS_1252), ..Text::default() },
+                ..Format::default()
+            }
+        ),
         CLEAN
     );
 }

@@ -25,9 +25,9 @@ impl<W: Write> Writer<W> {
     }
 
     pub fn write_as(&mut self, kind: Option<TradeKind>, trade: &Submission<'_>) -> io::Result<()> {
-        self.text(trade.symbol)?;
+        write_text(&mut self.0, trade.symbol)?;
         write!(self.0, ",{},{},{},", trade.price, trade.qty, trade.side.name().unwrap_or(""))?;
-        self.text(trade.reference)?;
+        write_text(&mut self.0, trade.reference)?;
         kind.iter().try_for_each(|kind| write!(self.0, ",{kind}"))?;
         self.0.write_all(b"\n")
     }
@@ -35,12 +35,12 @@ impl<W: Write> Writer<W> {
     pub fn flush(&mut self) -> io::Result<()> {
         self.0.flush()
     }
+}
 
-    fn text(&mut self, text: &str) -> io::Result<()> {
-        if text.contains([',', '"', '\n', '\r']) {
-            write!(self.0, "\"{}\"", text.replace('"', "\"\""))
-        } else {
-            self.0.write_all(text.as_bytes())
-        }
+pub(super) fn write_text(out: &mut impl Write, text: &str) -> io::Result<()> {
+    if text.contains([',', '"', '\n', '\r']) {
+        write!(out, "\"{}\"", text.replace('"', "\"\""))
+    } else {
+        out.write_all(text.as_bytes())
     }
 }

@@ -12,9 +12,9 @@ use tickproof_publisher::Beginning;
 use super::first_rows::FirstRows;
 use super::frozen::Frozen;
 use super::names::Contents;
-use super::stdin::Stdin;
 use crate::exit::{BadInput, UnendedLine, bad_input};
 use crate::progress;
+use crate::stdin::Stdin;
 use crate::trade_file::{Compression, Format, Reader, Row};
 
 const GROWING: &str = "publish a growing file with --stream NAME --resume";
@@ -34,9 +34,9 @@ pub struct Input {
 impl Input {
     /// `may_grow` says that a file may still be being written.
     pub fn open(path: &Path, format: &Format, may_grow: bool) -> Result<Self> {
-        let name = if path == Path::new("-") { "standard input".into() } else { path.display().to_string() };
+        let name = Stdin::name_or(path);
         let mut format = format.clone();
-        format.compression = format.compression.or(Compression::of(path));
+        format.text.compression = format.text.compression.or(Compression::of(path));
         format.may_grow = may_grow;
         let (checked, reader) = Self::start(path, format).with_context(|| name.clone())?;
         if !reader.ignored().is_empty() {

@@ -9,7 +9,6 @@ mod frozen;
 mod input;
 mod names;
 mod outbox;
-mod stdin;
 mod stream;
 
 use std::num::NonZeroU64;
@@ -272,14 +271,8 @@ fn check_recorded(file: &AckFile, published: &Published) -> Result<()> {
     )))
 }
 
-/// Says so if the exchange is slow to answer, since it may be waited for for minutes.
 async fn patiently<T>(credentials: &PublisherFile, asking: impl Future<Output = T>) -> T {
-    let mut asking = std::pin::pin!(asking);
-    if let Ok(answer) = tokio::time::timeout(Duration::from_secs(2), &mut asking).await {
-        return answer;
-    }
-    errln!("waiting up to {} s for the exchange at {}", credentials.patience_s, credentials.nodes.join(", "));
-    asking.await
+    progress::patiently(credentials, Duration::from_secs(2), asking).await
 }
 
 /// Repeated acknowledgements are held back until the input has shown that their rows are its own.

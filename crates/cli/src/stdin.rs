@@ -3,12 +3,18 @@
 use std::fs::File;
 use std::io::{self, Read};
 use std::os::fd::AsFd;
+use std::path::Path;
 
 use rustix::event::{PollFd, PollFlags, poll};
 
 pub struct Stdin;
 
 impl Stdin {
+    /// What to call the input at `path`, where `-` is this one.
+    pub fn name_or(path: &Path) -> String {
+        if path == Path::new("-") { "standard input".into() } else { path.display().to_string() }
+    }
+
     pub fn file() -> io::Result<File> {
         io::stdin().as_fd().try_clone_to_owned().map(File::from)
     }

@@ -1,0 +1,239 @@
+//! Reads and writes files of busts and corrections.
+
+use std::io::{self, BufWriter, Cursor, Write};
+use std::sync::Arc;
+
+use anyhow::{Result, bail};
+use tickproof_core::Seq;
+use tickproof_publisher::{Amendment, MAX_AMENDMENTS};
+
+use super::format::{Text, column_names};
+use super::header::Header;
+use super::layout::Layout;
+use super::numbers::is_number;
+use super::table::Table;
+use super::writer::write_text;
+use super::{bad_line, quoted, unpadded};
+
+const PARTS: [&str; 8] = Amendment::COLUMNS;
+
+/// Places among [`PARTS`].
+const ACTION: usize = 0;
+const SEQ: usize = 1;
+const SYMBOL: usize = 2;
+const WAS: [usize; 2] = [3, 4];
+const NOW: [usize; 2] = [5, 6];
+const ID: usize = 7;
+const REQUIRED: [usize; 5] = [ACTION, SEQ, SYMBOL, WAS[0], WAS[1]];
+
+type ColumnNames = [Option<String>; PARTS.len()];
+
+#[derive(Clone, Debug, Default, clap::Args)]
+#[command(next_help_heading = "Reading the file")]
+pub struct Format {
+    /// The header's names for action, seq, symbol, was_price, was_qty, price, qty and id, where they differ. `id=`
+    /// ignores a column
+    #[arg(long, value_name = "seq=A,was_price=B,...", default_value = "", hide_default_value = true)]
+    #[arg(value_parser = |text: &str| column_names(text, PARTS, &REQUIRED))]
+    columns: ColumnNames,
+    #[command(flatten)]
+    pub text: Text,
+}
+
+impl Layout for Format {
+    const ROW: &str = "an amendment";
+    const PARTS: &[&str] = &PARTS;
+    const NUMBERS: [usize; 2] = WAS;
+    const SIGNED: [usize; 2] = NOW;
+    const USUAL_HEADER: &str = "action,seq,symbol,was_price,was_qty,price,qty";
+    const WITHOUT_HEADER: &str = "add one, such as action,seq,symbol,was_price,was_qty,price,qty";
+
+    fn text(&self) -> &Text {
+        &self.text
+    }
+
+    fn given_name(&self, part: usize) -> Option<&str> {
+        self.columns[part].as_deref()
+    }
+
+    fn is_required(&self, part: usize) -> bool {
+        REQUIRED.contains(&part)
+    }
+
+    /// The exchange compares the symbol and the old values with the trade, so it finds a cut in one of those.
+    fn is_whole(&self, header: &Header, last: usize, word: &str, is_quoted: bool) -> bool {
+        let holds = |part: usize| header.columns[part] == Some(last);
+        !holds(ID) && (is_quoted || word.is_empty() || ![SEQ, NOW[0], NOW[1]].into_iter().any(holds))
+    }
+
+    fn could_be_row<'a>(&self, text: impl Fn(usize) -> &'a str) -> bool {
+        [SEQ, WAS[0], WAS[1]].into_iter().all(|part| is_number(text(part)))
+    }
+}
+
+/// What a file holds.
+#[derive(Default)]
+pub struct Contents {
+    pub rows: Vec<Amendment>,
+    /// The line on which each row starts.
+    pub lines: Vec<u64>,
+    /// The other columns, as they are to be shown.
+    pub ignored: Vec<String>,
+}
+
+/// Reads a whole file. Any row can settle an ambiguous one, not only those above.
+pub fn read(bytes: &Arc<[u8]>, format: &Format) -> Result<Contents> {
+    let open = || {
+        let mut lines = format.text.lines(Cursor::new(bytes.clone()))?;
+        Header::find(&mut lines, format).map(|header| Table::new(lines, header, format))
+    };
+    let (mut first, mut second) = (open()?, open()?);
+    read_rows(&mut first, format, true)?;
+    second.learnt = first.learnt;
+    if let Some(line) = first.learnt.unended {
+        bail!(bad_line(line, "it has no line end, so it may be cut short; give --finished if it is whole"));
+    }
+    read_rows(&mut second, format, false)
+}
+
+fn read_rows(table: &mut Table, format: &Format, passes_over_doubts: bool) -> Result<Contents> {
+    let mut contents = Contents { ignored: table.header.ignored.clone(), ..Contents::default() };
+    for _ in 0..=MAX_AMENDMENTS {
+        match next_row(table, format) {
+            Ok(Some((line, row))) => {
+                contents.lines.push(line);
+                contents.rows.push(row);
+            }
+            Ok(None) => return Ok(contents),
+            Err(_) if passes_over_doubts && std::mem::take(&mut table.undecided) => {}
+            Err(error) => return Err(error),
+        }
+    }
+    Err(too_many())
+}
+
+pub fn too_many() -> anyhow::Error {
+    crate::exit::bad_input(format!("it is too long; split it into files of at most {MAX_AMENDMENTS} rows"))
+}
+
+fn next_row(table: &mut Table, format: &Format) -> Result<Option<(u64, Amendment)>> {
+    let (Some(line), flags) = (table.next_record(format)?, &format.text) else { return Ok(None) };
+    let [has_price, has_qty] =
+        NOW.map(|part| !table.text(line, part).is_ok_and(|text| unpadded(text).is_empty()));
+    // All are read before any fails, since each may show how the file writes numbers.
+    let (seq, was) =
+        (read_seq(table, line), (table.price(line, WAS[0], flags), table.qty(line, WAS[1], flags)));
+    let price = has_price.then(|| table.price(line, NOW[0], flags)).transpose();
+    let qty = has_qty.then(|| table.qty(line, NOW[1], flags)).transpose();
+    let text = |part| table.text(line, part).map(unpadded);
+    let row =
+        Amendment::from_row(text(ACTION)?, seq?, text(SYMBOL)?, (was.0?, was.1?), (price?, qty?), text(ID)?);
+    Ok(Some((line, row.map_err(|error| bad_line(line, error))?)))
+}
+
+fn read_seq(table: &mut Table, line: u64) -> Result<Seq> {
+    let text = unpadded(table.text(line, SEQ)?);
+    if is_number(text) && text.contains(['e', 'E']) {
+        let advice = "a spreadsheet may have rounded it; save that column with all its digits";
+        bail!(bad_line(line, format!("seq {} has an exponent, so {advice}", quoted(text))));
+    }
+    table.read(line, SEQ, false, |digits| {
+        let (whole, fraction) = digits.split_once('.').unwrap_or((digits, ""));
+        let number = whole.parse().ok().filter(|_| fraction.bytes().all(|digit| digit == b'0'));
+        number.map(Seq).ok_or_else(|| "is not a trade's sequence number".into())
+    })
+}
+
+/// Writes standard CSV.
+pub fn write(out: impl Write, rows: &[Amendment]) -> io::Result<()> {
+    let out = &mut BufWriter::new(out);
+    writeln!(out, "{}", PARTS.join(","))?;
+    for row in rows {
+        write!(out, "{},{},", row.action(), row.seq.0)?;
+        write_text(out, &row.symbol)?;
+        let now = row.now.map_or(",".into(), |(price, qty)| format!("{price},{qty}"));
+        write!(out, ",{},{},{now},", row.was.0, row.was.1)?;
+        write_text(out, &row.id)?;
+        writeln!(out)?;
+    }
+    out.flush()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const CLEAN: &str = "action,seq,symbol,was_price,was_qty,price,qty,id\n\
+                         bust,1017,COPPER,91015,2,,,\ncorrect,1018,COPPER,9001.5,1500,9101.5,3,Zürich\n";
+
+    fn understood(file: &str, format: &Format) -> String {
+        let mut out = Vec::new();
+        match read(&file.as_bytes().into(), format) {
+            Ok(contents) => {
+                write(&mut out, &contents.rows).map(|()| String::from_utf8(out).unwrap()).unwrap()
+            }
+            Err(error) => error.to_string(),
+        }
+    }
+
+    #[test]
+    fn every_way_of_saving_a_file_gives_the_same_amendments() {
+        let european = CLEAN.replace(',', ";").replace('.', ",");
+        for file in [
+            CLEAN.into(),
+            format!("\u{feff}Breaks of 4 January\n\n{}", CLEAN.replace('\n', "\r\n")),
+            CLEAN.replace(',', ", ").replace("bust", "Bust").replace("was_qty", "WAS_QTY"),
+            CLEAN.replace('\n', ",\n,,,\n"),
+            CLEAN.replace("1017", "\"1,017\"").replace("1018", "1018.0"),
+            european.replace("1017", "1.017").replace("1500", "1.500").replace("9101,", "9.101,"),
+            european,
+        ] {
+            assert_eq!(understood(&file, &Format::default()), CLEAN, "{file}");
+        }
+        let columns = column_names("seq=No,id=Ticket", PARTS, &REQUIRED).unwrap();
+        let renamed = CLEAN.replace("seq", "No").replace(",id", ",Ticket");
+        assert_eq!(understood(&renamed, &Format { columns, ..Format::default() }), CLEAN);
+    }
+
+    #[test]
+    fn a_row_with_two_readings_or_none_is_refused_with_its_line() {
+        for (rows, error) in [
+            ("cancel,1,A,1,1,,\n", "line 2: the action \"cancel\" is not bust or correct"),
+            ("bust,1,A,1,1,,\n\nbust,2,A,5,10,5,4\n", "line 4: a bust removes the whole trade"),
+            ("correct,1,A,1,1,2,\n", "line 2: a correction needs both"),
+            ("bust,1.23457E+11,A,1,1,,\n", "line 2: seq \"1.23457E+11\" has an exponent"),
+            ("bust,1.5,A,1,1,,\n", "line 2: seq \"1.5\" is not a trade's"),
+            ("bust,-1,A,1,1,,\n", "line 2: seq \"-1\" is not a trade's"),
+            ("bust,1,A,,1,,\n", "line 2: was_price \"\" is not a decimal"),
+            ("correct,1,A,1,1,\"1,500\",1\n", "line 2: price \"1,500\" may have decimals or thousands"),
+            ("correct,1,A,1,1,110'165,1\n", "line 2: price \"110'165\" may be in 32nds"),
+            ("correct,1,A,1,1,9101,5,3\n", "line 2: expected 7 fields, found 8"),
+            ("correct,1,A,1,1,2,25", "line 2: it has no line end"),
+        ] {
+            let said = understood(&format!("{}\n{rows}", Format::USUAL_HEADER), &Format::default());
+            assert!(said.starts_with(error), "{said}");
+        }
+        for (file, error) in [
+            ("", "it is empty; an amendment file starts with a header"),
+            ("bust,1,A,1,1,,\n", "line 1: this looks like an amendment, so the file has no header"),
+            ("symbol,price,qty\nA,1,1\n", "line 1: no column is named \"action\" or \"seq\""),
+            (
+                &format!("{}\ncorrect,1,A,1,1,9101,5,3,\n", PARTS.join(",")),
+                "line 2: expected 8 fields, found 9, so",
+            ),
+        ] {
+            let said = understood(file, &Format::default());
+            assert!(said.starts_with(error), "{said}");
+        }
+    }
+
+    #[test]
+    fn busts_need_no_columns_for_new_values_and_no_last_line_end() {
+        for file in [
+            "action,seq,symbol,was_price,was_qty\nbust,1,A,2,3",
+            "action,seq,symbol,was_price,was_qty,price,qty\nbust,1,A,2,3,,",
+        ] {
+            assert!(understood(file, &Format::default()).ends_with("id\nbust,1,A,2,3,,,\n"));
+        }
+    }
+}

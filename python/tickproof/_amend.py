@@ -1,0 +1,76 @@
+"""Busts and corrects trades that are signed."""
+
+from __future__ import annotations
+
+import warnings
+from collections.abc import Iterator
+from os import PathLike
+from typing import TYPE_CHECKING, Any, NamedTuple
+
+from . import _native
+from ._tables import by_name, column_values, find, is_frame, names_of, warn_of, with_columns
+
+if TYPE_CHECKING:
+    from ._tables import Rows
+
+_REQUIRED = ("action", "seq", "symbol", "was_price", "was_qty")
+_PARTS = (*_REQUIRED, "price", "qty", "id")
+
+
+class AmendAck(NamedTuple):
+    """Says that an amendment of trade `seq` is signed. Results that end with `epoch` or later reflect it."""
+
+    seq: int
+    epoch: int
+    repeat: bool
+    """Whether the exchange had the row already."""
+    superseded: bool
+    """Whether a later amendment has changed the same trade again."""
+
+
+def amend(to: str | PathLike[str], rows: Rows) -> list[AmendAck]:
+    """Busts and corrects trades, and returns an acknowledgement for each row once all are signed.
+
+    `to` is the file of a publisher that was added with `--may-amend`. A row has `action`, `seq`, `symbol`,
+    `was_price`, `was_qty` and optionally `price`, `qty` and `id`: by name if it has names, and otherwise in
+    that order. The action is "bust", with no price and qty, or "correct", with both.
+
+    Every row is compared with its trade before any is applied, and one that does not match raises ValueError.
+    Repeating a row changes nothing, so after any other failure give the same rows again.
+    """
+    acks = [AmendAck(*ack) for ack in _native.amend(to, _fields(rows))]
+    if stale := [seq for seq, ack in {ack.seq: ack for ack in acks}.items() if ack.repeat and ack.superseded]:
+        warnings.warn(
+            f"the rows for the trades {stale[:20]} were applied before, and those have been amended since; "
+            "to make a change a second time, give its row a new id",
+            stacklevel=2,
+        )
+    return acks
+
+
+def _fields(rows: Any) -> Iterator[tuple[Any, ...]]:
+    """Each row's parts."""
+    if is_frame(rows):
+        frame = with_columns(rows, _PARTS)
+        yield from zip(*(column_values(frame, key) for key in _keys(tuple(frame.columns))), strict=True)
+        return
+    known, keys = None, tuple[Any, ...]()
+    for row in rows:
+        names = None if type(row) in (tuple, list) else names_of(row)
+        if names is None:
+            if not isinstance(row, tuple | list) or not len(_REQUIRED) <= len(row) <= len(_PARTS):
+                raise ValueError(
+                    f"a row is ({', '.join(_REQUIRED)}[, price, qty[, id]]), not {row!r}; amend takes many rows"
+                )
+            yield (*row, *[None] * (len(_PARTS) - len(row)))
+            continue
+        if names != known:
+            known, keys = names, _keys(names)
+        named = by_name(row, names)
+        yield tuple([None if key is None else named[key] for key in keys])
+
+
+def _keys(names: tuple[Any, ...]) -> tuple[Any, ...]:
+    keys = find(names, _PARTS, _REQUIRED)
+    warn_of([name for name in names if name not in keys])
+    return keys

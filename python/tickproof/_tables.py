@@ -1,0 +1,105 @@
+"""Reads the rows and frames of other libraries by the names of their columns."""
+
+from __future__ import annotations
+
+import warnings
+from collections.abc import Iterable, Mapping, Sequence
+from functools import lru_cache
+from itertools import repeat
+from typing import TYPE_CHECKING, Any, TypeAlias
+
+if TYPE_CHECKING:
+    import pandas
+
+    Rows: TypeAlias = pandas.DataFrame | Iterable[Mapping[str, Any] | Sequence[Any] | pandas.Series[Any]]
+
+
+def is_frame(rows: Any) -> bool:
+    # A result of SQLAlchemy's has a method of that name.
+    has_columns = not callable(getattr(rows, "columns", list))
+    if has_columns and not hasattr(rows, "index"):
+        raise TypeError(f"a {type(rows).__name__} that is not pandas' cannot be read; send its to_pandas()")
+    return has_columns
+
+
+def by_name(row: Any, names: tuple[Any, ...]) -> Any:
+    named = row._asdict() if hasattr(row, "_asdict") else row
+    # A row of SQLite's would look a name up in any case.
+    if type(row).__module__ == "sqlite3" or (not hasattr(named, "keys") and _listed(row)):
+        return dict(zip(names, row, strict=True))
+    return named
+
+
+def names_of(row: Any) -> tuple[Any, ...] | None:
+    """The names of a row's fields, unless it has only their positions."""
+    if type(row).__module__.partition(".")[0] == "pandas" and (
+        isinstance(row, tuple) or getattr(row, "name", None) is not None
+    ):
+        raise ValueError(
+            "the rows of itertuples() and iterrows() have lost their frame's index and types, which can "
+            "change refs and prices; use send(frame), or send(frame.iloc[start:end]) for some rows"
+        )
+    if hasattr(row, "_asdict"):
+        return tuple(row._asdict())
+    if hasattr(row, "keys"):
+        names = tuple(row.keys())
+        # That is where `csv.DictReader` puts them.
+        if None in names:
+            raise ValueError(f"{row!r} has more fields than names; a number with a comma needs quotes")
+        return (
+            None if not isinstance(row, Mapping) and all(isinstance(name, int) for name in names) else names
+        )
+    fields: tuple[str, ...] | None = getattr(getattr(row, "dtype", None), "names", None) or _listed(row)
+    if not fields and any(hasattr(row, part) for part in _REQUIRED):
+        raise ValueError(f"the names in {row!r} cannot be listed; send dicts, or tuples in the usual order")
+    return None if not fields or fields == tuple(f"f{at}" for at in range(len(fields))) else fields
+
+
+def _listed(row: Any) -> tuple[str, ...]:
+    """The names of a row of pyodbc, Spark or Snowflake, in the order of its values."""
+    if columns := getattr(row, "cursor_description", None):
+        return tuple(column[0] for column in columns)
+    return tuple(getattr(row, "__fields__", None) or getattr(row, "_fields", None) or ())
+
+
+def with_columns(frame: Any, parts: tuple[str, ...]) -> Any:
+    """The frame, with any of these that only its index has as columns."""
+    lacking = {part.strip().lower() for part in parts} - {str(name).strip().lower() for name in frame.columns}
+    levels = [name for name in frame.index.names if str(name).strip().lower() in lacking]
+    return frame.reset_index(levels) if levels else frame
+
+
+def column_values(frame: Any, name: Any) -> Iterable[Any]:
+    if name is None:
+        return repeat(None, len(frame))
+    column = frame[name]
+    # A narrow float stays one, since widening it would hide its shortest digits.
+    is_plain = column.dtype.kind != "O" and hasattr(column.dtype, "itemsize")
+    held = column.dtype if is_plain else column.array[:0].to_numpy().dtype
+    is_narrow = held.kind == "f" and held.itemsize < 8
+    listed = list(column.to_numpy(f"f{held.itemsize}")) if is_narrow else column.tolist()
+    for gap in column.isna().to_numpy().nonzero()[0]:
+        listed[gap] = None
+    return listed
+
+
+@lru_cache(maxsize=64)
+def find(names: tuple[Any, ...], parts: tuple[str, ...], required: tuple[str, ...]) -> tuple[Any, ...]:
+    """Each part's name among `names`, or None."""
+
+    def name_of(part: str) -> Any:
+        sought = part.strip().lower()
+        alike = [name for name in names if isinstance(name, str) and name.strip().lower() == sought]
+        found = [name for name in alike if name == part != "action"] or alike
+        if len(found) > 1:
+            raise ValueError(f"{part} is named twice, as {found}; drop one")
+        return next(iter(found), None)
+
+    if missing := [part for part in required if name_of(part) is None]:
+        raise ValueError(f"{' and '.join(missing)} missing among {list(names)}; rename or add the columns")
+    return tuple(map(name_of, parts))
+
+
+def warn_of(ignored: list[Any]) -> None:
+    if ignored:
+        warnings.warn(f"ignoring the columns {ignored}", stacklevel=4)
