@@ -29,6 +29,8 @@ pub struct OpenQuery {
     pub(crate) is_fixed: bool,
     /// Whether its proofs list every lane, for a client that takes each for a symbol.
     pub(crate) would_mix_kinds: bool,
+    /// Whether its client would take the proof of an amended feed for a lie.
+    pub(crate) knows_no_amendments: bool,
     /// For `ON CHANGE`: the view's end when its results were last found unchanged, and what that search has learnt.
     pub(crate) quiet: (Epoch, Quiet),
 }
@@ -50,6 +52,7 @@ impl OpenQuery {
             is_unweighed,
             is_fixed,
             would_mix_kinds: false,
+            knows_no_amendments: false,
             quiet: Default::default(),
         }
     }
@@ -57,7 +60,7 @@ impl OpenQuery {
     /// Whether its client must be upgraded before `view` can answer it.
     #[inline]
     pub(crate) fn is_outdated(&self, view: &View) -> bool {
-        self.would_mix_kinds && view.has_kinds()
+        self.would_mix_kinds && view.has_kinds() || self.knows_no_amendments && view.amended_at().is_some()
     }
 
     /// Whether it has `ON CHANGE` and nothing to send. It is then due again with the next view.

@@ -160,8 +160,11 @@ impl Source for Proving {
         let stream = Stream::new(plan.map_err(Declined::invalid)?, cursor).map_err(Declined::invalid)?;
         let declined = self.tamper.as_mut().and_then(|tamper| tamper.declines(stream.plan()));
         let would_mix_kinds = !is_current && stream.plan().scope(true).is_every();
-        let query =
-            OpenQuery { would_mix_kinds, ..OpenQuery::new(stream, self.end, query.interval.is_some()) };
+        let query = OpenQuery {
+            would_mix_kinds,
+            knows_no_amendments: !is_current,
+            ..OpenQuery::new(stream, self.end, query.interval.is_some())
+        };
         declined.map_or(Ok(query), Err)
     }
 

@@ -33,8 +33,15 @@ impl Task {
     /// again once the file has been fetched, or [decline](Self::decline) it.
     pub fn run(&self, view: &View, prover: &mut Prover) -> Result<Proved, FileId> {
         if self.query.is_outdated(view) {
-            let reason = "this feed has kinds of trade, which your client would take for symbols; upgrade it to 0.4.0 or \
-                          later, or name the symbols";
+            let reason = match view.amended_at() {
+                Some(_) => {
+                    "this feed has amended trades, which your client cannot verify; upgrade it to 0.4.0 or later"
+                }
+                None => {
+                    "this feed has kinds of trade, which your client would take for symbols; upgrade it to 0.4.0 or \
+                     later, or name the symbols"
+                }
+            };
             return Ok(self.decline(Declined::invalid(reason)));
         }
         let (mut query, mut bundle) = (self.query.clone(), Vec::new());
