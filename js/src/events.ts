@@ -40,6 +40,23 @@ export interface Row {
 
 export type Column = keyof Row;
 
+/** A bust or correction of a trade that matches the query, before it or after. */
+export interface Amended {
+  /** The trade before, unless that did not match. */
+  was: Trade | null;
+  /** The trade after, unless it is busted or no longer matches. */
+  now: Trade | null;
+  /** Whether the window reflects it: the query reads `amended_trades`, and the trade's time lies in the window. */
+  in_window: boolean;
+}
+
+/** An interval in which trades of a symbol have been amended. */
+export interface Restated {
+  symbol: string;
+  from_ns: Nanoseconds;
+  to_ns: Nanoseconds;
+}
+
 interface AnyResult {
   event: "result";
   query: number;
@@ -61,6 +78,8 @@ interface AnyResult {
 /** The whole result of an aggregate, sorted by symbol and then by kind. */
 export interface RowsResult extends AnyResult {
   rows: Row[];
+  /** Where amendments that took effect in the result's last step have changed its symbols, if any did. */
+  restated?: Restated[];
 }
 
 /** How the result of `SELECT *` differs from the last. A `TradeWindow` keeps the whole. */
@@ -71,6 +90,8 @@ export interface TradesResult extends AnyResult {
   expired: number;
   /** The trades that entered, in sequence order. A resume from a cursor repeats none. */
   added: Trade[];
+  /** The amendments that took effect in the result's last step, however old their trades, if any did. */
+  amended?: Amended[];
   /** In the first result after a resume: the rest of the window, which comes before `added`. */
   kept?: Trade[];
   /** How many trades the window now holds. */

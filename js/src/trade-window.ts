@@ -1,6 +1,9 @@
-import type { Trade, TradesResult } from "./events.js";
+import type { Amended, Trade, TradesResult } from "./events.js";
 
-/** The whole result of one `SELECT *` query, oldest trade first. Applying a change costs only its size. */
+/**
+ * The whole result of one `SELECT *` query, oldest trade first. Applying a change costs only its size, unless it amends
+ * the window.
+ */
 export class TradeWindow implements Iterable<Trade> {
   #trades: Trade[] = [];
   /** How many at the front have expired. They are dropped once they are half of all. */
@@ -20,8 +23,14 @@ export class TradeWindow implements Iterable<Trade> {
         added: [...result.kept, ...result.added],
       });
     const kept = result.reset ? 0 : this.size - result.expired;
-    if (kept < 0 || kept + result.added.length !== result.size) {
+    const amended = result.amended?.filter((it) => it.in_window) ?? [];
+    const whole = amended.length ? amend(this.slice(this.size - kept).concat(result.added), amended) : undefined;
+    if (kept < 0 || (whole?.length ?? kept + result.added.length) !== result.size) {
       throw new Error("this result does not follow the last that was applied");
+    }
+    if (whole) {
+      [this.#trades, this.#expired] = [whole, 0];
+      return;
     }
     this.#expired = this.#trades.length - kept;
     if (this.#expired > kept) {
@@ -39,4 +48,11 @@ export class TradeWindow implements Iterable<Trade> {
   [Symbol.iterator](): Iterator<Trade> {
     return this.slice().values();
   }
+}
+
+/** Trades in sequence order, in the versions that these amendments leave. */
+function amend(trades: Trade[], amended: Amended[]): Trade[] {
+  const newest = new Map(amended.map(({ was, now }) => [(was ?? now)?.seq, now]));
+  const versions = [...newest.values()].filter((trade) => trade !== null);
+  return [...trades.filter((trade) => !newest.has(trade.seq)), ...versions].sort((a, b) => a.seq - b.seq);
 }

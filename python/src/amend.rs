@@ -42,21 +42,30 @@ pub fn amend(py: Python<'_>, to: PathBuf, rows: &Bound<'_, PyAny>) -> PyResult<V
         AmendError::Failed(error @ tickproof_publisher::PublishError::Unavailable { .. }) => {
             PublishError::new_err(format!("{error}; the rows may or may not be applied, so give them again"))
         }
-        AmendError::Unmatched(_) | AmendError::Failed(tickproof_publisher::PublishError::Invalid(_)) => value_error(error),
+        AmendError::Unmatched(_) | AmendError::Failed(tickproof_publisher::PublishError::Invalid(_)) => {
+            value_error(error)
+        }
         AmendError::Failed(error) => PublishError::new_err(error.to_string()),
     })?;
     let acked = |(row, ack): (&Amendment, AmendAck)| (row.seq.0, ack.epoch, ack.is_repeat, ack.is_superseded);
     Ok(amendments.iter().zip(acks).map(acked).collect())
 }
 
-fn read([action, seq, symbol, was_price, was_qty, price, qty, id]: &[Bound<'_, PyAny>; 8]) -> Result<Amendment, Fault> {
+fn read(
+    [action, seq, symbol, was_price, was_qty, price, qty, id]: &[Bound<'_, PyAny>; 8],
+) -> Result<Amendment, Fault> {
     // `csv.DictReader` has the empty text for a missing value.
-    let is_filled = |value: &Bound<'_, PyAny>| is_given(value) && !code("", value).is_ok_and(|text| text.trim().is_empty());
+    let is_filled = |value: &Bound<'_, PyAny>| {
+        is_given(value) && !code("", value).is_ok_and(|text| text.trim().is_empty())
+    };
     let was = (price_of("was_price", was_price)?, qty_of("was_qty", was_qty)?);
     let price = is_filled(price).then(|| price_of("price", price)).transpose()?;
     let qty = is_filled(qty).then(|| qty_of("qty", qty)).transpose()?;
     let id = if is_filled(id) { digits("id", id)? } else { String::new() };
-    let number = digits("seq", seq)?.trim().parse().map_err(|_| format!("seq {seq:?} is not a trade's sequence number"))?;
+    let number = digits("seq", seq)?
+        .trim()
+        .parse()
+        .map_err(|_| format!("seq {seq:?} is not a trade's sequence number"))?;
     Amendment::from_row(&code("action", action)?, Seq(number), symbol_of(symbol)?, was, (price, qty), &id)
         .map_err(|error| error.to_string().into())
 }

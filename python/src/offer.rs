@@ -5,7 +5,7 @@ use std::sync::Arc;
 use pyo3::prelude::*;
 use pyo3::types::{PyBytes, PyTuple};
 use rustc_hash::FxHashMap;
-use tickproof_client::{Answer, Content, Event, Overlap, Rows, TradeWindow};
+use tickproof_client::{Amended, Answer, Content, Event, Overlap, Rows, TradeWindow};
 
 use crate::content::{Table, Tape};
 
@@ -17,7 +17,7 @@ pub type Fields = (&'static str, Py<PyTuple>);
 pub enum Parts {
     Aggregate(Head, Arc<Rows>),
     /// With `reset`, `expired`, `size` and how many were added.
-    Trades(Head, (bool, u64, u64, usize), Tape),
+    Trades(Head, (bool, u64, u64, usize), Tape, Vec<Amended>),
     /// Any other event, in its JSON form.
     Notice(Vec<u8>),
 }
@@ -36,26 +36,48 @@ impl Parts {
 
     pub fn into_fields(self, py: Python<'_>) -> PyResult<Fields> {
         let (class, fields) = match self {
-            Self::Aggregate((fresh, query, epoch, [start_ns, end_ns], relay, history), rows) => (
-                "Aggregate",
-                (fresh, query, epoch, start_ns, end_ns, relay.as_deref(), history, Table(rows))
-                    .into_pyobject(py)?,
-            ),
+            Self::Aggregate((fresh, query, epoch, [start_ns, end_ns], relay, history), rows) => {
+                let restated =
+                    Vec::from_iter(rows.restated().iter().map(|it| (&*it.symbol, it.from_ns, it.to_ns)));
+                let (relay, table) = (relay.as_deref(), Table(rows.clone()));
+                (
+                    "Aggregate",
+                    (fresh, query, epoch, start_ns, end_ns, relay, history, table, restated)
+                        .into_pyobject(py)?,
+                )
+            }
             Self::Trades(
                 (fresh, query, epoch, [start_ns, end_ns], relay, history),
                 (reset, expired, size, added),
                 tape,
+                amended,
             ) => {
-                let relay = relay.as_deref();
+                let (relay, names_kinds) = (relay.as_deref(), tape.names_kinds);
                 let fields = (
                     fresh, query, epoch, start_ns, end_ns, relay, history, reset, expired, size, added, tape,
                 );
-                ("Trades", fields.into_pyobject(py)?)
+                let fields = fields.into_pyobject(py)?;
+                (
+                    "Trades",
+                    if amended.is_empty() {
+                        fields
+                    } else {
+                        fields.add((packed(amended, names_kinds),))?.cast_into()?
+                    },
+                )
             }
             Self::Notice(json) => ("notice", PyTuple::new(py, [PyBytes::new(py, &json)])?),
         };
         Ok((class, fields.unbind()))
     }
+}
+
+/// All the versions in order, and for each amendment whether it has `was`, has `now`, and is in the window.
+fn packed(amended: Vec<Amended>, names_kinds: bool) -> (Tape, Vec<(bool, bool, bool)>) {
+    let flags = amended.iter().map(|it| (it.was.is_some(), it.now.is_some(), it.in_window)).collect();
+    let mut window = TradeWindow::default();
+    window.extend(amended.into_iter().flat_map(|it| [it.was, it.now]).flatten().collect());
+    (Tape { window, names_kinds }, flags)
 }
 
 /// The window of each `SELECT *`.
@@ -82,9 +104,14 @@ impl Windows {
             Some(Overlap { repeated, expired }) => (false, expired, change.added.len() - repeated),
             None => (change.reset, change.expired, change.added.len()),
         };
-        let (size, window) = (change.size, self.0.entry(query).or_default());
+        let (size, amended, window) = (change.size, change.amended.clone(), self.0.entry(query).or_default());
         window.apply(change);
-        Parts::Trades(head, (reset, expired, size, added), Tape { window: window.clone(), names_kinds })
+        Parts::Trades(
+            head,
+            (reset, expired, size, added),
+            Tape { window: window.clone(), names_kinds },
+            amended,
+        )
     }
 
     pub fn remove(&mut self, query: u32) {

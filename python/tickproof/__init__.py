@@ -30,13 +30,14 @@ from ._notices import (
 )
 from ._once import Recorded, query, symbols, verify
 from ._publisher import Ack, Publisher
-from ._results import Aggregate, Result, Row, Trade, Trades
+from ._results import Aggregate, Amended, Restated, Result, Row, Trade, Trades
 from ._stats import Shunned, Stats
 
 __all__ = [
     "Ack",
     "Aggregate",
     "AmendAck",
+    "Amended",
     "CaughtUp",
     "Client",
     "Closed",
@@ -50,6 +51,7 @@ __all__ = [
     "RecordingError",
     "Refused",
     "Rejected",
+    "Restated",
     "Result",
     "Rewritten",
     "Row",

@@ -48,6 +48,25 @@ class TradeOfKind(namedtuple("TradeOfKind", [*Trade._fields, "kind"]), Trade):  
     __slots__ = ()
 
 
+class Amended(NamedTuple):
+    """A bust or correction of a trade that matches the query, before it or after."""
+
+    was: Trade | None
+    """The trade before, unless that did not match."""
+    now: Trade | None
+    """The trade after, unless it is busted or no longer matches."""
+    in_window: bool
+    """Whether the window reflects it: the query reads `amended_trades`, and the trade's time lies within."""
+
+
+class Restated(NamedTuple):
+    """An interval in which trades of a symbol have been amended, in nanoseconds since 1970."""
+
+    symbol: str
+    from_ns: int
+    to_ns: int
+
+
 class Row(TypedDict, total=False):
     """One row of an aggregate, with the columns that the query selects."""
 
@@ -124,6 +143,12 @@ class Aggregate(_Result):
     """A verified result of a query that selects columns."""
 
     _table: Table | PickledTable
+    _restated: Sequence[tuple[str, int, int]] = ()
+
+    @property
+    def restated(self) -> list[Restated]:
+        """Where the amendments that took effect in this result's last step have changed its symbols."""
+        return [Restated(*fields) for fields in self._restated]
 
     @cached_property
     def rows(self) -> list[Row]:
@@ -160,6 +185,7 @@ class Trades(_Result):
     """How many trades the window holds."""
     _added: int
     _tape: Tape
+    _amended: tuple[Tape, list[tuple[bool, bool, bool]]] | None = None
 
     @property
     def _trade_class(self) -> type[Trade]:
@@ -169,6 +195,18 @@ class Trades(_Result):
     def added(self) -> list[Trade]:
         """The trades that entered since the last result, in sequence order. A resume repeats none."""
         return self._tape.trades(self._trade_class, self._added)
+
+    @cached_property
+    def amended(self) -> list[Amended]:
+        """The amendments that took effect in this result's last step, however old their trades."""
+        if self._amended is None:
+            return []
+        tape, flags = self._amended
+        versions = iter(tape.trades(self._trade_class, 2 * len(flags)))
+        return [
+            Amended(next(versions) if has_was else None, next(versions) if has_now else None, in_window)
+            for has_was, has_now, in_window in flags
+        ]
 
     @cached_property
     def window(self) -> list[Trade]:

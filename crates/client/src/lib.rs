@@ -43,8 +43,8 @@ pub use feed_file::{LoadError, load_feed};
 pub use once::{NoReply, Reply};
 pub use record_file::RecordFile;
 pub use tickproof_core::{
-    Answer, Change, Column, Content, Decimal, Epoch, Feed, FeedFile, HistoryMark, Query, QueryError, Refusal,
-    Rejection, Rewrite, Row, Rows, Timeline, Trade, TradeKind, Value,
+    Amended, Answer, Change, Column, Content, Decimal, Epoch, Feed, FeedFile, HistoryMark, Query, QueryError,
+    Refusal, Rejection, Restated, Rewrite, Row, Rows, Timeline, Trade, TradeKind, Value,
 };
 use tickproof_delivery::{Action, Subscriber};
 pub use tickproof_delivery::{Choice, Counts, Event, Knowledge, Options, QueryId, Shunned, Start, Stats};
@@ -55,7 +55,7 @@ pub use tickproof_session::{
 };
 pub use tls::TrustError;
 use tokio::time::{Instant, Sleep};
-pub use trade_window::TradeWindow;
+pub use trade_window::{TradeWindow, apply_amended};
 
 use crate::connection::Connection;
 use crate::datagrams::Datagrams;

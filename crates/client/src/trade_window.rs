@@ -1,13 +1,15 @@
 //! The trades of a `SELECT *` window, of which each result keeps its own view at no cost.
 //!
 //! Trades are appended to blocks and never changed. A view shares the blocks, so taking one copies nothing,
-//! and keeping one pins only its own window.
+//! and keeping one pins only its own window. An amendment copies the trades that follow the amended one.
 
+use std::collections::BTreeMap;
+use std::convert::Infallible;
 use std::ops::Range;
 use std::sync::Arc;
 
 use parking_lot::RwLock;
-use tickproof_core::{Change, Trade};
+use tickproof_core::{Amended, Change, Seq, Trade};
 
 /// Large enough that the list of blocks is seldom copied, and small enough to waste little at the edges.
 const BLOCK: usize = 1024;
@@ -38,6 +40,22 @@ impl TradeWindow {
         }
         self.expire(change.expired as usize);
         self.extend(change.added);
+        self.amend(&change.amended);
+    }
+
+    fn amend(&mut self, amended: &[Amended]) {
+        let Some(first) = amended.iter().filter(|it| it.in_window).map(seq_of).min() else { return };
+        let filled = &self.blocks[..self.span.end.div_ceil(BLOCK)];
+        let block = filled.partition_point(|block| block.read()[0].seq <= first).saturating_sub(1);
+        let (start, mut later) = ((block * BLOCK).max(self.span.start), Vec::new());
+        let Ok(()) = self.visit(self.span.end - start, |trade| {
+            later.push(trade.clone());
+            Ok::<_, Infallible>(())
+        });
+        apply_amended(&mut later, amended);
+        self.span.end = start;
+        Arc::make_mut(&mut self.blocks).truncate(start.div_ceil(BLOCK));
+        self.extend(later);
     }
 
     fn expire(&mut self, count: usize) {
@@ -83,14 +101,27 @@ impl TradeWindow {
     }
 }
 
+/// Gives trades in sequence order the versions that the amendments [in their window](Amended::in_window) leave.
+pub fn apply_amended(trades: &mut Vec<Trade>, amended: &[Amended]) {
+    let newest =
+        BTreeMap::from_iter(amended.iter().filter(|it| it.in_window).map(|it| (seq_of(it), &it.now)));
+    trades.retain(|trade| !newest.contains_key(&trade.seq));
+    trades.extend(newest.into_values().flatten().cloned());
+    trades.sort_by_key(|trade| trade.seq);
+}
+
+fn seq_of(Amended { was, now, .. }: &Amended) -> Seq {
+    was.as_ref().or(now.as_ref()).map(|trade| trade.seq).unwrap_or_default()
+}
+
 #[cfg(test)]
 mod tests {
-    use tickproof_core::{Price, Qty, Seq, Side};
+    use tickproof_core::{Price, Qty, Side};
 
     use super::*;
 
-    fn slid(mut window: TradeWindow, expired: usize, added: Range<u64>) -> TradeWindow {
-        let trade = |seq| Trade {
+    fn trade(seq: u64) -> Trade {
+        Trade {
             seq: Seq(seq),
             time_ns: 0,
             symbol: "TIN".into(),
@@ -99,7 +130,10 @@ mod tests {
             side: Side::Buy,
             kind: Default::default(),
             reference: Default::default(),
-        };
+        }
+    }
+
+    fn slid(mut window: TradeWindow, expired: usize, added: impl Iterator<Item = u64>) -> TradeWindow {
         window.expire(expired);
         window.extend(added.map(trade).collect());
         window
@@ -109,7 +143,7 @@ mod tests {
         let mut seqs = Vec::new();
         let Ok(()) = window.visit(usize::MAX, |trade| {
             seqs.push(trade.seq.0);
-            Ok::<_, std::convert::Infallible>(())
+            Ok::<_, Infallible>(())
         });
         seqs
     }
@@ -118,6 +152,25 @@ mod tests {
     fn a_visitor_holds_no_lock_that_sliding_needs() {
         let window = slid(TradeWindow::default(), 0, 0..3);
         assert_eq!(window.visit(3, |_| window.blocks[0].try_write().map(drop).ok_or("locked")), Ok(()));
+    }
+
+    #[test]
+    fn a_trade_leaves_or_enters_at_any_place_and_earlier_views_stay() {
+        let evens = |range: Range<u64>| range.step_by(2);
+        for (expired, end) in [(0, 0), (3, 6), (0, 4096), (1024, 4100), (700, 6000)] {
+            let before = slid(slid(TradeWindow::default(), 0, evens(0..end)), expired, 0..0);
+            for seq in [0, 1, 5, 1399, 1400, 2046, 2047, 2048, 2049, 4094, 4095, 4096, 5999] {
+                let [was, now] = [0, 1].map(|rest| (seq % 2 == rest).then(|| trade(seq)));
+                let (mut window, in_window) = (before.clone(), seq + 1 >= 2 * expired as u64);
+                window.amend(&[Amended { was, now, in_window }]);
+                let mut expected = Vec::from_iter(evens(2 * expired as u64..end).filter(|it| *it != seq));
+                expected
+                    .extend(Some(seq).filter(|_| in_window && seq % 2 == 1).into_iter().chain(7000..9000));
+                expected.sort_unstable();
+                assert_eq!(seqs(&slid(window, 0, 7000..9000)), expected);
+                assert!(seqs(&before).into_iter().eq(evens(2 * expired as u64..end)));
+            }
+        }
     }
 
     #[test]

@@ -46,6 +46,8 @@ pub struct Amended {
     pub was: Option<Trade>,
     /// The trade after, unless it is busted or no longer matches the query.
     pub now: Option<Trade>,
+    /// Whether the result's window reflects it: the query reads `amended_trades`, and the trade's time lies in the window.
+    pub in_window: bool,
 }
 
 /// An interval in which trades of one symbol have been amended. It is whole epochs.
@@ -86,6 +88,7 @@ impl Amendment {
         Amended {
             was: filter.matches(was.price, was.qty, was.side).then(|| was.clone()),
             now: self.now_matching(filter).map(|(price, qty)| Trade { price, qty, ..was.clone() }),
+            in_window: false,
         }
     }
 

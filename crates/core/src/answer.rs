@@ -161,8 +161,8 @@ pub enum Content {
     Rows(Rows),
 }
 
-/// Drop the `expired` oldest trades and append `added`. For `amended_trades`, then apply each of `amended` whose trade is
-/// from [the window's start](Answer::start_ns) or later. The window then holds `size`.
+/// Drop the `expired` oldest trades and append `added`. Then apply each of `amended` that is
+/// [in the window](Amended::in_window). The window then holds `size`.
 #[derive(Clone, Debug, PartialEq, Eq)]
 #[non_exhaustive]
 pub struct Change {

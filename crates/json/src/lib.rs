@@ -157,6 +157,12 @@ fn write_rows(out: &mut Vec<u8>, rows: &Rows) {
         }
         out.push(b'}');
     });
+    write_objects_if_any(out, "restated", rows.restated(), |out, restated| {
+        write_name(out, b'{', "symbol");
+        write_string(out, &restated.symbol);
+        string_field(out, "from_ns", &restated.from_ns.to_string());
+        string_field(out, "to_ns", &restated.to_ns.to_string());
+    });
 }
 
 fn write_change(out: &mut Vec<u8>, change: &Change, write_added: impl FnOnce(&mut Vec<u8>, &[Trade])) {
@@ -167,6 +173,31 @@ fn write_change(out: &mut Vec<u8>, change: &Change, write_added: impl FnOnce(&mu
     integer_field(out, "expired", change.expired);
     write_name(out, b',', "added");
     write_added(out, &change.added);
+    write_objects_if_any(out, "amended", &change.amended, |out, amended| {
+        for (before, name, version) in [(b'{', "was", &amended.was), (b',', "now", &amended.now)] {
+            write_name(out, before, name);
+            match version {
+                Some(trade) => write_trade(out, trade),
+                None => out.extend_from_slice(b"null"),
+            }
+        }
+        out.extend_from_slice(if amended.in_window {
+            br#","in_window":true"#
+        } else {
+            br#","in_window":false"#
+        });
+    });
+}
+
+/// `open` writes each object but for its closing brace.
+fn write_objects_if_any<T>(out: &mut Vec<u8>, name: &str, items: &[T], open: impl Fn(&mut Vec<u8>, &T)) {
+    if !items.is_empty() {
+        write_name(out, b',', name);
+        write_list(out, items.iter(), |out, item| {
+            open(out, item);
+            out.push(b'}');
+        });
+    }
 }
 
 /// Appends one trade, as a result lists it.

@@ -2,7 +2,7 @@
 
 use std::io::Write;
 
-use tickproof_client::{Answer, Content, Cursor, Epoch, Event, Place, Timeline, Trade};
+use tickproof_client::{Amended, Answer, Content, Cursor, Epoch, Event, Place, Restated, Timeline, Trade};
 use tickproof_json::write_decimal;
 
 use super::{cell, harmless, notice, timestamp};
@@ -22,28 +22,40 @@ pub fn write_event(out: &mut Vec<u8>, event: &Event) {
     }
 }
 
-/// Appends a line for each row, or for each trade that entered. A line that counts them comes first, unless the
-/// result is one row.
+/// Appends a line for each row, or for each trade that entered, and for each amendment. A line that counts them comes
+/// first, unless the result is one row.
 pub fn write_result(out: &mut Vec<u8>, query: u32, answer: &Answer, mark: &str) {
     let prefix = format!("{:.3} {mark} query={query} epoch={}", timestamp(answer.end_ns()), answer.epoch());
     let start = out.len();
     match answer.content() {
         Content::Rows(rows) => {
-            if rows.iter().len() != 1 {
-                writeln!(out, "{prefix} rows={}", rows.iter().len()).expect(IN_MEMORY);
+            let restated = count_if_any("restated", rows.restated());
+            if rows.iter().len() != 1 || !restated.is_empty() {
+                writeln!(out, "{prefix} rows={}{restated}", rows.iter().len()).expect(IN_MEMORY);
             }
             for row in rows.iter() {
                 out.extend_from_slice(prefix.as_bytes());
                 row.values().for_each(|(column, value)| write_field(out, column.name(), &cell(value)));
                 out.push(b'\n');
             }
+            for Restated { symbol, from_ns, to_ns } in rows.restated() {
+                let [from, to] = [*from_ns, *to_ns].map(timestamp);
+                write!(out, "{prefix} restated_from={from:.3} restated_to={to:.3}").expect(IN_MEMORY);
+                write_field(out, "symbol", &harmless(symbol));
+                out.push(b'\n');
+            }
         }
         Content::Trades(change) => {
             let (size, expired, added) = (change.size, change.expired, change.added.len());
-            writeln!(out, "{prefix} size={size} expired={expired} added={added}").expect(IN_MEMORY);
+            let amended = count_if_any("amended", &change.amended);
+            writeln!(out, "{prefix} size={size} expired={expired}{amended} added={added}").expect(IN_MEMORY);
             for trade in &change.added {
                 out.extend_from_slice(prefix.as_bytes());
                 write_trade(out, trade);
+            }
+            for amended in &change.amended {
+                out.extend_from_slice(prefix.as_bytes());
+                write_amended(out, amended);
             }
         }
     }
@@ -122,20 +134,44 @@ pub fn read_line(line: &str) -> Option<(Printed, u64, Option<&str>)> {
     let (Some(("query", query)), Some(("epoch", epoch))) = (fields.next()?, fields.next()?) else {
         return None;
     };
-    let (size, announced) = match fields.next()?? {
-        ("rows", count) => ("0", count),
-        ("size", size) => (size, fields.last()??.1),
-        _ => ("0", "0"),
-    };
+    let (first, mut announced) = (fields.next()??, 0_u64);
+    let size = if first.0 == "size" { first.1 } else { "0" };
+    if matches!(first.0, "rows" | "size") {
+        for field in [Some(first)].into_iter().chain(fields) {
+            if let ("rows" | "restated" | "added" | "amended", count) = field? {
+                announced = announced.checked_add(count.parse().ok()?)?;
+            }
+        }
+    }
     let (query, epoch, size) = (query.parse().ok()?, Epoch(epoch.parse().ok()?), size.parse().ok()?);
     let timeline = timeline.map(str::parse).transpose().ok()?.map(Timeline);
-    Some((Printed { query, epoch, size, timeline }, announced.parse().ok()?, run))
+    Some((Printed { query, epoch, size, timeline }, announced, run))
 }
 
 /// Splits off the value of a line's last field, if that field starts with `name`.
 fn split_last<'a>(line: &'a str, name: &str) -> (&'a str, Option<&'a str>) {
     let split = line.rsplit_once(name).filter(|(_, value)| !value.contains('"'));
     split.map_or((line, None), |(line, value)| (line, Some(value)))
+}
+
+fn count_if_any<T>(name: &str, items: &[T]) -> String {
+    if items.is_empty() { String::new() } else { format!(" {name}={}", items.len()) }
+}
+
+/// Its fields have names of their own, so that no reader takes it for a trade.
+fn write_amended(out: &mut Vec<u8>, Amended { was, now, .. }: &Amended) {
+    if let Some(trade) = was.as_ref().or(now.as_ref()) {
+        write!(out, " amends={}", trade.seq.0).expect(IN_MEMORY);
+        write_field(out, "symbol", &harmless(&trade.symbol));
+    }
+    for (name, version) in [("was", was), ("now", now)] {
+        match version {
+            Some(Trade { price, qty, .. }) => write!(out, " {name}_price={price} {name}_qty={qty}"),
+            None => write!(out, " {name}_price=null {name}_qty=null"),
+        }
+        .expect(IN_MEMORY);
+    }
+    out.push(b'\n');
 }
 
 fn write_trade(out: &mut Vec<u8>, trade: &Trade) {

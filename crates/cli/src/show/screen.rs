@@ -5,7 +5,7 @@ use std::io::{self, Write};
 use std::sync::Arc;
 
 use console::{Alignment, Term, measure_text_width, pad_str, style, truncate_str};
-use tickproof_client::{Answer, Content, Event, Trade};
+use tickproof_client::{Answer, Change, Content, Event, Trade, apply_amended};
 
 use super::{cell, harmless, notice, timestamp};
 use crate::output::Stdout;
@@ -29,7 +29,9 @@ struct Panel {
     /// With the relay that delivered it.
     last: Option<(Answer, Arc<str>)>,
     state: State,
-    trades: VecDeque<Trade>,
+    trades: Vec<Trade>,
+    /// The number of the newest trade that is not kept. A correction cannot add an older one without leaving a gap.
+    dropped: u64,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -70,10 +72,7 @@ impl Screen {
         match event {
             Event::Result { answer, fresh, relay, .. } => {
                 if let Content::Trades(change) = answer.content() {
-                    panel.trades.extend(change.added.iter().rev().take(KEPT_TRADES).rev().cloned());
-                    panel
-                        .trades
-                        .drain(..panel.trades.len().saturating_sub(KEPT_TRADES.min(change.size as usize)));
+                    panel.slide(change);
                 }
                 (panel.last, panel.state) =
                     (Some((answer, relay)), if fresh { State::Fresh } else { State::Stale });
@@ -128,6 +127,20 @@ impl Screen {
 }
 
 impl Panel {
+    fn slide(&mut self, change: &Change) {
+        if change.reset {
+            self.trades.clear();
+            self.dropped = 0;
+        }
+        let (older, newest) = change.added.split_at(change.added.len().saturating_sub(KEPT_TRADES));
+        self.dropped = older.last().map_or(self.dropped, |trade| trade.seq.0);
+        self.trades.extend_from_slice(newest);
+        apply_amended(&mut self.trades, &change.amended);
+        self.trades.retain(|trade| trade.seq.0 > self.dropped);
+        let surplus = self.trades.len().saturating_sub(KEPT_TRADES.min(change.size as usize));
+        self.dropped = self.trades.drain(..surplus).next_back().map_or(self.dropped, |trade| trade.seq.0);
+    }
+
     fn rows(&self) -> usize {
         match self.last.as_ref().map(|(answer, _)| answer.content()) {
             Some(Content::Rows(rows)) => rows.iter().len(),

@@ -85,7 +85,7 @@ impl TradeWindow {
                 newest.insert(amendment.was.seq, amendment);
                 continue;
             }
-            let (Amended { was, now }, end_ns) =
+            let (Amended { was, now, .. }, end_ns) =
                 (amendment.amended(&plan.filter), feed.end_ns(amendment.epoch));
             let found = self.counts.binary_search_by_key(&end_ns, |(end_ns, _)| *end_ns);
             let (Ok(at) | Err(at)) = found.inspect_err(|at| self.counts.insert(*at, (end_ns, 0)));
@@ -94,7 +94,8 @@ impl TradeWindow {
             }
         }
         substitute(added, &newest, &plan.filter);
-        told.iter().map(|amendment| amendment.amended(&plan.filter)).collect()
+        let in_window = |told: &Amendment| plan.nets && told.epoch.0 >= advance.start_of(end);
+        told.iter().map(|told| Amended { in_window: in_window(told), ..told.amended(&plan.filter) }).collect()
     }
 }
 
