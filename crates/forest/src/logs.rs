@@ -8,7 +8,7 @@ use tickproof_core::codec::{Encoded, Malformed, Put, Reader};
 use tickproof_core::kind::is_market;
 use tickproof_core::merkle::pair;
 use tickproof_core::proof::log::{Log, flag};
-use tickproof_core::{Amendment, Digest, Epoch, MAX_EDGE_AMENDMENTS, Tag};
+use tickproof_core::{Amendment, Digest, Epoch, MAX_EDGE_AMENDMENTS, Tag, TradeKind};
 
 use crate::names::Names;
 use crate::{PAGE_EPOCHS, Unavailable, View};
@@ -100,6 +100,10 @@ impl Logs {
     pub fn extend(&mut self, edge: u64, records: &[u8], names: &Names) -> Result<Vec<u8>, Malformed> {
         let (mut by_lane, mut stored) = (BTreeMap::<u32, Vec<u8>>::new(), Vec::new());
         for (Amendment { was, epoch, .. }, bytes) in split(records)? {
+            // An old feed may have a regular symbol whose name reads as a kind's lane. No log is to meet that doubt.
+            if TradeKind::of_lane(&was.kind.lane(&was.symbol)).0 != was.kind {
+                return Err(Malformed("an amended symbol reads as a kind's lane"));
+            }
             for name in [was.kind.lane(&was.symbol), was.kind.lane("")] {
                 let lane = names.cover(&name);
                 if **names.get(lane) != *name || was.symbol.is_empty() || epoch.0 >= edge {

@@ -3,6 +3,7 @@
 //! It takes only plain data types from the product. It reads the query text, places trades in epochs, sums and
 //! rounds by its own code, so a mistake has to be made twice to go unseen.
 
+mod amendments;
 mod expect;
 mod outcome;
 mod question;
@@ -14,8 +15,10 @@ use std::collections::BTreeMap;
 use anyhow::{Context, Result};
 use parking_lot::{RwLock, RwLockReadGuard, RwLockWriteGuard};
 use rayon::prelude::*;
-use tickproof_core::{Answer, Epoch, Feed, Seq, Submission, Trade, TradeKind};
+use tickproof_core::{Answer, Epoch, Feed, Price, Qty, Seq, Submission, Trade, TradeKind};
 
+use amendments::Amendment;
+pub use amendments::Told;
 pub use outcome::{Cell, Outcome, Seen, TradeMark};
 use question::Question;
 use store::Store;
@@ -98,6 +101,16 @@ impl Oracle {
         );
     }
 
+    /// Adds an amendment of a trade that it has or will get, which took effect at the start of epoch `edge`. A bust has no
+    /// new price and quantity. Those of one edge must come in their order.
+    pub fn record_amendment(&self, edge: u64, was: &Trade, now: Option<(Price, Qty)>) {
+        let epoch = (was.time_ns - self.feed.genesis_ns) / self.feed.epoch_ns;
+        let (now, store) =
+            (now.map(|(price, qty)| Trade { price, qty, ..was.clone() }), &mut self.store.write());
+        let at = store.amendments.partition_point(|earlier| earlier.edge <= edge);
+        store.amendments.insert(at, Amendment { edge, epoch, was: was.clone(), now });
+    }
+
     /// The epochs between a query's results.
     pub fn step(&self, query: &str) -> Result<u64> {
         Ok(self.read(query)?.step)
@@ -106,7 +119,7 @@ impl Oracle {
     /// The results for `epochs`, of a subscription that starts with the first of them.
     pub fn expected(&self, query: &str, epochs: &[Epoch]) -> Result<Vec<Outcome>> {
         let asked: Vec<_> = epochs.iter().enumerate().map(|(index, epoch)| (epoch.0, index == 0)).collect();
-        Ok(expect::outcomes(&self.sorted(), &self.read(query)?, &asked, |outcome| outcome))
+        Ok(amendments::outcomes((&self.feed, &self.sorted()), &self.read(query)?, &asked, |outcome| outcome))
     }
 
     /// Checks the content and order of every result, on all cores. A missing tail is the caller's to notice.
@@ -165,7 +178,8 @@ impl Oracle {
             .collect();
         asked.sort_unstable();
         asked.dedup();
-        let fingerprints = expect::outcomes(store, &question, &asked, |outcome| outcome.fingerprint());
+        let fingerprints =
+            amendments::outcomes((&self.feed, store), &question, &asked, |outcome| outcome.fingerprint());
 
         let mut verdict = Verdict::default();
         let step = question.step;

@@ -6,6 +6,8 @@ use foldhash::quality::FixedState;
 use serde::{Deserialize, Serialize};
 use tickproof_core::{Answer, Content, Decimal, Epoch, Seq, Submission, Trade, TradeKind, Value};
 
+use super::Told;
+
 /// Fingerprints guard against mistakes, not against an attacker, so a fast hash with a fixed seed will do.
 const HASH: FixedState = FixedState::with_seed(0x7469_636b);
 
@@ -25,6 +27,8 @@ pub enum Outcome {
         /// Those that entered, in order.
         added: Vec<TradeMark>,
     },
+    /// One of those, from a result that tells of amendments.
+    Telling(Box<Self>, Vec<Told>),
 }
 
 /// A [`Value`] that owns its text.
@@ -82,7 +86,7 @@ impl Outcome {
             Value::Count(count) => Cell::Count(count),
             Value::Decimal(decimal) => Cell::Decimal(decimal),
         };
-        match answer.content() {
+        let plain = match answer.content() {
             Content::Rows(rows) => Self::Cells(rows.iter().flat_map(|row| row.values()).map(owned).collect()),
             Content::Trades(change) => Self::Trades {
                 reset: change.reset,
@@ -90,7 +94,12 @@ impl Outcome {
                 size: change.size,
                 added: change.added.iter().map(TradeMark::of).collect(),
             },
-        }
+        };
+        plain.telling(Told::by(answer))
+    }
+
+    pub(super) fn telling(self, told: Vec<Told>) -> Self {
+        if told.is_empty() { self } else { Self::Telling(Box::new(self), told) }
     }
 
     /// What [`Seen::of`] gives for an answer with this content.
@@ -103,6 +112,7 @@ impl Outcome {
                 Cell::Decimal(decimal) => Value::Decimal(*decimal),
             })),
             Self::Trades { reset, expired, size, added } => HASH.hash_one((reset, expired, size, added)),
+            Self::Telling(plain, told) => HASH.hash_one((plain.fingerprint(), told)),
         }
     }
 }
@@ -111,8 +121,10 @@ impl Seen {
     /// What the product answered. Rows are hashed in place, since a swarm takes millions of them a second.
     pub fn of(answer: &Answer) -> Self {
         let fingerprint = match answer.content() {
-            Content::Rows(rows) => hash_all(rows.iter().flat_map(|row| row.values()).map(|(_, value)| value)),
-            Content::Trades(_) => Outcome::of(answer).fingerprint(),
+            Content::Rows(rows) if rows.restated().is_empty() => {
+                hash_all(rows.iter().flat_map(|row| row.values()).map(|(_, value)| value))
+            }
+            _ => Outcome::of(answer).fingerprint(),
         };
         Self { epoch: answer.epoch(), fingerprint }
     }

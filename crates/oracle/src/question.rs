@@ -17,6 +17,10 @@ use tickproof_core::{Feed, Side};
 pub(super) struct Question {
     /// In lower case. `*` stands alone.
     pub columns: Vec<String>,
+    /// Whether it reads `amended_trades`.
+    pub nets: bool,
+    /// The last edge by the time of `AS OF`.
+    pub as_of: Option<u64>,
     /// A trade's symbol must be in each of these.
     pub symbol_lists: Vec<BTreeSet<String>>,
     /// And its kind in each of these, or regular if there is none.
@@ -50,7 +54,7 @@ pub(super) enum Since {
 #[derive(Debug)]
 pub(super) struct Comparison {
     ways: &'static [Ordering],
-    bound: i128,
+    pub bound: i128,
 }
 
 impl Comparison {
@@ -89,6 +93,15 @@ impl Question {
                     from
                 }
                 ["from", "trades", ..] => 2,
+                ["from", "amended_trades", ..] => {
+                    question.nets = true;
+                    2
+                }
+                ["as", "of", time, ..] => {
+                    let time_ns = u64::try_from(time[1..].parse::<Timestamp>()?.as_nanosecond())?;
+                    question.as_of = Some(time_ns.saturating_sub(genesis_ns) / epoch_ns);
+                    3
+                }
                 ["where" | "and", ..] => 1 + question.condition(&rest[1..])?,
                 ["group", "by", ref after @ ..] => {
                     let count = after.iter().take_while(|word| ["symbol", "kind"].contains(word)).count();

@@ -6,13 +6,14 @@ use foldhash::HashMap;
 use tickproof_core::{Seq, Side, Submission, TradeKind};
 
 use super::TradeMark;
+use super::amendments::Amendment;
 use super::question::{Comparison, Question};
 use super::tally::{Record, Tally};
 
 /// Runs shorter than this are tallied when needed, as a kept tally would add much to their size.
 const TALLIED_FROM: usize = 16;
 
-/// Trades of one symbol, kind, epoch and side, sorted by quantity. Never empty.
+/// Trades of one symbol, kind, epoch and side, sorted by quantity.
 pub(super) struct Run {
     pub kind: TradeKind,
     side: Side,
@@ -25,6 +26,8 @@ pub(super) struct Run {
 pub(super) struct Store {
     runs: HashMap<String, Vec<(u64, Run)>>,
     pub unsorted: bool,
+    /// In the order in which they took effect.
+    pub amendments: Vec<Amendment>,
 }
 
 /// Sorts trades into runs, each with its symbol and epoch.
@@ -41,11 +44,7 @@ pub(super) fn runs_of<'a>(
         };
         lists.entry((trade.symbol, epoch_at(time_ns), kind, trade.side)).or_default().push(record);
     }
-    let run = |((symbol, epoch, kind, side), mut records): (_, Vec<Record>)| {
-        records.sort_unstable_by_key(|record| record.qty);
-        let tally = (records.len() >= TALLIED_FROM).then(|| Box::new(Tally::of(&records)));
-        (symbol, epoch, Run { kind, side, records: records.as_slice().into(), tally })
-    };
+    let run = |((symbol, epoch, kind, side), records)| (symbol, epoch, Run::new(kind, side, records));
     lists.into_iter().map(run).collect()
 }
 
@@ -63,6 +62,23 @@ impl Store {
     pub fn sort(&mut self) {
         self.runs.values_mut().for_each(|runs| runs.sort_unstable_by_key(|(epoch, _)| *epoch));
         self.unsorted = false;
+    }
+
+    /// The trades of some `symbols` in `epochs`, as they are after these amendments.
+    pub fn amended(&self, symbols: &[&str], epochs: &Range<u64>, amendments: &[&Amendment]) -> Self {
+        let newest = HashMap::from_iter(amendments.iter().map(|it| (it.was.seq.0, it.now.as_ref())));
+        let version = |record: &Record| match newest.get(&record.mark.seq) {
+            Some(now) => {
+                now.map(|now| Record { mark: TradeMark::of(now), price: now.price.0, qty: now.qty.0 })
+            }
+            None => Some(*record),
+        };
+        let run = |(epoch, run): (u64, &Run)| {
+            (epoch, Run::new(run.kind, run.side, run.records.iter().filter_map(version).collect()))
+        };
+        let runs =
+            symbols.iter().map(|symbol| (symbol.to_string(), self.runs(symbol, epochs).map(run).collect()));
+        Self { runs: runs.collect(), ..Self::default() }
     }
 
     /// The symbols that have traded and that the question allows, in order.
@@ -86,6 +102,12 @@ impl Store {
 }
 
 impl Run {
+    fn new(kind: TradeKind, side: Side, mut records: Vec<Record>) -> Self {
+        records.sort_unstable_by_key(|record| record.qty);
+        let tally = (records.len() >= TALLIED_FROM).then(|| Box::new(Tally::of(&records)));
+        Self { kind, side, records: records.as_slice().into(), tally }
+    }
+
     /// The trades that pass the conditions on kind, side, price and quantity.
     pub fn matches<'a>(&'a self, question: &'a Question) -> impl Iterator<Item = &'a Record> {
         let passes =

@@ -5,7 +5,8 @@ use std::{fmt, io};
 
 use serde::{Deserialize, Serialize};
 use tickproof_core::{
-    Answer, Content, Digest, Epoch, Feed, HistoryMark, Query, QueryError, Start, Timeline, Timetable,
+    Amended, Answer, Content, Digest, Epoch, Feed, HistoryMark, Query, QueryError, Start, Timeline,
+    Timetable, Trade,
 };
 
 use crate::meaning::Meaning;
@@ -380,7 +381,13 @@ impl Cursor {
         let size = entry.place.size.filter(|_| goes_on && entry.place.next_epoch == Some(answer.epoch()))?;
         let last_end_ns = entry.result_before(answer.epoch()).map_or(0, |last| self.feed.end_ns(last));
         let repeated = change.added.partition_point(|trade| trade.time_ns < last_end_ns);
-        Some(Overlap { repeated, expired: size.saturating_sub(repeated as u64) })
+        // The earlier run had those trades as they were before this result's amendments.
+        let netted = if entry.meaning.plan.nets { answer.start_ns()..last_end_ns } else { 0..0 };
+        let count = |version: fn(&Amended) -> Option<&Trade>| {
+            change.amended.iter().filter_map(version).filter(|trade| netted.contains(&trade.time_ns)).count()
+        };
+        let stayed = (repeated + count(|it| it.was.as_ref())).saturating_sub(count(|it| it.now.as_ref()));
+        Some(Overlap { repeated, expired: size.saturating_sub(stayed as u64) })
     }
 
     /// Notes for [`Self::lay_out`] the name and length of a recording that durably holds every result before these places.

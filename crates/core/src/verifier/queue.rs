@@ -75,7 +75,7 @@ fn weight(event: &Event) -> usize {
     let Event::Result { answer, .. } = event else { return EVENT_WEIGHT };
     EVENT_WEIGHT
         + match answer.content() {
-            Content::Trades(change) => change.added.len(),
-            Content::Rows(rows) => rows.iter().len(),
+            Content::Trades(change) => change.added.len() + 2 * change.amended.len(),
+            Content::Rows(rows) => rows.iter().len() + rows.restated().len(),
         }
 }

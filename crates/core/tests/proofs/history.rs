@@ -3,7 +3,7 @@
 use tickproof_core::{Epoch, Seq, Side, Trade};
 
 use crate::random;
-use crate::world::{Client, World};
+use crate::world::{Amend, Client, World};
 
 pub const EPOCHS: u64 = 200;
 /// The first result. Its window starts inside the second page, and holds the third and fourth whole.
@@ -106,4 +106,34 @@ impl Moment {
         self.caught_up_to.map(|last| client.follow(last));
         client
     }
+}
+
+/// Amendments of the target's trades in either history: two before the first result, and after it one of a trade that has
+/// left the window, a second correction and a bust.
+pub fn amendments(trades: &[Trade]) -> Vec<Amend> {
+    let seq = |epoch: u64, nth: usize| {
+        let start_ns = random::feed().start_ns(Epoch(epoch));
+        trades
+            .iter()
+            .filter(|trade| trade.time_ns >= start_ns && &*trade.symbol == TARGET)
+            .nth(nth)
+            .unwrap()
+            .seq
+    };
+    let to = |price: &str, qty: &str| Some((price.parse().unwrap(), qty.parse().unwrap()));
+    vec![
+        (96, seq(64, 0), None),
+        (128, seq(100, 4), to("150.5", "70")),
+        (160, seq(3, 0), None),
+        (160, seq(100, 4), to("102", "8")),
+        (192, seq(170, 1), None),
+    ]
+}
+
+/// Each of [`QUERIES`] for `amended_trades`, some that grow, and three as reported.
+pub fn amended_queries() -> Vec<String> {
+    let growing = [0, 4, 8, 12].map(|query| QUERIES[query].replace("WINDOW 10s", "SINCE EACH 30s"));
+    let netted = QUERIES.map(String::from).into_iter().chain(growing);
+    let netted = netted.map(|query| query.replace("FROM trades", "FROM amended_trades"));
+    netted.chain([0, 4, 7].map(|query| QUERIES[query].to_owned())).collect()
 }

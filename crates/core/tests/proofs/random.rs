@@ -1,10 +1,13 @@
 //! Seeded markets and queries that are small, and rich in ties, gaps and extremes.
 
+use std::collections::HashSet;
 use std::ops::Range;
 
 use rand::prelude::*;
 use tickproof_core::query::Filter;
 use tickproof_core::{Digest, Epoch, Feed, Price, Qty, Query, RootKey, Seq, Side, Symbol, Trade, TradeKind};
+
+use crate::world::Amend;
 
 pub const EPOCH_NS: u64 = 100_000_000;
 pub const ROOT_SECRET: [u8; 32] = [7; 32];
@@ -204,4 +207,43 @@ pub fn stints(rng: &mut StdRng, epochs: Range<u64>) -> Vec<Range<u64>> {
     let mut edges = Vec::from_iter((0..count).flat_map(|_| epochs.clone().choose(rng)));
     edges.sort_unstable();
     edges.as_chunks().0.iter().map(|&[first, resumed]| first..resumed).filter(|it| !it.is_empty()).collect()
+}
+
+/// Busts and corrections of new trades and old, of neighbours, and of one trade several times.
+pub fn amendments(rng: &mut StdRng, trades: &[Trade], edges: Range<u64>) -> Vec<Amend> {
+    let (share, mut busted, mut all) =
+        (*[0.15, 0.5, 1.0].choose(rng).unwrap(), HashSet::new(), Vec::<Amend>::new());
+    for edge in edges.filter(|edge| edge % 32 == 0) {
+        let signed = trades.partition_point(|trade| trade.time_ns < feed().start_ns(Epoch(edge))) as u64;
+        let count =
+            if signed > 0 && rng.random_bool(share) { *[1, 2, 6, 40].choose(rng).unwrap() } else { 0 };
+        for _ in 0..count {
+            // Most epochs have few trades, and most trades lie in a few epochs.
+            let time_ns = feed().start_ns(Epoch(rng.random_range(0..edge)));
+            let by_time =
+                trades.partition_point(|trade| trade.time_ns < time_ns) as u64 + rng.random_range(0..2);
+            let earlier = all.choose(rng).map_or(1, |(_, seq, _)| seq.0);
+            let seqs = [rng.random_range(1..=signed), by_time, by_time, signed, earlier, earlier + 1];
+            let seq = Seq(*seqs.choose(rng).unwrap().clamp(&1, &signed));
+            let (own, other) = (&trades[seq.0 as usize - 1], trades.choose(rng).unwrap());
+            let price =
+                *[own.price, other.price, Price(own.price.0 ^ 1), Price(rng.random())].choose(rng).unwrap();
+            let qty = *[own.qty, other.qty, Qty(0), Qty(rng.random())].choose(rng).unwrap();
+            let now = rng.random_bool(0.6).then_some((price, qty));
+            if !busted.contains(&seq) {
+                busted.extend(now.is_none().then_some(seq));
+                all.push((edge, seq, now));
+            }
+        }
+    }
+    all
+}
+
+/// A query of any shape, mostly of `amended_trades`.
+pub fn query_of_amendments(rng: &mut StdRng, trades: &[Trade], epochs: u64) -> String {
+    let text = [query, query_of_kinds, query_of_sessions].choose(rng).unwrap()(rng, trades, epochs);
+    if rng.random_bool(0.2) {
+        return text;
+    }
+    text.replace(" last,", "").replace(" prev_close,", "").replace("FROM trades", "FROM amended_trades")
 }

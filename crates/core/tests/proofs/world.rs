@@ -5,9 +5,10 @@ use std::sync::Arc;
 
 use tempfile::TempDir;
 use tickproof_core::evidence::{Bundle, Claim, Evidence, MAX_FRAME_BYTES, Method, Update, split_frame};
+use tickproof_core::proof::stats::Stats;
 use tickproof_core::{
-    Answer, Epoch, Feed, Format, Keyring, PublicKey, Rejection, RootKey, Seq, Signer, Subscription, Trade,
-    VerifiedHead,
+    Amendment, Answer, Epoch, Feed, Format, Keyring, Price, PublicKey, Qty, Rejection, RootKey, Seq, Signer,
+    Subscription, Trade, VerifiedHead,
 };
 use tickproof_forest::{Batch, Forest, Packing, Prover, Retention, Stream, View};
 use tickproof_oracle::Oracle;
@@ -19,6 +20,34 @@ pub fn signer(feed: &Feed, serial: u32, first: Epoch, last: Epoch) -> Signer {
     let secret = [serial as u8; 32];
     let delegation = RootKey::new(&ROOT_SECRET).delegate(feed, serial, PublicKey::of(&secret), first, last);
     Signer::new(&secret, delegation).unwrap()
+}
+
+/// The edge at which an amendment takes effect, the number of its trade, and any new price and quantity.
+pub type Amend = (u64, Seq, Option<(Price, Qty)>);
+
+/// The record of each amendment, with its edge.
+pub fn records(feed: &Feed, trades: &[Trade], amends: &[Amend]) -> Vec<(u64, Amendment)> {
+    let mut present = if amends.is_empty() { Vec::new() } else { trades.to_vec() };
+    let record = |&(edge, seq, now): &Amend| {
+        let at = present.binary_search_by_key(&seq, |trade| trade.seq).unwrap();
+        let was = present[at].clone();
+        match now {
+            Some(version) => (present[at].price, present[at].qty) = version,
+            None => _ = present.remove(at),
+        }
+        let epoch = feed.epoch_at(was.time_ns).unwrap();
+        let [start, end] = [epoch, epoch.next()]
+            .map(|it| present.partition_point(|trade| trade.time_ns < feed.start_ns(it)));
+        let [mut symbol_bar, mut market_bar] = [Stats::EMPTY; 2];
+        for trade in present[start..end].iter().filter(|trade| trade.kind == was.kind) {
+            market_bar.merge(&Stats::of(trade.seq, trade.price, trade.qty));
+            if trade.symbol == was.symbol {
+                symbol_bar.merge(&Stats::of(trade.seq, trade.price, trade.qty));
+            }
+        }
+        (edge, Amendment { was, epoch, now, id: "".into(), symbol_bar, market_bar })
+    };
+    amends.iter().map(record).collect()
 }
 
 pub struct World {
@@ -60,6 +89,24 @@ impl World {
         keys: &[(u32, u64)],
         stints: &[Range<u64>],
     ) -> Self {
+        Self::with_amendments(feed, trades, epochs, upgrade, keys, stints, &[])
+    }
+
+    /// A feed with these amendments, which are in order.
+    pub fn amended(trades: &[Trade], epochs: u64, amends: &[Amend]) -> Self {
+        Self::with_amendments(random::feed(), trades, epochs, 0, &[(1, 0)], &[], amends)
+    }
+
+    pub fn with_amendments(
+        feed: Feed,
+        trades: &[Trade],
+        epochs: u64,
+        upgrade: u64,
+        keys: &[(u32, u64)],
+        stints: &[Range<u64>],
+        amends: &[Amend],
+    ) -> Self {
+        let records = records(&feed, trades, amends);
         let signers = keys.iter().map(|(serial, first)| signer(&feed, *serial, Epoch(*first), Epoch::MAX));
         let (dir, signers) = (tempfile::tempdir().unwrap(), Vec::from_iter(signers));
         let mut forest = Forest::create(dir.path(), feed, Retention::FOR_EVER).unwrap();
@@ -76,7 +123,10 @@ impl World {
             let signer = signers.iter().rfind(|signer| signer.delegation().covers(epoch)).unwrap();
             let begun = stints.iter().filter(|stint| stint.start == epoch.0);
             let body = begun.fold(batch.index(&feed, epoch), |body, it| body.beginning_stint(Epoch(it.end)));
-            let draft = tip.draft(body, Vec::new(), signer.delegation().serial);
+            let due =
+                records.iter().filter(|(edge, _)| *edge == epoch.0 + 1).map(|(_, record)| record.clone());
+            let draft =
+                tip.draft(body.amending(&Vec::from_iter(due)), Vec::new(), signer.delegation().serial);
             forest.sign(draft.unwrap(), signer).unwrap()
         };
         let views: Vec<Arc<View>> = (0..epochs).map(Epoch).map(&mut extend).collect();
@@ -85,6 +135,7 @@ impl World {
         let heads = views.iter().map(|view| view.latest().unwrap().check(keyring).unwrap()).collect();
         let oracle = Oracle::new(&feed);
         oracle.record_trades(trades);
+        records.iter().for_each(|(edge, record)| oracle.record_amendment(*edge, &record.was, record.now));
         Self { feed, oracle, views, heads, _dir: dir }
     }
 
@@ -109,7 +160,16 @@ impl World {
         let subscription = Subscription::new(&self.feed, &parsed, Epoch(first)).unwrap();
         let stream = Stream::new(subscription.plan().clone(), subscription.cursor()).unwrap();
         let first = subscription.due();
-        Client { world: self, query, first, subscription, stream, answers: Vec::new(), updates: Vec::new() }
+        Client {
+            world: self,
+            query,
+            first,
+            subscription,
+            stream,
+            answers: Vec::new(),
+            updates: Vec::new(),
+            restarts: 0,
+        }
     }
 }
 
@@ -125,6 +185,8 @@ pub struct Client<'a> {
     pub answers: Vec<Answer>,
     /// The method and length of each accepted update.
     pub updates: Vec<(Method, usize)>,
+    /// How often an amendment has made it ask for a new first window.
+    pub restarts: usize,
 }
 
 /// The update in a frame that still has its length.
@@ -152,8 +214,8 @@ pub fn offer_bundle(
     for claim in Bundle::new(bundle) {
         let Claim::Update { anchor, update, .. } = claim? else { continue };
         let client = clients.get_mut(update.id as usize).ok_or(Rejection::Shape("no such query"))?;
-        client.answers.extend(client.subscription.accept(keyring, &anchor, &update)?);
-        client.updates.push((update.method, update.proof.len()));
+        let outcome = client.subscription.accept(keyring, &anchor, &update);
+        client.note(&update, outcome)?;
     }
     Ok(())
 }
@@ -193,7 +255,21 @@ impl Client<'_> {
 
     /// Tries an update against the genuine head of the epoch `head`.
     pub fn offer(&mut self, head: u64, update: &Update<'_>) -> Result<(), Rejection> {
-        self.answers.extend(self.subscription.apply(self.world.head(head), update)?);
+        let outcome = self.subscription.apply(self.world.head(head), update);
+        self.note(update, outcome)
+    }
+
+    fn note(
+        &mut self,
+        update: &Update<'_>,
+        outcome: Result<Vec<Answer>, Rejection>,
+    ) -> Result<(), Rejection> {
+        if outcome == Err(Rejection::Disturbed) {
+            self.restarts += 1;
+            self.fail_over();
+        } else {
+            self.answers.extend(outcome?);
+        }
         self.updates.push((update.method, update.proof.len()));
         Ok(())
     }

@@ -85,13 +85,14 @@ impl Extents {
                 // Another spelling may have the columns in another order.
                 let cells =
                     rows.iter().flat_map(|row| results.query.columns.iter().map(move |it| row.get(*it)));
-                cells.for_each(|cell| cell.hash(hasher))
+                cells.for_each(|cell| cell.hash(hasher));
+                rows.restated().hash(hasher);
             }
             // A first result has the whole window, and a later one only its last step.
             Content::Trades(change) => {
                 let step_ns =
                     feed.start_ns(Epoch(answer.epoch().next().0.saturating_sub(results.timetable.step())));
-                change.size.hash(hasher);
+                (change.size, &change.amended).hash(hasher);
                 change
                     .added
                     .iter()

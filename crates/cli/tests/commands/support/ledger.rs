@@ -142,6 +142,7 @@ pub fn results(events: &[Value], query: usize) -> Vec<&Value> {
 /// The JSON fields that stand for an outcome.
 fn fields(query: &str, outcome: Outcome, trades: &[Trade]) -> Value {
     match outcome {
+        Outcome::Telling(..) => unreachable!("the ledger records no amendment"),
         Outcome::Cells(cells) => {
             let columns: Vec<_> = query["SELECT ".len()..query.find(" FROM").unwrap()].split(", ").collect();
             let value = |cell: &Cell| match cell {
