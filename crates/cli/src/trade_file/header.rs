@@ -139,7 +139,7 @@ impl Header {
 
     fn by_name<L: Layout>(header: &Candidate, above: &[Candidate], layout: &L) -> Result<Self> {
         let mut columns = Columns::default();
-        for (part, column) in columns.iter_mut().enumerate() {
+        for (part, column) in columns[..L::PARTS.len()].iter_mut().enumerate() {
             let places = header.places(part, layout);
             if places.len() > 1 {
                 bail!(bad_line(
