@@ -14,8 +14,9 @@ use tickproof_core::{
 };
 use tickproof_forest::{Batch, PAGE_EPOCHS, Packing, Prover, Stream, View};
 
-use crate::Mode;
 use crate::graft::{graft, proof_of, splice};
+use crate::misreport::Misreported;
+use crate::{Misreport, Mode};
 
 /// Views kept to fork from, and so the most epochs that a lie reaches back.
 const KEPT_VIEWS: usize = 64;
@@ -75,13 +76,30 @@ impl Doctor {
     ///
     /// `None` means that there is no chance, such as no trade to drop.
     pub fn lies(&mut self, victims: &[Victim]) -> Vec<Option<Vec<u8>>> {
+        self.lies_by(victims, None)
+    }
+
+    /// The same for one lie about an amendment.
+    pub fn misreport(&mut self, victim: &Victim, how: Misreport) -> Option<Vec<u8>> {
+        self.lies_by(std::slice::from_ref(victim), Some(how)).remove(0)
+    }
+
+    /// Unless it is told `how`, it lies about an amendment if the feed has any and it can, and otherwise about a trade.
+    fn lies_by(&mut self, victims: &[Victim], how: Option<Misreport>) -> Vec<Option<Vec<u8>>> {
         let Some(genuine) = self.views.back().cloned() else { return vec![None; victims.len()] };
         let doctored = victims.iter().filter(|victim| victim.mode != Mode::Swap);
         let reach = self.recall(&genuine, doctored.map(|victim| victim.cursor.known).min());
-        let mut edits = Edits::new();
-        let edited: Vec<bool> =
-            victims.iter().map(|victim| self.edit(victim, &reach, &mut edits).is_some()).collect();
-        let fork = self.fork(&genuine, &edits);
+        let (mut edits, mut misreported) = (Edits::new(), Misreported::new());
+        let edit = |victim: &Victim| {
+            let drawn = how.or_else(|| {
+                genuine.amended_at().and_then(|_| Misreport::of(victim.mode).choose(&mut self.rng).copied())
+            });
+            let epochs = reach.start.max(victim.cursor.known.0)..reach.end.min(victim.to.0);
+            drawn.and_then(|drawn| drawn.edit(&genuine, &victim.plan, epochs, &mut misreported)).is_some()
+                || how.is_none() && self.edit(victim, &reach, &mut edits).is_some()
+        };
+        let edited: Vec<bool> = victims.iter().map(edit).collect();
+        let fork = self.fork(&genuine, &edits, misreported);
         let lie = |(victim, edited): (&Victim, bool)| {
             let honest = self.prove(&genuine, victim, &victim.plan)?;
             let is_false = |lie: &Vec<u8>| proof_of(lie) != proof_of(&honest);
@@ -148,8 +166,8 @@ impl Doctor {
     }
 
     /// The feed as it would be with `edits`, renumbered to hide them, and signed by the liar's own key.
-    fn fork(&self, genuine: &View, edits: &Edits) -> Option<View> {
-        let (&(first_edited, _), _) = edits.first_key_value()?;
+    fn fork(&self, genuine: &View, edits: &Edits, mut misreported: Misreported) -> Option<View> {
+        let first_edited = *edits.keys().map(|(epoch, _)| epoch).chain(misreported.keys()).min()?;
         let base = self.views.iter().rfind(|view| view.end().0 <= first_edited)?;
         let (feed, signer) = (genuine.feed(), impostor(genuine.feed(), genuine.latest()?.delegation.serial));
         let mut next = Seq(base.latest().map_or(0, |latest| latest.details.trade_count) + 1);
@@ -167,7 +185,8 @@ impl Doctor {
             kept.chain(invented)
                 .for_each(|trade| batch.push_as(trade.kind, trade.time_ns, &trade.submission()));
             next.0 += batch.len() as u64;
-            let body = batch.index(feed, Epoch(epoch));
+            let amendments = misreported.remove(&epoch).unwrap_or_else(|| signed.body.amendments());
+            let body = batch.index(feed, Epoch(epoch)).amending(&amendments);
             fork =
                 Some(fork.as_ref().unwrap_or(base).extend(body, vec![signed.details.nonces], &signer).ok()?);
         }

@@ -3,10 +3,12 @@
 mod doctor;
 mod graft;
 mod liar;
+mod misreport;
 mod mode;
 mod orders;
 
 pub use doctor::{Doctor, Victim};
 pub use liar::Liar;
+pub use misreport::Misreport;
 pub use mode::Mode;
 pub use orders::Orders;

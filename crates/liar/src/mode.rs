@@ -7,11 +7,11 @@ use std::str::FromStr;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, serde::Serialize, serde::Deserialize)]
 #[serde(rename_all = "kebab-case")]
 pub enum Mode {
-    /// Leaves out a trade.
+    /// Leaves out a trade, or an amendment.
     Drop,
-    /// Invents a trade.
+    /// Invents a trade, or an amendment.
     Forge,
-    /// Changes a trade.
+    /// Changes a trade, or an amendment.
     Alter,
     /// Sends a genuine old answer again.
     Replay,

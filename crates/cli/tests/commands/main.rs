@@ -3,6 +3,7 @@
 mod support;
 
 mod ageing;
+mod amendments;
 mod archive;
 mod backup;
 mod bench;

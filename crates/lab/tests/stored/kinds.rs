@@ -1,13 +1,13 @@
-//! Feeds that release 0.3.0 made, before there were kinds of trade.
+//! Feeds that release 0.3.0 made, before there were kinds of trade, or amendments.
 
 use std::fs;
 use std::net::TcpListener;
 
 use tempfile::TempDir;
-use tickproof_core::{Epoch, FeedFile, Price, Qty, Side, Submission, TradeKind};
+use tickproof_core::{Epoch, FeedFile, Price, Qty, Seq, Side, Submission, TradeKind};
 use tickproof_exchange::{Feature, Host, NodeFile, Operator, RealHost};
 use tickproof_forest::PAGE_EPOCHS;
-use tickproof_publisher::{Publisher, PublisherFile, Start, TradeBatch};
+use tickproof_publisher::{Amendment, Publisher, PublisherFile, Start, TradeBatch, amend};
 
 use crate::exchange::{Acknowledged, Running, SetBack, copy_folder};
 use crate::stored::stored;
@@ -72,6 +72,39 @@ impl OldFeed {
     async fn enable_kinds(&self) -> anyhow::Result<()> {
         Operator::load(self.dir.path().join("operator.toml"))?.enable(Feature::Kinds).await
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_old_feed_s_trades_can_be_amended_once_that_is_enabled_and_then_for_good() {
+    let (old, running) = OldFeed::open("v2/marked-symbols", &["A", "\x1fodd\x1fA", "\x1flate\x1f"]).await;
+    let (operator, path) =
+        (Operator::load(old.dir.path().join("operator.toml")).unwrap(), old.dir.path().join("control.toml"));
+    let refusal = operator.add_amender("control", &path).await.unwrap_err().to_string();
+    assert!(refusal.contains("tickproof amendments enable"), "{refusal}");
+    operator.enable(Feature::Amendments).await.unwrap();
+    operator.add_amender("control", &path).await.unwrap();
+
+    let (file, mut running) = (PublisherFile::load(&path).unwrap(), running);
+    let view = running.view_of(Epoch(0)).await;
+    let epoch = view.epoch_of(Seq(1)).unwrap().unwrap();
+    let busts =
+        Vec::from_iter(view.epoch(epoch).unwrap().body.trades(view.feed(), epoch).into_iter().map(|it| {
+            Amendment {
+                seq: it.seq,
+                symbol: it.symbol.to_string(),
+                was: (it.price, it.qty),
+                now: None,
+                id: String::new(),
+            }
+        }));
+    let refusal = amend(&file, &busts).await.unwrap_err().to_string();
+    assert!(refusal.starts_with("row 2: trade 2 has a symbol that would pass for a kind"), "{refusal}");
+    let signed = amend(&file, &busts[..1]).await.unwrap()[0].epoch;
+    running.view_of(Epoch(signed + 2)).await;
+    running.node.stop().await;
+    let running = old.start().await;
+    assert_eq!(amend(&file, &busts[..1]).await.unwrap()[0].epoch, signed);
+    running.node.stop().await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -1,4 +1,4 @@
-//! Clients from before there were kinds of trade.
+//! Clients from before there were kinds of trade, or amendments.
 
 use tickproof_core::{Price, Qty, Refusal, Side, Submission};
 
@@ -34,6 +34,39 @@ fn at_the_first_kind_an_old_client_is_told_to_upgrade_if_its_proofs_list_every_l
         } else {
             peer.follow(&source);
         }
+        peer.assert_exact(&source);
+    }
+}
+
+#[test]
+fn at_the_first_amendment_every_old_client_is_told_to_upgrade_and_gets_no_proof_of_it() {
+    let mut source = Source::new(20);
+    source.step(30);
+    let relay = source.relay(|_| {});
+    let queries = [
+        "count FROM trades",
+        "* FROM trades WHERE symbol = 'IDLE'",
+        "symbol, vwap FROM trades GROUP BY symbol",
+    ];
+    let join = |source: &Source, query: &str, is_current| {
+        let mut peer = Peer::connect(source, &relay);
+        peer.is_current = is_current;
+        peer.subscribe(&format!("SELECT {query} WINDOW 1s"), source.newest());
+        peer
+    };
+    let mut peers = [false, true].map(|is_current| queries.map(|query| join(&source, query, is_current)));
+    peers.as_flattened_mut().iter_mut().for_each(|peer| peer.follow(&source));
+    source.bust_the_first_trade();
+    relay.catch_up(&source);
+    let [old, current] = peers;
+    for (mut peer, results) in
+        old.map(|peer| (peer, 1)).into_iter().chain([(join(&source, queries[1], false), 0)])
+    {
+        peer.expect_refusal(Some(0), Refusal::Invalid, "upgrade");
+        assert_eq!(peer.queries[0].1.len(), results);
+    }
+    for mut peer in current {
+        peer.follow(&source);
         peer.assert_exact(&source);
     }
 }

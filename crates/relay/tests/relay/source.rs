@@ -9,7 +9,7 @@ use parking_lot::Mutex;
 use tempfile::TempDir;
 use tickproof_core::*;
 use tickproof_feed::Server;
-use tickproof_forest::{Batch, Forest, Retention};
+use tickproof_forest::{Batch, Body, Forest, PAGE_EPOCHS, Restater, Retention};
 use tickproof_lab::cluster::Ports;
 use tickproof_lab::oracle::Oracle;
 use tickproof_ops::Registry;
@@ -142,6 +142,20 @@ impl Source {
         }
         let body = batch.index(&feed, epoch);
         self.oracle.record_trades(&body.trades(&feed, epoch));
+        self.sign(body);
+    }
+
+    /// Busts the first trade with the end of the open page.
+    pub fn bust_the_first_trade(&mut self) {
+        self.step(PAGE_EPOCHS - 1 - self.forest.view().end().0 % PAGE_EPOCHS);
+        let first = self.forest.view().epoch(Epoch(0)).unwrap();
+        let bust =
+            Restater::new(&self.file.feed, Epoch(0), &first.body, |_| true).amend(Seq(1), None, "").unwrap();
+        self.oracle.record_amendment(self.forest.view().end().0 + 1, &bust.was, None);
+        self.sign(Body::default().amending(&[bust]));
+    }
+
+    fn sign(&mut self, body: Body) {
         let nonces = std::mem::take(&mut *self.nonces.lock());
         self.server.publish(self.forest.extend(body, nonces, &self.signer).unwrap());
     }

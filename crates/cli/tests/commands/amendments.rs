@@ -1,0 +1,128 @@
+//! Busts and corrections, from `amend` to subscribers and receipts.
+
+use std::fs;
+
+use serde_json::{Value, json};
+use tickproof_lab::cluster::Node;
+
+use crate::support::{Network, Run};
+
+const TAPE: &str = "symbol,price,qty\nCOPPER,9100,1\nCOPPER,91015,2\nCOPPER,9001.5,3\nTIN,5,1\n";
+const BREAKS: &str = "action;seq;symbol;was_price;was_qty;price;qty\r\n\r\n\
+                      bust;2;COPPER;91015;2;;\r\ncorrect;3;COPPER;9001,5;3;9101,5;4\r\n";
+const BAR: &str = "SELECT high, low, volume FROM amended_trades WHERE symbol = 'COPPER'";
+const LIST: &str = "SELECT * FROM amended_trades WHERE price > 9050 WINDOW 1h EVERY 100ms";
+
+fn with_tape() -> Network {
+    let network = Network::brisk(1);
+    fs::write(network.dir().join("tape.csv"), TAPE).unwrap();
+    network.run(&["publish", "--to", "publisher.toml", "tape.csv"]).succeeds();
+    network.operate(&["publishers", "add", "control", "--may-amend", "--out", "control.toml"]).succeeds();
+    network
+}
+
+fn amend(network: &Network, rows: &str, flags: &[&str]) -> Run {
+    fs::write(network.dir().join("breaks.csv"), rows).unwrap();
+    network.run(&[&["amend", "breaks.csv", "--to"], flags].concat())
+}
+
+fn bar(is_amended: bool) -> Value {
+    match is_amended {
+        true => json!([{"high": "9101.5", "low": "9100", "volume": "5"}]),
+        false => json!([{"high": "91015", "low": "9001.5", "volume": "6"}]),
+    }
+}
+
+#[test]
+fn subscribers_are_told_of_amendments_and_a_receipt_proves_the_restated_bar() {
+    let network = with_tape();
+    let [amended, reported] = [BAR.into(), BAR.replace("amended_", "")].map(|bar| format!("{bar} WINDOW 1h"));
+    let mut watch = network.run(&["watch", "--feed", "feed.toml", "--json", &amended, &reported, LIST]);
+    let mut before = Value::Null;
+    watch.wait_for_event("the relay has the trades", |event| (before = event.clone(), event["size"] == 2).1);
+
+    let acks = amend(&network, BREAKS, &["control.toml"]).succeeds().events();
+    let epoch = &acks[0]["epoch"];
+    let ack =
+        |line, seq| json!({"line": line, "seq": seq, "epoch": epoch, "repeat": false, "superseded": false});
+    assert_eq!(acks, [ack(3, 2), ack(4, 3)]);
+    let mut told = |query: u64, field: &str| {
+        watch.wait_for_event("it is told", |event| event["query"] == query && event[field].is_array());
+        watch.events().into_iter().find(|event| event["query"] == query && event[field].is_array()).unwrap()
+    };
+    let [netted, kept, listed] = [told(0, "restated"), told(1, "restated"), told(2, "amended")];
+    assert_eq!([&netted["epoch"], &netted["rows"], &kept["rows"]], [epoch, &bar(true), &bar(false)]);
+    let changes = listed["amended"]
+        .as_array()
+        .unwrap()
+        .iter()
+        .map(|it| json!([it["was"]["price"], it["now"]["price"], it["in_window"]]));
+    assert_eq!(Value::from_iter(changes), json!([["91015", null, true], [null, "9101.5", true]]));
+
+    let time = |ns: &Value| jiff::Timestamp::from_nanosecond(ns.as_str().unwrap().parse().unwrap()).unwrap();
+    let [from, to] = ["from_ns", "to_ns"].map(|name| kept["restated"][0][name].as_str().unwrap());
+    for (as_of, is_amended) in [(&before, false), (&kept, true)] {
+        let (text, receipt) = (format!("{BAR} AS OF '{}'", time(&as_of["end_ns"])), is_amended.to_string());
+        let flags = ["--start", from, "--end", to, "--record", &receipt, &text];
+        network.run(&[&["query", "--feed", "feed.toml"], &flags[..]].concat()).succeeds();
+        let proven = network.run(&["verify", "--feed", "feed.toml", "--json", &receipt]).succeeds().events();
+        assert_eq!(proven[0]["rows"], bar(is_amended));
+    }
+}
+
+#[test]
+fn a_file_is_applied_whole_or_not_at_all_and_only_by_a_publisher_that_may() {
+    let network = with_tape();
+    let wrong = format!("{BREAKS}bust;4;ZINC;5;1;;\n");
+    let cause = "breaks.csv: line 5: trade 4 is in \"TIN\", not \"ZINC\"\nno row was applied";
+    amend(&network, &wrong, &["control.toml"]).refuses(cause);
+    amend(&network, &wrong, &["control.toml", "--dry-run"]).refuses(cause);
+    assert!(amend(&network, BREAKS, &["publisher.toml"]).ends_with(1).stderr().contains("--may-amend"));
+    let checked = amend(&network, BREAKS, &["control.toml", "--dry-run"]).succeeds();
+    assert!(checked.stdout().ends_with("\ncorrect,3,COPPER,9001.5,3,9101.5,4,\n"));
+    // A new feed has amendments already, and the step can be repeated.
+    network.operate(&["amendments", "enable"]).succeeds();
+    assert!(amend(&network, BREAKS, &["control.toml"]).succeeds().stderr().contains("2 new, and 0"));
+
+    let mut piped = network.run(&["amend", "--to", "control.toml", "-"]);
+    piped.write("action,seq,symbol,was_price,was_qty\nbust,3,COPPER,9101.5,4\n");
+    piped.succeeds();
+    let said = amend(&network, BREAKS, &["control.toml"]).succeeds().stderr();
+    assert!(said.contains("0 new, and 2") && said.contains("line 4 was applied before"), "{said}");
+}
+
+#[test]
+fn a_subscriber_that_resumes_at_every_result_is_told_of_each_amendment_once() {
+    let network = with_tape();
+    let bar = format!("{BAR} WINDOW 1h EVERY 100ms");
+    let epoch = amend(&network, BREAKS, &["control.toml"]).succeeds().events()[0]["epoch"].as_u64().unwrap();
+    let from = (epoch - 12).to_string();
+    for (query, cursor, line) in [
+        (LIST, "list", " amends=2 symbol=COPPER was_price=91015 was_qty=2 now_price=null now_qty=null"),
+        (&bar, "bar", " restated_from="),
+    ] {
+        let flags =
+            ["watch", "--feed", "feed.toml", "--cursor", cursor, "--from", &from, "--count", "1", query];
+        let printed = String::from_iter((0..6).map(|_| network.run(&flags).succeeds().stdout()));
+        assert_eq!(printed.matches(line).count(), 1, "{printed}");
+    }
+}
+
+#[test]
+#[ignore = "long"]
+fn a_backup_alone_restores_an_acknowledged_amendment() {
+    let network = with_tape();
+    let first = amend(&network, BREAKS, &["control.toml"]).succeeds().stdout();
+    network.operate(&["backup", "--to", "backup"]).succeeds();
+    network.kill_together(&[Node::Relay(0)]).unwrap();
+    network.wipe(Node::Relay(0)).unwrap();
+    network.restore_all("backup");
+    network.recover(&[&network.relay(0)]);
+    network.restart(Node::Relay(0)).unwrap();
+
+    network.operate(&["publishers", "add", "control", "--may-amend", "--out", "again.toml"]).succeeds();
+    let second = amend(&network, BREAKS, &["again.toml"]).succeeds().stdout();
+    assert_eq!(second, first.replace("\"repeat\": false", "\"repeat\": true"));
+    let result = network.run(&["query", "--feed", "feed.toml", "--json", &format!("{BAR} WINDOW 1h")]);
+    assert_eq!(result.succeeds().events()[0]["rows"], bar(true));
+}
