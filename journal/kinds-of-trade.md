@@ -37,6 +37,19 @@ It still got right results for named symbols, absent ones and the whole market's
 
 Python's `Trade` first had the kind as an eighth field, and each frame a `kind` column. That broke a program that unpacks a trade or appends a frame to an existing table. Now only a query that names other kinds gives them.
 
+## Old symbols that look like lanes
+
+The verifier first took a lane's kind from its name. So a symbol that 0.3.0 had signed as `U+001F odd U+001F A` was left off boards. We guessed that this was all, but the code showed more:
+a query for odd lots of `A` counted its trades, and the whole market's trades showed it as an odd lot. `kinds enable` also passed a feed whose old symbol looked like a kind's market.
+
+| Option | Outcome |
+|---|---|
+| Take the kind from each name's own fence | Not enough. A symbol's leaf has no fence, so that earlier clients can use it to prove another symbol absent |
+| Put a fence in those leaves too | Not built. It changes the heads of feeds with kinds, and earlier clients could not prove some symbols absent |
+| Read every name as a symbol until the proof shows one fence | Chosen. A proof opens a kind's market lane before it counts or skips that kind. Nothing that is hashed changes |
+
+The price is one more lane in each update of a query that names symbols of another kind, or that walks every lane of a feed with kinds. The bytes below were measured before this change.
+
 ## What it costs
 
 These are three runs of `cargo run --release --example proofs -- texts 100000 1000 PERCENT QUERY…`, on a machine with a load average near 80. The market has 100,000 trades a second and 1,000 symbols.

@@ -1,6 +1,7 @@
 //! One update, as each kind of window reads it.
 
 use crate::codec::Reader;
+use crate::kind::Naming;
 use crate::proof::pass::Pass;
 use crate::proof::plan::Plan;
 use crate::proof::schedule::Schedule;
@@ -18,6 +19,8 @@ pub(crate) struct Advance<'a> {
     pub from: u64,
     pub to: u64,
     pub proof: &'a [u8],
+    /// What its lanes show, once they have verified.
+    pub naming: Naming,
 }
 
 impl<'a> Advance<'a> {

@@ -5,9 +5,10 @@ use std::{fmt, sync::Arc};
 use ethnum::I256;
 
 use crate::advance::Advance;
+use crate::kind::Naming;
 use crate::number::DECIMALS;
 use crate::proof::stats::{Mark, Stats, Sums};
-use crate::{Column, Decimal, Epoch, HistoryMark, Price, Rewrite, Symbol, Trade, kind};
+use crate::{Column, Decimal, Epoch, HistoryMark, Price, Rewrite, Symbol, Trade};
 
 /// One row, as lanes give it.
 #[derive(Clone, Debug)]
@@ -47,9 +48,9 @@ pub(crate) struct TableRow {
 #[derive(Clone, Debug)]
 pub(crate) enum Groups {
     /// Exact only in what the query selects, since running totals carry no single prices.
-    Listed(Vec<Group>),
+    Listed(Vec<Group>, Naming),
     /// Each row has its symbol's place in `names`, so that a thousand rows share one count of references.
-    Table { names: Arc<Vec<Symbol>>, rows: Arc<Vec<TableRow>> },
+    Table { names: Arc<Vec<Symbol>>, naming: Naming, rows: Arc<Vec<TableRow>> },
 }
 
 /// One result of one query. Only the verifier makes one. Two are equal if they say the same of one window.
@@ -177,6 +178,7 @@ pub struct Rows {
 pub struct Row<'a> {
     columns: &'a [Column],
     symbol: Option<&'a Symbol>,
+    naming: Naming,
     sums: &'a Sums,
     /// Open, high, low and close.
     prices: [Price; 4],
@@ -216,19 +218,19 @@ impl Rows {
 
     /// The rows.
     pub fn iter(&self) -> impl ExactSizeIterator<Item = Row<'_>> {
-        let count = match &self.groups {
-            Groups::Listed(groups) => groups.len(),
-            Groups::Table { rows, .. } => rows.len(),
+        let (count, naming) = match &self.groups {
+            Groups::Listed(groups, naming) => (groups.len(), *naming),
+            Groups::Table { rows, naming, .. } => (rows.len(), *naming),
         };
-        (0..count).map(|index| {
+        (0..count).map(move |index| {
             let (symbol, sums, prices, lasts) = match &self.groups {
-                Groups::Listed(groups) => {
+                Groups::Listed(groups, _) => {
                     let Group { lane, stats: Stats { sums, open, high, low, close, .. }, lasts } =
                         &groups[index];
                     let lasts = lasts.map(|last| (last.seq.0 > 0).then_some(last.price));
                     (lane.as_ref(), sums, [open.price, *high, *low, close.price], lasts)
                 }
-                Groups::Table { names, rows } => {
+                Groups::Table { names, rows, .. } => {
                     let TableRow { slot, sums, prices, prev_close, had_traded } = &rows[index];
                     (
                         Some(&names[*slot as usize]),
@@ -238,7 +240,7 @@ impl Rows {
                     )
                 }
             };
-            Row { columns: &self.columns, symbol, sums, prices, lasts }
+            Row { columns: &self.columns, symbol, naming, sums, prices, lasts }
         })
     }
 }
@@ -259,8 +261,8 @@ impl<'a> Row<'a> {
         let decimal = |units: I256, decimals: u8| Value::Decimal(Decimal { units, decimals });
         let price = |price: Price| if sums.count == 0 { Value::Null } else { Value::Decimal(price.into()) };
         match column {
-            Column::Symbol => symbol.map_or(Value::Null, |lane| Value::Symbol(kind::split(lane).1)),
-            Column::Kind => symbol.map_or(Value::Null, |lane| Value::Symbol(kind::split(lane).0)),
+            Column::Symbol => symbol.map_or(Value::Null, |lane| Value::Symbol(self.naming.split(lane).1)),
+            Column::Kind => symbol.map_or(Value::Null, |lane| Value::Symbol(self.naming.split(lane).0)),
             Column::Count => Value::Count(sums.count),
             Column::Volume => decimal(sums.volume.into(), DECIMALS),
             Column::Turnover => decimal(sums.turnover, 2 * DECIMALS),

@@ -3,6 +3,8 @@
 //! Each kind has a lane for every symbol, and a *market* lane that holds all its trades. A regular lane has its symbol's
 //! name, and the regular market's is empty. Any other kind puts `␟kind␟` before those, so its lanes lie together in the
 //! order of names, with its market's first.
+//!
+//! Releases up to 0.3.0 would sign any text as a symbol, so a name alone proves no kind. See [`Naming`].
 
 use std::borrow::Cow;
 use std::{fmt, str::FromStr};
@@ -64,21 +66,50 @@ fn is_name(text: &str) -> bool {
 
 /// The names of a lane's kind and symbol.
 #[inline]
-pub(crate) fn split(lane: &str) -> (&str, &str) {
+fn split(lane: &str) -> (&str, &str) {
     let parts = lane.strip_prefix(TradeKind::MARK).and_then(|rest| rest.split_once(TradeKind::MARK));
     parts.filter(|(kind, _)| is_name(kind) && *kind != "regular").unwrap_or(("regular", lane))
 }
 
-/// The name of the market lane that also holds this lane's trades.
+/// The name of the market lane that also holds this lane's trades, on a feed with kinds.
 #[inline]
 pub fn market_of(lane: &str) -> &str {
     &lane[..lane.len() - split(lane).1.len()]
 }
 
-/// Whether a lane holds the trades of every symbol.
-#[inline]
-pub fn is_market(lane: &str) -> bool {
-    split(lane).1.is_empty()
+/// How to read the names in a proof. Each is a regular symbol's, whatever it looks like, until the proof shows a
+/// [fence](crate::proof::name::SignedName). Only a feed with kinds signs one, and none of its symbols looks like a kind's
+/// lane. A proof shows a kind's market, which has a fence, before any other lane of that kind.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Naming {
+    /// Whether a fence has been shown.
+    pub has_kinds: bool,
+}
+
+impl Naming {
+    /// The names of a lane's kind and symbol.
+    #[inline]
+    pub(crate) fn split(self, lane: &str) -> (&str, &str) {
+        if self.has_kinds { split(lane) } else { ("regular", lane) }
+    }
+
+    /// A lane's kind and symbol.
+    #[inline]
+    pub(crate) fn read(self, lane: &str) -> (TradeKind, &str) {
+        if self.has_kinds { TradeKind::of_lane(lane) } else { (TradeKind::REGULAR, lane) }
+    }
+
+    /// The name of the market lane that also holds this lane's trades.
+    #[inline]
+    pub fn market_of(self, lane: &str) -> &str {
+        if self.has_kinds { market_of(lane) } else { "" }
+    }
+
+    /// Whether a lane holds the trades of every symbol.
+    #[inline]
+    pub fn is_market(self, lane: &str) -> bool {
+        self.split(lane).1.is_empty()
+    }
 }
 
 impl Default for TradeKind {

@@ -25,10 +25,9 @@ impl Operator {
     }
 }
 
-/// Refuses a feed in which a symbol of an earlier release would pass for a kind's lane. A true lane has its market's too.
+/// Refuses a feed that has no kinds yet, if a symbol of an earlier release would pass for a kind's lane.
 pub(crate) fn check_symbols(listed: &Symbols) -> Result<(), String> {
-    let has_no_market = |name: &&str| !market_of(name).is_empty() && !listed.contains_key(market_of(name));
-    let first = listed.keys().map(|name| &**name).filter(has_no_market).min();
+    let first = listed.keys().filter(|name| !market_of(name).is_empty()).min();
     first.map_or(Ok(()), |name| {
         Err(format!("this feed has the symbol {name:?}, which would pass for a kind of another"))
     })
@@ -47,12 +46,13 @@ pub(crate) fn admit(shared: &Shared, rows: &Rows, irregular: usize) -> Result<us
 }
 
 #[test]
-fn only_a_symbol_that_reads_as_a_lane_without_its_market_bars_kinds() {
+fn only_a_symbol_that_reads_as_a_lane_bars_kinds() {
     let check = |names: &[&str]| {
         let listed =
             names.iter().map(|name| ((*name).into(), crate::listings::LastTraded::new(Default::default())));
         check_symbols(&listed.collect())
     };
-    assert_eq!(check(&["A", "A\x1fodd", "\x1fB", "\x1fodd\x1f", "\x1fodd\x1fA"]), Ok(()));
+    assert_eq!(check(&["A", "A\x1fodd", "\x1fB"]), Ok(()));
+    assert!(check(&["\x1fodd\x1f"]).is_err() && check(&["\x1fodd\x1f", "\x1fodd\x1fA"]).is_err());
     assert!(check(&["A", "\x1fodd\x1fA"]).unwrap_err().contains("\\u{1f}odd\\u{1f}A"));
 }

@@ -73,6 +73,8 @@ pub(crate) struct Replica {
     /// That of the open epoch.
     format: Format,
     listings: Arc<Listings>,
+    /// Whether the history that it resumed has kinds, of which a restored ledger may not know.
+    signed_kinds: bool,
     /// The open epoch's trades and roots. They are empty at a page end, so no snapshot holds them.
     trades: Batch,
     nonce_roots: Vec<Nonce>,
@@ -101,6 +103,7 @@ impl Replica {
             signer: None,
             format: Format::One,
             listings,
+            signed_kinds: false,
             trades,
             nonce_roots: Vec::new(),
             resumed: Epoch(0),
@@ -136,7 +139,9 @@ impl Replica {
                 Outcome::Done
             }
             Command::EnableKinds => {
-                let checked = kinds::check_symbols(&self.listings.symbols.read());
+                let is_done = self.signed_kinds || self.ledger.lock().has_kinds;
+                let checked =
+                    if is_done { Ok(()) } else { kinds::check_symbols(&self.listings.symbols.read()) };
                 self.ledger.lock().has_kinds |= checked.is_ok();
                 checked.into()
             }
@@ -348,6 +353,7 @@ impl Replica {
     /// Opens the epoch after `view`, empty.
     fn resume_at(&mut self, view: &View) {
         self.format = view.latest().map_or(Format::One, |latest| latest.head.head.format);
+        self.signed_kinds = view.has_kinds();
         *self.listings.symbols.write() =
             view.symbols().map(|name| (name.into(), LastTraded::new(view.end()))).collect();
         self.trades = Batch::new(Seq(view.latest().map_or(0, |latest| latest.details.trade_count) + 1));

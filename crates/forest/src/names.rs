@@ -4,7 +4,7 @@
 use std::sync::Arc;
 
 use tickproof_core::Symbol;
-use tickproof_core::kind::{is_market, market_of};
+use tickproof_core::kind::market_of;
 use tickproof_core::proof::name::SignedName;
 
 /// Both lists are cut into runs of about this length, so that a new name copies only one run of each.
@@ -51,7 +51,7 @@ impl Names {
     #[inline]
     pub fn of_leaf(&self, lane: u32) -> SignedName<'_> {
         let name = self.listed(lane);
-        SignedName { is_fenced: name.is_fenced && is_market(name.text), ..name }
+        SignedName { is_fenced: name.is_fenced && market_of(name.text) == name.text, ..name }
     }
 
     /// The lane of `name`, or else of the last name before it.

@@ -201,7 +201,8 @@ impl Recent {
     fn a_match(&self, plan: &Plan) -> Option<usize> {
         let matches = |position: &usize| {
             let Trade { price, qty, side, kind, .. } = self.trades[*position];
-            plan.filter.matches(price, qty, side) && plan.allows_kind_of(&kind.lane(""))
+            plan.filter.matches(price, qty, side)
+                && plan.markets.iter().any(|market| **market == *kind.lane(""))
         };
         match &plan.symbols {
             Some(symbols) => {

@@ -67,9 +67,9 @@ const STRUCTURES: [(&str, &str, bool); 13] = [
     ),
     ("a kind's market", "SELECT close, volume FROM trades WHERE kind = 'odd' WINDOW 9s EVERY 1s", true),
     (
-        "a kind's lane",
+        "a kind's lane, beside its market's",
         "SELECT * FROM trades WHERE symbol = 'COPPER' AND kind = 'odd' WINDOW 9s EVERY 1s",
-        true,
+        false,
     ),
 ];
 

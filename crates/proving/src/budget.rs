@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tickproof_core::kind::is_market;
+use tickproof_core::kind::Naming;
 use tickproof_core::proof::plan::Plan;
 use tickproof_core::{Epoch, Feed, Nanos, Refusal, SECOND, Symbol};
 use tickproof_delivery::relay::Declined;
@@ -129,7 +129,8 @@ impl Budget {
         if !plan.scope(true).is_every() || plan.uses_table() {
             return Ok(());
         }
-        let lanes = || view.symbols().filter(|lane| plan.allows_kind_of(lane) && !is_market(lane));
+        let naming = Naming { has_kinds: view.has_kinds() };
+        let lanes = || view.symbols().filter(|lane| plan.scope(true).wants(lane, naming));
         let (listed, most) =
             (1 + lanes().count(), self.bytes_per_second.saturating_mul(FIRST_WINDOW_SECONDS) as usize);
         let lane_bytes = |name: &str| {

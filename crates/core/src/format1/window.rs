@@ -59,6 +59,6 @@ impl TableWindow {
             let sums = totals[index].sums.minus(&self.start.totals.get(index).unwrap_or(&Totals::ZERO).sums);
             (sums.count > 0).then_some(TableRow { slot: index as u32, sums, ..TableRow::default() })
         }));
-        Groups::Table { names: names.clone(), rows: rows.into() }
+        Groups::Table { names: names.clone(), naming: Default::default(), rows: rows.into() }
     }
 }

@@ -9,7 +9,7 @@ use super::node::PAGE_EPOCHS;
 use super::schedule::Schedule;
 use super::totals::Depth;
 use crate::evidence::MAX_FRAME_BYTES;
-use crate::kind::{self, market_of};
+use crate::kind::{Naming, market_of};
 use crate::query::{Filter, Length};
 use crate::timetable::{LONGEST_CHANGE_NS, MINUTE_NS};
 use crate::{Column, Epoch, Feed, Query, QueryError, Symbol, TradeKind};
@@ -45,19 +45,34 @@ pub enum Scope<'a> {
 }
 
 impl<'a> Scope<'a> {
-    /// The first name from `from` on that a proof must cover.
+    /// The first name from `from` on that a proof must cover. `naming` is what its earlier lanes have shown.
     #[inline]
-    pub fn first_from(self, from: &'a str) -> Option<Cow<'a, str>> {
+    pub fn first_from(self, from: &'a str, naming: Naming) -> Option<Cow<'a, str>> {
         let (Self::Named(names) | Self::Market(names) | Self::Every(names)) = self;
         let has = |market: &str| names.iter().any(|name| **name == *market);
         match self {
-            Self::Every(_) if has(market_of(from)) => Some(from.into()),
+            Self::Every(_) if has(naming.market_of(from)) => Some(from.into()),
             // A space follows the mark that ends a market's name, so this is the first name past that kind's.
             Self::Every(_) if has("") => {
                 Some([market_of(from).trim_end_matches(TradeKind::MARK), " "].concat().into())
             }
-            _ => names.get(names.partition_point(|name| **name < *from)).map(|name| Cow::from(&**name)),
+            _ => {
+                let name = names.get(names.partition_point(|name| **name < *from))?;
+                let market = Some(market_of(name)).filter(|market| !market.is_empty() && *market >= from);
+                Some(market.filter(|_| !naming.has_kinds).unwrap_or(name).into())
+            }
         }
+    }
+
+    /// Whether the query counts the trades of a lane whose name [was asked for](Self::first_from).
+    #[inline]
+    pub fn wants(self, lane: &str, naming: Naming) -> bool {
+        let market = naming.market_of(lane);
+        naming.is_market(lane) == self.is_market()
+            && match self {
+                Self::Every(markets) => markets.iter().any(|allowed| **allowed == *market),
+                Self::Named(_) | Self::Market(_) => market.len() == market_of(lane).len(),
+            }
     }
 
     /// Whether each of its lanes holds the trades of several symbols.
@@ -250,8 +265,8 @@ impl Plan {
 
     /// Whether it allows the kind of this lane.
     #[inline]
-    pub fn allows_kind_of(&self, lane: &str) -> bool {
-        self.markets.iter().any(|market| **market == *market_of(lane))
+    pub(crate) fn allows_kind_of(&self, lane: &str, naming: Naming) -> bool {
+        self.markets.iter().any(|market| **market == *naming.market_of(lane))
     }
 
     /// Whether it allows any kind but the regular one.
@@ -260,8 +275,8 @@ impl Plan {
     }
 
     /// Lanes with equal keys make one row, and rows are sorted by them.
-    pub(crate) fn row_key<'a>(&self, lane: &'a str) -> [&'a str; 2] {
-        let (kind, symbol) = kind::split(lane);
+    pub(crate) fn row_key<'a>(&self, lane: &'a str, naming: Naming) -> [&'a str; 2] {
+        let (kind, symbol) = naming.split(lane);
         [if self.grouped { symbol } else { "" }, if self.by_kind { kind } else { "" }]
     }
 

@@ -5,13 +5,14 @@
 use std::collections::BTreeSet;
 
 use super::{Finding, Found, Root, Walk};
-use crate::kind::is_market;
+use crate::kind::Naming;
 use crate::proof::bars::COLUMNS;
 use crate::proof::lane::{
     MAX_NAME_BYTES, NAMED, ON_SIBLINGS, Prices, SAME, WALKED, history_digest, leaf_digest,
 };
 use crate::proof::name::SignedName;
 use crate::proof::pass::Use;
+use crate::proof::plan::Scope;
 use crate::proof::stats::Stats;
 use crate::proof::totals::{Depth, Totals};
 use crate::query::Overlap;
@@ -56,9 +57,19 @@ pub(crate) struct Lanes {
 }
 
 impl Lanes {
+    /// How to read their names, and those in their trees.
+    #[inline]
+    pub fn naming(&self) -> Naming {
+        Naming { has_kinds: self.lanes.iter().any(|lane| lane.is_fenced) }
+    }
+
     /// The symbols, sorted, that have none of their `named` lanes among these.
     pub fn never_traded(&self, named: &[Symbol]) -> Box<[Symbol]> {
-        let is_listed = |name: &&Symbol| self.lanes.binary_search_by(|lane| lane.name.cmp(name)).is_ok();
+        let naming = self.naming();
+        let is_listed = |name: &&Symbol| {
+            Scope::Named(named).wants(name, naming)
+                && self.lanes.binary_search_by(|lane| lane.name.cmp(name)).is_ok()
+        };
         let mut symbols = BTreeSet::from_iter(named.iter().map(|name| TradeKind::of_lane(name).1));
         named.iter().filter(is_listed).for_each(|name| _ = symbols.remove(TradeKind::of_lane(name).1));
         symbols.into_iter().map(Symbol::from).collect()
@@ -72,10 +83,11 @@ pub(crate) fn open_lanes<'a>(
     held: &'a Lanes,
 ) -> Result<Lanes, Rejection> {
     let (scope, end, mut lanes) = (walk.pass.scope, root.epoch().0 + 1, Vec::<Lane>::new());
+    walk.naming = Naming::default();
     loop {
         let last = lanes.last().map(|lane| &*lane.next);
         // The first name that no lane has covered yet. The market's is the empty one.
-        let asked = (last != Some("")).then(|| scope.first_from(last.unwrap_or_default()));
+        let asked = (last != Some("")).then(|| scope.first_from(last.unwrap_or_default(), walk.naming));
         let Some(asked) = asked.flatten() else { break };
         if lanes.len() == root.most_lanes(scope) {
             return Err(Rejection::Shape("too many lanes"));
@@ -84,6 +96,7 @@ pub(crate) fn open_lanes<'a>(
         if *lane.name > *asked || (!lane.next.is_empty() && *lane.next <= *asked) {
             return Err(Rejection::Shape("a lane is another symbol's"));
         }
+        walk.naming.has_kinds |= lane.is_fenced;
         lanes.push(lane);
     }
     let builds_on = !matches!(root, Root::Shared(_)) && walk.reader.skip(ON_SIBLINGS);
@@ -122,7 +135,8 @@ fn read_lane<'a>(
     };
     lane.totals.read_change(walk.reader.varint()?, Depth::Turnover, walk.reader)?;
 
-    let wanted = name == asked && !(walk.pass.scope.is_every() && is_market(name));
+    walk.naming.has_kinds |= lane.is_fenced;
+    let wanted = name == asked && walk.pass.scope.wants(name, walk.naming);
     let history = if !wanted && form & WALKED == WALKED {
         return Err(Rejection::Shape("a lane is another symbol's"));
     } else if !wanted {

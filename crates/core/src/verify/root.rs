@@ -4,6 +4,7 @@ use crate::codec::Reader;
 use crate::evidence::SharedPaths;
 use crate::merkle::{MAX_PATH_STEPS, read_paths};
 use crate::proof::plan::Scope;
+use crate::query::MAX_QUERY_KINDS;
 use crate::{Digest, Epoch, Head, Keyring, Rejection, SignedNode, Stint};
 
 /// What an update rests on. A head's signature has been checked, and a node's is checked here.
@@ -53,7 +54,8 @@ impl<'a> Root<'a> {
     /// The most lanes that a true proof of `scope` has. No signed node but the first lane's is above all of them.
     pub fn most_lanes(&self, scope: Scope<'_>) -> usize {
         match scope {
-            Scope::Named(names) | Scope::Market(names) => names.len().max(1),
+            Scope::Named(names) => names.len() + MAX_QUERY_KINDS,
+            Scope::Market(names) => names.len().max(1),
             Scope::Every(_) => self.head().map_or(1, |head| head.lanes as usize),
         }
     }

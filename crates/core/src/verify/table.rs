@@ -51,11 +51,10 @@ pub(crate) struct Closes(Vec<(u32, Scale, Price)>);
 
 impl Hop<'_> {
     /// The lane and the name of each new row.
-    pub fn names(&self) -> impl Iterator<Item = (u32, &str)> {
+    pub fn names(&self) -> impl Iterator<Item = (u32, SignedName<'_>)> {
         let mut reader = Reader::new(&self.names);
         (self.kept..self.to.rows)
             .map(move |row| read_name(row, self.is_old, &mut reader).expect("it was read before"))
-            .map(|(lane, name)| (lane, name.text))
     }
 
     pub fn changes(&self) -> Changes<'_> {

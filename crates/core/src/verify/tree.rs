@@ -5,7 +5,7 @@ use std::ops::Range;
 use super::ladder::climb_ladders;
 use super::work::Work;
 use crate::codec::{Encoded, Reader, utf8};
-use crate::kind::is_market;
+use crate::kind::Naming;
 use crate::merkle::pair;
 use crate::proof::bars::{COLUMNS, read_bar};
 use crate::proof::ladder::Axis;
@@ -46,6 +46,7 @@ pub(crate) enum Found<'a> {
 pub(crate) struct Walk<'a, 'r> {
     pub pass: Pass<'a>,
     pub reader: &'r mut Reader<'a>,
+    pub naming: Naming,
     /// In the order of the proof, which for one symbol is the order of time.
     findings: Vec<Finding<'a>>,
     /// The most findings to keep.
@@ -72,6 +73,7 @@ impl<'a, 'r> Walk<'a, 'r> {
         let mut walk = Self {
             pass,
             reader,
+            naming: Naming::default(),
             findings: Vec::new(),
             work,
             room: MAX_UNPROVEN_FINDINGS,
@@ -131,7 +133,8 @@ impl<'a, 'r> Walk<'a, 'r> {
                 }
             }
             Tag::Sum => {
-                let (usable, beneath) = (self.pass.sum_use(!is_market(symbol)), self.beneath.take());
+                let (usable, beneath) =
+                    (self.pass.sum_use(!self.naming.is_market(symbol)), self.beneath.take());
                 child(self.summarised(symbol, epochs, usable, node.label, depth)?);
                 if let Some(beneath) = beneath {
                     self.beneath.insert(beneath).merge(&Summary::from_bytes(node.label)?);
@@ -198,7 +201,7 @@ impl<'a, 'r> Walk<'a, 'r> {
         self.beneath.iter_mut().for_each(|outer| outer.merge(&own));
         let mut label = Vec::with_capacity(128);
         own.encode(&mut label);
-        if !self.pass.opens(self.pass.sum_use(!is_market(symbol)), &label)? {
+        if !self.pass.opens(self.pass.sum_use(!self.naming.is_market(symbol)), &label)? {
             return Err(Rejection::Shape("a summary is opened for nothing"));
         }
         Ok(Node { tag: Tag::Sum, label: &label }.digest(&[child]))

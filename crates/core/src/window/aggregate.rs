@@ -7,7 +7,7 @@ use super::pieces::{Piece, Pieces, append};
 use crate::advance::Advance;
 use crate::answer::Group;
 use crate::codec::Reader;
-use crate::kind::market_of;
+use crate::kind::Naming;
 use crate::proof::bars::{COLUMNS, read_columns};
 use crate::proof::leaf::read_leaf;
 use crate::proof::pass::Pass;
@@ -41,7 +41,9 @@ impl AggregateWindow {
         mut reader: Reader<'a>,
     ) -> Result<Vec<Vec<Group>>, Rejection> {
         let mut entered = Vec::new();
-        read_pieces(&advance.entering(), findings, |name, piece| entered.push((name, piece)))?;
+        read_pieces(&advance.entering(), advance.naming, findings, |name, piece| {
+            entered.push((name, piece))
+        })?;
         if advance.plan.looks_back && !advance.starts_window() {
             // A relay cannot tell that the update before has brought these.
             entered.retain(|(_, piece)| piece.epochs.end > advance.from);
@@ -75,6 +77,7 @@ impl AggregateWindow {
             {
                 let mut rest = reader.clone();
                 let ((), findings) = Walk::proven(pass, 1, &mut rest, |walk| {
+                    walk.naming = advance.naming;
                     if walk.subtree(name, epochs.clone(), 0)? == *digest {
                         Ok(())
                     } else {
@@ -82,7 +85,7 @@ impl AggregateWindow {
                     }
                 })?;
                 let mut parts = Vec::new();
-                read_pieces(&pass, findings, |_, piece| {
+                read_pieces(&pass, advance.naming, findings, |_, piece| {
                     append(&mut parts, piece, |edge| schedule.next_start(edge))
                 })?;
                 splits.push((name.clone(), epochs.clone(), parts));
@@ -114,14 +117,14 @@ impl AggregateWindow {
             if end == schedule.first {
                 self.lanes.values_mut().for_each(|lane| lane.pieces.turn_over());
             }
-            results.push(self.rows(advance.plan, advance.start_of(end)));
+            results.push(self.rows(advance.plan, advance.naming, advance.start_of(end)));
         }
         add_before(self, u64::MAX);
         results
     }
 
     /// Slides to `start`, and forgets the lanes that no longer matter.
-    fn rows(&mut self, plan: &Plan, start: u64) -> Vec<Group> {
+    fn rows(&mut self, plan: &Plan, naming: Naming, start: u64) -> Vec<Group> {
         let (has_groups, mut rows) = (plan.grouped || plan.by_kind, Vec::new());
         let mut total = Group { lane: None, stats: Stats::EMPTY, lasts: Default::default() };
         self.lanes.retain(|name, Share { pieces, lasts }| {
@@ -141,7 +144,7 @@ impl AggregateWindow {
         } else if plan.markets.len() > 1 || !plan.grouped {
             let order = |one: &Group, other: &Group| {
                 let [one, other] =
-                    [one, other].map(|row| plan.row_key(row.lane.as_deref().unwrap_or_default()));
+                    [one, other].map(|row| plan.row_key(row.lane.as_deref().unwrap_or_default(), naming));
                 one.cmp(&other)
             };
             rows.sort_by(order);
@@ -174,6 +177,7 @@ impl AggregateWindow {
 /// Passes on verified findings as pieces, each with the name of the lane that it is kept under.
 fn read_pieces<'a>(
     pass: &Pass<'_>,
+    naming: Naming,
     findings: Vec<Finding<'a>>,
     mut each: impl FnMut(&'a str, Piece),
 ) -> Result<(), Rejection> {
@@ -186,7 +190,7 @@ fn read_pieces<'a>(
         each(name, piece);
     };
     for Finding { symbol, epochs, found } in findings {
-        let name = if pooled { market_of(symbol) } else { symbol };
+        let name = if pooled { naming.market_of(symbol) } else { symbol };
         match found {
             Found::Stats(stats, held) => each(name, Piece { epochs, stats, held: held.map(Box::new) }),
             Found::Columns(labels) => read_columns(labels, |offset, stats| {

@@ -302,7 +302,17 @@ impl Subscription {
         let Self { feed, plan, schedule, periods, columns, held, never_traded, window, history, .. } = self;
         let mut stint = None;
         let starts = periods.as_mut().map_or(&[][..], |periods| periods.between(schedule, from, to));
-        let mut advance = Advance { feed, plan, format, schedule: *schedule, starts, from, to, proof };
+        let mut advance = Advance {
+            feed,
+            plan,
+            format,
+            schedule: *schedule,
+            starts,
+            from,
+            to,
+            proof,
+            naming: Default::default(),
+        };
         let old_head = root.head().filter(|_| format == Format::One);
         let rows = |groups| Content::Rows(Rows::new(columns.clone(), groups));
 
@@ -347,6 +357,7 @@ impl Subscription {
                         Some(head) => format1::open_lanes(walk, head, method, before),
                         None => open_lanes(walk, root, before.unwrap_or(&none)),
                     })?;
+                advance.naming = lanes.naming();
                 // Only now has the signature of a node been checked.
                 history.check_timeline(root.serial())?;
                 // A query that allows no symbol has the same results in every history.
@@ -366,7 +377,7 @@ impl Subscription {
                     if renews {
                         *window = Window::Aggregate(renewed);
                     }
-                    results.into_iter().map(Groups::Listed).map(rows).collect()
+                    results.into_iter().map(|groups| rows(Groups::Listed(groups, advance.naming))).collect()
                 };
                 if to == schedule.first {
                     *never_traded = lanes.never_traded(plan.symbols.as_deref().unwrap_or_default());

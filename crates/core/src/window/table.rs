@@ -8,6 +8,7 @@ use std::sync::Arc;
 
 use crate::advance::Advance;
 use crate::answer::{Groups, TableRow};
+use crate::kind::Naming;
 use crate::proof::node::PAGE_EPOCHS;
 use crate::proof::plan::Plan;
 use crate::proof::stats::Sums;
@@ -44,6 +45,7 @@ struct Symbols {
     /// By the number of its lane.
     slots: BTreeMap<u32, usize>,
     names: Arc<Vec<Symbol>>,
+    naming: Naming,
     /// Its sums in the window, and its last price at the end.
     window: Vec<Totals>,
 }
@@ -213,7 +215,8 @@ impl TableWindow {
 
     /// Frees the slots of the symbols that are in neither table, and have no trade in the window.
     fn forget_idle(&mut self) {
-        let (old, mut new) = (std::mem::take(&mut self.symbols), Symbols::default());
+        let old = std::mem::take(&mut self.symbols);
+        let mut new = Symbols { naming: old.naming, ..Symbols::default() };
         let lanes: BTreeMap<usize, u32> = old.slots.iter().map(|(lane, slot)| (*slot, *lane)).collect();
         let mut keep = |slot: usize| new.slot(lanes[&slot], &old.names[slot], old.window[slot]);
         self.start.slots.iter_mut().chain(&mut self.end.slots).for_each(|slot| *slot = keep(*slot));
@@ -222,11 +225,11 @@ impl TableWindow {
     }
 
     fn rows(&mut self, plan: &Plan) -> Groups {
-        let (Symbols { slots, names, window }, (sorted, seen)) = (&self.symbols, &mut self.sorted);
+        let (Symbols { slots, names, naming, window }, (sorted, seen)) = (&self.symbols, &mut self.sorted);
         if *seen < names.len() {
             let new = std::mem::replace(seen, names.len())..names.len();
-            sorted.extend(new.filter(|slot| plan.allows_kind_of(&names[*slot])));
-            sorted.sort_by_key(|slot| plan.row_key(&names[*slot]));
+            sorted.extend(new.filter(|slot| plan.allows_kind_of(&names[*slot], *naming)));
+            sorted.sort_by_key(|slot| plan.row_key(&names[*slot], *naming));
         }
         let mut ranges = vec![[Price(0), Price(i64::MIN), Price(i64::MAX)]; names.len()];
         for bar in self.tiles.iter().rev().flat_map(|(_, bars)| bars.iter()) {
@@ -249,7 +252,8 @@ impl TableWindow {
         if plan.markets.len() > 1 && !plan.by_kind {
             // Such a query reads no price but the highest and the lowest.
             rows.dedup_by(|later, row| {
-                let [key, other] = [row.slot, later.slot].map(|slot| plan.row_key(&names[slot as usize]));
+                let [key, other] =
+                    [row.slot, later.slot].map(|slot| plan.row_key(&names[slot as usize], *naming));
                 if key == other {
                     let ([_, high, low, _], theirs) = (&mut row.prices, later.prices);
                     (row.sums, *high, *low) =
@@ -258,7 +262,7 @@ impl TableWindow {
                 key == other
             });
         }
-        Groups::Table { names: names.clone(), rows: Arc::new(rows) }
+        Groups::Table { names: names.clone(), naming: *naming, rows: Arc::new(rows) }
     }
 }
 
@@ -296,7 +300,8 @@ impl Table {
         self.heading = hop.to;
         for (lane, name) in hop.names() {
             self.lanes.push(lane);
-            self.slots.push(symbols.slot(lane, name, Totals::ZERO));
+            symbols.naming.has_kinds |= name.is_fenced;
+            self.slots.push(symbols.slot(lane, name.text, Totals::ZERO));
         }
         self.rows.resize(hop.to.rows, Totals::ZERO);
         let count = |row: usize, added: &Sums| {

@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use crate::advance::Advance;
 use crate::proof::leaf::read_leaf;
 use crate::verify::{Finding, Found};
-use crate::{Change, Epoch, Fetch, Rejection, Symbol, Trade, TradeKind};
+use crate::{Change, Epoch, Fetch, Rejection, Symbol, Trade};
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct TradeWindow {
@@ -68,7 +68,7 @@ fn read_trades(advance: &Advance<'_>, findings: Vec<Finding<'_>>) -> Result<Vec<
             Found::Leaf(label) => label,
             _ => return Err(Rejection::Shape("a summary stands in for trades")),
         };
-        let (kind, symbol) = TradeKind::of_lane(symbol);
+        let (kind, symbol) = advance.naming.read(symbol);
         let symbol = last_symbol.take().filter(|last| **last == *symbol).unwrap_or_else(|| symbol.into());
         let start_ns = advance.feed.start_ns(Epoch(epochs.start));
         read_leaf(label, |entry| {

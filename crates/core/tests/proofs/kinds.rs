@@ -4,7 +4,8 @@ use std::collections::HashSet;
 
 use rand::prelude::*;
 use tickproof_core::evidence::{Method, Update};
-use tickproof_core::{Epoch, Rejection, Seq, Series, Symbol, Trade, TradeKind};
+use tickproof_core::proof::{lane::leaf_digest, name::SignedName, totals::Totals};
+use tickproof_core::{Digest, Epoch, Rejection, Seq, Series, Symbol, Trade, TradeKind};
 use tickproof_forest::Body;
 
 use crate::bundles::serve_at_random;
@@ -119,12 +120,15 @@ fn no_proof_that_lists_another_kind_verifies_with_names_that_are_text() {
             proof[at - 1] -= 1;
             proof.remove(at);
         }
-        assert_eq!(
-            victim.offer(FIRST, &Update { proof: &proof, ..update(&frame) }),
-            Err(Rejection::WrongRoot)
-        );
+        let rejection = victim.offer(FIRST, &Update { proof: &proof, ..update(&frame) }).unwrap_err();
+        // A lane that has lost its fence is no longer wanted, so that proof fails before it is hashed.
+        assert!(rejection == Rejection::WrongRoot || !victim.subscription.plan().uses_table());
         victim.follow(FIRST + 1).assert_exact();
     }
+    let leaf = |is_fenced| {
+        leaf_digest(SignedName { text: "\x1fodd\x1f", is_fenced }, "", &Totals::ZERO, &Digest::default())
+    };
+    assert_ne!(leaf(true), leaf(false));
 }
 
 #[test]
@@ -167,4 +171,29 @@ fn other_kinds_add_little_to_the_proofs_of_regular_trades_unless_tables_answer()
         let most = if plan.uses_table() { 2 * alone } else { alone + alone / 10 + paths };
         assert!(beside <= most, "{beside} B for {alone} B: {query}");
     }
+}
+
+/// Releases up to 0.3.0 would sign these.
+#[test]
+fn symbols_that_read_as_lanes_of_kinds_are_regular_in_every_shape_of_query() {
+    let market = |rng: &mut StdRng, epochs| {
+        let renamed = |trade: Trade| match &*trade.symbol {
+            "S0" => Trade { symbol: "\x1fodd\x1fS1".into(), ..trade },
+            "S2" => Trade { symbol: "\x1fo\x1f".into(), ..trade },
+            "S3" => Trade { symbol: "\x1fodd\x1f".into(), ..trade },
+            "S4" => Trade { symbol: "\x1fa\x1fS1".into(), ..trade },
+            _ => trade,
+        };
+        random::market(rng, epochs).into_iter().map(renamed).collect()
+    };
+    let query = |rng: &mut StdRng, trades: &[Trade], epochs| {
+        let named = |trade: &Trade| Trade { symbol: "S1".into(), ..trade.clone() };
+        random::query_of_kinds(rng, &Vec::from_iter(trades.iter().map(named)), epochs)
+    };
+    for_drawn(8, market, query, |rng, world, queries| {
+        for query in queries {
+            let mut clients = [world.subscribe(query, rng.random_range(0..=world.last()))];
+            serve_at_random(rng, &mut clients, 0);
+        }
+    });
 }

@@ -1,6 +1,6 @@
 //! What kinds, sessions and last prices should do, and do not yet. See `docs/known-issues.md`.
 
-use tickproof_core::{Content, Timetable, Trade};
+use tickproof_core::{Timetable, Trade};
 
 use crate::history::{EPOCHS, FIRST, busy_history};
 use crate::world::{World, take_bundles};
@@ -43,14 +43,4 @@ fn a_feed_of_the_first_release_gives_every_symbols_last_price() {
         .subscribe("SELECT symbol, last FROM trades GROUP BY symbol WINDOW 1s", FIRST)
         .follow(FIRST)
         .assert_exact();
-}
-
-#[test]
-#[should_panic(expected = "it has no row")]
-fn an_earlier_releases_symbol_that_reads_as_a_kinds_lane_stays_on_the_board() {
-    let renamed = busy_history().into_iter().map(|trade| Trade { symbol: "\x1fodd\x1fA".into(), ..trade });
-    let world = World::new(&Vec::from_iter(renamed), EPOCHS);
-    let mut client = world.subscribe("SELECT symbol, count FROM trades GROUP BY symbol WINDOW 1m", FIRST);
-    let Content::Rows(rows) = client.catch_up(FIRST).answers[0].content() else { panic!("no rows") };
-    assert!(rows.iter().next().is_some(), "it has no row");
 }

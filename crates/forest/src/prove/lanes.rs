@@ -3,9 +3,8 @@
 use std::ops::Range;
 
 use smallvec::SmallVec;
-use tickproof_core::Symbol;
 use tickproof_core::codec::{Encoded, Put};
-use tickproof_core::kind::is_market;
+use tickproof_core::kind::{Naming, market_of};
 use tickproof_core::proof::bars::COLUMNS;
 use tickproof_core::proof::lane::{NAMED, Prices, SAME, WALKED};
 use tickproof_core::proof::pass::{Pass, Use};
@@ -42,16 +41,20 @@ impl Lanes {
         }
         let symbols = plan.symbols.as_ref().unwrap_or(&plan.markets);
         let is_own =
-            |lane: u32, symbol: &Symbol| (lane as usize) < state.lanes() && state.names.get(lane) == symbol;
-        // A search of a million names takes microseconds, and such a market gains some in every epoch.
-        let cover = |(index, symbol): (usize, &Symbol)| match self.opened.get(index) {
-            Some(&(lane, _)) if is_own(lane, symbol) => (lane, true),
-            _ => {
-                let lane = state.names.cover(symbol);
-                (lane, is_own(lane, symbol))
+            |lane: u32, name: &str| (lane as usize) < state.lanes() && **state.names.get(lane) == *name;
+        let scope = if plan.symbols.is_some() { Scope::Named(symbols) } else { Scope::Market(symbols) };
+        let (guesses, mut naming) = (std::mem::take(&mut self.opened), Naming::default());
+        for kind in symbols.chunk_by(|one, other| market_of(one) == market_of(other)) {
+            let market = Some(market_of(&kind[0])).filter(|market| !market.is_empty() && !naming.has_kinds);
+            for name in market.into_iter().chain(kind.iter().map(|name| &**name)) {
+                // A search of a million names takes microseconds, and such a market gains some in every epoch.
+                let guess =
+                    guesses.get(self.opened.len()).map(|(lane, _)| *lane).filter(|lane| is_own(*lane, name));
+                let lane = guess.unwrap_or_else(|| state.names.cover(name));
+                naming.has_kinds |= state.names.of_leaf(lane).is_fenced;
+                self.opened.push((lane, is_own(lane, name) && scope.wants(name, naming)));
             }
-        };
-        self.opened = symbols.iter().enumerate().map(cover).collect();
+        }
         // A symbol comes before the absent ones that its lane also covers, so it is the one that stays.
         self.opened.dedup_by_key(|(lane, _)| *lane);
         self.resolved_at = state.lanes() as u32;
@@ -86,12 +89,15 @@ impl Lanes {
     #[inline]
     pub fn each<'a>(&'a self, state: &'a State, scope: Scope<'a>) -> impl Iterator<Item = Opened> + use<'a> {
         let (names, listed) = (&*state.names, if scope.is_every() { &[][..] } else { &self.opened });
+        let mut naming = Naming::default();
         let opened = move |(lane, next): (u32, u32)| {
             let name = &**names.get(lane);
-            let asked = scope.first_from(name)?;
+            let asked = scope.first_from(name, naming)?;
             let is_asked = asked == name;
-            (is_asked || next == 0 || *asked < **names.get(next))
-                .then(|| (lane, is_asked && !is_market(name)))
+            (is_asked || next == 0 || *asked < **names.get(next)).then(|| {
+                naming.has_kinds |= names.of_leaf(lane).is_fenced;
+                (lane, is_asked && scope.wants(name, naming))
+            })
         };
         let every = scope
             .is_every()
