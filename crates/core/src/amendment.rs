@@ -72,7 +72,7 @@ impl Amendment {
     /// Whether the trade matches a query before the amendment or after it.
     pub(crate) fn concerns(&self, plan: &Plan) -> bool {
         self.versions().any(|(price, qty)| plan.filter.matches(price, qty, self.was.side))
-            && plan.allows(&self.lane())
+            && plan.allows(&self.was)
     }
 
     /// The new price and quantity, if the trade then matches `filter`.

@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use tickproof_core::codec::{Encoded, Malformed, Put, Reader};
-use tickproof_core::kind::is_market;
+use tickproof_core::kind::Naming;
 use tickproof_core::merkle::pair;
 use tickproof_core::proof::log::{Log, flag};
 use tickproof_core::{Amendment, Digest, Epoch, MAX_EDGE_AMENDMENTS, Tag, TradeKind};
@@ -159,7 +159,8 @@ impl View {
     /// of a trade from that epoch on, once.
     pub fn notices_since(&self, Epoch(epoch): Epoch) -> Result<Vec<Arc<Notice>>, Unavailable> {
         let (logs, mut all) = (&self.state.directory.logs, Vec::new());
-        for market in logs.lanes_after(epoch).filter(|lane| is_market(self.state.names.get(*lane))) {
+        let naming = Naming { has_kinds: self.has_kinds() };
+        for market in logs.lanes_after(epoch).filter(|lane| naming.is_market(self.state.names.get(*lane))) {
             all.append(&mut self.notices(market, logs.of(market), epoch)?);
         }
         all.sort_by_key(|notice| notice.edge);

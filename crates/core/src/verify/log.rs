@@ -4,7 +4,6 @@ use std::ops::Range;
 
 use super::{Finding, Found, Walk};
 use crate::codec::{Encoded, Malformed, Reader};
-use crate::kind::is_market;
 use crate::proof::log::Log;
 use crate::{Amendment, Digest, Epoch, Rejection, Tag};
 
@@ -62,7 +61,7 @@ pub(super) fn read_opened<'a>(walk: &mut Walk<'a, '_>, lane: &'a str) -> Result<
         if edge <= log.edge.max(amending.since()) {
             return Err(Rejection::Shape("a notice of amendments is out of place"));
         }
-        let (records, digest) = match amending.opens(edge, &epochs, is_market(lane)) {
+        let (records, digest) = match amending.opens(edge, &epochs, walk.pass.scope.is_market()) {
             true => walk.reader.blob().map(|records| (records, Digest::of(Tag::Records, records)))?,
             false => (&[][..], walk.closed()?),
         };

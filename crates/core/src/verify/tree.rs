@@ -5,7 +5,7 @@ use std::ops::Range;
 use super::ladder::climb_ladders;
 use super::work::Work;
 use crate::codec::{Encoded, Reader, utf8};
-use crate::kind::is_market;
+use crate::kind::Naming;
 use crate::merkle::pair;
 use crate::proof::amending::Holes;
 use crate::proof::bars::{COLUMNS, read_bar};
@@ -49,6 +49,7 @@ pub(crate) enum Found<'a> {
 pub(crate) struct Walk<'a, 'r> {
     pub pass: Pass<'a>,
     pub reader: &'r mut Reader<'a>,
+    pub naming: Naming,
     /// In the order of the proof, which for one symbol is the order of time.
     findings: Vec<Finding<'a>>,
     /// The most findings to keep.
@@ -77,6 +78,7 @@ impl<'a, 'r> Walk<'a, 'r> {
         let mut walk = Self {
             pass,
             reader,
+            naming: Naming::default(),
             findings: Vec::new(),
             work,
             holes: Holes::default(),
@@ -137,7 +139,7 @@ impl<'a, 'r> Walk<'a, 'r> {
                 }
             }
             Tag::Sum => {
-                let (usable, beneath) = (self.over(&epochs).sum_use(!is_market(symbol)), self.beneath.take());
+                let (usable, beneath) = (self.sum_use(symbol, &epochs), self.beneath.take());
                 child(self.summarised(symbol, epochs, usable, node.label, depth)?);
                 if let Some(beneath) = beneath {
                     self.beneath.insert(beneath).merge(&Summary::from_bytes(node.label)?);
@@ -198,6 +200,12 @@ impl<'a, 'r> Walk<'a, 'r> {
         &self.pass
     }
 
+    #[inline]
+    fn sum_use(&mut self, symbol: &str, epochs: &Range<u64>) -> Use {
+        let one_symbol = !self.naming.is_market(symbol);
+        self.over(epochs).sum_use(one_symbol)
+    }
+
     /// Reads the digest of a subtree that the proof does not open.
     pub fn closed(&mut self) -> Result<Digest, Rejection> {
         Ok(Digest::decode(self.reader)?)
@@ -207,7 +215,7 @@ impl<'a, 'r> Walk<'a, 'r> {
     fn opened_sum(&mut self, symbol: &'a str, epochs: Range<u64>, depth: u32) -> Result<Digest, Rejection> {
         let outer = self.beneath.replace(Box::new(Summary::EMPTY));
         self.above = None;
-        let usable = self.over(&epochs).sum_use(!is_market(symbol));
+        let usable = self.sum_use(symbol, &epochs);
         let child = self.subtree(symbol, epochs, depth)?;
         let own = std::mem::replace(&mut self.beneath, outer).expect("each node leaves one as it found one");
         self.beneath.iter_mut().for_each(|outer| outer.merge(&own));

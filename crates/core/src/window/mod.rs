@@ -135,12 +135,13 @@ impl Subscription {
         rewrite
     }
 
-    /// The first epoch of which its window holds nothing. A piece of a first window can hold nodes up to that one's end.
+    /// The first epoch of which its window holds nothing. A piece of a first window can hold nodes up to that one's end,
+    /// and amendments up to `AS OF`.
     fn reach(&self) -> Epoch {
         let schedule = &self.schedule;
         let start =
             self.periods.as_ref().map_or(schedule.start_of(schedule.first), |it| it.first_start(schedule));
-        Epoch(if self.known == start { 0 } else { self.known.max(schedule.first) })
+        Epoch(if self.known == start { 0 } else { self.known.max(schedule.first).max(self.plan.as_of) })
     }
 
     /// Drops all that came from a history that was given up, to go on in `stint` or else in any.
@@ -306,7 +307,17 @@ impl Subscription {
         let Self { feed, plan, schedule, periods, columns, held, never_traded, window, history, .. } = self;
         let mut stint = None;
         let starts = periods.as_mut().map_or(&[][..], |periods| periods.between(schedule, from, to));
-        let mut advance = Advance { feed, plan, format, schedule: *schedule, starts, from, to, proof };
+        let mut advance = Advance {
+            feed,
+            plan,
+            format,
+            schedule: *schedule,
+            starts,
+            from,
+            to,
+            proof,
+            naming: Default::default(),
+        };
         let old_head = root.head().filter(|_| format == Format::One);
         let rows = |groups, restated| Content::Rows(Rows::new(columns.clone(), groups).telling(restated));
 
@@ -359,6 +370,7 @@ impl Subscription {
                         Some(head) => format1::open_lanes(walk, head, method, before),
                         None => open_lanes(walk, root, before.unwrap_or(&none)),
                     })?;
+                advance.naming = lanes.naming();
                 // Only now has the signature of a node been checked.
                 history.check_timeline(root.serial())?;
                 // A query that allows no symbol has the same results in every history.
@@ -384,7 +396,7 @@ impl Subscription {
                     }
                     results
                         .into_iter()
-                        .map(|(groups, restated)| rows(Groups::Listed(groups), restated))
+                        .map(|(groups, restated)| rows(Groups::Listed(groups, advance.naming), restated))
                         .collect()
                 };
                 if to == schedule.first {

@@ -7,7 +7,7 @@ use crate::advance::Advance;
 use crate::proof::leaf::read_leaf;
 use crate::query::Filter;
 use crate::verify::{Finding, Found, Notice};
-use crate::{Amended, Amendment, Change, Epoch, Fetch, Rejection, Seq, Symbol, Trade, TradeKind};
+use crate::{Amended, Amendment, Change, Epoch, Fetch, Rejection, Seq, Symbol, Trade};
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct TradeWindow {
@@ -114,7 +114,7 @@ fn read_trades(advance: &Advance<'_>, findings: Vec<Finding<'_>>) -> Result<Vec<
             Found::Notice(..) => continue,
             _ => return Err(Rejection::Shape("a summary stands in for trades")),
         };
-        let (kind, symbol) = TradeKind::of_lane(symbol);
+        let (kind, symbol) = advance.naming.read(symbol);
         let symbol = last_symbol.take().filter(|last| **last == *symbol).unwrap_or_else(|| symbol.into());
         let start_ns = advance.feed.start_ns(Epoch(epochs.start));
         read_leaf(label, |entry| {

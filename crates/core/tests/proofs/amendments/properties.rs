@@ -3,9 +3,10 @@
 use std::sync::Arc;
 
 use rand::prelude::*;
-use tickproof_core::{Epoch, Query};
+use tickproof_core::Epoch;
 use tickproof_forest::{Packing, Prover, Room};
 
+use super::receipt;
 use crate::bundles::{serve_at_random, share_equal_streams};
 use crate::properties::{Seed, reopen_and_restore};
 use crate::world::{World, bundle, offer_bundle, take_bundles};
@@ -163,17 +164,6 @@ fn a_receipt_is_exact_as_of_any_later_time() {
             world.oracle.assert_exact(&for_oracle, &clients[0].answers);
         }
     });
-}
-
-/// A query between two edges as of a third, and the same as the oracle reads it.
-pub fn receipt(world: &World, what: &str, edges: [u64; 3]) -> (String, String) {
-    let [start_ns, end_ns, as_of_ns] = edges.map(|edge| world.feed.start_ns(Epoch(edge)));
-    let (time, length) = (jiff::Timestamp::from_nanosecond(as_of_ns.into()).unwrap(), edges[1] - edges[0]);
-    let text = Query::over(what, start_ns, end_ns).unwrap().text;
-    (
-        format!("{text} AS OF '{time}'"),
-        format!("{what} WINDOW {length}00ms EVERY {length}00ms AS OF '{time}'"),
-    )
 }
 
 #[test]
