@@ -16,6 +16,7 @@ mod generate;
 mod keys;
 mod kinds;
 mod lies;
+mod machines;
 mod members;
 mod on_change;
 mod operator;

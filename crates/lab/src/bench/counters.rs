@@ -34,6 +34,8 @@ pub struct Traffic {
     pub device_drops: u64,
     /// Datagrams that a socket had no room for.
     pub socket_drops: u64,
+    /// Packets that a device had no room to send.
+    pub unsent: u64,
 }
 
 /// The cores that a process may run on, or with 0 this thread.
@@ -73,9 +75,16 @@ impl Traffic {
         for (_, line) in
             devices.lines().filter_map(|line| line.split_once(':')).filter(|(name, _)| name.trim() != "lo")
         {
-            let [bytes_down, packets_down, _, drops_down, _, _, _, _, _, packets_up] =
+            let [bytes_down, packets_down, _, drops_down, _, _, _, _, _, packets_up, _, unsent] =
                 numbers(line).context("cannot read a device's counters")?;
-            sum += Self { packets_down, packets_up, bytes_down, device_drops: drops_down, socket_drops: 0 };
+            sum += Self {
+                packets_down,
+                packets_up,
+                bytes_down,
+                device_drops: drops_down,
+                socket_drops: 0,
+                unsent,
+            };
         }
         Ok(sum)
     }

@@ -39,12 +39,9 @@ pub fn aim(workload: &mut Workload, relays: usize) -> Result<()> {
     let mut next = (0..relays).cycle();
     for fault in workload.fault.iter_mut().filter(|fault| fault.target == Target::Relay) {
         if fault.relays.is_empty() {
-            ensure!(
-                fault.count as usize <= relays,
-                "a fault hits {} relays, and there are {relays}",
-                fault.count
-            );
-            fault.relays = next.by_ref().take(fault.count as usize).collect();
+            let count = fault.count_of(relays);
+            ensure!(count <= relays, "a fault hits {count} relays, and there are {relays}");
+            fault.relays = next.by_ref().take(count).collect();
         }
         ensure!(
             fault.relays.iter().all(|relay| *relay < relays),
@@ -54,7 +51,26 @@ pub fn aim(workload: &mut Workload, relays: usize) -> Result<()> {
     Ok(())
 }
 
-/// The hits on one machine's crowd of faults that somebody else injects, at most `slack_ns` before or after their time.
+/// The exchange's nodes, in the order in which the fault at `place` takes its `count` of them.
+pub fn members_in_turn(
+    workload: &Workload,
+    place: usize,
+    members: usize,
+    leader: Option<usize>,
+) -> Vec<usize> {
+    let followers = (0..members).filter(|member| Some(*member) != leader);
+    match workload.fault[place].target {
+        Target::Member => {
+            let earlier = workload.fault[..place].iter().filter(|other| other.target == Target::Member);
+            (0..members).cycle().skip(earlier.map(|other| other.count as usize).sum()).take(members).collect()
+        }
+        Target::Leader => leader.into_iter().chain(followers).collect(),
+        Target::Follower => followers.collect(),
+        Target::Relay | Target::Region | Target::Subscribers => Vec::new(),
+    }
+}
+
+/// The hits on one machine's crowd of faults that are injected at most `slack_ns` before or after their time.
 pub fn planned(run: &Run, crowd: &Crowd, slack_ns: u64) -> Vec<Hit> {
     let (workload, mut hits) = (&run.workload, Vec::new());
     for (place, fault) in workload.fault.iter().enumerate() {

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use anyhow::{Context, Result, ensure};
 
-use super::faults::{Hit, Scope};
+use super::faults::{Hit, Scope, members_in_turn};
 use super::run::{Clock, Run};
 use crate::cluster::{Cluster, Node};
 use crate::liar::Mode;
@@ -122,15 +122,12 @@ impl Injector<'_> {
                 let members = workload.in_region(region, self.members).into_iter().map(Node::Exchange);
                 return Ok(relays.chain(members).filter(|node| self.is_running(*node, active)).collect());
             }
-            Target::Member => {
-                let earlier = workload.fault[..place].iter().filter(|other| other.target == Target::Member);
-                let first = earlier.map(|other| other.count as usize).sum();
-                (0..self.members).cycle().skip(first).take(self.members).filter(is_running).collect()
-            }
-            Target::Leader | Target::Follower => {
-                let leader = leader()?;
-                let followers = (0..self.members).filter(|member| *member != leader && is_running(member));
-                (fault.target == Target::Leader).then_some(leader).into_iter().chain(followers).collect()
+            Target::Member | Target::Leader | Target::Follower => {
+                let leader = fault.depends_on_leader().then(leader).transpose()?;
+                members_in_turn(workload, place, self.members, leader)
+                    .into_iter()
+                    .filter(is_running)
+                    .collect()
             }
         };
         ensure!(members.len() >= fault.count as usize, "only {} such nodes are running", members.len());

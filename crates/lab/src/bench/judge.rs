@@ -66,7 +66,12 @@ impl Owed {
 
     fn punctuality(&self) -> Punctuality {
         let is_queued = self.is_late() && self.queued_ns >= (self.judged_ns - HELD_NS).min(HOLD_UP_MS * MS);
-        Punctuality { owed: 1, late: self.is_late().into(), queued: is_queued.into(), unanswered: 0 }
+        Punctuality {
+            owed: 1,
+            late: self.is_late().into(),
+            queued: is_queued.into(),
+            ..Punctuality::default()
+        }
     }
 }
 
@@ -211,7 +216,10 @@ impl Judge<'_> {
         }
         for ((fault, longest_ns), aftermath) in tally.faults.iter_mut().zip(&longest_ns).zip(aftermaths) {
             match longest_ns {
-                Some(wait_ns) => fault.longest_waits.record(*wait_ns, 1),
+                Some(wait_ns) => {
+                    fault.longest_waits.record(*wait_ns, 1);
+                    fault.judged_longest_waits.record(wait_ns.saturating_sub(self.allowed_ns(visit)), 1);
+                }
                 None => fault.others += aftermath,
             }
         }
@@ -300,6 +308,10 @@ impl Judge<'_> {
                 group.live += cost;
             }
             arrived_ns.push(end_ns + wait_ns);
+            if timed && !arrival.fresh && span.contains(&end_ns) {
+                let came_ns = (end_ns + wait_ns).min(span.end - 1);
+                tally.punctuality[((came_ns - span.start) / TICK_NS) as usize].stale += 1;
+            }
         }
         // Whether nothing came for too long after a moment at which the subscriber wanted service.
         let neglected = |since_ns: u64| {
@@ -319,6 +331,9 @@ impl Judge<'_> {
                 arrived_ns.first().map_or(FOR_EVER_NS, |first_ns| first_ns.saturating_sub(track.asked_ns));
             let is_added = track.asked_ns > visit.joined_ns;
             if is_added { &mut group.added_queries } else { &mut group.first_results }.record(wait_ns, 1);
+            group
+                .judged_first_results
+                .record(wait_ns.saturating_sub(self.allowed_ns(visit)), (!is_added).into());
         }
         fate.unserved |= arrived_ns.is_empty();
     }
@@ -330,10 +345,14 @@ impl Judge<'_> {
         refusals_ns(visit, track).next().is_some_and(|refused_ns| refused_ns < first_ns)
     }
 
-    fn owed(&self, visit: &Visit, track: &Track) -> Vec<Owed> {
+    /// The part of a subscriber's round trip that is taken off its waits before they are judged.
+    fn allowed_ns(&self, visit: &Visit) -> u64 {
         let path = || self.run.workload.path_of(visit.seat, self.crowd.subscribers).round_trip;
-        let allowed_ns =
-            self.round_trip.unwrap_or_else(path).saturating_sub(USUAL_ROUND_TRIP).as_nanos() as u64;
+        self.round_trip.unwrap_or_else(path).saturating_sub(USUAL_ROUND_TRIP).as_nanos() as u64
+    }
+
+    fn owed(&self, visit: &Visit, track: &Track) -> Vec<Owed> {
+        let allowed_ns = self.allowed_ns(visit);
         let delivered = |(end_ns, arrival): (u64, Arrival)| {
             let [wait_ns, queued_ns] = [arrival.wait_us, arrival.queued_us].map(|us| u64::from(us) * 1000);
             let (feed, is_unchanged) = (&self.run.feed.feed, arrival.is_unchanged);

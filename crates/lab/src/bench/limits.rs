@@ -9,7 +9,7 @@ use super::report::Measured;
 /// A hold-up of this length is a large part of the 250 ms in which a result is on time.
 pub const HOLD_UP_MS: u64 = 100;
 /// Cores that are this busy have work waiting for them.
-const FULL: f64 = 0.95;
+pub const FULL: f64 = 0.95;
 /// Relays that take this much of the cores that they share with the benchmark are themselves the limit.
 const MOSTLY_RELAYS: f64 = 0.75;
 /// Losing this much of their cores can tip relays over.
@@ -21,7 +21,7 @@ const DROPPED: f64 = 0.005;
 const INTRUDED: &str = "other programs ran on the relays' cores";
 
 /// A part of the test rig.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
 #[serde(rename_all = "lowercase")]
 pub enum Part {
     /// The simulated subscribers.
@@ -41,11 +41,22 @@ pub struct Limit {
     pub sign: &'static str,
     /// The late seconds of the run in which it was seen, or just after which.
     pub seconds: Vec<usize>,
+    /// In a spread run, the machines on which it was seen, by how often.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub machines: Vec<String>,
 }
 
-/// The limits of a run. Seconds with 99% of their results on time need no explanation, unless someone is not held and
-/// most late results are in such seconds, as when one small group is always late.
-pub(super) fn find(seconds: &[Punctuality], is_held: bool, measured: &Measured) -> Vec<Limit> {
+/// Whether each second needs an explanation. One with 99% of its results on time does not, unless someone is not held
+/// and most late results are in such seconds, as when one small group is always late.
+pub(super) fn late_seconds(seconds: &[Punctuality], is_held: bool) -> Vec<bool> {
+    let missed =
+        |is_late| seconds.iter().filter(move |second| second.is_late() == is_late).map(Punctuality::missed);
+    let any_counts = !is_held && missed(false).sum::<u64>() > missed(true).sum();
+    seconds.iter().map(|results| results.is_late() || (any_counts && results.missed() > 0)).collect()
+}
+
+/// One machine's limits in the `late` seconds. `seconds` are the results of its own subscribers.
+pub(super) fn find(seconds: &[Punctuality], late: &[bool], measured: &Measured) -> Vec<Limit> {
     let relay_cores = by_second(&measured.usages, Role::Relay, |[user, kernel]| user + kernel);
     let relay_user = by_second(&measured.usages, Role::Relay, |[user, _]| user);
     let signs = |second: usize| {
@@ -53,7 +64,7 @@ pub(super) fn find(seconds: &[Punctuality], is_held: bool, measured: &Measured) 
         let results = seconds.get(second).copied().unwrap_or_default();
         let seen = measured.surroundings.get(second).copied().unwrap_or_default();
         let traffic = seen.traffic.unwrap_or_default();
-        let many = |drops: u64| drops as f64 > DROPPED * traffic.packets_down as f64;
+        let many = |drops: u64| drops as f64 > DROPPED * traffic.packets_down.max(traffic.packets_up) as f64;
         let relays_fill =
             seen.servers.is_none() && seen.cores > 0.0 && at(&relay_cores) > MOSTLY_RELAYS * seen.cores;
         let intruded =
@@ -64,7 +75,7 @@ pub(super) fn find(seconds: &[Punctuality], is_held: bool, measured: &Measured) 
             (Part::Swarm, "results waited for its threads", results.queued * 4 > results.late),
             (Part::Swarm, "its sockets dropped datagrams", many(traffic.socket_drops)),
             (Part::Line, "it delivered packets late", seen.line_lag_ms >= HOLD_UP_MS),
-            (Part::Line, "its device dropped packets", many(traffic.device_drops)),
+            (Part::Line, "its device dropped packets", many(traffic.device_drops + traffic.unsent)),
             (Part::Machine, "its cores were full", seen.busy > FULL && !relays_fill),
             (Part::Machine, INTRUDED, intruded),
             (Part::Machine, "its host took its cores", seen.stolen > TAKEN),
@@ -72,12 +83,13 @@ pub(super) fn find(seconds: &[Punctuality], is_held: bool, measured: &Measured) 
             (Part::Machine, "its disk was slow", sync_ms >= HOLD_UP_MS + seen.stall_ms),
         ]
     };
-    let mut limits = Vec::from(signs(0).map(|(part, sign, _)| Limit { part, sign, seconds: Vec::new() }));
-    let missed =
-        |is_late| seconds.iter().filter(move |second| second.is_late() == is_late).map(Punctuality::missed);
-    let any_counts = !is_held && missed(false).sum::<u64>() > missed(true).sum();
-    for (second, results) in seconds.iter().enumerate() {
-        let is_late = results.is_late() || (any_counts && results.missed() > 0);
+    let mut limits = Vec::from(signs(0).map(|(part, sign, _)| Limit {
+        part,
+        sign,
+        seconds: Vec::new(),
+        machines: Vec::new(),
+    }));
+    for (second, is_late) in late.iter().copied().enumerate() {
         // A result belongs to the second in which its window ended, and may be held up in the next.
         for ((limit, (_, sign, now)), (.., next)) in
             limits.iter_mut().zip(signs(second)).zip(signs(second + 1))
@@ -108,7 +120,10 @@ mod tests {
         let mut relay = Usage { cpu_s: vec![[0.5, 0.25]; 5], ..Usage::new(Role::Relay) };
         plant(&mut results[second], &mut surroundings[second], &mut relay.cpu_s[second]);
         let measured = Measured { surroundings, usages: vec![relay], ..Measured::default() };
-        find(&results, false, &measured).into_iter().map(|limit| (limit.part, limit.seconds)).collect()
+        find(&results, &late_seconds(&results, false), &measured)
+            .into_iter()
+            .map(|limit| (limit.part, limit.seconds))
+            .collect()
     }
 
     #[test]

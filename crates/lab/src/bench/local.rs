@@ -11,12 +11,12 @@ use tickproof_publisher::PublisherFile;
 use super::inject::Injector;
 use super::judge::Judge;
 use super::ledger::Ledger;
-use super::meter::{self, Metered, Role};
+use super::meter::{self, Metered};
 use super::other_build::{self, Load};
 use super::report::{Measured, Report};
 use super::run::{Clock, MS, Run, SECOND};
 use super::{disk, faults, history, publish, surroundings};
-use crate::cluster::{self, Cluster, Spec};
+use crate::cluster::{Cluster, Spec};
 use crate::line::{self, Line};
 use crate::market::{Market, MarketSpec};
 use crate::swarm::{Crowd, Swarm, Visit, issue_certificate};
@@ -112,7 +112,8 @@ pub fn run(
     ));
     let swarm = line::on_far_side(line, || Swarm::start(&own_program, &spec.dir, &run, &crowd))?;
     let swarm_processes = swarm.metered();
-    let processes = || cluster.nodes().into_iter().map(metered).chain(swarm_processes.clone()).collect();
+    let processes =
+        || cluster.nodes().into_iter().map(Metered::from).chain(swarm_processes.clone()).collect();
     let injector = Injector {
         run: &run,
         cluster: &cluster,
@@ -171,6 +172,7 @@ pub fn run(
             report.missed(place);
         }
     }
+    report.judge_goals(&run.workload);
     Ok(Outcome { run, visits, report })
 }
 
@@ -205,9 +207,4 @@ async fn await_history(feed: &FeedFile) -> Result<()> {
         }
     }
     Ok(())
-}
-
-fn metered(node: cluster::NodeInfo) -> Metered {
-    let role = if node.role == cluster::Role::Relay { Role::Relay } else { Role::Exchange };
-    Metered { role, pid: node.pid, data_dir: Some(node.data_dir) }
 }

@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use super::counters::{allowed_cores, host};
 use super::run::{Clock, MS};
+use crate::cluster::{self, NodeInfo};
 
 /// A killed process takes with it the CPU time since the last reading, so readings are frequent.
 const READINGS_PER_SECOND: u64 = 10;
@@ -36,6 +37,13 @@ pub struct Metered {
     pub pid: u32,
     /// Where it keeps its data.
     pub data_dir: Option<PathBuf>,
+}
+
+impl From<NodeInfo> for Metered {
+    fn from(node: NodeInfo) -> Self {
+        let role = if node.role == cluster::Role::Relay { Role::Relay } else { Role::Exchange };
+        Self { role, pid: node.pid, data_dir: Some(node.data_dir) }
+    }
 }
 
 /// What one process, and those that it was restarted as, used.

@@ -9,6 +9,7 @@ mod audit;
 pub(crate) mod counters;
 mod disk;
 pub mod faults;
+pub mod goals;
 mod history;
 mod inject;
 mod judge;

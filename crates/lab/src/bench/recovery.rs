@@ -9,6 +9,8 @@ use super::run::{MS, SECOND};
 pub const TICK_NS: u64 = 100 * MS;
 /// Ticks in a second.
 pub const TICKS: usize = (SECOND / TICK_NS) as usize;
+/// Results count as on time again once they have been so for this long.
+const CALM_TICKS: usize = 5 * TICKS;
 
 /// The results whose windows ended in some span, whether or not a fault disturbed them.
 #[derive(Clone, Copy, Debug, Default, AddAssign, Serialize, Deserialize)]
@@ -21,6 +23,8 @@ pub struct Punctuality {
     pub queued: u64,
     /// Those that would have been due as well, had their queries been let in and answered.
     pub unanswered: u64,
+    /// Results that came in this span, whenever their windows ended, and were marked stale.
+    pub stale: u64,
 }
 
 impl Punctuality {
@@ -49,6 +53,11 @@ impl Punctuality {
     }
 }
 
+/// The sum of each second's ticks.
+pub fn by_second(ticks: &[Punctuality]) -> Vec<Punctuality> {
+    ticks.chunks(TICKS).map(Punctuality::sum).collect()
+}
+
 /// The share of the results that were due that was on time.
 pub fn on_time(ticks: &[Punctuality]) -> f64 {
     let Punctuality { owed, late, .. } = Punctuality::sum(ticks);
@@ -61,6 +70,12 @@ pub fn recovery_ms(ticks: &[Punctuality]) -> Option<u64> {
     let recovered =
         ticks.windows(TICKS).rposition(|second| on_time(second) < 0.99).map_or(0, |last| last + 1);
     (recovered <= last_second).then_some(recovered as u64 * TICK_NS / MS)
+}
+
+/// Like [`recovery_ms`], but late seconds that follow five good ones are put down to something else.
+pub fn on_time_after_ms(ticks: &[Punctuality]) -> Option<u64> {
+    let calm = ticks.windows(CALM_TICKS).position(|span| recovery_ms(span) == Some(0));
+    recovery_ms(&ticks[..calm.map_or(ticks.len(), |first| first + CALM_TICKS)])
 }
 
 #[cfg(test)]
@@ -78,5 +93,18 @@ mod tests {
         assert_eq!(recovery(&[(0, 100), (1, 100), (2, 5)]), Some(200));
         assert_eq!(recovery(&[(0, 100), (30, 11)]), Some(3100));
         assert_eq!(recovery(&[(45, 11)]), None);
+    }
+
+    #[test]
+    fn results_are_on_time_again_after_five_good_seconds() {
+        let after = |late: &[usize]| {
+            let mut ticks = [Punctuality { owed: 100, ..Punctuality::default() }; 200];
+            late.iter().for_each(|tick| ticks[*tick].late = 100);
+            on_time_after_ms(&ticks)
+        };
+        assert_eq!(
+            [after(&[9, 60]), after(&[9, 59]), after(&[40, 80, 120, 160, 199])],
+            [Some(1000), Some(6000), None]
+        );
     }
 }

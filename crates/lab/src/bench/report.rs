@@ -7,12 +7,14 @@ use serde::Serialize;
 
 use super::counters::Traffic;
 use super::disk::Syncs;
+use super::goals::{Goal, Level};
 use super::judge::HELD_NS;
 use super::limits::{self, Limit, Part};
 use super::meter::{Role, Usage, by_second};
 use super::publish::Published;
-use super::recovery::{Punctuality, TICK_NS, TICKS, on_time, recovery_ms};
+use super::recovery::{self, Punctuality, TICK_NS, TICKS, on_time, on_time_after_ms, recovery_ms};
 use super::run::{MS, Run};
+use super::spread::MachineReport;
 use super::surroundings::Second;
 use super::tally::{Cost, Counts, GroupTally, Tally, TransportTally};
 use super::waits::{Quantiles, Waits};
@@ -64,6 +66,7 @@ pub struct Report {
     pub wait_ms: Quantiles,
     pub judged_wait_ms: Quantiles,
     pub first_result_ms: Quantiles,
+    pub judged_first_result_ms: Quantiles,
     pub added_query_ms: Quantiles,
     pub failover_wait_ms: Option<Quantiles>,
     pub without_service_ms: Quantiles,
@@ -91,6 +94,12 @@ pub struct Report {
     pub exchange_disk_mb_by_second: Vec<u64>,
     pub swarm_cpu_cores: f64,
     pub swarm_rss_mb: u64,
+    pub levels: BTreeMap<&'static str, Level>,
+    pub cores_provisioned: f64,
+    pub cores_used: f64,
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub machines: Vec<MachineReport>,
+    pub goals: Vec<Goal>,
     pub shared: &'static str,
     pub complaints: BTreeMap<String, u64>,
     pub not_held: Vec<String>,
@@ -148,7 +157,10 @@ pub struct FaultReport {
     pub displaced: u64,
     pub left: u64,
     pub failover_wait_ms: Quantiles,
+    pub judged_failover_wait_ms: Quantiles,
+    pub on_time_after_ms: Option<u64>,
     pub recovery_ms: Option<u64>,
+    pub stale: u64,
     pub others_on_time: Option<f64>,
 }
 
@@ -198,13 +210,21 @@ impl Report {
         let provisioned =
             of(Role::Relay).flat_map(|usage| usage.cores.iter().map(|core| (&usage.host, *core)));
         let provisioned = BTreeSet::from_iter(provisioned).len();
-        let results_by_second = Vec::from_iter(tally.punctuality.chunks(TICKS).map(Punctuality::sum));
-        let limits = limits::find(&results_by_second, held == all.subscribers, measured);
-        let recovery = |fault: &Fault| {
+        let results_by_second = recovery::by_second(&tally.punctuality);
+        let ticks = |from: Duration, to: Duration| {
+            let [from, to] = [from, to].map(|offset| (offset.as_nanos() as u64 / TICK_NS) as usize);
+            tally.punctuality.get(from..to).unwrap_or_default()
+        };
+        let after = |fault: &Fault| {
             let over = fault.at + fault.lasts.unwrap_or_default();
-            let next = next_trouble(over);
-            let [from, to] = [over, next].map(|offset| (offset.as_nanos() as u64 / TICK_NS) as usize);
-            recovery_ms(tally.punctuality.get(from..to)?)
+            ticks(over, next_trouble(over))
+        };
+        let until_next = |fault: &Fault| {
+            let later = workload.fault.iter().map(|other| other.at).filter(|at| *at > fault.at);
+            ticks(fault.at, later.fold(workload.duration, Duration::min))
+        };
+        let mean = |amount: fn(&Second) -> f64| {
+            ratio(surroundings.iter().map(amount).sum(), surroundings.len() as f64).unwrap_or(0.0)
         };
         let faults = workload.fault.iter().zip(&tally.faults).map(|(fault, tally)| FaultReport {
             at_s: fault.at.as_secs_f64(),
@@ -213,7 +233,10 @@ impl Report {
             displaced: tally.longest_waits.count(),
             left: tally.left,
             failover_wait_ms: tally.longest_waits.quantiles(),
-            recovery_ms: recovery(fault),
+            judged_failover_wait_ms: tally.judged_longest_waits.quantiles(),
+            on_time_after_ms: on_time_after_ms(after(fault)),
+            recovery_ms: recovery_ms(after(fault)),
+            stale: Punctuality::sum(until_next(fault)).stale,
             others_on_time: tally.others.share(),
         });
         let for_each = |count: &u64| ratio(*count as f64, all.subscribers as f64);
@@ -224,8 +247,8 @@ impl Report {
             held,
             on_time: all.punctuality.share(),
             late_seconds: results_by_second.iter().filter(|second| second.is_late()).count(),
-            limited_by: limits.chunk_by(|a, b| a.part == b.part).map(|limits| limits[0].part).collect(),
-            limits,
+            limited_by: Vec::new(),
+            limits: Vec::new(),
             duration_s: seconds,
             epoch_ms: run.feed.feed.epoch_ns / MS,
             relays: run.feed.relays.len(),
@@ -251,6 +274,7 @@ impl Report {
             judged_wait_ms: all.judged_waits.quantiles(),
             added_query_ms: all.added_queries.quantiles(),
             first_result_ms: all.first_results.quantiles(),
+            judged_first_result_ms: all.judged_first_results.quantiles(),
             failover_wait_ms: (!workload.fault.is_empty()).then(|| tally.failover.quantiles()),
             without_service_ms: tally.without_service.quantiles(),
             late_by_second: tally.late_by_second.clone(),
@@ -283,12 +307,25 @@ impl Report {
             exchange_disk_mb_by_second: largest(Role::Exchange, |usage| &usage.disk_mb),
             swarm_cpu_cores: cores(Role::Swarm),
             swarm_rss_mb: peak_mb(Role::Swarm),
+            levels: BTreeMap::new(),
+            cores_provisioned: mean(|second| second.cores + second.servers.unwrap_or_default().count),
+            cores_used: mean(|second| second.busy * second.cores + second.servers.unwrap_or_default().busy),
+            machines: Vec::new(),
+            goals: Vec::new(),
             shared: crate::swarm::SHARED,
             complaints: complaints.into_iter().take(MAX_SHOWN).collect(),
             not_held: tally.not_held.iter().take(MAX_SHOWN).cloned().collect(),
             peers: BTreeMap::new(),
             failures: Vec::new(),
         };
+        let late = limits::late_seconds(&results_by_second, held == all.subscribers);
+        report.set_limits(limits::find(&results_by_second, &late, measured));
+        report.levels = BTreeMap::from([
+            ("relay_rss_mb", Level::new(&report.relay_rss_mb_by_second)),
+            ("relay_disk_mb", Level::new(&report.relay_disk_mb_by_second)),
+            ("exchange_rss_mb", Level::new(&report.exchange_rss_mb_by_second)),
+            ("exchange_disk_mb", Level::new(&report.exchange_disk_mb_by_second)),
+        ]);
         report.note_failures();
         if tally.counts.unverified > 0 && workload.fault.iter().all(|fault| fault.action != Action::Lie) {
             let count = tally.counts.unverified;
@@ -298,6 +335,12 @@ impl Report {
         }
         report.failures.extend(tally.examples.iter().take(MAX_SHOWN).cloned());
         report
+    }
+
+    /// The `limits` are in the order of their parts.
+    pub(super) fn set_limits(&mut self, limits: Vec<Limit>) {
+        self.limited_by = limits.chunk_by(|a, b| a.part == b.part).map(|limits| limits[0].part).collect();
+        self.limits = limits;
     }
 
     /// The count of each kind of broken promise.

@@ -95,6 +95,8 @@ pub struct GroupTally {
     pub punctuality: Punctuality,
     /// From joining during the run to a first result.
     pub first_results: Waits,
+    /// The same, less what is allowed for long paths.
+    pub judged_first_results: Waits,
     /// From adding a query to a connection to its first result.
     pub added_queries: Waits,
     /// Results in the measured span, other than first ones.
@@ -134,6 +136,8 @@ pub struct Cost {
 pub struct FaultTally {
     /// The longest wait of each that it displaced.
     pub longest_waits: Waits,
+    /// The same, less what is allowed for long paths.
+    pub judged_longest_waits: Waits,
     /// How many left a relay while it was hit.
     pub left: u64,
     /// The results of those that it did not displace, in its first seconds.

@@ -1,10 +1,18 @@
 //! A report for people.
 
+use std::collections::BTreeSet;
 use std::fmt::{self, Display, Formatter};
 
+use super::goals::{Bound, Goal, Level};
 use super::limits::Limit;
-use super::report::{Rate, Report};
+use super::report::{FaultReport, Rate, Report};
+use super::spread::MachineReport;
 use super::waits::{FOR_EVER_NS, Quantiles};
+
+/// Machines that are named for one limit. The JSON has them all.
+const WORST_SHOWN: usize = 3;
+/// A shorter run cannot show whether memory and disk level off.
+const LONG_RUN_S: f64 = 600.0;
 
 impl Display for Report {
     fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
@@ -20,12 +28,14 @@ impl Display for Report {
         )?;
         let (share, late) = (percent(self.on_time), self.late_seconds);
         line("on time", format!("{share} of all results, faults included; {late} seconds had under 99%"))?;
-        for Limit { part, sign, seconds } in &self.limits {
+        for Limit { part, sign, seconds, machines } in &self.limits {
             let (part, count, first) = (lowercase(part), seconds.len(), seconds[0]);
-            line(
-                "LIMIT",
-                format!("the {part}: {sign} in {count} of the run's seconds, first in second {first}"),
-            )?;
+            let mut text =
+                format!("the {part}: {sign} in {count} of the run's seconds, first in second {first}");
+            if let Some(worst) = machines.chunks(WORST_SHOWN).next() {
+                text += &format!(", on {} of the machines, most often {}", machines.len(), worst.join(", "));
+            }
+            line("LIMIT", text)?;
         }
         let (rate, acks, gap) = (self.trades_per_second, self.ack_ms, self.ack_gap_ms);
         line("trades", format!("{rate}/s, acknowledged in {acks}, at most {gap} ms apart"))?;
@@ -56,13 +66,11 @@ impl Display for Report {
             line(&format!("by {}", lowercase(transport)), format!("{count}: {share} on time, wait {wait}"))?;
         }
         for fault in &self.faults {
-            let what = format!("{} {} at {} s", lowercase(fault.action), lowercase(fault.target), fault.at_s);
-            let (displaced, longest) = (fault.displaced, fault.failover_wait_ms);
-            let recovery = fault.recovery_ms.map_or("not seen".into(), |ms| format!("{ms} ms"));
-            line(
-                "fault",
-                format!("{what}: {displaced} displaced, longest wait {longest}, recovery {recovery}"),
-            )?;
+            let (what, displaced, longest) = (fault.name(), fault.displaced, fault.failover_wait_ms);
+            let [recovery, on_time] = [fault.recovery_ms, fault.on_time_after_ms]
+                .map(|ms| ms.map_or("not seen".into(), |ms| format!("{ms} ms")));
+            let after = format!("recovery {recovery}, first on time {on_time}, {} stale", fault.stale);
+            line("fault", format!("{what}: {displaced} displaced, longest wait {longest}, {after}"))?;
         }
         let (cores, kernel, per_core) =
             (self.relay_cpu_cores, self.relay_kernel_cores, self.subscribers_per_core);
@@ -91,11 +99,29 @@ impl Display for Report {
         }
         line("exchange", format!("{} cores, {} MiB", self.exchange_cpu_cores, self.exchange_rss_mb))?;
         line("swarm", format!("{} cores, {} MiB; {}", self.swarm_cpu_cores, self.swarm_rss_mb, self.shared))?;
+        line("all cores", format!("{} used of {} provisioned", self.cores_used, self.cores_provisioned))?;
+        for role in BTreeSet::from_iter(self.machines.iter().map(MachineReport::role)) {
+            line("machines", machines(role, &self.machines))?;
+        }
+        for (name, Level { peaks, growth }) in self.levels.iter().filter(|_| self.duration_s >= LONG_RUN_S) {
+            line(
+                "level",
+                format!("{name} peaks at {peaks:?} in each sixth; the last third adds {}", percent(*growth)),
+            )?;
+        }
         for (complaint, count) in &self.complaints {
             line("complaint", format!("{count} × {complaint}"))?;
         }
         for story in &self.not_held {
             line("not held", story.clone())?;
+        }
+        for Goal { what, measured, bound, met } in &self.goals {
+            let bound = match bound {
+                Bound::AtLeast(least) => format!("at least {least}"),
+                Bound::AtMost(most) => format!("at most {most}"),
+            };
+            let measured = measured.map_or("not seen".into(), |measured| measured.to_string());
+            line(if *met { "goal met" } else { "GOAL MISSED" }, format!("{what}: {measured} ({bound})"))?;
         }
         for failure in &self.failures {
             line("FAILED", failure.clone())?;
@@ -110,6 +136,27 @@ impl Display for Report {
         }
         Ok(())
     }
+}
+
+impl FaultReport {
+    /// Such as "kill relay at 31 s".
+    pub fn name(&self) -> String {
+        format!("{} {} at {} s", lowercase(self.action), lowercase(self.target), self.at_s)
+    }
+}
+
+/// One line on the machines that have a role, of which there is at least one.
+fn machines(role: &str, all: &[MachineReport]) -> String {
+    let mut machines = Vec::from_iter(all.iter().filter(|machine| machine.role() == role));
+    machines.sort_by(|a, b| (b.busy_cores / b.cores).total_cmp(&(a.busy_cores / a.cores)));
+    let (used, cores) = machines.iter().fold((0.0, 0.0), |sum, it| (sum.0 + it.busy_cores, sum.1 + it.cores));
+    let (count, full) = (machines.len(), machines.iter().filter(|it| !it.full_seconds.is_empty()).count());
+    let MachineReport { host, busy_cores, peak_busy_cores, other_cores, packets, peak_packets, .. } =
+        machines[0];
+    format!(
+        "{count} {role}: {used:.1} cores of {cores}, {full} ever full; the busiest, {host}, used {busy_cores:.1} (at most \
+         {peak_busy_cores:.1}, {other_cores:.1} unmetered) with {packets:.0} packets/s (at most {peak_packets:.0})"
+    )
 }
 
 impl Display for Quantiles {

@@ -6,8 +6,8 @@ mod copied;
 mod layout;
 pub mod lifeline;
 mod ports;
-mod probe;
-mod process;
+pub(crate) mod probe;
+pub(crate) mod process;
 mod spec;
 
 use std::collections::BTreeSet;
@@ -200,11 +200,7 @@ impl Cluster {
 
     /// Waits until an exchange node leads.
     pub fn leader(&self) -> Result<Node> {
-        self.wait_for("the exchange has no leader", || {
-            let statuses = probe::exchange(&self.operator)?.into_iter().filter_map(|(_, status)| status.ok());
-            let leader = statuses.filter(|status| status.leading).max_by_key(|status| status.next_epoch);
-            Ok(Node::Exchange(leader.context("no node that answers leads")?.id as usize))
-        })
+        self.wait_for("the exchange has no leader", || probe::leader(&self.operator).map(Node::Exchange))
     }
 
     /// Waits until every node serves, other than those that were killed or paused.
@@ -287,10 +283,10 @@ impl Drop for Cluster {
     }
 }
 
-fn orders_path(dir: &Path, relay: usize) -> PathBuf {
+pub(crate) fn orders_path(dir: &Path, relay: usize) -> PathBuf {
     dir.join(format!("relay-{relay}/orders"))
 }
 
-fn write_orders(dir: &Path, relay: usize, mode: Option<Mode>) -> Result<()> {
+pub(crate) fn write_orders(dir: &Path, relay: usize, mode: Option<Mode>) -> Result<()> {
     replace_file(&orders_path(dir, relay), mode.map_or("honest".into(), |mode| mode.to_string()))
 }

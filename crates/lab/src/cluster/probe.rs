@@ -5,7 +5,7 @@ use std::net::TcpStream;
 use std::thread;
 use std::time::Duration;
 
-use anyhow::{Result, anyhow, bail, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use tickproof_core::evidence::split_frame;
 use tickproof_core::{Digest, Epoch, Feed};
 use tickproof_exchange::{NodeStatus, Operator};
@@ -64,4 +64,11 @@ pub(super) fn exchange(operator: &Operator) -> Result<Vec<(String, Result<NodeSt
         Ok(tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(operator.status()))
     };
     thread::scope(|scope| joined(scope.spawn(ask)))
+}
+
+/// The number of the exchange node that leads now.
+pub(crate) fn leader(operator: &Operator) -> Result<usize> {
+    let statuses = exchange(operator)?.into_iter().filter_map(|(_, status)| status.ok());
+    let leader = statuses.filter(|status| status.leading).max_by_key(|status| status.next_epoch);
+    Ok(leader.context("no node that answers leads")?.id as usize)
 }

@@ -40,8 +40,8 @@ pub struct NodeInfo {
     pub argv: Vec<String>,
 }
 
-pub(super) struct Process {
-    pub(super) info: NodeInfo,
+pub(crate) struct Process {
+    pub(crate) info: NodeInfo,
     log: PathBuf,
     /// `None` while the node is down on purpose.
     child: Option<Child>,
@@ -51,11 +51,11 @@ pub(super) struct Process {
 }
 
 impl Process {
-    pub(super) fn new(info: NodeInfo, log: PathBuf) -> Self {
+    pub(crate) fn new(info: NodeInfo, log: PathBuf) -> Self {
         Self { info, log, child: None, paused: false, stopping: false }
     }
 
-    pub(super) fn start(&mut self) -> Result<()> {
+    pub(crate) fn start(&mut self) -> Result<()> {
         ensure!(!self.is_alive(), "{} is already running", self.info.name);
         let log = File::options().create(true).append(true).open(&self.log)?;
         let mut command = Command::new(&self.info.argv[0]);
@@ -67,21 +67,21 @@ impl Process {
     }
 
     /// How it ended, if it ended without [`Self::kill`], and not cleanly after [`Self::stop`]. Reaps it.
-    pub(super) fn exit_status(&mut self) -> Option<ExitStatus> {
+    pub(crate) fn exit_status(&mut self) -> Option<ExitStatus> {
         self.child.as_mut()?.try_wait().ok()?.filter(|status| !(self.stopping && status.success()))
     }
 
-    pub(super) fn is_alive(&mut self) -> bool {
+    pub(crate) fn is_alive(&mut self) -> bool {
         self.child.as_mut().is_some_and(|child| !matches!(child.try_wait(), Ok(Some(_))))
     }
 
     /// Whether it was left running, and so should answer.
-    pub(super) fn is_wanted(&self) -> bool {
+    pub(crate) fn is_wanted(&self) -> bool {
         self.child.is_some() && !self.paused && !self.stopping
     }
 
     /// Only an unreaped child is signalled, so the id cannot be another process's by now.
-    pub(super) fn signal(&mut self, signal: Signal) -> Result<()> {
+    pub(crate) fn signal(&mut self, signal: Signal) -> Result<()> {
         let alive = self.is_alive();
         let child = self.child.as_ref().filter(|_| alive);
         let child = child.with_context(|| format!("{} is not running", self.info.name))?;
@@ -90,13 +90,13 @@ impl Process {
         Ok(())
     }
 
-    pub(super) fn stop(&mut self) -> Result<()> {
+    pub(crate) fn stop(&mut self) -> Result<()> {
         self.stopping = true;
         self.signal(Signal::TERM)
     }
 
     /// Returns once the process has gone.
-    pub(super) fn kill(&mut self) -> Result<()> {
+    pub(crate) fn kill(&mut self) -> Result<()> {
         if let Some(mut child) = self.child.take() {
             child.kill()?;
             child.wait()?;
@@ -105,7 +105,7 @@ impl Process {
     }
 
     /// The node's name and the end of its log, for an error message.
-    pub(super) fn last_words(&self) -> String {
+    pub(crate) fn last_words(&self) -> String {
         let log = fs::read(&self.log).unwrap_or_default();
         let log = String::from_utf8_lossy(&log);
         let lines: Vec<_> = log.lines().collect();

@@ -236,7 +236,7 @@ fn ip(words: &str) -> Result<()> {
     run(Command::new("ip").args(words.split(' '))).context("a line needs iproute2")
 }
 
-fn run(command: &mut Command) -> Result<()> {
+pub(crate) fn run(command: &mut Command) -> Result<()> {
     let output = command.output().with_context(|| format!("cannot run {command:?}"))?;
     ensure!(
         output.status.success(),

@@ -6,7 +6,7 @@ use anyhow::{Result, ensure};
 use serde::{Deserialize, Serialize};
 
 use super::group::check_share;
-use super::{MAX_DURATION, Workload, one};
+use super::{FaultGoals, MAX_DURATION, Workload, one};
 use crate::liar::Mode;
 
 /// One `[[fault]]` table.
@@ -29,7 +29,7 @@ pub struct Fault {
     pub relays: Vec<usize>,
     /// Which region, from 0; otherwise the one in which the exchange's leader then is.
     pub region: Option<usize>,
-    /// Which fraction of the subscribers; otherwise all.
+    /// Which fraction of the subscribers; otherwise all. Of relays, it replaces `count`.
     pub share: Option<f64>,
     /// How long until it is undone; otherwise never.
     #[serde(default, with = "humantime_serde")]
@@ -38,6 +38,9 @@ pub struct Fault {
     pub mode: Option<Mode>,
     /// The megabits a second that a narrowed line carries.
     pub mbit: Option<f64>,
+    /// What the run must reach in spite of it.
+    #[serde(default)]
+    pub goals: FaultGoals,
     /// How often it happens. Reading a workload makes a fault of each time.
     #[serde(default = "one")]
     times: u32,
@@ -85,6 +88,16 @@ pub enum Target {
 }
 
 impl Fault {
+    /// How many of so many relays it hits, unless it names them: its `count`, or its share to the nearest, and at least one.
+    pub fn count_of(&self, relays: usize) -> usize {
+        self.share.map_or(self.count as usize, |share| ((share * relays as f64).round() as usize).max(1))
+    }
+
+    /// Whether what it hits depends on which member then leads.
+    pub fn depends_on_leader(&self) -> bool {
+        matches!((self.target, self.region), (Target::Leader | Target::Follower, _) | (Target::Region, None))
+    }
+
     /// One fault for each time that it happens.
     pub(super) fn repetitions(&self) -> impl Iterator<Item = Self> {
         let every = self.every.unwrap_or_default();
@@ -115,7 +128,10 @@ impl Fault {
         ensure!(!on_region || workload.regions > 1, "target = \"region\" needs regions of 2 or more");
         ensure!(!on_region || self.count == 1, "a fault hits one region, so write a fault for each");
         ensure!(self.region < Some(workload.regions), "region counts from 0, and must be less than regions");
-        ensure!(on_line || self.share.is_none(), "share goes with target = \"subscribers\"");
+        ensure!(
+            on_line || on_relays || self.share.is_none(),
+            "share goes with target = \"subscribers\" or \"relay\""
+        );
         self.share.map_or(Ok(()), check_share)?;
         ensure!(on_relays || self.action != Action::Lie, "only a relay can lie");
         ensure!(self.action == Action::Lie || self.mode.is_none(), "mode goes with do = \"lie\"");

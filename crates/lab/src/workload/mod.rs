@@ -1,6 +1,7 @@
 //! Workload files: a market, the subscribers who watch it and the faults that hit them.
 
 mod fault;
+mod goals;
 mod group;
 mod seats;
 mod span;
@@ -17,6 +18,7 @@ use tickproof_core::{Feed, Query};
 
 use crate::market::{Market, MarketSpec, Random};
 pub use fault::{Action, Fault, Target};
+pub use goals::{FaultGoals, Goals};
 pub use group::{Group, Interest, Transport, Transports, Wave};
 pub use seats::NetworkPath;
 pub use span::Span;
@@ -63,6 +65,9 @@ pub struct Workload {
     /// What goes wrong.
     #[serde(default)]
     pub fault: Vec<Fault>,
+    /// What the run must reach.
+    #[serde(default)]
+    pub goals: Goals,
 }
 
 fn one<T: From<u8>>() -> T {

@@ -4,7 +4,7 @@
 
 use std::time::Duration;
 
-use super::{Group, Span, Transport, Transports, Workload};
+use super::{Group, Span, Target, Transport, Transports, Workload};
 
 /// The fractions of the square roots of 2, 3, 5 and 7. Their multiples fall evenly, and independently of each other.
 const TRANSPORT_STEP: f64 = std::f64::consts::SQRT_2 - 1.0;
@@ -92,7 +92,8 @@ impl Workload {
 
     /// Each fault takes the next share of the points from 0 up to 1, and then round again.
     fn hits(&self, place: usize, point: f64) -> bool {
-        let taken: f64 = self.fault[..place].iter().filter_map(|fault| fault.share).sum();
+        let earlier = self.fault[..place].iter().filter(|fault| fault.target == Target::Subscribers);
+        let taken: f64 = earlier.filter_map(|fault| fault.share).sum();
         self.fault[place].share.is_none_or(|share| (point - taken).rem_euclid(1.0) < share)
     }
 

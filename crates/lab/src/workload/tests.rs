@@ -90,7 +90,7 @@ fn mistakes_are_named() {
         (format!("{good}\n[[subscribers.also]]\n{good}\ngap = '1s'"), "gap goes with lasts"),
         (good.to_owned() + &"\n[[arrival]]\nshare = 0.75\njoin = '1s'".repeat(2), "add up to 1.5"),
         (format!("{good}\n{fault}'region'"), "needs regions"),
-        (format!("{good}\n{fault}'relay'\nshare = 0.5"), "share goes with"),
+        (format!("{good}\n{fault}'leader'\nshare = 0.5"), "share goes with"),
         (format!("{good}\n{fault}'relay'\ntimes = 2"), "every goes with"),
         (format!("{good}\n{fault}'relay'\ntimes = 3\nevery = '2s'"), "comes at 5s, after the end"),
     ] {

@@ -11,8 +11,8 @@ use tickproof_core::FeedFile;
 use tickproof_lab::bench::faults;
 use tickproof_lab::bench::meter::{Metered, Role};
 use tickproof_lab::bench::run::{Run, SECOND};
-use tickproof_lab::bench::spread::{self, Slack};
-use tickproof_lab::workload::Target;
+use tickproof_lab::bench::spread::{self, Post, Setting, Slack};
+use tickproof_lab::workload::{Fault, Target};
 use tickproof_lab::{peers, swarm};
 use tickproof_publisher::PublisherFile;
 
@@ -66,6 +66,21 @@ pub enum Part {
         /// How far this clock may be ahead of the exchange's before a fresh result counts as stale
         #[arg(long, value_name = "T", default_value = "100ms", value_parser = parse_duration)]
         clock_slack: Duration,
+        /// Cut this machine off when the workload says so, and ask the exchange who leads. It needs root and nft
+        #[arg(long)]
+        inject: bool,
+    },
+    /// Run one node through a run, measure it, and inject the workload's faults that hit it
+    ///
+    /// --feed must be in a copy of the folder that `init` wrote, where the node's data and log go too. It needs root and nft.
+    Node {
+        #[command(flatten)]
+        run: RunArgs,
+        #[command(flatten)]
+        post: PostArgs,
+        /// More arguments for the node
+        #[arg(last = true)]
+        args: Vec<String>,
     },
     /// Measure the CPU and memory of this machine's nodes during a run
     Meter {
@@ -81,7 +96,7 @@ pub enum Part {
         #[arg(long, value_name = "D")]
         relay_dir: Vec<PathBuf>,
     },
-    /// Make one report of the files that load, swarm and meter wrote
+    /// Make one report of the files that load, swarm, node and meter wrote
     Merge {
         /// The files
         #[arg(required = true)]
@@ -106,6 +121,21 @@ pub enum Part {
     Listeners { orders: PathBuf },
 }
 
+/// Which node to run.
+#[derive(clap::Args)]
+#[group(required = true, multiple = false)]
+pub struct PostArgs {
+    /// The relay at this place in the list, from 0
+    #[arg(long, value_name = "I")]
+    relay: Option<usize>,
+    /// The exchange node with this number
+    #[arg(long, value_name = "I")]
+    member: Option<usize>,
+    /// The operator's own relay at this place in `upstreams`
+    #[arg(long, value_name = "I")]
+    upstream: Option<usize>,
+}
+
 /// What must be the same on every machine, and where this one's part goes.
 #[derive(clap::Args)]
 pub struct RunArgs {
@@ -126,14 +156,15 @@ pub struct RunArgs {
 }
 
 impl RunArgs {
+    /// The folder of the feed file.
+    fn network(&self) -> PathBuf {
+        self.feed.with_file_name(".")
+    }
+
     fn load(&self) -> Result<Run> {
         let mut workload = self.workload.load()?;
         for fault in workload.fault.iter_mut().filter(|fault| fault.target == Target::Region) {
             fault.region = fault.region.or(self.leader_region);
-            ensure!(
-                fault.region.is_some(),
-                BadInput("a fault hits the leader's region: say which with --leader-region".into())
-            );
         }
         workload.check().map_err(bad_input)?;
         let read = || anyhow::Ok(fs::read_to_string(&self.feed)?.parse::<FeedFile>()?);
@@ -165,6 +196,7 @@ impl Part {
                 certificate,
                 fault_slack,
                 clock_slack,
+                inject,
             } => {
                 let (run, audience) = (args.load()?, audience.audience(parts));
                 ensure!(
@@ -175,14 +207,32 @@ impl Part {
                     round_trip.is_some() || !run.workload.has_paths(),
                     BadInput("the workload has paths: delay this machine's packets yourself, and say by how much with --round-trip".into())
                 );
+                let is_aimed = |fault: &Fault| fault.target != Target::Region || fault.region.is_some();
+                ensure!(
+                    inject || run.workload.fault.iter().all(is_aimed),
+                    BadInput(
+                        "a fault hits the leader's region: say which with --leader-region, or use --inject"
+                            .into()
+                    )
+                );
                 let read = |path: PathBuf| {
                     fs::read(&path).with_context(|| format!("cannot read {}", path.display()))
                 };
                 let certificate = certificate.map(read).transpose().map_err(bad_input)?;
                 let crowd = swarm::Crowd { certificate, ..audience.crowd(run.start_ns, part, parts) };
-                let (round_trip, slack) =
-                    (round_trip.unwrap_or_default(), Slack { fault: fault_slack, clock: clock_slack });
-                spread::swarm(&run, &crowd, round_trip, &env::current_exe()?, &ledger, slack, &args.out)
+                let network = inject.then(|| args.network());
+                let setting = Setting {
+                    round_trip: round_trip.unwrap_or_default(),
+                    slack: Slack { fault: fault_slack, clock: clock_slack },
+                    network: network.as_deref(),
+                };
+                spread::swarm(&run, &crowd, setting, &env::current_exe()?, &ledger, &args.out)
+            }
+            Self::Node { run, post: PostArgs { relay, member, upstream }, args } => {
+                let post =
+                    relay.map(Post::Relay).or(member.map(Post::Member)).or(upstream.map(Post::Upstream));
+                let post = post.expect("the group requires one");
+                spread::node(&run.load()?, post, &env::current_exe()?, &run.network(), &args, &run.out)
             }
             Self::Certificate { dir } => {
                 fs::DirBuilder::new()

@@ -3,11 +3,16 @@
 //! Each writes a [`Part`], and [`merge`] makes one report of them. The only thing that passes between them is
 //! the ledger, which the load generator hands to whoever connects.
 
-use std::collections::BTreeSet;
+mod machines;
+mod merge;
+mod node;
+mod silence;
+mod strikes;
+
 use std::fs;
 use std::io::{Read, Write};
 use std::net::{TcpListener, TcpStream, ToSocketAddrs};
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::sync::Arc;
 use std::thread;
 use std::time::{Duration, Instant};
@@ -16,21 +21,27 @@ use anyhow::{Context, Result, bail, ensure};
 use serde::{Deserialize, Serialize};
 use tickproof_publisher::PublisherFile;
 
+pub use self::machines::MachineReport;
+use self::machines::Watched;
+pub use self::merge::merge;
+pub use self::node::{Post, node};
+use self::silence::Silencer;
+use self::strikes::{Due, Strike};
 use super::counters::host;
 use super::faults;
 use super::judge::Judge;
 use super::ledger::Ledger;
-use super::meter::{self, Metered, Role, Usage};
+use super::meter::{self, Metered, Usage};
 use super::publish::{self, Published};
-use super::report::{Measured, Report};
 use super::run::{Clock, Run, SECOND};
-use super::surroundings::{self, Second};
-use super::tally::{Tally, add_each};
+use super::surroundings;
+use super::tally::Tally;
 use crate::swarm::{Crowd, Swarm, issue_certificate};
-use crate::workload::Target;
+use crate::threads::joined;
+use crate::workload::Action;
 
 /// The version of a part's file.
-const VERSION: u32 = 3;
+const VERSION: u32 = 4;
 /// The longest ledger taken: hours of one entry a millisecond.
 const MAX_LEDGER_BYTES: u64 = 256 << 20;
 /// How long a checker keeps asking for the ledger, which takes in the wait for the last acknowledgement.
@@ -48,8 +59,10 @@ struct Part {
     usages: Vec<Usage>,
     published: Option<Published>,
     watched: Option<(Crowd, Slack, Tally)>,
-    /// A swarm's machine, by its name.
-    surroundings: Option<(String, Vec<Second>)>,
+    machine: Option<Watched>,
+    /// One for each fault, if this machine injected its own.
+    strikes: Vec<Strike>,
+    failures: Vec<String>,
 }
 
 /// How inexact a run on several machines may be.
@@ -69,7 +82,17 @@ impl Part {
             usages: Vec::new(),
             published: None,
             watched: None,
-            surroundings: None,
+            machine: None,
+            strikes: Vec::new(),
+            failures: Vec::new(),
+        }
+    }
+
+    /// A fault that could not be injected fails the run, but what was measured is kept.
+    fn note(&mut self, strikes: Result<Vec<Strike>>) {
+        match strikes {
+            Ok(strikes) => self.strikes = strikes,
+            Err(error) => self.failures.push(format!("{}: {error:#}", host())),
         }
     }
 
@@ -97,8 +120,13 @@ pub fn load(
 ) -> Result<()> {
     Part::new(run).save(out)?;
     let from_ns = run.start_ns.saturating_sub(run.workload.history.as_nanos() as u64);
+    let machine = thread::spawn({
+        let run = run.clone();
+        move || watch_machine(&run, "load".into())
+    });
     let (published, ledger) = publish::publish(run, file, nodes, from_ns)?;
-    Part { published: Some(published), ..Part::new(run) }.save(out)?;
+    Part { published: Some(published), machine: machine.join().ok().transpose()?, ..Part::new(run) }
+        .save(out)?;
     let shared = Arc::new((listener, [&run.start_ns.to_le_bytes()[..], &ledger.to_bytes()].concat()));
     for _ in 0..SENDERS {
         let shared = shared.clone();
@@ -112,34 +140,60 @@ pub fn load(
     Ok(())
 }
 
+/// What is done to a swarm's machine.
+#[derive(Clone, Copy, Debug)]
+pub struct Setting<'a> {
+    /// What somebody else has put between this machine and the relays. Nothing here delays a packet.
+    pub round_trip: Duration,
+    /// How inexact the run may be.
+    pub slack: Slack,
+    /// The folder that `init` wrote, if this machine injects its own faults.
+    pub network: Option<&'a Path>,
+}
+
 /// Plays a crowd, fetches the ledger from `source`, and checks every result.
-///
-/// Nothing here delays a packet. `round_trip` is what somebody else has put between this machine and the relays.
 pub fn swarm(
     run: &Run,
     crowd: &Crowd,
-    round_trip: Duration,
+    setting: Setting<'_>,
     program: &Path,
     source: &str,
-    slack: Slack,
     out: &Path,
 ) -> Result<()> {
+    let Setting { round_trip, slack, network } = setting;
     ensure!(Clock::start().now_ns() < run.start_ns, "the start has passed");
     source.to_socket_addrs().with_context(|| format!("cannot resolve {source}"))?;
     let mut part = Part::new(run);
     part.save(out)?;
+    let silencer = network.map(|_| Silencer::new(&run.feed.relays)).transpose()?;
     let swarm = Swarm::start(program, &std::env::temp_dir(), run, crowd)?;
-    let (span, processes) = (run.span(), swarm.metered());
-    let usages = thread::spawn(move || meter::measure(span, || processes.clone(), |_| {}));
-    let mut relays = run.feed.relays.iter().flat_map(|relay| relay.to_socket_addrs().into_iter().flatten());
-    let (span, net) =
-        (run.span(), relays.any(|relay| !relay.ip().is_loopback()).then(|| "/proc/self/net".into()));
-    let seconds = thread::spawn(move || surroundings::watch(span, None, net));
-    let visits = swarm.finish()?;
-    part.surroundings = seconds.join().ok().transpose()?.map(|seconds| (host(), seconds));
-    part.usages = usages.join().unwrap_or_default();
+    let processes = swarm.metered();
+    let cut = |due: &Due| {
+        let is_hit =
+            due.fault.action == Action::Cut && run.workload.hits_part(due.place, crowd.part, crowd.parts);
+        let length = Clock::start().until(due.until_ns);
+        silencer.iter().filter(|_| is_hit).try_for_each(|silencer| silencer.silence_for(length))?;
+        Ok(is_hit)
+    };
+    let visits = thread::scope(|scope| {
+        let usages = scope.spawn(|| meter::measure(run.span(), || processes.clone(), |_| {}));
+        let machine = scope.spawn(|| watch_machine(run, format!("swarm-{}", crowd.part)));
+        if let Some(network) = network {
+            part.note(strikes::follow(run, network, cut, |_| Ok(())));
+        }
+        (part.usages, part.machine) = (joined(usages), Some(joined(machine)?));
+        swarm.finish()
+    })?;
+    drop(silencer);
 
-    let hits = faults::planned(run, crowd, slack.fault.as_nanos() as u64);
+    let mut aimed = run.clone();
+    aimed
+        .workload
+        .fault
+        .iter_mut()
+        .zip(&part.strikes)
+        .for_each(|(fault, strike)| fault.region = strike.region);
+    let hits = faults::planned(&aimed, crowd, slack.fault.as_nanos() as u64);
     let judge = Judge {
         run,
         crowd,
@@ -177,64 +231,11 @@ pub fn meter(run: &Run, processes: &[Metered], out: &Path) -> Result<()> {
     save(&meter::measure(span, || processes.to_vec(), |usages| drop(save(usages))))
 }
 
-/// One report of all parts of a run. A part that is missing is a failure in it.
-pub fn merge(paths: &[PathBuf]) -> Result<Report> {
-    let load = |path: &PathBuf| Part::load(path).with_context(|| format!("cannot read {}", path.display()));
-    let first = load(paths.first().context("there is nothing to merge")?)?;
-    let (run, mut published, mut usages, mut tally) = (first.run, None, Vec::new(), Tally::default());
-    let (mut split, mut numbers, mut slack_ns) = (None, BTreeSet::new(), 0);
-    let (mut hosts, mut surroundings) = (BTreeSet::new(), Vec::new());
-    for path in paths {
-        let (part, name) = (load(path)?, path.display());
-        ensure!(serde_json::to_value(&part.run)? == serde_json::to_value(&run)?, "{name} is of another run");
-        ensure!(published.is_none() || part.published.is_none(), "{name} is a second load generator's");
-        published = published.or(part.published);
-        usages.extend(part.usages);
-        if let Some((host, seconds)) = part.surroundings
-            && hosts.insert(host)
-        {
-            add_each(&mut surroundings, seconds);
-        }
-        if let Some((crowd, slack, watched)) = part.watched {
-            let same =
-                *split.get_or_insert((crowd.subscribers, crowd.parts)) == (crowd.subscribers, crowd.parts);
-            ensure!(same, "{name} has another --subscribers or --parts");
-            ensure!(numbers.insert(crowd.part), "{name} repeats part {}", crowd.part);
-            slack_ns = slack_ns.max(slack.fault.as_nanos() as u64);
-            tally += watched;
-        }
-    }
-    let measured = Measured {
-        published: published.clone().unwrap_or_default(),
-        usages,
-        surroundings,
-        ..Measured::default()
-    };
-    let mut report = Report::new(&run, &tally, &measured);
-    let (subscribers, parts) = split.unwrap_or((0, 1));
-    report.subscribers = subscribers;
-    let missing: Vec<_> = (0..parts).filter(|number| !numbers.contains(number)).collect();
-    report
-        .failures
-        .extend((!missing.is_empty()).then(|| format!("these swarm parts are missing: {missing:?}")));
-    report.failures.extend(published.is_none().then(|| "the load generator's part is missing".into()));
-    if measured.usages.iter().filter(|usage| usage.role == Role::Relay).count() < run.feed.relays.len() {
-        (report.subscribers_per_core, report.subscribers_per_provisioned_core) = (None, None);
-    }
-    let silences_ns = published.map(|published| published.findings.silences_ns).unwrap_or_default();
-    for (place, (fault, tally)) in run.workload.fault.iter().zip(&tally.faults).enumerate() {
-        let noticed = match fault.target {
-            Target::Relay | Target::Region => tally.left > 0,
-            Target::Subscribers => report.faults[place].delayed_someone(),
-            _ => silences_ns
-                .iter()
-                .any(|ns| ns.abs_diff(run.at(fault.at)) <= slack_ns + run.feed.feed.epoch_ns),
-        };
-        if !noticed {
-            report.missed(place);
-        }
-    }
-    Ok(report)
+/// Blocks through the span, watching this machine for the part of this name.
+fn watch_machine(run: &Run, part: String) -> Result<Watched> {
+    let mut relays = run.feed.relays.iter().flat_map(|relay| relay.to_socket_addrs().into_iter().flatten());
+    let net = relays.any(|relay| !relay.ip().is_loopback()).then(|| "/proc/self/net".into());
+    Ok(Watched { host: host(), part, seconds: surroundings::watch(run.span(), None, net)? })
 }
 
 pub(super) fn await_ledger(run: &Run, source: &str) -> Result<Ledger> {

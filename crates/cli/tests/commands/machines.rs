@@ -1,0 +1,94 @@
+//! A benchmark on several machines, each of which is a network namespace with a host name of its own.
+
+use std::process::Command;
+
+use serde_json::Value;
+
+const WORKLOAD: &str = r#"
+history = "3s"
+duration = "24s"
+market = { rate = 1000, symbols = 20 }
+transport = { browser = 0.3, datagram = 0.7 }
+regions = 3
+goals = { refused = 0 }
+subscribers = [{ share = 1.0, query = "SELECT vwap FROM trades WHERE symbol = {symbol} WINDOW 2s" }]
+fault = [
+    { at = "0s", do = "lie", target = "relay", mode = "forge", share = 0.17, lasts = "3s" },
+    { at = "1s", do = "kill", target = "relay", share = 0.17, lasts = "2s", goals = { displaced = 0.02 } },
+    { at = "5s", do = "pause", target = "region", lasts = "4s" },
+    { at = "12s", do = "cut", target = "subscribers", share = 0.5, lasts = "2s", goals = { wait = "1s" } },
+    { at = "18s", do = "kill", target = "leader", lasts = "1s" },
+]
+"#;
+
+/// Machines 1 to 3 are members, 4 is the operator's relay, 5 to 10 are relays, 11 publishes, and 12 and 13 subscribe.
+const SCRIPT: &str = r#"
+mount -t tmpfs tmpfs /run
+ip link add switch up type bridge
+for n in $(seq 13); do
+    ip netns add m$n
+    ip link add port$n up master switch type veth peer name eth netns m$n
+    ip -n m$n address add 10.9.0.$n/24 dev eth
+    ip -n m$n link set eth up
+    ip -n m$n link set lo up
+done
+{
+    echo "archive = 'none'"
+    echo "upstreams = ['10.9.0.4:7100']"
+    echo "relays = [$(seq -f "'10.9.0.%g:7100'" -s , 5 10)]"
+    for n in 1 2 3; do printf '[[exchange]]\naddress = "10.9.0.%s:7000"\nfeed = "10.9.0.%s:7001"\n' $n $n; done
+} > topology.toml
+"$0" init --topology topology.toml --dir net >&2
+tls=$("$0" bench certificate tls)
+run="small.toml --feed net/feed.toml --start $(($(date +%s) + 12))"
+on() {
+    n=$1 part=$2
+    shift 2
+    ip netns exec m$n unshare --uts sh -c 'hostname $0; exec "$@"' m$n "$0" bench $part $run --out $n.json "$@" &
+    parts="$parts $!"
+}
+for i in 0 1 2; do on $((1 + i)) node --member $i; done
+on 4 node --upstream 0
+for i in 0 1 2 3 4 5; do on $((5 + i)) node --relay $i -- $tls; done
+on 11 load --to net/publisher.toml --listen 0.0.0.0:7200 --linger 19s $(seq -f --exchange=10.9.0.%g:7001 3)
+for i in 0 1; do
+    on $((12 + i)) swarm --subscribers 120 --part $i --parts 2 --ledger 10.9.0.11:7200 --inject --certificate tls/certificate.der
+done
+for part in $parts; do wait $part; done
+test -z "$(ip -all netns exec nft list tables | grep table)"
+"$0" bench merge *.json --json
+"#;
+
+#[test]
+#[ignore = "long"]
+fn machines_inject_their_own_faults_and_one_report_judges_the_goals() {
+    let dir = tempfile::tempdir().unwrap();
+    let isolated = |script| {
+        let flags = "--map-root-user --net --mount --pid --fork --kill-child --mount-proc sh -ec".split(' ');
+        let mut command = Command::new("unshare");
+        command.args(flags).args([script, env!("CARGO_BIN_EXE_tickproof")]).current_dir(&dir).output()
+    };
+    if !isolated("ip link add switch type bridge; nft list tables").is_ok_and(|trial| trial.status.success())
+    {
+        return crate::support::skip("it needs unshare, ip, nft and the right to make namespaces");
+    }
+    std::fs::write(dir.path().join("small.toml"), WORKLOAD).unwrap();
+    let output = isolated(SCRIPT).unwrap();
+    let text = String::from_utf8_lossy(&output.stderr);
+    println!("{text}");
+    assert!(output.status.success());
+    let report: Value = serde_json::from_slice(&output.stdout).unwrap();
+    assert!(report["results"].as_u64() > Some(20_000) && report["checked"] == report["results"]);
+    assert!(report["rejections"].as_u64() > Some(0));
+
+    let cut = &report["faults"][3];
+    assert!(cut["displaced"] == 60 && cut["failover_wait_ms"]["p50"].as_f64() > Some(1500.0));
+    assert!(report["ack_gap_ms"].as_u64() > Some(250), "the leader was lost");
+    let met = Vec::from_iter(report["goals"].as_array().unwrap().iter().map(|goal| &goal["met"]));
+    assert_eq!(met, [true, true, false, true], "nobody waits under 1 s through a cut of 2");
+    assert!(text.contains("GOAL MISSED   cut subscribers at 12 s") && text.contains("6 relay: "));
+
+    let machines = report["machines"].as_array().unwrap();
+    assert!(machines.len() == 13 && machines.iter().all(|machine| machine["packets"].as_f64() > Some(0.0)));
+    assert_eq!(report["cores_provisioned"].as_f64(), machines[0]["cores"].as_f64().map(|cores| 13.0 * cores));
+}

@@ -1,0 +1,55 @@
+//! Makes one machine fall silent, by dropping the feed's packets in its own firewall.
+
+use std::collections::BTreeSet;
+use std::process::Command;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+
+const TABLE: &str = "inet tickproof_bench";
+
+/// A firewall table that drops nothing until it is told to, and is removed with this.
+pub struct Silencer {
+    ports: BTreeSet<u16>,
+}
+
+impl Silencer {
+    /// For the packets from or to the ports of these addresses. All others pass, so the machine stays within reach.
+    pub fn new<'a>(addresses: impl IntoIterator<Item = &'a String>) -> Result<Self> {
+        let ports = addresses.into_iter().map(|address| port_of(address)).collect::<Result<_>>()?;
+        let rules =
+            ["sport", "dport"].map(|end| format!("meta l4proto {{ tcp, udp }} th {end} @ports drop;"));
+        let chain =
+            |hook| format!("chain {hook} {{ type filter hook {hook} priority 0; {} }};", rules.concat());
+        let chains = ["input", "output"].map(chain).concat();
+        nft(&format!("add table {TABLE}; delete table {TABLE}"))?;
+        nft(&format!("table {TABLE} {{ set ports {{ type inet_service; flags timeout; }}; {chains} }}"))?;
+        Ok(Self { ports })
+    }
+
+    /// The kernel ends the silence, so it ends even if this process is killed.
+    pub fn silence_for(&self, length: Duration) -> Result<()> {
+        let (seconds, ms) = (length.as_secs(), length.subsec_millis().max(1));
+        let elements =
+            Vec::from_iter(self.ports.iter().map(|port| format!("{port} timeout {seconds}s{ms}ms")));
+        nft(&format!("add element {TABLE} ports {{ {} }}", elements.join(", ")))
+    }
+}
+
+impl Drop for Silencer {
+    fn drop(&mut self) {
+        let _ = nft(&format!("delete table {TABLE}"));
+    }
+}
+
+pub fn port_of(address: &str) -> Result<u16> {
+    address
+        .rsplit(':')
+        .next()
+        .and_then(|port| port.parse().ok())
+        .with_context(|| format!("{address} has no port"))
+}
+
+fn nft(script: &str) -> Result<()> {
+    crate::line::run(Command::new("nft").arg(script)).context("injecting faults needs nftables and root")
+}
