@@ -6,6 +6,8 @@
   added_query_p99: .added_query_ms.p99,
   failover_p99: .failover_wait_ms.p99,
   recovery_ms: [.faults[].recovery_ms],
+  on_time_after_ms: [.faults[].on_time_after_ms],
+  goals_missed: [.goals[]? | select(.met | not) | "\(.what): \(.measured)"],
   others_on_time: ([.faults[].others_on_time | values] | min),
   cores: .relay_cpu_cores,
   cores_at_first: (.relay_cpu_cores_by_second[:5] | sort | .[2]),

@@ -72,8 +72,12 @@ pub fn recovery_ms(ticks: &[Punctuality]) -> Option<u64> {
     (recovered <= last_second).then_some(recovered as u64 * TICK_NS / MS)
 }
 
-/// Like [`recovery_ms`], but late seconds that follow five good ones are put down to something else.
+/// Like [`recovery_ms`], but late seconds that follow five good ones are put down to something else, and the results
+/// of queries that are kept out count as late.
 pub fn on_time_after_ms(ticks: &[Punctuality]) -> Option<u64> {
+    let wanted =
+        |tick: &Punctuality| Punctuality { owed: tick.owed + tick.unanswered, late: tick.missed(), ..*tick };
+    let ticks = Vec::from_iter(ticks.iter().map(wanted));
     let calm = ticks.windows(CALM_TICKS).position(|span| recovery_ms(span) == Some(0));
     recovery_ms(&ticks[..calm.map_or(ticks.len(), |first| first + CALM_TICKS)])
 }
@@ -97,6 +101,7 @@ mod tests {
 
     #[test]
     fn results_are_on_time_again_after_five_good_seconds() {
+        assert_eq!(on_time_after_ms(&[Punctuality { unanswered: 1, ..Punctuality::default() }; 99]), None);
         let after = |late: &[usize]| {
             let mut ticks = [Punctuality { owed: 100, ..Punctuality::default() }; 200];
             late.iter().for_each(|tick| ticks[*tick].late = 100);

@@ -128,6 +128,9 @@ fn describe(run: &Run, post: Post, network: &Path, operator: &Operator) -> Resul
             format!("--listen=0.0.0.0:{}", port_of(&address)?),
         ]);
     }
+    if matches!(post, Post::Upstream(_)) {
+        argv.extend(operator.members().values().map(|member| format!("--upstream={}", member.feed)));
+    }
     Ok(NodeInfo { data_dir: network.join(&name).join("data"), name, role, pid: 0, address, argv })
 }
 
