@@ -9,7 +9,7 @@ use super::pieces::{Piece, Pieces, append};
 use crate::advance::Advance;
 use crate::answer::Group;
 use crate::codec::Reader;
-use crate::kind::market_of;
+use crate::kind::Naming;
 use crate::proof::bars::{COLUMNS, read_columns};
 use crate::proof::leaf::read_leaf;
 use crate::proof::pass::Pass;
@@ -50,10 +50,14 @@ impl AggregateWindow {
     ) -> Result<Vec<Outcome>, Rejection> {
         let (pass, mut entered) = (advance.entering(), Vec::new());
         let netted = Netted::new(&pass, notices);
-        read_pieces(&pass, findings, &netted, |name, piece| entered.push((name, piece)))?;
+        read_pieces(&pass, advance.naming, findings, &netted, |name, piece| entered.push((name, piece)))?;
         let corrected = corrected_pieces(&pass, &netted);
         if !notices.is_empty() {
-            entered.extend(corrected.iter().map(|(lane, piece)| (kept_under(&pass, lane), piece.clone())));
+            entered.extend(
+                corrected
+                    .iter()
+                    .map(|(lane, piece)| (kept_under(&pass, advance.naming, lane), piece.clone())),
+            );
             entered.sort_by_key(|(_, piece)| piece.epochs.start);
         }
         if advance.plan.looks_back && !advance.starts_window() {
@@ -96,6 +100,7 @@ impl AggregateWindow {
             {
                 let mut rest = reader.clone();
                 let ((), findings) = Walk::proven(pass, 1, &mut rest, |walk| {
+                    walk.naming = advance.naming;
                     if walk.subtree(name, epochs.clone(), 0)? == *digest {
                         Ok(())
                     } else {
@@ -103,7 +108,7 @@ impl AggregateWindow {
                     }
                 })?;
                 let mut parts = Vec::new();
-                read_pieces(&pass, findings, &Netted::default(), |_, piece| {
+                read_pieces(&pass, advance.naming, findings, &Netted::default(), |_, piece| {
                     append(&mut parts, piece, |edge| schedule.next_start(edge))
                 })?;
                 splits.push((name.clone(), epochs.clone(), parts));
@@ -135,14 +140,17 @@ impl AggregateWindow {
             if end == schedule.first {
                 self.lanes.values_mut().for_each(|lane| lane.pieces.turn_over());
             }
-            results.push((self.rows(advance.plan, advance.start_of(end)), self.untold.take(end)));
+            results.push((
+                self.rows(advance.plan, advance.naming, advance.start_of(end)),
+                self.untold.take(end),
+            ));
         }
         add_before(self, u64::MAX);
         results
     }
 
     /// Slides to `start`, and forgets the lanes that no longer matter.
-    fn rows(&mut self, plan: &Plan, start: u64) -> Vec<Group> {
+    fn rows(&mut self, plan: &Plan, naming: Naming, start: u64) -> Vec<Group> {
         let (has_groups, mut rows) = (plan.grouped || plan.by_kind, Vec::new());
         let mut total = Group { lane: None, stats: Stats::EMPTY, lasts: Default::default() };
         self.lanes.retain(|name, Share { pieces, lasts }| {
@@ -162,7 +170,7 @@ impl AggregateWindow {
         } else if plan.markets.len() > 1 || !plan.grouped {
             let order = |one: &Group, other: &Group| {
                 let [one, other] =
-                    [one, other].map(|row| plan.row_key(row.lane.as_deref().unwrap_or_default()));
+                    [one, other].map(|row| plan.row_key(row.lane.as_deref().unwrap_or_default(), naming));
                 one.cmp(&other)
             };
             rows.sort_by(order);
@@ -194,8 +202,8 @@ impl AggregateWindow {
 
 /// The name under which the window keeps the trades of `lane`.
 #[inline]
-fn kept_under<'a>(pass: &Pass<'_>, lane: &'a str) -> &'a str {
-    if pass.scope.is_market() && !pass.plan.grouped { market_of(lane) } else { lane }
+fn kept_under<'a>(pass: &Pass<'_>, naming: Naming, lane: &'a str) -> &'a str {
+    if pass.scope.is_market() && !pass.plan.grouped { naming.market_of(lane) } else { lane }
 }
 
 /// A piece for each corrected trade that matches the filter, with the name of its lane.
@@ -213,6 +221,7 @@ fn corrected_pieces<'a>(pass: &Pass<'_>, netted: &Netted<'a>) -> Vec<(Cow<'a, st
 /// `netted` are left out, and the restated bars come last.
 fn read_pieces<'a>(
     pass: &Pass<'_>,
+    naming: Naming,
     findings: Vec<Finding<'a>>,
     netted: &Netted<'a>,
     mut each: impl FnMut(&'a str, Piece),
@@ -226,7 +235,7 @@ fn read_pieces<'a>(
     };
     for Finding { symbol, epochs, found } in findings {
         let (name, is_restated) =
-            (kept_under(pass, symbol), |epoch| netted.bars.contains_key(&(symbol, epoch)));
+            (kept_under(pass, naming, symbol), |epoch| netted.bars.contains_key(&(symbol, epoch)));
         match found {
             Found::Notice(..) => {}
             // Nothing but a bar is counted over a hole.

@@ -4,7 +4,6 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use crate::advance::Advance;
-use crate::kind::{self, is_market};
 use crate::proof::pass::Pass;
 use crate::proof::stats::Stats;
 use crate::verify::Notice;
@@ -27,9 +26,10 @@ impl<'a> Netted<'a> {
             for amendment in pass.amending().nets(edge, amendments).filter(|it| pass.wants(&it.epochs())) {
                 let Amendment { was, epoch, symbol_bar, market_bar, .. } = amendment;
                 if pass.plan.uses_bars {
-                    netted
-                        .bars
-                        .insert((lane, epoch.0), if is_market(lane) { market_bar } else { symbol_bar });
+                    netted.bars.insert(
+                        (lane, epoch.0),
+                        if pass.scope.is_market() { market_bar } else { symbol_bar },
+                    );
                 } else {
                     netted.trades.insert(was.seq, amendment);
                 }
@@ -64,10 +64,10 @@ impl Untold {
     pub fn add(&mut self, advance: &Advance<'_>, notices: &[Notice<'_>]) {
         for notice in notices.iter().filter(|notice| advance.entering().amending().tells(notice.edge)) {
             let mut by_symbol = BTreeMap::<&str, Range<u64>>::new();
-            if !is_market(notice.lane) {
-                by_symbol.insert(kind::split(notice.lane).1, notice.epochs.clone());
+            if !advance.naming.is_market(notice.lane) {
+                by_symbol.insert(advance.naming.split(notice.lane).1, notice.epochs.clone());
             }
-            for amendment in notice.amendments.iter().filter(|it| advance.plan.allows(&it.lane())) {
+            for amendment in notice.amendments.iter().filter(|it| advance.plan.allows(&it.was)) {
                 let (own, all) = (amendment.epochs(), by_symbol.entry(&amendment.was.symbol));
                 all.and_modify(|all| *all = all.start.min(own.start)..all.end.max(own.end)).or_insert(own);
             }

@@ -6,6 +6,7 @@ use super::aggregate::AggregateWindow;
 use super::netted::{Untold, check_undisturbed};
 use crate::advance::Advance;
 use crate::codec::Reader;
+use crate::kind::Naming;
 use crate::proof::pass::Pass;
 use crate::proof::schedule::Schedule;
 use crate::proof::stats::Stats;
@@ -39,10 +40,15 @@ impl Patch {
         amended_at: u64,
         proof: &[u8],
     ) -> Result<(), Rejection> {
-        let advance = Advance { schedule: Schedule { first: self.first, ..advance.schedule }, ..*advance };
+        let mut advance =
+            Advance { schedule: Schedule { first: self.first, ..advance.schedule }, ..*advance };
         let (pass, mut reader) = (advance.entering().of_market_logs(), Reader::new(proof));
         let amending = pass.amending();
-        let logs = if amended_at > amending.since() { open(pass, root, &mut reader)? } else { Vec::new() };
+        let logs = if amended_at > amending.since() {
+            open(pass, &mut advance.naming, root, &mut reader)?
+        } else {
+            Vec::new()
+        };
         let (notices, mut lanes) = (Notice::among(&logs)?, self.lanes.clone());
         check_undisturbed(&advance, &notices)?;
         for netted in notices.iter().flat_map(|notice| amending.nets(notice.edge, &notice.amendments)) {
@@ -56,9 +62,12 @@ impl Patch {
         }
 
         let plan = advance.plan.of_lanes(lanes.keys().cloned().collect());
-        let by_lanes = Advance { plan: &plan, ..advance };
-        let findings =
-            if lanes.is_empty() { Vec::new() } else { open(by_lanes.entering(), root, &mut reader)? };
+        let mut by_lanes = Advance { plan: &plan, ..advance };
+        let findings = if lanes.is_empty() {
+            Vec::new()
+        } else {
+            open(by_lanes.entering(), &mut by_lanes.naming, root, &mut reader)?
+        };
         let results = self.window.apply(&by_lanes, &Notice::among(&findings)?, findings, reader)?;
 
         let rows = results.into_iter().flat_map(|(rows, _)| rows);
@@ -69,12 +78,16 @@ impl Patch {
     }
 }
 
-/// Checks lanes that build on nothing, with their own paths.
+/// Checks lanes that build on nothing, with their own paths, and learns their `naming`.
 fn open<'a>(
     pass: Pass<'a>,
+    naming: &mut Naming,
     root: &mut Root<'_>,
     reader: &mut Reader<'a>,
 ) -> Result<Vec<Finding<'a>>, Rejection> {
     static NONE: Lanes = Lanes { lanes: Vec::new(), siblings: Vec::new() };
-    Ok(Walk::proven(pass, root.most_lanes(pass.scope), reader, |walk| open_lanes(walk, root, &NONE))?.1)
+    let (lanes, findings) =
+        Walk::proven(pass, root.most_lanes(pass.scope), reader, |walk| open_lanes(walk, root, &NONE))?;
+    *naming = lanes.naming();
+    Ok(findings)
 }
