@@ -69,6 +69,10 @@ class Query:
     phase: int = 0
     """How many epochs of the first period lie before the genesis. See `placed`."""
     on_change: bool = False
+    amended: bool = False
+    """Whether it reads `amended_trades`."""
+    as_of: int | None = None
+    """For a receipt, the last epoch whose amendments it reflects."""
 
     @classmethod
     def from_json(cls, fields: dict[str, Any]) -> Self:
@@ -97,10 +101,13 @@ class Query:
         epochs = (genesis_ns - (self.minute or 0) * 60 * 10**9) // epoch_ns
         return replace(self, phase=epochs % self.window) if self.since else self
 
+    def selects(self, trade: Trade) -> bool:
+        """Whether the trade has one of its symbols and kinds."""
+        return (not self.symbols or trade.symbol in self.symbols) and trade.kind in self.kinds
+
     def matches(self, trade: Trade) -> bool:
         return (
-            (not self.symbols or trade.symbol in self.symbols)
-            and trade.kind in self.kinds
+            self.selects(trade)
             and (self.side is None or trade.side == self.side)
             and all(bound.holds(trade) for bound in self.bounds)
         )
@@ -118,7 +125,7 @@ class Query:
         if self.kinds != (REGULAR,):
             conditions.append(f"kind IN ({', '.join(map(repr, self.kinds[::order]))})")
         columns = (*self.groups, *self.columns)
-        text = case(f"SELECT {', '.join(columns) or '*'} FROM trades")
+        text = case(f"SELECT {', '.join(columns) or '*'} FROM {'amended_' * self.amended}trades")
         if conditions:
             text += " WHERE " + " AND ".join(conditions[::order])
         return text + f" GROUP BY {', '.join(self.groups[::order])}" * bool(self.groups)

@@ -1,4 +1,4 @@
-"""`tickproof watch`, `query`, `verify` and `publish`, made of the Python package.
+"""`tickproof watch`, `query`, `verify`, `publish` and `amend`, made of the Python package.
 
 Run it where that is installed. With `--own-place`, each line of `watch` carries the place, as an
 application's transaction would.
@@ -12,6 +12,7 @@ import json
 import os
 import re
 import signal
+import sys
 import threading
 import time
 from contextlib import suppress
@@ -43,6 +44,8 @@ def _trade(trade: Any) -> dict[str, object]:
 def _fields(event: Any, seen: set[int]) -> dict[str, object]:
     if isinstance(event, tickproof.Aggregate):
         content = {"rows": event.rows}
+        if restated := [{k: str(v) for k, v in one._asdict().items()} for one in event.restated]:
+            content["restated"] = restated
     elif isinstance(event, tickproof.Trades):
         content = {key: getattr(event, key) for key in ("reset", "expired", "size")}
         if is_first := event.query not in seen:
@@ -50,6 +53,11 @@ def _fields(event: Any, seen: set[int]) -> dict[str, object]:
             content |= {"reset": True, "expired": 0, "repeated": event.size - len(event.added)}
         seen.add(event.query)
         content["added"] = list(map(_trade, event.window if is_first else event.added))
+        if event.amended:
+            content["amended"] = [
+                {"was": was and _trade(was), "now": now and _trade(now), "in_window": in_window}
+                for was, now, in_window in event.amended
+            ]
     else:
         return {"event": re.sub(r"\B([A-Z])", r"_\1", type(event).__name__).lower()} | asdict(event)
     head = {key: getattr(event, key) for key in ("query", "epoch", "fresh", "relay")}
@@ -137,8 +145,18 @@ def publish(args: argparse.Namespace) -> None:
         note(publisher.flush())
 
 
+def amend(args: argparse.Namespace) -> None:
+    with Path(args.words[0]).open(newline="", encoding="utf-8") as file:
+        try:
+            acks = tickproof.amend(args.to, csv.DictReader(file))
+        except ValueError as refusal:
+            print(refusal, file=sys.stderr)
+            sys.exit(2)
+    print("\n".join(json.dumps(ack._asdict()) for ack in acks))
+
+
 def main() -> None:
-    commands = {command.__name__: command for command in (watch, query, verify, publish)}
+    commands = {command.__name__: command for command in (watch, query, verify, publish, amend)}
     parser = argparse.ArgumentParser()
     parser.add_argument("command", choices=commands)
     for flag in ("--feed", "--cursor", "--place", "--tls-ca", "--record", "--to", "--acks"):

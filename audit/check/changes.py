@@ -6,6 +6,8 @@ from audit.check.history import Subscriber
 from audit.check.verdict import Promise, Verdict
 from audit.folder import Json, Settings
 
+TELLING = ("amended", "restated")
+
 
 def spelt_out(
     subscriber: Subscriber, number: int, settings: Settings, verdict: Verdict
@@ -27,12 +29,15 @@ def spelt_out(
 
 
 def _still(result: Json) -> Json:
+    result = {key: value for key, value in result.items() if key not in TELLING}
     if "rows" in result:
         return result
     return result | {"reset": False, "expired": 0, "added": []}
 
 
 def _repeats(result: Json, last: Json, subscriber: Subscriber, number: int) -> bool:
+    if any(key in result for key in TELLING):
+        return False
     if subscriber.queries[number].since and result["start_ns"] != last["start_ns"]:
         return False
     if "rows" in result:

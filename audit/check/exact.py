@@ -3,8 +3,9 @@
 import hashlib
 import json
 from collections.abc import Iterator
-from itertools import zip_longest
+from itertools import groupby, zip_longest
 
+from audit.check.amendments import Log
 from audit.check.changes import spelt_out
 from audit.check.history import Subscriber
 from audit.check.oracle import Aggregate, Series, printed, window
@@ -16,6 +17,8 @@ from audit.query import Query, Trade
 IN_FULL = "results checked in full"
 Opinions = dict[tuple[Query, int], bytes]
 """Digests of the results that the tape settles only in part, to compare among subscribers."""
+Run = tuple[list[Json], list[Trade]]
+"""Results that reflect the same amendments, and the trades that match them."""
 
 
 def check(subscriber: Subscriber, tape: Tape, settings: Settings, verdict: Verdict) -> Opinions:
@@ -34,12 +37,14 @@ def check_query(
 ) -> Opinions:
     opinions: Opinions = {}
     query = query.placed(settings.end_ns(-1), settings.epoch_ns)
-    epochs = [result["epoch"] for result in results]
-    matching = tape.matching(query, range(window(query, min(epochs)).start, max(epochs) + 1))
+    log = Log(query, tape.amendments)
+    runs = _runs(query, results, tape, log)
     if query.columns:
-        errors = _aggregates(query, results, matching, tape)
+        errors: Iterator[str | None] = (
+            error for run in runs for error in _aggregates(query, *run, tape)
+        )
     else:
-        errors = _listings(query, results, matching, settings)
+        errors = _listings(query, runs, results[0]["epoch"], settings)
     for result, error in zip(results, errors, strict=True):
         epoch = result["epoch"]
         if int(result["end_ns"]) != settings.end_ns(epoch):
@@ -47,6 +52,11 @@ def check_query(
         start_ns = settings.end_ns(window(query, epoch).start - 1)
         if query.since and result.get("start_ns") != str(start_ns):
             error = f"start_ns is {result.get('start_ns')}"
+        for key, told in log.told(window(query, epoch), settings).items():
+            verdict.counts[f"results with: {key}"] += bool(told)
+            if result.get(key) != told:
+                error = f"{key}: {_difference(result.get(key) or [], told or [])}"
+        verdict.counts["results that net amendments"] += log.netted(epoch) > 0
         if error:
             where = f"{name} epoch {epoch} from {result['relay']}"
             verdict.broken(Promise.EXACT, f"{where}: {error}; {query.text(settings.epoch_ns)}")
@@ -60,6 +70,14 @@ def check_query(
             verdict.counts["trades listed in results"] += len(result["added"])
             verdict.peak("trades: the largest window listed", result["size"])
     return opinions
+
+
+def _runs(query: Query, results: list[Json], tape: Tape, log: Log) -> Iterator[Run]:
+    for count, group in groupby(results, lambda result: log.netted(result["epoch"])):
+        run = list(group)
+        epochs = [result["epoch"] for result in run]
+        reach = range(window(query, min(epochs)).start, max(epochs) + 1)
+        yield run, log.applied(count, tape.matching(query, reach))
 
 
 def _check_never_traded(subscriber: Subscriber, tape: Tape, verdict: Verdict) -> None:
@@ -92,9 +110,9 @@ def _aggregates(
         elif (
             "count" in query.columns
             and not query.filtered
-            and (count := sum(row["count"] for row in rows)) != tape.count(epochs, query.kinds)
+            and (count := sum(row["count"] for row in rows)) != tape.count(epochs, query)
         ):
-            yield f"counts {count} trades, and the census {tape.count(epochs, query.kinds)}"
+            yield f"counts {count} trades, and the census {tape.count(epochs, query)}"
         elif query.grouped:
             known = [row for row in rows if row["symbol"] in tape.known]
             yield _difference(known, oracle.rows(epoch, tape.known))
@@ -103,18 +121,19 @@ def _aggregates(
 
 
 def _listings(
-    query: Query, results: list[Json], matching: list[Trade], settings: Settings
+    query: Query, runs: Iterator[Run], first_epoch: int, settings: Settings
 ) -> Iterator[str | None]:
-    series = Series(matching)
-    before: tuple[int, int] | None = None
-    for result in results:
-        start, stop = series.span(window(query, result["epoch"]))
-        held, before = before, (start, stop)
+    before: tuple[Series, range] | None = None
+    each = ((one, series) for run, trades in runs for series in [Series(trades)] for one in run)
+    for result, series in each:
+        epochs = window(query, result["epoch"])
+        (start, stop), held, before = series.span(epochs), before, (series, epochs)
         if not result.get("reset"):
             if held is None:
                 yield "the first result is no reset"
                 continue
-            expired = min(start, held[1]) - held[0]
+            oldest, kept = held[0].span(range(held[1].start, min(epochs.start, held[1].stop)))
+            expired = kept - oldest
             if result["expired"] != expired:
                 yield f"{result['expired']} expired, and {expired} should have"
                 continue
@@ -124,10 +143,11 @@ def _listings(
             if result.get("at_old_cursor") and not result["repeated"]:
                 repeated = 0
             # A first result that a pipe repeats follows no other.
-            if result["repeated"] != repeated and result["epoch"] != results[0]["epoch"]:
+            if result["repeated"] != repeated and result["epoch"] != first_epoch:
                 yield f"{result['repeated']} are said to be repeated, and {repeated} are"
                 continue
-        new = matching[start if result.get("reset") or not held else max(start, held[1]) : stop]
+        known = start if result.get("reset") or not held else series.span(held[1])[1]
+        new = series.trades[max(start, known) : stop]
         added = [dict(fields) for fields in result["added"]]
         for fields, trade in zip(added, new, strict=False):
             # All that is known of a generated trade's time is its epoch.

@@ -6,6 +6,7 @@ from concurrent.futures import ProcessPoolExecutor
 
 from audit.check import (
     acknowledged,
+    amendments,
     backups,
     evidence,
     exact,
@@ -24,6 +25,7 @@ from audit.folder import CENSUS, Json
 MAX_WORKERS = 5
 """Each ends up with its own copy of much of the tape."""
 OCCASIONS = {
+    Promise.AMENDED: ["amended"],
     Promise.RETIRED: ["barred"],
     Promise.SHUT_OUT: ["replaced", "revoked"],
     Promise.LEAVES: ["departure"],
@@ -45,6 +47,7 @@ def judge(history: History) -> Verdict:
     acknowledged.check_kept(history, tape, verdict)
     acknowledged.check_signed_first(history, verdict)
     acknowledged.check_dates(history, tape, verdict)
+    amendments.check(history, verdict)
     heads.check(history, verdict)
     evidence.check_stored(history, verdict)
     evidence.check_shut_out(history, verdict)

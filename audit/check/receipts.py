@@ -1,6 +1,7 @@
 """A receipt proves its own query, interval and result, and an altered one proves nothing else."""
 
 import json
+from dataclasses import replace
 
 from audit.check import exact
 from audit.check.history import History
@@ -9,7 +10,7 @@ from audit.check.verdict import Promise, Verdict
 from audit.folder import Json
 from audit.query import Query
 
-CONTENT = ("epoch", "end_ns", "rows", "added", "size")
+CONTENT = ("epoch", "end_ns", "rows", "added", "size", "amended", "restated")
 
 
 def check(event: Json, history: History, tape: Tape, verdict: Verdict) -> None:
@@ -30,7 +31,7 @@ def check(event: Json, history: History, tape: Tape, verdict: Verdict) -> None:
     if [answer["epoch"] for answer in answers] != [epoch]:
         broken(f"the results are not just that of epoch {epoch}")
         return
-    exact.check_query(name, query, answers, tape, settings, verdict)
+    exact.check_query(name, replace(query, step=query.window), answers, tape, settings, verdict)
     if list(map(_content, proven)) != [_content(answers[0])]:
         broken(f"{event['checker']} proves another result")
     elif int(proven[0]["start_ns"]) != settings.end_ns(epoch - query.window):

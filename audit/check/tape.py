@@ -10,6 +10,7 @@ import itertools
 from bisect import bisect_left, bisect_right
 from collections import defaultdict
 
+from audit.check import amendments
 from audit.check.history import History, Publication, Subscriber, trade_from_row
 from audit.decimals import UNIT
 from audit.folder import EXCERPT, LARGE_DIGITS, Json
@@ -46,6 +47,7 @@ class Tape:
         self.published = {each.name: self._placed(each, by_ref) for each in history.publications}
         """Each publisher's trades by row, from 1."""
         self.own = sorted(trade for rows in self.published.values() for trade in rows.values())
+        self.amendments = amendments.read(history, self.own)
         self._generated_before = [trade.seq - 1 - n for n, trade in enumerate(self.own)]
         self.known = set(history.settings.tracked) | {trade.symbol for trade in self.own}
         spans = history.settings.whole_spans()
@@ -67,14 +69,21 @@ class Tape:
     def epoch_of(self, seq: int) -> int:
         return bisect_left(self.edges, seq) - 1
 
-    def count(self, epochs: range, kinds: tuple[str, ...]) -> int:
+    def count(self, epochs: range, query: Query) -> int:
+        """The trades of its kinds in those epochs, less any busts that its result reflects."""
+        kinds, last = query.kinds, epochs.stop - 1 if query.as_of is None else query.as_of
+        busts = (
+            one for one in self.amendments * query.amended if not one.now and one.epoch <= last
+        )
+        busted = sum(one.was.epoch in epochs and one.was.kind in kinds for one in busts)
+
         def before(epoch: int) -> int:
             others = (
                 bisect_left(at, epoch) for kind, at in self._kinds.items() if kind not in kinds
             )
             return self.edges[min(epoch, len(self.edges) - 1)] - sum(others)
 
-        return before(epochs.stop) - before(epochs.start)
+        return before(epochs.stop) - before(epochs.start) - busted
 
     def settles(self, query: Query, epochs: range) -> bool:
         """Whether the tape has every trade that the query could match in those epochs."""

@@ -11,6 +11,7 @@ EXAMPLE_LENGTH = 700
 class Promise(Enum):
     EXACT = "every result is exact"
     KEPT = "each acknowledged trade is kept, once"
+    AMENDED = "a file of amendments is applied once, or refused whole"
     SIGNED_FIRST = "a trade is signed before it is acknowledged"
     NOT_BACKDATED = "no trade is dated before it was sent"
     ONE_HEAD = "no epoch is signed two ways"

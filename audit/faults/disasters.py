@@ -10,6 +10,7 @@ import subprocess
 import time
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
+from functools import partial
 
 from audit.faults import disks, fronts, sandbox
 from audit.faults.changes import Changes
@@ -34,6 +35,7 @@ class Disasters:
         self._recorder = recorder
         self._changes = changes
         self._rng = rng
+        self._amending = random.Random(repr(rng.getstate()))
 
     def play(self) -> None:
         plays: list[Callable[[], None]] = [self._restore_beside_a_survivor, self._restore_by_fronts]
@@ -122,6 +124,8 @@ class Disasters:
             sandbox.cut(
                 f"cut{member.host.group}", member.host, [it.host for it in self._relays], "both"
             )
+        recorder.publisher("amended", RATE, 1).wait(SECONDS)
+        recorder.amender.amend("amended", self._amending)
         publisher = recorder.publisher("backed-up", RATE, 1)
         publisher.wait(SECONDS)
         recorder.wait_for(self._changes.back_up, "a backup")
@@ -172,7 +176,10 @@ class Disasters:
 
         def strike(members: list[Node]) -> None:
             sizes.append(publisher.acknowledged_bytes())
+            amend = partial(recorder.amender.amend, publisher.name, self._amending)
+            amending = members[0].children.thread(amend)
             time.sleep(4)  # longer than a page
+            amending.join()
             for member in members:
                 others = [other.host for other in self._members if other is not member]
                 sandbox.cut(f"cut{member.host.group}", member.host, others, "both")
@@ -190,6 +197,8 @@ class Disasters:
         recorder.log.add("fault", what=what, role="exchange", started=started, hit=hit)
         recorder.wait_until_whole(f"the exchange to recover from: {what}")
         recorder.finish_publishers(after_disaster=True)
+        recorder.amender.admit()
+        recorder.amender.repeat(self._amending)
 
 
 def _signal(nodes: list[Node], how: signal.Signals) -> None:

@@ -64,6 +64,19 @@ def others(
             queries += [questions.TIME_OF_DAY, session]
             named = rng.sample(relays, len(relays)) if client.scheme else []
             watchers.append(Watcher(desk, name, queries, named, client=client))
+    for client in (
+        desk.clients[kind] for kind in ("command", "python", "js") if kind in desk.clients
+    ):
+        name, queries = f"amended-{client.name}", questions.AMENDED_QUERIES
+        watchers.append(
+            Watcher(desk, f"{RESTARTER}-{name}", queries, place=Place.READER, client=client)
+        )
+        watchers.append(Watcher(desk, name, queries, client=client))
+    if plan.liars:
+        name = f"{CAPTIVE}-amended"
+        watchers.append(
+            Watcher(desk, name, questions.AMENDED_QUERIES, plan.liars, place=Place.NEW_FILE)
+        )
     restarts = [
         ("command", Place.SAME_FILE, True),
         ("command", Place.NEW_FILE, True),

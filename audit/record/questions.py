@@ -66,6 +66,18 @@ NEWER_QUERIES = [
 ]
 """Queries of the whole market that no old release takes."""
 
+AMENDED_QUERIES = [
+    replace(query, amended=True)
+    for query in (
+        *LIVELY,
+        Query((), 100, 3, symbols=awkward.SYMBOLS, bounds=(Bound("qty", ">", UNIT),)),
+        Query(COLUMNS, 100, 7, symbols=awkward.SYMBOLS, kinds=awkward.KINDS, side="buy"),
+        Query(COLUMNS, 20, 10, grouped=True),
+        Query(SUMS, 40, 10, grouped=True),
+    )
+]
+"""Nearly every amendment changes one of these."""
+
 
 def session(now_ns: int, epoch_ns: int) -> Query:
     """A watchlist whose day starts with the next minute."""
@@ -75,7 +87,7 @@ def session(now_ns: int, epoch_ns: int) -> Query:
 
 
 def with_newer_clauses(rng: random.Random, query: Query) -> Query:
-    """Perhaps gives a drawn query kinds, last prices or a period."""
+    """Perhaps gives a drawn query kinds, last prices, a period or the amended trades."""
     if query in MARKET_QUERIES:
         return query
     if rng.random() < 0.3:
@@ -86,6 +98,9 @@ def with_newer_clauses(rng: random.Random, query: Query) -> Query:
     if rng.random() < 0.3:
         period = max(1, query.window // query.step) * query.step
         query = replace(query, window=period, since=True, aligned=True)
+    # The checker works a window out again at each amendment, so it must be small.
+    if not query.looks_back and query.window <= (33 if "COPPER" in query.symbols else 600):
+        query = replace(query, amended=random.Random(repr(query)).random() < 0.5)
     return query
 
 

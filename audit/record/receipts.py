@@ -2,10 +2,11 @@
 
 import random
 from dataclasses import asdict, replace
+from datetime import UTC, datetime
 from pathlib import Path
 
 from audit import processes
-from audit.folder import Settings
+from audit.folder import SECOND, Settings
 from audit.query import Query
 from audit.record.clients import Client, Desk
 
@@ -33,7 +34,11 @@ class Receipt:
         argv = client.command("query", desk.feed, relays)
         argv += ["--start", str(settings.end_ns(epoch - self._query.window))]
         argv += ["--end", str(settings.end_ns(epoch)), "--record", str(self._file("receipt"))]
-        self._process = self._start([*argv, self._query.selection()], "answer")
+        text = self._query.selection()
+        if query.as_of is not None:
+            seconds, rest = divmod(settings.end_ns(query.as_of), SECOND)
+            text += f" AS OF '{datetime.fromtimestamp(seconds, UTC):%FT%T}.{rest:09}Z'"
+        self._process = self._start([*argv, text], "answer")
 
     def _file(self, suffix: str) -> Path:
         return self._desk.folder / f"{self._name}.{suffix}"

@@ -11,6 +11,7 @@ import time
 import tomllib
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager
+from dataclasses import replace
 from functools import partial
 from pathlib import Path
 
@@ -19,6 +20,7 @@ from audit.folder import EXCERPT, EventLog, Place, Settings, market_arguments
 from audit.processes import Children
 from audit.query import Query
 from audit.record import cast, questions
+from audit.record.amender import Amender
 from audit.record.clients import Client, Desk, every_client
 from audit.record.growth import Growth
 from audit.record.plan import OLD_RELEASE_S, Plan
@@ -85,6 +87,7 @@ class Recorder:
             plan.sandboxed,
             has_kinds=not plan.old,
         )
+        self.amender = Amender(self._desk, plan, self.wait_for)
         self._observers = [children.thread(lambda: self._desk.growth.run(self._quiet))]
 
     def run_old_release(self) -> None:
@@ -118,6 +121,7 @@ class Recorder:
             self.listen(node)
         if not self.wait_until_whole("the cluster to be ready"):
             raise processes.AuditError(f"the cluster is not ready: {self.prober.latest}")
+        self.amender.admit()
         self._start_clients()
         market = self._start_market(plan.seconds)
         argv = [sys.executable, "-m", "audit.record.excerpt", str(plan.folder)]
@@ -126,7 +130,7 @@ class Recorder:
         self.log.add("begin")
         print(f"recording for {plan.seconds} s in {plan.folder}", flush=True)
         works: list[Work] = [self._visits, self._receipts, self._copper, self._client_faults]
-        works += [self._single_trades]
+        works += [self._single_trades, *(partial(self._amendments, lane) for lane in range(2))]
         works += [partial(self._restarts, one) for one in self._named(cast.RESTARTER)]
         lanes = [children.thread(work) for work in (*works, self._publisher_faults, *faults)]
         for _ in range(plan.seconds):
@@ -138,6 +142,8 @@ class Recorder:
         self.wait_until_whole("every node to recover")
         self.finish_publishers()
         self._await_market(market)
+        if plan.old:  # no old release can verify a feed that has amendments
+            self._try_old_client(plan.old)
         if then:
             then()
         self._dismiss_subscribers()
@@ -341,6 +347,8 @@ class Recorder:
                     [-20, 0, rng.randrange(questions.LONGEST_WINDOW + 1 - query.window)]
                 )
                 name, epoch = f"receipt-{next(self._numbers)}", max(0, self.now() - ago)
+                if query.amended and ago > 0:
+                    query = replace(query, as_of=self.now())
                 relays = self._shuffled_relays(rng)
                 unsettled.append(
                     Receipt(self._desk, self.settings, name, query, epoch, client, relays)
@@ -353,6 +361,13 @@ class Recorder:
             name = f"single-{next(self._numbers)}"
             Publisher(self._desk, name, rng, 1, 1, self.clients["command"]).wait(PROGRESS_TIMEOUT_S)
             self._desk.growth.drop(self._plan.folder / f"{name}.acks")
+
+    def _amendments(self, lane: int) -> None:
+        rng = self._plan.rng(f"amendments {lane}")
+        while not self.over.wait(rng.uniform(0, 6)):
+            self.amender.amend("steady", rng, spoilt=rng.random() < 0.15)
+            if rng.random() < 0.3:
+                self.amender.repeat(rng)
 
     def _publisher_faults(self) -> None:
         rng = self._plan.rng("publisher faults")

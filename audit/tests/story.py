@@ -202,6 +202,7 @@ class Story:
     stored: Json = field(default_factory=_stored)
     receipt: dict[str, list[Json]] = field(default_factory=_receipt)
     restart: Restart | None = None
+    files: dict[str, str] = field(default_factory=lambda: {"ours.csv": OURS})
     clients: dict[str, str] = field(default_factory=lambda: dict.fromkeys(QUERIES, "watch"))
 
     def event(self, kind: str) -> Json:
@@ -209,7 +210,8 @@ class Story:
 
     def judge(self, folder: Path) -> Verdict:
         SETTINGS.save(folder)
-        (folder / "ours.csv").write_text(OURS)
+        for name, text in self.files.items():
+            (folder / name).write_text(text)
         (folder / f"{CENSUS}.proven").write_text("\n".join(map(json.dumps, self.proven)))
         for suffix, printed in self.receipt.items():
             (folder / f"deal.{suffix}").write_text("\n".join(map(json.dumps, printed)))
@@ -261,3 +263,19 @@ class Story:
         (folder / "growth.jsonl").write_text("\n".join(map(json.dumps, growth)))
         (folder / EXCERPT).write_bytes(b"".join(excerpt([self.market], SETTINGS)))
         return judge(History(folder))
+
+
+def amended(story: Story) -> None:
+    """With epoch 3, trade 2 is busted and trade 4 gets the price 7."""
+    story.files["breaks.csv"] = "action,seq,price,qty\nbust,2,,\ncorrect,4,7,1\n"
+    story.files["breaks.acks"] = '{"epoch": 3, "repeat": false}\n' * 2
+    run = {"name": "breaks", "exit_code": 0, "spoilt": False, "acks": "breaks.acks"}
+    story.events.append({"kind": "amended", "at": 410 * MILLISECOND} | run)
+    story.events.remove(story.event("verify"))
+    (first,), (second,) = (story.census[index][1]["added"] for index in (6, 7))
+    story.census[8][1]["amended"] = [
+        {"was": first, "now": None, "in_window": False},
+        {"was": second, "now": second | {"price": "7"}, "in_window": False},
+    ]
+    for _, fields in story.census[3], story.desk[2]:
+        fields["restated"] = [{"symbol": "A", "from_ns": "100000000", "to_ns": "300000000"}]

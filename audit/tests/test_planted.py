@@ -8,7 +8,7 @@ from unittest import mock
 
 from audit.check.verdict import Promise, Verdict
 from audit.folder import MILLISECOND, SECOND, Json, Place, Settings
-from audit.tests.story import Restart, Story, result
+from audit.tests.story import Restart, Story, amended, result
 
 Plant = Callable[[Story], object]
 
@@ -185,7 +185,21 @@ SOUND: dict[str, Plant] = {
     "with its stale marks lost": restarted(Restart(at_ms=9000, lost_bytes=50)),
 }
 
+
+def amend(again: bool = False, **run: object) -> Plant:
+    def plant(story: Story) -> None:
+        amended(story)
+        story.event("amended").update(run)
+        story.events += [story.event("amended")] * again
+
+    return plant
+
+
 PLANTS: dict[str, tuple[Promise, Plant]] = {
+    "a row that does not match is applied": (Promise.AMENDED, amend(spoilt=True)),
+    "a row that matches is refused": (Promise.AMENDED, amend(exit_code=2)),
+    "an amendment is acknowledged early": (Promise.AMENDED, amend(at=390 * MILLISECOND)),
+    "a repeated amendment is taken for new": (Promise.AMENDED, amend(again=True)),
     "a billionth off": (
         Promise.EXACT,
         lambda s: s.desk[1][1]["rows"][0].update(vwap="-0.749999998"),

@@ -20,6 +20,10 @@ const SHAPES: [&str; 9] = [
     "high, volume FROM TABLE WHERE symbol = 'TIN' SINCE EACH 8s EVERY 1s",
 ];
 
+fn is_true(verdict: Result<(), Rejection>) -> bool {
+    matches!(verdict, Ok(()) | Err(Rejection::Disturbed))
+}
+
 #[test]
 fn no_amendment_can_be_hidden_delayed_invented_repeated_or_changed() {
     let (root, dir) = (RootKey::new(&[1; 32]), tempfile::tempdir().unwrap());
@@ -70,14 +74,14 @@ fn no_amendment_can_be_hidden_delayed_invented_repeated_or_changed() {
                 // Each is told several times, since the doctor draws how to disguise it.
                 for how in Misreport::ALL.repeat(4) {
                     if let Some(lie) = doctor.misreport(&victim, how) {
-                        assert!(offer(&lie, subscription).is_err(), "{how:?} at epoch {epoch}: {text}");
+                        assert!(!is_true(offer(&lie, subscription)), "{how:?} at epoch {epoch}: {text}");
                         told.insert((text.clone(), how));
                     }
                 }
                 let (mut stream, mut honest) = (Stream::new((*plan).clone(), cursor).unwrap(), Vec::new());
                 let packing = Packing { budget_bytes: 16 << 10, delegation: false };
                 Prover::default().bundle(&view, [(0, &mut stream)], packing, &mut honest);
-                offer(&honest, subscription).unwrap();
+                assert!(is_true(offer(&honest, subscription)), "epoch {epoch}: {text}");
                 assert_ne!(subscription.cursor(), cursor, "{text}");
             }
         }

@@ -101,8 +101,20 @@ fn a_subscriber_that_resumes_at_every_result_is_told_of_each_amendment_once() {
         (LIST, "list", " amends=2 symbol=COPPER was_price=91015 was_qty=2 now_price=null now_qty=null"),
         (&bar, "bar", " restated_from="),
     ] {
-        let flags =
-            ["watch", "--feed", "feed.toml", "--cursor", cursor, "--from", &from, "--count", "1", query];
+        let flags = [
+            "watch",
+            "--feed",
+            "feed.toml",
+            "--cursor",
+            cursor,
+            "--from",
+            &from,
+            "--count",
+            "1",
+            "--exec",
+            "cat",
+            query,
+        ];
         let printed = String::from_iter((0..6).map(|_| network.run(&flags).succeeds().stdout()));
         assert_eq!(printed.matches(line).count(), 1, "{printed}");
     }

@@ -1,0 +1,50 @@
+import assert from "node:assert/strict";
+import { writeFileSync } from "node:fs";
+import { join } from "node:path";
+import { after, test } from "node:test";
+
+import { Client, TradeWindow } from "../dist/index.js";
+import { parse, PROGRAM, run, startCluster } from "./support/cluster.js";
+import { takeResults } from "./support/events.js";
+
+/** @import { Cursor, TradesResult } from "../dist/index.js" */
+
+const cluster = await startCluster(["--relays", "1"]);
+after(cluster.stop);
+
+/** @type {(command: string, to: string, rows: string) => Promise<string>} */
+function give(command, to, rows) {
+  writeFileSync(join(cluster.dir, "rows.csv"), rows);
+  return run(PROGRAM, [command, "--to", to, "rows.csv"], cluster.dir);
+}
+
+test("a window follows amendments just if it reads amended_trades, whether or not it resumes", async () => {
+  const add = "publishers add control --may-amend --operator operator.toml --out control.toml";
+  await run(PROGRAM, add.split(" "), cluster.dir);
+  await give("publish", "publisher.toml", "symbol,price,qty\nA,7,1\nA,3,1\nA,9,1\nA,6,1\nA,9,1\n");
+  const rows = "correct,2,A,3,1,8,1\nbust,3,A,9,1,,\nbust,5,A,9,1,,\n";
+  const acks = await give("amend", "control.toml", `action,seq,symbol,was_price,was_qty,price,qty\n${rows}`);
+  /** @type {{ epoch: number }} */
+  const { epoch } = parse(acks.split("\n")[0] ?? "");
+
+  for (const [table, prices] of Object.entries({ amended_trades: "786", trades: "7969" })) {
+    for (const counts of [[3], [1, 1, 1]]) {
+      const window = new TradeWindow();
+      const told = [];
+      /** @type {Cursor | undefined} */
+      let cursor;
+      for (const count of counts) {
+        const query = `SELECT * FROM ${table} WHERE price > 5 WINDOW 1h`;
+        const client = await Client.open(cluster.feed, [query], { from: epoch - 1, cursor });
+        for (const result of /** @type {TradesResult[]} */ (await takeResults(client, count))) {
+          window.apply(result);
+          told.push(result.amended?.length);
+        }
+        client.close();
+        cursor = client.cursor();
+      }
+      assert.equal([...window].map((trade) => trade.price).join(""), prices);
+      assert.deepEqual(told, [undefined, 3, undefined]);
+    }
+  }
+});
