@@ -13,7 +13,7 @@ pub struct Series {
     /// `None` after the last result.
     subscription: Option<Subscription>,
     irregular: Option<Box<Timetable>>,
-    /// Whether it has begun anew at an edge where an update for its old window may start too.
+    /// Whether it has begun anew and had no result since, so that an update for its old window may start at its cursor.
     is_ambiguous: bool,
 }
 
@@ -114,7 +114,7 @@ impl Series {
                 }
                 _ => rejection,
             })?;
-        self.is_ambiguous = false;
+        self.is_ambiguous &= answers.is_empty();
         let never_traded = subscription.take_never_traded();
         subscription.avoid_long_renewal(anchor.head().map_or(0, |signed| signed.head.lanes));
         if let Some(timetable) = self.irregular.as_deref() {

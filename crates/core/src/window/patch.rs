@@ -50,7 +50,9 @@ impl Patch {
             Vec::new()
         };
         let (notices, mut lanes) = (Notice::among(&logs)?, self.lanes.clone());
-        check_undisturbed(&advance, &notices)?;
+        // An update that shows a disturbing amendment ends here.
+        check_undisturbed(&advance, &notices)
+            .or_else(|rejection| reader.finish().map(|()| Err(rejection))?)?;
         for netted in notices.iter().flat_map(|notice| amending.nets(notice.edge, &notice.amendments)) {
             let newest = lanes.entry(netted.lane().into()).or_default();
             *newest = netted.epoch.0.max(*newest);

@@ -3,7 +3,7 @@
 use tickproof_core::codec::{Encoded, Put, Reader};
 use tickproof_core::evidence::{Evidence, Method, SharedPaths, Update};
 use tickproof_core::merkle::read_paths;
-use tickproof_core::proof::lane::{AMENDED, NAMED, RESTATES};
+use tickproof_core::proof::lane::{AMENDED, NAMED, RESTATES, WALKED};
 use tickproof_core::proof::name::SignedName;
 use tickproof_core::proof::stats::{Scale, Stats};
 use tickproof_core::proof::table::{chain_name, column_digest, table_digest};
@@ -156,7 +156,7 @@ fn a_huge_false_log_takes_little_memory_and_is_soon_rejected() {
         [(100_000, "malformed message: cut short"), (600_000, "more nodes than a true proof has")]
     {
         // A lane named B with no totals, whose log has one notice at edge 128, of epoch 100.
-        let mut proof = vec![NAMED | AMENDED, 1, b'B', 0, 0, 0, 1, 0x80, 1, 100, 101];
+        let mut proof = vec![NAMED | WALKED | AMENDED, 1, b'B', 0, 0, 0, 1, 0x80, 1, 100, 101];
         proof.put_blob(&record.repeat(count));
         let mut client =
             WORLD.subscribe("SELECT high FROM amended_trades WHERE symbol = 'B' WINDOW 10s", FIRST);

@@ -1,7 +1,7 @@
 //! Cases in which netting could count a trade twice or not at all, with results worked out by hand.
 
 use tickproof_core::evidence::Method;
-use tickproof_core::{Content, Cursor, Epoch, Query, Seq};
+use tickproof_core::{Answer, Content, Cursor, Epoch, Query, Seq};
 use tickproof_forest::{Prover, Quiet, Room, Stream};
 use tickproof_session::LastChange;
 
@@ -13,12 +13,16 @@ const BAR: &str = "SELECT count, volume, open, high, low, close FROM amended_tra
 const BOARD: &str =
     "SELECT symbol, count, turnover, open, high, low, close FROM amended_trades GROUP BY symbol";
 
-/// The cells of each result from the epoch `first` on, which are the same live and late.
-fn results(world: &World, query: &str, first: u64) -> Vec<String> {
+/// The results from the epoch `first` on, which are exact and the same live and late.
+fn answers(world: &World, query: &str, first: u64) -> Vec<Answer> {
     let (mut live, mut late) = (world.subscribe(query, first), world.subscribe(query, first));
     live.follow(world.last()).assert_exact();
     assert!(late.catch_up(world.last()).answers == live.answers, "{query}");
-    live.answers.iter().map(cells).collect()
+    live.answers
+}
+
+fn results(world: &World, query: &str, first: u64) -> Vec<String> {
+    answers(world, query, first).iter().map(cells).collect()
 }
 
 /// A long history with holes inside spans that a first window would otherwise hold whole.
@@ -122,8 +126,8 @@ fn a_notice_or_a_hole_may_lie_on_any_edge_of_a_window_or_a_step() {
             [1, 31, 32, 33, 64].into_iter().flat_map(|it| [1, 32, 33].map(|step| (it, step)))
         {
             for first in 29..=33 {
-                results(&world, &format!("{what} WINDOW {window}00ms EVERY {step}00ms"), first);
-                results(&world, &format!("{what} WINDOW {window}00ms EVERY {step}00ms"), first + 32);
+                answers(&world, &format!("{what} WINDOW {window}00ms EVERY {step}00ms"), first);
+                answers(&world, &format!("{what} WINDOW {window}00ms EVERY {step}00ms"), first + 32);
             }
         }
     }
