@@ -170,3 +170,11 @@ fn as_many_references_as_one_leaf_may_have_are_read_in_little_memory() {
         assert!(memory.bytes_max < 64 << 10, "{memory:?}");
     }
 }
+
+#[test]
+fn a_long_window_is_renewed_in_a_stint() {
+    let world = World::stamped(&crate::history::trades(&["0 A 1 1", "4000 A 2 1"]), 4120);
+    let mut client = world.subscribe("SELECT vwap FROM trades WHERE symbol = 'A' WINDOW 410s", 5);
+    client.follow(world.last()).assert_exact();
+    assert!(client.subscription.cursor().first > client.first);
+}

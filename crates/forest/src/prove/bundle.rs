@@ -254,7 +254,9 @@ impl Prover {
             return self.put_frame(update, out, |_| {});
         };
         // Up to the epoch at which the exchange resumed, the subscriber may hold another stint's siblings.
-        let held = if update.epochs.start > at.stint.resumed().0 { *siblings } else { 0 };
+        // A window that is proven anew builds on nothing, not even on the stamp.
+        let is_held = update.method == Method::Held && update.epochs.start > at.stint.resumed().0;
+        let held = if is_held { *siblings } else { 0 };
         let builds_on = update.is_quiet && held > 0 && self.recall(view, at, update, held).is_some();
         self.wanted.clear();
         self.wanted.extend(self.places[places].iter().zip(0..).map(|(place, leaf)| (*place, Some(leaf))));
