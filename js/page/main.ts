@@ -1,6 +1,6 @@
 /** The page of `tickproof demo`: one client, one query at a time. */
 
-import { Client, type Column, type Query, QueryError, type Result } from "../dist/index.js";
+import { Client, type Query, QueryError, type Result } from "../dist/index.js";
 import { drawChart } from "./chart.js";
 import { alertWith, byId, count, fill, make, toMs } from "./dom.js";
 import { Incidents } from "./incidents.js";
@@ -76,7 +76,7 @@ class App {
   /** Returns the result that the chart now shows. */
   #drawChart(results: Results | undefined): Result | undefined {
     const dots = results?.selectsTrades ?? false;
-    const column = byId<HTMLSelectElement>("column").value as Column;
+    const column = byId<HTMLSelectElement>("column").value;
     const symbol = (this.#symbol ??= results?.defaultSymbol());
     const { value: points, from } = this.#points.get(
       [results, results?.rewrites, symbol, column],

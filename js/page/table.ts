@@ -52,7 +52,9 @@ export class Table {
     const lastPage = Math.max(Math.ceil(listed.length / PAGE_ROWS) - 1, 0);
     this.#page = Math.min(this.#page, lastPage);
     const first = this.#page * PAGE_ROWS;
-    const rows = listed.slice(first, first + PAGE_ROWS).map(cells);
+    const rows = listed
+      .slice(first, first + PAGE_ROWS)
+      .map((row): Cells => (results.selectsTrades ? cells(row as Trade) : (row as Row)));
 
     const noun = (results.selectsTrades ? "trade" : "row") + (listed.length === 1 ? "" : "s");
     const part = lastPage ? `${count(first + 1)}–${count(first + rows.length)} of ` : "";
@@ -95,12 +97,13 @@ export class Table {
     const all: (Row | Trade)[] = results.selectsTrades ? results.trades.slice().reverse() : results.rows;
     const sought = this.#search.value.trim().toLowerCase();
     const matches = (row: Row | Trade) =>
-      row.symbol?.toLowerCase().includes(sought) || ("ref" in row && row.ref?.toLowerCase().includes(sought));
+      row.symbol?.toLowerCase().includes(sought) ||
+      (results.selectsTrades && (row as Trade).ref?.toLowerCase().includes(sought));
     const listed = sought ? yield* byRuns(all, (run) => run.filter(matches)) : all;
     if (!this.#order) return listed;
     const { sign, column } = this.#order;
     const key = (row: Row | Trade) => {
-      const value = (row as Cells)[column === "time" ? "seq" : column];
+      const value = (row as Cells)[results.selectsTrades && column === "time" ? "seq" : column];
       return TEXT_COLUMNS.has(column) ? String(value ?? "") : Number(value ?? -Infinity);
     };
     const keyed = yield* byRuns(listed, (run) => run.map((row) => ({ row, key: key(row) })));
@@ -111,7 +114,6 @@ export class Table {
 
 const alignment = (column: string) => (TEXT_COLUMNS.has(column) ? "text" : "");
 
-function cells(row: Row | Trade): Cells {
-  if (!("time_ns" in row)) return { ...row };
+function cells(row: Trade): Cells {
   return { ...row, time: `${timeOfDay(toMs(row.time_ns))}.${row.time_ns.slice(-9, -3)}` };
 }

@@ -36,9 +36,11 @@ export interface Row {
   close?: Decimal | null;
   last?: Decimal | null;
   prev_close?: Decimal | null;
+  /** A column that `AS` names. An expression gives a `Decimal` or null. */
+  [name: string]: string | number | null | undefined;
 }
 
-export type Column = keyof Row;
+export type Column = keyof Row & string;
 
 interface AnyResult {
   event: "result";
@@ -58,7 +60,7 @@ interface AnyResult {
   bytes: number;
 }
 
-/** The whole result of an aggregate, sorted by symbol and then by kind. */
+/** The whole result of an aggregate, in the order of its `ORDER BY`, and otherwise by symbol and kind. */
 export interface RowsResult extends AnyResult {
   rows: Row[];
 }

@@ -54,7 +54,12 @@ pub struct Table(pub Arc<Rows>);
 
 #[pymethods]
 impl Table {
-    fn columns(&self) -> Vec<&'static str> {
+    fn columns(&self) -> Vec<&str> {
+        self.0.names().collect()
+    }
+
+    /// What each column would be called without `AS`, which tells its type.
+    fn sources(&self) -> Vec<&'static str> {
         self.0.columns().iter().map(|column| column.name()).collect()
     }
 
@@ -73,8 +78,8 @@ impl Table {
 
     /// A column of decimals as the nearest floats, packed for NumPy. A null is NaN.
     fn floats<'py>(&self, py: Python<'py>, column: usize) -> Bound<'py, PyByteArray> {
-        let cells = self.0.iter().map(|row| match self.0.columns().get(column).and_then(|it| row.get(*it)) {
-            Some(Value::Decimal(value)) => float(value),
+        let cells = self.0.iter().map(|row| match row.at(column) {
+            Value::Decimal(value) => float(value),
             _ => f64::NAN,
         });
         PyByteArray::new(py, &Vec::from_iter(cells.flat_map(f64::to_ne_bytes)))
@@ -82,8 +87,7 @@ impl Table {
 
     /// A column's values.
     fn cells<'py>(&self, py: Python<'py>, column: usize) -> PyResult<Vec<Object<'py>>> {
-        let values = self.0.iter().filter_map(|row| row.get(*self.0.columns().get(column)?));
-        values.map(|value| cell(py, value)).collect()
+        self.0.iter().map(|row| cell(py, row.at(column))).collect()
     }
 }
 

@@ -15,12 +15,13 @@ except ImportError as error:
 
 
 def table_frame(table: Table | PickledTable, floats: bool) -> pandas.DataFrame:
-    def column(at: int, name: str) -> Any:
-        if floats and name not in ("symbol", "kind", "count"):
+    def column(at: int, source: str) -> Any:
+        if floats and source not in ("symbol", "kind", "count"):
             return numpy.frombuffer(table.floats(at), numpy.float64)
-        return numpy.array(table.cells(at), numpy.int64 if name == "count" else object)
+        return numpy.array(table.cells(at), numpy.int64 if source == "count" else object)
 
-    return pandas.DataFrame({name: column(at, name) for at, name in enumerate(table.columns())}, copy=False)
+    columns = [column(at, source) for at, source in enumerate(table.sources())]
+    return pandas.DataFrame(dict(zip(table.columns(), columns, strict=True)), copy=False)
 
 
 def tape_frame(tape: Tape, floats: bool) -> pandas.DataFrame:

@@ -14,9 +14,13 @@ class PickledTable:
 
     _columns: list[str]
     _rows: list[Any]
+    _sources: list[str] | None = None
 
     def columns(self) -> list[str]:
         return self._columns
+
+    def sources(self) -> list[str]:
+        return self._sources or self._columns
 
     def rows(self) -> list[Any]:
         return [row.copy() for row in self._rows]

@@ -49,7 +49,10 @@ class TradeOfKind(namedtuple("TradeOfKind", [*Trade._fields, "kind"]), Trade):  
 
 
 class Row(TypedDict, total=False):
-    """One row of an aggregate, with the columns that the query selects."""
+    """One row of an aggregate, with the columns that the query selects.
+
+    To type the names that `AS` gives, extend this class and `cast` the rows to it.
+    """
 
     symbol: str
     kind: str
@@ -127,7 +130,7 @@ class Aggregate(_Result):
 
     @cached_property
     def rows(self) -> list[Row]:
-        """The whole result, sorted by symbol and kind. Without GROUP BY there is exactly one row."""
+        """The whole result, in the order of its ORDER BY, and otherwise by symbol and kind."""
         return self._table.rows()
 
     def to_pandas(self, *, floats: bool = False) -> pandas.DataFrame:
@@ -137,7 +140,8 @@ class Aggregate(_Result):
         return table_frame(self._table, floats)
 
     def __getstate__(self) -> dict[str, object]:
-        return super().__getstate__() | {"_table": PickledTable(self._table.columns(), self._table.rows())}
+        table = PickledTable(self._table.columns(), self._table.rows(), self._table.sources())
+        return super().__getstate__() | {"_table": table}
 
     def __repr__(self) -> str:
         shown = [row.values() for row in self.rows[:_SHOWN_ROWS]]

@@ -8,6 +8,7 @@ use crate::advance::Advance;
 use crate::kind::Naming;
 use crate::number::DECIMALS;
 use crate::proof::stats::{Mark, Stats, Sums};
+use crate::query::Projection;
 use crate::{Column, Decimal, Epoch, HistoryMark, Price, Rewrite, Symbol, Trade};
 
 /// One row, as lanes give it.
@@ -166,17 +167,29 @@ pub struct Change {
     pub size: u64,
 }
 
-/// The rows of an aggregate, sorted by symbol and then by kind.
+/// The rows of an aggregate, in the order of its `ORDER BY`, and otherwise by symbol and then by kind.
 #[derive(Clone)]
 pub struct Rows {
     columns: Arc<[Column]>,
     groups: Groups,
+    projected: Option<Arc<Projected>>,
+}
+
+/// What a projection has made of the proven rows.
+struct Projected {
+    projection: Arc<Projection>,
+    /// The places of those that it shows.
+    chosen: Vec<usize>,
+    /// Row after row, each with a null in place of a symbol, a kind or a count.
+    computed: Vec<Value<'static>>,
 }
 
 /// One row of an aggregate.
 #[derive(Clone, Copy)]
 pub struct Row<'a> {
     columns: &'a [Column],
+    /// With its place among the chosen rows.
+    projected: Option<(&'a Projected, usize)>,
     symbol: Option<&'a Symbol>,
     naming: Naming,
     sums: &'a Sums,
@@ -201,7 +214,32 @@ pub enum Value<'a> {
 
 impl Rows {
     pub(crate) fn new(columns: Arc<[Column]>, groups: Groups) -> Self {
-        Self { columns, groups }
+        Self { columns, groups, projected: None }
+    }
+
+    /// What a query's projection, if it has one, shows of these.
+    #[inline]
+    pub(crate) fn project(self, projection: Option<&Arc<Projection>>) -> Self {
+        let Some(projection) = projection.cloned() else { return self };
+        let cells = |index| {
+            let row = self.proven(index);
+            move |column| row.value(column)
+        };
+        let chosen = projection.choose(self.proven_count(), cells);
+        let mut computed = Vec::with_capacity(chosen.len() * projection.shown.len());
+        for cells in chosen.iter().map(|index| cells(*index)) {
+            computed.extend(projection.shown.iter().map(|(_, term)| match term.value(&cells) {
+                Value::Decimal(decimal) => Value::Decimal(decimal),
+                _ => Value::Null,
+            }));
+        }
+        let columns = projection.shown.iter().map(|(_, term)| term.column()).collect();
+        Self { columns, projected: Some(Arc::new(Projected { projection, chosen, computed })), ..self }
+    }
+
+    /// The names of the selected columns, in order.
+    pub fn names(&self) -> impl ExactSizeIterator<Item = &str> {
+        (0..self.columns.len()).map(|at| name(&self.columns, self.projected.as_deref(), at))
     }
 
     /// The selected columns, in order.
@@ -214,55 +252,99 @@ impl Rows {
     pub fn is_copy_of(&self, other: &Self) -> bool {
         matches!((&self.groups, &other.groups), (Groups::Table { rows, .. }, Groups::Table { rows: theirs, .. })
             if Arc::ptr_eq(rows, theirs) && self.columns == other.columns)
+            && self.projected.as_ref().map(|it| &it.projection)
+                == other.projected.as_ref().map(|it| &it.projection)
     }
 
     /// The rows.
     pub fn iter(&self) -> impl ExactSizeIterator<Item = Row<'_>> {
-        let (count, naming) = match &self.groups {
-            Groups::Listed(groups, naming) => (groups.len(), *naming),
-            Groups::Table { rows, naming, .. } => (rows.len(), *naming),
-        };
-        (0..count).map(move |index| {
-            let (symbol, sums, prices, lasts) = match &self.groups {
-                Groups::Listed(groups, _) => {
-                    let Group { lane, stats: Stats { sums, open, high, low, close, .. }, lasts } =
-                        &groups[index];
-                    let lasts = lasts.map(|last| (last.seq.0 > 0).then_some(last.price));
-                    (lane.as_ref(), sums, [open.price, *high, *low, close.price], lasts)
-                }
-                Groups::Table { names, rows, .. } => {
-                    let TableRow { slot, sums, prices, prev_close, had_traded } = &rows[index];
-                    (
-                        Some(&names[*slot as usize]),
-                        sums,
-                        *prices,
-                        [Some(prices[3]), had_traded.then_some(*prev_close)],
-                    )
-                }
-            };
-            Row { columns: &self.columns, symbol, naming, sums, prices, lasts }
+        let projected = self.projected.as_deref();
+        (0..projected.map_or(self.proven_count(), |it| it.chosen.len())).map(move |at| Row {
+            projected: projected.map(|it| (it, at)),
+            ..self.proven(projected.map_or(at, |it| it.chosen[at]))
         })
     }
+
+    fn proven_count(&self) -> usize {
+        match &self.groups {
+            Groups::Listed(groups, _) => groups.len(),
+            Groups::Table { rows, .. } => rows.len(),
+        }
+    }
+
+    #[inline]
+    fn proven(&self, index: usize) -> Row<'_> {
+        let (Groups::Listed(_, naming) | Groups::Table { naming, .. }) = self.groups;
+        let (symbol, sums, prices, lasts) = match &self.groups {
+            Groups::Listed(groups, _) => {
+                let Group { lane, stats: Stats { sums, open, high, low, close, .. }, lasts } = &groups[index];
+                let lasts = lasts.map(|last| (last.seq.0 > 0).then_some(last.price));
+                (lane.as_ref(), sums, [open.price, *high, *low, close.price], lasts)
+            }
+            Groups::Table { names, rows, .. } => {
+                let TableRow { slot, sums, prices, prev_close, had_traded } = &rows[index];
+                (
+                    Some(&names[*slot as usize]),
+                    sums,
+                    *prices,
+                    [Some(prices[3]), had_traded.then_some(*prev_close)],
+                )
+            }
+        };
+        Row { columns: &self.columns, projected: None, symbol, naming, sums, prices, lasts }
+    }
+}
+
+#[inline]
+fn name<'a>(columns: &[Column], projected: Option<&'a Projected>, at: usize) -> &'a str {
+    projected.map_or(columns[at].name(), |it| &it.projection.shown[at].0)
 }
 
 impl<'a> Row<'a> {
     /// Each selected column with its value.
     pub fn values(self) -> impl ExactSizeIterator<Item = (Column, Value<'a>)> {
-        self.columns.iter().map(move |column| (*column, self.value(*column)))
+        (0..self.columns.len()).map(move |at| (self.columns[at], self.at(at)))
+    }
+
+    /// Each selected column's name with its value.
+    pub fn cells(self) -> impl ExactSizeIterator<Item = (&'a str, Value<'a>)> {
+        let projected = self.projected.map(|(projected, _)| projected);
+        (0..self.columns.len()).map(move |at| (name(self.columns, projected, at), self.at(at)))
     }
 
     /// A column's value, if the query selects it.
     pub fn get(self, column: Column) -> Option<Value<'a>> {
-        self.columns.contains(&column).then(|| self.value(column))
+        self.columns.iter().position(|selected| *selected == column).map(|at| self.at(at))
     }
 
-    fn value(self, column: Column) -> Value<'a> {
-        let Self { symbol, sums, prices: [open, high, low, close], lasts: [last, prev_close], .. } = self;
+    /// The value of the column with this name, which may come from `AS`.
+    pub fn named(self, wanted: &str) -> Option<Value<'a>> {
+        let projected = self.projected.map(|(projected, _)| projected);
+        (0..self.columns.len()).find(|at| name(self.columns, projected, *at) == wanted).map(|at| self.at(at))
+    }
+
+    /// The value of the selected column at a position, counted from 0.
+    ///
+    /// # Panics
+    /// If the query selects too few.
+    #[inline]
+    pub fn at(&self, position: usize) -> Value<'a> {
+        match (self.columns[position], self.projected) {
+            (Column::Computed, Some((projected, row))) => {
+                projected.computed[row * self.columns.len() + position]
+            }
+            (column, _) => self.value(column),
+        }
+    }
+
+    fn value(&self, column: Column) -> Value<'a> {
+        let Self { symbol, sums, prices: [open, high, low, close], lasts: [last, prev_close], .. } = *self;
         let decimal = |units: I256, decimals: u8| Value::Decimal(Decimal { units, decimals });
         let price = |price: Price| if sums.count == 0 { Value::Null } else { Value::Decimal(price.into()) };
         match column {
             Column::Symbol => symbol.map_or(Value::Null, |lane| Value::Symbol(self.naming.split(lane).1)),
             Column::Kind => symbol.map_or(Value::Null, |lane| Value::Symbol(self.naming.split(lane).0)),
+            Column::Computed => Value::Null,
             Column::Count => Value::Count(sums.count),
             Column::Volume => decimal(sums.volume.into(), DECIMALS),
             Column::Turnover => decimal(sums.turnover, 2 * DECIMALS),
@@ -301,7 +383,10 @@ impl fmt::Debug for Rows {
 
 impl fmt::Debug for Row<'_> {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.debug_map().entries(self.values()).finish()
+        match self.projected {
+            Some(_) => f.debug_map().entries(self.cells()).finish(),
+            None => f.debug_map().entries(self.values()).finish(),
+        }
     }
 }
 

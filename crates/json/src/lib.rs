@@ -142,8 +142,8 @@ pub fn refusal_name(refusal: Refusal) -> &'static str {
 fn write_rows(out: &mut Vec<u8>, rows: &Rows) {
     write_name(out, b',', "rows");
     write_list(out, rows.iter(), |out, row| {
-        for (index, (column, value)) in row.values().enumerate() {
-            write_name(out, if index == 0 { b'{' } else { b',' }, column.name());
+        for (index, (name, value)) in row.cells().enumerate() {
+            write_name(out, if index == 0 { b'{' } else { b',' }, name);
             match value {
                 Value::Null => out.extend_from_slice(b"null"),
                 Value::Symbol(symbol) => write_string(out, symbol),

@@ -77,19 +77,14 @@ fn aggregates(store: &Store, question: &Question, windows: &[Range<u64>]) -> Vec
     };
     let tallies: Vec<Vec<(Tally, [Option<i64>; 2])>> = groups.par_iter().map(sum).collect();
     let outcome = |window: usize| {
-        let mut cells = Vec::new();
+        let mut rows = Vec::new();
         for ((list, kind), tallies) in groups.iter().zip(&tallies) {
             let ((tally, lasts), symbol) = (&tallies[window], list.first().copied().unwrap_or_default());
             if tally.count > 0 || lasts[0].is_some() || !(question.by_symbol || question.by_kind) {
-                cells.extend(
-                    question
-                        .columns
-                        .iter()
-                        .map(|column| tally.cell(column, symbol, kind.unwrap_or_default(), *lasts)),
-                );
+                rows.push(move |column: &str| tally.cell(column, symbol, kind.unwrap_or_default(), *lasts));
             }
         }
-        Outcome::Cells(cells)
+        Outcome::Cells(question.computed.cells(&rows))
     };
     (0..windows.len()).into_par_iter().with_min_len(64).map(outcome).collect()
 }

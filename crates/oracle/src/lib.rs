@@ -3,6 +3,7 @@
 //! It takes only plain data types from the product. It reads the query text, places trades in epochs, sums and
 //! rounds by its own code, so a mistake has to be made twice to go unseen.
 
+mod computed;
 mod expect;
 mod outcome;
 mod question;

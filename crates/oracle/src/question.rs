@@ -12,11 +12,12 @@ use jiff::tz::{TimeZone, TimeZoneDatabase};
 use num_bigint::BigInt;
 use tickproof_core::{Feed, Side};
 
+use super::computed::Computed;
+
 /// What a query asks.
 #[derive(Debug, Default)]
 pub(super) struct Question {
-    /// In lower case. `*` stands alone.
-    pub columns: Vec<String>,
+    pub computed: Computed,
     /// A trade's symbol must be in each of these.
     pub symbol_lists: Vec<BTreeSet<String>>,
     /// And its kind in each of these, or regular if there is none.
@@ -67,7 +68,8 @@ impl Comparison {
 
 impl Question {
     pub fn read(text: &str, &Feed { genesis_ns, epoch_ns, .. }: &Feed) -> Result<Self> {
-        let words = words(text);
+        let (computed, text) = Computed::read(text)?;
+        let words = words(&text);
         let words: Vec<&str> = words.iter().map(String::as_str).collect();
         let epochs = |word: &str| {
             let (number, unit) = word.split_at(word.find(char::is_alphabetic).context("no unit")?);
@@ -79,15 +81,11 @@ impl Question {
             ensure!(picoseconds > 0 && picoseconds % epoch_ps == 0, "{word} is not whole epochs");
             Ok(u64::try_from(picoseconds / epoch_ps)?)
         };
-        let mut question = Self { step: 1, genesis: genesis_ns / epoch_ns, epoch_ns, ..Self::default() };
+        let mut question =
+            Self { computed, step: 1, genesis: genesis_ns / epoch_ns, epoch_ns, ..Self::default() };
         let mut rest = words.as_slice();
         while !rest.is_empty() {
             let used = match *rest {
-                ["select", ..] => {
-                    let from = rest.iter().position(|word| *word == "from").context("no FROM")?;
-                    question.columns = rest[1..from].iter().map(|word| word.to_string()).collect();
-                    from
-                }
                 ["from", "trades", ..] => 2,
                 ["where" | "and", ..] => 1 + question.condition(&rest[1..])?,
                 ["group", "by", ref after @ ..] => {
@@ -123,7 +121,7 @@ impl Question {
             };
             rest = &rest[used..];
         }
-        ensure!(question.window > 0 && !question.columns.is_empty(), "no WINDOW or no column");
+        ensure!(question.window > 0, "no WINDOW");
         Ok(question)
     }
 
@@ -157,11 +155,11 @@ impl Question {
 
     /// Whether it reads trades from before its windows.
     pub fn looks_back(&self) -> bool {
-        self.columns.iter().any(|column| column == "last" || column == "prev_close")
+        self.computed.looks_back
     }
 
     pub fn lists_trades(&self) -> bool {
-        self.columns == ["*"]
+        self.computed.lists_trades()
     }
 
     pub fn allows_kind(&self, kind: &str) -> bool {
@@ -217,7 +215,7 @@ fn words(text: &str) -> Vec<String> {
     let parts: Vec<&str> = text.split('\'').collect();
     for (index, part) in parts.iter().enumerate() {
         if index % 2 == 0 {
-            let spaced = part.to_lowercase().replace(['(', ')', ',', ';'], " ").replace('*', " * ");
+            let spaced = part.to_lowercase().replace(['(', ')', ',', ';'], " ");
             let spaced = spaced.replace('<', " < ").replace('>', " > ").replace('=', " = ");
             let spaced = spaced.replace("<  =", "<=").replace(">  =", ">=");
             words.extend(spaced.split_whitespace().map(str::to_owned));
@@ -231,7 +229,7 @@ fn words(text: &str) -> Vec<String> {
     words
 }
 
-fn billionths(number: &str) -> Result<i128> {
+pub(super) fn billionths(number: &str) -> Result<i128> {
     let (whole, fraction) = number.split_once('.').unwrap_or((number, ""));
     let fraction = fraction.trim_end_matches('0');
     ensure!(fraction.len() <= 9, "{number} has over 9 decimals");

@@ -97,7 +97,7 @@ impl Tally {
 }
 
 /// Rounds the magnitude half up, and takes that back at an exact half that came out odd.
-fn divide_half_even(dividend: &BigInt, divisor: BigUint) -> BigInt {
+pub(super) fn divide_half_even(dividend: &BigInt, divisor: BigUint) -> BigInt {
     let (above, below) = (dividend.magnitude() * 2u8 + &divisor, divisor * 2u8);
     let mut magnitude = &above / &below;
     if magnitude.bit(0) && &magnitude * below == above {
@@ -106,7 +106,7 @@ fn divide_half_even(dividend: &BigInt, divisor: BigUint) -> BigInt {
     BigInt::from_biguint(dividend.sign(), magnitude)
 }
 
-fn decimal(units: impl Into<BigInt>, decimals: u8) -> Cell {
+pub(super) fn decimal(units: impl Into<BigInt>, decimals: u8) -> Cell {
     let units = units.into();
     let mut bytes = [if units < BigInt::ZERO { 0xff } else { 0 }; 32];
     let low_bytes = units.to_signed_bytes_le();

@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 
 use tickproof_core::proof::plan::Plan;
+use tickproof_core::query::Projection;
 use tickproof_core::{Epoch, Feed, Query, QueryError, Timetable};
 
 use crate::zone;
@@ -13,6 +14,7 @@ use crate::zone;
 pub(crate) struct Meaning {
     pub plan: Plan,
     columns: BTreeSet<&'static str>,
+    projection: Option<Projection>,
     beats: Vec<(Option<Epoch>, Epoch)>,
     interval: Option<Range<u64>>,
 }
@@ -23,6 +25,7 @@ impl Meaning {
         Ok(Self {
             plan: Plan::new(feed, query)?,
             columns: query.columns.iter().map(|column| column.name()).collect(),
+            projection: query.projection.as_deref().map(Projection::sorted),
             beats: zone::beats(feed, query, timetable.days().as_ref().unwrap_or(timetable)),
             interval: query.interval.clone(),
         })

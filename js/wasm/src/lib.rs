@@ -260,11 +260,11 @@ impl Client {
     fn start(&mut self, id: usize, text: &str, first: Start, now_ms: f64) -> Result<String, Box<dyn Error>> {
         let query = Arc::new(text.parse::<Query>()?);
         let step = Plan::new(&self.feed, &query)?.step;
-        let columns = Vec::from_iter(query.columns.iter().map(|column| column.name()));
+        let columns = serde_json::to_string(&query.names())?;
         let start = self.cursor.start(id, first);
         let subscribed = self.replays.subscribe(&mut self.subscriber, query, start, &self.feed, time(now_ms));
         assert_eq!(subscribed, Ok(QueryId(id as u32)), "it takes what the cursor has taken");
-        Ok(format!(r#"{{"id":{id},"step":{step},"columns":{columns:?}}}"#))
+        Ok(format!(r#"{{"id":{id},"step":{step},"columns":{columns}}}"#))
     }
 }
 

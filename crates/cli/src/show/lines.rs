@@ -34,7 +34,7 @@ pub fn write_result(out: &mut Vec<u8>, query: u32, answer: &Answer, mark: &str) 
             }
             for row in rows.iter() {
                 out.extend_from_slice(prefix.as_bytes());
-                row.values().for_each(|(column, value)| write_field(out, column.name(), &cell(value)));
+                row.cells().for_each(|(name, value)| write_field(out, name, &cell(value)));
                 out.push(b'\n');
             }
         }

@@ -154,7 +154,7 @@ impl Panel {
         let (table, total, noun) = match answer.content() {
             Content::Trades(change) => (self.trade_table(share), change.size as usize, "trade"),
             Content::Rows(rows) => {
-                let names = rows.columns().iter().map(|column| column.name().to_owned()).collect();
+                let names = rows.names().map(String::from).collect();
                 let cells = rows
                     .iter()
                     .take(share)

@@ -41,6 +41,15 @@ impl<'a> Token<'a> {
         Self { class, text: &rest[..length], start: query.len() - rest.len() }
     }
 
+    /// Its first part in an expression, where `+` and `-` are no part of a word.
+    pub fn before_sign(self) -> Self {
+        match self.text.find(['+', '-']).filter(|_| self.class == Class::Word) {
+            Some(0) => Self { class: Class::Sign, text: &self.text[..1], ..self },
+            Some(length) => Self { text: &self.text[..length], ..self },
+            None => self,
+        }
+    }
+
     /// Its bytes in the query.
     pub fn place(&self) -> Range<usize> {
         self.start..self.start + self.text.len()

@@ -1,14 +1,18 @@
 //! The query language.
 
 mod filter;
+mod fraction;
 mod lex;
 mod parse;
+mod projection;
+mod term;
 
-use std::{ops::Range, time::Duration};
+use std::{ops::Range, sync::Arc, time::Duration};
 
 use jiff::Timestamp;
 
 pub use filter::{Bounds, Filter, Overlap};
+pub use projection::Projection;
 
 use crate::{Symbol, TradeKind};
 
@@ -31,10 +35,14 @@ pub struct QueryId(pub u32);
 #[derive(Clone, Debug, PartialEq, Eq)]
 #[non_exhaustive]
 pub struct Query {
-    /// The text that it was parsed from, which is what a relay is sent.
+    /// The text that it was parsed from.
     pub text: String,
-    /// The selected columns in order, or none for `SELECT *`.
+    /// The text without its `projection`, if it has one.
+    pub base: Option<String>,
+    /// The columns that are proven, or none for `SELECT *`. Without a `projection`, they are the selected ones in order.
     pub columns: Vec<Column>,
+    /// What the subscriber works out from those, if anything.
+    pub projection: Option<Arc<Projection>>,
     /// The symbols allowed, sorted and distinct. `None` allows all.
     pub symbols: Option<Vec<Symbol>>,
     /// The kinds allowed, sorted and distinct. With no condition on them, that is the regular one.
@@ -66,6 +74,19 @@ pub struct Query {
 }
 
 impl Query {
+    /// What a relay is sent.
+    pub fn sent_text(&self) -> &str {
+        self.base.as_ref().unwrap_or(&self.text)
+    }
+
+    /// The names of its results' columns, in order.
+    pub fn names(&self) -> Vec<&str> {
+        match &self.projection {
+            Some(projection) => projection.shown.iter().map(|(name, _)| &**name).collect(),
+            None => self.columns.iter().map(|column| column.name()).collect(),
+        }
+    }
+
     /// Adds `DURING` to a text that has no `WINDOW`. The times are in nanoseconds since 1970.
     pub fn over(text: &str, start_ns: u64, end_ns: u64) -> Result<Self, QueryError> {
         let [start, end] = [start_ns, end_ns].map(timestamp);
@@ -124,10 +145,12 @@ pub enum Column {
     Last,
     /// The price of the last trade before the window's start, however old.
     PrevClose,
+    /// An expression. [`Row::named`](crate::Row::named) gives its value.
+    Computed,
 }
 
 impl Column {
-    /// Every column.
+    /// Every column that a query can name.
     pub const ALL: [Self; 12] = [
         Self::Symbol,
         Self::Count,
@@ -143,7 +166,7 @@ impl Column {
         Self::PrevClose,
     ];
 
-    /// Its name in queries and results.
+    /// Its name in queries, and in results unless `AS` gives another.
     pub fn name(self) -> &'static str {
         [
             "symbol",
@@ -158,6 +181,7 @@ impl Column {
             "kind",
             "last",
             "prev_close",
+            "computed",
         ][self as usize]
     }
 }

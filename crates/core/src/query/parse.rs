@@ -1,17 +1,19 @@
 //! Turns text into a query.
 
+mod select;
 mod time;
 
 use std::{ops::Range, str::FromStr};
 
+use self::select::Selection;
 use self::time::Timing;
 use super::lex::{Class, Token};
 use super::{Column, Filter, MAX_NAMED_LANES, MAX_QUERY_BYTES, MAX_QUERY_KINDS, Query, QueryError};
 use crate::number::parse_units;
 use crate::{KindError, MAX_SYMBOL_BYTES, Price, Qty, Side, Symbol, TradeKind};
 
-const COLUMNS: &str =
-    "count, volume, turnover, vwap, open, high, low, close, last, prev_close, symbol or kind";
+const CLAUSES: &str =
+    "the clauses go in this order: WHERE, GROUP BY, HAVING, ORDER BY, LIMIT and then the window";
 const GROUPS: [Column; 2] = [Column::Symbol, Column::Kind];
 
 impl FromStr for Query {
@@ -29,7 +31,7 @@ impl FromStr for Query {
                 place: shown.len()..shown.len() + 3,
             });
         }
-        Parser { text, next: Token::after(text, 0) }.query()
+        Parser { text, next: Token::after(text, 0), selection: Selection::default() }.query()
     }
 }
 
@@ -81,17 +83,19 @@ impl Conditions {
 struct Parser<'a> {
     text: &'a str,
     next: Token<'a>,
+    selection: Selection,
 }
 
 impl<'a> Parser<'a> {
     fn query(mut self) -> Result<Query, QueryError> {
         self.expect("SELECT", "a query starts with SELECT, as in SELECT * FROM trades WINDOW 5m")?;
         let star = self.next;
-        let columns = if self.accept("*") { Vec::new() } else { self.columns()? };
-        if self.next.is("(") {
-            return Err(self.unexpected("columns take no arguments: write count or vwap alone"));
+        let lists_trades = self.accept("*");
+        if !lists_trades {
+            self.columns()?;
         }
-        let separator = if columns.is_empty() { "" } else { ", or a comma and another column" };
+        let (from, separator) =
+            (self.next.start, if lists_trades { "" } else { ", or a comma and another column" });
         self.expect("FROM", &format!("expected FROM trades{separator}"))?;
         self.expect("trades", "the only table is trades")?;
 
@@ -113,27 +117,38 @@ impl<'a> Parser<'a> {
         }
 
         let groups = if self.accept("GROUP") { self.groups()? } else { Vec::new() };
-        if !groups.is_empty() {
+        let choices = self.next.start;
+        self.choices()?;
+        let time = self.next.start;
+        if !groups.is_empty() || time > choices {
             may_follow = "";
         }
         let timing = match () {
             () if self.accept("WINDOW") => Self::sliding,
             () if self.accept("SINCE") => Self::growing,
             () if self.accept("DURING") => Self::fixed,
+            () if self.is_at_choice() || self.next.is("WHERE") || self.next.is("GROUP") => {
+                return Err(self.unexpected(CLAUSES));
+            }
             () => {
                 let advice = format!("expected {may_follow}a window, as in WINDOW 5m or SINCE EACH 1m");
                 return Err(self.unexpected(&advice));
             }
         };
-        if !groups.is_empty() && columns.is_empty() {
+        if !groups.is_empty() && lists_trades {
             return Err(self.error(
                 star.place(),
                 "SELECT * lists trades and takes no GROUP BY; select aggregates, as in SELECT symbol, vwap",
             ));
         }
+        let is_plain = self.selection.is_plain();
+        let Selection { projection, proven: mut columns, .. } = std::mem::take(&mut self.selection);
+        if columns.is_empty() && !lists_trades {
+            columns.push((Column::Count, 0..0));
+        }
         let is_ungrouped = |column: &Column| GROUPS.contains(column) && !groups.contains(column);
         if let Some((column, place)) = columns.iter().find(|(column, _)| is_ungrouped(column)) {
-            let advice = format!("selecting {0} needs GROUP BY {0} before the window", column.name());
+            let advice = format!("the column {0} needs GROUP BY {0} before the window", column.name());
             return Err(self.error(place.clone(), &advice));
         }
 
@@ -146,7 +161,13 @@ impl<'a> Parser<'a> {
         }
 
         let Timing { window, since, every, aligned, anchor, interval, on_change } = timing(&mut self)?;
+        let base = || {
+            let names = Vec::from_iter(columns.iter().map(|(column, _)| column.name())).join(",");
+            format!("SELECT {names} {} {}", self.text[from..choices].trim_end(), &self.text[time..])
+        };
         Ok(Query {
+            base: (!is_plain).then(base),
+            projection: (!is_plain).then(|| projection.into()),
             text: self.text.to_owned(),
             columns: columns.into_iter().map(|(column, _)| column).collect(),
             filter: conditions.filter(),
@@ -164,23 +185,6 @@ impl<'a> Parser<'a> {
             has_old_shape: false,
             zone_rules: None,
         })
-    }
-
-    fn columns(&mut self) -> Result<Vec<(Column, Range<usize>)>, QueryError> {
-        let mut columns: Vec<(Column, Range<usize>)> = Vec::new();
-        loop {
-            let Some(column) = Column::ALL.into_iter().find(|column| self.next.is(column.name())) else {
-                let star = if columns.is_empty() { "* for whole trades, or " } else { "" };
-                return Err(self.unexpected(&format!("expected {star}a column: {COLUMNS}")));
-            };
-            if columns.iter().any(|(earlier, _)| *earlier == column) {
-                return Err(self.unexpected("this column is already selected; name each once"));
-            }
-            columns.push((column, self.take().place()));
-            if !self.accept(",") {
-                return Ok(columns);
-            }
-        }
     }
 
     /// All that follows `GROUP`.
@@ -314,8 +318,11 @@ impl<'a> Parser<'a> {
     }
 
     fn end(&mut self, advice: &str) -> Result<(), QueryError> {
-        let advice =
-            if self.accept(";") { "expected the end of the query; give each separately" } else { advice };
+        let advice = match () {
+            () if self.accept(";") => "expected the end of the query; give each separately",
+            () if self.is_at_choice() => CLAUSES,
+            () => advice,
+        };
         if self.next.class == Class::End { Ok(()) } else { Err(self.unexpected(advice)) }
     }
 

@@ -22,6 +22,7 @@ use crate::evidence::{Anchor, Method, Update};
 use crate::periods::Periods;
 use crate::proof::plan::Plan;
 use crate::proof::schedule::Schedule;
+use crate::query::Projection;
 use crate::stint::Branch;
 use crate::verify::{Lanes, Root, Walk, open_lanes};
 use crate::{
@@ -35,6 +36,7 @@ pub struct Subscription {
     feed: Feed,
     plan: Plan,
     columns: Arc<[Column]>,
+    projection: Option<Arc<Projection>>,
     schedule: Schedule,
     /// For `SINCE`.
     periods: Option<Box<Periods>>,
@@ -85,6 +87,7 @@ impl Subscription {
             feed: *feed,
             plan,
             columns,
+            projection: query.projection.clone(),
             schedule,
             periods,
             known,
@@ -314,7 +317,8 @@ impl Subscription {
             naming: Default::default(),
         };
         let old_head = root.head().filter(|_| format == Format::One);
-        let rows = |groups| Content::Rows(Rows::new(columns.clone(), groups));
+        let rows =
+            |groups| Content::Rows(Rows::new(columns.clone(), groups).project(self.projection.as_ref()));
 
         let contents = match (&mut *window, method, old_head) {
             (Window::Aggregate(_) | Window::Format1Table(_), Method::Table, Some(head))

@@ -4,6 +4,7 @@ mod answers;
 mod backlogs;
 mod bundles;
 mod caches;
+mod computed;
 mod cousins;
 mod cuts;
 mod damage;

@@ -34,6 +34,7 @@ fn cell(column: Column, [earlier, trades]: &[Vec<&Trade>; 2]) -> Cell {
     let price = match column {
         Column::Symbol => return Cell::Symbol((*last.unwrap().symbol).into()),
         Column::Kind => return Cell::Symbol(last.unwrap().kind.name().into()),
+        Column::Computed => unreachable!("these queries have no expression"),
         Column::Count => return Cell::Count(trades.len() as u64),
         Column::Volume => return decimal(volume, 9),
         Column::Turnover => return decimal(turnover, 18),

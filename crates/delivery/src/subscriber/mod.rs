@@ -134,7 +134,7 @@ impl Subscriber {
         start: Start,
         now: Duration,
     ) -> Result<QueryId, QueryError> {
-        let (text_bytes, now) = (query.text.len(), nanos(now));
+        let (text_bytes, now) = (query.sent_text().len(), nanos(now));
         let id = self.verifier.subscribe(query, start, now)?;
         let mut tracked = Tracked::new(id, text_bytes, start.epoch().is_none(), now);
         self.verifier.progress(id).inspect(|progress| tracked.follow(progress));

@@ -256,7 +256,7 @@ impl Subscriber {
                 id: id.0,
                 lacking,
                 cursor: self.verifier.progress(*id)?.cursor,
-                text: &self.verifier.query(*id)?.text,
+                text: self.verifier.query(*id)?.sent_text(),
             })
         };
         ids.iter().filter_map(entry).collect()

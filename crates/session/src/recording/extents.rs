@@ -83,8 +83,8 @@ impl Extents {
         match answer.content() {
             Content::Rows(rows) => {
                 // Another spelling may have the columns in another order.
-                let cells =
-                    rows.iter().flat_map(|row| results.query.columns.iter().map(move |it| row.get(*it)));
+                let names = results.query.names();
+                let cells = rows.iter().flat_map(|row| names.iter().map(move |name| row.named(name)));
                 cells.for_each(|cell| cell.hash(hasher))
             }
             // A first result has the whole window, and a later one only its last step.

@@ -98,9 +98,28 @@ fn errors_point_at_the_place_and_say_what_is_right() {
         ("SELECT count, [last] FROM trades WHERE side = 'buy' WINDOW 1s", "select close"),
         ("SELECT * FROM trades WINDOW [0s]", "at least one"),
         ("SELECT * FROM trades WINDOW [100.0000001ms]", "whole number"),
-        ("SELECT * FROM trades WINDOW 1s [LIMIT] 3", "expected EVERY"),
+        ("SELECT * FROM trades WINDOW 1s [STEP] 3", "expected EVERY"),
+        ("SELECT count FROM trades WINDOW 1s [LIMIT] 3", "in this order"),
+        ("SELECT count FROM trades LIMIT 3 [ORDER] BY count WINDOW 1s", "in this order"),
+        ("SELECT * FROM trades [LIMIT] 3 WINDOW 1s", "takes no HAVING"),
+        ("SELECT count FROM trades LIMIT [-1] WINDOW 1s", "whole number of rows"),
+        ("SELECT [close-open] FROM trades WINDOW 1s", "name this column"),
+        ("SELECT close AS [open] FROM trades WINDOW 1s", "another name"),
+        ("SELECT count AS [rows] FROM trades WINDOW 1s", "another name"),
+        ("SELECT close AS [__proto__] FROM trades WINDOW 1s", "starts with a letter"),
+        ("SELECT close AS ['a\"b'] FROM trades WINDOW 1s", "without quotes"),
+        ("SELECT close AS a, open AS [A] FROM trades WINDOW 1s", "already"),
+        ("SELECT close AS a, [a] + 1 AS b FROM trades WINDOW 1s", "a number or a column"),
+        ("SELECT (close [AS] a FROM trades WINDOW 1s", "closing parenthesis"),
+        ("SELECT [symbol] + 1 AS a FROM trades GROUP BY symbol WINDOW 1s", "no number"),
+        ("SELECT kind AS k FROM trades GROUP BY kind HAVING [k] = 'odd' WINDOW 1s", "goes in WHERE"),
+        ("SELECT count FROM trades ORDER BY [symbol] WINDOW 1s", "GROUP BY symbol"),
+        ("SELECT count FROM trades ORDER BY [1] WINDOW 1s", "not its position"),
+        ("SELECT count FROM trades WHERE qty > 1 HAVING [last] > 1 WINDOW 1s", "select close"),
+        ("SELECT count * [1000000000000000] AS a FROM trades WINDOW 1s", "15 digits"),
+        ("SELECT [turnover * turnover] AS a FROM trades WINDOW 1s", "67 digits"),
         ("SELECT * FROM trades WINDOW 1s [ALIGNED]", "EVERY 1m ALIGNED"),
-        ("SELECT * FROM trades WINDOW 1s EVERY 1s [LIMIT] 3", "end of the query"),
+        ("SELECT * FROM trades WINDOW 1s EVERY 1s [STEP] 3", "end of the query"),
     ] {
         let place = marked.find('[').unwrap()..marked.find(']').unwrap() - 1;
         let error = marked.replace(['[', ']'], "").parse::<Query>().unwrap_err();
@@ -121,4 +140,37 @@ fn an_overlong_query_is_refused_without_being_echoed() {
 fn an_error_shows_the_query_on_one_line_above_its_pointer() {
     let error = "SELECT\n\u{1b} é".parse::<Query>().unwrap_err().to_string();
     assert_eq!(Vec::from_iter(error.lines().skip(1)), ["  SELECT   é", "         ^"]);
+}
+
+#[test]
+fn a_relay_is_sent_only_what_it_must_prove() {
+    let query: Query =
+        "SELECT symbol AS s,(close-open)/open*100 AS change FROM trades WHERE qty > 1 GROUP BY symbol \
+                        HAVING volume > 0 ORDER BY abs(change) DESC LIMIT 10 WINDOW 5m EVERY 5s"
+            .parse()
+            .unwrap();
+    let base = "SELECT symbol,close,open,volume FROM trades WHERE qty > 1 GROUP BY symbol WINDOW 5m EVERY 5s";
+    assert_eq!((query.sent_text(), query.names()), (base, vec!["s", "change"]));
+}
+
+#[test]
+fn expressions_are_refused_just_past_their_limits() {
+    let parse =
+        |term: &str, rest: &str| format!("SELECT {term} AS a FROM trades {rest} WINDOW 1s").parse::<Query>();
+    let nested = |depth| format!("{}low{}", "(".repeat(depth), ")".repeat(depth));
+    let product = |count| vec!["0"; count].join("*");
+    assert!(
+        parse(&nested(32), "").is_ok()
+            && parse(&product(256), "").is_ok()
+            && parse(&product(128), "ORDER BY a").is_ok()
+    );
+    for (term, rest, limit) in [
+        (nested(33), "", "32 deep"),
+        (nested(8000), "", "32 deep"),
+        ("-".repeat(16_000), "", "32 deep"),
+        (product(8000), "", "256 names"),
+        (product(129), "ORDER BY a", "256 names"),
+    ] {
+        assert!(parse(&term, rest).unwrap_err().message.contains(limit));
+    }
 }
