@@ -25,6 +25,7 @@ use crate::periods::Periods;
 use crate::proof::lane::RESTATES;
 use crate::proof::plan::Plan;
 use crate::proof::schedule::Schedule;
+use crate::query::Projection;
 use crate::stint::Branch;
 use crate::verify::{Lanes, Notice, Root, Walk, open_lanes};
 use crate::{
@@ -38,6 +39,7 @@ pub struct Subscription {
     feed: Feed,
     plan: Plan,
     columns: Arc<[Column]>,
+    projection: Option<Arc<Projection>>,
     schedule: Schedule,
     /// For `SINCE`.
     periods: Option<Box<Periods>>,
@@ -88,6 +90,7 @@ impl Subscription {
             feed: *feed,
             plan,
             columns,
+            projection: query.projection.clone(),
             schedule,
             periods,
             known,
@@ -319,7 +322,11 @@ impl Subscription {
             naming: Default::default(),
         };
         let old_head = root.head().filter(|_| format == Format::One);
-        let rows = |groups, restated| Content::Rows(Rows::new(columns.clone(), groups).telling(restated));
+        let rows = |groups, restated| {
+            Content::Rows(
+                Rows::new(columns.clone(), groups).telling(restated).project(self.projection.as_ref()),
+            )
+        };
 
         let contents = match (&mut *window, method, old_head) {
             (Window::Aggregate(_) | Window::Format1Table(_), Method::Table, Some(head))
