@@ -16,11 +16,17 @@ use crate::world::World;
 
 pub const EPOCHS: u64 = 200;
 
-/// A market of a few symbols, and 256 queries about it.
+/// A market of a few symbols, with amendments in its second half, and 256 queries about it. Every other one
+/// reads `amended_trades`.
 pub static SCENE: LazyLock<(World, Vec<String>)> = LazyLock::new(|| {
     let rng = &mut StdRng::seed_from_u64(4);
     let trades = random::market(rng, EPOCHS);
-    (World::new(&trades, EPOCHS), (0..256).map(|_| random::query(rng, &trades, EPOCHS)).collect())
+    let tables = ["FROM trades", "FROM amended_trades"].into_iter().cycle().take(256);
+    let queries =
+        tables.map(|table| random::query(rng, &trades, EPOCHS).replace("FROM trades", table)).collect();
+    let mut draws = std::iter::repeat_with(|| random::amendments(rng, &trades, EPOCHS / 2..EPOCHS));
+    let amends = draws.find(|amends| amends.first().map(|it| it.0) < amends.last().map(|it| it.0));
+    (World::amended(&trades, EPOCHS, &amends.expect("the draws never end")), queries)
 });
 
 /// Replaces a stretch of genuine bytes.

@@ -1,18 +1,22 @@
 //! Whatever verifies of an edited bundle is exact, and so is all that follows: under a cut or shared paths, by held lanes,
-//! ladders, tables or tiles, and across an upgrade.
+//! ladders, tables or tiles, and across an upgrade or amendments.
 #![no_main]
 
 use std::sync::LazyLock;
 
 use arbitrary::Arbitrary;
-use tickproof_fuzz::history::{EPOCHS, QUERIES, busy_history};
+use tickproof_fuzz::history::{EPOCHS, QUERIES, amended_queries, amendments, busy_history};
 use tickproof_fuzz::world::{World, bundle, offer_bundle, take_bundles};
 use tickproof_fuzz::{Edit, edited, random};
 
 const UPGRADE: u64 = 64;
 
-static WORLD: LazyLock<World> =
-    LazyLock::new(|| World::upgraded(random::feed(), &busy_history(), EPOCHS, UPGRADE));
+static WORLD: LazyLock<World> = LazyLock::new(|| {
+    let trades = busy_history();
+    World::with_amendments(random::feed(), &trades, EPOCHS, UPGRADE, &[(1, 0)], &[], &amendments(&trades))
+});
+static ALL_QUERIES: LazyLock<Vec<String>> =
+    LazyLock::new(|| [QUERIES.map(String::from).to_vec(), amended_queries()].concat());
 
 #[derive(Arbitrary, Debug)]
 struct Input {
@@ -27,7 +31,7 @@ libfuzzer_sys::fuzz_target!(|input: Input| {
     let (world, first) = (&*WORLD, u64::from(input.first) % EPOCHS);
     let queries = [input.queries.0].into_iter().chain(input.queries.1);
     let mut clients = Vec::from_iter(
-        queries.map(|query| world.subscribe(QUERIES[usize::from(query) % QUERIES.len()], first)),
+        queries.map(|query| world.subscribe(&ALL_QUERIES[usize::from(query) % ALL_QUERIES.len()], first)),
     );
     let mut head = first.max(UPGRADE);
     let mut view = |step: u8| {

@@ -8,10 +8,10 @@ use serde_json::Value;
 use tickproof_core::evidence::{Bundle, Claim, Evidence};
 use tickproof_core::{Answer, Epoch, Feed, Keyring, Rejection, Subscription};
 
-use crate::history::{EPOCHS, FIRST, QUERIES, busy_history};
+use crate::history::{EPOCHS, FIRST, QUERIES, amended_queries, amendments, busy_history, history};
 use crate::random;
 use crate::stored::stored;
-use crate::world::{World, bundle, take_bundles};
+use crate::world::{World, bundle, offer_bundle};
 
 #[derive(Serialize, Deserialize)]
 struct Case {
@@ -46,16 +46,19 @@ fn case(world: &World, query: &str) -> Case {
     let (mut clients, mut steps) = ([world.subscribe(query, FIRST)], Vec::new());
     let step = world.oracle.step(query).unwrap();
     for head in [FIRST, FIRST + step, FIRST + 2 * step, FIRST + 16, FIRST + 36] {
-        let (view, before, mut frames) = (&world.views[head as usize], clients[0].answers.len(), Vec::new());
-        Evidence::Delegation(view.latest().unwrap().delegation).encode(&mut frames);
-        frames.extend(bundle(view, &mut clients.clone(), usize::MAX));
-        if head == FIRST + 2 * step {
-            let mut frames = frames.clone();
-            *frames.last_mut().unwrap() ^= 1;
-            steps.push(Step { frames, results: None });
+        while clients[0].subscription.due().0 <= head {
+            let (view, before, mut frames) =
+                (&world.views[head as usize], clients[0].answers.len(), Vec::new());
+            Evidence::Delegation(view.latest().unwrap().delegation).encode(&mut frames);
+            frames.extend(bundle(view, &mut clients, usize::MAX));
+            if head == FIRST + 2 * step {
+                let mut frames = frames.clone();
+                *frames.last_mut().unwrap() ^= 1;
+                steps.push(Step { frames, results: None });
+            }
+            offer_bundle(&frames, &mut clients, &mut world.keyring()).unwrap();
+            steps.push(Step { frames, results: Some(json(&clients[0].answers[before..])) });
         }
-        take_bundles(view, &mut clients, usize::MAX);
-        steps.push(Step { frames, results: Some(json(&clients[0].answers[before..])) });
     }
     let [client] = clients;
     client.assert_exact();
@@ -71,9 +74,10 @@ fn receive(
     for claim in Bundle::new(frames) {
         match claim? {
             Claim::Delegation(delegation) => keyring.admit(&delegation)?,
-            Claim::Update { anchor, update, .. } => {
-                answers.extend(subscription.accept(keyring, &anchor, &update)?)
-            }
+            Claim::Update { anchor, update, .. } => match subscription.accept(keyring, &anchor, &update) {
+                Err(Rejection::Disturbed) => {}
+                outcome => answers.extend(outcome?),
+            },
             Claim::Time { .. } => panic!("a step has no proof of time"),
         }
     }
@@ -83,21 +87,27 @@ fn receive(
 #[test]
 fn stored_updates_verify_to_the_stored_results() {
     for name in ["v1/updates.jsonl", "v1/refusals.jsonl", "v2/updates.jsonl"] {
-        verify_stored(name, &[]);
+        verify_stored(name, || busy_cases(&[]));
     }
-    verify_stored("v2/stints.jsonl", &[0..3, FIRST + 12..FIRST + 14]);
+    verify_stored("v2/stints.jsonl", || busy_cases(&[0..3, FIRST + 12..FIRST + 14]));
+    verify_stored("v2/amendments.jsonl", || {
+        let world = World::amended(&history(), EPOCHS, &amendments(&history()));
+        amended_queries().iter().map(|query| line(&world, query)).collect()
+    });
 }
 
-fn verify_stored(name: &str, stints: &[Range<u64>]) {
-    let path = stored(name, |path| {
-        // Busy enough for a cut and for ladders.
-        let world = World::signed_by(random::feed(), &busy_history(), EPOCHS, 0, &[(1, 0)], stints);
-        fs::write(
-            path,
-            QUERIES.map(|query| serde_json::to_string(&case(&world, query)).unwrap() + "\n").concat(),
-        )
-        .unwrap();
-    });
+/// Busy enough for a cut and for ladders.
+fn busy_cases(stints: &[Range<u64>]) -> String {
+    let world = World::signed_by(random::feed(), &busy_history(), EPOCHS, 0, &[(1, 0)], stints);
+    QUERIES.map(|query| line(&world, query)).concat()
+}
+
+fn line(world: &World, query: &str) -> String {
+    serde_json::to_string(&case(world, query)).unwrap() + "\n"
+}
+
+fn verify_stored(name: &str, lines: impl FnOnce() -> String) {
+    let path = stored(name, |path| fs::write(path, lines()).unwrap());
     let text = fs::read_to_string(path).unwrap();
     assert!(text.lines().count() >= 10);
     for Case { feed, query, first, steps } in text.lines().map(|line| serde_json::from_str(line).unwrap()) {
