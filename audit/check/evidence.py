@@ -29,7 +29,9 @@ def check_recording(subscriber: Subscriber, history: History, verdict: Verdict) 
 
 def _offline(result: Json) -> Json:
     return {
-        key: value for key, value in result.items() if key not in ("relay", "repeated", "run")
+        key: value
+        for key, value in result.items()
+        if key not in ("relay", "repeated", "history", "run")
     } | {"fresh": False}
 
 

@@ -100,7 +100,7 @@ def _check_subscriber(name: str) -> tuple[Verdict, exact.Opinions]:
     history, tape = _inherited
     subscriber, verdict = history.subscriber(name), Verdict()
     order.check_order(subscriber, history, verdict)
-    order.check_notices(subscriber, history, tape, verdict)
+    order.check_notices(subscriber, history, verdict)
     evidence.check_recording(subscriber, history, verdict)
     evidence.check_retired(subscriber, history, verdict)
     if not subscriber.place.piped:  # its reader's delay would count against it

@@ -1,9 +1,8 @@
 """Each due result comes once and in order, to the end, and only lies are rejected."""
 
 from audit.check.history import History, Line, Subscriber
-from audit.check.tape import Tape
 from audit.check.verdict import Promise, Verdict
-from audit.folder import SECOND, Json, Place, bare
+from audit.folder import SECOND, Place, bare
 from audit.query import Query
 
 
@@ -63,30 +62,14 @@ def _damaged_on_the_way(line: Line, subscriber: Subscriber, history: History) ->
     return False
 
 
-def _resumed_within_a_stop(event: Json, after: int | None, tape: Tape) -> bool:
-    """Whether `--after` named an epoch of the stop that began at the event's epoch.
-
-    The epoch alone cannot show that this was no rollback, so docs/clients.md says to expect it.
-    Only a stop's first and last epochs can have trades.
-    """
-    if after is None or event["epoch"] is None or event["epoch"] > after:
-        return False
-    return len(set(tape.edges[event["epoch"] + 1 : after + 1])) <= 1
-
-
-def check_notices(subscriber: Subscriber, history: History, tape: Tape, verdict: Verdict) -> None:
-    passes_after = subscriber.place is Place.READER and subscriber.client.startswith("command")
-    last: dict[int, int] = {}
+def check_notices(subscriber: Subscriber, history: History, verdict: Verdict) -> None:
     for run in subscriber.runs:
-        after = dict(last) if passes_after else {}
         if run.stop["exited"] is not None:
             verdict.broken(Promise.PROGRESS, f"{subscriber.name} exited with {run.stop['exited']}")
         for line in run.lines:
             event, _, at = line
             kind = event["event"]
             if kind == "result":
-                last[event["query"]] = event["epoch"]
-                after.pop(event["query"], None)
                 continue
             evidence = f"{subscriber.name} in epoch {history.settings.epoch_at(at)}: {event}"
             if kind == "rejected" and _damaged_on_the_way(line, subscriber, history):
@@ -95,10 +78,7 @@ def check_notices(subscriber: Subscriber, history: History, tape: Tape, verdict:
                 verdict.broken(Promise.HONEST, evidence)
             elif kind == "rejected":
                 verdict.counts[f"lies rejected through: {subscriber.client}"] += 1
-            elif kind == "rewritten" and not _resumed_within_a_stop(
-                event, after.pop(event["query"], None), tape
-            ):
-                # No fault of the audit gives up an epoch that a relay has.
+            elif kind == "rewritten":  # no fault of the audit gives up an epoch that a relay has
                 verdict.broken(Promise.ONE_HISTORY, evidence)
             elif kind == "ended":
                 verdict.broken(Promise.PROGRESS, evidence)

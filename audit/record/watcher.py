@@ -50,8 +50,8 @@ class Watcher:
         self._start = 0
         """Where in `_out` the current run's lines begin."""
         self._cursor = desk.folder / f"{name}.cursor"
-        self._kept: dict[int, int] = {}
-        """Each query's last epoch, as a reader that passes `--after` knows it."""
+        self._kept: dict[int, str] = {}
+        """Each query's last epoch and history, as a reader that passes `--after` knows it."""
         self._read_to = 0
         self._reached = [math.inf if query.on_change else -1 for query in queries]
         self._argv = client.command("watch", desk.feed, relays)
@@ -116,7 +116,7 @@ class Watcher:
             return ["--place", self._own_place] if self._own_place else []
         kept = [(at, self._kept[n]) for at, n in enumerate(self._asked) if n in self._kept]
         cursor = ["--cursor", str(self._cursor)] if len(kept) == len(self._asked) else []
-        return cursor + [f"--after={at}={epoch}" for at, epoch in kept]
+        return cursor + [f"--after={at}={last}" for at, last in kept]
 
     def stop(
         self,
@@ -152,7 +152,8 @@ class Watcher:
         for event in self.events() if self.place is Place.READER else ():
             self._own_place = event.get("place")
             if event["event"] == "result":
-                self._kept[self._asked[event["query"]]] = event["epoch"]
+                history = event.get("history", event.get("timeline", 0))
+                self._kept[self._asked[event["query"]]] = f"{event['epoch']}@{history}"
 
     def _last_words(self) -> str:
         return (self._desk.folder / f"{self.name}.err").read_text(errors="replace")[-500:]

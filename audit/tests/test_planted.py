@@ -114,17 +114,6 @@ def rewritten(epoch: int | None) -> Plant:
     return lambda s: s.desk.append((1, {"event": "rewritten", "query": 1, "epoch": epoch}))
 
 
-def rewritten_on_resuming(place: Place, epoch: int | None, times: int = 1) -> Plant:
-    """The desk resumes after epoch 2. Epoch 1 has trades, so no stop can span it."""
-
-    def plant(story: Story) -> None:
-        restarted(Restart(place))(story)
-        story.clients = dict.fromkeys(story.clients, "command")
-        story.desk += [(360, {"event": "rewritten", "query": 0, "epoch": epoch})] * times
-
-    return plant
-
-
 def heard_at(ms: int) -> Plant:
     """The head of epoch 2, whose trade is acknowledged at 310 ms."""
 
@@ -171,7 +160,6 @@ def move_late(story: Story, ms: int = 5100, backoff_s: int = 0) -> None:
 
 SOUND: dict[str, Plant] = {
     "into a file": restarted(Restart()),
-    "with --after within a stop": rewritten_on_resuming(Place.READER, 1),
     "into a pipe, which repeats the last result": restarted(Restart(Place.PIPE), repeat=1),
     "into a pipe, amid a line": restarted(Restart(Place.READER, torn='{"ev\n')),
     "with its queries in another order": reordered,
@@ -286,11 +274,6 @@ PLANTS: dict[str, tuple[Promise, Plant]] = {
     "a trade given twice by a resume": (Promise.EXACT, census_resets(0)),
     "a rewrite by a restore that lost nothing": (Promise.ONE_HISTORY, rewritten(3)),
     "a rewrite from no known epoch": (Promise.ONE_HISTORY, rewritten(None)),
-    "a rewrite beside a cursor": (Promise.ONE_HISTORY, rewritten_on_resuming(Place.SAME_FILE, 1)),
-    "a reader's trade rewritten": (Promise.ONE_HISTORY, rewritten_on_resuming(Place.READER, 0)),
-    "a reader's future rewritten": (Promise.ONE_HISTORY, rewritten_on_resuming(Place.READER, 3)),
-    "a reader told of no epoch": (Promise.ONE_HISTORY, rewritten_on_resuming(Place.READER, None)),
-    "a reader told twice": (Promise.ONE_HISTORY, rewritten_on_resuming(Place.READER, 1, times=2)),
     "a symbol denied": (Promise.EXACT, never_traded("COPPER")),
     "places mixed up": (Promise.IN_ORDER, skip_when_reordered),
     "a library's row lost": (Promise.KEPT, lose_unheard),

@@ -15,16 +15,17 @@ use crate::websocket::WebSocket;
 
 pub(crate) type Dialing = Pin<Box<dyn Future<Output = io::Result<Box<dyn Pipe>>> + Send>>;
 
+#[derive(Clone)]
 pub(crate) struct Dialer {
     tls: Tls,
-    proxies: Proxies,
+    proxies: Arc<Proxies>,
     /// Relays at whose addresses a web server has answered.
     fronted: HashSet<Arc<str>>,
 }
 
 impl Dialer {
     pub fn new(proxies: Proxies) -> Self {
-        Self { tls: Tls::default(), proxies, fronted: HashSet::new() }
+        Self { tls: Tls::default(), proxies: Arc::new(proxies), fronted: HashSet::new() }
     }
 
     pub fn trust(&mut self, pem: &[u8]) -> Result<(), TrustError> {
@@ -34,7 +35,7 @@ impl Dialer {
 
     /// Whether datagrams may go to a relay. They would pass its proxy by.
     pub fn is_direct(&self, relay: &str) -> bool {
-        matches!(self.proxies, Proxies::None)
+        matches!(*self.proxies, Proxies::None)
             || relay.parse().is_ok_and(|relay| matches!(self.proxies.find(&relay), Ok(None)))
     }
 

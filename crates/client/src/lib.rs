@@ -17,6 +17,7 @@
 //!
 //! Every decision is made by [`tickproof_delivery`]. This crate adds sockets, a clock and randomness.
 
+mod ages;
 mod clock;
 mod connection;
 mod cursor_file;
@@ -38,6 +39,7 @@ use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 use std::time::{Duration, SystemTime};
 
+pub use ages::Ages;
 pub use cursor_file::CursorFile;
 pub use feed_file::{LoadError, load_feed};
 pub use once::{NoReply, Reply};
@@ -50,8 +52,8 @@ use tickproof_delivery::{Action, Subscriber};
 pub use tickproof_delivery::{Choice, Counts, Event, Knowledge, Options, QueryId, Shunned, Start, Stats};
 use tickproof_session::Replays;
 pub use tickproof_session::{
-    AddressError, Cursor, CursorError, First, FirstError, IntervalError, Overlap, Place, RelaysError,
-    check_relay, choose_relays, query_over,
+    AddressError, Cursor, CursorError, First, FirstError, History, IntervalError, Overlap, Place,
+    RelaysError, check_relay, choose_relays, query_over, write_event_json,
 };
 pub use tls::TrustError;
 use tokio::time::{Instant, Sleep};
@@ -108,16 +110,21 @@ impl Client {
     /// A client with other relays or settings. An address is `host:port`, `tls://host:port`, or a `ws://` or
     /// `wss://` URL. Relays are reached through the proxy in `HTTPS_PROXY`, unless `NO_PROXY` names them.
     pub fn with(options: Options) -> Self {
-        Self::through(Proxies::from_environment(), options)
+        Self::through(Dialer::new(Proxies::from_environment()), options)
     }
 
     /// Like [`Self::with`], but it uses no proxy.
     pub fn direct(options: Options) -> Self {
-        Self::through(Proxies::None, options)
+        Self::through(Dialer::new(Proxies::None), options)
     }
 
-    fn through(proxies: Proxies, mut options: Options) -> Self {
-        let dialer = Dialer::new(proxies);
+    /// What makes further clients that use this one's proxies and trust its certificates.
+    pub fn siblings(&self, options: Options) -> impl Fn() -> Self + Send + Sync + use<> {
+        let dialer = self.dialer.clone();
+        move || Self::through(dialer.clone(), options.clone())
+    }
+
+    fn through(dialer: Dialer, mut options: Options) -> Self {
         options.datagrams &=
             options.relays.relays().iter().chain(&options.prefer).any(|it| dialer.is_direct(it));
         Self {
@@ -166,6 +173,17 @@ impl Client {
     /// Whether a result of `epoch`, which was taken earlier, is still fresh.
     pub fn is_fresh(&self, epoch: Epoch) -> bool {
         self.subscriber.is_fresh(epoch, clock::now())
+    }
+
+    /// The same judgement, for tasks that cannot reach the client. Take a new copy whenever the client has been polled.
+    pub fn ages(&self) -> Ages {
+        let taken_at = clock::now();
+        Ages { first: self.subscriber.age(Epoch(0), taken_at), taken_at, epoch_ns: self.feed.epoch_ns }
+    }
+
+    /// Has `ON CHANGE` queries give [`Event::Unchanged`] for every result that says nothing new.
+    pub fn report_every_unchanged(&mut self) {
+        self.replays.reports_every_unchanged = true;
     }
 
     /// The relay in use, those that are shunned, each query's age, and counts of what has happened.

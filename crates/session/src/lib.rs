@@ -3,8 +3,11 @@
 
 mod changes;
 mod cursor;
+mod event_json;
 mod first;
 mod front;
+mod harmless;
+mod history;
 mod interval;
 mod meaning;
 pub mod recording;
@@ -15,8 +18,11 @@ mod zone;
 
 pub use changes::LastChange;
 pub use cursor::{Cursor, CursorError, Overlap, Place};
+pub use event_json::write_event_json;
 pub use first::{First, FirstError};
 pub use front::front_refusal;
+pub use harmless::harmless;
+pub use history::{History, HistoryError};
 pub use interval::{IntervalError, query_over};
 pub use relays::{RelaysError, check_relay, choose_relays};
 pub use replays::Replays;

@@ -18,6 +18,8 @@ pub struct Replays {
     /// The query of the last event, if that was one of their results.
     moved: Option<QueryId>,
     changes: Changes,
+    /// Whether each result that `ON CHANGE` holds back gives an [`Event::Unchanged`].
+    pub reports_every_unchanged: bool,
 }
 
 impl Replays {
@@ -60,7 +62,8 @@ impl Replays {
         loop {
             let (was_full, event) = (!subscriber.wants_bytes(), self.next_event(subscriber, now)?);
             // A driver that has stopped reading looks again only after an event.
-            if let Some(event) = self.changes.sift(event, was_full && subscriber.wants_bytes()) {
+            let must_tell = self.reports_every_unchanged || was_full && subscriber.wants_bytes();
+            if let Some(event) = self.changes.sift(event, must_tell) {
                 return Some(event);
             }
         }

@@ -2,7 +2,7 @@
 
 use std::io::Write;
 
-use tickproof_client::{Answer, Content, Cursor, Epoch, Event, Place, Timeline, Trade};
+use tickproof_client::{Answer, Content, Cursor, Epoch, Event, History, Place, Timeline, Trade};
 use tickproof_json::write_decimal;
 
 use super::{cell, harmless, notice, timestamp};
@@ -48,15 +48,27 @@ pub fn write_result(out: &mut Vec<u8>, query: u32, answer: &Answer, mark: &str) 
         }
     }
     if let Timeline(timeline @ 1..) = answer.mark().timeline() {
-        let end = start + memchr::memchr(b'\n', &out[start..]).expect("a result has a line");
-        out.splice(end..end, format!(" timeline={timeline}").into_bytes());
+        extend_line(out, start, format!(" timeline={timeline}"));
     }
+}
+
+/// Adds a field to the line that starts at `start`.
+fn extend_line(out: &mut Vec<u8>, start: usize, field: String) {
+    let end = start + memchr::memchr(b'\n', &out[start..]).expect("a result has a line");
+    out.splice(end..end, field.into_bytes());
 }
 
 /// Adds to the lines of one `SELECT *` result how many of its trades an earlier run has printed.
 pub fn note_repeated(out: &mut Vec<u8>, repeated: usize) {
     let at = memchr::memmem::find(out, b" added=").expect("the first line counts the trades");
     out.splice(at..at, format!(" repeated={repeated}").into_bytes());
+}
+
+/// Adds to the lines of one result the history that `--after` needs, if its timeline is not enough.
+pub fn note_history(out: &mut Vec<u8>, answer: &Answer) {
+    if let Some(history) = History::of(answer).beyond_timeline() {
+        extend_line(out, 0, format!(" history={history}"));
+    }
 }
 
 /// A result that was printed, as far as a cursor needs it.
@@ -68,12 +80,19 @@ pub struct Printed {
     pub size: u64,
     /// `None` if it is not stated.
     pub timeline: Option<Timeline>,
+    /// Only `--after` gives it. A cursor notes a result's history before the result is printed.
+    #[serde(skip)]
+    pub history: Option<History>,
 }
 
 impl Printed {
     pub fn place_after(&self, cursor: &Cursor) -> Place {
         let place = cursor.place_after_epoch(self.query, self.epoch, self.size);
-        self.timeline.map_or(place, |timeline| place.on(timeline))
+        match self.history.or(self.timeline.map(History::Timeline)) {
+            Some(History::Timeline(timeline)) => place.on(timeline),
+            Some(history) => Place { mark: Some(history.mark(self.epoch)), ..place },
+            None => place,
+        }
     }
 }
 
@@ -107,6 +126,7 @@ pub fn is_torn(line: &str) -> bool {
     let last = line.trim_end().rsplit(' ').next().unwrap_or_default();
     let is_field = |(name, value): (&str, &str)| {
         matches!(name, "symbol" | "kind" | "side" | "ref" | "run")
+            || name == "history" && value.parse::<History>().is_ok()
             || value == "null"
             || value.parse::<f64>().is_ok()
     };
@@ -129,7 +149,7 @@ pub fn read_line(line: &str) -> Option<(Printed, u64, Option<&str>)> {
     };
     let (query, epoch, size) = (query.parse().ok()?, Epoch(epoch.parse().ok()?), size.parse().ok()?);
     let timeline = timeline.map(str::parse).transpose().ok()?.map(Timeline);
-    Some((Printed { query, epoch, size, timeline }, announced.parse().ok()?, run))
+    Some((Printed { query, epoch, size, timeline, history: None }, announced.parse().ok()?, run))
 }
 
 /// Splits off the value of a line's last field, if that field starts with `name`.

@@ -9,7 +9,7 @@ use std::io;
 use jiff::Timestamp;
 pub use screen::Screen;
 use tickproof_client::{Event, Value};
-use tickproof_json::is_harmless;
+pub use tickproof_session::harmless;
 
 /// Prints rows in aligned columns.
 pub fn table<const N: usize>(header: [&str; N], rows: impl Iterator<Item = [String; N]>) -> io::Result<()> {
@@ -22,18 +22,6 @@ pub fn table<const N: usize>(header: [&str; N], rows: impl Iterator<Item = [Stri
         outln!("{}", line.trim_end())?;
     }
     Ok(())
-}
-
-/// Someone else's text, with whatever a terminal would obey written as an escape.
-pub fn harmless(text: &str) -> Cow<'_, str> {
-    if text.chars().all(is_harmless) {
-        return text.into();
-    }
-    let shown = |character: char| match is_harmless(character) {
-        true => character.to_string(),
-        false => character.escape_default().to_string(),
-    };
-    text.chars().map(shown).collect()
 }
 
 /// Any event but a start or a result, changed or not, as a harmless sentence.

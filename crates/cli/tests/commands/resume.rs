@@ -99,7 +99,8 @@ fn plain_lines_come_out_whole_and_once_through_power_cuts() {
     let text = fs::read_to_string(&path).unwrap();
     let lines_of = |text: &str, query: usize| -> Vec<String> {
         let places = text.lines().filter_map(|line| line.split_once(&format!(" query={query} ")));
-        places.map(|(_, rest)| rest.split(" run=").next().unwrap().into()).collect()
+        let results = places.map(|(_, rest)| rest.split(" run=").next().unwrap());
+        results.map(|result| result.split(" history=").next().unwrap().into()).collect()
     };
     let trades = lines_of(&text, 1);
     let windows = Vec::from_iter(trades.chunk_by(|_, next| !next.contains(" size=")));

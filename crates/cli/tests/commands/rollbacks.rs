@@ -14,7 +14,7 @@ const NODES: [Node; 4] = [Node::Exchange(0), Node::Exchange(1), Node::Exchange(2
 const QUERY: &str = "SELECT count FROM trades WHERE symbol = 'TIN' WINDOW 5m";
 
 /// Kills every node, passes `change` each one's data folder and a place for its image, and starts them again.
-fn restart(network: &Network, change: fn(&Path, &Path)) {
+pub fn restart(network: &Network, change: fn(&Path, &Path)) {
     network.kill_together(&NODES).unwrap();
     for home in NODES.map(|node| network.dir().join(network.node(node).name)) {
         change(&home.join("data"), &home.join("image"));
@@ -22,7 +22,14 @@ fn restart(network: &Network, change: fn(&Path, &Path)) {
     NODES.into_iter().for_each(|node| network.restart(node).unwrap());
 }
 
-fn publish(network: &Network, stream: &str, trades: usize) {
+/// For [`restart`]: puts each node's image in the place of its data.
+pub fn roll_back(data: &Path, image: &Path) {
+    fs::remove_dir_all(data).and_then(|()| fs::rename(image, data)).unwrap();
+    // Unlike a copy of the folder, an image of the disk leaves no trace there.
+    fs::write(data.join("raft/birth"), "").ok();
+}
+
+pub fn publish(network: &Network, stream: &str, trades: usize) {
     fs::write(network.dir().join("trades.csv"), format!("symbol,price,qty\n{}", "TIN,1,1\n".repeat(trades)))
         .unwrap();
     network.run(&["publish", "--to", "publisher.toml", "--stream", stream, "trades.csv"]).succeeds();
@@ -46,6 +53,30 @@ fn told(watch: &mut Run, last: u64) -> String {
 }
 
 #[test]
+fn a_reader_that_resumes_within_a_stop_is_told_only_if_that_was_rolled_back() {
+    let network = Network::start(1);
+    let mut running = watch(&network, &[]);
+    publish(&network, "kept", 1);
+    assert_eq!(told(&mut running, 1), "1");
+    restart(&network, |data, image| copy_folder(data, image).unwrap());
+    publish(&network, "lost", 2);
+    assert_eq!(told(&mut running, 3), "1 3");
+    let events = running.killed().events();
+    let in_stop = events.iter().rfind(|event| event["history"].is_string() && event["rows"][0]["count"] == 1);
+    let (epoch, history) = (&in_stop.unwrap()["epoch"], in_stop.unwrap()["history"].as_str().unwrap());
+    let resume =
+        |history, last| told(&mut watch(&network, &["--after", &format!("0={epoch}@{history}")]), last);
+    assert!(["1 3", "3"].contains(&&*resume(history, 3)));
+    assert!(resume("0", 3).starts_with("rewritten"), "the epoch alone cannot tell");
+    let line = network.run(&["watch", "--feed=feed.toml", "--count=1", &format!("--from={epoch}"), QUERY]);
+    assert!(line.succeeds().stdout().contains(&format!(" count=1 history={history}\n")));
+
+    restart(&network, roll_back);
+    publish(&network, "new", 7);
+    assert_eq!(resume(history, 8), "rewritten 1 8");
+}
+
+#[test]
 #[ignore = "long"]
 fn a_rollback_is_told_before_any_result_and_restarts_are_not() {
     let network = Network::start(1);
@@ -66,11 +97,7 @@ fn a_rollback_is_told_before_any_result_and_restarts_are_not() {
     assert!(["1 2 5", "2 5"].contains(&&*resume(5)));
     assert_eq!(told(&mut running, 5), "1 2 5");
 
-    restart(&network, |data, image| {
-        fs::remove_dir_all(data).and_then(|()| fs::rename(image, data)).unwrap();
-        // Unlike a copy of the folder, an image of the disk leaves no trace there.
-        fs::write(data.join("raft/birth"), "").ok();
-    });
+    restart(&network, roll_back);
     publish(&network, "new", 7);
     assert_eq!(told(&mut running, 9), "1 2 5 rewritten 2 9");
     assert_eq!(resume(9), "rewritten 2 9");

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::io;
 use std::time::Duration;
 
-use tickproof_client::{Client, Event, Overlap, QueryId};
+use tickproof_client::{Client, Event, Overlap, QueryId, write_event_json};
 use tokio::time::Instant;
 
 use super::{Args, Taken};
@@ -57,11 +57,8 @@ impl Display {
                 errln!("{}", notice(&event).unwrap_or_default())
             }
             Form::Json { run } => {
-                tickproof_json::write_event(&mut out, &event);
+                write_event_json(&mut out, &event, overlap);
                 out.pop();
-                if let Some(Overlap { repeated, .. }) = overlap {
-                    out.extend(format!(r#","repeated":{repeated}"#).bytes());
-                }
                 if let Some(run) = run.as_ref().filter(|_| is_result) {
                     out.extend(format!(r#","run":"{run}""#).bytes());
                 }
@@ -72,8 +69,11 @@ impl Display {
                 if let Some(Overlap { repeated, .. }) = overlap {
                     lines::note_repeated(&mut out, repeated);
                 }
-                if let Some(run) = run.as_ref().filter(|_| is_result) {
-                    out = lines::with_run(&out, run);
+                match (&event, run) {
+                    // The run's cursor keeps the history.
+                    (Event::Result { .. }, Some(run)) => out = lines::with_run(&out, run),
+                    (Event::Result { answer, .. }, None) => lines::note_history(&mut out, answer),
+                    _ => {}
                 }
             }
         }

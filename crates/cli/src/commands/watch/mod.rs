@@ -16,7 +16,7 @@ use std::task::Poll;
 
 use anyhow::{Context, Result, bail};
 use futures_util::{FutureExt, StreamExt};
-use tickproof_client::{Client, Cursor, Epoch, Event, First, Overlap, RecordFile, Start, Timeline, start_of};
+use tickproof_client::{Client, Cursor, Epoch, Event, First, Overlap, RecordFile, Start, start_of};
 
 use self::bookmark::{Bookmark, Step};
 use self::display::Display;
@@ -47,8 +47,8 @@ pub struct Args {
     /// Give the waiting results to this shell command's standard input, again and again. Exit code 0 acknowledges them
     #[arg(long, value_name = "CMD", value_parser = shell_command)]
     exec: Option<String>,
-    /// The last result that the reader kept of a query, as 0=41, or as 0=41@1 with its timeline. Resumes after it, whatever --cursor or --from says
-    #[arg(long, value_name = "QUERY=EPOCH[@TIMELINE]", value_parser = kept_result)]
+    /// The last result that the reader kept of a query, as 0=41, or as 0=41@1 with its `history` or else its timeline. Resumes after it, whatever --cursor or --from says
+    #[arg(long, value_name = "QUERY=EPOCH[@HISTORY]", value_parser = kept_result)]
     after: Vec<Printed>,
     /// End after this many results of each query
     #[arg(long, value_name = "N")]
@@ -64,14 +64,20 @@ pub struct Args {
 fn kept_result(text: &str) -> Result<Printed, &'static str> {
     let numbers = || {
         let (query, epoch) = text.split_once('=')?;
-        let (epoch, timeline) = match epoch.split_once('@') {
-            Some((epoch, timeline)) => (epoch, Some(Timeline(timeline.parse().ok()?))),
+        let (epoch, history) = match epoch.split_once('@') {
+            Some((epoch, history)) => (epoch, Some(history.parse().ok()?)),
             None => (epoch, None),
         };
-        Some(Printed { query: query.parse().ok()?, epoch: Epoch(epoch.parse().ok()?), size: 0, timeline })
+        Some(Printed {
+            query: query.parse().ok()?,
+            epoch: Epoch(epoch.parse().ok()?),
+            size: 0,
+            timeline: None,
+            history,
+        })
     };
     numbers().ok_or(
-        "expected a query's number, counted from 0, and an epoch, as 0=41, or as 0=41@1 with a timeline",
+        "expected a query's number, counted from 0, and an epoch, as 0=41, or as 0=41@1 with a history or a timeline",
     )
 }
 

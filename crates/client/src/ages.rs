@@ -1,0 +1,38 @@
+//! A copy of a client's bound on exchange time, with which other tasks judge its results.
+
+use std::time::Duration;
+
+use tickproof_core::{Epoch, FRESH_FOR};
+
+use crate::clock;
+
+const FRESH: Duration = Duration::from_nanos(FRESH_FOR.cast_unsigned());
+
+/// How old each epoch is. It cannot learn that the client has dropped its bound, so it proves nothing after 2 s.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Ages {
+    /// The age of epoch 0, if a bound held.
+    pub(crate) first: Option<Duration>,
+    pub(crate) taken_at: Duration,
+    pub(crate) epoch_ns: u64,
+}
+
+impl Ages {
+    /// Itself, or if its client had no bound, that of another client of the same feed.
+    pub fn or_else(self, other: impl FnOnce() -> Self) -> Self {
+        if self.first.is_some() { self } else { other() }
+    }
+
+    /// The longest that `epoch` can have been over by now. Zero proves that it has not ended.
+    pub fn of(&self, epoch: Epoch) -> Option<Duration> {
+        let since = Some(clock::now().saturating_sub(self.taken_at)).filter(|since| *since <= FRESH)?;
+        Some(
+            (self.first? + since).saturating_sub(Duration::from_nanos(epoch.0.saturating_mul(self.epoch_ns))),
+        )
+    }
+
+    /// Whether `epoch` provably ended at most 2 s ago.
+    pub fn is_fresh(&self, epoch: Epoch) -> bool {
+        self.of(epoch).is_some_and(|age| age <= FRESH)
+    }
+}
