@@ -39,6 +39,11 @@ impl Args {
     }
 
     pub fn client(&self, file: &FeedFile, record: bool) -> Result<Client> {
+        Ok(self.clients(file, record)?())
+    }
+
+    /// Checks the flags once, and returns what makes any number of clients.
+    pub fn clients(&self, file: &FeedFile, record: bool) -> Result<impl Fn() -> Client + use<>> {
         let named = Some(&self.relays[..]).filter(|named| !named.is_empty());
         let options = choose_relays(file, named).map_err(|error| match error {
             RelaysError::None => {
@@ -49,13 +54,14 @@ impl Args {
         let prefer = self.prefer.as_deref().map(check_relay).transpose();
         let prefer = prefer.map_err(|error| BadInput(format!("--prefer: {error}")))?;
         let datagrams = !self.no_datagrams;
-        let mut client = Client::with(Options { datagrams, record, prefer, ..options });
+        let options = Options { datagrams, record, prefer, ..options };
+        let mut client = Client::with(options.clone());
         if let Some(path) = &self.tls_ca {
             let trusted =
                 fs::read(path).map_err(bad_input).and_then(|pem| client.trust(&pem).map_err(bad_input));
             trusted.with_context(|| format!("--tls-ca {}", path.display()))?;
         }
-        Ok(client)
+        Ok(client.siblings(options))
     }
 }
 

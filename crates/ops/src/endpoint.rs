@@ -35,31 +35,25 @@ pub struct Endpoint {
     _background: Background,
 }
 
-struct Pages<R> {
+/// `/metrics`, `/healthz` and `/readyz`, for an [`Endpoint`] or for a server that has a listener of its own.
+pub struct Pages {
     registry: Registry,
-    ready: Arc<R>,
+    ready: Arc<dyn Fn() -> Result<(), String> + Send + Sync>,
 }
 
 impl Endpoint {
     /// Listens on `address`. `ready` says whether the node should be given work, or why not.
     pub fn start(
         address: &str,
-        mut registry: Registry,
+        registry: Registry,
         ready: impl Fn() -> Result<(), String> + Send + Sync + 'static,
     ) -> io::Result<Self> {
-        let version = Info::new([("version", env!("CARGO_PKG_VERSION"))]);
-        registry.register("build", "The version of the program, as a label", version);
-        let ready = Arc::new(ready);
-        let checked = ready.clone();
-        crate::gauge(&mut registry, "ready", "1 while /readyz answers 200", move || {
-            u8::from(checked().is_ok()).into()
-        });
         let listener = std::net::TcpListener::bind(address)?;
         listener.set_nonblocking(true)?;
         let address = listener.local_addr()?;
         let background = Background::start("metrics")?;
         let entered = background.handle().enter();
-        tokio::spawn(accept(TcpListener::from_std(listener)?, Arc::new(Pages { registry, ready })));
+        tokio::spawn(accept(TcpListener::from_std(listener)?, Arc::new(Pages::new(registry, ready))));
         drop(entered);
         Ok(Self { address, _background: background })
     }
@@ -70,10 +64,7 @@ impl Endpoint {
     }
 }
 
-async fn accept<R>(listener: TcpListener, pages: Arc<Pages<R>>)
-where
-    R: Fn() -> Result<(), String> + Send + Sync + 'static,
-{
+async fn accept(listener: TcpListener, pages: Arc<Pages>) {
     let places = Arc::new(Semaphore::new(MAX_CONNECTIONS));
     while let Ok(place) = places.clone().acquire_owned().await {
         let Ok((socket, _)) = listener.accept().await else {
@@ -93,8 +84,24 @@ where
     }
 }
 
-impl<R: Fn() -> Result<(), String>> Pages<R> {
-    fn get(&self, path: &str) -> Response<String> {
+impl Pages {
+    /// `ready` says whether the node should be given work, or why not.
+    pub fn new(
+        mut registry: Registry,
+        ready: impl Fn() -> Result<(), String> + Send + Sync + 'static,
+    ) -> Self {
+        let version = Info::new([("version", env!("CARGO_PKG_VERSION"))]);
+        registry.register("build", "The version of the program, as a label", version);
+        let ready = Arc::new(ready);
+        let checked = ready.clone();
+        crate::gauge(&mut registry, "ready", "1 while /readyz answers 200", move || {
+            u8::from(checked().is_ok()).into()
+        });
+        Self { registry, ready }
+    }
+
+    /// The page at `path`, or status 404.
+    pub fn get(&self, path: &str) -> Response<String> {
         let (status, kind, body) = match path {
             "/metrics" => {
                 let mut text = String::new();

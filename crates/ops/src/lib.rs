@@ -5,6 +5,6 @@ mod endpoint;
 mod readings;
 
 pub use background::Background;
-pub use endpoint::Endpoint;
+pub use endpoint::{Endpoint, Pages};
 pub use prometheus_client::registry::Registry;
 pub use readings::{counter, gauge, gauges};

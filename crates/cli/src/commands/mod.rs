@@ -20,6 +20,7 @@ mod relay;
 mod relays;
 mod restore;
 mod salvage;
+mod serve;
 mod status;
 mod symbols;
 mod up;
@@ -53,6 +54,7 @@ commands! {
     Watch => watch,
     Query => query,
     Symbols => symbols,
+    Serve => serve,
     Verify => verify,
     Generate => generate,
     Bench => bench,

@@ -30,6 +30,7 @@ mod resume;
 mod rollbacks;
 mod routes;
 mod secrets;
+mod serve;
 mod sites;
 mod status;
 mod swarm;

@@ -1,0 +1,126 @@
+//! `/query`, health, and what is refused.
+
+use std::fs;
+
+use rustix::process::Signal;
+use serde_json::Value;
+use tickproof_lab::cluster::Node;
+
+use super::rig::{Server, target};
+use crate::support::{Network, wait_until};
+
+const COUNT: &str = "SELECT count FROM trades WINDOW 1h";
+
+#[test]
+fn a_query_gives_json_or_csv_and_nothing_once_results_are_stale() {
+    let network = Network::start(1);
+    let trades = "symbol,price,qty,side,ref\nTIN,-1.5,2,buy,=1+1\nTIN,3,1,,\n\"A,\"\"B\",7,1,sell,r\n";
+    fs::write(network.dir().join("trades.csv"), trades).unwrap();
+    network.run(&["publish", "--to", "publisher.toml", "trades.csv"]).succeeds();
+    let server = Server::start(&network, &[]);
+    let json = |target: &str| serde_json::from_str::<Value>(&server.get_ok(target)).unwrap();
+    let csv = |query| {
+        let text = server.get_ok(&(target("/query", query) + "&format=csv"));
+        assert!(text.lines().next().unwrap().ends_with(",epoch,end_ns,fresh"));
+        assert!(text.lines().skip(1).all(|line| line.ends_with(",true")));
+        Vec::from_iter(text.lines().map(|line| line.rsplitn(4, ',').last().unwrap().to_owned()))
+    };
+    assert_eq!(
+        csv("SELECT symbol, vwap FROM trades GROUP BY symbol WINDOW 1h"),
+        ["symbol,vwap", "\"A,\"\"B\",7", "TIN,0"]
+    );
+    assert_eq!(csv("SELECT vwap, symbol FROM trades GROUP BY symbol WINDOW 1h")[2], "0,TIN");
+    assert_eq!(csv("SELECT count, low FROM trades WHERE price > 9 WINDOW 1h"), ["count,low", "0,"]);
+    assert_eq!(csv("SELECT symbol FROM trades WHERE price > 9 GROUP BY symbol WINDOW 1h"), ["symbol"]);
+    // The reader has the subscription move on from its whole window.
+    let mut reader = server.watch("SELECT * FROM trades WINDOW 1h");
+    _ = (reader.result(), reader.result());
+    let listed = csv("SELECT * FROM trades WINDOW 1h");
+    assert_eq!((listed.len(), &*listed[0]), (4, "seq,time_ns,symbol,price,qty,side,kind,ref"));
+    assert!(listed[1].ends_with(",TIN,-1.5,2,buy,regular,\"'=1+1\""), "{listed:?}");
+
+    let newest = json(&target("/query", COUNT));
+    assert!(newest["fresh"] == true && newest["rows"][0]["count"] == 3 && newest["text"] == COUNT);
+    let [start, end] = ["start_ns", "end_ns"].map(|name| newest[name].as_str().unwrap());
+    let fixed = json(&format!("{}&start={start}&end={end}", target("/query", "SELECT count FROM trades")));
+    assert_eq!((&fixed["rows"], &fixed["epoch"]), (&newest["rows"], &newest["epoch"]));
+    let during = fixed["text"].as_str().unwrap();
+    server.watch(during).expect(200, r#""rows":[{"count":3}]"#);
+    server.resume(during, &fixed["epoch"].to_string()).expect(204, "");
+    let bars = target("/query", "SELECT count FROM trades WINDOW 4s EVERY 4s ALIGNED");
+    wait_until("the newest bar is no longer fresh", || json(&bars)["fresh"] == false);
+
+    network.pause(Node::Relay(0)).unwrap();
+    reader.until(|event| event["event"] == "stale");
+    for target in ["/readyz", &target("/query", COUNT), &bars] {
+        wait_until("nothing is fresh", || server.get(target).status == 503);
+    }
+    server.get("/healthz").expect(200, "alive");
+    network.resume(Node::Relay(0)).unwrap();
+    assert_eq!(json(&target("/query", COUNT))["fresh"], true);
+    server.run.signal(Signal::TERM);
+    server.run.succeeds();
+}
+
+#[test]
+fn strangers_mistakes_and_requests_past_a_limit_are_refused() {
+    let network = Network::start(1);
+    let flags = [
+        "--allow-host=ticks.example",
+        "--allow-origin=https://Desk.example:443",
+        "--max-readers=3",
+        "--max-subscriptions=2",
+    ];
+    let (usual, server) = (Server::start(&network, &[]), Server::start(&network, &flags));
+    for (headers, statuses) in [
+        (&["Host: 127.0.0.1:1"][..], [200, 200]),
+        (&["Host: [::1]:1", "Sec-Fetch-Site: none"], [200, 200]),
+        (&["Host: Ticks.example:80"], [403, 200]),
+        (&["Host: localhost.other.example"], [403, 403]),
+        (&["Accept: */*"], [403, 403]),
+        (&["Host: localhost", "Origin: https://desk.example"], [403, 200]),
+        (&["Host: localhost", "Origin: https://desk.example.other.example"], [403, 403]),
+        (&["Host: localhost", "Origin: null"], [403, 403]),
+        (&["Host: localhost", "Sec-Fetch-Site: cross-site"], [403, 403]),
+    ] {
+        assert_eq!(
+            [&usual, &server].map(|it| it.ask("GET", "/metrics", headers).status),
+            statuses,
+            "{headers:?}"
+        );
+    }
+    let page = ["Host: localhost", "Origin: https://desk.example"];
+    usual.ask("GET", &target("/watch", COUNT), &page).expect(403, "--allow-origin");
+    let head = server.ask("OPTIONS", "/watch", &page).head;
+    assert!(
+        ["allow-origin: https://desk.example\r", "last-event-id", "no-store"]
+            .iter()
+            .all(|it| head.contains(it))
+    );
+    network.run(&["serve", "--feed=feed.toml", "--allow-origin=*"]).refuses("expected one origin");
+
+    for (target, reason) in [
+        ("/query".into(), "give the query as q"),
+        (target("/query", "SELECT vwop FROM trades WINDOW 1s"), "vwop"),
+        (target("/watch", "SELECT count FROM trades WINDOW 150ms"), "epoch"),
+        (target("/watch", &format!("{COUNT}{}", " ".repeat(16 << 10))), "query"),
+        (target("/query", COUNT) + "&fromat=csv", "unknown parameter"),
+        (target("/query", COUNT) + "&format=xml", "json or csv"),
+        (target("/query", COUNT) + "&q=", "twice"),
+        (target("/watch", COUNT) + "&from=noon", "from: "),
+        (target("/watch", COUNT) + "&after=41@0-1", "whole id"),
+    ] {
+        usual.get(&target).expect(400, reason);
+    }
+    usual.ask("POST", "/query", &["Host: localhost"]).expect(405, "GET");
+    usual.get("/").expect(404, "/watch");
+    usual.resume(COUNT, "99999999").expect(200, "not from this feed");
+
+    let mut readers = vec![server.watch(COUNT), server.watch("SELECT volume FROM trades WINDOW 1h")];
+    server.watch("SELECT low FROM trades WINDOW 1h").expect(503, "--max-subscriptions");
+    readers[0].result();
+    readers.push(server.resume(COUNT, &readers[0].last_id));
+    server.watch(COUNT).expect(503, "--max-readers");
+    readers.iter_mut().for_each(|reader| _ = reader.result());
+    assert_eq!(server.metric("unavailable_total"), 2);
+}

@@ -1,0 +1,130 @@
+//! A running `serve`, and readers that know only HTTP.
+
+use std::io::{BufRead, BufReader, Read, Write};
+use std::net::TcpStream;
+use std::time::Duration;
+
+use serde_json::Value;
+
+use crate::support::{Network, Run, wait_until};
+
+pub struct Server {
+    pub run: Run,
+    pub address: String,
+}
+
+/// A response whose body is read only on demand.
+pub struct Reply {
+    pub status: u16,
+    pub head: String,
+    body: BufReader<TcpStream>,
+    /// The server-sent events so far, and the last id among them.
+    pub events: Vec<Value>,
+    pub last_id: String,
+}
+
+/// The target of a request for `query`. More parameters may be appended.
+pub fn target(path: &str, query: &str) -> String {
+    format!("{path}?q={}", String::from_iter(query.bytes().map(|byte| format!("%{byte:02x}"))))
+}
+
+impl Server {
+    pub fn start(network: &Network, flags: &[&str]) -> Self {
+        let run = network.run(&[&["serve", "--feed=feed.toml", "--listen=127.0.0.1:0"], flags].concat());
+        let address = || Some(run.stderr().split_once("serving address=")?.1.lines().next()?.to_owned());
+        wait_until("it listens", || address().is_some());
+        let server = Self { address: address().unwrap(), run };
+        server.get_ok("/readyz");
+        server
+    }
+
+    /// HTTP/1.0 has no chunks to take apart.
+    pub fn ask(&self, method: &str, target: &str, headers: &[&str]) -> Reply {
+        let mut socket = TcpStream::connect(&self.address).unwrap();
+        socket.set_read_timeout(Some(Duration::from_secs(120))).unwrap();
+        socket
+            .write_all(format!("{method} {target} HTTP/1.0\r\n{}\r\n\r\n", headers.join("\r\n")).as_bytes())
+            .unwrap();
+        let (mut body, mut head) = (BufReader::new(socket), String::new());
+        while body.read_line(&mut head).unwrap() > 2 {}
+        let status = head.split(' ').nth(1).unwrap().parse().unwrap();
+        Reply { status, head, body, events: Vec::new(), last_id: String::new() }
+    }
+
+    pub fn get(&self, target: &str) -> Reply {
+        self.ask("GET", target, &["Host: localhost"])
+    }
+
+    /// The body, once the status is not 503, which a starved machine can cause.
+    #[track_caller]
+    pub fn get_ok(&self, target: &str) -> String {
+        let mut reply = None;
+        wait_until("it is available", || reply.insert(self.get(target)).status != 503);
+        reply.unwrap().expect(200, "")
+    }
+
+    pub fn watch(&self, query: &str) -> Reply {
+        self.get(&target("/watch", query))
+    }
+
+    pub fn resume(&self, query: &str, id: &str) -> Reply {
+        self.ask("GET", &target("/watch", query), &["Host: localhost", &format!("Last-Event-ID: {id}")])
+    }
+
+    pub fn metric(&self, name: &str) -> u64 {
+        let text = self.get_ok("/metrics");
+        text.lines()
+            .find_map(|line| line.strip_prefix(&format!("tickproof_serve_{name} ")))
+            .unwrap()
+            .parse::<f64>()
+            .unwrap() as u64
+    }
+
+    #[track_caller]
+    pub fn wait_for(&self, metric: &str, value: u64) {
+        wait_until(metric, || self.metric(metric) == value);
+    }
+}
+
+impl Reply {
+    /// Returns the body, which must contain `part`.
+    #[track_caller]
+    pub fn expect(mut self, status: u16, part: &str) -> String {
+        let mut text = String::new();
+        assert_eq!(self.status, status, "{}", String::from_utf8_lossy(self.body.buffer()));
+        self.body.read_to_string(&mut text).unwrap();
+        assert!(text.contains(part), "{text}");
+        text
+    }
+
+    /// Reads up to an event that is `wanted`.
+    #[track_caller]
+    pub fn until(&mut self, mut wanted: impl FnMut(&Value) -> bool) -> Value {
+        wait_until("an event comes", || {
+            loop {
+                let mut line = String::new();
+                assert!(self.body.read_line(&mut line).unwrap() > 0, "the stream ended: {}", self.head);
+                if let Some(id) = line.strip_prefix("id: ") {
+                    self.last_id = id.trim().into();
+                } else if let Some(data) = line.strip_prefix("data: ") {
+                    self.events.push(serde_json::from_str(data).unwrap());
+                    if wanted(self.events.last().unwrap()) {
+                        return true;
+                    }
+                } else if self.body.buffer().is_empty() {
+                    return false;
+                }
+            }
+        });
+        self.events.last().unwrap().clone()
+    }
+
+    #[track_caller]
+    pub fn result(&mut self) -> Value {
+        self.until(|event| event["event"] == "result")
+    }
+
+    pub fn count(&self, kind: &str) -> usize {
+        self.events.iter().filter(|event| event["event"] == kind).count()
+    }
+}

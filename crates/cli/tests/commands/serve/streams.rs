@@ -1,0 +1,215 @@
+//! `/watch`: sharing, resuming and slow readers.
+
+use std::collections::VecDeque;
+use std::process::Command;
+
+use serde_json::Value;
+use tickproof_disk::copy_folder;
+
+use super::rig::{Reply, Server, target};
+use crate::rollbacks::{publish, restart, roll_back};
+use crate::support::{Ledger, Network, QUERIES, Run, results, skip};
+
+const COUNT: &str = "SELECT count FROM trades WINDOW 1h";
+
+fn epoch(event: &Value) -> u64 {
+    event["epoch"].as_u64().unwrap_or(0)
+}
+
+fn has_count(count: u64) -> impl Fn(&Value) -> bool {
+    move |event| event["rows"][0]["count"] == count
+}
+
+/// One reader's results as those of query `number`, with each later `reset` turned into the change that it stands for.
+fn as_one_run(number: usize, events: &[Value]) -> Vec<Value> {
+    let (mut window, mut run) = (VecDeque::new(), Vec::new());
+    for mut result in results(events, 0).into_iter().cloned() {
+        result["query"] = number.into();
+        if let Some(repeated) = result["repeated"].as_u64().map(|count| count as usize) {
+            let expired = window.len() - repeated;
+            assert!(
+                result["added"]
+                    .as_array_mut()
+                    .unwrap()
+                    .drain(..repeated)
+                    .eq(window.range(expired..).cloned())
+            );
+            (result["reset"], result["expired"]) = (false.into(), expired.into());
+        }
+        window.drain(..result["expired"].as_u64().unwrap_or(0) as usize);
+        window.extend(result["added"].as_array().into_iter().flatten().cloned());
+        run.push(result);
+    }
+    run
+}
+
+#[test]
+fn readers_that_join_late_and_resume_anywhere_get_each_exact_result_once_from_shared_subscriptions() {
+    let network = Network::start(1);
+    let ledger = Ledger::new(network.dir(), 20_000);
+    let publisher = ledger.publish(&["--rate", "400", "trades.csv"]);
+    ledger.wait_for_more();
+    let read = |desk: &mut [Reply; 4], count| {
+        desk.iter_mut().for_each(|reply| (0..count).for_each(|_| _ = reply.result()))
+    };
+    let resume = |desk: &mut [Reply; 4], server: &Server| {
+        for (reply, query) in desk.iter_mut().zip(QUERIES) {
+            reply.events = std::mem::replace(reply, server.resume(query, &reply.last_id)).events;
+        }
+        read(desk, 2);
+    };
+    let first = Server::start(&network, &[]);
+    let mut early = QUERIES.map(|query| first.watch(query));
+    read(&mut early, 6);
+    let mut late =
+        QUERIES.map(|query| first.watch(&query.replace("SELECT", " select ").replace("1h", "60m")));
+    read(&mut late, 2);
+    first.wait_for("subscriptions", 4);
+    resume(&mut early, &first);
+
+    first.run.killed();
+    let second = Server::start(&network, &[]);
+    let mut desks = [late, early];
+    desks.iter_mut().for_each(|desk| resume(desk, &second));
+    desks.iter_mut().flatten().for_each(|reply| _ = reply.until(|event| event["fresh"] == true));
+    second.wait_for("subscriptions", 4);
+    assert_eq!(second.metric("readers"), 8);
+    let from_genesis = QUERIES.map(|query| second.get(&(target("/watch", query) + "&from=0")));
+
+    publisher.killed();
+    ledger.publish(&["--resume", "trades.csv"]).succeeds();
+    let last = epoch(ledger.acks().last().unwrap());
+    for mut desk in desks.into_iter().chain([from_genesis]) {
+        desk.iter_mut()
+            .for_each(|reply| _ = reply.until(|event| epoch(event) > last + 5 && event["fresh"] == true));
+        assert!(desk.iter().all(|reply| reply.count("rewritten") == 0 && reply.count("caught_up") > 0));
+        ledger.check(&Vec::from_iter(
+            desk.iter().enumerate().flat_map(|(at, reply)| as_one_run(at, &reply.events)),
+        ));
+    }
+    second.wait_for("readers", 0);
+    second.wait_for("subscriptions", 0);
+}
+
+#[test]
+fn a_reader_that_stops_holds_up_nobody_misses_nothing_and_is_given_nothing_old_as_fresh() {
+    const TAPE: &str = "SELECT * FROM trades WINDOW 300ms";
+    const TRADES: u64 = 80_000;
+    let network = Network::start(1);
+    let server = Server::start(&network, &[]);
+    let [mut slow, mut quick] = [TAPE; 2].map(|query| server.watch(query));
+    _ = (slow.result(), quick.result());
+    let _publisher = Ledger::new(network.dir(), TRADES as usize).publish(&["--rate", "20000", "trades.csv"]);
+    let last = epoch(&quick.until(|event| {
+        event["added"].as_array().and_then(|it| it.last()).is_some_and(|it| it["seq"] == TRADES)
+    }));
+    let end = epoch(&quick.until(|event| epoch(event) > last + 21));
+
+    slow.until(|event| epoch(event) > end && event["fresh"] == true);
+    assert!(slow.count("stale") > 0);
+    assert!(
+        slow.events.iter().any(|event| event["repeated"].is_u64()),
+        "the server kept the reader's backlog"
+    );
+    let run = as_one_run(0, &slow.events);
+    assert!(run.windows(2).all(|pair| epoch(&pair[0]) + 1 == epoch(&pair[1])));
+    let trades =
+        run.iter().flat_map(|result| result["added"].as_array().unwrap().iter().map(move |it| (it, result)));
+    assert!(trades.clone().map(|(trade, _)| trade["seq"].as_u64().unwrap()).eq(1..=TRADES));
+    // The first few were in the connection when the reader stopped.
+    assert!(trades.skip(TRADES as usize / 2).all(|(_, result)| result["fresh"] == false));
+    server.wait_for("subscriptions", 1);
+}
+
+#[test]
+fn readers_of_changes_share_a_subscription_and_their_ids_keep_up() {
+    let (network, query) = (Network::start(1), &format!("{COUNT} ON CHANGE"));
+    let server = Server::start(&network, &[]);
+    let mut early = server.watch(query);
+    let first = epoch(&early.result());
+    let reminded = epoch(&early.until(|event| event["event"] == "unchanged" && epoch(event) > first + 30));
+    assert_eq!(early.last_id, reminded.to_string());
+    let mut late = server.watch(query);
+    assert!(epoch(&late.result()) >= reminded);
+    server.wait_for("subscriptions", 1);
+    publish(&network, "one", 1);
+    for mut reader in [early, late] {
+        reader.until(has_count(1));
+        assert_eq!(reader.count("result"), 2);
+    }
+}
+
+#[test]
+fn a_new_reader_of_a_long_step_keeps_to_the_first_readers_rhythm() {
+    let (network, query) = (Network::start(1), &format!("{COUNT} EVERY 1h"));
+    let server = Server::start(&network, &[]);
+    let mut early = server.watch(query);
+    let first = epoch(&early.result());
+    server.watch(COUNT).until(|event| epoch(event) > first + 30);
+    assert!(server.get_ok(&target("/query", query)).contains(r#""fresh":true"#));
+    let late = server.watch(query).result();
+    assert_eq!((epoch(&late), &late["fresh"]), (first, &false.into()));
+}
+
+#[test]
+fn an_id_tells_a_new_server_of_a_rollback_and_never_of_a_plain_restart() {
+    let network = Network::start(1);
+    let rewrites = |id: &str, count| {
+        let server = Server::start(&network, &[]);
+        // Its log has the same epochs, of the present history.
+        let mut other = server.get(&(target("/watch", COUNT) + "&from=0"));
+        other.until(has_count(count));
+        let [shared, alone] = [server, Server::start(&network, &[])].map(|server| {
+            let mut reader = server.resume(COUNT, id);
+            assert_eq!((epoch(&reader.result()) - 1).to_string(), id.split('@').next().unwrap());
+            let before_any_result = reader.count("rewritten");
+            reader.until(has_count(count));
+            assert_eq!((reader.count("rewritten"), reader.count("rejected")), (before_any_result, 0));
+            before_any_result
+        });
+        assert_eq!(shared, alone);
+        alone
+    };
+    let server = Server::start(&network, &[]);
+    let mut running = server.watch(COUNT);
+    publish(&network, "kept", 1);
+    running.until(has_count(1));
+    let kept = running.last_id.clone();
+    restart(&network, |data, image| copy_folder(data, image).unwrap());
+    running.until(|event| event["history"].is_string());
+    running.result();
+    let mut in_stop = running.last_id.clone();
+    publish(&network, "lost", 2);
+    while running.result()["history"].is_string() {
+        in_stop = running.last_id.clone();
+    }
+    running.until(has_count(3));
+    let lost = running.last_id.clone();
+    assert_eq!([&kept, &in_stop, &lost].map(|id| rewrites(id, 3)), [0, 0, 0]);
+
+    restart(&network, roll_back);
+    publish(&network, "new", 7);
+    running.until(has_count(8));
+    assert_eq!(running.count("rewritten"), 1);
+    assert_eq!([&kept, &in_stop, &lost].map(|id| rewrites(id, 8)), [0, 1, 1]);
+}
+
+#[test]
+fn the_java_example_reads_on_through_a_restart_of_the_server() {
+    if Command::new("javac").arg("-version").output().is_err() {
+        return skip("no JDK is installed");
+    }
+    let network = Network::start(1);
+    let Server { run, address } = Server::start(&network, &[]);
+    let example = concat!(env!("CARGO_MANIFEST_DIR"), "/../serve/examples/Watch.java");
+    assert!(
+        include_str!("../../../../../docs/serve.md").contains(&std::fs::read_to_string(example).unwrap())
+    );
+    let mut java = Run::start(Command::new("java").args([example, &format!("http://{address}"), COUNT]));
+    java.wait_for_event("a first result", has_count(0));
+    run.killed();
+    publish(&network, "meanwhile", 3);
+    let _again = network.run(&["serve", "--feed=feed.toml", "--listen", &address]);
+    java.wait_for_event("the new trades", has_count(3));
+    assert!(results(&java.events(), 0).windows(2).all(|pair| epoch(pair[0]) + 1 == epoch(pair[1])));
+}

@@ -1,0 +1,62 @@
+//! Results as CSV.
+
+use tickproof_client::{Answer, Content, Trade, Value};
+use tickproof_json::{is_harmless, write_decimal, write_integer};
+use tickproof_session::harmless;
+
+const TRADE_COLUMNS: [&str; 8] = ["seq", "time_ns", "symbol", "price", "qty", "side", "kind", "ref"];
+
+/// Appends a line for each row or trade of a whole result, after the header if `out` is empty.
+pub(crate) fn write(out: &mut Vec<u8>, answer: &Answer, fresh: bool) {
+    const HEADER_END: &str = "epoch,end_ns,fresh\n";
+    let end = format!("{},{},{fresh}\n", answer.epoch(), answer.end_ns());
+    match answer.content() {
+        Content::Rows(rows) => {
+            if out.is_empty() {
+                write_line(out, rows.columns().iter().map(|column| Value::Symbol(column.name())), HEADER_END);
+            }
+            rows.iter().for_each(|row| write_line(out, row.values().map(|(_, value)| value), &end));
+        }
+        Content::Trades(change) => {
+            if out.is_empty() {
+                write_line(out, TRADE_COLUMNS.map(Value::Symbol), HEADER_END);
+            }
+            change.added.iter().for_each(|trade| write_line(out, cells(trade), &end));
+        }
+    }
+}
+
+fn cells(trade: &Trade) -> [Value<'_>; TRADE_COLUMNS.len()] {
+    [
+        Value::Count(trade.seq.0),
+        Value::Count(trade.time_ns),
+        Value::Symbol(&trade.symbol),
+        Value::Decimal(trade.price.into()),
+        Value::Decimal(trade.qty.into()),
+        trade.side.name().map_or(Value::Null, Value::Symbol),
+        Value::Symbol(trade.kind.name()),
+        Value::Symbol(&trade.reference),
+    ]
+}
+
+fn write_line<'a>(out: &mut Vec<u8>, cells: impl IntoIterator<Item = Value<'a>>, end: &str) {
+    for cell in cells {
+        match cell {
+            Value::Null => {}
+            Value::Symbol(text) => write_text(out, text),
+            Value::Count(count) => write_integer(out, count),
+            Value::Decimal(decimal) => write_decimal(out, decimal),
+        }
+        out.push(b',');
+    }
+    out.extend_from_slice(end.as_bytes());
+}
+
+/// A publisher chooses symbols and references, and neither a spreadsheet nor a terminal may obey them.
+fn write_text(out: &mut Vec<u8>, text: &str) {
+    let guard = if text.trim_start().starts_with(['=', '+', '-', '@']) { "'" } else { "" };
+    if guard.is_empty() && text.chars().all(|it| is_harmless(it) && !matches!(it, ',' | ';' | '"')) {
+        return out.extend_from_slice(text.as_bytes());
+    }
+    out.extend(format!("\"{guard}{}\"", harmless(text).replace('"', "\"\"")).bytes());
+}

@@ -1,0 +1,120 @@
+//! One `/watch` stream.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+
+use bytes::Bytes;
+use tickproof_client::{Ages, Epoch, Event, QueryId};
+use tokio::sync::OwnedSemaphorePermit;
+
+use crate::failure::Failure;
+use crate::hub::Hub;
+use crate::log::{End, Entry, Kind};
+use crate::place::Place;
+use crate::subscription::Tap;
+use crate::topic::Topic;
+
+/// Opens each stream: how many milliseconds a browser waits before it connects again.
+const RETRY: &[u8] = b"retry: 1000\n\n";
+const QUERY: QueryId = QueryId(0);
+
+/// It holds no backlog, and takes an event only when its connection has room, so that is when freshness is judged.
+pub(crate) struct Reader {
+    hub: Arc<Hub>,
+    topic: Arc<Topic>,
+    place: Place,
+    tap: Tap,
+    /// The texts for the last entry.
+    waiting: VecDeque<Bytes>,
+    told: Told,
+    /// Whether it started in the past, and is still owed `caught_up`.
+    is_behind: bool,
+    /// Heartbeats since the last event that it was sent.
+    quiet_beats: u32,
+    _seat: OwnedSemaphorePermit,
+}
+
+/// What a reader has last been told of its query's freshness.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Told {
+    Nothing,
+    Fresh,
+    Stale,
+}
+
+/// A new reader starts with a subscription's last result, unless the one after that is late.
+fn is_newest(topic: &Topic, ages: &Ages, epoch: Epoch) -> bool {
+    topic.timetable.after(epoch).is_some_and(|next| ages.is_fresh(next))
+}
+
+impl Reader {
+    pub fn new(hub: Arc<Hub>, topic: Arc<Topic>, place: Place) -> Result<Self, Failure> {
+        Ok(Self {
+            _seat: hub.readers.take()?,
+            tap: hub.tap(&topic, place, is_newest)?,
+            waiting: [Bytes::from_static(RETRY)].into(),
+            told: Told::Nothing,
+            is_behind: place != Place::Newest && !topic.is_fixed(),
+            quiet_beats: 0,
+            hub,
+            topic,
+            place,
+        })
+    }
+
+    /// The next server-sent event, or `None` at the stream's end.
+    pub async fn next(&mut self) -> Option<Bytes> {
+        loop {
+            if let Some(text) = self.waiting.pop_front() {
+                self.hub.counts.sent_bytes.fetch_add(text.len() as u64, Relaxed);
+                return Some(text);
+            }
+            match self.tap.next().await {
+                Ok(entry) => self.take(&entry),
+                // If the server is full, the reader learns that when it connects again.
+                Err(End::Closed) => self.tap = self.hub.tap(&self.topic, self.place, is_newest).ok()?,
+                Err(End::Complete | End::Refused(_)) => return None,
+            }
+        }
+    }
+
+    fn take(&mut self, entry: &Entry) {
+        let ages = self.tap.log.borrow().ages;
+        let fresh = entry.kind.id().is_some_and(|id| ages.is_fresh(id.epoch));
+        self.place = entry.kind.id().map_or(self.place, Place::After);
+        let has_aged = entry.kind.id().is_some() && !fresh && self.told == Told::Fresh;
+        if has_aged || entry.kind == Kind::Stale && self.told != Told::Stale {
+            self.told = Told::Stale;
+            self.tell(Event::Stale { query: QUERY });
+        }
+        match entry.kind {
+            Kind::Result(_) | Kind::Notice => self.send(entry, fresh),
+            // It ends staleness, or keeps a quiet reader's id from growing old.
+            Kind::Unchanged(_) if fresh && self.told != Told::Fresh || self.quiet_beats > 1 => {
+                self.send(entry, fresh)
+            }
+            Kind::Unchanged(_) | Kind::Stale => {}
+            Kind::Heartbeat => {
+                self.waiting.extend((self.quiet_beats > 0).then(|| entry.text(false)));
+                self.quiet_beats += 1;
+            }
+        }
+        if self.is_behind && self.topic.due(self.place).is_some_and(|due| ages.is_fresh(due)) {
+            self.is_behind = false;
+            self.tell(Event::CaughtUp { query: QUERY });
+        }
+    }
+
+    fn tell(&mut self, mut notice: Event) {
+        self.send(&Entry::new(&mut notice, None), false);
+    }
+
+    fn send(&mut self, entry: &Entry, fresh: bool) {
+        self.waiting.push_back(entry.text(fresh));
+        self.quiet_beats = 0;
+        if fresh {
+            self.told = Told::Fresh;
+        }
+    }
+}

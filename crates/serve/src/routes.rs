@@ -1,0 +1,152 @@
+//! Turns each request into its response.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+
+use bytes::Bytes;
+use http_body_util::combinators::UnsyncBoxBody;
+use http_body_util::{BodyExt, Full, StreamBody};
+use hyper::body::Frame;
+use hyper::header::{self, HeaderName, HeaderValue};
+use hyper::http::request::Parts;
+use hyper::{Method, StatusCode};
+use tickproof_client::{query_over, start_of};
+use tickproof_ops::Pages;
+use tickproof_session::harmless;
+
+use crate::failure::Failure;
+use crate::hub::Hub;
+use crate::once::{self, Format};
+use crate::parameters::Parameters;
+use crate::place::Place;
+use crate::reader::Reader;
+use crate::topic::Topic;
+use crate::{Guard, metrics};
+
+type Response = hyper::Response<UnsyncBoxBody<Bytes, Infallible>>;
+
+const PLAIN: &str = "text/plain; charset=utf-8";
+
+pub(crate) struct Routes {
+    hub: Arc<Hub>,
+    guard: Guard,
+    pages: Pages,
+}
+
+impl Routes {
+    pub fn new(hub: Arc<Hub>, guard: Guard) -> Self {
+        let probed = hub.clone();
+        Self { pages: Pages::new(metrics::registry(&hub), move || probed.probe.check()), hub, guard }
+    }
+
+    pub async fn answer(&self, request: Parts) -> Response {
+        self.hub.counts.requests.fetch_add(1, Relaxed);
+        let (origin, outcome) = match self.guard.check(&request.headers) {
+            Ok(origin) => (origin, self.route(&request).await),
+            Err(failure) => (None, Err(failure)),
+        };
+        let mut response = outcome.unwrap_or_else(|failure| self.explain(failure));
+        response.headers_mut().extend(origin.map(|origin| (header::ACCESS_CONTROL_ALLOW_ORIGIN, origin)));
+        // A cache would show an old result as fresh.
+        with(response, [(header::CACHE_CONTROL, "no-store"), (header::X_CONTENT_TYPE_OPTIONS, "nosniff")])
+    }
+
+    async fn route(&self, request: &Parts) -> Result<Response, Failure> {
+        if request.method == Method::OPTIONS {
+            return Ok(with(
+                empty(),
+                [(header::ACCESS_CONTROL_ALLOW_HEADERS, "last-event-id, cache-control")],
+            ));
+        } else if request.method != Method::GET && request.method != Method::HEAD {
+            return Err(Failure(StatusCode::METHOD_NOT_ALLOWED, "use GET; with curl, that is --get".into()));
+        }
+        match request.uri.path() {
+            "/query" => self.query(request).await,
+            "/watch" => self.watch(request),
+            path @ ("/metrics" | "/healthz" | "/readyz") => {
+                Ok(self.pages.get(path).map(|text| Full::from(text).boxed_unsync()))
+            }
+            _ => Err(Failure(
+                StatusCode::NOT_FOUND,
+                "try /query?q=QUERY, /watch?q=QUERY, /metrics, /healthz or /readyz".into(),
+            )),
+        }
+    }
+
+    async fn query(&self, request: &Parts) -> Result<Response, Failure> {
+        let parameters = Parameters::parse(request.uri.query(), &["q", "format", "start", "end"])?;
+        let format = Format::parse(parameters.get("format"))?;
+        let text = once::answer(&self.hub, self.topic(&parameters)?, format).await?;
+        Ok(whole(StatusCode::OK, format.content_type(), text))
+    }
+
+    fn watch(&self, request: &Parts) -> Result<Response, Failure> {
+        let parameters = Parameters::parse(request.uri.query(), &["q", "from", "after"])?;
+        let topic = self.topic(&parameters)?;
+        // That status tells a browser not to connect again.
+        let Some(place) = self.place(request, &parameters, &topic)? else { return Ok(empty()) };
+        let events = futures_util::stream::unfold(
+            Box::new(Reader::new(self.hub.clone(), topic, place)?),
+            |mut reader| async { Some((Ok(Frame::data(reader.next().await?)), reader)) },
+        );
+        // Without the second, nginx holds events back.
+        let headers = [
+            (header::CONTENT_TYPE, "text/event-stream"),
+            (HeaderName::from_static("x-accel-buffering"), "no"),
+        ];
+        Ok(with(Response::new(StreamBody::new(events).boxed_unsync()), headers))
+    }
+
+    fn topic(&self, parameters: &Parameters<'_>) -> Result<Arc<Topic>, Failure> {
+        let query = query_over(parameters.query()?, parameters.get("start"), parameters.get("end"));
+        Topic::new(&self.hub.feed, query.map_err(Failure::bad)?).map(Arc::new).map_err(Failure::bad)
+    }
+
+    /// `None` if no result is left. The header wins, since a browser repeats the URL when it connects again.
+    fn place(
+        &self,
+        request: &Parts,
+        parameters: &Parameters<'_>,
+        topic: &Topic,
+    ) -> Result<Option<Place>, Failure> {
+        let from = parameters.get("from").map(|from| start_of(from.parse()?, &self.hub.feed));
+        let from = from.transpose().map_err(|error| Failure::bad(format!("from: {error}")))?;
+        let last = request.headers.get("last-event-id").map(|id| String::from_utf8_lossy(id.as_bytes()));
+        match last.as_deref().filter(|id| !id.is_empty()).or(parameters.get("after")) {
+            Some(id) => {
+                let place = Place::After(id.parse().map_err(Failure::bad)?);
+                Ok(topic.due(place).map(|_| place))
+            }
+            None => Ok(topic.first_place(from.and_then(|from| from.epoch()))),
+        }
+    }
+
+    fn explain(&self, Failure(status, reason): Failure) -> Response {
+        let text = String::from_iter(reason.lines().map(|line| harmless(line) + "\n"));
+        let response = whole(status, PLAIN, text.into());
+        match status {
+            StatusCode::SERVICE_UNAVAILABLE => {
+                self.hub.counts.unavailable.fetch_add(1, Relaxed);
+                with(response, [(header::RETRY_AFTER, "1")])
+            }
+            StatusCode::METHOD_NOT_ALLOWED => with(response, [(header::ALLOW, "GET, HEAD, OPTIONS")]),
+            _ => response,
+        }
+    }
+}
+
+fn whole(status: StatusCode, content_type: &'static str, text: Vec<u8>) -> Response {
+    let mut response = Response::new(Full::from(text).boxed_unsync());
+    *response.status_mut() = status;
+    with(response, [(header::CONTENT_TYPE, content_type)])
+}
+
+fn empty() -> Response {
+    whole(StatusCode::NO_CONTENT, PLAIN, Vec::new())
+}
+
+fn with<const N: usize>(mut response: Response, headers: [(HeaderName, &'static str); N]) -> Response {
+    response.headers_mut().extend(headers.map(|(name, value)| (name, HeaderValue::from_static(value))));
+    response
+}

@@ -1,0 +1,90 @@
+//! A query, as readers share it.
+
+use std::hash::{Hash, Hasher};
+
+use tickproof_client::{Cursor, Epoch, Feed, Query, QueryError};
+use tickproof_core::Timetable;
+
+use crate::place::Place;
+
+/// Equal for texts that parse alike. So the order of columns counts, and spaces, letter case and units do not.
+pub(crate) struct Topic {
+    pub query: Query,
+    pub timetable: Timetable,
+    /// The query with no trace of its spelling.
+    bare: Query,
+    /// Has only this query, and no place for it.
+    cursor: Cursor,
+}
+
+impl Topic {
+    pub fn new(feed: &Feed, query: Query) -> Result<Self, QueryError> {
+        let mut bare = query.clone();
+        (bare.text, bare.window.place) = Default::default();
+        bare.every.iter_mut().for_each(|every| every.place = 0..0);
+        bare.anchor.iter_mut().for_each(|anchor| anchor.place = 0..0);
+        Ok(Self {
+            cursor: Cursor::new(feed, &[&query.text])?,
+            timetable: Timetable::new(feed, &query)?,
+            bare,
+            query,
+        })
+    }
+
+    /// Whether it is over a fixed interval.
+    pub fn is_fixed(&self) -> bool {
+        self.query.interval.is_some()
+    }
+
+    /// Where a new reader starts, unless the query has no result `from` that epoch on.
+    pub fn first_place(&self, from: Option<Epoch>) -> Option<Place> {
+        match from.or(self.is_fixed().then_some(Epoch(0))) {
+            Some(epoch) => self.timetable.first_from(epoch).map(Place::At),
+            None => Some(Place::Newest),
+        }
+    }
+
+    /// The epoch of the next result, if that is known and there is one.
+    pub fn due(&self, place: Place) -> Option<Epoch> {
+        match place {
+            Place::Newest => None,
+            Place::At(epoch) => Some(epoch),
+            Place::After(id) => self.timetable.after(id.epoch),
+        }
+    }
+
+    /// Whether two places are known to lie whole steps apart.
+    pub fn is_in_step(&self, one: Place, other: Place) -> bool {
+        let epochs = self.due(one).zip(self.due(other));
+        epochs.is_some_and(|(one, other)| one.0.abs_diff(other.0).is_multiple_of(self.timetable.step()))
+    }
+
+    /// A cursor whose query 0 is at `place`.
+    pub fn cursor_at(&self, place: Place) -> Cursor {
+        let mut cursor = self.cursor.clone();
+        match place {
+            Place::Newest => {}
+            Place::At(epoch) => _ = cursor.anchor(0, epoch),
+            Place::After(id) => {
+                let mut after = cursor.place_after_epoch(0, id.epoch, 0);
+                after.mark = Some(id.history.mark(id.epoch));
+                cursor.seek(0, after);
+            }
+        }
+        cursor
+    }
+}
+
+impl PartialEq for Topic {
+    fn eq(&self, other: &Self) -> bool {
+        self.bare == other.bare
+    }
+}
+
+impl Eq for Topic {}
+
+impl Hash for Topic {
+    fn hash<H: Hasher>(&self, state: &mut H) {
+        (&self.bare.symbols, self.bare.window.duration, &self.bare.filter, &self.bare.interval).hash(state);
+    }
+}
