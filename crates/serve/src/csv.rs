@@ -13,9 +13,9 @@ pub(crate) fn write(out: &mut Vec<u8>, answer: &Answer, fresh: bool) {
     match answer.content() {
         Content::Rows(rows) => {
             if out.is_empty() {
-                write_line(out, rows.columns().iter().map(|column| Value::Symbol(column.name())), HEADER_END);
+                write_line(out, rows.names().map(Value::Symbol), HEADER_END);
             }
-            rows.iter().for_each(|row| write_line(out, row.values().map(|(_, value)| value), &end));
+            rows.iter().for_each(|row| write_line(out, row.cells().map(|(_, value)| value), &end));
         }
         Content::Trades(change) => {
             if out.is_empty() {

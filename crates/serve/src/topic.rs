@@ -20,7 +20,7 @@ pub(crate) struct Topic {
 impl Topic {
     pub fn new(feed: &Feed, query: Query) -> Result<Self, QueryError> {
         let mut bare = query.clone();
-        (bare.text, bare.window.place) = Default::default();
+        (bare.text, bare.base, bare.window.place) = Default::default();
         bare.every.iter_mut().for_each(|every| every.place = 0..0);
         bare.anchor.iter_mut().for_each(|anchor| anchor.place = 0..0);
         Ok(Self {

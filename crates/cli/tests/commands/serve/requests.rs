@@ -19,7 +19,7 @@ fn a_query_gives_json_or_csv_and_nothing_once_results_are_stale() {
     network.run(&["publish", "--to", "publisher.toml", "trades.csv"]).succeeds();
     let server = Server::start(&network, &[]);
     let json = |target: &str| serde_json::from_str::<Value>(&server.get_ok(target)).unwrap();
-    let csv = |query| {
+    let csv = |query: &str| {
         let text = server.get_ok(&(target("/query", query) + "&format=csv"));
         assert!(text.lines().next().unwrap().ends_with(",epoch,end_ns,fresh"));
         assert!(text.lines().skip(1).all(|line| line.ends_with(",true")));
@@ -32,6 +32,12 @@ fn a_query_gives_json_or_csv_and_nothing_once_results_are_stale() {
     assert_eq!(csv("SELECT vwap, symbol FROM trades GROUP BY symbol WINDOW 1h")[2], "0,TIN");
     assert_eq!(csv("SELECT count, low FROM trades WHERE price > 9 WINDOW 1h"), ["count,low", "0,"]);
     assert_eq!(csv("SELECT symbol FROM trades WHERE price > 9 GROUP BY symbol WINDOW 1h"), ["symbol"]);
+    for (order, row) in [("DESC", "4"), ("ASC", "2")] {
+        let top = format!(
+            "SELECT count * 2 AS twice FROM trades GROUP BY symbol ORDER BY twice {order} LIMIT 1 WINDOW 1h"
+        );
+        assert_eq!(csv(&top), ["twice", row]);
+    }
     // The reader has the subscription move on from its whole window.
     let mut reader = server.watch("SELECT * FROM trades WINDOW 1h");
     _ = (reader.result(), reader.result());
