@@ -4,6 +4,7 @@
 //! rounds by its own code, so a mistake has to be made twice to go unseen.
 
 mod amendments;
+mod computed;
 mod expect;
 mod outcome;
 mod question;
