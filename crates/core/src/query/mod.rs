@@ -91,10 +91,19 @@ impl Query {
         }
     }
 
-    /// Adds `DURING` to a text that has no `WINDOW`. The times are in nanoseconds since 1970.
+    /// Adds `DURING` to a text that has no `WINDOW`, before any `AS OF`. The times are in nanoseconds since 1970.
     pub fn over(text: &str, start_ns: u64, end_ns: u64) -> Result<Self, QueryError> {
         let [start, end] = [start_ns, end_ns].map(timestamp);
-        format!("{} DURING '{start}' TO '{end}'", text.trim_end().trim_end_matches(';')).parse()
+        let text = text.trim_end().trim_end_matches(';');
+        let next = |token: &lex::Token<'_>| lex::Token::after(text, token.place().end);
+        let mut token = lex::Token::after(text, 0);
+        while token.class != lex::Class::End
+            && !(token.is("AS") && next(&token).is("OF") && next(&next(&token)).class == lex::Class::Quoted)
+        {
+            token = next(&token);
+        }
+        let (before, as_of) = text.split_at(token.start);
+        format!("{} DURING '{start}' TO '{end}' {as_of}", before.trim_end()).trim_end().parse()
     }
 }
 
