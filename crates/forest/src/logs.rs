@@ -22,6 +22,8 @@ pub struct Notice {
     pub epochs: Range<u64>,
     /// In the order in which they apply.
     pub amendments: Vec<Amendment>,
+    /// The epoch and the place of each, sorted.
+    by_epoch: Vec<(u64, usize)>,
     pub(crate) before: Log,
     /// The amendments as they were signed, and the digest of that.
     pub(crate) records: Box<[u8]>,
@@ -34,10 +36,18 @@ pub(crate) type Notices = BTreeMap<u32, Arc<Notice>>;
 impl Notice {
     fn new(before: Log, edge: u64, records: &[u8]) -> Result<Self, Malformed> {
         let amendments = Vec::from_iter(split(records)?.into_iter().map(|(amendment, _)| amendment));
-        let epochs = amendments.iter().map(|amendment| amendment.epoch.0);
-        let epochs = epochs.clone().min().unwrap_or(0)..epochs.max().map_or(0, |last| last + 1);
+        let mut by_epoch = Vec::from_iter(amendments.iter().map(|amendment| amendment.epoch.0).zip(0..));
+        by_epoch.sort_unstable();
+        let epochs = by_epoch.first().zip(by_epoch.last()).map_or(0..0, |(first, last)| first.0..last.0 + 1);
         let digest = Digest::of(Tag::Records, records);
-        Ok(Self { edge, epochs, amendments, before, records: records.into(), digest })
+        Ok(Self { edge, epochs, amendments, by_epoch, before, records: records.into(), digest })
+    }
+
+    /// Its amendments of trades in `epochs`.
+    pub(crate) fn within(&self, epochs: &Range<u64>) -> impl Iterator<Item = &Amendment> + use<'_> {
+        let [start, end] =
+            [epochs.start, epochs.end].map(|edge| self.by_epoch.partition_point(|it| it.0 < edge));
+        self.by_epoch[start..end].iter().map(|(_, place)| &self.amendments[*place])
     }
 
     /// Reads what [`Logs::extend`] has stored at `edge`, and says how much memory that takes.

@@ -41,8 +41,12 @@ impl Amending<'_> {
     }
 
     /// Those of the `amendments` at `edge` that are netted.
-    pub fn nets<'b>(self, edge: u64, amendments: &'b [Amendment]) -> impl Iterator<Item = &'b Amendment> {
-        amendments.iter().filter(move |it| self.may_net(edge, &it.epochs()) && it.concerns(self.plan))
+    pub fn nets<'b>(
+        self,
+        edge: u64,
+        amendments: impl IntoIterator<Item = &'b Amendment>,
+    ) -> impl Iterator<Item = &'b Amendment> {
+        amendments.into_iter().filter(move |it| self.may_net(edge, &it.epochs()) && it.concerns(self.plan))
     }
 
     /// Whether any of the `amendments` at `edge` is disturbing.
@@ -89,7 +93,7 @@ impl Amending<'_> {
 
     /// The epochs whose netted amendments it shows. A piece of a first window may hold a span that reaches to that
     /// window's end, or meet one that an earlier piece has held.
-    pub fn netted(&self) -> Range<u64> {
+    fn netted(&self) -> Range<u64> {
         let Self { plan, schedule, from, to, is_recalled } = *self;
         match () {
             () if plan.lists_trades || from >= schedule.first || is_recalled => from..to,

@@ -116,7 +116,7 @@ fn term(rng: &mut StdRng, names: &[&str], depth: u32) -> String {
     }
 }
 
-fn query(rng: &mut StdRng, trades: &[Trade], epochs: u64) -> String {
+pub fn query(rng: &mut StdRng, trades: &[Trade], epochs: u64) -> String {
     let base = [random::query_of_kinds, random::query_of_sessions].choose(rng).unwrap()(rng, trades, epochs);
     let parsed: Query = base.parse().unwrap();
     let mut names =

@@ -3,12 +3,12 @@
 use std::collections::BTreeSet;
 use std::ops::Range;
 
-use tickproof_core::Symbol;
 use tickproof_core::codec::{Encoded, Put};
-use tickproof_core::proof::amending::{Amending, Holes, MAX_SHOWN};
+use tickproof_core::proof::amending::MAX_SHOWN;
 use tickproof_core::proof::log::Log;
 use tickproof_core::proof::pass::Pass;
 use tickproof_core::proof::schedule::Schedule;
+use tickproof_core::{Amendment, Symbol};
 
 use super::bundle::put_paths;
 use super::held::Held;
@@ -51,17 +51,10 @@ impl Walk<'_> {
             }
         }
         if self.pass.plan.has_holes() {
-            self.holes = self.view.holes(lane, amending)?;
+            let netted = notices.iter().flat_map(|notice| amending.nets(notice.edge, &notice.amendments));
+            self.holes = Vec::from_iter(netted.map(|amendment| amendment.epoch.0)).into();
         }
         Ok(())
-    }
-}
-
-impl View {
-    pub(super) fn holes(&self, lane: u32, amending: Amending<'_>) -> Result<Holes, Unavailable> {
-        let notices = self.notices(lane, self.state.directory.logs.of(lane), amending.netted().start)?;
-        let netted = notices.iter().flat_map(|notice| amending.nets(notice.edge, &notice.amendments));
-        Ok(Vec::from_iter(netted.map(|amendment| amendment.epoch.0)).into())
     }
 }
 
@@ -119,7 +112,7 @@ impl Prover {
         {
             for notice in view.notices(lane, log, patched_from)? {
                 let netted = pass.amending().recalling(patched_from).nets(notice.edge, &notice.amendments);
-                names.extend(netted.map(|amendment| amendment.lane().into()));
+                names.extend(BTreeSet::from_iter(netted.map(Amendment::lane)).into_iter().map(Symbol::from));
             }
         }
         let plan = (!names.is_empty()).then(|| stream.plan.of_lanes(names.into_iter().collect()));

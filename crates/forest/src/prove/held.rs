@@ -81,7 +81,7 @@ impl Held {
         left.clear();
         // No held span has a hole.
         walk.holes = Holes::default();
-        let mut search = Search { walk, first, horizons, left, holes: None };
+        let mut search = Search { walk, first, horizons, left };
         match &mut known {
             Some(spans) => spans.drain(..).try_for_each(|span| search.visit(span, false))?,
             None => {
@@ -109,8 +109,6 @@ struct Search<'w, 'a> {
     first: u64,
     horizons: Range<u64>,
     left: &'w mut Vec<Pending>,
-    /// The lane that was judged last, and its holes.
-    holes: Option<(u32, Holes)>,
 }
 
 impl Search<'_, '_> {
@@ -132,12 +130,11 @@ impl Search<'_, '_> {
     }
 
     /// A span that starts before the old horizon is no longer held in any case, so older holes do not matter.
-    fn has_hole(&mut self, lane: u32, epochs: &Range<u64>) -> Result<bool, Unavailable> {
-        if self.holes.as_ref().is_none_or(|(last, _)| *last != lane) {
-            let amending = self.walk.pass.amending().recalling(self.horizons.start);
-            self.holes = Some((lane, self.walk.view.holes(lane, amending)?));
-        }
-        Ok(self.holes.as_ref().is_some_and(|(_, holes)| holes.any_in(epochs)))
+    fn has_hole(&self, lane: u32, epochs: &Range<u64>) -> Result<bool, Unavailable> {
+        let (view, amending) = (self.walk.view, self.walk.pass.amending().recalling(self.horizons.start));
+        let notices =
+            view.notices(lane, view.state.directory.logs.of(lane), epochs.start.max(self.horizons.start))?;
+        Ok(notices.iter().any(|notice| amending.nets(notice.edge, notice.within(epochs)).next().is_some()))
     }
 
     fn ladder_settles(&mut self, lane: u32, span: &Span<'_>) -> Result<bool, Unavailable> {

@@ -4,6 +4,7 @@ mod lies;
 mod netting;
 mod properties;
 mod restarts;
+mod sizes;
 mod storage;
 
 use std::sync::LazyLock;

@@ -10,7 +10,7 @@ use super::receipt;
 use crate::bundles::{serve_at_random, share_equal_streams};
 use crate::properties::{Seed, reopen_and_restore};
 use crate::world::{World, bundle, offer_bundle, take_bundles};
-use crate::{ladders, random};
+use crate::{computed, ladders, random};
 
 fn for_amended(count: u64, mut test: impl FnMut(&mut StdRng, &World, &[String])) {
     for seed in random::seeds(count).map(Seed) {
@@ -23,7 +23,10 @@ fn for_amended(count: u64, mut test: impl FnMut(&mut StdRng, &World, &[String]))
         };
         let (amends, stints) =
             (random::amendments(rng, &trades, 1..epochs), random::stints(rng, 0..seed.0 % 2 * 9));
-        let queries = Vec::from_iter((0..30).map(|_| random::query_of_amendments(rng, &trades, epochs)));
+        let mut queries = Vec::from_iter((0..30).map(|_| random::query_of_amendments(rng, &trades, epochs)));
+        let computed = (0..5)
+            .map(|_| computed::query(rng, &trades, epochs).replace("FROM trades", "FROM amended_trades"));
+        queries.extend(computed.filter(|query| !query.contains("last") && !query.contains("prev_close")));
         let stints = &stints[..stints.len().min(1)];
         test(
             rng,
