@@ -24,7 +24,9 @@ export class TradeWindow implements Iterable<Trade> {
       });
     const kept = result.reset ? 0 : this.size - result.expired;
     const amended = result.amended?.filter((it) => it.in_window) ?? [];
-    const whole = amended.length ? amend(this.slice(this.size - kept).concat(result.added), amended) : undefined;
+    const whole = amended.length
+      ? amend(this.slice(this.size - kept).concat(result.added), amended)
+      : undefined;
     if (kept < 0 || (whole?.length ?? kept + result.added.length) !== result.size) {
       throw new Error("this result does not follow the last that was applied");
     }

@@ -60,7 +60,8 @@ def _fields(rows: Any) -> Iterator[tuple[Any, ...]]:
         if names is None:
             if not isinstance(row, tuple | list) or not len(_REQUIRED) <= len(row) <= len(_PARTS):
                 raise ValueError(
-                    f"a row is ({', '.join(_REQUIRED)}[, price, qty[, id]]), not {row!r}; amend takes many rows"
+                    f"a row is ({', '.join(_REQUIRED)}[, price, qty[, id]]), not {row!r}; "
+                    "amend takes many rows"
                 )
             yield (*row, *[None] * (len(_PARTS) - len(row)))
             continue

@@ -50,7 +50,7 @@ def names_of(row: Any) -> tuple[Any, ...] | None:
             None if not isinstance(row, Mapping) and all(isinstance(name, int) for name in names) else names
         )
     fields: tuple[str, ...] | None = getattr(getattr(row, "dtype", None), "names", None) or _listed(row)
-    if not fields and any(hasattr(row, part) for part in _REQUIRED):
+    if not fields and any(hasattr(row, part) for part in ("symbol", "price", "qty")):
         raise ValueError(f"the names in {row!r} cannot be listed; send dicts, or tuples in the usual order")
     return None if not fields or fields == tuple(f"f{at}" for at in range(len(fields))) else fields
 

@@ -182,7 +182,7 @@ mod tests {
         for file in [
             CLEAN.into(),
             format!("\u{feff}Breaks of 4 January\n\n{}", CLEAN.replace('\n', "\r\n")),
-            CLEAN.replace(',', ", ").replace("bust", "Bust").replace("was_qty", "WAS_QTY"),
+            CLEAN.replace(',', ", ").replace("bust", "Bust").replace("was_qty", "Was Qty"),
             CLEAN.replace('\n', ",\n,,,\n"),
             CLEAN.replace("1017", "\"1,017\"").replace("1018", "1018.0"),
             european.replace("1017", "1.017").replace("1500", "1.500").replace("9101,", "9.101,"),

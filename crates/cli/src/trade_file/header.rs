@@ -95,7 +95,8 @@ impl Candidate {
         };
         // Case tells columns apart only in a name that the user has spelt.
         let exact = named(&|field| layout.given_name(part).is_some() && field == name);
-        if exact.is_empty() { named(&|field| field.to_lowercase() == name.to_lowercase()) } else { exact }
+        let plain = |text: &str| text.to_lowercase().replace(' ', "_");
+        if exact.is_empty() { named(&|field| plain(field) == plain(name)) } else { exact }
     }
 
     /// The parts that need a column, and have none if this is the header.
