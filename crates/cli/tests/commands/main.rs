@@ -26,6 +26,7 @@ mod peers;
 mod publish;
 mod query;
 mod relay;
+mod restating;
 mod restores;
 mod resume;
 mod rollbacks;
