@@ -15,8 +15,11 @@ static WORLD: LazyLock<World> = LazyLock::new(|| {
     let trades = busy_history();
     World::with_amendments(random::feed(), &trades, EPOCHS, UPGRADE, &[(1, 0)], &[], &amendments(&trades))
 });
-static ALL_QUERIES: LazyLock<Vec<String>> =
-    LazyLock::new(|| [QUERIES.map(String::from).to_vec(), amended_queries()].concat());
+/// A growing board is left out, since it is refused if its period starts before the upgrade.
+static ALL_QUERIES: LazyLock<Vec<String>> = LazyLock::new(|| {
+    let all = QUERIES.map(String::from).into_iter().chain(amended_queries());
+    all.filter(|query| !query.contains("symbol SINCE")).collect()
+});
 
 #[derive(Arbitrary, Debug)]
 struct Input {
