@@ -1,0 +1,56 @@
+# Verifying once for a whole firm
+
+## The problem
+
+A program in Java, C++, kdb or Excel had no way to read the feed. Server-sent events reach all of them, but such a reader keeps only one short id, and the server may have restarted since it gave that id.
+The id must still resume with no gap or repeat, and must never pass silently from a lost history into a new one.
+
+`watch --after` had the same weakness. A place that is only an epoch was told `rewritten` whenever it lay within a stop of the exchange, even a plain one, and the audit had been relaxed to allow that.
+
+## What an id holds
+
+| Option | Outcome |
+|---|---|
+| The epoch alone | It cannot tell a plain stop from a rollback, so it must raise false alarms or miss true ones |
+| The epoch and the [stint](stints.md), always | Not built. It is exact, but adds about 40 characters to every result, and no id could be typed by hand |
+| The epoch at which the stint resumed, in place of the whole stint | Not built. It is shorter, but the verifier would need a second way to find a branch |
+| The stint only for a result from before that stint resumed | Chosen |
+
+An epoch that was signed as it ended lies within no stop of its own history. If it later lies within a stop, it has been lost, so the existing rule is exact for it. Only the other results need their stint, and the verifier did not change.
+It also follows that equal ids mean equal results: a lost epoch 41 has the id `41`, and the one that replaced it lies within a stop and has `41@…`. The server can therefore match readers to remembered events by id alone.
+
+## One rule for joining, resuming and falling behind
+
+A reader holds a place and no queue. It reads a shared log of events, each of which was formatted once. If no log goes on from its place, the server subscribes from there, and that subscription runs only 256 KiB ahead of its fastest reader.
+A subscription ends as soon as it produces an id that another of the same query has, and its readers look for a log again.
+
+| Option, none of them built | Why not |
+|---|---|
+| A queue for each reader, and a disconnection when it is full | Freshness would be judged before the wait, and a reconnection needs the replay anyway |
+| Keep each `SELECT *` window for late joiners | Memory would grow with every window, and the server would have to apply every kind of change that a result can carry. Asking a relay took 84 ms for a window of 23 kB, and 0.3 s for one of 10 MB |
+| One client for all subscriptions | It would check one signature an epoch, not one for each subscription. But a client's queries share one relay, so one replay from the archive would move them all, and one false id could have honest relays rejected for all |
+| Resume one step early, so that a `SELECT *` goes on with a change and not with a whole window | It needs a step more of history than relays may keep, and a first result after a rewrite must be whole anyway |
+
+Two faults of the first draft were found by reading it. It gave new readers a query's last result however old, but a query with a step of an hour learns of a rollback only with its next result. A result is now proven again for new readers after 2 s.
+And a `/query` for an unaligned step starts a new rhythm, which new readers then joined, so that one query could gather a subscription for each epoch of its step. New readers now keep to the oldest rhythm.
+
+## Speed
+
+The aim was 5,000 readers on one core with under 5 ms added at p99. The core holds them easily, and the delay misses the aim by far.
+These are runs of `crates/serve/examples/readers.rs`, of 10 to 20 s each, with every result checked. The machine's 32 cores had a load average of 48 to 100.
+
+| Readers and queries | Runs | Median (ms) | p99 (ms) | Bare writes, p99 (ms) | CPU for a result (µs) |
+|---|---|---|---|---|---|
+| 5,000 of 100, each second | 7 | 6.5–8.9 | 30, 34, 34, 34, 35, 38, 62 | 10–13 | 27–30 |
+| The same, and 100 readers of the whole tape who read nothing | 2 | 7.5, 8.5 | 36, 45 | 12 | 29 |
+| 5,000 of one, each second | 1 | 78 | 148 | 61 | 25 |
+| 5,000 of 100, each epoch | 1 | 64 | 147 | 59 | 17 |
+| 500 of 100, each second | 7 | 0.8–1.6 | 9–15 | 1 | 86–96 |
+
+A bare write to a loopback socket takes 8 to 13 µs here, because the sender also pays for the receiving side. The most popular query has 750 readers, so no server that writes to each socket from one core meets 5 ms on this machine.
+The kernel has 73% of the server's time. The largest entry in the profile is a kernel unlock, at 16%, which is probably the waking of readers that the bare writes do not pay for. No function of the server's has 3%.
+Writing to sockets without the HTTP library could therefore gain a quarter at most, and was not built. Several cores were not measured.
+
+With 500 readers, the late results came as whole epochs at irregular times. In one such run the server waited 100 ms in 10 s for its core, and the host took a further 5% of that core. So that row's p99 probably measures the machine.
+
+After a kill and 3 s without a server, 5,000 readers of 100 queries all resumed within 6.2 s with no gap, repeat or refusal, and ended on 100 subscriptions again. They shared three cores with the server and the whole network.
