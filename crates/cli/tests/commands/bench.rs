@@ -95,6 +95,27 @@ fn a_liar_is_caught_on_every_transport() {
 }
 
 #[test]
+#[ignore = "long"]
+fn subscribers_who_change_threads_for_large_results_miss_none_of_their_small_ones() {
+    let workload = r#"
+        history = "30s"
+        duration = "4s"
+        market = { rate = 20000, symbols = 30 }
+        transport = { datagram = 0.5, browser = 0.5 }
+
+        [[subscribers]]
+        share = 1
+        query = "SELECT vwap FROM trades WHERE symbol = {symbol} WINDOW 2s"
+        also = [{ query = "SELECT * FROM trades WINDOW {pick 3s 30s} EVERY 1s", lasts = "2s" }]
+    "#;
+    let dir = tempfile::tempdir().unwrap();
+    std::fs::write(dir.path().join("large.toml"), workload).unwrap();
+    let args = ["bench", "large.toml", "--subscribers", "4", "--exchange", "1", "--json"];
+    let report = checked_report(&tickproof(dir.path(), &args).succeeds().stdout());
+    assert!(report["bytes_per_subscriber_second"].as_f64() > Some(3e5), "{report}");
+}
+
+#[test]
 fn a_liar_of_every_kind_outlasts_a_market_of_mostly_idle_symbols() {
     let dir = tempfile::tempdir().unwrap();
     let board = "SELECT symbol, vwap FROM trades GROUP BY symbol WINDOW 8s EVERY 1s";

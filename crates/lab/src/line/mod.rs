@@ -102,21 +102,30 @@ impl Line {
         line.cores.iter().try_for_each(|cores| cores::keep_to(&cores.others))?;
         if let Some(conditions) = conditions {
             line.carrier = Some(Carrier::start(NEAR_DEVICE, FAR_DEVICE, conditions)?);
-            ip(&format!("link set {FAR_DEVICE} netns {pid}"))?;
+            for device in [FAR_DEVICE, &carrier::outlet(FAR_DEVICE)] {
+                ip(&format!("link set {device} netns {pid}"))?;
+            }
         } else {
             ip(&format!(
                 "link add {NEAR_DEVICE} address {NEAR_MAC} {QUEUES} type veth \
                  peer name {FAR_DEVICE} address {FAR_MAC} {QUEUES} netns {pid}"
             ))?;
         }
+        let is_carried = line.carrier.is_some();
+        let outlet = |device: &str| if is_carried { carrier::outlet(device) } else { device.into() };
         let join = |device: &str, own: Ipv4Addr, routes: &[String]| {
             ip("link set lo up")?;
-            ip(&format!("link set {device} up mtu 1500 txqueuelen 20000"))?;
-            ip(&format!("address add {own}/24 dev {device} noprefixroute"))?;
+            ip(&format!("link set {device} up"))?;
+            ip(&format!("link set {} up mtu 1500 txqueuelen 20000", outlet(device)))?;
+            ip(&format!("address add {own}/24 dev {} noprefixroute", outlet(device)))?;
+            // A carrier's packets come by another device than the one that their answers take.
+            for name in ["all", device].into_iter().filter(|_| is_carried) {
+                fs::write(format!("/proc/sys/net/ipv4/conf/{name}/rp_filter"), "0")?;
+            }
             routes.iter().try_for_each(|route| ip(&format!("route add {route}")))
         };
-        let mut near = vec![format!("{GATEWAY} dev {NEAR_DEVICE} congctl cubic")];
-        let mut far = vec![format!("{SERVERS} dev {FAR_DEVICE} congctl cubic")];
+        let mut near = vec![format!("{GATEWAY} dev {} congctl cubic", outlet(NEAR_DEVICE))];
+        let mut far = vec![format!("{SERVERS} dev {} congctl cubic", outlet(FAR_DEVICE))];
         for first in (0..=last_address).step_by(1 << 16) {
             let block = Ipv4Addr::from_bits(SUBSCRIBERS.to_bits() + first);
             near.push(format!("{block}/16 via {GATEWAY} congctl cubic"));
@@ -132,10 +141,11 @@ impl Line {
             } else {
                 cores::receive_on(NEAR_DEVICE, &cores.servers)?;
             }
-            if line.carrier.is_none() && cores::can_poll() {
+            // A carrier's own threads do the far side's receiving.
+            if !is_carried && cores::can_poll() {
                 cores::send_to_polled(NEAR_DEVICE)?;
                 line.on_far_side(|| cores::poll_on(FAR_DEVICE, &cores.others, Polling::STEADY))?;
-            } else {
+            } else if !is_carried {
                 line.on_far_side(|| cores::receive_on(FAR_DEVICE, &cores.others))?;
             }
         }

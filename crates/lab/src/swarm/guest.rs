@@ -20,6 +20,7 @@ use super::link::{DATAGRAM, Dialled, bind_datagrams};
 use super::record::{Arrival, Stint, Track, Visit};
 use super::sockets::Outlet;
 use super::summaries::Summaries;
+use super::tier::Tier;
 use crate::bench::agenda::Ask;
 use crate::bench::run::{Clock, SECOND};
 use crate::workload::Transport;
@@ -123,7 +124,12 @@ impl Guest {
         }
     }
 
-    pub fn is_live(&self) -> bool {
+    pub fn tier(&self) -> Tier {
+        Tier::of(self.is_live(), self.bytes)
+    }
+
+    /// Whether every query that it joined with has had its first result.
+    fn is_live(&self) -> bool {
         self.unanswered == 0
     }
 

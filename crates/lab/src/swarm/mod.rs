@@ -10,6 +10,7 @@ mod seat;
 mod signatures;
 mod sockets;
 mod summaries;
+mod tier;
 mod worker;
 
 use std::collections::HashMap;
@@ -54,7 +55,7 @@ pub struct Crowd {
     pub parts: u64,
     /// When those without a `join` connect.
     pub ramp_ns: Range<u64>,
-    /// Threads for live updates. As many again verify first windows.
+    /// Threads for live updates. Each has three more beside it, for joins and large results.
     pub threads: u64,
     /// The transport of all, in place of those that the workload gives.
     pub transport: Option<Transport>,
@@ -124,7 +125,7 @@ fn play(run: Run, crowd: Crowd, seats: &[u64], signatures: SignatureCache) -> Re
     let (outcomes_in, outcomes) = mpsc::channel();
     let (signatures, threads) = (Arc::new(signatures), scene.crowd.threads as usize);
     for thread in 0..threads {
-        // Each pair has its own list of relays, since every result counts a reference in it.
+        // Each crew has its own list of relays, since every result counts a reference in it.
         let options = Options::new(&scene.run.feed);
         let keyring = options.keyring.sharing(signatures.clone());
         let relays = KnownRelays::fixed(options.relays.relays().clone()).with_sites(&scene.run.feed.sites);
@@ -133,9 +134,9 @@ fn play(run: Run, crowd: Crowd, seats: &[u64], signatures: SignatureCache) -> Re
         let seat =
             |(index, number): (usize, &u64)| Seat::new(&scene, options.clone(), *number, index, &mut sockets);
         let seats = numbers.enumerate().map(seat).collect::<Result<_, _>>()?;
-        for worker in Worker::pair(seats, sockets)? {
+        for worker in Worker::crew(seats, sockets)? {
             let (scene, outcomes) = (scene.clone(), outcomes_in.clone());
-            thread::Builder::new().name("swarm".into()).spawn(move || outcomes.send(worker.run(&scene)))?;
+            thread::Builder::new().name(worker.name()).spawn(move || outcomes.send(worker.run(&scene)))?;
         }
     }
     drop(outcomes_in);

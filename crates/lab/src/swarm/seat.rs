@@ -11,6 +11,7 @@ use super::Scene;
 use super::guest::{Guest, Prefetch, Ready, Turn};
 use super::record::Visit;
 use super::sockets::{Outlet, SharedSockets};
+use super::tier::Tier;
 use crate::bench::agenda::Booking;
 use crate::bench::run::SECOND;
 use crate::market::Random;
@@ -32,7 +33,7 @@ pub struct Seat {
 }
 
 impl Seat {
-    /// The seat with this `number` in the run, and this `index` in its pair of workers.
+    /// The seat with this `number` in the run, and this `index` in its crew of workers.
     pub fn new(
         scene: &Scene,
         options: Arc<Options>,
@@ -48,9 +49,9 @@ impl Seat {
         Ok(Self { number, booking, options, outlet, nap_ns: 0..0, guest: None })
     }
 
-    /// Whether every query that it joined with has had its first result, so that only small updates are to come.
-    pub fn is_live(&self) -> bool {
-        self.guest.as_ref().is_some_and(Guest::is_live)
+    /// Whose worker should have it.
+    pub fn tier(&self) -> Tier {
+        self.guest.as_ref().map_or(Tier::Joining, Guest::tier)
     }
 
     /// When it next needs a turn if nothing arrives, or `None` once its part in the run is over.

@@ -1,16 +1,18 @@
 //! Datagram sockets that hundreds of seats share. Each seat sends from its own address, and gets what comes to that.
 
-use std::io;
+use std::io::{self, IoSlice};
 use std::net::{IpAddr, Ipv4Addr, SocketAddr, UdpSocket};
-use std::os::fd::AsRawFd;
+use std::os::fd::{AsRawFd, RawFd};
 use std::sync::Arc;
 
 use foldhash::HashMap;
+use libc::{in_addr, in_pktinfo};
 use mio::unix::SourceFd;
 use mio::{Interest, Registry, Token};
+use nix::sys::socket::{ControlMessage, MsgFlags, SockaddrIn, sendmsg};
 use parking_lot::Mutex;
 use socket2::SockRef;
-use tickproof_udp::{Ends, Inbox, Port};
+use tickproof_udp::{Inbox, Port};
 
 /// The bit that marks a shared socket's token. The rest is its number.
 pub const SHARED_SOCKET: usize = 1 << (usize::BITS - 3);
@@ -19,13 +21,13 @@ const BUFFER_BYTES: usize = 8 << 20;
 /// Each seat's part of a socket's buffer: seconds of the standard mix, where a socket is emptied every few milliseconds.
 const BYTES_PER_SEAT: usize = 16 << 10;
 
-/// The shared sockets of one pair of workers.
+/// The shared sockets of one crew of workers.
 #[derive(Default)]
 pub struct SharedSockets(Vec<SharedSocket>);
 
 struct SharedSocket {
     port: Arc<Mutex<Port>>,
-    /// Each seat's index in the pair, by its address.
+    /// Each seat's index in the crew, by its address.
     seats: HashMap<IpAddr, u32>,
     most_seats: usize,
 }
@@ -33,7 +35,9 @@ struct SharedSocket {
 /// One seat's use of a shared socket.
 #[derive(Clone)]
 pub struct Outlet {
-    port: Arc<Mutex<Port>>,
+    /// Sending takes no lock, or a thread of low priority could hold up the one that reads.
+    file: RawFd,
+    _port: Arc<Mutex<Port>>,
     address: IpAddr,
 }
 
@@ -48,7 +52,7 @@ impl SharedSockets {
             None => self.0.push_mut(SharedSocket::bind()?),
         };
         socket.seats.insert(address, index as u32);
-        Ok(Outlet { port: socket.port.clone(), address })
+        Ok(Outlet { file: socket.port.lock().as_raw_fd(), _port: socket.port.clone(), address })
     }
 
     /// Has `registry` report each socket under its number, with [`SHARED_SOCKET`] added.
@@ -92,8 +96,10 @@ impl SharedSocket {
 impl Outlet {
     /// Sends at once. What the kernel does not take is lost.
     pub fn send(&self, remote: SocketAddr, bytes: &[u8]) {
-        let mut port = self.port.lock();
-        port.send(Ends { remote, local: Some(self.address) }, bytes, bytes.len());
-        port.flush();
+        let (SocketAddr::V4(remote), IpAddr::V4(local)) = (remote, self.address) else { return };
+        let ipi_spec_dst = in_addr { s_addr: local.to_bits().to_be() };
+        let source = in_pktinfo { ipi_ifindex: 0, ipi_spec_dst, ipi_addr: in_addr { s_addr: 0 } };
+        let (control, remote) = ([ControlMessage::Ipv4PacketInfo(&source)], SockaddrIn::from(remote));
+        let _ = sendmsg(self.file, &[IoSlice::new(bytes)], &control, MsgFlags::empty(), Some(&remote));
     }
 }

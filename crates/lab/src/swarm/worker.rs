@@ -1,8 +1,7 @@
 //! One thread's event loop over its seats.
 //!
-//! Workers come in pairs. One verifies first windows, which can take many milliseconds, and the other live
-//! updates, so that the swarm's own queueing does not show as a relay's delay. Seats pass between the two. The live
-//! worker reads the shared sockets for both.
+//! Workers come in crews, with one for each [`Tier`], so that the swarm's own queueing does not show as a relay's
+//! delay. Seats pass between them. The live worker reads the shared sockets for all.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::atomic::{AtomicUsize, Ordering};
@@ -21,6 +20,7 @@ use super::record::Visit;
 use super::seat::Seat;
 use super::sockets::{SHARED_SOCKET, SharedSockets};
 use super::summaries::Summaries;
+use super::tier::Tier;
 use crate::bench::run::MS;
 use tickproof_core::Fetch;
 
@@ -38,10 +38,9 @@ pub const BREATH: Duration = Duration::from_micros(500);
 const WAKER: Token = Token(usize::MAX);
 
 pub struct Worker {
-    /// Whether it keeps the seats that are live, or the rest.
-    keeps_live: bool,
+    tier: Tier,
     poll: Poll,
-    /// One for each seat of the pair.
+    /// One for each seat of the crew.
     places: Vec<Place>,
     /// Seats by the millisecond in which they need a turn.
     timers: BTreeMap<u64, Vec<usize>>,
@@ -50,25 +49,29 @@ pub struct Worker {
     /// Whatever came to the shared sockets before this has been given to its seat.
     emptied_ns: u64,
     parcels: mpsc::Receiver<Parcel>,
-    partner: Partner,
-    pair: Arc<Pair>,
+    /// For each tier, whether its worker has been sent a parcel and not yet been woken.
+    has_news: [bool; Tier::ALL.len()],
+    crew: Arc<Crew>,
     summaries: Summaries,
     visits: Vec<Visit>,
 }
 
-/// What two workers have in common.
-struct Pair {
+/// What a crew's workers have in common.
+struct Crew {
     /// Seats that are not finished.
     unfinished: AtomicUsize,
     sockets: SharedSockets,
-    /// For each seat, what came while the live worker did not have it. So a move changes no order.
-    mail: Vec<Mutex<Vec<Box<[u8]>>>>,
+    /// One for each seat.
+    mail: Vec<Mutex<Mail>>,
+    /// The way to each tier's worker.
+    doors: Vec<(mpsc::Sender<Parcel>, Waker)>,
 }
 
-struct Partner {
-    parcels: mpsc::Sender<Parcel>,
-    waker: Waker,
-    has_news: bool,
+/// What came for a seat while the live worker did not have it. So a move changes no order.
+struct Mail {
+    datagrams: Vec<Box<[u8]>>,
+    /// Whose worker has the seat, or is about to.
+    holder: Tier,
 }
 
 /// A seat's index, with the seat itself unless it only has mail.
@@ -76,7 +79,7 @@ type Parcel = (usize, Option<Box<Seat>>);
 
 #[derive(Default)]
 struct Place {
-    /// `None` while the partner has it.
+    /// `None` while another worker has it.
     seat: Option<Box<Seat>>,
     /// The earliest of its entries in `timers`. The others are void.
     armed_ms: u64,
@@ -88,52 +91,53 @@ struct Place {
     hung_up: bool,
 }
 
-impl Partner {
-    /// A partner that has ended has either reported its error or has no seat left.
-    fn send(&mut self, parcel: Parcel) {
-        self.has_news |= self.parcels.send(parcel).is_ok();
-    }
-}
-
 impl Worker {
-    /// Two workers that share `seats`.
-    pub fn pair(seats: Vec<Seat>, sockets: SharedSockets) -> Result<[Self; 2]> {
-        let (joining, live, count) = (Poll::new()?, Poll::new()?, seats.len());
-        sockets.register(live.registry())?;
-        let mail = (0..count).map(|_| Mutex::default()).collect();
-        let pair = Arc::new(Pair { unfinished: count.into(), sockets, mail });
-        let ((to_joining, for_joining), (to_live, for_live)) = (mpsc::channel(), mpsc::channel());
-        seats
-            .into_iter()
-            .map(|seat| Some(Box::new(seat)))
-            .enumerate()
-            .for_each(|parcel| drop(to_joining.send(parcel)));
-        let to_joining = (to_joining, Waker::new(joining.registry(), WAKER)?);
-        let to_live = (to_live, Waker::new(live.registry(), WAKER)?);
-        let worker = |keeps_live, poll, parcels, (to_partner, waker)| Self {
-            keeps_live,
+    /// A worker for each tier, which share `seats`.
+    pub fn crew(seats: Vec<Seat>, sockets: SharedSockets) -> Result<Vec<Self>> {
+        let (count, mut doors, mut ends) = (seats.len(), Vec::new(), Vec::new());
+        for tier in Tier::ALL {
+            let (poll, (sender, parcels)) = (Poll::new()?, mpsc::channel());
+            if tier == Tier::Live {
+                sockets.register(poll.registry())?;
+            }
+            doors.push((sender, Waker::new(poll.registry(), WAKER)?));
+            ends.push((tier, poll, parcels));
+        }
+        for (index, seat) in seats.into_iter().enumerate() {
+            let _ = doors[Tier::Joining as usize].0.send((index, Some(Box::new(seat))));
+        }
+        let mail = (0..count).map(|_| Mail { datagrams: Vec::new(), holder: Tier::Joining }.into()).collect();
+        let crew = Arc::new(Crew { unfinished: count.into(), sockets, mail, doors });
+        let worker = |(tier, poll, parcels)| Self {
+            tier,
             poll,
             places: (0..count).map(|_| Place::default()).collect(),
             timers: BTreeMap::new(),
             waiting: VecDeque::new(),
             emptied_ns: 0,
             parcels,
-            partner: Partner { parcels: to_partner, waker, has_news: false },
-            pair: pair.clone(),
+            has_news: Default::default(),
+            crew: crew.clone(),
             summaries: Summaries::default(),
             visits: Vec::new(),
         };
-        Ok([worker(false, joining, for_joining, to_live), worker(true, live, for_live, to_joining)])
+        Ok(ends.into_iter().map(worker).collect())
     }
 
-    /// Runs until the pair's last subscriber has left.
+    /// A name for its thread.
+    pub fn name(&self) -> String {
+        format!("swarm-{:?}", self.tier).to_lowercase()
+    }
+
+    /// Runs until the crew's last subscriber has left.
     pub fn run(mut self, scene: &Scene) -> Result<Vec<Visit>> {
         let (mut events, mut inbox, mut buffer) =
             (Events::with_capacity(1024), Inbox::default(), vec![0; TURN_BYTES]);
         let (clock, mut is_behind, mut since_ns) = (scene.clock, false, 0);
+        rustix::process::nice(self.tier.niceness())?;
         self.emptied_ns = clock.now_ns();
         self.take_parcels(self.emptied_ns)?;
-        while self.pair.unfinished.load(Ordering::Relaxed) > 0 {
+        while self.crew.unfinished.load(Ordering::Relaxed) > 0 {
             let next_timer = self.timers.keys().next().map_or(IDLE, |at_ms| clock.until(at_ms * MS));
             let timeout = if self.waiting.is_empty() { next_timer.min(IDLE) } else { Duration::ZERO };
             let busy_ns = clock.now_ns() - self.emptied_ns;
@@ -146,19 +150,26 @@ impl Worker {
             is_behind = events.iter().count() == events.capacity();
             self.take_parcels(since_ns)?;
             self.take_events(&events, &mut inbox, since_ns);
-            if is_behind && self.keeps_live {
-                (0..self.pair.sockets.count()).for_each(|socket| self.empty(socket, &mut inbox, since_ns));
+            if is_behind && self.tier == Tier::Live {
+                (0..self.crew.sockets.count()).for_each(|socket| self.empty(socket, &mut inbox, since_ns));
             }
             self.take_timers();
             self.give_turns(scene, &mut buffer)?;
-            if std::mem::take(&mut self.partner.has_news) {
-                self.partner.waker.wake()?;
+            for ((_, waker), has_news) in self.crew.doors.iter().zip(std::mem::take(&mut self.has_news)) {
+                if has_news {
+                    waker.wake()?;
+                }
             }
             if self.waiting.is_empty() && !events.is_empty() && !is_behind {
                 std::thread::sleep(BREATH);
             }
         }
         Ok(self.visits)
+    }
+
+    /// A worker that has ended has either reported its error or has no seat left.
+    fn send(&mut self, to: Tier, parcel: Parcel) {
+        self.has_news[to as usize] |= self.crew.doors[to as usize].0.send(parcel).is_ok();
     }
 
     /// Puts a seat in line for a turn, if it is here.
@@ -171,7 +182,7 @@ impl Worker {
     }
 
     fn take_parcels(&mut self, since_ns: u64) -> Result<()> {
-        let pair = self.pair.clone();
+        let crew = self.crew.clone();
         while let Ok((index, seat)) = self.parcels.try_recv() {
             if let Some(mut seat) = seat {
                 seat.register(self.poll.registry(), Token(index))?;
@@ -179,7 +190,7 @@ impl Worker {
                     Place { seat: Some(seat), armed_ms: u64::MAX, ready: Ready::all(), ..Place::default() };
             }
             if let Some(place) = self.call(index, since_ns) {
-                place.ready.received.append(&mut std::mem::take(&mut pair.mail[index].lock()));
+                place.ready.received.append(&mut std::mem::take(&mut crew.mail[index].lock().datagrams));
             }
         }
         Ok(())
@@ -199,12 +210,13 @@ impl Worker {
     }
 
     fn empty(&mut self, socket: usize, inbox: &mut Inbox, since_ns: u64) {
-        let pair = self.pair.clone();
-        pair.sockets.receive(socket, inbox, |index, bytes| match self.call(index, since_ns) {
+        let crew = self.crew.clone();
+        crew.sockets.receive(socket, inbox, |index, bytes| match self.call(index, since_ns) {
             Some(place) => place.ready.received.push(bytes.into()),
             None => {
-                pair.mail[index].lock().push(bytes.into());
-                self.partner.send((index, None));
+                let mut mail = crew.mail[index].lock();
+                mail.datagrams.push(bytes.into());
+                self.send(mail.holder, (index, None));
             }
         });
     }
@@ -265,12 +277,13 @@ impl Worker {
         place.is_waiting = false;
         let Some(deadline_ns) = deadline_ns else {
             place.seat = None;
-            self.pair.unfinished.fetch_sub(1, Ordering::Relaxed);
+            self.crew.unfinished.fetch_sub(1, Ordering::Relaxed);
             return Ok(());
         };
-        if let Some(mut seat) = place.seat.take_if(|seat| seat.is_live() != self.keeps_live) {
+        if let Some(mut seat) = place.seat.take_if(|seat| seat.tier() != self.tier) {
             seat.deregister(self.poll.registry())?;
-            self.partner.send((index, Some(seat)));
+            self.crew.mail[index].lock().holder = seat.tier();
+            self.send(seat.tier(), (index, Some(seat)));
             return Ok(());
         }
         place.deadline_ms = deadline_ns.div_ceil(MS);
