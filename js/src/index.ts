@@ -2,7 +2,17 @@ export { Client } from "./client.js";
 export type { Cursor } from "./cursor.js";
 export { CursorError, EndedError, FeedError, QueryError, RecordingError } from "./errors.js";
 export type * from "./events.js";
-export { query, type QueryOptions, type Recorded, type Reply, symbols, type Time, verify } from "./once.js";
+export {
+  type Parts,
+  query,
+  queryParts,
+  type QueryOptions,
+  type Recorded,
+  type Reply,
+  symbols,
+  type Time,
+  verify,
+} from "./once.js";
 export type { From, Options } from "./options.js";
 export type { Stats } from "./stats.js";
 export { TradeWindow } from "./trade-window.js";

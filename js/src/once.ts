@@ -26,6 +26,11 @@ export interface QueryOptions extends Pick<Options, "relays" | "prefer" | "signa
 /** A result with the text of its query and, if it was asked for, a receipt that `verify` checks. */
 export type Reply = Result & { text: string; receipt?: Uint8Array<ArrayBuffer> };
 
+/** What `queryParts` gives. */
+export interface Parts extends Pick<Reply, "text" | "receipt"> {
+  results: Result[];
+}
+
 type Proven<R> = R extends Result ? Omit<R, "relay" | "bytes"> : never;
 
 /** A result that a recording proves. Check that its `text` and times are those that you mean. */
@@ -41,16 +46,39 @@ export type Recorded = Proven<Result> & {
  * and throws an `EndedError` if no relay will serve the query.
  */
 export async function query(feed: string, query: string, options: QueryOptions = {}): Promise<Reply> {
+  const { results, ...rest } = await ask(feed, query, options, false);
+  return { ...results[0]!, ...rest };
+}
+
+/** The same for a text that ends with `EVERY` and a step: a result for each part of the interval, and one receipt. */
+export function queryParts(feed: string, query: string, options: QueryOptions = {}): Promise<Parts> {
+  return ask(feed, query, options, true);
+}
+
+async function ask(feed: string, query: string, options: QueryOptions, takesParts: boolean): Promise<Parts> {
   checkOptions(options, ["start", "end", "record", "onNotice", "relays", "prefer", "signal", "wasm"]);
   const { start, end, onNotice, ...rest } = options;
   const module = await Module.load(options.wasm);
-  module.write(JSON.stringify([query, fromText(start), fromText(end)]));
-  const text = module.text(module.calls.over());
+  module.write(JSON.stringify([query, fromText(start), fromText(end), takesParts]));
+  const [text, endNs] = JSON.parse(module.text(module.calls.over())) as [string, Nanoseconds];
+  const results: Result[] = [];
   const client = await Client.open(feed, [text], { ...rest, from: "newest" });
   for await (const event of client) {
     if (event.event === "ended") throw new EndedError(event.reason);
-    if (event.event !== "result") onNotice?.(event);
-    else return options.record ? { ...event, text, receipt: client.takeRecording() } : { ...event, text };
+    if (event.event === "rewritten")
+      throw new EndedError("the exchange has given up the history of earlier parts; ask again");
+    if (event.event !== "result") {
+      onNotice?.(event);
+    } else if (BigInt(event.end_ns) < BigInt(endNs)) {
+      results.push(event);
+    } else {
+      for (const earlier of results) earlier.fresh &&= client.isFresh(earlier);
+      return {
+        results: [...results, event],
+        text,
+        ...(options.record && { receipt: client.takeRecording() }),
+      };
+    }
   }
   throw options.signal?.reason;
 }

@@ -11,6 +11,7 @@ import {
   FeedError,
   query,
   QueryError,
+  queryParts,
   RecordingError,
   symbols,
   TradeWindow,
@@ -353,6 +354,23 @@ test("a receipt proves one result over a fixed interval, here and to the command
     name: "AbortError",
   });
   assert.ok((await symbols(feed)).includes("COPPER"));
+});
+
+test("one receipt proves the computed rows of each part of an interval", async () => {
+  const text =
+    "SELECT symbol, high - low AS range FROM trades WHERE symbol LIKE 'CO%' GROUP BY symbol ORDER BY range DESC LIMIT 2";
+  const client = await Client.open(feed, [`${text} WINDOW 300ms EVERY 300ms`]);
+  const live = await takeResults(client, 3);
+  assert.deepEqual(client.queries[0]?.columns, ["symbol", "range"]);
+  client.close();
+  const end = BigInt(live[2]?.end_ns ?? 0);
+  const interval = { start: end - 900_000_000n, end };
+  const { results, receipt } = await queryParts(feed, `${text} EVERY 300ms`, { ...interval, record: true });
+  assert.deepEqual(results.map(content), live.map(content));
+  assert.ok(receipt && results.every((result) => "rows" in result && result.rows.length <= 2));
+  const rows = (/** @type {object} */ result) => "rows" in result && result.rows;
+  assert.deepEqual((await verify(feed, receipt)).map(rows), live.map(rows));
+  await assert.rejects(query(feed, `${text} EVERY 300ms`, interval), /use queryParts/);
 });
 
 test("a replay says when it has caught up, and its recording proves it", async () => {

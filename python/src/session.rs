@@ -357,14 +357,24 @@ impl State {
     }
 }
 
-/// See [`tickproof_client::query_over`].
+/// The text from [`tickproof_client::query_over`], and the end of its interval or else 0.
+/// Unless the caller takes `parts`, the query must have none.
 #[pyfunction]
-#[pyo3(signature = (query, start, end))]
-pub fn query_over(query: &str, start: Option<&str>, end: Option<&str>) -> PyResult<String> {
-    tickproof_client::query_over(query, start, end).map(|query| query.text).map_err(|error| match error {
+#[pyo3(signature = (query, start, end, parts))]
+pub fn query_over(
+    query: &str,
+    start: Option<&str>,
+    end: Option<&str>,
+    parts: bool,
+) -> PyResult<(String, u64)> {
+    let query = tickproof_client::query_over(query, start, end).map_err(|error| match error {
         IntervalError::Query(error) => query_error(error),
         error => value_error(error),
-    })
+    })?;
+    if !parts {
+        query.check_whole("query_parts").map_err(query_error)?;
+    }
+    Ok((query.text, query.interval.map_or(0, |interval| interval.end)))
 }
 
 fn parse_start(start: Option<&str>, feed: &Feed) -> PyResult<Start> {

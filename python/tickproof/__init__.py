@@ -27,7 +27,7 @@ from ._notices import (
     Unchanged,
     Unreachable,
 )
-from ._once import Recorded, query, symbols, verify
+from ._once import Recorded, query, query_parts, symbols, verify
 from ._publisher import Ack, Publisher
 from ._results import Aggregate, Result, Row, Trade, Trades
 from ._stats import Shunned, Stats
@@ -63,6 +63,7 @@ __all__ = [
     "Unchanged",
     "Unreachable",
     "query",
+    "query_parts",
     "subscribe",
     "symbols",
     "verify",

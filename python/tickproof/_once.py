@@ -2,12 +2,13 @@
 
 from __future__ import annotations
 
+import time
 from collections.abc import Sequence
 from datetime import datetime
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 from . import _native
-from ._client import Start, StrPath, Subscription, time_text
+from ._client import Start, StrPath, Subscription, SubscriptionEnded, time_text
 from ._results import RESULTS, Aggregate, Result
 
 
@@ -44,20 +45,46 @@ def query(
         SubscriptionEnded: No relay will serve it. The message says why.
         TimeoutError: It did not come within `timeout` seconds.
     """
-    text = _native.query_over(query, time_text(start), time_text(end))
-    with Subscription(
-        feed,
-        text,
-        start="newest",
-        record=record,
-        relays=relays,
-        prefer=prefer,
-        tls_ca=tls_ca,
-        datagrams=datagrams,
-    ) as results:
-        result = results.get(timeout)
-        results._session.end_recording()
-        return results._judged(result)
+    options = {"record": record, "relays": relays, "prefer": prefer, "tls_ca": tls_ca, "datagrams": datagrams}
+    (result,) = _ask(
+        feed, *_native.query_over(query, time_text(start), time_text(end), False), timeout, options
+    )
+    return result
+
+
+def query_parts(
+    feed: StrPath,
+    query: str,
+    *,
+    start: Start = None,
+    end: Start = None,
+    record: StrPath | None = None,
+    timeout: float | None = None,
+    relays: Sequence[str] | None = None,
+    prefer: str | None = None,
+    tls_ca: StrPath | None = None,
+    datagrams: bool = True,
+) -> list[Result]:
+    """Like `query`, for a text that ends with `EVERY` and a step: a result for each part of the interval.
+
+    One receipt proves them all, and `timeout` is for all together.
+    """
+    options = {"record": record, "relays": relays, "prefer": prefer, "tls_ca": tls_ca, "datagrams": datagrams}
+    return _ask(feed, *_native.query_over(query, time_text(start), time_text(end), True), timeout, options)
+
+
+def _ask(
+    feed: StrPath, text: str, end_ns: int, timeout: float | None, options: dict[str, Any]
+) -> list[Result]:
+    began = time.monotonic()
+    with Subscription(feed, text, start="newest", **options) as subscription:
+        results = [subscription.get(timeout)]
+        while results[-1].end_ns < end_ns:
+            results.append(subscription.get(timeout and max(0, began + timeout - time.monotonic())))
+            if results[-1].rewritten:
+                raise SubscriptionEnded("the exchange has given up the history of earlier parts; ask again")
+        subscription._session.end_recording()
+        return [subscription._judged(result) for result in results]
 
 
 def symbols(

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use tickproof_core::query::SYMBOLS;
 
-use crate::{Answer, Client, Column, Content, Event, QueryError, Start, Value};
+use crate::{Answer, Client, Column, Content, Event, Query, QueryError, Start, Value};
 
 /// What [`Client::query`] gives.
 #[derive(Clone, Debug)]
@@ -34,7 +34,19 @@ impl Client {
     /// passes every other event to `other`.
     ///
     /// It uses up no number, so a [`Cursor`](crate::Cursor) stays in step. News of it bears the next one that is free.
-    pub async fn query(&mut self, text: &str, mut other: impl FnMut(Event)) -> Result<Reply, NoReply> {
+    pub async fn query(&mut self, text: &str, other: impl FnMut(Event)) -> Result<Reply, NoReply> {
+        text.parse::<Query>()?.check_whole("query_parts")?;
+        Ok(self.query_parts(text, other).await?.remove(0))
+    }
+
+    /// The same for `DURING … EVERY`, with a result for each part of the interval. All are of one history.
+    pub async fn query_parts(
+        &mut self,
+        text: &str,
+        mut other: impl FnMut(Event),
+    ) -> Result<Vec<Reply>, NoReply> {
+        let (end_ns, mut replies) =
+            (text.parse::<Query>()?.interval.map_or(0, |it| it.end), Vec::<Reply>::new());
         let asked = Asked { query: self.start(text, Start::Newest)?, client: self };
         loop {
             match poll_fn(|context| asked.client.poll_event(context))
@@ -42,7 +54,19 @@ impl Client {
                 .expect("a query ends with a result or a reason")
             {
                 Event::Result { query, answer, fresh, relay, .. } if query == asked.query => {
-                    return Ok(Reply { answer, fresh, relay });
+                    let is_last = answer.end_ns() >= end_ns;
+                    for earlier in replies.iter_mut().take_while(|_| is_last) {
+                        earlier.fresh &= asked.client.is_fresh(earlier.answer.epoch());
+                    }
+                    replies.push(Reply { answer, fresh, relay });
+                    if is_last {
+                        return Ok(replies);
+                    }
+                }
+                Event::Rewritten { query, .. } if query == asked.query => {
+                    return Err(NoReply::Ended(
+                        "the exchange has given up the history of earlier parts; ask again".into(),
+                    ));
                 }
                 Event::Ended { query, reason } if query == asked.query => return Err(NoReply::Ended(reason)),
                 Event::Started { query, .. } if query == asked.query => {}

@@ -37,7 +37,7 @@ impl Series {
         let timetable = Timetable::new(feed, query)?;
         let first = choose(&timetable, first).ok_or_else(|| {
             let message =
-                format!("its one result is from before epoch {first}, where it was to start or resume");
+                format!("its last result is from before epoch {first}, where it was to start or resume");
             QueryError::new(&query.text, &query.window.place, message)
         })?;
         let mut subscription = Subscription::new(feed, query, first)?;

@@ -38,20 +38,25 @@ enum Ends {
     Regular,
     /// Whenever the zone's clocks show this many nanoseconds past midnight, give or take whole steps. See [`next_end`].
     Local(u64, TimeZone),
-    Once(Epoch),
+    /// One step apart, from the first of these epochs to the second.
+    Parts(Epoch, Epoch),
 }
 
 impl Timetable {
     /// Fails if a duration or a time does not fit the feed's epochs, or a zone is unknown.
     pub fn new(feed: &Feed, query: &Query) -> Result<Self, QueryError> {
         let fail = |place, message| QueryError::new(&query.text, place, message);
-        let once = query.interval.as_ref().map(|interval| last_epoch(feed, interval));
-        let once = once.transpose().map_err(|message| fail(&query.window.place, message))?;
+        let last = query.interval.as_ref().map(|interval| last_epoch(feed, interval));
+        let last = last.transpose().map_err(|message| fail(&query.window.place, message))?;
         let plan = Plan::new(feed, query)?;
         let ends = match &query.anchor {
             Some(anchor) => local_ends(feed, plan.step, anchor, query.zone_rules.as_ref())
                 .map_err(|message| fail(&anchor.place, message))?,
-            None => once.map_or(Ends::Regular, Ends::Once),
+            None => last.zip(query.interval.as_ref()).map_or(Ends::Regular, |(last, interval)| {
+                // Parts that end before the feed began have no result.
+                let earlier = ((interval.end - interval.start) / feed.epoch_ns - 1).min(last.0);
+                Ends::Parts(Epoch(last.0 - earlier / plan.step * plan.step), last)
+            }),
         };
         let daily = match &ends {
             Ends::Local(time_ns, zone) if query.since => Some((*time_ns, zone.clone())),
@@ -63,6 +68,15 @@ impl Timetable {
     /// The usual number of epochs between results.
     pub fn step(&self) -> u64 {
         self.plan.step
+    }
+
+    /// How many results it has, if it is over a fixed interval.
+    pub fn count(&self) -> Option<u64> {
+        if let Ends::Parts(first, last) = self.ends {
+            Some((last.0 - first.0) / self.plan.step + 1)
+        } else {
+            None
+        }
     }
 
     /// The epoch of the result that follows the one for `epoch`, unless that was the last.
@@ -77,7 +91,10 @@ impl Timetable {
     pub fn first_from(&self, epoch: Epoch) -> Option<Epoch> {
         match &self.ends {
             Ends::Regular => Some(self.plan.align(epoch.min(Epoch::MAX))),
-            Ends::Once(only) => Some(*only).filter(|only| epoch <= *only),
+            Ends::Parts(first, last) => {
+                let from = epoch.max(*first).0;
+                last.0.checked_sub(from).map(|left| Epoch(from + left % self.plan.step))
+            }
             Ends::Local(time_ns, zone) => {
                 let end_ns = next_end(*time_ns, self.step_ns(), zone, self.feed.end_ns(epoch));
                 Some(self.feed.epoch_ending(end_ns).max(epoch))

@@ -70,6 +70,14 @@ impl Names {
         self.sorted.iter().flat_map(|run| run.iter().copied())
     }
 
+    /// The lanes whose names start with `prefix`, in order.
+    pub fn with_prefix<'a>(&'a self, prefix: &'a str) -> impl Iterator<Item = u32> {
+        let (run, index) = self.find(prefix);
+        let first = index + usize::from(**self.get(self.sorted[run][index]) < *prefix);
+        let lanes = self.sorted[run..].iter().flat_map(|run| run.iter().copied()).skip(first);
+        lanes.take_while(move |lane| self.get(*lane).starts_with(prefix))
+    }
+
     /// Gives a new name the next lane. Returns that, and the lane that covered the name until now.
     pub fn add(&mut self, name: &str) -> (u32, u32) {
         let (lane, (run, index)) = (self.len(), self.find(name));

@@ -205,6 +205,11 @@ impl Recent {
                 && plan.markets.iter().any(|market| **market == *kind.lane(""))
         };
         match &plan.symbols {
+            Some(prefixes) if plan.is_prefix => {
+                let lanes =
+                    self.by_lane.iter().filter(|(lane, _)| prefixes.iter().any(|it| lane.starts_with(&**it)));
+                lanes.filter_map(|(_, positions)| positions.iter().copied().find(matches)).min()
+            }
             Some(symbols) => {
                 symbols.iter().filter_map(|name| self.by_lane.get(name)).flatten().copied().find(matches)
             }

@@ -17,7 +17,17 @@ const EPOCHS: u64 = 80;
 const MODES: [Mode; 4] = [Mode::Drop, Mode::Forge, Mode::Alter, Mode::Swap];
 
 /// Each with a query that reads it, and whether that is under a signed node.
-const STRUCTURES: [(&str, &str, bool); 13] = [
+const STRUCTURES: [(&str, &str, bool); 15] = [
+    (
+        "a prefix",
+        "SELECT symbol, last FROM trades WHERE symbol LIKE 'CO%' GROUP BY symbol WINDOW 9s EVERY 1s",
+        false,
+    ),
+    (
+        "the rows below a limit",
+        "SELECT symbol, high - low AS gap FROM trades GROUP BY symbol ORDER BY gap LIMIT 1 WINDOW 9s EVERY 1s",
+        false,
+    ),
     (
         "totals and the last price",
         "SELECT close, vwap FROM trades WHERE symbol = 'COPPER' WINDOW 9s EVERY 1s",

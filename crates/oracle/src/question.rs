@@ -20,6 +20,8 @@ pub(super) struct Question {
     pub computed: Computed,
     /// A trade's symbol must be in each of these.
     pub symbol_lists: Vec<BTreeSet<String>>,
+    /// It must start with each of these.
+    pub prefixes: Vec<String>,
     /// And its kind in each of these, or regular if there is none.
     pub kind_lists: Vec<BTreeSet<String>>,
     /// A trade's side must be each of these.
@@ -98,6 +100,10 @@ impl Question {
                     question.window = epochs(length)?;
                     2
                 }
+                ["during", _, "to", _, "every", length] => {
+                    (question.window, question.step) = (epochs(length)?, epochs(length)?);
+                    6
+                }
                 ["since", "each", length, ..] => {
                     (question.window, question.since) = (epochs(length)?, Some(Since::Each));
                     3
@@ -174,6 +180,11 @@ impl Question {
                 let names: Vec<&str> = after.iter().map_while(|word| word.strip_prefix('\'')).collect();
                 self.symbol_lists.push(names.iter().map(|name| name.to_string()).collect());
                 Ok(2 + names.len())
+            }
+            ["symbol", "like", pattern, ..] => {
+                let parts = pattern[1..pattern.len() - 1].split(r"\\").map(|part| part.replace('\\', ""));
+                self.prefixes.push(Vec::from_iter(parts).join(r"\"));
+                Ok(3)
             }
             ["kind", "=" | "in", ref after @ ..] => {
                 let names: Vec<&str> = after.iter().map_while(|word| word.strip_prefix('\'')).collect();

@@ -72,7 +72,10 @@ impl Store {
             None => self.runs.keys().collect(),
         };
         candidates.sort_unstable();
-        let allowed = |symbol: &&String| question.symbol_lists.iter().all(|list| list.contains(*symbol));
+        let allowed = |symbol: &&String| {
+            question.symbol_lists.iter().all(|list| list.contains(*symbol))
+                && question.prefixes.iter().all(|prefix| symbol.starts_with(prefix))
+        };
         candidates.into_iter().filter(allowed).map(String::as_str).collect()
     }
 

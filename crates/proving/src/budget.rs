@@ -63,7 +63,9 @@ impl Budget {
         if is_fixed {
             return self.weigh_interval(plan, first, view, prover);
         }
-        let small = plan.uses_bars && plan.symbols.as_ref().is_some_and(|names| names.len() <= FEW_SYMBOLS);
+        let small = plan.uses_bars
+            && !plan.is_prefix
+            && plan.symbols.as_ref().is_some_and(|names| names.len() <= FEW_SYMBOLS);
         // With a long step, only a list of every match costs what the same query costs at a short one.
         let comparable = plan.step <= SAMPLE_EPOCHS || (plan.lists_trades && plan.step <= plan.window);
         let mut excess = |ago: Duration| {

@@ -35,9 +35,8 @@ pub struct OpenQuery {
 
 impl OpenQuery {
     pub(crate) fn new(stream: Stream, opened: Epoch, is_fixed: bool) -> Self {
-        let stop = if is_fixed { stream.cursor().first.next() } else { Epoch::MAX };
-        let stream = stream.until(stop);
         let Cursor { first, known, .. } = stream.cursor();
+        let stream = if is_fixed { stream.until(first.next()) } else { stream };
         let schedule = stream.plan().schedule(first);
         let is_unweighed =
             if schedule.grows { known <= first } else { known.0 <= schedule.start_of(schedule.first) };

@@ -158,10 +158,15 @@ impl Source for Proving {
         let query = text.parse::<Query>().map_err(Declined::invalid)?;
         let plan = Plan::new(&self.config.feed, &query);
         let stream = Stream::new(plan.map_err(Declined::invalid)?, cursor).map_err(Declined::invalid)?;
+        let edge =
+            |time_ns: u64| time_ns.saturating_sub(self.config.feed.genesis_ns) / self.config.feed.epoch_ns;
+        let stream = stream.until(query.interval.as_ref().map_or(Epoch::MAX, |it| Epoch(edge(it.end))));
         let declined = self.tamper.as_mut().and_then(|tamper| tamper.declines(stream.plan()));
         let would_mix_kinds = !is_current && stream.plan().scope(true).is_every();
-        let query =
-            OpenQuery { would_mix_kinds, ..OpenQuery::new(stream, self.end, query.interval.is_some()) };
+        let query = OpenQuery {
+            would_mix_kinds,
+            ..OpenQuery::new(stream, self.end, query.interval.is_some() && !query.has_parts())
+        };
         declined.map_or(Ok(query), Err)
     }
 

@@ -23,18 +23,22 @@ struct Check {
     entries: VecDeque<Entry>,
 }
 
-/// The input is a JSON list of a query, a start and an end. The output is the text to subscribe to.
+/// The input is a JSON list of a query, a start, an end and whether it may have parts.
+/// The output is a JSON pair of the text to subscribe to, and the end of its interval or else 0.
 #[unsafe(no_mangle)]
 pub extern "C" fn over() -> bool {
     attempt(|input, output| {
-        let (text, start, end): (String, Option<String>, Option<String>) =
+        let (text, start, end, parts): (String, Option<String>, Option<String>, bool) =
             serde_json::from_slice(input).map_err(|error| throw("TypeError", error))?;
         let query = query_over(&text, start.as_deref(), end.as_deref()).map_err(|error| match error {
             IntervalError::Query(_) => throw("QueryError", error),
             IntervalError::Time(..) => throw("RangeError", error),
             IntervalError::OneEnd => throw("TypeError", error),
         })?;
-        Ok(output.write_all(query.text.as_bytes())?)
+        if !parts {
+            query.check_whole("queryParts").map_err(|error| throw("QueryError", error))?;
+        }
+        Ok(serde_json::to_writer(output, &(query.text, query.interval.map_or(0, |it| it.end).to_string()))?)
     })
 }
 

@@ -20,13 +20,14 @@ use crate::show::lines;
 pub struct Args {
     #[command(flatten)]
     connect: connect::Args,
-    /// The interval's first instant, as 2027-01-05T16:25:00Z or in Unix nanoseconds. The query then has no WINDOW
+    /// The interval's first instant, as 2027-01-05T16:25:00Z or in Unix nanoseconds. The query then has no WINDOW, and
+    /// may end with EVERY and a step, for a result for each part
     #[arg(long, value_name = "TIME", requires = "end")]
     start: Option<String>,
     /// The first instant after the interval
     #[arg(long, value_name = "TIME", requires = "start")]
     end: Option<String>,
-    /// Print one JSON object
+    /// Print each result as one JSON object
     #[arg(long)]
     json: bool,
     /// Write a receipt to this file, for `tickproof verify`
@@ -51,17 +52,20 @@ pub async fn run(args: Args) -> Result<()> {
     let record = args.record.as_deref().map(open).transpose()?;
 
     let text = async {
-        let Reply { answer, relay, .. } = client.query(&query.text, tell).await.map_err(unanswered)?;
+        let replies = client.query_parts(&query.text, tell).await.map_err(unanswered)?;
         if let Some(mut record) = record {
             record.append(&client.take_recording()).and_then(|()| record.sync()).context(UNRECORDED)?;
         }
-        let (mut out, fresh) = (Vec::new(), client.is_fresh(answer.epoch()));
-        if args.json {
-            tickproof_json::write_result(&mut out, 0, &answer, fresh, Some(&relay));
-            tickproof_json::add_query(&mut out, &query, &answer);
-            out.push(b'\n');
-        } else {
-            lines::write_result(&mut out, 0, &answer, if fresh { "fresh" } else { "past" });
+        let mut out = Vec::new();
+        for Reply { answer, relay, .. } in replies {
+            let fresh = client.is_fresh(answer.epoch());
+            if args.json {
+                tickproof_json::write_result(&mut out, 0, &answer, fresh, Some(&relay));
+                tickproof_json::add_query(&mut out, &query, &answer);
+                out.push(b'\n');
+            } else {
+                lines::write_result(&mut out, 0, &answer, if fresh { "fresh" } else { "past" });
+            }
         }
         Ok(out)
     };

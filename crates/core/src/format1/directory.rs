@@ -43,6 +43,7 @@ pub(crate) fn open_lanes(
 
 fn open<'a>(walk: &mut Walk<'a, '_>, head: &Head, trees: bool) -> Result<Vec<(&'a str, Totals)>, Rejection> {
     let (ids, unproven) = match walk.pass.scope {
+        Scope::Prefixed(_) => return Err(Rejection::Shape("its head has another format")),
         Scope::Market(_) => (vec![0], 0),
         Scope::Every(_) => ((1..head.lanes.min(MAX_SYMBOLS as u32 + 1)).collect(), 0),
         Scope::Named(names) => (read_ids(walk, names.len(), head.lanes)?, names.len()),

@@ -10,7 +10,7 @@ use super::schedule::Schedule;
 use super::totals::Depth;
 use crate::evidence::MAX_FRAME_BYTES;
 use crate::kind::{Naming, market_of};
-use crate::query::{Filter, Length};
+use crate::query::{Filter, Length, MAX_NAMED_LANES};
 use crate::timetable::{LONGEST_CHANGE_NS, MINUTE_NS};
 use crate::{Column, Epoch, Feed, Query, QueryError, Symbol, TradeKind};
 
@@ -38,6 +38,8 @@ const MAX_RENEWED_LANES: usize = MAX_FRAME_BYTES / (8 << 10);
 pub enum Scope<'a> {
     /// These, which are sorted and each of one symbol.
     Named(&'a [Symbol]),
+    /// Each whose name starts with one of these, which are sorted and each of another kind.
+    Prefixed(&'a [Symbol]),
     /// These [markets](crate::kind), which are sorted.
     Market(&'a [Symbol]),
     /// Each symbol's in these markets.
@@ -48,10 +50,11 @@ impl<'a> Scope<'a> {
     /// The first name from `from` on that a proof must cover. `naming` is what its earlier lanes have shown.
     #[inline]
     pub fn first_from(self, from: &'a str, naming: Naming) -> Option<Cow<'a, str>> {
-        let (Self::Named(names) | Self::Market(names) | Self::Every(names)) = self;
+        let (Self::Named(names) | Self::Prefixed(names) | Self::Market(names) | Self::Every(names)) = self;
         let has = |market: &str| names.iter().any(|name| **name == *market);
         match self {
             Self::Every(_) if has(naming.market_of(from)) => Some(from.into()),
+            Self::Prefixed(_) if names.iter().any(|prefix| from.starts_with(&**prefix)) => Some(from.into()),
             // A space follows the mark that ends a market's name, so this is the first name past that kind's.
             Self::Every(_) if has("") => {
                 Some([market_of(from).trim_end_matches(TradeKind::MARK), " "].concat().into())
@@ -71,7 +74,7 @@ impl<'a> Scope<'a> {
         naming.is_market(lane) == self.is_market()
             && match self {
                 Self::Every(markets) => markets.iter().any(|allowed| **allowed == *market),
-                Self::Named(_) | Self::Market(_) => market.len() == market_of(lane).len(),
+                Self::Named(_) | Self::Prefixed(_) | Self::Market(_) => market.len() == market_of(lane).len(),
             }
     }
 
@@ -124,6 +127,8 @@ pub struct Plan {
     /// The lanes of the symbols and kinds allowed, sorted. `None` allows every symbol. Conditions that contradict each
     /// other allow none.
     pub symbols: Option<Arc<[Symbol]>>,
+    /// Whether each of `symbols` stands for all the lanes whose names start with it.
+    pub is_prefix: bool,
     /// The market lanes of the kinds allowed, sorted.
     pub markets: Arc<[Symbol]>,
     /// Whether it is a list of many symbols with no filter. See [`Pass::lead`](super::pass::Pass::lead).
@@ -146,9 +151,12 @@ impl Plan {
         let reads_ends = looks_back || selects(&[Column::Open, Column::Close]);
         let reads_range = selects(&[Column::Open, Column::High, Column::Low]);
         // Epochs put one lane's trades in order, but not those of several lanes in one row.
-        let pools_symbols = !query.grouped && query.symbols.as_ref().is_some_and(|all| all.len() > 1);
+        let is_prefix = query.prefix.is_some();
+        let pools_symbols =
+            !query.grouped && (is_prefix || query.symbols.as_ref().is_some_and(|all| all.len() > 1));
         let reads_seqs = reads_ends && (pools_symbols || !query.by_kind && query.kinds.len() > 1);
-        let named = query.symbols.as_ref().map(|symbols| lanes(&query.kinds, symbols));
+        let symbols = query.prefix.as_ref().map(std::slice::from_ref).or(query.symbols.as_deref());
+        let named = symbols.map(|symbols| lanes(&query.kinds, symbols));
         let epochs = |length: &Length, longest: Duration, too_long: &str| {
             let fail = |message: String| QueryError::new(&query.text, &length.place, message);
             let nanos = length.duration.as_nanos();
@@ -183,7 +191,9 @@ impl Plan {
             query.aligned || query.since && (!is_daily || MINUTE_NS.is_multiple_of(step * feed.epoch_ns));
         let (Filter { price, qty, .. }, is_new) = (query.filter, !query.has_old_shape && !lists_trades);
         Ok(Self {
-            is_long_list: is_new && uses_bars && named.as_ref().is_some_and(|all| all.len() >= MANY_LANES),
+            is_long_list: is_new
+                && uses_bars
+                && named.as_ref().is_some_and(|all| is_prefix || all.len() >= MANY_LANES),
             has_two_bounds: is_new
                 && window >= LONG_WINDOW
                 && price != Filter::ALL.price
@@ -208,6 +218,7 @@ impl Plan {
             } else {
                 named
             },
+            is_prefix,
             markets: lanes(&query.kinds, &[Symbol::default()]),
             alignment: is_aligned.then_some(feed.genesis_ns / feed.epoch_ns % step),
         })
@@ -238,7 +249,9 @@ impl Plan {
 
     /// The most results that one update may complete, against a head with this many lanes.
     pub fn max_results(&self, lanes: u32) -> u64 {
-        let symbols = self.symbols.as_ref().map_or(lanes.into(), |symbols| symbols.len() as u64);
+        let symbols = self.symbols.as_ref().map_or(lanes.into(), |symbols| {
+            (if self.is_prefix { MAX_NAMED_LANES } else { symbols.len() }) as u64
+        });
         let rows = if self.grouped { symbols.max(1) } else { 1 };
         (MAX_ROWS_PER_UPDATE / rows).clamp(1, MAX_RESULTS_PER_UPDATE)
     }
@@ -282,7 +295,7 @@ impl Plan {
 
     /// Whether proofs of format 1 can answer it.
     pub(crate) fn suits_format_one(&self) -> bool {
-        !self.grows && !self.looks_back && !self.names_kinds()
+        !self.grows && !self.looks_back && !self.names_kinds() && !self.is_prefix
     }
 
     /// How much it reads of the table at a window's start, and of that at its end.
@@ -317,6 +330,7 @@ impl Plan {
     /// ladder, where most symbols lie wholly on one side of a price.
     pub fn scope(&self, first_window: bool) -> Scope<'_> {
         match &self.symbols {
+            Some(prefixes) if self.is_prefix => Scope::Prefixed(prefixes),
             Some(symbols) => Scope::Named(symbols),
             None if self.grouped && (first_window || !self.filter.has_bounds()) => {
                 Scope::Every(&self.markets)

@@ -74,3 +74,12 @@ fn quoted_length(text: &str) -> Option<usize> {
     }
     Some(length)
 }
+
+/// The byte at which a keyword first stands in `query`, or else its length.
+pub(super) fn find(query: &str, keyword: &str) -> usize {
+    let mut token = Token::after(query, 0);
+    while token.class != Class::End && !token.is(keyword) {
+        token = Token::after(query, token.place().end);
+    }
+    token.start
+}

@@ -21,8 +21,11 @@ pub const MAX_QUERY_BYTES: usize = 16 * 1024;
 
 /// The most kinds that a query names. Each multiplies the lanes that a byte of its text has a relay open.
 pub const MAX_QUERY_KINDS: usize = 8;
-/// The most named symbols times kinds, which is more symbols than fit the longest text.
+/// The most named symbols times kinds, which is more symbols than fit the longest text. A prefix may match as many.
 pub const MAX_NAMED_LANES: usize = MAX_QUERY_BYTES / 4;
+
+/// The most parts of a fixed interval, whose results are all held at once. A day has fewer seconds.
+pub const MAX_PARTS: u64 = 100_000;
 
 /// Its first result has a row for each symbol that has traded in the last day.
 pub const SYMBOLS: &str = "SELECT symbol, count FROM trades GROUP BY symbol WINDOW 1d EVERY 1d";
@@ -43,8 +46,10 @@ pub struct Query {
     pub columns: Vec<Column>,
     /// What the subscriber works out from those, if anything.
     pub projection: Option<Arc<Projection>>,
-    /// The symbols allowed, sorted and distinct. `None` allows all.
+    /// The symbols allowed, sorted and distinct. `None` allows all that have the prefix.
     pub symbols: Option<Vec<Symbol>>,
+    /// That of its `LIKE`, unless it lists its symbols. It is never empty.
+    pub prefix: Option<Symbol>,
     /// The kinds allowed, sorted and distinct. With no condition on them, that is the regular one.
     pub kinds: Vec<TradeKind>,
     /// The conditions on price, quantity and side.
@@ -53,7 +58,7 @@ pub struct Query {
     pub grouped: bool,
     /// Whether its `GROUP BY` has `kind`.
     pub by_kind: bool,
-    /// The `WINDOW`, the period of `SINCE`, or the length of `DURING`.
+    /// The `WINDOW`, the period of `SINCE`, or the length of each part of `DURING`.
     pub window: Length,
     /// Whether it has `SINCE`, so that each window starts with its period. Periods start at the anchor, if it has one.
     pub since: bool,
@@ -87,10 +92,31 @@ impl Query {
         }
     }
 
-    /// Adds `DURING` to a text that has no `WINDOW`. The times are in nanoseconds since 1970.
+    /// Adds `DURING` to a text that has no `WINDOW`, and may end with `EVERY` and a step. The times are in nanoseconds since 1970.
     pub fn over(text: &str, start_ns: u64, end_ns: u64) -> Result<Self, QueryError> {
         let [start, end] = [start_ns, end_ns].map(timestamp);
-        format!("{} DURING '{start}' TO '{end}'", text.trim_end().trim_end_matches(';')).parse()
+        let text = text.trim_end().trim_end_matches(';');
+        let (what, every) = text.split_at(lex::find(text, "EVERY"));
+        format!("{} DURING '{start}' TO '{end}' {every}", what.trim_end()).trim_end().parse()
+    }
+
+    /// Whether it is over a fixed interval that `EVERY` cuts into several parts.
+    pub fn has_parts(&self) -> bool {
+        self.interval
+            .as_ref()
+            .is_some_and(|it| Duration::from_nanos(it.end - it.start) > self.window.duration)
+    }
+
+    /// For a call that gives one result: fails if it [has parts](Self::has_parts), and names the `other` call to use.
+    pub fn check_whole(&self, other: &str) -> Result<(), QueryError> {
+        let refusal = || {
+            QueryError::new(
+                &self.text,
+                &self.window.place,
+                format!("this gives a result for each part of the interval; use {other}"),
+            )
+        };
+        if self.has_parts() { Err(refusal()) } else { Ok(()) }
     }
 }
 

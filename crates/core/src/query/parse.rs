@@ -1,5 +1,6 @@
 //! Turns text into a query.
 
+mod like;
 mod select;
 mod time;
 
@@ -39,6 +40,7 @@ impl FromStr for Query {
 /// a strict comparison with the last number of either range needs no special case.
 struct Conditions {
     symbols: Option<Vec<Symbol>>,
+    prefix: String,
     kinds: Option<Vec<TradeKind>>,
     price: (i128, i128),
     qty: (i128, i128),
@@ -48,6 +50,7 @@ struct Conditions {
 impl Conditions {
     const NONE: Self = Self {
         symbols: None,
+        prefix: String::new(),
         kinds: None,
         price: (i64::MIN as i128, i64::MAX as i128),
         qty: (0, u64::MAX as i128),
@@ -112,6 +115,7 @@ impl<'a> Parser<'a> {
                     "conditions are joined by AND only; for several symbols write symbol IN ('A', 'B')",
                 ));
             }
+            conditions.symbols.iter_mut().for_each(|all| all.retain(|it| it.starts_with(&conditions.prefix)));
             conditions.check_size().map_err(|message| self.error(start..self.next.start, &message))?;
             may_follow = "AND, GROUP BY symbol or ";
         }
@@ -171,6 +175,8 @@ impl<'a> Parser<'a> {
             text: self.text.to_owned(),
             columns: columns.into_iter().map(|(column, _)| column).collect(),
             filter: conditions.filter(),
+            prefix: (conditions.symbols.is_none() && !conditions.prefix.is_empty())
+                .then(|| conditions.prefix.into()),
             symbols: conditions.symbols,
             kinds: conditions.kinds.unwrap_or_else(|| vec![TradeKind::REGULAR]),
             grouped: groups.contains(&Column::Symbol),
@@ -200,6 +206,9 @@ impl<'a> Parser<'a> {
 
     fn condition(&mut self, conditions: &mut Conditions) -> Result<(), QueryError> {
         if self.accept("symbol") {
+            if self.accept("LIKE") {
+                return self.like(conditions);
+            }
             self.restrict(&mut conditions.symbols, ["symbol", "COPPER", "ZINC"], Self::symbol)?;
         } else if self.accept("kind") {
             self.restrict(&mut conditions.kinds, ["kind", "regular", "odd"], Self::kind)?;

@@ -4,7 +4,7 @@ use crate::codec::Reader;
 use crate::evidence::SharedPaths;
 use crate::merkle::{MAX_PATH_STEPS, read_paths};
 use crate::proof::plan::Scope;
-use crate::query::MAX_QUERY_KINDS;
+use crate::query::{MAX_NAMED_LANES, MAX_QUERY_KINDS};
 use crate::{Digest, Epoch, Head, Keyring, Rejection, SignedNode, Stint};
 
 /// What an update rests on. A head's signature has been checked, and a node's is checked here.
@@ -55,6 +55,8 @@ impl<'a> Root<'a> {
     pub fn most_lanes(&self, scope: Scope<'_>) -> usize {
         match scope {
             Scope::Named(names) => names.len() + MAX_QUERY_KINDS,
+            // Each kind may add its market, and the lane before its first.
+            Scope::Prefixed(prefixes) => MAX_NAMED_LANES + 2 * prefixes.len(),
             Scope::Market(names) => names.len().max(1),
             Scope::Every(_) => self.head().map_or(1, |head| head.lanes as usize),
         }

@@ -383,7 +383,7 @@ impl Subscription {
                     }
                     results.into_iter().map(|groups| rows(Groups::Listed(groups, advance.naming))).collect()
                 };
-                if to == schedule.first {
+                if to == schedule.first && !plan.is_prefix {
                     *never_traded = lanes.never_traded(plan.symbols.as_deref().unwrap_or_default());
                 }
                 *held = Some(lanes).filter(|_| to == root.epoch().0 + 1 && pass.keeps_lanes());

@@ -64,7 +64,7 @@ fn live_results_are_exact_by_every_method_and_scope() {
         client.follow(client.world.last());
         let plan = client.subscription.plan();
         let scopes = [true, false].map(|first_window| match plan.scope(first_window) {
-            Scope::Named(_) => "named",
+            Scope::Named(_) | Scope::Prefixed(_) => "named",
             Scope::Market(_) => "market",
             Scope::Every(_) => "every",
         });

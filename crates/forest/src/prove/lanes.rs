@@ -10,7 +10,7 @@ use tickproof_core::proof::lane::{NAMED, Prices, SAME, WALKED};
 use tickproof_core::proof::pass::{Pass, Use};
 use tickproof_core::proof::plan::{Plan, Scope};
 use tickproof_core::proof::totals::{Depth, Totals};
-use tickproof_core::query::Overlap;
+use tickproof_core::query::{MAX_NAMED_LANES, Overlap};
 
 use super::steps::Stride;
 use super::tree::Walk;
@@ -25,10 +25,10 @@ use crate::{Unproven, View};
 /// A lane to open, and whether the query wants its trades or only the absence that it proves.
 pub(super) type Opened = (u32, bool);
 
-/// Which lanes cover a query's named symbols, or else its markets. That changes only when the feed gains a symbol.
+/// Which lanes cover a query's named symbols or its prefix, or else its markets. That changes only when the feed gains a symbol.
 #[derive(Clone, Debug, Default)]
 pub(super) struct Lanes {
-    /// How many lanes the feed had when these were looked up.
+    /// How many lanes the feed had when these were looked up, or 0 if they are not to be used.
     resolved_at: u32,
     /// In the order of names.
     opened: SmallVec<[Opened; 2]>,
@@ -44,6 +44,7 @@ impl Lanes {
             |lane: u32, name: &str| (lane as usize) < state.lanes() && **state.names.get(lane) == *name;
         let scope = if plan.symbols.is_some() { Scope::Named(symbols) } else { Scope::Market(symbols) };
         let (guesses, mut naming) = (std::mem::take(&mut self.opened), Naming::default());
+        let mut matches = 0;
         for kind in symbols.chunk_by(|one, other| market_of(one) == market_of(other)) {
             let market = Some(market_of(&kind[0])).filter(|market| !market.is_empty() && !naming.has_kinds);
             for name in market.into_iter().chain(kind.iter().map(|name| &**name)) {
@@ -54,10 +55,35 @@ impl Lanes {
                 naming.has_kinds |= state.names.of_leaf(lane).is_fenced;
                 self.opened.push((lane, is_own(lane, name) && scope.wants(name, naming)));
             }
+            if plan.is_prefix {
+                let lanes =
+                    state.names.with_prefix(&kind[0]).take(MAX_NAMED_LANES + 1).inspect(|_| matches += 1);
+                let is_wanted = scope.wants(&kind[0], naming);
+                self.opened.extend(lanes.map(|lane| (lane, is_wanted)));
+            }
         }
         // A symbol comes before the absent ones that its lane also covers, so it is the one that stays.
         self.opened.dedup_by_key(|(lane, _)| *lane);
-        self.resolved_at = state.lanes() as u32;
+        self.resolved_at = if matches > MAX_NAMED_LANES { 0 } else { state.lanes() as u32 };
+    }
+
+    /// Call after [`Self::resolve`].
+    pub fn check_count(&self) -> Result<(), Unproven> {
+        if self.resolved_at == 0 { Err(Unproven::TooManyLanes) } else { Ok(()) }
+    }
+
+    /// About how many lanes the query names, if it names any. A prefix that has not been looked up counts as the most.
+    #[inline]
+    pub fn named_count(&self, state: &State, plan: &Plan) -> Option<usize> {
+        match (plan.is_prefix, self.opened.len()) {
+            (true, 0) => Some(state.lanes().min(MAX_NAMED_LANES)),
+            (true, opened) => Some(opened),
+            (false, _) => plan.symbols.as_ref().map(|symbols| symbols.len()),
+        }
+    }
+
+    pub fn len(&self) -> usize {
+        self.opened.len()
     }
 
     /// The same as guesses, which the next [`Self::resolve`] checks.

@@ -195,6 +195,7 @@ impl Prover {
             (*schedule, *known)
         };
         lanes.resolve(&view.state, plan);
+        lanes.check_count()?;
         let (pass, start, places) =
             (Pass::entering(plan, own, from, to), self.proofs.len(), self.places.len());
         let (count, is_held) =

@@ -118,7 +118,7 @@ impl Stream {
         let (plan, end, joins) = (&self.plan, view.state.end, self.known < self.schedule.first);
         let every =
             if plan.grouped || self.leaves_every_lane() { view.state.lanes() } else { plan.markets.len() };
-        let lanes = plan.symbols.as_ref().map_or(every, |symbols| symbols.len()) as u64;
+        let lanes = self.lanes.named_count(&view.state, plan).unwrap_or(every) as u64;
         let epochs = end.saturating_sub(self.known);
         let lane_bytes = match () {
             () if plan.uses_table() => {
@@ -133,7 +133,7 @@ impl Stream {
     /// The memory that it takes, with what it points to, but for the query's names.
     pub fn memory_bytes(&self) -> usize {
         size_of::<Self>()
-            + 12 * self.plan.symbols.as_ref().map_or(0, |names| names.len())
+            + 12 * self.plan.symbols.as_ref().map_or(0, |names| names.len().max(self.lanes.len()))
             + self.held.heap_bytes()
     }
 
@@ -155,10 +155,11 @@ impl Stream {
     pub(super) fn furthest(&self, view: &View) -> u64 {
         let Self { plan, schedule, known, .. } = self;
         let every = if plan.grouped { view.state.lanes() } else { 1 };
-        let lanes = plan
-            .symbols
-            .as_ref()
-            .map_or(if plan.filter.has_bounds() { 1 } else { every }, |symbols| symbols.len());
+        let lanes = self.lanes.named_count(&view.state, plan).unwrap_or(if plan.filter.has_bounds() {
+            1
+        } else {
+            every
+        });
         // Only a head says how many lanes there are, and it is the anchor of every query that this bounds.
         let leaving = if self.leaves_every_lane() { view.state.lanes() } else { 1 };
         let results = (MAX_LANE_RESULTS / lanes.max(1) as u64)

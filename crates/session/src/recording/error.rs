@@ -18,7 +18,7 @@ pub enum RecordingError {
     /// It ends before its first result.
     #[error("it proves no result, so it is cut short or was stopped before its first")]
     Empty,
-    /// A receipt in it names this query, and lacks its result.
+    /// A receipt in it names this query, and lacks its result, or that of one of its parts.
     #[error("it is cut short or was stopped before the result of: {0}")]
     Unanswered(String),
     /// It lacks results between two that it has.

@@ -107,7 +107,7 @@ impl Extents {
         Ok(())
     }
 
-    /// Call with the places of a part's queries. If it has one, over a fixed interval, it is a receipt, and owes its result.
+    /// Call with the places of a part's queries. If it has one, over a fixed interval, it is a receipt, and owes all its results.
     pub fn end_part(&mut self, places: impl Iterator<Item = usize>) {
         if let [place] = Vec::from_iter(places)[..]
             && self.queries[place].query.interval.is_some()
@@ -118,9 +118,12 @@ impl Extents {
 
     /// Fails on the first gap, and if a result that is owed is missing or there is none at all.
     pub fn finish(self) -> Result<Vec<Extent>, RecordingError> {
+        let counts = Vec::from_iter(self.queries.iter().map(|it| it.timetable.count()));
         let extents = self.queries.into_iter().map(Results::finish).collect::<Result<Vec<_>, _>>()?;
-        if let Some(extent) = self.owed.iter().map(|place| &extents[*place]).find(|it| it.results == 0) {
-            Err(RecordingError::Unanswered(extent.query.text.clone()))
+        if let Some(place) =
+            self.owed.into_iter().find(|place| Some(extents[*place].results) < counts[*place])
+        {
+            Err(RecordingError::Unanswered(extents[place].query.text.clone()))
         } else if extents.iter().all(|extent| extent.results == 0) {
             Err(RecordingError::Empty)
         } else {

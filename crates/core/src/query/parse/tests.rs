@@ -89,7 +89,13 @@ fn errors_point_at_the_place_and_say_what_is_right() {
         ("SELECT * FROM trades WINDOW 1s [DURING]", "takes no WINDOW"),
         ("SELECT * FROM trades DURING ['2027-01-05T13:00:00'] TO ''", "its offset"),
         ("SELECT * FROM trades DURING ['2027-01-05T13:00Z' TO '2027-01-05T13:00Z']", "after it starts"),
-        ("SELECT * FROM trades DURING '2027-01-05T13:00Z' TO '2027-01-05T14:00Z' [EVERY] 1s", "one result"),
+        ("SELECT * FROM trades DURING '2027-01-05T13:00Z' TO '2027-01-05T14:00Z' [ALIGNED]", "one EVERY"),
+        ("SELECT * FROM trades DURING '2027-01-05T13:00Z' TO '2027-01-05T14:00Z' EVERY [7m]", "must divide"),
+        ("SELECT * FROM trades DURING '2027-01-05T13:00Z' TO '2027-01-07T14:00Z' EVERY [1s]", "100000 parts"),
+        ("SELECT * FROM trades WHERE symbol LIKE ['%CU'] WINDOW 1s", "a prefix"),
+        ("SELECT * FROM trades WHERE symbol LIKE ['CU'] WINDOW 1s", "one %"),
+        ("SELECT * FROM trades WHERE symbol LIKE ['BTC_%'] WINDOW 1s", r"write \_"),
+        ("SELECT * FROM trades WHERE symbol LIKE ['\x1f%'] WINDOW 1s", "U+001F"),
         ("SELECT * FROM trades SINCE [1m]", "SINCE EACH 1m"),
         ("SELECT * FROM trades SINCE ['2027-01-05T13:00Z']", "a time of day"),
         ("SELECT * FROM trades SINCE EACH 1m EVERY 1s [ALIGNED]", "leave ALIGNED out"),
@@ -173,4 +179,10 @@ fn expressions_are_refused_just_past_their_limits() {
     ] {
         assert!(parse(&term, rest).unwrap_err().message.contains(limit));
     }
+}
+
+#[test]
+fn a_backslash_makes_a_wildcard_part_of_a_prefix() {
+    let query: Query = r"SELECT * FROM trades WHERE symbol like 'a\_\%''\\%' WINDOW 1s".parse().unwrap();
+    assert_eq!(query.prefix.as_deref(), Some(r"a_%'\"));
 }

@@ -9,7 +9,7 @@ use jiff::civil::Time;
 use super::Parser;
 use crate::number::parse_units;
 use crate::query::lex::Token;
-use crate::query::{Anchor, Length, QueryError};
+use crate::query::{Anchor, Length, MAX_PARTS, QueryError};
 
 /// Each unit with its milliseconds, and the words that someone may write for it.
 const UNITS: [(&str, i128, &[&str]); 5] = [
@@ -40,9 +40,7 @@ impl Parser<'_> {
         let aligned = every.is_some() && self.accept("ALIGNED");
         let anchor = (aligned && self.accept("TO")).then(|| self.anchor()).transpose()?;
         let on_change = self.end_or_on_change(match (&every, aligned) {
-            _ if self.next.is("DURING") => {
-                "a query over a fixed interval takes no WINDOW or EVERY; leave them out"
-            }
+            _ if self.next.is("DURING") => "a query over a fixed interval takes no WINDOW; leave it out",
             _ if self.next.is("SINCE") => SINCE_OR_WINDOW,
             (None, _) if self.next.is("ALIGNED") => "ALIGNED follows a step, as in EVERY 1m ALIGNED",
             (None, _) => "expected EVERY and a step, or the end of the query",
@@ -75,9 +73,7 @@ impl Parser<'_> {
         };
         let every = self.accept("EVERY").then(|| self.length()).transpose()?;
         let on_change = self.end_or_on_change(match every {
-            _ if self.next.is("DURING") => {
-                "a query over a fixed interval takes no SINCE or EVERY; leave them out"
-            }
+            _ if self.next.is("DURING") => "a query over a fixed interval takes no SINCE; leave it out",
             _ if self.next.is("WINDOW") => SINCE_OR_WINDOW,
             _ if self.next.is("ALIGNED") => "SINCE aligns results to its own times; leave ALIGNED out",
             None => "expected EVERY and a step, or the end of the query",
@@ -103,8 +99,12 @@ impl Parser<'_> {
         if end_ns <= start_ns {
             return Err(self.error(place, "an interval must end after it starts"));
         }
-        self.end("expected the end of the query, since a fixed interval has one result")?;
-        let window = Length { duration: Duration::from_nanos(end_ns - start_ns), place };
+        let whole = Length { duration: Duration::from_nanos(end_ns - start_ns), place };
+        let window = if self.accept("EVERY") { self.part(&whole)? } else { whole };
+        self.end(match self.next.is("ON") {
+            true => "a fixed interval has one result for each part, and takes no ON CHANGE",
+            false => "expected the end of the query, or one EVERY and the length of the interval's parts",
+        })?;
         // Windows that do not overlap need nothing kept for the next.
         let every = Some(window.clone());
         Ok(Timing {
@@ -116,6 +116,22 @@ impl Parser<'_> {
             interval: Some(start_ns..end_ns),
             on_change: false,
         })
+    }
+
+    /// The length of each part of an interval. Its place takes in the interval's, since either may miss the feed's epochs.
+    fn part(&mut self, whole: &Length) -> Result<Length, QueryError> {
+        let Length { duration, place } = self.length()?;
+        let (whole_ns, part_ns) = (whole.duration.as_nanos(), duration.as_nanos());
+        if !whole_ns.is_multiple_of(part_ns) {
+            Err(self.error(
+                place,
+                &format!("the step must divide the interval, which lasts {:?}", whole.duration),
+            ))
+        } else if whole_ns / part_ns > u128::from(MAX_PARTS) {
+            Err(self.error(place, &format!("an interval has at most {MAX_PARTS} parts; lengthen the step")))
+        } else {
+            Ok(Length { duration, place: whole.place.start..place.end })
+        }
     }
 
     fn instant(&mut self) -> Result<u64, QueryError> {
