@@ -19,7 +19,29 @@ const MARGIN = { left: 4, right: 84, top: 10, bottom: 22 };
 /** A new query's chart starts this wide, and widens as results come. */
 const SHORTEST_SPAN_MS = 10_000;
 
-export function drawChart(canvas: HTMLCanvasElement, { points, dots, marks, endMs }: Series): void {
+/** For drawing only, so its prices may be rounded. `ms` is its start. */
+export type Candle = Record<"ms" | "open" | "high" | "low" | "close", number>;
+
+interface Frame {
+  marks: Mark[];
+  endMs: number;
+  spanMs: number;
+}
+
+interface Plot {
+  pen: CanvasRenderingContext2D;
+  use: (tone: string) => void;
+  x: (ms: number) => number;
+  y: (value: number) => number;
+}
+
+/** Draws the axes that enclose `values`, and then has those drawn, if there are any. */
+function drawFrame(
+  canvas: HTMLCanvasElement,
+  values: number[],
+  { marks, endMs, spanMs }: Frame,
+  draw: (plot: Plot) => void,
+): void {
   const { clientWidth: width, clientHeight: height } = canvas;
   [canvas.width, canvas.height] = [width * devicePixelRatio, height * devicePixelRatio];
   const pen = canvas.getContext("2d")!;
@@ -28,8 +50,6 @@ export function drawChart(canvas: HTMLCanvasElement, { points, dots, marks, endM
   const style = getComputedStyle(canvas);
   const use = (tone: string) => (pen.strokeStyle = pen.fillStyle = style.getPropertyValue(`--${tone}`));
 
-  const spanMs = Math.max(endMs - (points[0]?.ms ?? endMs), SHORTEST_SPAN_MS);
-  const values = points.flatMap((point) => point.value ?? []);
   if (values.length === 0) {
     use("quiet");
     pen.textAlign = "center";
@@ -57,18 +77,42 @@ export function drawChart(canvas: HTMLCanvasElement, { points, dots, marks, endM
     // A failover follows each lie at once, so it stands beside it.
     pen.fillRect(Math.round(x(mark.ms)) + (mark.tone === "warn" ? 3 : 0), MARGIN.top, 2, bottom - MARGIN.top);
   }
+  draw({ pen, use, x, y });
+}
 
-  use("accent");
-  [pen.lineWidth, pen.lineJoin] = [2, "round"];
-  let joined = false;
-  for (const { ms, value } of points) {
-    if (value !== undefined) {
-      if (dots || !joined) pen.fillRect(x(ms) - 1.5, y(value) - 1.5, 3, 3);
-      if (!dots) pen[joined ? "lineTo" : "moveTo"](x(ms), y(value));
+export function drawChart(canvas: HTMLCanvasElement, { points, dots, marks, endMs }: Series): void {
+  const spanMs = Math.max(endMs - (points[0]?.ms ?? endMs), SHORTEST_SPAN_MS);
+  const values = points.flatMap((point) => point.value ?? []);
+  drawFrame(canvas, values, { marks, endMs, spanMs }, ({ pen, use, x, y }) => {
+    use("accent");
+    [pen.lineWidth, pen.lineJoin] = [2, "round"];
+    let joined = false;
+    for (const { ms, value } of points) {
+      if (value !== undefined) {
+        if (dots || !joined) pen.fillRect(x(ms) - 1.5, y(value) - 1.5, 3, 3);
+        if (!dots) pen[joined ? "lineTo" : "moveTo"](x(ms), y(value));
+      }
+      joined = value !== undefined;
     }
-    joined = value !== undefined;
-  }
-  pen.stroke();
+    pen.stroke();
+  });
+}
+
+export function drawCandles(
+  canvas: HTMLCanvasElement,
+  candles: Candle[],
+  eachMs: number,
+  frame: Frame,
+): void {
+  const values = candles.flatMap(({ high, low }) => [high, low]);
+  drawFrame(canvas, values, frame, ({ pen, use, x, y }) => {
+    for (const { ms, open, high, low, close } of candles) {
+      const [middle, width] = [x(ms + eachMs / 2), 0.7 * (x(ms + eachMs) - x(ms))];
+      use(close < open ? "bad" : "good");
+      pen.fillRect(middle - 0.5, y(high), 1, y(low) - y(high));
+      pen.fillRect(middle - width / 2, y(open), width, y(close) - y(open) || 1);
+    }
+  });
 }
 
 /** A few round values that enclose a range. */

@@ -1,6 +1,7 @@
-/** The page of `tickproof demo`: one client, one query at a time. */
+/** The page of `tickproof demo`: one client, with one query at a time or else a broker's screen. */
 
 import { Client, type Query, QueryError, type Result } from "../dist/index.js";
+import { Broker } from "./broker.js";
 import { drawChart } from "./chart.js";
 import { alertWith, byId, count, fill, make, toMs } from "./dom.js";
 import { Incidents } from "./incidents.js";
@@ -17,6 +18,10 @@ const EXAMPLES = {
   Today:
     "SELECT symbol, last, prev_close, high, low, volume FROM trades GROUP BY symbol SINCE '09:30 America/New_York' EVERY 1s",
   "Forming candle": "SELECT close, open, high, low, volume FROM trades WHERE symbol = 'COPPER' SINCE EACH 1m",
+  "Top ten":
+    "SELECT symbol, (close - open) / open * 100 AS change FROM trades GROUP BY symbol ORDER BY change DESC LIMIT 10 WINDOW 1m EVERY 1s",
+  "Starting with CO":
+    "SELECT symbol, last, turnover FROM trades WHERE symbol LIKE 'CO%' GROUP BY symbol WINDOW 10s",
 };
 const FRAME_MS = 100;
 /** A relay whose results come within this time of each other is in use, however old they are. */
@@ -32,9 +37,7 @@ class App {
   constructor(
     private readonly client: Client,
     private readonly panel: RelayPanel,
-  ) {
-    this.#listen().catch(fail);
-  }
+  ) {}
 
   /** Returns whether the query is valid. The last one ends either way, since its values would stand under this text. */
   ask(text: string): boolean {
@@ -97,10 +100,10 @@ class App {
     const isGrouped = hasClause(text, /\bgroup\s+by\s+(kind\s*,\s*)?symbol\b/i);
     if (!isGrouped || query.columns.includes("symbol")) return query;
     this.client.unsubscribe(query.id);
-    return this.client.subscribe(text.replace(/select\s/i, "$&symbol, "));
+    return this.client.subscribe(text.replace(/select\b/i, "$& symbol,"));
   }
 
-  async #listen(): Promise<void> {
+  async listen(): Promise<void> {
     for await (const event of this.client) {
       const results = this.#results;
       if (event.event === "result") {
@@ -184,11 +187,23 @@ function fail(error: unknown): void {
 }
 
 async function main(): Promise<void> {
+  const view = new URLSearchParams(location.search).get("view") === "broker" ? "broker" : "query";
+  for (const part of document.querySelectorAll<HTMLElement>("[data-view]"))
+    part.hidden = part.dataset.view !== view;
+  byId(`${view}-link`).ariaCurrent = "page";
   const panel = new RelayPanel();
   await panel.start();
   const feed = await (await fetch("feed.toml")).text();
   // In order, so that it starts at the relay that the demo has made a liar.
-  const app = new App(await Client.open(feed, [], { relays: panel.addresses, keepOpen: true }), panel);
+  const client = await Client.open(feed, [], { relays: panel.addresses, keepOpen: true });
+  const app = view === "broker" ? new Broker(client, panel) : startQueries(new App(client, panel));
+  setInterval(() => document.hidden || app.draw(), FRAME_MS);
+  // Before the first paint of a tab that comes back, which would still say what was true when it was hidden.
+  document.onvisibilitychange = () => app.draw();
+  await app.listen();
+}
+
+function startQueries(app: App): App {
   const inAddress = () => new URLSearchParams(location.search).get("q") ?? EXAMPLES["Live prices"];
   const ask = (query: string) => {
     if (app.ask(query) && query !== inAddress())
@@ -205,9 +220,7 @@ async function main(): Promise<void> {
     const onclick = () => ask(query);
     byId("examples").append(Object.assign(make("button", "", label), { type: "button", onclick }));
   }
-  setInterval(() => document.hidden || app.draw(), FRAME_MS);
-  // Before the first paint of a tab that comes back, which would still say what was true when it was hidden.
-  document.onvisibilitychange = () => app.draw();
+  return app;
 }
 
 main().catch(fail);

@@ -38,7 +38,7 @@ export class Results {
     return this.query.columns.length === 0;
   }
 
-  /** Whether it is over a fixed interval, and has its one result. */
+  /** Whether it is over a fixed interval, and has had a result. */
   get final(): boolean {
     return this.last !== undefined && hasClause(this.query.text, /\bduring\b/i);
   }

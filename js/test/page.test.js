@@ -121,14 +121,40 @@ test("a bad query gets its error, and every example runs", async () => {
     "Large buys": "count",
     Today: "prev_close",
     "Forming candle": "open",
+    "Top ten": "change",
+    "Starting with": "turnover",
     "Live prices": "high",
   };
   for (const [example, column] of Object.entries(columns)) {
     await click(example);
-    await shows("th", column);
+    await shows("#table th", column);
     await shows("#freshness", "Fresh");
   }
   assert.equal(await page.isVisible("#query-error"), false);
+});
+
+test("the broker's screen has a watchlist, candles and movers, and takes a symbol as text", async () => {
+  await page.getByRole("link", { name: "A broker's screen" }).click();
+  await shows("#watchlist tr", /^COPPER[\d.]+[+-]?\d+\.\d\d%/);
+  await shows("#movers tr", "%");
+  const moves = (await page.locator("#movers td:last-child").allInnerTexts()).map((it) =>
+    Math.abs(parseFloat(it)),
+  );
+  assert.deepEqual([moves.length, moves], [8, [...moves].sort((a, b) => b - a)]);
+  await page.locator("#watchlist").getByRole("button", { name: "GOLD", exact: true }).click();
+  await shows("#candles-title", "GOLD");
+  await shows("#forming", /^open [\d.]+ · high/);
+
+  const sly = "<b>x</b>', 'CORN";
+  await page.fill("#symbol", sly).then(() => click("Add"));
+  await shows("#log li", `Never traded ${sly}:`);
+  await shows("#watchlist tr", `${sly}–`);
+  await page.fill("#symbol", "x".repeat(65)).then(() => click("Add"));
+  await shows("#symbol-error", "1 to 64 bytes");
+  await click(`Remove ${sly}`);
+  await page.waitForFunction(() => document.querySelectorAll("#watchlist tbody tr").length === 6);
+  await page.getByRole("link", { name: "Any query" }).click();
+  await shows("#freshness", "Fresh");
 });
 
 test("a table that takes long to sort is judged by its own age", async () => {

@@ -63,6 +63,7 @@ def test_a_brokers_screen(market: Network) -> None:
         shown = "".join(process.stdout.readline() for _ in range(12))
         process.kill()
     assert re.search(r"^COPPER [\d.]+ change \S+ volume [\d.]+$", shown, re.MULTILINE)
+    assert re.search(r"^movers( \w+){10}$", shown, re.MULTILINE)
     assert re.search(r"^candle of \S+ \d\d:\d\d:\S+ {'open': Decimal", shown, re.MULTILINE)
 
 
