@@ -48,6 +48,28 @@ class Bound(NamedTuple):
         return f"{text} AND {decimals.show(self.upper)}" if self.comparison == "BETWEEN" else text
 
 
+class Ranking(NamedTuple):
+    """A computed column, `score`, and the clauses that choose rows by it."""
+
+    formula: str  # in postfix order, of numbers and selected columns
+    least: int | None  # with HAVING
+    descends: bool
+    limit: int
+
+    def column(self) -> str:
+        stack: list[str] = []
+        for word in self.formula.split():
+            if word in "+-*/":
+                stack[-2:] = [f"({stack[-2]} {word} {stack[-1]})"]
+            else:
+                stack.append(word)
+        return f"{stack[0]} AS score"
+
+    def clauses(self) -> str:
+        having = "" if self.least is None else f" HAVING score >= {decimals.show(self.least)}"
+        return f"{having} ORDER BY score{' DESC' * self.descends} LIMIT {self.limit}"
+
+
 @dataclass(frozen=True)
 class Query:
     """Windows and steps count epochs. No columns means `SELECT *`, and no symbols means all."""
@@ -69,6 +91,8 @@ class Query:
     phase: int = 0
     """How many epochs of the first period lie before the genesis. See `placed`."""
     on_change: bool = False
+    prefix: str = ""
+    ranking: Ranking | None = None
 
     @classmethod
     def from_json(cls, fields: dict[str, Any]) -> Self:
@@ -77,6 +101,7 @@ class Query:
             "symbols": tuple(fields["symbols"]),
             "kinds": tuple(fields["kinds"]),
             "bounds": tuple(Bound(*bound) for bound in fields["bounds"]),
+            "ranking": fields.get("ranking") and Ranking(*fields["ranking"]),
         }
         return cls(**(fields | tuples))
 
@@ -100,6 +125,7 @@ class Query:
     def matches(self, trade: Trade) -> bool:
         return (
             (not self.symbols or trade.symbol in self.symbols)
+            and trade.symbol.startswith(self.prefix)
             and trade.kind in self.kinds
             and (self.side is None or trade.side == self.side)
             and all(bound.holds(trade) for bound in self.bounds)
@@ -113,15 +139,18 @@ class Query:
         if names:
             among = f"= {names[0]}" if len(names) == 1 else f"IN ({', '.join(names)})"
             conditions.append(f"symbol {among}")
+        if self.prefix:
+            conditions.append("symbol LIKE '" + self.prefix.replace("'", "''") + "%'")
         if self.side:
             conditions.append(f"side = '{self.side}'")
         if self.kinds != (REGULAR,):
             conditions.append(f"kind IN ({', '.join(map(repr, self.kinds[::order]))})")
-        columns = (*self.groups, *self.columns)
+        columns = (*self.groups, *self.columns, *([self.ranking.column()] if self.ranking else []))
         text = case(f"SELECT {', '.join(columns) or '*'} FROM trades")
         if conditions:
             text += " WHERE " + " AND ".join(conditions[::order])
-        return text + f" GROUP BY {', '.join(self.groups[::order])}" * bool(self.groups)
+        text += f" GROUP BY {', '.join(self.groups[::order])}" * bool(self.groups)
+        return text + (self.ranking.clauses() if self.ranking else "")
 
     def text(self, epoch_ns: int, respelt: bool = False) -> str:
         return self._timed(epoch_ns, respelt) + " ON CHANGE" * self.on_change

@@ -48,9 +48,10 @@ async function watch() {
 
 async function query() {
   const options = { start: BigInt(flags.start), end: BigInt(flags.end), relays: flags.relay, record: true };
-  const { receipt, ...result } = await tickproof.query(feed, words[0], options);
+  const ask = words[0].includes(" EVERY ") ? tickproof.queryParts : tickproof.query;
+  const { receipt, ...result } = await ask(feed, words[0], options);
   writeFileSync(flags.record, receipt);
-  print(result);
+  for (const part of result.results ?? [result]) print(part);
 }
 
 async function verify() {

@@ -98,12 +98,18 @@ def watch(args: argparse.Namespace) -> None:
 
 def query(args: argparse.Namespace) -> None:
     options = {key: getattr(args, key) for key in ("start", "end", "record", "relays", "tls_ca")}
-    _print(tickproof.query(args.feed, *args.words, **options), set())
+    if " EVERY " not in args.words[0]:
+        _print(tickproof.query(args.feed, *args.words, **options), set())
+        return
+    seen: set[int] = set()
+    for part in tickproof.query_parts(args.feed, *args.words, **options):
+        _print(part, seen)
 
 
 def verify(args: argparse.Namespace) -> None:
+    seen: set[int] = set()
     for proven in tickproof.verify(args.feed, *args.words):
-        _print(proven.result, set(), text=proven.query)
+        _print(proven.result, seen, text=proven.query)
 
 
 def publish(args: argparse.Namespace) -> None:

@@ -4,6 +4,7 @@ from bisect import bisect_left
 from collections import defaultdict
 from itertools import accumulate
 
+from audit.check.computed import ranked
 from audit.decimals import divide_half_even, show
 from audit.folder import Json
 from audit.query import REGULAR, Query, Trade
@@ -72,7 +73,7 @@ class Aggregate:
                 continue
             row: Json = {column: series.value(column, start, stop) for column in query.columns}
             rows.append(dict(zip(query.groups, key, strict=True)) | row)
-        return rows
+        return ranked(query.ranking, rows) if query.ranking else rows
 
 
 def printed(trade: Trade) -> Json:

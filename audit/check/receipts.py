@@ -27,13 +27,14 @@ def check(event: Json, history: History, tape: Tape, verdict: Verdict) -> None:
         broken(f"`query` and `verify` ended with {event['exit_codes']}")
         return
     answers, proven, forged = map(results, ("answer", "proven", "forged"))
-    if [answer["epoch"] for answer in answers] != [epoch]:
-        broken(f"the results are not just that of epoch {epoch}")
+    starts = [epoch - back * query.window for back in range(event.get("parts", 1), 0, -1)]
+    if [answer["epoch"] - query.window for answer in answers] != starts:
+        broken(f"the results are not just those of the parts up to epoch {epoch}")
         return
     exact.check_query(name, query, answers, tape, settings, verdict)
-    if list(map(_content, proven)) != [_content(answers[0])]:
+    if list(map(_content, proven)) != list(map(_content, answers)):
         broken(f"{event['checker']} proves another result")
-    elif int(proven[0]["start_ns"]) != settings.end_ns(epoch - query.window):
+    elif [int(part["start_ns"]) for part in proven] != list(map(settings.end_ns, starts)):
         broken(f"it says that it starts at {proven[0]['start_ns']}")
     elif not proven[0]["text"].startswith(f"{query.selection()} DURING "):
         broken(f"it says that it answers {proven[0]['text']}")

@@ -80,6 +80,7 @@ class Tape:
         """Whether the tape has every trade that the query could match in those epochs."""
         return (
             bool(query.symbols)  # the recorder names only its own symbols and tracked ones
+            or bool(query.prefix)  # and only prefixes of its own
             or _only_large(query)
             or _only_negative(query)
             or REGULAR not in query.kinds
@@ -90,7 +91,8 @@ class Tape:
         )
 
     def matching(self, query: Query, epochs: range) -> list[Trade]:
-        sources = [self._by_symbol[symbol] for symbol in set(query.symbols)] or [
+        prefixed = {it for it in self._by_symbol if query.prefix and it.startswith(query.prefix)}
+        sources = [self._by_symbol[symbol] for symbol in set(query.symbols) or prefixed] or [
             self._large
             if _only_large(query)
             else self._negative

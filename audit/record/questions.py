@@ -9,13 +9,14 @@ from pathlib import Path
 from audit import decimals
 from audit.decimals import UNIT
 from audit.folder import market_arguments
-from audit.query import COMPARISONS, LASTS, Bound, Query
+from audit.query import COMPARISONS, LASTS, Bound, Query, Ranking
 from audit.record import awkward
 
 SUMS = ("count", "volume", "turnover", "vwap")
 COLUMNS = (*SUMS, "open", "high", "low", "close")
 TRACKED_RANKS = (60, *range(100, 1000, 30))
 LONGEST_WINDOW = 3000
+PREFIXES = ["AU.", "AU.", "AU.", "AU.L", "AU.O'", awkward.FLICKER, awkward.NEVER]
 LARGE_SIZES = [100 * UNIT, 128 * UNIT, 180 * UNIT + 1, 1000 * UNIT]
 """The checker has every trade from the first of these up."""
 COPPER = Query((), LONGEST_WINDOW, symbols=("COPPER",), bounds=(Bound("price", ">", 9100 * UNIT),))
@@ -75,7 +76,7 @@ def session(now_ns: int, epoch_ns: int) -> Query:
 
 
 def with_newer_clauses(rng: random.Random, query: Query) -> Query:
-    """Perhaps gives a drawn query kinds, last prices or a period."""
+    """Perhaps gives a drawn query kinds, last prices, a period, a prefix or a ranking."""
     if query in MARKET_QUERIES:
         return query
     if rng.random() < 0.3:
@@ -86,7 +87,19 @@ def with_newer_clauses(rng: random.Random, query: Query) -> Query:
     if rng.random() < 0.3:
         period = max(1, query.window // query.step) * query.step
         query = replace(query, window=period, since=True, aligned=True)
+    if query.symbols and rng.random() < 0.2:
+        query = replace(query, symbols=(), prefix=rng.choice(PREFIXES))
+    if query.columns and rng.random() < 0.4:
+        least, limit = rng.choice([None, None, 0, UNIT]), rng.choice([1, 3, 100])
+        query = replace(
+            query, ranking=Ranking(_formula(rng, query.columns), least, rng.random() < 0.5, limit)
+        )
     return query
+
+
+def _formula(rng: random.Random, columns: tuple[str, ...]) -> str:
+    shapes = ["{0} {1} - {2} / 100 *", "{0} {1} + 2 /", "{0} 3 / {1} 0.7 * -"]
+    return rng.choice(shapes).format(*rng.choices(columns, k=3))
 
 
 def sample_prices(program: Path, seed: int, rate: int) -> dict[str, list[int]]:

@@ -11,7 +11,7 @@ from audit.record.clients import Client, Desk
 
 
 class Receipt:
-    """The query's window is the interval, which ends with `epoch`."""
+    """The interval ends with `epoch`, and has so many `parts` of the query's window each."""
 
     def __init__(
         self,
@@ -22,6 +22,7 @@ class Receipt:
         epoch: int,
         client: Client,
         relays: list[str],
+        parts: int,
     ) -> None:
         self._desk = desk
         self._name = name
@@ -29,11 +30,13 @@ class Receipt:
             query, window=min(query.window, epoch + 1), step=1, aligned=False, since=False
         )
         self._epoch = epoch
+        self._parts = min(parts, (epoch + 1) // self._query.window)
+        every = f" EVERY {self._query.window * settings.epoch_ns // 10**6}ms" * (self._parts > 1)
         self._client = client
         argv = client.command("query", desk.feed, relays)
-        argv += ["--start", str(settings.end_ns(epoch - self._query.window))]
+        argv += ["--start", str(settings.end_ns(epoch - self._parts * self._query.window))]
         argv += ["--end", str(settings.end_ns(epoch)), "--record", str(self._file("receipt"))]
-        self._process = self._start([*argv, self._query.selection()], "answer")
+        self._process = self._start([*argv, self._query.selection() + every], "answer")
 
     def _file(self, suffix: str) -> Path:
         return self._desk.folder / f"{self._name}.{suffix}"
@@ -60,6 +63,7 @@ class Receipt:
             name=self._name,
             query=asdict(self._query),
             epoch=self._epoch,
+            parts=self._parts,
             client=self._client.name,
             checker=checker.name,
             exit_codes=codes,

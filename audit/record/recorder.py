@@ -342,8 +342,9 @@ class Recorder:
                 )
                 name, epoch = f"receipt-{next(self._numbers)}", max(0, self.now() - ago)
                 relays = self._shuffled_relays(rng)
+                parts = rng.choice([1, 2, 7]) if query.window <= 100 else 1
                 unsettled.append(
-                    Receipt(self._desk, self.settings, name, query, epoch, client, relays)
+                    Receipt(self._desk, self.settings, name, query, epoch, client, relays, parts)
                 )
 
     def _single_trades(self) -> None:

@@ -5,7 +5,7 @@ import unittest
 from audit.check.oracle import Aggregate
 from audit.decimals import UNIT
 from audit.folder import SECOND, Json
-from audit.query import Query, Trade
+from audit.query import Query, Ranking, Trade
 
 TRADES = [
     Trade(seq, epoch, None, symbol, price * UNIT, UNIT, None, None, kind)
@@ -41,3 +41,13 @@ class OracleTest(unittest.TestCase):
                 {"symbol": "B", "last": "2", "prev_close": "2", "close": None},
             ],
         )
+
+    def test_a_ranking_rounds_once_and_puts_nulls_last(self) -> None:
+        def scores(ranking: Ranking) -> list[object]:
+            query = Query(("open",), 9, grouped=True, ranking=ranking)
+            return [(row["symbol"], row["score"]) for row in rows(query, 3)]
+
+        thirds = Ranking("2 3 / open 1 - /", None, False, 5)
+        self.assertEqual(scores(thirds), [("B", "0.666666667"), ("A", None)])
+        self.assertEqual(scores(thirds._replace(least=666_666_667)), [("B", "0.666666667")])
+        self.assertEqual(scores(Ranking("open 0 *", None, True, 1)), [("A", "0")])
