@@ -17,6 +17,7 @@ fault = [
     { at = "1s", do = "kill", target = "relay", share = 0.17, lasts = "2s", goals = { displaced = 0.02 } },
     { at = "5s", do = "pause", target = "region", lasts = "4s" },
     { at = "12s", do = "cut", target = "subscribers", share = 0.5, lasts = "2s", goals = { wait = "1s" } },
+    { at = "14s", do = "kill", target = "relay", count = 3 },
     { at = "18s", do = "kill", target = "leader", lasts = "1s" },
 ]
 "#;

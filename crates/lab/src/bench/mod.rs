@@ -12,7 +12,7 @@ pub mod faults;
 pub mod goals;
 mod history;
 mod inject;
-mod judge;
+pub(crate) mod judge;
 mod ledger;
 pub mod limits;
 pub mod local;

@@ -22,7 +22,8 @@ use super::sockets::Outlet;
 use super::summaries::Summaries;
 use super::tier::Tier;
 use crate::bench::agenda::Ask;
-use crate::bench::run::{Clock, SECOND};
+use crate::bench::judge::HELD_NS;
+use crate::bench::run::{Clock, Run, SECOND};
 use crate::workload::Transport;
 use tickproof_forest::fetch::{fetch_all, fetch_end};
 
@@ -32,6 +33,8 @@ const PATIENCE_NS: u64 = 15 * SECOND;
 const LINGER_NS: u64 = SECOND / 2;
 /// How long one that joins just before the end keeps trying after a refusal, as any other would.
 const LEAST_STAY_NS: u64 = 2 * SECOND;
+/// How long one whose time is up waits for a result that is on time, after a fault.
+const OVERSTAY_NS: u64 = 10 * SECOND;
 /// Complaints kept for each subscriber: enough to show why it was not served.
 const MAX_COMPLAINTS: usize = 4;
 
@@ -219,7 +222,8 @@ impl Guest {
     fn drop_passing(&mut self, scene: &Scene, now_ns: u64) -> bool {
         let Self { passing, visit, subscriber, unanswered, .. } = self;
         let count = passing.len();
-        for track in passing.extract_if(.., |track| is_paid(visit, &visit.tracks[*track], scene, now_ns)) {
+        for track in passing.extract_if(.., |track| is_paid(visit, &visit.tracks[*track], &scene.run, now_ns))
+        {
             subscriber.unsubscribe(QueryId(track as u32), Duration::from_nanos(scene.clock.now_ns()));
             *unanswered -= usize::from(awaits_first(visit.joined_ns, &visit.tracks[track]));
         }
@@ -392,7 +396,7 @@ impl Guest {
 
     /// It leaves once its time is up and it has all that it is owed, or has run out of patience.
     pub fn may_leave(&self, scene: &Scene, now_ns: u64) -> bool {
-        let paid = |track| is_paid(&self.visit, track, scene, now_ns);
+        let paid = |track| is_paid(&self.visit, track, &scene.run, now_ns);
         now_ns >= self.leaves_ns(scene)
             && (now_ns >= scene.span.end + PATIENCE_NS || self.visit.tracks.iter().all(paid))
     }
@@ -406,10 +410,46 @@ fn awaits_first(joined_ns: u64, track: &Track) -> bool {
 /// Whether a query's time is up, and it has all that it is owed.
 ///
 /// One that was refused and never served is owed nothing. It would only take a seat that the end has freed.
-fn is_paid(visit: &Visit, track: &Track, scene: &Scene, now_ns: u64) -> bool {
+fn is_paid(visit: &Visit, track: &Track, run: &Run, now_ns: u64) -> bool {
     now_ns >= track.until_ns
+        && !is_catching_up(track, run, now_ns)
         && match track.seen.last() {
-            Some(last) => scene.run.feed.feed.end_ns(Epoch(last.epoch.0 + track.step)) >= track.until_ns,
+            Some(last) => run.feed.feed.end_ns(Epoch(last.epoch.0 + track.step)) >= track.until_ns,
             None => !visit.refusals_ns.is_empty() && now_ns >= track.asked_ns + LEAST_STAY_NS,
         }
+}
+
+/// Whether a query is late after a fault, and so is kept a little longer. Were it to end now, the judge could not tell
+/// whether it would have caught up, as it can for those that stay.
+fn is_catching_up(track: &Track, run: &Run, now_ns: u64) -> bool {
+    now_ns < run.span().end.min(track.until_ns + OVERSTAY_NS)
+        && track.arrivals.last().is_some_and(|last| u64::from(last.wait_us) * 1000 > HELD_NS)
+        && run.workload.fault.iter().any(|fault| run.at(fault.at) <= now_ns)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::oracle::Seen;
+
+    #[test]
+    fn after_a_fault_a_late_query_stays_until_it_is_on_time_or_for_ten_seconds() {
+        let workload = "duration = '1m'
+            subscribers = [{ share = 1, query = 'SELECT count FROM trades WINDOW 1s' }]
+            fault = [{ at = '10s', do = 'kill', target = 'leader' }]";
+        let ends = |until_s: u64, wait_ms: u32, now_s: u64| {
+            let track = Track {
+                step: 1,
+                until_ns: until_s * SECOND,
+                seen: vec![Seen { epoch: Epoch(until_s * 10), fingerprint: 0 }],
+                arrivals: vec![Arrival { wait_us: wait_ms * 1000, ..Arrival::default() }],
+                ..Track::default()
+            };
+            is_paid(&Visit::default(), &track, &Run::example(workload, 0), now_s * SECOND)
+        };
+        assert!(!ends(20, 900, 21) && !ends(20, 900, 29));
+        assert!(ends(20, 100, 21) && ends(20, 900, 30));
+        assert!(ends(5, 900, 6), "no fault has come yet");
+        assert!(ends(60, 900, 61), "the run is over");
+    }
 }

@@ -120,7 +120,7 @@ fn check_faults(
                 .failures
                 .push(format!("[[fault]] number {number} came {late:.1?} late, past --fault-slack"));
         }
-        if BTreeSet::from_iter(strikes().map(|strike| strike.region)).len() > 1 {
+        if BTreeSet::from_iter(strikes().filter_map(|strike| strike.region)).len() > 1 {
             report.failures.push(format!("the lead changed while machines aimed [[fault]] number {number}"));
         }
     }

@@ -38,7 +38,7 @@ use super::surroundings;
 use super::tally::Tally;
 use crate::swarm::{Crowd, Swarm, issue_certificate};
 use crate::threads::joined;
-use crate::workload::Action;
+use crate::workload::{Action, Target};
 
 /// The version of a part's file.
 const VERSION: u32 = 4;
@@ -179,7 +179,7 @@ pub fn swarm(
         let usages = scope.spawn(|| meter::measure(run.span(), || processes.clone(), |_| {}));
         let machine = scope.spawn(|| watch_machine(run, format!("swarm-{}", crowd.part)));
         if let Some(network) = network {
-            part.note(strikes::follow(run, network, cut, |_| Ok(())));
+            part.note(strikes::follow(run, network, |fault| fault.target == Target::Region, cut, |_| Ok(())));
         }
         (part.usages, part.machine) = (joined(usages), Some(joined(machine)?));
         swarm.finish()

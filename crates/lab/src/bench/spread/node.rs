@@ -55,6 +55,10 @@ pub fn node(
     Part::new(run).save(out)?;
     process.lock().start()?;
 
+    // A machine that is silent already cannot ask, and does not lead.
+    let needs_leader = |fault: &Fault| {
+        !silencer.is_silent() && (matches!(post, Post::Member(_)) || fault.target == Target::Region)
+    };
     let strike = |due: &Due| {
         if !is_hit(run, post, operator.members().len(), due) {
             return Ok(false);
@@ -83,7 +87,7 @@ pub fn node(
         }
     };
     let (strikes, machine, usages) = thread::scope(|scope| {
-        let strikes = scope.spawn(|| strikes::follow(run, network, strike, undo));
+        let strikes = scope.spawn(|| strikes::follow(run, network, needs_leader, strike, undo));
         let machine = scope.spawn(|| watch_machine(run, name.clone()));
         let usages = meter::measure(run.span(), || vec![Metered::from(process.lock().info.clone())], |_| {});
         (joined(strikes), joined(machine), usages)
@@ -137,6 +141,7 @@ fn describe(run: &Run, post: Post, network: &Path, operator: &Operator) -> Resul
 fn is_hit(run: &Run, post: Post, members: usize, Due { place, fault, leader, .. }: &Due) -> bool {
     let is_in_region = |number, count| fault.region == Some(run.workload.region_of(number, count));
     match post {
+        _ if fault.depends_on_leader() && leader.is_none() => false,
         Post::Upstream(_) => false,
         Post::Relay(number) => fault.relays.contains(&number) || is_in_region(number, run.feed.relays.len()),
         Post::Member(number) if fault.target == Target::Region => is_in_region(number, members),

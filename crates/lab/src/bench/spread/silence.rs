@@ -2,15 +2,17 @@
 
 use std::collections::BTreeSet;
 use std::process::Command;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
+use parking_lot::Mutex;
 
 const TABLE: &str = "inet tickproof_bench";
 
 /// A firewall table that drops nothing until it is told to, and is removed with this.
 pub struct Silencer {
     ports: BTreeSet<u16>,
+    until: Mutex<Instant>,
 }
 
 impl Silencer {
@@ -24,11 +26,16 @@ impl Silencer {
         let chains = ["input", "output"].map(chain).concat();
         nft(&format!("add table {TABLE}; delete table {TABLE}"))?;
         nft(&format!("table {TABLE} {{ set ports {{ type inet_service; flags timeout; }}; {chains} }}"))?;
-        Ok(Self { ports })
+        Ok(Self { ports, until: Instant::now().into() })
+    }
+
+    pub fn is_silent(&self) -> bool {
+        Instant::now() < *self.until.lock()
     }
 
     /// The kernel ends the silence, so it ends even if this process is killed.
     pub fn silence_for(&self, length: Duration) -> Result<()> {
+        *self.until.lock() = Instant::now() + length;
         let (seconds, ms) = (length.as_secs(), length.subsec_millis().max(1));
         let elements =
             Vec::from_iter(self.ports.iter().map(|port| format!("{port} timeout {seconds}s{ms}ms")));

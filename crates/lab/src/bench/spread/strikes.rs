@@ -24,7 +24,7 @@ pub struct Due {
     pub place: usize,
     /// With its `region`, if it hits one.
     pub fault: Fault,
-    /// The member that leads, if the fault depends on that.
+    /// The member that leads, if this machine has asked.
     pub leader: Option<usize>,
     /// When it is undone, or else when nodes stop.
     pub until_ns: u64,
@@ -40,19 +40,20 @@ pub struct Strike {
 }
 
 /// Blocks until each fault is over. `strike` says whether it hit this machine, and only then is it undone.
-/// `network` is the folder that `init` wrote.
+/// `network` is the folder that `init` wrote, and `needs_leader` says whether this machine is to ask who leads.
 pub fn follow(
     run: &Run,
     network: &Path,
+    needs_leader: impl Fn(&Fault) -> bool + Sync,
     strike: impl Fn(&Due) -> Result<bool> + Sync,
     undo: impl Fn(&Fault) -> Result<()> + Sync,
 ) -> Result<Vec<Strike>> {
     let clock = Clock::start();
     let follow_one = |place, mut fault: Fault| {
         let (at_ns, mut leader) = (run.at(fault.at), None);
-        if fault.depends_on_leader() {
+        clock.sleep_until(at_ns - LOOK_AHEAD_NS);
+        if fault.depends_on_leader() && needs_leader(&fault) {
             let operator = Operator::load(network.join("operator.toml"))?;
-            clock.sleep_until(at_ns - LOOK_AHEAD_NS);
             let leader = *leader.insert(probe::leader(&operator)?);
             let region = run.workload.region_of(leader, operator.members().len());
             fault.region = (fault.target == Target::Region).then_some(region);
