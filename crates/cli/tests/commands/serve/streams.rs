@@ -5,10 +5,12 @@ use std::process::Command;
 
 use serde_json::Value;
 use tickproof_disk::copy_folder;
+use tickproof_lab::cluster::Node;
+use tickproof_lab::liar::Mode;
 
 use super::rig::{Reply, Server, target};
 use crate::rollbacks::{publish, restart, roll_back};
-use crate::support::{Ledger, Network, QUERIES, Run, results, skip};
+use crate::support::{Ledger, Network, QUERIES, Run, results, skip, wait_until};
 
 const COUNT: &str = "SELECT count FROM trades WINDOW 1h";
 
@@ -192,6 +194,31 @@ fn an_id_tells_a_new_server_of_a_rollback_and_never_of_a_plain_restart() {
     running.until(has_count(8));
     assert_eq!(running.count("rewritten"), 1);
     assert_eq!([&kept, &in_stop, &lost].map(|id| rewrites(id, 8)), [0, 1, 1]);
+}
+
+#[test]
+fn readers_get_only_exact_results_past_a_lying_relay_and_a_dead_one() {
+    let network = Network::with(|spec| (spec.relays, spec.liars) = (3, [(0, None)].into()));
+    let ledger = Ledger::new(network.dir(), 20_000);
+    let publisher = ledger.publish(&["--rate", "200", "trades.csv"]);
+    let relays = [0, 1, 2].map(|relay| format!("--relay={}", network.relay(relay)));
+    [1, 2].into_iter().for_each(|relay| network.pause(Node::Relay(relay)).unwrap());
+    ledger.wait_for_more();
+    let server = Server::start(&network, &[&relays[0], &relays[1], &relays[2]]);
+    let mut desk = QUERIES.map(|query| server.watch(query));
+    network.lie(0, Some(Mode::Alter)).unwrap();
+    wait_until("a lie is rejected", || server.metric("rejected_total") > 0);
+    network.resume(Node::Relay(1)).unwrap();
+    desk[0].until(|event| event["event"] == "result" && event["relay"] == network.relay(1));
+    network.kill(Node::Relay(1)).and_then(|()| network.resume(Node::Relay(2))).unwrap();
+
+    publisher.killed();
+    ledger.publish(&["--resume", "trades.csv"]).succeeds();
+    let last = epoch(ledger.acks().last().unwrap());
+    desk.iter_mut().for_each(|reply| _ = reply.until(|event| epoch(event) > last));
+    ledger.check(&Vec::from_iter(
+        desk.iter().enumerate().flat_map(|(at, reply)| as_one_run(at, &reply.events)),
+    ));
 }
 
 #[test]
