@@ -53,6 +53,20 @@ fn a_query_gives_json_or_csv_and_nothing_once_results_are_stale() {
     let during = fixed["text"].as_str().unwrap();
     server.watch(during).expect(200, r#""rows":[{"count":3}]"#);
     server.resume(during, &fixed["epoch"].to_string()).expect(204, "");
+    let [start, end] = [300_000_000, 0]
+        .map(|back| jiff::Timestamp::from_nanosecond(end.parse::<i128>().unwrap() - back).unwrap());
+    let parts = format!("SELECT count FROM trades DURING '{start}' TO '{end}' EVERY 100ms");
+    assert_eq!(server.get_ok(&target("/query", &parts)).lines().count(), 3);
+    assert_eq!(server.get_ok(&(target("/query", &parts) + "&format=csv")).lines().count(), 4);
+    let first = (newest["epoch"].as_u64().unwrap() - 2).to_string();
+    assert_eq!(server.resume(&parts, &first).expect(200, "").matches("\nid: ").count(), 2);
+    for (prefix, count) in [("T", "2"), ("A", "1")] {
+        assert_eq!(
+            csv(&format!("SELECT count FROM trades WHERE symbol LIKE '{prefix}%' GROUP BY symbol WINDOW 1h"))
+                [1..],
+            [count]
+        );
+    }
     let bars = target("/query", "SELECT count FROM trades WINDOW 4s EVERY 4s ALIGNED");
     wait_until("the newest bar is no longer fresh", || json(&bars)["fresh"] == false);
 
