@@ -6,7 +6,8 @@
 use std::sync::Arc;
 
 use rustc_hash::FxHashMap;
-use tickproof_core::codec::{Encoded, Put};
+use smallvec::SmallVec;
+use tickproof_core::codec::Put;
 use tickproof_core::format1::LaneLabel;
 use tickproof_core::merkle::{self, pair};
 use tickproof_core::proof::lane::{ON_SIBLINGS, history_digest, leaf_digest};
@@ -251,12 +252,10 @@ impl Directory {
         }
         // Each bit of a place is a turn of its path. Masks of them spare the branches that a recursion would mispredict.
         let (last, all) = (self.len() as u32 - 1, (1 << height) - 1);
+        let node = |height, index| flat.node(height, index).unwrap_or_else(|| self.node(height, index));
         let mut below_fork = all;
         for (at, &(place, leaf)) in wanted.iter().enumerate() {
-            let sibling = |height: u32| {
-                let index = (place >> height) ^ 1;
-                flat.node(height, index).unwrap_or_else(|| self.node(height, index))
-            };
+            let sibling = |height: u32| node(height, (place >> height) ^ 1);
             let mut lefts = place & below_fork;
             while let Some(height) = lefts.checked_ilog2() {
                 paths.digest(sibling(height));
@@ -264,7 +263,7 @@ impl Directory {
             }
             match leaf {
                 Some(leaf) => paths.leaf(leaf),
-                None => paths.digest(self.node(0, place)),
+                None => paths.digest(node(0, place)),
             }
             // It climbs to where the next path leaves it. Above the fork with the last place, nothing is to its right.
             below_fork = wanted.get(at + 1).map_or(all, |(next, _)| (1 << (place ^ next).ilog2()) - 1);
@@ -410,8 +409,10 @@ impl<'a> Paths<'a> {
                 self.out.put_varint(self.counts.1.into());
             }
             self.out.put_varint(self.nodes);
-            self.out[self.start + 1..].rotate_left(end - self.start - 1);
-            self.out.remove(self.start);
+            let count = SmallVec::<[u8; 16]>::from_slice(&self.out[end..]);
+            self.out.pop();
+            self.out.copy_within(self.start + 1..end, self.start + count.len());
+            self.out[self.start..][..count.len()].copy_from_slice(&count);
         }
         self.siblings
     }
@@ -425,8 +426,10 @@ impl PathSink for Paths<'_> {
             self.refers = true;
             return self.leaf(index);
         }
-        self.node(0);
-        digest.encode(self.out);
+        let mut node = [0; 1 + size_of::<Digest>()];
+        node[1..].copy_from_slice(&digest.0);
+        (self.code, self.nodes) = (self.out.len(), self.nodes + 1);
+        self.out.extend_from_slice(&node);
     }
 
     fn leaf(&mut self, index: u32) {

@@ -52,6 +52,8 @@ pub(crate) struct Moments {
     bytes: usize,
     /// Those to the last, if they have been prepared.
     pub steps: Arc<OnceLock<Steps>>,
+    /// Those to the one before, which tell what will be asked for.
+    pub earlier_steps: Arc<OnceLock<Steps>>,
 }
 
 impl Moments {
@@ -68,7 +70,7 @@ impl Moments {
         };
         let bytes = self.newest().map_or(0, |before| moment.directory.bytes_beyond(&before.directory))
             + moment.strips.as_ref().map_or(0, |(strips, _)| strips.memory_bytes());
-        (self.bytes, self.steps) = (self.bytes + bytes, Arc::default());
+        (self.bytes, self.earlier_steps) = (self.bytes + bytes, std::mem::take(&mut self.steps));
         self.moments.push_back((Arc::new(moment), bytes));
         while self.moments.len() > MAX_MOMENTS || (self.bytes > MAX_BYTES && self.moments.len() > 2) {
             self.bytes -= self.moments.pop_front().map_or(0, |(_, bytes)| bytes);

@@ -19,7 +19,8 @@ const MAX_RECORDS: usize = 256;
 
 /// The most lanes of one stream that are fetched. More would push out those of the streams before it.
 const MAX_LANES: usize = 64;
-/// More lanes than most batches have.
+/// More streams and lanes than most batches have.
+const USUAL_STREAMS: usize = 64;
 const USUAL_LANES: usize = 512;
 
 /// A lane's record in a page.
@@ -27,16 +28,24 @@ pub(super) type Coming = (Arc<PageFile>, u32);
 
 impl Prover {
     /// Makes it quicker to prove these streams next, and changes no proof. It never reads the disk.
-    pub fn fetch_ahead<'a>(&mut self, view: &View, streams: impl Iterator<Item = &'a Stream> + Clone) {
+    pub fn fetch_ahead<'a>(&mut self, view: &View, streams: impl Iterator<Item = &'a Stream>) {
         let end = view.state.end;
-        let streams =
-            streams.filter(|stream| stream.holds && !stream.plan.is_board() && stream.due() < view.end());
-        let cut = streams.clone().map(|stream| (stream, stream.schedule.horizon(end)));
-        let cut = cut.filter(|(stream, horizon)| stream.held.is_cut(*horizon));
-        streams.clone().for_each(|stream| stream.lanes.fetch());
-        cut.clone().for_each(|(stream, _)| stream.held.fetch());
-        fetch_steps(view, streams);
+        let (mut due, mut cut) =
+            (SmallVec::<[_; USUAL_STREAMS]>::new(), SmallVec::<[_; USUAL_STREAMS]>::new());
+        let is_due = |stream: &&Stream| stream.holds && !stream.plan.is_board() && stream.due() < view.end();
+        streams.filter(is_due).for_each(|stream| {
+            fetch(stream.lanes.known());
+            due.push(stream);
+            let horizon = stream.schedule.horizon(end);
+            if !stream.plan.lists_trades && horizon < stream.schedule.first && stream.held.is_cut(horizon) {
+                stream.held.fetch();
+                cut.push((stream, horizon));
+            }
+        });
+        fetch_steps(view, &due);
         let records = cut
+            .iter()
+            .copied()
             .flat_map(|(Stream { plan, schedule, known, held, .. }, horizon)| {
                 let leads = Pass::entering(plan, *schedule, *known, end).lead(2 * PAGE_EPOCHS) > 0;
                 held.records(horizon, !leads)
@@ -50,29 +59,37 @@ impl Prover {
 
 /// Fetches the update of each stream's cohort, or else the steps of its lanes and the foot of their paths.
 #[inline]
-fn fetch_steps<'a>(view: &View, streams: impl Iterator<Item = &'a Stream>) {
+fn fetch_steps(view: &View, streams: &[&Stream]) {
     let (state, directory) = (&*view.state, &*view.state.directory);
-    let mut lanes = SmallVec::<[_; USUAL_LANES]>::new();
+    let count = |stream: &Stream| stream.lanes.known().len().min(MAX_LANES);
+    // A loop with nothing else in it lets the cache misses of these overlap too.
+    let mut places = SmallVec::<[_; USUAL_LANES]>::new();
+    streams.iter().for_each(|it| places.extend(it.lanes.known()[..count(it)].iter().map(|(lane, _)| *lane)));
+    places.iter_mut().for_each(|lane| *lane = directory.places.of(*lane));
+
+    let (mut wanted, mut rest) = (SmallVec::<[_; USUAL_STREAMS]>::new(), &places[..]);
     for stream in streams {
-        let pass = Pass::entering(&stream.plan, stream.schedule, stream.known, state.end);
-        let (stride, is_alone) = (Stride::of(view, &pass), stream.lanes.count(state, pass.scope) == 1);
-        let (shared, filter) = (stride.map(|stride| stride.shared), stride.and_then(|stride| stride.filter));
-        for (lane, _) in stream.lanes.each(state, pass.scope).take(MAX_LANES) {
-            let place = directory.places.of(lane);
-            shared.inspect(|shared| if is_alone { &shared.updates } else { &shared.steps }.fetch_slot(place));
-            lanes.push((place, is_alone, shared, filter));
+        let stride =
+            Stride::of(view, &Pass::entering(&stream.plan, stream.schedule, stream.known, state.end));
+        let places = rest.split_off(..count(stream)).unwrap_or_default();
+        if let Some(Stride { shared, .. }) = stride {
+            let runs = if places.len() == 1 { &shared.updates } else { &shared.steps };
+            places.iter().for_each(|place| runs.fetch_slot(*place));
         }
+        wanted.push((places, stride.map(|stride| stride.shared), stride.and_then(|stride| stride.filter)));
     }
     let flat = view.moments.steps.get().map(|steps| steps.flat.get()).unwrap_or_default();
-    for &(place, is_alone, shared, filter) in &lanes {
-        if is_alone && shared.is_some_and(|shared| shared.updates.fetch(place, filter)) {
+    for &(places, shared, filter) in &wanted {
+        if matches!((places, shared), (&[place], Some(shared)) if shared.updates.fetch(place, filter)) {
             continue;
         }
-        if !shared.is_some_and(|shared| shared.steps.fetch(place, filter)) {
-            fetch(directory.at(place));
-        }
-        if !flat.fetch_path(place) {
-            directory.fetch_path(place);
+        for &place in places {
+            if !shared.is_some_and(|shared| shared.steps.fetch(place, filter)) {
+                fetch(directory.at(place));
+            }
+            if !flat.fetch_path(place) {
+                directory.fetch_path(place);
+            }
         }
     }
 }

@@ -334,8 +334,12 @@ pub(super) fn put_paths(
     wanted: &[Wanted],
     paths: &mut impl PathSink,
 ) {
-    let steps = view.moments.steps.get().filter(|_| at.end() == view.state.end);
-    let flat = steps.map(|steps| steps.flat.get_for(&at.directory, wanted.len())).unwrap_or_default();
+    let flat = match view.state.end - at.end() {
+        0 => view.moments.steps.get().map(|steps| steps.flat.get_for(&at.directory, wanted.len())),
+        1 => view.moments.earlier_steps.get().map(|steps| steps.flat.get()),
+        _ => None,
+    }
+    .unwrap_or_default();
     if let Some((height, index)) = node {
         at.directory.put_paths_under(flat, height, index, wanted, paths);
     } else {

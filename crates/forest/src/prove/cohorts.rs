@@ -9,6 +9,7 @@ use tickproof_core::codec::Reader;
 use tickproof_core::evidence::Anchor;
 
 use super::bundle::{put_paths, signed_node};
+use super::passed::Passed;
 use super::runs::Run;
 use super::steps::Stride;
 use super::{Prover, Stream};
@@ -48,14 +49,14 @@ impl Prover {
         Some(())
     }
 
-    #[cold]
-    fn make_updates(&mut self, stride: Stride<'_>, places: Range<u32>, run: &mut Run) {
+    #[inline(never)]
+    pub(super) fn make_updates(&mut self, stride: Stride<'_>, places: Range<u32>, run: &mut Run) {
         // A bundle is in the making.
         let (proof_bytes, leaves) = (self.proofs.len(), self.places.len());
         for place in places {
             run.put(place, |out| {
-                self.put_for_cohort(&stride, place, out)?;
-                *stride.shared.steps.run(place)?.bounds(place)
+                let steps = self.put_for_cohort(&stride, place, out).and(stride.shared.steps.run(place));
+                steps.map_or(Passed::NOTHING, |steps| *steps.passed(place))
             });
             self.proofs.truncate(proof_bytes);
             self.places.truncate(leaves);

@@ -1,4 +1,4 @@
-//! The digests of the newest directory in one array, for the paths of lists.
+//! The digests of the newest directory in one array for each height, for the paths of lists.
 //!
 //! In the directory a sibling lies behind three pointers, and a watchlist shows some fifty. Here its address is a sum. See
 //! `journal/cohorts.md`.
@@ -15,41 +15,59 @@ use crate::fetch::fetch;
 /// Copying this many places costs what the copy saves one leaf's path.
 const PLACES_PER_LEAF: usize = 4;
 /// The siblings above a leaf that are fetched. The higher ones are shared by many, and so at hand.
-const FETCHED_HEIGHTS: u32 = 4;
+const FETCHED_HEIGHTS: u32 = 6;
 
-/// A copy that is made once it would have paid for itself.
+/// A copy that is made once it would have paid for itself, in this view or the one before.
 #[derive(Default)]
 pub(super) struct LazyFlat {
-    /// The leaves whose paths were written without it.
+    /// The leaves whose paths have been written, until they are enough.
     leaves: AtomicUsize,
-    digests: OnceLock<Vec<Digest>>,
+    levels: OnceLock<Vec<Vec<Digest>>>,
 }
 
-/// The nodes over the first places, each between its children. By default it has none.
+/// The nodes over the first places, by height. By default it has none.
 #[derive(Clone, Copy, Default)]
-pub(crate) struct Flat<'a>(&'a [Digest]);
+pub(crate) struct Flat<'a>(&'a [Vec<Digest>]);
+
+/// The leaves whose paths pay for a copy.
+fn enough_leaves(directory: &Directory) -> usize {
+    directory.len().min(PLACES) / PLACES_PER_LEAF
+}
 
 impl LazyFlat {
+    /// That of the next view, which has this `directory`.
+    pub fn next(&self, directory: &Directory) -> Self {
+        let next = Self::default();
+        if self.leaves.load(Relaxed) > enough_leaves(directory) {
+            next.make(directory);
+        }
+        next
+    }
+
     #[inline]
     pub fn get(&self) -> Flat<'_> {
-        self.digests.get().map(|digests| Flat(digests)).unwrap_or_default()
+        self.levels.get().map(|levels| Flat(levels)).unwrap_or_default()
     }
 
     /// The copy for the paths of so many `leaves`. Nobody waits while another thread makes it.
     #[inline]
     pub fn get_for(&self, directory: &Directory, leaves: usize) -> Flat<'_> {
-        if leaves > 1 && self.digests.get().is_none() {
-            let (places, before) = (directory.len().min(PLACES), self.leaves.fetch_add(leaves, Relaxed));
-            if (before..before + leaves).contains(&(places / PLACES_PER_LEAF)) {
-                let mut digests = vec![Digest::default(); 2 * places - 1];
-                for height in 0..=digests.len().ilog2() {
-                    let level = digests[(1 << height) - 1..].iter_mut().step_by(2 << height);
-                    level.zip(0..).for_each(|(digest, index)| *digest = *directory.node(height, index));
-                }
-                self.digests.get_or_init(|| digests);
+        let enough = enough_leaves(directory);
+        if self.leaves.load(Relaxed) <= enough {
+            let before = self.leaves.fetch_add(leaves, Relaxed);
+            if (before..before + leaves).contains(&enough) && self.levels.get().is_none() {
+                self.make(directory);
             }
         }
         self.get()
+    }
+
+    #[inline(never)]
+    fn make(&self, directory: &Directory) {
+        let places = directory.len().min(PLACES) as u32;
+        let level =
+            |height| Vec::from_iter((0..places >> height).map(|index| *directory.node(height, index)));
+        _ = self.levels.set((0..=places.ilog2()).map(level).collect());
     }
 }
 
@@ -57,7 +75,7 @@ impl<'a> Flat<'a> {
     /// See [`Directory::node`].
     #[inline]
     pub fn node(self, height: u32, index: u32) -> Option<&'a Digest> {
-        self.0.get(((2 * index as usize + 1) << height) - 1)
+        self.0.get(height as usize)?.get(index as usize)
     }
 
     /// Fetches the lowest siblings above a place, and says whether it has that place.

@@ -3,6 +3,7 @@
 use std::ops::Range;
 
 use smallvec::SmallVec;
+use tickproof_core::Price;
 use tickproof_core::codec::{Encoded, Put};
 use tickproof_core::kind::{Naming, market_of};
 use tickproof_core::proof::bars::COLUMNS;
@@ -102,9 +103,10 @@ impl Lanes {
         (plan.symbols.is_some() && self.resolved_at == state.lanes() as u32).then_some(&self.opened)
     }
 
+    /// Those of the named symbols, or else of the markets, as they were last looked up.
     #[inline]
-    pub fn fetch(&self) {
-        fetch(&self.opened[..]);
+    pub fn known(&self) -> &[Opened] {
+        &self.opened
     }
 
     pub fn count(&self, state: &State, scope: Scope<'_>) -> usize {
@@ -201,11 +203,23 @@ pub(super) fn put_held_totals(leaf: &Leaf, old: &Leaf, out: &mut Vec<u8>) {
     }
 }
 
-/// Writes all of one that is followed by its `links`.
-pub(super) fn put_held_links(leaf: &Leaf, old: &Leaf, links: &[Prices], out: &mut Vec<u8>) {
-    if put_held(leaf, old, out) {
-        put_links(leaf, old, links, out);
-    }
+/// The first links of a step, in the form in which they are sent, and the last price that they leave.
+pub(super) struct WrittenLinks<'a> {
+    pub count: usize,
+    pub bytes: &'a [u8],
+    pub close: Price,
+}
+
+/// Writes all of a held lane that is followed by its links, and returns how many bytes those take.
+#[inline]
+pub(super) fn put_held_links(
+    leaf: &Leaf,
+    old: &Leaf,
+    first: WrittenLinks<'_>,
+    later: impl ExactSizeIterator<Item = Prices>,
+    out: &mut Vec<u8>,
+) -> usize {
+    if put_held(leaf, old, out) { put_links(leaf, first, later, out) } else { 0 }
 }
 
 /// Whether the walk's bars may be taken as one.
@@ -235,13 +249,18 @@ fn follow(walk: &mut Walk<'_>, leaf: &Leaf, old: Option<&Leaf>) -> bool {
         }
         links.push(prices);
     }
-    put_links(leaf, old, &links, walk.out);
+    put_links(
+        leaf,
+        WrittenLinks { count: 0, bytes: &[], close: old.totals.close },
+        links.iter().copied(),
+        walk.out,
+    );
     true
 }
 
 /// Fetches the links that some remembered `epochs` added to a lane's chain of prices, on its way from `old` to `leaf`.
 #[inline]
-pub(super) fn links_of<'a>(
+fn links_of<'a>(
     view: &'a View,
     leaf: &Leaf,
     old: &Leaf,
@@ -251,15 +270,24 @@ pub(super) fn links_of<'a>(
     epochs.filter_map(|epoch| view.moments.at(epoch + 1)?.link(leaf.lane)).inspect(|link| fetch(*link))
 }
 
-fn put_links(leaf: &Leaf, old: &Leaf, links: &[Prices], out: &mut Vec<u8>) {
-    let (scale, mut last) = (leaf.totals.scale, old.totals.close);
+fn put_links(
+    leaf: &Leaf,
+    WrittenLinks { count, bytes, mut close }: WrittenLinks<'_>,
+    later: impl ExactSizeIterator<Item = Prices>,
+    out: &mut Vec<u8>,
+) -> usize {
+    let (scale, count) = (leaf.totals.scale, count + later.len());
     let tick = i64::try_from(leaf.tick).ok().filter(|tick| *tick > 0).unwrap_or(scale.price_unit());
-    out.put_varint(links.len() as u64);
-    if !links.is_empty() {
+    out.put_varint(count as u64);
+    if count > 0 {
         out.put_signed(tick / scale.price_unit());
     }
-    for prices in links {
-        put_prices(prices, std::mem::replace(&mut last, prices.close), tick, scale.qty_unit(), out);
+    let start = out.len();
+    out.extend_from_slice(bytes);
+    for prices in later {
+        put_prices(&prices, std::mem::replace(&mut close, prices.close), tick, scale.qty_unit(), out);
     }
+    let link_bytes = out.len() - start;
     leaf.tree.encode(out);
+    link_bytes
 }

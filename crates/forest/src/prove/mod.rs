@@ -9,6 +9,7 @@ mod held;
 mod lanes;
 mod market;
 mod once;
+mod passed;
 mod quiet;
 mod runs;
 mod segment;

@@ -1,7 +1,8 @@
 //! Pieces of proofs, one for each place in the directory, that are made on demand and shared by all threads.
 //!
 //! Neighbouring lanes lie together in memory, so pieces are made for a *run* of places at once. That is done once so many
-//! have been made singly that the run would have cost no more.
+//! have been made singly that the run would have cost no more. A crowd asks for much the same in each epoch, so the
+//! next few views then *expect* that run, and make it before anybody asks.
 
 use std::ops::Range;
 use std::sync::OnceLock;
@@ -9,6 +10,7 @@ use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 
 use tickproof_core::query::{Bounds, Filter, Overlap};
 
+use super::passed::Passed;
 use crate::fetch::fetch;
 
 /// The places that can have pieces. Later lanes seldom trade.
@@ -17,6 +19,8 @@ pub(super) const PLACES: usize = 1 << 14;
 pub(super) const RUN_PLACES: usize = 32;
 /// Enough for most pieces.
 const USUAL_BYTES: usize = 256;
+/// The views that expect a run after it has paid for itself. The one after them finds out whether it still does.
+const EXPECTING_VIEWS: u8 = 23;
 
 /// All the runs of one kind of piece.
 #[derive(Default)]
@@ -26,6 +30,8 @@ pub(super) struct Runs(OnceLock<Box<[Slot]>>);
 #[repr(align(128))]
 struct Slot {
     made_singly: AtomicU32,
+    /// How many views expect it, from this one on.
+    expected: u8,
     /// Nobody waits while it is made, since that thread may have a lower priority.
     run: OnceLock<Run>,
 }
@@ -33,18 +39,38 @@ struct Slot {
 /// The pieces of neighbouring places.
 pub(super) struct Run {
     bytes: Vec<u8>,
-    /// For each piece, the bounds of the trades that it passes over.
-    bounds: Box<[Option<Bounds>; RUN_PLACES]>,
+    passed: Box<[Passed; RUN_PLACES]>,
+    /// A bit for each piece that passes over trades, so that a filter need not read [`Self::passed`] for the others.
+    traded: u32,
     starts: [u16; RUN_PLACES + 1],
 }
 
 impl Runs {
+    /// Those of the next view, which has so many `lanes`.
+    pub fn next(&self, lanes: usize) -> Self {
+        let expected = |slot: &Slot| slot.expected.checked_sub(1).or(slot.run.get().map(|_| EXPECTING_VIEWS));
+        let Some(old) = self.0.get().filter(|old| old.iter().any(|slot| expected(slot).is_some())) else {
+            return Self::default();
+        };
+        let mut slots = new_slots(lanes);
+        slots.iter_mut().zip(old).for_each(|(slot, old)| slot.expected = expected(old).unwrap_or(0));
+        Self(slots.into())
+    }
+
+    /// Has `make` put the pieces of each run that is expected, as [`Self::count`] would.
+    pub fn make_expected(&self, lanes: usize, mut make: impl FnMut(Range<u32>, &mut Run)) {
+        let slots = self.0.get().into_iter().flatten().zip((0..).step_by(RUN_PLACES));
+        slots
+            .filter(|(slot, _)| slot.expected > 0)
+            .for_each(|(slot, first)| slot.make(first, lanes, &mut make));
+    }
+
     /// A place's piece, if it has been made and the `filter`, if any, leaves out all its trades.
     #[inline]
     pub fn get(&self, place: u32, filter: Option<&Filter>) -> Option<&[u8]> {
         let run = self.run(place)?;
         let leaves_out =
-            |filter: &Filter| run.bounds(place).is_none_or(|it| filter.overlap(&it) == Overlap::Outside);
+            |filter: &Filter| run.bounds(place).is_none_or(|it| filter.overlap(it) == Overlap::Outside);
         Some(run.piece(place)).filter(|piece| !piece.is_empty() && filter.is_none_or(leaves_out))
     }
 
@@ -53,7 +79,7 @@ impl Runs {
     pub fn fetch(&self, place: u32, filter: Option<&Filter>) -> bool {
         let Some(run) = self.run(place) else { return false };
         fetch(run.piece(place));
-        filter.inspect(|_| fetch(run.bounds(place)));
+        filter.and(run.bounds(place)).into_iter().for_each(fetch);
         true
     }
 
@@ -73,29 +99,34 @@ impl Runs {
     /// `make` gets the run's places, and puts each one's piece in order.
     #[inline]
     pub fn count(&self, place: u32, lanes: usize, limit: u32, make: impl FnOnce(Range<u32>, &mut Run)) {
-        let slots = self
-            .0
-            .get_or_init(|| (0..lanes.min(PLACES)).step_by(RUN_PLACES).map(|_| Slot::default()).collect());
-        let Some(slot) = slots.get(place as usize / RUN_PLACES).filter(|slot| slot.run.get().is_none())
-        else {
-            return;
-        };
-        if slot.made_singly.fetch_add(1, Relaxed) + 1 == limit {
-            let (first, bytes) =
-                (place - place % RUN_PLACES as u32, Vec::with_capacity(RUN_PLACES * USUAL_BYTES));
-            let mut run = Run { bytes, bounds: Box::default(), starts: [0; _] };
-            make(first..(lanes as u32).min(first + RUN_PLACES as u32), &mut run);
-            slot.run.get_or_init(|| run);
+        let slots = self.0.get_or_init(|| new_slots(lanes));
+        let slot = slots.get(place as usize / RUN_PLACES).filter(|slot| slot.run.get().is_none());
+        if let Some(slot) = slot.filter(|slot| slot.made_singly.fetch_add(1, Relaxed) + 1 == limit) {
+            slot.make(place - place % RUN_PLACES as u32, lanes, make);
         }
     }
 }
 
+fn new_slots(lanes: usize) -> Box<[Slot]> {
+    (0..lanes.min(PLACES)).step_by(RUN_PLACES).map(|_| Slot::default()).collect()
+}
+
+impl Slot {
+    fn make(&self, first: u32, lanes: usize, make: impl FnOnce(Range<u32>, &mut Run)) {
+        let bytes = Vec::with_capacity(RUN_PLACES * USUAL_BYTES);
+        let mut run = Run { bytes, passed: Box::new([Passed::NOTHING; _]), traded: 0, starts: [0; _] };
+        make(first..(lanes as u32).min(first + RUN_PLACES as u32), &mut run);
+        self.run.get_or_init(|| run);
+    }
+}
+
 impl Run {
-    /// Has `write` append the next place's piece and return its bounds. A piece that is empty, or has no room, is none.
+    /// Has `write` append the next place's piece and say what it passes over. A piece that is empty, or has no room, is none.
     #[inline]
-    pub fn put(&mut self, place: u32, write: impl FnOnce(&mut Vec<u8>) -> Option<Bounds>) {
+    pub fn put(&mut self, place: u32, write: impl FnOnce(&mut Vec<u8>) -> Passed) {
         let (index, start) = (place as usize % RUN_PLACES, self.bytes.len());
-        self.bounds[index] = write(&mut self.bytes);
+        self.passed[index] = write(&mut self.bytes);
+        self.traded |= u32::from(self.passed[index].has_trades()) << index;
         if self.bytes.len() > u16::MAX.into() {
             self.bytes.truncate(start);
         }
@@ -109,7 +140,12 @@ impl Run {
     }
 
     #[inline]
-    pub fn bounds(&self, place: u32) -> &Option<Bounds> {
-        &self.bounds[place as usize % RUN_PLACES]
+    pub fn passed(&self, place: u32) -> &Passed {
+        &self.passed[place as usize % RUN_PLACES]
+    }
+
+    #[inline]
+    fn bounds(&self, place: u32) -> Option<&Bounds> {
+        (self.traded >> (place as usize % RUN_PLACES) & 1 == 1).then(|| &self.passed(place).bounds)
     }
 }

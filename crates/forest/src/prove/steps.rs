@@ -7,21 +7,25 @@ use std::ops::Range;
 
 use smallvec::SmallVec;
 use tickproof_core::evidence::Method;
-use tickproof_core::proof::lane::{Prices, SAME};
+use tickproof_core::proof::lane::SAME;
 use tickproof_core::proof::pass::Pass;
-use tickproof_core::query::{Bounds, Filter};
+use tickproof_core::query::Filter;
 
 use super::flat::LazyFlat;
-use super::lanes::{Opened, is_one_piece, links_of, put_held_links, put_held_totals};
+use super::lanes::{Opened, is_one_piece, put_held_totals};
+use super::passed::Passed;
 use super::runs::{RUN_PLACES, Run, Runs};
 use super::{Proven, Prover, Stream};
 use crate::View;
+use crate::directory::Places;
 use crate::fetch::fetch;
 
 /// The steps that cost as much singly as a whole run of them.
 const SINGLE_STEPS: u32 = 8;
 /// The most epochs in a step. Few subscribers with a longer one are due together.
 const MAX_EPOCHS: usize = 32;
+/// One view in so many makes a run without the one before. Until then its bounds only widen, and suit fewer filters.
+const SLIDES: u64 = 16;
 
 /// All that one view's live updates share.
 #[derive(Default)]
@@ -79,7 +83,7 @@ impl<'a> Stride<'a> {
     }
 
     /// Each kind of memory is fetched for the whole run before any is read, so that the cache misses overlap.
-    #[cold]
+    #[inline(never)]
     fn make_steps(&self, places: Range<u32>, run: &mut Run) {
         let (view, before) = (self.view, self.view.moments.at(self.from));
         let leaves = places.clone().map(|place| view.state.directory.at(place));
@@ -87,23 +91,54 @@ impl<'a> Stride<'a> {
         let olds =
             leaves.clone().map(|leaf| Some(before?.directory.find(leaf.lane)?.1).inspect(|old| fetch(*old)));
         let olds = SmallVec::<[_; RUN_PLACES]>::from_iter(olds);
-        let (mut links, mut counts) = (SmallVec::<[_; 10 * RUN_PLACES]>::new(), [0; RUN_PLACES]);
-        for ((leaf, old), count) in leaves.clone().zip(&olds).zip(&mut counts).filter(|_| !self.by_totals) {
-            let found = old.iter().flat_map(|old| links_of(view, leaf, old, self.from..view.state.end));
-            *count = found.map(|link| links.push(link)).count();
+        let (mut links, mut starts) =
+            (SmallVec::<[_; 10 * RUN_PLACES]>::new(), SmallVec::<[_; RUN_PLACES]>::new());
+        let (end, earlier) = (view.state.end, self.earlier(places.start));
+        for (leaf, old) in leaves.clone().zip(&olds).filter(|_| !self.by_totals) {
+            let slid = earlier.and_then(|(steps, places)| {
+                let place = places.of(leaf.lane);
+                steps.run(place).and_then(|run| run.passed(place).slid(run.piece(place), leaf))
+            });
+            let from = match old {
+                Some(old) if old.totals.sums.count == leaf.totals.sums.count => end,
+                _ if slid.is_some() => end - 1,
+                _ => self.from,
+            };
+            let link =
+                |epoch| Some(((epoch - self.from) as u32, view.moments.at(epoch + 1)?.link(leaf.lane)?));
+            let found = (from..end).filter_map(link).inspect(|(_, link)| fetch(*link));
+            starts.push((slid, found.map(|link| links.push(link)).count()));
         }
-        let (mut links, mut prices) = (links.iter(), SmallVec::<[Prices; MAX_EPOCHS]>::new());
-        for (((place, leaf), old), count) in places.zip(leaves).zip(olds).zip(counts) {
-            prices.clear();
-            prices.extend(links.by_ref().take(count).map(|link| link.prices()));
-            run.put(place, |out| {
-                match old.filter(|old| old.next == leaf.next)? {
-                    old if self.by_totals => put_held_totals(leaf, old, out),
-                    old => put_held_links(leaf, old, &prices, out),
+        let (mut links, mut starts) = (&links[..], starts.iter());
+        for ((place, leaf), old) in places.zip(leaves).zip(olds) {
+            let (slid, count) = starts.next().unwrap_or(&(None, 0));
+            let later = links.split_off(..*count).unwrap_or_default();
+            run.put(place, |out| match old.filter(|old| old.next == leaf.next) {
+                Some(old) if !self.by_totals => {
+                    let (passed, bytes) = slid.unwrap_or_else(|| (Passed::at(old), &[]));
+                    passed.put_step(
+                        [old, leaf],
+                        bytes,
+                        later.iter().map(|(at, link)| (*at, link.prices())),
+                        out,
+                    )
                 }
-                prices.iter().map(Prices::bounds).reduce(union)
+                old => {
+                    old.inspect(|old| put_held_totals(leaf, old, out));
+                    Passed::NOTHING
+                }
             });
         }
+    }
+
+    /// The steps by links that ended an epoch earlier, and their lanes' places, if the run from `place` on is to use them.
+    fn earlier(&self, place: u32) -> Option<(&'a Runs, &'a Places)> {
+        let (moments, end) = (&self.view.moments, self.view.state.end);
+        let is_anew =
+            end - self.from == 1 || (end + u64::from(place) / RUN_PLACES as u64).is_multiple_of(SLIDES);
+        let [by_links, _] =
+            &moments.earlier_steps.get().filter(|_| !is_anew)?.strides[(end - self.from - 1) as usize];
+        Some((&by_links.steps, &moments.at(end - 1)?.directory.places))
     }
 }
 
@@ -173,16 +208,27 @@ impl Prover {
     }
 }
 
-fn union(a: Bounds, b: Bounds) -> Bounds {
-    Bounds {
-        price: (a.price.0.min(b.price.0), a.price.1.max(b.price.1)),
-        qty: (a.qty.0.min(b.qty.0), a.qty.1.max(b.qty.1)),
-    }
-}
-
 impl View {
     /// Lets the live updates that are proven from this view share their pieces. That changes no update.
     pub fn share_steps(&self) {
-        self.moments.steps.get_or_init(Steps::default);
+        let (Some(earlier), lanes) = (self.moments.earlier_steps.get(), self.state.lanes()) else {
+            self.moments.steps.get_or_init(Steps::default);
+            return;
+        };
+        let next = |old: &Shared| Shared { steps: old.steps.next(lanes), updates: old.updates.next(lanes) };
+        let mut is_new = false;
+        let steps = self.moments.steps.get_or_init(|| {
+            is_new = true;
+            let strides = earlier.strides.each_ref().map(|forms| forms.each_ref().map(next));
+            Steps { strides, flat: earlier.flat.next(&self.state.directory) }
+        });
+        let mut prover = Prover::default();
+        for (forms, from) in steps.strides.iter().zip((0..self.state.end).rev()).filter(|_| is_new) {
+            for (shared, by_totals) in forms.iter().zip([false, true]) {
+                let stride = Stride { view: self, shared, from, by_totals, filter: None };
+                shared.steps.make_expected(lanes, |places, run| stride.make_steps(places, run));
+                shared.updates.make_expected(lanes, |places, run| prover.make_updates(stride, places, run));
+            }
+        }
     }
 }

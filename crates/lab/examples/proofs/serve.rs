@@ -175,10 +175,14 @@ pub fn run(mut workload: Workload, subscribers: u64, seconds: u64) -> Result<()>
 
     for epoch in 0..(WARM_UP + seconds) * EPOCHS_A_SECOND {
         if epoch == 0 || epoch == WARM_UP * EPOCHS_A_SECOND {
-            wire.costs = vec![Cost::default(); templates.len()];
+            wire.costs = vec![Cost::default(); templates.len() + 1];
         }
         let view = tape.forest.extend(tape.next_body().0, Vec::new(), &tape.signer)?;
+        name_thread("relay-shares")?;
+        let began = Instant::now();
         view.share_steps();
+        wire.costs[templates.len()].time += began.elapsed();
+        name_thread("proofs")?;
         let now = (epoch * EPOCH_MS) as Nanos * MS;
         for (index, machine) in (0..).zip(&mut machines) {
             for tag in (index..subscribers).step_by(MACHINES).map(Tag).filter(|_| epoch % RENEWAL_EPOCHS == 1)
@@ -213,7 +217,8 @@ fn print(costs: &[Cost], subscriber_seconds: f64) {
         bytes: all.bytes + cost.bytes,
         time: all.time + cost.time,
     });
-    for (group, cost) in (0..).map(|group: u32| group.to_string()).zip(costs).chain([("all".into(), &all)]) {
+    let names = (0..costs.len() - 1).map(|group| group.to_string()).chain(["ahead", "all"].map(String::from));
+    for (group, cost) in names.zip(costs.iter().chain([&all])) {
         let micros = cost.time.as_secs_f64() * 1e6;
         let [trains, packets, bytes, each] =
             [cost.trains as f64, cost.packets as f64, cost.bytes as f64, micros]
