@@ -10,11 +10,18 @@ use tickproof_core::proof::name::SignedName;
 /// Both lists are cut into runs of about this length, so that a new name copies only one run of each.
 const RUN: usize = 512;
 
+type Start = [u8; 8];
+
+/// A name's first bytes. Names that differ in these are in their order.
+fn start(name: &str) -> Start {
+    std::array::from_fn(|index| name.as_bytes().get(index).copied().unwrap_or(0))
+}
+
 #[derive(Clone, Debug)]
 pub(crate) struct Names {
     by_lane: Vec<Arc<Vec<Symbol>>>,
-    /// The lanes in the order of their names.
-    sorted: Vec<Arc<Vec<u32>>>,
+    /// The lanes in the order of their names, each with its name's [`start`], which spares a search most names' memory.
+    sorted: Vec<Arc<Vec<(Start, u32)>>>,
     /// Whether a kind of trade has a market beside the regular one. Otherwise a name that reads as a kind's is a symbol
     /// that an earlier release has signed.
     pub has_kinds: bool,
@@ -24,7 +31,7 @@ impl Default for Names {
     fn default() -> Self {
         Self {
             by_lane: vec![Arc::new(vec![Symbol::default()])],
-            sorted: vec![Arc::new(vec![0])],
+            sorted: vec![Arc::new(vec![(start(""), 0)])],
             has_kinds: false,
         }
     }
@@ -57,17 +64,22 @@ impl Names {
     /// The lane of `name`, or else of the last name before it.
     pub fn cover(&self, name: &str) -> u32 {
         let (run, index) = self.find(name);
-        self.sorted[run][index]
+        self.sorted[run][index].1
     }
 
     fn find(&self, name: &str) -> (usize, usize) {
-        let run = self.sorted.partition_point(|run| **self.get(run[0]) <= *name) - 1;
-        (run, self.sorted[run].partition_point(|lane| **self.get(*lane) <= *name) - 1)
+        let sought = u64::from_be_bytes(start(name));
+        let is_reached = |&(start, lane): &(Start, u32)| match u64::from_be_bytes(start) {
+            start if start == sought => **self.get(lane) <= *name,
+            start => start < sought,
+        };
+        let run = self.sorted.partition_point(|run| is_reached(&run[0])) - 1;
+        (run, self.sorted[run].partition_point(is_reached) - 1)
     }
 
     /// Every lane, in the order of names.
     pub fn sorted(&self) -> impl Iterator<Item = u32> {
-        self.sorted.iter().flat_map(|run| run.iter().copied())
+        self.sorted.iter().flat_map(|run| run.iter().map(|(_, lane)| *lane))
     }
 
     /// The lanes whose names start with `prefix`, in order.
@@ -84,8 +96,8 @@ impl Names {
         self.by_lane.resize_with(lane / RUN + 1, Arc::default);
         Arc::make_mut(&mut self.by_lane[lane / RUN]).push(name.into());
         let lanes = Arc::make_mut(&mut self.sorted[run]);
-        let before = lanes[index];
-        lanes.insert(index + 1, lane as u32);
+        let before = lanes[index].1;
+        lanes.insert(index + 1, (start(name), lane as u32));
         if lanes.len() == 2 * RUN {
             let later = lanes.split_off(RUN);
             self.sorted.insert(run + 1, Arc::new(later));
