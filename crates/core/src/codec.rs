@@ -277,8 +277,12 @@ impl Put for Vec<u8> {
         self.extend_from_slice(bytes);
     }
 
+    #[inline]
     fn close_blob(&mut self, start: usize) {
         let end = self.len();
+        if end - start < 0x80 {
+            return self.insert(start, (end - start) as u8);
+        }
         self.put_varint((end - start) as u64);
         let mut prefix = [0; 10];
         let prefix = &mut prefix[..self.len() - end];

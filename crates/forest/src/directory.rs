@@ -145,6 +145,12 @@ impl Leaves {
 pub(crate) struct Places(pub Arc<Vec<u32>>);
 
 impl Places {
+    /// Whether they are the same list. Each page's end may make a new one.
+    #[inline]
+    pub fn is(&self, other: &Self) -> bool {
+        Arc::ptr_eq(&self.0, &other.0)
+    }
+
     #[inline]
     pub fn of(&self, lane: u32) -> u32 {
         self.0.get(lane as usize).copied().unwrap_or(lane)
@@ -339,27 +345,6 @@ pub(crate) trait PathSink {
     fn stamp(&mut self, stint: &Stint);
 }
 
-/// Counts the nodes that are no leaves.
-pub(crate) struct Counter(u32);
-
-/// How many siblings the paths have that `write` makes.
-pub(crate) fn count_siblings(write: impl FnOnce(&mut Counter)) -> u32 {
-    let mut counter = Counter(0);
-    write(&mut counter);
-    counter.0
-}
-
-impl PathSink for Counter {
-    #[inline]
-    fn digest(&mut self, _: &Digest) {
-        self.0 += 1;
-    }
-
-    fn stamp(&mut self, stint: &Stint) {
-        self.0 += u32::from(stint.stamp().is_some());
-    }
-}
-
 impl PathSink for Siblings {
     #[inline]
     fn digest(&mut self, digest: &Digest) {
@@ -398,7 +383,15 @@ impl<'a> Paths<'a> {
         self.out.push(code);
     }
 
+    /// Refers to the sibling that the subscriber holds from the same point of its last paths.
+    #[inline]
+    pub fn held_sibling(&mut self) {
+        (self.siblings, self.refers) = (self.siblings + 1, true);
+        self.leaf(self.counts.0 + self.siblings - 1);
+    }
+
     /// Returns how many of its nodes are no leaves.
+    #[inline]
     pub fn finish(self) -> u32 {
         if self.nodes < 0x80 && !self.refers {
             self.out[self.start] = self.nodes as u8;
@@ -432,6 +425,7 @@ impl PathSink for Paths<'_> {
         self.out.extend_from_slice(&node);
     }
 
+    #[inline]
     fn leaf(&mut self, index: u32) {
         self.node(1);
         self.out.put_varint(index.into());

@@ -57,7 +57,7 @@ impl Prover {
     }
 }
 
-/// Fetches the update of each stream's cohort, or else the steps of its lanes and the foot of their paths.
+/// Fetches the steps of each stream's lanes, and the foot of their paths.
 #[inline]
 fn fetch_steps(view: &View, streams: &[&Stream]) {
     let (state, directory) = (&*view.state, &*view.state.directory);
@@ -72,19 +72,13 @@ fn fetch_steps(view: &View, streams: &[&Stream]) {
         let stride =
             Stride::of(view, &Pass::entering(&stream.plan, stream.schedule, stream.known, state.end));
         let places = rest.split_off(..count(stream)).unwrap_or_default();
-        if let Some(Stride { shared, .. }) = stride {
-            let runs = if places.len() == 1 { &shared.updates } else { &shared.steps };
-            places.iter().for_each(|place| runs.fetch_slot(*place));
-        }
+        stride.inspect(|stride| places.iter().for_each(|place| stride.shared.fetch_slot(*place)));
         wanted.push((places, stride.map(|stride| stride.shared), stride.and_then(|stride| stride.filter)));
     }
     let flat = view.moments.steps.get().map(|steps| steps.flat.get()).unwrap_or_default();
     for &(places, shared, filter) in &wanted {
-        if matches!((places, shared), (&[place], Some(shared)) if shared.updates.fetch(place, filter)) {
-            continue;
-        }
         for &place in places {
-            if !shared.is_some_and(|shared| shared.steps.fetch(place, filter)) {
+            if !shared.is_some_and(|shared| shared.fetch(place, filter)) {
                 fetch(directory.at(place));
             }
             if !flat.fetch_path(place) {

@@ -22,6 +22,9 @@ const FEW_STREAMS: usize = 16;
 /// each about 250 bytes of paths, and costs its subscriber a signature's check. More share most of their paths.
 const MAX_SIGNATURES: usize = 8;
 
+/// More than most bundles have.
+const USUAL_LEAVES: usize = 64;
+
 /// The height and index of a node of the directory.
 type Node = (u32, u32);
 
@@ -76,7 +79,7 @@ impl Prover {
                 }
                 // It goes ahead of the bundle's other updates, so it must be its stream's first.
                 let is_first = self.updates.last().is_none_or(|last| last.stream != index);
-                if may_share && is_first && self.follow_cohort(view, stream, id, out).is_some() {
+                if may_share && is_first && stream.put_single(view, id, out).is_some() {
                     shared += 1;
                     break;
                 }
@@ -217,9 +220,10 @@ impl Prover {
             self.wanted.clear();
             let places =
                 group.iter().flat_map(|update| &self.places[update.places.clone().unwrap_or_default()]);
-            self.wanted.extend(places.map(|place| (*place, None)));
-            self.wanted.sort_unstable_by_key(|(place, _)| *place);
-            self.wanted.dedup();
+            let mut places = SmallVec::<[u32; USUAL_LEAVES]>::from_iter(places.copied());
+            places.sort_unstable();
+            self.wanted.extend(places.iter().map(|place| (*place, None)));
+            self.wanted.dedup_by_key(|(place, _)| *place);
             self.buffer.clear();
             let mut paths = Paths::new(&mut self.buffer);
             put_paths(view, at, None, &self.wanted, &mut paths);
@@ -238,7 +242,7 @@ impl Prover {
 
     /// Writes an update with its own paths to a signed node or else the head, and brings the count of its
     /// subscriber's `siblings` up to date.
-    pub(super) fn put_alone(
+    fn put_alone(
         &mut self,
         view: &View,
         at: &Moment,
@@ -327,19 +331,9 @@ pub(super) fn signed_node(at: &Moment, mut places: impl Iterator<Item = u32>) ->
 }
 
 /// Writes the paths to a node, or else to the head.
-pub(super) fn put_paths(
-    view: &View,
-    at: &Moment,
-    node: Option<Node>,
-    wanted: &[Wanted],
-    paths: &mut impl PathSink,
-) {
-    let flat = match view.state.end - at.end() {
-        0 => view.moments.steps.get().map(|steps| steps.flat.get_for(&at.directory, wanted.len())),
-        1 => view.moments.earlier_steps.get().map(|steps| steps.flat.get()),
-        _ => None,
-    }
-    .unwrap_or_default();
+fn put_paths(view: &View, at: &Moment, node: Option<Node>, wanted: &[Wanted], paths: &mut impl PathSink) {
+    let steps = view.moments.steps.get().filter(|_| at.end() == view.state.end);
+    let flat = steps.map(|steps| steps.flat.get_for(&at.directory, wanted.len())).unwrap_or_default();
     if let Some((height, index)) = node {
         at.directory.put_paths_under(flat, height, index, wanted, paths);
     } else {

@@ -2,7 +2,6 @@
 
 mod ahead;
 mod bundle;
-mod cohorts;
 mod cut;
 mod flat;
 mod held;
@@ -13,6 +12,7 @@ mod passed;
 mod quiet;
 mod runs;
 mod segment;
+mod single;
 mod steps;
 mod stream;
 mod table;

@@ -36,19 +36,20 @@ impl Passed {
         close: Price(0),
     };
 
-    /// That of a step from the leaf `old`, before it has any link.
-    pub fn at(old: &Leaf) -> Self {
-        Self { close: old.totals.close, ..Self::NOTHING }
-    }
-
     pub fn has_trades(&self) -> bool {
         self.epochs != 0
+    }
+
+    /// The same links, but for any of the first epoch, in the step that starts an epoch later.
+    #[inline]
+    pub fn an_epoch_later(&self) -> Self {
+        Self { epochs: self.epochs >> 1, ..*self }
     }
 
     /// What is left of it and of the links in its `step` without their first epoch, if a step to `leaf` can use that.
     #[inline]
     pub fn slid<'a>(&self, step: &'a [u8], leaf: &Leaf) -> Option<(Self, &'a [u8])> {
-        if step.is_empty() || self.units != (leaf.tick, leaf.totals.scale) {
+        if step.is_empty() || (self.has_trades() && self.units != (leaf.tick, leaf.totals.scale)) {
             return None;
         }
         // The digest of the lane's tree follows them.
@@ -57,7 +58,7 @@ impl Passed {
         if self.epochs & 1 == 1 {
             Prices::read(Price(0), 1, 1, links).expect(GENUINE);
         }
-        Some((Self { epochs: self.epochs >> 1, ..*self }, links.rest()))
+        Some((self.an_epoch_later(), links.rest()))
     }
 
     /// Writes the step from `old` to `leaf`, given the `bytes` of its own links. The `later` ones come with their
@@ -70,7 +71,8 @@ impl Passed {
         later: impl ExactSizeIterator<Item = (u32, Prices)>,
         out: &mut Vec<u8>,
     ) -> Self {
-        let written = WrittenLinks { count: self.epochs.count_ones() as usize, bytes, close: self.close };
+        let close = if self.has_trades() { self.close } else { old.totals.close };
+        let written = WrittenLinks { count: self.epochs.count_ones() as usize, bytes, close };
         let later = later.map(|(offset, prices)| {
             self.bounds =
                 if self.has_trades() { union(self.bounds, prices.bounds()) } else { prices.bounds() };

@@ -8,17 +8,17 @@ use std::ops::Range;
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 
-use tickproof_core::query::{Bounds, Filter, Overlap};
+use tickproof_core::query::{Filter, Overlap};
 
 use super::passed::Passed;
-use crate::fetch::fetch;
+use crate::fetch::{fetch, fetch_all};
 
 /// The places that can have pieces. Later lanes seldom trade.
 pub(super) const PLACES: usize = 1 << 14;
 /// The places in a run.
 pub(super) const RUN_PLACES: usize = 32;
 /// Enough for most pieces.
-const USUAL_BYTES: usize = 256;
+const USUAL_BYTES: usize = 96;
 /// The views that expect a run after it has paid for itself. The one after them finds out whether it still does.
 const EXPECTING_VIEWS: u8 = 23;
 
@@ -39,8 +39,8 @@ struct Slot {
 /// The pieces of neighbouring places.
 pub(super) struct Run {
     bytes: Vec<u8>,
-    passed: Box<[Passed; RUN_PLACES]>,
-    /// A bit for each piece that passes over trades, so that a filter need not read [`Self::passed`] for the others.
+    /// For each piece that passes over trades, which are those with a bit in `traded`.
+    passed: Vec<Passed>,
     traded: u32,
     starts: [u16; RUN_PLACES + 1],
 }
@@ -57,20 +57,24 @@ impl Runs {
         Self(slots.into())
     }
 
-    /// Has `make` put the pieces of each run that is expected, as [`Self::count`] would.
-    pub fn make_expected(&self, lanes: usize, mut make: impl FnMut(Range<u32>, &mut Run)) {
-        let slots = self.0.get().into_iter().flatten().zip((0..).step_by(RUN_PLACES));
-        slots
-            .filter(|(slot, _)| slot.expected > 0)
-            .for_each(|(slot, first)| slot.make(first, lanes, &mut make));
+    /// Whether any run is expected, or has been asked for.
+    pub fn is_used(&self) -> bool {
+        self.0.get().is_some()
+    }
+
+    /// Has `make` put the pieces of the run from the place `first` on, as [`Self::count`] would, if that is expected.
+    pub fn make_expected(&self, first: u32, lanes: usize, make: impl FnOnce(Range<u32>, &mut Run)) {
+        let slot = self.0.get().and_then(|slots| slots.get(first as usize / RUN_PLACES));
+        slot.filter(|slot| slot.expected > 0).inspect(|slot| slot.make(first, lanes, make));
     }
 
     /// A place's piece, if it has been made and the `filter`, if any, leaves out all its trades.
     #[inline]
     pub fn get(&self, place: u32, filter: Option<&Filter>) -> Option<&[u8]> {
         let run = self.run(place)?;
-        let leaves_out =
-            |filter: &Filter| run.bounds(place).is_none_or(|it| filter.overlap(it) == Overlap::Outside);
+        let leaves_out = |filter: &Filter| {
+            run.passed(place).is_none_or(|it| filter.overlap(&it.bounds) == Overlap::Outside)
+        };
         Some(run.piece(place)).filter(|piece| !piece.is_empty() && filter.is_none_or(leaves_out))
     }
 
@@ -79,7 +83,7 @@ impl Runs {
     pub fn fetch(&self, place: u32, filter: Option<&Filter>) -> bool {
         let Some(run) = self.run(place) else { return false };
         fetch(run.piece(place));
-        filter.and(run.bounds(place)).into_iter().for_each(fetch);
+        filter.and_then(|_| run.passed(place)).inspect(|passed| fetch(&passed.bounds));
         true
     }
 
@@ -114,19 +118,28 @@ fn new_slots(lanes: usize) -> Box<[Slot]> {
 impl Slot {
     fn make(&self, first: u32, lanes: usize, make: impl FnOnce(Range<u32>, &mut Run)) {
         let bytes = Vec::with_capacity(RUN_PLACES * USUAL_BYTES);
-        let mut run = Run { bytes, passed: Box::new([Passed::NOTHING; _]), traded: 0, starts: [0; _] };
+        let mut run = Run { bytes, passed: Vec::new(), traded: 0, starts: [0; _] };
         make(first..(lanes as u32).min(first + RUN_PLACES as u32), &mut run);
         self.run.get_or_init(|| run);
     }
 }
 
 impl Run {
+    pub fn fetch(&self) {
+        fetch_all(&self.bytes);
+        fetch_all(&self.passed);
+    }
+
     /// Has `write` append the next place's piece and say what it passes over. A piece that is empty, or has no room, is none.
     #[inline]
     pub fn put(&mut self, place: u32, write: impl FnOnce(&mut Vec<u8>) -> Passed) {
         let (index, start) = (place as usize % RUN_PLACES, self.bytes.len());
-        self.passed[index] = write(&mut self.bytes);
-        self.traded |= u32::from(self.passed[index].has_trades()) << index;
+        let passed = write(&mut self.bytes);
+        if passed.has_trades() {
+            self.passed.reserve_exact(RUN_PLACES - index);
+            self.passed.push(passed);
+            self.traded |= 1 << index;
+        }
         if self.bytes.len() > u16::MAX.into() {
             self.bytes.truncate(start);
         }
@@ -136,16 +149,12 @@ impl Run {
     #[inline]
     pub fn piece(&self, place: u32) -> &[u8] {
         let index = place as usize % RUN_PLACES;
-        &self.bytes[self.starts[index].into()..self.starts[index + 1].into()]
+        self.bytes.get(self.starts[index].into()..self.starts[index + 1].into()).unwrap_or_default()
     }
 
     #[inline]
-    pub fn passed(&self, place: u32) -> &Passed {
-        &self.passed[place as usize % RUN_PLACES]
-    }
-
-    #[inline]
-    fn bounds(&self, place: u32) -> Option<&Bounds> {
-        (self.traded >> (place as usize % RUN_PLACES) & 1 == 1).then(|| &self.passed(place).bounds)
+    pub fn passed(&self, place: u32) -> Option<&Passed> {
+        let bit = 1 << (place as usize % RUN_PLACES);
+        (self.traded & bit != 0).then(|| &self.passed[(self.traded & (bit - 1)).count_ones() as usize])
     }
 }

@@ -14,40 +14,33 @@ use tickproof_core::query::Filter;
 use super::flat::LazyFlat;
 use super::lanes::{Opened, is_one_piece, put_held_totals};
 use super::passed::Passed;
-use super::runs::{RUN_PLACES, Run, Runs};
+use super::runs::{PLACES, RUN_PLACES, Run, Runs};
 use super::{Proven, Prover, Stream};
 use crate::View;
-use crate::directory::Places;
+use crate::directory::{Leaf, Places};
 use crate::fetch::fetch;
+use crate::moment::Moment;
 
 /// The steps that cost as much singly as a whole run of them.
 const SINGLE_STEPS: u32 = 8;
 /// The most epochs in a step. Few subscribers with a longer one are due together.
 const MAX_EPOCHS: usize = 32;
 /// One view in so many makes a run without the one before. Until then its bounds only widen, and suit fewer filters.
-const SLIDES: u64 = 16;
+const SLIDES: u64 = 32;
 
 /// All that one view's live updates share.
 #[derive(Default)]
 pub(crate) struct Steps {
     /// By the epochs in a step: for those who follow chains of prices, and for those who follow totals.
-    strides: [[Shared; 2]; MAX_EPOCHS],
+    strides: [[Runs; 2]; MAX_EPOCHS],
     pub(super) flat: LazyFlat,
-}
-
-/// What is shared by those who take steps of one length and form.
-#[derive(Default)]
-pub(super) struct Shared {
-    pub steps: Runs,
-    /// See [`super::cohorts`].
-    pub updates: Runs,
 }
 
 /// The steps that suit one walk.
 #[derive(Clone, Copy)]
 pub(super) struct Stride<'a> {
     pub view: &'a View,
-    pub shared: &'a Shared,
+    pub shared: &'a Runs,
     /// The edge that they start from.
     pub from: u64,
     pub by_totals: bool,
@@ -72,50 +65,73 @@ impl<'a> Stride<'a> {
     /// The step of a lane that the walk wants, if it has been made and serves.
     #[inline]
     pub fn step(&self, place: u32) -> Option<&'a [u8]> {
-        self.shared.steps.get(place, self.filter)
+        self.shared.get(place, self.filter)
     }
 
     /// Notes that such a step has been made singly.
     pub fn count(&self, place: u32) {
         self.shared
-            .steps
             .count(place, self.view.state.lanes(), SINGLE_STEPS, |places, run| self.make_steps(places, run));
     }
 
     /// Each kind of memory is fetched for the whole run before any is read, so that the cache misses overlap.
     #[inline(never)]
     fn make_steps(&self, places: Range<u32>, run: &mut Run) {
-        let (view, before) = (self.view, self.view.moments.at(self.from));
-        let leaves = places.clone().map(|place| view.state.directory.at(place));
-        leaves.clone().for_each(fetch);
-        let olds =
-            leaves.clone().map(|leaf| Some(before?.directory.find(leaf.lane)?.1).inspect(|old| fetch(*old)));
-        let olds = SmallVec::<[_; RUN_PLACES]>::from_iter(olds);
-        let (mut links, mut starts) =
-            (SmallVec::<[_; 10 * RUN_PLACES]>::new(), SmallVec::<[_; RUN_PLACES]>::new());
-        let (end, earlier) = (view.state.end, self.earlier(places.start));
-        for (leaf, old) in leaves.clone().zip(&olds).filter(|_| !self.by_totals) {
-            let slid = earlier.and_then(|(steps, places)| {
-                let place = places.of(leaf.lane);
-                steps.run(place).and_then(|run| run.passed(place).slid(run.piece(place), leaf))
+        let (view, end, before) = (self.view, self.view.state.end, self.view.moments.at(self.from));
+        let (flat, earlier) = (view.moments.steps.get().map(|it| it.flat.get()), self.earlier(places.start));
+        let has_places = |moment: &Moment| moment.directory.places.is(&view.state.directory.places);
+        let unmoved = self.from.checked_sub(1).and_then(|edge| view.moments.at(edge)).is_some_and(has_places);
+        let same_run = earlier.and_then(|(steps, _)| steps.run(places.start)).inspect(|run| run.fetch());
+
+        let mut sources = SmallVec::<[_; RUN_PLACES]>::new();
+        for place in places.clone() {
+            let changes = flat.unwrap_or_default().changes(0, place);
+            let has_same_ends = unmoved && changes.is_same_for(1) && changes.was_same_before(end - self.from);
+            sources.push(match same_run.filter(|_| has_same_ends) {
+                _ if before.is_none() => Source::Bytes(&[], &Passed::NOTHING),
+                _ if changes.is_same_for(end - self.from) => Source::Bytes(&[SAME], &Passed::NOTHING),
+                Some(run) => Source::Bytes(run.piece(place), run.passed(place).unwrap_or(&Passed::NOTHING)),
+                None => {
+                    let leaf = view.state.directory.at(place);
+                    fetch(leaf);
+                    before
+                        .filter(|it| has_places(it) && place < it.signed.head.lanes)
+                        .inspect(|it| fetch(it.directory.at(place)));
+                    Source::Leaf(leaf, None, 0)
+                }
             });
-            let from = match old {
-                Some(old) if old.totals.sums.count == leaf.totals.sums.count => end,
-                _ if slid.is_some() => end - 1,
-                _ => self.from,
-            };
+        }
+        let mut links = SmallVec::<[_; 10 * RUN_PLACES]>::new();
+        for source in sources.iter_mut().filter(|_| !self.by_totals) {
+            let Source::Leaf(leaf, slid, count) = source else { continue };
+            *slid = earlier.and_then(|(steps, places)| {
+                let place = places.of(leaf.lane);
+                steps.run(place).and_then(|run| {
+                    run.passed(place).unwrap_or(&Passed::NOTHING).slid(run.piece(place), leaf)
+                })
+            });
             let link =
                 |epoch| Some(((epoch - self.from) as u32, view.moments.at(epoch + 1)?.link(leaf.lane)?));
-            let found = (from..end).filter_map(link).inspect(|(_, link)| fetch(*link));
-            starts.push((slid, found.map(|link| links.push(link)).count()));
+            let found = (if slid.is_some() { end - 1 } else { self.from }..end).filter_map(link);
+            *count = found.inspect(|(_, link)| fetch(*link)).map(|link| links.push(link)).count();
         }
-        let (mut links, mut starts) = (&links[..], starts.iter());
-        for ((place, leaf), old) in places.zip(leaves).zip(olds) {
-            let (slid, count) = starts.next().unwrap_or(&(None, 0));
-            let later = links.split_off(..*count).unwrap_or_default();
-            run.put(place, |out| match old.filter(|old| old.next == leaf.next) {
-                Some(old) if !self.by_totals => {
-                    let (passed, bytes) = slid.unwrap_or_else(|| (Passed::at(old), &[]));
+        let mut links = &links[..];
+        for (place, source) in places.zip(&sources) {
+            run.put(place, |out| match source {
+                Source::Bytes(step, passed) => {
+                    out.extend_from_slice(step);
+                    passed.an_epoch_later()
+                }
+                Source::Leaf(leaf, slid, count) => {
+                    let later = links.split_off(..*count).unwrap_or_default();
+                    let Some(old) = before.and_then(|before| self.old(before, leaf)) else {
+                        return Passed::NOTHING;
+                    };
+                    if self.by_totals {
+                        put_held_totals(leaf, old, out);
+                        return Passed::NOTHING;
+                    }
+                    let (passed, bytes) = slid.unwrap_or((Passed::NOTHING, &[]));
                     passed.put_step(
                         [old, leaf],
                         bytes,
@@ -123,23 +139,32 @@ impl<'a> Stride<'a> {
                         out,
                     )
                 }
-                old => {
-                    old.inspect(|old| put_held_totals(leaf, old, out));
-                    Passed::NOTHING
-                }
             });
         }
     }
 
-    /// The steps by links that ended an epoch earlier, and their lanes' places, if the run from `place` on is to use them.
+    /// A lane's leaf at the moment `before` the step, if the step from there is the same for every query.
+    #[inline]
+    fn old(&self, before: &'a Moment, leaf: &Leaf) -> Option<&'a Leaf> {
+        Some(before.directory.find(leaf.lane)?.1).filter(|old| old.next == leaf.next)
+    }
+
+    /// The like steps that ended an epoch earlier, and their lanes' places, if the run from `place` on is to use them.
     fn earlier(&self, place: u32) -> Option<(&'a Runs, &'a Places)> {
         let (moments, end) = (&self.view.moments, self.view.state.end);
         let is_anew =
             end - self.from == 1 || (end + u64::from(place) / RUN_PLACES as u64).is_multiple_of(SLIDES);
-        let [by_links, _] =
+        let forms =
             &moments.earlier_steps.get().filter(|_| !is_anew)?.strides[(end - self.from - 1) as usize];
-        Some((&by_links.steps, &moments.at(end - 1)?.directory.places))
+        Some((&forms[usize::from(self.by_totals)], &moments.at(end - 1)?.directory.places))
     }
+}
+
+/// What a step is made from.
+enum Source<'a> {
+    Bytes(&'a [u8], &'a Passed),
+    /// With what it keeps of the step that ended an epoch earlier, and how many links it adds.
+    Leaf(&'a Leaf, Option<(Passed, &'a [u8])>, usize),
 }
 
 impl Stream {
@@ -215,19 +240,28 @@ impl View {
             self.moments.steps.get_or_init(Steps::default);
             return;
         };
-        let next = |old: &Shared| Shared { steps: old.steps.next(lanes), updates: old.updates.next(lanes) };
         let mut is_new = false;
         let steps = self.moments.steps.get_or_init(|| {
             is_new = true;
-            let strides = earlier.strides.each_ref().map(|forms| forms.each_ref().map(next));
+            let strides =
+                earlier.strides.each_ref().map(|forms| forms.each_ref().map(|runs| runs.next(lanes)));
             Steps { strides, flat: earlier.flat.next(&self.state.directory) }
         });
-        let mut prover = Prover::default();
+        let mut strides = Vec::new();
         for (forms, from) in steps.strides.iter().zip((0..self.state.end).rev()).filter(|_| is_new) {
-            for (shared, by_totals) in forms.iter().zip([false, true]) {
-                let stride = Stride { view: self, shared, from, by_totals, filter: None };
-                shared.steps.make_expected(lanes, |places, run| stride.make_steps(places, run));
-                shared.updates.make_expected(lanes, |places, run| prover.make_updates(stride, places, run));
+            let used = forms.iter().zip([false, true]).filter(|(runs, _)| runs.is_used());
+            strides.extend(used.map(|(shared, by_totals)| Stride {
+                view: self,
+                shared,
+                from,
+                by_totals,
+                filter: None,
+            }));
+        }
+        // All strides read the same leaves, so each run's are fetched once.
+        for first in (0..lanes.min(PLACES) as u32).step_by(RUN_PLACES) {
+            for stride in &strides {
+                stride.shared.make_expected(first, lanes, |places, run| stride.make_steps(places, run));
             }
         }
     }
