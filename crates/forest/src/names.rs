@@ -85,8 +85,8 @@ impl Names {
     /// The lanes whose names start with `prefix`, in order.
     pub fn with_prefix<'a>(&'a self, prefix: &'a str) -> impl Iterator<Item = u32> {
         let (run, index) = self.find(prefix);
-        let first = index + usize::from(**self.get(self.sorted[run][index]) < *prefix);
-        let lanes = self.sorted[run..].iter().flat_map(|run| run.iter().copied()).skip(first);
+        let first = index + usize::from(**self.get(self.sorted[run][index].1) < *prefix);
+        let lanes = self.sorted[run..].iter().flat_map(|run| run.iter().map(|(_, lane)| *lane)).skip(first);
         lanes.take_while(move |lane| self.get(*lane).starts_with(prefix))
     }
 

@@ -1,4 +1,4 @@
-//! Shared steps and updates, and fetching ahead, change no byte of any update.
+//! Shared steps and digests, and fetching ahead, change no byte of any update.
 
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
@@ -74,7 +74,7 @@ fn updates_are_the_same_with_and_without_them() {
             plain.push(Stream::new(plan, schedule.cursor(schedule.start_of(schedule.first), false)).unwrap());
         }
     }
-    // So many of each make cohorts.
+    // So many of each make runs, which the next views then expect.
     (0..4).for_each(|_| plain.extend_from_within(..));
     let (mut stepped, mut random, mut next_seq, mut updates) =
         (plain.clone(), SmallRng::seed_from_u64(1), 1, 0);
