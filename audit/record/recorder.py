@@ -350,8 +350,9 @@ class Recorder:
                 if query.amended and ago > 0:
                     query = replace(query, as_of=self.now())
                 relays = self._shuffled_relays(rng)
+                parts = rng.choice([1, 2, 7]) if query.window <= 100 else 1
                 unsettled.append(
-                    Receipt(self._desk, self.settings, name, query, epoch, client, relays)
+                    Receipt(self._desk, self.settings, name, query, epoch, client, relays, parts)
                 )
 
     def _single_trades(self) -> None:

@@ -28,7 +28,7 @@ from ._notices import (
     Unchanged,
     Unreachable,
 )
-from ._once import Recorded, query, symbols, verify
+from ._once import Recorded, query, query_parts, symbols, verify
 from ._publisher import Ack, Publisher
 from ._results import Aggregate, Amended, Restated, Result, Row, Trade, Trades
 from ._stats import Shunned, Stats
@@ -68,6 +68,7 @@ __all__ = [
     "Unreachable",
     "amend",
     "query",
+    "query_parts",
     "subscribe",
     "symbols",
     "verify",

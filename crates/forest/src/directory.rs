@@ -6,7 +6,8 @@
 use std::sync::Arc;
 
 use rustc_hash::FxHashMap;
-use tickproof_core::codec::{Encoded, Put};
+use smallvec::SmallVec;
+use tickproof_core::codec::Put;
 use tickproof_core::format1::LaneLabel;
 use tickproof_core::merkle::{self, pair};
 use tickproof_core::proof::lane::{ON_SIBLINGS, history_digest, leaf_digest};
@@ -146,6 +147,12 @@ impl Leaves {
 pub(crate) struct Places(pub Arc<Vec<u32>>);
 
 impl Places {
+    /// Whether they are the same list. Each page's end may make a new one.
+    #[inline]
+    pub fn is(&self, other: &Self) -> bool {
+        Arc::ptr_eq(&self.0, &other.0)
+    }
+
     #[inline]
     pub fn of(&self, lane: u32) -> u32 {
         self.0.get(lane as usize).copied().unwrap_or(lane)
@@ -254,12 +261,10 @@ impl Directory {
         }
         // Each bit of a place is a turn of its path. Masks of them spare the branches that a recursion would mispredict.
         let (last, all) = (self.len() as u32 - 1, (1 << height) - 1);
+        let node = |height, index| flat.node(height, index).unwrap_or_else(|| self.node(height, index));
         let mut below_fork = all;
         for (at, &(place, leaf)) in wanted.iter().enumerate() {
-            let sibling = |height: u32| {
-                let index = (place >> height) ^ 1;
-                flat.node(height, index).unwrap_or_else(|| self.node(height, index))
-            };
+            let sibling = |height: u32| node(height, (place >> height) ^ 1);
             let mut lefts = place & below_fork;
             while let Some(height) = lefts.checked_ilog2() {
                 paths.digest(sibling(height));
@@ -267,7 +272,7 @@ impl Directory {
             }
             match leaf {
                 Some(leaf) => paths.leaf(leaf),
-                None => paths.digest(self.node(0, place)),
+                None => paths.digest(node(0, place)),
             }
             // It climbs to where the next path leaves it. Above the fork with the last place, nothing is to its right.
             below_fork = wanted.get(at + 1).map_or(all, |(next, _)| (1 << (place ^ next).ilog2()) - 1);
@@ -343,27 +348,6 @@ pub(crate) trait PathSink {
     fn stamp(&mut self, stint: &Stint);
 }
 
-/// Counts the nodes that are no leaves.
-pub(crate) struct Counter(u32);
-
-/// How many siblings the paths have that `write` makes.
-pub(crate) fn count_siblings(write: impl FnOnce(&mut Counter)) -> u32 {
-    let mut counter = Counter(0);
-    write(&mut counter);
-    counter.0
-}
-
-impl PathSink for Counter {
-    #[inline]
-    fn digest(&mut self, _: &Digest) {
-        self.0 += 1;
-    }
-
-    fn stamp(&mut self, stint: &Stint) {
-        self.0 += u32::from(stint.stamp().is_some());
-    }
-}
-
 impl PathSink for Siblings {
     #[inline]
     fn digest(&mut self, digest: &Digest) {
@@ -402,7 +386,15 @@ impl<'a> Paths<'a> {
         self.out.push(code);
     }
 
+    /// Refers to the sibling that the subscriber holds from the same point of its last paths.
+    #[inline]
+    pub fn held_sibling(&mut self) {
+        (self.siblings, self.refers) = (self.siblings + 1, true);
+        self.leaf(self.counts.0 + self.siblings - 1);
+    }
+
     /// Returns how many of its nodes are no leaves.
+    #[inline]
     pub fn finish(self) -> u32 {
         if self.nodes < 0x80 && !self.refers {
             self.out[self.start] = self.nodes as u8;
@@ -413,8 +405,10 @@ impl<'a> Paths<'a> {
                 self.out.put_varint(self.counts.1.into());
             }
             self.out.put_varint(self.nodes);
-            self.out[self.start + 1..].rotate_left(end - self.start - 1);
-            self.out.remove(self.start);
+            let count = SmallVec::<[u8; 16]>::from_slice(&self.out[end..]);
+            self.out.pop();
+            self.out.copy_within(self.start + 1..end, self.start + count.len());
+            self.out[self.start..][..count.len()].copy_from_slice(&count);
         }
         self.siblings
     }
@@ -428,10 +422,13 @@ impl PathSink for Paths<'_> {
             self.refers = true;
             return self.leaf(index);
         }
-        self.node(0);
-        digest.encode(self.out);
+        let mut node = [0; 1 + size_of::<Digest>()];
+        node[1..].copy_from_slice(&digest.0);
+        (self.code, self.nodes) = (self.out.len(), self.nodes + 1);
+        self.out.extend_from_slice(&node);
     }
 
+    #[inline]
     fn leaf(&mut self, index: u32) {
         self.node(1);
         self.out.put_varint(index.into());

@@ -1,22 +1,26 @@
 //! Pieces of proofs, one for each place in the directory, that are made on demand and shared by all threads.
 //!
 //! Neighbouring lanes lie together in memory, so pieces are made for a *run* of places at once. That is done once so many
-//! have been made singly that the run would have cost no more.
+//! have been made singly that the run would have cost no more. A crowd asks for much the same in each epoch, so the
+//! next few views then *expect* that run, and make it before anybody asks.
 
 use std::ops::Range;
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 
-use tickproof_core::query::{Bounds, Filter, Overlap};
+use tickproof_core::query::{Filter, Overlap};
 
-use crate::fetch::fetch;
+use super::passed::Passed;
+use crate::fetch::{fetch, fetch_all};
 
 /// The places that can have pieces. Later lanes seldom trade.
 pub(super) const PLACES: usize = 1 << 14;
 /// The places in a run.
 pub(super) const RUN_PLACES: usize = 32;
 /// Enough for most pieces.
-const USUAL_BYTES: usize = 256;
+const USUAL_BYTES: usize = 96;
+/// The views that expect a run after it has paid for itself. The one after them finds out whether it still does.
+const EXPECTING_VIEWS: u8 = 23;
 
 /// All the runs of one kind of piece.
 #[derive(Default)]
@@ -26,6 +30,8 @@ pub(super) struct Runs(OnceLock<Box<[Slot]>>);
 #[repr(align(128))]
 struct Slot {
     made_singly: AtomicU32,
+    /// How many views expect it, from this one on.
+    expected: u8,
     /// Nobody waits while it is made, since that thread may have a lower priority.
     run: OnceLock<Run>,
 }
@@ -33,18 +39,42 @@ struct Slot {
 /// The pieces of neighbouring places.
 pub(super) struct Run {
     bytes: Vec<u8>,
-    /// For each piece, the bounds of the trades that it passes over.
-    bounds: Box<[Option<Bounds>; RUN_PLACES]>,
+    /// For each piece that passes over trades, which are those with a bit in `traded`.
+    passed: Vec<Passed>,
+    traded: u32,
     starts: [u16; RUN_PLACES + 1],
 }
 
 impl Runs {
+    /// Those of the next view, which has so many `lanes`.
+    pub fn next(&self, lanes: usize) -> Self {
+        let expected = |slot: &Slot| slot.expected.checked_sub(1).or(slot.run.get().map(|_| EXPECTING_VIEWS));
+        let Some(old) = self.0.get().filter(|old| old.iter().any(|slot| expected(slot).is_some())) else {
+            return Self::default();
+        };
+        let mut slots = new_slots(lanes);
+        slots.iter_mut().zip(old).for_each(|(slot, old)| slot.expected = expected(old).unwrap_or(0));
+        Self(slots.into())
+    }
+
+    /// Whether any run is expected, or has been asked for.
+    pub fn is_used(&self) -> bool {
+        self.0.get().is_some()
+    }
+
+    /// Has `make` put the pieces of the run from the place `first` on, as [`Self::count`] would, if that is expected.
+    pub fn make_expected(&self, first: u32, lanes: usize, make: impl FnOnce(Range<u32>, &mut Run)) {
+        let slot = self.0.get().and_then(|slots| slots.get(first as usize / RUN_PLACES));
+        slot.filter(|slot| slot.expected > 0).inspect(|slot| slot.make(first, lanes, make));
+    }
+
     /// A place's piece, if it has been made and the `filter`, if any, leaves out all its trades.
     #[inline]
     pub fn get(&self, place: u32, filter: Option<&Filter>) -> Option<&[u8]> {
         let run = self.run(place)?;
-        let leaves_out =
-            |filter: &Filter| run.bounds(place).is_none_or(|it| filter.overlap(&it) == Overlap::Outside);
+        let leaves_out = |filter: &Filter| {
+            run.passed(place).is_none_or(|it| filter.overlap(&it.bounds) == Overlap::Outside)
+        };
         Some(run.piece(place)).filter(|piece| !piece.is_empty() && filter.is_none_or(leaves_out))
     }
 
@@ -53,7 +83,7 @@ impl Runs {
     pub fn fetch(&self, place: u32, filter: Option<&Filter>) -> bool {
         let Some(run) = self.run(place) else { return false };
         fetch(run.piece(place));
-        filter.inspect(|_| fetch(run.bounds(place)));
+        filter.and_then(|_| run.passed(place)).inspect(|passed| fetch(&passed.bounds));
         true
     }
 
@@ -73,29 +103,43 @@ impl Runs {
     /// `make` gets the run's places, and puts each one's piece in order.
     #[inline]
     pub fn count(&self, place: u32, lanes: usize, limit: u32, make: impl FnOnce(Range<u32>, &mut Run)) {
-        let slots = self
-            .0
-            .get_or_init(|| (0..lanes.min(PLACES)).step_by(RUN_PLACES).map(|_| Slot::default()).collect());
-        let Some(slot) = slots.get(place as usize / RUN_PLACES).filter(|slot| slot.run.get().is_none())
-        else {
-            return;
-        };
-        if slot.made_singly.fetch_add(1, Relaxed) + 1 == limit {
-            let (first, bytes) =
-                (place - place % RUN_PLACES as u32, Vec::with_capacity(RUN_PLACES * USUAL_BYTES));
-            let mut run = Run { bytes, bounds: Box::default(), starts: [0; _] };
-            make(first..(lanes as u32).min(first + RUN_PLACES as u32), &mut run);
-            slot.run.get_or_init(|| run);
+        let slots = self.0.get_or_init(|| new_slots(lanes));
+        let slot = slots.get(place as usize / RUN_PLACES).filter(|slot| slot.run.get().is_none());
+        if let Some(slot) = slot.filter(|slot| slot.made_singly.fetch_add(1, Relaxed) + 1 == limit) {
+            slot.make(place - place % RUN_PLACES as u32, lanes, make);
         }
     }
 }
 
+fn new_slots(lanes: usize) -> Box<[Slot]> {
+    (0..lanes.min(PLACES)).step_by(RUN_PLACES).map(|_| Slot::default()).collect()
+}
+
+impl Slot {
+    fn make(&self, first: u32, lanes: usize, make: impl FnOnce(Range<u32>, &mut Run)) {
+        let bytes = Vec::with_capacity(RUN_PLACES * USUAL_BYTES);
+        let mut run = Run { bytes, passed: Vec::new(), traded: 0, starts: [0; _] };
+        make(first..(lanes as u32).min(first + RUN_PLACES as u32), &mut run);
+        self.run.get_or_init(|| run);
+    }
+}
+
 impl Run {
-    /// Has `write` append the next place's piece and return its bounds. A piece that is empty, or has no room, is none.
+    pub fn fetch(&self) {
+        fetch_all(&self.bytes);
+        fetch_all(&self.passed);
+    }
+
+    /// Has `write` append the next place's piece and say what it passes over. A piece that is empty, or has no room, is none.
     #[inline]
-    pub fn put(&mut self, place: u32, write: impl FnOnce(&mut Vec<u8>) -> Option<Bounds>) {
+    pub fn put(&mut self, place: u32, write: impl FnOnce(&mut Vec<u8>) -> Passed) {
         let (index, start) = (place as usize % RUN_PLACES, self.bytes.len());
-        self.bounds[index] = write(&mut self.bytes);
+        let passed = write(&mut self.bytes);
+        if passed.has_trades() {
+            self.passed.reserve_exact(RUN_PLACES - index);
+            self.passed.push(passed);
+            self.traded |= 1 << index;
+        }
         if self.bytes.len() > u16::MAX.into() {
             self.bytes.truncate(start);
         }
@@ -105,11 +149,12 @@ impl Run {
     #[inline]
     pub fn piece(&self, place: u32) -> &[u8] {
         let index = place as usize % RUN_PLACES;
-        &self.bytes[self.starts[index].into()..self.starts[index + 1].into()]
+        self.bytes.get(self.starts[index].into()..self.starts[index + 1].into()).unwrap_or_default()
     }
 
     #[inline]
-    pub fn bounds(&self, place: u32) -> &Option<Bounds> {
-        &self.bounds[place as usize % RUN_PLACES]
+    pub fn passed(&self, place: u32) -> Option<&Passed> {
+        let bit = 1 << (place as usize % RUN_PLACES);
+        (self.traded & bit != 0).then(|| &self.passed[(self.traded & (bit - 1)).count_ones() as usize])
     }
 }
