@@ -1,0 +1,64 @@
+# Netting amendments
+
+## The problem
+
+One mistyped price stayed in every high for a day, because nothing could take a trade back. A bust must be as provable as a trade, and a subscriber must get the same result whether it is live or late.
+All of that is decided in the trusted crate, so the aim was the fewest rules that are exact. [The protocol](../docs/protocol.md#amendments) has the result.
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| Rewrite the trees | Rejected on paper. A relay would need old trades to reach the next head, and a late subscriber would get other results than a live one |
+| Subtract old versions from sums, and use holes only where a price moved | Modelled, and not built. Its record is smaller, and a bust that moves no price needs no new window. But it takes two mechanisms, and the model's worst mistakes were all between them: a trade could be subtracted in a hole, in two pieces, or from two logs |
+| Make every amended epoch a hole, and prove a disturbed result anew | **Chosen.** Nothing is ever subtracted. The price is that every record carries two bars, and that a query of sums gets a new window too |
+
+**How a disturbed result is proven.** The model had the subscriber ask again. That costs a round trip, and sends every subscriber of the symbol to its relay at once.
+Long windows were already renewed within the stream, so a relay now does the same for a disturbed result, and delivery sees an ordinary update.
+Asking again remains for `SINCE`, whose boundary a relay does not know, and for windows of over 2 MiB.
+
+**How a board learns of amendments.** Wrapping each table's digest would have changed every hop and the stored tables. A field in the head would have broken old clients' proofs of time before a relay could tell them to upgrade.
+A flag beside the root of tables changes neither, and costs a board 33 bytes an update once the feed has had an amendment.
+
+**How a board nets them.** Tiles that avoid the holes would each repeat every symbol. A whole one-symbol proof with each result would cost some kilobytes for each amended symbol.
+So the board keeps an ordinary window of lanes for the amended symbols, which costs about 600 bytes an update for one symbol until its hole has left. A growing board pays only in its first window.
+
+**What `restated` says.** The first idea was one entry for each amended epoch that matches the filter. That needs the records, so 4,096 busts would have cost every subscriber of the symbol 227 kB.
+The range of epochs in a notice's own link costs 40 bytes, however many busts there are.
+
+**`last` and `prev_close`** are refused. The amendment that decides them can be older than every stored page, so each lane and each table would have to carry a second last price.
+
+## Bytes
+
+These are the bytes of the update that tells of the busts, for `WINDOW 60s EVERY 1s` on a market of 20 symbols. The busts are all in one symbol.
+`cargo test -p tickproof-core amendments::sizes -- --nocapture` prints them.
+
+| Query | No bust | One, outside the window | One, inside | 4,096, inside |
+|---|---|---|---|---|
+| `vwap` of the symbol, as reported | 369 | 407 | 409 | 409 |
+| Its open, high, low and close, netted | 431 | 469 | 2,210 | 234,950 |
+| Its trades, netted | 1,449 | 1,514 | 1,517 | 227,847 |
+| `close` of a list of 20, netted | 6,424 | 6,462 | 27,490 | 259,819 |
+| A board of `vwap`, as reported | 1,122 | 1,472 | 1,475 | 227,805 |
+| A board of `high` and `close`, netted | 2,138 | 2,488 | 5,732 | 464,802 |
+
+A record takes about 55 bytes here. A netted window gets all of its records again with each later bust, and a netted board gets each record from two logs.
+If mass busts turn out to matter, the next step is to hash each notice's final bars apart from its records, since an unfiltered query needs only those.
+
+## What a feed without amendments pays
+
+Rewriting `vectors/v2/stints.jsonl` gave the same bytes. The machine was too busy to time a difference of 2%, so these are counts of instructions from one run each under Callgrind.
+They are from the `proofs` example on `kestrel.toml`, cut down to 20,000 trades a second and 20 s of history.
+
+| Part | Before, in millions | After | Change |
+|---|---|---|---|
+| A relay's live threads, with 6,000 subscribers for 8 s | 1,796 | 1,820 | +1.3% |
+| Verifying, with 600 subscribers for 8 s | 10,532 | 10,538 | +0.06% |
+
+## What went wrong
+
+- The first property tests failed only in stints. The cause was older than amendments: a renewed window referred to the stamp that the subscriber held, although the verifier drops all that it holds for a renewal.
+- `AS OF` makes a result depend on history after its own end. Without a rule for that, two pieces of one receipt could have come from histories that part before the `AS OF`.
+- Under paths that several updates share, the verifier gets no siblings, so it would not have seen the flag. It now searches the shared nodes too.
+- A late copy of the update that made a subscriber ask again could start just where a piece of the new window had ended, and was then taken for a lie. Such a query now blames nobody until its next result.
+- A relay first found the holes under a held span by reading all of the lane's records. It now searches each notice by epoch, because that runs on the live threads.
