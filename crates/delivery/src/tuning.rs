@@ -42,26 +42,19 @@ pub const TIGHT_NONCE: Nanos = 150 * MS;
 /// two rounds of 60 relays take about two minutes.
 pub const REQUEST_COST: Nanos = 1250 * MS;
 /// The same for a connection, and one round. A browser that dials so often causes fewer packets than one that is served.
-pub const DIAL_COST: Nanos = 2700 * MS;
-/// The debt that causes no pause: a repair and two steps, which is what most failovers take.
-pub const FREE_DEBT: Nanos = 4 * SECOND;
+pub const DIAL_COST: Nanos = 2250 * MS;
+/// The debt that causes no pause: a repair and three steps, which is what nearly all failovers take.
+pub const FREE_DEBT: Nanos = 6 * SECOND;
 /// The pause after a retry is one part in this many of the debt beyond that. It passes ten silent relays in 6 s.
-pub const DEBT_PARTS: Nanos = 14;
-/// How long a home that has begun to send a catch-up holds the search, and one that is late holds its connections.
-pub const HOLD: Nanos = 1500 * MS;
-/// The least time between steps whose relays say no: by datagram, and on a connection, which has cost far more.
-pub const REFUSED_STEP: [Nanos; 2] = [250 * MS, 600 * MS];
+pub const DEBT_PARTS: Nanos = 12;
+/// The least time between steps, after the first two. A joiner takes twice as long, since a crowd meets silence too.
+pub const STEP: Nanos = 230 * MS;
 /// Datagrams for changes to the queries, and nonces that a relay takes of one subscriber.
 pub const UNPROMPTED: Allowance = Allowance { per_second: 4.0, burst: 8.0 };
 /// The steps that pass a run of bad relays. If half are bad, one subscriber in 250 draws so many in a row.
 pub const FIRST_STEPS: u32 = 8;
-/// Between a joiner's first steps: about as slow as passes seven bad relays in 5 s, since a crowd meets silence too.
-pub const JOIN_STEP: Nanos = 500 * MS;
-/// What a round of relays that have no room should take, as far as the budget allows.
-pub const PATIENT_ROUND: Nanos = 120 * SECOND;
-/// After a search, a subscriber on a stream seeks a new standby at a random time within this. That adds about a fiftieth
-/// to a crowd's packets.
-pub const QUIET_SPREAD: Nanos = 90 * SECOND;
+/// What a round of relays that have no room should take, as far as the budget allows: with results to lose, and as a joiner.
+pub const PATIENT_ROUND: [Nanos; 2] = [50 * SECOND, 150 * SECOND];
 /// Between tries that are unlikely to help.
 pub const PATIENT: Backoff = Backoff { first: SECOND, longest: 8 * SECOND };
 /// Between tries of a preferred relay that is not in use.

@@ -108,6 +108,11 @@ pub struct Entry<'a> {
 impl Want<'_> {
     /// The most that a datagram takes beside its entries.
     pub const MAX_HEADER_BYTES: usize = 112;
+
+    /// Whether some update should have come.
+    pub fn is_lacking(&self) -> bool {
+        self.entries.iter().any(|entry| entry.lacking)
+    }
 }
 
 impl Entry<'_> {

@@ -6,7 +6,7 @@ use clap::builder::RangedU64ValueParser;
 use clap::error::ErrorKind;
 use clap::{CommandFactory, Parser};
 use tickproof_sim::cases::targets::{self, Row};
-use tickproof_sim::cases::{Bottleneck, Setup, overload, passing, search};
+use tickproof_sim::cases::{Bottleneck, Setup, overload, passing, scale, search};
 use tickproof_sim::judge::{Figure, Score, quantile, seconds};
 use tickproof_sim::net::Paths;
 use tickproof_sim::{Transport, in_parallel, parse_seeds};
@@ -40,6 +40,9 @@ struct Args {
     /// Runs troubles that have no target, in place of the usual rows
     #[arg(long)]
     others: bool,
+    /// Runs the faults of the whole network, with 240 relays, in place of the usual rows
+    #[arg(long, conflicts_with = "others")]
+    scale: bool,
     /// Prints each run to the standard error
     #[arg(long)]
     verbose: bool,
@@ -123,7 +126,11 @@ fn line(args: &Args, row: &Row) -> String {
 
 fn main() {
     let args = Args::parse();
-    let rows = if args.others { others() } else { targets::rows() };
+    let rows = match () {
+        () if args.others => others(),
+        () if args.scale => scale::rows(),
+        () => targets::rows(),
+    };
     if let Some(part) = args.rows.iter().find(|part| !rows.iter().any(|row| row.name.contains(*part))) {
         let names = Vec::from_iter(rows.iter().map(|row| row.name.as_str())).join("\n  ");
         Args::command()

@@ -46,9 +46,12 @@ impl<S: Source> Relay<S> {
         }
         // One who resumes by datagram gets no place. Most are about to be served by their own homes.
         let has_place = knock == Knock::ByStream || (joins && is_clear && self.room.has_place(intent));
+        let is_from_standby = intent == Intent::Resume && knock != Knock::Bare && want.needs.0 == 0;
         if joins && self.addresses.is_troubled(user, now) {
             is_full |= self.addresses.has_trouble_lasted(now);
-        } else if (is_clear || knock != Knock::Bare) && self.room.has_seat(intent) {
+        } else if ((is_clear || knock != Knock::Bare) && self.room.has_seat(intent))
+            || (is_from_standby && !self.room.is_overloaded())
+        {
             return Ok(None);
         } else if can_wait && has_place && !is_full {
             return Ok(Some(Wait { since: now, intent, has_nonce: false }));

@@ -241,7 +241,7 @@ impl<S: Source> Relay<S> {
             );
         }
         // Silence would set the subscriber searching, and most often the epoch is late everywhere.
-        if self.queues.end() < want.needs {
+        if self.queues.end() < want.needs || (self.arrivals.late_for() > 0 && want.is_lacking()) {
             self.leases[slot as usize].resends = true;
             self.tell(slot, &Reply::Late);
         }

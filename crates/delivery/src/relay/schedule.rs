@@ -189,6 +189,8 @@ impl<S: Source> Relay<S> {
         let wants_mark = lease.marks.may_mark(now)
             && lease.wait.is_none()
             && self.arrivals.late_for() == 0
+            // An echo costs the processor more than an update does.
+            && !(self.is_processor_busy() && self.queues.earliest().is_some_and(|since| now - since > 2 * MARGIN))
             && lease.marks.is_witness(&self.losses, leases, now)
             && self.rate.wants_mark(&lease.marks, leases, is_first, now);
         Due { slot, advice: self.advice(slot, now), wants_mark, cost: None }

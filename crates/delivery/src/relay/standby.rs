@@ -6,7 +6,6 @@ use tickproof_core::{Epoch, Nanos};
 use tickproof_protocol::{Allowance, MAX_DATAGRAM_BYTES, Pong, Reply, Tag, TokenBucket, Train};
 
 use super::lease::Route;
-use super::queues::Queue;
 use super::{Path, Relay, Source, StreamId, Wire};
 use crate::tuning::LEASE;
 
@@ -49,7 +48,14 @@ impl<S: Source> Relay<S> {
         let Route::Stream(route) = &mut lease.route else { return };
         if !route.pings.try_spend(STREAM_PINGS, 1.0, now) {
             return;
-        } else if !lease.is_open {
+        }
+        // Its subscriber has dropped its queries after a false alarm, and makes it a standby again.
+        if lease.is_open && lease.queries.is_empty() && route.written == 0 {
+            (lease.key_serial, lease.list_serial, lease.resends) = (None, None, true);
+            self.close(slot);
+        }
+        let lease = &mut self.leases[slot as usize];
+        if !lease.is_open {
             lease.until = now + LEASE;
             if self.standbys.slots.insert(slot) {
                 self.census.count_standbys(1);
@@ -77,18 +83,14 @@ impl<S: Source> Relay<S> {
         }
         while let Some((stream, number)) = self.standbys.streams.pop() {
             let (pong, mut frame) = (Reply::Pong(self.pong(number)), Vec::new());
-            match self.by_stream.get(&stream) {
-                Some(&slot) if self.standbys.slots.contains(&slot) => {
-                    pong.encode(&mut frame);
-                    if !wire.write(stream, &frame) {
-                        self.dismiss(slot, &Reply::Bye);
-                    }
-                }
-                Some(&slot) if self.leases[slot as usize].is_open => {
-                    self.tell(slot, &pong);
-                    self.file(slot, Queue::Repairs, now);
-                }
-                _ => {}
+            let Some(&slot) = self.by_stream.get(&stream) else { continue };
+            let Route::Stream(route) = &mut self.leases[slot as usize].route else { continue };
+            if !route.is_blocked && route.written == 0 {
+                pong.encode(&mut frame);
+                route.is_blocked = !wire.write(stream, &frame);
+            }
+            if route.is_blocked && self.standbys.slots.contains(&slot) {
+                self.dismiss(slot, &Reply::Bye);
             }
         }
     }

@@ -9,7 +9,7 @@ use super::LinkId;
 use super::placement::Pings;
 use super::ticket::Ticket;
 use super::train::Partial;
-use crate::tuning::{ANSWER_TIME, HEARING, LONGEST_ROUND_TRIP, OPENING};
+use crate::tuning::{ANSWER_TIME, HEARING, LONGEST_ROUND_TRIP, MARGIN, OPENING};
 
 /// How messages travel.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -58,9 +58,11 @@ pub(super) struct Contact {
     pub cookie_since: Option<Nanos>,
     /// Cookies in a row that it has been sent back.
     pub cookies: u8,
-    /// That of its last pong, for the first Want.
+    /// That of its last pong, until it has served.
     pub cookie: Option<Cookie>,
     pub pings: Pings,
+    /// Whether a search has taken it from standby.
+    pub was_standby: bool,
     /// Whether the relay may hold a lease for the tag.
     pub has_lease: bool,
     /// Whether its last Want had a nonce.
@@ -72,7 +74,9 @@ pub(super) struct Contact {
     /// What its streams have brought, and what home's had when it was asked.
     pub bytes: u64,
     pub home_bytes: u64,
+    /// The lesser of the last two round trips, since a lost packet or a queue only adds to one.
     pub round_trip: Nanos,
+    last_round_trip: Nanos,
     /// How long its connection took to bring anything, if it was asked for something prompt.
     pub opening: Option<Nanos>,
     /// When it was last asked for something new, or brought something that may be of use.
@@ -130,6 +134,7 @@ impl Contact {
             cookies: 0,
             cookie: None,
             pings: Pings::default(),
+            was_standby: false,
             has_lease: false,
             has_nonce: false,
             partial: None,
@@ -138,6 +143,7 @@ impl Contact {
             bytes: 0,
             home_bytes: 0,
             round_trip,
+            last_round_trip: NEVER,
             opening: None,
             active_at: now,
             retries: 0,
@@ -159,20 +165,28 @@ impl Contact {
     pub fn enlist(&mut self, role: Role, key_serial: u32, now: Nanos) {
         (self.role, self.key_serial, self.has_old_cursor, self.active_at) = (role, key_serial, false, now);
         self.link.iter_mut().for_each(|link| link.opened_at = now);
+        // Its ping has drawn the cookie, as a first Want would. A swamped relay drops those.
+        self.counter = self.counter.max(self.cookie.is_some().into());
     }
 
     pub fn measure(&mut self, round_trip: Nanos) {
-        self.round_trip = round_trip.clamp(0, LONGEST_ROUND_TRIP);
+        let round_trip = round_trip.clamp(0, LONGEST_ROUND_TRIP);
+        self.round_trip = round_trip.min(std::mem::replace(&mut self.last_round_trip, round_trip));
     }
 
     /// Whether it is to send no more than it is asked for.
     pub fn is_on_trial(&self) -> bool {
-        self.role == Role::Candidate
+        self.role == Role::Candidate && !self.was_standby
     }
 
     /// How long a request may go unanswered.
     pub fn timeout(&self) -> Nanos {
         self.round_trip + ANSWER_TIME
+    }
+
+    /// How long it takes to make up for a lost packet. A stream needs a round trip to find the loss, and one to mend it.
+    pub fn repair_time(&self) -> Nanos {
+        (self.round_trip * if self.link.is_some() { 2 } else { 1 } + MARGIN).max(ANSWER_TIME)
     }
 
     /// Whether it has a connection that has brought nothing yet, and still may.

@@ -2,7 +2,7 @@
 
 use tickproof_core::{Clock, Epoch, Nanos};
 
-use crate::tuning::{BEHIND, FIRST_PEAK, HOLD, LONGEST_WAIT, MARGIN, PEAK_MEMORY, SHED_WAIT};
+use crate::tuning::{BEHIND, FIRST_PEAK, LONGEST_WAIT, MARGIN, PEAK_MEMORY, SHED_WAIT};
 
 /// What home's recent updates have shown. Lateness is kept as local time less exchange time, so that a new bound
 /// does not move it.
@@ -40,15 +40,33 @@ pub(super) struct Timetable {
 }
 
 impl Deadline {
-    /// There are none without a bound on exchange time.
+    /// There are none without a bound on exchange time. One that `can_hedge` can ask another relay at little cost.
     #[inline]
-    pub fn timetable(&self, clock: &Clock, round_trip: Nanos, now: Nanos) -> Option<Timetable> {
+    pub fn timetable(
+        &self,
+        clock: &Clock,
+        round_trip: Nanos,
+        can_hedge: bool,
+        now: Nanos,
+    ) -> Option<Timetable> {
         let (end, epoch) = (clock.earliest_end(Epoch(0), now)?, clock.span(1));
         // The bound is high by up to an epoch.
         let [expected, cap] = [FIRST_PEAK, BEHIND].map(|lateness| end + epoch + round_trip + lateness);
         let limit = cap.max(end + LONGEST_WAIT);
-        let usual = self.peak.map(|(peak, _)| peak).max(self.last).unwrap_or(expected);
-        let usual = usual + MARGIN + if self.is_full { SHED_WAIT } else { 0 };
+        let usual =
+            self.peak.map(|(peak, _)| peak).max(self.last).unwrap_or(expected).max(self.least.unwrap_or(end));
+        // A request costs a relay more than an update, and delays all behind it. So the margin grows along its queue.
+        let most = epoch.min(SHED_WAIT / 2);
+        let mut usual =
+            usual + MARGIN + most.min(self.queue(clock) / 2) + if self.is_full { most } else { 0 };
+        // A relay with room sends each epoch's updates before the next epoch.
+        if let Some((soonest, least)) = clock
+            .latest_end(Epoch(0))
+            .zip(self.least)
+            .filter(|_| can_hedge && !self.is_full && self.caught_up_at.is_none() && usual < cap)
+        {
+            usual = usual.min((soonest + epoch).max(least + MARGIN) + MARGIN);
+        }
         let deadline = usual.clamp(if self.lacks_epoch { cap } else { end }, limit);
         Some(Timetable { epoch, deadline, cap, limit })
     }
@@ -67,21 +85,30 @@ impl Deadline {
         self.slow_since = is_slow.then(|| self.slow_since.unwrap_or(now));
     }
 
-    /// Takes in a catch-up after some trouble. A crowd's catch-ups may queue behind it.
-    pub fn note_catch_up(&mut self, timetable: Timetable, now: Nanos) {
+    /// Takes in a catch-up from `epoch`, after a trouble that was `noticed_at` some time. A crowd's catch-ups may queue
+    /// behind it. If troubles follow each other, their lateness is home's usual one.
+    pub fn note_catch_up(&mut self, timetable: Timetable, epoch: Epoch, noticed_at: Nanos, now: Nanos) {
+        if self.caught_up_at.is_some_and(|at| (1..PEAK_MEMORY).contains(&(noticed_at - at))) {
+            self.note(timetable, epoch, false, now);
+        }
         self.peak = self.peak.max(Some((timetable.cap, now)));
         self.caught_up_at = Some(now);
     }
 
     /// Takes in that an update of home's has reached `to`, at whichever try.
     pub fn note_reach(&mut self, clock: &Clock, to: Epoch, now: Nanos) {
-        let lateness = now - clock.span(to.0);
+        let lateness = now - clock.span(to.0) + clock.span(1);
         self.least = Some(self.least.map_or(lateness, |least| lateness.min(least + (lateness - least) / 4)));
     }
 
     /// What a queue on the path seems to add to a round trip.
     pub fn queue(&self, clock: &Clock) -> Nanos {
         self.last.zip(clock.latest_end(Epoch(0))).map_or(0, |(last, soonest)| 2 * (last - soonest).max(0))
+    }
+
+    /// How much later than the quickest head home's updates come, at their best.
+    pub fn lateness(&self, clock: &Clock) -> Nanos {
+        self.least.zip(clock.latest_end(Epoch(0))).map_or(0, |(least, soonest)| least - soonest)
     }
 
     pub fn lags(&self) -> bool {
@@ -93,12 +120,12 @@ impl Deadline {
         self.was_past_cap
             && self
                 .lags_since
-                .is_none_or(|since| now - since <= if self.is_full { PEAK_MEMORY } else { HOLD })
+                .is_none_or(|since| now - since <= if self.is_full { PEAK_MEMORY } else { LONGEST_WAIT })
     }
 
     /// How much sooner `at` is than home's updates reach `to`, at their best.
     pub fn lead(&self, clock: &Clock, to: Epoch, at: Nanos) -> Option<Nanos> {
-        Some(self.least? + clock.span(to.0) - at)
+        Some(self.least? + clock.span(to.0) - clock.span(1) - at)
     }
 }
 

@@ -91,6 +91,9 @@ impl Subscriber {
                 (Outcome::Full, _) if origin.transport == Transport::Stream => return Ok(Effect::Blocked),
                 (Outcome::Full, Some(place)) => self.note_gap(origin, &place, now),
                 (Outcome::OutOfPlace { known }, Some(place)) => {
+                    if place.from > known {
+                        self.keep_early(origin, advice, bytes);
+                    }
                     self.note_misfit(origin, advice, &reach(place), known, now)
                 }
                 (Outcome::Ignored, Some(_)) if origin.transport == Transport::Datagrams => {
@@ -169,7 +172,7 @@ impl Subscriber {
         if lacks_bound && self.contacts[contact].has_nonce {
             self.contacts[contact].asked.clear();
         } else {
-            self.dismiss(contact, now);
+            self.stand_down(contact, now);
         }
     }
 
@@ -240,10 +243,10 @@ impl Subscriber {
             self.home.deadline.note_reach(clock, place.to, now);
         }
         if let Some((timetable, due)) = timetable.zip(due).filter(|_| !was_joining) {
-            if !advice.resent && !origin.was_repaired {
+            if !advice.resent && !origin.was_repaired && !advice.more {
                 self.home.deadline.note(timetable, due, origin.transport == Transport::Stream, now);
-            } else if self.search.noticed_at.is_some() && timetable.cap(due) < now {
-                self.home.deadline.note_catch_up(timetable, now);
+            } else if let Some(noticed_at) = self.search.noticed_at.filter(|_| timetable.cap(due) < now) {
+                self.home.deadline.note_catch_up(timetable, due, noticed_at, now);
             }
         }
         // A train that this has overtaken is of no more use.

@@ -2,16 +2,18 @@
 
 use rand::Rng;
 use tickproof_core::{Event, NEVER, Nanos, QueryId};
-use tickproof_protocol::{Backoff, Request};
+use tickproof_protocol::{Advice, Backoff, Request};
 
 use super::Subscriber;
 use super::contact::{Role, Transport};
 use super::deadline::Deadline;
 use super::query::{AtHome, Tracked};
+use super::relays::QUICK_STEPS;
 use super::send::Room;
 use super::timers::Survey;
 use crate::tuning::{
-    ANSWER_TIME, DRAIN_SPREAD, LONGEST_ROUND_TRIP, MAX_PULLS, PATIENT, PIECE_TIME, QUERY_TIME, RENEWAL,
+    ANSWER_TIME, BEHIND, DRAIN_SPREAD, LONGEST_ROUND_TRIP, LONGEST_WAIT, MARGIN, MAX_PULLS, PATIENT,
+    PIECE_TIME, QUERY_TIME, RENEWAL,
 };
 
 /// Beside its contact, what is known of home.
@@ -30,6 +32,8 @@ pub(super) struct Home {
     /// Repairs since it was last on time, and when the next may go: after a gap, and otherwise.
     pub repairs: u32,
     next_repair: [Nanos; 2],
+    /// Its evidence that has overtaken some that is still missing.
+    pub early: Vec<(Advice, Box<[u8]>)>,
     /// Whether it sends what was not asked for, so that a Want must have been lost.
     pub is_confused: bool,
     /// How often it has been offered again what it declined, and the pause before the next time.
@@ -48,9 +52,18 @@ pub(super) struct Home {
 }
 
 impl Home {
+    /// When to ask for what its own packets have shown to be missing.
+    pub fn gap_at(&self, survey: &Survey) -> Nanos {
+        if survey.has_gap || self.is_confused { self.next_repair[0] } else { NEVER }
+    }
+
+    /// When to ask for what is overdue. After three tries, home has its turn in the search like any relay.
     pub fn repair_at(&self, survey: &Survey) -> Nanos {
-        let [after_gap, otherwise] = self.next_repair;
-        if survey.has_gap || self.is_confused { after_gap } else { survey.lost_at.max(otherwise) }
+        if self.repairs < QUICK_STEPS && !self.deadline.lacks_epoch {
+            survey.lost_at.max(self.next_repair[1])
+        } else {
+            NEVER
+        }
     }
 
     pub fn calm(&mut self) {
@@ -62,12 +75,6 @@ impl Home {
         if is_repair {
             self.next_repair[0] = self.next_repair[0].min(self.asked_at + timeout);
         }
-    }
-
-    /// Notes that it lacks what it was asked for. It will send that unasked, so there is nothing to repair for now.
-    pub fn note_late(&mut self, now: Nanos) {
-        self.deadline.lacks_epoch = true;
-        self.next_repair[1] = self.next_repair[1].max(now + 2 * PATIENT.first);
     }
 
     /// Notes a Want by datagram, which may take `timeout` to answer, and is not repeated before `pause`.
@@ -144,14 +151,36 @@ impl Subscriber {
         self.send_want(home, None, now);
         self.await_repair(home, now);
         self.home.repairs = self.home.repairs.saturating_add(1);
+        self.counts.repairs += 1;
+    }
+
+    /// Each repeat waits for half of the time that the result has been missing. Behind a long queue, updates that left
+    /// before the repair go on showing the gap.
+    pub(super) fn repair_old_gap(&mut self, home: usize, now: Nanos) {
+        let due = self.queries.iter().filter(|query| query.has_gap).filter_map(|query| query.due).min();
+        let age = due.and_then(|due| self.verifier.clock().age(due, now)).unwrap_or(0);
+        self.repair(home, now);
+        self.home.next_repair[0] = self.home.next_repair[0].max(now + (age / 2).min(PATIENT.longest));
     }
 
     /// Call when home has been asked for something that is lacking.
     pub(super) fn await_repair(&mut self, home: usize, now: Nanos) {
         let timeout = (self.contacts[home].timeout() + self.home.deadline.queue(self.verifier.clock()))
             .min(LONGEST_ROUND_TRIP + ANSWER_TIME);
-        let pause = self.pause(Backoff { first: timeout, ..PATIENT }, self.home.repairs);
-        self.home.note_asked(timeout, pause, now);
+        self.home.note_asked(timeout, timeout + BEHIND, now);
+    }
+
+    /// Call for a candidate's cookie, with when the datagram before it came. If it ends a long silence of all relays, the
+    /// path was most likely cut. Home then still has its lease, and gets the time of that cookie to answer first.
+    pub(super) fn ask_home_first(&mut self, candidate: usize, heard_at: Nanos, now: Nanos) {
+        if let Some(home) = self.home().filter(|home| self.contacts[*home].has_lease)
+            && self.contacts[candidate].waiting_cookie.is_some()
+            && self.search.noticed_at.is_some_and(|at| heard_at < at && now - at > LONGEST_WAIT)
+        {
+            self.repair(home, now);
+            self.search.fetches_until =
+                now + self.contacts[candidate].round_trip.max(self.round_trip()) + MARGIN;
+        }
     }
 
     /// Call when a train has come from `contact`. If that is home, and has shown a gap that can still be mended on time,
@@ -169,8 +198,6 @@ impl Subscriber {
             && !self.home.is_outdated
             && self.wants_bytes()
         {
-            // Home is alive, so there is no silence to back off from.
-            (self.counts.repairs, self.home.repairs) = (self.counts.repairs + 1, 0);
             self.repair(contact, now);
         }
     }
@@ -279,7 +306,7 @@ impl Subscriber {
 
     /// Call when home has sent something that verified. Tells the application if home has changed.
     pub(super) fn announce(&mut self, home: usize) {
-        self.home.has_served = true;
+        (self.home.has_served, self.contacts[home].cookie) = (true, None);
         if let Some(opening) = self.contacts[home].opening.take() {
             self.opening = if self.opening == 0 { opening } else { opening.min(self.opening * 3 / 2) };
         }

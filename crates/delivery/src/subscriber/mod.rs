@@ -5,6 +5,7 @@ mod blame;
 mod budget;
 mod contact;
 mod deadline;
+mod early;
 mod evidence;
 mod home;
 mod knowledge;
@@ -17,6 +18,7 @@ mod receive;
 mod relays;
 mod search;
 mod send;
+mod standby;
 mod ticket;
 mod timers;
 mod train;
@@ -65,8 +67,6 @@ pub struct Subscriber {
     /// Counts all packets that nothing prompted. It caps them however many results pay the debt, and its last are
     /// kept for steps.
     packets: TokenBucket,
-    /// Until when no standby or better relay is sought.
-    quiet_until: Nanos,
     datagrams: bool,
     /// When a relay's datagram last came.
     heard_at: Nanos,
@@ -107,7 +107,6 @@ impl Subscriber {
             nonces: Nonces::default(),
             budget: Budget::default(),
             packets: TokenBucket::default(),
-            quiet_until: -NEVER,
             datagrams,
             heard_at: -NEVER,
             has_streamed: false,
@@ -279,7 +278,8 @@ impl Subscriber {
     }
 
     fn timetable(&self, now: Nanos) -> Option<Timetable> {
-        self.home.deadline.timetable(self.verifier.clock(), self.round_trip(), now)
+        let can_hedge = self.standby().is_some_and(|standby| self.contacts[standby].cookie.is_some());
+        self.home.deadline.timetable(self.verifier.clock(), self.round_trip(), can_hedge, now)
     }
 
     fn pause(&mut self, backoff: Backoff, earlier: u32) -> Nanos {

@@ -1,4 +1,4 @@
-//! When a search takes its next step. The budget sets the pace, and what relays say can only bend it within bounds.
+//! When the search takes its next step. The budget sets the pace, and what relays say can only bend it within bounds.
 
 use rand::Rng;
 use tickproof_core::{NEVER, Nanos, QueryId};
@@ -6,11 +6,13 @@ use tickproof_protocol::Backoff;
 
 use super::Subscriber;
 use super::contact::{Contact, Role, Transport};
+use super::relays::QUICK_STEPS;
 use super::search::cost;
+use super::standby::Stage;
 use super::timers::Survey;
 use crate::tuning::{
-    ANSWER_TIME, FIRST_STEPS, HOLD, JOIN_STEP, LONGEST_ROUND_TRIP, MARGIN, PATIENT, PATIENT_ROUND,
-    PEAK_MEMORY, PIECE_TIME, REFUSED_STEP, RENEWAL, REQUEST_COST,
+    ANSWER_TIME, BEHIND, DIAL_COST, FIRST_STEPS, LONGEST_ROUND_TRIP, LONGEST_WAIT, MARGIN, PATIENT,
+    PATIENT_ROUND, PEAK_MEMORY, PIECE_TIME, REQUEST_COST, STEP,
 };
 
 #[derive(Debug, Default)]
@@ -18,19 +20,18 @@ pub(super) struct Pace {
     /// When the last step was taken, and how, until its relay has said no.
     pub stepped_at: Option<Nanos>,
     pub awaited: Option<Transport>,
+    /// When a connection was last opened, or a catch-up asked for.
+    pub tried_at: Option<Nanos>,
     /// Until when the last relay's answer is waited for.
     pub not_before: Nanos,
+    queued_until: Nanos,
     /// Until when home holds the search, once it has done so.
     held_until: Option<Nanos>,
     /// Relays that have said no, and those of them that have no room.
     pub refusals: u32,
     full_relays: u32,
-    /// Steps in a row that were taken without hurry, and what varies the pause after them.
-    patient_steps: u32,
+    /// Varies the pause after the last step.
     jitter: u32,
-    /// Repairs that went while a step was due, and the number of steps at the last of them.
-    turns: u32,
-    turn_at_step: u32,
 }
 
 /// How a relay has said no.
@@ -49,11 +50,7 @@ pub(super) enum No {
 impl Pace {
     /// Call while nothing is late.
     pub fn calm(&mut self, now: Nanos) {
-        (self.turns, self.held_until) = (0, self.held_until.map(|until| until.min(now)));
-    }
-
-    pub fn is_held(&self, now: Nanos) -> bool {
-        self.held_until.is_some_and(|until| now < until)
+        self.held_until = self.held_until.map(|until| until.min(now));
     }
 }
 
@@ -65,40 +62,58 @@ impl Subscriber {
             (None, _) => now,
             (Some(_), None) => NEVER,
             (Some(_), _) if survey.is_declined => survey.overdue_at,
-            // Home's repair gets its time. It goes before all else, but a stream or a first window may have to wait.
             (Some(home), Some(noticed_at)) => {
-                let is_prompt = survey.is_urgent && home.link.is_none();
-                let repair =
-                    if is_prompt { (home.round_trip + MARGIN).max(ANSWER_TIME) } else { home.timeout() };
-                survey
-                    .overdue_at
-                    .max(noticed_at + repair)
-                    .max(self.awaits_feed_until(survey, noticed_at))
-                    .max(pace.held_until.unwrap_or(-NEVER))
+                survey.overdue_at.max(noticed_at + home.repair_time()).max(self.awaits_feed_until(survey))
             }
         };
-        let after = |at: Nanos, longest: Nanos| {
-            at + Backoff { longest, ..PATIENT }.pause(pace.patient_steps + 1, pace.jitter)
-        };
-        let turn = (PATIENT_ROUND / self.relays.count().max(1) as Nanos).clamp(REQUEST_COST, PATIENT.longest);
-        let patient_at =
-            pace.stepped_at.map_or(-NEVER, |at| after(at, turn)).min(self.patient_until(survey, now));
+        let round = PATIENT_ROUND[usize::from(!self.was_served())];
+        let rested_at = self.rested_at(pace.stepped_at, round / self.relays.count().max(1) as Nanos);
         // A slow home keeps the results fresh, so there is no hurry to find a better one.
         let better_at = self.home.deadline.slow_since.map_or(NEVER, |since| {
-            let rested_at = after(since.max(pace.stepped_at.unwrap_or(since)), PATIENT.longest);
+            let rested_at = self.rested_at(pace.tried_at.max(Some(since)), NEVER);
             if self.standby_is_ahead() { survey.cap_at } else { survey.cap_at.max(rested_at) }
         });
+        // A datagram that only draws a cookie need not wait for a catch-up that is under way.
+        let is_cheap = self.spare_standby().is_none()
+            && !self.would_dial(now)
+            && self.contacts.iter().all(|contact| contact.waiting_cookie.is_none());
         overdue_at
-            .max(patient_at)
+            .max(rested_at.min(self.patient_until(survey, now)))
             .min(better_at)
+            .max(self.awaits_standby_until(now))
+            .max(if is_cheap { now } else { self.fetch_at() })
             .max(pace.not_before)
-            .max(self.search.fetches_until)
+            .max(self.queued_until())
             .max(self.budget.ready_at())
+    }
+
+    /// Until when the last request's answer may stand in the queue that makes home's updates late, while those go on.
+    pub(super) fn queued_until(&self) -> Nanos {
+        self.home.updated_at.map_or(-NEVER, |at| at + 2 * LONGEST_WAIT).min(self.search.pace.queued_until)
     }
 
     /// When to ask a candidate for its catch-up. One is awaited at a time, and home's counts while it holds the search.
     pub(super) fn fetch_at(&self) -> Nanos {
-        self.search.fetches_until.max(self.search.pace.held_until.unwrap_or(-NEVER))
+        self.search.fetches_until.max(self.home().and(self.search.pace.held_until).unwrap_or(-NEVER))
+    }
+
+    /// The end of an unhurried pause that begins `at` some time. It is as long as the search has lasted, within bounds.
+    fn rested_at(&self, at: Option<Nanos>, longest: Nanos) -> Nanos {
+        at.map_or(-NEVER, |at| {
+            let pause =
+                (DIAL_COST + at - self.search.began_at.unwrap_or(at)).min(longest).min(PATIENT.longest);
+            at + Backoff::steady(pause).pause(0, self.search.pace.jitter)
+        })
+    }
+
+    /// Until when a home whose feed is late holds the search. The others' most likely are too, so only one is asked before
+    /// the limit, just in time for no query to turn stale.
+    fn awaits_feed_until(&self, survey: &Survey) -> Nanos {
+        match self.verifier.poll_timeout() {
+            _ if !self.home.deadline.lacks_epoch || !survey.is_urgent || self.standby_is_ahead() => -NEVER,
+            _ if self.search.began_at.is_some() => survey.limit_at,
+            stale_at => survey.limit_at.min(stale_at.unwrap_or(NEVER) - 2 * self.activity().1),
+        }
     }
 
     /// Until when asking quickly is unlikely to help. No few relays can bring that about for a query that has had results.
@@ -116,7 +131,8 @@ impl Subscriber {
         } else {
             FIRST_STEPS
         };
-        if pace.refusals > self.free_refusals() || pace.full_relays > few {
+        let is_best = self.home.deadline.lags() && self.search.steps > self.free_refusals();
+        if pace.refusals > self.free_refusals() || pace.full_relays > few || is_best {
             NEVER
         } else if survey.is_urgent
             && !survey.is_declined
@@ -124,7 +140,7 @@ impl Subscriber {
             && self.would_dial(now)
         {
             // Its stream has most likely stalled behind a queue, which a crowd's connections would keep full.
-            survey.limit_at + HOLD
+            survey.limit_at + LONGEST_WAIT
         } else {
             self.contacts.iter().filter(|_| is_joiner).map(coming_until).max().unwrap_or(-NEVER)
         }
@@ -149,29 +165,54 @@ impl Subscriber {
     }
 
     /// Pays for a step, and gives its relay time to answer.
-    pub(super) fn note_step(&mut self, transport: Transport, survey: &Survey, now: Nanos) {
+    pub(super) fn note_step(&mut self, transport: Transport, now: Nanos) {
         self.search.steps = self.search.steps.saturating_add(1);
-        let is_patient =
-            now < self.patient_until(survey, now) || (self.home().is_some() && now < survey.overdue_at);
         let takes = match transport {
             Transport::Stream => self.opening.clamp(2 * self.round_trip(), 2 * LONGEST_ROUND_TRIP),
             Transport::Datagrams => self.round_trip(),
         };
-        let answer_time = match self.search.steps {
-            _ if self.was_served() => (takes + MARGIN).max(ANSWER_TIME),
-            1 => JOIN_STEP / 2,
-            ..FIRST_STEPS => JOIN_STEP,
+        let answer_time = match (self.was_served(), self.search.steps) {
+            // Home and the standby both lack the epoch, so the feed has most likely halted.
+            (true, steps)
+                if steps > 1 && self.home.deadline.lacks_epoch && self.search.standby == Stage::Unasked =>
+            {
+                STEP * 5 / 2
+            }
+            (true, ..QUICK_STEPS) => (takes + MARGIN).max(ANSWER_TIME),
+            (true, _) => (takes + MARGIN).max(STEP),
+            (false, 1) => STEP,
+            (false, steps) if steps < FIRST_STEPS => 2 * STEP,
             // A joiner's requests come on top of the service of others, so it asks each relay seldom.
-            steps => {
-                let longest = (PATIENT.longest / self.relays.count().max(1) as Nanos).max(3 * JOIN_STEP);
+            (false, steps) => {
+                let longest = (PATIENT.longest / self.relays.count().max(1) as Nanos).max(6 * STEP);
                 self.pause(Backoff { longest, ..PATIENT }, steps - FIRST_STEPS)
             }
         };
         self.spend(transport, now);
         let pace = &mut self.search.pace;
-        pace.patient_steps = if is_patient { pace.patient_steps.saturating_add(1) } else { 0 };
         (pace.stepped_at, pace.awaited, pace.jitter) = (Some(now), Some(transport), self.random.random());
         pace.not_before = now + answer_time;
+        if transport == Transport::Stream {
+            pace.tried_at = Some(now);
+        }
+        self.allow_for_queue(now);
+    }
+
+    /// Call after a request. If home's updates are over an epoch late, the answer may stand in the same queue.
+    pub(super) fn allow_for_queue(&mut self, now: Nanos) {
+        let clock = self.verifier.clock();
+        let until = &mut self.search.pace.queued_until;
+        *until = (now + self.home.deadline.queue(clock) - clock.span(2)).max(*until);
+    }
+
+    /// Call for another relay's first answer, which `took` so long. If that is near the lateness of home's updates, both
+    /// stand in a queue on the subscriber's own side, and this says so. No relay can help then, and each request hurts.
+    pub(super) fn note_answer(&mut self, took: Nanos, now: Nanos) -> bool {
+        let is_queued = self.home.deadline.lags()
+            && self.home.updated_at > Some(now - took.max(LONGEST_WAIT))
+            && took > self.home.deadline.lateness(self.verifier.clock()).max(BEHIND) * 2 / 3;
+        self.search.pace.queued_until = now + if is_queued { self.pause(PATIENT, u32::MAX) } else { 0 };
+        is_queued
     }
 
     /// Call when a relay that was asked for service has said no. Each step takes one such answer into account.
@@ -187,15 +228,22 @@ impl Subscriber {
             No::Down if transport == Transport::Stream => {
                 self.budget.refund(cost(transport));
                 if self.search.steps > free_refusals {
-                    self.budget.spend(cost(Transport::Datagrams) / 2, pace.jitter, now);
+                    self.budget.spend(REQUEST_COST / 2, pace.jitter, now);
                 }
             }
             _ => {}
         }
         self.search.fetches_until = now;
-        let rest = REFUSED_STEP[usize::from(contact.bytes > 0)];
-        let is_early = self.search.steps <= 2 && matches!(no, No::Down | No::Itself);
-        pace.not_before = if is_early { now } else { pace.stepped_at.unwrap_or(now) + rest };
+        // The rest is in proportion to the packets that the step has taken.
+        let rest = match no {
+            No::Itself if self.search.steps == 1 => 0,
+            No::Down if self.search.steps <= 2 => 0,
+            No::Down => STEP / 2,
+            _ if contact.bytes == 0 => STEP,
+            No::Itself => STEP * 3 / 2,
+            _ => STEP * 5 / 2,
+        };
+        pace.not_before = pace.stepped_at.unwrap_or(now) + rest;
     }
 
     /// Call when home has sent an update for a query that is far behind. It is alive, and most likely sending what
@@ -206,54 +254,13 @@ impl Subscriber {
             && let Some(due) = self.find(query).and_then(|index| self.queries[index].due)
             && self.timetable(now).is_some_and(|timetable| timetable.cap(due) < now)
         {
-            self.search.pace.held_until = Some(now + self.pause(Backoff::steady(HOLD), 0));
-            // It may need to be asked.
-            self.budget.refund(0);
+            self.search.pace.held_until =
+                Some(now + Backoff::steady(LONGEST_WAIT).pause(0, self.search.pace.jitter));
             for contact in 0..self.contacts.len() {
                 if self.contacts[contact].role == Role::Candidate && self.contacts[contact].is_dialling(now) {
                     self.dismiss(contact, now);
                 }
             }
-        }
-    }
-
-    /// Call when a relay has shown that it lives. If it is the standby and has been asked, it holds the search in home's
-    /// place, since a crowd that went on to other relays would only lengthen every queue.
-    pub(super) fn hold_for_standby(&mut self, contact: usize, now: Nanos) {
-        let contact = &self.contacts[contact];
-        if contact.role == Role::Candidate
-            && contact.pings.was_standby
-            && self.search.pace.held_until.is_none()
-        {
-            self.search.pace.held_until = Some(now + self.pause(Backoff::steady(HOLD), 0));
-        }
-    }
-
-    /// Until when a home that waits for its feed holds the search. The others most likely wait too, so only one is
-    /// asked before the limit, just in time for no query to turn stale. That excuse does not work twice running.
-    fn awaits_feed_until(&self, survey: &Survey, noticed_at: Nanos) -> Nanos {
-        let stale_at = self.verifier.poll_timeout().filter(|_| !self.search.has_stepped).unwrap_or(NEVER);
-        let until = survey.limit_at.min(stale_at - 2 * self.activity().1);
-        let deadline = &self.home.deadline;
-        let is_excused =
-            deadline.lacks_epoch && deadline.caught_up_at.is_none_or(|at| noticed_at - at > RENEWAL);
-        if is_excused && survey.is_urgent && !self.standby_is_ahead() { until } else { -NEVER }
-    }
-
-    /// Whether a repair goes before a step that is due with it. Each that does leaves the search more steps before the
-    /// next, so no relay can draw the whole budget.
-    pub(super) fn is_repairs_turn(&self, has_spoken: bool) -> bool {
-        let Pace { turns, turn_at_step, .. } = self.search.pace;
-        let steps = turns.saturating_mul(if has_spoken { 1 } else { FIRST_STEPS / 2 });
-        self.search.steps - turn_at_step >= if self.relays.count() > 1 { steps } else { 0 }
-    }
-
-    pub(super) fn spend_on_repair(&mut self, now: Nanos) {
-        self.counts.repairs += 1;
-        self.spend(Transport::Datagrams, now);
-        let pace = &mut self.search.pace;
-        if !pace.is_held(now) {
-            (pace.turns, pace.turn_at_step) = (pace.turns.saturating_add(1), self.search.steps);
         }
     }
 }

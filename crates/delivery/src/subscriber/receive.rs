@@ -7,7 +7,7 @@ use tickproof_core::codec::Malformed;
 use tickproof_core::evidence::split_frame;
 use tickproof_core::{Event, Nanos, QueryId, Refusal, Rejection, nanos};
 use tickproof_protocol::{
-    Cookie, Datagram, Fragment, MAX_REASON_BYTES, MAX_REPLY_BYTES, Reply, Request, SAFE_DATAGRAM_BYTES,
+    Cookie, Datagram, Fragment, MAX_REASON_BYTES, MAX_REPLY_BYTES, Pong, Reply, Request, SAFE_DATAGRAM_BYTES,
 };
 
 use super::contact::{Role, Transport};
@@ -42,14 +42,20 @@ impl Subscriber {
         let (now, (tag, datagram)) = (nanos(now), Datagram::decode(bytes).ok()?);
         let contact = self.contacts.iter().position(|contact| contact.tag == tag)?;
         let relay = self.contacts[contact].relay.clone();
-        self.heard_at = now;
+        let heard_at = std::mem::replace(&mut self.heard_at, now);
         self.counts.bytes += bytes.len() as u64;
         match datagram {
-            Datagram::Cookie { counter, cookie } => self.read_cookie(contact, counter, cookie, now),
+            Datagram::Cookie { counter, cookie } => {
+                self.read_cookie(contact, counter, cookie, now);
+                self.ask_home_first(contact, heard_at, now);
+            }
             Datagram::Fragment(fragment) if !self.read_fragment(contact, &fragment, now) => {
                 return Some(relay);
             }
-            Datagram::Fragment(_) => self.follow_gap(contact, now),
+            Datagram::Fragment(_) => {
+                self.read_early(contact, now);
+                self.follow_gap(contact, now);
+            }
         }
         self.follow_up(now);
         Some(relay)
@@ -76,7 +82,11 @@ impl Subscriber {
                 contact.measure(round_trip);
             }
             self.relays.note_connection(&contact.relay, true);
+            if contact.role == Role::Candidate {
+                self.note_answer(round_trip, now);
+            }
         }
+        let contact = &mut self.contacts[index];
         // From here on only the connection counts. One that is no longer wanted was kept just to hear that.
         if contact.suspicion.take().is_some() && contact.role == Role::Dismissed {
             self.close_link(index);
@@ -137,9 +147,12 @@ impl Subscriber {
         let contact = &mut self.contacts[index];
         let Some(since) = contact.cookie_since.take_if(|_| counter >= contact.counter) else { return };
         contact.measure(now - since);
-        contact.partial = None;
+        (contact.partial, contact.cookie) = (None, None);
         if contact.role == Role::Candidate && !contact.has_lease {
             contact.waiting_cookie = Some(cookie);
+            if self.note_answer(now - since, now) {
+                self.stand_down(index, now);
+            }
         } else {
             self.answer_cookie(index, cookie, now);
         }
@@ -149,7 +162,7 @@ impl Subscriber {
     pub(super) fn fetch(&mut self, index: usize, now: Nanos) {
         let Some(cookie) = self.contacts[index].waiting_cookie.take() else { return };
         self.search.fetches_until = now + self.contacts[index].timeout();
-        self.contacts[index].active_at = now;
+        (self.contacts[index].active_at, self.search.pace.tried_at) = (now, Some(now));
         self.answer_cookie(index, cookie, now);
     }
 
@@ -164,7 +177,7 @@ impl Subscriber {
     /// Says whether a timer may have come nearer.
     fn read_fragment(&mut self, index: usize, fragment: &Fragment<'_>, now: Nanos) -> bool {
         let contact = &mut self.contacts[index];
-        if contact.role == Role::Dismissed {
+        if contact.role == Role::Dismissed || (contact.role == Role::Standby && !contact.pings.is_awaited()) {
             // Its Bye was lost, unless this left before that came.
             if now - contact.active_at > contact.round_trip + ANSWER_TIME {
                 contact.active_at = now;
@@ -186,6 +199,7 @@ impl Subscriber {
         {
             self.read_train(Origin { was_repaired, ..origin }, &bytes, now);
         } else {
+            self.note_life(index);
             return self.contacts[index]
                 .partial
                 .as_ref()
@@ -194,7 +208,7 @@ impl Subscriber {
         true
     }
 
-    fn read_train(&mut self, origin: Origin, bytes: &[u8], now: Nanos) {
+    pub(super) fn read_train(&mut self, origin: Origin, bytes: &[u8], now: Nanos) {
         match self.read_frames(origin, bytes, now) {
             Some(used) if used < bytes.len() && self.wants_bytes() => {
                 self.reject(origin, Malformed("cut short").into(), now);
@@ -217,6 +231,9 @@ impl Subscriber {
                 used => inbox = used.map(|used| inbox[used..].to_vec()).unwrap_or_default(),
             }
         }
+        if inbox.len() > SAFE_DATAGRAM_BYTES && self.contacts[contact].role.is_only_pinged() {
+            return self.dismiss(contact, now);
+        }
         let contact = &mut self.contacts[contact];
         if let Some(link) = contact.link.as_mut().filter(|link| link.id == id && !inbox.is_empty()) {
             (link.inbox, contact.active_at) = (inbox, now);
@@ -225,12 +242,14 @@ impl Subscriber {
 
     /// Reads the whole frames, and returns how many bytes they took, unless the rest is void.
     fn read_frames(&mut self, origin: Origin, bytes: &[u8], now: Nanos) -> Option<usize> {
-        let is_only_pinged = self.contacts[origin.contact].role.is_only_pinged();
-        let (mut used, most) = (0, if is_only_pinged { SAFE_DATAGRAM_BYTES } else { MAX_REPLY_BYTES });
+        let mut used = 0;
         while used < bytes.len() {
-            let outcome = split_frame(&bytes[used..], most).map_err(Rejection::from).and_then(|frame| {
-                frame.map(|(frame, length)| Ok((self.read_frame(origin, frame, now)?, length))).transpose()
-            });
+            let outcome =
+                split_frame(&bytes[used..], MAX_REPLY_BYTES).map_err(Rejection::from).and_then(|frame| {
+                    frame
+                        .map(|(frame, length)| Ok((self.read_frame(origin, frame, now)?, length)))
+                        .transpose()
+                });
             match outcome {
                 Ok(None | Some((Effect::Blocked, _))) => break,
                 Ok(Some((Effect::Useful, length))) => used += length,
@@ -264,9 +283,13 @@ impl Subscriber {
     fn read_frame(&mut self, origin: Origin, frame: &[u8], now: Nanos) -> Result<Effect, Rejection> {
         let reply = Reply::decode(frame)?;
         if matches!(reply, Reply::Late | Reply::Wait { .. } | Reply::Pong(_)) {
-            self.hold_for_standby(origin.contact, now);
+            self.note_life(origin.contact);
         }
         match reply {
+            // Its stream has lost nothing, so the update has yet to leave.
+            Reply::Pong(Pong { number: 0, .. }) if self.home() == Some(origin.contact) => {
+                self.home.deadline.is_full |= self.search.noticed_at.is_some();
+            }
             Reply::Pong(pong) => self.read_pong(origin.contact, pong, now),
             _ if self.contacts[origin.contact].role.is_only_pinged() => self.dismiss(origin.contact, now),
             Reply::Evidence(advice, bytes) => return self.read_evidence(origin, advice, bytes, now),
@@ -289,7 +312,9 @@ impl Subscriber {
                 self.end_stream(origin.contact, "it closed the connection", now)
             }
             Reply::Bye => {}
-            Reply::Late if self.contacts[origin.contact].role == Role::Home => self.home.note_late(now),
+            Reply::Late if self.contacts[origin.contact].role == Role::Home => {
+                self.home.deadline.lacks_epoch = true
+            }
             Reply::Late => {}
             Reply::Wait { millis } => self.read_wait(origin.contact, millis, now),
             Reply::Call => self.read_call(origin.contact, now),

@@ -13,8 +13,8 @@ use crate::tuning::SHUN;
 
 /// The preferred relay has one turn after this many of the list's, since it may be unlisted and the only one in reach.
 const LISTED_TURNS: u8 = 3;
-/// So many of a search's first steps avoid home's region and company.
-const STEPS_APART: u32 = 2;
+/// So many of a search's first steps avoid home's region and company, and relays that have lately failed.
+pub(super) const QUICK_STEPS: u32 = 3;
 
 pub(super) struct Relays {
     known: KnownRelays,
@@ -116,7 +116,7 @@ impl Relays {
         steps: u32,
         now: Nanos,
     ) -> Option<Arc<str>> {
-        let home = avoid.filter(|_| steps < STEPS_APART).and_then(|home| self.place_of(home));
+        let home = avoid.filter(|_| steps < QUICK_STEPS).and_then(|home| self.place_of(home));
         self.next_apart_from(home, transport, avoid, steps, now)
     }
 
@@ -191,8 +191,8 @@ impl Relays {
 
     /// See [`Findings::note_failure`].
     pub fn note_failure(&mut self, relay: &Arc<str>, has_misled: bool, random: u32, now: Nanos) {
-        let from = if self.is_shunned(relay, now) { now + SHUN } else { now };
-        self.place_of(relay).inspect(|place| self.findings.note_failure(*place, has_misled, random, from));
+        let has_misled = has_misled || self.is_shunned(relay, now);
+        self.place_of(relay).inspect(|place| self.findings.note_failure(*place, has_misled, random, now));
     }
 
     fn next_apart_from(
@@ -220,8 +220,13 @@ impl Relays {
             let (relay, sites) = (&list[place], self.known.sites());
             // The last turn is that of the relay that the step before has asked.
             let was_asked = steps > 0 && turn + 1 == start + list.len();
-            let kinship =
-                home.map_or(0, |home| if was_asked { u8::MAX } else { kinship(&sites[home], &sites[place]) });
+            let kinship = home.map_or(0, |home| {
+                if was_asked {
+                    u8::MAX
+                } else {
+                    4 * u8::from(self.findings.rests(place, now)) + kinship(&sites[home], &sites[place])
+                }
+            });
             (self.is_shunned(relay, now), is_early && self.is_unlisted(relay), Some(relay) == avoid, kinship)
         };
         let first_good = turns.clone().find(|turn| drawback(turn) == (false, false, false, 0));

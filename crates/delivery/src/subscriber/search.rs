@@ -10,12 +10,12 @@ use super::contact::{Contact, Role, Transport};
 use super::pace::Pace;
 use super::query::AtHome;
 use super::send::Room;
+use super::standby::Stage;
 use super::timers::Survey;
 use super::{Choice, Subscriber};
 use crate::secret;
 use crate::tuning::{
-    ANSWER_TIME, DIAL_COST, FIRST_STEPS, HEARING, LEASE, OPENING, PATIENT, PIECE_TIME, QUIET_SPREAD,
-    REQUEST_COST,
+    ANSWER_TIME, DIAL_COST, FIRST_STEPS, HEARING, LEASE, OPENING, PATIENT, PIECE_TIME, REQUEST_COST,
 };
 
 /// It lasts from when something is overdue until home is on time.
@@ -26,13 +26,12 @@ pub(super) struct Search {
     /// Relays asked, and those of them by stream.
     pub steps: u32,
     stream_steps: u32,
-    /// Whether one was asked since nothing was last late.
-    pub has_stepped: bool,
-    /// Whether one was asked for a query that had had results.
-    was_urgent: bool,
     /// When the first was asked.
     pub began_at: Option<Nanos>,
     pub pace: Pace,
+    pub standby: Stage,
+    /// The first relay that has given a place in its queue, and when that comes to count as a refusal.
+    pub queued_at: Option<(Arc<str>, Nanos)>,
     /// Until when a candidate's catch-up is awaited.
     pub fetches_until: Nanos,
     /// Until when late updates are dropped, so that the cursor stays where a better relay was asked to start.
@@ -42,25 +41,16 @@ pub(super) struct Search {
 impl Subscriber {
     /// Asks the next relay for what is overdue. With no home, that relay becomes it.
     pub(super) fn step(&mut self, survey: &Survey, now: Nanos) {
+        let is_first = self.search.began_at.is_none();
         self.search.began_at.get_or_insert(now);
-        self.search.was_urgent |= self.was_served();
-        if let Some(answer_time) = self.remind_standby() {
-            self.note_step(Transport::Datagrams, survey, now);
-            self.search.pace.not_before = now + answer_time;
-            return;
-        }
-        let standby = self.standby();
+        let standby = self.spare_standby();
         if let Some(standby) =
             standby.filter(|_| self.search.steps == 0).map(|standby| &self.contacts[standby])
         {
             self.relays.carry_on_after(&standby.relay, standby.transport);
         }
-        let is_first = !std::mem::replace(&mut self.search.has_stepped, true);
-        if self.standby_may_help()
-            && let Some(standby) = self.take_standby(now)
-        {
-            self.note_step(Transport::Datagrams, survey, now);
-            self.search.fetches_until = now + self.contacts[standby].timeout();
+        if let Some(standby) = standby.filter(|_| self.standby_may_help()) {
+            self.take_standby(standby, now);
             return self.try_candidate(standby, now);
         }
         let transport = self.next_transport(now);
@@ -72,14 +62,23 @@ impl Subscriber {
         if let Some(standby) =
             standby.filter(|standby| Some(&self.contacts[*standby].relay) == relay.as_ref())
         {
-            self.note_step(Transport::Datagrams, survey, now);
+            self.note_step(Transport::Datagrams, now);
             // It may yet be asked, and must not take two turns of a round.
             self.search.steps -= 1;
             return self.ping(standby, now);
         }
         self.search.stream_steps += u32::from(transport == Transport::Stream);
         let transport = relay.as_ref().map_or(transport, |relay| usable(transport, relay));
-        self.note_step(transport, survey, now);
+        self.note_step(transport, now);
+        // By datagram, home's turn needs no new lease.
+        if let Some(home) = self.home().filter(|home| Some(&self.contacts[*home].relay) == relay.as_ref())
+            && (transport, survey.is_declined) == (Transport::Datagrams, false)
+            && self.contacts[home].link.is_none()
+            && self.home.has_served
+            && survey.lost_at <= now
+        {
+            return self.repair(home, now);
+        }
 
         // A relay that is still being dialled, or has given a place in its queue, has been asked already.
         let is_asked = |relay: &Arc<str>| {
@@ -93,26 +92,17 @@ impl Subscriber {
         let Some(relay) = relay.filter(|relay| self.home().is_none() || !is_asked(relay)) else { return };
         let is_first_dial = !self.contacts.iter().any(|it| it.is_awaited && it.is_dialling(now));
         let contact = self.add_contact(relay, Role::Candidate, transport, now);
+        // If all datagrams have stopped, the path is most likely cut. A crowd must not find itself on streams afterwards.
+        let is_cut = self.search.steps <= 2 * FIRST_STEPS
+            && self.search.noticed_at.is_some_and(|at| (0..LEASE).contains(&(at - self.heard_at)));
         self.contacts[contact].is_awaited =
-            (is_first_dial || now < survey.late_at) && survey.overdue_at <= now;
+            (is_first_dial || now < survey.late_at) && survey.overdue_at <= now && !is_cut;
         self.try_candidate(contact, now);
     }
 
     /// Whether the next step would open a connection.
     pub(super) fn would_dial(&self, now: Nanos) -> bool {
         !self.standby_may_help() && self.next_transport(now) == Transport::Stream
-    }
-
-    /// Whether there is a standby, and no reason to think that it waits for the same epoch as home.
-    fn standby_may_help(&self) -> bool {
-        let awaits_feed = self.home().is_some() && self.home.deadline.lacks_epoch;
-        self.standby().is_some() && (!awaits_feed || self.standby_is_ahead())
-    }
-
-    /// Whether the standby's last pong has claimed an epoch whose result is missing.
-    pub(super) fn standby_is_ahead(&self) -> bool {
-        let end = self.standby().map(|standby| self.contacts[standby].pings.end);
-        self.queries.iter().any(|query| query.due.zip(end).is_some_and(|(due, end)| due < end))
     }
 
     fn try_candidate(&mut self, contact: usize, now: Nanos) {
@@ -162,9 +152,12 @@ impl Subscriber {
             (Some(link), _) if is_slower => link.opened_at + PATIENT.first,
             // Behind a queue, a connection that is closed early has cost a fifth of the packets. A long search can
             // afford to outlast a lost packet, and cannot afford to pass the one good relay.
-            (Some(link), _) if !link.has_spoken && !contact.is_awaited && self.opening > 0 => {
+            (Some(link), _)
+                if !link.has_spoken && !contact.is_awaited && contact.transport == Transport::Stream =>
+            {
+                let opening = if self.opening > 0 { self.opening } else { 4 * contact.round_trip };
                 let spare = if self.search.steps > 2 * FIRST_STEPS { HEARING } else { ANSWER_TIME };
-                link.opened_at + (2 * self.opening + spare).min(OPENING)
+                link.opened_at + (2 * opening + spare).min(OPENING)
             }
             _ => contact.active_at + OPENING,
         }
@@ -182,31 +175,22 @@ impl Subscriber {
         if std::mem::take(&mut self.home.has_earned) && self.search.steps == 0 {
             self.budget.earn(REQUEST_COST);
         }
-        self.search.has_stepped = false;
         let noticed_at = self.search.noticed_at.take();
         noticed_at.inspect(|at| self.put_off_placement(now - at));
         if (noticed_at.is_some() || self.search.pace.stepped_at.is_some())
             && !self.home.deadline.lags()
             && self.home.deadline.slow_since.is_none()
         {
-            // A crowd that has used up its standbys' connections must not open new ones together.
-            let home = self.home().map(|home| &self.contacts[home].relay);
-            let is_listed =
-                self.relays.all().any(|relay| Some(relay) == home && !self.relays.is_unlisted(relay));
-            if self.search.was_urgent && is_listed && self.standby().is_none() && now - self.heard_at >= LEASE
-            {
-                self.quiet_until = now + self.random.random_range(0..QUIET_SPREAD);
-            }
-            self.search = Search::default();
             // Two relays that each serve for a moment must not hide those after them.
             if self.placement.has_settled(now) {
                 self.relays.rewind();
             }
             for contact in 0..self.contacts.len() {
                 if self.contacts[contact].role == Role::Candidate {
-                    self.dismiss(contact, now);
+                    self.stand_down(contact, now);
                 }
             }
+            self.search = Search::default();
         }
     }
 

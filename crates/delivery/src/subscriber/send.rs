@@ -52,14 +52,14 @@ impl Subscriber {
     }
 
     pub(super) fn ask_for_holes(&mut self, contact: usize, now: Nanos) {
-        self.spend_on_repair(now);
+        self.counts.repairs += 1;
         self.send_want(contact, None, now);
     }
 
     /// Sends a Want by datagram, which lists all that the contact is to serve that way.
     pub(super) fn send_want(&mut self, index: usize, cookie: Option<Cookie>, now: Nanos) {
         let (is_probe, contact) = (self.needs_stream(index, now), &mut self.contacts[index]);
-        let (repeats, cookie) = (cookie.is_some(), cookie.or(contact.cookie.take()));
+        let (repeats, cookie) = (cookie.is_some(), cookie.or(contact.cookie));
         let holes =
             contact.partial.as_mut().filter(|partial| partial.is_due(now)).map(|partial| partial.ask());
         contact.cookies = if cookie.is_some() { contact.cookies + 1 } else { 0 };
@@ -220,7 +220,7 @@ impl Subscriber {
             },
             needs: match (role, asked.filter_map(needs).min()) {
                 // A standby that lacks the epoch should wait for it, and not hang up.
-                (Role::Candidate, _) if self.contacts[contact].pings.was_standby => Epoch(0),
+                (Role::Candidate, _) if self.contacts[contact].was_standby => Epoch(0),
                 (Role::Home, Some(edge)) => edge,
                 (Role::Candidate, Some(edge)) => self.worth_a_move(edge, now),
                 _ => Epoch(0),

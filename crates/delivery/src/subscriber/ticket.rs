@@ -1,11 +1,11 @@
 //! Waiting in a relay's queue. The relay's word is not proven, so the search goes on beside it.
 
-use tickproof_core::{MS, Nanos};
+use tickproof_core::{Event, MS, NEVER, Nanos, Refusal, SECOND};
 
 use super::Subscriber;
 use super::contact::Role;
 use super::pace::No;
-use crate::tuning::PATIENT;
+use crate::tuning::{PATIENT, RENEWAL};
 
 /// A place in a relay's queue.
 #[derive(Clone, Copy, Debug)]
@@ -20,6 +20,7 @@ impl Subscriber {
     /// stand in every queue.
     pub(super) fn read_wait(&mut self, index: usize, millis: u32, now: Nanos) {
         self.note_no(index, No::Full, now);
+        self.search.queued_at.get_or_insert_with(|| (self.contacts[index].relay.clone(), now + RENEWAL));
         let has_other = (self.contacts.iter().enumerate())
             .any(|(other, it)| other != index && it.role == Role::Candidate && it.ticket.is_some());
         let contact = &mut self.contacts[index];
@@ -29,6 +30,25 @@ impl Subscriber {
                 Some(Ticket { since: contact.ticket.map_or(now, |ticket| ticket.since), ask_at });
         } else {
             self.dismiss(index, now);
+        }
+    }
+
+    /// When a wait has lasted so long, with no update from anywhere, that the application should hear of it.
+    pub(super) fn report_at(&self) -> Nanos {
+        let served_until = self.home.updated_at.map_or(-NEVER, |at| at + RENEWAL);
+        self.search.queued_at.as_ref().map_or(NEVER, |(_, at)| served_until.max(*at))
+    }
+
+    pub(super) fn report_wait(&mut self) {
+        if let Some((relay, at)) = &mut self.search.queued_at {
+            let reason = format!("this relay has had no room for {} s", RENEWAL / SECOND);
+            self.verifier.notify(Event::Refused {
+                relay: relay.clone(),
+                query: None,
+                refusal: Refusal::Congested,
+                reason,
+            });
+            *at = NEVER;
         }
     }
 

@@ -12,6 +12,8 @@ use crate::tuning::{ANSWER_TIME, UNPROMPTED};
 enum Timer {
     /// Reports queries that have turned stale.
     Stale,
+    /// Reports a long wait in a relay's queue.
+    Report,
     /// Tells home of changes to the queries.
     Edit,
     /// Offers home again what it has declined for a reason that may have passed.
@@ -22,8 +24,12 @@ enum Timer {
     Fetch(usize),
     /// Asks this contact for the holes of a train.
     Holes(usize),
-    /// Asks home for what is overdue, or follows a gap.
+    /// Asks home for what its updates have left out.
+    Gap(usize),
+    /// Asks home for what is overdue.
     Repair(usize),
+    /// Asks the standby again.
+    Remind,
     /// Asks the next relay for what is overdue.
     Step,
     /// Renews the leases, or asks home for the time.
@@ -76,17 +82,21 @@ impl Subscriber {
             let (before, is_free) = (self.actions.len(), timer == Timer::Edit && self.edit_is_free());
             match timer {
                 Timer::Stale => self.verifier.handle_timeout(now),
+                Timer::Report => self.report_wait(),
                 Timer::Edit => self.update_home(now),
                 Timer::Offer => self.offer_again(now),
                 Timer::Notice => {
                     self.search.noticed_at = Some(now);
+                    self.allow_for_queue(now);
                     self.nudge_home(survey.is_urgent, now);
                 }
                 Timer::Fetch(contact) => self.fetch(contact, now),
                 Timer::Place(contact) => self.keep_place(contact, now),
                 Timer::Holes(contact) => self.ask_for_holes(contact, now),
+                Timer::Gap(home) => self.repair_old_gap(home, now),
+                Timer::Remind => self.remind_standby(now),
                 Timer::Repair(home) => {
-                    self.spend_on_repair(now);
+                    self.spend(Transport::Datagrams, now);
                     self.repair(home, now);
                 }
                 Timer::Step => self.step(&survey, now),
@@ -159,19 +169,11 @@ impl Subscriber {
                 NEVER
             };
             set(Timer::Step, step_at);
-            let in_turn = |at: Nanos, has_spoken: bool| {
-                let at = at
-                    .max(self.budget.ready_at())
-                    .max(self.packets.ready_at(UNPROMPTED, UNPROMPTED.burst / 2.0))
-                    .max(now);
-                if (at < step_at && (has_spoken || self.search.pace.is_held(at)))
-                    || self.is_repairs_turn(has_spoken)
-                {
-                    at
-                } else {
-                    NEVER
-                }
-            };
+            let spare_at = self.packets.ready_at(UNPROMPTED, UNPROMPTED.burst / 2.0);
+            if is_searching {
+                set(Timer::Report, self.report_at());
+                set(Timer::Remind, self.remind_at().max(self.queued_until()).max(spare_at));
+            }
             if let Some(home) = home {
                 set(Timer::Notice, if is_noticed { NEVER } else { survey.overdue_at });
                 if self.home.is_outdated {
@@ -188,9 +190,11 @@ impl Subscriber {
                     // A train that is still coming may hold what is overdue, and so may a candidate's.
                     let partial = self.contacts[home].partial.as_ref().filter(|partial| !partial.is_due(now));
                     let coming_at = partial.map_or(now, |partial| partial.ask_at);
+                    let at = coming_at.max(spare_at);
+                    set(Timer::Gap(home), self.home.gap_at(&survey).max(at));
                     set(
                         Timer::Repair(home),
-                        in_turn(self.home.repair_at(&survey).max(coming_at), survey.has_gap),
+                        self.home.repair_at(&survey).max(at).max(self.budget.ready_at()),
                     );
                 }
                 // A home that has never answered has its turn in the search.
@@ -205,17 +209,10 @@ impl Subscriber {
                 let may_tend = ((is_calm && self.home.deadline.slow_since.is_none())
                     || (is_served && self.must_move()))
                     && !self.home.deadline.lacks_epoch;
-                set(
-                    Timer::Placement,
-                    if may_tend {
-                        self.placement_at().max(if self.must_move() { now } else { self.quiet_until })
-                    } else {
-                        NEVER
-                    },
-                );
+                set(Timer::Placement, if may_tend { self.placement_at() } else { NEVER });
             }
             for (index, contact) in self.contacts.iter().enumerate() {
-                contact.partial.as_ref().inspect(|it| set(Timer::Holes(index), in_turn(it.ask_at, true)));
+                contact.partial.as_ref().inspect(|it| set(Timer::Holes(index), it.ask_at.max(spare_at)));
                 contact.ticket.inspect(|ticket| set(Timer::Place(index), ticket.ask_at));
                 if contact.waiting_cookie.is_some() {
                     set(Timer::Fetch(index), self.fetch_at());

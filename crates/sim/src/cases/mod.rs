@@ -3,6 +3,7 @@
 mod crowd;
 pub mod overload;
 pub mod passing;
+pub mod scale;
 pub mod search;
 mod setup;
 pub mod shaky;

@@ -53,7 +53,7 @@ pub const HEAVY: Setup = Setup {
 };
 
 /// How long the exchange signs nothing when its leader pauses or is lost.
-const PAUSE_MS: u64 = 400;
+pub(super) const PAUSE_MS: u64 = 400;
 
 impl Row {
     /// With one variant.
@@ -83,9 +83,8 @@ pub fn rows() -> Vec<Row> {
     rows.extend(passing_rows(0.85, 20_000, 2.5));
     rows.extend([
         Row::new("tipping.toml at 80%", TIPPING, pause),
-        Row::new("one relay dies at 60%", processors(0.6), |crowd, score| {
-            score.within("longest wait p99", passing::lose(crowd, 1, World::switch_off).p99, 600);
-        }),
+        Row::new("one relay dies at 60%", processors(0.6), lose_relay),
+        Row::new("one of six relays dies at 60%", Setup { relays: 6, ..processors(0.6) }, lose_relay),
         Row::new("a region is lost, which leaves 75%", regions(0.536), lose_region),
         Row::new("two regions are lost, which leaves room for 64%", regions(0.58), leave_no_room),
         Row::new("bell.toml at 70%", BELL, bell),
@@ -147,6 +146,10 @@ pub fn pause(crowd: &mut Crowd, score: &mut Score) {
     score.at_most("seconds under 99% on time", bad_seconds as f64, 8.0);
     score.report("share late", waits.late());
     score.report("most packets from each in a second", most as f64 / crowd.setup.subscribers as f64);
+}
+
+fn lose_relay(crowd: &mut Crowd, score: &mut Score) {
+    score.within("longest wait p99", passing::lose(crowd, 1, World::switch_off).p99, 600);
 }
 
 /// The relays of so many regions fall silent. Returns the relays that are left.

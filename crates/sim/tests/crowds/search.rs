@@ -90,8 +90,8 @@ fn relays_that_slip_by_20_ms_a_second_are_left_before_anything_is_stale() {
 #[ignore = "sweep"]
 fn all_relays_but_one_slip_by_20_ms_a_second() {
     judge(&runs(120), |crowd, score| {
-        // Results are overdue after a minute, and then the search has its usual time.
-        for tenths in 0..600 + ONE_OF_SIXTY_MS / 100 {
+        // Half a second late after 25 s, and then the search has its usual time.
+        for tenths in 0..250 + ONE_OF_SIXTY_MS / 100 {
             (1..60).for_each(|relay| crowd.world.conduct(relay).lag = ms(2 * tenths));
             crowd.world.run(100);
         }

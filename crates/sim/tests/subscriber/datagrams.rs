@@ -1,6 +1,5 @@
 //! Updates by datagram keep every promise, whatever the network does to them.
 
-use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -90,7 +89,7 @@ fn nor_do_datagrams_that_overtake_each_other_by_four_epochs() {
         world.net.lines[0].impairment = Impairment::default();
         world.run(1000);
         assert_well(&world);
-        assert!(never_stale(&world) && longest_wait(&world) < ms(1500), "{seed}: {:?}", longest_wait(&world));
+        assert!(never_stale(&world) && longest_wait(&world) < ms(1200), "{seed}: {:?}", longest_wait(&world));
     }
 }
 
@@ -164,7 +163,7 @@ fn where_no_datagram_gets_through_all_goes_by_stream_and_failover_is_as_quick() 
 /// With a relay that answers and withholds among them, and without.
 #[test]
 fn the_only_good_relay_is_found_although_it_takes_no_datagrams() {
-    for (relays, withholds, longest) in [(3, true, 7000), (8, false, 6000), (8, true, 9000)] {
+    for (relays, withholds, longest) in [(3, true, 7000), (8, false, 3500), (8, true, 9000)] {
         let mut world = crowd(true, relays, 40, Choice::InOrder);
         (1..relays - 1).for_each(|relay| world.kill(relay));
         if withholds {
@@ -204,36 +203,62 @@ fn the_only_named_relay_is_reached_by_stream_within_seconds_of_losing_its_datagr
     assert!(longest_wait(&world) < ms(6000), "{:?}", longest_wait(&world));
 }
 
-/// The first twenty relays fall silent, and after 7 s one of them speaks again, with nothing of use.
-#[test]
-fn only_home_slows_the_search_by_ending_a_silence_and_only_once() {
-    let search = |speakers: Range<usize>| {
-        let mut world = started(true, 60);
-        join(&mut world, 20, &[VWAP]);
-        world.run(1500);
-        world.net.accesses.iter_mut().for_each(|access| access.blocks_connections = true);
-        (0..20).for_each(|relay| world.net.lines[relay].impairment.loss = 1.0);
-        // Home is never asked for what was missed, and the others withhold it.
-        world.net.lines[0].impairment.request_loss = 1.0;
-        (1..20).for_each(|relay| world.conduct(relay).withholds = Some(ANY));
-        world.run(7000);
-        speakers.for_each(|relay| world.net.lines[relay].impairment.loss = 0.0);
-        world.run(20_000);
-        assert_well(&world);
-        assert!(world.users.iter().all(|user| user.relay() == Some(20)), "an honest relay was passed");
-        world.users.iter().map(|user| user.longest_wait(0)).sum::<Duration>() / 20
-    };
-    let [in_silence, with_others, with_home] = [0..0, 1..20, 0..1].map(search);
-    assert!(with_others <= in_silence + ms(250), "{with_others:?} against {in_silence:?}");
-    // It holds the search for 1.5 s, and its repairs take turns with the steps.
-    assert!(with_home <= in_silence + ms(5000), "{with_home:?} against {in_silence:?}");
+/// What has passed between the only subscriber and the relays in so many milliseconds: when, to whom, and which relay.
+fn overhear(world: &mut World, milliseconds: u64) -> Vec<(Duration, End, usize)> {
+    let mut heard = Vec::new();
+    for _ in 0..milliseconds {
+        world.net.tap = Some(Vec::new());
+        world.run(1);
+        let tap = world.net.tap.take().unwrap();
+        heard.extend(tap.iter().map(|datagram| (world.now(), datagram.to, datagram.relay)));
+    }
+    heard
 }
 
-/// Whoever opens a lease elsewhere may be sent the same catch-up twice. These relays have time for that.
+/// Home or the next relay to be asked ends a long silence, with nothing of use. The first honest relay is three steps on.
+#[test]
+fn a_relay_that_ends_a_silence_does_not_slow_the_search() {
+    const RELAYS: usize = 60;
+    let search = |speaker: Option<bool>| {
+        let mut world = started(true, RELAYS);
+        world.join(&[VWAP]);
+        world.run(1500);
+        world.net.accesses[0].blocks_connections = true;
+        (0..RELAYS).for_each(|relay| world.net.lines[relay].impairment.loss = 1.0);
+        let asked = overhear(&mut world, 7000);
+        let next = asked.iter().map(|(_, _, relay)| relay + 1).max().unwrap();
+        (next + 3..RELAYS).for_each(|relay| world.net.lines[relay].impairment.loss = 0.0);
+        let start = world.now();
+        if let Some(is_home) = speaker {
+            // It is heard, but is never asked for what was missed, or withholds it.
+            let relay = if is_home { 0 } else { next };
+            world.conduct(relay).withholds = (!is_home).then_some(ANY);
+            world.net.lines[relay].impairment.loss = 0.0;
+            world.net.lines[0].impairment.request_loss = 1.0;
+            let heard = overhear(&mut world, 1500);
+            assert!(heard.iter().any(|(_, to, from)| (*to, *from) == (End::User, relay)));
+        }
+        let heard = overhear(&mut world, 6000);
+        assert_well(&world);
+        assert_eq!(world.users[0].relay(), Some(next + 3), "the first honest relay's cookie was taken");
+        let asked_at = heard.iter().find(|(_, _, relay)| *relay == next + 3).unwrap().0;
+        let served_at = world.users[0].results(0).iter().find(|taken| taken.at > start).unwrap().at;
+        assert!(served_at < asked_at + ms(50), "{speaker:?}: asked at {asked_at:?}, served at {served_at:?}");
+        served_at - start
+    };
+    let in_silence = search(None);
+    for is_home in [false, true] {
+        let took = search(Some(is_home));
+        // The pauses between steps vary by chance, and a gap draws repairs.
+        assert!(took <= in_silence + ms(250), "home {is_home}: {took:?} against {in_silence:?}");
+    }
+}
+
+/// Whoever opens a lease elsewhere may be sent the same catch-up twice.
 #[test]
 fn after_a_cut_relays_of_hundreds_leave_most_catch_ups_to_home() {
     let opened = leases_opened_by_a_cut(crowd(true, 4, 1200, Choice::Spread));
-    assert!(opened < 600, "{opened} leases");
+    assert!(opened < 300, "{opened} leases");
 }
 
 /// Each first window is a long train, and so is each second's update, which the next epoch's short one follows.

@@ -291,21 +291,42 @@ fn a_joiner_takes_one_dead_and_one_stalled_relay_for_no_crowd() {
     assert_well(&world);
 }
 
-/// Loss has shut its door for some seconds. A refusal on a connection would send each away for four times as long.
+/// A refusal on a connection would send each away for four times as long.
 #[test]
-fn joiners_whom_their_only_relay_keeps_out_by_datagram_are_soon_in() {
-    let mut world = crowd(true, 1, 40, Choice::InOrder);
-    for (loss, milliseconds) in [(0.0, 3000), (0.6, 10_000), (0.0, 0)] {
-        world.net.lines[0].impairment.loss = loss;
-        world.run(milliseconds);
-    }
+fn joiners_whom_their_only_relay_refuses_by_datagram_are_soon_back() {
+    let mut world = started(true, 1);
+    join(&mut world, 100, &[VWAP]);
+    world.run(3000);
+    let before = world.relays[0].processor.used;
+    world.run(2000);
+    world.relays[0].processor.cores = (world.relays[0].processor.used - before).as_secs_f64() / 2.0 / 0.95;
+    world.run(3000);
     join(&mut world, 20, &[VWAP]);
-    world.run(25_000);
-    assert!(
-        world.users[40..].iter().all(|user| user.queries[0].first_wait() > ms(1000)),
-        "the relay had room"
-    );
+    while !world.users[100..].iter().all(|user| user.was_refused_since(ms(0))) {
+        assert!(world.now() < ms(70_000), "the relay had room");
+        world.run(100);
+    }
+    world.relays[0].processor.cores = 1.0;
+    world.run(10_000);
     assert_well(&world);
+}
+
+#[test]
+fn a_relay_takes_joiners_soon_after_most_packets_were_lost() {
+    let first_wait = |loss| {
+        let mut world = crowd(true, 1, 40, Choice::InOrder);
+        for (loss, milliseconds) in [(0.0, 3000), (loss, 10_000), (0.0, 2000)] {
+            world.net.lines[0].impairment.loss = loss;
+            world.run(milliseconds);
+        }
+        let joiner = world.join(&[VWAP]);
+        world.run(30_000);
+        assert_well(&world);
+        world.users[joiner].queries[0].first_wait()
+    };
+    assert!(first_wait(0.0) < ms(1000), "the control is slow");
+    let wait = first_wait(0.6);
+    assert!(wait < ms(1000), "the door stays shut: {wait:?}");
 }
 
 /// Its refusals are datagrams, so the search meets no silence.

@@ -110,10 +110,8 @@ fn a_search_gets_past_a_second_relay_that_is_as_slow_as_the_first() {
 #[test]
 fn a_run_of_silent_or_full_relays_is_passed_without_long_pauses() {
     let troubles: [fn(&mut Conduct); 2] = [|conduct| conduct.frozen = true, |conduct| conduct.lag = ms(2500)];
-    // Connections take more of the budget.
-    let longest = if DATAGRAMS { [2500, 3000] } else { [4500, 6000] };
     for ((trouble, longest), are_full) in
-        troubles.into_iter().zip(longest).flat_map(|case| [(case, false), (case, true)])
+        troubles.into_iter().zip([2500, 3000]).flat_map(|case| [(case, false), (case, true)])
     {
         let mut world = crowd(DATAGRAMS, 9, 20, Choice::InOrder);
         trouble(world.conduct(0));

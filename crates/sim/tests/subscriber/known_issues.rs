@@ -25,26 +25,6 @@ fn nobody_is_refused_after_a_cut_by_a_relay_that_held_them_all() {
     assert_eq!(refused, 0, "they were refused");
 }
 
-/// The loss has cut the rate to its floor, and the marks of a few leases raise it slowly.
-#[test]
-#[should_panic(expected = "the door stays shut")]
-fn a_relay_takes_joiners_soon_after_most_packets_were_lost() {
-    let first_wait = |loss| {
-        let mut world = crowd(true, 1, 40, Choice::InOrder);
-        for (loss, milliseconds) in [(0.0, 3000), (loss, 10_000), (0.0, 2000)] {
-            world.net.lines[0].impairment.loss = loss;
-            world.run(milliseconds);
-        }
-        let joiner = world.join(&[VWAP]);
-        world.run(30_000);
-        assert_well(&world);
-        world.users[joiner].queries[0].first_wait()
-    };
-    assert!(first_wait(0.0) < ms(1000), "the control is slow");
-    let wait = first_wait(0.6);
-    assert!(wait < ms(1000), "the door stays shut: {wait:?}");
-}
-
 /// A proxy looks like one party that feigns its losses, so its updates are merged and the rate stays.
 #[test]
 #[should_panic(expected = "it has not slowed down")]

@@ -85,9 +85,12 @@ impl Subscriber {
         if let Some(standby) = self.standby().filter(|standby| Some(&self.contacts[*standby].relay) == home) {
             self.release(standby, now);
         }
-        // A crowd that has failed over is left to catch up.
-        let seek =
-            if self.announced.is_none() { 0..FIRST_STANDBY } else { REST.first / 2..REST.first * 3 / 2 };
+        // A crowd that has failed over is left to catch up, and for longer if each new standby takes a handshake.
+        let seek = match self.home().map(|home| self.contacts[home].transport) {
+            _ if self.announced.is_none() || self.search.noticed_at.is_none() => 0..FIRST_STANDBY,
+            Some(Transport::Datagrams) => 2 * FIRST_STANDBY..REST.first / 2,
+            _ => 2 * FIRST_STANDBY..REST.first * 3 / 2,
+        };
         self.placement.seek_at = now + self.random.random_range(seek);
         self.placement.look_at = now + self.random.random_range(LOOK_EVERY / 2..LOOK_EVERY * 3 / 2);
     }

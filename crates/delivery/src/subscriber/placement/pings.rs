@@ -8,7 +8,7 @@ use tickproof_protocol::{Backoff, Pong, Request};
 
 use super::SLOW;
 use crate::subscriber::Subscriber;
-use crate::subscriber::contact::{Contact, Role, Transport};
+use crate::subscriber::contact::{Role, Transport};
 use crate::subscriber::search::usable;
 use crate::tuning::{OPENING, RENEWAL};
 
@@ -27,27 +27,17 @@ pub struct Pings {
     lead: Nanos,
     /// The edge that the last pong claimed.
     pub end: Epoch,
-    /// Whether a search has taken its open connection from standby, and whether that has nudged it.
-    pub was_standby: bool,
-    was_reminded: bool,
     /// Whether its pongs have drawn the subscriber from a home that served.
     pub(super) was_chosen: bool,
 }
 
+impl Pings {
+    pub fn is_awaited(&self) -> bool {
+        self.awaited.is_some()
+    }
+}
+
 impl Subscriber {
-    /// Makes the standby a candidate. It has a cookie or an open connection, so its answer takes one round trip.
-    pub(in crate::subscriber) fn take_standby(&mut self, now: Nanos) -> Option<usize> {
-        let (index, key_serial) = (self.standby()?, self.lowest_serial());
-        let contact = &mut self.contacts[index];
-        contact.enlist(Role::Candidate, key_serial, now);
-        contact.pings.was_standby = contact.link.is_some();
-        Some(index)
-    }
-
-    pub(in crate::subscriber) fn standby(&self) -> Option<usize> {
-        self.contacts.iter().position(|contact| contact.role == Role::Standby)
-    }
-
     /// Pings another relay, by the transport that works for `home`.
     pub(super) fn scout(&mut self, relay: Arc<str>, home: usize, now: Nanos) {
         let transport = usable(self.contacts[home].transport, &relay);
@@ -56,16 +46,21 @@ impl Subscriber {
     }
 
     pub(in crate::subscriber) fn ping(&mut self, index: usize, now: Nanos) {
-        let (number, contact) = (self.random.random(), &mut self.contacts[index]);
+        self.ping_after(index, Vec::new(), now);
+    }
+
+    /// On a stream, the ping shares a packet with the `frames` before it.
+    pub(in crate::subscriber) fn ping_after(&mut self, index: usize, mut frames: Vec<u8>, now: Nanos) {
+        let (number, contact) = (self.random.random_range(1..=u16::MAX), &mut self.contacts[index]);
         let is_closed = contact.transport == Transport::Stream && contact.link.is_none();
         contact.pings.awaited = Some((number, (!is_closed).then_some(now)));
-        if is_closed {
-            let mut frames = self.open_link(index, now);
-            Request::Ping(number).encode_frame(&mut frames);
-            self.write(index, frames);
-        } else {
-            self.tell(index, self.contacts[index].transport, &Request::Ping(number));
+        if contact.transport == Transport::Datagrams {
+            return self.tell(index, Transport::Datagrams, &Request::Ping(number));
+        } else if is_closed {
+            frames = self.open_link(index, now);
         }
+        Request::Ping(number).encode_frame(&mut frames);
+        self.write(index, frames);
     }
 
     /// Call when something is first overdue. If home's stream has lost its last packet, only a later one shows that to TCP
@@ -79,17 +74,6 @@ impl Subscriber {
             self.placement.nudge_at = now + PING_AGAIN;
             self.tell(home, Transport::Stream, &Request::Ping(0));
         }
-    }
-
-    /// Nudges the standby's stream, once, if a search has taken it. It was ready lately, so a lost packet or a queue is
-    /// likelier than its death, and any other relay costs a handshake. Returns how long its answer may take.
-    pub(in crate::subscriber) fn remind_standby(&mut self) -> Option<Nanos> {
-        let is_owed =
-            |it: &Contact| it.role == Role::Candidate && it.pings.was_standby && !it.pings.was_reminded;
-        let index = self.contacts.iter().position(is_owed)?;
-        self.contacts[index].pings.was_reminded = true;
-        self.tell(index, Transport::Stream, &Request::Ping(0));
-        Some(self.contacts[index].round_trip + self.contacts[index].timeout())
     }
 
     pub(super) fn ping_standby(&mut self, standby: usize, now: Nanos) {
@@ -108,6 +92,10 @@ impl Subscriber {
         let Some((_, sent_at)) = contact.pings.awaited.take_if(|(number, _)| *number == pong.number) else {
             return;
         };
+        if contact.role == Role::Candidate && contact.was_standby && contact.asked.is_empty() {
+            self.keep_as_standby(index, now);
+        }
+        let contact = &mut self.contacts[index];
         let (relay, role) = (contact.relay.clone(), contact.role);
         let Some(sent_at) = sent_at else { return self.ping(index, now) };
         contact.measure(now - sent_at);
@@ -118,7 +106,8 @@ impl Subscriber {
             return;
         }
         (self.contacts[index].cookie, self.contacts[index].pings.end) = (pong.cookie, pong.end);
-        if role == Role::Standby && self.search.noticed_at.is_some() {
+        if role == Role::Standby && self.search.noticed_at.or(self.search.began_at).is_some() {
+            self.note_answer(now - sent_at, now);
             return;
         }
 
@@ -173,12 +162,16 @@ impl Subscriber {
         if relay != Some(home) && relay == self.relays.first_choice(home, now) && self.may_drift(now) {
             self.drift_to(index, now);
         } else if relay == self.relays.standby_for(home, now) {
-            self.standby().inspect(|old| self.release(*old, now));
-            (self.contacts[index].role, self.placement.seeks) = (Role::Standby, 0);
-            self.plan_ping(index, RENEWAL, now);
+            self.keep_as_standby(index, now);
         } else {
             self.release(index, now);
         }
+    }
+
+    fn keep_as_standby(&mut self, index: usize, now: Nanos) {
+        self.standby().inspect(|old| self.release(*old, now));
+        (self.contacts[index].role, self.placement.seeks) = (Role::Standby, 0);
+        self.plan_ping(index, RENEWAL, now);
     }
 
     /// Times the next pong to come a little more than [`SLOW`] before home's updates do, where it shows a slow home best.

@@ -91,6 +91,10 @@ impl Findings {
         self.rests.push(Rest { place, until: now + REST.pause(failures, random), failures });
     }
 
+    pub fn rests(&self, place: usize, now: Nanos) -> bool {
+        self.rests.iter().any(|rest| rest.place == place && now < rest.until)
+    }
+
     /// Call when the list has changed.
     pub fn keep_to(&mut self, known: &KnownRelays) {
         self.rests.clear();
@@ -138,10 +142,8 @@ impl Findings {
         home: Option<usize>,
         now: Nanos,
     ) -> impl Iterator<Item = usize> + Clone {
-        let is_out = move |place: usize| {
-            self.rests.iter().any(|rest| rest.place == place && now < rest.until)
-                || known.unlisted().contains(&known.relays()[place])
-        };
+        let is_out =
+            move |place: usize| self.rests(place, now) || known.unlisted().contains(&known.relays()[place]);
         order.iter().map(|place| *place as usize).filter(move |place| Some(*place) == home || !is_out(*place))
     }
 }

@@ -1,0 +1,79 @@
+//! The faults of `workloads/scale.toml`, on its whole list of relays with fewer subscribers at each.
+
+use tickproof_core::Site;
+use tickproof_liar::Mode;
+
+use super::passing::{self, Ways};
+use super::targets::{PAUSE_MS, Row};
+use super::{Bottleneck, Crowd, Setup};
+use crate::World;
+use crate::judge::{Score, Waits, quantile};
+use crate::net::Line;
+
+const SITE_RELAYS: usize = 4;
+const RELAYS: usize = 60 * SITE_RELAYS;
+
+/// Each site is one company's, and the last tenth of them lie.
+fn prepare(world: &mut World) {
+    let relays = world.relays.len();
+    let site = |relay: usize| {
+        let company = format!("company-{}", relay / SITE_RELAYS).parse().ok();
+        (Line::address(relay).to_string(), Site { company, ..Site::default() })
+    };
+    world.options.relays = World::listed(0..relays).with_sites(&(0..relays).map(site).collect());
+    (relays - relays / 10..relays).for_each(|relay| world.conduct(relay).lie = Some(Mode::Any));
+}
+
+/// Each fault behind links that are a quarter used, as 9,300 subscribers use 120,000 packets a second, and on
+/// processors that are half used.
+pub fn rows() -> Vec<Row> {
+    type Fault = fn(&mut Crowd, &mut Score);
+    let faults: [(&str, Fault); 5] = [
+        ("a site loses power", lose_site),
+        ("the leader is lost", |crowd, score| {
+            passing::halt(crowd, PAUSE_MS, 0).score(score, 3000 - PAUSE_MS)
+        }),
+        ("a short cut", |crowd, score| passing::cut(crowd, 5000, Ways::Both).score(score, 5000)),
+        ("two fifths are cut off for a minute", cut_two_fifths),
+        ("every relay restarts", restart_in_turn),
+    ];
+    let row = |(bottleneck, load): (Bottleneck, f64), (name, fault): (&str, Fault)| {
+        let setup =
+            Setup { bottleneck, load, relays: RELAYS, subscribers: 7200, steps: 4, prepare, ..Setup::USUAL };
+        Row::new(format!("at scale, {name}, {bottleneck:?} at {:.0}%", 100.0 * load), setup, fault)
+    };
+    let sizes = [(Bottleneck::Packets, 0.25), (Bottleneck::Rebuilding, 0.5)];
+    sizes.into_iter().flat_map(|size| faults.map(|fault| row(size, fault))).collect()
+}
+
+/// All relays of the first site fall silent together, just as an epoch with `ALIGNED` queries is about to leave.
+pub fn lose_site(crowd: &mut Crowd, score: &mut Score) {
+    let displaced = crowd.served_by(0..SITE_RELAYS);
+    crowd.world.run(20);
+    (0..SITE_RELAYS).for_each(|relay| crowd.world.switch_off(relay));
+    let span = crowd.settled_at..crowd.watch(3000).end;
+    score.within("longest wait p99", quantile(&Waits::of(&crowd.world, span, displaced).longest, 0.99), 600);
+}
+
+fn cut_two_fifths(crowd: &mut Crowd, score: &mut Score) {
+    for access in crowd.world.net.accesses.chunks_mut(5).flat_map(|five| five.iter_mut().take(2)) {
+        (access.cut_up, access.cut_down) = (true, true);
+    }
+    crowd.world.run(60_000);
+    crowd.set_cut(false, false);
+    passing::aftermath(crowd, crowd.settled()).score(score, 10_000);
+}
+
+/// A sixth of the relays at a time drain for 3 s, and are then down for as long.
+pub fn restart_in_turn(crowd: &mut Crowd, score: &mut Score) {
+    let relays = Vec::from_iter(0..crowd.setup.relays);
+    for group in relays.chunks(relays.len().div_ceil(6)) {
+        for act in [World::drain, World::kill, World::restart] {
+            group.iter().for_each(|relay| act(&mut crowd.world, *relay));
+            crowd.world.run(3000);
+        }
+    }
+    let span = crowd.settled_at..crowd.watch(0).end;
+    score.none("stale", crowd.staled(&Vec::from_iter(crowd.settled())));
+    score.few_late("share late", &Waits::of(&crowd.world, span, crowd.settled()));
+}
