@@ -10,7 +10,7 @@ All of that is decided in the trusted crate, so the aim was the fewest rules tha
 | Option | Outcome |
 |---|---|
 | Rewrite the trees | Rejected on paper. A relay would need old trades to reach the next head, and a late subscriber would get other results than a live one |
-| Subtract old versions from sums, and use holes only where a price moved | Modelled, and not built. Its record is smaller, and a bust that moves no price needs no new window. But it takes two mechanisms, and the model's worst mistakes were all between them: a trade could be subtracted in a hole, in two pieces, or from two logs |
+| Subtract old versions from sums, and use holes only where a price moved | Modelled, and not built. Its record is smaller, and a bust that moves no price needs no new window. But it takes two mechanisms, and a trade could then be subtracted twice: in a hole, in two pieces, or from two logs |
 | Make every amended epoch a hole, and prove a disturbed result anew | **Chosen.** Nothing is ever subtracted. The price is that every record carries two bars, and that a query of sums gets a new window too |
 
 **How a disturbed result is proven.** The model had the subscriber ask again. That costs a round trip, and sends every subscriber of the symbol to its relay at once.
