@@ -1,7 +1,7 @@
 //! A request to bust or correct one trade.
 
 use tickproof_core::codec::{Encoded, Malformed, Put, Reader};
-use tickproof_core::{MAX_AMENDMENT_ID_BYTES, MAX_SYMBOL_BYTES, Price, Qty, Seq};
+use tickproof_core::{MAX_AMENDMENT_ID_BYTES, MAX_SYMBOL_BYTES, Price, Qty, Seq, Trade};
 
 use crate::{Invisible, clean_symbol, quoted};
 
@@ -74,6 +74,17 @@ impl Amendment {
         };
         let amendment = Self { seq, symbol: clean_symbol(symbol)?.into(), was, now, id: id.trim().into() };
         amendment.check().map(|()| amendment)
+    }
+
+    /// Busts a trade as a result lists it.
+    pub fn bust(trade: &Trade) -> Self {
+        Self {
+            seq: trade.seq,
+            symbol: (*trade.symbol).into(),
+            was: (trade.price, trade.qty),
+            now: None,
+            id: String::new(),
+        }
     }
 
     /// `bust` or `correct`.

@@ -56,6 +56,17 @@ fn a_workload_with_a_fault_is_run_checked_and_reported() {
 
 #[test]
 #[ignore = "long"]
+fn results_are_checked_against_the_trades_that_a_workload_busts() {
+    let (dir, bust) = (tempfile::tempdir().unwrap(), "[[bust]]\nat = '0s'\ncount = 50\nover = '2s'");
+    let workload =
+        WORKLOAD.replace("FROM trades", "FROM {pick trades amended_trades}").replace(" 8s}", " 60s}");
+    std::fs::write(dir.path().join("small.toml"), workload + bust).unwrap();
+    let args = ["bench", "small.toml", "--subscribers", "40", "--relays", "2", "--json"];
+    checked_report(&tickproof(dir.path(), &args).succeeds().stdout());
+}
+
+#[test]
+#[ignore = "long"]
 fn honest_results_verify_through_bursts_and_prices_that_fall_below_zero() {
     let (calm, _) = WORKLOAD.split_once("[[fault]]").unwrap();
     let bursts = r#"

@@ -49,11 +49,8 @@ impl Basis {
         let mut by_trade = BTreeMap::<_, Vec<_>>::new();
         for (edge, records) in signed.chain([(edge, &self.pending)]) {
             for Record { was, now, id, .. } in records {
-                let (seq, symbol, id) = (was.seq, (*was.symbol).into(), (**id).into());
-                by_trade
-                    .entry(seq)
-                    .or_default()
-                    .push((edge - 1, Amendment { seq, symbol, was: (was.price, was.qty), now: *now, id }));
+                let amendment = Amendment { now: *now, id: (**id).into(), ..Amendment::bust(was) };
+                by_trade.entry(was.seq).or_default().push((edge - 1, amendment));
             }
         }
         Ok(by_trade)

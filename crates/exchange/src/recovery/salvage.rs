@@ -15,7 +15,7 @@ use futures_util::{StreamExt, stream};
 use parking_lot::Mutex;
 use ring::digest::{SHA256, digest};
 use tickproof_core::codec::Encoded;
-use tickproof_core::{Epoch, Feed, Keyring, Trade};
+use tickproof_core::{Amendment, Epoch, Feed, Keyring, Trade};
 use tickproof_disk::{Readers, RealDisk};
 use tickproof_feed::wire::{Signed, unpack};
 use tickproof_feed::{MAX_DATA_BYTES, Visit};
@@ -173,15 +173,16 @@ fn write(dir: &Path, path: &Path, bytes: &[u8]) -> std::io::Result<()> {
     tickproof_disk::replace(&RealDisk, path, bytes, Readers::All).map(drop)
 }
 
-/// The trades in the contents of a [`Salvaged`] file, once their signatures are checked.
-pub fn salvaged_trades(feed: &Feed, contents: &[u8]) -> Result<Vec<Trade>> {
+/// The trades and the amendments in the contents of a [`Salvaged`] file, once their signatures are checked.
+pub fn salvaged_trades(feed: &Feed, contents: &[u8]) -> Result<(Vec<Trade>, Vec<Amendment>)> {
     let epochs: Vec<Bytes> =
         unwrap(&feed.id.0, contents)?.context("it is damaged, or another kind of file")?;
-    let (mut keyring, mut trades) = (Keyring::new(*feed, 0), Vec::new());
+    let (mut keyring, mut trades, mut amendments) = (Keyring::new(*feed, 0), Vec::new(), Vec::new());
     for epoch in epochs {
         let epoch = SignedEpoch::from_bytes(&epoch)?;
         epoch.check(&mut keyring)?;
         trades.extend(epoch.body.trades(feed, epoch.epoch()));
+        amendments.extend(epoch.body.amendments());
     }
-    Ok(trades)
+    Ok((trades, amendments))
 }

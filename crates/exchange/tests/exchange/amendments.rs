@@ -18,14 +18,14 @@ fn change(seq: u64, was: i64, now: i64) -> Amendment {
     Amendment { seq: Seq(seq), symbol, was: (Price(was), Qty(1)), now, id: String::new() }
 }
 
-fn bust(seq: u64) -> Amendment {
+pub fn bust(seq: u64) -> Amendment {
     change(seq, seq as i64, 0)
 }
 
 type Running = JoinHandle<Result<Vec<AmendAck>, AmendError>>;
 
 impl Cluster {
-    fn amender(&self, name: &str) -> PublisherFile {
+    pub fn amender(&self, name: &str) -> PublisherFile {
         let path = self.dir.path().join(name).with_extension("toml");
         self.runtime.block_on(self.operator().add_amender(name, &path)).unwrap();
         PublisherFile::load(&path).unwrap()
@@ -39,7 +39,7 @@ impl Cluster {
         })
     }
 
-    fn amend(&self, file: &PublisherFile, rows: &[Amendment]) -> Result<Vec<AmendAck>, String> {
+    pub fn amend(&self, file: &PublisherFile, rows: &[Amendment]) -> Result<Vec<AmendAck>, String> {
         self.outcome(self.start_amending(file, rows))
     }
 

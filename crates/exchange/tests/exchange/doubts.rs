@@ -23,6 +23,7 @@ use tickproof_publisher::link::connect_tcp;
 use tickproof_publisher::tls::{self, Caller, Identity};
 use tokio::io::AsyncReadExt;
 
+use crate::amendments::bust;
 use crate::cluster::{Cluster, QUIET, copy_folder, eventually, fresh_addresses};
 use crate::relay::stuck_relay;
 
@@ -944,11 +945,18 @@ fn no_member_takes_them_if_their_key_was_retired_since() {
     salvage_from_within_a_gap(Trouble::RetiredKey);
 }
 
+#[test]
+#[ignore = "long"]
+fn a_bust_is_salvaged_with_the_trades_of_its_page() {
+    salvage_from_within_a_gap(Trouble::Bust);
+}
+
 #[derive(PartialEq)]
 enum Trouble {
     None,
     Chained,
     RetiredKey,
+    Bust,
 }
 
 /// Five trades have only the signature of the backup's key for their proof. They must reach `salvage/`, and no member.
@@ -962,6 +970,8 @@ fn salvage_from_within_a_gap(trouble: Trouble) {
     let (cluster, mut stream) = (&scene.cluster, scene.cluster.stream("after"));
     cluster.wait_for_compaction();
     let page = stream.publish(5).epoch / PAGE_EPOCHS;
+    let busted =
+        (trouble == Trouble::Bust).then(|| cluster.amend(&cluster.amender("control"), &[bust(2)]).unwrap());
     let feed = cluster.feed_file().feed;
     let early = follow(cluster, &stopped, &stopped, Retention::FOR_EVER);
     let end = eventually("it has them in a file", || {
@@ -1002,9 +1012,18 @@ fn salvage_from_within_a_gap(trouble: Trouble) {
     scene.restore(&ALL);
     let salvaged = scene.cluster.recovered().unwrap().salvaged;
     let file = salvaged.iter().find(|file| file.page == page).expect("the trades are given up");
-    let trades =
-        tickproof_exchange::salvaged_trades(&feed, &std::fs::read(&file.path).unwrap()).unwrap().into_iter();
+    let trades = tickproof_exchange::salvaged_trades(&feed, &std::fs::read(&file.path).unwrap())
+        .unwrap()
+        .0
+        .into_iter();
     assert!(trades.map(|trade| trade.seq.0).eq(6..=10) && file.relays.contains(&stopped));
+    for ack in busted.into_iter().flatten() {
+        let file =
+            salvaged.iter().find(|file| file.page == ack.epoch / PAGE_EPOCHS).expect("the bust is given up");
+        let (_, amendments) =
+            tickproof_exchange::salvaged_trades(&feed, &std::fs::read(&file.path).unwrap()).unwrap();
+        assert_eq!(amendments[0].was.seq.0, 2);
+    }
     let has_them =
         |id: &NodeId| scene.cluster.history(*id).contains_key(&FileId { kind: Kind::Trades, page });
     assert_eq!(ALL.into_iter().filter(has_them).count(), 0, "a signature alone vouches for history");

@@ -141,8 +141,18 @@ impl Judge<'_> {
     ///
     /// The oracle does not say whose result was bad, so one is enough for nobody here to count as held.
     pub fn check(&self, ledger: &Ledger, visits: &[Visit], tally: &mut Tally) -> Result<()> {
+        self.check_by(&Oracle::new(&self.run.feed.feed), ledger, visits, tally)
+    }
+
+    /// The same by an oracle that knows the run's amendments.
+    pub fn check_by(
+        &self,
+        oracle: &Oracle,
+        ledger: &Ledger,
+        visits: &[Visit],
+        tally: &mut Tally,
+    ) -> Result<()> {
         let feed = &self.run.feed.feed;
-        let oracle = Oracle::new(feed);
         ledger.replay(&self.run.market()?, feed, |_, trades| oracle.record(trades.iter().copied()));
         let tracks = visits.iter().flat_map(|visit| &visit.tracks);
         let deliveries: Vec<_> =

@@ -15,7 +15,7 @@ use super::meter::{self, Metered};
 use super::other_build::{self, Load};
 use super::report::{Measured, Report};
 use super::run::{Clock, MS, Run, SECOND};
-use super::{disk, faults, history, publish, surroundings};
+use super::{busts, disk, faults, history, publish, surroundings};
 use crate::cluster::{Cluster, Spec};
 use crate::line::{self, Line};
 use crate::market::{Market, MarketSpec};
@@ -88,7 +88,9 @@ pub fn run(
     progress(&format!("writing {:?} of history and starting the cluster", workload.history));
     let (own_program, clock, ramp_ns) =
         (spec.program.clone(), Clock::start(), audience.ramp.as_nanos() as u64);
+    let mut busted = Vec::new();
     let (cluster, mut ledger, run, load) = if let Some(program) = nodes {
+        ensure!(workload.bust.is_empty(), "a workload with [[bust]] cannot run with --nodes");
         spec.program = program;
         let cluster = other_build::start(&spec)?;
         // As in any other run, the first subscriber to connect finds the whole history.
@@ -101,6 +103,7 @@ pub fn run(
     } else {
         let (cluster, ledger) = start(&workload, &spec)?;
         await_history(&cluster.feed_file())?;
+        busted = busts::choose(&workload.bust, &calm_market(&workload)?, &cluster.feed_file().feed, &ledger)?;
         let run = Run::new(workload, cluster.feed_file(), clock.now_ns() + ramp_ns)?;
         (cluster, ledger, run, None)
     };
@@ -121,7 +124,7 @@ pub fn run(
         line,
         subscribers: crowd.subscribers,
     };
-    let (visits, published, hits, usages, busy, syncs, seconds) = thread::scope(|scope| {
+    let (visits, published, hits, usages, busy, syncs, seconds, oracle) = thread::scope(|scope| {
         let published = scope.spawn(|| match load {
             Some(load) => load.finish(&run),
             None => publish::publish(
@@ -131,6 +134,7 @@ pub fn run(
                 0,
             ),
         });
+        let oracle = scope.spawn(|| busts::make(&run, &spec.dir, &busted));
         let hits = scope.spawn(|| injector.inject());
         let seconds = scope.spawn(|| surroundings::watch(run.span(), line, line.map(Line::far_counters)));
         let usages = scope.spawn(|| meter::measure(run.span(), processes, |_| {}));
@@ -144,6 +148,7 @@ pub fn run(
             joined(busy),
             joined(syncs),
             joined(seconds),
+            joined(oracle),
         )
     });
     let died: Vec<_> =
@@ -157,7 +162,7 @@ pub fn run(
     ledger.append(live);
     let judge = Judge { run: &run, crowd: &crowd, round_trip: None, hits: &hits, clock_error_ns: 0 };
     let mut tally = judge.tally(&visits);
-    judge.check(&ledger, &visits, &mut tally)?;
+    judge.check_by(&oracle?, &ledger, &visits, &mut tally)?;
     let measured =
         Measured { published, usages, surroundings: seconds?, disk: Some(syncs?), busy_cores: busy? };
     let mut report = Report::new(&run, &tally, &measured);
@@ -176,10 +181,13 @@ pub fn run(
     Ok(Outcome { run, visits, report })
 }
 
+/// The market of the history. The bursts come after the start, which is not known yet.
+fn calm_market(workload: &Workload) -> Result<Market> {
+    Market::new(&MarketSpec { burst: Vec::new(), ..workload.market.clone() }, workload.seed)
+}
+
 fn start(workload: &Workload, spec: &Spec) -> Result<(Cluster, Ledger)> {
-    // The bursts come after the start, which is not known yet.
-    let calm = MarketSpec { burst: Vec::new(), ..workload.market.clone() };
-    let (market, mut ledger) = (Market::new(&calm, workload.seed)?, Ledger::default());
+    let (market, mut ledger) = (calm_market(workload)?, Ledger::default());
     let cluster = Cluster::start_with(spec, |dir, mut topology| {
         topology.genesis_ns = Some(history::genesis_ns(workload.history, spec.epoch_ms * MS));
         tickproof_exchange::init_with_history(dir, &topology, |feed, forest, signer| {

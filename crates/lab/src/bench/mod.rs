@@ -6,6 +6,7 @@
 
 pub mod agenda;
 mod audit;
+mod busts;
 pub(crate) mod counters;
 mod disk;
 pub mod faults;

@@ -1,5 +1,6 @@
 //! Workload files: a market, the subscribers who watch it and the faults that hit them.
 
+mod bust;
 mod fault;
 mod goals;
 mod group;
@@ -17,6 +18,7 @@ use tickproof_core::proof::plan::Plan;
 use tickproof_core::{Feed, Query};
 
 use crate::market::{Market, MarketSpec, Random};
+pub use bust::Bust;
 pub use fault::{Action, Fault, Target};
 pub use goals::{FaultGoals, Goals};
 pub use group::{Group, Interest, Transport, Transports, Wave};
@@ -62,6 +64,9 @@ pub struct Workload {
     /// The shares of them that join during the run.
     #[serde(default)]
     pub arrival: Vec<Wave>,
+    /// The trades that are busted.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub bust: Vec<Bust>,
     /// What goes wrong.
     #[serde(default)]
     pub fault: Vec<Fault>,
@@ -115,6 +120,7 @@ impl Workload {
         }
         group::check_habits(self.transport.as_ref(), self.round_trip, self.loss_percent, self.age)?;
         self.arrival.iter().try_for_each(Wave::check).context("in [[arrival]]")?;
+        self.bust.iter().try_for_each(|bust| bust.check(self)).context("in [[bust]]")?;
         let arriving: f64 = self.arrival.iter().map(|wave| wave.share).sum();
         ensure!(arriving < 1.001, "the shares of [[arrival]] add up to {arriving}, which is over 1");
         self.check_faults()

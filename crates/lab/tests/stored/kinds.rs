@@ -87,16 +87,9 @@ async fn an_old_feed_s_trades_can_be_amended_once_that_is_enabled_and_then_for_g
     let (file, mut running) = (PublisherFile::load(&path).unwrap(), running);
     let view = running.view_of(Epoch(0)).await;
     let epoch = view.epoch_of(Seq(1)).unwrap().unwrap();
-    let busts =
-        Vec::from_iter(view.epoch(epoch).unwrap().body.trades(view.feed(), epoch).into_iter().map(|it| {
-            Amendment {
-                seq: it.seq,
-                symbol: it.symbol.to_string(),
-                was: (it.price, it.qty),
-                now: None,
-                id: String::new(),
-            }
-        }));
+    let busts = Vec::from_iter(
+        view.epoch(epoch).unwrap().body.trades(view.feed(), epoch).iter().map(Amendment::bust),
+    );
     let refusal = amend(&file, &busts).await.unwrap_err().to_string();
     assert!(refusal.starts_with("row 2: trade 2 has a symbol that would pass for a kind"), "{refusal}");
     let signed = amend(&file, &busts[..1]).await.unwrap()[0].epoch;

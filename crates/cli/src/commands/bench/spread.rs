@@ -167,6 +167,7 @@ impl RunArgs {
             fault.region = fault.region.or(self.leader_region);
         }
         workload.check().map_err(bad_input)?;
+        ensure!(workload.bust.is_empty(), bad_input("a workload with [[bust]] runs only on one machine"));
         let read = || anyhow::Ok(fs::read_to_string(&self.feed)?.parse::<FeedFile>()?);
         let feed =
             read().with_context(|| format!("cannot read {}", self.feed.display())).map_err(bad_input)?;
