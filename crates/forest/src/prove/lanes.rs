@@ -3,6 +3,7 @@
 use std::ops::Range;
 
 use smallvec::SmallVec;
+use tickproof_core::Price;
 use tickproof_core::codec::{Encoded, Put};
 use tickproof_core::kind::{Naming, market_of};
 use tickproof_core::proof::bars::COLUMNS;
@@ -10,7 +11,7 @@ use tickproof_core::proof::lane::{AMENDED, NAMED, Prices, SAME, WALKED};
 use tickproof_core::proof::pass::{Pass, Use};
 use tickproof_core::proof::plan::{Plan, Scope};
 use tickproof_core::proof::totals::{Depth, Totals};
-use tickproof_core::query::Overlap;
+use tickproof_core::query::{MAX_NAMED_LANES, Overlap};
 
 use super::amendments::put_closed;
 use super::steps::Stride;
@@ -26,10 +27,10 @@ use crate::{Unproven, View};
 /// A lane to open, and whether the query wants its trades or only the absence that it proves.
 pub(super) type Opened = (u32, bool);
 
-/// Which lanes cover a query's named symbols, or else its markets. That changes only when the feed gains a symbol.
+/// Which lanes cover a query's named symbols or its prefix, or else its markets. That changes only when the feed gains a symbol.
 #[derive(Clone, Debug, Default)]
 pub(super) struct Lanes {
-    /// How many lanes the feed had when these were looked up.
+    /// How many lanes the feed had when these were looked up, or 0 if they are not to be used.
     resolved_at: u32,
     /// In the order of names.
     opened: SmallVec<[Opened; 2]>,
@@ -45,6 +46,7 @@ impl Lanes {
             |lane: u32, name: &str| (lane as usize) < state.lanes() && **state.names.get(lane) == *name;
         let scope = if plan.symbols.is_some() { Scope::Named(symbols) } else { Scope::Market(symbols) };
         let (guesses, mut naming) = (std::mem::take(&mut self.opened), Naming::default());
+        let mut matches = 0;
         for kind in symbols.chunk_by(|one, other| market_of(one) == market_of(other)) {
             let market = Some(market_of(&kind[0])).filter(|market| !market.is_empty() && !naming.has_kinds);
             for name in market.into_iter().chain(kind.iter().map(|name| &**name)) {
@@ -55,10 +57,35 @@ impl Lanes {
                 naming.has_kinds |= state.names.of_leaf(lane).is_fenced;
                 self.opened.push((lane, is_own(lane, name) && scope.wants(name, naming)));
             }
+            if plan.is_prefix {
+                let lanes =
+                    state.names.with_prefix(&kind[0]).take(MAX_NAMED_LANES + 1).inspect(|_| matches += 1);
+                let is_wanted = scope.wants(&kind[0], naming);
+                self.opened.extend(lanes.map(|lane| (lane, is_wanted)));
+            }
         }
         // A symbol comes before the absent ones that its lane also covers, so it is the one that stays.
         self.opened.dedup_by_key(|(lane, _)| *lane);
-        self.resolved_at = state.lanes() as u32;
+        self.resolved_at = if matches > MAX_NAMED_LANES { 0 } else { state.lanes() as u32 };
+    }
+
+    /// Call after [`Self::resolve`].
+    pub fn check_count(&self) -> Result<(), Unproven> {
+        if self.resolved_at == 0 { Err(Unproven::TooManyLanes) } else { Ok(()) }
+    }
+
+    /// About how many lanes the query names, if it names any. A prefix that has not been looked up counts as the most.
+    #[inline]
+    pub fn named_count(&self, state: &State, plan: &Plan) -> Option<usize> {
+        match (plan.is_prefix, self.opened.len()) {
+            (true, 0) => Some(state.lanes().min(MAX_NAMED_LANES)),
+            (true, opened) => Some(opened),
+            (false, _) => plan.symbols.as_ref().map(|symbols| symbols.len()),
+        }
+    }
+
+    pub fn len(&self) -> usize {
+        self.opened.len()
     }
 
     /// The same as guesses, which the next [`Self::resolve`] checks.
@@ -82,9 +109,10 @@ impl Lanes {
         (plan.symbols.is_some() && self.resolved_at == state.lanes() as u32).then_some(&self.opened)
     }
 
+    /// Those of the named symbols, or else of the markets, as they were last looked up.
     #[inline]
-    pub fn fetch(&self) {
-        fetch(&self.opened[..]);
+    pub fn known(&self) -> &[Opened] {
+        &self.opened
     }
 
     pub fn count(&self, state: &State, scope: Scope<'_>) -> usize {
@@ -187,11 +215,23 @@ pub(super) fn put_held_totals(leaf: &Leaf, old: &Leaf, out: &mut Vec<u8>) {
     }
 }
 
-/// Writes all of one that is followed by its `links`.
-pub(super) fn put_held_links(leaf: &Leaf, old: &Leaf, links: &[Prices], out: &mut Vec<u8>) {
-    if put_held(leaf, old, false, out) {
-        put_links(leaf, old, links, out);
-    }
+/// The first links of a step, in the form in which they are sent, and the last price that they leave.
+pub(super) struct WrittenLinks<'a> {
+    pub count: usize,
+    pub bytes: &'a [u8],
+    pub close: Price,
+}
+
+/// Writes all of a held lane that is followed by its links, and returns how many bytes those take.
+#[inline]
+pub(super) fn put_held_links(
+    leaf: &Leaf,
+    old: &Leaf,
+    first: WrittenLinks<'_>,
+    later: impl ExactSizeIterator<Item = Prices>,
+    out: &mut Vec<u8>,
+) -> usize {
+    if put_held(leaf, old, false, out) { put_links(leaf, first, later, out) } else { 0 }
 }
 
 /// Whether the walk's bars may be taken as one.
@@ -222,13 +262,18 @@ fn follow(walk: &mut Walk<'_>, leaf: &Leaf, old: Option<&Leaf>) -> bool {
         }
         links.push(prices);
     }
-    put_links(leaf, old, &links, walk.out);
+    put_links(
+        leaf,
+        WrittenLinks { count: 0, bytes: &[], close: old.totals.close },
+        links.iter().copied(),
+        walk.out,
+    );
     true
 }
 
 /// Fetches the links that some remembered `epochs` added to a lane's chain of prices, on its way from `old` to `leaf`.
 #[inline]
-pub(super) fn links_of<'a>(
+fn links_of<'a>(
     view: &'a View,
     leaf: &Leaf,
     old: &Leaf,
@@ -238,15 +283,24 @@ pub(super) fn links_of<'a>(
     epochs.filter_map(|epoch| view.moments.at(epoch + 1)?.link(leaf.lane)).inspect(|link| fetch(*link))
 }
 
-fn put_links(leaf: &Leaf, old: &Leaf, links: &[Prices], out: &mut Vec<u8>) {
-    let (scale, mut last) = (leaf.totals.scale, old.totals.close);
+fn put_links(
+    leaf: &Leaf,
+    WrittenLinks { count, bytes, mut close }: WrittenLinks<'_>,
+    later: impl ExactSizeIterator<Item = Prices>,
+    out: &mut Vec<u8>,
+) -> usize {
+    let (scale, count) = (leaf.totals.scale, count + later.len());
     let tick = i64::try_from(leaf.tick).ok().filter(|tick| *tick > 0).unwrap_or(scale.price_unit());
-    out.put_varint(links.len() as u64);
-    if !links.is_empty() {
+    out.put_varint(count as u64);
+    if count > 0 {
         out.put_signed(tick / scale.price_unit());
     }
-    for prices in links {
-        put_prices(prices, std::mem::replace(&mut last, prices.close), tick, scale.qty_unit(), out);
+    let start = out.len();
+    out.extend_from_slice(bytes);
+    for prices in later {
+        put_prices(&prices, std::mem::replace(&mut close, prices.close), tick, scale.qty_unit(), out);
     }
+    let link_bytes = out.len() - start;
     leaf.tree.encode(out);
+    link_bytes
 }

@@ -3,16 +3,17 @@
 mod ahead;
 mod amendments;
 mod bundle;
-mod cohorts;
 mod cut;
 mod flat;
 mod held;
 mod lanes;
 mod market;
 mod once;
+mod passed;
 mod quiet;
 mod runs;
 mod segment;
+mod single;
 mod steps;
 mod stream;
 mod table;
@@ -232,6 +233,7 @@ impl Prover {
             (*schedule, *known)
         };
         lanes.resolve(&view.state, plan);
+        lanes.check_count()?;
         let (pass, start, places) =
             (Pass::entering(plan, own, from, to), self.proofs.len(), self.places.len());
         let (count, is_held) =

@@ -13,7 +13,7 @@ pub mod faults;
 pub mod goals;
 mod history;
 mod inject;
-mod judge;
+pub(crate) mod judge;
 mod ledger;
 pub mod limits;
 pub mod local;

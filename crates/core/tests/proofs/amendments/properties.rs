@@ -3,14 +3,14 @@
 use std::sync::Arc;
 
 use rand::prelude::*;
-use tickproof_core::Epoch;
+use tickproof_core::{Epoch, Query};
 use tickproof_forest::{Packing, Prover, Room};
 
 use super::receipt;
 use crate::bundles::{serve_at_random, share_equal_streams};
 use crate::properties::{Seed, reopen_and_restore};
 use crate::world::{World, bundle, offer_bundle, take_bundles};
-use crate::{ladders, random};
+use crate::{computed, ladders, prefixes, random};
 
 fn for_amended(count: u64, mut test: impl FnMut(&mut StdRng, &World, &[String])) {
     for seed in random::seeds(count).map(Seed) {
@@ -23,7 +23,12 @@ fn for_amended(count: u64, mut test: impl FnMut(&mut StdRng, &World, &[String]))
         };
         let (amends, stints) =
             (random::amendments(rng, &trades, 1..epochs), random::stints(rng, 0..seed.0 % 2 * 9));
-        let queries = Vec::from_iter((0..30).map(|_| random::query_of_amendments(rng, &trades, epochs)));
+        let mut queries = Vec::from_iter((0..30).map(|_| random::query_of_amendments(rng, &trades, epochs)));
+        let computed = [computed::query, prefixes::query]
+            .repeat(5)
+            .into_iter()
+            .map(|draw| draw(rng, &trades, epochs).replace("FROM trades", "FROM amended_trades"));
+        queries.extend(computed.filter(|query| !query.contains("last") && !query.contains("prev_close")));
         let stints = &stints[..stints.len().min(1)];
         test(
             rng,
@@ -181,4 +186,31 @@ fn trades_from_before_an_upgrade_can_be_amended() {
             serve_at_random(rng, &mut clients, 96);
         }
     }
+}
+
+#[test]
+fn each_part_of_an_interval_is_exact_as_of_its_own_end_or_of_one_later_time() {
+    for_amended(6, |rng, world, queries| {
+        for query in queries.iter().filter(|query| query.contains("amended_trades")) {
+            let (step, parts) = (*[1, 7, 32, 40].choose(rng).unwrap(), rng.random_range(2..=3));
+            let end = rng.random_range(step * parts..=world.last());
+            let as_of = rng.random_range(end..=world.last());
+            let [start_ns, end_ns, as_of_ns] =
+                [end - step * parts, end, as_of].map(|it| world.feed.start_ns(Epoch(it)));
+            let time = jiff::Timestamp::from_nanosecond(as_of_ns.into()).unwrap();
+            let what = &query[..query.rfind(" WINDOW").or(query.rfind(" SINCE")).unwrap()];
+            for rest in [String::new(), format!("AS OF '{time}'")] {
+                let text =
+                    Query::over(&format!("{what} EVERY {step}00ms {rest}"), start_ns, end_ns).unwrap().text;
+                let mut client = world.subscribe(&text, end - step * (parts - 1) - 1);
+                while client.answers.len() < parts as usize {
+                    let cut = (client.subscription.cursor().known.0 + rng.random_range(1..70)).min(end);
+                    client.fail_over();
+                    let head = rng.random_range(as_of - 1..=world.last());
+                    assert!(client.take_one(&world.views[head as usize], Some(Epoch(cut))), "{text}");
+                }
+                world.oracle.assert_exact(&text, &client.answers);
+            }
+        }
+    });
 }
