@@ -48,7 +48,8 @@ a query for odd lots of `A` counted its trades, and the whole market's trades sh
 | Put a fence in those leaves too | Not built. It changes the heads of feeds with kinds, and earlier clients could not prove some symbols absent |
 | Read every name as a symbol until the proof shows one fence | Chosen. A proof opens a kind's market lane before it counts or skips that kind. Nothing that is hashed changes |
 
-The price is one more lane in each update of a query that names symbols of another kind, or that walks every lane of a feed with kinds. The bytes below were measured before this change.
+The price is one more lane in each update of a query that names symbols of another kind, or that walks every lane of a feed with kinds.
+Such an update also rests on the head, and no longer on a signed node. In the market below, one symbol's `vwap` takes 860 B for odd lots and 992 B for both kinds. The table's figures are from before this change.
 
 ## What it costs
 

@@ -188,7 +188,8 @@ fn symbols_that_read_as_lanes_of_kinds_are_regular_in_every_shape_of_query() {
     };
     let query = |rng: &mut StdRng, trades: &[Trade], epochs| {
         let named = |trade: &Trade| Trade { symbol: "S1".into(), ..trade.clone() };
-        random::query_of_kinds(rng, &Vec::from_iter(trades.iter().map(named)), epochs)
+        let draw = *[random::query_of_kinds, crate::prefixes::query].choose(rng).unwrap();
+        draw(rng, &Vec::from_iter(trades.iter().map(named)), epochs)
     };
     for_drawn(8, market, query, |rng, world, queries| {
         for query in queries {

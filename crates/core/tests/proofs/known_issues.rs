@@ -44,3 +44,15 @@ fn a_feed_of_the_first_release_gives_every_symbols_last_price() {
         .follow(FIRST)
         .assert_exact();
 }
+
+#[test]
+#[should_panic(expected = "it pays for its market")]
+fn a_symbols_odd_lots_take_about_the_bytes_of_its_regular_trades() {
+    let world = World::new(&kinds::history(), EPOCHS);
+    let [regular, odd] = ["regular", "odd"].map(|kind| {
+        let query = format!("SELECT vwap FROM trades WHERE symbol = 'B' AND kind = '{kind}' WINDOW 1s");
+        let mut clients = [world.subscribe(&query, FIRST)];
+        world.views.iter().map(|view| take_bundles(view, &mut clients, usize::MAX)).sum::<usize>()
+    });
+    assert!(odd <= regular + regular / 10, "it pays for its market: {odd} B for {regular} B");
+}

@@ -11,7 +11,7 @@ use crate::properties::{cut_at_random, for_drawn};
 use crate::random;
 use crate::world::{World, take_bundles, update};
 
-fn query(rng: &mut StdRng, trades: &[Trade], epochs: u64) -> String {
+pub fn query(rng: &mut StdRng, trades: &[Trade], epochs: u64) -> String {
     let draw = *[random::query, random::query_of_kinds, random::query_of_sessions].choose(rng).unwrap();
     let mut text = draw(rng, trades, epochs);
     if (text.contains("symbol =") || text.contains("symbol IN")) && rng.random_bool(0.9) {
