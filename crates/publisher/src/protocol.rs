@@ -232,8 +232,8 @@ pub enum Reply {
     Listed(Listed),
     /// This node leads, and wants the amendments: one message that has them encoded one after another.
     SendAmendments,
-    /// Some of them are signed, and the rest wait for another page.
-    PartlyAmended,
+    /// The leader has read more of their trades, or signed more of them, so the publisher's patience starts anew.
+    Advanced,
     /// Ends the answer to [`Greeting::amending`].
     Amended(Result<Vec<AmendAck>, Unmatched>),
 }

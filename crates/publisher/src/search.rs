@@ -153,7 +153,7 @@ async fn call(
                 link.incoming.allow(MAX_AMENDMENTS_BYTES);
                 link.outgoing.send(amendments).await?;
             }
-            Reply::PartlyAmended => drop(report.send(Progress::Advanced).await),
+            Reply::Advanced => drop(report.send(Progress::Advanced).await),
             Reply::Acks(_) => {}
             Reply::Listed(stream) => listed.push(stream),
             reply => return Ok(Answer { address: address.into(), handshake, link, reply, listed }),

@@ -6,17 +6,20 @@
 mod round;
 mod verdicts;
 
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use tickproof_core::codec::{Encoded, Reader};
 use tickproof_core::{Amendment as Record, Epoch};
+use tickproof_forest::Unavailable;
 use tickproof_publisher::link::{Link, Outgoing};
 use tickproof_publisher::protocol::{Amending, MAX_AMENDMENTS_BYTES, Reply};
 use tickproof_publisher::{AmendAck, Amendment, MAX_AMENDMENTS, Unmatched};
+use tokio::sync::{OwnedMutexGuard, watch};
 use tokio::task::spawn_blocking;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use self::round::{Basis, Round};
 use crate::command::{Command, Outcome};
@@ -26,6 +29,8 @@ use crate::shared::Shared;
 
 const READING: &str = "it leads, and is comparing the amendments with the trades";
 const SIGNING: &str = "it leads, and signs amendments when the open page ends";
+
+const REPORT_EVERY: Duration = Duration::from_millis(500);
 
 /// The pause before a history file that is being fetched is tried again.
 const MENDING_TIME: Duration = Duration::from_millis(500);
@@ -68,16 +73,11 @@ async fn settle(
     rows: Arc<[Amendment]>,
     outgoing: &mut Outgoing,
 ) -> Result<Result<Vec<AmendAck>, Unmatched>, End> {
-    let mut are_repeats = vec![true; rows.len()];
+    let (mut are_repeats, mut most_read) = (vec![true; rows.len()], 0);
     loop {
         // 1. Judge the rows by the signed history and the open page's amendments, and make a record of each new one.
         //    Requests take turns, only so that a long one is not made to start again and again.
-        let judging = async {
-            let (turn, basis, rows) =
-                (shared.amending.clone().lock_owned().await, Basis::of(shared).await?, rows.clone());
-            spawn_blocking(move || (Round::judge(&basis, &rows), basis, turn)).await.ok()
-        };
-        let (round, basis, turn) = keep_told(outgoing, READING, judging).await?.ok_or(End::Dropped)?;
+        let (round, basis, turn) = judge(shared, rows.clone(), &mut most_read, outgoing).await?;
         let Round { acks, new, unmatched, mut records } = match round {
             Ok(round) => round,
             Err(missing) => {
@@ -118,6 +118,31 @@ async fn settle(
     }
 }
 
+/// Reading many epochs can take minutes, so the publisher is told whenever more are read than the `most_read` before.
+async fn judge(
+    shared: &Shared,
+    rows: Arc<[Amendment]>,
+    most_read: &mut usize,
+    outgoing: &mut Outgoing,
+) -> Result<(Result<Round, Unavailable>, Basis, OwnedMutexGuard<()>), End> {
+    let (count, epochs_read) = watch::channel(0);
+    let mut judging = pin!(async {
+        let (turn, basis) = (shared.amending.clone().lock_owned().await, Basis::of(shared).await?);
+        let on_epoch = move || count.send_modify(|count| *count += 1);
+        spawn_blocking(move || (Round::judge(&basis, &rows, on_epoch), basis, turn)).await.ok()
+    });
+    loop {
+        if let Ok(judged) = keep_told(outgoing, READING, timeout(REPORT_EVERY, &mut judging)).await? {
+            return judged.ok_or(End::Dropped);
+        }
+        let read = *epochs_read.borrow();
+        if read > *most_read {
+            *most_read = read;
+            outgoing.send(&Reply::Advanced).await?;
+        }
+    }
+}
+
 /// Commits records in order, as many in each page as fit. False if another amendment has come since `version`.
 async fn commit(
     shared: &Shared,
@@ -146,6 +171,6 @@ async fn commit(
             return Ok(true);
         }
         keep_told(outgoing, SIGNING, shared.outlet.until_announced(Epoch(page_end(open).0 - 1))).await?;
-        outgoing.send(&Reply::PartlyAmended).await?;
+        outgoing.send(&Reply::Advanced).await?;
     }
 }

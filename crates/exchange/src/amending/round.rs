@@ -74,8 +74,8 @@ pub(super) struct Round {
 }
 
 impl Round {
-    /// Reads each epoch that has a trade to amend, once.
-    pub(super) fn judge(basis: &Basis, rows: &[Amendment]) -> Result<Self, Unavailable> {
+    /// Reads each epoch that has a trade to amend, once, and then calls `on_epoch`.
+    pub(super) fn judge(basis: &Basis, rows: &[Amendment], on_epoch: impl Fn()) -> Result<Self, Unavailable> {
         let mut by_trade = BTreeMap::<_, Vec<_>>::new();
         rows.iter().enumerate().for_each(|(index, row)| by_trade.entry(row.seq).or_default().push(index));
         let first = by_trade.range(Seq(1)..).next().map_or(Seq(u64::MAX), |(seq, _)| *seq);
@@ -91,6 +91,7 @@ impl Round {
                         Ok(epoch) => opened = Some(epoch),
                         Err(reason) => return Ok(Err(reason)),
                     }
+                    on_epoch();
                 }
                 let trade = opened.as_ref().and_then(|opened| opened.restater.reported(seq));
                 let trade = trade.expect("sequence numbers have no gaps");
