@@ -28,7 +28,7 @@ impl Consensus {
             Message::Standing(boot) => {
                 let (position, has_proof) = {
                     let mut keeper = self.keeper.lock();
-                    (keeper.hand_back(from, boot, self.log.admissions()), keeper.has_proof(from))
+                    (keeper.hand_back(from, boot, &self.log.admissions()), keeper.has_proof(from))
                 };
                 // Read first, so that it never speaks for a log from before the doubt ended.
                 let is_in_doubt = Some(doubt.is_own());
@@ -40,7 +40,7 @@ impl Consensus {
             }
             Message::Ticket(members) => {
                 // Counted first, so that a membership that comes meanwhile voids the ticket.
-                let ticket = self.keeper.lock().ticket(from, self.log.admissions());
+                let ticket = self.keeper.lock().ticket(from, &self.log.admissions());
                 let logged = self.log.membership().as_ref().map(Members::from);
                 let own = logged.unwrap_or_else(|| self.snapshots.meta().last_membership.membership().into());
                 ensure!(

@@ -9,6 +9,7 @@
 use std::collections::BTreeMap;
 
 use super::messages::{Position, Ticket};
+use super::types::LogId;
 use crate::member::NodeId;
 
 pub(super) struct Keeper {
@@ -26,13 +27,25 @@ struct Kept {
     has_proof: bool,
 }
 
+impl Kept {
+    /// Whether the stopped run's log surely held this entry, which is then older than any later run.
+    fn had_logged(&self, entry: Option<LogId>) -> bool {
+        let both = entry.zip(self.position.floor.last);
+        both.is_some_and(|(entry, last)| entry.leader_id == last.leader_id && entry.index <= last.index)
+    }
+}
+
 impl Keeper {
     pub(super) fn new(boot: u64) -> Self {
         Self { boot, surveys: BTreeMap::new(), kept: BTreeMap::new() }
     }
 
-    pub(super) fn ticket(&self, node: NodeId, admissions: u64) -> Ticket {
-        Ticket { boot: self.boot, surveys: self.surveys.get(&node).copied().unwrap_or(0), admissions }
+    pub(super) fn ticket(&self, node: NodeId, admissions: &[Option<LogId>]) -> Ticket {
+        Ticket {
+            boot: self.boot,
+            surveys: self.surveys.get(&node).copied().unwrap_or(0),
+            admissions: admissions.len() as u64,
+        }
     }
 
     /// The request may come late, after the node's next run has begun. Its ticket then shows that.
@@ -46,12 +59,21 @@ impl Keeper {
 
     /// Notes that run `boot` of `node` is surveying, and gives it its position if that still holds. A run that does not
     /// say which it is gets it once.
-    pub(super) fn hand_back(&mut self, node: NodeId, boot: Option<u64>, admissions: u64) -> Option<Position> {
+    pub(super) fn hand_back(
+        &mut self,
+        node: NodeId,
+        boot: Option<u64>,
+        admissions: &[Option<LogId>],
+    ) -> Option<Position> {
         let present = self.ticket(node, admissions);
         *self.surveys.entry(node).or_default() += 1;
         self.kept.iter_mut().for_each(|(id, kept)| kept.has_proof &= *id == node);
-        let holds =
-            |kept: &Kept| kept.ticket == present && kept.owner.is_none_or(|owner| Some(owner) == boot);
+        let holds = |kept: &Kept| {
+            let since = admissions.get(kept.ticket.admissions as usize..);
+            kept.ticket == Ticket { admissions: kept.ticket.admissions, ..present }
+                && since.is_some_and(|since| since.iter().all(|at| kept.had_logged(*at)))
+                && kept.owner.is_none_or(|owner| Some(owner) == boot)
+        };
         let Kept { position, has_proof, .. } = self.kept.remove(&node).filter(holds)?;
         if boot.is_some() {
             let ticket = self.ticket(node, admissions);
@@ -65,47 +87,63 @@ impl Keeper {
 mod tests {
     use super::*;
     use crate::consensus::messages::Floor;
+    use crate::consensus::types::Ballot;
 
     #[test]
     fn a_position_is_handed_to_one_run_and_only_if_nothing_can_have_overtaken_it() {
         let position = Position { boot: 7, floor: Floor { ballot: None, last: None }, keepers: vec![0] };
         let mut keeper = Keeper::new(1);
-        keeper.keep(2, keeper.ticket(2, 0), position.clone(), false);
-        assert_eq!(keeper.hand_back(1, Some(8), 0), None, "another node");
+        keeper.keep(2, keeper.ticket(2, &[]), position.clone(), false);
+        assert_eq!(keeper.hand_back(1, Some(8), &[]), None, "another node");
         assert_eq!(
-            [8, 8, 9, 8].map(|run| keeper.hand_back(2, Some(run), 0).is_some()),
+            [8, 8, 9, 8].map(|run| keeper.hand_back(2, Some(run), &[]).is_some()),
             [true, true, false, false]
         );
 
-        keeper.keep(2, keeper.ticket(2, 0), position.clone(), false);
-        assert_eq!([(); 2].map(|()| keeper.hand_back(2, None, 0)), [Some(position.clone()), None]);
+        keeper.keep(2, keeper.ticket(2, &[]), position.clone(), false);
+        assert_eq!([(); 2].map(|()| keeper.hand_back(2, None, &[])), [Some(position.clone()), None]);
 
-        keeper.keep(2, keeper.ticket(2, 0), position.clone(), false);
+        keeper.keep(2, keeper.ticket(2, &[]), position.clone(), false);
         assert_eq!(
-            [0, 1].map(|admissions| keeper.hand_back(2, Some(8), admissions).is_some()),
+            [&[][..], &[None]].map(|admissions| keeper.hand_back(2, Some(8), admissions).is_some()),
             [true, false]
         );
 
-        keeper.keep(2, keeper.ticket(2, 0), position.clone(), false);
-        assert_eq!(keeper.hand_back(2, Some(8), 1), None, "a boot id was logged");
+        keeper.keep(2, keeper.ticket(2, &[]), position.clone(), false);
+        assert_eq!(keeper.hand_back(2, Some(8), &[None]), None, "a boot id was logged");
 
-        let late = keeper.ticket(2, 1);
-        keeper.hand_back(2, Some(8), 1);
+        let late = keeper.ticket(2, &[None]);
+        keeper.hand_back(2, Some(8), &[None]);
         keeper.keep(2, late, position.clone(), false);
-        assert_eq!(keeper.hand_back(2, Some(8), 1), None, "the next run had asked already");
+        assert_eq!(keeper.hand_back(2, Some(8), &[None]), None, "the next run had asked already");
 
         let mut restarted = Keeper::new(2);
-        restarted.keep(2, Keeper::new(1).ticket(2, 0), position, false);
-        assert_eq!(restarted.hand_back(2, Some(8), 0), None, "the keeper has forgotten who asked");
+        restarted.keep(2, Keeper::new(1).ticket(2, &[]), position, false);
+        assert_eq!(restarted.hand_back(2, Some(8), &[]), None, "the keeper has forgotten who asked");
+    }
+
+    #[test]
+    fn a_keeper_that_only_catches_up_with_the_stopped_run_keeps_its_position() {
+        let at = |term, index| Some(LogId::new(Ballot { term, node_id: 2 }, index));
+        let position = Position { boot: 7, floor: Floor { ballot: None, last: at(3, 20) }, keepers: vec![0] };
+        let holds_after = |admissions: &[Option<LogId>]| {
+            let mut keeper = Keeper::new(1);
+            keeper.keep(2, keeper.ticket(2, &[]), position.clone(), false);
+            keeper.hand_back(2, Some(8), admissions).is_some()
+        };
+        assert!(holds_after(&[at(3, 12), at(3, 20)]));
+        for unknown in [at(3, 21), at(4, 15), at(2, 15), None] {
+            assert!(!holds_after(&[unknown, at(3, 12)]), "{unknown:?}");
+        }
     }
 
     #[test]
     fn a_position_loses_its_proof_once_another_node_surveys() {
         let position = Position { boot: 7, floor: Floor { ballot: None, last: None }, keepers: vec![0] };
         let mut keeper = Keeper::new(1);
-        keeper.keep(2, keeper.ticket(2, 0), position, true);
-        assert!(keeper.hand_back(2, Some(8), 0).is_some() && keeper.has_proof(2));
-        keeper.hand_back(1, Some(9), 0);
-        assert!(keeper.hand_back(2, Some(8), 0).is_some() && !keeper.has_proof(2));
+        keeper.keep(2, keeper.ticket(2, &[]), position, true);
+        assert!(keeper.hand_back(2, Some(8), &[]).is_some() && keeper.has_proof(2));
+        keeper.hand_back(1, Some(9), &[]);
+        assert!(keeper.hand_back(2, Some(8), &[]).is_some() && !keeper.has_proof(2));
     }
 }

@@ -8,6 +8,7 @@
 //!
 //! A node that stops cleanly may leave its position with any keepers, if no other is kept. A keeper ties it to the
 //! first run that asks. That run may get it from all of them at any later instant, however many answers were lost.
+//! Entries that the stopped run had itself logged do not void it.
 //!
 //! A leader may hand over to any node, which then campaigns at once, however late the request comes.
 //!
@@ -146,7 +147,9 @@ impl<const N: usize> Model<N> {
                 let mut boots = state.surveys.iter().filter_map(|survey| survey.boot);
                 let has_boot = boots
                     .any(|(by, length)| by == ballot && (own.len() + 1..=entries.len()).contains(&length));
-                if has_boot || !own.holds(entries) && entries.members() != own.members() {
+                let was_logged =
+                    state.position.is_some_and(|(_, (by, length))| by == ballot && entries.len() <= length);
+                if !was_logged && (has_boot || !own.holds(entries) && entries.members() != own.members()) {
                     self.admit(next, i);
                 }
                 let follower = &mut next.nodes[i];

@@ -55,7 +55,7 @@ struct Memory {
     /// Consecutive entries.
     entries: VecDeque<Entry>,
     bytes: usize,
-    admissions: u64,
+    admissions: Vec<Option<LogId>>,
     is_saving_vote: bool,
 }
 
@@ -68,7 +68,7 @@ impl Memory {
         self.bytes += entry_bytes(&entry);
         let admits =
             matches!(entry.payload, EntryPayload::Membership(_) | EntryPayload::Normal(Command::Boot { .. }));
-        self.admissions += u64::from(admits);
+        self.admissions.extend(admits.then_some(Some(entry.log_id)));
         self.entries.push_back(entry);
     }
 
@@ -80,7 +80,7 @@ impl Memory {
 
     fn purge(&mut self, through: LogId) {
         // A leader's snapshot may stand for any entries.
-        self.admissions += u64::from(Some(through) > self.last());
+        self.admissions.extend((Some(through) > self.last()).then_some(Some(through)));
         while let Some(entry) = self.entries.pop_front_if(|entry| entry.log_id.index <= through.index) {
             self.bytes -= entry_bytes(&entry);
         }
@@ -194,7 +194,8 @@ impl Log {
     pub(super) async fn set_aside(&self) -> io::Result<()> {
         {
             let memory = &mut *self.memory.lock();
-            *memory = Memory { vote: memory.vote, admissions: memory.admissions + 1, ..Memory::default() };
+            let admissions = [&memory.admissions[..], &[None]].concat();
+            *memory = Memory { vote: memory.vote, admissions, ..Memory::default() };
             self.queue(Work::SetAside)?;
         }
         // This waits for that. It stays whole, since a majority that is not would keep the newest log's holder from starting.
@@ -221,9 +222,10 @@ impl Log {
         self.memory.lock().range(position.next_index()..).map(entry_bytes).sum()
     }
 
-    /// Rises with every entry that can let a node in without a survey: a boot id, or a change of members.
-    pub(super) fn admissions(&self) -> u64 {
-        self.memory.lock().admissions
+    /// Where this run has logged anything that can let a node in without a survey: a boot id, a change of members or
+    /// a leader's snapshot. `None` stands for a log that was set aside. The list only grows.
+    pub(super) fn admissions(&self) -> Vec<Option<LogId>> {
+        self.memory.lock().admissions.clone()
     }
 
     /// The last membership among the entries.
