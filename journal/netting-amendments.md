@@ -33,17 +33,19 @@ The range of epochs in a notice's own link costs 40 bytes, however many busts th
 These are the bytes of the update that tells of the busts, for `WINDOW 60s EVERY 1s` on a market of 20 symbols. The busts are all in one symbol.
 `cargo test -p tickproof-core amendments::sizes -- --nocapture` prints them.
 
-| Query | No bust | One, outside the window | One, inside | 4,096, inside |
-|---|---|---|---|---|
-| `vwap` of the symbol, as reported | 369 | 407 | 409 | 409 |
-| Its open, high, low and close, netted | 431 | 469 | 2,210 | 234,950 |
-| Its trades, netted | 1,449 | 1,514 | 1,517 | 227,847 |
-| `close` of a list of 20, netted | 6,424 | 6,462 | 27,490 | 259,819 |
-| A board of `vwap`, as reported | 1,122 | 1,472 | 1,475 | 227,805 |
-| A board of `high` and `close`, netted | 2,138 | 2,488 | 5,732 | 464,802 |
+| Query | No bust | One, outside the window | One, inside | 4,096 in 410 epochs, inside | The same, in the first design |
+|---|---|---|---|---|---|
+| `vwap` of the symbol, as reported | 369 | 407 | 409 | 409 | 409 |
+| Its open, high, low and close, netted | 431 | 469 | 2,238 | 9,874 | 234,950 |
+| Its `vwap` with a filter, netted | 3,220 | 3,258 | 3,318, and it does not match | 140,484 | 262,961 |
+| Its trades, netted | 1,449 | 1,544 | 1,547 | 105,370 | 227,847 |
+| `close` of a list of 20, netted | 6,424 | 6,462 | 27,518 | 34,743 | 259,819 |
+| A board of `vwap`, as reported | 1,122 | 1,483 | 1,487 | 1,487 | 227,805 |
+| A board of `high` and `close`, netted | 2,138 | 2,499 | 5,772 | 13,408 | 464,802 |
 
-A record takes about 55 bytes here. A netted window gets all of its records again with each later bust, and a netted board gets each record from two logs.
-If mass busts turn out to matter, the next step is to hash each notice's final bars apart from its records, since an unfiltered query needs only those.
+In the first design a notice hashed only its whole records. The guess was that mass busts are too rare for their bytes to matter.
+A benchmark with 10,000 busts showed that it was wrong: each netted subscriber of the symbol read about 3 MB, and 984 of 1,000 were refused.
+So a notice now hashes its symbols, its final bars and its records apart, and a query opens only what it needs. A query with a filter still gets all the records of its window again whenever it is disturbed.
 
 ## What a feed without amendments pays
 

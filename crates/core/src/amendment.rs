@@ -62,6 +62,22 @@ pub struct Restated {
 }
 
 impl Amendment {
+    /// Reads the start of its encoding, which is all that a proof shows. The bars stay empty, and would have this scale.
+    pub fn read_without_bars(reader: &mut Reader<'_>) -> Result<(Self, Scale), Malformed> {
+        let kind = reader.text()?.parse().map_err(|_| Malformed("unknown kind"))?;
+        let (symbol, reference, id) = (reader.text()?.into(), reader.text()?.into(), reader.text()?.into());
+        let (epoch, seq, time_ns) = (Epoch::decode(reader)?, Seq(reader.varint()?), reader.varint()?);
+        let (flags, scale) = (reader.byte()?, Scale(reader.byte()?));
+        let side = *Side::ALL.get(usize::from(flags & !CORRECTS)).ok_or(Malformed("unknown side"))?;
+        let mut version = || {
+            let price = Price(reader.signed()?.wrapping_mul(scale.price_unit()));
+            Ok((price, Qty(reader.varint()?.wrapping_mul(scale.qty_unit()))))
+        };
+        let ((price, qty), now) = (version()?, (flags & CORRECTS > 0).then(version).transpose()?);
+        let was = Trade { seq, time_ns, symbol, price, qty, side, reference, kind };
+        Ok((Self { was, epoch, now, id, symbol_bar: Stats::EMPTY, market_bar: Stats::EMPTY }, scale))
+    }
+
     /// The name of the lane of the trade's symbol.
     pub fn lane(&self) -> Cow<'_, str> {
         self.was.kind.lane(&self.was.symbol)
@@ -126,29 +142,14 @@ impl Encoded for Amendment {
             out.put_varint(qty.0 / scale.qty_unit());
         }
         for bar in [symbol_bar, market_bar] {
-            match bar.is_empty() {
-                true => out.push(0),
-                false => bar.encode(scale, Mark { seq: was.seq, price: was.price }, out),
-            }
+            bar.encode_or_none(scale, Mark { seq: was.seq, price: was.price }, out);
         }
     }
 
     fn decode(reader: &mut Reader<'_>) -> Result<Self, Malformed> {
-        let kind = reader.text()?.parse().map_err(|_| Malformed("unknown kind"))?;
-        let (symbol, reference, id) = (reader.text()?.into(), reader.text()?.into(), reader.text()?.into());
-        let (epoch, seq, time_ns) = (Epoch::decode(reader)?, Seq(reader.varint()?), reader.varint()?);
-        let (flags, scale) = (reader.byte()?, Scale(reader.byte()?));
-        let side = *Side::ALL.get(usize::from(flags & !CORRECTS)).ok_or(Malformed("unknown side"))?;
-        let mut version = || {
-            let price = Price(reader.signed()?.wrapping_mul(scale.price_unit()));
-            Ok((price, Qty(reader.varint()?.wrapping_mul(scale.qty_unit()))))
-        };
-        let ((price, qty), now) = (version()?, (flags & CORRECTS > 0).then(version).transpose()?);
-        let mut bar = || match reader.skip(0) {
-            true => Ok(Stats::EMPTY),
-            false => Stats::decode(scale, Mark { seq, price }, reader),
-        };
-        let was = Trade { seq, time_ns, symbol, price, qty, side, reference, kind };
-        Ok(Self { was, epoch, now, id, symbol_bar: bar()?, market_bar: bar()? })
+        let (read, scale) = Self::read_without_bars(reader)?;
+        let base = Mark { seq: read.was.seq, price: read.was.price };
+        let mut bar = || Stats::decode_or_none(scale, base, reader);
+        Ok(Self { symbol_bar: bar()?, market_bar: bar()?, ..read })
     }
 }

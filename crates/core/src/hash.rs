@@ -92,10 +92,12 @@ pub enum Tag {
     Amended = 45,
     /// A link in such a log.
     Notice = 46,
-    /// The amendments of one notice.
+    /// One part of a notice.
     Records = 47,
     /// A stint, as the next one names it.
     Stint = 48,
+    /// The digests of a notice's parts.
+    Parts = 49,
     /// A subscriber's nonce, from its secret.
     Nonce = 255,
 }

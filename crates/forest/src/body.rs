@@ -20,7 +20,7 @@ use tickproof_core::{
 };
 
 use crate::threads::Threads;
-use crate::{GENUINE, logs};
+use crate::{GENUINE, notice};
 
 /// The largest body without its amendments. It leaves room in a frame for a proof that opens all of it.
 pub const MAX_TREE_BYTES: usize = 48 << 20;
@@ -177,7 +177,10 @@ impl Body {
                 match Node::read(reader)? {
                     Node { tag: Tag::Sum, .. } => _ = (Digest::decode(reader)?, reader.blob()?),
                     Node { tag: Tag::Amendments, label } => {
-                        return Ok(logs::split(label)?.into_iter().map(|(amendment, _)| amendment).collect());
+                        return Ok(notice::split(label)?
+                            .into_iter()
+                            .map(|(amendment, _)| amendment)
+                            .collect());
                     }
                     _ => {}
                 }

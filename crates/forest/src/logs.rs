@@ -1,78 +1,31 @@
 //! Each lane's log of amendments: its newest digest in the directory, and its notices in the files of their pages.
 
 use std::collections::BTreeMap;
-use std::ops::Range;
 use std::sync::Arc;
 
 use tickproof_core::codec::{Encoded, Malformed, Put, Reader};
 use tickproof_core::kind::Naming;
 use tickproof_core::merkle::pair;
 use tickproof_core::proof::log::{Log, flag};
-use tickproof_core::{Amendment, Digest, Epoch, MAX_EDGE_AMENDMENTS, Tag, TradeKind};
+use tickproof_core::{Amendment, Digest, Epoch, TradeKind};
 
 use crate::names::Names;
+use crate::notice::{Notice, split};
 use crate::{PAGE_EPOCHS, Unavailable, View};
-
-/// The amendments of one lane that took effect together.
-#[derive(Debug)]
-pub struct Notice {
-    /// The end of a page. Results that end here or later reflect them.
-    pub edge: u64,
-    /// From the epoch of the oldest trade that they amend to just after that of the newest.
-    pub epochs: Range<u64>,
-    /// In the order in which they apply.
-    pub amendments: Vec<Amendment>,
-    /// The epoch and the place of each, sorted.
-    by_epoch: Vec<(u64, usize)>,
-    pub(crate) before: Log,
-    /// The amendments as they were signed, and the digest of that.
-    pub(crate) records: Box<[u8]>,
-    pub(crate) digest: Digest,
-}
 
 /// The notices at one page's end, by lane.
 pub(crate) type Notices = BTreeMap<u32, Arc<Notice>>;
 
-impl Notice {
-    fn new(before: Log, edge: u64, records: &[u8]) -> Result<Self, Malformed> {
-        let amendments = Vec::from_iter(split(records)?.into_iter().map(|(amendment, _)| amendment));
-        let mut by_epoch = Vec::from_iter(amendments.iter().map(|amendment| amendment.epoch.0).zip(0..));
-        by_epoch.sort_unstable();
-        let epochs = by_epoch.first().zip(by_epoch.last()).map_or(0..0, |(first, last)| first.0..last.0 + 1);
-        let digest = Digest::of(Tag::Records, records);
-        Ok(Self { edge, epochs, amendments, by_epoch, before, records: records.into(), digest })
+/// Reads what [`Logs::extend`] has stored at `edge`, and says about how much memory that takes.
+pub(crate) fn read_notices(edge: u64, stored: &[u8]) -> Result<(usize, Notices), Malformed> {
+    let (reader, mut notices, mut bytes) = (&mut Reader::new(stored), Notices::new(), 3 * stored.len());
+    while !reader.is_empty() {
+        let (lane, before) = read_log(reader)?;
+        let notice = Notice::new(before, edge, reader.byte()? == 1, reader.blob()?)?;
+        bytes += size_of::<Notice>() + size_of_val(&notice.amendments[..]);
+        notices.insert(lane, Arc::new(notice));
     }
-
-    /// Its amendments of trades in `epochs`.
-    pub(crate) fn within(&self, epochs: &Range<u64>) -> impl Iterator<Item = &Amendment> + use<'_> {
-        let [start, end] =
-            [epochs.start, epochs.end].map(|edge| self.by_epoch.partition_point(|it| it.0 < edge));
-        self.by_epoch[start..end].iter().map(|(_, place)| &self.amendments[*place])
-    }
-
-    /// Reads what [`Logs::extend`] has stored at `edge`, and says how much memory that takes.
-    pub(crate) fn read_all(edge: u64, stored: &[u8]) -> Result<(usize, Notices), Malformed> {
-        let (reader, mut notices, mut bytes) = (&mut Reader::new(stored), Notices::new(), 2 * stored.len());
-        while !reader.is_empty() {
-            let (lane, before) = read_log(reader)?;
-            let notice = Self::new(before, edge, reader.blob()?)?;
-            bytes += size_of::<Self>() + size_of_val(&notice.amendments[..]);
-            notices.insert(lane, Arc::new(notice));
-        }
-        Ok((bytes, notices))
-    }
-}
-
-/// Each amendment in some records, with its own bytes.
-pub(crate) fn split(records: &[u8]) -> Result<Vec<(Amendment, &[u8])>, Malformed> {
-    let (mut reader, mut all) = (Reader::new(records), Vec::new());
-    while let unread @ [_, ..] = reader.rest() {
-        if all.len() == MAX_EDGE_AMENDMENTS {
-            return Err(Malformed("too many amendments"));
-        }
-        all.push((Amendment::decode(&mut reader)?, &unread[..unread.len() - reader.rest().len()]));
-    }
-    Ok(all)
+    Ok((bytes, notices))
 }
 
 /// The logs that have a notice, as of one epoch.
@@ -108,25 +61,26 @@ impl Logs {
 
     /// Adds each of a body's `records` to its symbol's log and its market's. Returns what the page's file is to hold.
     pub fn extend(&mut self, edge: u64, records: &[u8], names: &Names) -> Result<Vec<u8>, Malformed> {
-        let (mut by_lane, mut stored) = (BTreeMap::<u32, Vec<u8>>::new(), Vec::new());
+        let (mut by_lane, mut stored) = (BTreeMap::<_, Vec<u8>>::new(), Vec::new());
         for (Amendment { was, epoch, .. }, bytes) in split(records)? {
             // An old feed may have a regular symbol whose name reads as a kind's lane. No log is to meet that doubt.
             if TradeKind::of_lane(&was.kind.lane(&was.symbol)).0 != was.kind {
                 return Err(Malformed("an amended symbol reads as a kind's lane"));
             }
-            for name in [was.kind.lane(&was.symbol), was.kind.lane("")] {
+            for (name, is_market) in [(was.kind.lane(&was.symbol), false), (was.kind.lane(""), true)] {
                 let lane = names.cover(&name);
                 if **names.get(lane) != *name || was.symbol.is_empty() || epoch.0 >= edge {
                     return Err(Malformed("an amendment is of no trade"));
                 }
-                by_lane.entry(lane).or_default().extend_from_slice(bytes);
+                by_lane.entry((lane, is_market)).or_default().extend_from_slice(bytes);
             }
         }
-        for (lane, records) in by_lane {
+        for ((lane, is_market), records) in by_lane {
             let log = Arc::make_mut(&mut self.by_lane).entry(lane).or_default();
             put_log(lane, log, &mut stored);
+            stored.push(is_market.into());
             stored.put_blob(&records);
-            let Notice { epochs, digest, .. } = Notice::new(*log, edge, &records)?;
+            let Notice { epochs, digest, .. } = Notice::new(*log, edge, is_market, &records)?;
             (*log, self.edge) = (log.then(edge, &epochs, &digest), edge);
         }
         Ok(stored)

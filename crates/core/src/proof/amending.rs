@@ -4,11 +4,12 @@
 
 use std::ops::Range;
 
+use super::log::Parts;
 use super::plan::Plan;
 use super::schedule::Schedule;
 use crate::Amendment;
 
-/// The most notices and records that an update shows, which keeps it within a verifier's limit of work.
+/// The most notices, and rows of their parts, that an update shows, which keeps it within a verifier's limit of work.
 pub const MAX_SHOWN: usize = 1 << 18;
 
 /// The amendments that matter to the update from edge `from` to edge `to`.
@@ -18,6 +19,10 @@ pub struct Amending<'a> {
     pub(super) schedule: Schedule,
     pub(super) from: u64,
     pub(super) to: u64,
+    /// See [`Pass`](super::pass::Pass).
+    pub(super) is_market: bool,
+    pub(super) reads_trades: bool,
+    /// See [`Self::recalling`].
     pub(super) is_recalled: bool,
 }
 
@@ -27,12 +32,17 @@ impl Amending<'_> {
         if self.plan.nets { self.told().start.min(self.netted().start) } else { self.told().start }
     }
 
-    /// Whether it opens the records of a notice at `edge` that amends these `epochs`. A market's notice does not say
-    /// which symbols it restates.
-    pub fn opens(&self, edge: u64, epochs: &Range<u64>, is_market: bool) -> bool {
-        self.tells(edge) && (self.plan.lists_trades || is_market)
-            || self.may_net(edge, epochs)
-            || self.may_disturb(edge, epochs)
+    /// Which parts it opens of a notice at `edge` that amends these `epochs`.
+    pub fn opens(&self, edge: u64, epochs: &Range<u64>) -> Parts<bool> {
+        let (plan, tells, nets) = (self.plan, self.tells(edge), self.may_net(edge, epochs));
+        if plan.lists_trades {
+            return [false, false, tells || nets];
+        }
+        [
+            self.is_market && (tells || nets && !self.reads_trades),
+            plan.uses_bars && nets && self.reads_trades,
+            !plan.uses_bars && (nets || self.may_disturb(edge, epochs)),
+        ]
     }
 
     /// Whether a result is to tell of the notice at `edge` because of this update.
@@ -49,9 +59,11 @@ impl Amending<'_> {
         amendments.into_iter().filter(move |it| self.may_net(edge, &it.epochs()) && it.concerns(self.plan))
     }
 
-    /// Whether any of the `amendments` at `edge` is disturbing.
-    pub fn is_disturbed(&self, edge: u64, amendments: &[Amendment]) -> bool {
-        amendments.iter().any(|it| self.may_disturb(edge, &it.epochs()) && it.concerns(self.plan))
+    /// Whether the notice at `edge` that amends these `epochs` has a disturbing amendment. Without a filter, the last of
+    /// the epochs tells that.
+    pub fn is_disturbed(&self, edge: u64, epochs: &Range<u64>, amendments: &[Amendment]) -> bool {
+        let disturbs = |it: &Amendment| self.may_disturb(edge, &it.epochs()) && it.concerns(self.plan);
+        self.may_disturb(edge, epochs) && (self.plan.uses_bars || amendments.iter().any(disturbs))
     }
 
     /// A board has a symbol proven by its lane if that has a hole at this epoch or later.
@@ -68,7 +80,8 @@ impl Amending<'_> {
         Self { from: epoch, to: self.to.max(self.schedule.first), is_recalled: true, ..self }
     }
 
-    fn may_net(&self, edge: u64, epochs: &Range<u64>) -> bool {
+    /// Whether an amendment at `edge` of a matching trade in some of `epochs` is netted.
+    pub fn may_net(&self, edge: u64, epochs: &Range<u64>) -> bool {
         let (netted, cutoff) = (self.netted(), self.plan.as_of.max(self.schedule.first));
         self.plan.nets && edge <= cutoff && netted.start < epochs.end && epochs.start < netted.end
     }
@@ -94,7 +107,7 @@ impl Amending<'_> {
     /// The epochs whose netted amendments it shows. A piece of a first window may hold a span that reaches to that
     /// window's end, or meet one that an earlier piece has held.
     fn netted(&self) -> Range<u64> {
-        let Self { plan, schedule, from, to, is_recalled } = *self;
+        let Self { plan, schedule, from, to, is_recalled, .. } = *self;
         match () {
             () if plan.lists_trades || from >= schedule.first || is_recalled => from..to,
             () if schedule.grows => from..schedule.first,

@@ -7,6 +7,15 @@ use crate::{Digest, Hasher, Tag};
 /// How a [`flag`] starts. No hash starts so.
 const FLAG_MAGIC: [u8; 24] = [0xfe; 24];
 
+/// Something for each part of a notice. Those list its symbols, the restated bar of each epoch that it amends, and its
+/// records. Thousands of busts may have few symbols and few epochs, and most queries need no more than that.
+pub type Parts<T> = [T; 3];
+
+/// What a notice hashes of its parts.
+pub fn parts_digest(digests: &Parts<Digest>) -> Digest {
+    Digest::of(Tag::Parts, digests.map(|digest| digest.0).as_flattened())
+}
+
 /// A log up to one of its notices. The default is the log without any.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Log {
@@ -17,11 +26,11 @@ pub struct Log {
 }
 
 impl Log {
-    /// This log with one more notice, whose amendments have the digest `records` and are all of trades in `epochs`.
-    pub fn then(self, edge: u64, epochs: &Range<u64>, records: &Digest) -> Self {
+    /// This log with one more notice, which amends trades in `epochs` and has this digest of its `parts`.
+    pub fn then(self, edge: u64, epochs: &Range<u64>, parts: &Digest) -> Self {
         let numbers = [self.edge, edge, epochs.start, epochs.end].map(u64::to_le_bytes);
         let mut hasher = Hasher::new(Tag::Notice);
-        Self { edge, digest: hasher.put(&self.digest.0).put(numbers.as_flattened()).put(&records.0).finish() }
+        Self { edge, digest: hasher.put(&self.digest.0).put(numbers.as_flattened()).put(&parts.0).finish() }
     }
 
     /// What the directory holds for a lane with this log, whose leaf would otherwise be `leaf`.

@@ -124,6 +124,8 @@ impl<'a> Pass<'a> {
             schedule: self.schedule,
             from: self.from,
             to: self.to,
+            is_market: self.scope.is_market(),
+            reads_trades: self.reads_trades,
             is_recalled: false,
         }
     }

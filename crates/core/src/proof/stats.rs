@@ -254,9 +254,22 @@ impl Stats {
         self.sums.put_amounts(scale, self.low, out);
     }
 
+    /// The same for stats that may be empty.
+    pub fn encode_or_none(&self, scale: Scale, base: Mark, out: &mut Vec<u8>) {
+        if self.is_empty() { out.push(0) } else { self.encode(scale, base, out) }
+    }
+
+    pub(crate) fn decode_or_none(
+        scale: Scale,
+        base: Mark,
+        reader: &mut Reader<'_>,
+    ) -> Result<Self, Malformed> {
+        if reader.skip(0) { Ok(Self::EMPTY) } else { Self::decode(scale, base, reader) }
+    }
+
     /// Always inlined, so that a caller who needs only the bounds does not pay for the rest.
     #[inline(always)]
-    pub(crate) fn decode(scale: Scale, base: Mark, reader: &mut Reader<'_>) -> Result<Self, Malformed> {
+    pub(super) fn decode(scale: Scale, base: Mark, reader: &mut Reader<'_>) -> Result<Self, Malformed> {
         let count = reader.varint()?;
         let low_steps = reader.signed()?.wrapping_add(base.price.0 / scale.price_unit());
         let price =

@@ -11,6 +11,7 @@ use crate::proof::amending::Holes;
 use crate::proof::bars::{COLUMNS, read_bar};
 use crate::proof::ladder::Axis;
 use crate::proof::leaf::read_leaf;
+use crate::proof::log::Parts;
 use crate::proof::node::{EpochLabel, NEAR_LINK, Node, OPENED_SUM, SpanLabel, read_short};
 use crate::proof::pass::{Pass, Use, Verdict};
 use crate::proof::stats::Stats;
@@ -41,8 +42,8 @@ pub(crate) enum Found<'a> {
     Leaf(&'a [u8]),
     /// Those that the query does not read are empty.
     Columns([&'a [u8]; COLUMNS]),
-    /// The edge of a notice that amends the finding's epochs, and its records if those are opened.
-    Notice(u64, &'a [u8]),
+    /// The edge of a notice that amends the finding's epochs, and those of its parts that are opened.
+    Notice(u64, Parts<&'a [u8]>),
 }
 
 /// A walk in progress.

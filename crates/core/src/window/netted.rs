@@ -22,18 +22,12 @@ impl<'a> Netted<'a> {
     #[inline]
     pub fn new(pass: &Pass<'_>, notices: &'a [Notice<'_>]) -> Self {
         let mut netted = Self::default();
-        for &Notice { lane, edge, ref amendments, .. } in notices {
-            for amendment in pass.amending().nets(edge, amendments).filter(|it| pass.wants(&it.epochs())) {
-                let Amendment { was, epoch, symbol_bar, market_bar, .. } = amendment;
-                if pass.plan.uses_bars {
-                    netted.bars.insert(
-                        (lane, epoch.0),
-                        if pass.scope.is_market() { market_bar } else { symbol_bar },
-                    );
-                } else {
-                    netted.trades.insert(was.seq, amendment);
-                }
-            }
+        for &Notice { lane, edge, ref bars, ref amendments, .. } in notices {
+            let (amending, own) = (pass.amending(), |epoch: &u64| *epoch..epoch + 1);
+            let bars = bars.iter().filter(|(at, _)| amending.may_net(edge, &own(at)) && pass.wants(&own(at)));
+            netted.bars.extend(bars.map(|(epoch, bar)| ((lane, *epoch), bar)));
+            let trades = amending.nets(edge, amendments).filter(|it| pass.wants(&it.epochs()));
+            netted.trades.extend(trades.map(|amendment| (amendment.was.seq, amendment)));
         }
         netted
     }
@@ -42,7 +36,9 @@ impl<'a> Netted<'a> {
 /// Whether any of the notices has an amendment that disturbs a window of this update.
 #[inline]
 pub(super) fn is_disturbed(advance: &Advance<'_>, notices: &[Notice<'_>]) -> bool {
-    notices.iter().any(|notice| advance.entering().amending().is_disturbed(notice.edge, &notice.amendments))
+    notices.iter().any(|notice| {
+        advance.entering().amending().is_disturbed(notice.edge, &notice.epochs, &notice.amendments)
+    })
 }
 
 /// Fails if that is so. An honest relay has ended its earlier updates before the result that is disturbed.
@@ -63,17 +59,13 @@ impl Untold {
     #[inline]
     pub fn add(&mut self, advance: &Advance<'_>, notices: &[Notice<'_>]) {
         for notice in notices.iter().filter(|notice| advance.entering().amending().tells(notice.edge)) {
-            let mut by_symbol = BTreeMap::<&str, Range<u64>>::new();
-            if !advance.naming.is_market(notice.lane) {
-                by_symbol.insert(advance.naming.split(notice.lane).1, notice.epochs.clone());
-            }
-            for amendment in notice.amendments.iter().filter(|it| advance.plan.allows(&it.was)) {
-                let (own, all) = (amendment.epochs(), by_symbol.entry(&amendment.was.symbol));
-                all.and_modify(|all| *all = all.start.min(own.start)..all.end.max(own.end)).or_insert(own);
-            }
-            for (symbol, Range { start, end }) in by_symbol {
+            let own = (!advance.naming.is_market(notice.lane)).then(|| (notice.lane, notice.epochs.clone()));
+            for (lane, Range { start, end }) in notice.symbols.iter().cloned().chain(own) {
                 let [from_ns, to_ns] = [start, end].map(|edge| advance.feed.start_ns(Epoch(edge)));
-                self.0.push((notice.edge, Restated { symbol: symbol.into(), from_ns, to_ns }));
+                self.0.push((
+                    notice.edge,
+                    Restated { symbol: advance.naming.split(lane).1.into(), from_ns, to_ns },
+                ));
             }
         }
     }

@@ -53,9 +53,11 @@ impl Patch {
         // An update that shows a disturbing amendment ends here.
         check_undisturbed(&advance, &notices)
             .or_else(|rejection| reader.finish().map(|()| Err(rejection))?)?;
-        for netted in notices.iter().flat_map(|notice| amending.nets(notice.edge, &notice.amendments)) {
-            let newest = lanes.entry(netted.lane().into()).or_default();
-            *newest = netted.epoch.0.max(*newest);
+        for Notice { edge, symbols, .. } in &notices {
+            for (lane, epochs) in symbols.iter().filter(|(_, epochs)| amending.may_net(*edge, epochs)) {
+                let newest = lanes.entry(Symbol::from(*lane)).or_default();
+                *newest = epochs.end.saturating_sub(1).max(*newest);
+            }
         }
         lanes.retain(|_, newest| *newest >= amending.patched_from());
         if !advance.schedule.grows {

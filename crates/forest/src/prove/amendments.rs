@@ -2,13 +2,14 @@
 
 use std::collections::BTreeSet;
 use std::ops::Range;
+use std::sync::Arc;
 
+use tickproof_core::Symbol;
 use tickproof_core::codec::{Encoded, Put};
 use tickproof_core::proof::amending::MAX_SHOWN;
 use tickproof_core::proof::log::Log;
 use tickproof_core::proof::pass::Pass;
 use tickproof_core::proof::schedule::Schedule;
-use tickproof_core::{Amendment, Symbol};
 
 use super::bundle::put_paths;
 use super::held::Held;
@@ -16,6 +17,7 @@ use super::lanes::Lanes;
 use super::tree::{Walk, Walked};
 use super::{Prover, Stream};
 use crate::directory::Paths;
+use crate::notice::{Notice, Part};
 use crate::{Unavailable, Unproven, View};
 
 /// Writes a log that shows no notice.
@@ -37,13 +39,11 @@ impl Walk<'_> {
         for notice in &notices {
             let Range { start, end } = notice.epochs;
             [notice.edge, start, end].into_iter().for_each(|number| self.out.put_varint(number));
-            if amending.opens(notice.edge, &notice.epochs, self.pass.scope.is_market()) {
-                self.out.put_blob(&notice.records);
-                self.shown += notice.amendments.len();
-                // Each piece of a first window repeats the records, so it brings as much again.
-                self.lane_bytes = self.lane_bytes.saturating_add(notice.records.len());
-            } else {
-                notice.digest.encode(self.out);
+            match amending.opens(notice.edge, &notice.epochs) {
+                [false, false, false] => notice.digest.encode(self.out),
+                opened => {
+                    notice.parts.iter().zip(opened).for_each(|(part, opens)| self.put_part(part, opens))
+                }
             }
             self.shown += 1;
             if self.shown > MAX_SHOWN {
@@ -51,10 +51,25 @@ impl Walk<'_> {
             }
         }
         if self.pass.plan.has_holes() {
-            let netted = notices.iter().flat_map(|notice| amending.nets(notice.edge, &notice.amendments));
-            self.holes = Vec::from_iter(netted.map(|amendment| amendment.epoch.0)).into();
+            let amended = notices
+                .iter()
+                .filter(|notice| amending.may_net(notice.edge, &notice.epochs))
+                .flat_map(|notice| notice.by_epoch.keys().map(move |at| (notice, *at)));
+            let netted =
+                amended.filter(|(it, at)| amending.nets(it.edge, it.within(*at..at + 1)).next().is_some());
+            self.holes = Vec::from_iter(netted.map(|(_, epoch)| epoch)).into();
         }
         Ok(())
+    }
+
+    fn put_part(&mut self, part: &Part, is_opened: bool) {
+        if !is_opened {
+            return part.digest.encode(self.out);
+        }
+        self.out.put_blob(&part.bytes);
+        self.shown += part.rows;
+        // Each piece of a first window repeats the log, so it brings as much again.
+        self.lane_bytes = self.lane_bytes.saturating_add(part.bytes.len());
     }
 }
 
@@ -77,21 +92,25 @@ impl Stream {
         let amending = Pass::entering(plan, *schedule, *known, view.state.end).amending();
         for (lane, log) in self.logs_after(view, *known) {
             let notices = view.notices(lane, log, *known)?;
-            let found = notices.iter().find(|notice| amending.is_disturbed(notice.edge, &notice.amendments));
+            let found = notices
+                .iter()
+                .find(|notice| amending.is_disturbed(notice.edge, &notice.epochs, &notice.amendments));
             next = found.map(|notice| notice.edge).into_iter().chain(next).min();
         }
         Ok(next)
     }
 
-    /// The bytes of the records that it is yet to be shown, unless they are on disk.
+    /// The bytes of the notices that it is yet to be shown, unless they are on disk.
     #[cold]
     pub(super) fn record_bytes(&self, view: &View) -> u64 {
         let pass = Pass::entering(&self.plan, self.schedule, self.known, view.state.end);
         let notices =
             self.logs_after(view, self.known).flat_map(|(lane, log)| view.notices(lane, log, self.known));
-        let is_market = self.plan.symbols.is_none();
-        let opened = notices.flatten().filter(|it| pass.amending().opens(it.edge, &it.epochs, is_market));
-        opened.map(|notice| notice.records.len() as u64).sum()
+        let bytes = |notice: Arc<Notice>| {
+            let parts = notice.parts.iter().zip(pass.amending().opens(notice.edge, &notice.epochs));
+            parts.filter(|(_, is_opened)| *is_opened).map(|(part, _)| part.bytes.len() as u64).sum::<u64>()
+        };
+        notices.flatten().map(bytes).sum()
     }
 }
 
@@ -111,8 +130,10 @@ impl Prover {
         for (lane, log) in stream.logs_after(view, patched_from).filter(|_| stream.plan.nets && !is_disturbed)
         {
             for notice in view.notices(lane, log, patched_from)? {
-                let netted = pass.amending().recalling(patched_from).nets(notice.edge, &notice.amendments);
-                names.extend(BTreeSet::from_iter(netted.map(Amendment::lane)).into_iter().map(Symbol::from));
+                let amending = pass.amending().recalling(patched_from);
+                let netted =
+                    notice.by_symbol.iter().filter(|(_, epochs)| amending.may_net(notice.edge, epochs));
+                names.extend(netted.map(|(name, _)| name.clone()));
             }
         }
         let plan = (!names.is_empty()).then(|| stream.plan.of_lanes(names.into_iter().collect()));

@@ -134,7 +134,9 @@ impl Search<'_, '_> {
         let (view, amending) = (self.walk.view, self.walk.pass.amending().recalling(self.horizons.start));
         let notices =
             view.notices(lane, view.state.directory.logs.of(lane), epochs.start.max(self.horizons.start))?;
-        Ok(notices.iter().any(|notice| amending.nets(notice.edge, notice.within(epochs)).next().is_some()))
+        Ok(notices
+            .iter()
+            .any(|notice| amending.nets(notice.edge, notice.within(epochs.clone())).next().is_some()))
     }
 
     fn ladder_settles(&mut self, lane: u32, span: &Span<'_>) -> Result<bool, Unavailable> {

@@ -45,7 +45,7 @@ pub(super) struct Walk<'a> {
     pub met_idle_lane: bool,
     /// Those of that lane.
     pub holes: Holes,
-    /// How many notices and records of amendments it has written.
+    /// How many notices of amendments, and rows of their parts, it has written.
     pub shown: usize,
 }
 

@@ -25,7 +25,7 @@ use crate::directory::BLOCK_LANES;
 use crate::fetch::fetch;
 use crate::ladder::{Ladder, Of, Stored};
 use crate::links::Links;
-use crate::logs::{Notice, Notices};
+use crate::logs::{Notices, read_notices};
 use crate::market::{Tables, tiles_before, tiles_ending};
 
 /// One entry for the table at the page's start, and one for each epoch.
@@ -314,11 +314,7 @@ impl PageFile {
     pub fn notices(&self, archive: &Archive) -> Result<&Notices, Unavailable> {
         let (entry, loaded) = self.notices.as_ref().ok_or(Unavailable::Missing(self.id()))?;
         let edge = (self.header.page + 1) * PAGE_EPOCHS;
-        self.keep(
-            archive,
-            loaded,
-            || Ok(Notice::read_all(edge, &self.read(archive, *entry)?).expect(GENUINE)),
-        )
+        self.keep(archive, loaded, || Ok(read_notices(edge, &self.read(archive, *entry)?).expect(GENUINE)))
     }
 
     pub fn id(&self) -> FileId {

@@ -8,7 +8,7 @@ use tickproof_core::proof::name::SignedName;
 use tickproof_core::proof::stats::{Scale, Stats};
 use tickproof_core::proof::table::{chain_name, column_digest, table_digest};
 use tickproof_core::proof::totals::{Depth, Totals};
-use tickproof_core::{Digest, Epoch, Rejection, Seq};
+use tickproof_core::{Amendment, Digest, Epoch, Rejection, Seq};
 
 use super::{WORLD, receipt, to};
 use crate::damage::damaged;
@@ -151,20 +151,30 @@ fn every_byte_of_an_amended_update_is_checked() {
 
 #[test]
 fn a_huge_false_log_takes_little_memory_and_is_soon_rejected() {
-    let record = records(&WORLD.feed, &history(), &amendments(&history()))[1].1.to_bytes();
-    for (count, expected) in
-        [(100_000, "malformed message: cut short"), (600_000, "more nodes than a true proof has")]
+    let bare = Amendment {
+        symbol_bar: Stats::EMPTY,
+        market_bar: Stats::EMPTY,
+        ..records(&WORLD.feed, &history(), &amendments(&history())).remove(1).1
+    }
+    .to_bytes();
+    let (bar, record) = (&[0, 0, 0][..], &bare[..bare.len() - 2]);
+    let (short, long) = ("cut short", "more nodes than a true proof has");
+    for (row, count, expected) in
+        [(record, 100_000, short), (record, 600_000, long), (bar, 500_000, short), (bar, 2_200_000, long)]
     {
         // A lane named B with no totals, whose log has one notice at edge 128, of epoch 100.
         let mut proof = vec![NAMED | WALKED | AMENDED, 1, b'B', 0, 0, 0, 1, 0x80, 1, 100, 101];
-        proof.put_blob(&record.repeat(count));
-        let mut client =
-            WORLD.subscribe("SELECT high FROM amended_trades WHERE symbol = 'B' WINDOW 10s", FIRST);
+        let (closed_parts, filter) = if row == bar { (1, "") } else { (2, "AND qty > 1") };
+        proof.extend([0; 32].repeat(closed_parts));
+        proof.put_blob(&row.repeat(count));
+        let query = format!("SELECT high FROM amended_trades WHERE symbol = 'B' {filter} WINDOW 20s");
+        let mut client = WORLD.subscribe(&query, FIRST);
         let (from, mut outcome) = (client.subscription.cursor().known, Ok(()));
         let update = Update { id: 0, method: Method::Trees, from, to: Epoch(FIRST + 1), proof: &proof };
         let memory = allocation_counter::measure(|| outcome = client.offer(FIRST, &update));
         assert!(outcome.unwrap_err().to_string().contains(expected), "{outcome:?}");
-        assert!(memory.bytes_max < proof.len() as u64 / 2, "{} for {}", memory.bytes_max, proof.len());
+        // It keeps an epoch for each row, in a list that doubles.
+        assert!(memory.bytes_max < 24 * count as u64, "{} for {}", memory.bytes_max, proof.len());
         client.follow(EPOCHS - 1).assert_exact();
     }
 }

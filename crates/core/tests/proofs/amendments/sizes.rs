@@ -39,16 +39,16 @@ fn a_bust_costs_a_window_only_if_that_nets_it() {
             [0, 1, 2].map(|update| client.updates[update].1)
         });
         println!("{sizes:?} {what}");
-        let nets = what.contains("amended_trades");
+        let reads_records = what.contains("qty") || what.starts_with('*');
         assert!(
-            outside[1] < none[1] + if what.ends_with("trades GROUP BY symbol") { 450 } else { 80 },
+            outside[1] < none[1] + if what.ends_with("trades GROUP BY symbol") { 450 } else { 130 },
             "{what}"
         );
-        assert!(inside[1] <= if nets { none[0] + 4000 } else { outside[1] + 8 }, "{what}");
-        // A netted board gets each record from its market's log and from its symbol's.
-        assert!(
-            many[1] < if nets || what.contains("GROUP") { 2 * 60 * 4096 } else { none[1] + 50 },
-            "{what}"
-        );
+        if what.contains("amended_trades") {
+            assert!(inside[1] <= none[0] + 4000, "{what}");
+            assert!(many[1] < none[0] + 4096 * if reads_records { 40 } else { 4 }, "{what}");
+        } else {
+            assert!(many[1] <= outside[1] + 8, "{what}");
+        }
     }
 }
