@@ -160,13 +160,14 @@ fn a_huge_false_log_takes_little_memory_and_is_soon_rejected() {
     let (bar, record) = (&[0, 0, 0][..], &bare[..bare.len() - 2]);
     let (short, long) = ("cut short", "more nodes than a true proof has");
     for (row, count, expected) in
-        [(record, 100_000, short), (record, 600_000, long), (bar, 500_000, short), (bar, 2_200_000, long)]
+        [(record, 100_000, short), (record, 600_000, long), (bar, 500_000, short), (bar, 2_400_000, long)]
     {
         // A lane named B with no totals, whose log has one notice at edge 128, of epoch 100.
         let mut proof = vec![NAMED | WALKED | AMENDED, 1, b'B', 0, 0, 0, 1, 0x80, 1, 100, 101];
         let (closed_parts, filter) = if row == bar { (1, "") } else { (2, "AND qty > 1") };
         proof.extend([0; 32].repeat(closed_parts));
         proof.put_blob(&row.repeat(count));
+        proof.extend([0; 32].repeat(2 - closed_parts));
         let query = format!("SELECT high FROM amended_trades WHERE symbol = 'B' {filter} WINDOW 20s");
         let mut client = WORLD.subscribe(&query, FIRST);
         let (from, mut outcome) = (client.subscription.cursor().known, Ok(()));
