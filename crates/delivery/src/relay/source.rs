@@ -90,6 +90,10 @@ pub trait Wire {
         self.datagrams(path, bytes, segment_bytes);
     }
 
+    /// Says that a stream is about to be written to, so that the driver can fetch its state from memory.
+    #[inline]
+    fn fetch_ahead(&self, _stream: StreamId) {}
+
     /// Takes all of `bytes` for a stream. After a false, nothing more is written until
     /// [`Relay::handle_writable`](super::Relay::handle_writable).
     fn write(&mut self, stream: StreamId, bytes: &[u8]) -> bool;

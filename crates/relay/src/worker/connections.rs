@@ -10,6 +10,7 @@ use mio::{Interest, Registry, Token};
 use slab::Slab;
 use tickproof_core::{Nanos, Refusal};
 use tickproof_delivery::relay::{Relay, StreamId};
+use tickproof_forest::fetch::fetch_all;
 use tickproof_protocol::Reply;
 use tickproof_proving::Proving;
 
@@ -23,8 +24,6 @@ use crate::heaviest::Sampler;
 const TURN_EXCHANGES: usize = 16;
 /// Writes up to this size are made together, since the kernel's code and the prover's push each other out of the cache.
 const SMALL_BYTES: usize = 16 << 10;
-/// Connections whose layers are fetched from memory together. They fit a core's first cache.
-const FETCHED_TOGETHER: usize = 8;
 
 #[derive(Default)]
 pub(super) struct Connections {
@@ -165,6 +164,12 @@ impl Connections {
         }
     }
 
+    /// Has the processor fetch what [`Self::write`] will read.
+    #[inline]
+    pub fn fetch_ahead(&self, StreamId(key): StreamId) {
+        self.entries.get(key).map(std::slice::from_ref).into_iter().for_each(fetch_all);
+    }
+
     /// Says whether it takes more. Small writes wait for [`Self::flush`], so that may be one write too late.
     #[inline]
     pub fn write(&mut self, StreamId(key): StreamId, bytes: &[u8], sampler: &mut Sampler) -> bool {
@@ -178,6 +183,7 @@ impl Connections {
             self.flush();
             return self.send(key, |connection, buffers| connection.send(bytes, buffers));
         }
+        connection.fetch_ahead();
         self.batch.bytes.extend_from_slice(bytes);
         self.batch.writes.push((key, bytes.len()));
         true
@@ -188,16 +194,12 @@ impl Connections {
         let (mut batch, mut buffers) = (std::mem::take(&mut self.batch), std::mem::take(&mut self.buffers));
         let mut rest = &batch.bytes[..];
         buffers.wire.clear();
-        for writes in batch.writes.chunks_mut(FETCHED_TOGETHER) {
-            writes.iter().for_each(|(key, _)| self.entries[*key].connection.fetch_ahead());
-            for (key, length) in writes {
-                let (plain, start) =
-                    (rest.split_off(..*length).expect("it has its bytes"), buffers.wire.len());
-                if self.entries[*key].connection.wrap(plain, &mut buffers).is_err() {
-                    self.failed.push(*key);
-                }
-                *length = buffers.wire.len() - start;
+        for (key, length) in &mut batch.writes {
+            let (plain, start) = (rest.split_off(..*length).expect("it has its bytes"), buffers.wire.len());
+            if self.entries[*key].connection.wrap(plain, &mut buffers).is_err() {
+                self.failed.push(*key);
             }
+            *length = buffers.wire.len() - start;
         }
         let mut rest = &buffers.wire[..];
         for (key, length) in batch.writes.drain(..) {

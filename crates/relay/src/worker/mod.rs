@@ -226,6 +226,11 @@ impl Wire for Sockets {
     }
 
     #[inline]
+    fn fetch_ahead(&self, stream: StreamId) {
+        self.connections.fetch_ahead(stream);
+    }
+
+    #[inline]
     fn write(&mut self, stream: StreamId, bytes: &[u8]) -> bool {
         self.connections.write(stream, bytes, &mut self.sampler)
     }

@@ -56,7 +56,7 @@ impl<S: Source> Relay<S> {
     /// Gives turns to the leases of a batch, in any order, while the budget lasts. At least one gets its turn.
     #[inline]
     pub(super) fn send_batch(&mut self, batch: &mut [Due], budget: Budget, wire: &mut impl Wire, now: Nanos) {
-        self.fetch_ahead(batch);
+        self.fetch_ahead(batch, wire);
         let (mut packets, mut bytes) = (0, 0);
         for due in batch {
             let cost = self.take_turn(due, wire, now);
@@ -70,8 +70,13 @@ impl<S: Source> Relay<S> {
     /// Has the processor fetch a batch's queries together. Each was last read an epoch or more ago, and one after
     /// another their cache misses would cost as much as their proofs.
     #[inline]
-    fn fetch_ahead(&mut self, batch: &[Due]) {
+    fn fetch_ahead(&mut self, batch: &[Due], wire: &impl Wire) {
         if batch.len() > 1 {
+            for due in batch {
+                if let Route::Stream(route) = &self.leases[due.slot as usize].route {
+                    wire.fetch_ahead(route.id);
+                }
+            }
             let queries = batch
                 .iter()
                 .flat_map(|due| self.leases[due.slot as usize].queries.iter().take(FETCHED_QUERIES));
