@@ -160,13 +160,16 @@ impl<'a> Reader<'a> {
     }
 
     /// A varint of up to 252 bits.
-    #[inline]
+    #[inline(always)]
     pub fn wide(&mut self) -> Result<U256, Malformed> {
         let mut narrow = self.clone();
-        if let Ok(value) = narrow.varint() {
-            *self = narrow;
-            return Ok(value.into());
-        }
+        let Ok(value) = narrow.varint() else { return self.wide_by_bytes() };
+        *self = narrow;
+        Ok(value.into())
+    }
+
+    #[cold]
+    fn wide_by_bytes(&mut self) -> Result<U256, Malformed> {
         let mut value = U256::ZERO;
         for shift in (0..252u32).step_by(7) {
             let byte = self.byte()?;
@@ -181,6 +184,7 @@ impl<'a> Reader<'a> {
     }
 
     /// A zigzag varint of up to 252 bits.
+    #[inline(always)]
     pub fn wide_signed(&mut self) -> Result<I256, Malformed> {
         self.wide().map(|value| (value >> 1u32).as_i256() ^ -(value & 1).as_i256())
     }

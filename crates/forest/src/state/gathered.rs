@@ -29,6 +29,8 @@ const BATCH_TRADES: usize = 96;
 const LAST_BATCH_OFFSET: u8 = 29;
 /// Lanes take turns over this many of a page's epochs to merge the rungs of the page before.
 const SETTLING_EPOCHS: u64 = 26;
+/// The lanes in these first places have been the busiest, and are too few for their spare room to matter.
+const BUSY_PLACES: u32 = 8192;
 /// About what a trade takes in a segment.
 const TRADE_BYTES: usize = 6;
 /// The bytes of segments that one thread gathers at a time.
@@ -86,7 +88,8 @@ impl Gathered {
     /// A lane that `is_busy` gets room for a whole page at once. On a wide market most trade once or twice.
     fn new(is_market: bool, is_busy: bool, format: Format) -> Box<Self> {
         let has_ladders = format == Format::Two;
-        let (summary, columns) = (Summary::EMPTY, Columns::default());
+        let (summary, columns) =
+            (Summary::EMPTY, if is_busy { Columns::roomy() } else { Columns::default() });
         Box::new(Self {
             summary,
             columns,
@@ -317,8 +320,9 @@ impl State {
         let (offset, summary) = (epoch % PAGE_EPOCHS, summarise(segment.root)?);
         let stats =
             Some(summary.total()).filter(|stats| !stats.is_empty()).ok_or(Malformed("a segment is empty"))?;
-        let gathered =
-            gathered.get_or_insert_with(|| Gathered::new(segment.is_market(), offset == 0, self.format));
+        let gathered = gathered.get_or_insert_with(|| {
+            Gathered::new(segment.is_market(), offset == 0 || place < BUSY_PLACES, self.format)
+        });
         if gathered.settled.is_none() && offset >= u64::from(place) % SETTLING_EPOCHS {
             gathered.settled = Some(self.past(place).settled(self.directory.at(place).lane, self.format));
         }

@@ -34,12 +34,13 @@ pub struct Columns {
 }
 
 impl Columns {
+    /// With room for a row in every epoch.
+    pub fn roomy() -> Self {
+        Self { labels: std::array::from_fn(|_| Vec::with_capacity(USUAL_BYTES)), ..Self::default() }
+    }
+
     /// Adds the epoch at `offset` in the page, which is later than all before it and has trades.
     pub fn push(&mut self, offset: u8, scale: Scale, stats: &Stats) {
-        // A lane that misses a page's first epoch may well have just one row.
-        if offset == 0 {
-            self.labels = std::array::from_fn(|_| Vec::with_capacity(USUAL_BYTES));
-        }
         let [sums, prices, seqs] = &mut self.labels;
         sums.resize(sums.len() + usize::from(offset - self.rows), 0);
         let scale = self.scale.map_or(scale, |old| old.common(scale));
