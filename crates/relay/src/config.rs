@@ -169,7 +169,7 @@ impl Config {
             packets_per_second: share(self.limits.packets_per_second),
             buffered_bytes: self.limits.buffered_bytes / 2,
             machines: self.threads,
-            first_seats: machine::Limits::default().first_seats.div_ceil(self.threads),
+            first_seats: machine::Limits::default().first_seats,
             admission,
         }
     }

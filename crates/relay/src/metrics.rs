@@ -54,7 +54,7 @@ const GAUGES: &[Row<Shared, f64>] = &[
     }),
     (
         "capacity_used",
-        "The share of the processor or the link that is in use. Joiners are admitted up to 0.8",
+        "The share of the processor or the link that is in use. Joiners are admitted up to 0.85",
         |shared| reports(shared).map(|report| report.machine.load).fold(0.0, f64::max),
     ),
     ("merging", "The share of subscribers that get one update for two epochs, to save capacity", |shared| {

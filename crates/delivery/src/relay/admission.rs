@@ -4,11 +4,11 @@ use slab::Slab;
 use tickproof_core::{MS, Nanos, Refusal};
 use tickproof_protocol::{Intent, MAX_DATAGRAM_BYTES, Reply, Want};
 
+use super::LeaseId;
 use super::door::{Knock, TurnedAway, told};
 use super::lease::{ByDatagram, Lease, Route, Wait};
 use super::limits::User;
 use super::queues::Queue;
-use super::room::Ticket;
 use super::tuning::{BACKED_UP, QUIET};
 use super::{Declined, Relay, Source, Wire};
 
@@ -39,19 +39,13 @@ impl<S: Source> Relay<S> {
         let (intent, joins) = (want.intent, want.intent == Intent::Join);
         let can_wait = want.can_wait && intent != Intent::Race;
         let is_clear = self.overdue_at().is_none_or(|at| now <= at);
-        // One who can wait is refused only if it is part of a crowd, or has found no other relay meanwhile.
-        let mut is_full = self.room.is_full(intent) && (!can_wait || self.room.has_crowd(intent));
-        if joins {
-            self.hurry_probes();
-        }
+        // A joiner who can wait is refused only if it is part of a crowd, or has found no other relay meanwhile.
+        let mut is_full = self.room.is_full(intent) && (!can_wait || !joins || self.room.has_crowd(intent));
         // One who resumes by datagram gets no place. Most are about to be served by their own homes.
         let has_place = knock == Knock::ByStream || (joins && is_clear && self.room.has_place(intent));
-        let is_from_standby = intent == Intent::Resume && knock != Knock::Bare && want.needs.0 == 0;
-        if joins && self.addresses.is_troubled(user, now) {
-            is_full |= self.addresses.has_trouble_lasted(now);
-        } else if ((is_clear || knock != Knock::Bare) && self.room.has_seat(intent))
-            || (is_from_standby && !self.room.is_overloaded())
-        {
+        if joins && self.addresses.troubled(now) == Some(user) {
+            is_full |= !can_wait;
+        } else if (is_clear || knock != Knock::Bare) && self.room.has_seat(intent) {
             return Ok(None);
         } else if can_wait && has_place && !is_full {
             return Ok(Some(Wait { since: now, intent, has_nonce: false }));
@@ -60,21 +54,21 @@ impl<S: Source> Relay<S> {
         }
         Err(match () {
             () if is_full => told(want, congested()),
-            () if can_wait && joins => TurnedAway::Later,
+            () if can_wait && (joins || knock == Knock::WithCookie || self.room.is_overloaded()) => {
+                TurnedAway::Later
+            }
             () => TurnedAway::Silence,
         })
     }
 
     /// A connection loses nothing, so its subscriber need hardly ask again.
     pub(super) fn word_to_wait(&self, is_stream: bool) -> Reply<'static> {
-        Reply::Wait { millis: (QUIET[usize::from(is_stream || self.room.is_short())] / MS) as u32 }
+        let quiet = if is_stream { QUIET[1] } else { self.room.quiet() };
+        Reply::Wait { millis: (quiet / MS) as u32 }
     }
 
     /// Starts to serve those who wait, while there are seats.
     pub(super) fn call_waiting(&mut self, now: Nanos) {
-        if self.stats.waiting > 0 {
-            self.hurry_probes();
-        }
         while !self.is_draining
             && let Some((slot, _)) = self.room.call(|ticket| waits(&self.leases, ticket))
         {
@@ -114,17 +108,10 @@ impl<S: Source> Relay<S> {
         let queues = [Queue::Repairs, Queue::Live, Queue::CatchUps];
         queues.into_iter().filter_map(|queue| Some(self.queues.since(queue)? + BACKED_UP)).min()
     }
-
-    /// Two for each seat that comes, and a few more to see when the next may. A busy processor is the limit anyway.
-    fn hurry_probes(&mut self) {
-        if self.load.processor_share() < self.probes.load(self.ticked_at).max(0.25) {
-            self.probes.hurry(self.served() as f64 / 8.0 + 2.0 * self.room.seats_per_second());
-        }
-    }
 }
 
 /// Whether the holder of a ticket is still there.
-fn waits<T>(leases: &Slab<Lease<T>>, &(slot, birth): &Ticket) -> bool {
+fn waits<T>(leases: &Slab<Lease<T>>, &(slot, birth): &LeaseId) -> bool {
     leases.get(slot as usize).is_some_and(|lease| lease.birth == birth && lease.wait.is_some())
 }
 

@@ -1,122 +1,110 @@
-//! Takes in what subscribers' echoes show of the relay's link.
-//!
-//! Echoes can lie, and an address may have a bad path of its own. So an address has a say only after several others have.
-//! What it says in between counts only for itself: its updates are merged, and its joiners wait.
+//! What subscribers' echoes show of the relay's link.
 
 use std::collections::VecDeque;
 
-use tickproof_core::Nanos;
-use tickproof_protocol::Intent;
+use tickproof_core::{Nanos, SECOND};
 
-use super::limits::User;
-use super::marks::Sample;
-use super::rate::Demand;
-use super::tuning::{BUSY_WAIT, CLEAR, ECHO_MEMORY, ECHO_TIME, FEW, FULL_AFTER, FULL_LOAD, ROUND, SETTLING};
+use super::marks::{Awaited, Carrier, Mark};
+use super::tuning::{
+    BUSY_WAIT, CONGESTED, ECHO_MEMORY, FEW, FULL_AFTER, FULL_LOAD, MARKS_PER_SECOND, SETTLING, TICK,
+};
 use super::{Relay, Source};
 
-/// The addresses whose marks have lately been judged.
 #[derive(Default)]
-pub(super) struct Addresses {
-    /// The last few that had a say.
-    heard: VecDeque<User>,
-    troubled: Option<Troubled>,
+pub(super) struct Link {
+    pub awaited: Awaited,
+    /// When each recent mark was judged, and its delay unless it was lost. The newest is first.
+    judged: VecDeque<(Nanos, Option<Nanos>)>,
+    echoed_at: Nanos,
+    /// The delay that three in four of them have met. Each path has jitter of its own, and only the link delays them all.
+    pub queue: Nanos,
+    /// The share of them that were lost, but for two, which may be chance.
+    pub loss: f64,
+    /// How much the last tick has added to them, from 0 to 1.
+    pub news: f64,
+    /// Whether marks leave, and none has been echoed for a second.
+    pub is_silent: bool,
+    /// How sure it is that the link is a limit, from 0 to 1. That takes seconds of congestion, which one burst is not.
+    pub certainty: f64,
+    /// The ticks in which there were marks enough to judge by.
+    pub rounds: u64,
 }
 
-/// An address whose marks meet trouble.
-struct Troubled {
-    user: User,
-    /// It rises while over a quarter of them do.
-    score: usize,
-    since: Nanos,
-    heard_at: Nanos,
-}
+impl Link {
+    pub fn tick(&mut self, now: Nanos) {
+        self.awaited.forget_old(now);
+        self.judged.truncate(MARKS_PER_SECOND / 2);
+        while self.judged.pop_back_if(|(at, _)| now - *at > ECHO_MEMORY).is_some() {}
+        let mut delays = Vec::from_iter(self.judged.iter().filter_map(|(_, delay)| *delay));
+        let lost = self.judged.len() - delays.len();
+        self.loss = lost.saturating_sub(2) as f64 / self.judged.len().max(1) as f64;
+        delays.resize(delays.len().max(FEW), 0);
+        delays.sort_unstable();
+        self.queue = delays[delays.len() / 4];
+        self.news = self.judged.partition_point(|(at, _)| now - at < TICK).min(FEW) as f64 / FEW as f64;
+        self.is_silent = self.rounds > 0
+            && now - self.echoed_at > SECOND
+            && self.awaited.overdue(self.echoed_at, now) >= FEW;
+        let span = if self.is_congested() { FULL_AFTER / 4 } else { -2 * FULL_AFTER };
+        self.certainty = (self.certainty + TICK as f64 / span as f64).clamp(0.0, 1.0);
+        self.rounds += u64::from(self.judged.len() >= FEW);
+    }
 
-impl Addresses {
-    /// Whether the leases that this address already has seem to fill its own link.
+    /// The share of what is sent that the link loses, and the share that it would take to drain its queue.
     #[inline]
-    pub fn is_troubled(&self, user: User, now: Nanos) -> bool {
-        self.troubled
-            .as_ref()
-            .is_some_and(|it| it.score >= ROUND / 2 && it.user == user && now - it.heard_at < ECHO_MEMORY)
+    pub fn excess(&self) -> f64 {
+        self.loss + self.queue as f64 / SETTLING as f64
     }
 
-    /// Whether that has been so for longer than trouble takes to pass.
-    pub fn has_trouble_lasted(&self, now: Nanos) -> bool {
-        self.troubled.as_ref().is_some_and(|it| now - it.since > 2 * FULL_AFTER)
-    }
-
-    /// Takes in a mark, and says whether it counts for the link.
-    fn hear(&mut self, user: User, met_trouble: bool, now: Nanos) -> bool {
-        if !self.heard.contains(&user) {
-            self.heard.truncate(FEW / 2);
-            self.heard.push_front(user);
-            return true;
-        }
-        // A lone lease is marked less often than this, and its trouble is more likely its path than its load.
-        self.troubled.take_if(|it| {
-            it.score == 0
-                || (it.score < ROUND / 2 && now - it.heard_at >= SETTLING)
-                || now - it.heard_at >= ECHO_MEMORY
-        });
-        match &mut self.troubled {
-            Some(it) if it.user == user => {
-                (it.score, it.heard_at) =
-                    (if met_trouble { (it.score + 3).min(16 * ROUND) } else { it.score - 1 }, now);
-            }
-            other if met_trouble => *other = Some(Troubled { user, score: 1, since: now, heard_at: now }),
-            _ => {}
-        }
-        false
+    #[inline]
+    pub fn is_congested(&self) -> bool {
+        self.excess() > CONGESTED
     }
 }
 
 impl<S: Source> Relay<S> {
-    /// The share of the time for which the link has a queue. Probes are few, and marks show a deep queue sooner.
+    /// The link's load. Probes are few, and marks show a deep queue sooner. Loss counts only while joiners come, since a
+    /// crowd is then its likely cause.
     pub(super) fn link_share(&self, now: Nanos) -> f64 {
-        let queue = if self.is_processor_busy() { 0 } else { self.rate.gauge().queue() };
-        self.probes.load(now).max((2.0 * queue as f64 / BUSY_WAIT as f64).powi(2))
-    }
-
-    /// Counts as lost the marks whose echoes have not come soon after a request for a repair.
-    pub(super) fn settle_doubts(&mut self, now: Nanos) {
-        while let Some((at, slot, birth)) = self.doubted.pop_front_if(|(at, ..)| now - *at >= ECHO_TIME) {
-            let lease = self.leases.get_mut(slot as usize).filter(|lease| lease.birth == birth);
-            if let Some((user, lost)) = lease.and_then(|lease| Some((lease.user, lease.marks.give_up(at)?))) {
-                self.steer(user, lost, now);
-            }
-        }
+        let excess = match () {
+            () if self.is_processor_busy() => 0.0,
+            () if self.room.has_joiners() || self.room.seats_per_tick() >= 1.0 => self.link.excess(),
+            () => self.link.excess() - self.link.loss,
+        };
+        (self.probes.busy_time(now) as f64 / self.epoch as f64).max((excess / CONGESTED).powi(2))
     }
 
     pub(super) fn read_echo(&mut self, slot: u32, number: u8, now: Nanos) {
-        let user = self.leases[slot as usize].user;
-        let state = (self.room.has_crowd(Intent::Join), self.rate.was_limited());
-        if self.probes.echo((slot, number), state, self.rate.gauge().loss() > CLEAR, now) {
-            return;
-        }
         let lease = &mut self.leases[slot as usize];
-        let is_stream = lease.is_stream();
-        let queue = self.rate.gauge().queue();
-        self.rate.note_echo();
-        let Some(sample) = lease.marks.echo(number, is_stream, queue, now) else { return };
-        if sample.is_lost(queue) {
-            lease.marks.note_loss(&mut self.losses, now);
+        let Some(mark) = self.link.awaited.take((slot, lease.birth), number) else { return };
+        self.link.echoed_at = now;
+        let Some(delay) = lease.marks.echo(now - mark.sent_at, now) else { return };
+        if mark.carrier != Carrier::Update {
+            self.probes.take_in(mark.carrier, delay.min(self.epoch), now);
+        } else if let Some(due_at) = mark.due_at {
+            while let Some(lost) = self.link.awaited.next_lost(due_at) {
+                // A full link still passes something, so a long silence was an outage.
+                if lost.due_at > Some(due_at - SECOND) {
+                    self.judge_mark(lost, None, now);
+                }
+            }
+            self.judge_mark(mark, Some(delay), now);
+        } else if delay < BUSY_WAIT {
+            // Its delay may be its own, so it can only show that all is well.
+            self.judge_mark(mark, Some(delay.min(self.link.queue)), now);
         }
-        self.steer(user, sample, now);
     }
 
-    fn steer(&mut self, user: User, sample: Sample, now: Nanos) {
-        let met_trouble = sample.delay.is_none_or(|delay| delay > BUSY_WAIT);
-        // A full processor reads its echoes late or never, and a lower rate would only add to its backlog.
-        if self.load.processor_share() > FULL_LOAD || !self.addresses.hear(user, met_trouble, now) {
-            return;
+    fn judge_mark(&mut self, mark: Mark, delay: Option<Nanos>, now: Nanos) {
+        let Some(user) = self.lease(mark.lease).map(|lease| lease.user) else { return };
+        if delay.is_none() {
+            self.leases[mark.lease.0 as usize].marks.note_loss(now);
         }
-        let demand = Demand {
-            leases: self.served(),
-            behind: self.queues.behind(now),
-            link: self.probes.load(now),
-            has_joiners: self.room.is_wanted(),
-            has_crowd: self.room.has_crowd(Intent::Join),
-        };
-        self.rate.take_in(sample, demand, now);
+        // A full processor reads its echoes late or never.
+        if self.load.processor_share() <= FULL_LOAD
+            && self.addresses.hear(user, delay.is_none_or(|delay| delay > BUSY_WAIT), now)
+        {
+            self.link.judged.push_front((now, delay));
+        }
     }
 }

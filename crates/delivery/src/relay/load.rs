@@ -5,7 +5,7 @@
 
 use tickproof_core::Nanos;
 
-use super::tuning::{BACKLOG_WAIT, FULL_LOAD, MERGE_FROM, SETTLING, TICK};
+use super::tuning::{BACKLOG_WAIT, FULL_LOAD, SETTLING, TICK};
 
 /// What a recent sum keeps from one tick to the next.
 pub(super) const KEPT: f64 = 1.0 - TICK as f64 / SETTLING as f64;
@@ -13,8 +13,6 @@ pub(super) const KEPT: f64 = 1.0 - TICK as f64 / SETTLING as f64;
 const WEIGHTS: [f64; 2] = [0.3, 0.1];
 /// How much merging rises in a tick for each unit of excess, and how much it falls for each unit of headroom.
 const GAINS: [f64; 2] = [4.0, 0.5];
-/// What waiting for the rate counts as while nothing shows that the link is short. Such a rate will grow with the load.
-const SPREAD_LOAD: f64 = 0.7;
 
 /// What waits at some moment.
 #[derive(Clone, Copy, Default)]
@@ -30,8 +28,6 @@ pub(super) struct Waiting {
 pub(super) struct Signs {
     /// The share of the time for which the link has a queue.
     pub link_share: f64,
-    /// Whether the rate may be all that the link takes.
-    pub is_rate_final: bool,
     /// How long the first of the catch-ups has waited.
     pub catch_up_wait: Nanos,
     /// Whether anybody waits for a seat.
@@ -98,10 +94,7 @@ impl Load {
     /// Ends a tick that lasted for `passed`. A stall is one long tick, and counts as no more than any other.
     pub fn tick(&mut self, passed: Nanos, signs: &Signs) {
         let [live, busy, processor] = std::mem::take(&mut self.waited).map(|it| it as f64 / passed as f64);
-        let for_rate = if signs.is_rate_final { 1.0 } else { SPREAD_LOAD };
-        let counted = |share: f64| {
-            (share.min(processor) + (share - processor).max(0.0) * for_rate).max(signs.link_share).min(1.0)
-        };
+        let counted = |share: f64| share.max(signs.link_share).min(1.0);
         self.live_share += (counted(live) - self.live_share) * WEIGHTS[0];
         self.busy_share += (counted(busy) - self.busy_share) * WEIGHTS[0];
         self.processor_share += (processor - self.processor_share) * WEIGHTS[0];
@@ -114,13 +107,13 @@ impl Load {
 
         // A crowd's first windows need the time too, unless live updates have next to none to give.
         let has_crowd = signs.has_queue && job_wait > BACKLOG_WAIT / 4 && self.live_share > FULL_LOAD / 4.0;
-        let excess = if has_crowd { 1.0 } else { self.busy_share } - MERGE_FROM;
+        let excess = if has_crowd { 1.0 } else { self.busy_share } - FULL_LOAD;
         self.merging = (self.merging + excess * GAINS[usize::from(excess < 0.0)]).clamp(0.0, 1.0);
     }
 
-    /// The share of the time for which live updates wait now, and usually.
-    pub fn shares(&self) -> [f64; 2] {
-        [self.live_share, self.usual_share]
+    /// The share of the time for which live updates usually wait.
+    pub fn usual_share(&self) -> f64 {
+        self.usual_share
     }
 
     /// The share of the capacity that they would take by themselves, with no merging. It may be over 1.
@@ -139,11 +132,6 @@ impl Load {
 
     pub fn link_share(&self) -> f64 {
         self.link_share
-    }
-
-    /// Whether updates hardly ever cease to wait, although they are merged.
-    pub fn is_saturated(&self) -> bool {
-        self.usual_share > MERGE_FROM.midpoint(1.0)
     }
 
     /// The share of the leases that get one update for two epochs.

@@ -2,6 +2,7 @@
 //!
 //! A driver passes in what it reads, and calls [`Relay::work`] between reads, so that neither starves the other.
 
+mod addresses;
 mod admission;
 mod door;
 mod heavy;
@@ -38,16 +39,17 @@ use rustc_hash::FxHashMap;
 use slab::Slab;
 pub use source::{Asker, Declined, Job, JobId, Path, PathNote, Place, Source, StreamId, Urgency, Wire};
 pub use stats::{LinkStats, Stats};
-use tickproof_core::{Cursor, Epoch, Feed, Nanos, SECOND};
+use tickproof_core::{Cursor, Epoch, Feed, Nanos};
 use tickproof_protocol::{CookieKey, FeedPrefix, Intent, Reply, Tag, TokenBucket};
 
+use self::addresses::Addresses;
 use self::door::Stranger;
 use self::heavy::HeavyJobs;
 use self::late::Arrivals;
 use self::lease::{ByStream, Lease, Route};
-use self::link::Addresses;
+use self::link::Link;
 use self::load::{Load, Signs};
-use self::marks::{Losses, Marks};
+use self::marks::Marks;
 use self::probes::Probes;
 use self::queries::Queries;
 use self::queues::{Filing, Queue, Queues};
@@ -57,7 +59,10 @@ use self::send::{Due, Recent};
 use self::standby::Standbys;
 use self::tuning::TICK;
 use crate::secret;
-use crate::tuning::{BEHIND, OPENING, SHED_WAIT};
+use crate::tuning::{BEHIND, OPENING};
+
+/// Names a lease: its slot and its birth.
+type LeaseId = (u32, u64);
 
 /// What a [`Relay`] starts from.
 #[derive(Clone, Debug)]
@@ -78,8 +83,8 @@ pub struct Relay<S: Source> {
     feed: FeedPrefix,
     /// A query is behind once this many epochs have come since the one that it is due in.
     behind_epochs: u64,
-    /// Whether epochs are so short that an update which waits for the next is still on time.
-    can_merge: bool,
+    /// The length of an epoch.
+    epoch: Nanos,
     limits: Limits,
     census: Arc<Census>,
     cookies: CookieKey,
@@ -97,9 +102,7 @@ pub struct Relay<S: Source> {
     load: Load,
     probes: Probes,
     addresses: Addresses,
-    /// Leases whose mark may have been lost: since when, with the slot and birth of each.
-    doubted: VecDeque<(Nanos, u32, u64)>,
-    losses: Losses,
+    link: Link,
     room: Room,
     heavy: HeavyJobs,
     arrivals: Arrivals,
@@ -130,7 +133,7 @@ impl<S: Source> Relay<S> {
         Self {
             feed: FeedPrefix::of(&config.feed),
             behind_epochs: 1 + BEHIND.cast_unsigned().div_ceil(config.feed.epoch_ns),
-            can_merge: config.feed.epoch_ns.cast_signed() <= SHED_WAIT / 2,
+            epoch: config.feed.epoch_ns.cast_signed(),
             limits: config.limits,
             census: config.census,
             cookies: CookieKey::new(&secret::derive(&config.seed, "cookie", 0)),
@@ -143,10 +146,9 @@ impl<S: Source> Relay<S> {
             standbys: Standbys::default(),
             rate: Rate::new(&config.limits),
             load: Load::default(),
-            probes: Probes::new(config.feed.epoch_ns.cast_signed()),
+            probes: Probes::default(),
             addresses: Addresses::default(),
-            doubted: VecDeque::new(),
-            losses: Losses::default(),
+            link: Link::default(),
             heavy: HeavyJobs::default(),
             room: Room::new(config.limits.first_seats),
             arrivals: Arrivals::new(config.feed.epoch_ns.cast_signed(), now),
@@ -182,8 +184,8 @@ impl<S: Source> Relay<S> {
         let end = self.source.end();
         if end > self.queues.end() {
             self.arrivals.note(end.0 - self.queues.end().0, now);
+            self.plan_probes(now);
         }
-        self.probes.epoch_at = now;
         self.queues.advance(end, Epoch(end.0.saturating_sub(self.behind_epochs)), now);
         self.note_load(now);
     }
@@ -231,9 +233,9 @@ impl<S: Source> Relay<S> {
             wait: self.load.wait(),
             load: self.load.demand(),
             merging: self.load.merging(),
-            is_shut: self.room.is_short(),
+            is_shut: self.room.is_short() || self.addresses.troubled(self.ticked_at).is_some(),
             is_full: self.room.is_full(Intent::Join),
-            link: self.rate.stats(),
+            link: self.rate.stats(&self.link),
             ..self.stats
         }
     }
@@ -242,21 +244,15 @@ impl<S: Source> Relay<S> {
     fn tick(&mut self, wire: &mut impl Wire, now: Nanos) {
         let passed = now - std::mem::replace(&mut self.ticked_at, now);
         let served = self.served();
-        if now / SECOND > (now - passed) / SECOND {
-            self.rate.next_second(served, now);
-            self.losses.next_second(served, now);
-        }
+        self.link.tick(now);
+        self.rate.tick(served, &self.room, &self.link);
         let signs = Signs {
             link_share: self.link_share(now),
-            // Streams take seconds to recover from a full queue, so with them no chance is taken.
-            is_rate_final: self.rate.was_limited()
-                || self.rate.was_congested()
-                || self.by_stream.len() >= served / 2,
             catch_up_wait: now - self.queues.since(Queue::CatchUps).unwrap_or(now),
             has_queue: self.stats.waiting > 0,
         };
         self.load.tick(passed, &signs);
-        self.room.tick(served, &self.load, self.rate.was_congested());
+        self.room.tick(served, &self.load, self.link.is_congested());
         self.call_waiting(now);
         self.queues.is_strict = self.room.is_overloaded();
         let slots = self.leases.capacity();
@@ -278,6 +274,11 @@ impl<S: Source> Relay<S> {
     #[inline]
     fn served(&self) -> usize {
         self.stats.leases - self.stats.waiting
+    }
+
+    /// A lease, if it is still open.
+    fn lease(&self, (slot, birth): LeaseId) -> Option<&Lease<S::Stream>> {
+        self.leases.get(slot as usize).filter(|lease| lease.is_open && lease.birth == birth)
     }
 
     fn insert(&mut self, route: Route, user: User, round_trip: Option<Nanos>, now: Nanos) -> u32 {

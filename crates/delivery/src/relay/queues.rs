@@ -87,8 +87,8 @@ pub(super) struct Queues {
     lines: [VecDeque<(Nanos, Turn)>; 3],
     bulk: BinaryHeap<Reverse<(u64, Nanos, Turn)>>,
     turns_issued: u32,
-    /// Whether a stranger had the last turn.
-    was_strangers: bool,
+    /// The turns since a stranger had one.
+    lease_turns: usize,
     /// Whether live updates go first, and those that are late anyway get a turn just often enough to stay fresh.
     /// Otherwise all go in the order in which they came, so that everybody soon hears from the relay and stops asking.
     pub is_strict: bool,
@@ -120,7 +120,7 @@ impl Queues {
             lines: Default::default(),
             bulk: BinaryHeap::new(),
             turns_issued: 0,
-            was_strangers: false,
+            lease_turns: 0,
             is_strict: false,
         }
     }
@@ -194,6 +194,7 @@ impl Queues {
     }
 
     /// Whose turn it is, after [`Self::tidy`]. Strangers get every second one, since one that is ignored soon asks again.
+    /// In a lasting overload they get few while live updates wait.
     #[inline]
     pub fn next(&mut self, has_stranger: bool, now: Nanos) -> Option<Next> {
         let mut queue = ORDER.into_iter().find(|queue| self.since(*queue).is_some());
@@ -204,8 +205,11 @@ impl Queues {
         if queue == Some(Queue::Live) && self.since(Queue::CatchUps).is_some_and(overtakes) {
             queue = Some(Queue::CatchUps);
         }
-        self.was_strangers = has_stranger && (queue.is_none() || !self.was_strangers);
-        if self.was_strangers { Some(Next::Stranger) } else { queue.map(Next::Lease) }
+        let is_pressed = self.is_strict && self.since(Queue::Live).is_some_and(|since| now - since > MARGIN);
+        let is_strangers =
+            has_stranger && (queue.is_none() || self.lease_turns >= if is_pressed { 8 } else { 1 });
+        self.lease_turns = if is_strangers { 0 } else { self.lease_turns + 1 };
+        if is_strangers { Some(Next::Stranger) } else { queue.map(Next::Lease) }
     }
 
     #[inline]
@@ -234,12 +238,6 @@ impl Queues {
     /// Since when the first of any queue has waited.
     pub fn earliest(&self) -> Option<Nanos> {
         ORDER.into_iter().filter_map(|queue| self.since(queue)).min()
-    }
-
-    /// How many leases wait to catch up, or for a live update that is late already.
-    pub fn behind(&self, now: Nanos) -> usize {
-        self.catch_ups()
-            + self.lines[Queue::Live as usize].partition_point(|(since, _)| now - since >= SHED_WAIT)
     }
 
     pub fn catch_ups(&self) -> usize {

@@ -98,7 +98,7 @@ impl<S: Source> Relay<S> {
             }
         }
         let lease = &mut self.leases[slot as usize];
-        let in_flight = lease.marks.baseline().unwrap_or(0) + self.rate.gauge().queue() + MARGIN / 2;
+        let in_flight = lease.marks.baseline.unwrap_or(0) + self.link.queue + MARGIN / 2;
         // A request that crossed its update on the way needs no answer.
         let has_crossed = |entry: &Entry<'_>| {
             let sent = lease.queries.find(entry.id).map(|index| lease.queries[index].sent);
@@ -119,7 +119,6 @@ impl<S: Source> Relay<S> {
         let Route::Datagrams(route) = &mut lease.route else { return };
         if route.path != path {
             route.note = Default::default();
-            lease.marks.void();
         }
         (route.counter, route.path) = (want.counter, path);
         let is_chosen = std::mem::replace(&mut route.is_trial, want.is_trial) && !want.is_trial;
@@ -130,7 +129,7 @@ impl<S: Source> Relay<S> {
                 let places = lacked.filter_map(|(entry, _)| lease.queries.find(entry.id));
                 // A mark that was lost for its size says nothing of the link.
                 if route.note_lacking(places.map(|index| lease.queries[index].sent.1), now) {
-                    lease.marks.void();
+                    self.link.awaited.forget((slot, lease.birth));
                 }
             }
             route.note_loss(want.holes);
@@ -147,10 +146,6 @@ impl<S: Source> Relay<S> {
             // The repair does not wait behind the live updates.
             if lease.filing.queue(self.queues.end()) == Some(Queue::Live) {
                 lease.filing = Filing::default();
-            }
-            lease.marks.note_loss(&mut self.losses, now);
-            if lease.marks.is_in_doubt(in_flight, now) {
-                self.doubted.push_back((now, slot, lease.birth));
             }
         }
         self.renew(slot, want, now);
@@ -213,6 +208,7 @@ impl<S: Source> Relay<S> {
     fn renew(&mut self, slot: u32, want: &Want<'_>, now: Nanos) {
         let lease = &mut self.leases[slot as usize];
         lease.renew(now);
+        lease.marks.has_spoken = true;
         // A stream loses nothing, so what was sent on it counts even if it has not arrived yet.
         if !lease.is_stream() || lease.key_serial.is_none() {
             lease.key_serial = want.has_key.then_some(want.key_serial);

@@ -5,12 +5,13 @@ use tickproof_protocol::Advice;
 
 use super::lease::Route;
 use super::load::Waiting;
+use super::marks::{Carrier, Mark};
 use super::queries::Served;
 use super::queues::{Filing, Next, Queue, Rank, Turn};
 use super::send::{Cost, Due, TRAIN_ROOM};
-use super::tuning::{BUSY_WAIT, COSTLY_BYTES, MANY_QUERIES, MAX_JOBS, TICK};
+use super::tuning::{BUSY_WAIT, COSTLY_BYTES, FEW, MANY_QUERIES, MAX_JOBS, TICK};
 use super::{Relay, Source, Wire};
-use crate::tuning::{MARGIN, TRAIN_BYTES};
+use crate::tuning::{MARGIN, SHED_WAIT, TRAIN_BYTES};
 
 /// The most live updates in a batch: about as many as the processor can fetch from memory together.
 const BATCH: usize = 16;
@@ -27,10 +28,6 @@ impl<S: Source> Relay<S> {
         }
         self.answer_pings(wire, now);
         self.tell_late(now);
-        self.settle_doubts(now);
-        if self.probe_at().is_some_and(|at| at <= now) {
-            self.probe(wire, now);
-        }
         let mut spent = 0;
         let has_more = loop {
             let leases = &self.leases;
@@ -54,6 +51,7 @@ impl<S: Source> Relay<S> {
             spent += packets.max(1);
         };
         self.note_load(now);
+        self.probe(wire, now);
         self.start_heavy_job();
         self.limit_memory();
         for (stream, last_words) in self.closing.drain(..) {
@@ -133,7 +131,7 @@ impl<S: Source> Relay<S> {
     #[inline]
     pub(super) fn advice(&self, slot: u32, now: Nanos) -> Advice {
         let is_slowed =
-            self.load.merging() > 0.0 || self.load.wait() >= BUSY_WAIT || self.rate.was_congested();
+            self.load.merging() > 0.0 || self.load.wait() >= BUSY_WAIT || self.link.is_congested();
         Advice { full: is_slowed || self.is_merged(slot, now), ..Advice::default() }
     }
 
@@ -142,7 +140,7 @@ impl<S: Source> Relay<S> {
     fn is_merged(&self, slot: u32, now: Nanos) -> bool {
         let is_drawn = f64::from(slot % 16 + 1) / 16.0 <= self.load.merging();
         let lease = &self.leases[slot as usize];
-        self.can_merge && (is_drawn || self.addresses.is_troubled(lease.user, now))
+        self.epoch <= SHED_WAIT / 2 && (is_drawn || self.addresses.troubled(now) == Some(lease.user))
     }
 
     /// Call whenever work may have begun or ceased to wait.
@@ -169,12 +167,12 @@ impl<S: Source> Relay<S> {
             for turn in turns
                 .filter(|turn| self.leases.get(turn.slot as usize).is_some_and(|it| it.filing.has(*turn)))
             {
-                batch.push(self.due(turn.slot, batch.is_empty(), now));
+                batch.push(self.due(turn.slot, now));
             }
         } else if let Some(turn) =
             self.queues.pop(queue).filter(|turn| !self.makes_way(turn.slot, queue, now))
         {
-            batch.push(self.due(turn.slot, true, now));
+            batch.push(self.due(turn.slot, now));
         }
         self.send_batch(&mut batch, budget, wire, now);
         let taken = batch.drain(..).filter_map(|due| Some((due.slot, due.cost?)));
@@ -184,15 +182,16 @@ impl<S: Source> Relay<S> {
     }
 
     #[inline]
-    fn due(&self, slot: u32, is_first: bool, now: Nanos) -> Due {
-        let (lease, leases) = (&self.leases[slot as usize], self.stats.leases - self.stats.waiting);
-        let wants_mark = lease.marks.may_mark(now)
+    fn due(&self, slot: u32, now: Nanos) -> Due {
+        let lease = &self.leases[slot as usize];
+        // Reading an echo costs more than sending an update does.
+        let is_pressed = || {
+            self.is_processor_busy() && self.queues.earliest().is_some_and(|since| now - since > 2 * MARGIN)
+        };
+        let wants_mark = lease.marks.is_due(self.served(), now)
             && lease.wait.is_none()
             && self.arrivals.late_for() == 0
-            // An echo costs the processor more than an update does.
-            && !(self.is_processor_busy() && self.queues.earliest().is_some_and(|since| now - since > 2 * MARGIN))
-            && lease.marks.is_witness(&self.losses, leases, now)
-            && self.rate.wants_mark(&lease.marks, leases, is_first, now);
+            && !is_pressed();
         Due { slot, advice: self.advice(slot, now), wants_mark, cost: None }
     }
 
@@ -206,13 +205,21 @@ impl<S: Source> Relay<S> {
             // Births spread the merged updates evenly over the epochs.
             lease.held_for = Epoch((end.0 + lease.birth).next_multiple_of(2) - lease.birth);
         }
-        if queue == Queue::CatchUps {
-            lease.marks.note_catch_up(now);
-        }
         self.stats.bytes += cost.bytes as u64;
         self.stats.datagrams += if lease.is_stream() { 0 } else { cost.packets as u64 };
         self.rate.spend(cost.packets, cost.bytes, queue == Queue::Live, now);
-        cost.mark.inspect(|number| self.rate.mark(&mut lease.marks, *number, cost.bytes, now));
+        if let Some(number) = cost.mark {
+            // TCP may take several round trips for a long write or a catch-up.
+            let is_prompt = !lease.is_stream() || (cost.packets <= FEW && queue != Queue::CatchUps);
+            let due_at = lease.marks.mark(queue == Queue::Live, now).filter(|_| is_prompt);
+            self.link.awaited.push(Mark {
+                lease: (slot, lease.birth),
+                number,
+                carrier: Carrier::Update,
+                sent_at: now,
+                due_at,
+            });
+        }
         if cost.slow_queries > 0 {
             self.start_jobs(slot, cost.slow_queries, now);
         }

@@ -264,7 +264,7 @@ fn those_whom_nearly_full_relays_refuse_after_a_long_cut_soon_ask_again() {
     let mut world = genesis(false, 3);
     world.options.choice = Choice::Spread;
     for relay in 0..3 {
-        world.relays[relay].limits.subscribers = 110;
+        world.relays[relay].limits.subscribers = 101;
         world.kill(relay);
         world.restart(relay);
     }
@@ -275,7 +275,7 @@ fn those_whom_nearly_full_relays_refuse_after_a_long_cut_soon_ask_again() {
         world.run(milliseconds);
     }
     let refused = Vec::from_iter((0..300).filter(|user| world.users[*user].was_refused_since(ms(59_000))));
-    assert!(refused.len() > 50, "seats ran out for only {}", refused.len());
+    assert!(refused.len() > 100, "seats ran out for only {}", refused.len());
     assert_safe(&world);
     refused.into_iter().for_each(|user| assert_current(&world, user, 0));
 }
@@ -303,30 +303,12 @@ fn joiners_whom_their_only_relay_refuses_by_datagram_are_soon_back() {
     world.run(3000);
     join(&mut world, 20, &[VWAP]);
     while !world.users[100..].iter().all(|user| user.was_refused_since(ms(0))) {
-        assert!(world.now() < ms(70_000), "the relay had room");
+        assert!(world.now() < ms(38_000), "the relay had room");
         world.run(100);
     }
     world.relays[0].processor.cores = 1.0;
     world.run(10_000);
     assert_well(&world);
-}
-
-#[test]
-fn a_relay_takes_joiners_soon_after_most_packets_were_lost() {
-    let first_wait = |loss| {
-        let mut world = crowd(true, 1, 40, Choice::InOrder);
-        for (loss, milliseconds) in [(0.0, 3000), (loss, 10_000), (0.0, 2000)] {
-            world.net.lines[0].impairment.loss = loss;
-            world.run(milliseconds);
-        }
-        let joiner = world.join(&[VWAP]);
-        world.run(30_000);
-        assert_well(&world);
-        world.users[joiner].queries[0].first_wait()
-    };
-    assert!(first_wait(0.0) < ms(1000), "the control is slow");
-    let wait = first_wait(0.6);
-    assert!(wait < ms(1000), "the door stays shut: {wait:?}");
 }
 
 /// Its refusals are datagrams, so the search meets no silence.

@@ -295,7 +295,7 @@ fn fill_a_proxys_link(monitors: usize) {
         world.run(200);
     }
     let stats = world.relays[0].stats();
-    assert!(stats.ignored > 0 && stats.leases < 100, "the door is open: {stats:?}");
+    assert!(stats.is_shut && stats.ignored > 0 && stats.leases < 100, "the door is open: {stats:?}");
     let other = world.join(&[VWAP]);
     world.run(1000);
     assert_current(&world, other, 0);

@@ -1,9 +1,8 @@
 //! The README's known issues of delivery. Each test says what should hold, and is expected to fail.
 
 use tickproof_delivery::Choice;
-use tickproof_sim::judge::{assert_safe, assert_well};
+use tickproof_sim::judge::assert_well;
 use tickproof_sim::ms;
-use tickproof_sim::net::{Link, Unit};
 
 use crate::support::*;
 
@@ -23,30 +22,6 @@ fn nobody_is_refused_after_a_cut_by_a_relay_that_held_them_all() {
     }
     let refused = world.users.iter().filter(|user| user.was_refused_since(ms(8000))).count();
     assert_eq!(refused, 0, "they were refused");
-}
-
-/// A proxy looks like one party that feigns its losses, so its updates are merged and the rate stays.
-#[test]
-#[should_panic(expected = "it has not slowed down")]
-fn a_relay_slows_down_for_a_proxys_full_link_beside_seven_others() {
-    let usage_of_rate = |is_proxy| {
-        let mut world = started(true, 1);
-        join(&mut world, 7, &[VWAP]);
-        let link = world.net.add_link(Link::queueing(Unit::Packets, 6000.0, ms(20)));
-        for _ in 0..100 {
-            let user = world.join(&[VWAP]);
-            (world.net.accesses[user].shares_address, world.net.accesses[user].link) = (is_proxy, Some(link));
-            world.run(50);
-        }
-        world.run(5000);
-        world.net.links[link].rate = 700.0;
-        world.run(10_000);
-        assert_safe(&world);
-        world.relays[0].stats().link.usage
-    };
-    assert!(usage_of_rate(false) > 0.5, "the control has kept its rate");
-    let usage = usage_of_rate(true);
-    assert!(usage > 0.5, "it has not slowed down: updates take {usage} of its rate");
 }
 
 /// Datagrams have just worked, so the silence looks like a cut, in which connections are tried seldom.

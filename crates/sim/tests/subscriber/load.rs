@@ -3,7 +3,7 @@
 use tickproof_core::nanos;
 use tickproof_delivery::Choice;
 use tickproof_sim::judge::{Waits, assert_current, assert_safe, assert_well};
-use tickproof_sim::net::End;
+use tickproof_sim::net::{End, Link, Unit};
 use tickproof_sim::{World, ms};
 
 use super::DATAGRAMS;
@@ -78,7 +78,7 @@ fn joiners_are_refused_once_the_shortage_has_lasted_and_the_admitted_stay_on_tim
         let mut world = loaded(0.95);
         world.run(3000);
         join(&mut world, joiners, &[VWAP]);
-        world.run(50_000);
+        world.run(25_000);
         assert!(
             world.users[100..].iter().all(|user| user.was_refused_since(ms(0))),
             "one of {joiners} was not told"
@@ -86,5 +86,46 @@ fn joiners_are_refused_once_the_shortage_has_lasted_and_the_admitted_stay_on_tim
         let late = late_share(&mut world);
         assert!(late < 0.01, "{late} late beside {joiners}");
         assert_safe(&world);
+    }
+}
+
+#[test]
+fn a_relay_takes_joiners_soon_after_most_packets_were_lost() {
+    for (joiners, after_ms, most_ms) in [(1, 2000, 1000), (20, 0, 10_000)] {
+        let mut world = crowd(DATAGRAMS, 1, 40, Choice::InOrder);
+        for (loss, milliseconds) in [(0.0, 3000), (0.6, 10_000), (0.0, after_ms)] {
+            world.net.lines[0].impairment.loss = loss;
+            world.run(milliseconds);
+        }
+        join(&mut world, joiners, &[VWAP]);
+        world.run(25_000);
+        assert_well(&world);
+        let wait = world.users[40..].iter().map(|user| user.queries[0].first_wait()).max();
+        assert!(wait < Some(ms(most_ms)), "the door stays shut for {joiners}: {wait:?}");
+    }
+}
+
+/// A proxy looks like one party that feigns its losses, so only its own updates are merged.
+#[test]
+fn a_relay_slows_down_for_a_proxys_full_link() {
+    for others in [6, 7] {
+        let mut world = started(DATAGRAMS, 1);
+        join(&mut world, others, &[VWAP]);
+        // TCP acknowledges each update.
+        let packets = if DATAGRAMS { 1.0 } else { 2.0 };
+        let link = world.net.add_link(Link::queueing(Unit::Packets, 6000.0 * packets, ms(20)));
+        for _ in 0..100 {
+            let user = world.join(&[VWAP]);
+            (world.net.accesses[user].shares_address, world.net.accesses[user].link) = (true, Some(link));
+            world.run(50);
+        }
+        world.run(5000);
+        world.net.links[link].rate = 700.0 * packets;
+        world.run(5000);
+        let before = world.relays[0].stats().bundles;
+        world.run(5000);
+        assert_safe(&world);
+        let sent = (world.relays[0].stats().bundles - before) / 5 - 10 * others as u64;
+        assert!(sent < 700, "it has not slowed down beside {others}: {sent} updates a second");
     }
 }

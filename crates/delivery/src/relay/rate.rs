@@ -1,0 +1,176 @@
+//! The machine's rates of packets and of bytes. A link may count either, so both are steered alike.
+//!
+//! A rate only spreads an epoch's updates, and holds back catch-ups. Stalls and bad paths look much like a full link, so
+//! no sign from the link takes it below what live updates need. A link that is too narrow for those is left to
+//! [admission](super::room).
+
+use tickproof_core::{NEVER, Nanos, SECOND};
+use tickproof_protocol::{Allowance, MAX_DATAGRAM_BYTES, TokenBucket};
+
+use super::link::Link;
+use super::room::Room;
+use super::send::Budget;
+use super::tuning::{BUSY_WAIT, FEW, GROWTH, HEADROOM, TICK, TOLERANCE, USUAL_PACKETS};
+use super::{Limits, LinkStats};
+use crate::tuning::{MARGIN, TRAIN_BYTES};
+
+/// What a link carries for a packet beside its payload.
+const HEADER_BYTES: usize = 50;
+/// What may be saved up: two ticks of a driver's timer.
+const BURST_SECONDS: f64 = 0.002;
+
+pub(super) struct Rate {
+    /// Of packets and of bytes.
+    pacers: [Pacer; 2],
+    /// The leases at the last tick.
+    leases: usize,
+    cuts: u64,
+}
+
+#[derive(Default)]
+struct Pacer {
+    per_second: f64,
+    /// What it drifts back to, and what it never passes.
+    usual: f64,
+    highest: f64,
+    bucket: TokenBucket,
+    /// The longest that work has waited for it in this tick.
+    wait: Nanos,
+    /// What was sent in about the last second, and the most of that which the link has lately passed.
+    sent: f64,
+    passed: f64,
+    /// The same for live updates. The second fades slowly enough to outlast an outage.
+    live: f64,
+    needed: f64,
+}
+
+impl Pacer {
+    #[inline]
+    fn allowance(&self) -> Allowance {
+        Allowance { per_second: self.per_second, burst: self.per_second * BURST_SECONDS }
+    }
+
+    #[inline]
+    fn ready_at(&self) -> Nanos {
+        self.bucket.ready_at(self.allowance(), 0.0)
+    }
+
+    /// Moves its sums on by a tick, in which the leases have `grown` so many times.
+    fn tick(&mut self, grown: f64, link: &Link) {
+        let kept = |seconds: Nanos| 1.0 - TICK as f64 / (seconds * SECOND) as f64;
+        self.passed = (self.passed * kept(5)).max(self.sent * (1.0 - link.excess()));
+        self.needed = (self.needed * grown * kept(50)).max(self.live * (1.0 - link.loss));
+        (self.sent, self.live) = (self.sent * kept(1), self.live * kept(1));
+    }
+
+    /// The rate under which what is being sent takes this much more of the time.
+    fn lowered(&self, share: f64) -> f64 {
+        let lower = (self.per_second.recip() + share / self.needed.max(self.sent).max(1.0)).recip();
+        lower.max(self.passed).min(self.per_second)
+    }
+}
+
+impl Rate {
+    pub fn new(limits: &Limits) -> Self {
+        let packets = limits.packets_per_second.max(1) as f64;
+        let bytes = limits
+            .bytes_per_second
+            .map_or(packets * (MAX_DATAGRAM_BYTES + HEADER_BYTES) as f64, |bytes| bytes.max(1) as f64);
+        let usual_packets = packets.min(USUAL_PACKETS / limits.machines.max(1) as f64);
+        let pacers = [(usual_packets, packets), (bytes, bytes)].map(|(usual, highest)| Pacer {
+            per_second: usual,
+            usual,
+            highest,
+            ..Pacer::default()
+        });
+        Self { pacers, leases: 1, cuts: 0 }
+    }
+
+    pub fn stats(&self, link: &Link) -> LinkStats {
+        LinkStats {
+            packets_per_second: self.pacers[0].per_second,
+            bytes_per_second: self.pacers[1].per_second,
+            usage: self.usage(),
+            queue: link.queue,
+            loss: link.loss,
+            rounds: link.rounds,
+            cuts: self.cuts,
+        }
+    }
+
+    /// What may leave at once. On a narrow link a whole train would overflow the queue.
+    #[inline]
+    pub fn slice_bytes(&self) -> usize {
+        ((self.pacers[1].per_second * (MARGIN as f64 / SECOND as f64)) as usize).max(2 * MAX_DATAGRAM_BYTES)
+    }
+
+    /// What a train aims at.
+    #[inline]
+    pub fn train_bytes(&self) -> usize {
+        self.slice_bytes().min(TRAIN_BYTES)
+    }
+
+    /// From when more may be sent.
+    #[inline]
+    pub fn ready_at(&self) -> Nanos {
+        self.pacers.iter().map(Pacer::ready_at).fold(-NEVER, Nanos::max)
+    }
+
+    #[inline]
+    pub fn spend(&mut self, packets: usize, bytes: usize, is_live: bool, now: Nanos) {
+        for (pacer, amount) in self.pacers.iter_mut().zip([packets, bytes + packets * HEADER_BYTES]) {
+            pacer.bucket.spend(pacer.allowance(), amount as f64, now);
+            pacer.sent += amount as f64;
+            pacer.live += if is_live { amount as f64 } else { 0.0 };
+        }
+    }
+
+    /// Notes that work has waited this long, and is held back.
+    pub fn hold_back(&mut self, wait: Nanos, now: Nanos) {
+        for pacer in self.pacers.iter_mut().filter(|pacer| pacer.ready_at() > now) {
+            pacer.wait = pacer.wait.max(wait);
+        }
+    }
+
+    /// What may be sent now, up to `max_packets`.
+    #[inline]
+    pub fn budget(&self, max_packets: usize, now: Nanos) -> Budget {
+        let saved = |it: &Pacer| ((now - it.ready_at()) as f64 / 1e9).min(BURST_SECONDS) * it.per_second;
+        let [packets, bytes] = self.pacers.each_ref().map(|pacer| saved(pacer) as usize + 1);
+        Budget { packets: packets.min(max_packets), bytes }
+    }
+
+    /// Lowers the rates if the link shows more excess than is tolerated, and otherwise raises them.
+    pub fn tick(&mut self, leases: usize, room: &Room, link: &Link) {
+        let grown = leases.max(1) as f64 / std::mem::replace(&mut self.leases, leases.max(1)) as f64;
+        let cut = link.excess() - TOLERANCE[0] - TOLERANCE[1] * self.usage().powi(3);
+        self.cuts += u64::from(cut > 0.0);
+        for pacer in &mut self.pacers {
+            pacer.tick(grown.powf(1.0), link);
+            let wait = std::mem::take(&mut pacer.wait) as f64 / BUSY_WAIT as f64;
+            // Waiting for the rate is load, so a rate that was cut by mistake would keep joiners out.
+            let pressure = if room.has_joiners() { (3.0 - 2.2 * link.certainty) * wait } else { wait };
+            let growth = GROWTH[0].copysign(pacer.usual - pacer.per_second) + GROWTH[1] * pressure.powi(3);
+            let raised = pacer.per_second * (1.0 + growth.min(GROWTH[2] * link.news.max(0.2)));
+            let rate = if leases < FEW {
+                // A few leases make too few marks to steer by, and are held back by their own paths.
+                raised.max(pacer.usual)
+            } else if link.is_silent {
+                // Everybody will catch up together, so the link is tried afresh.
+                pacer.per_second.min(2.0 * pacer.needed)
+            } else if cut > 0.0 {
+                pacer.lowered(cut.min(GROWTH[2] / 2.0) * link.news)
+            } else {
+                raised
+            };
+            pacer.per_second = rate
+                .max(pacer.needed * if room.is_overloaded() { 1.0 } else { HEADROOM })
+                .clamp(1.0, pacer.highest);
+        }
+    }
+
+    /// The share of the rates that live updates need.
+    fn usage(&self) -> f64 {
+        self.pacers.iter().map(|pacer| pacer.needed / pacer.per_second).fold(0.0, f64::max)
+    }
+}
