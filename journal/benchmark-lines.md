@@ -17,3 +17,16 @@ I first steered received packets to the subscribers' cores by RPS. That made the
 `recovery_ms` slides a second along tenths of a second. Whole seconds would have hidden the difference between 0.1 and 1 s, and single tenths hold too few results at a small size.
 
 The first use, with the delivery layer of a221f76 and only 1,000 subscribers: after a cut of 5 s on a wire, 99% were not on time again within the 10 s that the run had left, and 105 were refused.
+
+## When the line itself was the limit
+
+With 12,000 far subscribers of `region.toml`, and with 60 relays on one machine, the report blamed the line for holding packets 100 ms. A profile of 5,000 subscribers of `audience.toml` showed where its threads' time went.
+The carrier's own code took 3%. Half was the write, which runs the receiver's whole kernel path, and a seventh was going to sleep and waking.
+
+- **Its priority did nothing.** The threads had a niceness of -20, but Linux shares a busy core between sessions first, and every relay and swarm process has a session of its own. So twenty line threads together weighed as much as one relay. They are now real-time.
+- **Writing to a TUN device with several queues updates a table of flows,** which holds 4,096. Past that, by my recollection of the kernel's source, every packet takes one lock. The table took 5% of the line's time with two queues. Packets are now written to a second device with one queue, which keeps no table.
+- **One thread now carries both directions, and sleeps once a millisecond,** where two slept twice for every 200 µs. A packet is released a tick early, so its mean delay is unchanged. A tick of 500 µs spent two fifths of the line's samples on waking.
+
+Together, at 30,000 packets a second on five busy cores, the line took 0.431 and 0.428 core against 0.542 and 0.520, alternately. It was named as a limit in neither new run and in one old one. The changes were not timed one by one.
+
+Not built: segmentation offload would carry a whole TCP write as one packet, but it changes how many acknowledgements a relay gets, and those are most of a browser's cost. Packet rings would save only the system calls' entry, about 3%.
