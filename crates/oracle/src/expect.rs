@@ -9,6 +9,9 @@ use super::store::Store;
 use super::tally::{RangeSums, Tally};
 use super::{Outcome, TradeMark};
 
+/// The rows of one query that are worked out together, which take about 300 MB.
+const MAX_TALLIES: usize = 1 << 20;
+
 /// The result for each of `asked`, an epoch and whether it is its subscription's first, passed through `keep`.
 pub(super) fn outcomes<T>(
     store: &Store,
@@ -19,7 +22,9 @@ pub(super) fn outcomes<T>(
     let window = |end: u64| question.window_to(end);
     let windows: Vec<Range<u64>> = asked.iter().map(|(epoch, _)| window(epoch + 1)).collect();
     if !question.lists_trades() {
-        return aggregates(store, question, &windows).into_iter().map(keep).collect();
+        let rows = if question.by_symbol { store.symbols(question).len().max(1) } else { 1 };
+        let batches = windows.chunks(MAX_TALLIES.div_ceil(rows));
+        return batches.flat_map(|windows| aggregates(store, question, windows)).map(keep).collect();
     }
     let before =
         |&(epoch, first): &(u64, bool)| (!first).then(|| window((epoch + 1).saturating_sub(question.step)));

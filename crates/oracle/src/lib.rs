@@ -5,6 +5,7 @@
 
 mod computed;
 mod expect;
+mod needs;
 mod outcome;
 mod question;
 mod store;
@@ -28,6 +29,7 @@ const MAX_EXAMPLES: usize = 10;
 pub struct Oracle {
     feed: Feed,
     store: RwLock<Store>,
+    needs: Option<needs::Needs>,
 }
 
 /// What one subscription was given.
@@ -75,7 +77,7 @@ impl Verdict {
 impl Oracle {
     /// Knows no trades yet.
     pub fn new(feed: &Feed) -> Self {
-        Self { feed: *feed, store: RwLock::default() }
+        Self { feed: *feed, store: RwLock::default(), needs: None }
     }
 
     /// Adds regular trades, each with its sequence number and time, in any order and from any thread.
@@ -88,7 +90,11 @@ impl Oracle {
     }
 
     fn record_kinds<'a>(&self, trades: impl IntoIterator<Item = (Seq, u64, TradeKind, Submission<'a>)>) {
-        let runs = store::runs_of(trades, |time_ns| (time_ns - self.feed.genesis_ns) / self.feed.epoch_ns);
+        let mut runs =
+            store::runs_of(trades, |time_ns| (time_ns - self.feed.genesis_ns) / self.feed.epoch_ns);
+        if let Some(needs) = &self.needs {
+            runs.iter_mut().for_each(|(symbol, _, run)| needs.trim(symbol, run));
+        }
         self.store.write().add(runs);
     }
 
@@ -154,6 +160,10 @@ impl Oracle {
     }
 
     fn read(&self, query: &str) -> Result<Question> {
+        anyhow::ensure!(
+            self.needs.as_ref().is_none_or(|needs| needs.has(query)),
+            "the oracle was not made for {query:?}"
+        );
         Question::read(query, &self.feed).with_context(|| format!("the oracle cannot read {query:?}"))
     }
 

@@ -98,6 +98,21 @@ impl Run {
 
     /// The tally of [`Self::matches`].
     pub fn tally(&self, question: &Question) -> Tally {
+        self.kept_tally(question).unwrap_or_else(|| Tally::of(self.matches(question)))
+    }
+
+    /// Drops the records that none of `questions` reads, if it has a tally for all other questions.
+    pub fn trim<'a>(&mut self, questions: impl Iterator<Item = &'a Question>) {
+        if self.tally.is_some() {
+            let readers =
+                questions.filter(|question| question.lists_trades() || self.kept_tally(question).is_none());
+            let count = readers.map(|question| self.candidates(question).len()).max().unwrap_or(0);
+            self.records = self.records[self.records.len() - count..].into();
+        }
+    }
+
+    /// The tally that it keeps, if all its trades match.
+    fn kept_tally(&self, question: &Question) -> Option<Tally> {
         // Each comparison holds for one unbroken range of values, so its ends speak for all between.
         let all_match = |tally: &&Tally| {
             self.is_allowed(question)
@@ -105,7 +120,7 @@ impl Run {
                 && all_hold(&question.price, tally.low)
                 && all_hold(&question.price, tally.high)
         };
-        self.tally.as_deref().filter(all_match).copied().unwrap_or_else(|| Tally::of(self.matches(question)))
+        self.tally.as_deref().filter(all_match).copied()
     }
 
     fn is_allowed(&self, question: &Question) -> bool {

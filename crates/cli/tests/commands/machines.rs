@@ -83,7 +83,8 @@ fn machines_inject_their_own_faults_and_one_report_judges_the_goals() {
     assert!(report["rejections"].as_u64() > Some(0));
 
     let cut = &report["faults"][3];
-    assert!(cut["displaced"] == 60 && cut["failover_wait_ms"]["p50"].as_f64() > Some(1500.0));
+    assert!((58..=62).contains(&cut["displaced"].as_u64().unwrap()));
+    assert!(cut["failover_wait_ms"]["p50"].as_f64() > Some(1500.0));
     assert!(report["ack_gap_ms"].as_u64() > Some(200), "the leader was lost");
     let met = Vec::from_iter(report["goals"].as_array().unwrap().iter().map(|goal| &goal["met"]));
     assert_eq!(met, [true, true, false, true], "nobody waits under 1 s through a cut of 2");

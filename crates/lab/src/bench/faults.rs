@@ -71,7 +71,8 @@ pub fn members_in_turn(
 }
 
 /// The hits on one machine's crowd of faults that are injected at most `slack_ns` before or after their time.
-pub fn planned(run: &Run, crowd: &Crowd, slack_ns: u64) -> Vec<Hit> {
+/// A share of the subscribers is some of each machine's if it `is_even`, and otherwise a run of whole machines.
+pub fn planned(run: &Run, crowd: &Crowd, is_even: bool, slack_ns: u64) -> Vec<Hit> {
     let (workload, mut hits) = (&run.workload, Vec::new());
     for (place, fault) in workload.fault.iter().enumerate() {
         let (at_ns, undone_ns) = (run.at(fault.at), fault.lasts.map(|lasts| run.at(fault.at + lasts)));
@@ -90,6 +91,7 @@ pub fn planned(run: &Run, crowd: &Crowd, slack_ns: u64) -> Vec<Hit> {
             hit(Scope::Relay(relay), from_ns, to_ns);
         }
         match fault.target {
+            Target::Subscribers if is_even => hit(Scope::Share, from_ns, to_ns),
             Target::Subscribers if workload.hits_part(place, crowd.part, crowd.parts) => {
                 hit(Scope::Line, from_ns, to_ns)
             }

@@ -142,7 +142,8 @@ impl Judge<'_> {
     /// The oracle does not say whose result was bad, so one is enough for nobody here to count as held.
     pub fn check(&self, ledger: &Ledger, visits: &[Visit], tally: &mut Tally) -> Result<()> {
         let feed = &self.run.feed.feed;
-        let oracle = Oracle::new(feed);
+        let queries = visits.iter().flat_map(|visit| &visit.tracks).map(|track| track.query.as_str());
+        let oracle = Oracle::for_queries(feed, queries)?;
         ledger.replay(&self.run.market()?, feed, |_, trades| oracle.record(trades.iter().copied()));
         let tracks = visits.iter().flat_map(|visit| &visit.tracks);
         let deliveries: Vec<_> =

@@ -1,5 +1,6 @@
 //! Histograms of waits, which can be saved and added together.
 
+use std::collections::BTreeMap;
 use std::ops::AddAssign;
 
 use hdrhistogram::Histogram;
@@ -75,7 +76,14 @@ impl From<Vec<(u64, u64)>> for Waits {
 
 impl From<Waits> for Vec<(u64, u64)> {
     fn from(waits: Waits) -> Self {
-        waits.0.iter_recorded().map(|bucket| (bucket.value_iterated_to(), bucket.count_at_value())).collect()
+        // The histogram has up to three times the buckets that three decimal figures need.
+        let mut buckets = BTreeMap::new();
+        for bucket in waits.0.iter_recorded() {
+            let units = bucket.value_iterated_to();
+            let step = 10u64.pow(units.max(1).ilog10().saturating_sub(2));
+            *buckets.entry(units.next_multiple_of(step)).or_default() += bucket.count_at_value();
+        }
+        Self::from_iter(buckets)
     }
 }
 

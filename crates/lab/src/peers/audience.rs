@@ -16,7 +16,7 @@ use super::dialect::{self, Item};
 use super::{Orders, Peer};
 use crate::bench::run::{Clock, MS};
 use crate::bench::waits::{FOR_EVER_NS, Waits};
-use crate::swarm::{BREATH, Browser, Dialled, bind_datagrams, trusting};
+use crate::swarm::{BREATH, Browser, Dialled, Origin, bind_datagrams, trusting};
 use crate::threads::joined;
 
 /// How long before its first frame a subscription starts, and after its last it ends.
@@ -183,11 +183,11 @@ impl Listener {
 impl Ear {
     fn open(orders: &Orders, place: u32, tls: Option<Arc<ClientConfig>>) -> io::Result<Self> {
         if !orders.peer.uses_datagrams() {
-            let mut link = Dialled::open(orders.address, place)?;
+            let mut link = Dialled::open(orders.address, &Origin { place, ports: None })?;
             tls.map(Browser::new).transpose()?.into_iter().for_each(|browser| link.speak_as(browser));
             return Ok(Self::Stream(link));
         }
-        let socket = bind_datagrams(orders.address, place)?;
+        let socket = bind_datagrams(orders.address, &Origin { place, ports: None })?;
         socket.connect(orders.address).map(|()| Self::Datagrams(socket))
     }
 

@@ -16,7 +16,7 @@ use tickproof_session::LastChange;
 
 use super::Scene;
 use super::browser::Browser;
-use super::link::{DATAGRAM, Dialled, bind_datagrams};
+use super::link::{DATAGRAM, Dialled, Origin, bind_datagrams};
 use super::record::{Arrival, Stint, Track, Visit};
 use super::sockets::Outlet;
 use super::summaries::Summaries;
@@ -311,7 +311,7 @@ impl Guest {
         if let Some(outlet) = &self.outlet {
             outlet.send(to, bytes);
         } else if self.datagrams.is_none() {
-            let socket = bind_datagrams(to, turn.scene.run.workload.address_of(self.visit.seat))
+            let socket = bind_datagrams(to, &Origin::of(&turn.scene.run.workload, self.visit.seat))
                 .context("a swarm process ran out of files or ports")?;
             watch_datagrams(self.datagrams.insert(socket), turn.registry, turn.token)?;
         }
@@ -326,7 +326,7 @@ impl Guest {
     fn connect(&mut self, id: LinkId, relay: &str, turn: &Turn<'_>) -> io::Result<()> {
         let (_, address) =
             turn.scene.relays.get(relay).ok_or_else(|| io::Error::other("not in the feed file"))?;
-        let mut link = Dialled::open(*address, turn.scene.run.workload.address_of(self.visit.seat))?;
+        let mut link = Dialled::open(*address, &Origin::of(&turn.scene.run.workload, self.visit.seat))?;
         if self.visit.transport == Transport::Browser {
             link.speak_as(Browser::new(
                 turn.scene.tls.clone().expect("a crowd with browsers has a certificate"),

@@ -2,16 +2,52 @@
 
 use std::io::{self, ErrorKind, Read, Write};
 use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::ops::RangeInclusive;
+use std::os::fd::AsRawFd;
 use std::time::Duration;
 
 use mio::net::{TcpStream, UdpSocket};
 use mio::{Interest, Registry, Token};
+use nix::errno::Errno;
 use socket2::{Domain, Socket, Type};
 
 use super::browser::Browser;
+use crate::workload::Workload;
 
 /// The bit that marks a datagram socket's events, in its seat's token.
 pub const DATAGRAM: usize = 1 << (usize::BITS - 2);
+
+/// The socket option of Linux 6.3 that narrows the ports from which the kernel chooses.
+const IP_LOCAL_PORT_RANGE: libc::c_int = 51;
+
+/// Where a subscriber's packets come from.
+pub struct Origin {
+    /// The place of its address among the subscribers'.
+    pub place: u32,
+    /// The ports that it keeps to, if it cannot have that address.
+    pub ports: Option<RangeInclusive<u16>>,
+}
+
+impl Origin {
+    pub fn of(workload: &Workload, seat: u64) -> Self {
+        let place = workload.address_of(seat);
+        Self { place, ports: workload.ports_of(place) }
+    }
+
+    #[allow(unsafe_code, reason = "no library has this option")]
+    fn socket(&self, relay: SocketAddr, kind: Type) -> io::Result<Socket> {
+        let socket = Socket::new(Domain::for_address(relay), kind.nonblocking(), None)?;
+        if let Some(ports) = self.ports.as_ref().filter(|_| source(relay, self.place).is_none()) {
+            let range = u32::from(*ports.end()) << 16 | u32::from(*ports.start());
+            let (file, value) = (socket.as_raw_fd(), (&raw const range).cast());
+            // SAFETY: the socket is open, and `value` points at four bytes that outlive the call.
+            Errno::result(unsafe {
+                libc::setsockopt(file, libc::IPPROTO_IP, IP_LOCAL_PORT_RANGE, value, 4)
+            })?;
+        }
+        Ok(socket)
+    }
+}
 
 /// A connection and what is waiting to be sent on it.
 pub struct Dialled {
@@ -21,12 +57,12 @@ pub struct Dialled {
 }
 
 impl Dialled {
-    /// Starts to connect, from the subscribers' address at `place`. A failure may also show at the first read or write.
-    pub fn open(address: SocketAddr, place: u32) -> io::Result<Self> {
-        let socket = Socket::new(Domain::for_address(address), Type::STREAM.nonblocking(), None)?;
+    /// Starts to connect, from `origin`. A failure may also show at the first read or write.
+    pub fn open(address: SocketAddr, origin: &Origin) -> io::Result<Self> {
+        let socket = origin.socket(address, Type::STREAM)?;
         socket.set_tcp_nodelay(true)?;
         socket.set_linger(Some(Duration::ZERO))?;
-        if let Some(source) = source(address, place) {
+        if let Some(source) = source(address, origin.place) {
             socket.bind(&source.into())?;
         }
         match socket.connect(&address.into()) {
@@ -83,9 +119,11 @@ impl Dialled {
 }
 
 /// A socket for one subscriber's datagrams alone.
-pub fn bind_datagrams(relay: SocketAddr, place: u32) -> io::Result<UdpSocket> {
+pub fn bind_datagrams(relay: SocketAddr, origin: &Origin) -> io::Result<UdpSocket> {
     let any = if relay.is_ipv4() { Ipv4Addr::UNSPECIFIED.into() } else { Ipv6Addr::UNSPECIFIED.into() };
-    UdpSocket::bind(source(relay, place).unwrap_or(SocketAddr::new(any, 0)))
+    let socket = origin.socket(relay, Type::DGRAM)?;
+    socket.bind(&source(relay, origin.place).unwrap_or(SocketAddr::new(any, 0)).into())?;
+    Ok(UdpSocket::from_std(socket.into()))
 }
 
 /// A seat's own address on loopback or a line. One address has 28,000 ports, and finding a free one slows down when half are taken.

@@ -30,7 +30,7 @@ use crate::bench::run::{Clock, Run};
 use crate::market::Random;
 use crate::workload::{Transport, Workload};
 pub(crate) use browser::{Browser, CERTIFICATE_FILE, KEY_FILE, issue_certificate, trusting};
-pub(crate) use link::{Dialled, bind_datagrams};
+pub(crate) use link::{Dialled, Origin, bind_datagrams};
 pub use processes::{Swarm, serve_orders};
 pub use record::{Arrival, Stint, Track, Visit};
 use seat::Seat;

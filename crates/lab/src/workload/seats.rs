@@ -2,6 +2,7 @@
 //!
 //! Shares are dealt and not drawn, so that each group has almost exactly its share of each transport, arrival and fault.
 
+use std::ops::{Range, RangeInclusive};
 use std::time::Duration;
 
 use super::{Group, Span, Target, Transport, Transports, Workload};
@@ -11,6 +12,8 @@ const TRANSPORT_STEP: f64 = std::f64::consts::SQRT_2 - 1.0;
 const ARRIVAL_STEP: f64 = 0.732_050_807_568_877;
 const FAULT_STEP: f64 = 0.236_067_977_499_79;
 const PATH_STEP: f64 = 0.645_751_311_064_591;
+/// The ports that Linux gives out by default.
+const PORTS: Range<u16> = 32_768..61_000;
 
 /// What lies between one subscriber and every relay.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
@@ -85,15 +88,35 @@ impl Workload {
         self.hits(place, lot(address.into(), FAULT_STEP))
     }
 
-    /// Whether it hits one machine of a spread run, where a share is a run of whole machines.
+    /// Whether it hits one machine of a spread run whose faults come from outside, where a share is a run of whole machines.
     pub fn hits_part(&self, place: usize, part: u64, parts: u64) -> bool {
         self.hits(place, (part as f64 + 0.5) / parts as f64)
     }
 
+    /// The local ports that an address's seats use where they have no address of their own, if faults hit shares.
+    /// Those that the same faults hit have the same ports, so a firewall can tell them from the rest.
+    pub fn ports_of(&self, address: u32) -> Option<RangeInclusive<u16>> {
+        let (point, mut taken, mut band) = (lot(address.into(), FAULT_STEP), 0.0, None);
+        for share in self.shares(self.fault.len()) {
+            taken = f64::fract(taken + share);
+            let [low, high] = band.unwrap_or([0.0, 1.0]);
+            band = Some(if taken <= point { [taken.max(low), high] } else { [low, taken.min(high)] });
+        }
+        let [first, end] = band?.map(|edge| PORTS.start + (edge * PORTS.len() as f64).round() as u16);
+        Some(first..=first.max(end - 1))
+    }
+
+    /// The shares of the subscribers that so many first faults take.
+    fn shares(&self, faults: usize) -> impl Iterator<Item = f64> {
+        self.fault[..faults]
+            .iter()
+            .filter(|fault| fault.target == Target::Subscribers)
+            .filter_map(|fault| fault.share)
+    }
+
     /// Each fault takes the next share of the points from 0 up to 1, and then round again.
     fn hits(&self, place: usize, point: f64) -> bool {
-        let earlier = self.fault[..place].iter().filter(|fault| fault.target == Target::Subscribers);
-        let taken: f64 = earlier.filter_map(|fault| fault.share).sum();
+        let taken: f64 = self.shares(place).sum();
         self.fault[place].share.is_none_or(|share| (point - taken).rem_euclid(1.0) < share)
     }
 

@@ -162,6 +162,29 @@ fn each_fault_takes_the_next_share_of_addresses_or_of_machines() {
 }
 
 #[test]
+fn ports_tell_apart_the_seats_that_each_fault_hits() {
+    let mut workload = mixed();
+    workload.fault.push(workload.fault[0].clone());
+    let band = |seat| {
+        (
+            workload.ports_of(seat).unwrap().into_inner(),
+            [0, 1, 2].map(|place| workload.hits_address(place, seat)),
+        )
+    };
+    assert_eq!(
+        Vec::from_iter(std::collections::BTreeSet::from_iter((0..5000).map(band))),
+        [
+            ((32_768, 38_413), [true, false, true]),
+            ((38_414, 44_060), [true, false, false]),
+            ((44_061, 55_353), [false, true, false]),
+            ((55_354, 60_999), [false, false, true]),
+        ]
+    );
+    workload.fault.clear();
+    assert_eq!(workload.ports_of(0), None);
+}
+
+#[test]
 fn no_region_of_three_has_most_of_five_members() {
     assert_eq!([0, 1, 2].map(|region| mixed().in_region(region, 5)), [vec![0, 1], vec![2, 3], vec![4]]);
 }

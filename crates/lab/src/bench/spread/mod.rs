@@ -9,6 +9,7 @@ mod node;
 mod silence;
 mod strikes;
 
+use std::collections::HashSet;
 use std::fs;
 use std::io::{Read, Write};
 use std::net::{TcpListener, TcpStream, ToSocketAddrs};
@@ -25,7 +26,7 @@ pub use self::machines::MachineReport;
 use self::machines::Watched;
 pub use self::merge::merge;
 pub use self::node::{Post, node};
-use self::silence::Silencer;
+use self::silence::{ALL_PORTS, Silencer};
 use self::strikes::{Due, Strike};
 use super::counters::host;
 use super::faults;
@@ -169,11 +170,16 @@ pub fn swarm(
     let swarm = Swarm::start(program, &std::env::temp_dir(), run, crowd)?;
     let processes = swarm.metered();
     let cut = |due: &Due| {
-        let is_hit =
-            due.fault.action == Action::Cut && run.workload.hits_part(due.place, crowd.part, crowd.parts);
-        let length = Clock::start().until(due.until_ns);
-        silencer.iter().filter(|_| is_hit).try_for_each(|silencer| silencer.silence_for(length))?;
-        Ok(is_hit)
+        let Some(silencer) = silencer.as_ref().filter(|_| due.fault.action == Action::Cut) else {
+            return Ok(false);
+        };
+        let (workload, length) = (&run.workload, Clock::start().until(due.until_ns));
+        let hit = crowd
+            .seats()
+            .map(|seat| workload.address_of(seat))
+            .filter(|it| workload.hits_address(due.place, *it));
+        let bands: HashSet<_> = hit.map(|address| workload.ports_of(address).unwrap_or(ALL_PORTS)).collect();
+        bands.into_iter().try_for_each(|ports| silencer.silence(ports, length)).map(|()| true)
     };
     let visits = thread::scope(|scope| {
         let usages = scope.spawn(|| meter::measure(run.span(), || processes.clone(), |_| {}));
@@ -193,7 +199,7 @@ pub fn swarm(
         .iter_mut()
         .zip(&part.strikes)
         .for_each(|(fault, strike)| fault.region = strike.region);
-    let hits = faults::planned(&aimed, crowd, slack.fault.as_nanos() as u64);
+    let hits = faults::planned(&aimed, crowd, network.is_some(), slack.fault.as_nanos() as u64);
     let judge = Judge {
         run,
         crowd,

@@ -9,7 +9,7 @@ use parking_lot::Mutex;
 use rustix::process::Signal;
 use tickproof_exchange::Operator;
 
-use super::silence::{Silencer, port_of};
+use super::silence::{ALL_PORTS, Silencer, port_of};
 use super::strikes::{self, AFTERWARDS_NS, Due};
 use super::{Part, watch_machine};
 use crate::bench::meter::{self, Metered};
@@ -64,7 +64,7 @@ pub fn node(
             return Ok(false);
         }
         if matches!(due.fault.action, Action::Kill | Action::Wipe | Action::Pause) {
-            silencer.silence_for(clock.until(due.until_ns))?;
+            silencer.silence(ALL_PORTS, clock.until(due.until_ns))?;
         }
         match due.fault.action {
             Action::Kill | Action::Wipe => process.lock().kill()?,

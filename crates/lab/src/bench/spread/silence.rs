@@ -1,6 +1,7 @@
 //! Makes one machine fall silent, by dropping the feed's packets in its own firewall.
 
 use std::collections::BTreeSet;
+use std::ops::RangeInclusive;
 use std::process::Command;
 use std::time::{Duration, Instant};
 
@@ -11,35 +12,38 @@ const TABLE: &str = "inet tickproof_bench";
 
 /// A firewall table that drops nothing until it is told to, and is removed with this.
 pub struct Silencer {
-    ports: BTreeSet<u16>,
     until: Mutex<Instant>,
 }
+
+/// The ports of a whole machine.
+pub const ALL_PORTS: RangeInclusive<u16> = 1..=65_534;
 
 impl Silencer {
     /// For the packets from or to the ports of these addresses. All others pass, so the machine stays within reach.
     pub fn new<'a>(addresses: impl IntoIterator<Item = &'a String>) -> Result<Self> {
-        let ports = addresses.into_iter().map(|address| port_of(address)).collect::<Result<_>>()?;
-        let rules =
-            ["sport", "dport"].map(|end| format!("meta l4proto {{ tcp, udp }} th {end} @ports drop;"));
-        let chain =
-            |hook| format!("chain {hook} {{ type filter hook {hook} priority 0; {} }};", rules.concat());
+        let ports = addresses.into_iter().map(|address| port_of(address)).collect::<Result<BTreeSet<_>>>()?;
+        let rule =
+            |node, peer| format!("meta l4proto {{ tcp, udp }} th {node} {ports:?} th {peer} @peers drop;");
+        let rules = rule("sport", "dport") + &rule("dport", "sport");
+        let chain = |hook| format!("chain {hook} {{ type filter hook {hook} priority 0; {rules} }};");
         let chains = ["input", "output"].map(chain).concat();
         nft(&format!("add table {TABLE}; delete table {TABLE}"))?;
-        nft(&format!("table {TABLE} {{ set ports {{ type inet_service; flags timeout; }}; {chains} }}"))?;
-        Ok(Self { ports, until: Instant::now().into() })
+        nft(&format!(
+            "table {TABLE} {{ set peers {{ type inet_service; flags interval, timeout; }}; {chains} }}"
+        ))?;
+        Ok(Self { until: Instant::now().into() })
     }
 
     pub fn is_silent(&self) -> bool {
         Instant::now() < *self.until.lock()
     }
 
-    /// The kernel ends the silence, so it ends even if this process is killed.
-    pub fn silence_for(&self, length: Duration) -> Result<()> {
+    /// Drops those whose other port is in `peers`. The kernel ends the silence, so it ends even if this process is killed.
+    pub fn silence(&self, peers: RangeInclusive<u16>, length: Duration) -> Result<()> {
         *self.until.lock() = Instant::now() + length;
-        let (seconds, ms) = (length.as_secs(), length.subsec_millis().max(1));
-        let elements =
-            Vec::from_iter(self.ports.iter().map(|port| format!("{port} timeout {seconds}s{ms}ms")));
-        nft(&format!("add element {TABLE} ports {{ {} }}", elements.join(", ")))
+        let ((first, last), seconds, ms) =
+            (peers.into_inner(), length.as_secs(), length.subsec_millis().max(1));
+        nft(&format!("add element {TABLE} peers {{ {first}-{last} timeout {seconds}s{ms}ms }}"))
     }
 }
 
