@@ -20,3 +20,35 @@ Sixty relays take about 12 cores only to follow the feed, and three times that i
 
 How many subscribers can one relay's machine and one subscribers' machine carry through the faults of `scale.toml`, with both hops far, and on how many cores?
 The smallest run that answers it has a tenth of the whole run's machines, and 200,000 subscribers.
+
+## Every run on separate machines
+
+There were 18 relays and 20 subscribers' machines of 3 cores each, which is a tenth of a run on about 1,180 cores. Both hops had round trips of 40 ms and 0.5% loss each way, at MTU 1,500 with CUBIC.
+Each machine's traffic passes a single-threaded tunnel, and the host withheld up to a third of some machines' time. Two relays lied. Each fault took one relay, and so 6% of the subscribers, where a site of the whole run has 2%.
+History was 65 s. The waits of the displaced are p99 in ms, for the three faults of relays.
+
+| Build; workload | Held; refused | Wait p99 | The displaced | Seconds until on time: leader; cut | Outcome |
+|---|---|---|---|---|---|
+| 1b8377f; `scale-short` | 159,992; 0 | 247 | 714, 604, 843 | 0.4; 6.3 | **Failed** |
+| The same with `--pace 200000`, and a third thread in each swarm | 199,998; 0 | 209 | 747, 824, 658 | 0.4; 3.3 | **Failed** |
+
+Every result was checked, and none was wrong, skipped, repeated or falsely fresh.
+
+- **A relay overflowed its own device's queue** once a second. It sent at 500,000 packets a second into a queue of 2,000, which doubled its subscribers' loss. With the lower pace the median relay dropped none.
+- **After the cut, relays slowed down too late.** The catch-up filled the tunnels for 1.5 s. Relays cut their rate once that queue was gone, and then sent 37,000 packets a second for two seconds, where they needed 50,000.
+- **The tail of a failover is its second and third step.** The median was 270 ms. A standby that lied, had died or lost a packet decided the p99.
+- **The judge counted a few as behind** who left four seconds after the cut, while they were catching up. A late subscriber now stays until a result is on time, for up to 10 s.
+
+## The harder crowd, at half size
+
+`crowd.toml` ran once at 1b8377f on the same machines, with 100,000 subscribers, five members, and every path at 40 ms. It **failed,** and no result was checked, because the check ran out of memory on machines of 12 GiB.
+
+| Scene | Result | Goal |
+|---|---|---|
+| First result, over the whole run | p99 1.39 s | 1 s |
+| The leader's region falls silent | Longest wait p99 1.5 s | 2 s |
+| Two fifths are cut off for 60 s | They never recovered: 13,272 were behind at the end, and 489 were refused | 10 s |
+| Everything is restarted in turn | 35 stale results among the 50,000 of ten machines that had not been cut off | None |
+
+I sized it wrongly. A machine of 5,000 subscribers was 63% busy before the cut, and full for the 200 s after it, while relays had a load of 0.4.
+Its subscribers took their own processor's queue for their relay's, and kept opening connections.
