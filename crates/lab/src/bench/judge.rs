@@ -141,7 +141,8 @@ impl Judge<'_> {
     ///
     /// The oracle does not say whose result was bad, so one is enough for nobody here to count as held.
     pub fn check(&self, ledger: &Ledger, visits: &[Visit], tally: &mut Tally) -> Result<()> {
-        self.check_by(&Oracle::new(&self.run.feed.feed), ledger, visits, tally)
+        let queries = visits.iter().flat_map(|visit| &visit.tracks).map(|track| track.query.as_str());
+        self.check_by(&Oracle::for_queries(&self.run.feed.feed, queries)?, ledger, visits, tally)
     }
 
     /// The same by an oracle that knows the run's amendments.
