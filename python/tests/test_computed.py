@@ -61,6 +61,10 @@ def test_one_receipt_proves_every_part_and_none_may_be_missing(network: Network,
         taken = [it.end_ns for it in islice(first_run, 2)]
     with pytest.raises(tickproof.RecordingError, match="cut short or was stopped"):
         tickproof.verify(network.feed, recording)
+    checked = subprocess.run(
+        [PROGRAM, "verify", "--feed", network.feed, recording], capture_output=True, check=False
+    )
+    assert (checked.returncode, checked.stdout) == (1, b"")
     with tickproof.subscribe(network.feed, during, cursor=cursor, record=recording) as second_run:
         assert taken + [it.end_ns for it in second_run] == ends
     assert [it.result.end_ns for it in tickproof.verify(network.feed, recording)] == ends
