@@ -40,13 +40,13 @@ pub const TIGHT_NONCE: Nanos = 150 * MS;
 
 /// What a repair or a step by datagram costs, which is the pause between them in a long search. It is as long as lets
 /// two rounds of 60 relays take about two minutes.
-pub const REQUEST_COST: Nanos = 1250 * MS;
+pub const REQUEST_COST: Nanos = 1050 * MS;
 /// The same for a connection, and one round. A browser that dials so often causes fewer packets than one that is served.
 pub const DIAL_COST: Nanos = 2250 * MS;
 /// The debt that causes no pause: a repair and three steps, which is what nearly all failovers take.
-pub const FREE_DEBT: Nanos = 6 * SECOND;
+pub const FREE_DEBT: Nanos = 8 * SECOND;
 /// The pause after a retry is one part in this many of the debt beyond that. It passes ten silent relays in 6 s.
-pub const DEBT_PARTS: Nanos = 12;
+pub const DEBT_PARTS: Nanos = 10;
 /// The least time between steps, after the first two. A joiner takes twice as long, since a crowd meets silence too.
 pub const STEP: Nanos = 230 * MS;
 /// Datagrams for changes to the queries, and nonces that a relay takes of one subscriber.

@@ -184,9 +184,9 @@ impl Contact {
         self.round_trip + ANSWER_TIME
     }
 
-    /// How long it takes to make up for a lost packet. A stream needs a round trip to find the loss, and one to mend it.
+    /// How long it gets to make up for a lost packet. A stream must find the loss first.
     pub fn repair_time(&self) -> Nanos {
-        (self.round_trip * if self.link.is_some() { 2 } else { 1 } + MARGIN).max(ANSWER_TIME)
+        if self.link.is_some() { self.timeout() } else { (self.round_trip + MARGIN).max(ANSWER_TIME) }
     }
 
     /// Whether it has a connection that has brought nothing yet, and still may.

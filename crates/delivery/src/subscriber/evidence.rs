@@ -298,6 +298,9 @@ impl Subscriber {
         (self.has_key, self.contacts[origin.contact].ticket) = (true, None);
         match self.contacts[origin.contact].role {
             Role::Candidate if was_awaited => self.move_to(origin.contact, "it did not answer a nonce", now),
+            Role::Candidate if self.contacts[origin.contact].asked.is_empty() => {
+                self.dismiss(origin.contact, now)
+            }
             Role::Successor
                 if now - made
                     <= self.verifier.clock().prompt() + self.contacts[origin.contact].round_trip =>

@@ -8,12 +8,11 @@ use super::Subscriber;
 use super::contact::{Role, Transport};
 use super::deadline::Deadline;
 use super::query::{AtHome, Tracked};
-use super::relays::QUICK_STEPS;
 use super::send::Room;
 use super::timers::Survey;
 use crate::tuning::{
-    ANSWER_TIME, BEHIND, DRAIN_SPREAD, LONGEST_ROUND_TRIP, LONGEST_WAIT, MARGIN, MAX_PULLS, PATIENT,
-    PIECE_TIME, QUERY_TIME, RENEWAL,
+    ANSWER_TIME, DRAIN_SPREAD, LONGEST_ROUND_TRIP, LONGEST_WAIT, MARGIN, MAX_PULLS, PATIENT, PIECE_TIME,
+    QUERY_TIME, RENEWAL,
 };
 
 /// Beside its contact, what is known of home.
@@ -57,9 +56,9 @@ impl Home {
         if survey.has_gap || self.is_confused { self.next_repair[0] } else { NEVER }
     }
 
-    /// When to ask for what is overdue. After three tries, home has its turn in the search like any relay.
+    /// When to ask for what is overdue. After two tries, home has its turn in the search like any relay.
     pub fn repair_at(&self, survey: &Survey) -> Nanos {
-        if self.repairs < QUICK_STEPS && !self.deadline.lacks_epoch {
+        if self.repairs < 2 && !self.deadline.lacks_epoch {
             survey.lost_at.max(self.next_repair[1])
         } else {
             NEVER
@@ -167,7 +166,7 @@ impl Subscriber {
     pub(super) fn await_repair(&mut self, home: usize, now: Nanos) {
         let timeout = (self.contacts[home].timeout() + self.home.deadline.queue(self.verifier.clock()))
             .min(LONGEST_ROUND_TRIP + ANSWER_TIME);
-        self.home.note_asked(timeout, timeout + BEHIND, now);
+        self.home.note_asked(timeout, PATIENT.first, now);
     }
 
     /// Call for a candidate's cookie, with when the datagram before it came. If it ends a long silence of all relays, the

@@ -24,12 +24,14 @@ pub(super) struct Pace {
     pub tried_at: Option<Nanos>,
     /// Until when the last relay's answer is waited for.
     pub not_before: Nanos,
-    queued_until: Nanos,
+    pub queued_until: Option<Nanos>,
     /// Until when home holds the search, once it has done so.
     held_until: Option<Nanos>,
     /// Relays that have said no, and those of them that have no room.
     pub refusals: u32,
     full_relays: u32,
+    /// How late the timer for the last step has run.
+    pub timer_delay: Nanos,
     /// Varies the pause after the last step.
     jitter: u32,
 }
@@ -70,12 +72,14 @@ impl Subscriber {
         let rested_at = self.rested_at(pace.stepped_at, round / self.relays.count().max(1) as Nanos);
         // A slow home keeps the results fresh, so there is no hurry to find a better one.
         let better_at = self.home.deadline.slow_since.map_or(NEVER, |since| {
-            let rested_at = self.rested_at(pace.tried_at.max(Some(since)), NEVER);
+            let longest = PATIENT.longest / if pace.awaited.is_some() { 1 } else { 3 };
+            let rested_at = self.rested_at(pace.tried_at.max(Some(since)), longest);
             if self.standby_is_ahead() { survey.cap_at } else { survey.cap_at.max(rested_at) }
         });
         // A datagram that only draws a cookie need not wait for a catch-up that is under way.
         let is_cheap = self.spare_standby().is_none()
             && !self.would_dial(now)
+            && !self.is_home_troubled(now)
             && self.contacts.iter().all(|contact| contact.waiting_cookie.is_none());
         overdue_at
             .max(rested_at.min(self.patient_until(survey, now)))
@@ -84,12 +88,22 @@ impl Subscriber {
             .max(if is_cheap { now } else { self.fetch_at() })
             .max(pace.not_before)
             .max(self.queued_until())
-            .max(self.budget.ready_at())
+            .max(self.budget.ready_at() + if self.search.steps > 1 { self.own_delay() } else { 0 })
     }
 
     /// Until when the last request's answer may stand in the queue that makes home's updates late, while those go on.
     pub(super) fn queued_until(&self) -> Nanos {
-        self.home.updated_at.map_or(-NEVER, |at| at + 2 * LONGEST_WAIT).min(self.search.pace.queued_until)
+        self.home
+            .updated_at
+            .map(|at| at + 2 * LONGEST_WAIT)
+            .min(self.search.pace.queued_until)
+            .unwrap_or(-NEVER)
+    }
+
+    /// What the subscriber's own machine adds to the round trips of a connection. If that is too busy to run timers on
+    /// time, no relay can help, and each handshake would keep it busier.
+    pub(super) fn own_delay(&self) -> Nanos {
+        (self.search.pace.timer_delay * Nanos::from(FIRST_STEPS)).min(PATIENT.longest)
     }
 
     /// When to ask a candidate for its catch-up. One is awaited at a time, and home's counts while it holds the search.
@@ -119,21 +133,23 @@ impl Subscriber {
     /// Until when asking quickly is unlikely to help. No few relays can bring that about for a query that has had results.
     fn patient_until(&self, survey: &Survey, now: Nanos) -> Nanos {
         let (pace, is_joiner) = (&self.search.pace, !survey.is_urgent && !self.was_served());
+        // Of a long list, a few may be full or lie by chance.
+        let few = if is_joiner {
+            (self.relays.count() as u32 / FIRST_STEPS).min(QUICK_STEPS - 1)
+        } else {
+            FIRST_STEPS
+        };
         let coming_until = |contact: &Contact| match (contact.ticket, &contact.partial) {
-            (Some(_), _) => NEVER,
+            (Some(_), _) if self.search.steps > few => NEVER,
             (_, Some(partial)) if partial.ask_at < NEVER => partial.ask_at,
             _ if contact.unread_bytes() > 0 => contact.active_at + PIECE_TIME,
             _ => -NEVER,
         };
-        // Of a long list, a few may be full or lie by chance.
-        let few = if is_joiner {
-            (self.relays.count() as u32 / FIRST_STEPS).min(FIRST_STEPS / 2)
-        } else {
-            FIRST_STEPS
-        };
-        let is_best = self.home.deadline.lags() && self.search.steps > self.free_refusals();
-        if pace.refusals > self.free_refusals() || pace.full_relays > few || is_best {
+        let is_halted = self.is_halted() && (self.search.steps > FIRST_STEPS || self.would_dial(now));
+        if pace.refusals > self.free_refusals() || pace.full_relays > few || is_halted {
             NEVER
+        } else if self.home.deadline.lags() && self.search.steps > FIRST_STEPS {
+            self.home.updated_at.map_or(-NEVER, |at| at + LONGEST_WAIT)
         } else if survey.is_urgent
             && !survey.is_declined
             && self.is_home_troubled(now)
@@ -144,6 +160,14 @@ impl Subscriber {
         } else {
             self.contacts.iter().filter(|_| is_joiner).map(coming_until).max().unwrap_or(-NEVER)
         }
+    }
+
+    /// Whether the feed has most likely halted: home lacks the epoch, and the standby has not had it.
+    fn is_halted(&self) -> bool {
+        self.home().is_some()
+            && self.home.deadline.lacks_epoch
+            && self.search.standby == Stage::Unasked
+            && !self.home.deadline.lags()
     }
 
     /// Whether home has lately said or shown that it is late, unless it has lagged for long.
@@ -172,14 +196,9 @@ impl Subscriber {
             Transport::Datagrams => self.round_trip(),
         };
         let answer_time = match (self.was_served(), self.search.steps) {
-            // Home and the standby both lack the epoch, so the feed has most likely halted.
-            (true, steps)
-                if steps > 1 && self.home.deadline.lacks_epoch && self.search.standby == Stage::Unasked =>
-            {
-                STEP * 5 / 2
-            }
+            (true, steps) if steps > 1 && (self.is_halted() || self.home.deadline.lags()) => STEP * 5 / 2,
             (true, ..QUICK_STEPS) => (takes + MARGIN).max(ANSWER_TIME),
-            (true, _) => (takes + MARGIN).max(STEP),
+            (true, _) => (takes + MARGIN).max(STEP + ANSWER_TIME),
             (false, 1) => STEP,
             (false, steps) if steps < FIRST_STEPS => 2 * STEP,
             // A joiner's requests come on top of the service of others, so it asks each relay seldom.
@@ -202,7 +221,7 @@ impl Subscriber {
     pub(super) fn allow_for_queue(&mut self, now: Nanos) {
         let clock = self.verifier.clock();
         let until = &mut self.search.pace.queued_until;
-        *until = (now + self.home.deadline.queue(clock) - clock.span(2)).max(*until);
+        *until = Some(now + self.home.deadline.queue(clock) - clock.span(2)).max(*until);
     }
 
     /// Call for another relay's first answer, which `took` so long. If that is near the lateness of home's updates, both
@@ -211,7 +230,7 @@ impl Subscriber {
         let is_queued = self.home.deadline.lags()
             && self.home.updated_at > Some(now - took.max(LONGEST_WAIT))
             && took > self.home.deadline.lateness(self.verifier.clock()).max(BEHIND) * 2 / 3;
-        self.search.pace.queued_until = now + if is_queued { self.pause(PATIENT, u32::MAX) } else { 0 };
+        self.search.pace.queued_until = Some(now + if is_queued { self.pause(PATIENT, u32::MAX) } else { 0 });
         is_queued
     }
 
@@ -237,7 +256,11 @@ impl Subscriber {
         // The rest is in proportion to the packets that the step has taken.
         let rest = match no {
             No::Itself if self.search.steps == 1 => 0,
-            No::Down if self.search.steps <= 2 => 0,
+            No::Down | No::Unexplained
+                if self.search.steps < QUICK_STEPS && !self.home.deadline.lacks_epoch =>
+            {
+                0
+            }
             No::Down => STEP / 2,
             _ if contact.bytes == 0 => STEP,
             No::Itself => STEP * 3 / 2,

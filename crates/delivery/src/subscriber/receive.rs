@@ -48,6 +48,9 @@ impl Subscriber {
             Datagram::Cookie { counter, cookie } => {
                 self.read_cookie(contact, counter, cookie, now);
                 self.ask_home_first(contact, heard_at, now);
+                if now >= self.fetch_at() && self.wants_bytes() {
+                    self.fetch(contact, now);
+                }
             }
             Datagram::Fragment(fragment) if !self.read_fragment(contact, &fragment, now) => {
                 return Some(relay);
@@ -82,8 +85,11 @@ impl Subscriber {
                 contact.measure(round_trip);
             }
             self.relays.note_connection(&contact.relay, true);
-            if contact.role == Role::Candidate {
-                self.note_answer(round_trip, now);
+            // A slow answer shows nothing, since the relay may have waited for an epoch.
+            if contact.role == Role::Candidate
+                && round_trip < self.home.deadline.lateness(self.verifier.clock())
+            {
+                self.note_answer(0, now);
             }
         }
         let contact = &mut self.contacts[index];
@@ -282,9 +288,7 @@ impl Subscriber {
 
     fn read_frame(&mut self, origin: Origin, frame: &[u8], now: Nanos) -> Result<Effect, Rejection> {
         let reply = Reply::decode(frame)?;
-        if matches!(reply, Reply::Late | Reply::Wait { .. } | Reply::Pong(_)) {
-            self.note_life(origin.contact);
-        }
+        self.note_life(origin.contact);
         match reply {
             // Its stream has lost nothing, so the update has yet to leave.
             Reply::Pong(Pong { number: 0, .. }) if self.home() == Some(origin.contact) => {

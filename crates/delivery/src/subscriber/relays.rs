@@ -28,6 +28,7 @@ pub(super) struct Relays {
     order: Vec<u32>,
     /// How far each transport has come in that order. Each goes round by itself, and so misses no relay.
     places: [usize; 2],
+    is_rewound: bool,
     /// How far the tour of the list has come, and the relay that it pings, whose distance is otherwise of no interest.
     toured: usize,
     passing: Option<usize>,
@@ -58,6 +59,7 @@ impl Relays {
             passing: None,
             order: Vec::new(),
             places: [0; 2],
+            is_rewound: true,
             listed_turns: [0; 2],
             liars: Vec::new(),
             unreachable: Vec::new(),
@@ -130,10 +132,11 @@ impl Relays {
         self.next_apart_from(None, transport, avoid, 0, now)
     }
 
-    /// Makes the relay after this one the next in turn.
+    /// Makes the relay after this one the next in turn, unless the last search is to be carried on.
     pub fn carry_on_after(&mut self, relay: &Arc<str>, transport: Transport) {
         let turn = self.order.iter().position(|place| self.known.relays()[*place as usize] == *relay);
-        turn.inspect(|turn| self.places[transport as usize] = turn + 1);
+        turn.filter(|_| std::mem::take(&mut self.is_rewound))
+            .inspect(|turn| self.places[transport as usize] = turn + 1);
     }
 
     /// See [`Findings::first_choice`].
@@ -220,7 +223,7 @@ impl Relays {
             let (relay, sites) = (&list[place], self.known.sites());
             // The last turn is that of the relay that the step before has asked.
             let was_asked = steps > 0 && turn + 1 == start + list.len();
-            let kinship = home.map_or(0, |home| {
+            let kinship = home.map_or(u8::from(steps == 0 && self.findings.has_misled(place, now)), |home| {
                 if was_asked {
                     u8::MAX
                 } else {
@@ -242,6 +245,7 @@ impl Relays {
         // While the transports take turns, each step then reaches another relay.
         let take_turns = self.datagrams && self.choice == Choice::Spread;
         self.places = [0, if take_turns { self.count() / 2 } else { 0 }];
+        self.is_rewound = true;
     }
 
     pub fn shun(&mut self, relay: &Arc<str>, rejection: Rejection, now: Nanos) {

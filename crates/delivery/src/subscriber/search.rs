@@ -15,7 +15,8 @@ use super::timers::Survey;
 use super::{Choice, Subscriber};
 use crate::secret;
 use crate::tuning::{
-    ANSWER_TIME, DIAL_COST, FIRST_STEPS, HEARING, LEASE, OPENING, PATIENT, PIECE_TIME, REQUEST_COST,
+    ANSWER_TIME, DIAL_COST, FIRST_STEPS, HEARING, LEASE, LONGEST_ROUND_TRIP, OPENING, PATIENT, PIECE_TIME,
+    REQUEST_COST,
 };
 
 /// It lasts from when something is overdue until home is on time.
@@ -25,7 +26,7 @@ pub(super) struct Search {
     pub noticed_at: Option<Nanos>,
     /// Relays asked, and those of them by stream.
     pub steps: u32,
-    stream_steps: u32,
+    pub stream_steps: u32,
     /// When the first was asked.
     pub began_at: Option<Nanos>,
     pub pace: Pace,
@@ -43,6 +44,7 @@ impl Subscriber {
     pub(super) fn step(&mut self, survey: &Survey, now: Nanos) {
         let is_first = self.search.began_at.is_none();
         self.search.began_at.get_or_insert(now);
+        let was_answered = !is_first && self.search.pace.awaited.is_none();
         let standby = self.spare_standby();
         if let Some(standby) =
             standby.filter(|_| self.search.steps == 0).map(|standby| &self.contacts[standby])
@@ -96,7 +98,7 @@ impl Subscriber {
         let is_cut = self.search.steps <= 2 * FIRST_STEPS
             && self.search.noticed_at.is_some_and(|at| (0..LEASE).contains(&(at - self.heard_at)));
         self.contacts[contact].is_awaited =
-            (is_first_dial || now < survey.late_at) && survey.overdue_at <= now && !is_cut;
+            (is_first_dial || now < survey.late_at) && (survey.overdue_at <= now || was_answered) && !is_cut;
         self.try_candidate(contact, now);
     }
 
@@ -155,11 +157,11 @@ impl Subscriber {
             (Some(link), _)
                 if !link.has_spoken && !contact.is_awaited && contact.transport == Transport::Stream =>
             {
-                let opening = if self.opening > 0 { self.opening } else { 4 * contact.round_trip };
+                let opening = self.opening.max(LONGEST_ROUND_TRIP);
                 let spare = if self.search.steps > 2 * FIRST_STEPS { HEARING } else { ANSWER_TIME };
-                link.opened_at + (2 * opening + spare).min(OPENING)
+                link.opened_at + (2 * opening + spare).min(OPENING) + self.own_delay()
             }
-            _ => contact.active_at + OPENING,
+            _ => contact.active_at + OPENING + self.own_delay(),
         }
     }
 
@@ -225,6 +227,14 @@ impl Subscriber {
         let is_named = self.relays.choice == Choice::InOrder;
         let round = match () {
             () if !datagrams_work && !self.has_streamed && self.search.stream_steps < 2 => count.min(2),
+            // Some datagrams pass, so the path only loses many.
+            () if self.was_served()
+                && !is_named
+                && self.search.pace.refusals == 0
+                && self.search.noticed_at.is_some_and(|at| at < self.heard_at) =>
+            {
+                2 * FIRST_STEPS
+            }
             // A path that has served is far more likely cut than closed to its transport.
             () if (self.was_served() || !datagrams_work) && !is_named => {
                 count.clamp(FIRST_STEPS, 2 * FIRST_STEPS)

@@ -9,6 +9,7 @@ use tickproof_protocol::{
 use super::contact::{Connection, Role, Transport};
 use super::query::{AtHome, Tracked};
 use super::{Action, LinkId, Subscriber};
+use crate::tuning::LONGEST_WAIT;
 
 /// A damaged cookie draws another. A relay that sends more in a row only wants to draw packets.
 const MAX_COOKIES: u8 = 3;
@@ -219,8 +220,13 @@ impl Subscriber {
                 _ => Intent::Resume,
             },
             needs: match (role, asked.filter_map(needs).min()) {
-                // A standby that lacks the epoch should wait for it, and not hang up.
-                (Role::Candidate, _) if self.contacts[contact].was_standby => Epoch(0),
+                // A standby that lacks the epoch should wait for it, and not hang up. But a long catch-up takes its turn.
+                (Role::Candidate, Some(edge))
+                    if self.contacts[contact].was_standby
+                        && self.verifier.clock().age(edge, now) < Some(LONGEST_WAIT) =>
+                {
+                    Epoch(0)
+                }
                 (Role::Home, Some(edge)) => edge,
                 (Role::Candidate, Some(edge)) => self.worth_a_move(edge, now),
                 _ => Epoch(0),

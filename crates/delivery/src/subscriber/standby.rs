@@ -5,7 +5,7 @@ use tickproof_protocol::Request;
 
 use super::Subscriber;
 use super::contact::{Role, Transport};
-use crate::tuning::LONGEST_WAIT;
+use crate::tuning::{BEHIND, LONGEST_WAIT};
 
 /// How far a search has come with the standby.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -64,19 +64,13 @@ impl Subscriber {
         silent.map_or(NEVER, |index| self.contacts[index].active_at + self.contacts[index].timeout())
     }
 
-    /// Asks again by datagram. On a stream, a ping lets TCP find a loss without its timeout.
-    pub(super) fn remind_standby(&mut self, now: Nanos) {
+    /// A ping lets TCP find a loss without its timeout.
+    pub(super) fn remind_standby(&mut self) {
         self.search.standby = Stage::Reminded;
-        match self.asked_standby() {
-            Some(index) if self.contacts[index].link.is_some() => {
-                self.tell(index, Transport::Stream, &Request::Ping(0))
-            }
-            Some(index) if self.contacts[index].partial.is_none() => self.ask(index, now),
-            _ => {}
-        }
+        self.asked_standby().inspect(|index| self.tell(*index, Transport::Stream, &Request::Ping(0)));
     }
 
-    /// Call when a relay has sent something that is no result.
+    /// Call when a relay has sent anything.
     pub(super) fn note_life(&mut self, contact: usize) {
         if self.asked_standby() == Some(contact) {
             self.search.standby = Stage::Alive;
@@ -99,7 +93,7 @@ impl Subscriber {
         // After a long silence, TCP's pauses have grown too long for a standby.
         let is_fit = contact.link.is_none()
             || (contact.transport == Transport::Stream
-                && (self.search.standby == Stage::Alive || now - contact.active_at < LONGEST_WAIT));
+                && (self.search.standby == Stage::Alive || now - contact.active_at < BEHIND));
         if !contact.was_standby || !is_fit {
             self.dismiss(index, now);
         } else if contact.link.is_none() {

@@ -73,6 +73,7 @@ pub(super) struct Survey {
 
 impl Subscriber {
     pub(super) fn run_timers(&mut self, now: Nanos) {
+        let delay = now - self.wake_at;
         loop {
             let (timer, survey) = self.next_timer(now);
             if self.wake_at > now {
@@ -87,25 +88,30 @@ impl Subscriber {
                 Timer::Offer => self.offer_again(now),
                 Timer::Notice => {
                     self.search.noticed_at = Some(now);
-                    self.allow_for_queue(now);
+                    if self.search.pace.queued_until.is_none() {
+                        self.allow_for_queue(now);
+                    }
                     self.nudge_home(survey.is_urgent, now);
                 }
                 Timer::Fetch(contact) => self.fetch(contact, now),
                 Timer::Place(contact) => self.keep_place(contact, now),
                 Timer::Holes(contact) => self.ask_for_holes(contact, now),
                 Timer::Gap(home) => self.repair_old_gap(home, now),
-                Timer::Remind => self.remind_standby(now),
+                Timer::Remind => self.remind_standby(),
                 Timer::Repair(home) => {
                     self.spend(Transport::Datagrams, now);
                     self.repair(home, now);
                 }
-                Timer::Step => self.step(&survey, now),
+                Timer::Step => {
+                    self.search.pace.timer_delay = delay;
+                    self.step(&survey, now);
+                }
                 Timer::Renew => self.renew(now),
                 Timer::Placement => self.tend_placement(now),
                 Timer::Verdict(contact) => _ = self.uphold_suspicion(contact, now),
                 Timer::Forget(contact) => self.drop_contact(contact),
             }
-            if !is_free && !matches!(timer, Timer::Fetch(_)) {
+            if !is_free {
                 self.count_actions(before, now);
             }
         }
@@ -215,7 +221,7 @@ impl Subscriber {
                 contact.partial.as_ref().inspect(|it| set(Timer::Holes(index), it.ask_at.max(spare_at)));
                 contact.ticket.inspect(|ticket| set(Timer::Place(index), ticket.ask_at));
                 if contact.waiting_cookie.is_some() {
-                    set(Timer::Fetch(index), self.fetch_at());
+                    set(Timer::Fetch(index), self.fetch_at().max(self.packets.ready_at(UNPROMPTED, 1.0)));
                 }
                 if let Some(verdict_at) = contact.verdict_at() {
                     set(Timer::Verdict(index), verdict_at);

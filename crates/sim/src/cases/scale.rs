@@ -28,7 +28,8 @@ fn prepare(world: &mut World) {
 /// processors that are half used.
 pub fn rows() -> Vec<Row> {
     type Fault = fn(&mut Crowd, &mut Score);
-    let faults: [(&str, Fault); 5] = [
+    let faults: [(&str, Fault); 6] = [
+        ("joiners come", join),
         ("a site loses power", lose_site),
         ("the leader is lost", |crowd, score| {
             passing::halt(crowd, PAUSE_MS, 0).score(score, 3000 - PAUSE_MS)
@@ -44,6 +45,18 @@ pub fn rows() -> Vec<Row> {
     };
     let sizes = [(Bottleneck::Packets, 0.25), (Bottleneck::Rebuilding, 0.5)];
     sizes.into_iter().flat_map(|size| faults.map(|fault| row(size, fault))).collect()
+}
+
+/// A fifth as many as are in come within ten seconds. Half of the liars keep them in a queue, as overloaded relays do.
+fn join(crowd: &mut Crowd, score: &mut Score) {
+    let Setup { relays, subscribers, .. } = crowd.setup;
+    (relays - relays / 20..relays).for_each(|relay| crowd.world.conduct(relay).lie = Some(Mode::Queue));
+    let joiners = crowd.join(subscribers / 5, 10_000);
+    crowd.world.run(5000);
+    // An `ALIGNED` query has no result before its next boundary.
+    let prompt = joiners.clone().filter(|user| !crowd.world.users[*user].queries[0].text.contains("ALIGNED"));
+    score.within("first result p99", quantile(&crowd.first_waits(prompt), 0.99), 1000);
+    score.none("refused", crowd.refused(joiners));
 }
 
 /// All relays of the first site fall silent together, just as an epoch with `ALIGNED` queries is about to leave.
@@ -64,11 +77,17 @@ fn cut_two_fifths(crowd: &mut Crowd, score: &mut Score) {
     passing::aftermath(crowd, crowd.settled()).score(score, 10_000);
 }
 
-/// A sixth of the relays at a time drain for 3 s, and are then down for as long.
+/// A sixth of the relays at a time drain as SIGTERM has them do, until they are empty or for 10 s. They are then down for 3 s.
 pub fn restart_in_turn(crowd: &mut Crowd, score: &mut Score) {
     let relays = Vec::from_iter(0..crowd.setup.relays);
     for group in relays.chunks(relays.len().div_ceil(6)) {
-        for act in [World::drain, World::kill, World::restart] {
+        group.iter().for_each(|relay| crowd.world.drain(*relay));
+        for _ in 0..10 {
+            if group.iter().any(|relay| crowd.world.relays[*relay].stats().leases > 0) {
+                crowd.world.run(1000);
+            }
+        }
+        for act in [World::kill, World::restart] {
             group.iter().for_each(|relay| act(&mut crowd.world, *relay));
             crowd.world.run(3000);
         }

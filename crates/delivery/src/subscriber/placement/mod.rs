@@ -14,7 +14,7 @@ use self::ranking::REST;
 use super::contact::{Role, Transport};
 use super::search::usable;
 use super::{Choice, Subscriber};
-use crate::tuning::{PATIENT, PREFERRED};
+use crate::tuning::{PATIENT, PREFERRED, RENEWAL};
 
 /// Home is slow if another relay's updates come this much sooner. A place in a busy relay's queue explains less.
 pub(super) const SLOW: Nanos = 100 * MS;
@@ -73,6 +73,7 @@ impl Subscriber {
     pub(super) fn put_off_placement(&mut self, searched: Nanos) {
         self.placement.look_at += searched;
         self.placement.seek_at += searched;
+        self.placement.ping_at += searched.min(RENEWAL);
     }
 
     /// Call after a move. Tries of a successor go on backing off unless the last home was kept for long.
@@ -127,7 +128,9 @@ impl Subscriber {
         // A candidate may only have been slower than home.
         if !matches!(contact.role, Role::Candidate | Role::Dismissed) && !self.queries.is_empty() {
             let has_lured = contact.pings.was_chosen && !self.placement.has_settled(now);
-            let has_misled = contact.role == Role::Home && (has_lured || self.is_home_known_late());
+            let has_misled = contact.role == Role::Home
+                && !self.home.is_leaving
+                && (has_lured || self.is_home_known_late());
             if has_misled {
                 self.placement.wary_until = now + WARY;
             }
@@ -241,6 +244,10 @@ impl Subscriber {
             Some(Wish::Preferred) => self.relays.prefer.clone(),
             Some(Wish::Datagrams) => Some(relay),
             Some(Wish::Leave) => {
+                // In a rolling restart, a crowd that only moved on would pile up at the last relay.
+                if tries == 0 {
+                    self.relays.rewind();
+                }
                 self.relays.next_listed(transport, avoid, now).filter(|other| Some(other) != avoid)
             }
             None => None,

@@ -95,6 +95,10 @@ impl Findings {
         self.rests.iter().any(|rest| rest.place == place && now < rest.until)
     }
 
+    pub fn has_misled(&self, place: usize, now: Nanos) -> bool {
+        self.rests.iter().any(|rest| rest.place == place && now < rest.until && rest.failures == u32::MAX)
+    }
+
     /// Call when the list has changed.
     pub fn keep_to(&mut self, known: &KnownRelays) {
         self.rests.clear();
