@@ -29,7 +29,8 @@ fn for_amended(count: u64, mut test: impl FnMut(&mut StdRng, &World, &[String]))
             .into_iter()
             .map(|draw| draw(rng, &trades, epochs).replace("FROM trades", "FROM amended_trades"));
         queries.extend(computed.filter(|query| !query.contains("last") && !query.contains("prev_close")));
-        let stints = &stints[..stints.len().min(1)];
+        // Relays lag here by any amount, and an update from before the stint would rightly be ignored.
+        let stints = &Vec::from_iter(stints.first().map(|stint| 0..stint.end));
         test(
             rng,
             &World::with_amendments(random::feed(), &trades, epochs, 0, &[(1, 0)], stints, &amends),
