@@ -116,10 +116,31 @@ impl Hasher {
     }
 }
 
+/// Takes the bytes that a digest is made of. A node gathers those of many digests, since hashing them together is quicker.
+pub trait HashInput {
+    /// Appends bytes.
+    fn put(&mut self, bytes: &[u8]) -> &mut Self;
+}
+
+impl HashInput for Hasher {
+    #[inline]
+    fn put(&mut self, bytes: &[u8]) -> &mut Self {
+        self.put(bytes)
+    }
+}
+
 impl Digest {
     /// The digest of `tag` followed by `bytes`.
     pub fn of(tag: Tag, bytes: &[u8]) -> Self {
         Hasher::new(tag).put(bytes).finish()
+    }
+
+    /// The digest of all that `write` puts, which must start with a tag.
+    #[inline]
+    pub(crate) fn of_parts(write: impl FnOnce(&mut Hasher)) -> Self {
+        let mut hasher = Hasher(Sha256::new());
+        write(&mut hasher);
+        hasher.finish()
     }
 }
 

@@ -44,7 +44,7 @@ pub use epoch::Epoch;
 pub use ethnum::I256;
 pub use feed::{FORMAT_VERSION, Feed, FeedFile, FeedFileError, ListSignature};
 pub use fetch::Fetch;
-pub use hash::{Digest, Hasher, Tag};
+pub use hash::{Digest, HashInput, Hasher, Tag};
 pub use head::{Details, Format, Head, SignedHead, SignedNode};
 pub use keyring::{Keyring, VerifiedHead};
 pub use keys::{Delegation, RootKey, Signer};

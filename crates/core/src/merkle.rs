@@ -3,7 +3,7 @@
 //! Each level pairs its nodes from the left, and an odd one out moves up unchanged.
 
 use crate::codec::{Encoded, Malformed, Reader};
-use crate::{Digest, Hasher, Tag};
+use crate::{Digest, HashInput, Tag};
 
 /// The longest path: room for several hops of nonce batches.
 pub const MAX_PATH_STEPS: usize = 128;
@@ -11,7 +11,13 @@ pub const MAX_PATH_STEPS: usize = 128;
 /// The parent of two nodes.
 #[inline]
 pub fn pair(left: &Digest, right: &Digest) -> Digest {
-    Hasher::new(Tag::Pair).put(&left.0).put(&right.0).finish()
+    Digest::of_parts(|input| put_pair(left, right, input))
+}
+
+/// What that is the digest of.
+#[inline]
+pub fn put_pair(left: &Digest, right: &Digest, input: &mut impl HashInput) {
+    input.put(&[Tag::Pair as u8]).put(&left.0).put(&right.0);
 }
 
 /// A sibling on the way to the root.

@@ -246,9 +246,27 @@ impl<'a> Rebuild<'a> {
     }
 
     fn check(&mut self, child: &Child) -> Result<(), Malformed> {
+        if self.is_hashed {
+            return self.find_segments(child);
+        }
         let is_as_stated =
             self.subtree(child.depth)? == child.digest && self.offset() as usize == child.place.range().end;
         is_as_stated.then_some(()).ok_or(Malformed("a summary's child is not as stated"))
+    }
+
+    /// Lists the symbols' segments under a summary whose child has been hashed already.
+    fn find_segments(&mut self, child: &Child) -> Result<(), Malformed> {
+        while (self.offset() as usize) < child.place.range().end {
+            match Node::read(&mut self.reader)? {
+                Node { tag: Tag::Symbol, label } if label.len() > self.market.len() => {
+                    self.segment(utf8(label)?, child.depth.below(Tag::Symbol)?)?;
+                }
+                Node { tag: Tag::Sum, .. } => _ = (Digest::decode(&mut self.reader)?, self.reader.varint()?),
+                Node { tag: Tag::List, .. } => {}
+                _ => return Err(OUT_OF_PLACE),
+            }
+        }
+        Ok(())
     }
 
     fn offset(&self) -> u32 {

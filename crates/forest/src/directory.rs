@@ -9,14 +9,15 @@ use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 use tickproof_core::codec::Put;
 use tickproof_core::format1::LaneLabel;
-use tickproof_core::merkle::{self, pair};
-use tickproof_core::proof::lane::{ON_SIBLINGS, history_digest, leaf_digest};
+use tickproof_core::merkle::{self, put_pair};
+use tickproof_core::proof::lane::{ON_SIBLINGS, put_hashed_leaf, put_history};
 use tickproof_core::proof::node::Node;
 use tickproof_core::proof::totals::Totals;
 use tickproof_core::{Digest, Format, Stint, Tag};
 
 use crate::Tree;
 use crate::fetch::fetch;
+use crate::hashes::Hashes;
 use crate::integers::offsets;
 use crate::names::Names;
 use crate::patched::Patched;
@@ -60,6 +61,23 @@ impl Leaf {
         }
     }
 
+    /// Puts what its digest is of.
+    #[inline]
+    fn put_hashed(&self, names: &Names, format: Format, input: &mut Hashes) {
+        if format == Format::Two {
+            return put_hashed_leaf(
+                names.of_leaf(self.lane),
+                names.get(self.next),
+                &self.totals,
+                &self.history,
+                input,
+            );
+        }
+        let label = &mut Vec::new();
+        self.put_label(names, label);
+        Node { tag: Tag::Lane, label }.put_hashed(&[self.tree], input);
+    }
+
     /// Its label in format 1.
     pub fn put_label(&self, names: &Names, out: &mut Vec<u8>) {
         put_lane_label(
@@ -101,42 +119,46 @@ impl Leaves {
         let lanes = offsets(changed).flat_map(|index| [self.leaves[index].lane, self.leaves[index].next]);
         lanes.clone().for_each(|lane| fetch(names.get(lane)));
         lanes.for_each(|lane| fetch(&**names.get(lane)));
-        let mut label = Vec::new();
-        for leaf in self.leaves.each_mut(changed) {
-            leaf.digest = if format == Format::One {
-                label.clear();
-                leaf.put_label(names, &mut label);
-                Node { tag: Tag::Lane, label: &label }.digest(&[leaf.tree])
-            } else {
-                leaf.history = history_digest(&leaf.chain, &leaf.tree);
-                leaf_digest(names.of_leaf(leaf.lane), names.get(leaf.next), &leaf.totals, &leaf.history)
-            };
-        }
-        let mut hashed = Vec::with_capacity(BLOCK_LANES);
-        self.hash_node(BLOCK_HEIGHT, 0, changed, &mut hashed);
-        let mut nodes = self.nodes.edit(hashed.iter().fold(0, |numbers, (number, _)| numbers | 1 << number));
-        hashed.into_iter().for_each(|(number, digest)| nodes[number] = digest);
+        Hashes::with(|hashes| {
+            let mut leaves = SmallVec::<[_; BLOCK_LANES]>::from_iter(self.leaves.each_mut(changed));
+            if format == Format::Two {
+                leaves
+                    .iter()
+                    .for_each(|leaf| hashes.add(|input| put_history(&leaf.chain, &leaf.tree, input)));
+                leaves.iter_mut().zip(hashes.finish()).for_each(|(leaf, history)| leaf.history = history);
+            }
+            leaves.iter().for_each(|leaf| hashes.add(|input| leaf.put_hashed(names, format, input)));
+            leaves.iter_mut().zip(hashes.finish()).for_each(|(leaf, digest)| leaf.digest = digest);
+            drop(leaves);
+            self.rehash_nodes(changed, hashes);
+        });
     }
 
-    /// The node of `height` over the leaves from `first` on. Lists it, and those beneath, if it is above a `changed` leaf.
-    fn hash_node(
-        &self,
-        height: u32,
-        first: usize,
-        changed: u128,
-        hashed: &mut Vec<(usize, Digest)>,
-    ) -> Digest {
-        let number = (BLOCK_LANES + first) >> height;
-        if height == 0 || (changed >> first).trailing_zeros() >= 1 << height {
-            return *self.node(number);
+    /// Hashes the nodes above the `changed` leaves, one height after another.
+    fn rehash_nodes(&mut self, changed: u128, hashes: &mut Hashes) {
+        let mut numbers =
+            SmallVec::<[_; BLOCK_LANES]>::from_iter(offsets(changed).map(|index| BLOCK_LANES + index));
+        let (mut digests, mut hashed) = ([Digest::default(); BLOCK_LANES], 0u128);
+        for height in 1..=BLOCK_HEIGHT {
+            numbers.iter_mut().for_each(|number| *number /= 2);
+            numbers.dedup();
+            for &number in &numbers {
+                let node = |number: usize| match height > 1 && hashed >> number & 1 == 1 {
+                    true => &digests[number],
+                    false => self.node(number),
+                };
+                // Only the last can lack its right child.
+                if ((2 * number + 1) << (height - 1)) - BLOCK_LANES < self.len {
+                    hashes.add(|input| put_pair(node(2 * number), node(2 * number + 1), input));
+                } else {
+                    digests[number] = *node(2 * number);
+                }
+            }
+            numbers.iter().zip(hashes.finish()).for_each(|(number, digest)| digests[*number] = digest);
+            hashed = numbers.iter().fold(hashed, |hashed, number| hashed | 1 << number);
         }
-        let (mut digest, middle) =
-            (self.hash_node(height - 1, first, changed, hashed), first + (1 << (height - 1)));
-        if middle < self.len {
-            digest = pair(&digest, &self.hash_node(height - 1, middle, changed, hashed));
-        }
-        hashed.push((number, digest));
-        digest
+        let mut nodes = self.nodes.edit(hashed);
+        offsets(hashed).for_each(|number| nodes[number] = digests[number]);
     }
 }
 

@@ -15,6 +15,7 @@ mod error;
 pub mod fetch;
 mod file_id;
 mod forest;
+mod hashes;
 mod index;
 mod integers;
 mod ladder;

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use tickproof_core::proof::node::{EpochLabel, Node};
+use tickproof_core::proof::node::Node;
 use tickproof_core::proof::stats::{Scale, Stats};
 use tickproof_core::query::Bounds;
 use tickproof_core::{Digest, Price, Tag};
@@ -69,11 +69,10 @@ impl Links {
         Self { links: Vec::with_capacity(links), tops: Vec::with_capacity(96 * links) }
     }
 
-    /// Adds the segment of `epoch` to the chain whose digest is `older`, and returns the chain's new digest.
+    /// Adds a segment to the chain whose digest is `older`, and returns the segment's digest with its ladder.
     pub fn push(
         &mut self,
         older: Digest,
-        epoch: u64,
         segment: &Segment<'_>,
         stats: &Stats,
         ladder: Option<Arc<Ladder>>,
@@ -91,7 +90,7 @@ impl Links {
         let (bounds, open, close, place) =
             (stats.bounds(), stats.open.price, stats.close.price, segment.place);
         self.links.push(Link { bounds, open, close, ladder, older, place, top, root_len: top.len });
-        EpochLabel::new(epoch).node(Tag::Link).digest(&[older, digest])
+        digest
     }
 
     /// Frees the last link's ladder, and keeps its digests.
@@ -158,15 +157,22 @@ impl Strip {
         }
     }
 
-    /// Adds the bar of the lane at `place` to the chain whose digest is `older`, and returns the chain's new digest. The
+    /// Adds the bar of the lane at `place` to the chain whose digest is `older`, and returns its node. The
     /// caller adds the lane's link too.
-    pub fn push_bar(&mut self, place: u32, older: Digest, epoch: u64, scale: Scale, stats: &Stats) -> Digest {
+    pub fn push_bar(
+        &mut self,
+        place: u32,
+        older: Digest,
+        epoch: u64,
+        scale: Scale,
+        stats: &Stats,
+    ) -> Node<'_> {
         self.positions[place as usize % BLOCK_LANES] = self.bar_places.len() as u8;
         let start = self.bars.len();
         self.bars.extend_from_slice(&older.0);
         put_bar(epoch, scale, stats, &mut self.bars);
         self.bar_places.push(Place { offset: start as u32, len: (self.bars.len() - start) as u32 });
-        Node { tag: Tag::Bar, label: &self.bars[start + size_of::<Digest>()..] }.digest(&[older])
+        Node { tag: Tag::Bar, label: &self.bars[start + size_of::<Digest>()..] }
     }
 }
 

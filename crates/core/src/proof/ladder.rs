@@ -101,7 +101,9 @@ impl Coding {
         }
     }
 
-    fn unit(&self) -> u64 {
+    /// Billionths in one step of its values.
+    #[inline]
+    pub fn unit(&self) -> u64 {
         if self.axis == Axis::Qty { self.scale.qty_unit() } else { self.scale.price_unit().cast_unsigned() }
     }
 

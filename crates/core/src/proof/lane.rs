@@ -6,7 +6,7 @@ use super::totals::{Depth, Totals};
 use crate::codec::{Malformed, Reader};
 use crate::kind::MAX_KIND_BYTES;
 use crate::query::Bounds;
-use crate::{Digest, Hasher, MAX_SYMBOL_BYTES, Price, Qty, Tag};
+use crate::{Digest, HashInput, MAX_SYMBOL_BYTES, Price, Qty, Tag};
 
 /// The longest name of a lane.
 pub const MAX_NAME_BYTES: usize = MAX_KIND_BYTES + 2 + MAX_SYMBOL_BYTES;
@@ -28,17 +28,34 @@ pub const WIDE: u8 = u8::MAX;
 /// The digest of a leaf. The lane covers the names from `name` up to `next`, which is empty for the last.
 #[inline]
 pub fn leaf_digest(name: SignedName<'_>, next: &str, totals: &Totals, history: &Digest) -> Digest {
-    let mut hasher = Hasher::new(Tag::Leaf);
-    name.hash(hasher.put(&(name.bytes() as u32).to_le_bytes()));
-    hasher.put(&(next.len() as u32).to_le_bytes()).put(next.as_bytes());
-    Depth::ALL.into_iter().for_each(|column| totals.column(column, |bytes| _ = hasher.put(bytes)));
-    hasher.put(&history.0).finish()
+    Digest::of_parts(|input| put_hashed_leaf(name, next, totals, history, input))
+}
+
+/// What that is the digest of.
+#[inline]
+pub fn put_hashed_leaf(
+    name: SignedName<'_>,
+    next: &str,
+    totals: &Totals,
+    history: &Digest,
+    input: &mut impl HashInput,
+) {
+    name.hash(input.put(&[Tag::Leaf as u8]).put(&(name.bytes() as u32).to_le_bytes()));
+    input.put(&(next.len() as u32).to_le_bytes()).put(next.as_bytes());
+    Depth::ALL.into_iter().for_each(|column| totals.column(column, |bytes| _ = input.put(bytes)));
+    input.put(&history.0);
 }
 
 /// What a leaf holds of its lane's chain of prices and its tree over time.
 #[inline]
 pub fn history_digest(chain: &Digest, tree: &Digest) -> Digest {
-    Hasher::new(Tag::History).put(&chain.0).put(&tree.0).finish()
+    Digest::of_parts(|input| put_history(chain, tree, input))
+}
+
+/// What that is the digest of.
+#[inline]
+pub fn put_history(chain: &Digest, tree: &Digest, input: &mut impl HashInput) {
+    input.put(&[Tag::History as u8]).put(&chain.0).put(&tree.0);
 }
 
 /// A link of the chain: one epoch in which the lane traded.
@@ -71,9 +88,18 @@ impl Prices {
     /// The chain that ends with this link.
     #[inline]
     pub fn chained(&self, chain: &Digest) -> Digest {
+        Digest::of_parts(|input| self.put_chained(chain, input))
+    }
+
+    /// What that is the digest of.
+    #[inline]
+    pub fn put_chained(&self, chain: &Digest, input: &mut impl HashInput) {
         let prices = [self.low, self.high, self.open, self.close].map(|price| price.0.to_le_bytes());
-        let mut hasher = Hasher::new(Tag::Prices);
-        hasher.put(&chain.0).put(prices.as_flattened()).put(&self.max_qty.0.to_le_bytes()).finish()
+        input
+            .put(&[Tag::Prices as u8])
+            .put(&chain.0)
+            .put(prices.as_flattened())
+            .put(&self.max_qty.0.to_le_bytes());
     }
 
     /// Reads the link after one that closed at `last`. `tick` divides every price, and `lot` the quantity.

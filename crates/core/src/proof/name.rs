@@ -1,6 +1,6 @@
 //! A lane's name, as it is sent and hashed.
 
-use crate::Hasher;
+use crate::HashInput;
 use crate::codec::{Malformed, Put, Reader, utf8};
 
 /// No text has this byte.
@@ -40,7 +40,7 @@ impl<'a> SignedName<'a> {
     }
 
     #[inline]
-    pub(super) fn hash(self, hasher: &mut Hasher) -> &mut Hasher {
+    pub(super) fn hash<H: HashInput>(self, hasher: &mut H) -> &mut H {
         if self.is_fenced {
             hasher.put(&[FENCE]);
         }

@@ -5,7 +5,7 @@
 use std::ops::Range;
 
 use crate::codec::{Encoded, Malformed, Put, Reader};
-use crate::{Digest, Epoch, Hasher, Tag};
+use crate::{Digest, Epoch, HashInput, Hasher, Tag};
 
 /// Epochs in a page: the unit of the trees over time, and of storage.
 pub const PAGE_EPOCHS: u64 = 32;
@@ -91,16 +91,26 @@ impl<'a> Node<'a> {
     #[inline]
     pub fn hasher(&self) -> Hasher {
         let mut hasher = Hasher::new(self.tag);
-        hasher.put(&(self.label.len() as u32).to_le_bytes()).put(self.label);
+        self.put_label(&mut hasher);
         hasher
+    }
+
+    #[inline]
+    fn put_label(&self, input: &mut impl HashInput) {
+        input.put(&(self.label.len() as u32).to_le_bytes()).put(self.label);
     }
 
     /// The node's digest, given its children's.
     #[inline]
     pub fn digest(&self, children: &[Digest]) -> Digest {
-        let mut hasher = self.hasher();
-        children.iter().for_each(|child| _ = hasher.put(&child.0));
-        hasher.finish()
+        Digest::of_parts(|input| self.put_hashed(children, input))
+    }
+
+    /// What that is the digest of.
+    #[inline]
+    pub fn put_hashed(&self, children: &[Digest], input: &mut impl HashInput) {
+        self.put_label(input.put(&[self.tag as u8]));
+        children.iter().for_each(|child| _ = input.put(&child.0));
     }
 }
 

@@ -67,6 +67,28 @@ pub(super) struct Rung {
 impl Rung {
     pub const EMPTY: Self = Self { low: u64::MAX, high: 0, sides: [Amounts::ZERO; 3] };
 
+    /// Fills an empty one as [`Coding::read`] would, and returns its highest value.
+    #[inline]
+    fn read(&mut self, coding: &Coding, floor: u64, reader: &mut Reader<'_>) -> Result<u64, Malformed> {
+        let (Coding { axis, scale, sides, .. }, code) = (*coding, reader.wide()?.as_u128());
+        let (is_wide, lot) = (code & 1 == 1, scale.qty_unit());
+        self.low = floor.wrapping_add(((code >> 1) as u64).wrapping_mul(coding.unit()));
+        self.high =
+            self.low.wrapping_add(if is_wide { reader.varint()?.wrapping_mul(coding.unit()) } else { 0 });
+        for (side, _) in self.sides.iter_mut().zip(sides).filter(|(_, present)| *present) {
+            let count @ 1.. = reader.varint()? else { continue };
+            let volume = match is_wide || axis == Axis::Price {
+                true => reader.wide()?.as_u128().wrapping_mul(lot.into()),
+                false => u128::from(count) * u128::from(self.low),
+            };
+            let excess = if is_wide || axis == Axis::Qty { reader.wide_signed()?.as_i128() } else { 0 };
+            let at_base = volume.cast_signed().wrapping_mul(coding.base(self.low).0.into());
+            let turnover = at_base.wrapping_add(excess.wrapping_mul(scale.turnover_unit().as_i128()));
+            *side = Amounts { count, volume, turnover };
+        }
+        Ok(self.high)
+    }
+
     #[inline]
     pub fn add(&mut self, other: &Self) {
         (self.low, self.high) = (self.low.min(other.low), self.high.max(other.high));
@@ -157,7 +179,7 @@ impl Rungs {
 
     /// Reads what [`Self::put`] wrote.
     pub fn read(axis: Axis, bytes: &[u8]) -> Result<Self, Malformed> {
-        let (reader, mut rungs) = (&mut Reader::new(bytes), Vec::with_capacity(bytes.len() / 5));
+        let reader = &mut Reader::new(bytes);
         let (scale, mask) = (Scale(reader.byte()?), reader.byte()?);
         let (base, reach) = (
             Price(reader.signed()? * scale.price_unit()),
@@ -168,12 +190,9 @@ impl Rungs {
             reader.varint()?,
         );
         let extremes = if axis == Axis::Qty { extremes::read(reader.blob()?)? } else { Vec::new() };
+        let mut rungs = Vec::with_capacity(reader.rest().len() / 3);
         while !reader.is_empty() {
-            let (read, rung) = (coding.read(floor, reader)?, rungs.push_mut(Rung::EMPTY));
-            (rung.low, rung.high, floor) = (read.low, read.high, read.high);
-            for (side, sums) in rung.sides.iter_mut().zip(&read.sides) {
-                *side = Amounts { count: sums.count, volume: sums.volume, turnover: sums.turnover.as_i128() };
-            }
+            floor = rungs.push_mut(Rung::EMPTY).read(&coding, floor, reader)?;
         }
         Ok(Self { coding, reach, rungs, extremes })
     }

@@ -92,7 +92,7 @@ impl Market {
         mut traded: Vec<Traded>,
         threads: Threads,
     ) {
-        traded.sort_unstable_by_key(|traded| traded.lane);
+        traded.sort_by_cached_key(|traded| traded.lane);
         let before = self.newest.clone();
         let rows: Vec<usize> = traded.iter().map(|traded| self.row(traded.lane, format, names)).collect();
         if !traded.is_empty() {

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use tickproof_core::codec::{Encoded, Malformed, Reader};
 use tickproof_core::proof::ladder::Axis;
-use tickproof_core::proof::node::{Node, OPENED_SUM, PAGE_EPOCHS, SHORT_LIST, SHORT_RANGE};
+use tickproof_core::proof::node::{EpochLabel, Node, OPENED_SUM, PAGE_EPOCHS, SHORT_LIST, SHORT_RANGE};
 use tickproof_core::proof::pass::Pass;
 use tickproof_core::{Digest, Tag};
 
@@ -59,7 +59,8 @@ pub(super) fn read_links(
             };
             ladder = Stored::each(list).find(|stored| stored.key == Of::Segment(offset as u8).key());
         }
-        chain = links.push(chain, epoch, &segment, &stats, ladder.map(|stored| Arc::new(stored.build())));
+        let digest = links.push(chain, &segment, &stats, ladder.map(|stored| Arc::new(stored.build())));
+        chain = EpochLabel::new(epoch).node(Tag::Link).digest(&[chain, digest]);
         links.extend_top(&bytes[root.len()..kept.max(root.len())]);
         if !climbs {
             links.drop_ladder();

@@ -6,7 +6,7 @@ use tickproof_core::codec::Encoded;
 use tickproof_core::proof::bars::COLUMNS;
 use tickproof_core::proof::ladder::Axis;
 use tickproof_core::proof::lane::Prices;
-use tickproof_core::proof::node::{Node, PAGE_EPOCHS};
+use tickproof_core::proof::node::{EpochLabel, Node, PAGE_EPOCHS};
 use tickproof_core::proof::summary::Summary;
 use tickproof_core::{Digest, Format, Tag};
 
@@ -14,6 +14,7 @@ use super::gathered::{Added, Gathered, GatheredBlock};
 use super::past::Past;
 use crate::directory::{BLOCK_LANES, Leaf, Leaves};
 use crate::fetch::fetch;
+use crate::hashes::Hashes;
 use crate::integers::{gcd, offsets};
 use crate::ladder::{Both, Ladders, Of, SPAN_HEIGHT, SPAN_TRADES, tally_loose};
 use crate::links::{Strip, chain_base};
@@ -86,6 +87,10 @@ pub(super) struct Step<'a> {
 impl Step<'_> {
     /// Adds segments, in the order of their places, to the open page.
     pub fn append(self, segments: &mut [Added<'_>]) -> (Strip, Vec<Traded>) {
+        Hashes::with(|hashes| self.append_with(segments, hashes))
+    }
+
+    fn append_with(self, segments: &mut [Added<'_>], hashes: &mut Hashes) -> (Strip, Vec<Traded>) {
         let (epoch, offset, count) = (self.epoch, self.epoch % PAGE_EPOCHS, segments.len());
         let (mut strip, mut traded) = (Strip::new(count), Vec::with_capacity(count));
         let indices =
@@ -93,25 +98,25 @@ impl Step<'_> {
         let (mut lanes, mut leaves) =
             (Arc::make_mut(self.block).lanes.edit(indices), Arc::make_mut(self.leaves).leaves.edit(indices));
         *self.changed |= indices;
-        for &mut Added { place, segment, scale, ref stats, ref mut ladder } in segments {
+        let label = EpochLabel::new(epoch);
+        for &mut Added { place, segment, scale, ref stats, ref mut ladder } in &mut *segments {
             let index = place as usize % BLOCK_LANES;
             let (lane, leaf) = (&mut lanes[index], &mut leaves[index]);
             if lane.mask == 0 {
                 (lane.spine, lane.chains) = (leaf.tree, [chain_base(epoch - offset, leaf.tree); 2]);
             }
             let [bars, links] = lane.chains;
-            lane.chains = [
-                strip.push_bar(place, bars, epoch, scale, stats),
-                strip.links.push(links, epoch, segment, stats, ladder.take()),
-            ];
+            hashes.add(|input| strip.push_bar(place, bars, epoch, scale, stats).put_hashed(&[bars], input));
+            let digest = strip.links.push(links, segment, stats, ladder.take());
+            hashes.add(|input| label.node(Tag::Link).put_hashed(&[links, digest], input));
             lane.mask |= 1 << offset;
 
             let prices = Prices::of(stats);
-            leaf.tree = Node::PAGE.digest(&lane.chains);
+            hashes.add(|input| prices.put_chained(&leaf.chain, input));
             (leaf.totals.sums, leaf.totals.scale) =
                 (leaf.totals.sums.plus(&stats.sums), leaf.totals.scale.common(scale));
             if self.format == Format::Two {
-                (leaf.chain, leaf.totals.close) = (prices.chained(&leaf.chain), prices.close);
+                leaf.totals.close = prices.close;
                 leaf.tick = [prices.low, prices.high, prices.open, prices.close]
                     .iter()
                     .fold(leaf.tick, |tick, price| gcd(price.0.unsigned_abs(), tick));
@@ -123,6 +128,18 @@ impl Step<'_> {
                 prices,
             }));
         }
+        let mut digests = hashes.finish();
+        for index in offsets(indices) {
+            let [bars, links, prices] = std::array::from_fn(|_| digests.next().expect("a lane has three"));
+            lanes[index].chains = [bars, links];
+            if self.format == Format::Two {
+                leaves[index].chain = prices;
+            }
+        }
+        drop(digests);
+        offsets(indices)
+            .for_each(|index| hashes.add(|input| Node::PAGE.put_hashed(&lanes[index].chains, input)));
+        offsets(indices).zip(hashes.finish()).for_each(|(index, tree)| leaves[index].tree = tree);
         (strip, traded)
     }
 

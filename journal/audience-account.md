@@ -1,0 +1,1 @@
+# Where an audience subscriber's time goes
