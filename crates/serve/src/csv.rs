@@ -54,9 +54,37 @@ fn write_line<'a>(out: &mut Vec<u8>, cells: impl IntoIterator<Item = Value<'a>>,
 
 /// A publisher chooses symbols and references, and neither a spreadsheet nor a terminal may obey them.
 fn write_text(out: &mut Vec<u8>, text: &str) {
-    let guard = if text.trim_start().starts_with(['=', '+', '-', '@']) { "'" } else { "" };
-    if guard.is_empty() && text.chars().all(|it| is_harmless(it) && !matches!(it, ',' | ';' | '"')) {
+    let is_plain = |it| is_harmless(it) && !matches!(it, ',' | ';' | '"');
+    if !needs_guard(text) && text.chars().all(is_plain) {
         return out.extend_from_slice(text.as_bytes());
     }
-    out.extend(format!("\"{guard}{}\"", harmless(text).replace('"', "\"\"")).bytes());
+    // In much of Europe a spreadsheet starts a cell at each semicolon, and then overlooks our quotes.
+    let guarded = |part| format!("{}{}", if needs_guard(part) { "'" } else { "" }, harmless(part));
+    let text = Vec::from_iter(text.split(';').map(guarded)).join(";");
+    out.extend(format!("\"{}\"", text.replace('"', "\"\"")).bytes());
+}
+
+/// Text that starts with the guard gets another, so that it stays apart from the text that was given one.
+fn needs_guard(text: &str) -> bool {
+    text.trim_start().starts_with(['=', '+', '-', '@', '"', '\''])
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn no_cell_starts_a_formula_whichever_separator_a_spreadsheet_expects() {
+        for (text, cell) in [
+            ("BRK-B", "BRK-B"),
+            ("=1", r#""'=1""#),
+            ("'=1", r#""''=1""#),
+            ("a;=1+1;b", r#""a;'=1+1;b""#),
+            (r#"a;"=1"#, r#""a;'""=1""#),
+        ] {
+            let mut out = Vec::new();
+            write_text(&mut out, text);
+            assert_eq!(String::from_utf8(out).unwrap(), cell);
+        }
+    }
 }
