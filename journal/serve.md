@@ -19,6 +19,11 @@ The id must still resume with no gap or repeat, and must never pass silently fro
 An epoch that was signed as it ended lies within no stop of its own history. If it later lies within a stop, it has been lost, so the existing rule is exact for it. Only the other results need their stint, and the verifier did not change.
 It also follows that equal ids mean equal results: a lost epoch 41 has the id `41`, and the one that replaced it lies within a stop and has `41@…`. The server can therefore match readers to remembered events by id alone.
 
+At first the stint was part of the result's own `id`. A program that read ids as numbers then failed on a new feed's first 7 epochs, and after every stop of the exchange.
+Now the result's `id` is its epoch, with `@TIMELINE` only after a recovery, and the id with the stint follows in a block with no data, which Chromium resumes from. The feed's first stint gets no such block, so a feed that has never stopped has only numbers.
+The price is that a reader which overlooks that block, or resumes from before the feed's first start, can get a needless `rewritten`. It never misses one.
+In a run with 1,632 connections through a stop of 6 s and a recovery, readers that overlooked the block got 23 needless events, and the others none.
+
 ## One rule for joining, resuming and falling behind
 
 A reader holds a place and no queue. It reads a shared log of events, each of which was formatted once. If no log goes on from its place, the server subscribes from there, and that subscription runs only 256 KiB ahead of its fastest reader.
@@ -33,6 +38,10 @@ A subscription ends as soon as it produces an id that another of the same query 
 
 Two faults of the first draft were found by reading it. It gave new readers a query's last result however old, but a query with a step of an hour learns of a rollback only with its next result. A result is now proven again for new readers after 2 s.
 And a `/query` for an unaligned step starts a new rhythm, which new readers then joined, so that one query could gather a subscription for each epoch of its step. New readers now keep to the oldest rhythm.
+
+A third fault gave a wrong answer. A log drops its oldest entries one at a time, so it could drop a `rewritten` and keep the result after it. A reader that resumed from the last lost result then passed into the new history untold.
+With a `SELECT *` of 90,000 trades and a step of 5 s, 13 of 40 resumes after a recovery did so. A log that has dropped a `rewritten` now takes no reader from before it.
+A log also dropped its `stale` 30 s into an outage, and later readers heard nothing, so that entry is now repeated.
 
 ## Speed
 
@@ -50,6 +59,10 @@ These are runs of `crates/serve/examples/readers.rs`, of 10 to 20 s each, with e
 A bare write to a loopback socket takes 8 to 13 µs here, because the sender also pays for the receiving side. The most popular query has 750 readers, so no server that writes to each socket from one core meets 5 ms on this machine.
 The kernel has 73% of the server's time. The largest entry in the profile is a kernel unlock, at 16%, which is probably the waking of readers that the bare writes do not pay for. No function of the server's has 3%.
 Writing to sockets without the HTTP library could therefore gain a quarter at most, and was not built. Several cores were not measured.
+A profile with call stacks bore that out. Of 23.5 µs for a result, the one `writev` took 17, and 6 of those went to waking the reader. A bare write took 11.7 µs, and the p99 was 19 ms against a floor of 11.5.
+
+Eight replays of the whole tape, at about 50 MB/s together, shared one core with a live reader. Its worst delay from an epoch's end was 79, 137 and 240 ms, where a direct client's was 79, 78 and 132.
+But the first such burst after the server's start delayed it by 0.8 to 1.3 s. The server then grew to 590 MB, and spent 69% of its time in the kernel's clearing of new pages.
 
 With 500 readers, the late results came as whole epochs at irregular times. In one such run the server waited 100 ms in 10 s for its core, and the host took a further 5% of that core. So that row's p99 probably measures the machine.
 

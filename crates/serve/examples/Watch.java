@@ -23,8 +23,8 @@ public class Watch {
                 for (String line; (line = lines.readLine()) != null; ) {
                     if (line.startsWith("id: ")) id = line.substring(4);
                     if (line.startsWith("data: ")) data = line.substring(6);
-                    if (line.isEmpty() && data != null) { // Only now is the event whole.
-                        System.out.println(data);
+                    if (line.isEmpty()) { // Only now is the event whole.
+                        if (data != null) System.out.println(data);
                         lastId = id;
                         data = null;
                     }

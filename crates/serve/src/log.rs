@@ -23,6 +23,7 @@ pub(crate) enum Kind {
     Result(EventId),
     Unchanged(EventId),
     Stale,
+    Rewritten,
     /// Any other event.
     Notice,
     /// Comes at a steady pace, for readers that have been sent nothing since the last.
@@ -62,8 +63,8 @@ pub(crate) struct Log {
     /// Each with the position after it, and when it came.
     entries: VecDeque<(u64, Instant, Arc<Entry>)>,
     start: u64,
-    /// The place of a reader that has had none of the entries.
-    base: Place,
+    /// The place of a reader that has had none of the entries, unless it is owed a `rewritten` that has been dropped.
+    base: Option<Place>,
     /// The last result, changed or not, and the position after it.
     pub last: Option<(EventId, u64)>,
     /// That result, if it is whole.
@@ -88,12 +89,17 @@ impl Entry {
             Event::Result { answer, .. } => Kind::Result(EventId::of(answer)),
             Event::Unchanged { answer, .. } => Kind::Unchanged(EventId::of(answer)),
             Event::Stale { .. } => Kind::Stale,
+            Event::Rewritten { .. } => Kind::Rewritten,
             _ => Kind::Notice,
         };
         let mut text = kind.id().map_or_else(Vec::new, |id| format!("id: {id}\n").into_bytes());
         text.extend(b"data: ");
         write_event_json(&mut text, event, overlap);
         text.extend(b"\n\n");
+        // With no data this is no event, but a browser resumes with it.
+        if let Some(id) = kind.id().and_then(EventId::in_full) {
+            text.extend(format!("id: {id}\n\n").bytes());
+        }
         Self { kind, whole: None, text: text.into_boxed_slice().into(), not_fresh: OnceLock::new() }
     }
 
@@ -156,7 +162,7 @@ impl Log {
         Self {
             entries: VecDeque::new(),
             start: 0,
-            base,
+            base: Some(base),
             last: None,
             whole: None,
             ages: Ages::default(),
@@ -179,7 +185,12 @@ impl Log {
                 *end <= taken && (len - self.start > KEEP_BYTES || now - *came > KEEP_FOR)
             })
         {
-            (self.start, self.base) = (end, entry.kind.id().map_or(self.base, Place::After));
+            self.start = end;
+            match entry.kind {
+                Kind::Result(id) | Kind::Unchanged(id) => self.base = Some(Place::After(id)),
+                Kind::Rewritten => self.base = None,
+                Kind::Stale | Kind::Notice | Kind::Heartbeat => {}
+            }
         }
     }
 
@@ -205,9 +216,34 @@ impl Log {
     pub fn position_of(&self, place: Place) -> Option<u64> {
         match place {
             Place::Newest if self.last.is_some() => None,
-            _ if place == self.base => Some(self.start),
+            _ if Some(place) == self.base => Some(self.start),
             Place::After(id) => self.position_after(id),
             Place::Newest | Place::At(_) => None,
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tickproof_client::QueryId;
+
+    use super::*;
+
+    #[test]
+    fn a_lost_result_is_followed_by_its_rewrite_or_by_nothing() {
+        let large = |id: &str| Entry {
+            kind: Kind::Result(id.parse().unwrap()),
+            text: vec![b' '; KEEP_BYTES as usize].into(),
+            ..Entry::heartbeat()
+        };
+        let mut log = Log::new(Place::Newest);
+        log.push(large("41"), u64::MAX);
+        log.push(Entry::new(&mut Event::Rewritten { query: QueryId(0), from: None }, None), u64::MAX);
+        let next = [42, 43, 44, 45, 46].map(|epoch| {
+            log.push(large(&format!("{epoch}@1")), u64::MAX);
+            let position = log.position_of(Place::After("41".parse().unwrap()))?;
+            Some(log.get(position)?.0.kind == Kind::Rewritten)
+        });
+        assert_eq!(next, [Some(true), Some(true), Some(true), None, None]);
     }
 }

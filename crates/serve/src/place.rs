@@ -3,9 +3,9 @@
 use std::fmt;
 use std::str::FromStr;
 
-use tickproof_client::{Answer, Epoch, History};
+use tickproof_client::{Answer, Epoch, History, Timeline};
 
-/// A result's `id`: its epoch, and after an `@` its history, unless that is timeline 0.
+/// A result's epoch and history. It prints as the epoch, and after an `@` the timeline, unless that is 0.
 ///
 /// Results of one query with equal ids are equal, whichever process or subscription has verified them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -28,12 +28,19 @@ impl EventId {
     pub fn of(answer: &Answer) -> Self {
         Self { epoch: answer.epoch(), history: History::of(answer) }
     }
+
+    /// The text with its whole history, where that spares a reader a `rewritten` after a plain stop.
+    pub fn in_full(self) -> Option<String> {
+        self.history.follows_a_stop().then(|| format!("{}@{}", self.epoch, self.history))
+    }
 }
 
 impl fmt::Display for EventId {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { epoch, history } = self;
-        if *history == History::default() { write!(f, "{epoch}") } else { write!(f, "{epoch}@{history}") }
+        match self.history.mark(self.epoch).timeline() {
+            Timeline(0) => write!(f, "{}", self.epoch),
+            Timeline(timeline) => write!(f, "{}@{timeline}", self.epoch),
+        }
     }
 }
 

@@ -89,7 +89,8 @@ impl Reader {
             self.tell(Event::Stale { query: QUERY });
         }
         match entry.kind {
-            Kind::Result(_) | Kind::Notice => self.send(entry, fresh),
+            Kind::Result(_) => self.send(entry, fresh),
+            Kind::Rewritten | Kind::Notice => return self.send(entry, fresh),
             // It ends staleness, or keeps a quiet reader's id from growing old.
             Kind::Unchanged(_) if fresh && self.told != Told::Fresh || self.quiet_beats > 1 => {
                 self.send(entry, fresh)

@@ -15,7 +15,7 @@ use tokio::sync::{Notify, OwnedSemaphorePermit, watch};
 use tokio::time::{Instant, MissedTickBehavior, interval_at};
 
 use crate::hub::Hub;
-use crate::log::{End, Entry, Log, Whole};
+use crate::log::{End, Entry, Kind, Log, Whole};
 use crate::place::{EventId, Place};
 use crate::topic::Topic;
 
@@ -130,6 +130,8 @@ pub(crate) struct Driver {
     /// Held from a start in the past until it has caught up.
     replay: Option<OwnedSemaphorePermit>,
     ticks: u32,
+    /// Whether the client has said so since its last result.
+    is_stale: bool,
 }
 
 impl Driver {
@@ -144,7 +146,7 @@ impl Driver {
         let subscribed =
             client.subscribe_from(&subscription.topic.query.text, cursor.start(0, Start::Newest));
         subscribed.expect("a client takes any query that a cursor does");
-        let mut driver = Self { hub, subscription, client, cursor, replay, ticks: 0 };
+        let mut driver = Self { hub, subscription, client, cursor, replay, ticks: 0, is_stale: false };
         let end = driver.fill().await;
         driver.hub.share_knowledge(&mut driver.client);
         driver.hub.forget_if(&driver.subscription, |_| true);
@@ -208,6 +210,7 @@ impl Driver {
             _ => None,
         };
         let mut entry = Entry::new(&mut event, overlap);
+        self.is_stale = entry.kind == Kind::Stale || self.is_stale && entry.kind.id().is_none();
         let Some(id) = entry.kind.id() else {
             self.push(entry);
             return if let Event::Ended { reason, .. } = event { Err(End::Refused(reason)) } else { Ok(()) };
@@ -242,6 +245,10 @@ impl Driver {
         self.ticks += 1;
         if self.ticks.is_multiple_of(HEARTBEAT_TICKS) {
             self.push(Entry::heartbeat());
+            // An outage can outlast the log's memory. No reader is told twice.
+            if self.is_stale {
+                self.push(Entry::new(&mut Event::Stale { query: QueryId(0) }, None));
+            }
         }
         match self.subscription.start {
             // Its reader would otherwise wait in silence, and never be stale.

@@ -23,8 +23,9 @@ pub enum History {
 #[error("expected a result's history, or else its timeline")]
 pub struct HistoryError;
 
-/// Where a mark's numbers have the end of its result, and the epoch at which its stint resumed.
+/// Where a mark's numbers have the end of its result, and the epochs at which its stint began and resumed.
 const EDGE: usize = 1;
+const FIRST: usize = 2;
 const RESUMED: usize = 3;
 /// How many numbers a mark with a stint has.
 const NUMBERS: usize = 7;
@@ -45,6 +46,11 @@ impl History {
             Self::Timeline(timeline) => HistoryMark::new(epoch, timeline),
             Self::Stint(mark) => mark.at(epoch),
         }
+    }
+
+    /// Whether it names a stint other than the one that the feed began with.
+    pub fn follows_a_stop(self) -> bool {
+        matches!(self, Self::Stint(mark) if Vec::from(mark).get(FIRST).is_some_and(|first| *first > 0))
     }
 
     /// Itself, if it says more than the timeline, which every result states anyway.

@@ -21,6 +21,8 @@ pub struct Reply {
     /// The server-sent events so far, and the last id among them.
     pub events: Vec<Value>,
     pub last_id: String,
+    /// The id with which a browser would have resumed just before the last event that has one.
+    pub id_before: String,
 }
 
 /// The target of a request for `query`. More parameters may be appended.
@@ -48,7 +50,7 @@ impl Server {
         let (mut body, mut head) = (BufReader::new(socket), String::new());
         while body.read_line(&mut head).unwrap() > 2 {}
         let status = head.split(' ').nth(1).unwrap().parse().unwrap();
-        Reply { status, head, body, events: Vec::new(), last_id: String::new() }
+        Reply { status, head, body, events: Vec::new(), last_id: String::new(), id_before: String::new() }
     }
 
     pub fn get(&self, target: &str) -> Reply {
@@ -105,7 +107,7 @@ impl Reply {
                 let mut line = String::new();
                 assert!(self.body.read_line(&mut line).unwrap() > 0, "the stream ended: {}", self.head);
                 if let Some(id) = line.strip_prefix("id: ") {
-                    self.last_id = id.trim().into();
+                    self.id_before = std::mem::replace(&mut self.last_id, id.trim().into());
                 } else if let Some(data) = line.strip_prefix("data: ") {
                     self.events.push(serde_json::from_str(data).unwrap());
                     if wanted(self.events.last().unwrap()) {

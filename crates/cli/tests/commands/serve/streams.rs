@@ -154,6 +154,33 @@ fn a_new_reader_of_a_long_step_keeps_to_the_first_readers_rhythm() {
 }
 
 #[test]
+fn the_ids_of_a_new_feed_are_its_epochs() {
+    let network = Network::start(1);
+    let server = Server::start(&network, &[]);
+    let mut reader = server.get(&(target("/watch", COUNT) + "&from=0"));
+    reader.result();
+    for epoch in 1..20 {
+        assert_eq!(reader.result()["epoch"], epoch);
+        assert_eq!([&*reader.id_before, &reader.last_id], [epoch - 1, epoch].map(|it| it.to_string()));
+    }
+    assert!(server.resume(COUNT, "99999999").expect(200, "").ends_with("not from this feed\"}\n\n"));
+}
+
+#[test]
+#[ignore = "long"]
+fn a_reader_that_comes_late_in_an_outage_is_told_that_it_is_stale() {
+    let network = Network::start(1);
+    let server = Server::start(&network, &[]);
+    let mut early = server.watch(COUNT);
+    early.result();
+    network.kill_together(&[Node::Relay(0)]).unwrap();
+    early.until(|event| event["event"] == "stale");
+    // The server remembers events for 30 s.
+    std::thread::sleep(std::time::Duration::from_secs(40));
+    server.resume(COUNT, &early.last_id).until(|event| event["event"] == "stale");
+}
+
+#[test]
 fn an_id_tells_a_new_server_of_a_rollback_and_never_of_a_plain_restart() {
     let network = Network::start(1);
     let rewrites = |id: &str, count| {
@@ -179,12 +206,12 @@ fn an_id_tells_a_new_server_of_a_rollback_and_never_of_a_plain_restart() {
     let kept = running.last_id.clone();
     restart(&network, |data, image| copy_folder(data, image).unwrap());
     running.until(|event| event["history"].is_string());
-    running.result();
-    let mut in_stop = running.last_id.clone();
     publish(&network, "lost", 2);
     while running.result()["history"].is_string() {
-        in_stop = running.last_id.clone();
+        assert_eq!(running.last_id, epoch(running.events.last().unwrap()).to_string());
     }
+    let in_stop = running.id_before.clone();
+    let (bare, _) = in_stop.split_once('@').unwrap();
     running.until(has_count(3));
     let lost = running.last_id.clone();
     assert_eq!([&kept, &in_stop, &lost].map(|id| rewrites(id, 3)), [0, 0, 0]);
@@ -193,7 +220,29 @@ fn an_id_tells_a_new_server_of_a_rollback_and_never_of_a_plain_restart() {
     publish(&network, "new", 7);
     running.until(has_count(8));
     assert_eq!(running.count("rewritten"), 1);
-    assert_eq!([&kept, &in_stop, &lost].map(|id| rewrites(id, 8)), [0, 1, 1]);
+    assert_eq!([&*kept, &in_stop, bare, &lost].map(|id| rewrites(id, 8)), [0, 1, 1, 1]);
+}
+
+#[test]
+#[ignore = "long"]
+fn after_a_recovery_every_id_and_place_names_the_new_timeline() {
+    let (network, query) = (Network::brisk(1), &format!("{COUNT} ON CHANGE"));
+    let server = Server::start(&network, &[]);
+    let mut running = server.watch(query);
+    network.operate(&["backup", "--to", "backup"]).succeeds();
+    publish(&network, "kept", 1);
+    running.until(has_count(1));
+    network.restore_all("backup");
+    network.recover(&[]);
+    while !running.last_id.ends_with("@1") {
+        // An epoch within the outage would need its longer id.
+        running.until(|event| event["event"] == "unchanged" && event["history"].is_null());
+    }
+    assert_eq!(running.events.last().unwrap()["timeline"], 1);
+    let other = Server::start(&network, &[]);
+    let mut resumed = other.resume(query, &running.last_id);
+    resumed.until(has_count(1));
+    assert_eq!([running, resumed].map(|reader| reader.count("rewritten")), [0, 0]);
 }
 
 #[test]
