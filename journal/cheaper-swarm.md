@@ -75,3 +75,32 @@ In the run of 140,000, only the last second had late results, and they had waite
 
 uWebSockets itself is in neither Debian 12 nor the conda-forge packages that could be reached, so the peer is the copy that Bun embeds. With 4,000 browsers on `--wire`, at 50,000 trades/s, every server delivered all 11,199 results a second.
 The relay took 0.29 and 0.31 core, `uws` 0.30 and 0.62, `nats-wss` 0.40 and 0.43, and Valkey by plain TCP 0.15 and 0.18. Other programs ran on the servers' core and were charged to them, so these figures show only that the peers work.
+
+## A second attempt
+
+**The aim of 40 µs is reached only by a small swarm with few threads, and 500,000 were still not run.** 16,000 of the standard mix on two threads took 38.9, 42.8 and 42.6 µs (30,000 trades/s, busy cores).
+On a quiet machine of 32 cores, 250,000 took 73 µs and none was held; that run had 54 live threads, full cores and a ramp of only 25 s. On separate machines of three cores, 10,000 each took 76 µs.
+
+In a profile of 15,000, the product's own state machine and verifier take over half. Of the whole, signatures take 12%, which is a fixed cost for each machine, and boards 7%.
+Receiving takes 10%, fingerprints 6%, fetching ahead 5% and sending 3.5%. So nothing in the swarm's own code can halve the cost.
+
+| Change | Measured side by side, in µs a subscriber-second |
+|---|---|
+| A turn reads only the connection that has something, not the standby too, and a short read ends the reading | 3,000 browsers of `audience.toml`: 207, 170 and 206, against 211, 183 and 223 |
+| Threads are rounded to the nearest for each process. Rounding up had made 54 of 32 | 16,000 of the standard mix on two threads, as above, against 43.1, 47.2 and 55.6 on four |
+
+I guessed that threads check the same signature at the same moment, now that relays send by cohort. They do not: signatures had 973 samples with one thread and 1,003 with five.
+
+**Large results.** A filtered board of `heavy.toml` was 10 MB and took 260 ms to verify, on a thread with a thousand light subscribers. A subscriber now moves to another thread once it has read 256 KiB without a result, and to a third at 4 MiB.
+The size is known before the work is done, where a rule on time spent would let the first board through. Two classes keep first windows of a megabyte from waiting for the boards.
+On 32 quiet cores the light groups then waited 56 to 63 ms at p99, and the boards 1,880. An earlier build had 258 to 353 and 5,987, but its relays also took five times the processor, so the gain is not all the swarm's.
+
+**What is left.** 40,000 of `audience.toml` with `--far` kept 8.7 cores busy in the swarm and 4.0 in the line, and the five light groups missed 250 ms by 1 to 27. An epoch's results come together, so the swarm's queue may well be that long.
+Taking the queue off the wait would change what "held" means, so the report gives that figure beside the wait, as `unqueued_wait_ms`.
+
+## The check's memory
+
+Machines of 12 GB ran out of memory while checking 655 s of `audience.toml`. By arithmetic, the trades took 10 GB, and a board's 5,000 rows for each of 5,900 windows 4 GB more.
+Checking symbol by symbol cannot work, because one fingerprint covers all of a result's symbols. Checking by spans of time would need the past of every 24-hour window in another form.
+But the queries are known before the trades are replayed, so a busy symbol's trades are dropped unless some query lists or filters them, and their tallies stay. Boards are worked out a million rows at a time.
+With 75 s of trades and 1,000 subscribers, the process peaked at 0.95 GB against 2.06, where both had 0.66 before the check (one run each). It still grows with the length of the run.

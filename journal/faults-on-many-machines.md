@@ -25,3 +25,8 @@ The pass conditions are in the workload, as goals. `recovery_ms` had blamed the 
 
 The first `hour.toml` could not have shown a level. Members keep summaries for 20 times the retention, which was 200 minutes, and relays keep them for 26 hours. It also restarted every node in turn, which hides a leak.
 Everything now fills within half an hour, and only one relay and one member are ever restarted. The figure is the growth of the peak from the middle third to the last, since a fitted slope would follow the sawtooth of restarts and deletions.
+
+## A share of every machine
+
+A cut of two fifths first took whole machines. Afterwards those 8 of 20 had all the catching up to do, and stayed full for 200 s while relays were at a load of 0.4.
+Subscribers on one machine share its address, so each now takes its ports from a band that depends on which faults hit it, and the firewall drops that band. Dropping packets inside the swarm would have left out TCP's backoff.

@@ -2,6 +2,7 @@
 {
   held, subscribers, refused, unserved, behind, owed, stale, on_time, late_seconds, limited_by,
   wait_p99: [.groups[].judged_wait_ms.p99],
+  unqueued_wait_p99: [.groups[].unqueued_wait_ms.p99 | values],
   first_result_p99: .first_result_ms.p99,
   added_query_p99: .added_query_ms.p99,
   failover_p99: .failover_wait_ms.p99,

@@ -206,6 +206,7 @@ impl Judge<'_> {
                 let transport = tally.transports.entry(visit.transport).or_default();
                 for (result, _) in owed.iter().zip(disturbed).filter(|(_, disturbed)| !disturbed) {
                     group.judged_waits.record(result.judged_ns, 1);
+                    group.unqueued_waits.record(result.judged_ns.saturating_sub(result.queued_ns), 1);
                     if !result.is_unchanged {
                         group.waits.record(result.wait_ns, 1);
                         transport.waits.record(result.wait_ns, 1);

@@ -17,7 +17,7 @@ use super::run::{MS, Run};
 use super::spread::MachineReport;
 use super::surroundings::Second;
 use super::tally::{Cost, Counts, GroupTally, Tally, TransportTally};
-use super::waits::{Quantiles, Waits};
+use super::waits::Quantiles;
 use crate::workload::{Action, Fault, Target, Transport};
 
 /// Complaints and examples shown, which is enough to start looking.
@@ -139,6 +139,7 @@ pub struct GroupReport {
     pub on_time: Option<f64>,
     pub wait_ms: Quantiles,
     pub judged_wait_ms: Quantiles,
+    pub unqueued_wait_ms: Quantiles,
     pub first_result_ms: Quantiles,
     pub bytes_per_result: Option<f64>,
     pub bare_bytes_per_result: Option<f64>,
@@ -412,9 +413,10 @@ impl GroupReport {
         Self {
             query: query.into(),
             subscribers: tally.subscribers,
-            held: if is_prompt(&tally.judged_waits) { tally.sound } else { 0 },
+            held: if is_prompt(tally.judged_waits.quantiles()) { tally.sound } else { 0 },
             on_time: tally.punctuality.share(),
             judged_wait_ms: tally.judged_waits.quantiles(),
+            unqueued_wait_ms: tally.unqueued_waits.quantiles(),
             wait_ms: tally.waits.quantiles(),
             first_result_ms: tally.first_results.quantiles(),
             bytes_per_result: mean(tally.live.bytes, tally.live),
@@ -425,8 +427,8 @@ impl GroupReport {
     }
 }
 
-fn is_prompt(waits: &Waits) -> bool {
-    waits.quantiles().p99.is_none_or(|p99| p99 <= (HELD_NS / MS) as f64)
+pub(super) fn is_prompt(waits: Quantiles) -> bool {
+    waits.p99.is_none_or(|p99| p99 <= (HELD_NS / MS) as f64)
 }
 
 /// To three decimals, or `None` if `whole` is zero.

@@ -91,6 +91,8 @@ pub struct GroupTally {
     pub waits: Waits,
     /// The same, less what is allowed for long paths.
     pub judged_waits: Waits,
+    /// The same again, less the most that each can have waited for other subscribers of the swarm.
+    pub unqueued_waits: Waits,
     /// All its results, disturbed or not.
     pub punctuality: Punctuality,
     /// From joining during the run to a first result.

@@ -5,7 +5,7 @@ use std::fmt::{self, Display, Formatter};
 
 use super::goals::{Bound, Goal, Level};
 use super::limits::Limit;
-use super::report::{FaultReport, Rate, Report};
+use super::report::{FaultReport, Rate, Report, is_prompt};
 use super::spread::MachineReport;
 use super::waits::{FOR_EVER_NS, Quantiles};
 
@@ -111,6 +111,17 @@ impl Display for Report {
         }
         for (complaint, count) in &self.complaints {
             line("complaint", format!("{count} × {complaint}"))?;
+        }
+        for (number, group) in
+            self.groups.iter().enumerate().filter(|(_, group)| !is_prompt(group.judged_wait_ms))
+        {
+            let [wait, least] = [group.judged_wait_ms.p99, group.unqueued_wait_ms.p99].map(milliseconds);
+            line(
+                "not held",
+                format!(
+                    "group {number} waits {wait} ms at p99, and {least} or more without the swarm's own queue"
+                ),
+            )?;
         }
         for story in &self.not_held {
             line("not held", story.clone())?;

@@ -1,6 +1,6 @@
 //! WebSocket inside TLS, as a page served by HTTPS reaches a relay.
 
-use std::io::{self, ErrorKind, Read};
+use std::io::{self, ErrorKind, Read, Write};
 use std::path::Path;
 use std::sync::Arc;
 
@@ -58,7 +58,7 @@ impl Browser {
     pub fn new(config: Arc<ClientConfig>) -> io::Result<Self> {
         let mut tls = ClientConnection::new(config, NAME.try_into().expect("it is a name"))
             .map_err(io::Error::other)?;
-        io::Write::write_all(&mut tls.writer(), REQUEST)?;
+        tls.writer().write_all(REQUEST)?;
         let socket =
             WebSocketContext::new(Role::Client, Some(WebSocketConfig::default().read_buffer_size(4096)));
         Ok(Self { tls, response: Some(Vec::new()), socket, unread: Bytes::new() })
@@ -81,7 +81,7 @@ impl Browser {
 
     /// Fills `buffer` as far as messages have come.
     pub fn receive(&mut self, stream: &mut TcpStream, buffer: &mut [u8]) -> io::Result<usize> {
-        let mut count = 0;
+        let (mut count, stream) = (0, &mut UntilEmpty { stream, is_empty: false });
         while self.response.is_none() && count < buffer.len() {
             if self.unread.is_empty() {
                 match self.socket.read(&mut Stream::new(&mut self.tls, stream)).map_err(to_io) {
@@ -95,6 +95,31 @@ impl Browser {
             count += (&part[..]).read(&mut buffer[count..])?;
         }
         if count == 0 { Err(ErrorKind::WouldBlock.into()) } else { Ok(count) }
+    }
+}
+
+/// Spares the system call that would find a socket empty after a short read. Whatever comes later is announced anew.
+struct UntilEmpty<'a> {
+    stream: &'a mut TcpStream,
+    is_empty: bool,
+}
+
+impl Read for UntilEmpty<'_> {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        if self.is_empty {
+            return Err(ErrorKind::WouldBlock.into());
+        }
+        self.stream.read(buffer).inspect(|count| self.is_empty = (1..buffer.len()).contains(count))
+    }
+}
+
+impl Write for UntilEmpty<'_> {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.stream.write(bytes)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        self.stream.flush()
     }
 }
 

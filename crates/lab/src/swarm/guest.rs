@@ -16,7 +16,7 @@ use tickproof_session::LastChange;
 
 use super::Scene;
 use super::browser::Browser;
-use super::link::{DATAGRAM, Dialled, Origin, bind_datagrams};
+use super::link::{ANY_SOCKET, DATAGRAM, Dialled, Origin, bind_datagrams, bit_of};
 use super::record::{Arrival, Stint, Track, Visit};
 use super::sockets::Outlet;
 use super::summaries::Summaries;
@@ -35,6 +35,8 @@ const LINGER_NS: u64 = SECOND / 2;
 const LEAST_STAY_NS: u64 = 2 * SECOND;
 /// How long one whose time is up waits for a result that is on time, after a fault.
 const OVERSTAY_NS: u64 = 10 * SECOND;
+/// The queries of one subscriber whose records are fetched ahead. A few are usually due together.
+const FETCHED_TRACKS: usize = 4;
 /// Complaints kept for each subscriber: enough to show why it was not served.
 const MAX_COMPLAINTS: usize = 4;
 
@@ -56,9 +58,8 @@ pub struct Turn<'a> {
 /// What a subscriber may have to read.
 #[derive(Default)]
 pub struct Ready {
-    pub streams: bool,
-    /// Its own socket for datagrams.
-    pub socket: bool,
+    /// The bits of its own sockets.
+    pub sockets: usize,
     /// What has come to its address on a shared socket.
     pub received: Vec<Box<[u8]>>,
 }
@@ -66,7 +67,7 @@ pub struct Ready {
 impl Ready {
     /// Every socket of its own.
     pub fn all() -> Self {
-        Self { streams: true, socket: true, received: Vec::new() }
+        Self { sockets: ANY_SOCKET, received: Vec::new() }
     }
 }
 
@@ -145,10 +146,10 @@ impl Guest {
         self.subscriber.poll_timeout().map_or(change_ns, |at| change_ns.min(at.as_nanos() as u64))
     }
 
-    /// Has `registry` report its connections under `token`, and its datagrams with [`DATAGRAM`] added.
+    /// Has `registry` report each of its sockets under `token`, with that socket's bit added.
     pub fn register(&mut self, registry: &Registry, token: Token) -> io::Result<()> {
         self.datagrams.iter_mut().try_for_each(|socket| watch_datagrams(socket, registry, token))?;
-        self.links.iter_mut().try_for_each(|(_, link)| link.register(registry, token))
+        self.links.iter_mut().try_for_each(|(id, link)| link.register(registry, Token(token.0 | bit_of(*id))))
     }
 
     pub fn deregister(&mut self, registry: &Registry) -> io::Result<()> {
@@ -158,13 +159,16 @@ impl Guest {
 
     #[inline]
     pub fn fetch_ahead(&self, depth: u8) {
-        match (depth, self.visit.tracks.first()) {
-            (0, Some(track)) => Prefetch::one(track),
-            (1, Some(track)) => {
+        let tracks = &self.visit.tracks[..self.visit.tracks.len().min(FETCHED_TRACKS)];
+        if depth == 0 {
+            Prefetch::all(tracks);
+            Prefetch::all(&self.links);
+        } else if depth == 1 {
+            for track in tracks {
                 fetch_end(&track.seen);
                 fetch_end(&track.arrivals);
             }
-            _ => {}
+            self.links.iter().take(1).for_each(|(_, link)| link.fetch_ahead());
         }
         self.subscriber.fetch_ahead::<Prefetch>(depth);
     }
@@ -232,9 +236,12 @@ impl Guest {
 
     fn read(&mut self, turn: &mut Turn<'_>, ready: Ready) -> Result<bool> {
         let (clock, mut more) = (turn.scene.clock, false);
-        for place in (0..self.links.len()).rev().filter(|_| ready.streams) {
+        for place in (0..self.links.len()).rev() {
             let (id, link) = &mut self.links[place];
             let id = *id;
+            if ready.sockets & bit_of(id) == 0 {
+                continue;
+            }
             match link.send(&[]).and_then(|()| link.receive(turn.buffer)) {
                 Ok(0) => {}
                 Ok(count) => {
@@ -245,7 +252,7 @@ impl Guest {
             }
         }
         ready.received.iter().for_each(|bytes| self.hand_over(None, bytes, clock));
-        while ready.socket
+        while ready.sockets & DATAGRAM != 0
             && let Some(count) = self.datagrams.as_ref().and_then(|socket| socket.recv(turn.buffer).ok())
         {
             self.hand_over(None, &turn.buffer[..count], clock);
@@ -332,7 +339,7 @@ impl Guest {
                 turn.scene.tls.clone().expect("a crowd with browsers has a certificate"),
             )?);
         }
-        link.register(turn.registry, turn.token)?;
+        link.register(turn.registry, Token(turn.token.0 | bit_of(id)))?;
         self.links.push((id, link));
         Ok(())
     }
@@ -356,7 +363,7 @@ impl Guest {
                 track.seen.push(seen);
                 track.arrivals.push(Arrival {
                     wait_us: narrow(now_ns.saturating_sub(answer.end_ns()) / 1000),
-                    queued_us: narrow((now_ns - turn.waiting_since_ns) / 1000),
+                    queued_us: narrow((turn.now_ns - turn.waiting_since_ns) / 1000),
                     bytes: narrow(std::mem::take(&mut self.bytes)),
                     bare_bytes: narrow(bare_bytes),
                     verify_ns: narrow(std::mem::take(&mut self.verify_ns)),

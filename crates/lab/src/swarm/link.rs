@@ -10,12 +10,25 @@ use mio::net::{TcpStream, UdpSocket};
 use mio::{Interest, Registry, Token};
 use nix::errno::Errno;
 use socket2::{Domain, Socket, Type};
+use tickproof_core::Fetch;
+use tickproof_delivery::LinkId;
 
 use super::browser::Browser;
+use super::guest::Prefetch;
 use crate::workload::Workload;
 
-/// The bit that marks a datagram socket's events, in its seat's token.
-pub const DATAGRAM: usize = 1 << (usize::BITS - 2);
+/// A socket's token is its seat's, with one of the bits from here on that says which of the seat's sockets it is.
+const SOCKETS_SHIFT: u32 = 40;
+/// All those bits.
+pub const ANY_SOCKET: usize = DATAGRAM * 2 - (1 << SOCKETS_SHIFT);
+/// That of its socket for datagrams.
+pub const DATAGRAM: usize = 1 << (SOCKETS_SHIFT + LINK_BITS);
+const LINK_BITS: u32 = 16;
+
+/// The bit of a connection. Two may have the same, and are then read together.
+pub fn bit_of(link: LinkId) -> usize {
+    1 << (SOCKETS_SHIFT + link.0 % LINK_BITS)
+}
 
 /// The socket option of Linux 6.3 that narrows the ports from which the kernel chooses.
 const IP_LOCAL_PORT_RANGE: libc::c_int = 51;
@@ -74,6 +87,12 @@ impl Dialled {
     /// Has it speak as a browser does. Call it before anything is sent.
     pub fn speak_as(&mut self, browser: Browser) {
         self.browser = Some(Box::new(browser));
+    }
+
+    /// Has the processor fetch its layers.
+    #[inline]
+    pub fn fetch_ahead(&self) {
+        self.browser.as_deref().into_iter().for_each(Prefetch::one);
     }
 
     /// Has `registry` report this link under `token`.

@@ -58,7 +58,8 @@ impl Swarm {
         let (memory, signatures) = signatures::create()?;
         let start = |(number, seats)| {
             let orders = dir.path().join(format!("{number}.json"));
-            let crowd = Crowd { threads: crowd.threads.div_ceil(processes), ..crowd.clone() };
+            let crowd =
+                Crowd { threads: ((crowd.threads + processes / 2) / processes).max(1), ..crowd.clone() };
             let content = Orders { run: run.clone(), crowd, seats, signatures: signatures.clone() };
             fs::write(&orders, serde_json::to_vec(&content)?)?;
             let child = lifeline::attach(Command::new(program).args(["bench", "seats"]).arg(&orders)).spawn();

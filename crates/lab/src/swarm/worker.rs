@@ -15,7 +15,7 @@ use tickproof_udp::Inbox;
 
 use super::Scene;
 use super::guest::{Prefetch, Ready, Turn};
-use super::link::DATAGRAM;
+use super::link::ANY_SOCKET;
 use super::record::Visit;
 use super::seat::Seat;
 use super::sockets::{SHARED_SOCKET, SharedSockets};
@@ -201,9 +201,8 @@ impl Worker {
             let Token(token) = event.token();
             if token & SHARED_SOCKET != 0 {
                 self.empty(token & !SHARED_SOCKET, inbox, since_ns);
-            } else if let Some(place) = self.call(token & !DATAGRAM, since_ns) {
-                place.ready.streams |= token & DATAGRAM == 0;
-                place.ready.socket |= token & DATAGRAM != 0;
+            } else if let Some(place) = self.call(token & !ANY_SOCKET, since_ns) {
+                place.ready.sockets |= token & ANY_SOCKET;
                 place.hung_up |= event.is_read_closed();
             }
         }

@@ -285,6 +285,14 @@ fn the_swarm_is_the_limit_only_if_late_results_waited_in_it() {
 }
 
 #[test]
+fn the_wait_without_the_swarms_queue_is_reported_but_holds_nobody() {
+    let late = Arrival { wait_us: 260_000, queued_us: 60_000, ..Arrival::default() };
+    let report = report(&[], |visit| visit.tracks[0].arrivals[50..55].fill(late));
+    assert_eq!((report.held, report.groups[0].unqueued_wait_ms.p99), (0, Some(200.0)));
+    assert!(report.to_string().contains("group 0 waits 260 ms at p99, and 200 or more without"));
+}
+
+#[test]
 fn only_an_unchanged_result_may_wait_and_only_for_the_end_of_its_stride() {
     let on_time = |is_unchanged, more_ms: u32| {
         let report = report(&[], |visit| {
