@@ -306,3 +306,19 @@ fn only_an_unchanged_result_may_wait_and_only_for_the_end_of_its_stride() {
     };
     assert!(on_time(true, 200) > 0.98 && on_time(true, 300) < 0.02 && on_time(false, 200) < 0.22);
 }
+
+#[test]
+fn a_board_with_too_many_rows_for_one_batch_has_the_results_of_smaller_requests() {
+    use tickproof_core::{Price, Qty, Seq, Side, Submission};
+    let oracle = Oracle::new(&run("do = 'kill', target = 'leader'", "").feed.feed);
+    let names = Vec::from_iter((0..1100).map(|number| format!("S{number}")));
+    oracle.record((0..).zip(&names).map(|(number, symbol)| {
+        let (price, qty, reference) = (Price(1), Qty(number + 1), Default::default());
+        (Seq(number + 1), number * 100 * MS, Submission { symbol, price, qty, side: Side::Buy, reference })
+    }));
+    let (query, epochs) =
+        ("SELECT symbol, volume FROM trades GROUP BY symbol WINDOW 1s", Vec::from_iter((0..1100).map(Epoch)));
+    let apart = Vec::from_iter(epochs.chunks(100).flat_map(|epochs| oracle.expected(query, epochs).unwrap()));
+    assert!(apart.len() == 1100 && apart[1000] != apart[1001]);
+    assert_eq!(oracle.expected(query, &epochs).unwrap(), apart);
+}
