@@ -162,7 +162,10 @@ pub fn run(
     ledger.append(live);
     let judge = Judge { run: &run, crowd: &crowd, round_trip: None, hits: &hits, clock_error_ns: 0 };
     let mut tally = judge.tally(&visits);
-    judge.check_by(&oracle?, &ledger, &visits, &mut tally)?;
+    match busted.is_empty() {
+        true => judge.check(&ledger, &visits, &mut tally)?,
+        false => judge.check_by(&oracle?, &ledger, &visits, &mut tally)?,
+    }
     let measured =
         Measured { published, usages, surroundings: seconds?, disk: Some(syncs?), busy_cores: busy? };
     let mut report = Report::new(&run, &tally, &measured);
