@@ -30,10 +30,20 @@ pub(super) struct Runs(OnceLock<Box<[Slot]>>);
 #[repr(align(128))]
 struct Slot {
     made_singly: AtomicU32,
-    /// How many views expect it, from this one on.
-    expected: u8,
+    demand: Demand,
     /// Nobody waits while it is made, since that thread may have a lower priority.
     run: OnceLock<Run>,
+}
+
+/// What earlier views tell of a run.
+#[derive(Clone, Copy, Default)]
+enum Demand {
+    #[default]
+    Unknown,
+    /// The view before made it. One long list does that too, but only a crowd asks in every epoch.
+    OnTrial,
+    /// So many views expect it, from this one on.
+    Expected(u8),
 }
 
 /// The pieces of neighbouring places.
@@ -48,24 +58,41 @@ pub(super) struct Run {
 impl Runs {
     /// Those of the next view, which has so many `lanes`.
     pub fn next(&self, lanes: usize) -> Self {
-        let expected = |slot: &Slot| slot.expected.checked_sub(1).or(slot.run.get().map(|_| EXPECTING_VIEWS));
-        let Some(old) = self.0.get().filter(|old| old.iter().any(|slot| expected(slot).is_some())) else {
+        let Some(old) = self.0.get().filter(|old| old.iter().any(|slot| slot.run.get().is_some())) else {
             return Self::default();
         };
         let mut slots = new_slots(lanes);
-        slots.iter_mut().zip(old).for_each(|(slot, old)| slot.expected = expected(old).unwrap_or(0));
+        for (slot, old) in slots.iter_mut().zip(old).filter(|(_, old)| old.run.get().is_some()) {
+            slot.demand = match old.demand {
+                Demand::Unknown | Demand::Expected(1) => Demand::OnTrial,
+                Demand::OnTrial => Demand::Expected(EXPECTING_VIEWS),
+                Demand::Expected(views) => Demand::Expected(views - 1),
+            };
+        }
         Self(slots.into())
     }
 
-    /// Whether any run is expected, or has been asked for.
+    /// Whether any run was made in the view before, or has been asked for.
     pub fn is_used(&self) -> bool {
         self.0.get().is_some()
     }
 
-    /// Has `make` put the pieces of the run from the place `first` on, as [`Self::count`] would, if that is expected.
-    pub fn make_expected(&self, first: u32, lanes: usize, make: impl FnOnce(Range<u32>, &mut Run)) {
-        let slot = self.0.get().and_then(|slots| slots.get(first as usize / RUN_PLACES));
-        slot.filter(|slot| slot.expected > 0).inspect(|slot| slot.make(first, lanes, make));
+    /// Whether the run from the place `first` on is to be made before anybody asks.
+    pub fn expects(&self, first: u32) -> bool {
+        self.slot(first).is_some_and(|slot| matches!(slot.demand, Demand::Expected(_)))
+    }
+
+    /// Makes that run, in a directory of so many `lanes`. `make` gets its places, and puts each one's piece in order.
+    pub fn make(&self, first: u32, lanes: usize, make: impl FnOnce(Range<u32>, &mut Run)) {
+        let bytes = Vec::with_capacity(RUN_PLACES * USUAL_BYTES);
+        let mut run = Run { bytes, passed: Vec::new(), traded: 0, starts: [0; _] };
+        make(first..(lanes as u32).min(first + RUN_PLACES as u32), &mut run);
+        self.slot(first).map(|slot| slot.run.set(run));
+    }
+
+    #[inline]
+    fn slot(&self, place: u32) -> Option<&Slot> {
+        self.0.get()?.get(place as usize / RUN_PLACES)
     }
 
     /// A place's piece, if it has been made and the `filter`, if any, leaves out all its trades.
@@ -90,38 +117,29 @@ impl Runs {
     /// Fetches what says where a place's piece is.
     #[inline]
     pub fn fetch_slot(&self, place: u32) {
-        self.0.get().and_then(|slots| slots.get(place as usize / RUN_PLACES)).into_iter().for_each(fetch);
+        self.slot(place).into_iter().for_each(fetch);
     }
 
     /// The run that holds a place, if it has been made.
     #[inline]
     pub fn run(&self, place: u32) -> Option<&Run> {
-        self.0.get()?.get(place as usize / RUN_PLACES)?.run.get()
+        self.slot(place)?.run.get()
     }
 
     /// Notes that a piece has been made singly, in a directory of so many `lanes`. If that is the `limit` for its run,
-    /// `make` gets the run's places, and puts each one's piece in order.
+    /// it [makes](Self::make) the run.
     #[inline]
     pub fn count(&self, place: u32, lanes: usize, limit: u32, make: impl FnOnce(Range<u32>, &mut Run)) {
         let slots = self.0.get_or_init(|| new_slots(lanes));
         let slot = slots.get(place as usize / RUN_PLACES).filter(|slot| slot.run.get().is_none());
-        if let Some(slot) = slot.filter(|slot| slot.made_singly.fetch_add(1, Relaxed) + 1 == limit) {
-            slot.make(place - place % RUN_PLACES as u32, lanes, make);
+        if slot.is_some_and(|slot| slot.made_singly.fetch_add(1, Relaxed) + 1 == limit) {
+            self.make(place - place % RUN_PLACES as u32, lanes, make);
         }
     }
 }
 
 fn new_slots(lanes: usize) -> Box<[Slot]> {
     (0..lanes.min(PLACES)).step_by(RUN_PLACES).map(|_| Slot::default()).collect()
-}
-
-impl Slot {
-    fn make(&self, first: u32, lanes: usize, make: impl FnOnce(Range<u32>, &mut Run)) {
-        let bytes = Vec::with_capacity(RUN_PLACES * USUAL_BYTES);
-        let mut run = Run { bytes, passed: Vec::new(), traded: 0, starts: [0; _] };
-        make(first..(lanes as u32).min(first + RUN_PLACES as u32), &mut run);
-        self.run.get_or_init(|| run);
-    }
 }
 
 impl Run {
@@ -156,5 +174,32 @@ impl Run {
     pub fn passed(&self, place: u32) -> Option<&Passed> {
         let bit = 1 << (place as usize % RUN_PLACES);
         (self.traded & bit != 0).then(|| &self.passed[(self.traded & (bit - 1)).count_ones() as usize])
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// How many of 100 views expect a run that is asked for in some of them.
+    fn expecting(is_asked: impl Fn(u32) -> bool) -> usize {
+        let mut runs = Runs::default();
+        let expects = |view: &u32| {
+            runs = runs.next(RUN_PLACES);
+            if runs.expects(0) {
+                runs.make(0, RUN_PLACES, |_, _| {});
+            } else if is_asked(*view) {
+                runs.count(0, RUN_PLACES, 1, |_, _| {});
+            }
+            runs.expects(0)
+        };
+        (0..100).filter(expects).count()
+    }
+
+    #[test]
+    fn a_run_is_expected_only_while_it_is_asked_for_in_every_epoch() {
+        assert!(expecting(|_| true) > 90);
+        assert_eq!(expecting(|view| view < 2), usize::from(EXPECTING_VIEWS));
+        assert_eq!(expecting(|view| view % 2 == 0), 0);
     }
 }

@@ -1,7 +1,7 @@
 //! The steps of held lanes to a view's newest edge, encoded once for all who take them.
 //!
 //! A lane's step is some tens of bytes, but it is made from cache lines in every epoch that it spans. See
-//! `journal/cohorts.md`.
+//! `journal/cohorts.md` and `journal/expected-pieces.md`.
 
 use std::ops::Range;
 
@@ -25,6 +25,8 @@ use crate::moment::Moment;
 const SINGLE_STEPS: u32 = 8;
 /// The most epochs in a step. Few subscribers with a longer one are due together.
 const MAX_EPOCHS: usize = 32;
+/// Every update waits while expected runs are made, so whatever subscribers ask for, those take about 3 ms at most.
+const MAX_EXPECTED_RUNS: usize = 640;
 /// One view in so many makes a run without the one before. Until then its bounds only widen, and suit fewer filters.
 const SLIDES: u64 = 32;
 
@@ -238,7 +240,8 @@ impl Prover {
 }
 
 impl View {
-    /// Lets the live updates that are proven from this view share their pieces. That changes no update.
+    /// Lets the live updates that are proven from this view share their pieces, and makes those that are expected. That
+    /// changes no update.
     pub fn share_steps(&self) {
         let (Some(earlier), lanes) = (self.moments.earlier_steps.get(), self.state.lanes()) else {
             self.moments.steps.get_or_init(Steps::default);
@@ -263,10 +266,12 @@ impl View {
             }));
         }
         // All strides read the same leaves, so each run's are fetched once.
-        for first in (0..lanes.min(PLACES) as u32).step_by(RUN_PLACES) {
-            for stride in &strides {
-                stride.shared.make_expected(first, lanes, |places, run| stride.make_steps(places, run));
-            }
+        let firsts = (0..lanes.min(PLACES) as u32).step_by(RUN_PLACES);
+        let runs = firsts.flat_map(|first| strides.iter().map(move |stride| (stride, first)));
+        for (stride, first) in
+            runs.filter(|(stride, first)| stride.shared.expects(*first)).take(MAX_EXPECTED_RUNS)
+        {
+            stride.shared.make(first, lanes, |places, run| stride.make_steps(places, run));
         }
     }
 }
