@@ -43,9 +43,12 @@ impl<S: Source> Relay<S> {
         let mut is_full = self.room.is_full(intent) && (!can_wait || !joins || self.room.has_crowd(intent));
         // One who resumes by datagram gets no place. Most are about to be served by their own homes.
         let has_place = knock == Knock::ByStream || (joins && is_clear && self.room.has_place(intent));
+        let is_from_standby = intent == Intent::Resume && knock != Knock::Bare && want.needs.0 == 0;
         if joins && self.addresses.troubled(now) == Some(user) {
             is_full |= !can_wait;
-        } else if (is_clear || knock != Knock::Bare) && self.room.has_seat(intent) {
+        } else if ((is_clear || knock != Knock::Bare) && self.room.has_seat(intent))
+            || (is_from_standby && self.room.has_standby_seat())
+        {
             return Ok(None);
         } else if can_wait && has_place && !is_full {
             return Ok(Some(Wait { since: now, intent, has_nonce: false }));

@@ -22,7 +22,7 @@ pub(super) struct Link {
     pub loss: f64,
     /// How much the last tick has added to them, from 0 to 1.
     pub news: f64,
-    /// Whether marks leave, and none has been echoed for a second.
+    /// Whether all marks go unanswered.
     pub is_silent: bool,
     /// How sure it is that the link is a limit, from 0 to 1. That takes seconds of congestion, which one burst is not.
     pub certainty: f64,
@@ -42,9 +42,8 @@ impl Link {
         delays.sort_unstable();
         self.queue = delays[delays.len() / 4];
         self.news = self.judged.partition_point(|(at, _)| now - at < TICK).min(FEW) as f64 / FEW as f64;
-        self.is_silent = self.rounds > 0
-            && now - self.echoed_at > SECOND
-            && self.awaited.overdue(self.echoed_at, now) >= FEW;
+        self.is_silent = now - self.echoed_at > SETTLING
+            && (self.is_silent || self.awaited.silent_addresses(self.echoed_at, now) > FEW / 2);
         let span = if self.is_congested() { FULL_AFTER / 4 } else { -2 * FULL_AFTER };
         self.certainty = (self.certainty + TICK as f64 / span as f64).clamp(0.0, 1.0);
         self.rounds += u64::from(self.judged.len() >= FEW);
@@ -96,13 +95,14 @@ impl<S: Source> Relay<S> {
     }
 
     fn judge_mark(&mut self, mark: Mark, delay: Option<Nanos>, now: Nanos) {
-        let Some(user) = self.lease(mark.lease).map(|lease| lease.user) else { return };
-        if delay.is_none() {
+        if self.lease(mark.lease).is_none() {
+            return;
+        } else if delay.is_none() {
             self.leases[mark.lease.0 as usize].marks.note_loss(now);
         }
         // A full processor reads its echoes late or never.
         if self.load.processor_share() <= FULL_LOAD
-            && self.addresses.hear(user, delay.is_none_or(|delay| delay > BUSY_WAIT), now)
+            && self.addresses.hear(mark.user, delay.is_none_or(|delay| delay > BUSY_WAIT), now)
         {
             self.link.judged.push_front((now, delay));
         }

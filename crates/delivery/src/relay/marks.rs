@@ -3,12 +3,12 @@
 //! A mark is lost once one that was due well after it has been echoed. A queue, a stall and an outage hold up all marks
 //! alike, so none of them looks like loss. A segment that TCP has to send again does.
 
-use std::collections::VecDeque;
+use std::collections::{HashSet, VecDeque};
 
 use tickproof_core::{NEVER, Nanos, SECOND};
 
-use super::LeaseId;
 use super::tuning::{ECHO_MEMORY, EMPTY_QUEUE, FEW, MARKS_PER_SECOND, OVERTAKEN};
+use super::{LeaseId, User};
 use crate::tuning::MARGIN;
 
 /// What carries a mark.
@@ -25,6 +25,7 @@ pub(super) enum Carrier {
 #[derive(Clone, Copy)]
 pub(super) struct Mark {
     pub lease: LeaseId,
+    pub user: User,
     pub number: u8,
     pub carrier: Carrier,
     pub sent_at: Nanos,
@@ -51,13 +52,11 @@ impl Awaited {
         self.0.retain(|mark| mark.lease != lease);
     }
 
-    /// How many were due after `since`, and are overdue.
-    pub fn overdue(&self, since: Nanos, now: Nanos) -> usize {
-        self.0
-            .iter()
-            .filter_map(|mark| mark.due_at)
-            .filter(|at| (since..now - OVERTAKEN).contains(at))
-            .count()
+    /// How many addresses have not echoed a mark that was due after `since`.
+    pub fn silent_addresses(&self, since: Nanos, now: Nanos) -> usize {
+        let overdue =
+            self.0.iter().filter(|it| it.due_at.is_some_and(|at| since < at && at + OVERTAKEN < now));
+        overdue.map(|mark| mark.user).collect::<HashSet<_>>().len()
     }
 
     /// Whether a lease has yet to echo a probe from `before` then.
@@ -104,9 +103,9 @@ impl Marks {
     }
 
     /// Notes a mark, and says when its echo is due. One a second bounds what a subscriber's echoes cost and can do.
-    /// A newcomer's live updates are the first to be lost, so it should have echoed before it gets one.
-    pub fn mark(&mut self, is_live: bool, now: Nanos) -> Option<Nanos> {
-        self.rests_until = now + if is_live || self.echoed_at.is_some() { SECOND - MARGIN } else { MARGIN };
+    /// A newcomer's live datagrams are the first to be lost, so it should have echoed before it gets one.
+    pub fn mark(&mut self, may_rest: bool, now: Nanos) -> Option<Nanos> {
+        self.rests_until = now + if may_rest || self.echoed_at.is_some() { SECOND - MARGIN } else { MARGIN };
         let has_spoken = std::mem::take(&mut self.has_spoken);
         self.baseline.filter(|_| has_spoken && self.echoed_at.is_some()).map(|baseline| now + baseline)
     }

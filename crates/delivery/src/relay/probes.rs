@@ -57,7 +57,7 @@ impl Probes {
 impl<S: Source> Relay<S> {
     /// Call when an epoch comes. It is probed if seats are being given out, and otherwise as often as costs little.
     pub(super) fn plan_probes(&mut self, now: Nanos) {
-        let chance = self.served() as f64 / 320.0 + self.room.seats_per_tick();
+        let chance = self.served() as f64 / 320.0 + self.room.seats_per_tick() / 2.0;
         self.probes.due_at.clear();
         if !self.limits.admission
             || self.served() < FEW
@@ -118,6 +118,7 @@ impl<S: Source> Relay<S> {
             }
         }
         self.rate.spend(1, self.frames.len(), false, now);
-        self.link.awaited.push(Mark { lease: witness, number, carrier, sent_at: now, due_at: None });
+        let user = self.leases[witness.0 as usize].user;
+        self.link.awaited.push(Mark { lease: witness, user, number, carrier, sent_at: now, due_at: None });
     }
 }

@@ -1,23 +1,21 @@
 //! The machine's rates of packets and of bytes. A link may count either, so both are steered alike.
 //!
 //! A rate only spreads an epoch's updates, and holds back catch-ups. Stalls and bad paths look much like a full link, so
-//! no sign from the link takes it below what live updates need. A link that is too narrow for those is left to
+//! only seconds of congestion take it down to what live updates need. A link that is too narrow for those is left to
 //! [admission](super::room).
 
-use tickproof_core::{NEVER, Nanos, SECOND};
+use tickproof_core::{MS, NEVER, Nanos, SECOND};
 use tickproof_protocol::{Allowance, MAX_DATAGRAM_BYTES, TokenBucket};
 
 use super::link::Link;
 use super::room::Room;
 use super::send::Budget;
-use super::tuning::{BUSY_WAIT, FEW, GROWTH, HEADROOM, TICK, TOLERANCE, USUAL_PACKETS};
+use super::tuning::{BUSY_WAIT, FEW, GROWTH, HEADROOM, SETTLING, TICK, TOLERANCE, USUAL_PACKETS};
 use super::{Limits, LinkStats};
 use crate::tuning::{MARGIN, TRAIN_BYTES};
 
 /// What a link carries for a packet beside its payload.
 const HEADER_BYTES: usize = 50;
-/// What may be saved up: two ticks of a driver's timer.
-const BURST_SECONDS: f64 = 0.002;
 
 pub(super) struct Rate {
     /// Of packets and of bytes.
@@ -45,9 +43,22 @@ struct Pacer {
 }
 
 impl Pacer {
+    /// How long to sleep beyond the first packet. Waking costs as much as ten updates, so a rate that no link has cut
+    /// lets more leave together.
+    #[inline]
+    fn rest(&self) -> Nanos {
+        if 2.0 * self.per_second > self.usual { 7 * MS / 2 } else { MS / 2 }
+    }
+
+    /// What may be saved up. A driver's timer counts in milliseconds.
+    #[inline]
+    fn burst(&self) -> f64 {
+        self.per_second * (self.rest() + 3 * MS / 2) as f64 / SECOND as f64
+    }
+
     #[inline]
     fn allowance(&self) -> Allowance {
-        Allowance { per_second: self.per_second, burst: self.per_second * BURST_SECONDS }
+        Allowance { per_second: self.per_second, burst: self.burst() }
     }
 
     #[inline]
@@ -116,6 +127,12 @@ impl Rate {
         self.pacers.iter().map(Pacer::ready_at).fold(-NEVER, Nanos::max)
     }
 
+    /// When to wake for that.
+    #[inline]
+    pub fn wake_at(&self) -> Nanos {
+        self.ready_at() + self.pacers[0].rest().min(self.pacers[1].rest())
+    }
+
     #[inline]
     pub fn spend(&mut self, packets: usize, bytes: usize, is_live: bool, now: Nanos) {
         for (pacer, amount) in self.pacers.iter_mut().zip([packets, bytes + packets * HEADER_BYTES]) {
@@ -135,7 +152,7 @@ impl Rate {
     /// What may be sent now, up to `max_packets`.
     #[inline]
     pub fn budget(&self, max_packets: usize, now: Nanos) -> Budget {
-        let saved = |it: &Pacer| ((now - it.ready_at()) as f64 / 1e9).min(BURST_SECONDS) * it.per_second;
+        let saved = |it: &Pacer| ((now - it.ready_at()) as f64 / 1e9 * it.per_second).min(it.burst());
         let [packets, bytes] = self.pacers.each_ref().map(|pacer| saved(pacer) as usize + 1);
         Budget { packets: packets.min(max_packets), bytes }
     }
@@ -143,29 +160,31 @@ impl Rate {
     /// Lowers the rates if the link shows more excess than is tolerated, and otherwise raises them.
     pub fn tick(&mut self, leases: usize, room: &Room, link: &Link) {
         let grown = leases.max(1) as f64 / std::mem::replace(&mut self.leases, leases.max(1)) as f64;
-        let cut = link.excess() - TOLERANCE[0] - TOLERANCE[1] * self.usage().powi(3);
+        // Stalls at either end make a queue this short.
+        let jitter = link.queue.min(MARGIN / 2) as f64 / SETTLING as f64;
+        let cut = link.excess() - jitter - TOLERANCE[0] - TOLERANCE[1] * self.usage().powi(3);
         self.cuts += u64::from(cut > 0.0);
         for pacer in &mut self.pacers {
-            pacer.tick(grown.powf(1.0), link);
+            pacer.tick(if link.is_silent { 1.0 } else { grown }, link);
             let wait = std::mem::take(&mut pacer.wait) as f64 / BUSY_WAIT as f64;
             // Waiting for the rate is load, so a rate that was cut by mistake would keep joiners out.
             let pressure = if room.has_joiners() { (3.0 - 2.2 * link.certainty) * wait } else { wait };
             let growth = GROWTH[0].copysign(pacer.usual - pacer.per_second) + GROWTH[1] * pressure.powi(3);
-            let raised = pacer.per_second * (1.0 + growth.min(GROWTH[2] * link.news.max(0.2)));
+            let raised = pacer.per_second
+                * (1.0 + growth.min(GROWTH[2] * link.news.max(0.2) * (1.0 - 0.7 * link.certainty)));
             let rate = if leases < FEW {
                 // A few leases make too few marks to steer by, and are held back by their own paths.
                 raised.max(pacer.usual)
             } else if link.is_silent {
-                // Everybody will catch up together, so the link is tried afresh.
-                pacer.per_second.min(2.0 * pacer.needed)
+                // Everybody will catch up together, so the link is tried afresh, the more gently the fewer marks it has.
+                pacer.per_second.min(pacer.needed * (1.0 + leases as f64 / 32.0).max(2.0))
             } else if cut > 0.0 {
-                pacer.lowered(cut.min(GROWTH[2] / 2.0) * link.news)
+                pacer.lowered((cut.min(1.0) * link.news).min(GROWTH[2] / 2.0))
             } else {
                 raised
             };
-            pacer.per_second = rate
-                .max(pacer.needed * if room.is_overloaded() { 1.0 } else { HEADROOM })
-                .clamp(1.0, pacer.highest);
+            pacer.per_second =
+                rate.max(pacer.needed * (HEADROOM - 0.5 * link.certainty)).clamp(1.0, pacer.highest);
         }
     }
 

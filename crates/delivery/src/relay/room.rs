@@ -23,6 +23,8 @@ pub(super) struct Room {
     settled: f64,
     /// The load that each has made over the last seconds.
     load_of_each: f64,
+    /// How many more would fit at that load.
+    standby_seats: f64,
     /// The seats that joiners had when this tick began, and the most that they have lately taken in one.
     offered: f64,
     taken: f64,
@@ -76,13 +78,22 @@ impl Room {
         let spare = |used: f64| (counted / used - few - served).max(0.0);
 
         // A seat cannot be taken back, so the higher of the present and the usual load counts. Not every load can be
-        // merged. And a wave of those who resume is a load in itself, which must not keep the rest of them out.
+        // merged. Resuming is cheap, so it needs no pace until catch-ups queue.
         let demand = load.demand().max(load.usual_demand());
         self.load_of_each += (demand / counted - self.load_of_each) * (1.0 - KEPT) / 4.0;
         let used = demand.max(load.usual_share() / FULL_LOAD);
-        let used = if self.is_overloaded() { used } else { used.min(self.load_of_each * counted) };
-        self.resumers.seats = spare(used.max(0.01));
-        self.resumers.tick(self.resumers.seats, served, is_congested);
+        let for_resumers = spare(used.max(0.01));
+        self.resumers.seats = if load.backlog() < BACKLOG_WAIT / 2 || 1.0 == 0.0 {
+            for_resumers
+        } else {
+            for_resumers.min(1.0 + for_resumers * PACE[0])
+        };
+        self.resumers.tick(for_resumers, served, is_congested);
+        self.standby_seats = if self.is_overloaded() || (is_congested && 1.0 > 0.0) {
+            0.0
+        } else {
+            spare((self.load_of_each * counted).max(0.01))
+        };
 
         // A very low load says little of the capacity.
         let demand = demand.midpoint(load.usual_demand());
@@ -117,15 +128,21 @@ impl Room {
         self.taken
     }
 
-    /// How long a stranger should keep quiet: until those who are there already could have their seats.
+    /// How long a stranger should keep quiet.
     pub fn quiet(&self) -> Nanos {
-        ((self.joiners.wanted() / self.taken * TICK as f64) as Nanos).clamp(QUIET[0], QUIET[1])
+        QUIET[usize::from(self.joiners.short_for > 2 * TICK)]
     }
 
     /// Whether a stranger could come in without waiting.
     pub fn has_seat(&self, intent: Intent) -> bool {
         let line = self.line(intent);
         line.seats >= 1.0 && line.waiting.is_empty() && self.resumers.waiting.is_empty()
+    }
+
+    /// Whether one could who has this relay as its standby. A wave of those is a load in itself, which must not keep
+    /// the rest of them out.
+    pub fn has_standby_seat(&self) -> bool {
+        self.standby_seats >= 1.0
     }
 
     /// Whether a place in the queue would be of use. It costs several packets.
@@ -153,6 +170,7 @@ impl Room {
 
     pub fn take_seat(&mut self, intent: Intent) {
         self.line_mut(intent).seats -= 1.0;
+        self.standby_seats -= 1.0;
     }
 
     pub fn queue(&mut self, intent: Intent, lease: LeaseId) {

@@ -65,8 +65,7 @@ impl<S: Source> Relay<S> {
 
     /// When to call [`Self::work`] if nothing arrives. It may have passed.
     pub fn poll_timeout(&self) -> Option<Nanos> {
-        // Waiting a little beyond the rate's first packet lets several leave together.
-        let for_rate = self.waiting_since().map(|since| since.max(self.rate.ready_at() + MS / 2));
+        let for_rate = self.waiting_since().map(|since| since.max(self.rate.wake_at()));
         let for_closing = (!self.closing.is_empty() || self.standbys.have_pinged()).then_some(0);
         let for_tick = (!self.leases.is_empty() || self.load.wait() > 0).then_some(self.ticked_at + TICK);
         let for_epoch = (self.stats.leases > 0).then(|| self.arrivals.overdue_at());
@@ -149,7 +148,7 @@ impl<S: Source> Relay<S> {
         let [repairs, live, catch_ups] =
             [Queue::Repairs, Queue::Live, Queue::CatchUps].map(|queue| self.queues.since(queue));
         // A driver's timer counts in milliseconds.
-        let paced_until = if self.rate.ready_at() > now { self.rate.ready_at() + MS } else { now };
+        let paced_until = if self.rate.ready_at() > now { self.rate.wake_at() + MS / 2 } else { now };
         self.load.note(
             Waiting { live_since: live.or(repairs), has_catch_ups: catch_ups.is_some(), paced_until },
             now,
@@ -211,9 +210,11 @@ impl<S: Source> Relay<S> {
         if let Some(number) = cost.mark {
             // TCP may take several round trips for a long write or a catch-up.
             let is_prompt = !lease.is_stream() || (cost.packets <= FEW && queue != Queue::CatchUps);
-            let due_at = lease.marks.mark(queue == Queue::Live, now).filter(|_| is_prompt);
+            let may_rest = queue == Queue::Live || lease.is_stream();
+            let due_at = lease.marks.mark(may_rest, now).filter(|_| is_prompt);
             self.link.awaited.push(Mark {
                 lease: (slot, lease.birth),
+                user: lease.user,
                 number,
                 carrier: Carrier::Update,
                 sent_at: now,

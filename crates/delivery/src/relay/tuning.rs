@@ -78,7 +78,7 @@ pub const CONGESTED: f64 = 0.12;
 /// The excess that is always tolerated, which is what paths lose by themselves. The second, times the cube of the
 /// rate's usage, is added, so that noise leaves room for live updates.
 pub const TOLERANCE: [f64; 2] = [0.03, 0.25];
-/// The rate is never under this many times what live updates need, so it makes none of them late.
+/// The rate stays this many times what live updates need, until the link has been congested for seconds.
 pub const HEADROOM: f64 = 1.4;
 /// The packets a second that a relay sends while little waits. Virtual network cards drop the ends of quicker bursts,
 /// too few for marks to show.

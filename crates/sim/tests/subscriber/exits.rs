@@ -264,7 +264,7 @@ fn those_whom_nearly_full_relays_refuse_after_a_long_cut_soon_ask_again() {
     let mut world = genesis(false, 3);
     world.options.choice = Choice::Spread;
     for relay in 0..3 {
-        world.relays[relay].limits.subscribers = 101;
+        world.relays[relay].limits.subscribers = 108;
         world.kill(relay);
         world.restart(relay);
     }
