@@ -61,7 +61,7 @@ On one seed of the sweep it missed 68 limits, against 49 with the old measure un
 Where a crowd rushed a shared link, 12 to 64% of results were late, against at most 3%. Settings that mended that kept joiners out on lossy lines, since a mark cannot tell a full link from bad paths.
 
 It did recover browsers behind a queue of 600 ms, where the old measure never did. That showed that the old one discarded echoes of over a second, which it no longer does.
-So the old measure stays, and **the relay still has 47 tuning constants**, where the aim was a third of the 51 or so that it had. The code that weighed addresses against each other is now one rule, at the price that a relay behind a single proxy cannot measure its link.
+[A later attempt](two-rules-for-the-link.md) did replace it. At this point the old measure stayed, and **the relay still has 47 tuning constants**, where the aim was a third of the 51 or so that it had. The code that weighed addresses against each other is now one rule, at the price that a relay behind a single proxy cannot measure its link.
 
 ## What is still missed
 
