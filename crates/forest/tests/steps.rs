@@ -1,11 +1,13 @@
 //! Shared steps and digests, and fetching ahead, change no byte of any update.
 
+use std::path::Path;
+
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use tickproof_core::evidence::{Bundle, Claim, Evidence};
 use tickproof_core::proof::plan::Plan;
 use tickproof_core::*;
-use tickproof_forest::{Batch, Forest, Packing, Prover, Retention, Stream, View};
+use tickproof_forest::{Batch, Forest, PAGE_EPOCHS, Packing, Prover, Restater, Retention, Stream, View};
 
 const COLUMNS: [&str; 6] =
     ["*", "vwap", "close, volume", "last, prev_close", "high, low", "open, close, count"];
@@ -55,13 +57,36 @@ fn bundles(view: &View, streams: &mut [Stream]) -> Vec<Vec<(u32, Vec<u8>)>> {
     alone.chunks_mut(1).chain(together.chunks_mut(3)).map(bundle).collect()
 }
 
-#[test]
-fn updates_are_the_same_with_and_without_them() {
-    let (root, dir) = (RootKey::new(&[1; 32]), tempfile::tempdir().unwrap());
+fn start(dir: &Path) -> (Feed, Signer, Forest) {
+    let root = RootKey::new(&[1; 32]);
     let feed = Feed { id: Digest::default(), root_key: root.public(), genesis_ns: 0, epoch_ns: 100_000_000 };
     let delegation = root.delegate(&feed, 1, PublicKey::of(&[2; 32]), Epoch(0), Epoch::MAX);
-    let signer = Signer::new(&[2; 32], delegation).unwrap();
-    let mut forest = Forest::create(&dir, feed, Retention::FOR_EVER).unwrap();
+    (
+        feed,
+        Signer::new(&[2; 32], delegation).unwrap(),
+        Forest::create(dir, feed, Retention::FOR_EVER).unwrap(),
+    )
+}
+
+fn join(plan: Plan, first: u64) -> Stream {
+    let schedule = plan.schedule(Epoch(first));
+    Stream::new(plan, schedule.cursor(schedule.start_of(schedule.first), false)).unwrap()
+}
+
+/// Serves equal streams without sharing and with it, and returns how many bundles each got.
+fn serve_both(view: &View, plain: &mut [Stream], stepped: &mut [Stream]) -> usize {
+    let expected = bundles(view, plain);
+    view.share_steps();
+    Prover::default().fetch_ahead(view, stepped.iter());
+    assert_eq!(bundles(view, stepped), expected, "before epoch {}", view.end());
+    assert!(stepped.iter().map(Stream::cursor).eq(plain.iter().map(Stream::cursor)));
+    expected.iter().filter(|bundle| !bundle.is_empty()).count()
+}
+
+#[test]
+fn updates_are_the_same_with_and_without_them() {
+    let dir = tempfile::tempdir().unwrap();
+    let (feed, signer, mut forest) = start(dir.path());
     let mut plain = Vec::new();
     for (columns, condition) in
         COLUMNS.iter().flat_map(|columns| CONDITIONS.map(|condition| (columns, condition)))
@@ -70,8 +95,7 @@ fn updates_are_the_same_with_and_without_them() {
             let text = format!("SELECT {columns} FROM trades WHERE {condition} {window}");
             // A filter cannot have a day's window, or `last`.
             let Ok(plan) = text.parse().and_then(|query| Plan::new(&feed, &query)) else { continue };
-            let schedule = plan.schedule(Epoch(first));
-            plain.push(Stream::new(plan, schedule.cursor(schedule.start_of(schedule.first), false)).unwrap());
+            plain.push(join(plan, first));
         }
     }
     // So many of each make runs, which the next views then expect.
@@ -102,13 +126,59 @@ fn updates_are_the_same_with_and_without_them() {
         let view = forest.extend(body, Vec::new(), &signer).unwrap();
         // Some epochs are served late.
         if epoch.0 % 17 > 0 {
-            let expected = bundles(&view, &mut plain);
-            view.share_steps();
-            Prover::default().fetch_ahead(&view, stepped.iter());
-            assert_eq!(bundles(&view, &mut stepped), expected, "in epoch {epoch}");
-            assert!(stepped.iter().map(Stream::cursor).eq(plain.iter().map(Stream::cursor)));
-            updates += expected.iter().filter(|bundle| !bundle.is_empty()).count();
+            updates += serve_both(&view, &mut plain, &mut stepped);
         }
     }
     assert!(updates > 5000, "{updates}");
+}
+
+/// Here most steps are taken over from the epoch before, and most siblings are held.
+#[test]
+fn so_are_those_of_quiet_symbols_through_amendments_and_new_ticks() {
+    const SYMBOLS: u64 = 150;
+    let dir = tempfile::tempdir().unwrap();
+    let (feed, signer, mut forest) = start(dir.path());
+    let shapes = [
+        ("*", "AND price < 95 WINDOW 3s"),
+        ("*", "AND price > 108 WINDOW 3s EVERY 1s"),
+        ("vwap", "WINDOW 24h EVERY 500ms"),
+        ("open, low", "WINDOW 24h EVERY 1s"),
+        ("high", "WINDOW 24h EVERY 1700ms"),
+    ];
+    let mut plain = Vec::new();
+    for (symbol, (columns, rest)) in (0..SYMBOLS).flat_map(|symbol| shapes.map(|shape| (symbol, shape))) {
+        let text = format!("SELECT {columns} FROM trades WHERE symbol = 'S{symbol}' {rest}");
+        let plan = Plan::new(&feed, &text.parse().unwrap()).unwrap();
+        plain.extend((20..20 + plan.step).map(|first| join(plan.clone(), first)));
+    }
+    let (mut stepped, random, mut next_seq, mut busts) =
+        (plain.clone(), &mut SmallRng::seed_from_u64(2), 1, Vec::new());
+    for epoch in (0..6 * PAGE_EPOCHS).map(Epoch) {
+        let mut batch = Batch::new(Seq(next_seq));
+        // One busy symbol pays for a cut, which is finer in some epochs.
+        for count in 0..if epoch.0 % 23 == 0 { 5000 } else { 2500 } {
+            let is_other = count < if epoch.0 == 0 { 100 } else { 15 };
+            let symbol = &format!("S{}", if is_other { random.random_range(0..SYMBOLS) } else { 0 });
+            let tick = if epoch.0 > 100 && random.random_bool(0.05) { 1 } else { 20 };
+            let price = Price(random.random_range(900..1100) / tick * tick * 100_000_000);
+            let qty = Qty(random.random_range(1..100_000) * 1_000_000_000);
+            batch.push(
+                feed.start_ns(epoch),
+                &Submission { symbol, price, qty, side: Side::Buy, reference: "" },
+            );
+        }
+        next_seq += batch.len() as u64;
+        let mut body = batch.index(&feed, epoch);
+        if epoch.0 == 0 {
+            let mut restater = Restater::new(&feed, epoch, &body, |_| true);
+            busts.extend((1..=100).map(|seq| restater.amend(Seq(seq), None, "").unwrap()));
+        } else if epoch.0 == 70 {
+            body = body.beginning_stint(Epoch(72));
+        } else if epoch.next().0 % PAGE_EPOCHS == 0 {
+            body = body.amending(&busts.split_off(busts.len() - 15));
+        }
+        serve_both(&forest.extend(body, Vec::new(), &signer).unwrap(), &mut plain, &mut stepped);
+    }
+    let followed = stepped.iter().filter(|stream| stream.cursor().known.0 > 5 * PAGE_EPOCHS).count();
+    assert!(followed > stepped.len() / 2, "{followed}");
 }
