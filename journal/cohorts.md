@@ -1,5 +1,7 @@
 # Sharing the work of live updates
 
+Cohorts have since been removed, and runs are made sooner: see [expected pieces](expected-pieces.md).
+
 **Problem.** A relay core held 15,300 subscribers of `audience.toml` by datagram, and was to hold 36,000. It held 35,100 of the standard mix on sockets and 51,100 with raw frames, and was to hold 50,000 and 85,000.
 A profile of `audience.toml` showed that a third of the live threads' own code made lanes' steps again for each watchlist. The steps that were prepared covered neither `open` over a second, nor half a second, nor lanes past the first 2,048.
 The relay also sent 3.2 packets a subscriber-second, where the queries need about 2.5.

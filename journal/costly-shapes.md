@@ -100,6 +100,8 @@ Four is the least that meets the aim of 200 B throughout. It costs the exchange 
 
 A busy feed already has such small updates, so the first two may be faults of delivery that the simulator's larger updates hide. Their causes were not found. Keeping the old rule for the simulator alone would have gone on hiding them.
 
+It was tried again on 60c5a433, which steers the rate anew. The last two tests then passed, and the first took 3.1 s. Two others failed by stream: `an_exchange_outage_opens_no_lease_and_ends_with_its_cause` and `half_of_the_relays_cannot_steer_a_crowd_more_than_by_dying`.
+
 ## Every shape through every client
 
 `python/benchmarks/clients.py shapes` crosses four sets of columns with four filters and four scopes. It ran once, on 100,000 trades a second over 5,000 symbols, with the finer cut. These are ms of CPU for a whole process that takes ten results.
