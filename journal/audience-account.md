@@ -56,7 +56,7 @@ The table times restoring and rebuilding an epoch of 400,000 trades a second in 
 | Change | Its own gain | Outcome |
 |---|---|---|
 | Room for a whole page in every busy lane, and short numbers read inline (86762634) | 18.5 to 18.0 ms, one run | Kept |
-| Hashing together | Its functions fell from 22% of the profile to 18%, of a total that fell by a sixth | Kept |
+| Hashing together | Its functions fell from 21% of the profile to 18%, of a total that fell by a sixth | Kept |
 | Not hashing a restored body's inner nodes a second time | 4.7% to 2.6% | Kept |
 | Reading stored rungs in 128 bits, straight into place | 3.5% to 3.0% | Kept |
 | Those three together (591dc79a) | 12.9 and 12.6 ms to 10.9 and 10.2 | |
@@ -98,4 +98,4 @@ The aim of 4,000 B a second is missed too. These are exact, from `proofs serve`,
 ## Wrong guesses
 
 - That the allocator or the compiler's settings had a few percent to give.
-- That datagrams cause few interrupts, since nothing acknowledges them. Renewals, echoes and the few streams for boards are enough to cost as much as all sending.
+- That datagrams cause few interrupts, since nothing acknowledges them. In the run above, interrupts cost more than all sending.

@@ -45,4 +45,3 @@ Now a run must have been asked for in two views in a row, and a view makes at mo
 ## The check
 
 `forest/tests/steps.rs` compares every update with the one that is proven without sharing, byte for byte. I planted five faults, in the reused links, the held siblings, new ticks, moved places and amendments, and it failed with each.
-Two of those it caught only with a new test of quiet symbols.
