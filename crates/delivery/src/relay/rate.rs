@@ -168,10 +168,10 @@ impl Rate {
             pacer.tick(if link.is_silent { 1.0 } else { grown }, link);
             let wait = std::mem::take(&mut pacer.wait) as f64 / BUSY_WAIT as f64;
             // Waiting for the rate is load, so a rate that was cut by mistake would keep joiners out.
-            let pressure = if room.has_joiners() { (3.0 - 2.2 * link.certainty) * wait } else { wait };
+            let pressure = if room.has_joiners() { (5.0 - 4.2 * link.certainty) * wait } else { wait };
             let growth = GROWTH[0].copysign(pacer.usual - pacer.per_second) + GROWTH[1] * pressure.powi(3);
             let raised = pacer.per_second
-                * (1.0 + growth.min(GROWTH[2] * link.news.max(0.2) * (1.0 - 0.7 * link.certainty)));
+                * (1.0 + growth.min(GROWTH[2] * link.news.max(0.2) * (1.0 - 0.3 * link.certainty)));
             let rate = if leases < FEW {
                 // A few leases make too few marks to steer by, and are held back by their own paths.
                 raised.max(pacer.usual)

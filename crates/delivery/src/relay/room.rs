@@ -17,7 +17,7 @@ pub(super) struct Room {
     joiners: Line,
     resumers: Line,
     first_seats: f64,
-    /// What is added to the joiners' pace while the machine is idle. It builds up for as long as they take every seat.
+    /// What is added to the joiners' pace while there is slack. It builds up for as long as they take every seat.
     haste: f64,
     /// The leases whose load has had time to show.
     settled: f64,
@@ -116,7 +116,9 @@ impl Room {
         self.taken = (self.taken * KEPT.sqrt()).max(self.offered - seats);
         let idle = ((1.0 - used).max(0.0) * slack.max(0.0)).powi(3);
         self.haste = if seats < 1.0 { (self.haste + PACE[1]).min(1.0 - KEPT) } else { self.haste * KEPT };
-        let more = spare * (PACE[0] * (1.0 + slack).min(1.0) + self.haste * idle);
+        let more = spare
+            * (PACE[0] * (1.0 + slack).min(1.0)
+                + self.haste * slack.max(0.0).powi(2) * (1.0 - used).max(0.0).sqrt());
         let saved = self.first_seats * idle;
         self.offered = (seats + more).min(1.0 + saved.max(3.0 * more)).min(spare.max(saved));
         self.joiners.seats = self.offered;

@@ -49,9 +49,9 @@ pub const SETTLING: Nanos = 500 * MS;
 pub const FULL_LOAD: f64 = 0.85;
 /// The load of a link up to which joiners are admitted. It shows later than a processor's.
 pub const FULL_LINK: f64 = 0.75;
-/// The share of the spare room that joiners get in a tick, and what each tick adds to that on an idle machine. With more,
+/// The share of the spare room that joiners get in a tick, and what each tick adds to that while there is slack. With more,
 /// a link that drops without queueing is overfilled before that shows.
-pub const PACE: [f64; 2] = [0.03, 0.002];
+pub const PACE: [f64; 2] = [0.03, 0.003];
 /// Strangers are a crowd once they are this many for each lease. Fewer gather during any outage.
 pub const CROWD: f64 = 0.25;
 /// Joiners are admitted ever faster until first windows wait this long: half of what a subscriber gives each piece.
