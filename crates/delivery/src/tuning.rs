@@ -43,12 +43,12 @@ pub const TIGHT_NONCE: Nanos = 150 * MS;
 pub const REQUEST_COST: Nanos = 1050 * MS;
 /// The same for a connection, and one round. A browser that dials so often causes fewer packets than one that is served.
 pub const DIAL_COST: Nanos = 2250 * MS;
-/// The debt that causes no pause: a repair and three steps, which is what nearly all failovers take.
-pub const FREE_DEBT: Nanos = 8 * SECOND;
+/// A debt of so many retries causes no pause: a repair and three steps, which is what nearly all failovers take.
+pub const FREE_RETRIES: Nanos = 4;
 /// The pause after a retry is one part in this many of the debt beyond that. It passes ten silent relays in 6 s.
-pub const DEBT_PARTS: Nanos = 10;
+pub const DEBT_PARTS: Nanos = 12;
 /// The least time between steps, after the first two. A joiner takes twice as long, since a crowd meets silence too.
-pub const STEP: Nanos = 230 * MS;
+pub const STEP: Nanos = 245 * MS;
 /// Datagrams for changes to the queries, and nonces that a relay takes of one subscriber.
 pub const UNPROMPTED: Allowance = Allowance { per_second: 4.0, burst: 8.0 };
 /// The steps that pass a run of bad relays. If half are bad, one subscriber in 250 draws so many in a row.

@@ -6,6 +6,7 @@ use tickproof_core::{Epoch, Nanos};
 use tickproof_protocol::{Allowance, MAX_DATAGRAM_BYTES, Pong, Reply, Tag, TokenBucket, Train};
 
 use super::lease::Route;
+use super::queues::Queue;
 use super::{Path, Relay, Source, StreamId, Wire};
 use crate::tuning::LEASE;
 
@@ -83,14 +84,18 @@ impl<S: Source> Relay<S> {
         }
         while let Some((stream, number)) = self.standbys.streams.pop() {
             let (pong, mut frame) = (Reply::Pong(self.pong(number)), Vec::new());
-            let Some(&slot) = self.by_stream.get(&stream) else { continue };
-            let Route::Stream(route) = &mut self.leases[slot as usize].route else { continue };
-            if !route.is_blocked && route.written == 0 {
-                pong.encode(&mut frame);
-                route.is_blocked = !wire.write(stream, &frame);
-            }
-            if route.is_blocked && self.standbys.slots.contains(&slot) {
-                self.dismiss(slot, &Reply::Bye);
+            match self.by_stream.get(&stream) {
+                Some(&slot) if self.standbys.slots.contains(&slot) => {
+                    pong.encode(&mut frame);
+                    if !wire.write(stream, &frame) {
+                        self.dismiss(slot, &Reply::Bye);
+                    }
+                }
+                Some(&slot) if self.leases[slot as usize].is_open => {
+                    self.tell(slot, &pong);
+                    self.file(slot, Queue::Repairs, now);
+                }
+                _ => {}
             }
         }
     }

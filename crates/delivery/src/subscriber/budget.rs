@@ -3,7 +3,7 @@
 use tickproof_core::{NEVER, Nanos};
 use tickproof_protocol::Backoff;
 
-use crate::tuning::{DEBT_PARTS, FREE_DEBT};
+use crate::tuning::{DEBT_PARTS, FREE_RETRIES};
 
 /// Each retry adds its cost to a debt, which passing time and results that are on time pay off. The pause before the
 /// next retry is a share of the debt. So the first retries are quick, and later ones come one cost apart.
@@ -29,8 +29,9 @@ impl Budget {
     /// `random` varies the pause, so that a crowd does not stay in step.
     pub fn spend(&mut self, cost: Nanos, random: u32, now: Nanos) {
         self.paid_at = self.paid_at.max(now) + cost;
-        self.ready_at =
-            now + Backoff::steady((self.paid_at - now - FREE_DEBT).max(0) / DEBT_PARTS).pause(0, random);
+        self.ready_at = now
+            + Backoff::steady((self.paid_at - now - FREE_RETRIES * cost).max(0) / DEBT_PARTS)
+                .pause(0, random);
     }
 
     #[inline]

@@ -57,8 +57,8 @@ impl Deadline {
             self.peak.map(|(peak, _)| peak).max(self.last).unwrap_or(expected).max(self.least.unwrap_or(end));
         // A request costs a relay more than an update, and delays all behind it. So the margin grows along its queue.
         let most = epoch.min(SHED_WAIT / 2);
-        let mut usual =
-            usual + MARGIN + most.min(self.queue(clock) / 2) + if self.is_full { most } else { 0 };
+        let queued = self.last.unwrap_or(end) + most.min(self.queue(clock) / 2);
+        let mut usual = usual.max(queued) + MARGIN + if self.is_full { most } else { 0 };
         // A relay with room sends each epoch's updates before the next epoch.
         if let Some((soonest, least)) = clock
             .latest_end(Epoch(0))

@@ -73,8 +73,7 @@ impl Subscriber {
         // A slow home keeps the results fresh, so there is no hurry to find a better one.
         let better_at = self.home.deadline.slow_since.map_or(NEVER, |since| {
             let longest = PATIENT.longest / if pace.awaited.is_some() { 1 } else { 3 };
-            let rested_at = self.rested_at(pace.tried_at.max(Some(since)), longest);
-            if self.standby_is_ahead() { survey.cap_at } else { survey.cap_at.max(rested_at) }
+            survey.cap_at.max(self.rested_at(pace.tried_at.max(Some(since)), longest))
         });
         // A datagram that only draws a cookie need not wait for a catch-up that is under way.
         let is_cheap = self.spare_standby().is_none()
@@ -139,9 +138,8 @@ impl Subscriber {
         } else {
             FIRST_STEPS
         };
-        let coming_until = |contact: &Contact| match (contact.ticket, &contact.partial) {
-            (Some(_), _) if self.search.steps > few => NEVER,
-            (_, Some(partial)) if partial.ask_at < NEVER => partial.ask_at,
+        let coming_until = |contact: &Contact| match contact.ticket {
+            Some(_) if self.search.steps > few || self.search.stream_steps > 1 => NEVER,
             _ if contact.unread_bytes() > 0 => contact.active_at + PIECE_TIME,
             _ => -NEVER,
         };
@@ -197,7 +195,9 @@ impl Subscriber {
         };
         let answer_time = match (self.was_served(), self.search.steps) {
             (true, steps) if steps > 1 && (self.is_halted() || self.home.deadline.lags()) => STEP * 5 / 2,
-            (true, ..QUICK_STEPS) => (takes + MARGIN).max(ANSWER_TIME),
+            (true, steps @ ..QUICK_STEPS) if steps == 1 || transport == Transport::Datagrams => {
+                (takes + MARGIN).max(ANSWER_TIME)
+            }
             (true, _) => (takes + MARGIN).max(STEP + ANSWER_TIME),
             (false, 1) => STEP,
             (false, steps) if steps < FIRST_STEPS => 2 * STEP,
@@ -227,7 +227,7 @@ impl Subscriber {
     /// Call for another relay's first answer, which `took` so long. If that is near the lateness of home's updates, both
     /// stand in a queue on the subscriber's own side, and this says so. No relay can help then, and each request hurts.
     pub(super) fn note_answer(&mut self, took: Nanos, now: Nanos) -> bool {
-        let is_queued = self.home.deadline.lags()
+        let is_queued = (self.home.deadline.lags() || self.home.deadline.slow_since.is_some())
             && self.home.updated_at > Some(now - took.max(LONGEST_WAIT))
             && took > self.home.deadline.lateness(self.verifier.clock()).max(BEHIND) * 2 / 3;
         self.search.pace.queued_until = Some(now + if is_queued { self.pause(PATIENT, u32::MAX) } else { 0 });

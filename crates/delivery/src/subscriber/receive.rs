@@ -7,7 +7,7 @@ use tickproof_core::codec::Malformed;
 use tickproof_core::evidence::split_frame;
 use tickproof_core::{Event, Nanos, QueryId, Refusal, Rejection, nanos};
 use tickproof_protocol::{
-    Cookie, Datagram, Fragment, MAX_REASON_BYTES, MAX_REPLY_BYTES, Pong, Reply, Request, SAFE_DATAGRAM_BYTES,
+    Cookie, Datagram, Fragment, MAX_REASON_BYTES, MAX_REPLY_BYTES, Reply, Request, SAFE_DATAGRAM_BYTES,
 };
 
 use super::contact::{Role, Transport};
@@ -194,7 +194,8 @@ impl Subscriber {
             return false;
         }
 
-        if fragment.marked {
+        // Behind a queue, silence tells the relay as much as an echo.
+        if fragment.marked && !(self.home.deadline.was_past_cap && self.home.deadline.slow_since.is_some()) {
             self.tell(index, Transport::Datagrams, &Request::Echo(fragment.train));
         }
         let origin = Origin { contact: index, transport: Transport::Datagrams, was_repaired: false };
@@ -290,10 +291,6 @@ impl Subscriber {
         let reply = Reply::decode(frame)?;
         self.note_life(origin.contact);
         match reply {
-            // Its stream has lost nothing, so the update has yet to leave.
-            Reply::Pong(Pong { number: 0, .. }) if self.home() == Some(origin.contact) => {
-                self.home.deadline.is_full |= self.search.noticed_at.is_some();
-            }
             Reply::Pong(pong) => self.read_pong(origin.contact, pong, now),
             _ if self.contacts[origin.contact].role.is_only_pinged() => self.dismiss(origin.contact, now),
             Reply::Evidence(advice, bytes) => return self.read_evidence(origin, advice, bytes, now),
@@ -316,6 +313,8 @@ impl Subscriber {
                 self.end_stream(origin.contact, "it closed the connection", now)
             }
             Reply::Bye => {}
+            // A relay that has only just taken over has earned no trust, and datagrams to others cost little.
+            Reply::Late if origin.transport == Transport::Datagrams && self.has_just_moved(now) => {}
             Reply::Late if self.contacts[origin.contact].role == Role::Home => {
                 self.home.deadline.lacks_epoch = true
             }

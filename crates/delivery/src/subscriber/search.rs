@@ -44,7 +44,6 @@ impl Subscriber {
     pub(super) fn step(&mut self, survey: &Survey, now: Nanos) {
         let is_first = self.search.began_at.is_none();
         self.search.began_at.get_or_insert(now);
-        let was_answered = !is_first && self.search.pace.awaited.is_none();
         let standby = self.spare_standby();
         if let Some(standby) =
             standby.filter(|_| self.search.steps == 0).map(|standby| &self.contacts[standby])
@@ -98,7 +97,7 @@ impl Subscriber {
         let is_cut = self.search.steps <= 2 * FIRST_STEPS
             && self.search.noticed_at.is_some_and(|at| (0..LEASE).contains(&(at - self.heard_at)));
         self.contacts[contact].is_awaited =
-            (is_first_dial || now < survey.late_at) && (survey.overdue_at <= now || was_answered) && !is_cut;
+            (is_first_dial || now < survey.late_at) && survey.overdue_at <= now && !is_cut;
         self.try_candidate(contact, now);
     }
 

@@ -1,7 +1,7 @@
 //! Makes requests.
 
 use rand::Rng;
-use tickproof_core::{Epoch, Nanos, QueryId, SECOND};
+use tickproof_core::{Epoch, Nanos, QueryId};
 use tickproof_protocol::{
     Cookie, Entry, FeedPrefix, Holes, Intent, PREAMBLE, Request, SAFE_DATAGRAM_BYTES, Want,
 };
@@ -227,8 +227,7 @@ impl Subscriber {
                 {
                     Epoch(0)
                 }
-                (Role::Home, Some(edge)) => edge,
-                (Role::Candidate, Some(edge)) => self.worth_a_move(edge, now),
+                (Role::Home | Role::Candidate, Some(edge)) => edge,
                 _ => Epoch(0),
             },
             is_trial: self.contacts[contact].is_on_trial(),
@@ -242,15 +241,6 @@ impl Subscriber {
             holes: None,
             entries: Vec::new(),
         }
-    }
-
-    /// What a candidate must have reached, where the first late result needs `edge`. While home serves, however late,
-    /// that is halfway to the present, so that relays which are as late do not answer.
-    fn worth_a_move(&self, edge: Epoch, now: Nanos) -> Epoch {
-        let (clock, (active_at, timeout)) = (self.verifier.clock(), self.activity());
-        let is_served = self.home.deadline.lags() && now - active_at < SECOND + timeout;
-        let age = clock.age(edge, now).filter(|_| is_served).unwrap_or(0).max(0);
-        Epoch(edge.0 + (age / 2 / clock.span(1)).cast_unsigned())
     }
 
     fn entries(&self, contact: usize, ids: &[QueryId], holes: Option<Holes>, now: Nanos) -> Vec<Entry<'_>> {

@@ -35,10 +35,11 @@ impl Subscriber {
             .position(|it| it.role == Role::Candidate && it.was_standby && !it.asked.is_empty())
     }
 
-    /// Whether there is a standby to ask, and no reason to think that it waits for the same epoch as home.
+    /// Whether there is a standby to ask, and no reason to think that it is as late as home. Otherwise it is pinged first.
     pub(super) fn standby_may_help(&self) -> bool {
-        let awaits_feed = self.home().is_some() && self.home.deadline.lacks_epoch;
-        self.spare_standby().is_some() && (!awaits_feed || self.standby_is_ahead())
+        let deadline = &self.home.deadline;
+        let is_late = self.home().is_some() && (deadline.lacks_epoch || deadline.slow_since.is_some());
+        self.spare_standby().is_some() && (!is_late || self.standby_is_ahead())
     }
 
     /// Whether the standby's last pong has claimed an epoch whose result is missing.

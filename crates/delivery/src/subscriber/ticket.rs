@@ -1,5 +1,6 @@
 //! Waiting in a relay's queue. The relay's word is not proven, so the search goes on beside it.
 
+use rand::Rng;
 use tickproof_core::{Event, MS, NEVER, Nanos, Refusal, SECOND};
 
 use super::Subscriber;
@@ -13,6 +14,8 @@ pub(super) struct Ticket {
     pub since: Nanos,
     /// When to repeat the request, which keeps the place.
     pub ask_at: Nanos,
+    /// Repeats that it has not answered.
+    tries: u32,
 }
 
 impl Subscriber {
@@ -27,7 +30,7 @@ impl Subscriber {
         if contact.role == Role::Home || (contact.role == Role::Candidate && !has_other) {
             let ask_at = now + (Nanos::from(millis) * MS).clamp(PATIENT.first, PATIENT.longest);
             contact.ticket =
-                Some(Ticket { since: contact.ticket.map_or(now, |ticket| ticket.since), ask_at });
+                Some(Ticket { since: contact.ticket.map_or(now, |ticket| ticket.since), ask_at, tries: 0 });
         } else {
             self.dismiss(index, now);
         }
@@ -65,7 +68,8 @@ impl Subscriber {
     pub(super) fn keep_place(&mut self, contact: usize, now: Nanos) {
         if let Some(ticket) = &mut self.contacts[contact].ticket {
             // A relay that has gone silent is asked ever less often.
-            ticket.ask_at = now + (now - ticket.since).min(PATIENT.longest / 2);
+            ticket.ask_at = now + PATIENT.pause(ticket.tries, self.random.random()) / 2;
+            ticket.tries = ticket.tries.saturating_add(1);
         }
         self.ask_again(contact, now);
     }

@@ -267,10 +267,6 @@ impl Subscriber {
                 // Late updates that come in sequence are not lost, and a loss among them shows as a gap.
                 let next_at = if self.home.deadline.lags() { active_at + SECOND + timeout } else { -NEVER };
                 survey.lost_at = survey.lost_at.min(overdue_at.max(next_at));
-                // A new home owes a cookie at once.
-                if !query.is_joining && self.home().is_some_and(|home| !self.contacts[home].has_lease) {
-                    survey.lost_at = survey.lost_at.min(active_at + timeout);
-                }
                 survey.has_gap |= query.has_gap;
             }
             if overdue_at <= now {

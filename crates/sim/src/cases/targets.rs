@@ -148,7 +148,8 @@ pub fn pause(crowd: &mut Crowd, score: &mut Score) {
     score.report("most packets from each in a second", most as f64 / crowd.setup.subscribers as f64);
 }
 
-fn lose_relay(crowd: &mut Crowd, score: &mut Score) {
+/// A relay loses its power.
+pub fn lose_relay(crowd: &mut Crowd, score: &mut Score) {
     score.within("longest wait p99", passing::lose(crowd, 1, World::switch_off).p99, 600);
 }
 

@@ -5,7 +5,7 @@ use tickproof_sim::cases::Bottleneck::{self, *};
 use tickproof_sim::cases::passing::{self, Ways, aftermath};
 use tickproof_sim::cases::{Crowd, Setup, targets};
 use tickproof_sim::judge::Score;
-use tickproof_sim::net::Paths::Near;
+use tickproof_sim::net::Paths::{Near, Regions};
 
 use crate::runs::{judge, judge_with, on};
 
@@ -69,6 +69,35 @@ fn the_searches_of_those_behind_a_deep_queue_let_it_drain() {
 fn browsers_behind_a_deep_queue_get_clear() {
     let setup = Setup { transport: Browser, bottleneck: Gateway(600), load: 0.85, ..targets::BUSY };
     judge_with(&[setup], &[Jolt::Feed(1000), Jolt::Halt(3000), Jolt::Cut(5000)].map(|it| (it, 20_000)), jolt);
+}
+
+/// As when the subscribers share a machine that is short of processor time.
+#[test]
+#[ignore = "sweep"]
+fn a_crowd_with_a_long_list_gets_clear_of_a_queue_of_seconds() {
+    let setup = Setup { bottleneck: Gateway(3000), load: 0.75, relays: 60, ..targets::BUSY };
+    judge_with(&[setup], &[(Jolt::Halt(3000), 10_000)], jolt);
+}
+
+#[test]
+#[ignore = "sweep"]
+fn five_busy_relays_take_the_subscribers_of_a_sixth() {
+    let setup = Setup { bottleneck: Processor, relays: 6, load: 0.6, steps: 4, ..Setup::USUAL };
+    judge(&[Datagram, Browser].map(|transport| Setup { transport, ..setup }), targets::lose_relay);
+}
+
+#[test]
+#[ignore = "sweep"]
+fn a_region_is_lost_with_the_leader() {
+    let setup = Setup {
+        paths: Regions,
+        bottleneck: Processor,
+        load: 0.536,
+        has_burst: true,
+        steps: 4,
+        ..Setup::USUAL
+    };
+    judge(&[Datagram, Browser].map(|transport| Setup { transport, ..setup }), targets::lose_region);
 }
 
 /// The same leases lose the end of every burst. Suspicion of them returns after 10 s, so the run goes on past that.

@@ -3,7 +3,7 @@
 use tickproof_core::Refusal;
 use tickproof_delivery::Choice;
 use tickproof_sim::judge::{assert_safe, assert_well};
-use tickproof_sim::{World, ms};
+use tickproof_sim::{Activity, World, ms};
 
 use super::DATAGRAMS;
 use crate::support::*;
@@ -126,6 +126,22 @@ fn neither_dead_relays_nor_those_that_admit_and_refuse_keep_joiners_busy() {
         let sent = packets(&mut world, 60_000);
         assert!(sent < 60, "{sent} packets");
     }
+}
+
+/// Its process gets the processor only twice a second.
+#[test]
+fn a_machine_that_runs_its_timers_late_opens_fewer_connections() {
+    let opened = |activity| {
+        let mut world = crowd(false, 8, 40, Choice::Spread);
+        freeze(&mut world, 0..8);
+        for (activity, milliseconds) in [(activity, 499), (Activity::Reading, 1)].repeat(60) {
+            (0..40).for_each(|user| world.set_activity(user, activity));
+            world.run(milliseconds);
+        }
+        world.users.iter().map(|user| user.connections).sum::<usize>()
+    };
+    let [idle, busy] = [Activity::Reading, Activity::Stopped].map(opened);
+    assert!(3 * busy < 2 * idle, "{busy} against {idle}");
 }
 
 /// A refusal that comes late must not give back what the budget has made up for since.

@@ -133,6 +133,23 @@ fn a_failover_to_the_standby_takes_one_round_trip() {
     assert!(wait(100) < wait(0) + ms(210), "{:?}, and {:?} when it is near", wait(100), wait(0));
 }
 
+#[test]
+fn a_rolling_restart_makes_nothing_stale_and_piles_nobody_up() {
+    let mut world = placed(Paths::Far, 6, 300, site);
+    for relay in 0..6 {
+        let held = share(&world, |_, home| home == relay);
+        assert!(held < 0.4, "relay {relay} holds {held}");
+        for (act, milliseconds) in
+            [(World::drain as fn(&mut _, _), 10_000), (World::kill, 1000), (World::restart, 9000)]
+        {
+            act(&mut world, relay);
+            world.run(milliseconds);
+        }
+    }
+    assert_safe(&world);
+    assert!(never_stale(&world));
+}
+
 /// Each of them loses the packet with a result about once.
 #[test]
 fn lost_packets_move_next_to_nobody() {

@@ -3,9 +3,9 @@
 use tickproof_core::Epoch;
 use tickproof_delivery::Choice;
 use tickproof_protocol::{MAX_DATAGRAM_BYTES, Pong, Reply, Request, Tag, Train};
-use tickproof_sim::World;
 use tickproof_sim::judge::assert_well;
 use tickproof_sim::net::End;
+use tickproof_sim::{World, ms};
 
 use crate::support::*;
 
@@ -78,6 +78,37 @@ fn standbys_take_no_file_that_a_subscriber_needs() {
     assert_well(&world);
     let stats = world.relays[1].stats();
     assert!(stats.refused == 0 && stats.leases + stats.standbys <= 100, "{stats:?}");
+}
+
+#[test]
+fn a_false_alarm_leaves_the_standby_its_connection() {
+    let mut world = started(false, 2);
+    delay(&mut world, 1, 60);
+    join(&mut world, 20, &[VWAP]);
+    world.run(6000);
+    for (is_frozen, milliseconds) in [(true, 220), (false, 100_000)] {
+        world.conduct(0).frozen = is_frozen;
+        world.run(milliseconds);
+    }
+    let stats = world.relays[1].stats();
+    assert_eq!((stats.admitted, stats.leases, stats.standbys, movers(&world)), (20, 0, 20, 0));
+    world.switch_off(0);
+    world.run(1500);
+    assert_well(&world);
+    assert!(world.users.iter().all(|user| (user.relay(), user.connections) == (Some(1), 2)));
+}
+
+#[test]
+fn a_standby_that_takes_over_and_then_blames_its_feed_is_left_at_once() {
+    let mut world = started(true, 3);
+    join(&mut world, 20, &[VWAP]);
+    world.run(6000);
+    world.switch_off(0);
+    world.run(1000);
+    world.conduct(1).cut_off_at = Some(world.now());
+    world.run(3000);
+    assert_well(&world);
+    assert!(longest_wait(&world) < ms(300), "{:?}", longest_wait(&world));
 }
 
 /// The exchange's leader is often lost together with relays.

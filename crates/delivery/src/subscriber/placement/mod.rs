@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 pub(super) use pings::Pings;
 use rand::Rng;
-use tickproof_core::{Epoch, MS, NEVER, Nanos, SECOND};
+use tickproof_core::{MS, NEVER, Nanos, SECOND};
 use tickproof_protocol::Backoff;
 
 use self::ranking::REST;
@@ -143,6 +143,10 @@ impl Subscriber {
         }
     }
 
+    pub(super) fn has_just_moved(&self, now: Nanos) -> bool {
+        self.counts.moves > 0 && now - self.placement.moved_at < PATIENT.longest
+    }
+
     /// Whether another relay is wanted for more than speed.
     pub(super) fn must_move(&self) -> bool {
         matches!(self.wish(), Some(Wish::Leave | Wish::Preferred))
@@ -209,7 +213,7 @@ impl Subscriber {
             return self.drift_to(standby, now);
         }
         let unmeasured = self.relays.unmeasured(&relay, now).filter(|other| may_choose && is_worth(other));
-        let tours = self.placement.idle_looks >= if self.may_be_slow(now) { 1 } else { SELDOM * by_stream };
+        let tours = self.placement.idle_looks >= SELDOM * by_stream;
         let other =
             better.or(unmeasured).cloned().or_else(|| tours.then(|| self.relays.tour(&relay, now))?);
         if let Some(other) = other {
@@ -219,22 +223,12 @@ impl Subscriber {
         }
     }
 
-    /// Whether home's updates come later than its distance and the error of the signed bound explain.
-    fn may_be_slow(&self, now: Nanos) -> bool {
-        let clock = self.verifier.clock();
-        let lateness =
-            clock.earliest_end(Epoch(0), now).and_then(|end| self.home.deadline.lead(clock, Epoch(0), end));
-        lateness.is_some_and(|lateness| lateness > self.round_trip() + 2 * clock.span(1) + SLOW)
-    }
-
     fn ask_successor(&mut self, home: usize, now: Nanos) {
         let (wish, tries, relay) = (self.wish(), self.placement.tries, self.contacts[home].relay.clone());
         self.placement.tries = if wish.is_some() { tries.saturating_add(1) } else { 0 };
         self.placement.leave_at = now + self.successor_pause();
         let transport = match wish {
             Some(Wish::Datagrams) => Transport::Datagrams,
-            // A successor may take no datagrams.
-            _ if tries % 3 == 2 => Transport::Stream,
             _ => self.contacts[home].transport,
         };
         // Behind a load balancer, a draining home's address leads to other machines. It has its turn after the others.
