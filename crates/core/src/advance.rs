@@ -18,6 +18,8 @@ pub(crate) struct Advance<'a> {
     pub starts: &'a [u64],
     pub from: u64,
     pub to: u64,
+    /// The end of the result before its next one, whether or not this subscriber has had that.
+    pub told: u64,
     pub proof: &'a [u8],
     /// What its lanes show, once they have verified.
     pub naming: Naming,
@@ -30,6 +32,11 @@ impl<'a> Advance<'a> {
 
     pub fn entering(&self) -> Pass<'a> {
         Pass::entering(self.plan, self.schedule, self.from, self.to)
+    }
+
+    /// Whether one of its results is to tell of the notice of amendments at `edge`.
+    pub fn tells(&self, edge: u64) -> bool {
+        edge > self.told && self.entering().amending().tells(edge)
     }
 
     /// The ends of the windows that this update completes.

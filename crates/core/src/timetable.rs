@@ -15,7 +15,7 @@ const SECOND_NS: u64 = 1_000_000_000;
 pub(crate) const MINUTE_NS: u64 = 60 * SECOND_NS;
 const DAY_NS: u64 = 24 * 60 * MINUTE_NS;
 /// Every zone's offset has been a multiple of this since 1979.
-const OFFSET_UNIT_NS: u64 = 15 * MINUTE_NS;
+pub(crate) const OFFSET_UNIT_NS: u64 = 15 * MINUTE_NS;
 /// The most that a zone has put its clocks back in this century.
 pub(crate) const LONGEST_CHANGE_NS: u64 = 180 * MINUTE_NS;
 

@@ -23,7 +23,8 @@ impl Meaning {
     /// Fails as [`Plan::new`] does.
     pub fn new(feed: &Feed, query: &Query, timetable: &Timetable) -> Result<Self, QueryError> {
         Ok(Self {
-            plan: Plan::new(feed, query)?,
+            // The beats tell whether the clocks do move a result.
+            plan: Plan::new(feed, query)?.with_steady_clocks(),
             columns: query.columns.iter().map(|column| column.name()).collect(),
             projection: query.projection.as_deref().map(Projection::sorted),
             beats: zone::beats(feed, query, timetable.days().as_ref().unwrap_or(timetable)),

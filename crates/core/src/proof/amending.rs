@@ -45,7 +45,7 @@ impl Amending<'_> {
         ]
     }
 
-    /// Whether a result is to tell of the notice at `edge` because of this update.
+    /// Whether a result may tell of the notice at `edge` because of this update.
     pub fn tells(&self, edge: u64) -> bool {
         self.told().contains(&(edge - 1))
     }
@@ -94,9 +94,9 @@ impl Amending<'_> {
             && epochs.end > schedule.start_of(schedule.next_end(edge - 1))
     }
 
-    /// The epochs at whose ends the notices lie that it tells of.
+    /// The epochs at whose ends the notices lie that it may tell of.
     fn told(&self) -> Range<u64> {
-        let Schedule { first, step, .. } = self.schedule;
+        let (first, step) = (self.schedule.first, self.plan.longest_step);
         match () {
             () if self.plan.as_of > 0 || self.to < first => u64::MAX..u64::MAX,
             () if self.from < first => first.saturating_sub(step)..first,

@@ -11,13 +11,15 @@ use super::totals::Depth;
 use crate::evidence::MAX_FRAME_BYTES;
 use crate::kind::{Naming, market_of};
 use crate::query::{Filter, Length, MAX_NAMED_LANES};
-use crate::timetable::{LONGEST_CHANGE_NS, MINUTE_NS};
+use crate::timetable::{LONGEST_CHANGE_NS, MINUTE_NS, OFFSET_UNIT_NS};
 use crate::{Column, Epoch, Feed, Query, QueryError, Symbol, Trade, TradeKind};
 
 /// The longest window of a query that needs single trades, which relays keep for 75 minutes.
 const MAX_DETAILED_WINDOW: Duration = Duration::from_secs(3600);
 /// The longest window or step of all.
 const MAX_WINDOW: Duration = Duration::from_secs(24 * 3600);
+/// The day on which clocks go back by an hour. Relays keep little more.
+const LONGEST_DAY_NS: u64 = 25 * 60 * MINUTE_NS;
 /// How much of the feed one proof of unchanged results covers. It leaves time to move to another relay while they are fresh.
 const QUIET_NS: u64 = 500_000_000;
 /// The most results in one update, which bounds the work that a few bytes can cause.
@@ -100,6 +102,8 @@ pub struct Plan {
     pub grows: bool,
     /// Epochs between results.
     pub step: u64,
+    /// The most that a change of clocks can make of that. A first window shows the amendments of so many epochs.
+    pub longest_step: u64,
     /// The most epochs between proofs, which is whole steps. Only `ON CHANGE` makes it more than one.
     pub stride: u64,
     /// Whether the application gets only the results that differ from the one before.
@@ -193,6 +197,8 @@ impl Plan {
         // Every zone's clocks differ from Unix time by whole minutes.
         let is_aligned =
             query.aligned || query.since && (!is_daily || MINUTE_NS.is_multiple_of(step * feed.epoch_ns));
+        let may_move = query.anchor.is_some() && !OFFSET_UNIT_NS.is_multiple_of(step * feed.epoch_ns);
+        let delay = if may_move { step.min(LONGEST_CHANGE_NS / feed.epoch_ns) } else { 0 };
         let (Filter { price, qty, .. }, is_new) = (query.filter, !query.has_old_shape && !lists_trades);
         Ok(Self {
             is_long_list: is_new
@@ -205,6 +211,7 @@ impl Plan {
             window,
             grows: query.since,
             step,
+            longest_step: (step + delay).min(LONGEST_DAY_NS / feed.epoch_ns),
             stride: step * if query.on_change { (QUIET_NS / feed.epoch_ns / step).max(1) } else { 1 },
             on_change: query.on_change,
             nets: query.is_amended,
@@ -266,6 +273,11 @@ impl Plan {
     #[inline]
     pub fn has_holes(&self) -> bool {
         self.nets && !self.lists_trades
+    }
+
+    /// The same in a zone whose clocks never change.
+    pub fn with_steady_clocks(self) -> Self {
+        Self { longest_step: self.step, ..self }
     }
 
     /// For a board, the query with a row for each of these `lanes`, which are sorted.

@@ -58,6 +58,11 @@ impl HistoryMark {
         self.edge <= epoch.0
     }
 
+    /// The first epoch on which the result does not depend, given the edge of its query's `AS OF`.
+    fn reach(&self, as_of: u64) -> Epoch {
+        Epoch(if self.edge == 0 { 0 } else { self.edge.max(as_of) })
+    }
+
     /// The timeline that proved the result.
     pub fn timeline(&self) -> Timeline {
         Timeline::of(self.serial)
@@ -111,9 +116,9 @@ impl History {
         self.mark.is_some_and(|mark| mark.serial < serial)
     }
 
-    /// Whether a result has covered `epoch`.
-    pub fn has_passed(&self, epoch: Epoch) -> bool {
-        self.mark.is_some_and(|mark| !mark.is_before(epoch))
+    /// Whether a result depends on `epoch`, given the edge of the query's `AS OF`.
+    pub fn has_passed(&self, epoch: Epoch, as_of: u64) -> bool {
+        self.mark.is_some_and(|mark| epoch < mark.reach(as_of))
     }
 
     /// Goes on in `stint`, or else in any, and under the key with this serial if that is newer.
@@ -139,11 +144,11 @@ impl History {
 
     /// Where a `stint` that key `serial` has signed parts from this history. `None` if it is an earlier one, which may
     /// have been lost. But a newer key always wins, since the older may have been stolen.
-    pub fn branch(&self, serial: u32, stint: Stint, between: &[[u8; 32]]) -> Option<Branch> {
+    pub fn branch(&self, serial: u32, stint: Stint, between: &[[u8; 32]], as_of: u64) -> Option<Branch> {
         match self.mark {
             Some(mark @ HistoryMark { stint: Some(ours), .. }) if ours != stint => {
                 if stint.resumed() > ours.resumed() {
-                    Some(stint.branch(&ours, Epoch(mark.edge), between))
+                    Some(stint.branch(&ours, mark.reach(as_of), between))
                 } else {
                     (serial > mark.serial).then_some(Branch::Unknown)
                 }

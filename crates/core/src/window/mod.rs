@@ -43,6 +43,8 @@ pub struct Subscription {
     schedule: Schedule,
     /// For `SINCE`.
     periods: Option<Box<Periods>>,
+    /// If a change of clocks may move its results.
+    timetable: Option<Box<Timetable>>,
     /// Everything before this edge has been verified.
     known: u64,
     /// That of the first update, which all later ones must have.
@@ -84,6 +86,8 @@ impl Subscription {
             .schedule(timetable.as_ref().and_then(|it| it.first_from(first)).unwrap_or(plan.align(first)));
         let mut periods = timetable.map(|timetable| Box::new(Periods::new(timetable)));
         let known = periods.as_mut().map_or(schedule.start_of(schedule.first), |it| it.begin(&schedule));
+        let timetable =
+            (plan.longest_step > plan.step).then(|| Timetable::new(feed, query).map(Box::new)).transpose()?;
         let window = Window::new(&plan);
         let columns = query.columns.as_slice().into();
         Ok(Self {
@@ -93,6 +97,7 @@ impl Subscription {
             projection: query.projection.clone(),
             schedule,
             periods,
+            timetable,
             known,
             format: None,
             held: None,
@@ -128,8 +133,10 @@ impl Subscription {
 
     /// Drops all that it has from epoch `from` on, or all of it, to go on in `stint`. Says if that undoes a result.
     fn part(&mut self, from: Option<Epoch>, stint: Option<Stint>) -> Option<Rewrite> {
-        let branch = from.unwrap_or(Epoch(0));
-        let rewrite = self.history.has_passed(branch).then_some(Rewrite { from });
+        let (branch, as_of) = (from.unwrap_or(Epoch(0)), self.plan.as_of);
+        // With `AS OF`, an amendment after the branch may change a result of any epoch.
+        let rewrite =
+            self.history.has_passed(branch, as_of).then_some(Rewrite { from: from.filter(|_| as_of == 0) });
         match rewrite {
             Some(rewrite) => self.rewrite(rewrite, stint),
             None if self.reach() > branch => self.begin_anew(self.due()),
@@ -261,11 +268,13 @@ impl Subscription {
     ) -> Result<Vec<Answer>, Rejection> {
         let ((between, proof), history, reach) =
             (Stint::split_stamps(update.proof), self.history, self.reach());
-        let (serial, mut parted) = (root.serial(), None);
+        let (serial, as_of, mut parted) = (root.serial(), self.plan.as_of, None);
         // An update is taken only if its stint shares all that the query has had.
-        let admit = |stint| match history.branch(serial, stint, between) {
+        let admit = |stint| match history.branch(serial, stint, between, as_of) {
             None => Err(Rejection::OutOfPlace { expected: update.from, got: update.from }),
-            Some(branch) if reach <= branch.earliest() && !history.has_passed(branch.earliest()) => Ok(()),
+            Some(branch) if reach <= branch.earliest() && !history.has_passed(branch.earliest(), as_of) => {
+                Ok(())
+            }
             Some(branch) => {
                 parted = Some((stint, branch));
                 Err(Rejection::OtherHistory)
@@ -310,7 +319,11 @@ impl Subscription {
         let Self { feed, plan, schedule, periods, columns, held, never_traded, window, history, .. } = self;
         let mut stint = None;
         let starts = periods.as_mut().map_or(&[][..], |periods| periods.between(schedule, from, to));
+        let before_first = self.timetable.as_ref().filter(|_| to == schedule.first && to > 1);
+        let before_first = before_first.and_then(|timetable| timetable.last_by(Epoch(to - 2)));
         let mut advance = Advance {
+            told: before_first
+                .map_or(schedule.next_end(from).saturating_sub(schedule.step), |last| last.0 + 1),
             feed,
             plan,
             format,
@@ -365,7 +378,8 @@ impl Subscription {
             {
                 let (mut reader, usual) = (advance.reader(), advance);
                 let is_long = advance.renewal().is_some_and(|last| to > last);
-                let restates = !is_long && plan.has_holes() && reader.skip(RESTATES);
+                // A window that grows would be proven only from the cursor on.
+                let restates = !is_long && plan.has_holes() && !plan.grows && reader.skip(RESTATES);
                 let renews = is_long || restates;
                 if renews {
                     advance = advance.renewed()?;

@@ -32,7 +32,7 @@ impl TradeWindow {
         if !notices.is_empty() {
             let pass = advance.entering();
             substitute(&mut entered, &Netted::new(&pass, notices).trades, &pass.plan.filter);
-            for notice in notices.iter().filter(|notice| pass.amending().tells(notice.edge)) {
+            for notice in notices.iter().filter(|notice| advance.tells(notice.edge)) {
                 let told = notice.amendments.iter().filter(|amendment| amendment.concerns(pass.plan));
                 self.untold.extend(told.map(|amendment| (notice.edge, amendment.clone())));
             }

@@ -21,7 +21,7 @@ fn ns(time: &str) -> u64 {
 }
 
 /// Its epochs last a minute.
-fn slow_feed(genesis: &str) -> Feed {
+pub fn slow_feed(genesis: &str) -> Feed {
     Feed { genesis_ns: ns(genesis), epoch_ns: 60_000_000_000, ..random::feed() }
 }
 

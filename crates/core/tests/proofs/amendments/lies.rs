@@ -8,9 +8,10 @@ use tickproof_core::proof::name::SignedName;
 use tickproof_core::proof::stats::{Scale, Stats};
 use tickproof_core::proof::table::{chain_name, column_digest, table_digest};
 use tickproof_core::proof::totals::{Depth, Totals};
-use tickproof_core::{Amendment, Digest, Epoch, Rejection, Seq};
+use tickproof_core::{Amendment, Cursor, Digest, Epoch, Rejection, Seq};
+use tickproof_forest::Stream;
 
-use super::{WORLD, receipt, to};
+use super::{WORLD, cells, receipt, steady, to};
 use crate::damage::damaged;
 use crate::history::{EPOCHS, FIRST, amended_queries, amendments, history, trades};
 use crate::lies::Trial;
@@ -85,6 +86,20 @@ fn a_result_is_proven_anew_only_if_it_is_disturbed() {
         outcomes,
         [Ok(()), Err(Rejection::Shape("no amendment disturbs the result that it proves anew"))]
     );
+}
+
+#[test]
+fn the_last_step_of_a_growing_window_does_not_pass_for_all_of_it() {
+    let world = World::amended(&steady(70), 70, &[(64, Seq(60), None)]);
+    let query = "SELECT count FROM amended_trades WHERE symbol = 'A' SINCE EACH 1h";
+    let (mut victim, mut liar) = (world.subscribe(query, 50).follow(62).clone(), world.subscribe(query, 63));
+    let cursor = Cursor { known: Epoch(63), ..liar.subscription.cursor() };
+    liar.stream = Stream::new(liar.stream.plan().clone(), cursor).unwrap();
+    let frame = liar.peek(&world.views[63]).unwrap();
+    let proof = [&[RESTATES], update(&frame).proof].concat();
+    let outcome = victim.offer(63, &Update { proof: &proof, ..update(&frame) });
+    assert!(outcome.is_err(), "it counts {}", cells(victim.answers.last().unwrap()));
+    victim.follow(69).assert_exact();
 }
 
 #[test]

@@ -1,6 +1,8 @@
 //! What a whole verifier does when an amendment makes it ask again, and what its recordings and cursors then give.
 
-use tickproof_core::{Answer, Content, Epoch, Event, Outcome, QueryId, Rejection, Seq, Start, Trade};
+use tickproof_core::{
+    Answer, Content, Epoch, Event, Outcome, QueryId, Rejection, Rewrite, Seq, Start, Trade,
+};
 use tickproof_session::Cursor;
 use tickproof_session::recording::Entry;
 
@@ -9,6 +11,7 @@ use crate::history::{EPOCHS, FIRST, amended_queries};
 use crate::random;
 use crate::recordings::replay;
 use crate::rig::User;
+use crate::timetables::slow_feed;
 use crate::world::{World, update};
 
 /// Gives a user all that is due at `head`, with each bundle twice. Returns its results.
@@ -117,4 +120,72 @@ fn a_receipt_takes_no_pieces_from_histories_that_part_before_its_as_of() {
     client.fail_over();
     assert!(client.take_one(&kept.views[139], None) && client.answers.len() == 1);
     kept.oracle.assert_exact(&for_oracle, &client.answers);
+}
+
+#[test]
+fn delivered_parts_are_rewritten_if_history_is_given_up_before_their_as_of() {
+    let history = |stints: &[_], seq| {
+        let amends = [(128, Seq(seq), None)];
+        World::with_amendments(random::feed(), &steady(140), 140, 0, &[(1, 0)], stints, &amends)
+    };
+    let lost = history(std::slice::from_ref(&(0..3)), 5);
+    let text = receipt(&lost, "SELECT count FROM amended_trades EVERY 2s", [0, 60, 130]).0;
+    for (branch, seq, expected) in [(100, 50, Some(Rewrite { from: None })), (130, 5, None)] {
+        let (kept, mut client) = (history(&[0..3, branch..135], seq), lost.subscribe(&text, 19));
+        assert!(client.take_one(&lost.views[130], Some(Epoch(20))) && client.answers.len() == 1);
+        client.world = &kept;
+        let outcome = client.offer(139, &update(&client.peek(&kept.views[139]).unwrap()));
+        assert_eq!(outcome.err(), expected.map(|_| Rejection::OtherHistory));
+        client.fail_over();
+        client.take_one(&kept.views[139], None);
+        assert_eq!(client.answers[1].follows_rewrite(), expected);
+    }
+}
+
+#[test]
+fn each_amendment_is_told_once_where_a_change_of_clocks_moves_results() {
+    const MINUTES: u64 = 14 * 60;
+    for day in ["2027-03-14T00:00Z", "2027-11-07T00:00Z"] {
+        let feed = slow_feed(day);
+        let at = |(trade, epoch)| Trade { time_ns: feed.start_ns(Epoch(epoch)), ..trade };
+        let trades = Vec::from_iter(steady(MINUTES).into_iter().zip(0..).map(at));
+        let amends = Vec::from_iter((32..MINUTES).step_by(32).map(|edge| (edge, Seq(edge - 9), None)));
+        let world = World::with_amendments(feed, &trades, MINUTES, 0, &[(1, 0)], &[], &amends);
+        for text in [
+            "SELECT * FROM amended_trades WINDOW 1h EVERY 2h ALIGNED TO '00:00 America/New_York'",
+            "SELECT high FROM trades WINDOW 2h EVERY 2h ALIGNED TO '00:00 America/New_York'",
+            "SELECT high FROM amended_trades WINDOW 3h EVERY 2h ALIGNED TO '00:00 America/New_York'",
+            "SELECT high FROM amended_trades GROUP BY symbol WINDOW 3h EVERY 2h ALIGNED TO '00:00 America/New_York'",
+            "SELECT count FROM amended_trades GROUP BY symbol SINCE '00:00 America/New_York' EVERY 2h",
+        ] {
+            let results = |first| {
+                let (mut user, view) = (User::of(feed), world.views.last().unwrap());
+                let query = user.subscribe_at(text, first);
+                loop {
+                    match &user.bundle_from(view, query, usize::MAX)[..] {
+                        [] => break,
+                        bundle => _ = user.receive(bundle).unwrap(),
+                    }
+                }
+                let answer =
+                    |event| if let Event::Result { answer, .. } = event { Some(answer) } else { None };
+                Vec::from_iter(user.events().into_iter().filter_map(answer))
+            };
+            let told_ns = |answer: &Answer| match answer.content() {
+                Content::Rows(rows) => Vec::from_iter(rows.restated().iter().map(|it| it.from_ns)),
+                Content::Trades(change) => {
+                    change.amended.iter().flat_map(|it| &it.was).map(|it| it.time_ns).collect()
+                }
+            };
+            let (answers, mut before) = (results(0), 0);
+            assert!(answers.len() > 5);
+            for answer in &answers {
+                let edges = std::mem::replace(&mut before, answer.epoch().0 + 2)..before;
+                let due = amends.iter().filter(|(edge, ..)| edges.contains(edge));
+                let expected = Vec::from_iter(due.map(|(edge, ..)| feed.start_ns(Epoch(edge - 10))));
+                assert_eq!(told_ns(answer), expected, "{edges:?} of {day}: {text}");
+                assert_eq!(told_ns(&results(answer.epoch().0)[0]), expected, "late at {edges:?}: {text}");
+            }
+        }
+    }
 }
