@@ -26,6 +26,9 @@ The pass conditions are in the workload, as goals. `recovery_ms` had blamed the 
 The first `hour.toml` could not have shown a level. Members keep summaries for 20 times the retention, which was 200 minutes, and relays keep them for 26 hours. It also restarted every node in turn, which hides a leak.
 Everything now fills within half an hour, and only one relay and one member are ever restarted. The figure is the growth of the peak from the middle third to the last, since a fitted slope would follow the sawtooth of restarts and deletions.
 
+One small run, of 400 subscribers and 8,000 trades/s at 69ea86c5, held everyone and met the goals. Both disks and the members' memory were flat after half an hour.
+The largest relay's memory peaked at 353, 389, 411, 421, 423 and 439 MiB in each ten minutes. That is within the goal of a tenth, but it had not stopped rising.
+
 ## A share of every machine
 
 A cut of two fifths first took whole machines. Afterwards those 8 of 20 had all the catching up to do, and stayed full for 200 s while relays were at a load of 0.4.
