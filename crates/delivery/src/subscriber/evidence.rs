@@ -239,13 +239,17 @@ impl Subscriber {
         if !was_joining && is_large {
             query.large_until = now + RENEWAL;
         }
-        if !was_joining && self.contacts[origin.contact].role == Role::Home {
+        // The update that made a relay home was late by the last one's fault.
+        let is_own = self.home.updated_at.is_some();
+        if !was_joining && is_own && self.contacts[origin.contact].role == Role::Home {
             self.home.deadline.note_reach(clock, place.to, now);
         }
         if let Some((timetable, due)) = timetable.zip(due).filter(|_| !was_joining) {
             if !advice.resent && !origin.was_repaired && !advice.more {
                 self.home.deadline.note(timetable, due, origin.transport == Transport::Stream, now);
-            } else if let Some(noticed_at) = self.search.noticed_at.filter(|_| timetable.cap(due) < now) {
+            } else if let Some(noticed_at) = self.search.noticed_at.filter(|_| timetable.cap(due) < now)
+                && (is_own || origin.transport == Transport::Stream)
+            {
                 self.home.deadline.note_catch_up(timetable, due, noticed_at, now);
             }
         }

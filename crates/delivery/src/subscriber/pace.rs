@@ -11,8 +11,8 @@ use super::search::cost;
 use super::standby::Stage;
 use super::timers::Survey;
 use crate::tuning::{
-    ANSWER_TIME, BEHIND, DIAL_COST, FIRST_STEPS, LONGEST_ROUND_TRIP, LONGEST_WAIT, MARGIN, PATIENT,
-    PATIENT_ROUND, PEAK_MEMORY, PIECE_TIME, REQUEST_COST, STEP,
+    ANSWER_TIME, BEHIND, CATCH_UP_SPEED, DIAL_COST, FIRST_STEPS, LONGEST_ROUND_TRIP, LONGEST_WAIT, MARGIN,
+    PATIENT, PATIENT_ROUND, PEAK_MEMORY, PIECE_TIME, REQUEST_COST, STEP,
 };
 
 #[derive(Debug, Default)]
@@ -85,6 +85,7 @@ impl Subscriber {
             .min(better_at)
             .max(self.awaits_standby_until(now))
             .max(if is_cheap { now } else { self.fetch_at() })
+            .max(if self.search.steps > 1 { self.search.fetches_until } else { now })
             .max(pace.not_before)
             .max(self.queued_until())
             .max(self.budget.ready_at() + if self.search.steps > 1 { self.own_delay() } else { 0 })
@@ -267,6 +268,17 @@ impl Subscriber {
             _ => STEP * 5 / 2,
         };
         pace.not_before = pace.stepped_at.unwrap_or(now) + rest;
+    }
+
+    /// Call for a candidate's cookie. If it ends a long halt, home has the epochs too, and a crowd's catch-ups to send.
+    pub(super) fn hold_after_halt(&mut self, now: Nanos) {
+        if self.is_halted() && self.search.steps > FIRST_STEPS {
+            let lasted = now - self.search.began_at.unwrap_or(now);
+            self.search
+                .pace
+                .held_until
+                .get_or_insert(now + (lasted / CATCH_UP_SPEED).min(PATIENT.longest / 2));
+        }
     }
 
     /// Call when home has sent an update for a query that is far behind. It is alive, and most likely sending what

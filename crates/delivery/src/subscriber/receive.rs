@@ -48,6 +48,7 @@ impl Subscriber {
             Datagram::Cookie { counter, cookie } => {
                 self.read_cookie(contact, counter, cookie, now);
                 self.ask_home_first(contact, heard_at, now);
+                self.hold_after_halt(now);
                 if now >= self.fetch_at() && self.wants_bytes() {
                     self.fetch(contact, now);
                 }

@@ -111,6 +111,24 @@ fn a_standby_that_takes_over_and_then_blames_its_feed_is_left_at_once() {
     assert!(longest_wait(&world) < ms(300), "{:?}", longest_wait(&world));
 }
 
+#[test]
+fn a_slow_failover_does_not_lengthen_the_new_homes_deadline() {
+    let mut world = started(true, 6);
+    join(&mut world, 20, &[EVERY_SECOND]);
+    world.run(6500);
+    (0..4).for_each(|relay| world.switch_off(relay));
+    while world.users.iter().any(|user| user.relay() != Some(4)) {
+        assert!(world.now() < ms(13_000));
+        world.run(10);
+    }
+    world.conduct(4).withholds = Some(ANY);
+    world.run(3000);
+    assert_well(&world);
+    let next = world.users.iter().flat_map(|user| user.results(0)).filter(|taken| taken.relay == 5);
+    let longest = next.map(|taken| taken.wait()).max().unwrap();
+    assert!(longest < ms(400), "{longest:?}");
+}
+
 /// The exchange's leader is often lost together with relays.
 #[test]
 fn a_standby_keeps_its_connection_while_it_waits_for_a_late_epoch() {
