@@ -40,6 +40,13 @@ impl Patch {
         amended_at: u64,
         proof: &[u8],
     ) -> Result<(), Rejection> {
+        // Only a window that grows keeps its patch past a new first result. A relay takes the pieces before that result
+        // for those of a first window, and would not show what disturbs the epochs before them.
+        let first = advance.schedule.first;
+        if self.first.max(advance.to) < first && amended_at > first.saturating_sub(advance.plan.longest_step)
+        {
+            return Err(Rejection::Disturbed);
+        }
         let mut advance =
             Advance { schedule: Schedule { first: self.first, ..advance.schedule }, ..*advance };
         let (pass, mut reader) = (advance.entering().of_market_logs(), Reader::new(proof));

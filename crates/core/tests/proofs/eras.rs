@@ -3,13 +3,13 @@
 use std::sync::LazyLock;
 
 use tickproof_core::evidence::{Method, Update};
-use tickproof_core::{Epoch, Rejection};
+use tickproof_core::{Epoch, Rejection, Seq};
 use tickproof_forest::{Forest, PAGE_EPOCHS, Prover, Retention, Room, Unavailable, Unproven};
 
 use crate::frames::serve;
 use crate::history::trades;
 use crate::random;
-use crate::world::{Client, World, update};
+use crate::world::{Amend, Client, World, update};
 
 const EPOCHS: u64 = 400;
 /// One era's table fits, with the tiles of a window, and four do not.
@@ -18,12 +18,17 @@ const EARLY: Rejection = Rejection::Shape("it must end at the next result");
 
 /// A crowd trades in every other page, whose era ends with the next. Two symbols trade all the time.
 fn thin_market(upgrade: u64) -> World {
+    thin_market_with(upgrade, &[])
+}
+
+fn thin_market_with(upgrade: u64, amends: &[Amend]) -> World {
     let lines = (0..EPOCHS).flat_map(|epoch| {
         let crowd = (0..17_000).filter(move |_| epoch % 64 == 10 && epoch > upgrade);
         let crowd = crowd.map(move |n| format!("{epoch} X{} {} 2", n + epoch, 1 + (n + epoch) % 7));
         crowd.chain(["A", "B"].map(|name| format!("{epoch}+5 {name} {} 3", 1 + epoch % 11)))
     });
-    World::upgraded(random::feed(), &trades(&Vec::from_iter(lines)), EPOCHS, upgrade)
+    let trades = trades(&Vec::from_iter(lines));
+    World::with_amendments(random::feed(), &trades, EPOCHS, upgrade, &[(1, 0)], &[], amends)
 }
 
 static WORLD: LazyLock<World> = LazyLock::new(|| thin_market(0));
@@ -232,4 +237,20 @@ fn a_session_over_many_eras_comes_in_pieces_and_has_no_last_prices() {
     let incomplete = WORLD.subscribe(&board("close", "1s"), 350).peek(view).unwrap();
     let rejection = Rejection::Shape("a table lacks the symbols that are idle");
     assert_eq!(client.offer(WORLD.last(), &update(&incomplete)), Err(rejection));
+}
+
+#[test]
+#[ignore = "long"]
+fn a_board_whose_step_comes_in_pieces_tells_of_its_amendments_and_nets_them() {
+    let world =
+        thin_market_with(0, &Vec::from_iter((1..=12).map(|page| (32 * page, Seq(8000 * page), None))));
+    for table in ["trades", "amended_trades"] {
+        for rest in ["SINCE EACH 25s EVERY 25s", "SINCE EACH 1h EVERY 25s", "WINDOW 25s EVERY 25s"] {
+            let query =
+                format!("SELECT symbol, count, open, high, close FROM {table} GROUP BY symbol {rest}");
+            let mut client = world.subscribe(&query, 0);
+            serve(&mut client, ROOM).unwrap();
+            assert!(client.answers.len() > 1 && client.updates.len() > client.answers.len(), "{query}");
+        }
+    }
 }

@@ -12,7 +12,7 @@ use crate::properties::{Seed, reopen_and_restore};
 use crate::world::{World, bundle, offer_bundle, take_bundles};
 use crate::{computed, ladders, prefixes, random};
 
-fn for_amended(count: u64, mut test: impl FnMut(&mut StdRng, &World, &[String])) {
+pub fn for_amended(count: u64, mut test: impl FnMut(&mut StdRng, &World, &[String])) {
     for seed in random::seeds(count).map(Seed) {
         let rng = &mut StdRng::seed_from_u64(seed.0);
         let epochs = *[130, 200, 300, 600].choose(rng).unwrap();
