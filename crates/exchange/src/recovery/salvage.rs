@@ -142,11 +142,13 @@ impl Salvage {
             .map(drop)
     }
 
-    /// Stores signed epochs, if they are of this page and hold any trade. Returns the bytes that they take.
+    /// Stores signed epochs, if they are of this page and hold any trade or amendment. Returns the bytes that they take.
     fn keep(&self, relay: &str, page: u64, epochs: &[Arc<SignedEpoch>]) -> Result<u64> {
         let is_its_page = (page * PAGE_EPOCHS..).zip(epochs).all(|(number, epoch)| epoch.epoch().0 == number);
-        if !is_its_page || epochs.iter().all(|epoch| epoch.body.trades(&self.feed, epoch.epoch()).is_empty())
-        {
+        let is_empty = |epoch: &Arc<SignedEpoch>| {
+            epoch.body.trades(&self.feed, epoch.epoch()).is_empty() && epoch.body.amendments().is_empty()
+        };
+        if !is_its_page || epochs.iter().all(is_empty) {
             return Ok(0);
         }
         let bytes =

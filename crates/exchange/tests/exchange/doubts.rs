@@ -951,12 +951,19 @@ fn a_bust_is_salvaged_with_the_trades_of_its_page() {
     salvage_from_within_a_gap(Trouble::Bust);
 }
 
+#[test]
+#[ignore = "long"]
+fn a_bust_is_salvaged_from_a_page_with_no_trade() {
+    salvage_from_within_a_gap(Trouble::LaterBust);
+}
+
 #[derive(PartialEq)]
 enum Trouble {
     None,
     Chained,
     RetiredKey,
     Bust,
+    LaterBust,
 }
 
 /// Five trades have only the signature of the backup's key for their proof. They must reach `salvage/`, and no member.
@@ -970,14 +977,19 @@ fn salvage_from_within_a_gap(trouble: Trouble) {
     let (cluster, mut stream) = (&scene.cluster, scene.cluster.stream("after"));
     cluster.wait_for_compaction();
     let page = stream.publish(5).epoch / PAGE_EPOCHS;
-    let busted =
-        (trouble == Trouble::Bust).then(|| cluster.amend(&cluster.amender("control"), &[bust(2)]).unwrap());
+    if trouble == Trouble::LaterBust {
+        eventually("their page has ended", || {
+            ALL.iter().any(|id| cluster.status(*id).next_epoch / PAGE_EPOCHS > page).then_some(())
+        });
+    }
+    let busted = matches!(trouble, Trouble::Bust | Trouble::LaterBust)
+        .then(|| cluster.amend(&cluster.amender("control"), &[bust(2)]).unwrap()[0].epoch / PAGE_EPOCHS);
     let feed = cluster.feed_file().feed;
     let early = follow(cluster, &stopped, &stopped, Retention::FOR_EVER);
     let end = eventually("it has them in a file", || {
         let report =
             cluster.runtime.block_on(inspect(&feed, &stopped)).ok().filter(|it| it.missing_files == 0)?;
-        Some(report.newest?.1.head.epoch.0 / PAGE_EPOCHS).filter(|end| *end > page + 2)
+        Some(report.newest?.1.head.epoch.0 / PAGE_EPOCHS).filter(|end| *end > busted.unwrap_or(page) + 2)
     });
     drop(early);
     let serial = cluster.runtime.block_on(cluster.operator().rotate_key(DEFAULT_KEY_LIFE)).unwrap();
@@ -1017,9 +1029,8 @@ fn salvage_from_within_a_gap(trouble: Trouble) {
         .0
         .into_iter();
     assert!(trades.map(|trade| trade.seq.0).eq(6..=10) && file.relays.contains(&stopped));
-    for ack in busted.into_iter().flatten() {
-        let file =
-            salvaged.iter().find(|file| file.page == ack.epoch / PAGE_EPOCHS).expect("the bust is given up");
+    if let Some(page) = busted {
+        let file = salvaged.iter().find(|file| file.page == page).expect("the bust is given up");
         let (_, amendments) =
             tickproof_exchange::salvaged_trades(&feed, &std::fs::read(&file.path).unwrap()).unwrap();
         assert_eq!(amendments[0].was.seq.0, 2);
