@@ -53,14 +53,8 @@ pub fn run(args: Args) -> Result<()> {
         .map_err(|error| unreadable(&args.recording, &error))?
         > 0
     {
-        let (held, outcome) = (entries.len().max(1), replay.read(&piece, &mut entries));
-        // A receipt's parts wait until all are proven, so that some never pass for the whole.
-        let is_receipt = printer.queries.is_empty()
-            && matches!(entries.first(), Some(Entry::Query(_, query)) if query.has_parts())
-            && entries[held..].iter().all(|entry| matches!(entry, Entry::Result(..)));
-        if !is_receipt {
-            printer.print(entries.drain(..))?;
-        }
+        let outcome = replay.read(&piece, &mut entries);
+        printer.print(entries.drain(..))?;
         if let Err(error) = outcome {
             return Err(failure(&args.recording, error, replay.checked_bytes(), printer.results));
         }
@@ -68,8 +62,6 @@ pub fn run(args: Args) -> Result<()> {
     }
     let (place, results) = (replay.checked_bytes(), printer.results);
     let extents = replay.finish().map_err(|error| failure(&args.recording, error, place, results))?;
-    printer.print(entries.into_iter())?;
-    let results = printer.results;
     extents.iter().for_each(|extent| note_exactly(&describe(extent, &file.feed)));
     errln!("verified {results} result{}", if results == 1 { "" } else { "s" });
     Ok(())

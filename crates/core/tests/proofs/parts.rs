@@ -4,9 +4,12 @@ use rand::prelude::*;
 use tickproof_core::evidence::{Bundle, Claim};
 use tickproof_core::{Epoch, Query, Series, Timetable};
 use tickproof_forest::{Packing, Prover, Stream};
+use tickproof_session::recording::Entry;
 
 use crate::properties::for_drawn;
 use crate::random::{self, EPOCH_NS};
+use crate::recordings::replay;
+use crate::rig::{COUNT, Exchange, User};
 
 #[test]
 fn every_part_comes_once_from_relays_that_would_go_on_past_the_end() {
@@ -46,4 +49,39 @@ fn every_part_comes_once_from_relays_that_would_go_on_past_the_end() {
             world.oracle.assert_exact(&query.text, &answers);
         }
     });
+}
+
+#[test]
+fn a_recording_gives_the_parts_only_all_together_once_and_in_order() {
+    let exchange = Exchange::new(40);
+    let [start_ns, end_ns] = [10, 40].map(|epoch| exchange.feed.start_ns(Epoch(epoch)));
+    let text = Query::over("SELECT count FROM trades EVERY 1s", start_ns, end_ns).unwrap().text;
+    let record = |first: u64, head: u64, has_company: bool| {
+        let mut user = User::new(&exchange);
+        let queries = [(&*text, first), (COUNT, 29)];
+        for (text, first) in &queries[..1 + usize::from(has_company)] {
+            let query = user.subscribe_at(text, *first);
+            user.hear(&exchange, query, head);
+        }
+        user.events();
+        user.verifier.take_recording()
+    };
+    let parts = |pieces: &[&[u8]]| {
+        let (entries, outcome) = replay(exchange.feed, 0, &pieces.concat());
+        let epoch = |entry| if let Entry::Result(0, answer) = entry { Some(answer.epoch().0) } else { None };
+        (
+            Vec::from_iter(entries.into_iter().filter_map(epoch)),
+            outcome.ok().map(|extents| extents[0].results),
+        )
+    };
+    for has_company in [false, true] {
+        let [early, late, whole] =
+            [(0, 29), (29, 39), (0, 39)].map(|(first, head)| record(first, head, has_company));
+        for some in [&early, &late] {
+            assert_eq!(parts(&[some]), (vec![], has_company.then_some(0)));
+        }
+        for all in [&[&*whole][..], &[&late, &early], &[&whole, &early], &[&whole, &whole]] {
+            assert_eq!(parts(all), (vec![19, 29, 39], Some(3)));
+        }
+    }
 }

@@ -46,6 +46,8 @@ struct Results {
     fingerprints: BTreeMap<(Epoch, Timeline, u64), u64>,
     /// The epochs of those that this release's zone rules do not give.
     strays: BTreeSet<Epoch>,
+    /// The parts of its interval that wait for the rest. `None` once all have been released.
+    parts: Option<BTreeMap<Epoch, Answer>>,
 }
 
 impl Extents {
@@ -58,6 +60,7 @@ impl Extents {
                 timetable,
                 fingerprints: BTreeMap::new(),
                 strays: BTreeSet::new(),
+                parts: Some(BTreeMap::new()),
             });
             self.queries.len() - 1
         }))
@@ -108,6 +111,19 @@ impl Extents {
         Ok(())
     }
 
+    /// The results that a reader may have now that `answer` has been [added](Self::add). The parts of an interval count
+    /// only all together, and only once, so that no cut or join of recordings changes their sum.
+    pub fn release(&mut self, place: usize, answer: Answer) -> Vec<Answer> {
+        let Results { query, timetable, parts, .. } = &mut self.queries[place];
+        if !query.has_parts() {
+            return vec![answer];
+        } else if let Some(parts) = parts {
+            parts.insert(answer.epoch(), answer);
+        }
+        let whole = parts.take_if(|parts| Some(parts.len() as u64) == timetable.count());
+        whole.unwrap_or_default().into_values().collect()
+    }
+
     /// Call with the places of a part's queries. If it has one, over a fixed interval, it is a receipt, and owes all its results.
     pub fn end_part(&mut self, places: impl Iterator<Item = usize>) {
         if let [place] = Vec::from_iter(places)[..]
@@ -135,7 +151,10 @@ impl Extents {
 
 impl Results {
     fn finish(self) -> Result<Extent, RecordingError> {
-        let Self { query, timetable, fingerprints, strays } = self;
+        let Self { query, timetable, mut fingerprints, strays, parts } = self;
+        if parts.is_some_and(|waiting| !waiting.is_empty()) {
+            fingerprints.clear();
+        }
         let all = BTreeSet::from_iter(fingerprints.keys().map(|(epoch, ..)| *epoch));
         let mut epochs = all.iter().copied();
         let mut pairs = epochs.clone().zip(epochs.clone().skip(1));

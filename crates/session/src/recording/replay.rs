@@ -20,7 +20,8 @@ pub enum Entry {
     /// The query with this number. Whoever checks a recording must see that it is the one they mean. It comes
     /// again, without its `ALIGNED TO` or with `DURING` for its `SINCE`, before results that stray from this release's timetable.
     Query(u32, Query),
-    /// A verified result of the query with this number. It may [follow a rewrite](Answer::follows_rewrite).
+    /// A verified result of the query with this number. It may [follow a rewrite](Answer::follows_rewrite). The parts
+    /// of an interval come once and in order, when the last of them has been proven.
     Result(u32, Answer),
 }
 
@@ -111,22 +112,22 @@ impl Replay {
             };
         }
         let Some((frame, length)) = split_frame(bytes, MAX_FRAME_BYTES)? else { return Ok(None) };
-        let found = match frame.split_first() {
+        let given = entries.len();
+        match frame.split_first() {
             Some((&kind @ (QUERY | OLD_QUERY), payload)) => {
-                [Some(self.read_query(kind, &mut Reader::new(payload))?), None]
+                entries.push(self.read_query(kind, &mut Reader::new(payload))?)
             }
-            Some((&DELIVERED, payload)) => self.read_delivery(&mut Reader::new(payload))?,
+            Some((&DELIVERED, payload)) => self.read_delivery(&mut Reader::new(payload), entries)?,
             Some((&ZONE, payload)) => {
                 let (name, rules) = ZoneRules::read(payload)?;
                 self.zones.insert(name.into(), rules);
-                [None, None]
             }
-            Some((&(ANEW | CROSSED), payload)) => {
-                self.read_step(Reader::new(payload).varint32()?, frame).map(|()| [None, None])?
-            }
-            _ => self.read_evidence(frame).map(|()| [None, None])?,
-        };
-        entries.extend(found.into_iter().flatten().filter(|_| self.retired.is_none()));
+            Some((&(ANEW | CROSSED), payload)) => self.read_step(Reader::new(payload).varint32()?, frame)?,
+            _ => self.read_evidence(frame)?,
+        }
+        if self.retired.is_some() {
+            entries.truncate(given);
+        }
         Ok(Some(length))
     }
 
@@ -145,7 +146,11 @@ impl Replay {
         Ok(Entry::Query(id, query))
     }
 
-    fn read_delivery(&mut self, reader: &mut Reader<'_>) -> Result<[Option<Entry>; 2], RecordingError> {
+    fn read_delivery(
+        &mut self,
+        reader: &mut Reader<'_>,
+        entries: &mut Vec<Entry>,
+    ) -> Result<(), RecordingError> {
         let (id, epoch) = (reader.varint32()?, Epoch::from_bytes(reader.rest())?);
         let query = self.queries.get_mut(&id).ok_or(Malformed("no such query"))?;
         let answer = query.deliver(self.keyring.feed(), epoch)?;
@@ -153,7 +158,13 @@ impl Replay {
         let renamed = query.rename(self.extents.timetable(query.place), &answer)?;
         self.extents.add(query.place, &answer, query.strays, self.keyring.feed())?;
         let is_new = query.last_change.as_mut().is_none_or(|last| last.is_new(&answer)) || query.strays;
-        Ok([renamed.map(|query| Entry::Query(id, query)), is_new.then_some(Entry::Result(id, answer))])
+        entries.extend(renamed.map(|query| Entry::Query(id, query)));
+        if is_new {
+            entries.extend(
+                self.extents.release(query.place, answer).into_iter().map(|it| Entry::Result(id, it)),
+            );
+        }
+        Ok(())
     }
 
     fn read_step(&mut self, id: u32, frame: &[u8]) -> Result<(), RecordingError> {
