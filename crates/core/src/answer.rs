@@ -54,6 +54,23 @@ pub(crate) enum Groups {
     Table { names: Arc<Vec<Symbol>>, naming: Naming, rows: Arc<Vec<TableRow>> },
 }
 
+impl Groups {
+    /// Drops those whose symbol does not start with `prefix`.
+    pub(crate) fn keep_prefixed(&mut self, prefix: &str) {
+        let has = |lane: &str, naming: &Naming| naming.split(lane).1.starts_with(prefix);
+        match self {
+            Self::Listed(groups, naming) => {
+                groups.retain(|group| group.lane.as_ref().is_some_and(|lane| has(lane, naming)))
+            }
+            Self::Table { names, naming, rows } => {
+                *rows = Arc::new(
+                    rows.iter().filter(|row| has(&names[row.slot as usize], naming)).cloned().collect(),
+                )
+            }
+        }
+    }
+}
+
 /// One result of one query. Only the verifier makes one. Two are equal if they say the same of one window.
 #[derive(Clone, Debug, Eq)]
 pub struct Answer {

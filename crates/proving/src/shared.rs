@@ -1,4 +1,4 @@
-//! Bundles of queries over the whole market. They are the largest, and many subscribers ask for the same.
+//! Bundles of queries over the whole market or a prefix. They are the largest, and many subscribers ask for the same.
 
 use std::collections::HashMap;
 
@@ -25,10 +25,10 @@ pub(crate) struct SharedBundles {
 }
 
 impl SharedBundles {
-    /// Whether it is worth a search. Queries that name symbols are cheap, and seldom the same.
+    /// Whether it is worth a search.
     #[inline]
     pub fn suits(stream: &Stream) -> bool {
-        stream.plan().symbols.is_none()
+        stream.plan().is_common()
     }
 
     /// Call it for each new view.

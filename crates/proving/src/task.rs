@@ -64,6 +64,11 @@ impl Task {
             Some((_, lack @ (Unproven::IdleSymbols | Unproven::OldTables))) => {
                 return Ok(self.decline(Declined(Refusal::OverLimit, format!("{lack}; name the symbols"))));
             }
+            Some((_, limit @ Unproven::TooManyLanes)) => {
+                return Ok(
+                    self.decline(Declined(Refusal::OverLimit, format!("{limit}; lengthen the prefix")))
+                );
+            }
             Some((_, limit)) => {
                 let reason = format!("{limit}; name fewer symbols or shorten the window");
                 return Ok(self.decline(Declined(Refusal::OverLimit, reason)));

@@ -309,6 +309,19 @@ impl Plan {
         self.uses_bars && self.is_board() && self.columns < COLUMNS
     }
 
+    /// For a prefix, the same query over every symbol, if tables answer that. Its rows include this one's.
+    pub fn board(&self) -> Option<Self> {
+        self.symbols.as_ref().filter(|prefixes| self.is_prefix && !prefixes.is_empty())?;
+        Some(Self { symbols: None, is_prefix: false, is_long_list: false, ..self.clone() })
+            .filter(Self::uses_table)
+    }
+
+    /// Whether many subscribers are likely to ask for the same. Lists of symbols are cheap, and seldom equal.
+    #[inline]
+    pub fn is_common(&self) -> bool {
+        self.symbols.is_none() || self.is_prefix
+    }
+
     /// Whether lanes may not answer it instead, as they do for prices from before a feed's upgrade.
     pub fn needs_table(&self) -> bool {
         self.uses_table() && (self.columns == 1 || self.grows || self.looks_back)

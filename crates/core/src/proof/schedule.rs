@@ -11,6 +11,9 @@ const MAX_KEPT_CHANGES: u64 = 600;
 
 /// In an encoded cursor, says that [`Cursor::stints_since`] follows.
 const ASKS_STINTS: u64 = 1 << 32;
+/// These say that [`Cursor::by_board`] is false, and that it is true. A relay of 0.3.0 takes them for siblings, and so
+/// gets as far as refusing the query's text.
+const ROUTES: [u64; 2] = [1 << 30, 1 << 31];
 
 /// With the query, all that any relay needs to carry on a subscription.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -26,6 +29,9 @@ pub struct Cursor {
     pub siblings: u32,
     /// Asks the next update to show the stints since the one that [resumed](crate::Stint::resumed) at this epoch.
     pub stints_since: Option<Epoch>,
+    /// For a prefix that has a [board](super::plan::Plan::board), whether its window is proven by that. The window's first
+    /// update chooses.
+    pub by_board: Option<bool>,
 }
 
 impl Cursor {
@@ -38,15 +44,28 @@ impl Encoded for Cursor {
         self.first.encode(out);
         self.known.encode(out);
         let held = if self.held { 1 + u64::from(self.siblings) } else { 0 };
-        out.put_varint(held + self.stints_since.map_or(0, |_| ASKS_STINTS));
+        let route = self.by_board.map_or(0, |by_board| ROUTES[usize::from(by_board)]);
+        out.put_varint(held + route + self.stints_since.map_or(0, |_| ASKS_STINTS));
         self.stints_since.iter().for_each(|since| since.encode(out));
     }
 
     fn decode(reader: &mut Reader<'_>) -> Result<Self, Malformed> {
         let (first, known, code) = (Epoch::decode(reader)?, Epoch::decode(reader)?, reader.varint()?);
-        let held = u32::try_from(code & !ASKS_STINTS).map_err(|_| Malformed("too many siblings"))?;
+        let held = code % ROUTES[0];
+        let by_board = match (code - held) & !ASKS_STINTS {
+            0 => None,
+            route if ROUTES.contains(&route) => Some(route == ROUTES[1]),
+            _ => return Err(Malformed("too many siblings")),
+        };
         let stints_since = (code & ASKS_STINTS > 0).then(|| Epoch::decode(reader)).transpose()?;
-        Ok(Self { first, known, held: held > 0, siblings: held.saturating_sub(1), stints_since })
+        Ok(Self {
+            first,
+            known,
+            held: held > 0,
+            siblings: held.saturating_sub(1) as u32,
+            stints_since,
+            by_board,
+        })
     }
 }
 
@@ -111,7 +130,14 @@ impl Schedule {
     /// That subscriber's cursor, if it holds no siblings.
     #[inline]
     pub fn cursor(&self, known: u64, held: bool) -> Cursor {
-        Cursor { first: Epoch(self.first - 1), known: Epoch(known), held, siblings: 0, stints_since: None }
+        Cursor {
+            first: Epoch(self.first - 1),
+            known: Epoch(known),
+            held,
+            siblings: 0,
+            stints_since: None,
+            by_board: None,
+        }
     }
 
     /// Whether later windows start where earlier ones ended.

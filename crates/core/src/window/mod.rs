@@ -22,15 +22,15 @@ use crate::advance::Advance;
 use crate::answer::{Answer, Content, Groups, Rows};
 use crate::evidence::{Anchor, Method, Update};
 use crate::periods::Periods;
-use crate::proof::lane::RESTATES;
+use crate::proof::lane::{BY_BOARD, RESTATES};
 use crate::proof::plan::Plan;
 use crate::proof::schedule::Schedule;
 use crate::query::Projection;
 use crate::stint::Branch;
 use crate::verify::{Lanes, Notice, Root, Walk, open_lanes};
 use crate::{
-    Column, Cursor, Delegation, Epoch, Feed, Fetch, Format, Keyring, Query, QueryError, Rejection, Stint,
-    Symbol, Timeline, Timetable, VerifiedHead, format1,
+    Column, Cursor, Delegation, Epoch, Feed, Fetch, Format, Keyring, Query, QueryError, Rejection, Restated,
+    Stint, Symbol, Timeline, Timetable, VerifiedHead, format1,
 };
 
 /// One query's verified state.
@@ -38,6 +38,10 @@ use crate::{
 pub struct Subscription {
     feed: Feed,
     plan: Plan,
+    /// Its [board](Plan::board) and its prefix, if it has those.
+    board: Option<Box<(Plan, Symbol)>>,
+    /// See [`Cursor::by_board`].
+    by_board: Option<bool>,
     columns: Arc<[Column]>,
     projection: Option<Arc<Projection>>,
     schedule: Schedule,
@@ -92,6 +96,8 @@ impl Subscription {
         let columns = query.columns.as_slice().into();
         Ok(Self {
             feed: *feed,
+            board: plan.board().zip(query.prefix.clone()).map(Box::new),
+            by_board: None,
             plan,
             columns,
             projection: query.projection.clone(),
@@ -165,7 +171,7 @@ impl Subscription {
         self.schedule = self.plan.schedule(first);
         let start = self.periods.as_mut().map(|periods| periods.begin(&self.schedule));
         self.known = start.unwrap_or(self.schedule.start_of(self.schedule.first));
-        (self.window, self.held) = (Window::new(&self.plan), None);
+        (self.window, self.held, self.by_board) = (Window::new(&self.plan), None, None);
     }
 
     /// Asks for an update that states its lanes or tables in full. Only that tells another history from a lie.
@@ -198,7 +204,7 @@ impl Subscription {
         let is_whole = self.asks_whole && self.known >= self.schedule.first;
         let cursor = if is_whole { self.schedule.cursor(self.known, false) } else { self.holdings() };
         let ours = self.asks_stints.then(|| self.history.stint()).flatten();
-        Cursor { stints_since: ours.map(|ours| ours.resumed()), ..cursor }
+        Cursor { stints_since: ours.map(|ours| ours.resumed()), by_board: self.by_board, ..cursor }
     }
 
     fn holdings(&self) -> Cursor {
@@ -308,15 +314,22 @@ impl Subscription {
             return Err(Rejection::Shape("its head has another format"));
         }
         self.check_place(root, update)?;
+        let board = self.board.as_deref().filter(|_| update.proof.first() == Some(&BY_BOARD));
+        let by_board = self.board.is_some().then_some(board.is_some());
         // A relay may have expected an update of its own to bring the subscriber here, where another's did.
-        if update.method == Method::Held && !self.holdings().held && format == Format::Two {
+        if update.method == Method::Held && !self.holdings().held && format == Format::Two
+            || self.by_board.or(by_board) != by_board
+        {
             return Err(Rejection::OutOfPlace { expected: Epoch(self.known), got: update.from });
+        } else if board.is_some() && update.method == Method::Trees {
+            return Err(Rejection::Shape("the method is another query's"));
         }
         if root.head().is_some() {
             self.history.check_timeline(root.serial())?;
         }
         let Update { method, proof, from: Epoch(from), to: Epoch(to), .. } = *update;
         let Self { feed, plan, schedule, periods, columns, held, never_traded, window, history, .. } = self;
+        let (plan, proof) = board.map_or((&*plan, proof), |(board, _)| (board, &proof[1..]));
         let mut stint = None;
         let starts = periods.as_mut().map_or(&[][..], |periods| periods.between(schedule, from, to));
         let before_first = self.timetable.as_ref().filter(|_| to == schedule.first && to > 1);
@@ -335,7 +348,11 @@ impl Subscription {
             naming: Default::default(),
         };
         let old_head = root.head().filter(|_| format == Format::One);
-        let rows = |groups, restated| {
+        let rows = |mut groups: Groups, mut restated: Vec<Restated>| {
+            if let Some((_, prefix)) = board {
+                groups.keep_prefixed(prefix);
+                restated.retain(|interval| interval.symbol.starts_with(&**prefix));
+            }
             Content::Rows(
                 Rows::new(columns.clone(), groups).telling(restated).project(self.projection.as_ref()),
             )
@@ -431,7 +448,7 @@ impl Subscription {
         history.follow(root.serial(), stint);
         let answers = history.answers(&advance, contents);
         (self.schedule, self.known, self.format) = (advance.schedule, to, Some(format));
-        (self.asks_whole, self.asks_stints) = (false, false);
+        (self.asks_whole, self.asks_stints, self.by_board) = (false, false, by_board);
         Ok(answers)
     }
 

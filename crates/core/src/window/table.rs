@@ -301,6 +301,8 @@ impl TableWindow {
                 key == other
             });
         }
+        // An application may keep thousands of results in which most symbols are idle.
+        rows.shrink_to_fit();
         Groups::Table { names: names.clone(), naming: *naming, rows: Arc::new(rows) }
     }
 }

@@ -34,11 +34,27 @@ fn a_frame_a_path_and_an_epoch_have_a_limit() {
         assert_eq!(read_paths(&mut Reader::new(&comb), &[], &[], |_| {}).is_ok(), is_allowed);
     }
     for (epoch, is_allowed) in [(Epoch::MAX, true), (Epoch::MAX.next(), false), (Epoch(1 << 55), false)] {
-        let cursor =
-            Cursor { first: Epoch(3), known: epoch, held: true, siblings: 200, stints_since: Some(epoch) };
+        let cursor = Cursor {
+            first: Epoch(3),
+            known: epoch,
+            held: true,
+            siblings: 200,
+            stints_since: Some(epoch),
+            by_board: None,
+        };
         assert_eq!(Cursor::from_bytes(&cursor.to_bytes()).ok(), Some(cursor).filter(|_| is_allowed));
     }
-    let bare = Cursor { first: Epoch(3), known: Epoch(4), held: false, siblings: 0, stints_since: None };
+    let bare = Cursor {
+        first: Epoch(3),
+        known: Epoch(4),
+        held: false,
+        siblings: 0,
+        stints_since: None,
+        by_board: None,
+    };
+    for cursor in [false, true].map(|it| Cursor { by_board: Some(it), ..bare }) {
+        assert_eq!(Cursor::from_bytes(&cursor.to_bytes()), Ok(cursor));
+    }
     assert_eq!(Cursor::from_bytes(&bare.to_bytes()), Ok(bare));
     assert!(
         EpochLabel::read(&[1; 6]).is_ok()

@@ -1,15 +1,16 @@
 //! `LIKE`: a result has every symbol with the prefix, also one that is listed later, and no other.
 
 use rand::prelude::*;
+use tickproof_core::proof::plan::Plan;
 use tickproof_core::query::MAX_NAMED_LANES;
-use tickproof_core::{Seq, Trade};
-use tickproof_forest::{Prover, Unproven};
+use tickproof_core::{Cursor, Rejection, Seq, Trade};
+use tickproof_forest::{Prover, Stream, Unproven};
 
 use crate::bundles::serve_at_random;
 use crate::history::trades;
-use crate::properties::{cut_at_random, for_drawn};
+use crate::properties::{Seed, cut_at_random, for_drawn};
 use crate::random;
-use crate::world::{World, take_bundles, update};
+use crate::world::{Client, World, take_bundles, update};
 
 pub fn query(rng: &mut StdRng, trades: &[Trade], epochs: u64) -> String {
     let draw = *[random::query, random::query_of_kinds, random::query_of_sessions].choose(rng).unwrap();
@@ -94,4 +95,78 @@ fn a_prefix_is_refused_once_it_has_too_many_symbols() {
     client.follow(0).assert_exact();
     let refusal = Prover::default().advance(&world.views[1], &mut client.stream, 0, &mut Vec::new());
     assert_eq!(refusal, Err(Unproven::TooManyLanes));
+}
+
+/// The same client, with a relay that has made this choice for it.
+pub fn routed<'a>(client: &Client<'a>, by_board: bool) -> Client<'a> {
+    let cursor = Cursor { by_board: Some(by_board), ..client.subscription.cursor() };
+    Client { stream: Stream::new(client.stream.plan().clone(), cursor).unwrap(), ..client.clone() }
+}
+
+/// A query with a prefix that the whole board can prove too.
+fn query_with_board(rng: &mut StdRng, trades: &[Trade], epochs: u64) -> String {
+    let has_board =
+        |text: &String| Plan::new(&random::feed(), &text.parse().unwrap()).unwrap().board().is_some();
+    std::iter::repeat_with(|| query(rng, trades, epochs)).find(has_board).unwrap()
+}
+
+#[test]
+fn any_relay_carries_on_by_lanes_or_by_the_board_whichever_the_first_chose() {
+    for seed in random::seeds(8).map(Seed) {
+        let (rng, epochs) = (&mut StdRng::seed_from_u64(seed.0), 200);
+        let trades = random::market_of_kinds(rng, epochs);
+        let world = World::amended(&trades, epochs, &random::amendments(rng, &trades, 1..epochs));
+        for _ in 0..20 {
+            let mut query = query_with_board(rng, &trades, epochs);
+            if rng.random() && !query.contains("last") && !query.contains("prev_close") {
+                query = query.replace("FROM trades", "FROM amended_trades");
+            }
+            let client = world.subscribe(&query, rng.random_range(0..epochs));
+            for by_board in [false, true].into_iter().filter(|_| client.first.0 < epochs) {
+                let mut clients = [routed(&client, by_board)];
+                let mut cut = clients[0].clone();
+                serve_at_random(rng, &mut clients, 0);
+                cut_at_random(rng, &mut cut);
+                cut.assert_exact();
+                routed(&client, by_board).follow(world.last()).assert_exact();
+            }
+        }
+    }
+}
+
+/// In each epoch, 30 symbols trade that start with `A`, 30 with `B` and 2 with `C`.
+pub fn three_families() -> World {
+    let names = (0..62).map(|at| format!("{}{at}", ["A", "B", "C"][at / 30]));
+    let tape =
+        Vec::from_iter((0..20).flat_map(|at| names.clone().map(move |name| format!("{at} {name} {at} 1"))));
+    World::new(&trades(&Vec::from_iter(tape.iter().map(String::as_str))), 20)
+}
+
+pub fn family(prefix: &str) -> String {
+    format!("SELECT symbol, last FROM trades WHERE symbol LIKE '{prefix}%' GROUP BY symbol SINCE EACH 1s")
+}
+
+#[test]
+fn wide_prefixes_share_the_bytes_of_the_board_and_a_narrow_one_takes_fewer() {
+    let (world, queries) = (three_families(), ["", "A", "B", "C"].map(family));
+    let mut clients = queries.each_ref().map(|query| [world.subscribe(query, 5)]);
+    for view in &world.views[5..] {
+        let [board, a, b, c] = clients.each_mut().map(|client| take_bundles(view, client, usize::MAX));
+        assert!(a == board + 1 && a == b && c < board, "{board} {a} {b} {c}");
+        assert_eq!(clients[1][0].stream.key(), clients[2][0].stream.key());
+        assert_ne!(clients[0][0].stream.key(), clients[1][0].stream.key());
+    }
+    clients.iter().for_each(|[client]| client.assert_exact());
+}
+
+#[test]
+fn a_relay_that_chose_otherwise_and_lost_the_race_is_no_liar() {
+    let (world, query) = (three_families(), family("A"));
+    for by_board in [false, true] {
+        let [mut winner, mut loser] = [by_board, !by_board].map(|it| routed(&world.subscribe(&query, 5), it));
+        let frame = loser.follow(5).peek(&world.views[6]).unwrap();
+        assert!(matches!(winner.follow(5).offer(6, &update(&frame)), Err(Rejection::OutOfPlace { .. })));
+        loser.stream.rewind(winner.subscription.cursor()).unwrap();
+        Client { stream: loser.stream, ..winner }.follow(19).assert_exact();
+    }
 }

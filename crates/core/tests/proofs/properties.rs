@@ -108,12 +108,14 @@ pub fn cut_at_random(rng: &mut StdRng, client: &mut Client<'_>) {
     let (first, last) = (client.first.0, client.world.last());
     while client.subscription.due().0 <= last {
         let mut cut = client.subscription.cursor().known.0 + *[1, 1, 2, 5, 17, 32, 75].choose(rng).unwrap();
-        if client.subscription.plan().uses_table() {
+        if client.may_get_tables() {
             cut = client.subscription.due().0 + 1;
         }
         let head = ((cut - 1).max(first) + *[0, 0, 1, 50].choose(rng).unwrap()).min(last);
         let view = &client.world.views[head as usize];
-        assert!(client.take_one(view, Some(Epoch(cut))));
+        // An update that an amendment disturbs ends only at a result.
+        let may_wait = client.stream.plan().has_holes() && head < client.subscription.due().0;
+        assert!(client.take_one(view, Some(Epoch(cut))) || may_wait);
         if rng.random_bool(0.3) {
             client.fail_over();
             if rng.random_bool(0.5) {

@@ -247,6 +247,12 @@ impl Client<'_> {
         self.stream = Stream::new(self.stream.plan().clone(), self.subscription.cursor()).unwrap();
     }
 
+    /// Whether its next update may be by tables, which end only at a result.
+    pub fn may_get_tables(&self) -> bool {
+        let plan = self.stream.plan();
+        plan.uses_table() || plan.board().is_some() && self.stream.cursor().by_board != Some(false)
+    }
+
     /// The frame that `view` would send next, which is not applied.
     pub fn peek(&self, view: &View) -> Option<Vec<u8>> {
         let mut frame = Vec::new();

@@ -133,6 +133,7 @@ impl Prover {
         out: &mut Vec<u8>,
     ) -> Result<bool, Unproven> {
         self.clear();
+        stream.choose_route(view);
         let proven =
             self.after_stints(view, stream, |it, stream| it.prove(view, stream, id, limit.0, TARGET_BYTES))?;
         if let Some((update, newest)) = self.updates.pop().zip(view.moments.newest()) {
@@ -159,6 +160,7 @@ impl Prover {
         id: u32,
         target_bytes: usize,
     ) -> Result<bool, Unproven> {
+        stream.choose_route(view);
         if self.step(view, stream, id).is_some() {
             return Ok(true);
         }

@@ -11,6 +11,7 @@ mod market;
 mod once;
 mod passed;
 mod quiet;
+mod route;
 mod runs;
 mod segment;
 mod single;
@@ -30,7 +31,7 @@ pub(crate) use steps::Steps;
 pub use stream::{Estimate, Stream, StreamKey};
 use tickproof_core::Cursor;
 use tickproof_core::evidence::Method;
-use tickproof_core::proof::lane::RESTATES;
+use tickproof_core::proof::lane::{BY_BOARD, RESTATES};
 use tickproof_core::proof::pass::Pass;
 use tickproof_core::proof::schedule::Schedule;
 
@@ -176,6 +177,7 @@ impl Prover {
         }
         let mut prove = |anew| {
             self.proofs.truncate(start);
+            self.proofs.extend(stream.route.by_board().map(|_| BY_BOARD));
             let to = self.tables.prove(view, stream, anew, &mut self.proofs, &self.room)?;
             let is_whole = anew && !schedule.grows;
             let (own, from) =

@@ -65,8 +65,8 @@ impl Prover {
         packing: Packing,
         out: &mut Vec<u8>,
     ) -> Packed {
-        // Queries that name symbols are seldom the same.
-        let Some(newest) = view.moments.newest().filter(|_| stream.plan.symbols.is_none()) else {
+        stream.choose_route(view);
+        let Some(newest) = view.moments.newest().filter(|_| stream.plan.is_common()) else {
             return self.bundle(view, [(id, stream)], packing, out);
         };
         let (costly, mut is_own) =

@@ -15,7 +15,7 @@ use crate::span::{Span, last_page};
 use crate::{GENUINE, PAGE_EPOCHS, Unavailable, View};
 
 /// More lanes than this are seldom all quiet, and a search of their history would hold up other updates.
-const MAX_LANES: usize = 64;
+pub(super) const MAX_LANES: usize = 64;
 /// Every zone's day starts on a whole minute.
 const MINUTE_NS: u64 = 60_000_000_000;
 

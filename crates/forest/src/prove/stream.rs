@@ -7,6 +7,7 @@ use tickproof_core::{Cursor, Epoch};
 
 use super::held::Held;
 use super::lanes::Lanes;
+use super::route::Route;
 use super::{MAX_LANE_RESULTS, MAX_LEAVING_LANE_RESULTS};
 use crate::{PAGE_EPOCHS, View};
 
@@ -20,6 +21,7 @@ pub struct StreamKey {
     holds: bool,
     siblings: u32,
     stints_since: Option<Epoch>,
+    by_board: Option<bool>,
     stop: u64,
 }
 
@@ -39,6 +41,7 @@ pub struct Estimate {
 pub struct Stream {
     /// A copy, so that a live step reads one run of memory.
     pub(super) plan: Plan,
+    pub(super) route: Route,
     pub(super) schedule: Schedule,
     pub(super) known: u64,
     /// See [`Cursor::held`].
@@ -60,16 +63,10 @@ impl Stream {
     /// Fails for a cursor that no subscription to this plan can reach.
     pub fn new(plan: Plan, cursor: Cursor) -> Result<Self, Malformed> {
         let (schedule, known) = (plan.schedule(cursor.first), cursor.known.0);
-        // Tables are held at a result, or between the pieces of a first window.
-        let has_tables = schedule.last_end(known).map_or(known % PAGE_EPOCHS == 0, |last| last == known);
-        let may_hold =
-            if plan.is_board() { plan.uses_table() && has_tables } else { known >= schedule.first };
-        if known < schedule.start_of(schedule.first) || (cursor.held && !may_hold) {
-            return Err(Malformed("the cursor does not fit the query"));
-        }
         let Cursor { held: holds, siblings, stints_since, .. } = cursor;
-        Ok(Self {
+        let mut stream = Self {
             plan,
+            route: Route::Fixed,
             schedule,
             known,
             holds,
@@ -79,7 +76,17 @@ impl Stream {
             stop: u64::MAX,
             lanes: Lanes::default(),
             held: Held::default(),
-        })
+        };
+        stream.take_route(cursor.by_board);
+        let plan = &stream.plan;
+        // Tables are held at a result, or between the pieces of a first window.
+        let has_tables = schedule.last_end(known).map_or(known % PAGE_EPOCHS == 0, |last| last == known);
+        let may_hold =
+            if plan.is_board() { plan.uses_table() && has_tables } else { known >= schedule.first };
+        if known < schedule.start_of(schedule.first) || (cursor.held && !may_hold) {
+            return Err(Malformed("the cursor does not fit the query"));
+        }
+        Ok(stream)
     }
 
     /// The same, but ending before the epoch `stop`. It then reads none of the history from there to the present.
@@ -90,8 +97,13 @@ impl Stream {
     /// Goes back or ahead to where the subscriber says that it is. On an error nothing changes.
     pub fn rewind(&mut self, cursor: Cursor) -> Result<(), Malformed> {
         if cursor != self.cursor() {
-            let new = Self::new(self.plan.clone(), cursor)?.until(Epoch(self.stop));
-            *self = Self { lanes: std::mem::take(&mut self.lanes).doubted(), ..new };
+            let new = Self::new(self.plan().clone(), cursor)?.until(Epoch(self.stop));
+            let lanes = if new.plan.is_prefix == self.plan.is_prefix {
+                std::mem::take(&mut self.lanes)
+            } else {
+                Lanes::default()
+            };
+            *self = Self { lanes: lanes.doubted(), ..new };
         }
         Ok(())
     }
@@ -102,11 +114,26 @@ impl Stream {
         let is_past = self.plan.lists_trades || schedule.shaping_first(known) == 0;
         let passed = known >= schedule.first && is_past;
         let first = (passed, if passed { schedule.next_end(known) } else { schedule.first });
-        StreamKey { plan: self.plan.clone(), first, known, holds, siblings, stints_since, stop }
+        StreamKey {
+            plan: self.plan.clone(),
+            first,
+            known,
+            holds,
+            siblings,
+            stints_since,
+            by_board: self.route.by_board(),
+            stop,
+        }
     }
 
     /// Moves as `proven` has, which had the same [key](Self::key) before the bundle that both subscribers get.
     pub fn share(&mut self, proven: &Self) {
+        if matches!(self.route, Route::Open) {
+            self.take_route(proven.route.by_board());
+        }
+        if self.plan.is_prefix && self.lanes.len() != proven.lanes.len() {
+            self.lanes = proven.lanes.clone().doubted();
+        }
         if proven.schedule.first > self.known {
             self.schedule = proven.schedule;
         }
@@ -177,7 +204,7 @@ impl Stream {
 
     /// The query.
     pub fn plan(&self) -> &Plan {
-        &self.plan
+        if let Route::Board(own) = &self.route { own } else { &self.plan }
     }
 
     /// Streams with equal or close values read the same memory, so they are cheapest to prove in this order.
@@ -196,6 +223,11 @@ impl Stream {
     /// Where the subscriber will be once it has all that was sent.
     pub fn cursor(&self) -> Cursor {
         let Self { siblings, stints_since, .. } = *self;
-        Cursor { siblings, stints_since, ..self.schedule.cursor(self.known, self.holds) }
+        Cursor {
+            siblings,
+            stints_since,
+            by_board: self.route.by_board(),
+            ..self.schedule.cursor(self.known, self.holds)
+        }
     }
 }

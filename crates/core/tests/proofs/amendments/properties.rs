@@ -95,7 +95,7 @@ fn a_disturbed_window_that_is_too_large_for_one_update_is_asked_for_again() {
         for query in queries {
             let (mut clients, keyring) =
                 ([world.subscribe(query, rng.random_range(0..99))], &mut world.keyring());
-            let piece_bytes = if clients[0].stream.plan().uses_table() { usize::MAX / 2 } else { 600 };
+            let piece_bytes = if clients[0].may_get_tables() { usize::MAX / 2 } else { 600 };
             let prover = &mut Prover::with_room(Room { piece_bytes, lane_bytes: 200, ..Room::default() });
             for view in world.views.iter().step_by(rng.random_range(1..50)) {
                 while clients[0].subscription.due() < view.end() {
