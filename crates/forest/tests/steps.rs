@@ -182,3 +182,78 @@ fn so_are_those_of_quiet_symbols_through_amendments_and_new_ticks() {
     let followed = stepped.iter().filter(|stream| stream.cursor().known.0 > 5 * PAGE_EPOCHS).count();
     assert!(followed > stepped.len() / 2, "{followed}");
 }
+
+/// Symbols and kinds appear under prefixes, the busy ones drift, and some views share nothing.
+#[test]
+fn so_are_those_of_a_market_in_which_everything_changes() {
+    let dir = tempfile::tempdir().unwrap();
+    let (feed, signer, mut forest) = start(dir.path());
+    let random = &mut SmallRng::seed_from_u64(1);
+    let symbols: u64 = 70;
+    let mut plain = Vec::new();
+    let steps =
+        [1, 1, 2, 5, random.random_range(2..15), random.random_range(15..18), random.random_range(30..34)];
+    while plain.len() < 2500 {
+        let (symbol, step) = (random.random_range(0..symbols), steps[random.random_range(0..steps.len())]);
+        let scope = match random.random_range(0..8) {
+            0 | 1 => format!("LIKE 'S{symbol}%'"),
+            2 => format!("IN ('S{symbol}', 'S{}', 'S{symbol}z')", symbol / 2 + 1000 * (symbol % 2)),
+            _ => format!("= 'S{symbol}'"),
+        };
+        let kind =
+            ["", "", "", " AND kind = 'odd'", " AND kind IN ('regular', 'odd')"][random.random_range(0..5)];
+        let filter =
+            ["", "", " AND price < 92", " AND price > 108", " AND qty > 99000"][random.random_range(0..5)];
+        let columns = COLUMNS[random.random_range(0..COLUMNS.len())];
+        let window = ["WINDOW 1h", "WINDOW 1h", "WINDOW 3s", "SINCE '00:00 UTC'"][random.random_range(0..4)];
+        let text = format!(
+            "SELECT {columns} FROM trades WHERE symbol {scope}{kind}{filter} {window} EVERY {step}00ms"
+        );
+        let Ok(plan) = text.parse().and_then(|query| Plan::new(&feed, &query)) else { continue };
+        let first = random.random_range(5..60);
+        plain.extend((first..first + plan.step).map(|first| join(plan.clone(), first)));
+    }
+    let (mut stepped, mut next_seq, mut pending, mut served) = (plain.clone(), 1, Vec::new(), 0);
+    let (kinds_from, others) = (random.random_range(0..150), 10);
+    for epoch in (0..10 * PAGE_EPOCHS).map(Epoch) {
+        let mut batch = Batch::new(Seq(next_seq));
+        for count in 0..[0, 30, 5000, 2500][random.random_range(0..30).min(3)] {
+            let symbol = if count < others || epoch.0 == 0 {
+                random.random_range(0..(symbols * 2 / 3 + epoch.0 / 8).min(symbols))
+            } else {
+                epoch.0 / 45
+            };
+            let tick = if random.random_bool(0.01) && count < others { 1 } else { 20 };
+            let price = Price(random.random_range(900..1100) / tick * tick * 100_000_000);
+            let qty =
+                Qty(random.random_range(1..100_000) * if tick == 1 { 1_000_000 } else { 1_000_000_000 });
+            let is_odd = epoch.0 > kinds_from && count < others && symbol % 8 == 1 && random.random_bool(0.5);
+            batch.push_as(
+                if is_odd { "odd".parse().unwrap() } else { TradeKind::REGULAR },
+                feed.start_ns(epoch),
+                &Submission { symbol: &format!("S{symbol}"), price, qty, side: Side::Buy, reference: "" },
+            );
+        }
+        let (first_seq, count) = (next_seq, batch.len() as u64);
+        next_seq += count;
+        let mut body = batch.index(&feed, epoch);
+        if epoch.next().0 % PAGE_EPOCHS == 0 && !pending.is_empty() {
+            if random.random_bool(0.7) {
+                body = body.amending(&std::mem::take(&mut pending));
+            }
+        } else if random.random_bool(0.01) {
+            body = body.beginning_stint(Epoch(epoch.0 + 1));
+        } else if count > 0 && random.random_bool(0.3) {
+            let now = random.random_bool(0.5).then_some((Price(120_123_000_000), Qty(7)));
+            pending
+                .push(Restater::new(&feed, epoch, &body, |_| true).amend(Seq(first_seq), now, "").unwrap());
+        }
+        let view = forest.extend(body, Vec::new(), &signer).unwrap();
+        match random.random_range(0..80) {
+            0 => {}
+            1 => view.share_steps(),
+            _ => served += serve_both(&view, &mut plain, &mut stepped),
+        }
+    }
+    assert!(served > 50_000, "{served}");
+}
