@@ -84,8 +84,10 @@ pub fn find(crowd: &mut Crowd, honest: usize, trick: Trick, most_ms: u64) -> Sea
         crowd.world.run(1000);
     }
     let end = crowd.watch(0).end;
-    // A slow liar's last results take over a second.
-    crowd.world.run(1000);
+    if trick == Trick::Lie(Mode::Fitful) {
+        // Its last results take 1.2 s, and would count as lost.
+        crowd.world.run(1000);
+    }
     let world = &crowd.world;
     assert!(world.users.iter().all(|user| user.endings().is_empty()), "a query has ended");
     let unserved = |user: &usize| {

@@ -12,7 +12,7 @@ use tickproof_sim::{in_parallel, seeds_or};
 
 use crate::misses::{self, Known};
 
-const SEEDS: Range<u64> = 0..3;
+const SEEDS: Range<u64> = 0..6;
 /// A subscriber's packets in the busiest second of an undisturbed crowd, by datagram and by TCP.
 const CALM_PACKETS: [f64; 2] = [4.4, 8.4];
 /// How many times that the busiest second may have.
