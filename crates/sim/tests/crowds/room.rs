@@ -90,7 +90,9 @@ fn one_weak_relay_among_many_refuses_nobody() {
         crowd.world.run(10_000);
         // An even share of the joiners is 46.
         let at_weak = crowd.world.users[first..].iter().filter(|user| user.relay() == Some(0)).count();
-        assert!(at_weak < 10 && crowd.world.relays[0].stats().ignored > 0, "the weak relay had room");
+        // The kernel turns connections away, and the relay does not count those.
+        let has_ignored = crowd.world.relays[0].stats().ignored > 0 || crowd.setup.transport != Datagram;
+        assert!(at_weak < 10 && has_ignored, "the weak relay had room");
         admitted(crowd, score, first..crowd.world.users.len(), 25_000);
     });
 }
