@@ -60,3 +60,50 @@ That new home's deadline had inherited the failover's own lateness, through a ru
 I switched some 30 of the subscriber's rules off, in groups and singly. Six that no scene needed are gone, beside the repairs' turns and the 90 s before a new standby.
 They were a joiner's patience for half a train, haste for a standby that is ahead, more tours from a slow home, a new home's early repair, successors by stream, and asking candidates to be halfway to the present.
 Most of the others each broke a test or doubled a recovery. This work added about as many rules as it removed, so the aim of a third of the constants is not met.
+
+## Result
+
+Each figure is the worst of seeds 200 to 204, which were run once, after the last change. Bold figures miss their targets. A passing trouble's cell has the seconds to recover, the share that was late before, and the packets as a multiple of the steady rate. None of those rows refused anybody.
+
+| Case | Datagram | Browser |
+|---|---|---|
+| feed 1 s late, Processor at 75% | 0.9; 0.0008; 1.2 | 0; 0.0015; 1.13 |
+| halt of 3 s, Processor at 75% | 6.9; 0.0008; 1.08 | 2.1; 0.0015; 1.07 |
+| cut of 5 s, Processor at 75% | 7.6; 0.0008; 2 | 6.7; 0.0015; 1.58 |
+| feed 1 s late, Packets at 75% | 9; 0.0116; 2.64 | 7.9; 0.0038; 1.87 |
+| halt of 3 s, Packets at 75% | 5.3; 0.0116; 2.63 | 7.9; 0.0038; 2.16 |
+| cut of 5 s, Packets at 75% | 7.6; 0.0116; 2.53 | 7.5; 0.0038; 1.85 |
+| feed 1 s late, Gateway(200) at 75% | 3.1; 0.0013; 1.76 | 0; 0.002; 1.18 |
+| halt of 3 s, Gateway(200) at 75% | 7; 0.0013; 2.11 | 9.2; 0.002; 2.07 |
+| cut of 5 s, Gateway(200) at 75% | 8.2; 0.0013; 2.48 | 9.7; 0.002; 1.81 |
+| feed 1 s late, Gateway(600) at 75% | 1; 0.0013; 1.69 | 0; 0.002; 1.18 |
+| halt of 3 s, Gateway(600) at 75% | 4.1; 0.0013; 1.84 | 10.6 (**over 10**); 0.002; 1.84 |
+| cut of 5 s, Gateway(600) at 75% | 12.7 (**over 10**); 0.0013; 2.31 | 9.6; 0.002; 1.74 |
+| feed 1 s late, Processor at 85% | 1.1; 0.002; 1.08 | 2; 0.0023; 1.1 |
+| halt of 3 s, Processor at 85% | 8.9; 0.002; 1.04 | 3.1; 0.0023; 1.05 |
+| cut of 5 s, Processor at 85% | 11.1; 0.002; 1.97 | 8.1; 0.0023; 1.43 |
+| feed 1 s late, Packets at 85% | 16.4; 0.0243; 2.46 | 10.8; 0.031; 1.86 |
+| halt of 3 s, Packets at 85% | 16.5; 0.0243; 2.58 (**over 2.5**) | 11.9; 0.031; 2.05 |
+| cut of 5 s, Packets at 85% | 15.6; 0.0243; 2.41 | 12.1; 0.031; 1.74 |
+| feed 1 s late, Gateway(200) at 85% | 6.2; 0.0025; 1.72 | 0; 0.0048; 1.22 |
+| halt of 3 s, Gateway(200) at 85% | 8.1; 0.0025; 2.01 | 10.7; 0.0048; 1.91 |
+| cut of 5 s, Gateway(200) at 85% | 11.1; 0.0025; 2.35 | 12.4; 0.0048; 1.65 |
+| feed 1 s late, Gateway(600) at 85% | 3.1; 0.0025; 1.58 | 0; 0.0048; 1.22 |
+| halt of 3 s, Gateway(600) at 85% | 7.4; 0.0025; 1.84 | 17.2; 0.0048; 1.78 |
+| cut of 5 s, Gateway(600) at 85% | 13.4; 0.0025; 2.23 | 15.7; 0.0048; 1.58 |
+| tipping.toml at 80% | seconds under 99% on time: 1; share late: 0.0126; most packets from each in a second: 0.756 | seconds under 99% on time: 1; share late: 0.0105; most packets from each in a second: 3.52 |
+| one relay dies at 60% | longest wait p99: 0.41 | longest wait p99: 0.333 |
+| one of six relays dies at 60% | longest wait p99: 0.374 | longest wait p99: 0.464 |
+| a region is lost, which leaves 75% | longest wait p99: 1.27; share late of the others: 0.0038; refused: 0 | longest wait p99: 0.771; share late of the others: 0.0022; refused: 0 |
+| two regions are lost, which leaves room for 64% | share of what fits that is not on time: -0.283; unserved and not told: 0 | share of what fits that is not on time: -0.122; unserved and not told: 17 (**over 0**) |
+| bell.toml at 70% | refused: 0; first result p99: 9.65; share late afterwards: 0.0001 | refused: 0; first result p99: 9.16; share late afterwards: 0.0002 |
+| heavy.toml | light wait p99: 0.05; refused: 0; costly with no result: 0; light wait p99 alone: 0.041; share of the processors used: 0.791 | light wait p99: 0.045; refused: 0; costly with no result: 0; light wait p99 alone: 0.039; share of the processors used: 0.423 |
+| half of the relays are bad | longest wait p99: 3.21, by `Lie(FeignLate)` | longest wait p99: never (**over 6**), by `Lie(Lag)` |
+| all relays but one are bad | seconds unserved p99: 138 (**over 130**), by `Lie(Refuse)` | seconds unserved p99: 99.8, by `Lie(Late)` |
+
+The browsers' *never* is a result that was still owed a second after the judged time, when the run stops. With ten more seconds, `Lie(Lag)` took 2.1 s, and the worst of the six modes that I ran again took 4.7 s.
+Several rows behind a full link are slower than [before](delivery-targets.md#after-the-new-rules), and two at 75% now miss. I did not separate the subscriber's part in that from the relay's.
+
+The sweep lists 81 known misses on six seeds, where it listed 84 on three. 37 lines went and 34 are new, six of which miss on every seed.
+
+On real processes, one of four far relays froze, in one run each of a development build. The displaced waited 304 ms at p99 among 6,000 by datagram, and 296 ms among 2,000 browsers.
