@@ -24,6 +24,9 @@ were measured at the time; [the manual](../docs/performance.md) has the current 
 | [rebuild-cost](rebuild-cost.md) | What format 2 adds to each epoch and page's end, and how that was halved |
 | [trusted-crate](trusted-crate.md) | One crate holds all that the promises rest on |
 | [times-in-queries](times-in-queries.md) | Fixed intervals and times of day |
+| [computed-columns](computed-columns.md) | Expressions and rankings are worked out exactly, after verifying |
+| [prefixes-and-parts](prefixes-and-parts.md) | Every symbol with a prefix, and the parts of an interval |
+| [netting-amendments](netting-amendments.md) | Busts and corrections are netted by holes, and a disturbed result is proven anew |
 | **Exchange** | |
 | [recording-heads](recording-heads.md) | A head is signed only once the log has recorded it, and what that costs |
 | [agreeing-on-heads](agreeing-on-heads.md) | Members compare heads before signing, and a restored exchange takes history back from relays |
@@ -42,6 +45,7 @@ were measured at the time; [the manual](../docs/performance.md) has the current 
 | [archive](archive.md) | What makes a relay the archive, and a week of history |
 | [own-keys](own-keys.md) | New keys are kept from replaced members |
 | [narrow-leader](narrow-leader.md) | The lead moves to a line that proves wider |
+| [amending-at-the-exchange](amending-at-the-exchange.md) | How a repeated amendment is recognised, and busts under load |
 | **Feed and relay** | |
 | [feed-far](feed-far.md) | An erasure code against TCP and QUIC, direct against a tree, and what 60 far sites showed |
 | [feed-hedging](feed-hedging.md) | Asking a second upstream in place of moving, BBR's lost pace, and which of the feed's mechanisms earn their place |
@@ -62,6 +66,9 @@ were measured at the time; [the manual](../docs/performance.md) has the current 
 | [browser-cost](browser-cost.md) | Why a browser costs what it does, and the limit that acknowledgements set |
 | [costly-shapes](costly-shapes.md) | Boards of one side, several queries of one subscriber, and a quiet feed |
 | [wide-markets](wide-markets.md) | A million listed symbols |
+| [two-rules-for-the-link](two-rules-for-the-link.md) | Why joiners starved on busy machines, and a rate that cannot starve them |
+| [audience-account](audience-account.md) | Where an audience subscriber's time goes, the limit that the kernel sets, and a quicker rebuild |
+| [expected-pieces](expected-pieces.md) | Making shared pieces before they are asked for, in place of cohorts |
 | **Subscribers** | |
 | [delivery-layer](delivery-layer.md) | Leases over datagrams, with both ends as state machines |
 | [trains-streams-and-quic](trains-streams-and-quic.md) | Trains for all but the largest updates, and why not QUIC |
@@ -91,10 +98,13 @@ were measured at the time; [the manual](../docs/performance.md) has the current 
 | [retry-budget](retry-budget.md) | One budget for a subscriber's retries, what each rule gains, and why browsers collapsed |
 | [placement](placement.md) | Regions, rendezvous hashing and a standby, in place of races |
 | [on-change](on-change.md) | Results only on a change, with quiet epochs proven together |
+| [serve](serve.md) | Verifying once for a whole firm, and what an event's id holds |
 | **Checking and measuring** | |
 | [simulation](simulation.md) | Both ends' production code on a modelled network: what that found, and what it missed |
 | [trouble-table](trouble-table.md) | Each kind of trouble with real processes |
 | [two-million](two-million.md) | Every run across two far hops, up to the whole network |
+| [a-tenth](a-tenth.md) | A tenth of the network at the density of the whole, and the harder crowd |
+| [faults-on-many-machines](faults-on-many-machines.md) | Each machine injects its own faults |
 | [format-2-review](format-2-review.md) | What attempts to break format 2 found |
 | [consensus-review](consensus-review.md) | What two readings of the exchange found, and how each finding ended |
 | [gaps-and-backups](gaps-and-backups.md) | History is copied across a gap on a member's word, and a backup drops no trade |

@@ -31,6 +31,9 @@ History was 65 s. The waits of the displaced are p99 in ms, for the three faults
 |---|---|---|---|---|---|
 | 1b8377f; `scale-short` | 159,992; 0 | 247 | 714, 604, 843 | 0.4; 6.3 | **Failed** |
 | The same with `--pace 200000`, and a third thread in each swarm | 199,998; 0 | 209 | 747, 824, 658 | 0.4; 3.3 | **Failed** |
+| 879297a, which paces so by default. The leader's host was starved | 160,000; 0 | 255 | 715, 718, 814 | 0.7; 3.6 | **Failed** |
+| The same with no liars | 159,999; 0 | 244 | 588, 621, 557 | 0.4; 5.1 | **Failed** |
+| b975bfd, with a trace of the slowest | 200,000; 0 | 222 | 613, 658, 887 | 0.4; 3.6 | **Failed,** only on the displaced |
 
 Every result was checked, and none was wrong, skipped, repeated or falsely fresh.
 
@@ -38,6 +41,8 @@ Every result was checked, and none was wrong, skipped, repeated or falsely fresh
 - **After the cut, relays slowed down too late.** The catch-up filled the tunnels for 1.5 s. Relays cut their rate once that queue was gone, and then sent 37,000 packets a second for two seconds, where they needed 50,000.
 - **The tail of a failover is its second and third step.** The median was 270 ms. A standby that lied, had died or lost a packet decided the p99.
 - **The judge counted a few as behind** who left four seconds after the cut, while they were catching up. A late subscriber now stays until a result is on time, for up to 10 s.
+- **A second failover was slower than the first.** Of 853 displaced who waited over 600 ms at b975bfd, 60% had first moved to a liar. Its catch-up had raised their deadline, so they left it only after 600 to 1,100 ms.
+- **The two groups with a result in every epoch decide `held`.** Their p99 was 229 to 295 ms. About 400,000 results are late in a second wave after the cut, when relays reach their lowest rate and merge updates although the queue has gone.
 
 ## The harder crowd, at half size
 

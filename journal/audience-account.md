@@ -99,3 +99,15 @@ The aim of 4,000 B a second is missed too. These are exact, from `proofs serve`,
 
 - That the allocator or the compiler's settings had a few percent to give.
 - That datagrams cause few interrupts, since nothing acknowledges them. In the run above, interrupts cost more than all sending.
+
+## What the usual pace costs
+
+A relay that sends at 200,000 packets a second wakes more often, so these runs compared 8676263, which has no such pace, with eddd9f5 on a quiet machine. Each is one run.
+
+| Cores, with everyone held | Before | After |
+|---|---|---|
+| `audience.toml`, 18,000 browsers | 1.20 | 1.36 |
+| The same, 30,000 by datagram | 1.21 | 1.22 |
+| The standard mix, 100,000 | 2.50 | 2.39 |
+
+The first row suggested sending streams at the highest pace, which f8be24f does. It took 1.25, 1.33 and 1.29 cores, against 1.34, 1.32 and 1.31 in alternate runs. That is too little for one more rule, so it was left out.
