@@ -220,15 +220,20 @@ fn nor_of_a_disk_that_is_rolled_back_afterwards() {
 fn a_leader_that_has_just_restarted_does_not_wait_for_relays_beside_a_proven_majority() {
     let (mut cluster, relays) = running();
     drop(relays);
-    let [leader, a, b] = cluster.roles();
-    ALL.into_iter().for_each(|id| wait_until_ready(&cluster, id));
-    // Only the leader can be elected, and it has seen no epoch closed since its start.
-    cluster.join_only(&[]);
-    cluster.assert_halted();
-    cluster.kill(&[leader]);
-    cluster.restart(leader);
-    cluster.join_only(&[[leader, a], [leader, b]]);
-    eventually("it leads", || Some(cluster.status(leader)).filter(|it| it.leading && it.serving));
+    // The new leader must have seen no epoch closed since its start. If another's log is as long, that one may win.
+    let restart_the_leader = |_| {
+        cluster.heal();
+        cluster.wait_until_all_serve();
+        let [leader, a, b] = cluster.roles();
+        cluster.join_only(&[]);
+        cluster.assert_halted();
+        cluster.kill(&[leader]);
+        cluster.restart(leader);
+        cluster.join_only(&[[leader, a], [leader, b]]);
+        let elected = || ALL.into_iter().map(|id| cluster.status(id)).find(|it| it.leading && it.serving);
+        (eventually("one leads", elected).id == leader).then_some(leader)
+    };
+    let leader = (0..10).find_map(restart_the_leader).expect("the restarted member is elected");
     let (led, end) = (Instant::now(), open_epoch(&cluster));
     eventually("it signs", || (cluster.status(leader).next_epoch >= end).then_some(()));
     assert!(led.elapsed() < Duration::from_millis(2500), "it has waited for the relays");
