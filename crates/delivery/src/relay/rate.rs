@@ -66,6 +66,13 @@ impl Pacer {
         self.bucket.ready_at(self.allowance(), 0.0)
     }
 
+    #[inline]
+    fn spend(&mut self, amount: usize, price: f64, is_live: bool, now: Nanos) {
+        self.bucket.spend(self.allowance(), amount as f64 * price, now);
+        self.sent += amount as f64;
+        self.live += if is_live { amount as f64 } else { 0.0 };
+    }
+
     /// Moves its sums on by a tick, in which the leases have `grown` so many times.
     fn tick(&mut self, grown: f64, link: &Link) {
         let kept = |seconds: Nanos| 1.0 - TICK as f64 / (seconds * SECOND) as f64;
@@ -136,10 +143,18 @@ impl Rate {
     #[inline]
     pub fn spend(&mut self, packets: usize, bytes: usize, is_live: bool, now: Nanos) {
         for (pacer, amount) in self.pacers.iter_mut().zip([packets, bytes + packets * HEADER_BYTES]) {
-            pacer.bucket.spend(pacer.allowance(), amount as f64, now);
-            pacer.sent += amount as f64;
-            pacer.live += if is_live { amount as f64 } else { 0.0 };
+            pacer.spend(amount, 1.0, is_live, now);
         }
+    }
+
+    /// The same for a stream. Until a link has cut the rate, its packets leave at the highest: spread out, each of their
+    /// acknowledgements costs an interrupt.
+    #[inline]
+    pub fn spend_on_stream(&mut self, packets: usize, bytes: usize, is_live: bool, now: Nanos) {
+        let Pacer { per_second, usual, highest, .. } = self.pacers[0];
+        let price = if 2.0 * per_second > usual { per_second / highest } else { 1.0 };
+        self.pacers[0].spend(packets, price, is_live, now);
+        self.pacers[1].spend(bytes + packets * HEADER_BYTES, 1.0, is_live, now);
     }
 
     /// Notes that work has waited this long, and is held back.

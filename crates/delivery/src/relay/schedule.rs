@@ -8,6 +8,7 @@ use super::load::Waiting;
 use super::marks::{Carrier, Mark};
 use super::queries::Served;
 use super::queues::{Filing, Next, Queue, Rank, Turn};
+use super::rate::Rate;
 use super::send::{Cost, Due, TRAIN_ROOM};
 use super::tuning::{BUSY_WAIT, COSTLY_BYTES, FEW, MANY_QUERIES, MAX_JOBS, TICK};
 use super::{Relay, Source, Wire};
@@ -206,7 +207,8 @@ impl<S: Source> Relay<S> {
         }
         self.stats.bytes += cost.bytes as u64;
         self.stats.datagrams += if lease.is_stream() { 0 } else { cost.packets as u64 };
-        self.rate.spend(cost.packets, cost.bytes, queue == Queue::Live, now);
+        let spend = if lease.is_stream() { Rate::spend_on_stream } else { Rate::spend };
+        spend(&mut self.rate, cost.packets, cost.bytes, queue == Queue::Live, now);
         if let Some(number) = cost.mark {
             // TCP may take several round trips for a long write or a catch-up.
             let is_prompt = !lease.is_stream() || (cost.packets <= FEW && queue != Queue::CatchUps);
