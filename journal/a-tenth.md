@@ -44,6 +44,10 @@ Every result was checked, and none was wrong, skipped, repeated or falsely fresh
 - **A second failover was slower than the first.** Of 853 displaced who waited over 600 ms at b975bfd, 60% had first moved to a liar. Its catch-up had raised their deadline, so they left it only after 600 to 1,100 ms.
 - **The two groups with a result in every epoch decide `held`.** Their p99 was 229 to 295 ms. About 400,000 results are late in a second wave after the cut, when relays reach their lowest rate and merge updates although the queue has gone.
 
+## The next question
+
+The runs above packed the faults into 135 s. Does the same tenth pass the whole five minutes of `scale-tenth.toml`, now that a liar's catch-up no longer raises a deadline? If it does, do ten times the machines hold 2 million?
+
 ## The harder crowd, at half size
 
 `crowd.toml` ran once at 1b8377f on the same machines, with 100,000 subscribers, five members, and every path at 40 ms. It **failed,** and no result was checked, because the check ran out of memory on machines of 12 GiB.
