@@ -11,6 +11,7 @@ use super::pace::Pace;
 use super::query::AtHome;
 use super::send::Room;
 use super::standby::Stage;
+use super::ticket::Ticket;
 use super::timers::Survey;
 use super::{Choice, Subscriber};
 use crate::secret;
@@ -57,15 +58,16 @@ impl Subscriber {
         let transport = self.next_transport(now);
         let relay = match standby.filter(|_| is_first) {
             Some(standby) => Some(self.contacts[standby].relay.clone()),
-            None => self.next_relay(transport, now),
+            None => self.next_relay(transport, survey, now),
         };
         // A ping asks whether it has the epoch that home waits for, and keeps it as the standby if it has not.
-        if let Some(standby) =
-            standby.filter(|standby| Some(&self.contacts[*standby].relay) == relay.as_ref())
-        {
+        // One that has left a ping unanswered is asked like any other relay.
+        let is_pinged =
+            |it: &Contact| Some(&it.relay) == relay.as_ref() && (is_first || !it.pings.is_awaited());
+        if let Some(standby) = standby.filter(|standby| is_pinged(&self.contacts[*standby])) {
             self.note_step(Transport::Datagrams, now);
             // It may yet be asked, and must not take two turns of a round.
-            self.search.steps -= 1;
+            self.search.steps -= u32::from(is_first);
             return self.ping(standby, now);
         }
         self.search.stream_steps += u32::from(transport == Transport::Stream);
@@ -81,10 +83,10 @@ impl Subscriber {
             return self.repair(home, now);
         }
 
-        // A relay that is still being dialled, or has given a place in its queue, has been asked already.
+        // A relay that is still being dialled, or keeps a place in its queue, has been asked already.
         let is_asked = |relay: &Arc<str>| {
             self.contacts.iter().filter(|it| it.relay == *relay && !it.role.is_only_pinged()).any(|contact| {
-                contact.ticket.is_some()
+                contact.ticket.is_some_and(Ticket::is_kept)
                     || (transport == Transport::Stream
                         && contact.is_dialling(now)
                         && now - contact.active_at < HEARING)
@@ -118,7 +120,7 @@ impl Subscriber {
         }
     }
 
-    fn next_relay(&mut self, transport: Transport, now: Nanos) -> Option<Arc<str>> {
+    fn next_relay(&mut self, transport: Transport, survey: &Survey, now: Nanos) -> Option<Arc<str>> {
         let (home, search) = (self.home().map(|home| &self.contacts[home]), &self.search);
         let is_first = self.announced.is_none() && search.steps == 0;
         match home {
@@ -130,11 +132,12 @@ impl Subscriber {
             {
                 Some(home.relay.clone())
             }
-            // Home's turn, with a new lease, comes after every other's, and not while it sends.
+            // Home's turn, with a new lease, comes after every other's, and not while it has every query and sends.
             _ => {
                 let steps = if transport == Transport::Stream { search.stream_steps } else { search.steps };
                 let avoid = home.map(|home| &home.relay).or(self.announced.as_ref());
-                let is_sending = now - self.activity().0 < HEARING && self.home.has_served;
+                let is_sending =
+                    now - self.activity().0 < HEARING && self.home.has_served && !survey.is_declined;
                 let avoid = avoid.filter(|_| is_sending || (steps as usize) < self.relays.count()).cloned();
                 self.archives_turn(steps, now)
                     .or_else(|| self.relays.next(transport, avoid.as_ref(), steps, now))
@@ -241,10 +244,17 @@ impl Subscriber {
             () => count.min(2 * FIRST_STEPS),
         };
         let is_others_turn = steps % (round + 1) == round;
+        // Whatever slows the steps must not put off the stream. No datagram may ever come to say that it is over.
+        let Search { began_at, pace, .. } = &self.search;
+        let is_silent =
+            |at: Nanos| now - at.max(self.heard_at) > Nanos::from(round.max(FIRST_STEPS)) * REQUEST_COST;
+        let is_stream_due =
+            pace.tried_at < pace.stepped_at && pace.tried_at.max(*began_at).is_some_and(is_silent);
         let by_stream = match () {
             () if !self.datagrams || (is_streaming && datagrams_work) => true,
             () if !datagrams_work && self.has_streamed => !is_others_turn,
-            () if self.search.pace.refusals >= steps.max(1) => false,
+            () if is_stream_due => true,
+            () if pace.refusals >= steps.max(1) => false,
             // Relays that a user has named may stand behind proxies, so their second round is by stream.
             // A repair was home's turn in the first.
             () if is_named && (steps + u32::from(self.was_served())) / count == 1 => true,

@@ -18,6 +18,13 @@ pub(super) struct Ticket {
     tries: u32,
 }
 
+impl Ticket {
+    /// Whether the relay has answered either of the last two repeats.
+    pub fn is_kept(self) -> bool {
+        self.tries < 2
+    }
+}
+
 impl Subscriber {
     /// Takes in that a relay has no room yet. A place is kept at home and at one other relay, so that a crowd does not
     /// stand in every queue.

@@ -13,6 +13,16 @@ use crate::net::Line;
 const SITE_RELAYS: usize = 4;
 const RELAYS: usize = 60 * SITE_RELAYS;
 
+/// The run on a tenth of the machines, for [`lose_in_turn`]. Its list names no companies, and two of its relays lie.
+pub const TENTH: Setup = Setup {
+    relays: 18,
+    subscribers: 7200,
+    steps: 4,
+    has_burst: true,
+    prepare: |world| (1..=2).for_each(|last| world.conduct(world.relays.len() - last).lie = Some(Mode::Any)),
+    ..Setup::USUAL
+};
+
 /// Each site is one company's, and the last tenth of them lie.
 fn prepare(world: &mut World) {
     let relays = world.relays.len();
@@ -44,7 +54,27 @@ pub fn rows() -> Vec<Row> {
         Row::new(format!("at scale, {name}, {bottleneck:?} at {:.0}%", 100.0 * load), setup, fault)
     };
     let sizes = [(Bottleneck::Packets, 0.25), (Bottleneck::Rebuilding, 0.5)];
-    sizes.into_iter().flat_map(|size| faults.map(|fault| row(size, fault))).collect()
+    let tenth = |(bottleneck, load)| {
+        let name = format!("a tenth, three relays fail in turn, {bottleneck:?} at {:.0}%", 100.0 * load);
+        Row::new(name, Setup { bottleneck, load, ..TENTH }, lose_in_turn)
+    };
+    sizes.into_iter().flat_map(|size| faults.map(|fault| row(size, fault))).chain(sizes.map(tenth)).collect()
+}
+
+/// A relay's process is killed in the burst and comes back, a second is stopped, and a third is killed, at the times of
+/// `workloads/scale-short.toml`.
+pub fn lose_in_turn(crowd: &mut Crowd, score: &mut Score) {
+    let mut lose = |crowd: &mut Crowd, relay: usize, name, fault: fn(&mut World, usize)| {
+        let displaced = crowd.served_by([relay]);
+        fault(&mut crowd.world, relay);
+        let span = crowd.watch(14_000);
+        score.within(name, quantile(&Waits::of(&crowd.world, span, displaced).longest, 0.99), 600);
+    };
+    lose(crowd, 0, "first wait p99", World::kill);
+    crowd.world.restart(0);
+    crowd.world.run(14_000);
+    lose(crowd, 1, "second wait p99", |world, relay| world.conduct(relay).frozen = true);
+    lose(crowd, 2, "third wait p99", World::kill);
 }
 
 /// A fifth as many as are in come within ten seconds. Half of the liars keep them in a queue, as overloaded relays do.

@@ -221,6 +221,13 @@ fn so_it_is_in_more_storms() {
     run_all(MORE_SEEDS, run_with_one_good_relay);
 }
 
+/// In these, the stream's turn was put off by a slow search, a standby's pings or a place in a queue, or home's never came.
+#[test]
+fn every_relay_and_transport_has_its_turn() {
+    in_parallel([22, 880, 1343], |seed| run(seed, true));
+    in_parallel([714, 782], run_with_one_good_relay);
+}
+
 #[test]
 fn a_seed_gives_the_same_storm_again() {
     let results = || {
