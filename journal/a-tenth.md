@@ -48,6 +48,13 @@ Every result was checked, and none was wrong, skipped, repeated or falsely fresh
 
 The runs above packed the faults into 135 s. Does the same tenth pass the whole five minutes of `scale-tenth.toml`, now that a liar's catch-up no longer raises a deadline? If it does, do ten times the machines hold 2 million?
 
+It **failed** at 081bd9a, and by far more than the short runs. Nobody was held and nobody was refused. The wait p99 was 371 ms, and the displaced waited 831, 1,230 and 981 ms.
+Results were on time 1.1 s after the leader's loss, and 19 s after the cut. All 191 million results were checked, and none was wrong, skipped, repeated or falsely fresh.
+
+These machines were slower than the earlier ones, though of the same size. Each of the operator's two relays lost up to 1.8 of its 3 cores to the host. For the same 34,000 packets a second, a subscribers' machine used 1.9 cores where it had used 1.4,
+and its tunnel 0.50 where it had used 0.36. The tunnel is not this project's code, so the machines explain that rise. The build and the workload differed too, and no run separates their part in the failure.
+So this density leaves no room for a slow host.
+
 ## The harder crowd, at half size
 
 `crowd.toml` ran once at 1b8377f on the same machines, with 100,000 subscribers, five members, and every path at 40 ms. It **failed,** and no result was checked, because the check ran out of memory on machines of 12 GiB.
