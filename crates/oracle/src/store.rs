@@ -1,8 +1,9 @@
 //! The raw trades, in runs of one symbol, kind, epoch and side.
 
 use std::ops::Range;
+use std::sync::Arc;
 
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
 use tickproof_core::{Seq, Side, Submission, TradeKind};
 
 use super::TradeMark;
@@ -14,10 +15,11 @@ use super::tally::{Record, Tally};
 const TALLIED_FROM: usize = 16;
 
 /// Trades of one symbol, kind, epoch and side, sorted by quantity.
+#[derive(Clone)]
 pub(super) struct Run {
     pub kind: TradeKind,
     side: Side,
-    records: Box<[Record]>,
+    records: Arc<[Record]>,
     tally: Option<Box<Tally>>,
 }
 
@@ -73,11 +75,14 @@ impl Store {
             }
             None => Some(*record),
         };
-        let run = |(epoch, run): (u64, &Run)| {
-            (epoch, Run::new(run.kind, run.side, run.records.iter().filter_map(version).collect()))
+        let touched = HashSet::from_iter(amendments.iter().map(|it| (&*it.was.symbol, it.epoch)));
+        let run = |symbol: &str, (epoch, run): (u64, &Run)| match touched.contains(&(symbol, epoch)) {
+            true => (epoch, Run::new(run.kind, run.side, run.records.iter().filter_map(version).collect())),
+            false => (epoch, run.clone()),
         };
-        let runs =
-            symbols.iter().map(|symbol| (symbol.to_string(), self.runs(symbol, epochs).map(run).collect()));
+        let runs = symbols
+            .iter()
+            .map(|it| (it.to_string(), self.runs(it, epochs).map(|own| run(it, own)).collect()));
         Self { runs: runs.collect(), ..Self::default() }
     }
 
