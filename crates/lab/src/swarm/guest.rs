@@ -384,6 +384,9 @@ impl Guest {
             | Event::Unchanged { .. }
             | Event::CaughtUp { .. }
             | Event::NeverTraded { .. } => return,
+            Event::Stale { query } if self.visit.tracks[query.0 as usize].seen.is_empty() => {
+                "turned stale while it waited for a first result".into()
+            }
             Event::Stale { .. } => "turned stale".into(),
             Event::Rewritten { .. } => "was rewritten".into(),
             Event::Ended { reason, .. } => format!("ended: {reason}"),
