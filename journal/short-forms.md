@@ -86,7 +86,7 @@ Only shorter digests or more signatures would lower that, and each signature cos
 
 ## Checks
 
-A second reader found no wrong result, and two costs. A false frame of one-byte summaries took four times as long to reject as any before, so a proof now needs two bytes for each node.
+A second reading, by a model that did not write the code, found no wrong result, and two costs. A false frame of one-byte summaries took four times as long to reject as any before, so a proof now needs two bytes for each node.
 And a relay could prove a board of sums by lanes, which made a subscriber keep 153 MB for 145 KB. That is refused now. **A board of prices still takes lanes,** as it must just after an upgrade,
 so a relay can still make it keep about 300 bytes for each symbol and step.
 
