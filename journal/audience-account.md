@@ -111,3 +111,44 @@ A relay that sends at 200,000 packets a second wakes more often, so these runs c
 | The standard mix, 100,000 | 2.50 | 2.39 |
 
 The first row suggested sending streams at the highest pace, which f8be24f does. It took 1.25, 1.33 and 1.29 cores, against 1.34, 1.32 and 1.31 in alternate runs. That is too little for one more rule, so it was left out.
+
+## Has the standard mix become dearer?
+
+A core held 14,300 browsers of the standard mix, where 6400c78 had held 15,700 to 17,800 on another day. **Whether that is a regression is still open,** since the two were not compared at full size.
+
+These runs alternated the builds, each with its own benchmark, using `--wire --rate 100000` for 10 s. The relay had two cores, and the swarm and the exchange shared two more. The host withheld time from them, and `perf` was sampling.
+
+| Crowd | Build | Relay cores, three runs | Held |
+|---|---|---|---|
+| 5,000 browsers | 6400c78 | 1.17, 0.59, 1.29 | 0, 0, 0 |
+| | bec5d981 | 0.57, 0.97, 0.39 | 4,994, 2,967, 5,000 |
+| 8,000 on sockets | 6400c78 | 1.18, 1.03, 1.05 | 0, 4,630, 0 |
+| | bec5d981 | 0.22, 0.46, 0.19 | 7,773, 8,000, 8,000 |
+
+The old build never held its crowd, presumably because its swarm needs more cores. So these figures show neither a gain nor a loss. One build's figure also varied by 2.5 times, so no small change could have been judged here.
+
+### What the profiles showed
+
+Each column is five seconds of one run of bec5d981, in ms a second. The last two had one relay core. The feed had 100,000 trades a second, and 200,000 in the last column.
+
+| | 5,000 browsers | 8,000 on sockets | 22,000 with raw frames | 7,500 of `audience.toml` by datagram |
+|---|---|---|---|---|
+| Held | All | All | 21,870 | All |
+| Being interrupted | 256 | 19 | 87 | 20 |
+| The kernel's receiving, and freeing what was sent | 79 | 10 | 38 | 9 |
+| The kernel's sending | 69 | 92 | 91 | 85 |
+| The live threads' own code | 44 | 30 | 117 | 78 |
+| Following the feed | 54 | 43 | 67 | 144 |
+| All, with the rest | 527 | 222 | 425 | 379 |
+| The kernel's three rows, in µs a subscriber-second | 81 | 15 | 9.8 | 15 |
+| What the target allows for everything | 40 | 20 | 11.8 | 27.8 |
+
+Small crowds share fewer interrupts, and the browsers' samples add up to a third more than the meter, so the kernel's rows overstate its cost at full size.
+They still show where to look. The live threads' own code is a twelfth of a relay of browsers, and over a quarter of one with raw frames.
+
+One lead was not followed. With raw frames, `Wire::train` took 3.5% of the relay. It locks the ring for each train, so it may be waiting for its writes to each frame. One lock for a batch would show whether it is.
+
+### Why the example served only seven in ten
+
+`proofs serve kestrel.toml 100000` served 70,200 subscribers at bec5d981. The fault is the example's. It has 25,000 strangers ask each machine at one instant, and they do not ask again for 20 s.
+A machine there answers 200,000 a second, and ignores a stranger who has waited 90 ms, which allows 18,000. In a trial with the requests spread over a second, all 100,000 were served, with the mix's 2.80 trains a second each.

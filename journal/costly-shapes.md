@@ -102,6 +102,8 @@ A busy feed already has such small updates, so the first two may be faults of de
 
 It was tried again on 60c5a433, which steers the rate anew. The last two tests then passed, and the first took 3.1 s. Two others failed by stream: `an_exchange_outage_opens_no_lease_and_ends_with_its_cause` and `half_of_the_relays_cannot_steer_a_crowd_more_than_by_dying`.
 
+A third try, after bec5d981, also failed three tests. The halt took 3.6 s, the outage test failed again, and `twice_the_capacity_comes_within_two_seconds` left 0.445 of the capacity not held, against a limit of 0.35. The causes were not sought.
+
 ## Every shape through every client
 
 `python/benchmarks/clients.py shapes` crosses four sets of columns with four filters and four scopes. It ran once, on 100,000 trades a second over 5,000 symbols, with the finer cut. These are ms of CPU for a whole process that takes ten results.
