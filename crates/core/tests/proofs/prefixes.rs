@@ -3,8 +3,8 @@
 use rand::prelude::*;
 use tickproof_core::proof::plan::Plan;
 use tickproof_core::query::MAX_NAMED_LANES;
-use tickproof_core::{Cursor, Rejection, Seq, Trade};
-use tickproof_forest::{Prover, Stream, Unproven};
+use tickproof_core::{Cursor, Epoch, Rejection, Seq, Trade};
+use tickproof_forest::{Packing, Prover, Stream, Unproven};
 
 use crate::bundles::serve_at_random;
 use crate::history::trades;
@@ -168,5 +168,26 @@ fn a_relay_that_chose_otherwise_and_lost_the_race_is_no_liar() {
         assert!(matches!(winner.follow(5).offer(6, &update(&frame)), Err(Rejection::OutOfPlace { .. })));
         loser.stream.rewind(winner.subscription.cursor()).unwrap();
         Client { stream: loser.stream, ..winner }.follow(19).assert_exact();
+    }
+}
+
+#[test]
+fn no_cursor_that_a_subscriber_makes_up_crashes_the_prover() {
+    let world = three_families();
+    let sliding = "SELECT symbol, vwap FROM trades WHERE symbol LIKE 'A%' GROUP BY symbol WINDOW 1s EVERY 1s";
+    for query in [family("A"), family("A") + " EVERY 1s", sliding.to_owned()] {
+        let client = world.subscribe(&query, 5);
+        for (known, held) in (0..20).flat_map(|known| [(Epoch(known), false), (Epoch(known), true)]) {
+            for by_board in [None, Some(false), Some(true)] {
+                let cursor = Cursor { known, held, by_board, ..client.subscription.cursor() };
+                let Ok(stream) = Stream::new(client.stream.plan().clone(), cursor) else { continue };
+                assert!(!held || stream.cursor().by_board.is_some(), "{cursor:?}");
+                for view in &world.views {
+                    let packing = Packing { budget_bytes: usize::MAX, delegation: false };
+                    let mut stream = stream.clone();
+                    Prover::default().bundle(view, (0..).zip([&mut stream]), packing, &mut Vec::new());
+                }
+            }
+        }
     }
 }

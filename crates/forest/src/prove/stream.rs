@@ -77,7 +77,8 @@ impl Stream {
             lanes: Lanes::default(),
             held: Held::default(),
         };
-        stream.take_route(cursor.by_board);
+        // What is held is checked below against one route, so the choice cannot stay open.
+        stream.take_route(cursor.by_board.or(holds.then_some(false)));
         let plan = &stream.plan;
         // Tables are held at a result, or between the pieces of a first window.
         let has_tables = schedule.last_end(known).map_or(known % PAGE_EPOCHS == 0, |last| last == known);
