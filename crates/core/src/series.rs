@@ -28,6 +28,16 @@ impl Series {
         Self::begin(feed, query, place, Timetable::resume_at)
     }
 
+    /// Its results are one step apart from `first` on, though their proofs are those of an `ALIGNED TO` query. If the first
+    /// `strays` from that query's timetable, it tells of the amendments of exactly one step.
+    pub fn sliding(feed: &Feed, query: &Query, first: Epoch, strays: bool) -> Result<Self, QueryError> {
+        let mut subscription = Subscription::new(feed, query, first)?;
+        if strays {
+            subscription.ignore_clocks();
+        }
+        Ok(Self { subscription: Some(subscription), irregular: None, is_ambiguous: false })
+    }
+
     fn begin(
         feed: &Feed,
         query: &Query,

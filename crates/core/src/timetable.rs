@@ -109,6 +109,16 @@ impl Timetable {
         self.first_from(epoch).filter(|first| *first == epoch).or(last)
     }
 
+    /// How many epochs the result for `epoch` comes after the one before it. That is one step if these rules give no such result.
+    pub fn last_step(&self, epoch: Epoch) -> u64 {
+        let Plan { step, longest_step, .. } = self.plan;
+        if self.is_regular() || !self.has(epoch) {
+            return step;
+        }
+        let before = epoch.0.checked_sub(1).and_then(|before| self.last_by(Epoch(before)));
+        before.map_or(longest_step, |before| longest_step.min(epoch.0 - before.0))
+    }
+
     /// The epoch of the first result for a saved `place`. A zone's rules may have changed since it was saved, and rounding
     /// it forward would then skip a result.
     pub fn resume_at(&self, place: Epoch) -> Option<Epoch> {

@@ -18,8 +18,6 @@ use crate::{Column, Epoch, Feed, Query, QueryError, Symbol, Trade, TradeKind};
 const MAX_DETAILED_WINDOW: Duration = Duration::from_secs(3600);
 /// The longest window or step of all.
 const MAX_WINDOW: Duration = Duration::from_secs(24 * 3600);
-/// The day on which clocks go back by an hour. Relays keep little more.
-const LONGEST_DAY_NS: u64 = 25 * 60 * MINUTE_NS;
 /// How much of the feed one proof of unchanged results covers. It leaves time to move to another relay while they are fresh.
 const QUIET_NS: u64 = 500_000_000;
 /// The most results in one update, which bounds the work that a few bytes can cause.
@@ -211,7 +209,7 @@ impl Plan {
             window,
             grows: query.since,
             step,
-            longest_step: (step + delay).min(LONGEST_DAY_NS / feed.epoch_ns),
+            longest_step: step + delay,
             stride: step * if query.on_change { (QUIET_NS / feed.epoch_ns / step).max(1) } else { 1 },
             on_change: query.on_change,
             nets: query.is_amended,

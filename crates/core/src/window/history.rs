@@ -111,6 +111,11 @@ impl History {
         self.mark?.stint
     }
 
+    /// Where the query's last result ends, if it has had one.
+    pub fn last_end(&self) -> Option<u64> {
+        Some(self.mark?.edge).filter(|edge| *edge > 0)
+    }
+
     /// Whether only keys below `serial` have signed for it.
     pub fn predates_key(&self, serial: u32) -> bool {
         self.mark.is_some_and(|mark| mark.serial < serial)

@@ -121,6 +121,11 @@ impl Subscription {
         self.history = History::after(mark);
     }
 
+    /// Takes every last step for a whole one, whatever the clocks do.
+    pub(crate) fn ignore_clocks(&mut self) {
+        self.timetable = None;
+    }
+
     /// The timeline of what it has verified, if it has verified anything.
     pub(crate) fn timeline(&self) -> Option<Timeline> {
         self.history.timeline()
@@ -332,11 +337,13 @@ impl Subscription {
         let (plan, proof) = board.map_or((&*plan, proof), |(board, _)| (board, &proof[1..]));
         let mut stint = None;
         let starts = periods.as_mut().map_or(&[][..], |periods| periods.between(schedule, from, to));
-        let before_first = self.timetable.as_ref().filter(|_| to == schedule.first && to > 1);
-        let before_first = before_first.and_then(|timetable| timetable.last_by(Epoch(to - 2)));
+        // The query's own last result comes first, since other zone rules may have chosen it.
+        let before_first = self.timetable.as_ref().filter(|_| to == schedule.first).map(|timetable| {
+            let own = history.last_end().filter(|end| *end < to);
+            own.unwrap_or_else(|| to.saturating_sub(timetable.last_step(Epoch(to - 1))))
+        });
         let mut advance = Advance {
-            told: before_first
-                .map_or(schedule.next_end(from).saturating_sub(schedule.step), |last| last.0 + 1),
+            told: before_first.unwrap_or(schedule.next_end(from).saturating_sub(schedule.step)),
             feed,
             plan,
             format,

@@ -7,7 +7,7 @@ use rand::prelude::*;
 use tickproof_core::codec::{Encoded, Put, Reader};
 use tickproof_core::evidence::{put_frame, split_frame};
 use tickproof_core::recording::{self, ZoneRules};
-use tickproof_core::{Answer, Column, Content, Event, Feed, Query, Timetable, Value};
+use tickproof_core::{Answer, Column, Content, Epoch, Event, Feed, Query, Timetable, Value};
 use tickproof_session::recording::{Entry, RecordingError};
 
 use crate::random;
@@ -36,7 +36,7 @@ fn recorded_as(
     exchange: &Exchange,
     [real, named, step]: [&str; 3],
     minutes: Range<u64>,
-    mut doctor_rules: impl FnMut(&mut Vec<u8>),
+    doctor_rules: impl FnMut(&mut Vec<u8>),
 ) -> (Vec<u8>, Vec<Answer>) {
     let mut user = User::new(exchange);
     let query = user.subscribe_at(&text(real, step), minutes.start);
@@ -46,15 +46,27 @@ fn recorded_as(
         Event::Result { answer, .. } => Some(answer),
         _ => None,
     }));
-    let (original, mut renamed) = (user.verifier.take_recording(), recording::header(&exchange.feed));
+    let original = user.verifier.take_recording();
+    (renamed(&exchange.feed, &original, (first, &text(named, step)), [real, named], doctor_rules), answers)
+}
+
+/// A recording of one query, with this `text` for it, and the rules of the zone `real` under another name.
+pub fn renamed(
+    feed: &Feed,
+    original: &[u8],
+    (first, text): (Epoch, &str),
+    [real, named]: [&str; 2],
+    mut doctor_rules: impl FnMut(&mut Vec<u8>),
+) -> Vec<u8> {
+    let mut renamed = recording::header(feed);
     let mut rest = &original[renamed.len()..];
     while let Some((frame, length)) = split_frame(rest, rest.len()).unwrap() {
         match frame[0] {
             recording::QUERY => put_frame(&mut renamed, recording::QUERY, |out| {
                 out.put_varint(0);
                 first.encode(out);
-                out.put_blob(text(named, step).as_bytes());
-                recording::checksum(0, first, &text(named, step)).encode(out);
+                out.put_blob(text.as_bytes());
+                recording::checksum(0, first, text).encode(out);
             }),
             recording::ZONE => {
                 let mut reader = Reader::new(&frame[1..frame.len() - 32]);
@@ -67,7 +79,7 @@ fn recorded_as(
         }
         rest = &rest[length..];
     }
-    (renamed, answers)
+    renamed
 }
 
 /// The results among `entries`, each of which must be true of the query that it is given under.

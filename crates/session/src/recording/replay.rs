@@ -18,7 +18,7 @@ const OLD_QUERY: u8 = 128;
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Entry {
     /// The query with this number. Whoever checks a recording must see that it is the one they mean. It comes
-    /// again, without its `ALIGNED TO` or with `DURING` for its `SINCE`, before results that stray from this release's timetable.
+    /// again, without its `ALIGNED TO` or with `WINDOW` for its `SINCE`, before results that stray from this release's timetable.
     Query(u32, Query),
     /// A verified result of the query with this number. It may [follow a rewrite](Answer::follows_rewrite). The parts
     /// of an interval come once and in order, when the last of them has been proven.
@@ -153,9 +153,10 @@ impl Replay {
     ) -> Result<(), RecordingError> {
         let (id, epoch) = (reader.varint32()?, Epoch::from_bytes(reader.rest())?);
         let query = self.queries.get_mut(&id).ok_or(Malformed("no such query"))?;
-        let answer = query.deliver(self.keyring.feed(), epoch)?;
+        let (feed, timetable) = (self.keyring.feed(), self.extents.timetable(query.place));
+        let answer = query.deliver(feed, timetable, epoch)?;
         self.retired = self.retired.or(query.first_serial.filter(|serial| *serial < self.lowest_serial));
-        let renamed = query.rename(self.extents.timetable(query.place), &answer)?;
+        let renamed = query.rename(feed, timetable, &answer)?;
         self.extents.add(query.place, &answer, query.strays, self.keyring.feed())?;
         let is_new = query.last_change.as_mut().is_none_or(|last| last.is_new(&answer)) || query.strays;
         entries.extend(renamed.map(|query| Entry::Query(id, query)));

@@ -21,13 +21,15 @@ pub(super) struct Replayed {
     pub place: usize,
     /// The key of its first update, which is its oldest.
     pub first_serial: Option<u32>,
-    /// For `ALIGNED TO`, the query without that clause. The subscriber's zone rules may not be this release's, so only
+    /// For `ALIGNED TO`, the query. The subscriber's zone rules may not be this release's, so only
     /// its next delivery says which window its steps are for.
     sliding: Option<Query>,
     /// The frames of the steps that wait for that, each with the keys and the anchor of its moment.
     waiting: VecDeque<(Keyring, Option<Anchor>, Vec<u8>)>,
     /// The query as it was recorded.
     written: Query,
+    /// Its timetable under any zone rules that were recorded.
+    recorded: Timetable,
     last: Option<Epoch>,
     /// Whether its last result was another than the timetable has next.
     pub strays: bool,
@@ -36,11 +38,15 @@ pub(super) struct Replayed {
 }
 
 impl Replayed {
-    pub fn new(feed: &Feed, mut query: Query, first: Epoch, place: usize) -> Result<Self, RecordingError> {
+    pub fn new(feed: &Feed, query: Query, first: Epoch, place: usize) -> Result<Self, RecordingError> {
         let written = query.text.parse()?;
-        let sliding = query.anchor.take_if(|_| !query.since).map(|_| query.clone());
+        let sliding = (query.anchor.is_some() && !query.since).then(|| query.clone());
         Ok(Self {
-            series: Series::new(feed, &query, first)?,
+            series: match sliding {
+                Some(_) => Series::sliding(feed, &query, first, false)?,
+                None => Series::new(feed, &query, first)?,
+            },
+            recorded: Timetable::new(feed, &query)?,
             undelivered: VecDeque::new(),
             place,
             first_serial: None,
@@ -56,26 +62,37 @@ impl Replayed {
     /// Call with each result. Returns the query that it answers, if the last result answered another.
     ///
     /// Nothing tells other zone rules from a recorder's own choice of instants. So a result that strays is given only as
-    /// what it proves: a result of the query without `ALIGNED TO`, or in place of `SINCE` one over its own interval.
+    /// what it proves: a result of the query without `ALIGNED TO`, or with its own window and last step in place of `SINCE`.
     pub fn rename(
         &mut self,
+        feed: &Feed,
         timetable: &Timetable,
         answer: &Answer,
     ) -> Result<Option<Query>, RecordingError> {
         let Query { text, since, every, anchor: Some(anchor), .. } = &self.written else { return Ok(None) };
         let epoch = answer.epoch();
-        let from = self.last.replace(epoch).map_or(epoch, |last| last.next().min(epoch));
-        let strays =
-            timetable.first_from(from) != Some(epoch) || timetable.start_ns(epoch) != answer.start_ns();
+        let has_slid = self.last.is_some_and(|last| last.0 + timetable.step() == epoch.0);
+        let last_step = if has_slid { timetable.step() } else { self.recorded.last_step(epoch) };
+        let told_from = |step| epoch.next().0.saturating_sub(step);
+        let strays = !self.is_next(timetable, epoch)
+            || timetable.start_ns(epoch) != answer.start_ns()
+            || told_from(timetable.last_step(epoch)) != told_from(last_step);
+        self.last = Some(epoch);
         let strayed = std::mem::replace(&mut self.strays, strays);
         Ok(if !strays {
             strayed.then(|| self.written.clone())
         } else if *since {
             let clause = text[..anchor.place.start].trim_end().len() - "SINCE".len();
-            Some(Query::over(&text[..clause], answer.start_ns(), answer.end_ns())?)
+            let spans_ns = [answer.end_ns() - answer.start_ns(), last_step * feed.epoch_ns];
+            let [window_ms, step_ms] = spans_ns.map(|span_ns| span_ns / 1_000_000);
+            Some(format!("{}WINDOW {window_ms}ms EVERY {step_ms}ms", &text[..clause]).parse()?)
         } else {
             every.as_ref().filter(|_| !strayed).map(|every| text[..every.place.end].parse()).transpose()?
         })
+    }
+
+    fn is_next(&self, timetable: &Timetable, epoch: Epoch) -> bool {
+        timetable.first_from(self.last.map_or(epoch, |last| last.next().min(epoch))) == Some(epoch)
     }
 
     /// Takes the frame of an update, a new window or a change of timeline.
@@ -93,11 +110,16 @@ impl Replayed {
     }
 
     /// Its next result, which must be proven and for `epoch`.
-    pub fn deliver(&mut self, feed: &Feed, epoch: Epoch) -> Result<Answer, RecordingError> {
+    pub fn deliver(
+        &mut self,
+        feed: &Feed,
+        timetable: &Timetable,
+        epoch: Epoch,
+    ) -> Result<Answer, RecordingError> {
         let due =
             self.undelivered.front().map(Answer::epoch).or(self.series.subscription().map(|it| it.due()));
         if let Some(sliding) = self.sliding.as_ref().filter(|_| due != Some(epoch)) {
-            self.series = Series::new(feed, sliding, epoch)?;
+            self.series = Series::sliding(feed, sliding, epoch, !self.is_next(timetable, epoch))?;
             self.undelivered.clear();
         }
         while self.undelivered.is_empty()

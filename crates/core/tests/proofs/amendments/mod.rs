@@ -1,5 +1,6 @@
 //! Busts and corrections: `trades` tells of them, `amended_trades` nets them out, and no relay can change either.
 
+mod clocks;
 mod cousins;
 mod lies;
 mod netting;
