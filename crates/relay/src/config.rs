@@ -121,8 +121,8 @@ impl Config {
             feed_limits: tickproof_feed::Limits::RELAY,
             feed_port: 0,
             keep_trades: Duration::from_secs(75 * 60),
-            // A `SINCE` window lasts 25 hours on the day that clocks go back, and its subscriber may be behind.
-            keep_summaries: Duration::from_secs(26 * 3600),
+            // A `SINCE` window or a daily step lasts up to 27 hours when clocks go back, and its subscriber may be behind.
+            keep_summaries: Duration::from_secs(28 * 3600),
             threads: std::thread::available_parallelism().map_or(1, usize::from).min(4),
             datagrams: true,
             raw: None,

@@ -69,7 +69,7 @@ pub struct Args {
     /// How long to keep single trades [default: 75m]
     #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
     keep_trades: Option<Duration>,
-    /// How long to keep the summaries that answer unfiltered aggregates [default: 26h]
+    /// How long to keep the summaries that answer unfiltered aggregates [default: 28h]
     #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
     keep_summaries: Option<Duration>,
     /// Threads that send live updates [default: one a core, up to 4]
