@@ -41,3 +41,17 @@ The new build's third run was late twice for about two seconds, far from the pau
 | | `heavy.toml` | 1.93 cores; the light groups' wait p99 was 560 ms, with the swarm and the machine named as limits |
 | | `chains.toml` | All held, on 1.63 cores and 2,465 MiB |
 | | `region.toml`, 12,000 | The displaced waited 7.9 s at p99, and 63% of the others' results were on time, with the line and the machine named as limits |
+
+## The release
+
+6400c78 and 77d97b1 ran alternately on a quiet machine of 32 cores, with `--wire --server-cores 4 --relays 1 --exchange 1`. Both were given `audience.toml` without its `transport` line, which the older build does not read.
+Every run held everyone and checked every result, and none was wrong.
+
+| Measure | 6400c78 | 77d97b1 |
+|---|---|---|
+| 18,000 browsers: subscribers for each relay core | 10,573; 10,454; 10,448 | 14,008; 13,647; 13,975 |
+| 30,000 by datagram: the same | 16,937; 17,369; 17,552 | 24,793; 24,732; 24,370 |
+| Bytes a second for each | 5,747 to 5,804 | 4,416 to 4,465 |
+| Wait p99 in ms | 95 to 111 | 91 to 95 |
+
+The gain is 1.3 and 1.4 times, where the goal was 2.
