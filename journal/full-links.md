@@ -41,7 +41,7 @@ backoff that counted refusals hardly started, and 2,000 to 3,000 connections a s
 
 ## What went wrong
 
-- *False alarms.* On a busy loopback, 6101150 took a relay's own lateness for a full link, [refused resumes in a failover](mass-failover.md#a-relay-took-its-own-lateness-for-a-full-link), and
+- *False alarms.* On a busy loopback, 6101150 took a relay's own lateness for a full link, [refused resumes in a failover](mass-failover.md), and
   the 40 s backoff left results undelivered. A subscriber that has had results now waits 8 s at most.
 - *Pauses of the network.* Between virtual machines, bare sockets showed pauses of 100 to 210 ms. With de7dc0c a second pause confirmed a full link, and a relay machine
   that sent 20,000 packets a second, a fifth of what bare sockets could, reached a delay of 280 ms and refused 37 subscribers. Since 42daa05 a link must stay full for over half a second. That reacts later to a real overload.
