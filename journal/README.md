@@ -104,6 +104,11 @@ were measured at the time; [the manual](../docs/performance.md) has the current 
 | [trouble-table](trouble-table.md) | Each kind of trouble with real processes |
 | [two-million](two-million.md) | Every run across two far hops, up to the whole network |
 | [a-tenth](a-tenth.md) | A tenth of the network at the density of the whole, and the harder crowd |
+| [second-wave](second-wave.md) | Why relays slow down after a cut has ended |
+| [failover-tail](failover-tail.md) | What decides the slowest failovers, and a trial that was left out |
+| [varied-workloads](varied-workloads.md) | Nine varied workloads, and an hour |
+| [the-check-of-0.4](the-check-of-0.4.md) | An independent check of the promises and the upgrade |
+| [libraries](libraries.md) | Which libraries were kept, and why |
 | [faults-on-many-machines](faults-on-many-machines.md) | Each machine injects its own faults |
 | [format-2-review](format-2-review.md) | What attempts to break format 2 found |
 | [consensus-review](consensus-review.md) | What two readings of the exchange found, and how each finding ended |

@@ -55,3 +55,12 @@ Every run held everyone and checked every result, and none was wrong.
 | Wait p99 in ms | 95 to 111 | 91 to 95 |
 
 The gain is 1.3 and 1.4 times, where the goal was 2.
+
+The last build, c567226, also alternated with the two earlier ones on the standard mix, with 18,000 subscribers for 13 s and 12 to 16 s of history. Everyone was held, and every result was right.
+
+| Subscribers for each relay core | The earlier build | c567226 |
+|---|---|---|
+| As browsers with `--wire`, against 6400c78 | 17,321; 16,005; 16,969 | 17,857; 17,893; 17,964 |
+| By datagram on loopback, against the baseline, 1cced69 | 28,213; 28,708; 27,190 | 35,156; 33,088; 34,026 |
+
+In one run each with 100,000 subscribers, `sessions.toml` held all with no late result. `busts.toml` held 98,000, with 8,467 late results in five seconds, so its goal is missed.

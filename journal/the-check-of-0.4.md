@@ -36,7 +36,7 @@ In six seconds with no fault, the slowest acknowledgement took 165 ms in one run
 
 **The liar's crash was in the real prover.** A cursor of `LIKE … GROUP BY symbol` that held a window, named no route and lay between two steps was checked as a cursor of lanes.
 The prover then chose the board, slid its tables by a whole step, and read past the newest epoch. The format lets any subscriber send such a cursor to an honest relay.
-The liar's `skip` mode made one by accident. A value must be checked against the plan that will use it, and not against the plan that it arrived with.
+The liar's `skip` mode made one by accident. A value must be checked against the plan that will use it, and not against the plan that it arrived with. Since d8e0c49 such a cursor is proven by lanes.
 
 ## Wrong guesses
 
