@@ -55,6 +55,11 @@ These machines were slower than the earlier ones, though of the same size. Each 
 and its tunnel 0.50 where it had used 0.36. The tunnel is not this project's code, so the machines explain that rise. The build and the workload differed too, and no run separates their part in the failure.
 So this density leaves no room for a slow host.
 
+## Was it the machines?
+
+Does the same build fail as badly on other machines? Do later rules for a failover and for loss then pass the tenth, and after it the whole?
+One machine cannot say, because it holds neither the relays nor their separate queues.
+
 ## The harder crowd, at half size
 
 `crowd.toml` ran once at 1b8377f on the same machines, with 100,000 subscribers, five members, and every path at 40 ms. It **failed,** and no result was checked, because the check ran out of memory on machines of 12 GiB.
