@@ -30,7 +30,7 @@ pub struct Args {
     tls_ca: Option<PathBuf>,
     /// Take every update over TCP
     #[arg(long)]
-    no_datagrams: bool,
+    pub no_datagrams: bool,
 }
 
 impl Args {

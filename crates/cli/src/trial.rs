@@ -3,16 +3,11 @@
 use std::time::Duration;
 
 use tickproof_client::{Client, Event, FeedFile, Options, choose_relays};
+use tickproof_probe::{LATE, PATIENCE, query};
 use tokio::time::{Instant, timeout_at};
 
-/// How long a first result may take.
-const PATIENCE: Duration = Duration::from_secs(5);
-/// How long results are then followed.
+/// How long results are followed.
 const LENGTH: Duration = Duration::from_secs(3);
-/// How late one of them may be. A subscriber would have moved by then.
-const LONGEST_GAP: Duration = Duration::from_millis(500);
-/// Long enough to have a leaving edge within the trial.
-const WINDOW_EPOCHS: u64 = 20;
 
 /// What is wrong with a relay.
 #[derive(Debug, thiserror::Error)]
@@ -36,11 +31,9 @@ pub async fn try_relay(
     let options = choose_relays(file, Some(&[address.into()])).map_err(|error| cannot(&error))?;
     let mut client = Client::with(Options { datagrams, ..options });
     authority.map(|pem| client.trust(pem)).transpose().map_err(|error| cannot(&error))?;
-    let window_ms = WINDOW_EPOCHS * file.feed.epoch_ns / 1_000_000;
-    let query = format!("SELECT count, vwap, high, low FROM trades WINDOW {window_ms}ms");
-    client.subscribe(&query).map_err(|error| cannot(&error))?;
+    client.subscribe(&query(&file.feed)).map_err(|error| cannot(&error))?;
 
-    let longest_gap = LONGEST_GAP + Duration::from_nanos(file.feed.epoch_ns);
+    let longest_gap = LATE + Duration::from_nanos(file.feed.epoch_ns);
     let (mut until, mut first_at, mut cause) = (Instant::now() + PATIENCE, None, "no answer".to_string());
     while let Ok(Some(event)) = timeout_at(until, client.next()).await {
         match event {

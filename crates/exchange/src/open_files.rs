@@ -1,6 +1,6 @@
 //! Shares out the files that the process may open, so that callers cannot take those that the disk and the members need.
 
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use tickproof_ops::raise_open_files;
 
 /// Enough for every cap below at its highest, and for asking the longest list of relays.
 const WANTED: u64 = 16_384;
@@ -22,11 +22,7 @@ pub(crate) struct Caps {
 impl Caps {
     /// Raises the process's limit as far as it is allowed to, and shares that out.
     pub(crate) fn of_process() -> Self {
-        let Rlimit { current, maximum } = getrlimit(Resource::Nofile);
-        let (current, allowed) = (current.unwrap_or(WANTED), maximum.map_or(WANTED, |most| most.min(WANTED)));
-        let is_raised = current < allowed
-            && setrlimit(Resource::Nofile, Rlimit { current: Some(allowed), maximum }).is_ok();
-        let files = if is_raised { allowed } else { current };
+        let files = raise_open_files(WANTED);
         let caps = Self::within(files as usize);
         if files < WANTED {
             let connections = caps.connections;

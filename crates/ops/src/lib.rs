@@ -2,9 +2,13 @@
 
 mod background;
 mod endpoint;
+mod label;
+mod open_files;
 mod readings;
 
 pub use background::Background;
 pub use endpoint::{Endpoint, Pages};
+pub use label::LabelText;
+pub use open_files::raise_open_files;
 pub use prometheus_client::registry::Registry;
 pub use readings::{counter, gauge, gauges};

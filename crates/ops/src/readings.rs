@@ -6,6 +6,8 @@ use prometheus_client::encoding::{EncodeMetric, MetricEncoder};
 use prometheus_client::metrics::{MetricType, counter::ConstCounter, gauge::ConstGauge};
 use prometheus_client::registry::Registry;
 
+use crate::LabelText;
+
 /// Registers a value that goes up and down.
 pub fn gauge(
     registry: &mut Registry,
@@ -48,7 +50,7 @@ impl EncodeMetric for Reading {
         match self {
             Self::Gauge(read) => ConstGauge::new(read()).encode(encoder),
             Self::Gauges(label, read) => read().into_iter().try_for_each(|(name, value)| {
-                ConstGauge::new(value).encode(encoder.encode_family(&[(*label, name)])?)
+                ConstGauge::new(value).encode(encoder.encode_family(&[(*label, LabelText(&name))])?)
             }),
             Self::Counter(read) => ConstCounter::new(read()).encode(encoder),
         }

@@ -1,6 +1,6 @@
 //! How much a server holds at once.
 
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use tickproof_ops::raise_open_files;
 
 /// A client has a socket for datagrams and two connections, and a few more while it looks for a relay.
 const FILES_PER_SUBSCRIPTION: usize = 4;
@@ -30,14 +30,10 @@ impl Limits {
 
     /// Raises the process's limit on open files, and shrinks in proportion if that is not enough.
     pub(crate) fn within_open_files(self) -> Self {
-        let Rlimit { current, maximum } = getrlimit(Resource::Nofile);
         let (fixed, scaled) =
             (SPARE_CONNECTIONS + OWN_FILES, self.readers + self.subscriptions * FILES_PER_SUBSCRIPTION);
         let wanted = (fixed + scaled) as u64;
-        let (current, allowed) = (current.unwrap_or(wanted), maximum.unwrap_or(wanted).min(wanted));
-        let is_raised = current < allowed
-            && setrlimit(Resource::Nofile, Rlimit { current: Some(allowed), maximum }).is_ok();
-        let files = if is_raised { allowed } else { current };
+        let files = raise_open_files(wanted);
         if files >= wanted {
             return self;
         }

@@ -14,6 +14,7 @@ mod keys;
 mod kinds;
 mod liar;
 mod members;
+mod probe;
 mod publish;
 mod publishers;
 mod query;
@@ -64,6 +65,7 @@ commands! {
     Init => init,
     Exchange => exchange,
     Status => status,
+    Probe => probe,
     Relays => relays,
     Archive => archive,
     Keys => keys,

@@ -23,6 +23,7 @@ mod on_change;
 mod operator;
 mod outputs;
 mod peers;
+mod probe;
 mod publish;
 mod query;
 mod relay;

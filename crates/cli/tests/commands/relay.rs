@@ -13,7 +13,7 @@ use std::process::Command;
 use rustix::process::Signal;
 use tickproof_lab::cluster::{Node, Ports};
 
-use crate::support::{Network, PROGRAM, Run, tickproof, wait_until};
+use crate::support::{Network, PROGRAM, Run, monitoring, tickproof, wait_until};
 
 const COUNT: &str = "SELECT count FROM trades WINDOW 1s";
 
@@ -41,12 +41,7 @@ impl OwnRelay {
     }
 
     fn page(&self, path: &str) -> String {
-        let mut page = String::new();
-        _ = TcpStream::connect(&self.metrics).and_then(|mut socket| {
-            write!(socket, "GET {path} HTTP/1.1\r\nHost: relay\r\n\r\n")?;
-            socket.read_to_string(&mut page)
-        });
-        page
+        monitoring::page(&self.metrics, path)
     }
 
     fn metric(&self, name: &str) -> f64 {
@@ -206,22 +201,7 @@ fn a_filling_disk_is_foreseen_and_a_full_one_is_named_to_the_operator_and_to_sub
 fn every_metric_has_help_and_the_alerts_name_only_real_ones() {
     let network = Network::start(1);
     let page = OwnRelay::start(&network, &[]).page("/metrics");
-    let helps: Vec<_> =
-        page.lines().filter_map(|line| line.strip_prefix("# HELP ")?.split_once(' ')).collect();
-    assert_eq!(helps.len(), page.matches("# TYPE ").count());
-    for (name, help) in &helps {
-        assert!(help.len() > 10 && helps.iter().filter(|other| other.1 == *help).count() == 1, "{name}");
-    }
-    let path = concat!(env!("CARGO_MANIFEST_DIR"), "/../../deploy/prometheus/relay-alerts.yml");
-    match Command::new("promtool").args(["test", "rules", &path.replace(".yml", ".test.yml")]).output() {
-        Ok(checked) => assert!(checked.status.success(), "{checked:?}"),
-        Err(_) => crate::support::skip("the rules are checked by promtool"),
-    }
-    let alerts = fs::read_to_string(path).unwrap();
-    let words = alerts.split(|letter: char| !letter.is_ascii_lowercase() && letter != '_');
-    for name in words.filter(|word| word.starts_with("tickproof_")).chain(["tickproof_build_info"]) {
-        assert!(page.contains(&format!("\n{name} ")) || page.contains(&format!("\n{name}{{")), "{name}");
-    }
+    monitoring::check_alerts("relay", &page);
 }
 
 #[test]

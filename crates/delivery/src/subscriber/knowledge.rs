@@ -14,6 +14,13 @@ pub struct Knowledge {
     relays: KnownRelays,
 }
 
+impl Knowledge {
+    /// The relays.
+    pub fn relays(&self) -> &KnownRelays {
+        &self.relays
+    }
+}
+
 impl Subscriber {
     /// For another's [`Self::learn`].
     pub fn knowledge(&self) -> Knowledge {

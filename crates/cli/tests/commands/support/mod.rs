@@ -1,6 +1,7 @@
 //! What the tests share. They wait for events, not for times, and assert nothing about speed.
 
 mod ledger;
+pub mod monitoring;
 mod operate;
 mod preload;
 mod run;
