@@ -37,8 +37,8 @@ These are the bytes of the update that tells of the busts, for `WINDOW 60s EVERY
 |---|---|---|---|---|---|
 | `vwap` of the symbol, as reported | 369 | 407 | 409 | 409 | 409 |
 | Its open, high, low and close, netted | 431 | 469 | 2,238 | 9,874 | 234,950 |
-| Its `vwap` with a filter, netted | 3,220 | 3,258 | 3,318, and it does not match | 140,484 | 262,961 |
-| Its trades, netted | 1,449 | 1,544 | 1,547 | 105,370 | 227,847 |
+| Its `vwap` with a filter, netted | 3,220 | 3,258 | 3,317, and it does not match | 63,277 | 262,961 |
+| Its trades, netted | 1,449 | 1,542 | 1,546 | 28,163 | 227,847 |
 | `close` of a list of 20, netted | 6,424 | 6,462 | 27,518 | 34,743 | 259,819 |
 | A board of `vwap`, as reported | 1,122 | 1,483 | 1,487 | 1,487 | 227,805 |
 | A board of `high` and `close`, netted | 2,138 | 2,499 | 5,772 | 13,408 | 464,802 |
@@ -46,6 +46,32 @@ These are the bytes of the update that tells of the busts, for `WINDOW 60s EVERY
 In the first design a notice hashed only its whole records. The guess was that mass busts are too rare for their bytes to matter.
 A benchmark with 10,000 busts showed that it was wrong: each netted subscriber of the symbol read about 3 MB, and 984 of 1,000 were refused.
 So a notice now hashes its symbols, its final bars and its records apart, and a query opens only what it needs. A query with a filter still gets all the records of its window again whenever it is disturbed.
+
+### A mass bust under 100,000 subscribers
+
+On a quiet machine with 32 cores, `busts.toml` held 98,000 of 100,000, with 8,467 late results after the two notices of 4,096 busts. The third notice, of 1,808, made nobody late.
+Two groups have 2,000 subscribers: the boards, and those who list the busted symbol's large trades. A smaller crowd with both groups at that size showed that the second suffered most.
+
+Each of them got all 4,096 records, which took 110 kB. That passes a train, so all 2,000 were sent to a stream at once, and the relay's unsent proofs passed their limit of memory.
+Each subscriber then built 4,096 amendments, about 2 MB, to keep the few that passed its filter.
+
+| Option | Outcome |
+|---|---|
+| A tree over the records, by quantity | It would send only those that can match, but changes what is hashed. Not built |
+| Let the relay send more packets while bulk waits | It would leave the bytes, the streams and the memory. Not built |
+| **Show each record against the one before** | Kept. The verifier restores the row that is hashed. A record without a `ref` takes 7 bytes in place of 25, so a full notice fits a train |
+| **Build only the amendments that pass the filter** | Kept |
+
+These are single runs of 5,000 subscribers, with 2,000 in each of those groups and everything on five cores of a busy machine. The two changes were not measured apart.
+
+| | Before | After |
+|---|---|---|
+| Bytes for each result of that group, over the run | 14,691 | 3,893 |
+| Its wait at p99, and its longest, in ms | 3,334; 7,923 | 346; 548 |
+| Late results of all groups | 38,564 | 6,294 |
+| The relay's memory, in MiB | 1,068 | 610 |
+
+The results that were still late had waited for the swarm's three threads. A `ref` or an `id` is still sent whole, so a full notice of trades that have one can still pass a train.
 
 ## What a feed without amendments pays
 

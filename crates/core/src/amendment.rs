@@ -5,11 +5,12 @@ use std::ops::Range;
 
 use ethnum::I256;
 
-use crate::codec::{Encoded, Malformed, Put, Reader};
+use crate::codec::{Encoded, Malformed, Reader};
 use crate::proof::plan::Plan;
+use crate::proof::record::Record;
 use crate::proof::stats::{Mark, Scale, Stats};
 use crate::query::Filter;
-use crate::{Epoch, Price, Qty, Seq, Side, Symbol, Trade};
+use crate::{Epoch, Price, Qty, Symbol, Trade};
 
 /// The most amendments that take effect at one edge. A query of the whole market gets them all in one update.
 pub const MAX_EDGE_AMENDMENTS: usize = 4096;
@@ -17,9 +18,6 @@ pub const MAX_EDGE_AMENDMENTS: usize = 4096;
 pub const MAX_AMENDMENT_ID_BYTES: usize = 64;
 /// More than any amendment takes once it is encoded.
 pub const MAX_AMENDMENT_BYTES: usize = 600;
-
-/// In the byte that holds the side, says that a new price and quantity follow.
-const CORRECTS: u8 = 1 << 2;
 
 /// The signed record of one bust or correction.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -62,22 +60,6 @@ pub struct Restated {
 }
 
 impl Amendment {
-    /// Reads the start of its encoding, which is all that a proof shows. The bars stay empty, and would have this scale.
-    pub fn read_without_bars(reader: &mut Reader<'_>) -> Result<(Self, Scale), Malformed> {
-        let kind = reader.text()?.parse().map_err(|_| Malformed("unknown kind"))?;
-        let (symbol, reference, id) = (reader.text()?.into(), reader.text()?.into(), reader.text()?.into());
-        let (epoch, seq, time_ns) = (Epoch::decode(reader)?, Seq(reader.varint()?), reader.varint()?);
-        let (flags, scale) = (reader.byte()?, Scale(reader.byte()?));
-        let side = *Side::ALL.get(usize::from(flags & !CORRECTS)).ok_or(Malformed("unknown side"))?;
-        let mut version = || {
-            let price = Price(reader.signed()?.wrapping_mul(scale.price_unit()));
-            Ok((price, Qty(reader.varint()?.wrapping_mul(scale.qty_unit()))))
-        };
-        let ((price, qty), now) = (version()?, (flags & CORRECTS > 0).then(version).transpose()?);
-        let was = Trade { seq, time_ns, symbol, price, qty, side, reference, kind };
-        Ok((Self { was, epoch, now, id, symbol_bar: Stats::EMPTY, market_bar: Stats::EMPTY }, scale))
-    }
-
     /// The name of the lane of the trade's symbol.
     pub fn lane(&self) -> Cow<'_, str> {
         self.was.kind.lane(&self.was.symbol)
@@ -131,25 +113,19 @@ impl Amendment {
 
 impl Encoded for Amendment {
     fn encode(&self, out: &mut Vec<u8>) {
-        let Self { was, epoch, now, id, symbol_bar, market_bar } = self;
-        let kind = if was.kind.is_regular() { "" } else { was.kind.name() };
-        [kind, &was.symbol, &was.reference, id].into_iter().for_each(|text| out.put_blob(text.as_bytes()));
-        [epoch.0, was.seq.0, was.time_ns].into_iter().for_each(|number| out.put_varint(number));
+        let Self { was, symbol_bar, market_bar, .. } = self;
         let scale = (0..=u8::MAX).map(Scale).rfind(|scale| self.fits(*scale)).expect("1 divides everything");
-        out.extend([was.side as u8 | if now.is_some() { CORRECTS } else { 0 }, scale.0]);
-        for (price, qty) in self.versions() {
-            out.put_signed(price.0 / scale.price_unit());
-            out.put_varint(qty.0 / scale.qty_unit());
-        }
+        Record::of(self, scale).put(out);
         for bar in [symbol_bar, market_bar] {
             bar.encode_or_none(scale, Mark { seq: was.seq, price: was.price }, out);
         }
     }
 
     fn decode(reader: &mut Reader<'_>) -> Result<Self, Malformed> {
-        let (read, scale) = Self::read_without_bars(reader)?;
+        let record = Record::read(reader)?;
+        let read = record.amendment()?;
         let base = Mark { seq: read.was.seq, price: read.was.price };
-        let mut bar = || Stats::decode_or_none(scale, base, reader);
+        let mut bar = || Stats::decode_or_none(record.scale, base, reader);
         Ok(Self { symbol_bar: bar()?, market_bar: bar()?, ..read })
     }
 }

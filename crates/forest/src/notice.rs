@@ -5,6 +5,7 @@ use std::ops::Range;
 
 use tickproof_core::codec::{Encoded, Malformed, Put, Reader};
 use tickproof_core::proof::log::{Log, Parts, parts_digest};
+use tickproof_core::proof::record::Record;
 use tickproof_core::proof::stats::Mark;
 use tickproof_core::{Amendment, Digest, MAX_EDGE_AMENDMENTS, Symbol, Tag};
 
@@ -29,6 +30,7 @@ pub struct Notice {
 
 #[derive(Debug)]
 pub(crate) struct Part {
+    /// As a proof shows it.
     pub bytes: Vec<u8>,
     pub rows: usize,
     pub digest: Digest,
@@ -41,9 +43,12 @@ impl Notice {
             (BTreeMap::<_, Vec<_>>::new(), BTreeMap::<Symbol, Range<u64>>::new());
         let (mut amendments, mut scales, [mut symbols, mut bars, mut records]) =
             (Vec::new(), Vec::new(), Parts::<Vec<u8>>::default());
+        let (mut last, mut shown) = (Record::START, Vec::new());
         for (amendment, bytes) in split(encoded)? {
             let (mut reader, epoch) = (Reader::new(bytes), amendment.epoch.0);
-            scales.push(Amendment::read_without_bars(&mut reader)?.1);
+            let record = Record::read(&mut reader)?;
+            std::mem::replace(&mut last, record).put_next(&record, &mut shown);
+            scales.push(record.scale);
             records.extend_from_slice(&bytes[..bytes.len() - reader.rest().len()]);
             by_epoch.entry(epoch).or_default().push(amendments.len());
             let all = by_symbol.entry(amendment.lane().into()).or_insert(epoch..epoch + 1);
@@ -64,8 +69,10 @@ impl Notice {
             base = if bar.is_empty() { base } else { bar.base() };
         }
         let epochs = by_epoch.keys().next().map_or(0..0, |first| *first..last_epoch + 1);
-        let parts = [(symbols, by_symbol.len()), (bars, by_epoch.len()), (records, amendments.len())]
-            .map(|(bytes, rows)| Part { digest: Digest::of(Tag::Records, &bytes), bytes, rows });
+        let [symbols, bars, records] =
+            [(symbols, by_symbol.len()), (bars, by_epoch.len()), (records, amendments.len())]
+                .map(|(bytes, rows)| Part { digest: Digest::of(Tag::Records, &bytes), bytes, rows });
+        let parts = [symbols, bars, Part { bytes: shown, ..records }];
         let digest = parts_digest(&parts.each_ref().map(|part| part.digest));
         Ok(Self { edge, epochs, amendments, by_epoch, by_symbol, before, parts, digest })
     }

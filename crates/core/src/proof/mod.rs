@@ -13,6 +13,7 @@ pub mod name;
 pub mod node;
 pub mod pass;
 pub mod plan;
+pub mod record;
 pub mod schedule;
 pub mod stats;
 pub mod summary;

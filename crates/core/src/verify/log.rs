@@ -2,14 +2,22 @@
 
 use std::ops::Range;
 
+use super::work::Work;
 use super::{Finding, Found, Walk};
 use crate::codec::{Encoded, Malformed, Reader};
 use crate::proof::log::{Log, Parts, parts_digest};
+use crate::proof::record::Record;
 use crate::proof::stats::{Mark, Scale, Stats};
-use crate::{Amendment, Digest, Epoch, Rejection, Tag};
+use crate::query::Filter;
+use crate::{Amendment, Digest, Epoch, Hasher, Rejection, Tag};
 
-/// How many nodes a notice or a record counts as. A bar counts as one.
-const WORK: usize = 4;
+/// How many nodes a notice counts as, and a record. A bar counts as one.
+const NOTICE_WORK: usize = 4;
+const RECORD_WORK: usize = 2;
+/// The place of the records among a notice's parts.
+const RECORDS: usize = 2;
+/// Restored records are hashed in runs of so many bytes, which is quicker than one by one.
+const HASHED_TOGETHER: usize = 2048;
 
 /// A notice that has verified. A [part](Parts) that the update does not open is empty.
 pub(crate) struct Notice<'a> {
@@ -22,14 +30,14 @@ pub(crate) struct Notice<'a> {
     pub symbols: Vec<(&'a str, Range<u64>)>,
     /// The restated bar of each amended epoch.
     pub bars: Vec<(u64, Stats)>,
-    /// These have no bars.
+    /// Those whose trade passes the filter, before or after. They have no bars.
     pub amendments: Vec<Amendment>,
 }
 
 impl<'a> Notice<'a> {
     /// Those among some verified findings. Each lane's are oldest first.
     #[inline]
-    pub fn among(findings: &[Finding<'a>]) -> Result<Vec<Self>, Malformed> {
+    pub fn among(findings: &[Finding<'a>], filter: &Filter) -> Result<Vec<Self>, Malformed> {
         let mut notices = Vec::new();
         for Finding { symbol, epochs, found } in findings {
             if let Found::Notice(edge, [symbols, bars, records]) = *found {
@@ -40,7 +48,7 @@ impl<'a> Notice<'a> {
                     symbols: rows(symbols, |reader| Ok((reader.text()?, read_epochs(reader)?)))
                         .collect::<Result<_, _>>()?,
                     bars: read_bars(bars).collect::<Result<_, _>>()?,
-                    amendments: read_records(records).collect::<Result<_, _>>()?,
+                    amendments: read_amendments(records, filter).collect::<Result<_, _>>()?,
                 });
             }
         }
@@ -57,8 +65,15 @@ fn rows<'a, T>(
     std::iter::from_fn(move || (!reader.is_empty()).then(|| read(&mut reader)))
 }
 
-fn read_records(part: &[u8]) -> impl Iterator<Item = Result<Amendment, Malformed>> {
-    rows(part, |reader| Amendment::read_without_bars(reader).map(|(amendment, _)| amendment))
+fn read_records(part: &[u8]) -> impl Iterator<Item = Result<Record<'_>, Malformed>> {
+    let mut last = Record::START;
+    rows(part, move |reader| last.read_next(reader).inspect(|next| last = *next))
+}
+
+/// Those of a part whose trade passes `filter`. No other can matter, and of a mass bust that is often nearly all.
+fn read_amendments(part: &[u8], filter: &Filter) -> impl Iterator<Item = Result<Amendment, Malformed>> {
+    let passing = read_records(part).filter(|record| record.as_ref().map_or(true, |it| it.passes(filter)));
+    passing.map(|record| record?.amendment())
 }
 
 fn read_bars(part: &[u8]) -> impl Iterator<Item = Result<(u64, Stats), Malformed>> {
@@ -88,18 +103,18 @@ pub(super) fn read_opened<'a>(walk: &mut Walk<'a, '_>, lane: &'a str) -> Result<
         return Err(Rejection::Shape("a notice of amendments is left out"));
     }
     for _ in 0..walk.reader.length()? {
-        walk.work.spend(WORK)?;
+        walk.work.spend(NOTICE_WORK)?;
         let (Epoch(edge), epochs) = (Epoch::decode(walk.reader)?, read_epochs(walk.reader)?);
         if edge <= log.edge.max(amending.since()) {
             return Err(Rejection::Shape("a notice of amendments is out of place"));
         }
-        let (parts @ [_, bars, records], digest) = read_parts(amending.opens(edge, &epochs), walk.reader)?;
+        let (parts @ [_, bars, records], digest) = read_parts(amending.opens(edge, &epochs), walk)?;
         for row in read_bars(bars) {
             walk.work.spend(1)?;
             holes.extend(Some(row?.0).filter(|epoch| amending.may_net(edge, &(*epoch..epoch + 1))));
         }
-        for amendment in read_records(if walk.pass.plan.has_holes() { records } else { &[] }) {
-            walk.work.spend(WORK)?;
+        let plan = walk.pass.plan;
+        for amendment in read_amendments(if plan.has_holes() { records } else { &[] }, &plan.filter) {
             holes.extend(amending.nets(edge, &[amendment?]).map(|netted| netted.epoch.0));
         }
         log = log.then(edge, &epochs, &digest);
@@ -109,18 +124,37 @@ pub(super) fn read_opened<'a>(walk: &mut Walk<'a, '_>, lane: &'a str) -> Result<
     Ok(log)
 }
 
+/// The digest of the records that a proof shows as `part`.
+fn records_digest(part: &[u8], work: &mut Work) -> Result<Digest, Rejection> {
+    let (mut hasher, mut hashed) = (Hasher::new(Tag::Records), Vec::new());
+    for record in read_records(part) {
+        work.spend(RECORD_WORK)?;
+        record?.put(&mut hashed);
+        if hashed.len() >= HASHED_TOGETHER {
+            hasher.put(&hashed);
+            hashed.clear();
+        }
+    }
+    hasher.put(&hashed);
+    Ok(hasher.finish())
+}
+
 /// Reads the parts that are `opened`, and returns them with the digest of all.
 fn read_parts<'a>(
     opened: Parts<bool>,
-    reader: &mut Reader<'a>,
-) -> Result<(Parts<&'a [u8]>, Digest), Malformed> {
+    walk: &mut Walk<'a, '_>,
+) -> Result<(Parts<&'a [u8]>, Digest), Rejection> {
     let (mut parts, mut digests) = <(Parts<&[u8]>, Parts<Digest>)>::default();
     if !opened.contains(&true) {
-        return Ok((parts, Digest::decode(reader)?));
+        return Ok((parts, walk.closed()?));
     }
-    for ((part, digest), is_opened) in parts.iter_mut().zip(&mut digests).zip(opened) {
-        *part = if is_opened { reader.blob()? } else { &[] };
-        *digest = if is_opened { Digest::of(Tag::Records, part) } else { Digest::decode(reader)? };
+    for (index, is_opened) in opened.into_iter().enumerate() {
+        parts[index] = if is_opened { walk.reader.blob()? } else { &[] };
+        digests[index] = match index {
+            _ if !is_opened => walk.closed()?,
+            RECORDS => records_digest(parts[index], &mut walk.work)?,
+            _ => Digest::of(Tag::Records, parts[index]),
+        };
     }
     Ok((parts, parts_digest(&digests)))
 }

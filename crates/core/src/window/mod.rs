@@ -422,7 +422,7 @@ impl Subscription {
                 if old_head.is_none() && !lanes.lanes.is_empty() {
                     admit(*stint.insert(root.stint(&lanes.siblings)))?;
                 }
-                let notices = Notice::among(&findings)?;
+                let notices = Notice::among(&findings, &plan.filter)?;
                 if restates && !netted::is_disturbed(&usual, &notices) {
                     return Err(Rejection::Shape("no amendment disturbs the result that it proves anew"));
                 }

@@ -56,7 +56,7 @@ impl Patch {
         } else {
             Vec::new()
         };
-        let (notices, mut lanes) = (Notice::among(&logs)?, self.lanes.clone());
+        let (notices, mut lanes) = (Notice::among(&logs, &pass.plan.filter)?, self.lanes.clone());
         // An update that shows a disturbing amendment ends here.
         check_undisturbed(&advance, &notices)
             .or_else(|rejection| reader.finish().map(|()| Err(rejection))?)?;
@@ -79,7 +79,8 @@ impl Patch {
         } else {
             open(by_lanes.entering(), &mut by_lanes.naming, root, &mut reader)?
         };
-        let results = self.window.apply(&by_lanes, &Notice::among(&findings)?, findings, reader)?;
+        let results =
+            self.window.apply(&by_lanes, &Notice::among(&findings, &plan.filter)?, findings, reader)?;
 
         let rows = results.into_iter().flat_map(|(rows, _)| rows);
         self.rows = rows.filter_map(|row| Some((row.lane?, row.stats))).collect();

@@ -46,7 +46,7 @@ fn a_bust_costs_a_window_only_if_that_nets_it() {
         );
         if what.contains("amended_trades") {
             assert!(inside[1] <= none[0] + 4000, "{what}");
-            assert!(many[1] < none[0] + 4096 * if reads_records { 40 } else { 4 }, "{what}");
+            assert!(many[1] < none[0] + 4096 * if reads_records { 20 } else { 4 }, "{what}");
         } else {
             assert!(many[1] <= outside[1] + 8, "{what}");
         }
