@@ -1,6 +1,7 @@
 //! Each amendment is told, whatever a zone's clocks do and whichever rules a release has for them.
 
 use tickproof_core::{Answer, Content, Epoch, Event, Query, Seq, Start, Timetable, Trade};
+use tickproof_session::Cursor;
 use tickproof_session::recording::Entry;
 
 use super::steady;
@@ -111,5 +112,44 @@ fn a_place_that_other_rules_chose_is_told_all_since_its_last_result() {
                 assert_tells_since(&world, &pair[1], pair[0].epoch().0 + 1, &text);
             }
         }
+    }
+}
+
+#[test]
+fn a_place_that_was_moved_forward_is_told_only_of_its_last_step() {
+    let world = world("2027-11-07T00:00Z", 14);
+    for query in [
+        "high FROM amended_trades WINDOW 2h EVERY 2h ALIGNED TO '00:00 America/New_York'",
+        "high FROM amended_trades SINCE '00:00 America/New_York' EVERY 2h",
+        "* FROM trades WINDOW 1h EVERY 1h ALIGNED TO '00:00 America/Panama'",
+        "high FROM amended_trades WINDOW 2h EVERY 2h ALIGNED",
+        "high FROM amended_trades DURING '2027-11-07T00:00Z' TO '2027-11-07T12:00Z' EVERY 2h",
+    ] {
+        let text = format!("SELECT {query}");
+        let live = follow(&world, &text, Start::At(Epoch(0))).0;
+        assert!(live.len() >= 3);
+        for [saved, _, next] in live.array_windows() {
+            let mut cursor = Cursor::new(&world.feed, &[&text]).unwrap();
+            cursor.pass(0, saved);
+            let place = |epoch| format!("\"next_epoch\":{epoch},");
+            let moved =
+                cursor.to_string().replace(&place(cursor.next_epoch(0).unwrap()), &place(next.epoch()));
+            let start = Cursor::resume(moved.as_bytes(), &world.feed, &[&text]).unwrap().start(0, Start::Now);
+            let [resumed, late] =
+                [start, Start::At(next.epoch())].map(|start| follow(&world, &text, start).0);
+            assert_eq!(resumed[0], late[0], "{text}");
+        }
+    }
+}
+
+/// `serve` shares the result with other readers, whoever named the epoch.
+#[test]
+fn a_place_after_an_epoch_that_has_no_result_is_told_of_its_whole_step() {
+    let world = world("2027-11-07T00:00Z", 14);
+    for clause in ["ALIGNED", "ALIGNED TO '00:00 America/Panama'"] {
+        let text = format!("{HIGH} WINDOW 2h EVERY 2h {clause}");
+        let live = &follow(&world, &text, Start::At(Epoch(0))).0[2];
+        let start = Start::Resume(live.epoch(), Some(live.mark().at(Epoch(live.epoch().0 - 7))));
+        assert_tells_since(&world, &follow(&world, &text, start).0[0], live.epoch().0 + 1 - 120, &text);
     }
 }
