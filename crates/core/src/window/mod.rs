@@ -337,9 +337,11 @@ impl Subscription {
         let (plan, proof) = board.map_or((&*plan, proof), |(board, _)| (board, &proof[1..]));
         let mut stint = None;
         let starts = periods.as_mut().map_or(&[][..], |periods| periods.between(schedule, from, to));
-        // The query's own last result comes first, since other zone rules may have chosen it.
+        // Other zone rules may have chosen the last result, so its end counts, unless the place was moved away from it.
         let before_first = self.timetable.as_ref().filter(|_| to == schedule.first).map(|timetable| {
-            let own = history.last_end().filter(|end| *end < to);
+            let is_neighbour =
+                |last| timetable.fits_some_rules(last) && !timetable.is_gap(last, Epoch(to - 1));
+            let own = history.last_end().filter(|end| *end < to && is_neighbour(Epoch(end - 1)));
             own.unwrap_or_else(|| to.saturating_sub(timetable.last_step(Epoch(to - 1))))
         });
         let mut advance = Advance {
