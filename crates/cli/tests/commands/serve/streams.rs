@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::process::Command;
 
 use serde_json::Value;
+use tickproof_core::{Epoch, Timetable};
 use tickproof_disk::copy_folder;
 use tickproof_lab::cluster::Node;
 use tickproof_lab::liar::Mode;
@@ -151,6 +152,31 @@ fn a_new_reader_of_a_long_step_keeps_to_the_first_readers_rhythm() {
     assert!(server.get_ok(&target("/query", query)).contains(r#""fresh":true"#));
     let late = server.watch(query).result();
     assert_eq!((epoch(&late), &late["fresh"]), (first, &false.into()));
+}
+
+/// Such an id may be from other zone rules, so its own reader is told only of the amendments since.
+#[test]
+fn a_new_reader_is_told_of_a_whole_step_after_another_has_resumed_within_it() {
+    let network = Network::brisk(1);
+    publish(&network, "tin", 2);
+    network.operate(&["publishers", "add", "control", "--may-amend", "--out", "control.toml"]).succeeds();
+    let rows = "action,seq,symbol,was_price,was_qty\nbust,1,TIN,1,1\n";
+    std::fs::write(network.dir().join("bust.csv"), rows).unwrap();
+    let bust = epoch(&network.run(&["amend", "--to", "control.toml", "bust.csv"]).succeeds().events()[0]);
+    let with_next_result = |minute| {
+        let query = format!("{COUNT} EVERY 6400ms ALIGNED TO '00:0{minute} America/Panama'");
+        let timetable = Timetable::new(&network.feed_file().feed, &query.parse().unwrap()).unwrap();
+        (timetable.first_from(Epoch(bust)).unwrap().0, query)
+    };
+    // Another offset, in whole quarters of an hour, could move these results by any multiple of 0.8 s.
+    let shift = 800_000_000 / network.feed_file().feed.epoch_ns;
+    let (next, query) = (0..8).map(with_next_result).filter(|(next, _)| *next >= bust + shift).min().unwrap();
+    let [shared, other] = [(); 2].map(|()| Server::start(&network, &[]));
+    let mut resumed = shared.resume(&query, &(next - shift).to_string());
+    assert_eq!(epoch(&resumed.result()), next);
+    let new = shared.watch(&query).result();
+    let alone = other.get(&format!("{}&from={}", target("/watch", &query), epoch(&new))).result();
+    assert_eq!(new["restated"], alone["restated"]);
 }
 
 #[test]
