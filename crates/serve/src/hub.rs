@@ -105,7 +105,10 @@ impl Hub {
             } else if let (Place::Newest, Some((last, position))) = (place, log.last)
                 && is_newest(topic, &log.ages, last.epoch)
             {
-                match log.whole.as_ref().filter(|whole| whole.is_recent()) {
+                // After an id that the timetable lacks, a result tells only of the amendments since that id.
+                let is_partial = matches!(subscription.start, Place::After(id) if !topic.timetable.has(id.epoch))
+                    && topic.due(subscription.start) == Some(last.epoch);
+                match log.whole.as_ref().filter(|whole| whole.is_recent() && !is_partial) {
                     Some(whole) => return Ok(subscription.tap(position, Some(whole.clone()))),
                     // A relay proves that result again, whole, and the two subscriptions then merge.
                     None => start = Place::At(last.epoch),
