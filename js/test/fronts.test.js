@@ -82,3 +82,23 @@ test("a certificate is checked against the relay's name", async () => {
   assert.match(await fromAfar("tls://far.test:${port}", front), /'result'/);
   assert.match(await fromAfar("tls://other.test:${port}", front), /does not match certificate/);
 });
+
+test(
+  "Node goes through the proxy that its environment names",
+  { todo: "it connects directly" },
+  async (t) => {
+    let calls = 0;
+    const proxy = createServer().on("connection", (socket) => {
+      calls += 1;
+      socket.destroy();
+    });
+    await once(proxy.listen(0, "127.0.0.1"), "listening");
+    t.after(() => proxy.close());
+    const { port } = /** @type {import("node:net").AddressInfo} */ (proxy.address());
+    await fromAfar(
+      `ws://${relay.replace("127.0.0.1", "far.test")}`,
+      `process.env.all_proxy = "http://127.0.0.1:${port}";`,
+    );
+    assert.notEqual(calls, 0);
+  },
+);

@@ -11,6 +11,7 @@ mod headroom;
 mod listen;
 mod logging;
 mod once;
+mod operator_file;
 mod progress;
 mod seconds;
 mod show;

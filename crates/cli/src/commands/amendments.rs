@@ -1,9 +1,9 @@
 //! `tickproof amendments`
 
-use std::path::PathBuf;
-
 use anyhow::Result;
-use tickproof_exchange::{Feature, Operator};
+use tickproof_exchange::Feature;
+
+use crate::operator_file::OperatorFile;
 
 /// Let a feed from an earlier release take busts and corrections
 #[derive(clap::Args)]
@@ -17,16 +17,15 @@ enum Action {
     /// Let trades be amended, for good. Upgrade every member and relay first: a relay of 0.3.0 or earlier stops following
     /// the feed at the first amendment, and from then on clients of those releases are told to upgrade
     Enable {
-        /// operator.toml, from `init`
-        #[arg(long, value_name = "FILE")]
-        operator: PathBuf,
+        #[command(flatten)]
+        operator: OperatorFile,
     },
 }
 
 #[tokio::main(flavor = "current_thread")]
 pub async fn run(args: Args) -> Result<()> {
     let Action::Enable { operator } = args.action;
-    Operator::load(operator)?.enable(Feature::Amendments).await?;
+    operator.load()?.enable(Feature::Amendments).await?;
     outln!("publishers that are added with --may-amend may now bust and correct trades")?;
     outln!("relays and clients of 0.3.0 or earlier stop at the first amendment, until they are upgraded")?;
     Ok(())

@@ -3,10 +3,11 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::{Result, bail};
-use tickproof_exchange::{Operator, check_address};
+use tickproof_exchange::check_address;
 use tickproof_feed::wire::endpoint;
 
 use crate::exit::{BadInput, bad_input};
+use crate::operator_file::OperatorFile;
 
 /// Choose the archive: the relay of yours that keeps all history, for restores and for queries of past days
 #[derive(clap::Args)]
@@ -19,9 +20,8 @@ pub struct Args {
 enum Action {
     /// Name the archive in feed.toml, in place of any other, and write its secret file
     Set {
-        /// operator.toml, from `init`
-        #[arg(long, value_name = "FILE")]
-        operator: PathBuf,
+        #[command(flatten)]
+        operator: OperatorFile,
         /// The new file, for `relay --credentials`
         #[arg(long, value_name = "FILE")]
         out: PathBuf,
@@ -31,9 +31,8 @@ enum Action {
     },
     /// Do without an archive. A restore then loses the trades that are in no backup and have expired at the relays
     Decline {
-        /// operator.toml, from `init`
-        #[arg(long, value_name = "FILE")]
-        operator: PathBuf,
+        #[command(flatten)]
+        operator: OperatorFile,
     },
 }
 
@@ -45,14 +44,14 @@ pub async fn run(args: Args) -> Result<()> {
             if out.exists() {
                 bail!(BadInput(format!("{} exists already", out.display())));
             }
-            Operator::load(operator)?.set_archive(&address, &out).await?;
+            operator.load()?.set_archive(&address, &out).await?;
             explain_file(&out, &address)?;
             Ok(outln!(
                 "feed.toml now names the archive: hand it to subscribers, who ask there for old history"
             )?)
         }
         Action::Decline { operator } => {
-            Operator::load(operator)?.decline_archive().await?;
+            operator.load()?.decline_archive().await?;
             Ok(outln!(
                 "feed.toml now names no archive: hand it to subscribers, and stop any archive that runs"
             )?)

@@ -3,14 +3,15 @@
 use std::path::PathBuf;
 
 use anyhow::{Result, bail, ensure};
-use tickproof_exchange::{Copied, Operator};
+use tickproof_exchange::Copied;
+
+use crate::operator_file::OperatorFile;
 
 /// Copy a running exchange's trades and state into a folder. Repeating it copies only what is new
 #[derive(clap::Args)]
 pub struct Args {
-    /// operator.toml, from `init`
-    #[arg(long, value_name = "FILE")]
-    operator: PathBuf,
+    #[command(flatten)]
+    operator: OperatorFile,
     /// A new folder, or an earlier backup
     #[arg(long, value_name = "DIR")]
     to: PathBuf,
@@ -18,7 +19,7 @@ pub struct Args {
 
 #[tokio::main(flavor = "current_thread")]
 pub async fn run(Args { operator, to }: Args) -> Result<()> {
-    let operator = Operator::load(operator)?;
+    let operator = operator.load()?;
     let Copied { files, missing, gap, kept_log, fork } = operator.backup(&to).await?;
     let kept = kept_log.map(|kept| {
         format!(

@@ -1,10 +1,11 @@
 //! `tickproof keys`
 
-use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::Result;
-use tickproof_exchange::{DEFAULT_KEY_LIFE, Operator};
+use tickproof_exchange::DEFAULT_KEY_LIFE;
+
+use crate::operator_file::OperatorFile;
 
 const DAY_S: u64 = 24 * 3600;
 
@@ -19,9 +20,8 @@ pub struct Args {
 enum Action {
     /// Switch every node to a new signing key, between two epochs of the live feed
     Rotate {
-        /// operator.toml, from `init`
-        #[arg(long, value_name = "FILE")]
-        operator: PathBuf,
+        #[command(flatten)]
+        operator: OperatorFile,
         /// How long the new key may sign. The feed halts if it is not replaced by then
         #[arg(long, default_value_t = DEFAULT_KEY_LIFE.as_secs() / DAY_S, value_parser = clap::value_parser!(u64).range(1..=36_500))]
         days: u64,
@@ -37,7 +37,7 @@ enum Action {
 #[tokio::main(flavor = "current_thread")]
 pub async fn run(args: Args) -> Result<()> {
     let Action::Rotate { operator, days, no_retire, retire: _ } = args.action;
-    let (operator, life) = (Operator::load(operator)?, Duration::from_secs(days * DAY_S));
+    let (operator, life) = (operator.load()?, Duration::from_secs(days * DAY_S));
     let serial = operator.rotate_key(life).await?;
     // Before anything is printed, since a closed output ends the command.
     let former = if no_retire { None } else { operator.retire_keys_below(serial)? };

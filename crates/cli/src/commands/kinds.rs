@@ -1,9 +1,9 @@
 //! `tickproof kinds`
 
-use std::path::PathBuf;
-
 use anyhow::Result;
-use tickproof_exchange::{Feature, Operator};
+use tickproof_exchange::Feature;
+
+use crate::operator_file::OperatorFile;
 
 /// Let a feed from an earlier release take kinds of trade
 #[derive(clap::Args)]
@@ -17,16 +17,15 @@ enum Action {
     /// Let publishers give trades a kind, for good. Upgrade every member and relay first: a relay of 0.3.0 or earlier
     /// stops following the feed at the first such trade
     Enable {
-        /// operator.toml, from `init`
-        #[arg(long, value_name = "FILE")]
-        operator: PathBuf,
+        #[command(flatten)]
+        operator: OperatorFile,
     },
 }
 
 #[tokio::main(flavor = "current_thread")]
 pub async fn run(args: Args) -> Result<()> {
     let Action::Enable { operator } = args.action;
-    Operator::load(operator)?.enable(Feature::Kinds).await?;
+    operator.load()?.enable(Feature::Kinds).await?;
     outln!("publishers may now give trades a kind")?;
     outln!(
         "a relay of 0.3.0 or earlier stops following the feed at the first such trade, until it is upgraded"

@@ -1,10 +1,11 @@
 //! `tickproof members`
 
 use std::num::ParseIntError;
-use std::path::PathBuf;
 
 use anyhow::Result;
-use tickproof_exchange::{NodeAddresses, NodeId, Operator};
+use tickproof_exchange::{NodeAddresses, NodeId};
+
+use crate::operator_file::OperatorFile;
 
 /// Replace an exchange node
 #[derive(clap::Args)]
@@ -17,9 +18,8 @@ pub struct Args {
 enum Action {
     /// Write the folder of a new node beside operator.toml
     Prepare {
-        /// operator.toml, from `init`
-        #[arg(long, value_name = "FILE")]
-        operator: PathBuf,
+        #[command(flatten)]
+        operator: OperatorFile,
         /// Where members, publishers and the operator will reach it
         #[arg(long, value_name = "HOST:PORT")]
         address: String,
@@ -29,9 +29,8 @@ enum Action {
     },
     /// Give a member's place to a prepared node that is running, once it has caught up
     Replace {
-        /// operator.toml, from `init`
-        #[arg(long, value_name = "FILE")]
-        operator: PathBuf,
+        #[command(flatten)]
+        operator: OperatorFile,
         /// The member that leaves for good, such as exchange-2
         #[arg(value_parser = node_id)]
         old: NodeId,
@@ -52,7 +51,7 @@ fn node_id(name: &str) -> Result<NodeId, ParseIntError> {
 pub async fn run(args: Args) -> Result<()> {
     match args.action {
         Action::Prepare { operator, address, feed } => {
-            let node = Operator::load(operator)?.prepare_member(&NodeAddresses::new(address, feed)).await?;
+            let node = operator.load()?.prepare_member(&NodeAddresses::new(address, feed)).await?;
             outln!(
                 "copy {} to {} and run `tickproof exchange --config` with it",
                 node.config.display(),
@@ -61,7 +60,7 @@ pub async fn run(args: Args) -> Result<()> {
             outln!("then run `tickproof members replace OLD {}` here", node.name)?;
         }
         Action::Replace { operator, old, new, lost } => {
-            let mut operator = Operator::load(operator)?;
+            let mut operator = operator.load()?;
             if lost {
                 operator.replace_lost_member(old, new).await?;
             } else {

@@ -3,7 +3,8 @@
 use std::path::PathBuf;
 
 use anyhow::Result;
-use tickproof_exchange::Operator;
+
+use crate::operator_file::OperatorFile;
 
 /// Say who may publish trades
 #[derive(clap::Args)]
@@ -14,9 +15,8 @@ pub struct Args {
 
 #[derive(clap::Args)]
 struct Which {
-    /// operator.toml, from `init`
-    #[arg(long, value_name = "FILE")]
-    operator: PathBuf,
+    #[command(flatten)]
+    operator: OperatorFile,
     /// The publisher's name. The one that `init` makes is `first`
     name: String,
 }
@@ -42,15 +42,15 @@ enum Action {
 pub async fn run(args: Args) -> Result<()> {
     match args.action {
         Action::Add { which: Which { operator, name }, out, may_amend: true } => {
-            Operator::load(operator)?.add_amender(&name, &out).await?;
+            operator.load()?.add_amender(&name, &out).await?;
             outln!("{name} can publish and amend with {}", out.display())?;
         }
         Action::Add { which: Which { operator, name }, out, may_amend: false } => {
-            Operator::load(operator)?.add_publisher(&name, &out).await?;
+            operator.load()?.add_publisher(&name, &out).await?;
             outln!("{name} can publish with {}", out.display())?;
         }
         Action::Revoke(Which { operator, name }) => {
-            Operator::load(operator)?.revoke_publisher(&name).await?;
+            operator.load()?.revoke_publisher(&name).await?;
             outln!("{name} can no longer publish")?;
         }
     }

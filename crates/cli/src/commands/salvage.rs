@@ -5,24 +5,24 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result};
 use tickproof_core::{Amendment, Trade};
-use tickproof_exchange::{Operator, salvaged_trades};
+use tickproof_exchange::salvaged_trades;
 
 use crate::exit::bad_input;
+use crate::operator_file::OperatorFile;
 
 /// Print, as JSON lines, the trades and amendments in files that `recover` has salvaged. A key of the feed has signed them,
 /// but nothing proves that they belong to the present history
 #[derive(clap::Args)]
 pub struct Args {
-    /// operator.toml, from `init`
-    #[arg(long, value_name = "FILE")]
-    operator: PathBuf,
+    #[command(flatten)]
+    operator: OperatorFile,
     /// Files from the folder `salvage`, whose names end in `.trades`
     #[arg(required = true, value_name = "FILE")]
     files: Vec<PathBuf>,
 }
 
 pub fn run(Args { operator, files }: Args) -> Result<()> {
-    let feed = *Operator::load(operator)?.feed();
+    let feed = *operator.load()?.feed();
     for path in files {
         let bytes =
             fs::read(&path).with_context(|| format!("cannot read {}", path.display())).map_err(bad_input)?;

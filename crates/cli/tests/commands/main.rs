@@ -16,6 +16,7 @@ mod faults;
 mod generate;
 mod keys;
 mod kinds;
+mod known_issues;
 mod lies;
 mod machines;
 mod members;

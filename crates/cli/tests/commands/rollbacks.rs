@@ -102,3 +102,24 @@ fn a_rollback_is_told_before_any_result_and_restarts_are_not() {
     assert_eq!(told(&mut running, 9), "1 2 5 rewritten 2 9");
     assert_eq!(resume(9), "rewritten 2 9");
 }
+
+#[test]
+#[ignore = "long"]
+#[should_panic(expected = "it has no epoch")]
+fn known_issue_a_rollback_over_two_restarts_is_told_with_its_epoch() {
+    let network = Network::start(1);
+    let mut running = watch(&network, &[]);
+    publish(&network, "kept", 1);
+    told(&mut running, 1);
+    restart(&network, |data, image| copy_folder(data, image).unwrap());
+    publish(&network, "lost", 1);
+    told(&mut running, 2);
+    restart(&network, |_, _| {});
+    publish(&network, "also lost", 1);
+    told(&mut running, 3);
+    restart(&network, roll_back);
+    publish(&network, "new", 7);
+    told(&mut running, 8);
+    let notice = running.events().into_iter().find(|event| event["event"] == "rewritten").unwrap();
+    assert!(notice["epoch"].is_u64(), "it has no epoch: {notice}");
+}

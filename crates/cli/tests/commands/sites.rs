@@ -20,7 +20,9 @@ fn sites_pass_from_the_topology_through_each_change_to_those_with_the_old_feed_f
     add(&["--region", "EU West", &first]).refuses("a region or a company is");
     add(&["--weight", "0", &first]).refuses("--weight");
     add(&[&format!("https://{first}/a")]).refuses("is not an address");
-    add(&behind_front).succeeds();
+    add(&[&["--region", "far", "--company", "front"][..], &behind_front].concat()).succeeds();
+    add(&["--no-region", "--region", "near", &first]).refuses("cannot be used with");
+    add(&["--no-region", "--no-company", behind_front[1]]).succeeds();
     network.operate(&["relays", "remove", behind_front[0]]).succeeds();
 
     let expected = [

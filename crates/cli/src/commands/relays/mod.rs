@@ -52,9 +52,15 @@ struct SiteChange {
     /// Where the relays are, such as eu-west. Subscribers use a near region, and keep a standby in another
     #[arg(long, value_name = "NAME")]
     region: Option<Label>,
+    /// Clear the relays' region
+    #[arg(long, conflicts_with = "region")]
+    no_region: bool,
     /// Who runs the relays. Subscribers keep a standby at another company
     #[arg(long, value_name = "NAME")]
     company: Option<Label>,
+    /// Clear the relays' company
+    #[arg(long, conflicts_with = "company")]
+    no_company: bool,
     /// Relays that are equally near get subscribers in proportion to their weights. A new relay has 100
     #[arg(long, value_name = "N")]
     weight: Option<NonZeroU32>,
@@ -63,8 +69,8 @@ struct SiteChange {
 impl SiteChange {
     fn applied_to(&self, site: Site) -> Site {
         Site {
-            region: self.region.clone().or(site.region),
-            company: self.company.clone().or(site.company),
+            region: self.region.clone().or(site.region).filter(|_| !self.no_region),
+            company: self.company.clone().or(site.company).filter(|_| !self.no_company),
             weight: self.weight.unwrap_or(site.weight),
         }
     }

@@ -17,6 +17,10 @@ fn authority(name: &str, last_year: i32) -> CertificateParams {
     wanted
 }
 
+fn issue(key: &KeyPair, name: &str, issuer: &str, last_year: i32) -> String {
+    authority(name, last_year).signed_by(key, &Issuer::new(authority(issuer, 4000), key)).unwrap().pem()
+}
+
 #[test]
 fn a_self_signed_authority_serves_those_who_trust_it_by_its_name_and_in_its_time() {
     let (network, key) = (Network::start(1), KeyPair::generate().unwrap());
@@ -47,10 +51,7 @@ fn a_self_signed_authority_serves_those_who_trust_it_by_its_name_and_in_its_time
 fn an_expired_intermediate_is_a_fault_if_every_subscriber_needs_it() {
     let (network, key) = (Network::start(1), KeyPair::generate().unwrap());
     let write = |file, pem: String| fs::write(network.dir().join(file), pem).unwrap();
-    let issue = |name, issuer, last_year| {
-        let issuer = Issuer::new(authority(issuer, 4000), &key);
-        authority(name, last_year).signed_by(&key, &issuer).unwrap().pem()
-    };
+    let issue = |name, issuer, last_year| issue(&key, name, issuer, last_year);
     let (own, lapsed) = (issue("own", "middle", 4000), issue("middle", "root", 2001));
     write("key.pem", key.serialize_pem());
     write(
@@ -62,4 +63,25 @@ fn an_expired_intermediate_is_a_fault_if_every_subscriber_needs_it() {
     write("chain.pem", own + &lapsed);
     relay.wait_for_page("/readyz", "an intermediate certificate of its TLS chain has expired");
     assert_eq!(relay.metric("certificate_end_seconds"), 978_307_200.0);
+}
+
+#[test]
+#[should_panic(expected = "it counts the chain as valid")]
+fn known_issue_so_is_an_expired_certificate_above_the_issuers() {
+    let (network, key) = (Network::start(1), KeyPair::generate().unwrap());
+    let write_chain = |last_year| {
+        let chain = [("own", "lower", 4000), ("lower", "upper", 4000), ("upper", "root", last_year)];
+        let chain = chain.map(|(name, issuer, last_year)| issue(&key, name, issuer, last_year));
+        fs::write(network.dir().join("chain.pem"), chain.concat()).unwrap();
+    };
+    fs::write(network.dir().join("key.pem"), key.serialize_pem()).unwrap();
+    write_chain(4000);
+    let relay = OwnRelay::start(&network, &FLAGS);
+    write_chain(2001);
+    relay.wait_for_log("has expired");
+    wait_until("it is not ready for that reason", || {
+        let page = relay.page("/readyz");
+        assert!(!page.contains("\r\nready"), "it counts the chain as valid");
+        page.contains("has expired")
+    });
 }
