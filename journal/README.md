@@ -125,6 +125,7 @@ were measured at the time; [the manual](../docs/performance.md) has the current 
 | [tests-under-stalls](tests-under-stalls.md) | Scenes are staged by events, so that a busy machine fails fewer tests |
 | [restored-tests](restored-tests.md) | The limits that were eased with the new delivery layer: each is back, or a rule forbids it |
 | [eased-limits](eased-limits.md) | The other limits that were eased before 0.2.0, and which checks are still weaker than their promise |
+| [figures-of-0.2.0](figures-of-0.2.0.md) | Proof sizes, delays and costs as they were measured on that release |
 | [cost-of-fixes](cost-of-fixes.md) | 0.2.0 against 0.3.0 on the standard mix |
 | [local-clusters](local-clusters.md) | Nodes end with their launcher, and clusters never share a port |
 | [benchmark-harness](benchmark-harness.md) | Each checker regenerates the trades from the seed and the acknowledgements |

@@ -36,7 +36,7 @@ rejects a path that opens a pair for nothing. A relay looks for them only if a l
 ## The result
 
 `tickproof bench WORKLOAD --subscribers 2000 --exchange 1`, all on three cores of a busy machine. Every result was checked. Where few were held, the bytes include repairs and catch-ups.
-The two worst runs on `desks` were repeated, and [the manual](../docs/performance.md#proof-sizes) has the second of each.
+The two worst runs on `desks` were repeated, and [that release's figures](figures-of-0.2.0.md#proof-sizes) have the second of each.
 
 | Workload, seed | Held | One symbol | Alert | Watchlist | OHLC list | Above a size | B/s |
 |---|---|---|---|---|---|---|---|
