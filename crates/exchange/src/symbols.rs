@@ -79,6 +79,7 @@ mod tests {
     }
 
     #[test]
+    #[ignore = "long"]
     fn only_a_new_symbol_past_a_limit_is_refused() {
         let names = |count: usize| {
             Symbols::from_iter(

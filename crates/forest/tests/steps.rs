@@ -84,6 +84,7 @@ fn serve_both(view: &View, plain: &mut [Stream], stepped: &mut [Stream]) -> usiz
 }
 
 #[test]
+#[ignore = "long"]
 fn updates_are_the_same_with_and_without_them() {
     let dir = tempfile::tempdir().unwrap();
     let (feed, signer, mut forest) = start(dir.path());

@@ -167,6 +167,7 @@ fn changes_of_the_relay_list_that_are_made_at_once_all_hold() {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_removal_holds_whether_the_file_or_the_members_have_missed_it() {
     let (network, mut ports) = (Network::start(0), Ports::new(None));
     let [a, b, c, d] = [(); 4].map(|()| ports.take().unwrap());

@@ -58,6 +58,7 @@ modes! {
 }
 
 #[test]
+#[ignore = "long"]
 fn the_only_relay_starts_lying_on_an_open_connection_and_then_stops() {
     let network = Network::with(|spec| (spec.relays, spec.liars) = (1, [(0, None)].into()));
     let mut scene = Scene::start(network.dir(), || network.watch(&[0], &[]));

@@ -217,6 +217,7 @@ fn all_proxy_names_an_http_or_socks_proxy_unless_https_proxy_does() {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_web_server_refuses_with_401_or_403_and_is_out_of_order_with_another_status() {
     let network = Network::start(1);
     let front = |status: u16| {

@@ -53,6 +53,7 @@ fn a_relay_rebuilds_restores_and_reopens_a_feed_with_kinds() {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_body_keeps_each_kind_through_its_columns_and_a_head_counts_them_all() {
     let (trades, mut read) = (history(), Vec::new());
     let world = World::new(&trades, EPOCHS);
@@ -67,6 +68,7 @@ fn a_body_keeps_each_kind_through_its_columns_and_a_head_counts_them_all() {
 }
 
 #[test]
+#[ignore = "long"]
 fn no_proof_for_other_kinds_or_from_a_relabelled_feed_gives_a_wrong_result() {
     let trades = history();
     let relabelled = |from: &str, to: &str| {
@@ -107,6 +109,7 @@ fn no_proof_for_other_kinds_or_from_a_relabelled_feed_gives_a_wrong_result() {
 
 /// A verifier of 0.3.0 reads each name as text, and would count every lane and row that it can read.
 #[test]
+#[ignore = "long"]
 fn no_proof_that_lists_another_kind_verifies_with_names_that_are_text() {
     let world = World::new(&history(), EPOCHS);
     for query in [
@@ -132,6 +135,7 @@ fn no_proof_that_lists_another_kind_verifies_with_names_that_are_text() {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_symbol_has_never_traded_if_it_has_no_trade_of_the_kinds_asked_for() {
     let world = World::new(&history(), EPOCHS);
     let never_traded = |kinds: &str| {
@@ -152,6 +156,7 @@ fn a_symbol_has_never_traded_if_it_has_no_trade_of_the_kinds_asked_for() {
 }
 
 #[test]
+#[ignore = "long"]
 fn other_kinds_add_little_to_the_proofs_of_regular_trades_unless_tables_answer() {
     let regular = busy_history();
     let doubled = regular

@@ -15,6 +15,7 @@ fn board_bytes(trades: &[Trade], kinds: &str) -> usize {
 }
 
 #[test]
+#[ignore = "long"]
 #[should_panic(expected = "pooling takes")]
 fn a_board_that_pools_the_closes_of_two_kinds_takes_no_more_bytes_than_their_table() {
     let [table, pooled] = ["'odd'", "'odd', 'regular'"].map(|kinds| board_bytes(&kinds::history(), kinds));
@@ -22,6 +23,7 @@ fn a_board_that_pools_the_closes_of_two_kinds_takes_no_more_bytes_than_their_tab
 }
 
 #[test]
+#[ignore = "long"]
 #[should_panic(expected = "it pays for other kinds")]
 fn a_regular_board_takes_no_bytes_for_other_kinds() {
     let relabelled = |trade: &Trade| Trade { kind: "odd".parse().unwrap(), ..trade.clone() };
@@ -37,6 +39,7 @@ fn a_daily_session_takes_a_filter() {
 }
 
 #[test]
+#[ignore = "long"]
 #[should_panic(expected = "IdleSymbols")]
 fn a_feed_of_the_first_release_gives_every_symbols_last_price() {
     let world = World::upgraded(random::feed(), &busy_history(), EPOCHS, 32);
@@ -47,6 +50,7 @@ fn a_feed_of_the_first_release_gives_every_symbols_last_price() {
 }
 
 #[test]
+#[ignore = "long"]
 #[should_panic(expected = "it pays for its market")]
 fn a_symbols_odd_lots_take_about_the_bytes_of_its_regular_trades() {
     let world = World::new(&kinds::history(), EPOCHS);

@@ -105,6 +105,7 @@ fn splices(genuine: &[u8], false_one: &[u8]) -> HashSet<Vec<u8>> {
 }
 
 #[test]
+#[ignore = "long"]
 fn no_doctored_history_verifies_whole_or_spliced_into_the_genuine_proof() {
     let history = history();
     let world = World::new(&history, EPOCHS);

@@ -39,6 +39,7 @@ fn serve(world: &World, query: &str, first: u64) -> Vec<(Answer, u64)> {
 }
 
 #[test]
+#[ignore = "long"]
 fn no_change_is_held_back_and_the_application_gets_just_the_changes() {
     let (mut unchanged, mut held_back) = (0, 0);
     let mut test = |rng: &mut StdRng, world: &World, queries: &[String]| {

@@ -47,6 +47,7 @@ fn none_is_given_under_a_newer_key_or_stint_or_from_an_earlier_view() {
 }
 
 #[test]
+#[ignore = "long"]
 fn subscribers_who_joined_apart_and_are_served_in_any_order_stay_exact() {
     use rand::prelude::*;
     let test = |rng: &mut StdRng, world: &World, queries: &[String]| {

@@ -12,6 +12,7 @@ use crate::recordings::replay;
 use crate::rig::{COUNT, Exchange, User};
 
 #[test]
+#[ignore = "long"]
 fn every_part_comes_once_from_relays_that_would_go_on_past_the_end() {
     for_drawn(4, random::market_of_kinds, random::query_of_kinds, |rng, world, queries| {
         for text in queries {

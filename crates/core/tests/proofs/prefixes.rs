@@ -30,6 +30,7 @@ pub fn query(rng: &mut StdRng, trades: &[Trade], epochs: u64) -> String {
 }
 
 #[test]
+#[ignore = "long"]
 fn every_shape_is_exact_through_new_listings_failovers_and_cuts() {
     for_drawn(8, random::market_of_kinds, query, |rng, world, queries| {
         for query in queries {
@@ -111,6 +112,7 @@ fn query_with_board(rng: &mut StdRng, trades: &[Trade], epochs: u64) -> String {
 }
 
 #[test]
+#[ignore = "long"]
 fn any_relay_carries_on_by_lanes_or_by_the_board_whichever_the_first_chose() {
     for seed in random::seeds(8).map(Seed) {
         let (rng, epochs) = (&mut StdRng::seed_from_u64(seed.0), 200);

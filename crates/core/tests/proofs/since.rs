@@ -25,6 +25,7 @@ fn for_markets(count: u64, test: impl FnMut(&mut StdRng, &World, &[String])) {
 }
 
 #[test]
+#[ignore = "long"]
 fn every_shape_is_exact_through_failovers_budgets_and_cuts() {
     let mut used = HashSet::new();
     for_markets(10, |rng, world, queries| {
@@ -42,6 +43,7 @@ fn every_shape_is_exact_through_failovers_budgets_and_cuts() {
 }
 
 #[test]
+#[ignore = "long"]
 fn subscribers_who_began_at_different_results_share_their_bundles() {
     let mut shared = 0;
     for_markets(2, |rng, world, queries| shared += share_equal_streams(rng, world, queries));
@@ -50,6 +52,7 @@ fn subscribers_who_began_at_different_results_share_their_bundles() {
 
 /// Also shows that no boundary takes a round trip: the relay's stream is never told anything.
 #[test]
+#[ignore = "long"]
 fn since_takes_no_more_bytes_than_a_window_of_its_period_and_a_boundary_takes_none() {
     let world = World::new(&busy_history(), EPOCHS);
     let bytes = |query: &str| {
@@ -99,6 +102,7 @@ fn sessions(genesis: &str, since: &str) -> Vec<(u64, u64)> {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_session_keeps_to_its_zones_clocks_when_those_change() {
     let finished = |genesis, since| {
         Vec::from_iter(sessions(genesis, since).chunk_by(|a, b| a.0 == b.0).map(|run| run[run.len() - 1]))

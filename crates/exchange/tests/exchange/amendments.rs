@@ -101,6 +101,7 @@ fn rows_are_applied_all_or_none_and_a_repeat_changes_nothing() {
 }
 
 #[test]
+#[ignore = "long"]
 fn only_a_publisher_with_the_right_amends_and_only_until_it_is_revoked() {
     let (cluster, file) = with_trades(1, 3);
     assert!(cluster.amend(&cluster.publisher_file(), &[bust(1)]).unwrap_err().contains("--may-amend"));
@@ -116,6 +117,7 @@ fn only_a_publisher_with_the_right_amends_and_only_until_it_is_revoked() {
 }
 
 #[test]
+#[ignore = "long"]
 fn of_rival_requests_one_wins_and_more_than_a_page_holds_takes_several() {
     let count = MAX_EDGE_AMENDMENTS as u64 + 10;
     let (cluster, file) = with_trades(1, count);
@@ -131,6 +133,7 @@ fn of_rival_requests_one_wins_and_more_than_a_page_holds_takes_several() {
 }
 
 #[test]
+#[ignore = "long"]
 fn an_amendment_that_a_dead_leader_had_committed_is_signed_and_acknowledged_once() {
     let (mut cluster, file) = with_trades(3, 6);
     let [leader, follower, _] = cluster.roles();
@@ -198,6 +201,7 @@ fn chains_of_corrections_from_several_publishers_outlast_every_way_of_losing_a_l
 }
 
 #[test]
+#[ignore = "long"]
 fn a_restore_keeps_the_amendments_of_the_backup_and_those_that_only_a_relay_held() {
     let mut scene = Scene::start(&[]);
     let (file, rows) = (scene.cluster.amender("control"), [change(1, 1, 30), change(1, 30, 1), bust(4)]);
@@ -217,6 +221,7 @@ fn a_restore_keeps_the_amendments_of_the_backup_and_those_that_only_a_relay_held
 }
 
 #[test]
+#[ignore = "long"]
 fn a_leader_mends_the_files_that_an_amendment_needs() {
     let (mut cluster, file) = with_trades(3, 5);
     let acks = cluster.amend(&file, &[bust(1)]).unwrap();
@@ -232,6 +237,7 @@ fn a_leader_mends_the_files_that_an_amendment_needs() {
 }
 
 #[test]
+#[ignore = "long"]
 fn an_expired_trade_is_refused_and_its_earlier_amendment_is_still_a_repeat() {
     let mut cluster = Cluster::init(1, Vec::new());
     let path = cluster.dir.path().join("exchange-0/node.toml");

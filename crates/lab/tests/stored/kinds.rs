@@ -75,6 +75,7 @@ impl OldFeed {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+#[ignore = "long"]
 async fn an_old_feed_s_trades_can_be_amended_once_that_is_enabled_and_then_for_good() {
     let (old, running) = OldFeed::open("v2/marked-symbols", &["A", "\x1fodd\x1fA", "\x1flate\x1f"]).await;
     let (operator, path) =

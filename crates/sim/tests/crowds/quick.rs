@@ -49,6 +49,7 @@ fn half_of_the_relays_lie() {
 
 /// Real relays ride this out.
 #[test]
+#[ignore = "sweep"]
 fn the_feed_pauses_at_60_percent() {
     judge(&on(Setup { load: 0.6, steps: 10, ..SMALL }, [(Near, Datagram, Processor)]), targets::pause);
 }

@@ -40,6 +40,7 @@ fn an_exchange_outage_opens_no_lease_and_ends_with_its_cause() {
 }
 
 #[test]
+#[ignore = "sweep"]
 fn a_search_dies_down_while_every_relay_is_late() {
     let troubles: [fn(&mut World, usize, u64); 2] = [
         |world, relay, late| delay(world, relay, late / 2),

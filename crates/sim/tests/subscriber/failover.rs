@@ -293,6 +293,7 @@ fn a_preferred_relay_is_used_whenever_it_serves_on_time() {
 }
 
 #[test]
+#[ignore = "sweep"]
 fn hardly_anybody_moves_among_relays_that_are_alike_and_all_leave_one_that_is_late() {
     let mut world = crowd(DATAGRAMS, 4, 400, Choice::Spread);
     world.run(60_000);

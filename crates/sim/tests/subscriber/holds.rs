@@ -50,6 +50,7 @@ fn a_home_that_feigns_a_late_feed_or_a_queue_is_left_before_anything_is_stale() 
 }
 
 #[test]
+#[ignore = "sweep"]
 fn a_home_that_is_barely_alive_is_left_whatever_its_excuse() {
     for variant in 0..24 {
         let mut world = with_variant(variant, 2);
@@ -79,6 +80,7 @@ fn a_joiner_passes_a_queue_that_never_ends() {
 }
 
 #[test]
+#[ignore = "sweep"]
 fn half_of_the_relays_cannot_steer_a_crowd_more_than_by_dying() {
     let busiest = |lie: Option<Mode>| {
         let mut world = started(DATAGRAMS, 8);

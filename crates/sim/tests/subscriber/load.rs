@@ -73,6 +73,7 @@ fn a_joiner_waits_quietly_in_the_queue_and_is_served_once_there_is_room() {
 }
 
 #[test]
+#[ignore = "sweep"]
 fn joiners_are_refused_once_the_shortage_has_lasted_and_the_admitted_stay_on_time() {
     for joiners in [1, 60] {
         let mut world = loaded(0.95);

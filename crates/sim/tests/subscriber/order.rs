@@ -177,6 +177,7 @@ fn trades_that_enter_and_expire_during_an_outage_are_all_delivered() {
 }
 
 #[test]
+#[ignore = "sweep"]
 fn a_first_window_on_a_slow_link_completes() {
     // One piece, and ten.
     for trades in [400, 4000] {
@@ -189,6 +190,7 @@ fn a_first_window_on_a_slow_link_completes() {
 }
 
 #[test]
+#[ignore = "sweep"]
 fn a_failover_does_not_start_a_slow_first_window_over() {
     for freezes in [false, true] {
         let mut world = slow_first_window(4000, |world| world.kill(1));

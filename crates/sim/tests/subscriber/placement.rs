@@ -52,6 +52,7 @@ fn moves(world: &World) -> usize {
 }
 
 #[test]
+#[ignore = "sweep"]
 fn a_crowd_finds_its_regions_and_stays_whether_or_not_the_list_names_them() {
     let unnamed_ms = if DATAGRAMS { 300_000 } else { 1_200_000 };
     for (site, milliseconds, least) in
@@ -84,6 +85,7 @@ fn a_new_weight_moves_only_the_subscribers_that_it_must() {
 }
 
 #[test]
+#[ignore = "sweep"]
 fn a_lost_region_or_company_costs_one_move_and_its_crowd_drifts_back() {
     for is_lost in [|relay| relay % REGIONS == 0, |relay| relay < REGIONS] as [fn(usize) -> bool; 2] {
         let mut world = placed(Paths::Regions, 9, 180, site);

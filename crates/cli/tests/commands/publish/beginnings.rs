@@ -24,6 +24,7 @@ fn first_trade() -> TradeBatch {
 }
 
 #[test]
+#[ignore = "long"]
 fn no_form_of_a_published_input_is_published_again_without_a_name() {
     let network = Network::start(0);
     let firsts = [
@@ -58,6 +59,7 @@ fn no_form_of_a_published_input_is_published_again_without_a_name() {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_day_that_has_only_its_first_trade_in_common_is_new() {
     let network = Network::start(0);
     for rows in ["TIN,2,1\nTIN,3,1\n", "TIN,5,1\n"] {
@@ -77,6 +79,7 @@ fn a_file_is_known_after_an_ignored_field_of_its_last_line_has_grown() {
 }
 
 #[test]
+#[ignore = "long"]
 fn the_rows_of_a_program_s_stream_are_not_repeated_from_a_file_or_a_pipe() {
     let network = Network::start(0);
     let file = PublisherFile::load(&network.publisher_path()).unwrap();
@@ -94,6 +97,7 @@ fn the_rows_of_a_program_s_stream_are_not_repeated_from_a_file_or_a_pipe() {
 
 /// The other run has declared its text, and its rows are still on their way. Exchanges store the checksum, so it must not change.
 #[test]
+#[ignore = "long"]
 fn a_run_that_starts_stops_one_that_reads_the_same_file_in_another_way() {
     let network = Network::start(0);
     write(&network, "day.csv", &csv("TIN", 1));
@@ -109,6 +113,7 @@ fn a_run_that_starts_stops_one_that_reads_the_same_file_in_another_way() {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_file_that_release_0_3_published_is_known_by_its_text() {
     let network = Network::start(0);
     let file = PublisherFile::load(&network.publisher_path()).unwrap();

@@ -14,9 +14,11 @@ fn is_inside(script: &str) -> bool {
     let inside = |script: &str| {
         let mut command = Command::new("unshare");
         command.args(["--user", "--map-root-user", "--net", "--mount", "sh", "-ec", script, "sh"]);
-        command
-            .arg(std::env::current_exe().unwrap())
-            .args(["--exact", std::thread::current().name().unwrap()]);
+        command.arg(std::env::current_exe().unwrap()).args([
+            "--include-ignored",
+            "--exact",
+            std::thread::current().name().unwrap(),
+        ]);
         command.env(INSIDE, "1").status().is_ok_and(|status| status.success())
     };
     if inside("ip link set lo up") {
@@ -28,6 +30,7 @@ fn is_inside(script: &str) -> bool {
 }
 
 #[test]
+#[ignore = "long"]
 fn one_port_serves_ipv4_and_ipv6_whatever_the_system_prefers() {
     if !is_inside("echo 1 > /proc/sys/net/ipv6/bindv6only") {
         return;

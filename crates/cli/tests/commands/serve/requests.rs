@@ -12,6 +12,7 @@ use crate::support::{Network, wait_until};
 const COUNT: &str = "SELECT count FROM trades WINDOW 1h";
 
 #[test]
+#[ignore = "long"]
 fn a_query_gives_json_or_csv_and_nothing_once_results_are_stale() {
     let network = Network::start(1);
     let trades = "symbol,price,qty,side,ref\nTIN,-1.5,2,buy,=1+1\nTIN,3,1,,\n\"A,\"\"B\",7,1,sell,r\n";

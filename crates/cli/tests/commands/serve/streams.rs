@@ -47,6 +47,7 @@ fn as_one_run(number: usize, events: &[Value]) -> Vec<Value> {
 }
 
 #[test]
+#[ignore = "long"]
 fn readers_that_join_late_and_resume_anywhere_get_each_exact_result_once_from_shared_subscriptions() {
     let network = Network::start(1);
     let ledger = Ledger::new(network.dir(), 20_000);
@@ -95,6 +96,7 @@ fn readers_that_join_late_and_resume_anywhere_get_each_exact_result_once_from_sh
 }
 
 #[test]
+#[ignore = "long"]
 fn a_reader_that_stops_holds_up_nobody_misses_nothing_and_is_given_nothing_old_as_fresh() {
     const TAPE: &str = "SELECT * FROM trades WINDOW 300ms";
     const TRADES: u64 = 80_000;
@@ -125,6 +127,7 @@ fn a_reader_that_stops_holds_up_nobody_misses_nothing_and_is_given_nothing_old_a
 }
 
 #[test]
+#[ignore = "long"]
 fn readers_of_changes_share_a_subscription_and_their_ids_keep_up() {
     let (network, query) = (Network::start(1), &format!("{COUNT} ON CHANGE"));
     let server = Server::start(&network, &[]);
@@ -143,6 +146,7 @@ fn readers_of_changes_share_a_subscription_and_their_ids_keep_up() {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_new_reader_of_a_long_step_keeps_to_the_first_readers_rhythm() {
     let (network, query) = (Network::start(1), &format!("{COUNT} EVERY 1h"));
     let server = Server::start(&network, &[]);
@@ -207,6 +211,7 @@ fn a_reader_that_comes_late_in_an_outage_is_told_that_it_is_stale() {
 }
 
 #[test]
+#[ignore = "long"]
 fn an_id_tells_a_new_server_of_a_rollback_and_never_of_a_plain_restart() {
     let network = Network::start(1);
     let rewrites = |id: &str, count| {
@@ -272,6 +277,7 @@ fn after_a_recovery_every_id_and_place_names_the_new_timeline() {
 }
 
 #[test]
+#[ignore = "long"]
 fn readers_get_only_exact_results_past_a_lying_relay_and_a_dead_one() {
     let network = Network::with(|spec| (spec.relays, spec.liars) = (3, [(0, None)].into()));
     let ledger = Ledger::new(network.dir(), 20_000);
@@ -297,6 +303,7 @@ fn readers_get_only_exact_results_past_a_lying_relay_and_a_dead_one() {
 }
 
 #[test]
+#[ignore = "long"]
 fn the_java_example_reads_on_through_a_restart_of_the_server() {
     if Command::new("javac").arg("-version").output().is_err() {
         return skip("no JDK is installed");

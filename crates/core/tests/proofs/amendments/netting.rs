@@ -160,6 +160,7 @@ fn a_growing_board_stays_netted_when_a_relay_states_its_table_in_full() {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_board_that_comes_in_pieces_over_several_eras_is_netted() {
     let lines = (0..230).flat_map(|epoch| {
         let crowd =

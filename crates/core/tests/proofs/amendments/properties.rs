@@ -116,11 +116,13 @@ fn a_disturbed_window_that_is_too_large_for_one_update_is_asked_for_again() {
 }
 
 #[test]
+#[ignore = "long"]
 fn streams_with_one_key_still_get_one_bundle() {
     for_amended(3, |rng, world, queries| _ = share_equal_streams(rng, world, queries));
 }
 
 #[test]
+#[ignore = "long"]
 fn shared_steps_cohorts_and_tables_change_no_result() {
     for_amended(3, |rng, world, queries| {
         let keyring = &mut world.keyring().sharing_tables(Arc::default());
