@@ -119,6 +119,8 @@ export interface Unchanged {
   query: number;
   epoch: number;
   fresh: boolean;
+  /** As in a result. */
+  timeline?: number;
 }
 
 /** A query that started at an epoch or resumed has no result left that is over 2 s old. */

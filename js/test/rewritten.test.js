@@ -88,6 +88,9 @@ test("a client, a cursor from before, a recording and the page are told", async 
   await page.getByText("new", { exact: true }).waitFor();
   assert.deepEqual(await page.locator("td:last-child").allTextContents(), ["new", "kept"]);
   assert.match(await page.innerText("#log"), /Rewritten/);
+  const quiet = await Client.open(cluster.feed, [`${QUERY} ON CHANGE`], { signal: t.signal });
+  const unchanged = (await takeUntil(quiet, ({ event }) => event === "unchanged")).at(-1);
+  assert.equal(unchanged?.event === "unchanged" && unchanged.timeline, 1);
   const recorded = await verify(cluster.feed, running.takeRecording());
   assert.deepEqual(
     recorded.flatMap(({ rewritten }) => rewritten ?? []),

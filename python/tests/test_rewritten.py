@@ -50,6 +50,9 @@ def test_a_subscription_a_place_and_a_recording_are_told(tmp_path: Path, is_noti
         runs: list[list[tickproof.Result]] = [
             [*take_until(results, new[0])] for results in (running, resumed)
         ]
+        with tickproof.Client(network.feed, f"{QUERY} ON CHANGE") as quiet:
+            unchanged = next(event for event in quiet if isinstance(event, tickproof.Unchanged))
+        assert unchanged.timeline == int(is_noticed)
     runs.append([recorded.result for recorded in tickproof.verify(network.feed, proofs)])
     for results in runs:
         (told,) = (result for result in results if result.rewritten)

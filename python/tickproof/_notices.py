@@ -19,12 +19,13 @@ class Started:
 class Unchanged:
     """The last result of a query with `ON CHANGE` still holds at `epoch`, and `place()` has moved there.
 
-    It comes every 10 s, and at once when the query is fresh again.
+    It comes every 10 s, and at once when the query is fresh again. `timeline` is as in a result.
     """
 
     query: int
     epoch: int
     fresh: bool
+    timeline: int = 0
 
 
 @dataclass(frozen=True)

@@ -40,6 +40,7 @@ pub fn write_event(out: &mut Vec<u8>, event: &Event) {
         Event::Unchanged { answer, fresh, .. } => {
             integer_field(out, "epoch", answer.epoch().0);
             out.extend_from_slice(if *fresh { br#","fresh":true"# } else { br#","fresh":false"# });
+            timeline_field(out, answer);
         }
         Event::Rewritten { from: Some(from), .. } => integer_field(out, "epoch", from.0),
         Event::Rewritten { from: None, .. } => out.extend_from_slice(br#","epoch":null"#),
@@ -113,9 +114,7 @@ pub fn write_result_with(
     out.extend_from_slice(br#","end_ns":""#);
     write_integer(out, answer.end_ns());
     out.extend_from_slice(if fresh { br#"","fresh":true"# } else { br#"","fresh":false"# });
-    if let Timeline(timeline @ 1..) = answer.mark().timeline() {
-        integer_field(out, "timeline", timeline.into());
-    }
+    timeline_field(out, answer);
     if let Some(relay) = relay {
         string_field(out, "relay", relay);
     }
@@ -136,6 +135,13 @@ pub fn refusal_name(refusal: Refusal) -> &'static str {
         Refusal::Invalid => "invalid",
         Refusal::Unauthorized => "unauthorized",
         Refusal::Draining => "draining",
+    }
+}
+
+/// A feed's first timeline goes unsaid.
+fn timeline_field(out: &mut Vec<u8>, answer: &Answer) {
+    if let Timeline(timeline @ 1..) = answer.mark().timeline() {
+        integer_field(out, "timeline", timeline.into());
     }
 }
 

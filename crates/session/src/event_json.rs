@@ -1,6 +1,6 @@
 //! Events as `watch --json` prints them and `serve` sends them.
 
-use tickproof_core::{Event, Timeline};
+use tickproof_core::Event;
 
 use crate::{History, Overlap};
 
@@ -10,11 +10,6 @@ pub fn write_event_json(out: &mut Vec<u8>, event: &Event, overlap: Option<Overla
     out.pop();
     if let Some(Overlap { repeated, .. }) = overlap {
         out.extend(format!(r#","repeated":{repeated}"#).bytes());
-    }
-    if let Event::Unchanged { answer, .. } = event
-        && let Timeline(timeline @ 1..) = answer.mark().timeline()
-    {
-        out.extend(format!(r#","timeline":{timeline}"#).bytes());
     }
     if let Event::Result { answer, .. } | Event::Unchanged { answer, .. } = event
         && let Some(history) = History::of(answer).beyond_timeline()
