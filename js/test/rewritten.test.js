@@ -79,7 +79,9 @@ test("a client, a cursor from before, a recording and the page are told", async 
   for (const events of runs) {
     const [told, window] = [events.filter(({ event }) => event === "rewritten"), new TradeWindow()];
     assert.deepEqual(told, [{ event: "rewritten", query: 0, epoch: notice.epoch }]);
-    for (const event of events) if ("added" in event) window.apply(event);
+    // The client that kept running may have had more results of the old history waiting.
+    const earlier = events === runs[0] ? [...before, pending] : [];
+    for (const event of [...earlier, ...events]) if ("added" in event) window.apply(event);
     assert.deepEqual(
       Array.from(window, ({ ref }) => ref),
       ["kept", "new"],
