@@ -39,13 +39,13 @@ impl Visit {
         web::either_way(direct, async { greet(web::connect(address, feed).await?).await }).await
     }
 
-    /// Hands it these revocations, and gives its own. A relay of the release before hangs up.
+    /// Hands it these revocations, and gives its own.
     pub async fn swap_revocations(&mut self, known: Vec<Revocation>) -> Result<Vec<Revocation>, CallError> {
         let reply = ask(&mut self.socket, &Request::Revocations(known)).await?;
         Ok(if let Reply::Revocations(own) = reply { own } else { Vec::new() })
     }
 
-    /// Hands it this lineup, and gives its own. A relay of the release before hangs up.
+    /// Hands it this lineup, and gives its own.
     pub async fn swap_lineups(
         &mut self,
         known: Option<SignedLineup>,

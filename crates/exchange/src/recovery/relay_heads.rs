@@ -1,7 +1,7 @@
 //! Asks the relays for their newest heads, and judges those against this node's history.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::io::{self, ErrorKind};
+use std::io;
 use std::time::Duration;
 
 use futures_util::StreamExt;
@@ -62,22 +62,17 @@ async fn hear(
     // What it has shown counts even if this call is dropped.
     let mut head = note_report(node, relay, &visit.report);
     let (server, soon) = (&node.outlet.server, || Instant::now() + HEARING_TIME);
-    let finished = match answer_by(soon(), visit.swap_revocations(server.revocations())).await {
-        Ok(revocations) => {
-            server.offer_revocations(revocations).await.ok();
-            let swapped = answer_by(soon(), visit.swap_lineups(server.lineup())).await;
-            server.offer_lineup(swapped.as_ref().ok().cloned().flatten()).await;
-            if insist && swapped.is_ok() {
-                answer_by(soon(), visit.final_report()).await?;
-                head = note_report(node, relay, &visit.report);
-            }
-            swapped.map(drop)
+    let finished = async {
+        let revocations = answer_by(soon(), visit.swap_revocations(server.revocations())).await?;
+        server.offer_revocations(revocations).await.ok();
+        server.offer_lineup(answer_by(soon(), visit.swap_lineups(server.lineup())).await?).await;
+        if insist {
+            answer_by(soon(), visit.final_report()).await?;
+            head = note_report(node, relay, &visit.report);
         }
-        // A relay of the release before hangs up, having no more to say.
-        Err(CallError::Io(error)) if error.kind() == ErrorKind::UnexpectedEof => Ok(()),
-        Err(error) => Err(error),
+        Ok(())
     };
-    finished.err().filter(|_| insist).map_or(Ok(head), Err)
+    finished.await.err().filter(|_| insist).map_or(Ok(head), Err)
 }
 
 async fn answer_by<T>(

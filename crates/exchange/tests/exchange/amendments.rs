@@ -8,8 +8,8 @@ use tickproof_publisher::{AmendAck, AmendError, Amendment, PublisherFile, Start,
 use tokio::task::JoinHandle;
 
 use crate::cluster::{Cluster, eventually};
-use crate::doubts::{ALL, Scene};
 use crate::machine::names;
+use crate::scene::{ALL, Scene};
 
 /// The first stream's trades have their numbers for prices. A new price of 0 stands for a bust.
 fn change(seq: u64, was: i64, now: i64) -> Amendment {

@@ -6,7 +6,7 @@ use std::time::Duration;
 use tickproof_exchange::{Host, NodeId, RealHost};
 
 use crate::cluster::Cluster;
-use crate::doubts::{ALL, Scene};
+use crate::scene::{ALL, Scene};
 
 const HOUR_NS: i64 = 3_600_000_000_000;
 

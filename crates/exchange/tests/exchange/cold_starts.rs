@@ -9,10 +9,10 @@ use tickproof_exchange::{DEFAULT_KEY_LIFE, Host, NodeId, RealHost};
 use tokio::time::timeout;
 
 use crate::cluster::{Cluster, QUIET, eventually};
-use crate::doubts::ALL;
 use crate::machine::Disk;
 use crate::relay::{Relay, stuck_relay};
 use crate::restores::{copy, made_over_a_minute_ago, put_back, start_all, stop_and_keep_only_the_wanted};
+use crate::scene::ALL;
 
 /// An exchange that signs, and its two listed relays.
 fn running() -> (Cluster, [Relay; 2]) {

@@ -14,9 +14,9 @@ use tokio::task::JoinHandle;
 use tokio::time::timeout;
 
 use crate::cluster::{Cluster, PATIENCE, eventually, fresh_addresses};
-use crate::doubts::{ALL, Scene};
 use crate::relay::Relay;
 use crate::restores::{copy, made_over_a_minute_ago, put_back, put_copies_back, start_all};
+use crate::scene::{ALL, Scene};
 
 pub struct RunningRecovery {
     task: JoinHandle<anyhow::Result<Option<Recovered>>>,

@@ -96,7 +96,9 @@ pub fn relay_with_checkpoint(
                     requests.lock().push(request.clone());
                     let reply = match request {
                         Request::Hello(_) => continue,
-                        Request::Report => &report,
+                        Request::Report | Request::FinalReport => &report,
+                        Request::Revocations(known) => &Reply::Revocations(known).frame(),
+                        Request::Lineup(known) => &Reply::Lineup(known).frame(),
                         Request::Checkpoint => &data,
                         Request::File(_) => &Reply::Lacking(Lack::Missing).frame(),
                         _ => break,

@@ -5,7 +5,7 @@ use std::thread;
 use tickproof_exchange::NodeId;
 
 use crate::cluster::{Cluster, QUIET};
-use crate::doubts::Scene;
+use crate::scene::Scene;
 
 /// `survivor` gets no entries and hears of no election, and goes on reading the heads that the `others` build.
 fn keep_in_the_dark(cluster: &Cluster, survivor: NodeId, others: [NodeId; 2]) {

@@ -11,8 +11,8 @@ use tickproof_feed::Visit;
 use tickproof_feed::wire::{Lineup, Place, Seat};
 
 use crate::cluster::{Cluster, copy_folder, eventually, fresh_addresses};
-use crate::doubts::{ALL, Scene};
 use crate::replacement::{call_as, send_roots};
+use crate::scene::{ALL, Scene};
 
 const NEW: NodeId = 3;
 

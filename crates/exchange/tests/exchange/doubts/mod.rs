@@ -1,0 +1,9 @@
+//! Members that were restored or vouched for sign nothing before they hold what the relays hold.
+
+mod files;
+mod listed_relays;
+mod revocations;
+mod salvage;
+mod survivors;
+mod unlisted_relays;
+mod vouching;

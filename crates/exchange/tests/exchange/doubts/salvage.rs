@@ -1,0 +1,126 @@
+//! Signed files that nothing links to the present history go to the operator, and to no member.
+
+use std::net::TcpListener;
+
+use tickproof_exchange::{DEFAULT_KEY_LIFE, NodeId};
+use tickproof_feed::{Config, Follower, Visit, inspect};
+use tickproof_forest::{FileId, Kind, PAGE_EPOCHS, Retention};
+
+use crate::amendments::bust;
+use crate::cluster::{eventually, fresh_addresses};
+use crate::fronted::follow;
+use crate::scene::{ALL, Scene};
+
+#[test]
+#[ignore = "long"]
+fn trades_that_only_a_relay_which_stopped_long_ago_holds_are_kept() {
+    salvage_from_within_a_gap(Trouble::None);
+}
+
+#[test]
+#[ignore = "long"]
+fn so_they_are_if_it_follows_an_unlisted_one() {
+    salvage_from_within_a_gap(Trouble::Chained);
+}
+
+/// Whoever has stolen that key could have made them.
+#[test]
+#[ignore = "long"]
+fn no_member_takes_them_if_their_key_was_retired_since() {
+    salvage_from_within_a_gap(Trouble::RetiredKey);
+}
+
+#[test]
+#[ignore = "long"]
+fn a_bust_is_salvaged_with_the_trades_of_its_page() {
+    salvage_from_within_a_gap(Trouble::Bust);
+}
+
+#[test]
+#[ignore = "long"]
+fn a_bust_is_salvaged_from_a_page_with_no_trade() {
+    salvage_from_within_a_gap(Trouble::LaterBust);
+}
+
+#[derive(PartialEq)]
+enum Trouble {
+    None,
+    Chained,
+    RetiredKey,
+    Bust,
+    LaterBust,
+}
+
+/// Five trades have only the signature of the backup's key for their proof. They must reach `salvage/`, and no member.
+fn salvage_from_within_a_gap(trouble: Trouble) {
+    let stopped = fresh_addresses().address;
+    let mut scene = Scene::start(std::slice::from_ref(&stopped));
+    let (listed, inner) = (scene.relay.listed.clone(), scene.relay.inner.clone());
+    scene.relay.follower = None;
+    let retention = Retention { trades_epochs: PAGE_EPOCHS, pages_epochs: PAGE_EPOCHS };
+    scene.relay.follower = Some(follow(&scene.cluster, &listed, &inner, retention));
+    let (cluster, mut stream) = (&scene.cluster, scene.cluster.stream("after"));
+    cluster.wait_for_compaction();
+    let page = stream.publish(5).epoch / PAGE_EPOCHS;
+    if trouble == Trouble::LaterBust {
+        eventually("their page has ended", || {
+            ALL.iter().any(|id| cluster.status(*id).next_epoch / PAGE_EPOCHS > page).then_some(())
+        });
+    }
+    let busted = matches!(trouble, Trouble::Bust | Trouble::LaterBust)
+        .then(|| cluster.amend(&cluster.amender("control"), &[bust(2)]).unwrap()[0].epoch / PAGE_EPOCHS);
+    let feed = cluster.feed_file().feed;
+    let early = follow(cluster, &stopped, &stopped, Retention::FOR_EVER);
+    let end = eventually("it has them in a file", || {
+        let report =
+            cluster.runtime.block_on(inspect(&feed, &stopped)).ok().filter(|it| it.missing_files == 0)?;
+        Some(report.newest?.1.head.epoch.0 / PAGE_EPOCHS).filter(|end| *end > busted.unwrap_or(page) + 2)
+    });
+    drop(early);
+    let serial = cluster.runtime.block_on(cluster.operator().rotate_key(DEFAULT_KEY_LIFE)).unwrap();
+    (trouble == Trouble::RetiredKey).then(|| cluster.operator().retire_keys_below(serial).unwrap());
+    cluster.wait_for_compaction();
+    let later = [FileId { kind: Kind::Page, page: end + 2 }];
+    let has_let_go = || async { Visit::start(&feed, &inner).await?.lacks_all(&later).await };
+    eventually("the other has let a later page go", || {
+        stream.publish(1);
+        cluster.runtime.block_on(has_let_go()).ok()?.then_some(())
+    });
+    drop(stream);
+    // A relay that is behind when the feed halts stays there, since catching up would make its files expire.
+    eventually("the feed halts while the relay is level", || {
+        cluster.heal();
+        cluster.wait_until_all_serve();
+        let last = scene.last_signed();
+        eventually("the relay follows", || scene.report_with(last));
+        cluster.join_only(&[]);
+        cluster.assert_halted();
+        scene.report_with(scene.last_signed())
+    });
+    scene.lose_as_cut(&ALL);
+
+    // Its trades no longer reach back to the backup, from which they could be followed.
+    let retention = Retention { trades_epochs: (end - page + 1) * PAGE_EPOCHS, ..Retention::FOR_EVER };
+    drop(follow(&scene.cluster, &stopped, &stopped, retention));
+    let upstreams = Vec::from_iter((trouble == Trouble::Chained).then_some(inner));
+    let config = Config::new(scene.cluster.feed_file(), scene.cluster.dir.path().join(&stopped));
+    let early = Follower::start(Config { upstreams, ..config }, |_| {}).unwrap();
+    early.listen(TcpListener::bind(&stopped).unwrap()).unwrap();
+    scene.restore(&ALL);
+    let salvaged = scene.cluster.recovered().unwrap().salvaged;
+    let file = salvaged.iter().find(|file| file.page == page).expect("the trades are given up");
+    let trades = tickproof_exchange::salvaged_trades(&feed, &std::fs::read(&file.path).unwrap())
+        .unwrap()
+        .0
+        .into_iter();
+    assert!(trades.map(|trade| trade.seq.0).eq(6..=10) && file.relays.contains(&stopped));
+    if let Some(page) = busted {
+        let file = salvaged.iter().find(|file| file.page == page).expect("the bust is given up");
+        let (_, amendments) =
+            tickproof_exchange::salvaged_trades(&feed, &std::fs::read(&file.path).unwrap()).unwrap();
+        assert_eq!(amendments[0].was.seq.0, 2);
+    }
+    let has_them =
+        |id: &NodeId| scene.cluster.history(*id).contains_key(&FileId { kind: Kind::Trades, page });
+    assert_eq!(ALL.into_iter().filter(has_them).count(), 0, "a signature alone vouches for history");
+}

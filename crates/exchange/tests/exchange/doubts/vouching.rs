@@ -1,0 +1,133 @@
+//! A vouch, true or false, ends no doubt too early and halts nothing for good.
+
+use std::sync::atomic::Ordering;
+
+use tickproof_forest::{FileId, Kind, PAGE_EPOCHS};
+
+use crate::cluster::{Cluster, copy_folder, eventually};
+use crate::scene::{ALL, Scene};
+
+#[test]
+#[ignore = "long"]
+fn a_member_that_returns_after_a_false_vouch_replaces_its_files_of_the_lost_history() {
+    return_after_a_false_vouch(false);
+}
+
+#[test]
+#[ignore = "long"]
+fn so_it_does_although_it_crashes_meanwhile() {
+    return_after_a_false_vouch(true);
+}
+
+fn return_after_a_false_vouch(crashes: bool) {
+    let mut cluster = Cluster::start(3);
+    let [lost, stopped, behind] = cluster.roles();
+    cluster.isolate(&[behind]);
+    let first = cluster.status(behind).next_epoch;
+    let page = cluster.stream("lost").publish(5).epoch / PAGE_EPOCHS;
+    (0..2).for_each(|_| cluster.wait_for_compaction());
+    cluster.kill(&[lost, stopped]);
+    cluster.wipe(lost);
+    cluster.heal();
+    cluster.witness.lock().heads.retain(|epoch, _| *epoch < first);
+    cluster.witness.lock().trades.clear();
+    cluster.launch(lost, true);
+    cluster.recover(&[]);
+    cluster.wait_until_all_serve();
+    let files = [Kind::Page, Kind::Trades].map(|kind| FileId { kind, page });
+    let held = |cluster: &Cluster, id| files.map(|file| cluster.history(id).remove(&file));
+    let others =
+        eventually("they have the page", || Some(held(&cluster, behind)).filter(|it| !it.contains(&None)));
+    assert!(held(&cluster, stopped).iter().zip(&others).all(|(own, other)| own.is_some() && own != other));
+    // It gets a snapshot, and does not build that page again.
+    cluster.wait_for_compaction();
+    cluster.restart(stopped);
+    if crashes {
+        let raft = cluster.data_dir(stopped).join("raft");
+        let has_set_aside =
+            || raft.join("damaged/snapshot").exists() && cluster.status(stopped).next_epoch > 0;
+        eventually("it has the others' snapshot", || {
+            (has_set_aside() && raft.join("snapshot").exists()).then_some(())
+        });
+        cluster.crash(stopped);
+        cluster.restart(stopped);
+    }
+    eventually("it has the others' files", || (held(&cluster, stopped) == others).then_some(()));
+    let list = cluster.data_dir(stopped).join("forest/unproven");
+    eventually("it has checked all", || (!list.exists()).then_some(()));
+}
+
+#[test]
+#[ignore = "long"]
+fn a_member_stays_in_doubt_while_it_has_the_floor_and_not_the_log() {
+    let mut scene = Scene::start(&[]);
+    let [holder, first, behind] = scene.leave_one_behind();
+    // They answer the first to be restored, and send it nothing.
+    let muzzles = [holder, behind].map(|id| scene.cluster.machines[&id].clone());
+    muzzles.iter().for_each(|machine| *machine.muzzle.lock() = Some(Box::new(|| true)));
+    scene.lose(&[first]);
+    scene.restore(&[first]);
+    scene.cluster.wait_for_reason(first, "catching up");
+    scene.cluster.assert_halted();
+    assert!(scene.cluster.data_dir(first).join("raft/doubt").exists());
+    scene.lose(&[holder]);
+    muzzles.iter().for_each(|machine| *machine.muzzle.lock() = None);
+    scene.restore(&[holder]);
+    scene.cluster.finish(10);
+}
+
+/// One member is down, another crashes with its disk intact, and the first returns as the third is erased.
+#[test]
+#[ignore = "long"]
+fn no_relay_halts_a_true_vouch_or_the_swap_of_one_disk_after_it() {
+    let Scene { mut cluster, relay, .. } = Scene::start(&[]);
+    let [erased, crashed, down] = cluster.roles();
+    relay.is_silent.store(true, Ordering::SeqCst);
+    cluster.kill(&[down]);
+    cluster.kill(&[crashed]);
+    cluster.launch(crashed, true);
+    cluster.wait_until_all_serve();
+    (0..2).for_each(|_| cluster.wait_for_compaction());
+    cluster.kill(&[erased]);
+    cluster.wipe(erased);
+    [down, erased].into_iter().for_each(|id| cluster.restart(id));
+    cluster.finish(5);
+}
+
+#[test]
+#[ignore = "long"]
+fn a_vouch_for_an_old_copy_beside_a_survivor_asks_the_relays() {
+    let mut scene = Scene::start(&[]);
+    let ([_, old, behind], copy) = (scene.cluster.roles(), scene.cluster.dir.path().join("copy"));
+    scene.cluster.kill(&[old]);
+    copy_folder(&scene.cluster.data_dir(old), &copy);
+    scene.cluster.restart(old);
+    scene.cluster.wait_until_all_serve();
+    scene.cluster.isolate(&[behind]);
+    scene.cluster.stream("after").publish(5);
+    scene.lose(&Vec::from_iter(ALL.into_iter().filter(|id| *id != behind)));
+    copy_folder(&copy, &scene.cluster.data_dir(old));
+    scene.cluster.launch(old, true);
+    scene.cluster.recover(&[]);
+    scene.cluster.finish(10);
+}
+
+#[test]
+#[ignore = "long"]
+fn members_that_set_their_logs_aside_do_not_keep_the_holder_of_the_newest_from_starting() {
+    let mut scene = Scene::start(&[]);
+    scene.lose(&ALL);
+    scene.restore(&ALL);
+    scene.cluster.wait_until_all_serve();
+    scene.cluster.wait_for_compaction();
+    scene.lose(&[1, 2]);
+    scene.cluster.kill(&[0]);
+    // It answers the others, and asks them only afterwards.
+    *scene.cluster.machines[&0].muzzle.lock() = Some(Box::new(|| true));
+    scene.cluster.restart(0);
+    scene.restore(&[1, 2]);
+    [1, 2].into_iter().for_each(|id| scene.cluster.wait_for_reason(id, "catching up"));
+    assert!(scene.cluster.data_dir(1).join("raft/damaged/snapshot").exists());
+    *scene.cluster.machines[&0].muzzle.lock() = None;
+    scene.cluster.finish(5);
+}
