@@ -175,8 +175,8 @@ fn a_replaced_leader_that_was_left_running_is_named() {
         scene.restore(&[old]);
     }
     eventually("they go on", || scene.cluster.status(a).waiting.is_none().then_some(()));
-    // A replaced member that was restored stops at the new key.
-    scene.cluster.kill(&Vec::from_iter([3].into_iter().chain(is_stuck.then_some(old))));
+    // The replaced member gets no new key, and the others refuse its calls, whether or not it was restored.
+    scene.cluster.kill(&[3, old]);
     scene.cluster.finish(10);
 }
 
