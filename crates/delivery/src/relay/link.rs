@@ -6,17 +6,20 @@ use tickproof_core::{Nanos, SECOND};
 
 use super::marks::{Awaited, Carrier, Mark};
 use super::tuning::{
-    BUSY_WAIT, CONGESTED, ECHO_MEMORY, FEW, FULL_AFTER, FULL_LOAD, MARKS_PER_SECOND, SETTLING, TICK,
+    BUSY_WAIT, CONGESTED, ECHO_MEMORY, FEW, FULL_AFTER, FULL_LOAD, LOST_PER_CONFIRMED, MARKS_PER_SECOND,
+    SETTLING, TICK,
 };
 use super::{Relay, Source};
 
 #[derive(Default)]
 pub(super) struct Link {
     pub awaited: Awaited,
-    /// When each recent mark was judged, and its delay unless it was lost. The newest is first.
+    /// When each recent mark was judged, and its delay unless it was missing. The newest is first.
     judged: VecDeque<(Nanos, Option<Nanos>)>,
+    /// When losses were confirmed meanwhile, the newest first.
+    confirmed: VecDeque<Nanos>,
     echoed_at: Nanos,
-    /// The delay that three in four of them have met. Each path has jitter of its own, and only the link delays them all.
+    /// The delay that three in four marks have met. Each path has jitter of its own, and only the link delays them all.
     pub queue: Nanos,
     /// The share of them that were lost, but for two, which may be chance.
     pub loss: f64,
@@ -36,7 +39,11 @@ impl Link {
         self.judged.truncate(MARKS_PER_SECOND / 2);
         while self.judged.pop_back_if(|(at, _)| now - *at > ECHO_MEMORY).is_some() {}
         let mut delays = Vec::from_iter(self.judged.iter().filter_map(|(_, delay)| *delay));
-        let lost = self.judged.len() - delays.len();
+        let since = self.judged.back().map_or(now, |(at, _)| *at);
+        while self.confirmed.pop_back_if(|at| *at < since).is_some() {}
+        // Any path loses one now and then.
+        let most_lost = LOST_PER_CONFIRMED * self.confirmed.len().saturating_sub(1);
+        let lost = (self.judged.len() - delays.len()).min(most_lost);
         self.loss = lost.saturating_sub(2) as f64 / self.judged.len().max(1) as f64;
         delays.resize(delays.len().max(FEW), 0);
         delays.sort_unstable();
@@ -78,13 +85,14 @@ impl<S: Source> Relay<S> {
         let Some(mark) = self.link.awaited.take((slot, lease.birth), number) else { return };
         self.link.echoed_at = now;
         let Some(delay) = lease.marks.echo(now - mark.sent_at, now) else { return };
+        (0..self.link.awaited.confirm_losses(&mark)).for_each(|_| self.link.confirmed.push_front(now));
         if mark.carrier != Carrier::Update {
             self.probes.take_in(mark.carrier, delay.min(self.epoch), now);
-        } else if let Some(due_at) = mark.due_at {
-            while let Some(lost) = self.link.awaited.next_lost(due_at) {
+        } else if let Some(due_at) = mark.due_at.filter(|_| !mark.is_missing) {
+            while let Some(missing) = self.link.awaited.next_missing(due_at) {
                 // A full link still passes something, so a long silence was an outage.
-                if lost.due_at > Some(due_at - SECOND) {
-                    self.judge_mark(lost, None, now);
+                if missing.due_at > Some(due_at - SECOND) {
+                    self.judge_mark(missing, None, now);
                 }
             }
             self.judge_mark(mark, Some(delay), now);
@@ -98,13 +106,17 @@ impl<S: Source> Relay<S> {
         if self.lease(mark.lease).is_none() {
             return;
         } else if delay.is_none() {
-            self.leases[mark.lease.0 as usize].marks.note_loss(now);
+            self.leases[mark.lease.0 as usize].marks.note_missing(now);
         }
         // A full processor reads its echoes late or never.
         if self.load.processor_share() <= FULL_LOAD
             && self.addresses.hear(mark.user, delay.is_none_or(|delay| delay > BUSY_WAIT), now)
         {
             self.link.judged.push_front((now, delay));
+            // TCP turns each loss into a delay, so no echo can confirm one.
+            if delay.is_none() && self.leases[mark.lease.0 as usize].is_stream() {
+                self.link.confirmed.push_front(now);
+            }
         }
     }
 }

@@ -1,7 +1,8 @@
 //! Marked packets, which subscribers echo.
 //!
-//! A mark is lost once one that was due well after it has been echoed. A queue, a stall and an outage hold up all marks
-//! alike, so none of them looks like loss. A segment that TCP has to send again does.
+//! A mark is *missing* once one that was due well after it has been echoed. That shows a loss soon, but the mark may
+//! only be waiting on its subscriber's machine. Its loss is *confirmed* once its own lease has echoed a later mark, since
+//! a queue keeps the order of one subscriber's packets.
 
 use std::collections::{HashSet, VecDeque};
 
@@ -31,6 +32,19 @@ pub(super) struct Mark {
     pub sent_at: Nanos,
     /// When its echo would come with no queue, if its absence would show a loss.
     pub due_at: Option<Nanos>,
+    pub is_missing: bool,
+    pub is_confirmed: bool,
+}
+
+impl Mark {
+    pub fn new(lease: LeaseId, user: User, number: u8, carrier: Carrier, sent_at: Nanos) -> Self {
+        Self { lease, user, number, carrier, sent_at, due_at: None, is_missing: false, is_confirmed: false }
+    }
+
+    /// Whether it was due well before `at`, and is not yet known to be missing.
+    fn is_overdue(&self, at: Nanos) -> bool {
+        !self.is_missing && self.due_at.is_some_and(|due_at| due_at + OVERTAKEN < at)
+    }
 }
 
 /// The marks that await their echoes, the oldest first.
@@ -54,8 +68,7 @@ impl Awaited {
 
     /// How many addresses have not echoed a mark that was due after `since`.
     pub fn silent_addresses(&self, since: Nanos, now: Nanos) -> usize {
-        let overdue =
-            self.0.iter().filter(|it| it.due_at.is_some_and(|at| since < at && at + OVERTAKEN < now));
+        let overdue = self.0.iter().filter(|it| it.due_at > Some(since) && it.is_overdue(now));
         overdue.map(|mark| mark.user).collect::<HashSet<_>>().len()
     }
 
@@ -69,10 +82,18 @@ impl Awaited {
         self.0.remove(self.0.iter().rposition(|mark| (mark.lease, mark.number) == (lease, number))?)
     }
 
-    /// A mark that is lost, now that one which was `due_at` then has been echoed. Its echo may still come.
-    pub fn next_lost(&mut self, due_at: Nanos) -> Option<Mark> {
-        let lost = self.0.iter_mut().find(|mark| mark.due_at.is_some_and(|at| at + OVERTAKEN < due_at))?;
-        Some(Mark { due_at: lost.due_at.take(), ..*lost })
+    /// A mark that is missing, now that one which was `due_at` then has been echoed. Its echo may still come.
+    pub fn next_missing(&mut self, due_at: Nanos) -> Option<Mark> {
+        let mark = self.0.iter_mut().find(|mark| mark.is_overdue(due_at))?;
+        mark.is_missing = true;
+        Some(*mark)
+    }
+
+    /// How many losses the echo of a mark confirms.
+    pub fn confirm_losses(&mut self, echoed: &Mark) -> usize {
+        let earlier = self.0.iter_mut().take_while(|mark| mark.sent_at + MARGIN < echoed.sent_at);
+        let lost = earlier.filter(|mark| mark.lease == echoed.lease && mark.due_at.is_some());
+        lost.map(|mark| usize::from(!std::mem::replace(&mut mark.is_confirmed, true))).sum()
     }
 }
 
@@ -86,13 +107,22 @@ pub(super) struct Marks {
     pub has_spoken: bool,
     /// When it last echoed. Until it has, a missing echo shows no loss.
     echoed_at: Option<Nanos>,
+    /// Its marks since it last echoed.
+    unanswered: u8,
     /// When it may be marked again.
     rests_until: Nanos,
 }
 
 impl Marks {
     pub fn new(round_trip: Option<Nanos>, lot: u32) -> Self {
-        Self { baseline: round_trip, lot, has_spoken: false, echoed_at: None, rests_until: -NEVER }
+        Self {
+            baseline: round_trip,
+            lot,
+            has_spoken: false,
+            echoed_at: None,
+            unanswered: 0,
+            rests_until: -NEVER,
+        }
     }
 
     /// Whether to mark its next update, as one of so many `leases`.
@@ -106,8 +136,17 @@ impl Marks {
     /// A newcomer's live datagrams are the first to be lost, so it should have echoed before it gets one.
     pub fn mark(&mut self, may_rest: bool, now: Nanos) -> Option<Nanos> {
         self.rests_until = now + if may_rest || self.echoed_at.is_some() { SECOND - MARGIN } else { MARGIN };
+        self.unanswered = self.unanswered.saturating_add(1);
         let has_spoken = std::mem::take(&mut self.has_spoken);
         self.baseline.filter(|_| has_spoken && self.echoed_at.is_some()).map(|baseline| now + baseline)
+    }
+
+    /// Notes a request for a repair. If the last mark has had no echo, the repair is marked, to confirm that loss soon.
+    /// That happens only twice in a row, or a subscriber could have any number of marks.
+    pub fn note_repair(&mut self, now: Nanos) {
+        if (1..=2).contains(&self.unanswered) {
+            self.rests_until = now;
+        }
     }
 
     /// A number for a stream's next mark.
@@ -117,7 +156,7 @@ impl Marks {
 
     /// Takes in an echo's round trip, and returns how much of it was spent in queues.
     pub fn echo(&mut self, round_trip: Nanos, now: Nanos) -> Option<Nanos> {
-        (self.echoed_at, self.has_spoken) = (Some(now), true);
+        (self.echoed_at, self.has_spoken, self.unanswered) = (Some(now), true, 0);
         let baseline = self.baseline.replace(round_trip)?;
         let delay = (round_trip - baseline).max(0);
         // A delay of over a second counts only once, in case it is the path that has grown.
@@ -127,8 +166,8 @@ impl Marks {
         Some(delay)
     }
 
-    /// Notes that a mark was lost. Its own path may be to blame, so it is marked ever less often until it echoes.
-    pub fn note_loss(&mut self, now: Nanos) {
+    /// Notes that a mark is missing. Its own path may be to blame, so it is marked ever less often until it echoes.
+    pub fn note_missing(&mut self, now: Nanos) {
         self.rests_until = now + (now - self.echoed_at.unwrap_or(now));
     }
 }

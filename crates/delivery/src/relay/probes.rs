@@ -119,6 +119,6 @@ impl<S: Source> Relay<S> {
         }
         self.rate.spend(1, self.frames.len(), false, now);
         let user = self.leases[witness.0 as usize].user;
-        self.link.awaited.push(Mark { lease: witness, user, number, carrier, sent_at: now, due_at: None });
+        self.link.awaited.push(Mark::new(witness, user, number, carrier, now));
     }
 }

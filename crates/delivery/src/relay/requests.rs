@@ -142,6 +142,7 @@ impl<S: Source> Relay<S> {
             if route.holes.is_some() {
                 lacking.fill(false);
             }
+            lease.marks.note_repair(now);
             self.stats.repairs += 1;
             // The repair does not wait behind the live updates.
             if lease.filing.queue(self.queues.end()) == Some(Queue::Live) {

@@ -83,13 +83,13 @@ impl Room {
         self.load_of_each += (demand / counted - self.load_of_each) * (1.0 - KEPT) / 4.0;
         let used = demand.max(load.usual_share() / FULL_LOAD);
         let for_resumers = spare(used.max(0.01));
-        self.resumers.seats = if load.backlog() < BACKLOG_WAIT / 2 || 1.0 == 0.0 {
+        self.resumers.seats = if load.backlog() < BACKLOG_WAIT / 2 {
             for_resumers
         } else {
             for_resumers.min(1.0 + for_resumers * PACE[0])
         };
         self.resumers.tick(for_resumers, served, is_congested);
-        self.standby_seats = if self.is_overloaded() || (is_congested && 1.0 > 0.0) {
+        self.standby_seats = if self.is_overloaded() || is_congested {
             0.0
         } else {
             spare((self.load_of_each * counted).max(0.01))

@@ -212,14 +212,8 @@ impl<S: Source> Relay<S> {
             let is_prompt = !lease.is_stream() || (cost.packets <= FEW && queue != Queue::CatchUps);
             let may_rest = queue == Queue::Live || lease.is_stream();
             let due_at = lease.marks.mark(may_rest, now).filter(|_| is_prompt);
-            self.link.awaited.push(Mark {
-                lease: (slot, lease.birth),
-                user: lease.user,
-                number,
-                carrier: Carrier::Update,
-                sent_at: now,
-                due_at,
-            });
+            let mark = Mark::new((slot, lease.birth), lease.user, number, Carrier::Update, now);
+            self.link.awaited.push(Mark { due_at, ..mark });
         }
         if cost.slow_queries > 0 {
             self.start_jobs(slot, cost.slow_queries, now);

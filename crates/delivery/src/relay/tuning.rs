@@ -69,8 +69,10 @@ pub const FEW: usize = 8;
 pub const MARKS_PER_SECOND: usize = 128;
 /// How long an echo is awaited, and then remembered.
 pub const ECHO_MEMORY: Nanos = 2 * SECOND;
-/// By how much another mark must overtake one that is lost: more than jitter does, and less than TCP's least timeout.
+/// By how much another mark must overtake one that is missing: more than jitter does, and less than TCP's least timeout.
 pub const OVERTAKEN: Nanos = 150 * MS;
+/// How many missing marks count as lost for each loss that is confirmed. A full link loses or delays most confirmations too.
+pub const LOST_PER_CONFIRMED: usize = 6;
 /// A queue this short counts as none, and a baseline may rise by as much with each mark.
 pub const EMPTY_QUEUE: Nanos = 3 * MS;
 /// The excess at which a link is full. Paths that lose 2% each way hardly ever show it.

@@ -195,8 +195,7 @@ impl Subscriber {
             return false;
         }
 
-        // Behind a queue, silence tells the relay as much as an echo.
-        if fragment.marked && !(self.home.deadline.was_past_cap && self.home.deadline.slow_since.is_some()) {
+        if fragment.marked {
             self.tell(index, Transport::Datagrams, &Request::Echo(fragment.train));
         }
         let origin = Origin { contact: index, transport: Transport::Datagrams, was_repaired: false };
