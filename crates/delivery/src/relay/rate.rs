@@ -32,8 +32,9 @@ struct Pacer {
     usual: f64,
     highest: f64,
     bucket: TokenBucket,
-    /// The longest that work has waited for it in this tick.
+    /// The longest that work has waited for it in this tick, and what has been sent meanwhile.
     wait: Nanos,
+    sent_in_tick: f64,
     /// What was sent in about the last second, and the most of that which the link has lately passed.
     sent: f64,
     passed: f64,
@@ -72,6 +73,14 @@ impl Pacer {
         self.passed = (self.passed * kept(5)).max(self.sent * (1.0 - link.excess()));
         self.needed = (self.needed * grown * kept(50)).max(self.live * (1.0 - link.loss));
         (self.sent, self.live) = (self.sent * kept(1), self.live * kept(1));
+    }
+
+    /// The wait in this tick that is a reason to raise the rate. Work also waits after a stall, so from about the usual
+    /// rate on, only the time that sending has taken counts.
+    fn take_wait(&mut self) -> f64 {
+        let wait = std::mem::take(&mut self.wait) as f64;
+        let sending = std::mem::take(&mut self.sent_in_tick) / self.per_second * SECOND as f64;
+        if self.per_second * (1.0 + GROWTH[2]) > self.usual { wait.min(sending) } else { wait }
     }
 
     /// The rate under which what is being sent takes this much more of the time.
@@ -138,6 +147,7 @@ impl Rate {
         for (pacer, amount) in self.pacers.iter_mut().zip([packets, bytes + packets * HEADER_BYTES]) {
             pacer.bucket.spend(pacer.allowance(), amount as f64, now);
             pacer.sent += amount as f64;
+            pacer.sent_in_tick += amount as f64;
             pacer.live += if is_live { amount as f64 } else { 0.0 };
         }
     }
@@ -166,7 +176,7 @@ impl Rate {
         self.cuts += u64::from(cut > 0.0);
         for pacer in &mut self.pacers {
             pacer.tick(if link.is_silent { 1.0 } else { grown }, link);
-            let wait = std::mem::take(&mut pacer.wait) as f64 / BUSY_WAIT as f64;
+            let wait = pacer.take_wait() / BUSY_WAIT as f64;
             // Waiting for the rate is load, so a rate that was cut by mistake would keep joiners out.
             let pressure = if room.has_joiners() { (5.0 - 4.2 * link.certainty) * wait } else { wait };
             let growth = GROWTH[0].copysign(pacer.usual - pacer.per_second) + GROWTH[1] * pressure.powi(3);
@@ -191,5 +201,28 @@ impl Rate {
     /// The share of the rates that live updates need.
     fn usage(&self) -> f64 {
         self.pacers.iter().map(|pacer| pacer.needed / pacer.per_second).fold(0.0, f64::max)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The rate after a minute in which each tick sends so many packets, and every tenth follows a stall.
+    fn rate_after_stalls(packets: usize) -> f64 {
+        let (mut rate, room, link) = (Rate::new(&Limits::default()), Room::new(0), Link::default());
+        for tick in 0..600 {
+            let sending = (packets as f64 / rate.stats(&link).packets_per_second * SECOND as f64) as Nanos;
+            rate.spend(packets, 0, true, tick * TICK);
+            rate.hold_back(sending + if tick % 10 == 0 { 300 * MS } else { 0 }, tick * TICK);
+            rate.tick(1, &room, &link);
+        }
+        rate.stats(&link).packets_per_second
+    }
+
+    #[test]
+    fn demand_raises_the_rate_beyond_the_usual_and_stalls_do_not() {
+        assert!(rate_after_stalls(5000) < 1.1 * USUAL_PACKETS);
+        assert!(rate_after_stalls(20_000) > 2.0 * USUAL_PACKETS);
     }
 }
