@@ -1,6 +1,6 @@
 # The second wave after a cut
 
-**Problem.** In [the runs on separate machines](a-tenth.md), about 400,000 results were late three seconds after a cut had ended. Relays had lowered their rate to its floor, and merged updates. **This is not mended.**
+**Problem.** In [the runs on separate machines](a-tenth.md), about 400,000 results were late three seconds after a cut had ended. Relays had lowered their rate to its floor, and merged updates. [Confirming losses](#confirming-a-loss) ends the false loss by datagram. Streams still have it.
 
 ## The relays saw loss that had not happened
 
@@ -24,7 +24,7 @@ Two rules can report a loss where there is none. Their shares were not measured.
 - A mark is lost once any later mark has overtaken it by 150 ms. The subscribers' machines finished their catch-ups over about two seconds, so marks to the clear ones could overtake marks to the others.
 - A subscriber whose results are late withholds its echoes.
 
-## In the simulator
+## A first try in the simulator
 
 Two relays served 4,000 subscribers on 16 machines, each a link with a queue of 2 s. Twenty joiners came each second, and everybody was cut off for 5 s. Every figure is from seed 0.
 
@@ -42,6 +42,53 @@ The bound by repairs did nothing here. Simulated subscribers behind a queue ask 
 With machines that can take 2.5 to 4 times their demand there is no second wave, and recovery takes 0.9 s. Two more rules ran only on that scene, where they changed no recovery, so nothing is known of their worth.
 In one, a datagram's mark is lost only once its own lease has echoed a later one. In the other, subscribers by datagram always echo.
 
-## What was chosen
+## Confirming a loss
 
-No rule was changed, because none had shown a gain or been through the sweep. The next step is a scene between those two, or subscribers with a limited processor, on which to compare the four rules.
+A later run showed the cause more plainly. The subscribers' processors were full for 3 s after the cut, and the median relay judged 66% of its marks lost. Recovery took 11 s.
+
+**Overtaking is the cause.** With machines that take 1.8 to 3.3 times their demand and drop nothing, the judged loss was 0.50, and it was still 0.50 when subscribers always echoed.
+Marks to different subscribers share no queue beyond the relay's link, so their order proves nothing. One subscriber's marks do keep their order. So a loss is *confirmed* when the same lease echoes a later mark.
+
+The test `loss::machines_that_catch_up_one_after_another_are_no_loss` copies the real run: 16 machines are busy for 0 to 3 s after a cut, and the paths lose 1% of marks.
+The last column is the opposite case, in which twice its capacity comes slowly to a link with a short queue. Rows marked † are from the earlier scene with one or two seeds, and give the highest loss.
+The others are from seeds 0 to 3, on which the rule was chosen, and give the mean loss of the worst second.
+
+| Rule | Judged loss | Seconds of merging | Late behind a full link |
+|---|---|---|---|
+| Every overtaken mark is lost, as before | 0.49 to 0.63 | 4.5 to 5.3 | 7 to 14% |
+| Only losses confirmed within a second count, and a repair is marked to confirm them † | 0 | 0.2 | 30 to 32% |
+| The same within two seconds † | 0.03 to 0.08 | 0.7 to 0.9 | 8 to 9% |
+| Overtaken marks count, up to three for each confirmed loss | 0.15 to 0.28 | 1.3 to 2.4 | 5 to 11%, on two seeds |
+| The same, and late subscribers echo too | 0.01 to 0.04 | 0 | 16 to 24% |
+| **Up to six for each confirmed loss after the first, and late subscribers echo** | 0 to 0.05 | 0 | 8 to 12% |
+
+I expected the second row to be the answer, since it counts only real loss. But a full link loses the confirmations too, so it saw too little, too late.
+The third row refused about 20 subscribers after a one-way cut of 30 s, where the old rule refused at most 3. The last row keeps the old, quick measure wherever loss is real.
+In the fourth row, an echo that was withheld looked like a confirmed loss. I also tried sending a probe after each overtaken mark. That draft looped for ever, and gave no figure.
+
+### Elsewhere in the sweep
+
+These are by datagram, from three seeds, against the six that had been recorded.
+
+| Case | Before | After |
+|---|---|---|
+| Recovery once swamped machines are quick again | 8 to 10 s | 3 to 4 s |
+| After a one-way cut of 30 s, on a mixed network | 18 to 32 s | 15.5 to 18.2 s |
+| After a halt of 20 s, on a mixed network | 9.5 to 11.5 s | 8.2 to 8.7 s |
+| Relays fail while the exchange halts | 9.2 to 11.4 s | 8.6 to 8.8 s |
+| **Worse:** after a cut of 30 s both ways, on a mixed network | Within 15 s | 14.8 to 15.5 s |
+| **Worse:** packets each in the busiest second, in two cases behind a short queue | Within 11 | Up to 12.1 |
+| **Worse:** the undisturbed wait's p99, on a mixed network | Within 250 ms | 217 to 262 ms |
+
+The false loss did one good thing. Its merging relieved subscribers' machines that had under twice the capacity that they needed. In the earlier scene the slowest of those took 10 s to get clear without it, and 5 s with it.
+
+## What remains
+
+- **Streams.** TCP turns a loss into a delay, so no echo can confirm one, and their rule is unchanged. The kernel knows whether a write has been acknowledged, and the relay does not ask it yet.
+- **Delay still lowers the rate.** The second row ran once on separate machines, which were slow ones. The judged loss stayed at 0. But nearly all subscribers' processors were full for 4 s, which looked like a queue of 284 ms.
+  The median relay's rate fell to 76,000, and it merged for about 4 s.
+
+## Stalls raised the rate
+
+In those runs some relays' rates climbed from 200,000 to a million packets a second, and their devices dropped packets. After a stall, work that had waited for the processor was counted as having waited for the rate.
+From about the usual rate on, a wait now counts only up to the time that sending took at that rate. Only a unit test shows this so far.
