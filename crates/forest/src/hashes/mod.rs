@@ -2,7 +2,10 @@
 //!
 //! A lone digest waits for its input to leave the store buffer, and then for each round. With all inputs written first,
 //! the processor overlaps one digest with the next, and takes 55 ns for two blocks in place of 100. See
-//! `journal/audience-account.md`.
+//! `journal/audience-account.md`. With AVX-512, sixteen are made at once.
+
+#[cfg(target_arch = "x86_64")]
+mod avx512;
 
 use std::cell::RefCell;
 
@@ -14,12 +17,19 @@ const BLOCK_BYTES: usize = 64;
 const FIRST_STATE: [u32; 8] =
     [0x6a09e667, 0xbb67ae85, 0x3c6ef372, 0xa54ff53a, 0x510e527f, 0x9b05688c, 0x1f83d9ab, 0x5be0cd19];
 
+/// The most inputs that are hashed at once.
+const GROUP: usize = 16;
+
+type Block = [u8; BLOCK_BYTES];
+
 #[derive(Default)]
 pub(crate) struct Hashes {
-    /// The padded inputs, end to end.
+    /// The padded inputs of one group, end to end.
     bytes: Vec<u8>,
-    /// Each one's count of blocks, and its state.
-    states: Vec<(usize, [u32; 8])>,
+    /// Each one's count of blocks.
+    lengths: Vec<usize>,
+    /// Those of the earlier groups.
+    digests: Vec<Digest>,
 }
 
 impl HashInput for Hashes {
@@ -40,6 +50,9 @@ impl Hashes {
     /// Adds the input that `write` puts.
     #[inline]
     pub fn add(&mut self, write: impl FnOnce(&mut Self)) {
+        if self.lengths.len() == GROUP {
+            self.hash_group();
+        }
         let start = self.bytes.len();
         write(self);
         let length = self.bytes.len() - start;
@@ -47,20 +60,37 @@ impl Hashes {
         self.put(&[0x80]).put(&[0; BLOCK_BYTES]);
         self.bytes.truncate(start + blocks * BLOCK_BYTES - size_of::<u64>());
         self.put(&(8 * length as u64).to_be_bytes());
-        self.states.push((blocks, FIRST_STATE));
+        self.lengths.push(blocks);
     }
 
     /// The digests of all that has been added, in order. It is then empty.
     pub fn finish(&mut self) -> impl Iterator<Item = Digest> {
-        let mut rest = self.bytes.as_chunks().0;
-        for (blocks, state) in &mut self.states {
-            compress256(state, rest.split_off(..*blocks).expect("they were counted"));
-        }
-        self.bytes.clear();
-        self.states.drain(..).map(|(_, state)| {
-            Digest(state.map(u32::to_be_bytes).as_flattened().try_into().expect("it has 32 bytes"))
-        })
+        self.hash_group();
+        self.digests.drain(..)
     }
+
+    fn hash_group(&mut self) {
+        let (mut rest, mut inputs, count) = (self.bytes.as_chunks().0, [&[][..]; GROUP], self.lengths.len());
+        for (input, blocks) in inputs.iter_mut().zip(self.lengths.drain(..)) {
+            *input = rest.split_off(..blocks).expect("they were counted");
+        }
+        self.digests.extend_from_slice(&digests(&inputs)[..count]);
+        self.bytes.clear();
+    }
+}
+
+/// The digests of padded inputs. The last ones may be missing.
+fn digests(inputs: &[&[Block]; GROUP]) -> [Digest; GROUP] {
+    #[cfg(target_arch = "x86_64")]
+    if let Some(digests) = avx512::digests(inputs) {
+        return digests;
+    }
+    let mut states = [FIRST_STATE; GROUP];
+    for (state, input) in states.iter_mut().zip(inputs).take_while(|(_, input)| !input.is_empty()) {
+        compress256(state, input);
+    }
+    states
+        .map(|state| Digest(state.map(u32::to_be_bytes).as_flattened().try_into().expect("it has 32 bytes")))
 }
 
 #[cfg(test)]
@@ -70,10 +100,12 @@ mod tests {
     use super::*;
 
     #[test]
-    fn they_are_those_made_singly_at_every_length() {
-        let inputs = Vec::from_iter((0..=255).map(|length| Vec::from_iter((0..length).rev())));
+    fn they_are_those_made_singly_at_every_length_and_in_any_company() {
+        let lengths = (0..700).chain((0..700).map(|nth| nth * 263 % 700));
+        let bytes = |length: usize| Vec::from_iter((0..length).map(|at| (at * 7 + length) as u8));
+        let inputs = Vec::from_iter(lengths.map(bytes));
         Hashes::with(|hashes| {
-            for inputs in inputs.chunks(100) {
+            for inputs in (1..=2 * GROUP + 1).flat_map(|count| inputs.chunks(count)) {
                 inputs
                     .iter()
                     .for_each(|bytes| hashes.add(|input| _ = input.put(&[Tag::Body as u8]).put(bytes)));

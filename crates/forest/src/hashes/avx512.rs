@@ -1,0 +1,113 @@
+//! SHA-256 of sixteen inputs at once. Each vector holds the same word of all sixteen. Names are those of FIPS 180-4.
+
+use std::arch::x86_64::{
+    __m512i, _mm512_add_epi32 as add, _mm512_mask_add_epi32 as add_where, _mm512_ror_epi32 as rotate,
+    _mm512_set1_epi32 as splat, _mm512_srli_epi32 as shift, _mm512_ternarylogic_epi32 as logic,
+};
+
+use fearless_simd::prelude::*;
+use fearless_simd::{Avx512, Level, kernel, u8x64, u32x16};
+use tickproof_core::Digest;
+
+use super::{Block, FIRST_STATE, GROUP};
+
+/// One block of all sixteen takes about as long as this many blocks take singly.
+const STEP_BLOCKS: usize = 6;
+
+const K: [u32; 64] = [
+    0x428a2f98, 0x71374491, 0xb5c0fbcf, 0xe9b5dba5, 0x3956c25b, 0x59f111f1, 0x923f82a4, 0xab1c5ed5,
+    0xd807aa98, 0x12835b01, 0x243185be, 0x550c7dc3, 0x72be5d74, 0x80deb1fe, 0x9bdc06a7, 0xc19bf174,
+    0xe49b69c1, 0xefbe4786, 0x0fc19dc6, 0x240ca1cc, 0x2de92c6f, 0x4a7484aa, 0x5cb0a9dc, 0x76f988da,
+    0x983e5152, 0xa831c66d, 0xb00327c8, 0xbf597fc7, 0xc6e00bf3, 0xd5a79147, 0x06ca6351, 0x14292967,
+    0x27b70a85, 0x2e1b2138, 0x4d2c6dfc, 0x53380d13, 0x650a7354, 0x766a0abb, 0x81c2c92e, 0x92722c85,
+    0xa2bfe8a1, 0xa81a664b, 0xc24b8b70, 0xc76c51a3, 0xd192e819, 0xd6990624, 0xf40e3585, 0x106aa070,
+    0x19a4c116, 0x1e376c08, 0x2748774c, 0x34b0bcb5, 0x391c0cb3, 0x4ed8aa4a, 0x5b9cca4f, 0x682e6ff3,
+    0x748f82ee, 0x78a5636f, 0x84c87814, 0x8cc70208, 0x90befffa, 0xa4506ceb, 0xbef9a3f7, 0xc67178f2,
+];
+
+/// Truth tables of functions of three bits.
+const XOR: i32 = 0x96;
+const CH: i32 = 0xca;
+const MAJ: i32 = 0xe8;
+
+/// The digests of padded inputs, if the processor can make them together and that is quicker. An input may be missing.
+pub(super) fn digests(inputs: &[&[Block]; GROUP]) -> Option<[Digest; GROUP]> {
+    let (steps, blocks) = inputs.iter().fold((0, 0), |(most, all), it| (it.len().max(most), all + it.len()));
+    let simd = Level::new().as_avx512().filter(|_| blocks >= STEP_BLOCKS * steps)?;
+    Some(hash(simd, inputs, steps))
+}
+
+kernel!(
+    fn hash(simd: Avx512, inputs: &[&[Block]; GROUP], steps: usize) -> [Digest; GROUP] {
+        let (mut state, mut words) =
+            (FIRST_STATE.map(|word| u32x16::splat(simd, word).into()), [splat(0); 16]);
+        for step in 0..steps {
+            let mut unfinished = 0;
+            for (index, input) in inputs.iter().enumerate() {
+                if let Some(block) = input.get(step) {
+                    words[index] = swap_bytes(simd, u8x64::from_slice(simd, block).into());
+                    unfinished |= 1 << index;
+                }
+            }
+            let added = rounds(simd, state, transpose(simd, words));
+            for (word, added) in state.iter_mut().zip(added) {
+                *word = add_where(*word, unfinished, *word, added);
+            }
+        }
+        for (word, state) in words.iter_mut().zip(state) {
+            *word = swap_bytes(simd, state);
+        }
+        let mut digests = [Digest::default(); GROUP];
+        for (Digest(digest), row) in digests.iter_mut().zip(transpose(simd, words)) {
+            digest.copy_from_slice(&u8x64::simd_from(simd, row).as_slice()[..size_of::<Digest>()]);
+        }
+        digests
+    }
+);
+
+kernel!(
+    #[inline]
+    fn rounds(_simd: Avx512, state: [__m512i; 8], words: [__m512i; 16]) -> [__m512i; 8] {
+        let mut w = [splat(0); 64];
+        w[..16].copy_from_slice(&words);
+        for t in 16..64 {
+            let (x, y) = (w[t - 15], w[t - 2]);
+            let sigma0 = logic::<XOR>(rotate::<7>(x), rotate::<18>(x), shift::<3>(x));
+            let sigma1 = logic::<XOR>(rotate::<17>(y), rotate::<19>(y), shift::<10>(y));
+            w[t] = add(add(w[t - 16], sigma0), add(w[t - 7], sigma1));
+        }
+        let [mut a, mut b, mut c, mut d, mut e, mut f, mut g, mut h] = state;
+        for (w, k) in w.iter().zip(&K) {
+            let sum0 = logic::<XOR>(rotate::<2>(a), rotate::<13>(a), rotate::<22>(a));
+            let sum1 = logic::<XOR>(rotate::<6>(e), rotate::<11>(e), rotate::<25>(e));
+            let t1 = add(add(add(h, add(*w, splat(k.cast_signed()))), logic::<CH>(e, f, g)), sum1);
+            let t2 = add(sum0, logic::<MAJ>(a, b, c));
+            (a, b, c, d, e, f, g, h) = (add(t1, t2), a, b, c, add(d, t1), e, f, g);
+        }
+        [a, b, c, d, e, f, g, h]
+    }
+);
+
+kernel!(
+    #[inline]
+    fn swap_bytes(_simd: Avx512, words: __m512i) -> __m512i {
+        logic::<CH>(splat(0x00ff_00ff), rotate::<24>(words), rotate::<8>(words))
+    }
+);
+
+/// Four perfect shuffles of a square of sixteen by sixteen words turn its rows into columns.
+#[inline(always)]
+fn transpose(simd: Avx512, rows: [__m512i; 16]) -> [__m512i; 16] {
+    shuffle(simd, shuffle(simd, shuffle(simd, shuffle(simd, rows))))
+}
+
+#[inline(always)]
+fn shuffle(simd: Avx512, rows: [__m512i; 16]) -> [__m512i; 16] {
+    let mut shuffled = rows;
+    for index in 0..8 {
+        let (upper, lower) = (u32x16::simd_from(simd, rows[index]), u32x16::simd_from(simd, rows[index + 8]));
+        (shuffled[2 * index], shuffled[2 * index + 1]) =
+            (upper.zip_low(lower).into(), upper.zip_high(lower).into());
+    }
+    shuffled
+}
