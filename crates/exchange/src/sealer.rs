@@ -151,7 +151,7 @@ fn stopped() -> anyhow::Error {
 
 fn work(around: &Surroundings, queue: &mut mpsc::Receiver<Job>) -> Result<()> {
     let mut worker: Option<Worker<'_>> = None;
-    while let Some(job) = queue.blocking_recv() {
+    while let Some(job) = next_job(worker.as_ref(), queue) {
         match job {
             Job::Commit(step) => {
                 worker.as_mut().context("an entry was applied before any snapshot")?.commit(step)?;
@@ -170,6 +170,11 @@ fn work(around: &Surroundings, queue: &mut mpsc::Receiver<Job>) -> Result<()> {
         }
     }
     Ok(())
+}
+
+fn next_job(worker: Option<&Worker<'_>>, queue: &mut mpsc::Receiver<Job>) -> Option<Job> {
+    let came = worker.and_then(|worker| worker.forest.work_ahead_until(|| queue.try_recv().ok()));
+    came.or_else(|| queue.blocking_recv())
 }
 
 /// An epoch that is built, and waits for the log to record a head.

@@ -143,7 +143,7 @@ fn put_trees(state: &State, out: &mut Vec<u8>) {
             out.put_varint(leaf.lane.into());
             put_change(&leaf.totals, &Totals::ZERO, Depth::Turnover, out);
             leaf.chain.encode(out);
-            out.put_varint(past.pages_code());
+            out.put_varint(past.pages_code);
             past.spans.encode(out);
             past.waiting.encode(out);
         }
@@ -173,9 +173,9 @@ fn read_lane(reader: &mut Reader<'_>, unseen: &mut [bool]) -> Result<(Leaf, Past
     }
     leaf.totals.read_change(reader.varint()?, Depth::Turnover, reader)?;
     leaf.chain = Digest::decode(reader)?;
-    let pages = reader.varint()?.checked_sub(1);
+    let pages_code = reader.varint()?;
     let (spans, waiting) = (Carried::decode(reader)?, Carried::decode(reader)?);
-    Ok((leaf, Past { peaks: read_peaks(reader)?, pages, spans, waiting }))
+    Ok((leaf, Past { lane: leaf.lane, peaks: read_peaks(reader)?, pages_code, spans, waiting }))
 }
 
 fn read_peaks(reader: &mut Reader<'_>) -> Result<Peaks, Malformed> {

@@ -16,7 +16,7 @@ use tickproof_core::proof::totals::Totals;
 use tickproof_core::{Digest, Format, Stint, Tag};
 
 use crate::Tree;
-use crate::fetch::fetch;
+use crate::fetch::{fetch, fetch_shared};
 use crate::hashes::Hashes;
 use crate::integers::offsets;
 use crate::logs::Logs;
@@ -60,6 +60,22 @@ impl Leaf {
             tree: *EMPTY,
             digest: zeros,
         }
+    }
+
+    fn rehash(leaves: &mut [&mut Self], names: &Names, logs: &Logs, format: Format, hashes: &mut Hashes) {
+        // Names lie all over memory, and here their cache misses overlap.
+        let lanes = leaves.iter().flat_map(|leaf| [leaf.lane, leaf.next]);
+        lanes.clone().for_each(|lane| fetch(names.get(lane)));
+        lanes.for_each(|lane| fetch(&**names.get(lane)));
+        if format == Format::Two {
+            leaves.iter().for_each(|leaf| hashes.add(|input| put_history(&leaf.chain, &leaf.tree, input)));
+            leaves.iter_mut().zip(hashes.finish()).for_each(|(leaf, history)| leaf.history = history);
+        }
+        leaves.iter().for_each(|leaf| hashes.add(|input| leaf.put_hashed(names, format, input)));
+        leaves
+            .iter_mut()
+            .zip(hashes.finish())
+            .for_each(|(leaf, digest)| leaf.digest = logs.of(leaf.lane).wrap(digest));
     }
 
     /// Puts what its digest is of.
@@ -114,56 +130,75 @@ impl Leaves {
             .map_or_else(|| &self.nodes[number], |index| &self.leaves[index].digest)
     }
 
-    /// Hashes the leaves that have a bit in `changed`, and their ancestors.
-    pub fn rehash(&mut self, changed: u128, names: &Names, logs: &Logs, format: Format) {
-        // Names lie all over memory, and here their cache misses overlap.
-        let lanes = offsets(changed).flat_map(|index| [self.leaves[index].lane, self.leaves[index].next]);
-        lanes.clone().for_each(|lane| fetch(names.get(lane)));
-        lanes.for_each(|lane| fetch(&**names.get(lane)));
+    /// Fetches what changing a copy's leaves at `indices` reads.
+    pub fn fetch(&self, indices: u128) {
+        self.leaves.fetch(indices);
+        self.nodes.fetch_counts();
+    }
+
+    /// Hashes those leaves of each block that have a bit, and their ancestors.
+    pub fn rehash(blocks: &mut [(&mut Arc<Self>, u128)], names: &Names, logs: &Logs, format: Format) {
+        blocks.iter().for_each(|(block, _)| fetch_shared(block, size_of::<Self>()));
+        for (block, changed) in &*blocks {
+            offsets(*changed).for_each(|index| fetch(&block.leaves[index]));
+            offsets(siblings(*changed) & !changed).for_each(|index| fetch(&block.leaves[index].digest));
+            let nodes = ancestors(*changed);
+            block.nodes.fetch(nodes | siblings(nodes));
+        }
+        let mut blocks =
+            Vec::from_iter(blocks.iter_mut().map(|(block, changed)| (Arc::make_mut(block), *changed)));
         Hashes::with(|hashes| {
-            let mut leaves = SmallVec::<[_; BLOCK_LANES]>::from_iter(self.leaves.each_mut(changed));
-            if format == Format::Two {
-                leaves
-                    .iter()
-                    .for_each(|leaf| hashes.add(|input| put_history(&leaf.chain, &leaf.tree, input)));
-                leaves.iter_mut().zip(hashes.finish()).for_each(|(leaf, history)| leaf.history = history);
-            }
-            leaves.iter().for_each(|leaf| hashes.add(|input| leaf.put_hashed(names, format, input)));
-            leaves
-                .iter_mut()
-                .zip(hashes.finish())
-                .for_each(|(leaf, digest)| leaf.digest = logs.of(leaf.lane).wrap(digest));
-            drop(leaves);
-            self.rehash_nodes(changed, hashes);
+            let mut leaves = Vec::with_capacity(2 * BLOCK_LANES);
+            blocks.iter_mut().for_each(|(block, changed)| leaves.extend(block.leaves.each_mut(*changed)));
+            Leaf::rehash(&mut leaves, names, logs, format, hashes);
+            Self::rehash_nodes(&mut blocks, hashes);
         });
     }
 
-    /// Hashes the nodes above the `changed` leaves, one height after another.
-    fn rehash_nodes(&mut self, changed: u128, hashes: &mut Hashes) {
-        let mut numbers =
-            SmallVec::<[_; BLOCK_LANES]>::from_iter(offsets(changed).map(|index| BLOCK_LANES + index));
-        let (mut digests, mut hashed) = ([Digest::default(); BLOCK_LANES], 0u128);
-        for height in 1..=BLOCK_HEIGHT {
-            numbers.iter_mut().for_each(|number| *number /= 2);
-            numbers.dedup();
-            for &number in &numbers {
-                let node = |number: usize| match height > 1 && hashed >> number & 1 == 1 {
-                    true => &digests[number],
-                    false => self.node(number),
-                };
-                // Only the last can lack its right child.
-                if ((2 * number + 1) << (height - 1)) - BLOCK_LANES < self.len {
-                    hashes.add(|input| put_pair(node(2 * number), node(2 * number + 1), input));
+    /// Hashes the nodes above the changed leaves, one height after another.
+    fn rehash_nodes(blocks: &mut [(&mut Self, u128)], hashes: &mut Hashes) {
+        let (mut due, mut edits) = (Vec::with_capacity(2 * BLOCK_LANES), Vec::with_capacity(blocks.len()));
+        for (block, (Self { len, leaves, nodes }, changed)) in blocks.iter_mut().enumerate() {
+            due.extend(offsets(*changed).map(|index| (block, BLOCK_LANES + index)));
+            edits.push((*len, &*leaves, nodes.edit(ancestors(*changed))));
+        }
+        for below in 0..BLOCK_HEIGHT {
+            due.iter_mut().for_each(|(_, number)| *number /= 2);
+            due.dedup();
+            for &(block, number) in &due {
+                let (len, leaves, nodes) = &mut edits[block];
+                let child =
+                    |child| if below == 0 { &leaves[child - BLOCK_LANES].digest } else { &nodes[child] };
+                // Only the last of all can lack its right child.
+                if ((2 * number + 1) << below) - BLOCK_LANES < *len {
+                    hashes.add(|input| put_pair(child(2 * number), child(2 * number + 1), input));
                 } else {
-                    digests[number] = *node(2 * number);
+                    nodes[number] = *child(2 * number);
                 }
             }
-            numbers.iter().zip(hashes.finish()).for_each(|(number, digest)| digests[*number] = digest);
-            hashed = numbers.iter().fold(hashed, |hashed, number| hashed | 1 << number);
+            due.iter()
+                .zip(hashes.finish())
+                .for_each(|(&(block, number), digest)| edits[block].2[number] = digest);
         }
-        let mut nodes = self.nodes.edit(hashed);
-        offsets(hashed).for_each(|number| nodes[number] = digests[number]);
     }
+}
+
+/// A bit for the number of each node above those leaves of a block that have a bit.
+fn ancestors(leaves: u128) -> u128 {
+    let mut nodes = 1;
+    for index in offsets(leaves) {
+        let mut number = (BLOCK_LANES + index) / 2;
+        while nodes >> number & 1 == 0 {
+            (nodes, number) = (nodes | 1 << number, number / 2);
+        }
+    }
+    nodes & !1
+}
+
+/// A bit for the sibling of each node or leaf that has one.
+fn siblings(bits: u128) -> u128 {
+    const LEFT: u128 = u128::MAX / 3;
+    (bits & LEFT) << 1 | bits >> 1 & LEFT
 }
 
 /// Each lane's place. A lane that is newer than the list has the place of its number.

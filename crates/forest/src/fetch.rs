@@ -2,6 +2,8 @@
 //!
 //! Most of a live update's time, and some of a rebuild's, goes to waiting for memory. See `journal/fetching-ahead.md`.
 
+use std::sync::Arc;
+
 use branches::prefetch_read_data;
 
 const LINE_BYTES: usize = 64;
@@ -22,6 +24,19 @@ pub fn fetch_all<T>(items: &[T]) {
     if size_of_val(items) <= ALL_BYTES {
         fetch_lines(items.as_ptr().cast(), size_of_val(items));
     }
+}
+
+/// Fetches a shared value's counts of references, which lie just before it.
+#[inline]
+pub(crate) fn fetch_count<T: ?Sized>(shared: &Arc<T>) {
+    fetch_shared(shared, 0);
+}
+
+/// The same, and the value's first `bytes`.
+#[inline]
+pub(crate) fn fetch_shared<T: ?Sized>(shared: &Arc<T>, bytes: usize) {
+    const COUNT_BYTES: usize = 2 * size_of::<usize>();
+    fetch_lines(Arc::as_ptr(shared).cast::<u8>().wrapping_sub(COUNT_BYTES), COUNT_BYTES + bytes);
 }
 
 /// Fetches the place where the next item would be pushed.

@@ -122,6 +122,17 @@ impl Forest {
         }
     }
 
+    /// Does work that would otherwise delay the open page's end, until `poll` gives something or none is left. It polls
+    /// about every half millisecond. No result depends on it.
+    pub fn work_ahead_until<T>(&self, mut poll: impl FnMut() -> Option<T>) -> Option<T> {
+        loop {
+            let polled = poll();
+            if polled.is_some() || !self.view.state.work_ahead() {
+                return polled;
+            }
+        }
+    }
+
     /// Adds the next epoch, if it rebuilds to its signed head.
     pub fn follow(
         &mut self,

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use tickproof_core::proof::node::Node;
 use tickproof_core::proof::stats::{Scale, Stats};
 use tickproof_core::query::Bounds;
-use tickproof_core::{Digest, Price, Tag};
+use tickproof_core::{Digest, MAX_SYMBOLS, Price, Tag};
 
 use crate::GENUINE;
 use crate::body::{Place, Segment, closed_root};
@@ -134,11 +134,14 @@ impl Links {
     }
 }
 
-/// One epoch's links and bars in one block of lanes.
+/// About what a bar takes with the digest before it.
+const BAR_BYTES: usize = 56;
+
+/// One epoch's links and bars in a run of blocks, in which fewer than 255 lanes have traded.
 #[derive(Debug)]
 pub(crate) struct Strip {
-    /// For each place, which link and bar are its own, or a number past the last.
-    positions: [u8; BLOCK_LANES],
+    /// Each block's index, and for each of its places which link and bar are its own, or a number past the last.
+    positions: Vec<(u32, [u8; BLOCK_LANES])>,
     pub links: Links,
     /// Each as the digest of the chain before it, and then its label.
     bars: Vec<u8>,
@@ -147,18 +150,21 @@ pub(crate) struct Strip {
 }
 
 impl Strip {
-    /// With room for `segments`.
-    pub fn new(segments: usize) -> Self {
+    /// With room for these `segments` of so many `blocks`.
+    pub fn new<'a>(blocks: usize, segments: impl Iterator<Item = &'a Segment<'a>>) -> Self {
+        let (count, top_bytes) =
+            segments.fold((0, 0), |(count, bytes), it| (count + 1, bytes + it.root.len()));
+        assert!(count < usize::from(u8::MAX), "a run has too many lanes");
         Self {
-            positions: [u8::MAX; BLOCK_LANES],
-            links: Links::with_capacity(segments),
-            bars: Vec::with_capacity(64 * segments),
-            bar_places: Vec::with_capacity(segments),
+            positions: Vec::with_capacity(blocks),
+            links: Links { links: Vec::with_capacity(count), tops: Vec::with_capacity(top_bytes) },
+            bars: Vec::with_capacity(BAR_BYTES * count),
+            bar_places: Vec::with_capacity(count),
         }
     }
 
     /// Adds the bar of the lane at `place` to the chain whose digest is `older`, and returns its node. The
-    /// caller adds the lane's link too.
+    /// caller adds the lane's link too. Places must rise.
     pub fn push_bar(
         &mut self,
         place: u32,
@@ -167,7 +173,12 @@ impl Strip {
         scale: Scale,
         stats: &Stats,
     ) -> Node<'_> {
-        self.positions[place as usize % BLOCK_LANES] = self.bar_places.len() as u8;
+        let block = place / BLOCK_LANES as u32;
+        let (_, positions) = match self.positions.last_mut() {
+            Some(last) if last.0 == block => last,
+            _ => self.positions.push_mut((block, [u8::MAX; BLOCK_LANES])),
+        };
+        positions[place as usize % BLOCK_LANES] = self.bar_places.len() as u8;
         let start = self.bars.len();
         self.bars.extend_from_slice(&older.0);
         put_bar(epoch, scale, stats, &mut self.bars);
@@ -176,35 +187,44 @@ impl Strip {
     }
 }
 
-/// One epoch's strip of each block in which a lane traded.
+/// One epoch's strips.
 #[derive(Clone, Debug)]
-pub(crate) struct Strips(Arc<[Option<Box<Strip>>]>);
-
-impl FromIterator<(usize, Strip)> for Strips {
-    /// Takes them with their blocks, in rising order.
-    fn from_iter<T: IntoIterator<Item = (usize, Strip)>>(strips: T) -> Self {
-        let mut blocks = Vec::new();
-        for (block, strip) in strips.into_iter().filter(|(_, strip)| !strip.bars.is_empty()) {
-            blocks.resize_with(block, || None);
-            blocks.push(Some(Box::new(strip)));
-        }
-        Self(blocks.into())
-    }
+pub(crate) struct Strips {
+    strips: Arc<[Strip]>,
+    /// For each block, its strip or a number past the last, and which of that strip's blocks it is.
+    blocks: Arc<[(u16, u8)]>,
 }
 
 impl Strips {
+    /// Takes them in the order of their places.
+    pub fn new(strips: Vec<Strip>) -> Self {
+        const { assert!(MAX_SYMBOLS / BLOCK_LANES < u16::MAX as usize) };
+        let mut blocks = Vec::new();
+        for (number, strip) in (0..).zip(&strips) {
+            for (nth, (block, _)) in (0..).zip(&strip.positions) {
+                blocks.resize(*block as usize, (u16::MAX, 0));
+                blocks.push((number, nth));
+            }
+        }
+        Self { strips: strips.into(), blocks: blocks.into() }
+    }
+
     /// Without the segments' ladders.
     pub fn memory_bytes(&self) -> usize {
-        let bytes = |Strip { links, bars, .. }: &Strip| {
-            size_of::<Strip>() + size_of_val(&links.links[..]) + links.tops.capacity() + bars.capacity()
+        let bytes = |Strip { positions, links, bars, .. }: &Strip| {
+            size_of_val(&positions[..])
+                + size_of_val(&links.links[..])
+                + links.tops.capacity()
+                + bars.capacity()
         };
-        size_of_val(&*self.0) + self.0.iter().flatten().map(|strip| bytes(strip)).sum::<usize>()
+        size_of_val(&*self.blocks) + size_of_val(&*self.strips) + self.strips.iter().map(bytes).sum::<usize>()
     }
 
     #[inline]
     fn find(&self, place: u32) -> Option<(&Strip, usize)> {
-        let strip = self.0.get(place as usize / BLOCK_LANES)?.as_deref()?;
-        Some((strip, strip.positions[place as usize % BLOCK_LANES].into()))
+        let &(number, nth) = self.blocks.get(place as usize / BLOCK_LANES)?;
+        let strip = self.strips.get(usize::from(number))?;
+        Some((strip, strip.positions[usize::from(nth)].1[place as usize % BLOCK_LANES].into()))
     }
 
     /// The link of the lane at `place`, if it has a segment.

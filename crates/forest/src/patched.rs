@@ -6,7 +6,8 @@
 use std::ops::{Index, IndexMut};
 use std::sync::Arc;
 
-use crate::integers::offsets;
+use crate::fetch::{fetch, fetch_all, fetch_count};
+use crate::integers::{offsets, rank};
 
 /// Every change copies the patches, so with more than these a new base is cheaper.
 const MAX_PATCHES: u32 = 32;
@@ -20,17 +21,13 @@ pub(crate) struct Patched<T> {
     base: Arc<[T]>,
 }
 
-/// Items that no other list shares, by their indices in the list.
+/// A list of which those items can be changed that no other list shares.
 pub(crate) struct Edit<'a, T> {
     items: &'a mut [T],
     /// A bit for each of their indices, unless they are the whole list.
     indices: Option<u128>,
-}
-
-/// How many of the bits before `index` are set.
-#[inline]
-fn rank(bits: u128, index: usize) -> usize {
-    (bits & ((1 << index) - 1)).count_ones() as usize
+    /// Where the other items are.
+    base: &'a [T],
 }
 
 /// The items at some rising indices.
@@ -45,6 +42,41 @@ impl<T: Clone> Patched<T> {
         Self { patched: 0, patches: Arc::default(), base: std::iter::repeat_n(item, count).collect() }
     }
 
+    /// Fetches what a copy of the list touches.
+    #[inline]
+    pub fn fetch_counts(&self) {
+        fetch_count(&self.base);
+        fetch_count(&self.patches);
+    }
+
+    /// Fetches what [`Self::edit`] reads. The processor follows the copying of a whole base by itself.
+    #[inline]
+    pub fn fetch(&self, indices: u128) {
+        self.fetch_counts();
+        fetch_all(&self.patches);
+        offsets(indices & !self.patched)
+            .take(MAX_PATCHES as usize)
+            .for_each(|index| fetch(&self.base[index]));
+    }
+
+    /// The items that [`Self::edit`] copies while another list shares this one.
+    #[inline]
+    pub fn copied(&self, indices: u128) -> impl Iterator<Item = &T> {
+        let indices = if (self.patched | indices).count_ones() > MAX_PATCHES { u128::MAX } else { indices };
+        self.patches.iter().chain(offsets(indices & !self.patched).map_while(|index| self.base.get(index)))
+    }
+
+    /// Every item, in order.
+    #[inline]
+    pub fn iter(&self) -> impl Iterator<Item = &T> {
+        let (mut patches, mut patched) = (self.patches.iter(), self.patched);
+        self.base.iter().map(move |item| {
+            let patch = if patched & 1 == 1 { patches.next() } else { None };
+            patched >>= 1;
+            patch.unwrap_or(item)
+        })
+    }
+
     /// Unshares the items that have a bit in `indices`.
     #[inline]
     pub fn edit(&mut self, indices: u128) -> Edit<'_, T> {
@@ -56,19 +88,19 @@ impl<T: Clone> Patched<T> {
                     (std::mem::take(&mut self.patched), std::mem::take(&mut self.patches));
                 offsets(indices).zip(&*patches).for_each(|(index, patch)| items[index].clone_from(patch));
             }
-            return Edit { items, indices: None };
+            return Edit { items, indices: None, base: &[] };
         } else if patched != self.patched {
             // A range tells its length, which spares a second copy.
             let mut indices = offsets(patched);
             let copy = |_| self[indices.next().expect("they were counted")].clone();
             (self.patches, self.patched) = ((0..patched.count_ones()).map(copy).collect(), patched);
         }
-        Edit { items: Arc::make_mut(&mut self.patches), indices: Some(patched) }
+        Edit { items: Arc::make_mut(&mut self.patches), indices: Some(patched), base: &self.base }
     }
 
     /// The same, and gives those items in order.
     pub fn each_mut(&mut self, indices: u128) -> impl Iterator<Item = &mut T> {
-        let Edit { items, indices: own } = self.edit(indices);
+        let Edit { items, indices: own, .. } = self.edit(indices);
         pick(items, offsets(indices).map(move |index| own.map_or(index, |own| rank(own, index))))
     }
 
@@ -102,12 +134,10 @@ impl<T> Index<usize> for Patched<T> {
 }
 
 impl<T> Edit<'_, T> {
+    /// Where an item is, unless it is shared.
     #[inline]
-    fn position(&self, index: usize) -> usize {
-        self.indices.map_or(index, |indices| {
-            assert!(indices >> index & 1 == 1, "that item is shared");
-            rank(indices, index)
-        })
+    fn position(&self, index: usize) -> Option<usize> {
+        self.indices.map_or(Some(index), |indices| (indices >> index & 1 == 1).then(|| rank(indices, index)))
     }
 }
 
@@ -116,14 +146,14 @@ impl<T> Index<usize> for Edit<'_, T> {
 
     #[inline]
     fn index(&self, index: usize) -> &T {
-        &self.items[self.position(index)]
+        self.position(index).map_or_else(|| &self.base[index], |position| &self.items[position])
     }
 }
 
 impl<T> IndexMut<usize> for Edit<'_, T> {
     #[inline]
     fn index_mut(&mut self, index: usize) -> &mut T {
-        &mut self.items[self.position(index)]
+        &mut self.items[self.position(index).expect("that item is not shared")]
     }
 }
 

@@ -11,6 +11,7 @@ use tickproof_core::proof::summary::Summary;
 use tickproof_core::{Digest, Tag};
 
 use crate::GENUINE;
+use crate::fetch::fetch_count;
 use crate::write::put_span_label;
 
 /// The digest of no trades.
@@ -75,6 +76,12 @@ impl Peaks {
     #[inline]
     pub fn newest(&self) -> Option<&Peak> {
         self.0.as_deref()
+    }
+
+    /// Fetches what a copy touches.
+    #[inline]
+    pub fn fetch_count(&self) {
+        self.0.iter().for_each(fetch_count);
     }
 
     /// The digest over them all.

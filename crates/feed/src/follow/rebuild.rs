@@ -39,7 +39,13 @@ impl Rebuilder {
         let mut worker = Worker { forest, keyring, context, shown: Epoch(0), disk_failed: false };
         // Until then the relay passes for an empty one: it would deny its files, and see none that catching up deletes.
         worker.show(worker.forest.view());
-        let work = move || queued.into_iter().for_each(|job| worker.work(job));
+        let work = move || {
+            while let Some(job) =
+                worker.forest.work_ahead_until(|| queued.try_recv().ok()).or_else(|| queued.recv().ok())
+            {
+                worker.work(job);
+            }
+        };
         let thread = thread::Builder::new().name("rebuild".into()).spawn(work)?;
         Ok((Self(Some(thread)), jobs))
     }

@@ -2,30 +2,27 @@
 
 use std::sync::{Arc, LazyLock};
 
-use tickproof_core::codec::Encoded;
-use tickproof_core::proof::bars::COLUMNS;
-use tickproof_core::proof::ladder::Axis;
 use tickproof_core::proof::lane::Prices;
 use tickproof_core::proof::node::{EpochLabel, Node, PAGE_EPOCHS};
-use tickproof_core::proof::summary::Summary;
-use tickproof_core::{Digest, Format, Tag};
+use tickproof_core::{Digest, Format, HashInput, Tag};
 
-use super::gathered::{Added, Gathered, GatheredBlock};
+use super::gathered::{Added, GatheredBlock};
 use super::past::Past;
+use super::sealed::{Sealed, seal_all};
 use crate::directory::{BLOCK_LANES, Leaf, Leaves};
-use crate::fetch::fetch;
+use crate::fetch::{fetch, fetch_shared};
 use crate::hashes::Hashes;
 use crate::integers::{gcd, offsets};
-use crate::ladder::{Both, Ladders, Of, SPAN_HEIGHT, SPAN_TRADES, tally_loose};
 use crate::links::{Strip, chain_base};
-use crate::market::Traded;
-use crate::patched::Patched;
-use crate::span::EMPTY;
+use crate::patched::{Edit, Patched};
 use crate::store::Part;
 use crate::threads::Threads;
 
 /// The lanes that one thread seals at a time, where a block is shared out.
 const JOB_LANES: usize = 8;
+/// A [run](runs) ends once it has this many blocks, or this many lanes that are due.
+pub(super) const RUN_BLOCKS: usize = 32;
+const RUN_LANES: usize = 96;
 
 /// The top of one symbol's tree over time, or the market's. It is zeros while the lane has no segment in the open page.
 #[derive(Clone, Copy, Debug, Default)]
@@ -55,49 +52,110 @@ impl Default for Block {
 }
 
 impl Block {
-    /// The digest of its lanes' numbers and unfinished rungs.
-    pub fn carried(&self, Leaves { len, leaves, .. }: &Leaves) -> Digest {
-        // All is read before any is hashed, so that the cache misses overlap.
-        let mut bytes = Vec::with_capacity(len * (4 + 8 + 2 * size_of::<Digest>()));
-        for (leaf, past) in (0..*len).map(|index| (&leaves[index], &self.pasts[index])) {
-            bytes.extend_from_slice(&leaf.lane.to_le_bytes());
-            bytes.extend_from_slice(&past.pages_code().to_le_bytes());
-            bytes.extend_from_slice(&past.spans.digest().0);
-            bytes.extend_from_slice(&past.waiting.digest().0);
-        }
-        Digest::of(Tag::Carry, &bytes)
+    /// For each block, the digest of its lanes' numbers and unfinished rungs. It comes with its count of lanes.
+    pub fn carried(blocks: &[(&Self, usize)]) -> Vec<Digest> {
+        blocks.iter().for_each(|(block, _)| fetch(*block));
+        Hashes::with(|hashes| {
+            for (nth, (block, lanes)) in blocks.iter().enumerate() {
+                blocks.get(nth + 1).inspect(|(next, _)| next.pasts.iter().for_each(Past::fetch_carried));
+                hashes.add(|input| {
+                    input.put(&[Tag::Carry as u8]);
+                    block.pasts.iter().take(*lanes).for_each(|past| past.put_carried(input));
+                });
+            }
+            hashes.finish().collect()
+        })
     }
+}
+
+/// Cuts blocks into the *runs* that one thread takes at a time, given how many `lanes` of each are due.
+///
+/// On a wide market most blocks have one or two. In a run their cache misses overlap, and their digests are made together.
+pub(super) fn runs<T>(blocks: &mut [T], lanes: impl Fn(&T) -> usize) -> Vec<&mut [T]> {
+    let mut run = (0, 0);
+    let is_last = |block: &T| {
+        let grown = (run.0 + 1, run.1 + lanes(block));
+        let is_full = grown.0 == RUN_BLOCKS || grown.1 >= RUN_LANES;
+        run = if is_full { (0, 0) } else { grown };
+        is_full
+    };
+    blocks.split_inclusive_mut(is_last).collect()
 }
 
 /// One block's share of an epoch.
 pub(super) struct Step<'a> {
     pub epoch: u64,
     pub format: Format,
-    /// Which block it is.
-    pub index: usize,
     /// Those that share its lanes out.
     pub threads: Threads,
     pub block: &'a mut Arc<Block>,
     pub leaves: &'a mut Arc<Leaves>,
     pub gathered: &'a mut GatheredBlock,
-    /// A bit for each leaf to be hashed again.
-    pub changed: &'a mut u128,
+}
+
+/// A block whose lanes at some indices have new segments, and wait for their digests.
+struct Appended<'a> {
+    indices: u128,
+    lanes: Edit<'a, Lane>,
+    leaves: Edit<'a, Leaf>,
+}
+
+/// A bit for the index of each segment's lane in its block.
+fn indices(segments: &[Added<'_>]) -> u128 {
+    segments.iter().fold(0, |indices, added| indices | 1 << (added.place as usize % BLOCK_LANES))
 }
 
 impl Step<'_> {
-    /// Adds segments, in the order of their places, to the open page.
-    pub fn append(self, segments: &mut [Added<'_>]) -> (Strip, Vec<Traded>) {
-        Hashes::with(|hashes| self.append_with(segments, hashes))
+    fn fetch(&self) {
+        fetch_shared(self.block, size_of::<Block>());
+        fetch_shared(self.leaves, size_of::<Leaves>());
     }
 
-    fn append_with(self, segments: &mut [Added<'_>], hashes: &mut Hashes) -> (Strip, Vec<Traded>) {
-        let (epoch, offset, count) = (self.epoch, self.epoch % PAGE_EPOCHS, segments.len());
-        let (mut strip, mut traded) = (Strip::new(count), Vec::with_capacity(count));
-        let indices =
-            segments.iter().fold(0, |indices, added| indices | 1 << (added.place as usize % BLOCK_LANES));
+    /// Fetches what changing the leaves at `indices` reads, once [`Self::fetch`] has had time.
+    fn fetch_leaves(&self, indices: u128) {
+        self.leaves.fetch(indices);
+        self.block.lanes.fetch(indices);
+        self.block.pasts.fetch_counts();
+    }
+
+    /// Adds each block's segments, in the order of their places, to the open page. Returns their strip.
+    pub fn append(run: &mut [(Self, &mut [Added<'_>])]) -> Strip {
+        run.iter().for_each(|(step, _)| step.fetch());
+        run.iter().for_each(|(step, segments)| step.fetch_leaves(indices(segments)));
+        let (format, segments) = (run[0].0.format, run.iter().flat_map(|(_, segments)| segments.iter()));
+        let mut strip = Strip::new(run.len(), segments.map(|added| added.segment));
+        Hashes::with(|hashes| {
+            let mut blocks =
+                Vec::from_iter(run.iter_mut().map(|(step, segments)| step.add(segments, &mut strip, hashes)));
+            let mut digests = hashes.finish();
+            for Appended { indices, lanes, leaves } in &mut blocks {
+                for index in offsets(*indices) {
+                    let [bars, links, prices] =
+                        std::array::from_fn(|_| digests.next().expect("a lane has three"));
+                    lanes[index].chains = [bars, links];
+                    if format == Format::Two {
+                        leaves[index].chain = prices;
+                    }
+                }
+            }
+            drop(digests);
+            for Appended { indices, lanes, .. } in &blocks {
+                offsets(*indices)
+                    .for_each(|index| hashes.add(|input| Node::PAGE.put_hashed(&lanes[index].chains, input)));
+            }
+            let mut trees = hashes.finish();
+            for Appended { indices, leaves, .. } in &mut blocks {
+                offsets(*indices).zip(&mut trees).for_each(|(index, tree)| leaves[index].tree = tree);
+            }
+        });
+        strip
+    }
+
+    /// Adds its segments, and gives `hashes` the next link of each lane's three chains.
+    fn add(&mut self, segments: &mut [Added<'_>], strip: &mut Strip, hashes: &mut Hashes) -> Appended<'_> {
+        let (epoch, offset, indices) = (self.epoch, self.epoch % PAGE_EPOCHS, indices(segments));
         let (mut lanes, mut leaves) =
             (Arc::make_mut(self.block).lanes.edit(indices), Arc::make_mut(self.leaves).leaves.edit(indices));
-        *self.changed |= indices;
         let label = EpochLabel::new(epoch);
         for &mut Added { place, segment, scale, ref stats, ref mut ladder } in &mut *segments {
             let index = place as usize % BLOCK_LANES;
@@ -121,135 +179,57 @@ impl Step<'_> {
                     .iter()
                     .fold(leaf.tick, |tick, price| gcd(price.0.unsigned_abs(), tick));
             }
-            traded.extend((!segment.is_market()).then_some(Traded {
-                lane: leaf.lane,
-                sums: stats.sums,
-                scale,
-                prices,
-            }));
         }
-        let mut digests = hashes.finish();
-        for index in offsets(indices) {
-            let [bars, links, prices] = std::array::from_fn(|_| digests.next().expect("a lane has three"));
-            lanes[index].chains = [bars, links];
-            if self.format == Format::Two {
-                leaves[index].chain = prices;
-            }
-        }
-        drop(digests);
-        offsets(indices)
-            .for_each(|index| hashes.add(|input| Node::PAGE.put_hashed(&lanes[index].chains, input)));
-        offsets(indices).zip(hashes.finish()).for_each(|(index, tree)| leaves[index].tree = tree);
-        (strip, traded)
+        Appended { indices, lanes, leaves }
     }
 
-    /// Turns each lane's open page, if it has trades, into a peak. Returns the block's part of the page file, and each
+    /// How many of its lanes have traded in the open page.
+    pub fn traded(&self) -> usize {
+        self.gathered.lanes.len()
+    }
+
+    /// Turns each lane's open page, if it has trades, into a peak. Returns each block's part of the page file, and each
     /// such lane with how often it traded.
-    pub fn seal(self) -> (Part, Vec<(u32, u64)>) {
+    pub fn seal(run: &mut [Self]) -> (Vec<Part>, Vec<(u32, u64)>) {
+        for step in &*run {
+            step.fetch();
+            fetch(&step.gathered.lanes[..]);
+        }
+        let Self { epoch, format, threads, .. } = run[0];
+        let blocks = run.iter_mut().map(|step| step.gathered.take_unsealed(step.block, u32::MAX));
+        let mut due = Vec::from_iter(blocks.flatten());
+        let jobs = due.chunks_mut(if threads.are_several() { JOB_LANES } else { usize::MAX }).collect();
+        threads.map(jobs, |lanes| seal_all(lanes, epoch / PAGE_EPOCHS, format));
+        for step @ Self { block, gathered, .. } in &*run {
+            step.fetch_leaves(gathered.indices);
+            block.pasts.fetch(gathered.indices);
+            gathered.lanes.iter().flatten().for_each(|lane| fetch(&lane.sealed));
+        }
+        for Self { block, gathered, .. } in &*run {
+            block.pasts.copied(gathered.indices).for_each(Past::fetch_counts);
+            gathered.lanes.iter().flatten().flat_map(|lane| &lane.sealed).for_each(Sealed::fetch);
+        }
+        let mut counts = Vec::with_capacity(run.iter().map(Self::traded).sum());
+        (run.iter_mut().map(|step| step.seal_lanes(&mut counts)).collect(), counts)
+    }
+
+    fn seal_lanes(&mut self, counts: &mut Vec<(u32, u64)>) -> Part {
+        let (format, indices) = (self.format, self.gathered.indices);
+        let all = Vec::from_iter(self.gathered.each().flat_map(|(_, lane)| &mut lane.sealed));
+        let mut part = Part::with_capacity(all.iter().map(|sealed| sealed.bytes.len()).sum());
         let (Block { lanes, pasts }, Leaves { len, leaves, .. }) =
             (Arc::make_mut(self.block), Arc::make_mut(self.leaves));
-        let mut gathered = std::mem::take(self.gathered);
-        gathered.resize_with(*len, || None);
-        let due = (0..*len).filter(|index| gathered[*index].is_some() || self.format == Format::One);
-        let due = due.fold(0, |due, index| due | 1 << index);
-        *self.changed |= due;
-        let lanes = std::mem::replace(lanes, IDLE_LANES.clone());
-        let all = offsets(due).map(|index| &lanes[index]).zip(leaves.each_mut(due)).zip(pasts.each_mut(due));
-        let mut all = Vec::from_iter(all.zip(offsets(due).map(|index| gathered[index].take())));
-        let jobs = all.chunks_mut(if self.threads.are_several() { JOB_LANES } else { BLOCK_LANES }).collect();
-        let sealed = self.threads.map(jobs, |job| {
-            // A record's digests, a merge, its rows and its ladders.
-            let estimate =
-                |lane: &Lane| if lane.mask == 0 { 0 } else { 700 + 40 * lane.mask.count_ones() as usize };
-            let mut records = Part::with_capacity(job.iter().map(|(((lane, _), _), _)| estimate(lane)).sum());
-            let mut counts = Vec::with_capacity(job.len());
-            let mut rest = job;
-            while let Some((((lane, leaf), past), gathered)) = rest.split_off_first_mut() {
-                // As in gathering, the next two lanes are fetched meanwhile.
-                rest.get(1).and_then(|(_, later)| later.as_deref()).into_iter().for_each(fetch);
-                if let Some(((_, past), Some(next))) = rest.first() {
-                    next.fetch_page();
-                    past.peaks.newest().into_iter().for_each(fetch);
-                }
-                let Some(gathered) = gathered.take() else {
-                    records.skip_lane(self.format);
-                    continue;
-                };
-                counts.push((leaf.lane, gathered.summary.total().sums.count));
-                let ending = Ending { page: self.epoch / PAGE_EPOCHS, format: self.format, lane, past };
-                **past = ending.finish(*gathered, leaf, &mut records);
-                leaf.tree = past.peaks.spine();
-            }
-            (records, counts)
-        });
-        let (parts, counts): (Vec<Part>, Vec<_>) = sealed.into_iter().unzip();
-        (parts.into_iter().reduce(Part::followed_by).unwrap_or_default().hashed(), counts.concat())
-    }
-}
-
-/// One lane at the end of a page in which it has traded.
-struct Ending<'a> {
-    page: u64,
-    format: Format,
-    lane: &'a Lane,
-    past: &'a Past,
-}
-
-impl Ending<'_> {
-    /// Appends its record, and returns its past with the page.
-    fn finish(&self, mut gathered: Gathered, leaf: &Leaf, records: &mut Part) -> Past {
-        let ((rungs, loose), Gathered { summary, columns, places, ladders: mut stored, settled, .. }) =
-            (gathered.rungs(), gathered);
-        let (labels, mut digests, links) = (columns.labels(), [*EMPTY; COLUMNS + 1], self.lane.chains[1]);
-        for (at, label) in labels.iter().enumerate().rev() {
-            digests[at] = Node { tag: Tag::Column, label }.digest(&[digests[at + 1]]);
+        let (mut pasts, mut leaves, mut next) = (pasts.edit(indices), leaves.edit(indices), 0);
+        for (index, Sealed { past, trades, bytes, record_len }) in offsets(indices).zip(all) {
+            part.skip_lanes(index - std::mem::replace(&mut next, index + 1), format);
+            part.put_lane(past.lane, bytes.split_at(*record_len), format);
+            counts.push((past.lane, *trades));
+            leaves[index].tree = past.peaks.spine();
+            // The old one is freed later, with the rest of what the lane has gathered.
+            std::mem::swap(&mut pasts[index], past);
         }
-
-        let (mut listed, mut blobs) = (Vec::new(), Vec::new());
-        let mut hang = |height: u8, rungs: &Both, by_time: Digest, blobs: &mut Vec<u8>| {
-            let mut ladders = Ladders::default();
-            for (axis, rungs) in Axis::ALL.into_iter().zip(rungs) {
-                let blob_at = stored.len() + 1;
-                rungs.iter().for_each(|rungs| {
-                    ladders = ladders.with(&Of::Span(height, axis).build(rungs, &mut stored))
-                });
-                blobs.extend_from_slice(stored.get(blob_at..).unwrap_or(&[0]));
-            }
-            if !ladders.is_empty() {
-                listed.push(height);
-                ladders.encode(&mut listed);
-            }
-            ladders.digest(by_time)
-        };
-        let child = Node::PAGE.digest(&[digests[0], hang(0, &rungs, links, &mut blobs)]);
-        let past = settled.unwrap_or_else(|| self.past.settled(leaf.lane, self.format));
-        let wrap = |height: u8, summary: &Summary, split: Digest| {
-            let count = summary.sides.iter().map(|side| side.sums.count).sum();
-            if height != 2 * SPAN_HEIGHT && (height != SPAN_HEIGHT || count < SPAN_TRADES) {
-                return split;
-            }
-            let all =
-                past.span_rungs(height, if loose.is_empty() { rungs.clone() } else { tally_loose(&loose) });
-            hang(
-                height,
-                &all.map(|rungs| rungs.filter(|rungs| rungs.count() == count)),
-                split,
-                &mut Vec::new(),
-            )
-        };
-        let mut merges = Vec::with_capacity(512);
-        let peaks = past.peaks.with_page(
-            self.page,
-            past.pages.map_or(u32::MAX, u64::trailing_ones),
-            summary,
-            child,
-            wrap,
-            &mut merges,
-        );
-
-        let digests = [digests[0], digests[1], digests[2], links, self.lane.spine];
-        let ladders = (self.format == Format::Two).then_some((leaf.lane, &listed[..], &stored[..]));
-        records.put_lane(ladders, &merges, self.lane.mask, digests, labels, &places);
-        past.with_page(peaks, &blobs, &loose)
+        part.skip_lanes(*len - next, format);
+        *lanes = IDLE_LANES.clone();
+        part.hashed()
     }
 }

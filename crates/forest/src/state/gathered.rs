@@ -11,11 +11,13 @@ use tickproof_core::proof::stats::{Scale, Stats};
 use tickproof_core::proof::summary::Summary;
 use tickproof_core::{Format, Symbol};
 
+use super::sealed::Sealed;
 use super::{Past, State};
 use crate::GENUINE;
 use crate::body::{Segment, read_entries, summarise};
 use crate::directory::BLOCK_LANES;
 use crate::fetch::{fetch, fetch_end};
+use crate::integers::{offsets, rank};
 use crate::ladder::{
     Both, Fill, Groups, Ladder, Of, PAGE_TRADES, PriceTally, QtyTally, SEGMENT_TRADES, put_loose,
 };
@@ -31,6 +33,8 @@ const LAST_BATCH_OFFSET: u8 = 29;
 const SETTLING_EPOCHS: u64 = 26;
 /// The lanes in these first places have been the busiest, and are too few for their spare room to matter.
 const BUSY_PLACES: u32 = 8192;
+/// Other lanes start with room for this many segments.
+const QUIET_ROWS: usize = 4;
 /// About what a trade takes in a segment.
 const TRADE_BYTES: usize = 6;
 /// The bytes of segments that one thread gathers at a time.
@@ -82,23 +86,26 @@ pub(super) struct Gathered {
     pub ladders: Vec<u8>,
     /// [`Past::settled`], once that is worked out.
     pub settled: Option<Past>,
+    /// Its page as it stood when it was last sealed.
+    pub sealed: Option<Sealed>,
 }
 
 impl Gathered {
     /// A lane that `is_busy` gets room for a whole page at once. On a wide market most trade once or twice.
     fn new(is_market: bool, is_busy: bool, format: Format) -> Box<Self> {
-        let has_ladders = format == Format::Two;
-        let (summary, columns) =
-            (Summary::EMPTY, if is_busy { Columns::roomy() } else { Columns::default() });
+        let (has_ladders, rows) =
+            (format == Format::Two, if is_busy { PAGE_EPOCHS as usize } else { QUIET_ROWS });
+        let (summary, columns) = (Summary::EMPTY, Columns::with_room(rows));
         Box::new(Self {
             summary,
             columns,
-            places: Vec::with_capacity(if is_busy { 128 } else { 0 }),
+            places: Vec::with_capacity(4 * rows),
             by_qty: has_ladders.then(QtyTally::new),
             by_price: (has_ladders && !is_market).then(PriceTally::new),
             untallied: Vec::with_capacity(if is_busy { 32 } else { 0 }),
             ladders: Vec::new(),
             settled: None,
+            sealed: None,
         })
     }
 
@@ -156,6 +163,7 @@ impl Gathered {
     pub fn fetch_page(&self) {
         self.columns.labels().iter().chain([&self.places]).for_each(|bytes| fetch(&bytes[..]));
         self.fetch_tallies();
+        self.settled.iter().for_each(Past::fetch);
     }
 
     fn fetch_tallies(&self) {
@@ -194,8 +202,39 @@ impl Gathered {
     }
 }
 
-/// A block's, by place. It is empty until one of its lanes trades.
-pub(super) type GatheredBlock = Vec<Option<Box<Gathered>>>;
+/// Those of a block's lanes that have traded.
+#[derive(Debug, Default)]
+pub(super) struct GatheredBlock {
+    /// A bit for each one's index in the block.
+    pub indices: u128,
+    /// The same for those that have not been sealed since their last segment.
+    pub unsealed: u128,
+    /// One is missing only while its first segment is gathered.
+    pub lanes: Vec<Option<Box<Gathered>>>,
+}
+
+impl GatheredBlock {
+    /// Each with its index.
+    pub fn each(&mut self) -> impl Iterator<Item = (usize, &mut Gathered)> {
+        offsets(self.indices).zip(self.lanes.iter_mut().flatten().map(Box::as_mut))
+    }
+
+    /// Those at some rising indices, which are about to get a segment.
+    fn pick(
+        &mut self,
+        indices: impl Iterator<Item = usize> + Clone,
+    ) -> impl Iterator<Item = &mut Option<Box<Gathered>>> {
+        for index in indices.clone() {
+            self.unsealed |= 1 << index;
+            if self.indices >> index & 1 == 0 {
+                self.indices |= 1 << index;
+                self.lanes.insert(rank(self.indices, index), None);
+            }
+        }
+        let all = self.indices;
+        pick(&mut self.lanes, indices.map(move |index| rank(all, index)))
+    }
+}
 
 /// What only the newest state needs.
 #[derive(Debug, Default)]
@@ -203,11 +242,15 @@ pub(super) struct Scratch {
     pub blocks: Vec<GatheredBlock>,
     /// The lanes of symbols that have traded lately, which spares a search of all names.
     pub lanes: FxHashMap<Symbol, u32>,
+    /// The block at which [sealing ahead](super::ahead) goes on.
+    pub next_ahead: usize,
+    /// What was gathered of the page before, until there is time to free it.
+    pub spent: Vec<GatheredBlock>,
 }
 
 /// A state hands its scratch on to its successor: a copy for each epoch was a third of the rebuilding.
 #[derive(Clone, Debug, Default)]
-pub(super) struct Handover(Arc<Mutex<Option<Scratch>>>);
+pub(super) struct Handover(pub Arc<Mutex<Option<Scratch>>>);
 
 impl From<Scratch> for Handover {
     fn from(scratch: Scratch) -> Self {
@@ -251,11 +294,10 @@ impl State {
     ) -> Result<Vec<Added<'a>>, Malformed> {
         let block_of = |(place, _): &(u32, _)| *place as usize / BLOCK_LANES;
         let runs = || by_place.chunk_by(|a, b| block_of(a) == block_of(b));
-        scratch.blocks.resize_with(self.blocks.len(), Vec::new);
+        scratch.blocks.resize_with(self.blocks.len(), GatheredBlock::default);
         let mut lanes = Vec::with_capacity(by_place.len());
         for (block, run) in pick(&mut scratch.blocks, runs().map(|run| block_of(&run[0]))).zip(runs()) {
-            block.resize_with(BLOCK_LANES, || None);
-            lanes.extend(pick(block, run.iter().map(|(place, _)| *place as usize % BLOCK_LANES)).zip(run));
+            lanes.extend(block.pick(run.iter().map(|(place, _)| *place as usize % BLOCK_LANES)).zip(run));
         }
         if by_place.iter().all(|(_, segment)| segment.market.is_empty()) {
             return self.gather_market(epoch, lanes, threads);
@@ -324,7 +366,7 @@ impl State {
             Gathered::new(segment.is_market(), offset == 0 || place < BUSY_PLACES, self.format)
         });
         if gathered.settled.is_none() && offset >= u64::from(place) % SETTLING_EPOCHS {
-            gathered.settled = Some(self.past(place).settled(self.directory.at(place).lane, self.format));
+            gathered.settled = Some(self.past(place).settled(self.format));
         }
         let ladder = gathered.add(offset as u8, segment, &summary, &stats, tallies)?.map(Arc::new);
         Ok(Added { place, segment, scale: summary.scale, stats, ladder })

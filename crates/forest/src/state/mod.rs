@@ -1,25 +1,27 @@
 //! The trees as of one epoch, and the step from one epoch to the next.
 
+mod ahead;
 mod block;
 mod gathered;
 mod order;
 mod past;
+mod sealed;
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use tickproof_core::codec::Malformed;
 use tickproof_core::merkle::pair;
+use tickproof_core::proof::lane::Prices;
 use tickproof_core::proof::node::PAGE_EPOCHS;
 use tickproof_core::proof::summary::Summary;
 use tickproof_core::{Digest, Epoch, Format, MAX_SYMBOLS, Rejection, Stint, Tag};
 
-use self::block::{Block, Lane, Step};
-use self::gathered::{Handover, Scratch};
+use self::block::{Block, Lane, RUN_BLOCKS, Step, runs};
+use self::gathered::{Added, Handover, Scratch};
 pub(crate) use self::past::{Carried, Past};
 use crate::Tree;
 use crate::body::{Segment, Trailer};
-use crate::directory::{BLOCK_LANES, Directory, Leaf, Places};
+use crate::directory::{BLOCK_LANES, Directory, Leaf, Leaves, Places};
 use crate::links::Strips;
 use crate::logs::Logs;
 use crate::market::{Market, Traded};
@@ -33,6 +35,8 @@ use crate::{Body, ForestError, GENUINE};
 const BYTES_A_MICRO: (usize, usize) = (40, 500);
 /// About how many microseconds it takes to seal a lane with few trades, and to give it its next place.
 const MICROS_A_LANE: usize = 5;
+/// The names that one thread looks up at a time.
+const JOB_NAMES: usize = 1024;
 
 /// Immutable once shared.
 #[derive(Clone, Debug)]
@@ -63,6 +67,9 @@ pub(crate) struct State {
     pub carried: Digest,
 }
 
+/// A segment behind its lane's place.
+type Placed<'a> = (u32, &'a Segment<'a>);
+
 /// What finishing a page makes.
 pub(crate) struct Finished {
     pub file: Arc<PageFile>,
@@ -73,11 +80,21 @@ pub(crate) struct Finished {
 
 /// For each block, a bit for each of its leaves that must be hashed again.
 #[derive(Default)]
-struct Changed(BTreeMap<usize, u128>);
+struct Changed(Vec<u128>);
 
 impl Changed {
+    fn of(&mut self, block: usize) -> &mut u128 {
+        self.0.resize(self.0.len().max(block + 1), 0);
+        &mut self.0[block]
+    }
+
     fn mark(&mut self, place: u32) {
-        *self.0.entry(place as usize / BLOCK_LANES).or_default() |= 1 << (place as usize % BLOCK_LANES);
+        *self.of(place as usize / BLOCK_LANES) |= 1 << (place as usize % BLOCK_LANES);
+    }
+
+    /// Those that have any.
+    fn blocks(&self) -> Vec<usize> {
+        (0..self.0.len()).filter(|block| self.0[*block] != 0).collect()
     }
 
     fn all(lanes: usize) -> Self {
@@ -249,23 +266,23 @@ impl State {
             self.begin_stint(Epoch(self.end), resumed)?;
         }
         self.end += 1;
-        let by_place = self.by_place(&segments, &mut scratch, &mut changed)?;
+        let (by_place, lanes) = self.by_place(&segments, &mut scratch, &mut changed, threads)?;
         let mut added = self.gather(self.end - 1, &by_place, &mut scratch, threads)?;
-        let markets = added.iter().filter(|added| added.segment.is_market());
-        self.trade_count = markets.fold(self.trade_count, |sum, it| sum.wrapping_add(it.stats.sums.count));
-        let mut rest = &mut added[..];
-        let jobs = self.steps(&mut scratch, &mut changed, threads).into_iter().map(|step| {
-            let count = rest.partition_point(|added| added.place as usize / BLOCK_LANES == step.index);
-            (rest.split_off_mut(..count).unwrap_or_default(), step)
-        });
-        let (mut strips, mut traded) = (Vec::new(), Vec::with_capacity(segments.len()));
-        for (index, (strip, own)) in
-            threads.map(jobs.collect(), |(segments, step)| (step.index, step.append(segments)))
-        {
-            strips.push((index, strip));
-            traded.extend(own);
+        let mut traded = Vec::with_capacity(added.len());
+        for (&Added { segment, scale, ref stats, .. }, lane) in added.iter().zip(lanes) {
+            if segment.is_market() {
+                self.trade_count = self.trade_count.wrapping_add(stats.sums.count);
+            } else {
+                traded.push(Traded { lane, sums: stats.sums, scale, prices: Prices::of(stats) });
+            }
         }
-        self.strips.push(strips.into_iter().collect());
+        let block_of = |added: &Added<'_>| added.place as usize / BLOCK_LANES;
+        let by_block = Vec::from_iter(added.chunk_by_mut(|a, b| block_of(a) == block_of(b)));
+        let blocks = Vec::from_iter(by_block.iter().map(|segments| block_of(&segments[0])));
+        let mut steps = Vec::from_iter(self.steps(&blocks, &mut scratch, threads).into_iter().zip(by_block));
+        let strips = threads.map(runs(&mut steps, |(_, segments)| segments.len()), Step::append);
+        self.strips.push(Strips::new(strips));
+        scratch.next_ahead = 0;
         if !records.is_empty() {
             self.amend(records, &mut changed)?;
         }
@@ -286,16 +303,17 @@ impl State {
     /// Ends the open page of each lane, and gives the lanes their next places. Returns each block's records, and how many
     /// lanes traded in the page.
     fn seal(&mut self, scratch: &mut Scratch, changed: &mut Changed, threads: Threads) -> (Vec<Part>, usize) {
+        for (index, block) in scratch.blocks.iter().enumerate() {
+            *changed.of(index) |= block.indices;
+        }
         // A page file of format 1 has a record for every lane.
-        let due = scratch
-            .blocks
-            .iter()
-            .enumerate()
-            .filter(|(_, block)| self.format == Format::One || !block.is_empty());
-        due.for_each(|(block, _)| _ = changed.0.entry(block).or_default());
+        let is_due = |index: &usize| self.format == Format::One || scratch.blocks[*index].indices != 0;
+        let due = Vec::from_iter((0..scratch.blocks.len()).filter(is_due));
+        let mut steps = self.steps(&due, scratch, threads);
         let (parts, counts): (Vec<_>, Vec<_>) =
-            threads.map(self.steps(scratch, changed, threads), Step::seal).into_iter().unzip();
-        let counts = counts.concat();
+            threads.map(runs(&mut steps, Step::traded), Step::seal).into_iter().unzip();
+        let (parts, counts) = (parts.into_iter().flatten().collect(), counts.concat());
+        scratch.spent = std::mem::take(&mut scratch.blocks);
         let active = counts.len();
         if self.format == Format::Two {
             self.reorder(counts, changed, threads);
@@ -329,25 +347,33 @@ impl State {
         Ok(())
     }
 
-    /// Puts the segments in the order of their lanes' places, and adds lanes for new symbols.
+    /// Puts the segments in the order of their lanes' places, and adds lanes for new symbols. Also returns each one's lane.
     fn by_place<'a>(
         &mut self,
         segments: &'a [Segment<'a>],
         scratch: &mut Scratch,
         changed: &mut Changed,
-    ) -> Result<Vec<(u32, &'a Segment<'a>)>, ForestError> {
-        let (mut by_place, mut new) = (Vec::with_capacity(segments.len()), Vec::new());
-        for segment in segments {
-            let known = scratch.lanes.get(segment.name).copied().or_else(|| {
-                let lane = Some(self.names.cover(segment.name))
-                    .filter(|lane| **self.names.get(*lane) == *segment.name)?;
-                scratch.lanes.insert(self.names.get(lane).clone(), lane);
-                Some(lane)
-            });
-            match known {
-                Some(lane) => by_place.push((self.directory.places.of(lane), segment)),
-                None => new.push(segment),
+        threads: Threads,
+    ) -> Result<(Vec<Placed<'a>>, Vec<u32>), ForestError> {
+        // A symbol's lane, and whether it has traded lately.
+        let find = |Segment { name, .. }: &Segment<'_>| match scratch.lanes.get(*name) {
+            Some(lane) => Some((*lane, true)),
+            None => {
+                Some((self.names.cover(name), false)).filter(|(lane, _)| **self.names.get(*lane) == **name)
             }
+        };
+        let found =
+            threads.map(segments.chunks(JOB_NAMES).collect(), |job| Vec::from_iter(job.iter().map(find)));
+        let (mut by_place, mut new) = (Vec::with_capacity(segments.len()), Vec::new());
+        for (segment, found) in segments.iter().zip(found.into_iter().flatten()) {
+            let Some((lane, is_recent)) = found else {
+                new.push(segment);
+                continue;
+            };
+            if !is_recent {
+                scratch.lanes.insert(segment.name.into(), lane);
+            }
+            by_place.push((self.directory.places.of(lane), lane, segment));
         }
         if self.lanes() + new.len() > MAX_SYMBOLS + 1 {
             return Err(ForestError::OverLimit("too many symbols"));
@@ -365,16 +391,14 @@ impl State {
             let next = std::mem::replace(&mut Arc::make_mut(&mut self.directory).at_mut(before).next, lane);
             self.push_lane(Leaf::new(lane, next), Past::default());
             changed.mark(before);
-            by_place.push((lane, segment));
+            by_place.push((lane, lane, segment));
         }
-        by_place.sort_unstable_by_key(|(place, _)| *place);
+        by_place.sort_unstable_by_key(|(place, ..)| *place);
         if by_place.windows(2).any(|pair| pair[0].0 == pair[1].0) {
             return Err(Malformed("a symbol has two segments in one epoch").into());
         }
-        for block in by_place.chunk_by(|a, b| a.0 as usize / BLOCK_LANES == b.0 as usize / BLOCK_LANES) {
-            changed.mark(block[0].0);
-        }
-        Ok(by_place)
+        by_place.iter().for_each(|(place, ..)| changed.mark(*place));
+        Ok(by_place.into_iter().map(|(place, lane, segment)| ((place, segment), lane)).unzip())
     }
 
     /// Gives a lane the next place. Its leaf is yet to be hashed.
@@ -385,47 +409,48 @@ impl State {
         blocks.resize_with(last + 1, Arc::default);
         let (leaves, block) = (Arc::make_mut(&mut directory.blocks[last]), Arc::make_mut(&mut blocks[last]));
         (*leaves.leaves.get_mut(index), leaves.len) = (leaf, index + 1);
-        *block.pasts.get_mut(index) = past;
+        *block.pasts.get_mut(index) = Past { lane: leaf.lane, ..past };
     }
 
-    /// The step of each block in `changed`.
+    /// The step of each of the blocks with these rising `indices`.
     fn steps<'a>(
         &'a mut self,
+        indices: &[usize],
         scratch: &'a mut Scratch,
-        changed: &'a mut Changed,
         threads: Threads,
     ) -> Vec<Step<'a>> {
-        if changed.0.is_empty() {
+        if indices.is_empty() {
             return Vec::new();
         }
-        let (indices, epoch, format) = (Vec::from_iter(changed.0.keys().copied()), self.end - 1, self.format);
-        let indices = || indices.iter().copied();
+        let (indices, epoch, format) = (|| indices.iter().copied(), self.end - 1, self.format);
         let blocks = pick(Arc::make_mut(&mut self.blocks).as_mut_slice(), indices());
         let leaves = pick(&mut Arc::make_mut(&mut self.directory).blocks, indices());
-        let lists = changed.0.iter_mut().zip(blocks).zip(leaves).zip(pick(&mut scratch.blocks, indices()));
-        let step = |((((&index, changed), block), leaves), gathered)| {
+        let lists = indices().zip(blocks).zip(leaves).zip(pick(&mut scratch.blocks, indices()));
+        let step = |(((index, block), leaves), gathered)| {
             // The first block has most of the trades.
             let threads = if index == 0 { threads } else { Threads::NONE };
-            Step { epoch, format, index, threads, block, leaves, gathered, changed }
+            Step { epoch, format, threads, block, leaves, gathered }
         };
         lists.map(step).collect()
     }
 
     /// Hashes the changed leaves, and at a page's end what their blocks carry.
     fn rehash(&mut self, changed: &Changed, threads: Threads) {
-        if changed.0.is_empty() {
+        let (indices, lanes) = (changed.blocks(), self.lanes());
+        if indices.is_empty() {
             return;
         }
-        let (directory, indices) = (Arc::make_mut(&mut self.directory), || changed.0.keys().copied());
-        let (jobs, logs) =
-            (pick(&mut directory.blocks, indices()).zip(&changed.0).collect(), &directory.logs);
-        let carried = threads.map(jobs, |(leaves, (index, changed))| {
-            Arc::make_mut(leaves).rehash(*changed, &self.names, logs, self.format);
-            self.end.is_multiple_of(PAGE_EPOCHS).then(|| (*index, self.blocks[*index].carried(leaves)))
-        });
-        directory.rehash_top(indices());
-        if carried[0].is_some() {
-            Arc::make_mut(&mut self.carried_lanes).update(carried.into_iter().flatten());
+        let (directory, each) = (Arc::make_mut(&mut self.directory), || indices.iter().copied());
+        let mut blocks =
+            Vec::from_iter(pick(&mut directory.blocks, each()).zip(each().map(|index| changed.0[index])));
+        let jobs = runs(&mut blocks, |(_, changed)| changed.count_ones() as usize);
+        threads.map(jobs, |run| Leaves::rehash(run, &self.names, &directory.logs, self.format));
+        directory.rehash_top(each());
+        if self.end.is_multiple_of(PAGE_EPOCHS) {
+            let block = |index: usize| (&*self.blocks[index], BLOCK_LANES.min(lanes - index * BLOCK_LANES));
+            let blocks = Vec::from_iter(each().map(block));
+            let carried = threads.map(blocks.chunks(RUN_BLOCKS).collect(), Block::carried);
+            Arc::make_mut(&mut self.carried_lanes).update(each().zip(carried.into_iter().flatten()));
         }
     }
 

@@ -50,7 +50,7 @@ impl State {
             (*slots.0, *slots.1, places[leaf.lane as usize]) = (leaf, past, place);
         }
         for (block, moved) in moved.into_iter().enumerate().filter(|(_, moved)| *moved != 0) {
-            *changed.0.entry(block).or_default() |= moved;
+            *changed.of(block) |= moved;
         }
         directory.places.0 = Arc::new(places);
     }

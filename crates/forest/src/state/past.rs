@@ -7,9 +7,10 @@ use std::sync::Arc;
 
 use tickproof_core::codec::{Encoded, Malformed, Put, Reader};
 use tickproof_core::proof::ladder::Axis;
-use tickproof_core::{Digest, Format, Tag};
+use tickproof_core::{Digest, Format, HashInput, Tag};
 
 use crate::GENUINE;
+use crate::fetch::{fetch, fetch_shared};
 use crate::ladder::{Both, Rungs, SPAN_HEIGHT, tally_loose};
 use crate::span::Peaks;
 
@@ -38,8 +39,9 @@ impl Carried {
     }
 
     /// Zeros if it holds nothing.
-    pub fn digest(&self) -> Digest {
-        Digest(self.0.as_ref().and_then(|bytes| bytes.first_chunk().copied()).unwrap_or_default())
+    #[inline]
+    fn digest(&self) -> &[u8; size_of::<Digest>()] {
+        self.0.as_ref().and_then(|bytes| bytes.first_chunk()).unwrap_or(&[0; _])
     }
 }
 
@@ -82,10 +84,11 @@ fn put(rungs: &Both, out: &mut Vec<u8>) {
 
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Past {
+    /// The leaf has this too, but a page's end reads it of every lane, and leaves are four times as large.
+    pub lane: u32,
     pub peaks: Peaks,
-    /// Its pages since its *origin*, once it has had that. No span reaches back past it. Lanes that trade in every page
-    /// would otherwise all end their spans with one page, which would take several times as long as the others.
-    pub pages: Option<u64>,
+    /// What a checkpoint and a head hold of [`Self::pages`]: 0, or 1 more.
+    pub pages_code: u64,
     /// The rungs of the lower span, and then those of the higher without it.
     pub spans: Carried,
     /// What has yet to join them: the newest page's rungs, and then the *loose* trades of each page that had too few
@@ -94,13 +97,48 @@ pub(crate) struct Past {
 }
 
 impl Past {
+    /// Its pages since its *origin*, once it has had that. No span reaches back past it. Lanes that trade in every page
+    /// would otherwise all end their spans with one page, which would take several times as long as the others.
+    pub(super) fn pages(&self) -> Option<u64> {
+        self.pages_code.checked_sub(1)
+    }
+
+    /// Fetches what its next page's end reads first.
+    #[inline]
+    pub(super) fn fetch(&self) {
+        self.fetch_counts();
+        self.peaks.newest().into_iter().for_each(fetch);
+        fetch(self.waiting.bytes());
+    }
+
+    /// Fetches what a copy touches.
+    #[inline]
+    pub(super) fn fetch_counts(&self) {
+        self.peaks.fetch_count();
+        self.fetch_carried();
+    }
+
+    /// Fetches what [`Self::put_carried`] reads.
+    #[inline]
+    pub(super) fn fetch_carried(&self) {
+        self.spans.0.iter().chain(&self.waiting.0).for_each(|bytes| fetch_shared(bytes, size_of::<Digest>()));
+    }
+
+    /// Puts its share of its block's digest.
+    #[inline]
+    pub(super) fn put_carried(&self, input: &mut impl HashInput) {
+        input.put(&self.lane.to_le_bytes()).put(&self.pages_code.to_le_bytes());
+        input.put(self.spans.digest()).put(self.waiting.digest());
+    }
+
     /// The same, ready for the end of its next page. Its origin is the first time in format 2 that it has as many pages as
-    /// the number of its `lane`, modulo those of the lower span.
-    pub(super) fn settled(&self, lane: u32, format: Format) -> Self {
-        let Some(pages) = self.pages else {
+    /// the number of its lane, modulo those of the lower span.
+    pub(super) fn settled(&self, format: Format) -> Self {
+        let lane = self.lane;
+        let Some(pages) = self.pages() else {
             let is_origin =
                 format == Format::Two && self.peaks.pages() % SPAN_PARTS == u64::from(lane) % SPAN_PARTS;
-            return Self { peaks: self.peaks.clone(), pages: is_origin.then_some(0), ..Self::default() };
+            return Self { lane, peaks: self.peaks.clone(), pages_code: is_origin.into(), ..Self::default() };
         };
         let ((page, loose), parts) = (self.waiting.split(), pages % SPAN_PARTS);
         let is_due = page != [[]; 2] || loose.len() >= LOOSE_BYTES || parts == 0 || parts == SPAN_PARTS - 1;
@@ -119,11 +157,6 @@ impl Past {
         Self { spans: Carried::new(&spans), waiting: Carried::default(), ..self.clone() }
     }
 
-    /// What a checkpoint and a head hold of [`Self::pages`]: 0, or 1 more.
-    pub fn pages_code(&self) -> u64 {
-        self.pages.map_or(0, |pages| pages + 1)
-    }
-
     /// The rungs of the span of `height` that ends with a settled lane's next page, given those of that page.
     pub(super) fn span_rungs(&self, height: u8, page: Both) -> Both {
         let (lower, higher) = self.spans.split();
@@ -133,13 +166,15 @@ impl Past {
 
     /// A settled lane once `peaks` have its next page, whose rungs by axis or else `loose` trades are given as blobs.
     pub(super) fn with_page(&self, peaks: Peaks, rungs: &[u8], loose: &[u8]) -> Self {
-        let pages = self.pages.map(|pages| pages + 1);
+        let (lane, pages) = (self.lane, self.pages().map(|pages| pages + 1));
+        let pages_code = pages.map_or(0, |pages| pages + 1);
         if pages.is_none_or(|pages| pages.is_multiple_of(SPAN_PARTS * SPAN_PARTS)) {
-            return Self { peaks, pages, ..Self::default() };
+            return Self { lane, peaks, pages_code, ..Self::default() };
         }
         Self {
+            lane,
             peaks,
-            pages,
+            pages_code,
             spans: self.spans.clone(),
             waiting: Carried::new(&[rungs, self.waiting.split().1, loose].concat()),
         }

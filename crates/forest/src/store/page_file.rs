@@ -8,7 +8,6 @@ use std::sync::OnceLock;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use tickproof_core::codec::{Encoded, Malformed, Put, Reader};
-use tickproof_core::proof::bars::COLUMNS;
 use tickproof_core::proof::ladder::Axis;
 use tickproof_core::proof::node::PAGE_EPOCHS;
 use tickproof_core::{Digest, Format, MAX_SYMBOLS, Tag};
@@ -89,44 +88,20 @@ impl Part {
         self.lengths.push((self.bytes.len() - start) as u32);
     }
 
-    /// These records and then others.
-    pub fn followed_by(mut self, later: Self) -> Self {
-        self.bytes.extend(later.bytes);
-        self.lengths.extend(later.lengths);
-        self.lanes.extend(later.lanes);
-        self
-    }
-
     /// Call this after the last record.
     pub fn hashed(self) -> Self {
         Self { digest: Digest::of(Tag::PageFile, &self.bytes), ..self }
     }
 
-    /// Passes over a lane that has no trades in the page. Format 1 gives it an empty record.
-    pub fn skip_lane(&mut self, format: Format) {
-        self.lengths.extend((format == Format::One).then_some(0));
+    /// Passes over lanes that have no trades in the page. Format 1 gives each an empty record.
+    pub fn skip_lanes(&mut self, count: usize, format: Format) {
+        self.lengths.extend(std::iter::repeat_n(0, if format == Format::One { count } else { 0 }));
     }
 
-    /// Adds the next lane's [`Record`]. In format 2 it has `ladders`: the lane's number, the digests of its spans'
-    /// ladders, and all its ladders' rungs.
-    pub fn put_lane(
-        &mut self,
-        ladders: Option<(u32, &[u8], &[u8])>,
-        merges: &[u8],
-        mask: u32,
-        digests: [Digest; COLUMNS + 2],
-        columns: &[Vec<u8>; COLUMNS],
-        places: &[u8],
-    ) {
-        self.put(|out| {
-            ladders.inspect(|(_, listed, _)| out.put_blob(listed));
-            out.extend_from_slice(merges);
-            out.extend_from_slice(&mask.to_le_bytes());
-            digests.iter().for_each(|digest| digest.encode(out));
-            columns.iter().for_each(|label| out.put_blob(label));
-            out.extend_from_slice(places);
-        });
-        if let Some((lane, _, rungs)) = ladders {
+    /// Adds the next lane's [`Record`], and in format 2 all its ladders' rungs.
+    pub fn put_lane(&mut self, lane: u32, (record, rungs): (&[u8], &[u8]), format: Format) {
+        self.put(|out| out.extend_from_slice(record));
+        if format == Format::Two {
             self.lanes.push(lane);
             self.put(|out| out.extend_from_slice(rungs));
         }

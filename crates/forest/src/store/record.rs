@@ -1,6 +1,6 @@
 //! One lane's nodes in a page's file, read in place.
 
-use tickproof_core::codec::{Encoded, Malformed, Reader};
+use tickproof_core::codec::{Encoded, Malformed, Put, Reader};
 use tickproof_core::proof::bars::COLUMNS;
 use tickproof_core::{Digest, Format};
 
@@ -32,6 +32,28 @@ pub(crate) struct PageRecord<'a> {
 }
 
 impl<'a> Record<'a> {
+    /// The bytes of one, with room for `more`.
+    pub fn build(
+        ladders: Option<&[u8]>,
+        merges: &[u8],
+        mask: u32,
+        digests: [Digest; COLUMNS + 2],
+        columns: &[Vec<u8>; COLUMNS],
+        places: &[u8],
+        more: usize,
+    ) -> Vec<u8> {
+        let blobs = columns.iter().map(Vec::as_slice).chain(ladders).map(|blob| 2 + blob.len());
+        let fixed = size_of_val(&mask) + size_of_val(&digests);
+        let mut out = Vec::with_capacity(fixed + blobs.sum::<usize>() + merges.len() + places.len() + more);
+        ladders.inspect(|ladders| out.put_blob(ladders));
+        out.extend_from_slice(merges);
+        out.extend_from_slice(&mask.to_le_bytes());
+        digests.iter().for_each(|digest| digest.encode(&mut out));
+        columns.iter().for_each(|label| out.put_blob(label));
+        out.extend_from_slice(places);
+        out
+    }
+
     #[inline]
     pub(super) fn new(bytes: &'a [u8], format: Format) -> Self {
         let mut reader = Reader::new(bytes);

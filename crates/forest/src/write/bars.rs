@@ -10,8 +10,8 @@ use tickproof_core::proof::totals::Totals;
 
 use super::stats::put_steps;
 
-/// About what a column takes if its lane trades in every epoch.
-const USUAL_BYTES: usize = 160;
+/// About what a row takes in a column.
+const ROW_BYTES: usize = 5;
 
 /// Appends the label of a [`tickproof_core::Tag::Bar`].
 pub fn put_bar(epoch: u64, scale: Scale, stats: &Stats, out: &mut Vec<u8>) {
@@ -34,9 +34,9 @@ pub struct Columns {
 }
 
 impl Columns {
-    /// With room for a row in every epoch.
-    pub fn roomy() -> Self {
-        Self { labels: std::array::from_fn(|_| Vec::with_capacity(USUAL_BYTES)), ..Self::default() }
+    /// With room for so many rows.
+    pub fn with_room(rows: usize) -> Self {
+        Self { labels: std::array::from_fn(|_| Vec::with_capacity(rows * ROW_BYTES)), ..Self::default() }
     }
 
     /// Adds the epoch at `offset` in the page, which is later than all before it and has trades.

@@ -1,0 +1,52 @@
+//! Takes work off a page's end, which every result waits for, and does it in the time between epochs.
+//!
+//! On a wide market most lanes trade once or twice in a page. They are sealed during its last epochs, and again if they
+//! trade again. No digest depends on how much of this is done. See `journal/wide-page-ends.md`.
+
+use tickproof_core::proof::node::PAGE_EPOCHS;
+
+use super::State;
+use super::gathered::Scratch;
+use super::sealed::seal_all;
+use crate::fetch::fetch;
+
+/// By the epochs that are left of the page: the most segments of a lane that is unlikely to trade again in those.
+const QUIET_SEGMENTS: [u32; 7] = [0, 10, 5, 3, 2, 1, 1];
+/// About how many lanes are taken at a time. An epoch that comes meanwhile waits for that many.
+const TURN_LANES: usize = 64;
+
+impl State {
+    /// Does a little of that work if this is the newest state, and says whether there may be more.
+    pub fn work_ahead(&self) -> bool {
+        let Some(scratch) = &mut *self.scratch.0.lock() else { return false };
+        scratch.free_spent() || self.seal_ahead(scratch)
+    }
+
+    /// Seals the quiet lanes of the next blocks, and says whether there were any.
+    fn seal_ahead(&self, Scratch { blocks, next_ahead, .. }: &mut Scratch) -> bool {
+        let left = PAGE_EPOCHS - self.end % PAGE_EPOCHS;
+        let Some(&segments) = QUIET_SEGMENTS.get(left as usize) else { return false };
+        let (mut blocks, mut due) = (blocks.iter_mut().zip(self.blocks.iter()).skip(*next_ahead), Vec::new());
+        while due.len() < TURN_LANES
+            && let Some((gathered, block)) = blocks.next()
+        {
+            due.extend(gathered.take_unsealed(block, segments));
+            *next_ahead += 1;
+        }
+        seal_all(&mut due, self.end / PAGE_EPOCHS, self.format);
+        !due.is_empty()
+    }
+}
+
+impl Scratch {
+    /// Frees some of what was gathered of the page before, and says whether there was any.
+    fn free_spent(&mut self) -> bool {
+        let mut lanes = Vec::new();
+        while lanes.len() < TURN_LANES
+            && let Some(block) = self.spent.pop()
+        {
+            lanes.extend(block.lanes.into_iter().flatten().inspect(|lane| fetch(&**lane)));
+        }
+        !lanes.is_empty()
+    }
+}
