@@ -12,6 +12,7 @@ mod agreement;
 mod amending;
 mod archive;
 mod authority;
+mod builder;
 mod clock;
 mod command;
 mod consensus;

@@ -9,11 +9,12 @@ use parking_lot::Mutex;
 use rayon::ThreadPoolBuilder;
 use tickproof_core::{Amendment, Digest, Epoch, Feed, Format, Keyring, Nonce, Signer};
 use tickproof_forest::{
-    Batch, Body, Checkpoint, Draft, Forest, Location, PAGE_EPOCHS, Retention, SignedEpoch, Spared, Tip, View,
+    Batch, Checkpoint, Forest, Location, PAGE_EPOCHS, Retention, SignedEpoch, Spared, View,
 };
 use tokio::sync::{mpsc, oneshot, watch};
 
 use crate::agreement::Agreement;
+use crate::builder::{Builder, Built, Contents};
 use crate::halt::Halt;
 use crate::host::{Host, RealHost};
 use crate::outlet::Outlet;
@@ -102,8 +103,8 @@ impl Sealer {
         let helpers = thread::available_parallelism().map_or(1, usize::from).min(INDEX_THREADS);
         let pool = ThreadPoolBuilder::new().num_threads(helpers).thread_name(|_| "sealer".into()).build()?;
         let thread = thread::Builder::new().name("sealer".into()).spawn(move || {
-            let queue = &mut queue;
-            if let Err(error) = pool.install(move || work(&around, queue)) {
+            let (queue, halt) = (&mut queue, &halt);
+            if let Err(error) = pool.install(move || work(&around, halt, queue)) {
                 halt.because(&error.context("this node signs and acknowledges nothing more"));
             }
         })?;
@@ -149,7 +150,7 @@ fn stopped() -> anyhow::Error {
     anyhow!("the signing thread has stopped")
 }
 
-fn work(around: &Surroundings, queue: &mut mpsc::Receiver<Job>) -> Result<()> {
+fn work(around: &Surroundings, halt: &Halt, queue: &mut mpsc::Receiver<Job>) -> Result<()> {
     let mut worker: Option<Worker<'_>> = None;
     while let Some(job) = next_job(worker.as_ref(), queue) {
         match job {
@@ -164,7 +165,8 @@ fn work(around: &Surroundings, queue: &mut mpsc::Receiver<Job>) -> Result<()> {
                 done.send(()).ok();
             }
             Job::Restore(place, done) => {
-                let restored = Worker::restore(around, worker.take().map(|worker| worker.forest), *place)?;
+                let restored =
+                    Worker::restore(around, halt, worker.take().map(|worker| worker.forest), *place)?;
                 done.send(worker.insert(restored).forest.view()).ok();
             }
         }
@@ -173,28 +175,31 @@ fn work(around: &Surroundings, queue: &mut mpsc::Receiver<Job>) -> Result<()> {
 }
 
 fn next_job(worker: Option<&Worker<'_>>, queue: &mut mpsc::Receiver<Job>) -> Option<Job> {
-    let came = worker.and_then(|worker| worker.forest.work_ahead_until(|| queue.try_recv().ok()));
+    let came = worker
+        .filter(|worker| worker.unsigned.is_empty())
+        .and_then(|worker| worker.forest.work_ahead_until(|| queue.try_recv().ok()));
     came.or_else(|| queue.blocking_recv())
 }
 
-/// An epoch that is built, and waits for the log to record a head.
+/// An epoch that is closed, and waits for the log to record a head.
 struct Unsigned {
-    draft: Draft,
-    head: Digest,
-    /// What it was built from.
-    contents: (Body, Vec<Nonce>),
-    signer: Arc<Signer>,
+    contents: Contents,
     checkpoint: Option<watch::Sender<Option<Checkpoint>>>,
-    /// When its `Seal` was applied, and when it was built.
-    times_ns: [u64; 2],
+    /// When its `Seal` was applied.
+    closed_ns: u64,
 }
 
 struct Worker<'a> {
     around: &'a Surroundings,
+    halt: &'a Halt,
     forest: Forest,
-    /// The end of `unsigned`, or of the forest.
-    tip: Tip,
+    builder: Builder,
+    /// The epochs after the forest's end, all of which the builder has been given.
     unsigned: VecDeque<Unsigned>,
+    /// The first of those, as far as they have been taken from it.
+    built: VecDeque<Built>,
+    /// When the stint of the last closed epoch [resumed](tickproof_core::Stint::resumed).
+    resumed: Epoch,
     /// Checkpoints by their ends, until the files before them are durable.
     held_back: VecDeque<(Epoch, Checkpoint, watch::Sender<Option<Checkpoint>>)>,
 }
@@ -208,11 +213,10 @@ impl<'a> Worker<'a> {
         // 2. At the epoch's end the same has happened to its `Seal`, which `replica` has applied. From here on no
         //    crash changes the epoch's trades; before, the next leader seals it with those that were committed.
         let recorded = match step {
-            // 3. Build the trees and the head, in memory, and tell the members. A crash leaves nothing of this.
+            // 3. Build the trees and the head, in memory, and tell the members (`builder`). A crash leaves nothing of this.
             Step::Closed(epochs) => {
-                let heads =
-                    epochs.into_iter().map(|closed| self.build(closed)).collect::<Result<Vec<_>>>()?;
-                self.around.agreement.announce(&heads);
+                let contents = epochs.into_iter().map(|closed| self.index(closed)).collect();
+                self.builder.order(contents)?;
                 0
             }
             // 4. The leader has committed a head that a majority built (`history_guard`). From here on no crash, lost disk
@@ -220,8 +224,10 @@ impl<'a> Worker<'a> {
             Step::Recorded(epoch, head) => self.covered_by(epoch, head)?,
         };
         for _ in 0..recorded {
-            let Unsigned { draft, head, signer, checkpoint, times_ns, .. } =
-                self.unsigned.pop_front().expect("only unsigned epochs are counted");
+            let (
+                Unsigned { contents: Contents { signer, .. }, checkpoint, closed_ns },
+                Built { draft, head, at_ns },
+            ) = self.unsigned.pop_front().zip(self.built.pop_front()).expect("only built epochs are counted");
             // Held until after the offer, since freeing what only it holds takes milliseconds at a page end.
             let (_previous, recorded_ns) = (self.forest.view(), RealHost.wall_ns());
 
@@ -233,11 +239,14 @@ impl<'a> Worker<'a> {
             // 6. Offer it to relays, and only then let `ingest` acknowledge it. After a crash in between, the next
             //    leader acknowledges from the replicated streams.
             self.offer(&view);
-            self.trace(&view, times_ns, recorded_ns);
+            self.trace(&view, [closed_ns, at_ns], recorded_ns);
             if let Some(waiting) = checkpoint {
                 let checkpoint = view.checkpoint().context("no page has ended")?;
                 self.held_back.push_back((view.end(), checkpoint, waiting));
             }
+        }
+        if recorded > 0 {
+            self.send_body_ahead();
         }
 
         // 7. Once a page's files are synced, `consensus` saves its checkpoint as the snapshot, and only then drops
@@ -250,44 +259,55 @@ impl<'a> Worker<'a> {
         Ok(())
     }
 
-    fn build(&mut self, closed: ClosedEpoch) -> Result<Digest> {
+    /// Lays an epoch's trades out as its body, and adds it to the unsigned ones.
+    fn index(&mut self, closed: ClosedEpoch) -> Contents {
         let ClosedEpoch { epoch, format, resumed, mut trades, amendments, nonce_roots, signer, checkpoint } =
             closed;
-        let (feed, closed_ns) = (&self.around.feed, RealHost.wall_ns());
+        let closed_ns = RealHost.wall_ns();
         self.around.host.before_building(epoch, &mut trades);
-        self.tip.format = format;
-        let mut body = trades.index(feed, epoch).amending(&amendments);
-        if format == Format::Two && resumed > epoch.max(self.tip.stint().resumed()) {
-            body = body.beginning_stint(resumed);
+        let mut body = trades.index(&self.around.feed, epoch).amending(&amendments);
+        if format == Format::Two && resumed > epoch.max(self.resumed) {
+            (body, self.resumed) = (body.beginning_stint(resumed), resumed);
         }
-        self.around.outlet.server.publish_body(epoch, &body, &signer);
-        let contents = (body.clone(), nonce_roots.clone());
-        let draft = self.tip.draft(body, nonce_roots, signer.delegation().serial)?;
-        let (head, times_ns) = (draft.head().digest(feed), [closed_ns, RealHost.wall_ns()]);
-        self.unsigned.push_back(Unsigned { draft, head, contents, signer, checkpoint, times_ns });
-        Ok(head)
+        let contents = Contents { format, body, nonce_roots, signer };
+        self.unsigned.push_back(Unsigned { contents: contents.clone(), checkpoint, closed_ns });
+        if self.unsigned.len() == 1 {
+            self.send_body_ahead();
+        }
+        contents
+    }
+
+    /// Relays take a body ahead of its head only if they have been offered the epoch before.
+    fn send_body_ahead(&self) {
+        if let Some(Unsigned { contents: Contents { body, signer, .. }, .. }) = self.unsigned.front() {
+            self.around.outlet.server.publish_body(self.forest.view().end(), body, signer);
+        }
     }
 
     fn branch(&mut self, index: u64, signer: &Arc<Signer>) -> Result<()> {
-        let (Surroundings { feed, agreement, .. }, view) = (self.around, self.forest.view());
-        self.tip = view.tip();
+        let (agreement, view) = (&self.around.agreement, self.forest.view());
+        self.builder.stop();
+        self.built.clear();
         agreement.start_from(index, view.end(), view.head());
+        self.builder = Builder::start(&view, agreement.clone(), self.halt.clone())?;
         for epoch in &mut self.unsigned {
-            let (body, nonce_roots) = epoch.contents.clone();
-            self.tip.format = epoch.draft.head().format;
-            epoch.draft = self.tip.draft(body, nonce_roots, signer.delegation().serial)?;
             // The snapshot that waits for a page end among them would hold the old key, so none is saved.
-            (epoch.head, epoch.signer, epoch.checkpoint) =
-                (epoch.draft.head().digest(feed), signer.clone(), None);
-            agreement.announce(&[epoch.head]);
+            (epoch.contents.signer, epoch.checkpoint) = (signer.clone(), None);
+            self.builder.order(vec![epoch.contents.clone()])?;
+            self.built.extend(self.builder.take()?);
         }
         Ok(())
     }
 
-    /// How many of the unsigned epochs a recorded head stands for. It is an error if this node has built another.
-    fn covered_by(&self, epoch: Epoch, head: Digest) -> Result<usize> {
-        let place = self.unsigned.iter().position(|unsigned| unsigned.draft.head().epoch == epoch);
-        let own = place.map(|place| self.unsigned[place].head).or(self.around.agreement.own_head(epoch));
+    /// How many of the unsigned epochs a recorded head stands for, once they are built. It is an error if this node has
+    /// built another.
+    fn covered_by(&mut self, epoch: Epoch, head: Digest) -> Result<usize> {
+        let place = epoch.0.checked_sub(self.forest.view().end().0).map(|place| place as usize);
+        let place = place.filter(|place| *place < self.unsigned.len());
+        while place.is_some_and(|place| place >= self.built.len()) {
+            self.built.extend(self.builder.take()?);
+        }
+        let own = place.map(|place| self.built[place].head).or(self.around.agreement.own_head(epoch));
         ensure!(
             own.is_none_or(|own| own == head),
             "its head for epoch {epoch} is not the one that the log records, which a majority of the members built, \
@@ -310,7 +330,12 @@ impl<'a> Worker<'a> {
         tracing::debug!(epoch, committed_us, built_us, recorded_us, offered_us, "after the epoch's end");
     }
 
-    fn restore(around: &'a Surroundings, forest: Option<Forest>, place: SignedPlace) -> Result<Self> {
+    fn restore(
+        around: &'a Surroundings,
+        halt: &'a Halt,
+        forest: Option<Forest>,
+        place: SignedPlace,
+    ) -> Result<Self> {
         let Surroundings { feed, location, retention, .. } = around;
         let keyring = &mut Keyring::new(*feed, 0);
         forest.as_ref().map(Forest::flush).transpose()?;
@@ -331,8 +356,9 @@ impl<'a> Worker<'a> {
         }
         place.epochs.into_iter().try_for_each(|epoch| forest.follow(epoch, keyring).map(drop))?;
         let view = forest.view();
-        let (unsigned, held_back) = Default::default();
-        let worker = Self { around, forest, tip: view.tip(), unsigned, held_back };
+        let builder = Builder::start(&view, around.agreement.clone(), halt.clone())?;
+        let ((unsigned, built, held_back), resumed) = (Default::default(), view.tip().stint().resumed());
+        let worker = Self { around, halt, forest, builder, unsigned, built, resumed, held_back };
         around.agreement.start_from(place.index, view.end(), view.head());
         if place.origin == Origin::Relay {
             (around.on_view)(&view);
