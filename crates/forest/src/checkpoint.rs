@@ -13,15 +13,19 @@ use tickproof_core::{Digest, Epoch, Format, Keyring, Rejection};
 
 use crate::SignedEpoch;
 use crate::directory::Leaf;
+use crate::fetch::fetch;
 use crate::logs::Logs;
 use crate::market::{Market, Table};
 use crate::names::Names;
-use crate::span::Peaks;
+use crate::span::{Peak, Peaks};
 use crate::state::{Carried, Past, State};
 use crate::write::put_change;
 
 /// About what an idle lane takes in a checkpoint.
 const LANE_BYTES: usize = 200;
+/// About how much of it is encoded at a time, and how many lanes ahead their memory is fetched.
+const PIECE_BYTES: usize = 64 << 10;
+const FETCHED_LANES: u32 = 8;
 /// Comes before the logs of amendments, in the place of a stint's two epochs. No stint resumes at epoch 0.
 const LOGS_FOLLOW: [u8; 2] = [0, 0];
 /// Replaying an empty page takes about as long as storing this much.
@@ -58,6 +62,24 @@ impl Checkpoint {
     pub fn is_worth_storing(&self, pages: u64, bytes: usize) -> bool {
         pages.saturating_mul(REPLAYED_PAGE_BYTES).saturating_add(bytes as u64)
             >= u64::from(self.latest.head.head.lanes) * LANE_BYTES as u64
+    }
+
+    /// The length of its encoding, and what passes that on piece by piece. A million symbols take 140 MB.
+    pub(crate) fn pieces(&self) -> (usize, impl FnOnce(&mut dyn FnMut(&[u8]))) {
+        let trees = |each: &mut dyn FnMut(&[u8])| match &self.trees {
+            Trees::Built(state) => pass_trees(state, each),
+            Trees::Encoded(bytes) => each(bytes),
+        };
+        let (mut front, mut trees_len) = (Vec::new(), 0);
+        trees(&mut |piece| trees_len += piece.len());
+        self.latest.put_stored(&mut front);
+        front.put_varint(trees_len as u64);
+        let len = front.len() + trees_len;
+        let pass = move |each: &mut dyn FnMut(&[u8])| {
+            each(&front);
+            trees(each);
+        };
+        (len, pass)
     }
 
     fn trees(&self) -> Cow<'_, [u8]> {
@@ -116,7 +138,7 @@ impl Checkpoint {
             && state.tables_root() == details.tables
             && state.root(&details.tables) == head.directory
             && state.carried == details.page
-            && encoded(&state) == *trees;
+            && is_encoded_as(&state, &trees);
         if genuine { Ok((state, self.latest.clone())) } else { Err(Rejection::WrongRoot) }
     }
 }
@@ -128,13 +150,35 @@ fn encoded(state: &State) -> Vec<u8> {
 }
 
 fn put_trees(state: &State, out: &mut Vec<u8>) {
-    let lanes = state.lanes() as u32;
     out.reserve(state.lanes() * LANE_BYTES);
+    pass_trees(state, &mut |piece| out.extend_from_slice(piece));
+}
+
+fn is_encoded_as(state: &State, bytes: &[u8]) -> bool {
+    let mut rest = Some(bytes);
+    pass_trees(state, &mut |piece| rest = rest.and_then(|rest| rest.strip_prefix(piece)));
+    rest.is_some_and(<[u8]>::is_empty)
+}
+
+/// Passes `each` the encoded trees piece by piece.
+fn pass_trees(state: &State, each: &mut dyn FnMut(&[u8])) {
+    let (lanes, out) = (state.lanes() as u32, &mut Vec::new());
+    let mut make_room = |out: &mut Vec<u8>| {
+        if out.len() >= PIECE_BYTES {
+            each(out);
+            out.clear();
+        }
+    };
     state.market.open.peaks.encode(out);
-    if state.format == Format::Two {
-        (1..lanes).for_each(|lane| state.names.listed(lane).put(out));
+    for lane in (1..lanes).filter(|_| state.format == Format::Two) {
+        make_room(out);
+        state.names.listed(lane).put(out);
     }
     for place in 0..lanes {
+        make_room(out);
+        let newest = |ahead: u32| state.past((place + ahead).min(lanes - 1)).peaks.newest();
+        newest(2 * FETCHED_LANES).into_iter().for_each(fetch);
+        newest(FETCHED_LANES).into_iter().for_each(Peak::fetch_span);
         let (leaf, past, start) = (state.directory.at(place), state.past(place), out.len());
         if state.format == Format::One {
             leaf.put_label(&state.names, out);
@@ -163,6 +207,7 @@ fn put_trees(state: &State, out: &mut Vec<u8>) {
             state.directory.logs.encode(out);
         }
     }
+    each(out);
 }
 
 /// Reads a lane of format 2, whose number must be one of those `unseen`.

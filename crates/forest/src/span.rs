@@ -11,7 +11,7 @@ use tickproof_core::proof::summary::Summary;
 use tickproof_core::{Digest, Tag};
 
 use crate::GENUINE;
-use crate::fetch::fetch_count;
+use crate::fetch::{fetch, fetch_count};
 use crate::write::put_span_label;
 
 /// The digest of no trades.
@@ -57,11 +57,18 @@ pub(crate) struct Peak {
     pub older: Peaks,
     /// How many pages with trades lie beneath it and them.
     pages: u64,
-    /// The stored span, which mostly fits in place.
-    bytes: SmallVec<[u8; 160]>,
+    /// The stored span.
+    bytes: Box<[u8]>,
 }
 
 impl Peak {
+    /// Fetches what merging it reads.
+    #[inline]
+    pub fn fetch_span(&self) {
+        fetch(&*self.bytes);
+        self.older.newest().into_iter().for_each(fetch);
+    }
+
     #[inline]
     pub fn span(&self) -> Span<'_> {
         Span::read(&mut Reader::new(&self.bytes)).expect(GENUINE)
@@ -111,7 +118,7 @@ impl Peaks {
     fn with_stored(&self, height: u8, start: u64, bytes: &[u8], digest: Digest) -> Self {
         let spine = self.newest().map_or(digest, |older| split(start, older.spine, digest));
         let pages = self.pages().wrapping_add(1u64.wrapping_shl(height.into()));
-        Self(Some(Arc::new(Peak { spine, pages, older: self.clone(), bytes: SmallVec::from_slice(bytes) })))
+        Self(Some(Arc::new(Peak { spine, pages, older: self.clone(), bytes: bytes.into() })))
     }
 
     /// These and a finished page. Appends the number of merges that this causes, and then the two children of

@@ -153,7 +153,8 @@ impl Tail {
 
 fn encoded(view: &View) -> Vec<u8> {
     let mut bytes = MAGIC.to_vec();
-    bytes.put_blob(&view.checkpoint().map(|checkpoint| checkpoint.to_bytes()).unwrap_or_default());
+    view.checkpoint().inspect(|checkpoint| checkpoint.encode(&mut bytes));
+    bytes.close_blob(MAGIC.len());
     let open = view.end().0 / PAGE_EPOCHS * PAGE_EPOCHS..view.end().0;
     open.map_while(|epoch| view.epoch(Epoch(epoch)).ok())
         .for_each(|signed| bytes.put_blob(&signed.to_bytes()));

@@ -94,6 +94,7 @@ impl Market {
     ) {
         traded.sort_by_cached_key(|traded| traded.lane);
         let before = self.newest.clone();
+        self.newest.unshare(traded.len());
         let rows: Vec<usize> = traded.iter().map(|traded| self.row(traded.lane, format, names)).collect();
         if !traded.is_empty() {
             let all = Arc::make_mut(&mut self.newest.rows);
@@ -107,7 +108,7 @@ impl Market {
         let Self { newest, columns, waiting, upgraded, .. } = self;
         let hash_columns = || {
             if format == Format::Two {
-                columns.get_or_insert_with(|| newest.column_digests());
+                columns.get_or_insert_with(|| newest.column_digests(threads));
             }
         };
         let end_tiles =
@@ -144,7 +145,7 @@ impl Market {
             self.open.era,
             end,
             &self.names,
-            self.columns.get_or_insert_with(|| self.newest.column_digests()),
+            self.columns.get_or_insert_with(|| self.newest.column_digests(Threads::NONE)),
         )
     }
 

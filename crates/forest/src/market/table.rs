@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use crate::threads::Threads;
 use crate::write::{put_changes, put_difference};
 
 use rustc_hash::FxHashMap;
@@ -41,8 +42,18 @@ impl Table {
         self.find(lane).map(|row| &self.rows[row])
     }
 
-    pub fn column_digests(&self) -> [Digest; 3] {
-        Depth::ALL.map(|column| column_digest(&self.rows, column))
+    pub fn column_digests(&self, threads: Threads) -> [Digest; 3] {
+        let digests = threads.map(Depth::ALL.into(), |column| column_digest(&self.rows, column));
+        digests.try_into().expect("each column has one")
+    }
+
+    /// Makes the rows its own if so many lanes are `changing`, with room for each of those to be new.
+    pub fn unshare(&mut self, changing: usize) {
+        if changing > 0 {
+            let mut rows = Vec::with_capacity(self.rows.len() + changing);
+            rows.extend_from_slice(&self.rows);
+            self.rows = Arc::new(rows);
+        }
     }
 
     /// Gives a lane the next row, and returns that.

@@ -39,6 +39,13 @@ impl State {
 }
 
 impl Scratch {
+    /// Call it for each epoch. A node with no time to spare must also have freed the page before by this one's end.
+    pub(super) fn pass(&mut self, epoch: u64) {
+        let (left, blocks) = ((PAGE_EPOCHS - epoch % PAGE_EPOCHS) as usize, self.spent.len());
+        self.spent.truncate(blocks - blocks / left);
+        self.next_ahead = 0;
+    }
+
     /// Frees some of what was gathered of the page before, and says whether there was any.
     fn free_spent(&mut self) -> bool {
         let mut lanes = Vec::new();

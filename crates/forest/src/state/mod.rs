@@ -282,7 +282,7 @@ impl State {
         let mut steps = Vec::from_iter(self.steps(&blocks, &mut scratch, threads).into_iter().zip(by_block));
         let strips = threads.map(runs(&mut steps, |(_, segments)| segments.len()), Step::append);
         self.strips.push(Strips::new(strips));
-        scratch.next_ahead = 0;
+        scratch.pass(self.end - 1);
         if !records.is_empty() {
             self.amend(records, &mut changed)?;
         }

@@ -65,11 +65,7 @@ pub(super) fn seal_all(mut lanes: &mut [Unsealed<'_>], page: u64, format: Format
             past.fetch();
             gathered.fetch_page();
         }
-        lanes
-            .first()
-            .and_then(|Unsealed(_, past, _)| past.peaks.newest()?.older.newest())
-            .into_iter()
-            .for_each(fetch);
+        lanes.first().and_then(|Unsealed(_, past, _)| past.peaks.newest()).inspect(|peak| peak.fetch_span());
         gathered.sealed = Some(seal(lane, past, gathered, page, format));
     }
 }

@@ -296,13 +296,20 @@ impl Archive {
         let (pack, range) = self.shelf.lock().reserve(dir, id, bytes)?;
         let file = File::options().write(true).open(dir.join(pack.to_string()));
         let file = file.inspect_err(|_| self.shelf.lock().abandon(pack, false))?;
-        blocks::write(&*self.location.disk, &file, range.start, &id.to_string(), &self.feed, contents)
-            .and_then(|()| pack::enter(&file, id.page, range.clone()))
-            .inspect_err(|_| {
-                // No file owns these bytes, so none would free them as it expires.
-                pack::free(&file, range.clone());
-                self.shelf.lock().give_back(pack, range.clone());
-            })?;
+        blocks::write(
+            &*self.location.disk,
+            &file,
+            range.start,
+            &id.to_string(),
+            &self.feed,
+            blocks::whole(contents),
+        )
+        .and_then(|()| pack::enter(&file, id.page, range.clone()))
+        .inspect_err(|_| {
+            // No file owns these bytes, so none would free them as it expires.
+            pack::free(&file, range.clone());
+            self.shelf.lock().give_back(pack, range.clone());
+        })?;
         self.shelf.lock().add(pack, id, bytes);
         self.close(id);
         Ok(())
@@ -354,7 +361,7 @@ impl Archive {
     }
 
     pub(super) fn write_checkpoint(&self, checkpoint: &Checkpoint) -> io::Result<()> {
-        self.write_whole(CHECKPOINT, &checkpoint.to_bytes())
+        self.write_whole(CHECKPOINT, checkpoint.pieces())
     }
 
     /// The stored checkpoint, unless it is absent or damaged.
@@ -363,7 +370,11 @@ impl Archive {
     }
 
     /// Replaces a file that lies by itself, durably.
-    pub(super) fn write_whole(&self, name: &str, contents: &[u8]) -> io::Result<()> {
+    pub(super) fn write_whole(
+        &self,
+        name: &str,
+        contents: (usize, impl FnOnce(&mut dyn FnMut(&[u8]))),
+    ) -> io::Result<()> {
         let Location { dir, disk } = &self.location;
         let draft = tempfile::Builder::new().suffix(".tmp").tempfile_in(dir)?;
         blocks::write(&**disk, draft.as_file(), 0, name, &self.feed, contents)?;

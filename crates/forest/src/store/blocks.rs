@@ -37,41 +37,53 @@ pub(super) fn disk_bytes(len: usize) -> u64 {
     (PREFIX_BYTES + len + 4 * (PREFIX_BYTES + len).div_ceil(DATA_BYTES)) as u64
 }
 
-/// Writes `contents` as the file `name`, into `file` from `offset` on.
+/// What a file holds: its length, and what passes its bytes on piece by piece.
+pub(super) fn whole(contents: &[u8]) -> (usize, impl FnOnce(&mut dyn FnMut(&[u8]))) {
+    (contents.len(), |each: &mut dyn FnMut(&[u8])| each(contents))
+}
+
+/// Writes the `len` bytes that `pass` gives as the file `name`, into `file` from `offset` on.
 pub(super) fn write(
     disk: &dyn Disk,
     file: &File,
     mut offset: u64,
     name: &str,
     feed: &Feed,
-    contents: &[u8],
+    (len, pass): (usize, impl FnOnce(&mut dyn FnMut(&[u8]))),
 ) -> io::Result<()> {
-    let prefix = [&MAGIC[..], &(contents.len() as u64).to_le_bytes()].concat();
-    let capacity = (BATCH_BLOCKS * BLOCK_BYTES).min(disk_bytes(contents.len()) as usize);
-    let (seed, mut blocks, mut buffer) = (seed(feed, name), 0, Vec::with_capacity(capacity));
+    let (capacity, end) =
+        ((BATCH_BLOCKS * BLOCK_BYTES).min(disk_bytes(len) as usize), offset + disk_bytes(len));
+    let (seed, mut blocks, mut buffer, mut written) =
+        (seed(feed, name), 0, Vec::with_capacity(capacity), Ok(()));
     let mut close_block = |buffer: &mut Vec<u8>| {
         let sum = checksum(seed, blocks, &buffer[buffer.len() - buffer.len() % BLOCK_BYTES..]);
         buffer.extend_from_slice(&sum);
         blocks += 1;
     };
-    for mut part in [prefix.as_slice(), contents] {
-        while let Some(piece @ [_, ..]) =
-            part.split_off(..part.len().min(DATA_BYTES - buffer.len() % BLOCK_BYTES))
+    let mut put = |mut part: &[u8]| {
+        while written.is_ok()
+            && let Some(piece @ [_, ..]) =
+                part.split_off(..part.len().min(DATA_BYTES - buffer.len() % BLOCK_BYTES))
         {
             buffer.extend_from_slice(piece);
             if buffer.len() % BLOCK_BYTES == DATA_BYTES {
                 close_block(&mut buffer);
             }
             if buffer.len() == BATCH_BLOCKS * BLOCK_BYTES {
-                disk.write_at(file, &buffer, offset)?;
+                written = disk.write_at(file, &buffer, offset);
                 offset += buffer.len() as u64;
                 buffer.clear();
             }
         }
-    }
+    };
+    put(&MAGIC);
+    put(&(len as u64).to_le_bytes());
+    pass(&mut put);
+    written?;
     if !buffer.len().is_multiple_of(BLOCK_BYTES) {
         close_block(&mut buffer);
     }
+    assert_eq!(offset + buffer.len() as u64, end, "the contents have the stated length");
     disk.write_at(file, &buffer, offset)
 }
 

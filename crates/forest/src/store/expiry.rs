@@ -86,7 +86,7 @@ impl Archive {
 
     /// For a folder that came without its record of outages: stores that each recent page without trades was in one.
     pub fn presume_outages(&self) -> io::Result<()> {
-        self.write_whole(OUTAGES, &self.find_silences().stored(u64::MAX))
+        self.write_whole(OUTAGES, super::blocks::whole(&self.find_silences().stored(u64::MAX)))
     }
 
     /// The pages without trades that are held, back to where as many others fill the retention.
@@ -145,7 +145,7 @@ impl Archive {
         let outages = self.shelf.lock().uncounted.stored(pages);
         // A failure costs only what would have been spared after a restart, so it must not stop the node.
         if expiry.stored.as_ref() != Some(&outages) {
-            match self.write_whole(OUTAGES, &outages) {
+            match self.write_whole(OUTAGES, super::blocks::whole(&outages)) {
                 Ok(()) => expiry.stored = Some(outages),
                 Err(error) => tracing::warn!(%error, "cannot store which pages were an outage"),
             }
