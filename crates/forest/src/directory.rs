@@ -140,7 +140,7 @@ impl Leaves {
     pub fn rehash(blocks: &mut [(&mut Arc<Self>, u128)], names: &Names, logs: &Logs, format: Format) {
         blocks.iter().for_each(|(block, _)| fetch_shared(block, size_of::<Self>()));
         for (block, changed) in &*blocks {
-            offsets(*changed).for_each(|index| fetch(&block.leaves[index]));
+            block.leaves.fetch_items(*changed);
             offsets(siblings(*changed) & !changed).for_each(|index| fetch(&block.leaves[index].digest));
             let nodes = ancestors(*changed);
             block.nodes.fetch(nodes | siblings(nodes));

@@ -49,6 +49,13 @@ impl<T: Clone> Patched<T> {
         fetch_count(&self.patches);
     }
 
+    /// Fetches what changing these items reads, if no other list shares them.
+    #[inline]
+    pub fn fetch_items(&self, indices: u128) {
+        self.fetch_counts();
+        offsets(indices).for_each(|index| fetch(&self[index]));
+    }
+
     /// Fetches what [`Self::edit`] reads. The processor follows the copying of a whole base by itself.
     #[inline]
     pub fn fetch(&self, indices: u128) {

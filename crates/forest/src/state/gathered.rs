@@ -242,6 +242,8 @@ pub(super) struct Scratch {
     pub blocks: Vec<GatheredBlock>,
     /// The lanes of symbols that have traded lately, which spares a search of all names.
     pub lanes: FxHashMap<Symbol, u32>,
+    /// How many the newest epoch had.
+    pub segments: usize,
     /// The block at which [sealing ahead](super::ahead) goes on.
     pub next_ahead: usize,
     /// What was gathered of the page before, until there is time to free it.
@@ -259,9 +261,9 @@ impl From<Scratch> for Handover {
 }
 
 impl Handover {
-    /// About how many lanes have traded lately.
-    pub fn lanes(&self) -> usize {
-        self.0.lock().as_ref().map_or(0, |scratch| scratch.lanes.len())
+    /// How many lanes traded in the newest epoch, and about how many have lately.
+    pub fn activity(&self) -> (usize, usize) {
+        self.0.lock().as_ref().map_or((0, 0), |scratch| (scratch.segments, scratch.lanes.len()))
     }
 }
 

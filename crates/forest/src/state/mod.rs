@@ -33,8 +33,8 @@ use crate::{Body, ForestError, GENUINE};
 
 /// About how many bytes of a body one thread rebuilds in a microsecond, and how many of a page's bodies it seals.
 const BYTES_A_MICRO: (usize, usize) = (40, 500);
-/// About how many microseconds it takes to seal a lane with few trades, and to give it its next place.
-const MICROS_A_LANE: usize = 5;
+/// About how many microseconds a lane with few trades takes: to add a segment, and to be sealed and given its next place.
+const MICROS_A_LANE: (usize, usize) = (3, 5);
 /// The names that one thread looks up at a time.
 const JOB_NAMES: usize = 1024;
 
@@ -217,10 +217,11 @@ impl State {
         threads: fn(usize) -> Threads,
     ) -> Result<(Self, Digest, Option<Finished>), ForestError> {
         let (mut next, ends_page) = (self.clone(), (self.end + 1).is_multiple_of(PAGE_EPOCHS));
-        let sealed = self.bodies.iter().filter(|_| ends_page).map(|body| body.bytes().len());
-        let lanes = if ends_page { self.scratch.lanes() } else { 0 };
-        let sealing = (sealed.sum::<usize>() / BYTES_A_MICRO.1).max(lanes * MICROS_A_LANE);
-        let threads = threads(body.bytes().len() / BYTES_A_MICRO.0 + sealing);
+        let sealed = self.bodies.iter().map(|body| body.bytes().len());
+        let (segments, lanes) = self.scratch.activity();
+        let appending = (body.bytes().len() / BYTES_A_MICRO.0).max(segments * MICROS_A_LANE.0);
+        let sealing = (sealed.sum::<usize>() / BYTES_A_MICRO.1).max(lanes * MICROS_A_LANE.1);
+        let threads = threads(appending + if ends_page { sealing } else { 0 });
         let (appended, body_digest) =
             threads.join(|| next.append(self, body, format, threads), || body.digest());
         let (mut scratch, mut changed, traded) = appended?;
@@ -283,6 +284,7 @@ impl State {
         let strips = threads.map(runs(&mut steps, |(_, segments)| segments.len()), Step::append);
         self.strips.push(Strips::new(strips));
         scratch.pass(self.end - 1);
+        scratch.segments = segments.len();
         if !records.is_empty() {
             self.amend(records, &mut changed)?;
         }

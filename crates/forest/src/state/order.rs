@@ -3,10 +3,9 @@
 use std::cmp::Reverse;
 use std::sync::Arc;
 
-use super::block::Block;
+use super::block::{Block, runs};
 use super::{Changed, Past, State};
-use crate::directory::{BLOCK_LANES, Leaf, Leaves};
-use crate::patched::Edit;
+use crate::directory::{Leaf, Leaves};
 use crate::threads::Threads;
 
 impl State {
@@ -22,51 +21,66 @@ impl State {
         left.sort_unstable();
         let displaced = (0..).zip(is_idle).filter(|(_, idle)| *idle).map(|(place, _)| place).zip(left);
         let moves = sources.into_iter().zip(0..).chain(displaced).filter(|(from, to)| from != to);
-        let moves = Vec::from_iter(moves);
-        if moves.is_empty() {
-            return;
+        let mut moves = Vec::from_iter(moves);
+        moves.sort_unstable_by_key(|(from, _)| *from);
+        moves.iter().for_each(|(from, _)| changed.mark(*from));
+        if !moves.is_empty() {
+            self.move_lanes(&moves, threads);
         }
+    }
 
-        let mut places = Vec::from_iter((0..self.lanes() as u32).map(|lane| self.directory.places.of(lane)));
+    /// Moves lanes from some rising places to others. Every place that is left is filled again.
+    fn move_lanes(&mut self, moves: &[(u32, u32)], threads: Threads) {
+        let (mut places, mut moved) = (self.directory.places.0.to_vec(), Changed::default());
+        places.extend(places.len() as u32..self.lanes() as u32);
+        moves.iter().for_each(|(from, _)| moved.mark(*from));
         let directory = Arc::make_mut(&mut self.directory);
-        // Every place that is left is filled again, so these are all that change.
-        let mut moved = vec![0u128; directory.blocks.len()];
-        moves
-            .iter()
-            .for_each(|(_, to)| moved[*to as usize / BLOCK_LANES] |= 1 << (*to as usize % BLOCK_LANES));
-        // Each block is unshared once. That is an atomic operation, across which no two moves' cache misses would overlap.
-        let blocks = Arc::make_mut(&mut self.blocks).iter_mut().zip(&mut directory.blocks).zip(&moved);
-        let mut slots = Vec::from_iter(moved.iter().map(|_| None));
-        let jobs = blocks.zip(&mut slots).filter(|((_, moved), _)| **moved != 0).collect();
-        threads
-            .map(jobs, |(((block, leaves), moved), slots)| *slots = Some(Slots::of(block, leaves, *moved)));
-        // Pasts are moved, since a copy would touch all that they point to.
-        let lift = |(from, to): (u32, u32)| {
-            let (leaf, past) = at(&mut slots, from);
-            (to, *leaf, std::mem::take(past))
-        };
-        for (place, leaf, past) in Vec::from_iter(moves.into_iter().map(lift)) {
-            let slots = at(&mut slots, place);
-            (*slots.0, *slots.1, places[leaf.lane as usize]) = (leaf, past, place);
-        }
-        for (block, moved) in moved.into_iter().enumerate().filter(|(_, moved)| *moved != 0) {
-            *changed.of(block) |= moved;
-        }
+        let blocks = Arc::make_mut(&mut self.blocks).iter_mut().zip(&mut directory.blocks).zip(moved.0);
+        let blocks = blocks.map(|((block, leaves), indices)| Slots { block, leaves, indices });
+        let mut blocks = Vec::from_iter(blocks.filter(|slots| slots.indices != 0));
+
+        let mut lifted = threads.map(runs(&mut blocks, Slots::len), lift);
+        let mut arrivals = Vec::from_iter(moves.iter().map(|(_, to)| *to).zip(lifted.iter_mut().flatten()));
+        arrivals.iter().for_each(|(to, (_, past))| places[past.lane as usize] = *to);
+        arrivals.sort_unstable_by_key(|(to, _)| *to);
+        let mut rest = &mut arrivals[..];
+        let jobs = runs(&mut blocks, Slots::len).into_iter().map(|run| {
+            (rest.split_off_mut(..run.iter().map(Slots::len).sum()).expect("as many come as leave"), run)
+        });
+        threads.map(jobs.collect(), |(arrivals, run)| {
+            for (slot, (_, (leaf, past))) in run.iter_mut().flat_map(Slots::each).zip(arrivals) {
+                (*slot.0, *slot.1) = (*leaf, std::mem::take(past));
+            }
+        });
         directory.places.0 = Arc::new(places);
     }
 }
 
-/// What one block holds for each of its places that change.
-struct Slots<'a>(Edit<'a, Leaf>, Edit<'a, Past>);
+/// One block's places that change.
+struct Slots<'a> {
+    block: &'a mut Arc<Block>,
+    leaves: &'a mut Arc<Leaves>,
+    indices: u128,
+}
 
-impl<'a> Slots<'a> {
-    fn of(block: &'a mut Arc<Block>, leaves: &'a mut Arc<Leaves>, moved: u128) -> Self {
-        Self(Arc::make_mut(leaves).leaves.edit(moved), Arc::make_mut(block).pasts.edit(moved))
+impl Slots<'_> {
+    fn len(&self) -> usize {
+        self.indices.count_ones() as usize
+    }
+
+    fn each(&mut self) -> impl Iterator<Item = (&mut Leaf, &mut Past)> {
+        let leaves = Arc::make_mut(self.leaves).leaves.each_mut(self.indices);
+        leaves.zip(Arc::make_mut(self.block).pasts.each_mut(self.indices))
     }
 }
 
-fn at<'a>(blocks: &'a mut [Option<Slots<'_>>], place: u32) -> (&'a mut Leaf, &'a mut Past) {
-    let (block, index) = (&mut blocks[place as usize / BLOCK_LANES], place as usize % BLOCK_LANES);
-    let Slots(leaves, pasts) = block.as_mut().expect("a lane moves there");
-    (&mut leaves[index], &mut pasts[index])
+/// Takes the lanes out of their places. Pasts are moved, since a copy would touch all that they point to.
+fn lift(run: &mut [Slots<'_>]) -> Vec<(Leaf, Past)> {
+    for Slots { block, leaves, indices } in &*run {
+        leaves.leaves.fetch_items(*indices);
+        block.pasts.fetch_items(*indices);
+    }
+    let mut lanes = Vec::with_capacity(run.iter().map(Slots::len).sum());
+    lanes.extend(run.iter_mut().flat_map(Slots::each).map(|(leaf, past)| (*leaf, std::mem::take(past))));
+    lanes
 }

@@ -3,7 +3,7 @@
 //! `cargo run --release --example proofs -- WORKLOAD [SUBSCRIBERS] [SECONDS] [SEED]` indexes, follows, proves and
 //! verifies a workload. `-- sweep SYMBOLS` ranks the shapes of the query language by their proofs' bytes over their
 //! answers'. `-- idle SYMBOLS EPOCHS` times epochs without trades. `-- serve WORKLOAD [SUBSCRIBERS] [SECONDS]` times a
-//! relay's live threads. `-- stages RATE SYMBOLS EPOCHS` times each stage of an epoch's way to a relay.
+//! relay's live threads. `-- stages RATE SYMBOLS EPOCHS [LISTED]` times each stage of an epoch's way to a relay.
 //! `-- texts RATE SYMBOLS PERCENT QUERY…` times each query on a market with that percentage of odd lots.
 
 mod idle;
@@ -30,7 +30,12 @@ fn main() -> Result<()> {
     match args.first().context("name a workload file, or sweep, idle, stages, texts or serve")?.as_str() {
         "sweep" => sweep::run(number(1, 1000)? as u32),
         "idle" => idle::run(number(1, 10_000)? as u32, number(2, 9000)?),
-        "stages" => stages::run(number(1, 400_000)?, number(2, 1000)? as u32, number(3, 320)?),
+        "stages" => stages::run(
+            number(1, 400_000)?,
+            number(2, 1000)? as u32,
+            number(3, 320)?,
+            args.get(4).map(|listed| listed.parse()).transpose()?,
+        ),
         "texts" => texts::run(
             number(1, 0)?,
             number(2, 0)? as u32,

@@ -48,9 +48,9 @@ fn millis(time: &Duration) -> f64 {
     time.as_secs_f64() * 1e3
 }
 
-pub fn run(rate: u64, symbols: u32, epochs: u64) -> Result<()> {
+pub fn run(rate: u64, symbols: u32, epochs: u64, listed: Option<u32>) -> Result<()> {
     let mut tape =
-        Tape::new(Market::new(&MarketSpec { rate, symbols, ..MarketSpec::default() }, 1)?, HISTORY)?;
+        Tape::new(Market::new(&MarketSpec { rate, symbols, listed, ..MarketSpec::default() }, 1)?, HISTORY)?;
     let (dir, keyring) = (tempfile::tempdir()?, &mut tape.keyring()?);
     let checkpoint = tape.forest.view().checkpoint().context("a page has ended")?;
     let mut relay = Forest::restore(&dir, Retention::FOR_EVER, &checkpoint, keyring)?;
@@ -81,6 +81,8 @@ pub fn run(rate: u64, symbols: u32, epochs: u64) -> Result<()> {
         let whole = Parcel::join(ahead.signed().body.clone(), &rest.bytes)?;
         times.of("take the head", epoch, || relay.follow(whole.signed().clone(), keyring))?;
         relay.flush()?;
+        forest.work_ahead_until(|| None::<()>);
+        times.of("between epochs", epoch, || relay.work_ahead_until(|| None::<()>));
     }
     times.print();
     let [plain, packed] = bytes.map(|bytes| bytes / epochs as usize);
