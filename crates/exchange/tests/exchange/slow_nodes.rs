@@ -92,10 +92,15 @@ fn two_slow_nodes_of_five_do_not_hand_the_lead_to_each_other() {
     let slow = [roles[0], roles[1..].iter().copied().max().unwrap()];
     let slow = if slow[0] < 3 { [4, 3] } else { slow };
     if !slow.contains(&roles[0]) {
-        let delay = &cluster.machines[&roles[0]].build_delay;
-        *delay.lock() = Duration::from_millis(60);
-        eventually("another leads", || slow.into_iter().find(|id| cluster.status(*id).leading));
-        *delay.lock() = Duration::ZERO;
+        // On a busy machine the followers are not equally advanced, so the lead may first go to another sound node.
+        eventually("another leads", || {
+            let leader = (0..5).find(|id| cluster.status(*id).leading)?;
+            for id in (0..5).filter(|id| !slow.contains(id)) {
+                *cluster.machines[&id].build_delay.lock() =
+                    Duration::from_millis(if id == leader { 60 } else { 0 });
+            }
+            slow.contains(&leader).then_some(())
+        });
         cluster.wait_until_all_serve();
     }
     let term = cluster.status(0).term;
