@@ -11,7 +11,6 @@ use tickproof_core::proof::node::PAGE_EPOCHS;
 use tickproof_core::proof::totals::{Depth, Totals};
 use tickproof_core::{Digest, Epoch, Format, Keyring, Rejection};
 
-use crate::SignedEpoch;
 use crate::directory::Leaf;
 use crate::fetch::fetch;
 use crate::logs::Logs;
@@ -20,6 +19,7 @@ use crate::names::Names;
 use crate::span::{Peak, Peaks};
 use crate::state::{Carried, Past, State};
 use crate::write::put_change;
+use crate::{SignedEpoch, Sink};
 
 /// About what an idle lane takes in a checkpoint.
 const LANE_BYTES: usize = 200;
@@ -65,8 +65,8 @@ impl Checkpoint {
     }
 
     /// The length of its encoding, and what passes that on piece by piece. A million symbols take 140 MB.
-    pub(crate) fn pieces(&self) -> (usize, impl FnOnce(&mut dyn FnMut(&[u8]))) {
-        let trees = |each: &mut dyn FnMut(&[u8])| match &self.trees {
+    pub(crate) fn pieces(&self) -> (usize, impl FnOnce(Sink<'_>)) {
+        let trees = |each: Sink<'_>| match &self.trees {
             Trees::Built(state) => pass_trees(state, each),
             Trees::Encoded(bytes) => each(bytes),
         };
@@ -75,7 +75,7 @@ impl Checkpoint {
         self.latest.put_stored(&mut front);
         front.put_varint(trees_len as u64);
         let len = front.len() + trees_len;
-        let pass = move |each: &mut dyn FnMut(&[u8])| {
+        let pass = move |each: Sink<'_>| {
             each(&front);
             trees(each);
         };
@@ -161,7 +161,7 @@ fn is_encoded_as(state: &State, bytes: &[u8]) -> bool {
 }
 
 /// Passes `each` the encoded trees piece by piece.
-fn pass_trees(state: &State, each: &mut dyn FnMut(&[u8])) {
+fn pass_trees(state: &State, each: Sink<'_>) {
     let (lanes, out) = (state.lanes() as u32, &mut Vec::new());
     let mut make_room = |out: &mut Vec<u8>| {
         if out.len() >= PIECE_BYTES {

@@ -60,3 +60,6 @@ pub use view::View;
 
 /// Why decoding a forest's own bytes cannot fail.
 const GENUINE: &str = "stored nodes were checked against a signed head";
+
+/// Takes bytes piece by piece.
+type Sink<'a> = &'a mut dyn FnMut(&[u8]);

@@ -21,7 +21,7 @@ use super::pack;
 use super::shelf::{Retention, Shelf};
 use super::writer::{MAX_UNSYNCED_BYTES, MAX_UNSYNCED_FILES};
 use super::{FileId, Kind, Location, PageFile, TradesFile, damaged};
-use crate::{Checkpoint, Unavailable, View};
+use crate::{Checkpoint, Sink, Unavailable, View};
 
 /// The history files that an archive keeps open: both files of about seven minutes of pages.
 pub const MAX_OPEN_FILES: usize = 256;
@@ -370,11 +370,7 @@ impl Archive {
     }
 
     /// Replaces a file that lies by itself, durably.
-    pub(super) fn write_whole(
-        &self,
-        name: &str,
-        contents: (usize, impl FnOnce(&mut dyn FnMut(&[u8]))),
-    ) -> io::Result<()> {
+    pub(super) fn write_whole(&self, name: &str, contents: (usize, impl FnOnce(Sink<'_>))) -> io::Result<()> {
         let Location { dir, disk } = &self.location;
         let draft = tempfile::Builder::new().suffix(".tmp").tempfile_in(dir)?;
         blocks::write(&**disk, draft.as_file(), 0, name, &self.feed, contents)?;

@@ -13,6 +13,7 @@ use tickproof_core::codec::Malformed;
 use tickproof_disk::Disk;
 
 use super::damaged;
+use crate::Sink;
 
 const BLOCK_BYTES: usize = 1024;
 const DATA_BYTES: usize = BLOCK_BYTES - 4;
@@ -38,8 +39,8 @@ pub(super) fn disk_bytes(len: usize) -> u64 {
 }
 
 /// What a file holds: its length, and what passes its bytes on piece by piece.
-pub(super) fn whole(contents: &[u8]) -> (usize, impl FnOnce(&mut dyn FnMut(&[u8]))) {
-    (contents.len(), |each: &mut dyn FnMut(&[u8])| each(contents))
+pub(super) fn whole(contents: &[u8]) -> (usize, impl FnOnce(Sink<'_>)) {
+    (contents.len(), |each: Sink<'_>| each(contents))
 }
 
 /// Writes the `len` bytes that `pass` gives as the file `name`, into `file` from `offset` on.
@@ -49,7 +50,7 @@ pub(super) fn write(
     mut offset: u64,
     name: &str,
     feed: &Feed,
-    (len, pass): (usize, impl FnOnce(&mut dyn FnMut(&[u8]))),
+    (len, pass): (usize, impl FnOnce(Sink<'_>)),
 ) -> io::Result<()> {
     let (capacity, end) =
         ((BATCH_BLOCKS * BLOCK_BYTES).min(disk_bytes(len) as usize), offset + disk_bytes(len));
