@@ -258,6 +258,7 @@ fn other_queries(plan: &Plan) -> Vec<Plan> {
     let with = |symbols: Option<&str>| {
         let mut other = plan.clone();
         other.symbols = symbols.map(|symbol| [Symbol::from(symbol)].into());
+        other.is_prefix &= symbols.is_some();
         other
     };
     // Idle lanes all have one proof, so that of a table may be the only other.
@@ -280,4 +281,24 @@ fn impostor(feed: &Feed, serial: u32) -> Signer {
     let delegation =
         RootKey::new(&secret).delegate(feed, serial, PublicKey::of(&secret), Epoch(0), Epoch::MAX);
     Signer::new(&secret, delegation).expect("the delegation is for this secret")
+}
+
+#[cfg(test)]
+mod tests {
+    use tickproof_core::{Digest, Subscription};
+
+    use super::*;
+
+    /// The prover would read a board's amended symbols as prefixes, and stop at two that overlap.
+    #[test]
+    fn a_prefix_that_is_swapped_for_the_whole_market_is_no_prefix() {
+        let root_key = RootKey::new(&[1; 32]).public();
+        let feed = Feed { id: Digest::default(), root_key, genesis_ns: 0, epoch_ns: 100_000_000 };
+        let query =
+            "SELECT symbol, count FROM amended_trades WHERE symbol LIKE 'S%' GROUP BY symbol WINDOW 1s";
+        let subscription = Subscription::new(&feed, &query.parse().unwrap(), Epoch(0)).unwrap();
+        let mut markets = other_queries(subscription.plan());
+        markets.retain(|plan| plan.symbols.is_none());
+        assert!(!markets.is_empty() && markets.iter().all(|plan| !plan.is_prefix));
+    }
 }
