@@ -65,6 +65,7 @@ were measured at the time; [the manual](../docs/performance.md) has the current 
 | [cohorts](cohorts.md) | Sharing the work of live updates, and the limit for a real audience |
 | [browser-cost](browser-cost.md) | Why a browser costs what it does, and the limit that acknowledgements set |
 | [costly-shapes](costly-shapes.md) | Boards of one side, several queries of one subscriber, and a quiet feed |
+| [boards-ahead](boards-ahead.md) | Sending a filtered board its step before the result is due |
 | [wide-markets](wide-markets.md) | A million listed symbols |
 | [two-rules-for-the-link](two-rules-for-the-link.md) | Why joiners starved on busy machines, and a rate that cannot starve them |
 | [audience-account](audience-account.md) | Where an audience subscriber's time goes, the limit that the kernel sets, and a quicker rebuild |

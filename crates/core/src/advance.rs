@@ -2,6 +2,7 @@
 
 use crate::codec::Reader;
 use crate::kind::Naming;
+use crate::proof::ahead::Form;
 use crate::proof::pass::Pass;
 use crate::proof::plan::Plan;
 use crate::proof::schedule::Schedule;
@@ -21,6 +22,7 @@ pub(crate) struct Advance<'a> {
     /// The end of the result before its next one, whether or not this subscriber has had that.
     pub told: u64,
     pub proof: &'a [u8],
+    pub form: Form,
     /// What its lanes show, once they have verified.
     pub naming: Naming,
 }
@@ -31,7 +33,7 @@ impl<'a> Advance<'a> {
     }
 
     pub fn entering(&self) -> Pass<'a> {
-        Pass::entering(self.plan, self.schedule, self.from, self.to)
+        Pass::entering(self.plan, self.schedule, self.from, self.to).in_form(self.form)
     }
 
     /// Whether one of its results is to tell of the notice of amendments at `edge`.

@@ -3,13 +3,16 @@
 use tickproof_core::proof::plan::Plan;
 use tickproof_core::{Cursor, Epoch};
 use tickproof_delivery::relay::Place;
-use tickproof_forest::{Quiet, Stream, View};
+use tickproof_forest::{PAGE_EPOCHS, Quiet, Stream, View};
 use tickproof_protocol::TokenBucket;
 
 use crate::budget::Budget;
 
 /// An update of more than this takes about a millisecond to prove, and would hold up too many others.
 pub(crate) const QUICK_BYTES: usize = 256 << 10;
+
+/// A filtered board is sent ahead if a step can open this many segments, which take about 100 kB.
+const AHEAD_SEGMENTS: u64 = 2048;
 
 /// Where a query stands, and what it has cost.
 #[derive(Clone, Debug)]
@@ -29,8 +32,8 @@ pub struct OpenQuery {
     pub(crate) is_fixed: bool,
     /// Whether its proofs list every lane, for a client that takes each for a symbol.
     pub(crate) would_mix_kinds: bool,
-    /// Whether its client would take the proof of an amended feed for a lie.
-    pub(crate) knows_no_amendments: bool,
+    /// Whether its client would take the proof of an amended feed for a lie, and a step that is sent ahead too.
+    pub(crate) has_old_client: bool,
     /// For `ON CHANGE`: the view's end when its results were last found unchanged, and what that search has learnt.
     pub(crate) quiet: (Epoch, Quiet),
 }
@@ -51,7 +54,7 @@ impl OpenQuery {
             is_unweighed,
             is_fixed,
             would_mix_kinds: false,
-            knows_no_amendments: false,
+            has_old_client: false,
             quiet: Default::default(),
         }
     }
@@ -59,7 +62,16 @@ impl OpenQuery {
     /// Whether its client must be upgraded before `view` can answer it.
     #[inline]
     pub(crate) fn is_outdated(&self, view: &View) -> bool {
-        self.would_mix_kinds && view.has_kinds() || self.knows_no_amendments && view.amended_at().is_some()
+        self.would_mix_kinds && view.has_kinds() || self.has_old_client && view.amended_at().is_some()
+    }
+
+    /// Has its steps sent ahead of their results from now on, if the market makes them large.
+    pub(crate) fn consider_sending_ahead(&mut self, view: &View) {
+        let Plan { step, stride, .. } = *self.stream.plan();
+        let lanes = view.latest().map_or(0, |latest| u64::from(latest.head.head.lanes));
+        if !self.has_old_client && stride == step && lanes * step.min(PAGE_EPOCHS) >= AHEAD_SEGMENTS {
+            self.stream.send_ahead();
+        }
     }
 
     /// Whether it has `ON CHANGE` and nothing to send. It is then due again with the next view.

@@ -164,11 +164,12 @@ impl Source for Proving {
         self.newest.iter().for_each(|(view, _)| stream.look_up_prefix(view));
         let declined = self.tamper.as_mut().and_then(|tamper| tamper.declines(stream.plan()));
         let would_mix_kinds = !is_current && stream.plan().scope(true).is_every();
-        let query = OpenQuery {
+        let mut query = OpenQuery {
             would_mix_kinds,
-            knows_no_amendments: !is_current,
+            has_old_client: !is_current,
             ..OpenQuery::new(stream, self.end, query.interval.is_some() && !query.has_parts())
         };
+        self.newest.iter().for_each(|(view, _)| query.consider_sending_ahead(view));
         declined.map_or(Ok(query), Err)
     }
 

@@ -55,6 +55,7 @@ impl Task {
         {
             return Ok(self.decline(declined));
         }
+        query.consider_sending_ahead(view);
         let before = query.stream.cursor();
         let packing = Packing { budget_bytes: self.job.budget_bytes, delegation: false };
         let packed = prover.bundle_once(view, (self.job.query, &mut query.stream), packing, &mut bundle);

@@ -3,6 +3,7 @@
 //! Decoders here run on bytes that are not yet verified, so their arithmetic wraps and never panics.
 //! Genuine sums cannot wrap: 2<sup>64</sup> trades of the largest price and size need 192 bits.
 
+pub mod ahead;
 pub mod amending;
 pub mod bars;
 pub mod ladder;

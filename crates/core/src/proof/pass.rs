@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 
+use super::ahead::Form;
 use super::amending::Amending;
 use super::ladder::Axis;
 use super::node::PAGE_EPOCHS;
@@ -110,6 +111,12 @@ impl<'a> Pass<'a> {
             horizon,
             looks_back: false,
         })
+    }
+
+    /// The same for an update in this form.
+    #[inline]
+    pub fn in_form(self, form: Form) -> Self {
+        if form.by_market { Self { scope: Scope::Market(&self.plan.markets), ..self } } else { self }
     }
 
     /// The walk that reads only the logs of its markets.

@@ -302,6 +302,12 @@ impl Plan {
         self.grouped && self.symbols.is_none()
     }
 
+    /// Whether it is a board with a filter, whose later updates may take [other forms](super::ahead).
+    #[inline]
+    pub fn may_go_ahead(&self) -> bool {
+        self.is_board() && !self.uses_bars && !self.looks_back
+    }
+
     /// Whether tables answer it. They cannot put the trades of two kinds in order.
     pub fn uses_table(&self) -> bool {
         self.uses_bars && self.is_board() && self.columns < COLUMNS

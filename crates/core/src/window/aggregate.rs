@@ -10,19 +10,22 @@ use crate::advance::Advance;
 use crate::answer::Group;
 use crate::codec::Reader;
 use crate::kind::Naming;
+use crate::proof::ahead::Leaving;
 use crate::proof::bars::{COLUMNS, read_columns};
 use crate::proof::leaf::read_leaf;
 use crate::proof::pass::Pass;
 use crate::proof::plan::Plan;
 use crate::proof::stats::{Mark, Stats};
 use crate::verify::{Finding, Found, Notice, Walk};
-use crate::{Amendment, Fetch, Format, Rejection, Restated, Seq, Symbol};
+use crate::{Amendment, Epoch, Fetch, Format, Rejection, Restated, Seq, Symbol};
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct AggregateWindow {
     /// By the lane's name.
     lanes: BTreeMap<Symbol, Share>,
     untold: Untold,
+    /// The next result's leaving edge, if that has come [early](Leaving::Early). Only a result changes what is held.
+    early: Option<Box<[Split]>>,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -64,11 +67,16 @@ impl AggregateWindow {
             // A relay cannot tell that the update before has brought these.
             entered.retain(|(_, piece)| piece.epochs.end > advance.from);
         }
-        let splits = self.verified_splits(advance, &mut reader)?;
+        let mut splits = self.leaving_edge(advance, &mut reader)?;
         reader.finish()?;
         check_undisturbed(advance, notices)?;
 
         // All is verified, and nothing below fails.
+        match advance.form.leaving {
+            Leaving::Early => self.early = Some(std::mem::take(&mut splits).into()),
+            Leaving::Sent => splits = self.early.take().expect("it has come").into(),
+            Leaving::Usual => _ = self.early.take_if(|_| advance.ends().next().is_some()),
+        }
         for (name, epochs, parts) in splits {
             self.lane(&name).pieces.split(&epochs, parts);
         }
@@ -79,6 +87,25 @@ impl AggregateWindow {
     /// Forgets the lanes that it is not to `keep`.
     pub fn retain(&mut self, keep: impl Fn(&str) -> bool) {
         self.lanes.retain(|name, _| keep(name));
+    }
+
+    /// Checks whichever leaving edge the update's form says that it ends with.
+    fn leaving_edge<'a>(
+        &self,
+        advance: &Advance<'a>,
+        reader: &mut Reader<'a>,
+    ) -> Result<Vec<Split>, Rejection> {
+        let (from, next) = (Epoch(advance.from), || advance.schedule.next_end(advance.from));
+        match advance.form.leaving {
+            Leaving::Usual => self.verified_splits(advance, reader),
+            Leaving::Early if advance.to < next() => {
+                self.verified_splits(&Advance { to: next(), ..*advance }, reader)
+            }
+            Leaving::Early => Err(Rejection::Shape("it must end before the next result")),
+            Leaving::Sent if self.early.is_some() => advance.check_one_result().map(|()| Vec::new()),
+            // Another relay has brought the subscriber here.
+            Leaving::Sent => Err(Rejection::OutOfPlace { expected: from, got: from }),
+        }
     }
 
     /// Checks the openings of the held nodes that this update cuts, by symbol and then by time.

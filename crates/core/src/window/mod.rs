@@ -22,6 +22,7 @@ use crate::advance::Advance;
 use crate::answer::{Answer, Content, Groups, Rows};
 use crate::evidence::{Anchor, Method, Update};
 use crate::periods::Periods;
+use crate::proof::ahead::Form;
 use crate::proof::lane::{BY_BOARD, RESTATES};
 use crate::proof::plan::Plan;
 use crate::proof::schedule::Schedule;
@@ -354,6 +355,7 @@ impl Subscription {
             from,
             to,
             proof,
+            form: Form::default(),
             naming: Default::default(),
         };
         let old_head = root.head().filter(|_| format == Format::One);
@@ -409,6 +411,8 @@ impl Subscription {
                 let renews = is_long || restates;
                 if renews {
                     advance = advance.renewed()?;
+                } else if plan.may_go_ahead() && from >= schedule.first && old_head.is_none() {
+                    advance.form = Form::read(&mut reader);
                 }
                 let (pass, none) = (advance.entering(), Lanes::default());
                 let before = held.as_ref().filter(|_| method == Method::Held && !renews);

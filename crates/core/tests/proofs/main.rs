@@ -1,5 +1,6 @@
 //! Forest, prover and verifier together, without sockets: honest proofs give exact results, and no lie verifies.
 
+mod ahead;
 mod amendments;
 mod answers;
 mod backlogs;

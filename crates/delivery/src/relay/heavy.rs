@@ -16,6 +16,11 @@ impl HeavyJobs {
     pub fn push(&mut self, job: Job) {
         self.waiting.push_back(job);
     }
+
+    /// Whether `job` is the last that was started. It has waited for other heavy jobs, which says nothing of a joiner's wait.
+    pub fn has_started(&self, job: JobId) -> bool {
+        self.running == Some(job)
+    }
 }
 
 impl<S: Source> Relay<S> {

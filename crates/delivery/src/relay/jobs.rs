@@ -23,6 +23,7 @@ impl<S: Source> Relay<S> {
         let is_first = lease.queries[index].urgency(end, self.behind_epochs) == Urgency::FirstWindow;
         if lease.queries[index].urgency(end, self.behind_epochs) != Urgency::Live
             && !lease.rank(slot, now).is_bulk()
+            && !self.heavy.has_started(job)
         {
             self.load.note_job(now - lease.job_at);
         }

@@ -236,7 +236,10 @@ impl Subscriber {
         let was_joining = query.is_joining;
         query.advance(&progress, clock.span(place.to.0 - place.from.0), now);
         query.has_gap = advice.more;
-        if !was_joining && is_large {
+        // Nor does a part of a step that is sent ahead of its result.
+        if !was_joining && due.is_some_and(|due| place.head < due) {
+            return;
+        } else if !was_joining && is_large {
             query.large_until = now + RENEWAL;
         }
         // The update that made a relay home was late by the last one's fault.

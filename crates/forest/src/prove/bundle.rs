@@ -86,7 +86,10 @@ impl Prover {
                 match self.next(view, stream, id, packing.budget_bytes.min(TARGET_BYTES)) {
                     Ok(true) => {
                         self.updates.last_mut().expect("one was proven").stream = index;
-                        continue;
+                        // The next part of a step may cost a hundred times as much, and so is estimated anew.
+                        if !stream.goes_ahead() {
+                            continue;
+                        }
                     }
                     Ok(false) => {}
                     Err(unproven) => failed.push((id, unproven)),
@@ -166,7 +169,11 @@ impl Prover {
         }
         // An update that runs to the head leaves the subscriber holding its lanes, which makes the next one small.
         let last_result = stream.schedule.last_end(view.state.end).expect("a result is due");
-        let limit = if stream.plan.is_board() { last_result } else { view.state.end }.min(stream.stop);
+        let limit = stream.stop.min(match () {
+            () if stream.goes_ahead() => stream.furthest_cut(view.state.end),
+            () if stream.plan.is_board() => last_result,
+            () => view.state.end,
+        });
         self.after_stints(view, stream, |it, stream| {
             Ok(it.replay(view, stream, id)? || it.prove(view, stream, id, limit, target_bytes)?)
         })

@@ -41,6 +41,11 @@ impl Held {
         self.spans.as_ref().map_or(0, |spans| spans.capacity() * size_of::<Pending>())
     }
 
+    /// What another stream at the same place may take over.
+    pub fn without_spans(&self) -> Self {
+        Self { next_cut: self.next_cut, spans: None }
+    }
+
     /// Whether a move of the horizon to `horizon` may cut anything.
     #[inline]
     pub fn is_cut(&self, horizon: u64) -> bool {

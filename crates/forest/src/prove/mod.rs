@@ -4,6 +4,7 @@ mod ahead;
 mod amendments;
 mod bundle;
 mod cut;
+mod early;
 mod flat;
 mod held;
 mod lanes;
@@ -31,6 +32,7 @@ pub(crate) use steps::Steps;
 pub use stream::{Estimate, Stream, StreamKey};
 use tickproof_core::Cursor;
 use tickproof_core::evidence::Method;
+use tickproof_core::proof::ahead::Leaving;
 use tickproof_core::proof::lane::{BY_BOARD, RESTATES};
 use tickproof_core::proof::pass::Pass;
 use tickproof_core::proof::schedule::Schedule;
@@ -228,7 +230,13 @@ impl Prover {
         aim: Aim,
     ) -> Result<bool, Unproven> {
         let renews = stream.renews() || aim == Aim::Restatement;
-        let Stream { plan, schedule, known, holds, is_left, lanes, held, .. } = stream;
+        let (chosen, owes_edge) = if stream.goes_ahead() && !renews {
+            (stream.ahead, stream.owes_edge())
+        } else {
+            Default::default()
+        };
+        let Stream { plan, schedule, known, holds, is_left, lanes, held, ahead, .. } = stream;
+        let next = schedule.next_end(*known);
         let (own, from) = if renews {
             (Schedule { first: to, ..*schedule }, schedule.start_of(to))
         } else {
@@ -248,21 +256,28 @@ impl Prover {
         };
         let fitted = room.fit(from..to, lane_bytes, |Attempt { to, lane_bytes, most_bytes }| {
             self.proofs.truncate(start);
-            self.proofs.extend((aim == Aim::Restatement).then_some(RESTATES));
+            let form = chosen.form(to - from, to >= next, owes_edge);
+            self.proofs.extend((aim == Aim::Restatement).then_some(RESTATES).or(form.byte()));
             self.places.truncate(places);
             if std::mem::take(&mut has_split) {
                 *held = Held::default();
             }
-            let mut walk =
-                Walk::new(view, Pass::entering(plan, own, from, to), &mut self.proofs, &mut self.buffer);
+            let mut walk = Walk::new(
+                view,
+                Pass::entering(plan, own, from, to).in_form(form),
+                &mut self.proofs,
+                &mut self.buffer,
+            );
             (walk.lane_bytes, walk.full_at) = (lane_bytes, start + most_bytes);
             let mut write = || {
                 let opened = lanes.open(&mut walk, at, is_held, &mut self.places)?;
                 (is_quiet, paths_at) = (walk.met_idle_lane, walk.out.len());
-                let leaving = Pass::leaving(plan, own, from, to).filter(|_| opened && !renews);
+                let leaves_to = if form.leaving == Leaving::Early { next } else { to };
+                let leaving = Pass::leaving(plan, own, from, leaves_to)
+                    .filter(|_| opened && !renews && form.leaving != Leaving::Sent);
                 if let Some(leaving) = leaving.filter(|_| walk.pass.to() == to) {
                     (walk.pass, walk.lane_bytes, has_split) = (leaving, usize::MAX, true);
-                    let horizons = own.horizon(from)..own.horizon(to);
+                    let horizons = own.horizon(from)..own.horizon(leaves_to);
                     held.split(&mut walk, lanes, own.first, horizons, &mut self.pending)?;
                 }
                 walk.check_size().map(|()| opened)
@@ -290,6 +305,7 @@ impl Prover {
         let (epochs, edge, is_alone) = (*known..to, at.end(), !pass.keeps_lanes());
         let method = if is_held { Method::Held } else { Method::Trees };
         (*schedule, *known, *holds) = (own, to, to == edge && pass.keeps_lanes());
+        *ahead = ahead.after(to >= next, owes_edge);
         *is_left = plan.begins_anew(&own, to, at.signed.head.lanes);
         let holds = *holds;
         self.updates.push(Proven {

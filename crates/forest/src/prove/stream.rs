@@ -5,6 +5,7 @@ use tickproof_core::proof::plan::Plan;
 use tickproof_core::proof::schedule::Schedule;
 use tickproof_core::{Cursor, Epoch};
 
+use super::early::Ahead;
 use super::held::Held;
 use super::lanes::Lanes;
 use super::route::Route;
@@ -23,6 +24,7 @@ pub struct StreamKey {
     stints_since: Option<Epoch>,
     by_board: Option<bool>,
     stop: u64,
+    ahead: Ahead,
 }
 
 /// A guess at what it takes to bring a stream up to date, made without proving anything.
@@ -55,6 +57,7 @@ pub struct Stream {
     pub(super) is_left: bool,
     /// The edge from which nothing more is due.
     pub(super) stop: u64,
+    pub(super) ahead: Ahead,
     pub(super) lanes: Lanes,
     pub(super) held: Held,
 }
@@ -74,6 +77,7 @@ impl Stream {
             stints_since,
             is_left: false,
             stop: u64::MAX,
+            ahead: Ahead::Never,
             lanes: Lanes::default(),
             held: Held::default(),
         };
@@ -98,7 +102,10 @@ impl Stream {
     /// Goes back or ahead to where the subscriber says that it is. On an error nothing changes.
     pub fn rewind(&mut self, cursor: Cursor) -> Result<(), Malformed> {
         if cursor != self.cursor() {
-            let new = Self::new(self.plan().clone(), cursor)?.until(Epoch(self.stop));
+            let mut new = Self::new(self.plan().clone(), cursor)?.until(Epoch(self.stop));
+            if self.ahead != Ahead::Never {
+                new.send_ahead();
+            }
             let lanes = if new.plan.is_prefix == self.plan.is_prefix {
                 std::mem::take(&mut self.lanes)
             } else {
@@ -111,7 +118,7 @@ impl Stream {
 
     /// What its next bundle depends on.
     pub fn key(&self) -> StreamKey {
-        let Self { schedule, known, holds, siblings, stints_since, stop, .. } = *self;
+        let Self { schedule, known, holds, siblings, stints_since, stop, ahead, .. } = *self;
         let is_past = self.plan.lists_trades || schedule.shaping_first(known) == 0;
         let passed = known >= schedule.first && is_past;
         let first = (passed, if passed { schedule.next_end(known) } else { schedule.first });
@@ -124,6 +131,7 @@ impl Stream {
             stints_since,
             by_board: self.route.by_board(),
             stop,
+            ahead,
         }
     }
 
@@ -139,7 +147,8 @@ impl Stream {
             self.schedule = proven.schedule;
         }
         (self.known, self.holds, self.siblings) = (proven.known, proven.holds, proven.siblings);
-        (self.is_left, self.stints_since, self.held) = (proven.is_left, proven.stints_since, Held::default());
+        (self.is_left, self.stints_since) = (proven.is_left, proven.stints_since);
+        (self.ahead, self.held) = (proven.ahead, proven.held.without_spans());
     }
 
     /// What bringing it up to the view will take.
@@ -148,12 +157,14 @@ impl Stream {
         let every =
             if plan.grouped || self.leaves_every_lane() { view.state.lanes() } else { plan.markets.len() };
         let lanes = self.lanes.named_count(&view.state, plan).unwrap_or(every) as u64;
-        let epochs = end.saturating_sub(self.known);
+        let epochs = if self.goes_ahead() { self.furthest_cut(end) } else { end }.saturating_sub(self.known);
         let lane_bytes = match () {
             () if plan.uses_table() => {
                 10 * epochs.div_ceil(plan.step).clamp(1, if joins { 2 } else { u64::MAX })
             }
             () if plan.uses_bars => 200 + 10 * epochs.min(8 * PAGE_EPOCHS),
+            () if self.goes_ahead() && self.owes_edge() => 100 * (PAGE_EPOCHS / 2 + epochs),
+            () if self.goes_ahead() && epochs < PAGE_EPOCHS => 50 * epochs,
             () => 200 + 100 * epochs,
         };
         let (bytes, reads_history) = (100 + lanes * lane_bytes, joins || epochs > PAGE_EPOCHS);
@@ -198,6 +209,7 @@ impl Stream {
         let results = (MAX_LANE_RESULTS / lanes.max(1) as u64)
             .min(MAX_LEAVING_LANE_RESULTS / leaving as u64)
             .clamp(1, plan.max_results(view.state.lanes() as u32));
+        let results = if self.ahead == Ahead::EpochsAndEdge { 1 } else { results };
         let furthest =
             schedule.last_end(*known).map_or(schedule.first, |last| last + results * schedule.step);
         furthest.min(self.renewal().unwrap_or(u64::MAX))
@@ -213,12 +225,15 @@ impl Stream {
         self.lanes.first()
     }
 
-    /// The epoch of the next result, or that of `AS OF`. A view that holds it has something to send.
+    /// The epoch of the next result or of the next part that is [sent ahead](Self::send_ahead), or that of `AS OF`.
+    /// A view that holds it has something to send.
     pub fn due(&self) -> Epoch {
         if self.is_left || self.known >= self.stop {
             return Epoch::MAX;
         }
-        self.schedule.due(self.known).max(Epoch(self.plan.as_of.saturating_sub(1)))
+        let due =
+            if self.goes_ahead() { Epoch(self.nearest_cut() - 1) } else { self.schedule.due(self.known) };
+        due.max(Epoch(self.plan.as_of.saturating_sub(1)))
     }
 
     /// Where the subscriber will be once it has all that was sent.

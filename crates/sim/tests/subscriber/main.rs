@@ -18,6 +18,7 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 mod by_datagram {
     const DATAGRAMS: bool = true;
 
+    mod ahead;
     mod archive;
     mod budgets;
     mod failover;
@@ -37,6 +38,7 @@ mod by_datagram {
 mod by_stream {
     const DATAGRAMS: bool = false;
 
+    mod ahead;
     mod archive;
     mod budgets;
     mod failover;

@@ -13,6 +13,7 @@ use std::sync::LazyLock;
 
 use tickproof_core::{Answer, Content, Epoch, Price, Qty, Query, Trade, Value};
 
+pub use self::properties::for_amended;
 use crate::history::{EPOCHS, amendments, history, trades};
 use crate::world::World;
 

@@ -1,0 +1,185 @@
+//! A filtered board that is sent its steps ahead gets the same results, and has little left to read when one is due.
+
+use std::collections::BTreeSet;
+
+use rand::prelude::*;
+use tickproof_core::evidence::{Bundle, Claim, Update};
+use tickproof_core::proof::ahead::Form;
+use tickproof_core::{Epoch, Rejection};
+use tickproof_forest::{Packing, Prover, View};
+
+use crate::amendments::for_amended;
+use crate::history::trades;
+use crate::world::{Client, World, bundle, offer_bundle};
+
+const BOARD: &str =
+    "SELECT symbol, volume, high FROM trades WHERE side = 'buy' GROUP BY symbol WINDOW 25s EVERY 10s";
+const FIRST: u64 = 259;
+
+/// Each of so many symbols trades in every epoch.
+fn busy(symbols: u64) -> World {
+    let lines = (0..570u64).flat_map(|epoch| {
+        (0..symbols).map(move |n| {
+            format!(
+                "{epoch} S{n} {} {} {}",
+                90 + (epoch + n) % 9,
+                1 + epoch % 4,
+                ["buy", "sell"][(epoch + n) as usize % 3 / 2]
+            )
+        })
+    });
+    World::new(&trades(&Vec::from_iter(lines)), 570)
+}
+
+fn only_update(bundle: &[u8]) -> Option<Update<'_>> {
+    Bundle::new(bundle).last().map(|claim| match claim.unwrap() {
+        Claim::Update { update, .. } => update,
+        _ => panic!("no update"),
+    })
+}
+
+/// Takes all that a relay sends from `view`, and returns the first byte and the length of each proof.
+#[track_caller]
+fn serve(client: &mut Client<'_>, view: &View, budget_bytes: usize) -> Vec<(u8, usize)> {
+    let (mut proofs, keyring) = (Vec::new(), &mut client.world.keyring());
+    loop {
+        let (mut out, packing) = (Vec::new(), Packing { budget_bytes, delegation: false });
+        client.stream.send_ahead();
+        assert_eq!(
+            Prover::default().bundle_once(view, (0, &mut client.stream), packing, &mut out).failed,
+            []
+        );
+        let Some(Update { proof, .. }) = only_update(&out) else { return proofs };
+        proofs.push((proof[0], proof.len()));
+        assert_eq!(offer_bundle(&out, std::slice::from_mut(client), keyring), Ok(()), "{}", client.query);
+        assert_eq!(client.stream.cursor(), client.subscription.cursor(), "{}", client.query);
+    }
+}
+
+#[test]
+fn the_update_that_completes_a_result_holds_one_epoch() {
+    let world = busy(20);
+    let [mut usual, mut ahead] = [(); 2].map(|()| world.subscribe(BOARD, FIRST));
+    usual.follow(world.last());
+    for view in &world.views {
+        let (results, proofs) = (ahead.answers.len(), serve(&mut ahead, view, usize::MAX));
+        if results > 0 && ahead.answers.len() > results {
+            let [(_, bytes)] = proofs[..] else { panic!("{proofs:?}") };
+            assert!(bytes * 10 < usual.updates[results].1, "{bytes} of {:?}", usual.updates);
+        }
+    }
+    assert_eq!((ahead.answers.len(), &ahead.answers), (4, &usual.answers));
+    ahead.assert_exact();
+}
+
+#[test]
+fn a_subscriber_who_lacks_the_early_edge_blames_nobody_and_one_who_has_it_takes_it_again() {
+    let world = busy(3);
+    let mut client = world.subscribe(BOARD, FIRST);
+    client.catch_up(FIRST);
+    let (mut other, before) = (client.clone(), &world.views[FIRST as usize + 99]);
+    serve(&mut client, before, usize::MAX);
+    other.take_one(before, Some(before.end()));
+
+    let last = bundle(&world.views[FIRST as usize + 100], &mut [client.clone()], usize::MAX);
+    let outcome = other.offer(FIRST + 100, &only_update(&last).unwrap());
+    assert_eq!(outcome, Err(Rejection::OutOfPlace { expected: before.end(), got: before.end() }));
+    for mut client in [client, other] {
+        client.fail_over();
+        client.catch_up(world.last()).assert_exact();
+    }
+}
+
+#[test]
+fn no_other_form_and_no_damage_leads_to_a_wrong_result() {
+    let (world, mut rejected) = (busy(2), 0);
+    let mut client = world.subscribe(BOARD, FIRST);
+    client.catch_up(FIRST).stream.send_ahead();
+    for head in FIRST + 1..=FIRST + 200 {
+        let view = &world.views[head as usize];
+        let honest = bundle(view, &mut [client.clone()], usize::MAX);
+        let Some(update) = only_update(&honest) else { continue };
+        let has_form = Form::ALL.iter().any(|form| form.byte() == Some(update.proof[0]));
+        let rest = &update.proof[usize::from(has_form)..];
+        let renamed = Form::ALL.map(|form| [form.byte().as_slice(), rest].concat());
+        let damaged = (0..update.proof.len()).step_by(7).map(|at| {
+            let mut proof = update.proof.to_vec();
+            proof[at] ^= 1 << (at % 8);
+            proof
+        });
+        for proof in renamed.into_iter().chain(damaged).filter(|proof| proof != update.proof) {
+            let mut victim = client.clone();
+            if victim.offer(head, &Update { proof: &proof, ..update }).is_ok() {
+                victim.fail_over();
+                victim.catch_up(world.last()).assert_exact();
+            } else {
+                rejected += 1;
+            }
+        }
+        serve(&mut client, view, usize::MAX);
+    }
+    assert!(rejected > 2000 && client.subscription.due() == Epoch(FIRST + 300), "{rejected}");
+}
+
+#[test]
+fn an_early_edge_serves_only_its_own_result() {
+    let world = busy(2);
+    let mut client = world.subscribe(BOARD, FIRST);
+    world.views[..FIRST as usize + 100].iter().for_each(|view| _ = serve(&mut client, view, usize::MAX));
+    client.fail_over();
+    client.catch_up(FIRST + 100);
+    let (mut other, before) = (client.clone(), &world.views[FIRST as usize + 199]);
+    serve(&mut other, before, usize::MAX);
+    client.take_one(before, Some(before.end()));
+
+    let last = bundle(&world.views[FIRST as usize + 200], &mut [other], usize::MAX);
+    let outcome = client.offer(FIRST + 200, &only_update(&last).unwrap());
+    assert!(matches!(outcome, Err(Rejection::OutOfPlace { .. })), "{outcome:?}");
+}
+
+#[test]
+fn results_are_the_same_with_amendments_kinds_shared_bundles_and_failovers() {
+    let mut first_bytes = BTreeSet::new();
+    for_amended(5, |rng, world, drawn| {
+        let mut board = || {
+            let mut pick = |all: &[&'static str]| *all.choose(rng).unwrap();
+            format!(
+                "SELECT symbol, {} FROM {} WHERE {} GROUP BY symbol {}",
+                pick(&["volume", "vwap, count", "open, high, low, close"]),
+                pick(&["trades", "amended_trades"]),
+                pick(&["side = 'buy'", "side = 'sell'", "side = 'buy' AND qty >= 2", "price > 10"]),
+                pick(&[
+                    "WINDOW 20s EVERY 10s",
+                    "WINDOW 13s EVERY 700ms",
+                    "WINDOW 3s EVERY 9s",
+                    "WINDOW 8s",
+                    "SINCE EACH 20s EVERY 5s"
+                ]),
+            )
+        };
+        let boards = Vec::from_iter((0..12).map(|_| board()));
+        for query in boards.iter().chain(drawn) {
+            let mut usual = world.subscribe(query, rng.random_range(0..=world.last() / 2));
+            if !usual.subscription.plan().may_go_ahead() {
+                continue;
+            }
+            let mut clients = [usual.clone(), usual.clone()];
+            for view in &world.views {
+                for (client, often) in clients.iter_mut().zip([0.9, 0.1]) {
+                    if rng.random_bool(0.02) {
+                        client.fail_over();
+                    } else if rng.random_bool(often) {
+                        let proofs = serve(client, view, *[500, usize::MAX].choose(rng).unwrap());
+                        first_bytes.extend(proofs.into_iter().map(|(byte, _)| byte));
+                    }
+                }
+            }
+            usual.follow(world.last()).assert_exact();
+            for client in &mut clients {
+                assert!(client.catch_up(world.last()).answers == usual.answers, "{query}");
+            }
+        }
+    });
+    let by_market = Form::ALL.iter().filter(|form| form.by_market).flat_map(|form| form.byte());
+    assert!(first_bytes.is_superset(&by_market.collect()), "{first_bytes:?}");
+}

@@ -1,0 +1,38 @@
+# Sending a board's step ahead
+
+**Problem.** `heavy.toml` held 11,880 of 12,000. Its 120 boards of one side waited 4.7 s, although [each distinct proof was made only once](costly-shapes.md#a-board-with-a-side-filter).
+Sums by side would shrink those proofs 137 times, but nothing that is hashed was to change.
+
+## The floor
+
+A page that a window's edge cuts is proven by one summary for each symbol and epoch, which is about 92 kB an epoch in this market. A step has about 48 such epochs, and the aligned boards all fall due at one instant.
+
+| Limit, for 120 results of 5.6 MB on two relays | Time |
+|---|---|
+| Proving one, before any can be sent | 260 ms |
+| Sending them at a relay's usual 200,000 packets a second | 1.2 s |
+| Verifying them at 90 ms each, on all of 32 cores | 340 ms |
+
+Each alone passes 250 ms. But only the step's last epoch is news when the result falls due. That is 5.5 MB for a relay's 60 boards, or 19 ms at its usual rate.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Prove in parallel, share one buffer, and let the swarm verify equal boards once | The bytes alone take too long. Not built |
+| Take one side of a cut page as the page's sum less the other | It leaves a third of the bytes, and works only for sums. Not built |
+| Have the exchange sign tables by side beside the head, as it does the cut | Stored history would lack them, so first windows and their leaving edges would stay. Not built |
+| Send each epoch as it comes, by every lane, with no change to the verifier | Each update repeats about 600 kB of lanes, and the leaving edge of up to 3.5 MB stays with the result. Not built |
+| **Send cut pages by the market's lane as they come, whole pages by every lane, and the leaving edge early** | Kept. [The protocol](../docs/protocol.md#steps-that-are-sent-ahead) has the two rules that it adds |
+
+Whether the early edge has been sent is not in the cursor. A relay of 0.3.0 would refuse such a cursor, and sending the edge again costs only a move's first step.
+
+This is one step of one subscriber, from a trace.
+
+| Update | Epochs | kB | ms to verify |
+|---|---|---|---|
+| The first, with the leaving edge | 1 | 2,901 | 32 |
+| The rest of that page | 1 each | 97 | 2 |
+| Two whole pages | 64 | 939 | 10 |
+| The last 32 epochs but one | 1 each | 92 | 2 |
+| **The one with the result** | 1 | 85 | 7 |
