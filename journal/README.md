@@ -108,6 +108,7 @@ were measured at the time; [the manual](../docs/performance.md) has the current 
 | [a-tenth](a-tenth.md) | A tenth of the network at the density of the whole, and the harder crowd |
 | [second-wave](second-wave.md) | Why relays slow down after a cut has ended |
 | [failover-tail](failover-tail.md) | What decides the slowest failovers, and a trial that was left out |
+| [probation](probation.md) | A new home is held to the old home's deadline |
 | [varied-workloads](varied-workloads.md) | Nine varied workloads, and an hour |
 | [the-check-of-0.4](the-check-of-0.4.md) | An independent check of the promises and the upgrade |
 | [libraries](libraries.md) | Which libraries were kept, and why |

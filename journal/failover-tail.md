@@ -38,5 +38,5 @@ None of it was kept. The gain was small, the worst case grew, and the fourth row
 **A wrong guess.** I expected lost packets and dead standbys to make the tail, and quicker later steps to shorten it. A variant with those gave 561 ms.
 In the one run of it that I traced, each of the 22 slowest subscribers had moved to a liar. So the tail is a second failover, from a relay that is slow before it lies.
 
-**A flaw that remains.** A subscriber has the short deadline only while it holds a standby's cookie. Asking the standby ends that, so the result may no longer be overdue when the request is written.
+**A flaw that remained,** until [probation](probation.md). A subscriber has the short deadline only while it holds a standby's cookie. Asking the standby ends that, so the result may no longer be overdue when the request is written.
 The standby is then asked for nothing and dismissed, and its cookie is gone until the next ping. The second row mends this, and its p99 did not change.

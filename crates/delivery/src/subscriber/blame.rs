@@ -27,6 +27,9 @@ impl Subscriber {
         } else if contact.transport == Transport::Stream || contact.role.is_only_pinged() {
             return;
         }
+        if contact.role == Role::Home {
+            self.search.pace.end_hold(now);
+        }
         let (due, is_repair) = (
             self.queries.iter().map(|query| query.due).min().flatten(),
             contact.failed_under != contact.counter,

@@ -2,6 +2,7 @@
 
 use tickproof_core::{Clock, Epoch, Nanos};
 
+use super::probation::Probation;
 use crate::tuning::{BEHIND, FIRST_PEAK, LONGEST_WAIT, MARGIN, PEAK_MEMORY, SHED_WAIT};
 
 /// What home's recent updates have shown. Lateness is kept as local time less exchange time, so that a new bound
@@ -13,7 +14,7 @@ pub(super) struct Deadline {
     /// The lateness of the last result.
     last: Option<Nanos>,
     /// The least recent lateness, which rises by a quarter of the way to each later result's.
-    least: Option<Nanos>,
+    pub least: Option<Nanos>,
     /// Whether home says that it is full, or that it lacks an epoch, and so is late without having lost anything.
     pub is_full: bool,
     pub lacks_epoch: bool,
@@ -25,6 +26,8 @@ pub(super) struct Deadline {
     pub slow_since: Option<Nanos>,
     /// When it last made up for results that were past the cap.
     pub caught_up_at: Option<Nanos>,
+    /// While it lasts, nothing above puts the deadline off.
+    pub probation: Option<Probation>,
 }
 
 /// The local times that go with epoch 0's result.
@@ -60,15 +63,19 @@ impl Deadline {
         let queued = self.last.unwrap_or(end) + most.min(self.queue(clock) / 2);
         let mut usual = usual.max(queued) + MARGIN + if self.is_full { most } else { 0 };
         // A relay with room sends each epoch's updates before the next epoch.
-        if let Some((soonest, least)) = clock
-            .latest_end(Epoch(0))
-            .zip(self.least)
-            .filter(|_| can_hedge && !self.is_full && self.caught_up_at.is_none() && usual < cap)
-        {
+        let has_room =
+            !self.is_full && self.caught_up_at.is_none_or(|at| now - at > PEAK_MEMORY) && usual < cap;
+        let least = self.probation.map(|it| it.least).or(self.least.filter(|_| can_hedge && has_room));
+        if let Some((soonest, least)) = clock.latest_end(Epoch(0)).zip(least) {
             usual = usual.min((soonest + epoch).max(least + MARGIN) + MARGIN);
         }
         let deadline = usual.clamp(if self.lacks_epoch { cap } else { end }, limit);
         Some(Timetable { epoch, deadline, cap, limit })
+    }
+
+    /// Whether home has said or shown that it is late, and so has not simply fallen silent.
+    pub fn is_known_late(&self) -> bool {
+        self.lacks_epoch || self.is_full || self.was_past_cap
     }
 
     /// Takes in that the result for `epoch` has come from home at the first try. A stream hides its own second tries, so

@@ -211,6 +211,7 @@ impl Subscriber {
         }
         if self.contacts[origin.contact].role == Role::Home {
             self.contacts[origin.contact].retries = 0;
+            self.home.deadline.probation.take_if(|probation| probation.is_passed(now));
             self.announce(origin.contact);
         }
         true

@@ -125,7 +125,10 @@ impl Subscriber {
             streamed.extend((!fits).then_some(query.id));
             let ahead = streamed.len() as Nanos * QUERY_TIME;
             let allowed = if query.is_joining { PIECE_TIME + ahead } else { timeout + ahead / 5 };
-            query.grace = query.grace.max(now + timeout + allowed);
+            // A home whose trains have failed gains no time by being asked again.
+            if self.contacts[home].suspicion.is_none() {
+                query.grace = query.grace.max(now + timeout + allowed);
+            }
             self.contacts[home].active_at = now;
         }
         self.home.is_outdated = false;
@@ -247,6 +250,7 @@ impl Subscriber {
             || (self.home.is_leaving
                 && self.relays.is_unlisted(relay)
                 && self.home().is_some_and(|home| self.contacts[home].relay == *relay));
+        let probation = self.probation_for(contact, now);
         if let Some(home) = self.home() {
             if self.contacts[home].relay != self.contacts[contact].relay {
                 self.left_because.get_or_insert_with(|| reason.into());
@@ -260,6 +264,7 @@ impl Subscriber {
             _ => Deadline::default(),
         };
         self.home = Home { deadline, is_leaving, is_outdated: true, renew_at, ..Home::default() };
+        self.home.deadline.probation = probation;
         let contact = &mut self.contacts[contact];
         self.home.is_owed_want = contact.is_on_trial() && contact.has_lease;
         contact.role = Role::Home;

@@ -13,6 +13,7 @@ mod nonces;
 mod options;
 mod pace;
 mod placement;
+mod probation;
 mod query;
 mod receive;
 mod relays;
@@ -278,7 +279,8 @@ impl Subscriber {
     }
 
     fn timetable(&self, now: Nanos) -> Option<Timetable> {
-        let can_hedge = self.standby().is_some_and(|standby| self.contacts[standby].cookie.is_some());
+        let can_hedge = self.search.is_hedged
+            || self.standby().is_some_and(|standby| self.contacts[standby].cookie.is_some());
         self.home.deadline.timetable(self.verifier.clock(), self.round_trip(), can_hedge, now)
     }
 

@@ -50,8 +50,8 @@ pub(super) enum No {
 }
 
 impl Pace {
-    /// Call while nothing is late.
-    pub fn calm(&mut self, now: Nanos) {
+    /// Call while nothing is late, and when an update of home's has failed to verify.
+    pub fn end_hold(&mut self, now: Nanos) {
         self.held_until = self.held_until.map(|until| until.min(now));
     }
 }
@@ -64,6 +64,8 @@ impl Subscriber {
             (None, _) => now,
             (Some(_), None) => NEVER,
             (Some(_), _) if survey.is_declined => survey.overdue_at,
+            // A repair still beats a relay that must first send a cookie.
+            (Some(_), _) if self.is_on_probation(now) => survey.overdue_at,
             (Some(home), Some(noticed_at)) => {
                 survey.overdue_at.max(noticed_at + home.repair_time()).max(self.awaits_feed_until(survey))
             }
@@ -89,6 +91,21 @@ impl Subscriber {
             .max(pace.not_before)
             .max(self.queued_until())
             .max(self.budget.ready_at() + if self.search.steps > 1 { self.own_delay() } else { 0 })
+    }
+
+    /// Whether the search has quick steps left, and nothing suggests that all relays are late. A relay then gains no time by
+    /// refusing, or by answering slowly.
+    pub(super) fn is_failing_over(&self) -> bool {
+        let deadline = &self.home.deadline;
+        self.search.steps < QUICK_STEPS
+            && self.was_served()
+            && (deadline.probation.is_some() || !deadline.is_known_late())
+    }
+
+    /// How long a candidate's catch-up is awaited before another is asked for.
+    pub(super) fn fetch_time(&self, index: usize) -> Nanos {
+        let contact = &self.contacts[index];
+        if self.is_failing_over() { self.credible_round_trip(index) + ANSWER_TIME } else { contact.timeout() }
     }
 
     /// Until when the last request's answer may stand in the queue that makes home's updates late, while those go on.
@@ -190,6 +207,7 @@ impl Subscriber {
     /// Pays for a step, and gives its relay time to answer.
     pub(super) fn note_step(&mut self, transport: Transport, now: Nanos) {
         self.search.steps = self.search.steps.saturating_add(1);
+        self.home.deadline.probation.iter_mut().for_each(|it| it.steps = it.steps.saturating_add(1));
         let takes = match transport {
             Transport::Stream => self.opening.clamp(2 * self.round_trip(), 2 * LONGEST_ROUND_TRIP),
             Transport::Datagrams => self.round_trip(),
@@ -220,6 +238,9 @@ impl Subscriber {
 
     /// Call after a request. If home's updates are over an epoch late, the answer may stand in the same queue.
     pub(super) fn allow_for_queue(&mut self, now: Nanos) {
+        if self.is_on_probation(now) {
+            return;
+        }
         let clock = self.verifier.clock();
         let until = &mut self.search.pace.queued_until;
         *until = Some(now + self.home.deadline.queue(clock) - clock.span(2)).max(*until);
@@ -238,6 +259,7 @@ impl Subscriber {
     /// Call when a relay that was asked for service has said no. Each step takes one such answer into account.
     pub(super) fn note_no(&mut self, contact: usize, no: No, now: Nanos) {
         let (free_refusals, contact) = (self.free_refusals(), &self.contacts[contact]);
+        let is_quick = self.is_failing_over();
         let pace = &mut self.search.pace;
         let is_searched = matches!(contact.role, Role::Home | Role::Candidate);
         let Some(transport) = pace.awaited.take_if(|_| is_searched) else { return };
@@ -267,7 +289,13 @@ impl Subscriber {
             No::Itself => STEP * 3 / 2,
             _ => STEP * 5 / 2,
         };
-        pace.not_before = pace.stepped_at.unwrap_or(now) + rest;
+        // In a failover, a relay must not cost more time by speaking than by silence.
+        let latest = if is_quick && transport == Transport::Datagrams && contact.link.is_none() {
+            pace.not_before
+        } else {
+            NEVER
+        };
+        pace.not_before = latest.min(pace.stepped_at.unwrap_or(now) + rest);
     }
 
     /// Call for a candidate's cookie. If it ends a long halt, home has the epochs too, and a crowd's catch-ups to send.
@@ -286,6 +314,7 @@ impl Subscriber {
     pub(super) fn hold_search(&mut self, query: QueryId, now: Nanos) {
         if self.search.noticed_at.is_some()
             && self.search.pace.held_until.is_none()
+            && !self.is_on_probation(now)
             && let Some(due) = self.find(query).and_then(|index| self.queries[index].due)
             && self.timetable(now).is_some_and(|timetable| timetable.cap(due) < now)
         {

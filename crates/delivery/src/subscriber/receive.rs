@@ -168,7 +168,7 @@ impl Subscriber {
     /// Asks a candidate whose cookie has come for its catch-up. No other is asked until that has had its time.
     pub(super) fn fetch(&mut self, index: usize, now: Nanos) {
         let Some(cookie) = self.contacts[index].waiting_cookie.take() else { return };
-        self.search.fetches_until = now + self.contacts[index].timeout();
+        self.search.fetches_until = now + self.fetch_time(index);
         (self.contacts[index].active_at, self.search.pace.tried_at) = (now, Some(now));
         self.answer_cookie(index, cookie, now);
     }

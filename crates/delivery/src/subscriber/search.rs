@@ -9,6 +9,7 @@ use tickproof_protocol::Tag;
 use super::contact::{Contact, Role, Transport};
 use super::pace::Pace;
 use super::query::AtHome;
+use super::relays::QUICK_STEPS;
 use super::send::Room;
 use super::standby::Stage;
 use super::ticket::Ticket;
@@ -32,6 +33,8 @@ pub(super) struct Search {
     pub began_at: Option<Nanos>,
     pub pace: Pace,
     pub standby: Stage,
+    /// Whether it has used the standby's cookie. The short deadline that the cookie allowed then holds to its end.
+    pub is_hedged: bool,
     /// The first relay that has given a place in its queue, and when that comes to count as a refusal.
     pub queued_at: Option<(Arc<str>, Nanos)>,
     /// Until when a candidate's catch-up is awaited.
@@ -139,8 +142,15 @@ impl Subscriber {
                 let is_sending =
                     now - self.activity().0 < HEARING && self.home.has_served && !survey.is_declined;
                 let avoid = avoid.filter(|_| is_sending || (steps as usize) < self.relays.count()).cloned();
-                self.archives_turn(steps, now)
-                    .or_else(|| self.relays.next(transport, avoid.as_ref(), steps, now))
+                let standby =
+                    self.asked_standby().filter(|_| steps < QUICK_STEPS && transport == Transport::Datagrams);
+                self.archives_turn(steps, now).or_else(|| {
+                    // A search that carries on from the last one may come to the standby, which it has just asked.
+                    let mut next = || self.relays.next(transport, avoid.as_ref(), steps, now);
+                    next()
+                        .filter(|relay| standby.is_none_or(|it| self.contacts[it].relay != *relay))
+                        .or_else(next)
+                })
             }
         }
     }
@@ -171,7 +181,7 @@ impl Subscriber {
     #[inline]
     pub(super) fn note_calm(&mut self, now: Nanos) {
         self.home.calm();
-        self.search.pace.calm(now);
+        self.search.pace.end_hold(now);
         // A home that has only been asked may yet fail, and the search then goes on where it was.
         if !self.home.has_served {
             return;

@@ -29,7 +29,7 @@ impl Subscriber {
     }
 
     /// The candidate that was the standby, while its result is awaited.
-    fn asked_standby(&self) -> Option<usize> {
+    pub(super) fn asked_standby(&self) -> Option<usize> {
         self.contacts
             .iter()
             .position(|it| it.role == Role::Candidate && it.was_standby && !it.asked.is_empty())
@@ -53,11 +53,19 @@ impl Subscriber {
     pub(super) fn take_standby(&mut self, index: usize, now: Nanos) {
         let key_serial = self.lowest_serial();
         self.note_step(Transport::Datagrams, now);
+        let timeout = self.fetch_time(index);
         let (contact, search) = (&mut self.contacts[index], &mut self.search);
+        search.is_hedged = contact.cookie.is_some();
         contact.enlist(Role::Candidate, key_serial, now);
         (contact.was_standby, search.standby, search.pace.tried_at) = (true, Stage::Asked, Some(now));
-        search.fetches_until =
-            now + contact.timeout() + if contact.link.is_some() { contact.repair_time() } else { 0 };
+        search.fetches_until = now + timeout + if contact.link.is_some() { contact.repair_time() } else { 0 };
+    }
+
+    /// A relay that answers datagrams more slowly than home is taken to be further away only if the list gives it a region.
+    pub(super) fn credible_round_trip(&self, index: usize) -> Nanos {
+        let contact = &self.contacts[index];
+        let may_be_far = contact.link.is_some() || self.relays.has_region(&contact.relay);
+        if may_be_far { contact.round_trip } else { contact.round_trip.min(self.round_trip()) }
     }
 
     pub(super) fn remind_at(&self) -> Nanos {

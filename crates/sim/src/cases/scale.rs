@@ -1,14 +1,16 @@
 //! The faults of `workloads/scale.toml`, on its whole list of relays with fewer subscribers at each.
 
+use std::time::Duration;
+
 use tickproof_core::Site;
 use tickproof_liar::Mode;
 
 use super::passing::{self, Ways};
 use super::targets::{PAUSE_MS, Row};
 use super::{Bottleneck, Crowd, Setup};
-use crate::World;
 use crate::judge::{Score, Waits, quantile};
 use crate::net::Line;
+use crate::{World, ms};
 
 const SITE_RELAYS: usize = 4;
 const RELAYS: usize = 60 * SITE_RELAYS;
@@ -75,6 +77,38 @@ pub fn lose_in_turn(crowd: &mut Crowd, score: &mut Score) {
     crowd.world.run(14_000);
     lose(crowd, 1, "second wait p99", |world, relay| world.conduct(relay).frozen = true);
     lose(crowd, 2, "third wait p99", World::kill);
+}
+
+/// Lets so many epochs pass as they did on separate machines. The feed comes 35 to 50 ms late, and now and then an honest
+/// relay stalls for an epoch. A liar forges on the thread that serves, so it stalls for up to 350 ms most of the time.
+fn run_roughly(world: &mut World, epochs: u64) {
+    const SLICE_MS: u64 = 10;
+    let mut stalled_until = vec![world.now(); world.relays.len()];
+    for slice in 0..10 * epochs {
+        for (relay, until) in stalled_until.iter_mut().enumerate() {
+            let (now, lies) = (world.now(), world.conduct(relay).lie.is_some());
+            if now > *until && world.random.below(if lies { 4 } else { 300 }) == 0 {
+                *until = now + ms(SLICE_MS * if lies { world.random.between(3, 35) } else { 10 });
+            }
+            world.conduct(relay).frozen = now < *until;
+            if slice % 10 == 0 {
+                world.conduct(relay).lag = ms(world.random.between(35, 50));
+            }
+        }
+        world.run(SLICE_MS);
+    }
+}
+
+/// Three relays of a [`TENTH`] lose power in turn, on machines that stall. Gives for each fault the longest wait of each
+/// subscriber that it displaced.
+pub fn lose_roughly(crowd: &mut Crowd) -> [Vec<Duration>; 3] {
+    run_roughly(&mut crowd.world, 100);
+    [0, 1, 2].map(|relay| {
+        let (displaced, start) = (crowd.served_by([relay]), crowd.world.now());
+        crowd.world.switch_off(relay);
+        run_roughly(&mut crowd.world, 150);
+        Waits::of(&crowd.world, start..start + ms(5000), displaced).longest
+    })
 }
 
 /// A fifth as many as are in come within ten seconds. Half of the liars keep them in a queue, as overloaded relays do.

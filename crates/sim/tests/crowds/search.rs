@@ -7,7 +7,7 @@ use tickproof_protocol::RelayList;
 use tickproof_sim::Transport::Datagram;
 use tickproof_sim::cases::Bottleneck::Nothing;
 use tickproof_sim::cases::search::{self, Trick};
-use tickproof_sim::cases::{Crowd, Setup};
+use tickproof_sim::cases::{Crowd, Setup, scale};
 use tickproof_sim::judge::{Score, Waits, quantile};
 use tickproof_sim::net::{Line, Paths};
 use tickproof_sim::{User, ms};
@@ -58,6 +58,16 @@ pub fn half_are_honest(crowd: &mut Crowd, score: &mut Score, trick: Trick) {
 fn half_of_the_relays_are_honest() {
     let holders = [Mode::FeignLate, Mode::Fitful, Mode::Queue].map(Trick::Lie);
     judge_with(&runs(240), &[tricks(), holders.into()].concat(), half_are_honest);
+}
+
+/// A tenth of the displaced have a slow liar as their standby, so the 99th percentile may take a second failover.
+#[test]
+#[ignore = "sweep"]
+fn the_displaced_soon_get_past_slow_liars() {
+    let setup = Setup { subscribers: 3000, symbols: 20, steps: 1, has_burst: false, ..scale::TENTH };
+    judge(&[setup], |crowd, score| {
+        score.within("longest wait p99", quantile(&scale::lose_roughly(crowd).concat(), 0.99), 550);
+    });
 }
 
 #[test]

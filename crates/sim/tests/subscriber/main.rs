@@ -7,6 +7,7 @@ mod greed;
 mod known_issues;
 mod paths;
 mod pongs;
+mod probation;
 mod storms;
 mod strangers;
 mod support;

@@ -130,7 +130,7 @@ impl Subscriber {
             let has_lured = contact.pings.was_chosen && !self.placement.has_settled(now);
             let has_misled = contact.role == Role::Home
                 && !self.home.is_leaving
-                && (has_lured || self.is_home_known_late());
+                && (has_lured || self.home.deadline.is_known_late());
             if has_misled {
                 self.placement.wary_until = now + WARY;
             }
@@ -159,11 +159,6 @@ impl Subscriber {
             Some(_) => "it is to be left",
             None => "another relay is nearer, or is this subscriber's usual one",
         }
-    }
-
-    /// Whether home has said or shown that it is late, and so has not simply fallen silent.
-    fn is_home_known_late(&self) -> bool {
-        self.home.deadline.lacks_epoch || self.home.deadline.is_full || self.home.deadline.was_past_cap
     }
 
     /// Dismisses a contact that has done nothing wrong.

@@ -68,7 +68,7 @@ impl Subscriber {
     pub(in crate::subscriber) fn nudge_home(&mut self, is_urgent: bool, now: Nanos) {
         if let Some(home) = self.home().filter(|home| self.contacts[*home].transport == Transport::Stream)
             && is_urgent
-            && !self.is_home_known_late()
+            && !self.home.deadline.is_known_late()
             && now >= self.placement.nudge_at.max(self.budget.ready_at())
         {
             self.placement.nudge_at = now + PING_AGAIN;
