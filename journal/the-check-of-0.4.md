@@ -40,7 +40,7 @@ The liar's `skip` mode made one by accident. A value must be checked against the
 
 ## Wrong guesses
 
-- Python and JavaScript seemed to withhold changes after a rewrite. Their `unchanged` events have no `timeline`, unlike the command's, so the judge had compared them with the history that was given up.
+- Python and JavaScript seemed to withhold changes after a rewrite. Their `unchanged` events had no `timeline`, unlike the command's, so the judge had compared them with the history that was given up. They have it now.
 - Two subscribers seemed to hang. One was an old client that the script had failed to upgrade, and the other had an `ON CHANGE` query with nothing to report.
 - The judge first missed a planted lost trade. It had been planted as the feed's last trade, and was moved to one whose acknowledgement is certain to be in the record.
 
