@@ -1,6 +1,10 @@
 //! What the kernel knows of a connection, and how it is told to carry one.
 
 use std::io;
+#[cfg(not(windows))]
+use std::os::fd::AsFd as Socket;
+#[cfg(windows)]
+use std::os::windows::io::AsSocket as Socket;
 use std::pin::Pin;
 use std::task::{Context, Poll};
 use std::time::Duration;
@@ -21,18 +25,20 @@ pub struct TcpInfo {
     pub segment_bytes: u32,
     /// Packets sent again so far. It wraps.
     pub retransmitted: u32,
+    /// What has been written, and waits for the path or the receiver.
+    pub unsent_bytes: u32,
 }
 
 impl TcpInfo {
     /// Asks the kernel.
     #[cfg(target_os = "linux")]
     #[allow(unsafe_code, reason = "no safe library reads TCP_INFO")]
-    pub fn of(socket: &TcpStream) -> Self {
+    pub fn of(socket: &impl Socket) -> Self {
         // SAFETY: `tcp_info` is plain integers, so zeros are valid, and the kernel writes at most `length` bytes.
         let info = unsafe {
             let (mut info, mut length) =
                 (std::mem::zeroed::<libc::tcp_info>(), size_of::<libc::tcp_info>() as _);
-            let (fd, place) = (std::os::fd::AsRawFd::as_raw_fd(socket), (&raw mut info).cast());
+            let (fd, place) = (std::os::fd::AsRawFd::as_raw_fd(&socket.as_fd()), (&raw mut info).cast());
             libc::getsockopt(fd, libc::IPPROTO_TCP, libc::TCP_INFO, place, &mut length);
             info
         };
@@ -42,26 +48,40 @@ impl TcpInfo {
             bytes_per_s: info.tcpi_pacing_rate,
             segment_bytes: info.tcpi_snd_mss,
             retransmitted: info.tcpi_total_retrans,
+            unsent_bytes: info.tcpi_notsent_bytes,
         }
     }
 
     /// Asks the kernel.
     #[cfg(not(target_os = "linux"))]
-    pub fn of(_: &TcpStream) -> Self {
+    pub fn of(_: &impl Socket) -> Self {
         Self::default()
     }
 }
 
 /// Chooses a connection's congestion control. False if the system refuses.
 #[cfg(target_os = "linux")]
-pub fn set_congestion(socket: &TcpStream, name: &str) -> bool {
+pub fn set_congestion(socket: &impl Socket, name: &str) -> bool {
     socket2::SockRef::from(socket).set_tcp_congestion(name.as_bytes()).is_ok()
 }
 
 /// Chooses a connection's congestion control. False if the system refuses.
 #[cfg(not(target_os = "linux"))]
-pub fn set_congestion(_: &TcpStream, _: &str) -> bool {
+pub fn set_congestion(_: &impl Socket, _: &str) -> bool {
     false
+}
+
+/// The name of a connection's congestion control. Empty on a system that does not say.
+#[cfg(target_os = "linux")]
+pub fn congestion(socket: &impl Socket) -> String {
+    let padded = socket2::SockRef::from(socket).tcp_congestion().unwrap_or_default();
+    padded.into_iter().take_while(|byte| *byte != 0).map(char::from).collect()
+}
+
+/// The name of a connection's congestion control. Empty on a system that does not say.
+#[cfg(not(target_os = "linux"))]
+pub fn congestion(_: &impl Socket) -> String {
+    String::new()
 }
 
 /// Suits a socket to a long line that loses packets, whatever the system's defaults are. False if it keeps the
@@ -83,12 +103,8 @@ pub fn suit_far_line(socket: &TcpStream) -> bool {
 }
 
 /// Has a connection that uses BBR measure its path afresh. False if it uses something else.
-pub fn restart_bbr(socket: &TcpStream) -> bool {
-    #[cfg(target_os = "linux")]
-    if !socket2::SockRef::from(socket).tcp_congestion().is_ok_and(|name| name.starts_with(b"bbr")) {
-        return false;
-    }
-    set_congestion(socket, "reno") && set_congestion(socket, "bbr")
+pub fn restart_bbr(socket: &impl Socket) -> bool {
+    congestion(socket).starts_with("bbr") && set_congestion(socket, "reno") && set_congestion(socket, "bbr")
 }
 
 /// Acknowledges whatever it reads at once, for a sender that would take a delayed acknowledgement for a queue.
@@ -118,7 +134,7 @@ mod tests {
         // A system may lack BBR, but none lacks Reno.
         for name in ["bbr", "reno"].into_iter().filter(|name| set_congestion(&socket, name)) {
             assert_eq!(restart_bbr(&socket), name == "bbr");
-            assert!(socket2::SockRef::from(&socket).tcp_congestion().unwrap().starts_with(name.as_bytes()));
+            assert_eq!(congestion(&socket), name);
         }
     }
 }

@@ -1,5 +1,6 @@
 //! A subscriber's socket, with TLS and WebSocket taken off if its first bytes ask for them.
 
+mod bursts;
 mod tls;
 
 use std::io::{self, ErrorKind, Read, Write};
@@ -11,6 +12,7 @@ use tickproof_feed::Arrival;
 use tickproof_forest::fetch::fetch_all;
 use tickproof_protocol::PREAMBLE;
 
+use self::bursts::Bursts;
 use self::tls::Tls;
 use crate::Certificate;
 use crate::websocket::{self, WebSocket};
@@ -29,6 +31,7 @@ pub(crate) struct Connection {
     unsent: Vec<u8>,
     sent: usize,
     kind: Kind,
+    bursts: Bursts,
 }
 
 enum Kind {
@@ -71,7 +74,13 @@ pub(crate) enum Received {
 
 impl Connection {
     pub fn new(socket: TcpStream) -> Self {
-        Self { socket, unsent: Vec::new(), sent: 0, kind: Kind::Unknown(Vec::new()) }
+        Self {
+            socket,
+            unsent: Vec::new(),
+            sent: 0,
+            kind: Kind::Unknown(Vec::new()),
+            bursts: Bursts::default(),
+        }
     }
 
     /// Whether the network cannot read it.
@@ -186,6 +195,7 @@ impl Connection {
     /// The second half of [`Self::send`].
     #[inline]
     pub fn write(&mut self, wire: &[u8]) -> io::Result<()> {
+        self.bursts.prepare(&self.socket, wire.len());
         let taken = if self.is_blocked() { 0 } else { write_some(&self.socket, wire)? };
         self.unsent.extend_from_slice(&wire[taken..]);
         Ok(())
