@@ -65,6 +65,10 @@ pub const DRAIN_SPREAD: Nanos = 2 * SECOND;
 pub const SHUN: Nanos = 30 * SECOND;
 /// After so many trains in a row that had to be asked for, a stream is quicker.
 pub const MAX_PULLS: u8 = 8;
+/// A first window with more trains to come is quicker by stream, which takes five round trips to open and carry so many.
+pub const FIRST_WINDOW_TRAINS: f64 = 6.0;
+/// How long a train's holes get once its last fragment has come. Its packets left together, so few are overtaken by more.
+pub const REORDERING: Nanos = 5 * MS;
 /// Bytes that move no query on. The burst covers what is under way when thousands of queries end.
 pub const WASTE: Allowance = Allowance { per_second: 1e6, burst: 8e6 };
 /// What a useless frame counts as beside its bytes. It may have cost a signature.

@@ -1,4 +1,4 @@
-//! Compares trains of datagrams with a stream, for updates of 1 to 20 packets, in simulated time.
+//! Compares trains of datagrams with a stream, for updates of 1 to 30 packets, in simulated time.
 //!
 //! Each update lists one epoch's trades. One subscriber in five takes one each epoch, and the others one a second.
 
@@ -41,7 +41,7 @@ fn measure((paths, rate, datagrams): (Paths, u64, bool)) -> String {
 }
 
 fn main() {
-    let rates = [200, 4500, 13_000, 27_000, 56_000];
+    let rates = [200, 4500, 13_000, 27_000, 56_000, 90_000];
     let runs = [Paths::Far, Paths::Mixed].into_iter().flat_map(|paths| rates.map(|rate| (paths, rate)));
     println!(
         "| Network | Transport | Bytes | Packets, both ways | Wait p50, ms | p99 | Late, % |\n|---|---|---|---|---|---|---|"

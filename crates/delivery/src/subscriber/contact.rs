@@ -8,7 +8,7 @@ use tickproof_protocol::{Cookie, Tag, TokenBucket};
 use super::LinkId;
 use super::placement::Pings;
 use super::ticket::Ticket;
-use super::train::Partial;
+use super::train::{Joined, Partial};
 use crate::tuning::{ANSWER_TIME, HEARING, LONGEST_ROUND_TRIP, MARGIN, OPENING};
 
 /// How messages travel.
@@ -68,6 +68,7 @@ pub(super) struct Contact {
     /// Whether its last Want had a nonce.
     pub has_nonce: bool,
     pub partial: Option<Box<Partial>>,
+    pub joined: Option<Joined>,
     pub link: Option<Box<Connection>>,
     /// Unless it is home, the queries that it was asked for.
     pub asked: Vec<QueryId>,
@@ -138,6 +139,7 @@ impl Contact {
             has_lease: false,
             has_nonce: false,
             partial: None,
+            joined: None,
             link: None,
             asked: Vec::new(),
             bytes: 0,

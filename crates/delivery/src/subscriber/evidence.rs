@@ -109,6 +109,7 @@ impl Subscriber {
         if self.contacts[origin.contact].role == Role::Home {
             (self.home.deadline.is_full, self.home.deadline.lacks_epoch) = (advice.full, false);
             if advice.more && effect == Effect::Useful && origin.transport == Transport::Datagrams {
+                self.weigh_first_windows(origin.contact, bytes, now);
                 self.pull(origin.contact, now);
             }
         }

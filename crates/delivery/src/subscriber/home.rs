@@ -40,6 +40,8 @@ pub(super) struct Home {
     offer_pause: Nanos,
     /// Trains in a row that had to be asked for.
     pulls: u8,
+    /// When first windows that were moved to its stream return, unless that has brought something.
+    pub trains_again_at: Option<Nanos>,
     /// Whether anything from it has verified.
     pub has_served: bool,
     /// Whether it has sent an update on time that has yet to pay off any debt.

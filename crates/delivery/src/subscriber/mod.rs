@@ -7,6 +7,7 @@ mod contact;
 mod deadline;
 mod early;
 mod evidence;
+mod first_window;
 mod home;
 mod knowledge;
 mod nonces;

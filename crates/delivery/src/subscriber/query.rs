@@ -24,6 +24,8 @@ pub(super) struct Tracked {
     pub streamed_until: Option<Nanos>,
     /// Until when its verified steps count as too large for a train.
     pub large_until: Nanos,
+    /// Whether a train has shown how large its first window is.
+    pub was_weighed: bool,
     /// Whether home is known to be past its cursor, or waits to be asked.
     pub has_gap: bool,
     /// The cursor that home's stream was last sent back to. A stream loses nothing, so once is enough.
@@ -57,6 +59,7 @@ impl Tracked {
             at_home: AtHome::Unasked,
             streamed_until: None,
             large_until: 0,
+            was_weighed: false,
             has_gap: false,
             rewound_to: None,
             grace: 0,

@@ -13,7 +13,7 @@ use tickproof_protocol::{
 use super::contact::{Role, Transport};
 use super::pace::No;
 use super::query::AtHome;
-use super::train::Partial;
+use super::train::{Joined, Partial};
 use super::{LinkId, Subscriber};
 use crate::tuning::{ANSWER_TIME, PEAK_MEMORY, RENEWAL, WASTE, WASTED_FRAME_BYTES};
 
@@ -139,6 +139,9 @@ impl Subscriber {
 
     /// A home that serves other queries by datagram stays home.
     fn end_stream(&mut self, contact: usize, reason: &str, now: Nanos) {
+        if self.contacts[contact].role == Role::Home {
+            self.return_first_windows(now);
+        }
         let has_datagrams =
             self.queries.iter().any(|query| query.at_home == AtHome::Asked(Transport::Datagrams));
         if self.contacts[contact].role == Role::Home && has_datagrams {
@@ -154,7 +157,7 @@ impl Subscriber {
         let contact = &mut self.contacts[index];
         let Some(since) = contact.cookie_since.take_if(|_| counter >= contact.counter) else { return };
         contact.measure(now - since);
-        (contact.partial, contact.cookie) = (None, None);
+        (contact.partial, contact.joined, contact.cookie) = (None, None, None);
         if contact.role == Role::Candidate && !contact.has_lease {
             contact.waiting_cookie = Some(cookie);
             if self.note_answer(now - since, now) {
@@ -201,9 +204,12 @@ impl Subscriber {
         let origin = Origin { contact: index, transport: Transport::Datagrams, was_repaired: false };
         if fragment.count == 1 {
             self.read_train(origin, fragment.bytes, now);
+        } else if self.contacts[index].joined.is_some_and(|joined| joined.has(fragment, now)) {
+            return false;
         } else if let Some((bytes, was_repaired)) =
             Partial::add(&mut self.contacts[index].partial, fragment, now)
         {
+            self.contacts[index].joined = was_repaired.then(|| Joined::new(fragment, now));
             self.read_train(Origin { was_repaired, ..origin }, &bytes, now);
         } else {
             self.note_life(index);

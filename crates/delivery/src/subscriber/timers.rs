@@ -18,6 +18,8 @@ enum Timer {
     Edit,
     /// Offers home again what it has declined for a reason that may have passed.
     Offer,
+    /// Takes first windows back from a stream that has not opened.
+    Trains(usize),
     /// Starts to count how long something has been overdue.
     Notice,
     /// Answers this candidate's cookie.
@@ -86,6 +88,7 @@ impl Subscriber {
                 Timer::Report => self.report_wait(),
                 Timer::Edit => self.update_home(now),
                 Timer::Offer => self.offer_again(now),
+                Timer::Trains(home) => self.check_first_windows(home, now),
                 Timer::Notice => {
                     self.search.noticed_at = Some(now);
                     if self.search.pace.queued_until.is_none() {
@@ -181,6 +184,7 @@ impl Subscriber {
                 set(Timer::Remind, self.remind_at().max(self.queued_until()).max(spare_at));
             }
             if let Some(home) = home {
+                set(Timer::Trains(home), self.home.trains_again_at.unwrap_or(NEVER));
                 set(Timer::Notice, if is_noticed { NEVER } else { survey.overdue_at });
                 if self.home.is_outdated {
                     set(

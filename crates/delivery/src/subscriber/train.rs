@@ -3,7 +3,10 @@
 use tickproof_core::{NEVER, Nanos};
 use tickproof_protocol::{Fragment, Holes, MAX_DATAGRAM_BYTES};
 
-use crate::tuning::{ANSWER_TIME, MARGIN};
+use crate::tuning::{ANSWER_TIME, LONGEST_ROUND_TRIP, MARGIN, REORDERING};
+
+/// So many fragments show the pace of a train. Fewer may have passed a slow link in one burst.
+const PACED_FRAGMENTS: usize = 4;
 
 /// A train of which some fragments have come.
 #[derive(Debug)]
@@ -13,9 +16,28 @@ pub(super) struct Partial {
     /// Each fragment has the room of a whole datagram, and its own length.
     bytes: Vec<u8>,
     lengths: Vec<u16>,
+    began_at: Nanos,
     /// When to ask for the rest, if that has not been done since the last fragment.
     pub ask_at: Nanos,
     was_asked_for: bool,
+}
+
+/// A train that has just been repaired. If a fragment was only late, its second copy is still to come, and would look like
+/// a new train that lacks all the rest.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Joined {
+    number: u8,
+    until: Nanos,
+}
+
+impl Joined {
+    pub fn new(last: &Fragment<'_>, now: Nanos) -> Self {
+        Self { number: last.train, until: now + LONGEST_ROUND_TRIP + ANSWER_TIME }
+    }
+
+    pub fn has(self, fragment: &Fragment<'_>, now: Nanos) -> bool {
+        fragment.train == self.number && now < self.until
+    }
 }
 
 impl Partial {
@@ -42,6 +64,7 @@ impl Partial {
                 missing: (1 << count) - 1,
                 bytes,
                 lengths,
+                began_at: now,
                 ask_at: now,
                 was_asked_for: false,
             })
@@ -50,9 +73,7 @@ impl Partial {
             held.bytes[index * MAX_DATAGRAM_BYTES..][..fragment.bytes.len()].copy_from_slice(fragment.bytes);
             held.lengths[index] = fragment.bytes.len() as u16;
             held.missing &= !(1 << index);
-            // Unless a later fragment has come, a slow link looks just like a loss.
-            let has_hole = held.missing.trailing_zeros() < index as u32;
-            held.ask_at = now + if has_hole { MARGIN } else { MARGIN + ANSWER_TIME };
+            held.ask_at = now + held.patience(index, now);
         }
         let Self { mut bytes, lengths, was_asked_for, .. } = *partial.take_if(|held| held.missing == 0)?;
         let mut end = 0;
@@ -62,6 +83,18 @@ impl Partial {
         }
         bytes.truncate(end);
         Some((bytes, was_asked_for))
+    }
+
+    /// How long to wait for another fragment, now that the one at `index` has come.
+    fn patience(&self, index: usize, now: Nanos) -> Nanos {
+        let (has_hole, took) = (self.missing.trailing_zeros() < index as u32, now - self.began_at);
+        match self.lengths.len() - 1 - index {
+            0 => MARGIN.min(REORDERING + took),
+            _ if has_hole => MARGIN,
+            1 if index + 1 >= PACED_FRAGMENTS => MARGIN + ANSWER_TIME.min(took),
+            // A slow link, or a relay that sends the train in slices, looks just like a loss.
+            _ => MARGIN + ANSWER_TIME,
+        }
     }
 
     /// Whether its fragments have stopped coming.

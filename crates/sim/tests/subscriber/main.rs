@@ -5,6 +5,7 @@ mod datagrams;
 mod exits;
 mod greed;
 mod known_issues;
+mod large;
 mod paths;
 mod pongs;
 mod probation;

@@ -1,0 +1,121 @@
+//! Results of many packets, and large first windows, on a path with round trips of 40 ms.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tickproof_market::{Market, MarketSpec};
+use tickproof_protocol::Datagram;
+use tickproof_sim::judge::{assert_well, quantile};
+use tickproof_sim::net::{End, Paths};
+use tickproof_sim::{Trading, World, ms};
+
+use crate::support::*;
+
+/// Each result takes about 18 packets.
+const TAPE: &str = "SELECT * FROM trades WINDOW 1s EVERY 1s";
+/// Its first window takes about 14 trains, and it has a result in each epoch.
+const LONG_TAPE: &str = "SELECT * FROM trades WINDOW 15s";
+
+fn busy_symbol(paths: Paths, relays: usize) -> World {
+    let market = Market::new(&MarketSpec { rate: 4000, symbols: 1, ..MarketSpec::default() }, 0).unwrap();
+    let mut world = World::new(paths, relays, 0);
+    world.exchange.trading = Trading::Market(Arc::new(market));
+    world.run(16_000);
+    world
+}
+
+/// How much longer than its neighbours a result waits whose fragment at this distance from the end is `late_ms` late,
+/// and how many repairs that causes.
+fn cost_of_a_late_fragment(from_end: u8, late_ms: u64) -> (Duration, u64) {
+    let mut world = busy_symbol(Paths::Near, 1);
+    delay(&mut world, 0, 19);
+    world.join(&[TAPE]);
+    world.run(3000);
+    let (usual, repairs) =
+        (world.users[0].results(0).last().unwrap().wait(), world.relays[0].stats().repairs);
+    let next = world.users[0].results(0).len();
+    world.net.lines[0].impairment.loss = 1.0;
+    let mut train = Vec::new();
+    while train.is_empty() {
+        world.net.tap = Some(Vec::new());
+        world.run(1);
+        train.extend(world.net.tap.take().unwrap().into_iter().filter(|datagram| {
+            datagram.to == End::User
+                && matches!(Datagram::decode(&datagram.bytes), Ok((_, Datagram::Fragment(it))) if it.count > 10)
+        }));
+    }
+    world.net.lines[0].impairment.loss = 0.0;
+    let late = train.remove(train.len() - 1 - usize::from(from_end));
+    train.into_iter().for_each(|datagram| world.net.send(datagram));
+    world.run(late_ms);
+    world.net.send(late);
+    world.run(2000);
+    assert_well(&world);
+    (world.users[0].results(0)[next].wait().saturating_sub(usual), world.relays[0].stats().repairs - repairs)
+}
+
+#[test]
+fn a_hole_costs_little_more_than_a_round_trip() {
+    let (cost, repairs) = cost_of_a_late_fragment(5, 200);
+    assert!(cost < ms(50) && repairs == 1, "{cost:?} and {repairs} repairs");
+}
+
+#[test]
+fn a_lost_last_fragment_costs_less_than_two() {
+    let (cost, repairs) = cost_of_a_late_fragment(0, 200);
+    assert!(cost < ms(80) && repairs == 1, "{cost:?} and {repairs} repairs");
+}
+
+#[test]
+fn a_fragment_that_is_only_just_overtaken_is_not_asked_for() {
+    for (from_end, late_ms) in [(5, 3), (0, 25)] {
+        assert_eq!(cost_of_a_late_fragment(from_end, late_ms).1, 0, "{from_end} from the end");
+    }
+}
+
+#[test]
+fn a_slow_link_is_not_taken_for_a_loss() {
+    let mut world = busy_symbol(Paths::Near, 1);
+    throttle(&mut world, 0, 40_000);
+    world.join(&["SELECT * FROM trades WINDOW 300ms EVERY 2s"]);
+    world.run(4000);
+    let repairs = world.relays[0].stats().repairs;
+    world.run(20_000);
+    assert_well(&world);
+    assert_eq!(world.relays[0].stats().repairs, repairs);
+}
+
+/// Forty join one after another. Returns how long each first result waited.
+fn join_long_tapes(world: &mut World, blocks_connections: bool) -> Vec<Duration> {
+    for _ in 0..40 {
+        let user = world.join(&[LONG_TAPE]);
+        world.net.accesses[user].blocks_connections = blocks_connections;
+        world.run(53);
+    }
+    world.run(5000);
+    assert_well(world);
+    Vec::from_iter(world.users.iter().map(|user| user.results(0)[0].wait()))
+}
+
+#[test]
+fn a_large_first_window_takes_a_stream_only_on_a_far_path_and_then_leaves_it() {
+    for (paths, connects) in [(Paths::Near, false), (Paths::Far, true)] {
+        let mut world = busy_symbol(paths, 1);
+        let median = quantile(&join_long_tapes(&mut world, false), 0.5);
+        assert!(median < ms(500), "{paths:?}: {median:?}");
+        assert!(world.users.iter().all(|user| (user.connections > 0) == connects), "{paths:?}");
+        let datagrams = world.relays[0].stats().datagrams;
+        world.run(1000);
+        // A lost request can start a search, which may end on a stream.
+        assert!(world.relays[0].stats().datagrams >= datagrams + 36 * 10, "{paths:?}");
+    }
+}
+
+#[test]
+fn where_no_connection_passes_a_large_first_window_still_comes_fresh() {
+    for relays in [1, 3] {
+        let mut world = busy_symbol(Paths::Far, relays);
+        let longest = quantile(&join_long_tapes(&mut world, true), 1.0);
+        assert!(longest < ms(2000), "{relays} relays: {longest:?}");
+    }
+}
