@@ -110,6 +110,7 @@ were measured at the time; [the manual](../docs/performance.md) has the current 
 | [failover-tail](failover-tail.md) | What decides the slowest failovers, and a trial that was left out |
 | [probation](probation.md) | A new home is held to the old home's deadline |
 | [varied-workloads](varied-workloads.md) | Nine varied workloads, and an hour |
+| [large-results-far](large-results-far.md) | Why boards and first windows were late on a far path, and BBR for each burst |
 | [the-check-of-0.4](the-check-of-0.4.md) | An independent check of the promises and the upgrade |
 | [libraries](libraries.md) | Which libraries were kept, and why |
 | [faults-on-many-machines](faults-on-many-machines.md) | Each machine injects its own faults |

@@ -13,7 +13,7 @@ use crate::support::*;
 
 /// Each result takes about 18 packets.
 const TAPE: &str = "SELECT * FROM trades WINDOW 1s EVERY 1s";
-/// Its first window takes about 14 trains, and it has a result in each epoch.
+/// Its first window takes about ten trains, and it has a result in each epoch.
 const LONG_TAPE: &str = "SELECT * FROM trades WINDOW 15s";
 
 fn busy_symbol(paths: Paths, relays: usize) -> World {
@@ -102,12 +102,13 @@ fn a_large_first_window_takes_a_stream_only_on_a_far_path_and_then_leaves_it() {
     for (paths, connects) in [(Paths::Near, false), (Paths::Far, true)] {
         let mut world = busy_symbol(paths, 1);
         let median = quantile(&join_long_tapes(&mut world, false), 0.5);
-        assert!(median < ms(500), "{paths:?}: {median:?}");
+        assert!(median < ms(400), "{paths:?}: {median:?}");
         assert!(world.users.iter().all(|user| (user.connections > 0) == connects), "{paths:?}");
+        world.run(20_000);
         let datagrams = world.relays[0].stats().datagrams;
         world.run(1000);
-        // A lost request can start a search, which may end on a stream.
-        assert!(world.relays[0].stats().datagrams >= datagrams + 36 * 10, "{paths:?}");
+        // Each of 400 results takes two.
+        assert!(world.relays[0].stats().datagrams >= datagrams + 800, "{paths:?}");
     }
 }
 
