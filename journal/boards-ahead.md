@@ -36,3 +36,33 @@ This is one step of one subscriber, from a trace.
 | Two whole pages | 64 | 939 | 10 |
 | The last 32 epochs but one | 1 each | 92 | 2 |
 | **The one with the result** | 1 | 85 | 7 |
+
+## The first result
+
+I had taken the later results for the whole problem. With those sent ahead, a run still held no board, because all their first windows of 7.4 MB fell due at one instant and took up to 2.5 s.
+
+| Option | Verdict |
+|---|---|
+| Send pieces of the first window before its end | A span that is to be held may not exist yet, so relays would disagree on what a subscriber holds. Not built |
+| **Start one step earlier, and hide that result** | Kept. It changes no proof. A joiner pays for one more step, while it would otherwise be idle |
+
+A heavy job's wait also counted as the wait of first windows, which slows the door for everybody. It no longer does. That change was not measured by itself.
+
+## Results
+
+These are single runs with one relay and everything on five cores of a busy machine. The second workload had not been tuned against. It has 150,000 trades a second in 1,200 symbols, datagrams, and steps of 1 and 5 s.
+
+| | Before | Steps ahead | And a running start |
+|---|---|---|---|
+| `heavy.toml`: held | 2,970 of 3,000 | 1,980 of 2,000 | All 2,000 |
+| Its boards' wait at p50, and the longest, in ms | 1,526; 3,872 | 66; 2,459 | 71; 169 |
+| The second workload: held | 1,960 of 2,000 | | All 2,000 |
+| Its boards of one side | 104; 458 | | 54; 210 |
+| Its boards above a quantity | 66; 309 | | 45; 87 |
+
+The second workload's first run had a slow disk for two seconds, so trust its medians only. Three other runs with steps ahead held nobody.
+In one, another program had filled the machine's memory. In another the disk held heads up for 726 ms. In the third, with 3,000 subscribers, the five cores were full twice and heads took 171 ms at p99.
+
+**The price is the subscriber's time.** The bytes stay about the same, but each epoch's update touches the window of every symbol that traded. In the second workload a board of one side took 65 ms to verify for each result, where it took 28. Other queries were 1.4 to 1.7 times slower in that run too.
+
+A step of one epoch leaves no time to send its leaving edge early. So until its first window has left, such a board still gets a whole page with one result in 32.

@@ -25,6 +25,7 @@ Each subscriber still gets its own copy of the bytes. [Heavy jobs are paced](../
 
 **These subscribers cannot be held.** 120 boards are 700 MB at one instant, which takes 22 Gbit/s within 250 ms, and each takes 50 to 160 ms to verify.
 Reading a page's epochs on one side of an edge, and taking the other side as the page's sum less those, would at best halve that. It needs a new rule in the verifier, and was not built.
+They were later held by [sending their steps ahead](boards-ahead.md).
 
 ### What sums by side would gain
 

@@ -71,7 +71,10 @@ These are single runs of 5,000 subscribers, with 2,000 in each of those groups a
 | Late results of all groups | 38,564 | 6,294 |
 | The relay's memory, in MiB | 1,068 | 610 |
 
-The results that were still late had waited for the swarm's three threads. A `ref` or an `id` is still sent whole, so a full notice of trades that have one can still pass a train.
+The results that were still late had waited for the swarm's three threads.
+
+**At full size, three runs of 4a6eb678 on the quiet machine each held all 100,000, with no late result.** The groups waited 82 to 104 ms at p99, and 198 ms at most.
+That workload's trades have no `ref`. A `ref` or an `id` is still sent whole, so a full notice of trades that have one can still pass a train.
 
 ## What a feed without amendments pays
 

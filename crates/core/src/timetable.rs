@@ -14,6 +14,8 @@ use crate::{Epoch, Feed, Query, QueryError};
 const SECOND_NS: u64 = 1_000_000_000;
 pub(crate) const MINUTE_NS: u64 = 60 * SECOND_NS;
 const DAY_NS: u64 = 24 * 60 * MINUTE_NS;
+/// A running start takes a window and a step more, which pays only if they have this long to come.
+const LEAST_RUN_NS: u64 = SECOND_NS;
 /// Every zone's offset has been a multiple of this since 1979.
 pub(crate) const OFFSET_UNIT_NS: u64 = 15 * MINUTE_NS;
 /// The most that a zone has put its clocks back in this century.
@@ -107,6 +109,15 @@ impl Timetable {
         let earlier = self.first_from(Epoch(epoch.0.saturating_sub(2 * self.step())));
         let last = std::iter::successors(earlier, |at| self.after(*at)).take_while(|at| *at <= epoch).last();
         self.first_from(epoch).filter(|first| *first == epoch).or(last)
+    }
+
+    /// For a filtered board that would wait for its first result, the epoch of the result before that. No first window
+    /// can be [sent ahead](crate::proof::ahead), whereas a step from there can.
+    pub(crate) fn running_start(&self, present: Epoch) -> Option<Epoch> {
+        let last = (self.plan.may_go_ahead() && self.is_regular()).then(|| self.last_by(present))??;
+        let [since_ns, until_ns] =
+            [present.0 - last.0, last.0 + self.step() - present.0].map(|epochs| epochs * self.feed.epoch_ns);
+        ((1..=MINUTE_NS).contains(&since_ns) && until_ns > LEAST_RUN_NS).then_some(last)
     }
 
     /// How many epochs the result for `epoch` comes after the one before it. That is one step if these rules give no such result.

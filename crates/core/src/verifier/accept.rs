@@ -90,7 +90,7 @@ impl Verifier {
         }
         let slot = self.queries.get_mut(query).expect("it has progress");
         let series = slot.series.as_mut().expect("it has progress");
-        let (answers, symbols) = match series.accept(&mut self.keyring, anchor, update) {
+        let (mut answers, symbols) = match series.accept(&mut self.keyring, anchor, update) {
             Ok(accepted) => accepted,
             Err(Rejection::OtherHistory) if series.is_before(anchor.serial()) => {
                 self.cross(anchor.serial(), anchor.epoch())?;
@@ -105,6 +105,10 @@ impl Verifier {
             Err(rejection) => return self.handle_misfit(query, anchor, update, rejection),
         };
 
+        if let Some(unseen) = answers.pop_if(|answer| answer.epoch() < slot.first) {
+            // It ended the first window of a running start. No rewrite can undo what the application never had.
+            series.subscription_mut().into_iter().for_each(|it| it.follow_mark(unseen.mark().back_at(None)));
+        }
         if let Some(recorder) = &mut self.recorder {
             let grant = self.keyring.grant(anchor.serial(), anchor.epoch()).expect("it has just verified");
             recorder.update(*grant, anchor, *update);

@@ -261,10 +261,18 @@ impl Verifier {
     }
 
     fn start_now(&mut self, query: QueryId, present: Epoch, now: Nanos) {
-        let (feed, slot) = (self.keyring.feed(), self.queries.get(query).expect("only live queries start"));
-        let last = || Timetable::new(feed, &slot.query).ok()?.last_by(present);
-        let series = Series::new(feed, &slot.query, slot.looks_back.then(last).flatten().unwrap_or(present));
-        let first = self.start(query, series.expect("its timetable was made before"), now);
+        let (feed, slot) =
+            (self.keyring.feed(), self.queries.get_mut(query).expect("only live queries start"));
+        let timetable = Timetable::new(feed, &slot.query).expect("it was made before");
+        let begins = if slot.looks_back {
+            timetable.last_by(present)
+        } else {
+            // A recording would prove the result that the application does not get.
+            let early = timetable.running_start(present).filter(|_| self.recorder.is_none());
+            early.inspect(|early| slot.first = Epoch(early.0 + slot.step))
+        };
+        let series = Series::new(feed, &slot.query, begins.unwrap_or(present));
+        let first = slot.first.max(self.start(query, series.expect("its timetable was made before"), now));
         self.queue.push(Event::Started { query, first });
     }
 

@@ -45,6 +45,8 @@ pub(super) struct Slot {
     pub step: u64,
     /// Whether it starts at [`Start::Newest`](super::Start::Newest).
     pub looks_back: bool,
+    /// The epoch of the first result that the application gets. With a running start, its series has one before that.
+    pub first: Epoch,
     /// The bytes of its updates since its last result.
     pub bytes: u32,
     /// Whether its first result came fresh, or a fresh one has been taken. Otherwise it is a replay.
@@ -74,7 +76,7 @@ impl Slot {
             (self.series.as_ref()?.subscription()?, self.step, self.stale_at);
         Some(Progress {
             cursor: subscription.cursor(),
-            due: subscription.due(),
+            due: subscription.due().max(self.first),
             step,
             proof_due: subscription.proof_due(),
             stride: subscription.plan().stride,
@@ -128,6 +130,7 @@ impl Queries {
                 series: None,
                 step,
                 looks_back,
+                first: Epoch(0),
                 bytes: 0,
                 is_live: None,
                 youngest: NEVER,

@@ -78,7 +78,7 @@ impl AggregateWindow {
             Leaving::Usual => _ = self.early.take_if(|_| advance.ends().next().is_some()),
         }
         for (name, epochs, parts) in splits {
-            self.lane(&name).pieces.split(&epochs, parts);
+            self.lanes.get_mut(&name).expect("it holds the node").pieces.split(&epochs, parts);
         }
         self.untold.add(advance, notices);
         Ok(self.slide(advance, entered))
@@ -154,7 +154,10 @@ impl AggregateWindow {
         let mut entered = entered.into_iter().peekable();
         let mut add_before = |window: &mut Self, edge: u64| {
             while let Some((name, piece)) = entered.next_if(|(_, piece)| piece.epochs.start < edge) {
-                let lane = window.lane(name);
+                let lane = match window.lanes.get_mut(name) {
+                    Some(lane) => lane,
+                    None => window.lanes.entry(name.into()).or_default(),
+                };
                 lane.lasts[0] = piece.stats.close;
                 lane.pieces.push(piece, |edge| {
                     if renews && edge >= schedule.first { u64::MAX } else { advance.next_start(edge) }
@@ -217,13 +220,6 @@ impl AggregateWindow {
                 lane.pieces.fetch_ahead::<F>();
             }
         }
-    }
-
-    fn lane(&mut self, name: &str) -> &mut Share {
-        if !self.lanes.contains_key(name) {
-            self.lanes.insert(name.into(), Share::default());
-        }
-        self.lanes.get_mut(name).expect("just inserted")
     }
 }
 

@@ -5,11 +5,13 @@ use std::collections::BTreeSet;
 use rand::prelude::*;
 use tickproof_core::evidence::{Bundle, Claim, Update};
 use tickproof_core::proof::ahead::Form;
-use tickproof_core::{Epoch, Rejection};
+use tickproof_core::proof::plan::Plan;
+use tickproof_core::{Epoch, Keyring, QueryId, Rejection, Start, Verifier};
 use tickproof_forest::{Packing, Prover, View};
 
 use crate::amendments::for_amended;
 use crate::history::trades;
+use crate::rig::{Exchange, User, end};
 use crate::world::{Client, World, bundle, offer_bundle};
 
 const BOARD: &str =
@@ -182,4 +184,53 @@ fn results_are_the_same_with_amendments_kinds_shared_bundles_and_failovers() {
     });
     let by_market = Form::ALL.iter().filter(|form| form.by_market).flat_map(|form| form.byte());
     assert!(first_bytes.is_superset(&by_market.collect()), "{first_bytes:?}");
+}
+
+const ALIGNED: &str =
+    "SELECT symbol, count FROM trades WHERE side = 'buy' GROUP BY symbol WINDOW 3s EVERY 10s ALIGNED";
+
+/// One who joins so many `epochs` before an aligned result, and the epoch of that result.
+fn joining(epochs: u64, records: bool) -> (Exchange, User, QueryId, u64) {
+    let mut exchange = Exchange::new(0);
+    let plan = Plan::new(&exchange.feed, &ALIGNED.parse().unwrap()).unwrap();
+    let Epoch(first) = plan.align(Epoch(200));
+    exchange.run(first - epochs);
+    let verifier = Verifier::new(Keyring::new(exchange.feed, 0), [9; 32], records);
+    let mut user = User { verifier, now: end(first - epochs - 1), ..User::new(&exchange) };
+    let query = user.subscribe(ALIGNED, Start::Now);
+    user.renew(&mut exchange, end(0));
+    (exchange, user, query, first)
+}
+
+#[test]
+fn an_aligned_board_takes_a_running_start_which_its_application_does_not_see() {
+    for (epochs, records, runs) in
+        [(50, false, true), (99, false, true), (5, false, false), (0, false, false), (50, true, false)]
+    {
+        let (mut exchange, mut user, query, first) = joining(epochs, records);
+        let progress = user.verifier.progress(query).unwrap();
+        assert_eq!(
+            (progress.due.0, progress.cursor.first.0),
+            (first, if runs { first - 100 } else { first })
+        );
+        exchange.run(epochs);
+        for head in first - epochs..=first {
+            user.now = end(head);
+            user.verifier.handle_timeout(user.now);
+            user.hear(&exchange, query, head);
+        }
+        assert_eq!(user.told(), format!("started@{first} {first}"));
+    }
+}
+
+#[test]
+fn a_rollback_during_a_running_start_rewrites_nothing() {
+    let (exchange, mut user, query, first) = joining(50, false);
+    user.hear(&exchange, query, first - 50);
+    let mut other = Exchange::new(first - 120);
+    (other.price, other.resumed) = (2, Some(Epoch(first - 10)));
+    other.run(121);
+    user.now = end(first);
+    (0..3).for_each(|_| _ = user.hear(&other, query, first));
+    assert_eq!(user.told(), format!("started@{first} {first}"));
 }
