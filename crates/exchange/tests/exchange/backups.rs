@@ -5,7 +5,7 @@ use std::path::Path;
 use std::sync::atomic::Ordering;
 
 use tickproof_exchange::{DEFAULT_KEY_LIFE, NodeId};
-use tickproof_feed::{Config, Follower, Visit, inspect, offer_relays};
+use tickproof_feed::{Config, Follower, inspect, offer_relays};
 use tickproof_forest::{FileId, Forest, Kind, PAGE_EPOCHS, Retention};
 use tickproof_protocol::RelayList;
 use tokio::time::timeout;
@@ -36,12 +36,23 @@ fn relay(cluster: &Cluster, address: &str, retention: Retention) -> Follower {
 
 /// Stops the exchange once the relay has all that it signed.
 fn lose_the_exchange(cluster: &mut Cluster, relay: &str) {
-    cluster.join_only(&[]);
-    cluster.assert_halted();
-    let (feed, last) = (cluster.feed_file().feed, *cluster.witness.lock().heads.last_key_value().unwrap().0);
-    eventually("the relay has the feed", || {
+    let (feed, last) =
+        (cluster.feed_file().feed, || *cluster.witness.lock().heads.last_key_value().unwrap().0);
+    let reaches = |epoch: u64| {
         let report = cluster.runtime.block_on(inspect(&feed, relay)).ok()?;
-        report.newest.filter(|(_, signed)| signed.head.epoch.0 == last)
+        report.newest.filter(|(_, signed)| signed.head.epoch.0 >= epoch)
+    };
+    // A relay that is behind when the feed halts stays there, if catching up would make its files expire.
+    eventually("the feed halts while the relay is level", || {
+        cluster.join_only(&[]);
+        cluster.assert_halted();
+        reaches(last()).or_else(|| {
+            cluster.heal();
+            cluster.wait_until_all_serve();
+            let last = last();
+            eventually("the relay follows", || reaches(last));
+            None
+        })
     });
     cluster.kill(&ALL);
     cluster.heal();
@@ -138,15 +149,13 @@ fn restored_across_a_gap(back_up: impl FnOnce(&Cluster, &Path)) -> (Cluster, Fol
     cluster.wait_for_compaction();
     let page = cluster.stream("before").publish(5).epoch / PAGE_EPOCHS;
     back_up(&cluster, &backup);
-    let next = [FileId { kind: Kind::Page, page: cluster.status(0).next_epoch / PAGE_EPOCHS + 1 }];
+    let next = cluster.status(0).next_epoch / PAGE_EPOCHS + 1;
     (0..2).for_each(|_| cluster.wait_for_compaction());
     // In a quiet market it keeps pages beyond its retention, from which the tables of later ones are rebuilt.
     let mut stream = cluster.stream("gone");
-    let has_let_go =
-        || async { Visit::start(&cluster.feed_file().feed, &address).await?.lacks_all(&next).await };
     eventually("the relay lets go", || {
         stream.publish(1);
-        cluster.runtime.block_on(has_let_go()).ok()?.then_some(())
+        crate::relay::has_let_go(&cluster, &address, next).then_some(())
     });
     drop(stream);
     lose_the_exchange(&mut cluster, &address);

@@ -8,8 +8,8 @@ use parking_lot::Mutex;
 use tickproof_feed::wire::{
     Lack, MAX_REQUEST_BYTES, PREAMBLE, Reply, Request, pack, read_frame, write_frame,
 };
-use tickproof_feed::{Config, Credentials, Event, Follower, Limits, Server, inspect};
-use tickproof_forest::View;
+use tickproof_feed::{Config, Credentials, Event, Follower, Limits, Server, Visit, inspect};
+use tickproof_forest::{FileId, Kind, PAGE_EPOCHS, View};
 use tokio::io::{AsyncReadExt, copy};
 
 use crate::cluster::{Cluster, eventually};
@@ -44,6 +44,18 @@ impl Relay {
         let is_whole = || self.end.load(Ordering::Relaxed) >= end && self.follower.missing_files() == 0;
         eventually("the relay has the feed", || is_whole().then_some(()));
     }
+}
+
+/// Whether the relay has deleted a page's file. One that is behind lacks it too, but will yet write or fetch it.
+pub fn has_let_go(cluster: &Cluster, relay: &str, page: u64) -> bool {
+    let ask = async {
+        let visit = Visit::start(&cluster.feed_file().feed, relay).await.ok()?;
+        // A page is written by the time that the next has ended.
+        let is_past = visit.report.newest?.1.head.epoch.0 / PAGE_EPOCHS > page + 2;
+        let is_whole = is_past && visit.report.missing_files == 0;
+        Some(is_whole && visit.lacks_all(&[FileId { kind: Kind::Page, page }]).await.ok()?)
+    };
+    cluster.runtime.block_on(ask) == Some(true)
 }
 
 /// A relay that got as far as `view`, and follows no more.

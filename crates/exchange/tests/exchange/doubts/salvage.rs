@@ -3,7 +3,7 @@
 use std::net::TcpListener;
 
 use tickproof_exchange::{DEFAULT_KEY_LIFE, NodeId};
-use tickproof_feed::{Config, Follower, Visit, inspect};
+use tickproof_feed::{Config, Follower, inspect};
 use tickproof_forest::{FileId, Kind, PAGE_EPOCHS, Retention};
 
 use crate::amendments::bust;
@@ -80,11 +80,9 @@ fn salvage_from_within_a_gap(trouble: Trouble) {
     let serial = cluster.runtime.block_on(cluster.operator().rotate_key(DEFAULT_KEY_LIFE)).unwrap();
     (trouble == Trouble::RetiredKey).then(|| cluster.operator().retire_keys_below(serial).unwrap());
     cluster.wait_for_compaction();
-    let later = [FileId { kind: Kind::Page, page: end + 2 }];
-    let has_let_go = || async { Visit::start(&feed, &inner).await?.lacks_all(&later).await };
     eventually("the other has let a later page go", || {
         stream.publish(1);
-        cluster.runtime.block_on(has_let_go()).ok()?.then_some(())
+        crate::relay::has_let_go(cluster, &inner, end + 2).then_some(())
     });
     drop(stream);
     // A relay that is behind when the feed halts stays there, since catching up would make its files expire.
