@@ -120,3 +120,26 @@ fn where_no_connection_passes_a_large_first_window_still_comes_fresh() {
         assert!(longest < ms(2000), "{relays} relays: {longest:?}");
     }
 }
+
+/// TCP alone would take 240 ms to find the loss.
+#[test]
+fn the_lost_end_of_a_streamed_result_is_soon_sent_again_whatever_the_transport() {
+    for datagrams in [true, false] {
+        let mut world = started(datagrams, 1);
+        delay(&mut world, 0, 19);
+        // No datagram holds this query.
+        let names = Vec::from_iter((0..200).map(|number| format!("'S{number}'"))).join(", ");
+        world.join(&[format!("SELECT volume FROM trades WHERE symbol IN ({names}) WINDOW 1s EVERY 1s")]);
+        world.run(5000);
+        let (next, last) = (world.users[0].results(0).len(), world.users[0].results(0).last().unwrap());
+        let (usual, due_at) = (last.wait(), last.at + ms(1000));
+        world.net.accesses[0].cut_down = true;
+        world.run((due_at - world.now()).as_millis() as u64);
+        world.net.accesses[0].cut_down = false;
+        world.run(2000);
+        assert_well(&world);
+        let cost = world.users[0].results(0)[next].wait() - usual;
+        assert!((ms(40)..ms(150)).contains(&cost), "datagrams {datagrams}: {cost:?}");
+        assert_eq!(world.users[0].connections, 1);
+    }
+}

@@ -9,6 +9,7 @@ use tickproof_protocol::{Backoff, Pong, Request};
 use super::SLOW;
 use crate::subscriber::Subscriber;
 use crate::subscriber::contact::{Role, Transport};
+use crate::subscriber::query::{AtHome, Tracked};
 use crate::subscriber::search::usable;
 use crate::tuning::{OPENING, RENEWAL};
 
@@ -66,7 +67,12 @@ impl Subscriber {
     /// Call when something is first overdue. If home's stream has lost its last packet, only a later one shows that to TCP
     /// before its timeout of 200 ms. By then the standby would have taken over, so home is pinged to draw a packet.
     pub(in crate::subscriber) fn nudge_home(&mut self, is_urgent: bool, now: Nanos) {
-        if let Some(home) = self.home().filter(|home| self.contacts[*home].transport == Transport::Stream)
+        let is_late_on_stream = |query: &Tracked| {
+            query.at_home == AtHome::Asked(Transport::Stream) && query.late_at(self.timetable(now)) <= now
+        };
+        if let Some(home) = self.home()
+            && (self.contacts[home].transport == Transport::Stream
+                || self.queries.iter().any(is_late_on_stream))
             && is_urgent
             && !self.home.deadline.is_known_late()
             && now >= self.placement.nudge_at.max(self.budget.ready_at())
