@@ -66,3 +66,17 @@ In one, another program had filled the machine's memory. In another the disk hel
 **The price is the subscriber's time.** The bytes stay about the same, but each epoch's update touches the window of every symbol that traded. In the second workload a board of one side took 65 ms to verify for each result, where it took 28. Other queries were 1.4 to 1.7 times slower in that run too.
 
 A step of one epoch leaves no time to send its leaving edge early. So until its first window has left, such a board still gets a whole page with one result in 32.
+
+With 4,000 subscribers, on five cores that other programs shared, the boards waited 254 ms at p99 and so were not held.
+
+## What the relay then spends
+
+These are one profile each on loopback, in cores. Other programs shared those cores, and the last two runs held nobody.
+
+| | `heavy.toml`, 4,000 | `desks.toml`, 5,000 | `audience.toml`, 5,000 |
+|---|---|---|---|
+| Following the feed and rebuilding, in its own code | 0.40 | 0.42 | 0.49 |
+| Live threads, in the kernel | 0.12 | 0.23 | 0.17 |
+| Live threads, in its own code | 0.08 | 0.16 | 0.12 |
+
+No function took over 7% of the threads that prove and send. The largest judges summaries, in `heavy.toml`, and is under 3% of the relay. So nothing there was changed.
