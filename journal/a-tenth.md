@@ -60,6 +60,7 @@ So this density leaves no room for a slow host.
 Does the same build fail as badly on other machines? Do later rules for a failover and for loss then pass the tenth, and after it the whole?
 One machine cannot say, because it holds neither the relays nor their separate queues.
 And why does a subscriber cost 85 to 108 µs a second there, where it costs 50 on one machine? Three machines of subscribers are enough for a profile.
+If busy hosts cannot carry this density, do they pass with 6,000 subscribers on a machine, and do six times those machines then hold 1.2 million on 1,200 cores?
 
 ## The harder crowd, at half size
 
