@@ -66,6 +66,9 @@ I expected the second row to be the answer, since it counts only real loss. But 
 The third row refused about 20 subscribers after a one-way cut of 30 s, where the old rule refused at most 3. The last row keeps the old, quick measure wherever loss is real.
 In the fourth row, an echo that was withheld looked like a confirmed loss. I also tried sending a probe after each overtaken mark. That draft looped for ever, and gave no figure.
 
+Marking the repair is essential. Without it, 31 to 98% were late behind the full link. With no limit, a subscriber that feigned losses got a mark for every request.
+A limit of two marked repairs in a row left 9 to 25% late on six seeds, and the chosen limit of four left 5 to 12%. The tables were measured with no limit.
+
 ### Elsewhere in the sweep
 
 These are by datagram, from three seeds, against the six that had been recorded.

@@ -8,7 +8,7 @@ use std::collections::{HashSet, VecDeque};
 
 use tickproof_core::{NEVER, Nanos, SECOND};
 
-use super::tuning::{ECHO_MEMORY, EMPTY_QUEUE, FEW, MARKS_PER_SECOND, OVERTAKEN};
+use super::tuning::{ECHO_MEMORY, EMPTY_QUEUE, FEW, MARKED_REPAIRS, MARKS_PER_SECOND, OVERTAKEN};
 use super::{LeaseId, User};
 use crate::tuning::MARGIN;
 
@@ -142,9 +142,8 @@ impl Marks {
     }
 
     /// Notes a request for a repair. If the last mark has had no echo, the repair is marked, to confirm that loss soon.
-    /// That happens only twice in a row, or a subscriber could have any number of marks.
     pub fn note_repair(&mut self, now: Nanos) {
-        if (1..=2).contains(&self.unanswered) {
+        if (1..=MARKED_REPAIRS).contains(&self.unanswered) {
             self.rests_until = now;
         }
     }

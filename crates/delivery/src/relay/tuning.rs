@@ -73,6 +73,8 @@ pub const ECHO_MEMORY: Nanos = 2 * SECOND;
 pub const OVERTAKEN: Nanos = 150 * MS;
 /// How many missing marks count as lost for each loss that is confirmed. A full link loses or delays most confirmations too.
 pub const LOST_PER_CONFIRMED: usize = 6;
+/// How many repairs in a row are marked while no echo comes. With no limit, a subscriber could have any number of marks.
+pub const MARKED_REPAIRS: u8 = 4;
 /// A queue this short counts as none, and a baseline may rise by as much with each mark.
 pub const EMPTY_QUEUE: Nanos = 3 * MS;
 /// The excess at which a link is full. Paths that lose 2% each way hardly ever show it.
