@@ -41,8 +41,9 @@ impl<S: Source> Relay<S> {
         let is_clear = self.overdue_at().is_none_or(|at| now <= at);
         // A joiner who can wait is refused only if it is part of a crowd, or has found no other relay meanwhile.
         let mut is_full = self.room.is_full(intent) && (!can_wait || !joins || self.room.has_crowd(intent));
+        let is_open = is_clear || self.room.fits_all();
         // One who resumes by datagram gets no place. Most are about to be served by their own homes.
-        let has_place = knock == Knock::ByStream || (joins && is_clear && self.room.has_place(intent));
+        let has_place = knock == Knock::ByStream || (joins && is_open && self.room.has_place(intent));
         let is_from_standby = intent == Intent::Resume && knock != Knock::Bare && want.needs.0 == 0;
         if joins && self.addresses.troubled(now) == Some(user) {
             is_full |= !can_wait;

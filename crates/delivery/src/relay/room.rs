@@ -115,7 +115,8 @@ impl Room {
             (1.0 - (load.backlog() as f64 / BACKLOG_WAIT as f64).max(1.5 * load.link_share())).max(-1.0);
         self.taken = (self.taken * KEPT.sqrt()).max(self.offered - seats);
         let idle = ((1.0 - used).max(0.0) * slack.max(0.0)).powi(3);
-        self.haste = if seats < 1.0 { (self.haste + PACE[1]).min(1.0 - KEPT) } else { self.haste * KEPT };
+        let gain = PACE[1] + PACE[2] * idle;
+        self.haste = if seats < 1.0 { (self.haste + gain).min(1.0 - KEPT) } else { self.haste * KEPT };
         let more = spare
             * (PACE[0] * (1.0 + slack).min(1.0)
                 + self.haste * slack.max(0.0).powi(2) * (1.0 - used).max(0.0).sqrt());
@@ -132,7 +133,7 @@ impl Room {
 
     /// How long a stranger should keep quiet.
     pub fn quiet(&self) -> Nanos {
-        QUIET[usize::from(self.joiners.short_for > 2 * TICK)]
+        if self.fits_all() { QUIET[0] / 2 } else { QUIET[usize::from(self.joiners.short_for > 2 * TICK)] }
     }
 
     /// Whether a stranger could come in without waiting.
@@ -151,6 +152,11 @@ impl Room {
     pub fn has_place(&self, intent: Intent) -> bool {
         let line = self.line(intent);
         (line.waiting.len() as f64) < line.spare + self.crowd()
+    }
+
+    /// Whether all who would join fit, given time.
+    pub fn fits_all(&self) -> bool {
+        self.joiners.wanted() < self.joiners.spare
     }
 
     fn crowd(&self) -> f64 {

@@ -49,16 +49,16 @@ pub const SETTLING: Nanos = 500 * MS;
 pub const FULL_LOAD: f64 = 0.85;
 /// The load of a link up to which joiners are admitted. It shows later than a processor's.
 pub const FULL_LINK: f64 = 0.75;
-/// The share of the spare room that joiners get in a tick, and what each tick adds to that while there is slack. With more,
-/// a link that drops without queueing is overfilled before that shows.
-pub const PACE: [f64; 2] = [0.03, 0.003];
+/// The share of the spare room that joiners get in a tick, what each tick adds to that while there is slack, and what it
+/// adds beyond that on an idle machine. With more, a link that drops without queueing is overfilled before that shows.
+pub const PACE: [f64; 3] = [0.03, 0.003, 0.009];
 /// Strangers are a crowd once they are this many for each lease. Fewer gather during any outage.
 pub const CROWD: f64 = 0.25;
 /// Joiners are admitted ever faster until first windows wait this long: half of what a subscriber gives each piece.
 pub const BACKLOG_WAIT: Nanos = 300 * MS;
 /// How long the relay must have had no room before it refuses anybody. That outlasts the recovery from an outage.
 pub const FULL_AFTER: Nanos = 10 * SECOND;
-/// The least and the most time for which a stranger is asked to keep quiet.
+/// How long a stranger is asked to keep quiet if there is some room, and if there is none. If all fit, the first is halved.
 pub const QUIET: [Nanos; 2] = [2 * SECOND, 8 * SECOND];
 
 // The link.

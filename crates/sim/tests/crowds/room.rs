@@ -56,6 +56,25 @@ fn the_subscribers_machine_stalls_while_a_crowd_joins() {
     });
 }
 
+/// 3,000 come within 9 s to a nearly empty relay, which often falls behind for a moment.
+#[test]
+#[ignore = "sweep"]
+fn a_crowd_joins_a_relay_that_keeps_stalling() {
+    judge(&each(Setup { subscribers: 10, ..ONE_RELAY }, [Nothing; 4]), |crowd, score| {
+        crowd.world.relays[0].processor.cores = if crowd.setup.transport == Datagram { 0.3 } else { 0.6 };
+        for _ in 0..12 {
+            crowd.join(250, 730);
+            let now = crowd.world.now();
+            crowd.world.relays[0].processor.stall(ms(150), now);
+        }
+        crowd.world.run(10_000);
+        let joiners = crowd.setup.subscribers..crowd.world.users.len();
+        let most_ms = if crowd.setup.paths == Far { 2500 } else { 5000 };
+        score.within("first wait p99", quantile(&crowd.first_waits(joiners.clone()), 0.99), most_ms);
+        admitted(crowd, score, joiners, 10_000);
+    });
+}
+
 #[test]
 #[ignore = "sweep"]
 fn joiners_come_during_a_burst() {
