@@ -107,6 +107,7 @@ were measured at the time; [the manual](../docs/performance.md) has the current 
 | [two-million](two-million.md) | Every run across two far hops, up to the whole network |
 | [a-tenth](a-tenth.md) | A tenth of the network at the density of the whole, and the harder crowd |
 | [second-wave](second-wave.md) | Why relays slow down after a cut has ended |
+| [quicker-door](quicker-door.md) | Why a crowd that fits waited for seconds, and what admits it sooner |
 | [failover-tail](failover-tail.md) | What decides the slowest failovers, and a trial that was left out |
 | [probation](probation.md) | A new home is held to the old home's deadline |
 | [varied-workloads](varied-workloads.md) | Nine varied workloads, and an hour |
