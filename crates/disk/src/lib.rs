@@ -13,6 +13,10 @@ use std::path::{Path, PathBuf};
 pub use lock::{Lock, SoleFile};
 pub use rewrite::rewrite;
 
+/// A larger file is synced in pieces of this size, since the exchange's log waits behind each sync on its disk. See
+/// `journal/wide-page-ends.md`.
+pub const SYNCED_BYTES: usize = 8 << 20;
+
 /// Every sync passes through here, so a test can make one hang or fail, and knows what a power cut may undo.
 /// The provided methods are the real thing.
 pub trait Disk: Send + Sync + 'static {
@@ -140,8 +144,10 @@ fn open_new(path: &Path, readers: Readers) -> io::Result<File> {
 }
 
 fn fill(disk: &dyn Disk, path: &Path, file: File, bytes: &[u8]) -> io::Result<File> {
-    disk.write(path, &file, bytes)?;
-    disk.sync(path, &file)?;
+    for piece in bytes.chunks(SYNCED_BYTES).chain(bytes.is_empty().then_some(bytes)) {
+        disk.write(path, &file, piece)?;
+        disk.sync(path, &file)?;
+    }
     Ok(file)
 }
 
@@ -156,6 +162,23 @@ mod tests {
     impl Disk for FailingDisk {
         fn sync(&self, _: &Path, _: &File) -> io::Result<()> {
             Err(io::Error::other("input/output error"))
+        }
+    }
+
+    #[test]
+    fn a_large_file_is_synced_piece_by_piece_and_an_empty_one_once() {
+        struct Noting(std::sync::Mutex<Vec<usize>>);
+        impl Disk for Noting {
+            fn sync(&self, _: &Path, file: &File) -> io::Result<()> {
+                file.metadata().map(|file| self.0.lock().unwrap().push(file.len() as usize))
+            }
+        }
+        for synced in [vec![0], vec![SYNCED_BYTES], vec![SYNCED_BYTES, SYNCED_BYTES + 5]] {
+            let (dir, disk) = (tempfile::tempdir().unwrap(), Noting(Default::default()));
+            let bytes = Vec::from_iter((0..synced[synced.len() - 1]).map(|at| (at % 251) as u8));
+            replace(&disk, &dir.path().join("file"), &bytes, Readers::All).unwrap();
+            assert!(fs::read(dir.path().join("file")).unwrap() == bytes);
+            assert_eq!(*disk.0.lock().unwrap(), synced);
         }
     }
 

@@ -370,10 +370,25 @@ impl Archive {
     }
 
     /// Replaces a file that lies by itself, durably.
-    pub(super) fn write_whole(&self, name: &str, contents: (usize, impl FnOnce(Sink<'_>))) -> io::Result<()> {
+    pub(super) fn write_whole(
+        &self,
+        name: &str,
+        (len, pass): (usize, impl FnOnce(Sink<'_>)),
+    ) -> io::Result<()> {
         let Location { dir, disk } = &self.location;
         let draft = tempfile::Builder::new().suffix(".tmp").tempfile_in(dir)?;
-        blocks::write(&**disk, draft.as_file(), 0, name, &self.feed, contents)?;
+        let (mut unsynced, mut synced) = (0, Ok(()));
+        let pass_and_sync = |each: Sink<'_>| {
+            pass(&mut |piece| {
+                each(piece);
+                unsynced += piece.len();
+                if unsynced >= tickproof_disk::SYNCED_BYTES && synced.is_ok() {
+                    (unsynced, synced) = (0, disk.sync(draft.path(), draft.as_file()));
+                }
+            })
+        };
+        blocks::write(&**disk, draft.as_file(), 0, name, &self.feed, (len, pass_and_sync))?;
+        synced?;
         disk.sync(draft.path(), draft.as_file())?;
         draft.persist(dir.join(name))?;
         disk.sync_folder(dir)
