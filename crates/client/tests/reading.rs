@@ -8,8 +8,8 @@ use std::thread;
 use tickproof_client::{Client, Event, Options, Start};
 use tickproof_core::evidence::{Anchor, Evidence};
 use tickproof_core::{
-    Digest, Epoch, FORMAT_VERSION, Feed, FeedFile, Price, PublicKey, Qty, RootKey, Seq, Side, Signer,
-    Submission, Subscription,
+    Digest, Epoch, Feed, FeedFile, Price, PublicKey, Qty, RootKey, Seq, Side, Signer, Submission,
+    Subscription,
 };
 use tickproof_forest::{Batch, Forest, Prover, Retention, Stream, View};
 use tickproof_protocol::{Advice, Reply};
@@ -60,18 +60,7 @@ async fn a_result_does_not_wait_for_the_long_proofs_behind_it() {
     let (dir, listener) = (tempfile::tempdir().unwrap(), TcpListener::bind("127.0.0.1:0").unwrap());
     let (view, relays) = (history(&dir).view(), vec![listener.local_addr().unwrap().to_string()]);
     let (feed, upstreams) = (*view.feed(), Vec::new());
-    let file = FeedFile {
-        version: FORMAT_VERSION,
-        feed,
-        lowest_serial: 0,
-        upstreams,
-        relays,
-        list_serial: Some(0),
-        list_signature: None,
-        plain_list_signature: None,
-        sites: Default::default(),
-        archive: None,
-    };
+    let file = FeedFile { lowest_serial: 0, ..FeedFile::new(feed, upstreams, relays) };
     let (mut client, mut replies) = (Client::direct(Options::new(&file)), Vec::new());
     let mut ends = BTreeMap::new();
     for _ in 0..LONG_QUERIES {

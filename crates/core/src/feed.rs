@@ -102,6 +102,24 @@ pub enum FeedFileError {
     Grid,
 }
 
+impl FeedFile {
+    /// The file of a feed that still has its first key and its first list of relays, with no sites and no archive.
+    pub fn new(feed: Feed, upstreams: Vec<String>, relays: Vec<String>) -> Self {
+        Self {
+            version: FORMAT_VERSION,
+            feed,
+            lowest_serial: 1,
+            upstreams,
+            relays,
+            archive: None,
+            list_serial: Some(0),
+            list_signature: None,
+            plain_list_signature: None,
+            sites: Sites::default(),
+        }
+    }
+}
+
 impl FromStr for FeedFile {
     type Err = FeedFileError;
 

@@ -50,7 +50,7 @@ pub(crate) enum Order {
         name: String,
         id: u64,
     },
-    /// From the command of the release before.
+    /// From the command of release 0.2.0.
     RevokePublisher {
         name: String,
     },

@@ -6,7 +6,7 @@ use std::time::Duration;
 use std::{fs, io};
 
 use anyhow::{Context, Result, ensure};
-use tickproof_core::{Digest, Epoch, FORMAT_VERSION, Feed, FeedFile, PublicKey, RootKey, Signer};
+use tickproof_core::{Digest, Epoch, Feed, FeedFile, PublicKey, RootKey, Signer};
 use tickproof_disk::{Readers, RealDisk};
 use tickproof_feed::Holder;
 use tickproof_forest::{Forest, PAGE_EPOCHS, Retention};
@@ -94,16 +94,9 @@ pub fn init_with_history(
     let members = topology.exchange.iter().map(|node| node.feed.clone()).collect();
     let upstreams = if topology.upstreams.is_empty() { members } else { topology.upstreams.clone() };
     let feed_file = FeedFile {
-        version: FORMAT_VERSION,
-        list_serial: Some(0),
-        list_signature: None,
-        plain_list_signature: None,
         sites: topology.sites.clone(),
         archive: topology.archive_address().map(String::from),
-        feed,
-        lowest_serial: 1,
-        upstreams,
-        relays: topology.relays.clone(),
+        ..FeedFile::new(feed, upstreams, topology.relays.clone())
     };
     let nodes = (0..)
         .zip(&topology.exchange)

@@ -58,7 +58,7 @@ impl Operator {
         }
     }
 
-    /// Fails if a node would stop at the present key. A leader of the release before hangs up, and has no such key.
+    /// Fails if a node would stop at the present key. A leader of release 0.2.0 hangs up, and has no such key.
     pub(crate) async fn check_opens_key(&self, node: &NodeFile) -> Result<()> {
         let (_, leader) = self.wait_for_leader().await?;
         let keys = self.ask_each::<Option<WrappedKey>>(&Order::WrappedKey, |id| id == leader.id).await;

@@ -30,7 +30,7 @@ impl Operator {
         self.tell_leader(&order).await.map(drop)
     }
 
-    /// Has the members tell the relays that a publisher has had this name. Those of the release before hang up.
+    /// Has the members tell the relays that a publisher has had this name. Those of release 0.2.0 hang up.
     pub(crate) async fn spend_name(&self, name: &str) {
         let spent = Revocation::sign(self.feed(), &self.root_key(), number_of(&self.file.vault_key, name));
         self.ask_each::<NodeStatus>(&Order::Revoke(vec![spent]), |_| true).await;

@@ -29,17 +29,20 @@ fn anchors(bundle: &[u8]) -> Vec<Anchor> {
     Bundle::new(bundle).filter_map(anchor).collect()
 }
 
+/// Deals the queries out to subscribers, one or several to each, and serves each at random.
+pub fn serve_in_groups(rng: &mut StdRng, world: &World, queries: &[String]) {
+    let mut rest = queries;
+    while let Some(own) = rest.split_off(..*[1, 1, 2, 7].choose(rng).unwrap()) {
+        let subscribe = |query| world.subscribe(query, rng.random_range(0..=world.last()));
+        let mut clients = Vec::from_iter(own.iter().map(String::as_str).map(subscribe));
+        serve_at_random(rng, &mut clients, 0);
+    }
+}
+
 #[test]
 #[ignore = "long"]
 fn results_are_exact_from_bundles_of_one_query_or_several() {
-    for_markets(24, |rng, world, queries| {
-        let mut rest = queries;
-        while let Some(own) = rest.split_off(..*[1, 1, 2, 7].choose(rng).unwrap()) {
-            let subscribe = |query| world.subscribe(query, rng.random_range(0..=world.last()));
-            let mut clients = Vec::from_iter(own.iter().map(String::as_str).map(subscribe));
-            serve_at_random(rng, &mut clients, 0);
-        }
-    });
+    for_markets(24, serve_in_groups);
 }
 
 #[test]

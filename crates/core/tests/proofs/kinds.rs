@@ -10,7 +10,7 @@ use tickproof_forest::Body;
 
 use crate::bundles::serve_at_random;
 use crate::history::{EPOCHS, FIRST, QUERIES, busy_history};
-use crate::properties::{cut_at_random, for_drawn, reopen_and_restore};
+use crate::properties::{for_drawn, reopen_and_restore, serve_and_cut};
 use crate::random;
 use crate::world::{World, bundle, take_bundles, update};
 
@@ -33,11 +33,7 @@ fn every_shape_is_exact_through_failovers_budgets_and_cuts() {
     let mut used = HashSet::new();
     for_markets(8, |rng, world, queries| {
         for query in queries {
-            let mut clients = [world.subscribe(query, rng.random_range(0..=world.last()))];
-            let mut cut = clients[0].clone();
-            serve_at_random(rng, &mut clients, 0);
-            cut_at_random(rng, &mut cut);
-            cut.assert_exact();
+            let cut = serve_and_cut(world.subscribe(query, rng.random_range(0..=world.last())), rng);
             let (plan, by_table) =
                 (cut.subscription.plan(), cut.updates.iter().any(|it| it.0 == Method::Table));
             let scope = plan.scope(false);

@@ -76,18 +76,7 @@ fn a_feed_file_reads_back_if_its_epochs_lie_on_a_grid() {
         [(2_000_000, 1_000_000, true), (0, 999_999, false), (1, 1_000_000, false)]
     {
         let (feed, relays) = (Feed { genesis_ns, epoch_ns, ..feed() }, vec!["a:1".to_owned()]);
-        let file = FeedFile {
-            version: 1,
-            feed,
-            lowest_serial: 1,
-            upstreams: Vec::new(),
-            relays,
-            list_serial: Some(4),
-            list_signature: None,
-            plain_list_signature: None,
-            sites: Default::default(),
-            archive: None,
-        };
+        let file = FeedFile { version: 1, list_serial: Some(4), ..FeedFile::new(feed, Vec::new(), relays) };
         assert_eq!(file.to_string().parse().ok(), Some(file).filter(|_| is_allowed));
     }
     assert_eq!(format!("{:?}", Digest([10; 32])), "0a".repeat(32));

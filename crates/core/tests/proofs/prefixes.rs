@@ -6,9 +6,8 @@ use tickproof_core::query::MAX_NAMED_LANES;
 use tickproof_core::{Cursor, Epoch, Rejection, Seq, Trade};
 use tickproof_forest::{Packing, Prover, Stream, Unproven};
 
-use crate::bundles::serve_at_random;
 use crate::history::trades;
-use crate::properties::{Seed, cut_at_random, for_drawn};
+use crate::properties::{Seed, for_drawn, serve_and_cut};
 use crate::random;
 use crate::world::{Client, World, take_bundles, update};
 
@@ -34,11 +33,7 @@ pub fn query(rng: &mut StdRng, trades: &[Trade], epochs: u64) -> String {
 fn every_shape_is_exact_through_new_listings_failovers_and_cuts() {
     for_drawn(8, random::market_of_kinds, query, |rng, world, queries| {
         for query in queries {
-            let mut clients = [world.subscribe(query, rng.random_range(0..=world.last()))];
-            let mut cut = clients[0].clone();
-            serve_at_random(rng, &mut clients, 0);
-            cut_at_random(rng, &mut cut);
-            cut.assert_exact();
+            serve_and_cut(world.subscribe(query, rng.random_range(0..=world.last())), rng);
         }
     });
 }
@@ -125,11 +120,7 @@ fn any_relay_carries_on_by_lanes_or_by_the_board_whichever_the_first_chose() {
             }
             let client = world.subscribe(&query, rng.random_range(0..epochs));
             for by_board in [false, true].into_iter().filter(|_| client.first.0 < epochs) {
-                let mut clients = [routed(&client, by_board)];
-                let mut cut = clients[0].clone();
-                serve_at_random(rng, &mut clients, 0);
-                cut_at_random(rng, &mut cut);
-                cut.assert_exact();
+                serve_and_cut(routed(&client, by_board), rng);
                 routed(&client, by_board).follow(world.last()).assert_exact();
             }
         }

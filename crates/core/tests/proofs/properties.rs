@@ -104,7 +104,15 @@ fn an_honest_relay_carries_on_wherever_another_cut_its_updates() {
     for_subscribers(40, cut_at_random);
 }
 
-pub fn cut_at_random(rng: &mut StdRng, client: &mut Client<'_>) {
+/// Checks one copy of `client` that is served at random, and another whose updates are cut at random. Returns the second.
+pub fn serve_and_cut<'a>(mut client: Client<'a>, rng: &mut StdRng) -> Client<'a> {
+    serve_at_random(rng, &mut [client.clone()], 0);
+    cut_at_random(rng, &mut client);
+    client.assert_exact();
+    client
+}
+
+fn cut_at_random(rng: &mut StdRng, client: &mut Client<'_>) {
     let (first, last) = (client.first.0, client.world.last());
     while client.subscription.due().0 <= last {
         let mut cut = client.subscription.cursor().known.0 + *[1, 1, 2, 5, 17, 32, 75].choose(rng).unwrap();

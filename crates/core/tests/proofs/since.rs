@@ -11,10 +11,10 @@ use tickproof_core::{
 use tickproof_forest::{Forest, Retention};
 use tickproof_session::Cursor;
 
-use crate::bundles::{serve_at_random, share_equal_streams};
+use crate::bundles::share_equal_streams;
 use crate::damage::damaged;
 use crate::history::{EPOCHS, FIRST, QUERIES, busy_history, history, trades};
-use crate::properties::{cut_at_random, for_drawn};
+use crate::properties::{for_drawn, serve_and_cut};
 use crate::random;
 use crate::recordings::replay;
 use crate::rig::{Exchange, User};
@@ -30,11 +30,7 @@ fn every_shape_is_exact_through_failovers_budgets_and_cuts() {
     let mut used = HashSet::new();
     for_markets(10, |rng, world, queries| {
         for query in queries {
-            let mut clients = [world.subscribe(query, rng.random_range(0..=world.last()))];
-            let mut cut = clients[0].clone();
-            serve_at_random(rng, &mut clients, 0);
-            cut_at_random(rng, &mut cut);
-            cut.assert_exact();
+            let cut = serve_and_cut(world.subscribe(query, rng.random_range(0..=world.last())), rng);
             let plan = cut.subscription.plan();
             used.insert((plan.grows, plan.looks_back, plan.uses_table()));
         }

@@ -3,7 +3,7 @@
 //! One file holds the time at which the file system made it, which a copy cannot keep. It is made anew with each
 //! snapshot, so an old copy that is written over it shows too. An image of the whole disk does not.
 //!
-//! The release before left no such file. A copy of its folder shows if it has kept the time of the last change.
+//! Release 0.2.0 left no such file. A copy of its folder shows if it has kept the time of the last change.
 
 use std::fs::{self, File};
 use std::io::Write;

@@ -59,7 +59,7 @@ pub(super) async fn ask<T: DeserializeOwned>(
 pub(super) struct Pace {
     /// Whether the member has the time, and its disk and signing keep up.
     pub(super) keeps_up: bool,
-    /// `None` from a member of the release before, which takes no part in trials.
+    /// `None` from a member of release 0.3.0, which takes no part in trials.
     #[serde(deserialize_with = "if_sent")]
     pub(super) padding: Option<Padding>,
 }
@@ -69,7 +69,7 @@ pub(super) struct Pace {
 pub(super) struct Surveyed {
     pub(super) standing: Standing,
     pub(super) position: Option<Position>,
-    /// Whether the member is in [doubt](crate::recovery::doubt), unless it is of the release before.
+    /// Whether the member is in [doubt](crate::recovery::doubt), unless it is of release 0.2.0.
     #[serde(deserialize_with = "if_sent")]
     pub(super) is_in_doubt: Option<bool>,
     /// Whether the position still carries the proof of the run that left it.
@@ -128,7 +128,7 @@ mod tests {
     fn a_standing_is_asked_for_with_or_without_a_boot_id() {
         let sent = postcard::to_stdvec(&Message::Standing(Some(7))).unwrap();
         assert!(matches!(postcard::from_bytes(&sent), Ok(Message::Standing(Some(7)))));
-        assert_eq!(sent[0], 4, "all that the release before sends and reads");
+        assert_eq!(sent[0], 4, "all that release 0.2.0 sends and reads");
         assert!(matches!(postcard::from_bytes(&[4]), Ok(Message::Standing(None))));
     }
 }

@@ -46,7 +46,7 @@ pub(crate) enum Service {
     Gaps,
 }
 
-/// A message's last field, which members of the release before neither send nor read.
+/// A message's last field, which members of an earlier release neither send nor read.
 pub(crate) fn if_sent<'a, D: Deserializer<'a>, T: Deserialize<'a> + Default>(
     field: D,
 ) -> Result<T, D::Error> {

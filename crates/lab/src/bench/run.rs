@@ -72,24 +72,12 @@ impl Run {
 impl Run {
     /// On a feed that began at time 0, with epochs of 100 ms and no relays.
     pub fn example(workload: &str, start_ns: u64) -> Self {
-        use tickproof_core::{Digest, FORMAT_VERSION, Feed, PublicKey};
-        let feed = FeedFile {
-            version: FORMAT_VERSION,
-            list_serial: Some(0),
-            list_signature: None,
-            plain_list_signature: None,
-            sites: Default::default(),
-            archive: None,
-            feed: Feed {
-                id: Digest([0; 32]),
-                root_key: PublicKey([0; 32]),
-                genesis_ns: 0,
-                epoch_ns: 100 * MS,
-            },
-            lowest_serial: 1,
-            upstreams: vec![],
-            relays: vec![],
-        };
+        use tickproof_core::{Digest, Feed, PublicKey};
+        let feed = FeedFile::new(
+            Feed { id: Digest([0; 32]), root_key: PublicKey([0; 32]), genesis_ns: 0, epoch_ns: 100 * MS },
+            vec![],
+            vec![],
+        );
         Self::new(workload.parse().unwrap(), feed, start_ns).unwrap()
     }
 }

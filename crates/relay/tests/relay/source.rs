@@ -64,18 +64,7 @@ impl Source {
         let feed = Feed { id: Digest([2; 32]), root_key: root().public(), genesis_ns: 0, epoch_ns };
         let (dir, listener) = (TempDir::new().unwrap(), TcpListener::bind("127.0.0.1:0").unwrap());
         let upstreams = vec![listener.local_addr().unwrap().to_string()];
-        let file = FeedFile {
-            version: FORMAT_VERSION,
-            list_serial: Some(0),
-            list_signature: None,
-            plain_list_signature: None,
-            sites: Default::default(),
-            archive: None,
-            feed,
-            lowest_serial: 0,
-            upstreams,
-            relays: Vec::new(),
-        };
+        let file = FeedFile { lowest_serial: 0, ..FeedFile::new(feed, upstreams, Vec::new()) };
         let nonces = Arc::<Mutex<Vec<Nonce>>>::default();
         let roots = nonces.clone();
         let limits = tickproof_feed::Limits::EXCHANGE;

@@ -7,7 +7,7 @@ use tickproof_core::{Epoch, Query};
 use tickproof_forest::{Packing, Prover, Room};
 
 use super::receipt;
-use crate::bundles::{serve_at_random, share_equal_streams};
+use crate::bundles::{serve_at_random, serve_in_groups, share_equal_streams};
 use crate::properties::{Seed, reopen_and_restore};
 use crate::world::{World, bundle, offer_bundle, take_bundles};
 use crate::{computed, ladders, prefixes, random};
@@ -78,14 +78,7 @@ fn any_relay_carries_on_wherever_another_cut_its_updates() {
 
 #[test]
 fn results_are_exact_from_bundles_with_failovers_and_budgets() {
-    for_amended(10, |rng, world, queries| {
-        let mut rest = queries;
-        while let Some(own) = rest.split_off(..*[1, 1, 2, 7].choose(rng).unwrap()) {
-            let subscribe = |query| world.subscribe(query, rng.random_range(0..=world.last()));
-            let mut clients = Vec::from_iter(own.iter().map(String::as_str).map(subscribe));
-            serve_at_random(rng, &mut clients, 0);
-        }
-    });
+    for_amended(10, serve_in_groups);
 }
 
 #[test]

@@ -59,18 +59,7 @@ impl Exchange {
         let epoch_ns = EPOCH.as_nanos() as u64;
         let feed = Feed { id, root_key: root.public(), genesis_ns: 0, epoch_ns };
         let (listeners, upstreams): (Vec<_>, _) = (0..nodes).map(|_| super::listener()).unzip();
-        let file = FeedFile {
-            version: FORMAT_VERSION,
-            list_serial: Some(0),
-            list_signature: None,
-            plain_list_signature: None,
-            sites: Default::default(),
-            archive: None,
-            feed,
-            lowest_serial: 1,
-            upstreams,
-            relays,
-        };
+        let file = FeedFile::new(feed, upstreams, relays);
         let (dir, roots) = (TempDir::new().unwrap(), Arc::new(Mutex::new(Vec::new())));
         let node = |(index, listener): (usize, _)| {
             let (roots, dir) = (roots.clone(), dir.path().join(format!("node-{index}")));
