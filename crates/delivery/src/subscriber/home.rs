@@ -233,6 +233,9 @@ impl Subscriber {
         let by_datagram = !has_link
             || self.queries.iter().any(|query| query.at_home == AtHome::Asked(Transport::Datagrams));
         if by_datagram {
+            // A home whose feed is still late says so to each of these, unless it has died or datagrams no longer pass.
+            let is_silent = self.heard_at < self.home.asked_at.min(now - PATIENT.longest);
+            self.home.deadline.lacks_epoch &= !is_silent;
             self.send_want(home, None, now);
         }
         if has_link && (is_due || !by_datagram) {

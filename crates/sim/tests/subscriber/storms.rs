@@ -228,6 +228,13 @@ fn every_relay_and_transport_has_its_turn() {
     in_parallel([714, 782], run_with_one_good_relay);
 }
 
+/// In these, home says that its feed is late just before datagrams stop passing.
+#[test]
+fn word_of_a_late_feed_expires_in_silence() {
+    run(4254, true);
+    run_with_one_good_relay(4528);
+}
+
 #[test]
 fn a_seed_gives_the_same_storm_again() {
     let results = || {
