@@ -17,6 +17,9 @@ All 30 of those runs now pass. Of 9,000 runs on 3,000 new seeds, two fail: seed 
 In both, home says that its feed is late just before datagrams stop passing, and that word never expires. The search goes on, but too slowly for the test.
 Letting the word expire after 28 s was part of the trial below. With it, an outage of the exchange took more packets by stream than its test allows. I did not isolate that cause.
 
+Both seeds pass with a narrower rule. By datagram, a home whose feed is still late says so to every request, so the word expires once a request has gone unanswered and nothing has come for 8 s.
+On a stream it does not expire, because renewals there name no query and draw no such word.
+
 ## The tail of a failover: a trial that was not kept
 
 **Problem.** [On separate machines](a-tenth.md), the displaced waited 613 to 887 ms at p99, against a goal of 600.

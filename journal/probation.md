@@ -34,7 +34,7 @@ A wait is a subscriber's longest in the 5 s after the fault. The median was 260 
 | Build | p99, ms | Over 450 ms | Over 600 ms | Worst p99 of one fault |
 |---|---|---|---|---|
 | Before | 861 | 260 | 104 | 1,015 |
-| **As kept:** all rules but the two quicker steps that cost too much below | **463** | **60** | **7** | **540** |
+| **As kept:** less what cost too much below | **463** | **59** | **9** | **576** |
 | All rules. Each row below undoes one of them | 441 | 34 | 5 | 540 |
 | Without probation | 671 | 140 | 59 | 1,023 |
 | With only one probation in a row | 450 | 37 | 10 | 903 |
@@ -46,6 +46,7 @@ A wait is a subscriber's longest in the 5 s after the fault. The median was 260 
 | With new time for a home whose trains have failed | 458 | 40 | 6 | 562 |
 | With the short deadline lost for good after one catch-up | 441 | 34 | 5 | 540 |
 
+On seeds 100 to 105, which I did not tune on, the p99 fell from 842 to 480 ms. One fault of those 18 still had a p99 over 600 ms, which was 697 among about 200 subscribers.
 The last rule gains nothing here, where no outage comes before the faults. It was kept because one cut otherwise slows a subscriber's failover for as long as it stays at its home.
 With all rules, those who still waited over 450 ms had mostly drawn two bad relays in a row.
 
@@ -71,8 +72,16 @@ Two rules only made steps quicker: the second step after 50 ms, and 80 ms for ea
 | Without the quicker second step | 3 | 2.2 |
 | Without both, as kept | 0 | 1.3 |
 
+Where 59 of 60 relays are bad, the busiest second grew. It had 12.5 packets for each subscriber among relays with no seats, against 11.1, so only word of a full relay now has no pause.
+Among liars it had 13.1 against 11.8. Giving a settled home its new time again left 13.0, and that cost remains.
+
 **A wrong guess.** Two crowd tests saw bursts of 8.2 and 8.8 unprompted packets, against a bound of 8. I blamed renewals and pings, which do not wait for that bucket, but making them wait changed neither figure.
 The traces showed a real flaw. A new home that was steadily a few milliseconds past the inherited deadline caused a step in almost every epoch, and won every race. A probation now allows four steps in all.
+
+## On separate machines
+
+The first candidate ran once on a tenth of the network, together with a change to the relay's rate. The displaced waited 833, 576 and 766 ms at p99, where a run just before without either change had 662, 511 and 598.
+Its hosts were so slow that undisturbed results waited 508 ms at p99, and it still had the flaws above. So that run neither confirms nor refutes the rules.
 
 ## Options that were not built
 

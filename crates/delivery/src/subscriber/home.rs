@@ -106,6 +106,8 @@ impl Subscriber {
         let Some(home) = self.home() else { return };
         let (transport, timeout) = (self.contacts[home].transport, self.contacts[home].timeout());
         let (mut room, mut streamed, mut counts) = (Room::default(), Vec::new(), [0; 2]);
+        // A new home whose trains have failed gains no time by being asked again.
+        let is_suspect = self.contacts[home].suspicion.is_some() && self.is_on_probation(now);
         let mut datagrams_changed = std::mem::take(&mut self.home.is_owed_want);
         for query in self.queries.iter_mut().filter(|query| !matches!(query.at_home, AtHome::Declined(_))) {
             // One that has started meanwhile.
@@ -127,8 +129,7 @@ impl Subscriber {
             streamed.extend((!fits).then_some(query.id));
             let ahead = streamed.len() as Nanos * QUERY_TIME;
             let allowed = if query.is_joining { PIECE_TIME + ahead } else { timeout + ahead / 5 };
-            // A home whose trains have failed gains no time by being asked again.
-            if self.contacts[home].suspicion.is_none() {
+            if !is_suspect {
                 query.grace = query.grace.max(now + timeout + allowed);
             }
             self.contacts[home].active_at = now;

@@ -94,7 +94,7 @@ impl Subscriber {
     }
 
     /// Whether the search has quick steps left, and nothing suggests that all relays are late. A relay then gains no time by
-    /// refusing, or by answering slowly.
+    /// saying that it is full, or by answering slowly.
     pub(super) fn is_failing_over(&self) -> bool {
         let deadline = &self.home.deadline;
         self.search.steps < QUICK_STEPS
@@ -259,7 +259,7 @@ impl Subscriber {
     /// Call when a relay that was asked for service has said no. Each step takes one such answer into account.
     pub(super) fn note_no(&mut self, contact: usize, no: No, now: Nanos) {
         let (free_refusals, contact) = (self.free_refusals(), &self.contacts[contact]);
-        let is_quick = self.is_failing_over();
+        let is_quick = no == No::Full && self.is_failing_over();
         let pace = &mut self.search.pace;
         let is_searched = matches!(contact.role, Role::Home | Role::Candidate);
         let Some(transport) = pace.awaited.take_if(|_| is_searched) else { return };
@@ -289,7 +289,7 @@ impl Subscriber {
             No::Itself => STEP * 3 / 2,
             _ => STEP * 5 / 2,
         };
-        // In a failover, a relay must not cost more time by speaking than by silence.
+        // In a failover, a relay must not cost more time by saying "wait" than by silence.
         let latest = if is_quick && transport == Transport::Datagrams && contact.link.is_none() {
             pace.not_before
         } else {
