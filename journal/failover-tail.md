@@ -20,6 +20,13 @@ Letting the word expire after 28 s was part of the trial below. With it, an outa
 Both seeds pass with a narrower rule. By datagram, a home whose feed is still late says so to every request, so the word expires once a request has gone unanswered and nothing has come for 8 s.
 On a stream it does not expire, because renewals there name no query and draw no such word.
 
+## One honest relay among 60
+
+One packet that is lost on the way to the honest relay costs a whole round of the list. When the others said that their history was gone, a subscriber counted as a joiner, whose rounds take 150 s and not 50.
+It now keeps the quicker rounds if it has ever had a result. The worst p99 of six seeds fell from 138 to 50 s, with as many packets in the busiest second.
+
+Among relays that are 1.7 s late, on mixed paths, the p99 is still over the goal of 130 s: 159 s on the worst seed. One traced subscriber had a round trip of 270 ms to the honest relay, and twice left its cookie unused. I did not find which rule does that.
+
 ## The tail of a failover: a trial that was not kept
 
 **Problem.** [On separate machines](a-tenth.md), the displaced waited 613 to 887 ms at p99, against a goal of 600.

@@ -70,7 +70,7 @@ impl Subscriber {
                 survey.overdue_at.max(noticed_at + home.repair_time()).max(self.awaits_feed_until(survey))
             }
         };
-        let round = PATIENT_ROUND[usize::from(!self.was_served())];
+        let round = PATIENT_ROUND[usize::from(self.queries.iter().all(|query| query.is_joining))];
         let rested_at = self.rested_at(pace.stepped_at, round / self.relays.count().max(1) as Nanos);
         // A slow home keeps the results fresh, so there is no hurry to find a better one.
         let better_at = self.home.deadline.slow_since.map_or(NEVER, |since| {
