@@ -4,9 +4,11 @@
 //!
 //! A result's added delay runs from when a direct client has verified it until a reader has read it. Every result is
 //! compared with that client's. The floor is what bare writes to as many sockets take, on the same schedule and core.
+//! It is given twice: computed from the cheapest write, and measured with readers that have to be woken.
 
 use std::collections::{BTreeMap, HashMap};
 use std::io::{Read, Write};
+use std::net;
 use std::process::{Child, Command};
 use std::time::{Duration, Instant};
 
@@ -18,7 +20,7 @@ use tickproof_client::{Client, Epoch, Event, FeedFile, Start, write_event_json};
 use tickproof_lab::bench::meter::cpu_seconds;
 use tickproof_lab::cluster::{Cluster, Ports, Spec, lifeline};
 use tickproof_ops::Background;
-use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
+use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::TcpStream;
 use tokio::time::{sleep, timeout_at};
 
@@ -26,6 +28,8 @@ use tokio::time::{sleep, timeout_at};
 const WARM_UP: Duration = Duration::from_secs(8);
 /// For the last results that count to arrive.
 const DRAIN: Duration = Duration::from_secs(3);
+/// About the size of an aggregate's event.
+const RESULT_BYTES: usize = 200;
 
 #[derive(Parser)]
 struct Args {
@@ -114,24 +118,66 @@ async fn direct(feed: FeedFile, queries: Vec<(String, u64)>, until: Instant) -> 
     Ok(all)
 }
 
-/// What a bare write of a small result takes, in the best of ten rounds over all the sockets.
+/// Binds this thread to one core.
+fn move_to(core: usize) -> Result<()> {
+    let mut cores = CpuSet::new();
+    cores.set(core);
+    Ok(sched_setaffinity(None, &cores)?)
+}
+
+/// The readers' and the server's ends of so many connections.
+fn connections(count: usize) -> Result<(Vec<net::TcpStream>, Vec<net::TcpStream>)> {
+    let listener = net::TcpListener::bind("127.0.0.1:0")?;
+    let connect = |_| {
+        let (reader, server) = (net::TcpStream::connect(listener.local_addr()?)?, listener.accept()?.0);
+        server.set_nodelay(true)?;
+        Ok((reader, server))
+    };
+    (0..count).map(connect).collect()
+}
+
+/// What a bare write of a small result takes if it wakes nobody, in the best of ten rounds over all the sockets.
 fn write_time(args: &Args) -> Result<Duration> {
-    let (mut cores, listener, mut pairs) =
-        (CpuSet::new(), std::net::TcpListener::bind("127.0.0.1:0")?, Vec::new());
-    cores.set(args.core);
-    sched_setaffinity(None, &cores)?;
-    for _ in 0..args.readers {
-        pairs.push((std::net::TcpStream::connect(listener.local_addr()?)?, listener.accept()?.0));
-    }
-    let (mut best, mut bytes) = (Duration::MAX, [0; 200]);
-    pairs.iter().try_for_each(|(_, server)| server.set_nodelay(true))?;
+    move_to(args.core)?;
+    let ((readers, servers), mut best) = (connections(args.readers)?, Duration::MAX);
     for _ in 0..10 {
         let start = Instant::now();
-        pairs.iter_mut().try_for_each(|(_, server)| server.write_all(&bytes))?;
+        servers.iter().try_for_each(|mut server| server.write_all(&[0; RESULT_BYTES]))?;
         best = best.min(start.elapsed());
-        pairs.iter_mut().try_for_each(|(reader, _)| reader.read_exact(&mut bytes))?;
+        readers.iter().try_for_each(|mut reader| reader.read_exact(&mut [0; RESULT_BYTES]))?;
     }
     Ok(best / args.readers as u32)
+}
+
+/// The delays in milliseconds under a server that does nothing but write to the readers that are due in each epoch.
+async fn bare_server(args: &Args, due: BTreeMap<u64, Vec<usize>>, epoch_ns: u64) -> Result<Vec<f64>> {
+    let ((readers, servers), core) = (connections(args.readers)?, args.core);
+    let (start, mut tasks) = (Instant::now() + Duration::from_secs(1), Vec::new());
+    for socket in readers {
+        socket.set_nonblocking(true)?;
+        let (mut socket, mut bytes, mut delays) =
+            (BufReader::new(TcpStream::from_std(socket)?), [0; RESULT_BYTES], Vec::new());
+        tasks.push(tokio::spawn(async move {
+            while socket.read_exact(&mut bytes).await.is_ok() {
+                let due_at = start + Duration::from_nanos(u64::from_le_bytes(bytes.as_chunks().0[0]));
+                delays.push(due_at.elapsed().as_secs_f64() * 1e3);
+            }
+            delays
+        }));
+    }
+    let write = move || {
+        move_to(core)?;
+        let (first, mut bytes) = (*due.keys().next().context("no result came")?, [0; RESULT_BYTES]);
+        for (epoch, readers) in due {
+            let due_ns = (epoch - first) * epoch_ns;
+            bytes[..8].copy_from_slice(&due_ns.to_le_bytes());
+            std::thread::sleep(start + Duration::from_nanos(due_ns) - Instant::now());
+            readers.into_iter().try_for_each(|reader| (&servers[reader]).write_all(&bytes))?;
+        }
+        anyhow::Ok(())
+    };
+    tokio::task::spawn_blocking(write).await??;
+    Ok(futures_util::future::try_join_all(tasks).await?.concat())
 }
 
 fn percentiles(mut ms: Vec<f64>) -> String {
@@ -189,8 +235,8 @@ async fn main() -> Result<()> {
     }
     let status = std::fs::read_to_string(format!("/proc/{}/status", server.id()))?;
 
-    let (direct, mut delays, mut by_epoch) = (direct.await??, Vec::new(), BTreeMap::<u64, u32>::new());
-    for (rank, results) in readers {
+    let (direct, mut delays, mut by_epoch) = (direct.await??, Vec::new(), BTreeMap::<u64, Vec<_>>::new());
+    for (reader, (rank, results)) in readers.into_iter().enumerate() {
         let results = results.await??;
         ensure!(results.is_sorted_by(|a, b| a.epoch < b.epoch), "a result came twice or out of order");
         let results: HashMap<_, _> = results.iter().map(|seen| (seen.epoch, seen)).collect();
@@ -198,13 +244,16 @@ async fn main() -> Result<()> {
             let seen = results.get(&due.epoch).context("a result is missing")?;
             ensure!(seen.checksum == due.checksum, "a result is wrong");
             delays.push(seen.at.saturating_duration_since(due.at).as_secs_f64() * 1e3);
-            *by_epoch.entry(due.epoch).or_default() += 1;
+            by_epoch.entry(due.epoch).or_default().push(reader);
         }
     }
     let [user, kernel] = [0, 1].map(|part| (cpu[1][part] - cpu[0][part]) / args.seconds as f64);
+    let bare = bare_server(&args, by_epoch.clone(), cluster.feed_file().feed.epoch_ns).await?;
     let (count, write_ms) = (delays.len(), write_time(&args)?.as_secs_f64() * 1e3);
-    let floor = by_epoch.into_values().flat_map(|due| (1..=due).map(|nth| f64::from(nth) * write_ms));
+    let floor = by_epoch.values().flat_map(|due| (1..=due.len()).map(|nth| nth as f64 * write_ms));
+    let most_due = by_epoch.values().map(Vec::len).max().unwrap_or(0);
     println!("{count} results, all right; added delay: {}", percentiles(delays));
+    println!("a server that only writes, to at most {most_due} readers an epoch: {}", percentiles(bare));
     println!("floor, at {:.1} µs a write: {}", write_ms * 1e3, percentiles(floor.collect()));
     let each_us = (user + kernel) * args.seconds as f64 * 1e6 / count as f64;
     let memory = status.lines().find_map(|line| line.strip_prefix("VmHWM:")).unwrap_or_default().trim();
