@@ -38,7 +38,7 @@ pub(crate) async fn accept(listener: TcpListener, routes: Arc<Routes>, most: usi
     }
 }
 
-async fn converse(socket: TcpStream, routes: Arc<Routes>) {
+async fn converse(mut socket: TcpStream, routes: Arc<Routes>) {
     _ = socket.set_nodelay(true);
     #[cfg(target_os = "linux")]
     {
@@ -49,8 +49,33 @@ async fn converse(socket: TcpStream, routes: Arc<Routes>) {
         _ = SockRef::from(&socket).set_tcp_notsent_lowat(UNSENT_BYTES);
         _ = SockRef::from(&socket).set_tcp_user_timeout(Some(STUCK_TIME));
     }
-    let service = service_fn(|request| routes.answer(request.into_parts().0).map(Ok::<_, Infallible>));
+    let (raw, flat) = (std::env::var_os("TRY_RAW").is_some(), std::env::var_os("TRY_FLAT").is_some());
+    let (hand_over, mut handed) = tokio::sync::mpsc::unbounded_channel();
+    let service = service_fn(|request: hyper::Request<_>| async {
+        let response = routes.answer(request.into_parts().0).await;
+        if raw && response.headers().contains_key("x-accel-buffering") {
+            _ = hand_over.send(response);
+            return std::future::pending().await;
+        }
+        Ok::<_, Infallible>(response)
+    });
     let mut http = http1::Builder::new();
-    http.timer(TokioTimer::new()).header_read_timeout(HEAD_TIME).max_buf_size(BUFFER_BYTES);
-    _ = http.serve_connection(TokioIo::new(socket), service).await;
+    http.timer(TokioTimer::new()).header_read_timeout(HEAD_TIME).max_buf_size(BUFFER_BYTES).writev(!flat);
+    let mut response = tokio::select! {
+        _ = Box::pin(http.serve_connection(TokioIo::new(&mut socket), service)) => return,
+        Some(response) = handed.recv() => response,
+    };
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
+    let slot = response.extensions_mut().remove::<Arc<parking_lot::Mutex<crate::reader::Reader>>>();
+    let mut reader = Arc::into_inner(slot.unwrap()).unwrap().into_inner();
+    let mut text = bytes::Bytes::from_static(
+        b"HTTP/1.1 200 OK\r\ncontent-type: text/event-stream\r\nconnection: close\r\n\r\n",
+    );
+    while socket.write_all(&text).await.is_ok() {
+        tokio::select! {
+            biased;
+            next = reader.next() => match next { Some(next) => text = next, None => return },
+            _ = socket.read_u8() => return,
+        }
+    }
 }

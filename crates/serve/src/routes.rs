@@ -86,6 +86,15 @@ impl Routes {
         let topic = self.topic(&parameters)?;
         // That status tells a browser not to connect again.
         let Some(place) = self.place(request, &parameters, &topic)? else { return Ok(empty()) };
+        if std::env::var_os("TRY_RAW").is_some() {
+            let mut response = with(empty(), [(HeaderName::from_static("x-accel-buffering"), "no")]);
+            response.extensions_mut().insert(Arc::new(parking_lot::Mutex::new(Reader::new(
+                self.hub.clone(),
+                topic,
+                place,
+            )?)));
+            return Ok(response);
+        }
         let events = futures_util::stream::unfold(
             Box::new(Reader::new(self.hub.clone(), topic, place)?),
             |mut reader| async { Some((Ok(Frame::data(reader.next().await?)), reader)) },

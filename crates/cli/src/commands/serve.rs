@@ -33,8 +33,16 @@ pub struct Args {
     max_subscriptions: NonZeroU32,
 }
 
-#[tokio::main]
-pub async fn run(args: Args) -> Result<()> {
+pub fn run(args: Args) -> Result<()> {
+    use tokio::runtime::Builder;
+    let one = std::env::var_os("TRY_ONE").is_some();
+    if one { Builder::new_current_thread() } else { Builder::new_multi_thread() }
+        .enable_all()
+        .build()?
+        .block_on(listen(args))
+}
+
+async fn listen(args: Args) -> Result<()> {
     let file = args.connect.feed_file()?;
     let config = Config {
         feed: file.feed,
