@@ -18,6 +18,7 @@ mod place;
 mod probe;
 mod reader;
 mod routes;
+mod stream;
 mod subscription;
 mod topic;
 

@@ -14,10 +14,11 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::Semaphore;
 
 use crate::routes::Routes;
+use crate::stream::{Handover, Stream};
 
 /// How long a connection may take to send a request's head, or stay idle between two requests.
 const HEAD_TIME: Duration = Duration::from_secs(10);
-/// The longest query with every byte escaped, and the headers. No more than this of a stream is buffered, either.
+/// The longest query with every byte escaped, and the headers.
 const BUFFER_BYTES: usize = 4 * MAX_QUERY_BYTES;
 /// The pause after a failed accept, which usually means that descriptors have run out.
 const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
@@ -49,33 +50,20 @@ async fn converse(mut socket: TcpStream, routes: Arc<Routes>) {
         _ = SockRef::from(&socket).set_tcp_notsent_lowat(UNSENT_BYTES);
         _ = SockRef::from(&socket).set_tcp_user_timeout(Some(STUCK_TIME));
     }
-    let (raw, flat) = (std::env::var_os("TRY_RAW").is_some(), std::env::var_os("TRY_FLAT").is_some());
-    let (hand_over, mut handed) = tokio::sync::mpsc::unbounded_channel();
-    let service = service_fn(|request: hyper::Request<_>| async {
-        let response = routes.answer(request.into_parts().0).await;
-        if raw && response.headers().contains_key("x-accel-buffering") {
-            _ = hand_over.send(response);
-            return std::future::pending().await;
-        }
-        Ok::<_, Infallible>(response)
-    });
-    let mut http = http1::Builder::new();
-    http.timer(TokioTimer::new()).header_read_timeout(HEAD_TIME).max_buf_size(BUFFER_BYTES).writev(!flat);
-    let mut response = tokio::select! {
-        _ = Box::pin(http.serve_connection(TokioIo::new(&mut socket), service)) => return,
-        Some(response) = handed.recv() => response,
-    };
-    use tokio::io::{AsyncReadExt, AsyncWriteExt};
-    let slot = response.extensions_mut().remove::<Arc<parking_lot::Mutex<crate::reader::Reader>>>();
-    let mut reader = Arc::into_inner(slot.unwrap()).unwrap().into_inner();
-    let mut text = bytes::Bytes::from_static(
-        b"HTTP/1.1 200 OK\r\ncontent-type: text/event-stream\r\nconnection: close\r\n\r\n",
-    );
-    while socket.write_all(&text).await.is_ok() {
-        tokio::select! {
-            biased;
-            next = reader.next() => match next { Some(next) => text = next, None => return },
-            _ = socket.read_u8() => return,
-        }
+    // Boxed, so that its memory is free again while the stream lasts.
+    if let Some(mut stream) = Box::pin(answer_requests(&mut socket, &routes)).await {
+        stream.run(&mut socket).await;
     }
+}
+
+/// Answers until the connection ends, or a stream takes it over.
+async fn answer_requests(socket: &mut TcpStream, routes: &Routes) -> Option<Box<Stream>> {
+    let (input, output) = socket.split();
+    let (mut output, claim) = Handover::new(output);
+    let service =
+        service_fn(|request| routes.answer(request.into_parts().0, &claim).map(Ok::<_, Infallible>));
+    let mut http = http1::Builder::new();
+    http.timer(TokioTimer::new()).header_read_timeout(HEAD_TIME).max_buf_size(BUFFER_BYTES);
+    _ = http.serve_connection(TokioIo::new(tokio::io::join(input, &mut output)), service).await;
+    output.stream
 }

@@ -63,7 +63,7 @@ impl Reader {
         })
     }
 
-    /// The next server-sent event, or `None` at the stream's end.
+    /// The next server-sent event, or `None` at the stream's end. Cancelling this loses nothing.
     pub async fn next(&mut self) -> Option<Bytes> {
         loop {
             if let Some(text) = self.waiting.pop_front() {
@@ -77,6 +77,11 @@ impl Reader {
                 Err(End::Complete | End::Refused(_)) => return None,
             }
         }
+    }
+
+    /// Whether [`Self::next`] may have another event at once.
+    pub fn has_more(&self) -> bool {
+        !self.waiting.is_empty() || self.tap.is_behind()
     }
 
     fn take(&mut self, entry: &Entry) {

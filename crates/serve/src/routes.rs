@@ -6,8 +6,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
 use http_body_util::combinators::UnsyncBoxBody;
-use http_body_util::{BodyExt, Full, StreamBody};
-use hyper::body::Frame;
+use http_body_util::{BodyExt, Full};
 use hyper::header::{self, HeaderName, HeaderValue};
 use hyper::http::request::Parts;
 use hyper::{Method, StatusCode};
@@ -21,6 +20,7 @@ use crate::once::{self, Format};
 use crate::parameters::Parameters;
 use crate::place::Place;
 use crate::reader::Reader;
+use crate::stream::{Claim, Stream};
 use crate::topic::Topic;
 use crate::{Guard, metrics};
 
@@ -40,10 +40,10 @@ impl Routes {
         Self { pages: Pages::new(metrics::registry(&hub), move || probed.probe.check()), hub, guard }
     }
 
-    pub async fn answer(&self, request: Parts) -> Response {
+    pub async fn answer(&self, request: Parts, claim: &Claim) -> Response {
         self.hub.counts.requests.fetch_add(1, Relaxed);
         let (origin, outcome) = match self.guard.check(&request.headers) {
-            Ok(origin) => (origin, self.route(&request).await),
+            Ok(origin) => (origin, self.route(&request, claim).await),
             Err(failure) => (None, Err(failure)),
         };
         let mut response = outcome.unwrap_or_else(|failure| self.explain(failure));
@@ -52,7 +52,7 @@ impl Routes {
         with(response, [(header::CACHE_CONTROL, "no-store"), (header::X_CONTENT_TYPE_OPTIONS, "nosniff")])
     }
 
-    async fn route(&self, request: &Parts) -> Result<Response, Failure> {
+    async fn route(&self, request: &Parts, claim: &Claim) -> Result<Response, Failure> {
         if request.method == Method::OPTIONS {
             return Ok(with(
                 empty(),
@@ -63,7 +63,7 @@ impl Routes {
         }
         match request.uri.path() {
             "/query" => self.query(request).await,
-            "/watch" => self.watch(request),
+            "/watch" => self.watch(request, claim),
             path @ ("/metrics" | "/healthz" | "/readyz") => {
                 Ok(self.pages.get(path).map(|text| Full::from(text).boxed_unsync()))
             }
@@ -81,30 +81,19 @@ impl Routes {
         Ok(whole(StatusCode::OK, format.content_type(), text))
     }
 
-    fn watch(&self, request: &Parts) -> Result<Response, Failure> {
+    fn watch(&self, request: &Parts, claim: &Claim) -> Result<Response, Failure> {
         let parameters = Parameters::parse(request.uri.query(), &["q", "from", "after"])?;
         let topic = self.topic(&parameters)?;
         // That status tells a browser not to connect again.
         let Some(place) = self.place(request, &parameters, &topic)? else { return Ok(empty()) };
-        if std::env::var_os("TRY_RAW").is_some() {
-            let mut response = with(empty(), [(HeaderName::from_static("x-accel-buffering"), "no")]);
-            response.extensions_mut().insert(Arc::new(parking_lot::Mutex::new(Reader::new(
-                self.hub.clone(),
-                topic,
-                place,
-            )?)));
-            return Ok(response);
-        }
-        let events = futures_util::stream::unfold(
-            Box::new(Reader::new(self.hub.clone(), topic, place)?),
-            |mut reader| async { Some((Ok(Frame::data(reader.next().await?)), reader)) },
-        );
+        let reader = Reader::new(self.hub.clone(), topic, place)?;
         // Without the second, nginx holds events back.
         let headers = [
             (header::CONTENT_TYPE, "text/event-stream"),
             (HeaderName::from_static("x-accel-buffering"), "no"),
+            (header::CONNECTION, "close"),
         ];
-        Ok(with(Response::new(StreamBody::new(events).boxed_unsync()), headers))
+        Ok(with(Response::new(Stream::body(reader, request.version, claim.clone()).boxed_unsync()), headers))
     }
 
     fn topic(&self, parameters: &Parameters<'_>) -> Result<Arc<Topic>, Failure> {

@@ -108,6 +108,10 @@ impl Tap {
         }
     }
 
+    pub fn is_behind(&self) -> bool {
+        self.position < self.log.borrow().len()
+    }
+
     fn take(&mut self) -> Result<Option<Arc<Entry>>, End> {
         let log = self.log.borrow_and_update();
         match log.get(self.position) {

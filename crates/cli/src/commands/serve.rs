@@ -4,6 +4,7 @@ use std::num::NonZeroU32;
 
 use anyhow::Result;
 use tickproof_serve::{Config, Guard, Limits, parse_host, parse_origin, serve};
+use tokio::runtime::Builder;
 
 use crate::{connect, listen, signals};
 
@@ -34,15 +35,14 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> Result<()> {
-    use tokio::runtime::Builder;
-    let one = std::env::var_os("TRY_ONE").is_some();
-    if one { Builder::new_current_thread() } else { Builder::new_multi_thread() }
-        .enable_all()
-        .build()?
-        .block_on(listen(args))
+    // On one core, a scheduler that shares out work only adds to each reader's cost.
+    let has_one_core = std::thread::available_parallelism().is_ok_and(|cores| cores.get() == 1);
+    let mut runtime = if has_one_core { Builder::new_current_thread() } else { Builder::new_multi_thread() };
+    let runtime = runtime.enable_all().build()?;
+    runtime.block_on(serve_until_stopped(args))
 }
 
-async fn listen(args: Args) -> Result<()> {
+async fn serve_until_stopped(args: Args) -> Result<()> {
     let file = args.connect.feed_file()?;
     let config = Config {
         feed: file.feed,

@@ -1,8 +1,12 @@
 //! `/query`, health, and what is refused.
 
 use std::fs;
+use std::io::{Read, Write};
+use std::net::TcpStream;
+use std::time::Duration;
 
 use rustix::process::Signal;
+use rustix::thread::{CpuSet, sched_getaffinity, sched_getcpu, sched_setaffinity};
 use serde_json::Value;
 use tickproof_lab::cluster::Node;
 
@@ -144,4 +148,41 @@ fn strangers_mistakes_and_requests_past_a_limit_are_refused() {
     server.watch(COUNT).expect(503, "--max-readers");
     readers.iter_mut().for_each(|reader| _ = reader.result());
     assert_eq!(server.metric("unavailable_total"), 2);
+}
+
+#[test]
+fn on_one_core_a_stream_follows_earlier_answers_in_whole_chunks_and_marks_its_end() {
+    let (network, all, mut core) = (Network::start(1), sched_getaffinity(None).unwrap(), CpuSet::new());
+    core.set(sched_getcpu());
+    sched_setaffinity(None, &core).unwrap();
+    let server = Server::start(&network, &[]);
+    sched_setaffinity(None, &all).unwrap();
+    let end_ns: i128 = server.watch(COUNT).result()["end_ns"].as_str().unwrap().parse().unwrap();
+    server.wait_for("readers", 0);
+    let [start, end] =
+        [end_ns, end_ns + 2_000_000_000].map(|ns| jiff::Timestamp::from_nanosecond(ns).unwrap());
+    let parts =
+        target("/watch", &format!("SELECT count FROM trades DURING '{start}' TO '{end}' EVERY 100ms"));
+    let requests = ["GET /healthz".into(), format!("GET {parts}")]
+        .map(|line| line + " HTTP/1.1\r\nHost: localhost\r\n\r\n");
+
+    assert_eq!(server.ask("HEAD", &target("/watch", COUNT), &["Host: localhost"]).expect(200, ""), "");
+    // The second time, all results are ready at once.
+    for _ in 0..2 {
+        let (mut socket, mut text) = (TcpStream::connect(&server.address).unwrap(), String::new());
+        socket.set_read_timeout(Some(Duration::from_secs(120))).unwrap();
+        socket.write_all(requests.concat().as_bytes()).unwrap();
+        socket.read_to_string(&mut text).unwrap();
+        let (head, mut rest) =
+            text.split("HTTP/1.1 200 OK").nth(2).expect(&text).split_once("\r\n\r\n").unwrap();
+        assert!(head.contains("transfer-encoding: chunked") && head.contains("connection: close"), "{head}");
+        let mut events = String::new();
+        while rest != "0\r\n\r\n" {
+            let (size, more) = rest.split_once("\r\n").expect(&text);
+            let (chunk, more) = more.split_at(usize::from_str_radix(size, 16).unwrap());
+            events += chunk;
+            rest = more.strip_prefix("\r\n").expect(&text);
+        }
+        assert_eq!(events.matches(r#"{"event":"result""#).count(), 20, "{text}");
+    }
 }
