@@ -44,6 +44,59 @@ The liar's `skip` mode made one by accident. A value must be checked against the
 - Two subscribers seemed to hang. One was an old client that the script had failed to upgrade, and the other had an `ON CHANGE` query with nothing to report.
 - The judge first missed a planted lost trade. It had been planted as the feed's last trade, and was moved to one whose acknowledgement is certain to be in the record.
 
+## A second check
+
+The first check had no browsers, TLS, named time zones, replaced members or full rate, and the signing thread, the forest and the verifier changed after it.
+So a new recorder and judge were written from the manual, by someone who wrote none of those changes. The truth is again the rows that were sent and their acknowledgements.
+
+| Promise | What the judge requires of the record |
+|---|---|
+| Exact | Each result, receipt and recorded result equals what the truth gives for its window and timeline |
+| Kept | Each row is one trade, in order, and sequence numbers have no gap. In six seconds with no fault, no acknowledgement takes 500 ms |
+| Fresh | No fresh result is over 2 s old, and a query that gets nothing is told that it is stale. The recorder allows itself 0.3 s and 0.7 s, and excuses a client that it has paused |
+| In order, once | Each result is one step after the last, across kills and resumes. `ON CHANGE` withholds no change, and a resumed list repeats no trade |
+| Honest under load | Only liars are rejected, although one honest relay is always overloaded. No node or client ends by itself |
+| Amendments | A result tells of just those of its last step, and tells every subscriber the same |
+| Rewrites | Whoever saw trades that were given up gets `rewritten` before the next result. Nobody gets it without a recovery, except as [`serve`](../docs/serve.md#resuming) allows |
+| Recordings | A resumed recording verifies, and holds every result that was printed |
+
+**Faults.** Three members, three relays, two liars and the archive carried about 2,200 trades a second. Nodes were killed, paused, cut off in several ways, and brought back with old or empty disks.
+The leader was replaced, the key was rotated, and all members crashed. At the end a restore gave up 2,000 trades that subscribers had seen, while five subscribers were away.
+The command, Python, Node and a page in Chromium followed the feed, some over TLS, and were killed and resumed. Four queries named a time zone, and two of those began a new day during the run.
+Readers of two `serve` processes dropped their connections at any line and resumed at either, and Chromium's own `EventSource` read from one of them.
+
+**The upgrade.** A running network of 6400c78 was upgraded in the changelog's order, with streams, cursors, recordings and backups in use. Old trades were then amended, and the members were restored from a backup that the old release had made or begun.
+
+**The full rate.** One publisher offered 400,000 trades a second in 1,000 symbols for 18 s. The leader and a relay were killed, and the other relay was paused.
+
+| Commit | Run | Seed | Trades | Amendments | Results | Outcome |
+|---|---|---|---|---|---|---|
+| 8c5abe6 | Faults | 1 | 218,500 | 663 | 35,043 | Nothing lost or wrong. A liar crashed |
+| 8c5abe6 | Upgrade | 1 | 92,500 | 104 | 12,947 | Nothing lost or wrong |
+| 8c5abe6 | Full rate | 1 | 7,200,000 | | 8,118 | Nothing lost or wrong, but the busy machine took only about 180,000 trades a second |
+| 3618f28, debug build | Faults | 2 | 218,500 | 711 | 35,185 | Nothing lost or wrong |
+| 3618f28, debug build | Upgrade | 2 | 92,500 | 108 | 16,953 | Nothing lost or wrong |
+| c028fef, debug build | Faults | 3 | 218,500 | 699 | 31,290 | Nothing lost or wrong |
+| c028fef, debug build | Upgrade | 3 | 92,500 | 140 | 18,292 | Nothing lost or wrong |
+
+The slowest acknowledgement with no fault took from 142 to 211 ms. The judge caught all 15 faults that were planted in each of these records of faults.
+
+### What it found
+
+**A place that was moved was told of the wrong amendments.** Reading found this, and no run did. Since c894e54, a query with a time of day tells of the amendments since its own last result, because other zone rules may have chosen that result.
+It believed any mark. So a cursor that had been moved forward was told again of the step before, and a place after an epoch with no result missed part of its step. Since 4a6eb67 a mark counts only if some rules make it the result before.
+
+A made-up epoch can still look like such a result, and `serve` then gave the shortened result to other readers. Since c7857bc it proves that result again for them.
+Once a result depends on its subscriber's past, each place that shares results must be looked at again.
+
+**The liar crashed** when it swapped a prefix for the whole market, because its plan still took names for prefixes. No query gives an honest relay such a plan. It has not crashed since 435e6a0.
+
+### Wrong guesses
+
+- Python's publisher seemed to lose acknowledgements, which spoilt the first record of faults. It does not repeat those of rows that were in flight at a kill. The judge now finds those few hundred rows in the feed, where each must be once.
+- A list seemed to tell of the wrong amendments. A step that spans two pages gives them in the order of their trades, and the judge had expected the order of time. Each trade's own amendments were in order.
+- A reader of `serve` got `rewritten` after a plain restart. It had been cut off between a result and its longer id, as the manual describes.
+
 ## Not checked
 
-The check had no crowds, full rate, browsers, TLS, power loss, wrong clocks, named time zones or replaced members. Of regions, it checked only that subscribers outlast the loss of one.
+Neither check had crowds, separate machines, power loss, wrong clocks, a change of a zone's clocks, proxies, or a browser other than Chromium. Of regions, the first checked only that subscribers outlast the loss of one.
