@@ -33,7 +33,7 @@ The unchanged mixes ran on eight cores, with 65 s of history and 40 s of measure
 
 ## What to try next
 
-These are readings of the reports, and none was confirmed by a trace.
+These are readings of the reports, and none was confirmed by a trace at the time. [A later trace](large-results-far.md) explains the first two.
 
 - **Results of about 25 kB miss on a far path, even with idle cores.** One in ten loses a packet, so the slower repairs probably decide the p99. Boards are 2% of `audience.toml`, which is enough to miss 99%.
 - **A large first window makes the next results late on a far path.** The market's large trades start with 381 kB and then have a result in each epoch. Those that fall due during the transfer count as late.
