@@ -10,6 +10,7 @@ use super::tuning::{
     SETTLING, TICK,
 };
 use super::{Relay, Source};
+use crate::tuning::MARGIN;
 
 #[derive(Default)]
 pub(super) struct Link {
@@ -80,7 +81,15 @@ impl<S: Source> Relay<S> {
         (self.probes.busy_time(now) as f64 / self.epoch as f64).max((excess / CONGESTED).powi(2))
     }
 
+    /// If the tick is overdue, this thread has stalled. The echoes that it awaits would show that as the link's delay.
+    pub(super) fn forget_stalled_marks(&mut self, now: Nanos) {
+        if now - self.ticked_at > TICK + MARGIN {
+            self.link.awaited = Awaited::default();
+        }
+    }
+
     pub(super) fn read_echo(&mut self, slot: u32, number: u8, now: Nanos) {
+        self.forget_stalled_marks(now);
         let lease = &mut self.leases[slot as usize];
         let Some(mark) = self.link.awaited.take((slot, lease.birth), number) else { return };
         self.link.echoed_at = now;

@@ -242,6 +242,7 @@ impl<S: Source> Relay<S> {
 
     /// Moves the measures on, gives out seats, and ends leases that have run out. It looks at each within [`OPENING`].
     fn tick(&mut self, wire: &mut impl Wire, now: Nanos) {
+        self.forget_stalled_marks(now);
         let passed = now - std::mem::replace(&mut self.ticked_at, now);
         let served = self.served();
         self.link.tick(now);
