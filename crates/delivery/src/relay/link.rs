@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use tickproof_core::{Nanos, SECOND};
+use tickproof_core::Nanos;
 
 use super::marks::{Awaited, Carrier, Mark};
 use super::tuning::{
@@ -91,7 +91,8 @@ impl<S: Source> Relay<S> {
     pub(super) fn read_echo(&mut self, slot: u32, number: u8, now: Nanos) {
         self.forget_stalled_marks(now);
         let lease = &mut self.leases[slot as usize];
-        let Some(mark) = self.link.awaited.take((slot, lease.birth), number) else { return };
+        let mark = self.link.awaited.take((slot, lease.birth), number);
+        let Some(mark) = mark.filter(|mark| now - mark.sent_at <= ECHO_MEMORY) else { return };
         self.link.echoed_at = now;
         let Some(delay) = lease.marks.echo(now - mark.sent_at, now) else { return };
         (0..self.link.awaited.confirm_losses(&mark)).for_each(|_| self.link.confirmed.push_front(now));
@@ -99,10 +100,7 @@ impl<S: Source> Relay<S> {
             self.probes.take_in(mark.carrier, delay.min(self.epoch), now);
         } else if let Some(due_at) = mark.due_at.filter(|_| !mark.is_missing) {
             while let Some(missing) = self.link.awaited.next_missing(due_at) {
-                // A full link still passes something, so a long silence was an outage.
-                if missing.due_at > Some(due_at - SECOND) {
-                    self.judge_mark(missing, None, now);
-                }
+                self.judge_mark(missing, None, now);
             }
             self.judge_mark(mark, Some(delay), now);
         } else if delay < BUSY_WAIT {

@@ -8,7 +8,7 @@ use std::collections::{HashSet, VecDeque};
 
 use tickproof_core::{NEVER, Nanos, SECOND};
 
-use super::tuning::{ECHO_MEMORY, EMPTY_QUEUE, FEW, MARKED_REPAIRS, MARKS_PER_SECOND, OVERTAKEN};
+use super::tuning::{EMPTY_QUEUE, FEW, MARK_MEMORY, MARKED_REPAIRS, MARKS_PER_SECOND, OVERTAKEN};
 use super::{LeaseId, User};
 use crate::tuning::MARGIN;
 
@@ -59,7 +59,7 @@ impl Awaited {
     }
 
     pub fn forget_old(&mut self, now: Nanos) {
-        while self.0.pop_front_if(|mark| now - mark.sent_at > ECHO_MEMORY).is_some() {}
+        while self.0.pop_front_if(|mark| now - mark.sent_at > MARK_MEMORY).is_some() {}
     }
 
     pub fn forget(&mut self, lease: LeaseId) {
@@ -84,15 +84,20 @@ impl Awaited {
 
     /// A mark that is missing, now that one which was `due_at` then has been echoed. Its echo may still come.
     pub fn next_missing(&mut self, due_at: Nanos) -> Option<Mark> {
-        let mark = self.0.iter_mut().find(|mark| mark.is_overdue(due_at))?;
-        mark.is_missing = true;
-        Some(*mark)
+        self.0.iter_mut().filter(|mark| mark.is_overdue(due_at)).find_map(|mark| {
+            // A full link still passes something, so a long silence was an outage.
+            mark.due_at.take_if(|at| *at <= due_at - SECOND);
+            mark.is_missing = mark.due_at.is_some();
+            mark.is_missing.then_some(*mark)
+        })
     }
 
     /// How many losses the echo of a mark confirms.
     pub fn confirm_losses(&mut self, echoed: &Mark) -> usize {
         let earlier = self.0.iter_mut().take_while(|mark| mark.sent_at + MARGIN < echoed.sent_at);
         let lost = earlier.filter(|mark| mark.lease == echoed.lease && mark.due_at.is_some());
+        // An old mark that no other has overtaken was lost in an outage.
+        let lost = lost.filter(|mark| mark.is_missing || echoed.sent_at - mark.sent_at < SECOND);
         lost.map(|mark| usize::from(!std::mem::replace(&mut mark.is_confirmed, true))).sum()
     }
 }

@@ -69,6 +69,8 @@ pub const FEW: usize = 8;
 pub const MARKS_PER_SECOND: usize = 128;
 /// How long an echo is awaited, and then remembered.
 pub const ECHO_MEMORY: Nanos = 2 * SECOND;
+/// How long a mark's loss can be confirmed. Behind a deep queue that takes several round trips of over a second.
+pub const MARK_MEMORY: Nanos = 3 * ECHO_MEMORY;
 /// By how much another mark must overtake one that is missing: more than jitter does, and less than TCP's least timeout.
 pub const OVERTAKEN: Nanos = 150 * MS;
 /// How many missing marks count as lost for each loss that is confirmed. A full link loses or delays most confirmations too.

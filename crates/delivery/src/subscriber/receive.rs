@@ -15,7 +15,7 @@ use super::pace::No;
 use super::query::AtHome;
 use super::train::{Joined, Partial};
 use super::{LinkId, Subscriber};
-use crate::tuning::{ANSWER_TIME, PEAK_MEMORY, RENEWAL, WASTE, WASTED_FRAME_BYTES};
+use crate::tuning::{ANSWER_TIME, LONGEST_WAIT, PEAK_MEMORY, RENEWAL, WASTE, WASTED_FRAME_BYTES};
 
 /// Where frames came from.
 #[derive(Clone, Copy)]
@@ -198,7 +198,11 @@ impl Subscriber {
             return false;
         }
 
-        if fragment.marked {
+        // A queue that lasts this long is no catch-up. Silence then asks the relay to send less.
+        let deadline = &self.home.deadline;
+        let is_queued =
+            || deadline.was_past_cap && deadline.slow_since.is_some_and(|at| now - at > 2 * LONGEST_WAIT);
+        if fragment.marked && !is_queued() {
             self.tell(index, Transport::Datagrams, &Request::Echo(fragment.train));
         }
         let origin = Origin { contact: index, transport: Transport::Datagrams, was_repaired: false };

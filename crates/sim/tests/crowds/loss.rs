@@ -1,7 +1,9 @@
 //! The loss that a relay judges, against what the network really loses.
 
 use tickproof_delivery::relay::Stats;
-use tickproof_sim::cases::{Crowd, Setup};
+use tickproof_sim::cases::passing::{Ways, cut};
+use tickproof_sim::cases::targets::BUSY;
+use tickproof_sim::cases::{Bottleneck, Crowd, Setup};
 use tickproof_sim::judge::Waits;
 use tickproof_sim::ms;
 use tickproof_sim::net::{Link, Unit};
@@ -59,4 +61,13 @@ fn real_loss_is_judged_about_as_high_as_it_is() {
         score.at_most("error of the judged loss", (judged - LOSS).abs(), LOSS / 2.0);
         score.report("judged loss", judged);
     });
+}
+
+/// Its round trip grows to over a second, so confirmations come late.
+#[test]
+#[ignore = "sweep"]
+fn the_losses_of_a_deep_queue_that_overflows_are_confirmed() {
+    let setup =
+        Setup { bottleneck: Bottleneck::Gateway(600), load: 0.85, relays: 3, subscribers: 3000, ..BUSY };
+    judge(&[setup], |crowd, score| cut(crowd, 5000, Ways::Both).score(score, 20_000));
 }
