@@ -82,6 +82,7 @@ The traces showed a real flaw. A new home that was steadily a few milliseconds p
 
 The first candidate ran once on a tenth of the network, together with a change to the relay's rate. The displaced waited 833, 576 and 766 ms at p99, where a run just before without either change had 662, 511 and 598.
 Its hosts were so slow that undisturbed results waited 508 ms at p99, and it still had the flaws above. So that run neither confirms nor refutes the rules.
+[The later runs](a-tenth.md) had those flaws mended.
 
 ## Options that were not built
 
