@@ -28,7 +28,12 @@ The three bold changes were kept. The longer queue helped only where the quicker
 A quicker pace risks overfilling a link. When twice its capacity rushed a shared link by stream on a mixed network, 0.7 to 1% of results were late before, and 2.5 to 3% with the chosen pace.
 A pace that grew nine times as fast made up to 5.5% late, and admitted the crowd hardly sooner.
 
+## A relay's own stalls
+
+Streams were still slow on some seeds. After a stall the relay read its echoes late, took that for a queue on its link, and offered no seats. It now discards the marks that were under way.
+On eight seeds, the first result's p99 on a mixed network fell from 2.0 to 7.1 s, to 1.6 to 2.5 s.
+
 ## What remains
 
-- Streams can still be slow on a relay that stalls. On seed 3 their first results took 4.3 s at p99 on a far network, and 7.1 s on a mixed one. Both miss the test's limits.
+- By stream on a far network, one seed of eight still takes 3.2 s at p99, where the test allows 2.5. The others take at most 1.4 s.
 - The gain was not measured on real processes, because no idle cores were to be had.

@@ -85,8 +85,29 @@ These are by datagram, from three seeds, against the six that had been recorded.
 
 The false loss did one good thing. Its merging relieved subscribers' machines that had under twice the capacity that they needed. In the earlier scene the slowest of those took 10 s to get clear without it, and 5 s with it.
 
+### A collapse that the sweep did not show
+
+The table of targets found it. All subscribers share one gateway with a queue of 600 ms, and are cut off for 5 s. With the rule above they never recovered.
+I first blamed the added echoes, which are a fifth of a small relay's packets. That was wrong, since relays of 1,000 leases fared even worse.
+The round trip grows to 1.2 s, so a mark was forgotten before its loss could be confirmed. These are the seconds to recover with such relays, on two seeds.
+
+| Rule | At 75% | At 85% |
+|---|---|---|
+| Every overtaken mark is lost | 8.1, 8.1 | 10.5, 11.3 |
+| Confirmed losses, as above | Never | Never |
+| No confirmation is needed once marks have been missing for 4 s | 12.7, 25.4 | 15.8, never |
+| A mark can be confirmed for 6 s, in place of 2 | 9.5, 10.7 | 8.8, 26.4 |
+| **The same, and a subscriber that has been late for 2.8 s stops echoing** | 7.2, 7.3 | 9.1, 9.8 |
+
+The longer memory at first brought the second wave back, because it confirmed the marks that the cut itself had dropped. Marks that are lost in an outage now confirm nothing.
+With all of this, the scene of busy machines shows a loss of 0 to 0.03 and no merging on six seeds. A true loss of 25% is judged as 11 to 20%, and the lowest of those misses the test's limit.
+
 ## What remains
 
+- **A cut behind a relay's own link recovers more slowly than before,** if that link counts packets. At 75%, relays of 1,000 leases take 6.1 to 6.7 s, and took 4.9 to 6.2. At 85% they take 10 to 22 s, and took 5 to 9.
+  Relays of 80 leases took 8 to 19 s at 85%. They now take 17 to 24, and on two seeds of nine they had not recovered after 40 s. The bound on missing marks is the cause, since without it they take 7 to 16 s.
+  Lifting the bound once the loss is over 12% gave 16 to 22 s. I did not keep that, because three chance losses could then start a second wave.
+- **Stalling machines have a worse second.** On seed 0 of the `shaky` scene, the worst second with no trouble has 23% late, and had 11%. Other rules changed meanwhile, and the cause was not traced.
 - **Streams.** TCP turns a loss into a delay, so no echo can confirm one, and their rule is unchanged. The kernel knows whether a write has been acknowledged, and the relay does not ask it yet.
 - **Delay still lowers the rate.** The second row ran once on separate machines, which were slow ones. The judged loss stayed at 0. But nearly all subscribers' processors were full for 4 s, which looked like a queue of 284 ms.
   The median relay's rate fell to 76,000, and it merged for about 4 s.
