@@ -8,6 +8,25 @@ No hashed or stored byte changed. `forest/tests/wide.rs` pins a head, and checks
 All times are from a shared machine with a load average of 40 to 600, where one build's times varied by a third. A scratch program followed 224 epochs of this market that 8c5abe6c had signed, and so checked every head.
 Its burst covers a page's end. An ordinary epoch has 2,900 segments, and one in the burst has 12,000.
 
+## The result
+
+8c5abe6c and e286acfa ran alternately on one core, at a load of 20 to 100. These are ms between an epoch's body and its view.
+
+| | Before | After |
+|---|---|---|
+| An epoch | 24, 31, 29 | 23, 25, 22 |
+| A page's end | 306, 429, 350 | 182, 176, 159 |
+| An epoch in the burst | 63, 78, 73 | 58, 67, 59 |
+| A page's end in the burst | 412, 677, 543 | 411, 307, 399 |
+| The standard market: an epoch | 4.6, 6.1, 4.8 | 5.3, 4.7, 5.7 |
+| Its page's end | 20, 27, 22 | 25, 22, 26 |
+
+So work has mostly moved off the path, and the total fell by about a tenth. The standard market gains nothing.
+
+The whole benchmark ran with 4,000 subscribers and everything on six shared cores. Before, 0.3% of the results were on time, with a wait p99 of 3,190 ms and heads at 1,883.
+After, one run had 95.8%, 470 and 265, and another at a load of 580 had 75%, 1,296 and 790. **Nobody was held in any of the three,** and each report named the swarm and the machine as limits.
+In the better run, the late results were mostly those of the burst and of the page's end after it.
+
 ## The limit
 
 These are estimates from the format. A block of SHA-256 takes about 30 ns with the processor's own instructions, and a cache miss about 100 ns unless it overlaps others.
