@@ -117,7 +117,8 @@ impl<'a, 'r> Walk<'a, 'r> {
         if is_opened_sum {
             return self.opened_sum(symbol, epochs, depth);
         } else if let Some(back) = read_short(self.reader, NEAR_LINK) {
-            let at = epochs.end.saturating_sub(1 + u64::from(back[0]));
+            let at = epochs.end.checked_sub(1 + u64::from(back[0]));
+            let at = at.ok_or(Rejection::Shape("a link lies before the first epoch"))?;
             let children =
                 [self.subtree(symbol, epochs.start..at, depth)?, self.subtree(symbol, at..at + 1, depth)?];
             return Ok(EpochLabel::new(at).node(Tag::Link).digest(&children));
