@@ -75,3 +75,5 @@ If busy hosts cannot carry this density, do they pass with 6,000 subscribers on 
 
 I sized it wrongly. A machine of 5,000 subscribers was 63% busy before the cut, and full for the 200 s after it, while relays had a load of 0.4.
 Its subscribers took their own processor's queue for their relay's, and kept opening connections.
+
+Does the whole crowd of 200,000 pass on paths of 20 to 150 ms, if its machines have twice the cores for each subscriber?
