@@ -40,4 +40,7 @@ One probe watched an honest relay and 19 [lying modes](../crates/liar/src/mode.r
 With four honest relays, the exchange was then paused for 3 s and 20 s, the probe was paused for 8 s, and the network interface was taken down for 0.7 s, 3 s and 20 s. The probe counted six interruptions, and no epoch against any relay.
 After the longest cut, the last subscription had 31 fewer epochs on time than the first, which would have counted against it without the excuse.
 
+Prometheus 2.42, set up as in the guide, then watched a probe of seven listed addresses for seven minutes, over every transport and through a change of key.
+It raised `RelayLies` for the liar, `RelayFailing` for that relay, a lagging one and a dead one, `CompanyFailing` for the company of the first two, and nothing else.
+
 The metrics library turned out not to escape labels, so a quote in a listed URL could have forged another label. `LabelText` now escapes them for every server.

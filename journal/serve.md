@@ -67,3 +67,35 @@ But the first such burst after the server's start delayed it by 0.8 to 1.3 s. Th
 With 500 readers, the late results came as whole epochs at irregular times. In one such run the server waited 100 ms in 10 s for its core, and the host took a further 5% of that core. So that row's p99 probably measures the machine.
 
 After a kill and 3 s without a server, 5,000 readers of 100 queries all resumed within 6.2 s with no gap, repeat or refusal, and ended on 100 subscriptions again. They shared three cores with the server and the whole network.
+
+## Closer to the floor
+
+The floor above was too low. It took the best of ten rounds of writes that woke nobody, and so made half of the delay look like the server's.
+The example now also runs a server that only writes, to readers that have to be woken. With 1,035 readers due in the busiest epoch, its p99 is 14 to 16 ms, so only about 5 ms could be gained.
+
+The kind of system call does not matter. In a small C program, the median write of 200 bytes to one of 5,000 sockets took 11.9 µs with `writev`, with `send`, and with io_uring in batches of 1,000. With Reno in place of BBR, or a reader that never sleeps, it took 10.6 to 13.0 µs.
+
+Commit d024d350 has three changes behind switches. They ran in turn for 10 s each, with 5,000 readers of 100 queries, while other work filled the rest of the machine.
+
+| Change | Median (ms) | p99 (ms) | CPU for a result (µs) | Memory (MB) |
+|---|---|---|---|---|
+| None | 5.8, 6.3, 6.0 | 23, 31, 22 | 23.6, 25.4, 25.6 | 232 |
+| One buffer for a chunk, in place of three | 5.3, 5.8, 6.5 | 20, 22, 26 | 22.0, 24.0, 27.0 | 258 |
+| A scheduler for a single thread | 5.6, 5.7, 5.3 | 21, 21, 26 | 23.6, 23.8, 25.4 | 231 |
+| Writing without the HTTP library, and without chunks | 5.3, 5.3, 5.7 | 30, 19, 24 | 22.4, 21.2, 23.4 | 128 |
+| The last two together | 4.9, 4.9, 5.0 | 18, 17, 21 | 20.6, 20.4, 23.0 | 130–147 |
+
+The last two were kept, but with chunks. Without them a reader could not tell a fixed interval that has ended from one that was cut short. The HTTP library still parses each request and writes the response's head.
+These runs took turns for 20 s each, on a quieter machine:
+
+| Server | Median (ms) | p99 (ms) | CPU for a result (µs) | Memory (MB) |
+|---|---|---|---|---|
+| Before | 5.9, 5.5, 5.4 | 22.1, 20.0, 18.5 | 23.5, 22.6, 21.6 | 209 |
+| Now | 5.2, 4.8, 4.9 | 19.2, 17.8, 17.6 | 21.8, 21.0, 20.6 | 106 |
+| The trial without chunks | 4.6, 4.7, 4.5 | 16.4, 16.6, 16.5 | 20.2, 19.8, 18.8 | 132, 157, 152 |
+| Only writes, in the same runs as "Now" | 3.8, 3.9, 3.7 | 14.3, 15.7, 14.2 | | |
+
+On the busy machine the gain was within the noise, with a p99 of 28.0, 19.9 and 22.6 ms before and 25.1, 19.2 and 22.4 after. With a result each epoch there was none: one run of each gave 58 ms.
+
+The aim of 5 ms is still missed, and two further ideas were not built. Checking a head's signature once for all subscriptions would save about 5% of the CPU, by the profile, but would put a cache into the trusted code.
+Spreading each query's readers over the ten epochs of its step would take ten subscriptions for one, and 500 readers an epoch would still need 7 ms for the writes alone.
