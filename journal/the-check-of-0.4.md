@@ -71,13 +71,16 @@ Readers of two `serve` processes dropped their connections at any line and resum
 
 | Commit | Run | Seed | Trades | Amendments | Results | Outcome |
 |---|---|---|---|---|---|---|
-| 8c5abe6 | Faults | 1 | 218,500 | 663 | 35,043 | Nothing lost or wrong. A liar crashed |
+| 8c5abe6 or earlier | Faults | 1 | 218,500 | 663 | 35,043 | Nothing lost or wrong. A liar crashed |
 | 8c5abe6 | Upgrade | 1 | 92,500 | 104 | 12,947 | Nothing lost or wrong |
 | 8c5abe6 | Full rate | 1 | 7,200,000 | | 8,118 | Nothing lost or wrong, but the busy machine took only about 180,000 trades a second |
 | 3618f28, debug build | Faults | 2 | 218,500 | 711 | 35,185 | Nothing lost or wrong |
 | 3618f28, debug build | Upgrade | 2 | 92,500 | 108 | 16,953 | Nothing lost or wrong |
 | c028fef, debug build | Faults | 3 | 218,500 | 699 | 31,290 | Nothing lost or wrong |
 | c028fef, debug build | Upgrade | 3 | 92,500 | 140 | 18,292 | Nothing lost or wrong |
+| 624558d | Faults | 4 | 218,500 | 660 | 32,323 | Nothing lost or wrong |
+| 624558d | Upgrade | 4 | 92,500 | 108 | 10,326 | Nothing lost or wrong |
+| 624558d | Full rate | 4 | 7,200,000 | | 5,919 | Nothing lost or wrong. The feed averaged about 360,000 trades a second through the faults |
 
 The slowest acknowledgement with no fault took from 142 to 211 ms. The judge caught all 15 faults that were planted in each of these records of faults.
 
@@ -93,7 +96,7 @@ Once a result depends on its subscriber's past, each place that shares results m
 
 ### Wrong guesses
 
-- Python's publisher seemed to lose acknowledgements, which spoilt the first record of faults. It does not repeat those of rows that were in flight at a kill. The judge now finds those few hundred rows in the feed, where each must be once.
+- Python's publisher seemed to lose acknowledgements, which spoilt the first record of faults. It does not repeat those of rows that were in flight at a kill. The judge now takes their numbers and times from the feed, where each must be once. There were from 150 to 3,281 in a run.
 - A list seemed to tell of the wrong amendments. A step that spans two pages gives them in the order of their trades, and the judge had expected the order of time. Each trade's own amendments were in order.
 - A reader of `serve` got `rewritten` after a plain restart. It had been cut off between a result and its longer id, as the manual describes.
 
