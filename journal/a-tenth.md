@@ -55,12 +55,7 @@ These machines were slower than the earlier ones, though of the same size. Each 
 and its tunnel 0.50 where it had used 0.36. The tunnel is not this project's code, so the machines explain that rise. The build and the workload differed too, and no run separates their part in the failure.
 So this density leaves no room for a slow host.
 
-## Was it the machines?
-
-Does the same build fail as badly on other machines? Do later rules for a failover and for loss then pass the tenth, and after it the whole?
-One machine cannot say, because it holds neither the relays nor their separate queues.
-And why does a subscriber cost 85 to 108 µs a second there, where it costs 50 on one machine? Three machines of subscribers are enough for a profile.
-If busy hosts cannot carry this density, do they pass with 6,000 subscribers on a machine, and do six times those machines then hold 1.2 million on 1,200 cores?
+[The later runs](a-million.md) have other machines, new rules and a lower density.
 
 ## The harder crowd, at half size
 
@@ -75,5 +70,3 @@ If busy hosts cannot carry this density, do they pass with 6,000 subscribers on 
 
 I sized it wrongly. A machine of 5,000 subscribers was 63% busy before the cut, and full for the 200 s after it, while relays had a load of 0.4.
 Its subscribers took their own processor's queue for their relay's, and kept opening connections.
-
-Does the whole crowd of 200,000 pass on paths of 20 to 150 ms, if its machines have twice the cores for each subscriber?
