@@ -28,7 +28,7 @@ No checked result was wrong, skipped, repeated or falsely fresh. In the third ru
 - **The first run confirmed the second wave.** After the cut the median relay judged 66% of its marks lost while subscribers' processors were full. With the new rule the median was 0.
 - **A swarm can tip over by itself.** In the third run, one machine lost a core to its host for a minute, and stayed full after that had ended. I think that late subscribers no longer share signatures and boards, but did not trace it.
 - **Six times the machines cost more for each.** With the same 6,060 subscribers, the median swarm's machine used 1.46 cores against 1.15, and a relay's 1.0 against 0.89.
-- **The missed failover was the one in the burst.** It was not traced. The fault that displaced 46,499 at once met its goal. The one subscriber who was not held left 5 s after the cut's end, with no result on time yet.
+- **The missed failover was the one in the burst.** It was not traced. The fault that displaced 46,499 at once met its goal. The one subscriber who was not held left under 6 s after the cut's end, with no result on time yet.
 
 **Two million were not run,** because their tenth never passed. At the density that passed they need about 2,000 cores. The run of 1.2 million took 308 core-hours, 96 of them while its machines started.
 It was not repeated, since nothing had been mended that a second try could test.
