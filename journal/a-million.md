@@ -70,3 +70,7 @@ These ran three times each on 32 cores, with 100,000 subscribers of the standard
 | On sockets with alerts `ON CHANGE`, at 4a6eb67 | | 54,496; 55,096; 53,821 |
 
 Three runs of `chains.toml` at 624558d were cut off by my own time limit of 95 s, and gave no report.
+Three more held all 4,000, with waits of 141, 138 and 99 ms at p99, on 1.94, 1.92 and 1.32 relay cores. A relay took 2,178 to 2,223 MiB.
+
+With 18,000 of the standard mix on loopback, 624558d held 24,658, 21,226 and 34,549 for each relay core. In turn with it, 1cced69 held 16,086, 16,334 and 20,857.
+The host withheld processor time during the first two pairs. The new relay took about 720 MiB, and the old one 240.
