@@ -100,7 +100,7 @@ impl CursorFile {
     pub fn open_recording(&mut self, path: &Path, feed: &Feed, resumes: bool) -> io::Result<RecordFile> {
         let name = || fs::canonicalize(path).map(|path| path.to_string_lossy().into_owned());
         let synced = name().ok().and_then(|name| self.cursor.proven_length(&name));
-        let record = RecordFile::open_synced(path, feed, resumes, synced.unwrap_or(u64::MAX))?;
+        let record = RecordFile::open_synced(path, feed, resumes, synced)?;
         let outline = record.earlier.clone();
         // One that is shorter is a new file under the old name.
         if synced.is_some_and(|synced| outline.length().max(header(feed).len() as u64) >= synced) {

@@ -1,5 +1,6 @@
 //! A recording, written to a file as its results are taken.
 
+use std::fmt::Display;
 use std::fs::{self, File};
 use std::io::{self, Read, Seek, SeekFrom, Write};
 use std::path::Path;
@@ -10,6 +11,8 @@ use tickproof_session::recording::Outline;
 
 /// What a power cut loses or keeps as one.
 const PAGE_BYTES: u64 = 4096;
+/// At most this much of a recording's end is not synced, so a power cut explains no damage further back.
+const UNSYNCED_BYTES: u64 = 4 << 20;
 
 /// Where the bytes of [`Client::take_recording`](crate::Client::take_recording) go. While it is open, no other
 /// can be opened on the same file.
@@ -20,6 +23,8 @@ pub struct RecordFile {
     lock: Option<Lock>,
     /// What a failed write has left over.
     unwritten: Vec<u8>,
+    /// How much has been written since it last synced by itself.
+    unsynced: u64,
     /// What it held when it was opened.
     pub(crate) earlier: Outline,
 }
@@ -28,14 +33,25 @@ impl RecordFile {
     /// Overwrites nothing but a recording that is only a header. A client that `resumes` from a cursor carries
     /// on its own recording. With a cursor's file, use [`CursorFile::open_recording`](crate::CursorFile::open_recording).
     pub fn open(path: &Path, feed: &Feed, resumes: bool) -> io::Result<Self> {
-        Self::open_synced(path, feed, resumes, u64::MAX)
+        Self::open_synced(path, feed, resumes, None)
     }
 
-    /// Damage beyond the length that was last `synced` is cut off.
-    pub(crate) fn open_synced(path: &Path, feed: &Feed, resumes: bool, synced: u64) -> io::Result<Self> {
+    /// What a crash has torn is cut off, and any other damage is an error. A cursor knows how much was `synced`.
+    pub(crate) fn open_synced(
+        path: &Path,
+        feed: &Feed,
+        resumes: bool,
+        synced: Option<u64>,
+    ) -> io::Result<Self> {
         let file = File::options().create(true).append(true).open(path)?;
         if !file.metadata()?.is_file() {
-            return Ok(Self { file, lock: None, unwritten: Vec::new(), earlier: Outline::default() });
+            return Ok(Self {
+                file,
+                lock: None,
+                unwritten: Vec::new(),
+                unsynced: 0,
+                earlier: Outline::default(),
+            });
         }
         // On Windows only the handle that holds a lock may read or write.
         let lock = Lock::file(File::options().read(true).write(true).open(path)?)?;
@@ -47,7 +63,7 @@ impl RecordFile {
             {
                 Outline::default()
             }
-            () if resumes && start.starts_with(&header) => outline(lock.held(), synced)?,
+            () if resumes && start.starts_with(&header) => outline(lock.held(), &header, synced)?,
             _ => {
                 let advice = "it exists; name another file, or remove it";
                 return Err(io::Error::new(io::ErrorKind::AlreadyExists, advice));
@@ -55,11 +71,18 @@ impl RecordFile {
         };
         lock.held().set_len(kept.length())?;
         lock.held().seek(SeekFrom::End(0))?;
+        lock.held().sync_data()?;
         // A new file's name, if it has one, must outlast a power cut too.
         if let Ok(path) = fs::canonicalize(path) {
             RealDisk.sync_folder(path.parent().expect("a file is in a folder"))?;
         }
-        Ok(Self { file: lock.held().try_clone()?, lock: Some(lock), unwritten: Vec::new(), earlier: kept })
+        Ok(Self {
+            file: lock.held().try_clone()?,
+            lock: Some(lock),
+            unwritten: Vec::new(),
+            unsynced: 0,
+            earlier: kept,
+        })
     }
 
     /// The epoch of the latest result of the query, in any spelling, that it held when it was opened.
@@ -72,9 +95,14 @@ impl RecordFile {
     pub fn append(&mut self, bytes: &[u8]) -> io::Result<()> {
         self.unwritten.extend_from_slice(bytes);
         while !self.unwritten.is_empty() {
-            match self.file.write(&self.unwritten) {
+            if self.unsynced == UNSYNCED_BYTES {
+                self.sync()?;
+                self.unsynced = 0;
+            }
+            let length = self.unwritten.len().min((UNSYNCED_BYTES - self.unsynced) as usize);
+            match self.file.write(&self.unwritten[..length]) {
                 Ok(0) => return Err(io::ErrorKind::WriteZero.into()),
-                Ok(written) => drop(self.unwritten.drain(..written)),
+                Ok(written) => self.unsynced += self.unwritten.drain(..written).len() as u64,
                 Err(error) if error.kind() == io::ErrorKind::Interrupted => {}
                 Err(error) => return Err(error),
             }
@@ -88,28 +116,45 @@ impl RecordFile {
     }
 }
 
-/// Reads up to what a crash has torn. Beyond `synced`, a power cut may also have left pages of zeros.
-fn outline(mut file: &File, synced: u64) -> io::Result<Outline> {
-    let (mut outline, mut rest) = (Outline::default(), Vec::new());
-    let written = written_length(file, synced)?;
+/// Reads up to what a crash has torn: an unfinished frame, or pages of zeros, in the last run's unsynced end.
+fn outline(mut file: &File, header: &[u8], synced: Option<u64>) -> io::Result<Outline> {
+    let (whole, mut outline, mut rest) = (file.metadata()?.len(), Outline::default(), Vec::new());
+    // A file that is shorter is a new one under the old name.
+    let synced = synced.filter(|synced| *synced <= whole);
+    let lasting = synced.unwrap_or(whole.saturating_sub(UNSYNCED_BYTES));
+    let written = written_length(file, lasting)?;
     file.rewind()?;
     let mut reader = file.take(written);
     while reader.by_ref().take(1 << 20).read_to_end(&mut rest)? > 0 {
         match outline.read(&rest) {
             Ok(used) => drop(rest.drain(..used)),
-            Err(_) if outline.length() >= synced => break,
-            Err(error) => {
-                return Err(io::Error::other(format!("it is damaged at byte {}: {error}", outline.length())));
-            }
+            Err(_) if synced.is_some() && outline.length() >= lasting => break,
+            Err(error) => return Err(damaged(&outline, error)),
         }
     }
-    Ok(outline)
+    let is_torn = match synced {
+        Some(synced) => outline.length() >= synced,
+        // Each write ends with a result's delivery, and each run syncs all before its header.
+        None if written == whole && outline.ends_with_delivery(&rest) => false,
+        None => file.read_to_end(&mut rest).map(|_| !rest.windows(header.len()).any(|it| it == header))?,
+    };
+    if is_torn {
+        Ok(outline)
+    } else {
+        Err(damaged(&outline, "a frame is broken, and later proofs follow it"))
+    }
+}
+
+fn damaged(outline: &Outline, how: impl Display) -> io::Error {
+    io::Error::other(format!(
+        "it is damaged at byte {}: {how}; keep it, and name another file",
+        outline.length()
+    ))
 }
 
 /// The length without the first page of zeros beyond `synced` and all after it, and without zeros at the end.
 fn written_length(mut file: &File, synced: u64) -> io::Result<u64> {
-    let (whole, mut page) = (file.metadata()?.len(), Vec::new());
-    let mut length = whole;
+    let (mut length, mut page) = (file.metadata()?.len(), Vec::new());
     for start in (0..length.div_ceil(PAGE_BYTES)).rev().map(|page| page * PAGE_BYTES) {
         let is_last = start + PAGE_BYTES >= length;
         if !is_last && start < synced {
@@ -125,5 +170,5 @@ fn written_length(mut file: &File, synced: u64) -> io::Result<u64> {
             Some(_) => {}
         }
     }
-    Ok(if synced <= whole { length.max(synced) } else { length })
+    Ok(length.max(synced))
 }

@@ -82,7 +82,7 @@ impl Anchor {
     }
 
     /// The key that it claims to be signed by.
-    pub(crate) fn serial(&self) -> u32 {
+    pub fn serial(&self) -> u32 {
         match self {
             Self::Head(signed) => signed.head.serial,
             Self::Node(node) => node.serial,

@@ -29,13 +29,21 @@ impl Series {
     }
 
     /// Its results are one step apart from `first` on, though their proofs are those of an `ALIGNED TO` query. If the first
-    /// `strays` from that query's timetable, it tells of the amendments of exactly one step.
-    pub fn sliding(feed: &Feed, query: &Query, first: Epoch, strays: bool) -> Result<Self, QueryError> {
+    /// `strays` from that query's timetable, it tells of the amendments of exactly one step. None is of an earlier history
+    /// than the result `before` them.
+    pub fn sliding(
+        feed: &Feed,
+        query: &Query,
+        first: Epoch,
+        strays: bool,
+        before: Option<HistoryMark>,
+    ) -> Result<Self, QueryError> {
         let mut subscription = Subscription::new(feed, query, first)?;
         if strays {
             subscription.ignore_clocks();
         }
-        Ok(Self { subscription: Some(subscription), irregular: None, is_ambiguous: false })
+        Ok(Self { subscription: Some(subscription), irregular: None, is_ambiguous: false }
+            .following(before.map(|mark| mark.back_at(None))))
     }
 
     fn begin(

@@ -1,5 +1,7 @@
 //! A recording proves an unbroken run of results from one history, or fails.
 
+mod splices;
+
 use std::fs;
 use std::ops::RangeInclusive;
 

@@ -34,6 +34,8 @@ pub(super) struct Extents {
     queries: Vec<Results>,
     /// The places of the receipts' queries.
     owed: BTreeSet<usize>,
+    /// Whether some part is no receipt.
+    has_runs: bool,
     /// Keyed at random, so that no two results can be made to share a fingerprint.
     hasher: RandomState,
 }
@@ -124,12 +126,13 @@ impl Extents {
         whole.unwrap_or_default().into_values().collect()
     }
 
-    /// Call with the places of a part's queries. If it has one, over a fixed interval, it is a receipt, and owes all its results.
+    /// Call with the places of a part's queries. If it has one, over a fixed interval, it is a receipt. A recording of
+    /// nothing but receipts owes all their results.
     pub fn end_part(&mut self, places: impl Iterator<Item = usize>) {
-        if let [place] = Vec::from_iter(places)[..]
-            && self.queries[place].query.interval.is_some()
-        {
-            self.owed.insert(place);
+        match Vec::from_iter(places)[..] {
+            [] => {}
+            [place] if self.queries[place].query.interval.is_some() => _ = self.owed.insert(place),
+            _ => self.has_runs = true,
         }
     }
 
@@ -137,8 +140,9 @@ impl Extents {
     pub fn finish(self) -> Result<Vec<Extent>, RecordingError> {
         let counts = Vec::from_iter(self.queries.iter().map(|it| it.timetable.count()));
         let extents = self.queries.into_iter().map(Results::finish).collect::<Result<Vec<_>, _>>()?;
-        if let Some(place) =
-            self.owed.into_iter().find(|place| Some(extents[*place].results) < counts[*place])
+        if !self.has_runs
+            && let Some(place) =
+                self.owed.into_iter().find(|place| Some(extents[*place].results) < counts[*place])
         {
             Err(RecordingError::Unanswered(extents[place].query.text.clone()))
         } else if extents.iter().all(|extent| extent.results == 0) {

@@ -52,6 +52,23 @@ impl Outline {
         twins.map(|(_, epoch)| *epoch).max()
     }
 
+    /// Whether the last of `bytes` are a frame that delivers a result of one of the present part's queries.
+    pub fn ends_with_delivery(&self, bytes: &[u8]) -> bool {
+        /// Its length, its kind, a query's number and an epoch.
+        const LONGEST: usize = 2 + 5 + 10;
+        let delivers = |payload| {
+            let mut reader = Reader::new(payload);
+            reader.varint32().is_ok_and(|id| self.texts.contains_key(&id))
+                && Epoch::from_bytes(reader.rest()).is_ok()
+        };
+        (bytes.len().saturating_sub(LONGEST)..bytes.len()).any(|start| match &bytes[start..] {
+            [length, DELIVERED, payload @ ..] => {
+                usize::from(*length) == 1 + payload.len() && delivers(payload)
+            }
+            _ => false,
+        })
+    }
+
     fn read_next(&mut self, bytes: &[u8]) -> Result<Option<usize>, Malformed> {
         if bytes.starts_with(&MAGIC) {
             self.texts.clear();

@@ -1,6 +1,7 @@
 //! Reads a recording's frames, and has the verifier prove each result.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use tickproof_core::codec::{Encoded, Malformed, Reader};
 use tickproof_core::evidence::{Anchor, Evidence, MAX_FRAME_BYTES, split_frame};
@@ -8,7 +9,7 @@ use tickproof_core::recording::{ANEW, CROSSED, DELIVERED, MAGIC, QUERY, ZONE, Zo
 use tickproof_core::{Answer, Digest, Epoch, Feed, Keyring, Query, Timeline};
 
 use super::extents::{Extent, Extents};
-use super::replayed::Replayed;
+use super::replayed::{Replayed, Trust};
 use super::{HEADER_BYTES, RecordingError};
 
 /// In place of [`QUERY`], for one whose proofs have the [old shape](Query::has_old_shape).
@@ -28,12 +29,12 @@ pub enum Entry {
 /// Checks a recording, a piece at a time.
 #[derive(Debug)]
 pub struct Replay {
-    /// Those of the present part. A key is retired there only by a later one in the same part.
-    keyring: Keyring,
+    feed: Feed,
+    /// That of the present part. A key is retired there only by a later one in the same part.
+    trust: Arc<Trust>,
     lowest_serial: u32,
-    /// The first retired key that has signed a head. No entry is given from then on.
+    /// The first retired key that a proof rests on. No entry is given from then on.
     retired: Option<u32>,
-    anchor: Option<Anchor>,
     heads: BTreeMap<(Timeline, Epoch), Digest>,
     queries: BTreeMap<u32, Replayed>,
     /// The rules that the present part's subscriber had, by the zone's name.
@@ -47,10 +48,10 @@ impl Replay {
     /// Trusts the feed's root key, and its signing keys from `lowest_serial` on.
     pub fn new(feed: Feed, lowest_serial: u32) -> Self {
         Self {
-            keyring: Keyring::new(feed, 0),
+            feed,
+            trust: no_trust(feed),
             lowest_serial,
             retired: None,
-            anchor: None,
             heads: BTreeMap::new(),
             queries: BTreeMap::new(),
             zones: BTreeMap::new(),
@@ -102,10 +103,10 @@ impl Replay {
         // No frame starts like a header, since there is no kind `P`.
         if self.checked_bytes == 0 || bytes.starts_with(&MAGIC) {
             self.end_part();
-            (self.keyring, self.anchor) = (Keyring::new(*self.keyring.feed(), 0), None);
+            self.trust = no_trust(self.feed);
             let Some(header) = bytes.get(..HEADER_BYTES) else { return Ok(None) };
             let feed = header.strip_prefix(&MAGIC).ok_or(RecordingError::NotRecording)?;
-            return if feed == self.keyring.feed().id.0 {
+            return if feed == self.feed.id.0 {
                 Ok(Some(HEADER_BYTES))
             } else {
                 Err(RecordingError::OtherFeed)
@@ -141,8 +142,8 @@ impl Replay {
         proven.has_old_shape = kind == OLD_QUERY;
         let since = query.anchor.as_ref().filter(|_| query.since);
         proven.zone_rules = since.and_then(|anchor| self.zones.get(&anchor.zone)).cloned();
-        let place = self.extents.place(&query, self.keyring.feed())?;
-        self.queries.insert(id, Replayed::new(self.keyring.feed(), proven, first, place)?);
+        let place = self.extents.place(&query, &self.feed)?;
+        self.queries.insert(id, Replayed::new(&self.feed, proven, first, place)?);
         Ok(Entry::Query(id, query))
     }
 
@@ -153,11 +154,10 @@ impl Replay {
     ) -> Result<(), RecordingError> {
         let (id, epoch) = (reader.varint32()?, Epoch::from_bytes(reader.rest())?);
         let query = self.queries.get_mut(&id).ok_or(Malformed("no such query"))?;
-        let (feed, timetable) = (self.keyring.feed(), self.extents.timetable(query.place));
+        let (feed, timetable) = (&self.feed, self.extents.timetable(query.place));
         let answer = query.deliver(feed, timetable, epoch)?;
-        self.retired = self.retired.or(query.first_serial.filter(|serial| *serial < self.lowest_serial));
         let renamed = query.rename(feed, timetable, &answer)?;
-        self.extents.add(query.place, &answer, query.strays, self.keyring.feed())?;
+        self.extents.add(query.place, &answer, query.strays, &self.feed)?;
         let is_new = query.last_change.as_mut().is_none_or(|last| last.is_new(&answer)) || query.strays;
         entries.extend(renamed.map(|query| Entry::Query(id, query)));
         if is_new {
@@ -170,29 +170,35 @@ impl Replay {
 
     fn read_step(&mut self, id: u32, frame: &[u8]) -> Result<(), RecordingError> {
         let query = self.queries.get_mut(&id).ok_or(Malformed("no such query"))?;
-        query.step(&mut self.keyring, self.anchor.as_ref(), frame)?;
-        self.retired = self.retired.or(query.first_serial.filter(|serial| *serial < self.lowest_serial));
-        Ok(())
+        query.step(&mut self.trust, frame)
     }
 
     fn read_evidence(&mut self, frame: &[u8]) -> Result<(), RecordingError> {
         match Evidence::decode(frame)? {
-            Evidence::Delegation(delegation) => self.keyring.admit(&delegation)?,
-            Evidence::Anchor(anchor) => {
-                if let Some(signed) = anchor.head() {
-                    let (epoch, digest) =
-                        (self.keyring.verify(signed)?.epoch(), signed.head.digest(self.keyring.feed()));
-                    if *self.heads.entry((Timeline::of(signed.head.serial), epoch)).or_insert(digest)
-                        != digest
-                    {
-                        return Err(RecordingError::Fork(epoch));
-                    }
-                }
-                self.anchor = Some(anchor);
-            }
+            Evidence::Delegation(delegation) => Arc::make_mut(&mut self.trust).keyring.admit(&delegation)?,
+            Evidence::Anchor(anchor) => self.read_anchor(anchor)?,
             Evidence::Update(update) => self.read_step(update.id, frame)?,
             Evidence::Time { .. } => return Err(Malformed("a proof of time in a recording").into()),
         }
         Ok(())
     }
+
+    /// Keys are judged here, in the file's order, and so whenever the anchor's updates come to be checked.
+    fn read_anchor(&mut self, anchor: Anchor) -> Result<(), RecordingError> {
+        let (trust, serial) = (Arc::make_mut(&mut self.trust), anchor.serial());
+        if let Some(signed) = anchor.head() {
+            let (epoch, digest) = (trust.keyring.verify(signed)?.epoch(), signed.head.digest(&self.feed));
+            if *self.heads.entry((Timeline::of(serial), epoch)).or_insert(digest) != digest {
+                return Err(RecordingError::Fork(epoch));
+            }
+        }
+        self.retired = self.retired.or((serial < self.lowest_serial).then_some(serial));
+        trust.keyring.retire(serial);
+        trust.anchor = Some(anchor);
+        Ok(())
+    }
+}
+
+fn no_trust(feed: Feed) -> Arc<Trust> {
+    Arc::new(Trust { keyring: Keyring::new(feed, 0), anchor: None })
 }

@@ -1,17 +1,29 @@
 //! One query of a recording, which takes the steps that its subscriber took.
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 
 use tickproof_core::codec::{Encoded, Malformed, Reader};
 use tickproof_core::evidence::{Anchor, Evidence};
 use tickproof_core::recording::{ANEW, CROSSED};
-use tickproof_core::{Answer, Delegation, Epoch, Feed, Keyring, Query, Rewrite, Series, Timetable};
+use tickproof_core::{
+    Answer, Delegation, Epoch, Feed, HistoryMark, Keyring, Query, Rewrite, Series, Timetable,
+};
 
 use super::RecordingError;
 use crate::LastChange;
 
 /// Results that may be proven ahead of their delivery: more than a subscriber ever holds.
 const MAX_UNDELIVERED: usize = 8192;
+/// Steps that may wait for the delivery that places them: more than one for each epoch of a day's window.
+const MAX_WAITING: usize = 1 << 20;
+
+/// The keys and the anchor that hold at one point of a recording.
+#[derive(Clone, Debug)]
+pub(super) struct Trust {
+    pub keyring: Keyring,
+    pub anchor: Option<Anchor>,
+}
 
 #[derive(Debug)]
 pub(super) struct Replayed {
@@ -19,18 +31,18 @@ pub(super) struct Replayed {
     undelivered: VecDeque<Answer>,
     /// Its place among the extents.
     pub place: usize,
-    /// The key of its first update, which is its oldest.
-    pub first_serial: Option<u32>,
     /// For `ALIGNED TO`, the query. The subscriber's zone rules may not be this release's, so only
     /// its next delivery says which window its steps are for.
     sliding: Option<Query>,
-    /// The frames of the steps that wait for that, each with the keys and the anchor of its moment.
-    waiting: VecDeque<(Keyring, Option<Anchor>, Vec<u8>)>,
+    /// The frames of the steps that wait for that.
+    waiting: VecDeque<(Arc<Trust>, Box<[u8]>)>,
     /// The query as it was recorded.
     written: Query,
     /// Its timetable under any zone rules that were recorded.
     recorded: Timetable,
     last: Option<Epoch>,
+    /// That of its last result.
+    mark: Option<HistoryMark>,
     /// Whether its last result was another than the timetable has next.
     pub strays: bool,
     /// For `ON CHANGE`.
@@ -43,17 +55,17 @@ impl Replayed {
         let sliding = (query.anchor.is_some() && !query.since).then(|| query.clone());
         Ok(Self {
             series: match sliding {
-                Some(_) => Series::sliding(feed, &query, first, false)?,
+                Some(_) => Series::sliding(feed, &query, first, false, None)?,
                 None => Series::new(feed, &query, first)?,
             },
             recorded: Timetable::new(feed, &query)?,
             undelivered: VecDeque::new(),
             place,
-            first_serial: None,
             sliding,
             waiting: VecDeque::new(),
             written,
             last: None,
+            mark: None,
             strays: false,
             last_change: query.on_change.then(LastChange::default),
         })
@@ -96,16 +108,13 @@ impl Replayed {
     }
 
     /// Takes the frame of an update, a new window or a change of timeline.
-    pub fn step(
-        &mut self,
-        keyring: &mut Keyring,
-        anchor: Option<&Anchor>,
-        frame: &[u8],
-    ) -> Result<(), RecordingError> {
+    pub fn step(&mut self, trust: &mut Arc<Trust>, frame: &[u8]) -> Result<(), RecordingError> {
         if self.sliding.is_none() {
-            return self.check(keyring, anchor, frame);
+            return self.check(Arc::make_mut(trust), frame);
+        } else if self.waiting.len() == MAX_WAITING {
+            return Err(Malformed("too many proofs with no result").into());
         }
-        self.waiting.push_back((keyring.clone(), anchor.cloned(), frame.into()));
+        self.waiting.push_back((trust.clone(), frame.into()));
         Ok(())
     }
 
@@ -116,27 +125,26 @@ impl Replayed {
         timetable: &Timetable,
         epoch: Epoch,
     ) -> Result<Answer, RecordingError> {
+        if self.last >= Some(epoch) {
+            return Err(Malformed("a result that does not follow its query's last").into());
+        }
         let due =
             self.undelivered.front().map(Answer::epoch).or(self.series.subscription().map(|it| it.due()));
         if let Some(sliding) = self.sliding.as_ref().filter(|_| due != Some(epoch)) {
-            self.series = Series::sliding(feed, sliding, epoch, !self.is_next(timetable, epoch))?;
+            self.series = Series::sliding(feed, sliding, epoch, !self.is_next(timetable, epoch), self.mark)?;
             self.undelivered.clear();
         }
         while self.undelivered.is_empty()
-            && let Some((mut keyring, anchor, frame)) = self.waiting.pop_front()
+            && let Some((trust, frame)) = self.waiting.pop_front()
         {
-            self.check(&mut keyring, anchor.as_ref(), &frame)?;
+            self.check(&mut Arc::unwrap_or_clone(trust), &frame)?;
         }
         let answer = self.undelivered.pop_front().filter(|answer| answer.epoch() == epoch);
+        self.mark = answer.as_ref().map(Answer::mark);
         Ok(answer.ok_or(Malformed("a result without proof"))?)
     }
 
-    fn check(
-        &mut self,
-        keyring: &mut Keyring,
-        anchor: Option<&Anchor>,
-        frame: &[u8],
-    ) -> Result<(), RecordingError> {
+    fn check(&mut self, Trust { keyring, anchor }: &mut Trust, frame: &[u8]) -> Result<(), RecordingError> {
         let reader = &mut Reader::new(frame);
         match (reader.byte()?, reader.varint32()?) {
             (ANEW, _) => self.series.begin_anew(Option::<Rewrite>::from_bytes(reader.rest())?),
@@ -150,7 +158,6 @@ impl Replayed {
                     return Err(Malformed("an update before any head").into());
                 };
                 self.undelivered.extend(self.series.accept(keyring, anchor, &update)?.0);
-                self.first_serial.get_or_insert(keyring.lowest_serial());
             }
         }
         if self.undelivered.len() > MAX_UNDELIVERED {
