@@ -3,12 +3,14 @@
 mod background;
 mod endpoint;
 mod label;
+mod memory;
 mod open_files;
 mod readings;
 
 pub use background::Background;
 pub use endpoint::{Endpoint, Pages};
 pub use label::LabelText;
+pub use memory::memory_limit_bytes;
 pub use open_files::raise_open_files;
 pub use prometheus_client::registry::Registry;
 pub use readings::{counter, gauge, gauges};

@@ -11,7 +11,7 @@ use tickproof_forest::Retention;
 use tickproof_proving::Tamper;
 use tickproof_udp::Interface;
 
-use crate::{Certificate, memory};
+use crate::Certificate;
 
 /// Subscribers take a result that is much later than this for lost, and ask for it again.
 pub const MAX_LINGER: Duration = Duration::from_millis(100);
@@ -91,7 +91,7 @@ pub struct Limits {
 
 impl Default for Limits {
     fn default() -> Self {
-        let (usual, quarter) = (machine::Limits::default(), memory::limit_bytes() / 4);
+        let (usual, quarter) = (machine::Limits::default(), tickproof_ops::memory_limit_bytes() / 4);
         Self {
             subscribers: usual.subscribers,
             files: usize::MAX,

@@ -14,7 +14,6 @@ mod health;
 mod heaviest;
 mod listener;
 mod mailbox;
-mod memory;
 mod metrics;
 mod priority;
 mod prover;

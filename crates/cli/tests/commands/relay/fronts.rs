@@ -1,6 +1,5 @@
 //! Relays behind nginx.
 
-use std::fs;
 use std::net::TcpStream;
 use std::process::Command;
 
@@ -8,31 +7,7 @@ use rustix::process::Signal;
 use tickproof_lab::cluster::Ports;
 
 use super::{COUNT, OwnRelay, watch};
-use crate::support::{Network, PROGRAM, Run, results, skip, wait_until};
-
-/// Starts nginx as the manual sets it up, before these servers, and gives its address.
-fn nginx(network: &Network, servers: &[&str]) -> Option<((Run, Ports), String)> {
-    Command::new("nginx").arg("-v").output().inspect_err(|_| skip("it needs nginx")).ok()?;
-    let mut ports = Ports::new(None);
-    let front = ports.take().unwrap();
-    let manual = fs::read_to_string(concat!(env!("CARGO_MANIFEST_DIR"), "/../../docs/relay.md")).unwrap();
-    let location = manual.split_once("```nginx").unwrap().1.split_once("```").unwrap().0;
-    let location = location.replace("127.0.0.1:7100", "relays");
-    let folders =
-        ["client_body", "proxy", "fastcgi", "uwsgi", "scgi"].map(|kind| format!("{kind}_temp_path .;"));
-    let settings = format!(
-        "daemon off; master_process off; pid nginx.pid; events {{}}
-        http {{ access_log off; {} proxy_read_timeout 33s; upstream relays {{ server {}; }}
-        server {{ listen {front}; {location} }} }}",
-        folders.concat(),
-        servers.join("; server ")
-    );
-    fs::write(network.dir().join("nginx.conf"), settings).unwrap();
-    let run =
-        Run::start(Command::new("nginx").args(["-e", "stderr", "-c", "nginx.conf", "-p"]).arg(network.dir()));
-    wait_until("nginx listens", || TcpStream::connect(&front).is_ok());
-    Some(((run, ports), front))
-}
+use crate::support::{Network, PROGRAM, nginx, results, wait_until};
 
 /// Only a pause longer than nginx's patience shows anything, so this takes 40 s, nearly all of them idle.
 #[test]
@@ -40,7 +15,7 @@ fn nginx(network: &Network, servers: &[&str]) -> Option<((Run, Ports), String)> 
 fn nginx_as_the_manual_sets_it_up_passes_results_and_cuts_no_slow_query() {
     let network = Network::start(1);
     let relay = OwnRelay::start(&network, &[]);
-    let Some((_nginx, front)) = nginx(&network, &[&relay.address]) else { return };
+    let Some((_nginx, front)) = nginx(&network, "relay.md", &[&relay.address]) else { return };
     let slow = watch(&network, &front, &["--count", "2", "SELECT count FROM trades WINDOW 1s EVERY 38s"]);
     let events = slow.succeeds().events();
     assert!(events.iter().all(|event| event["event"] == "result"), "{events:?}");
@@ -52,7 +27,7 @@ fn a_draining_relay_hands_its_subscribers_to_another_behind_the_same_address() {
     let network = Network::start(1);
     let relay = OwnRelay::start(&network, &["--drain", "1h"]);
     let spare = format!("{} backup", network.relay(0));
-    let Some((_nginx, front)) = nginx(&network, &[&relay.address, &spare]) else { return };
+    let Some((_nginx, front)) = nginx(&network, "relay.md", &[&relay.address, &spare]) else { return };
     let mut ports = Ports::new(None);
     let (url, dead) = (format!("ws://{front}"), format!("ws://{}", ports.take().unwrap()));
     let mut subscribers = [

@@ -2,6 +2,7 @@
 
 mod ledger;
 pub mod monitoring;
+mod nginx;
 mod operate;
 mod preload;
 mod run;
@@ -16,6 +17,7 @@ use tickproof_exchange::Topology;
 use tickproof_lab::cluster::{Cluster, Node, Spec};
 
 pub use self::ledger::{Ledger, QUERIES, results};
+pub use self::nginx::nginx;
 pub use self::operate::MEMBERS;
 pub use self::preload::preload;
 pub use self::run::{PROGRAM, Run, command, tickproof};

@@ -1,11 +1,14 @@
 //! How much memory the process may use.
 
+use rustix::process::{Resource, getrlimit};
 use sysinfo::{Pid, ProcessRefreshKind, ProcessesToUpdate, System};
 
-/// The machine's memory, or less if a container or a service has a limit.
-pub(crate) fn limit_bytes() -> usize {
+/// The machine's memory, or less if the process, its container or its service has a limit.
+pub fn memory_limit_bytes() -> usize {
     let machine = rustix::system::sysinfo();
-    group_limit_bytes().unwrap_or((machine.totalram as usize).saturating_mul(machine.mem_unit as usize))
+    let shared =
+        group_limit_bytes().unwrap_or((machine.totalram as usize).saturating_mul(machine.mem_unit as usize));
+    getrlimit(Resource::Data).current.map_or(shared, |own| shared.min(own as usize))
 }
 
 /// The lowest limit of the process's control group and those above it.
