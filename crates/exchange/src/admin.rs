@@ -291,7 +291,7 @@ pub(crate) async fn obey(shared: &Shared, order: Order) -> Result<Answer> {
             return Ok(Answer::Head(shared.outlet.signed_head(epoch).await.map(|head| head.0)));
         }
         Order::Inventory => {
-            return Inventory::of(&shared.outlet, recovery.retentions.own_s).await.map(Answer::Inventory);
+            return Inventory::of(&shared.outlet, &recovery.retentions).await.map(Answer::Inventory);
         }
         Order::CopyFile(id) => {
             return own_holding(&shared.outlet, FileId::from_bytes(&id)?).await.map(Answer::File);

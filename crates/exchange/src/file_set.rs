@@ -37,6 +37,11 @@ impl FileSet {
         }
     }
 
+    /// These files and those in `other`.
+    pub(crate) fn with(&self, other: &Self) -> Self {
+        Self { summaries: &self.summaries | &other.summaries, trades: &self.trades | &other.trades }
+    }
+
     /// The files that are also in `other`.
     pub fn within(&self, other: &Self) -> Self {
         self.without(&self.without(other))

@@ -28,8 +28,9 @@ pub(crate) async fn own_holding(outlet: &Outlet, id: FileId) -> Result<Holding> 
     let read = move || match view.archive().export(id) {
         Ok(bytes) => Ok(Holding::Has(bytes.into())),
         Err(Unavailable::Expired) => Ok(Holding::Expired),
-        Err(Unavailable::Missing(_)) if view.archive().is_missing(&view, id) => Ok(Holding::Lacks),
-        Err(Unavailable::Missing(_)) => bail!("{id} cannot be read at present"),
+        Err(_) if !view.archive().is_missing(&view, id) => bail!("{id} cannot be read at present"),
+        Err(_) if id.page < view.archive().oldest_owed(&view, id.kind) => Ok(Holding::Expired),
+        Err(_) => Ok(Holding::Lacks),
     };
     spawn_blocking(read).await?
 }

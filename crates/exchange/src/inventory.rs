@@ -1,12 +1,16 @@
 //! Which history each member holds and lacks, for the operator to compare.
 
+use std::collections::BTreeMap;
+
 use anyhow::{Context, Result};
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
 use tickproof_forest::{Kind, PAGE_EPOCHS};
 use tokio::task::spawn_blocking;
 
 use crate::file_set::FileSet;
+use crate::member::NodeId;
 use crate::outlet::Outlet;
+use crate::recovery::retentions::Retentions;
 
 /// One member's history.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -19,19 +23,39 @@ pub struct Inventory {
     pub missing: FileSet,
     /// Every file that the feed has finished.
     finished: FileSet,
+    #[serde(deserialize_with = "if_sent")]
+    more: More,
+}
+
+/// What release 0.4.0 does not send.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+struct More {
+    /// The files that it lacks and would keep beyond its retention. They are no gap if they have expired everywhere.
+    wanted: FileSet,
+    /// The retention that each other member has last told it, if its own has a limit.
+    others_keep_s: BTreeMap<NodeId, u64>,
+}
+
+fn if_sent<'de, D: Deserializer<'de>>(from: D) -> Result<More, D::Error> {
+    Ok(More::deserialize(from).unwrap_or_default())
 }
 
 impl Inventory {
-    pub(crate) async fn of(outlet: &Outlet, retention_s: Option<u64>) -> Result<Self> {
+    pub(crate) async fn of(outlet: &Outlet, retentions: &Retentions) -> Result<Self> {
         let view = outlet.view().filter(|_| outlet.is_serving()).context("starting")?;
+        retentions.apply(view.archive());
+        let (retention_s, others_keep_s) = (retentions.own_s, retentions.said_s());
         let list = move || {
-            let ([mut due, mut finished], archive) = (<[FileSet; 2]>::default(), view.archive());
+            let ([mut kept, mut owed, mut finished], archive) = (<[FileSet; 3]>::default(), view.archive());
             for kind in [Kind::Page, Kind::Trades] {
-                due.insert_pages(kind, archive.oldest(kind)..view.end().0 / PAGE_EPOCHS);
-                finished.insert_pages(kind, 0..view.end().0 / PAGE_EPOCHS);
+                let end = view.end().0 / PAGE_EPOCHS;
+                kept.insert_pages(kind, archive.oldest(kind)..end);
+                owed.insert_pages(kind, archive.oldest_owed(&view, kind)..end);
+                finished.insert_pages(kind, 0..end);
             }
-            let missing = FileSet::from_iter(archive.missing(&view));
-            Self { retention_s, held: due.without(&missing), missing, finished }
+            let lacked = FileSet::from_iter(archive.missing(&view));
+            let more = More { wanted: lacked.without(&owed), others_keep_s };
+            Self { retention_s, held: kept.without(&lacked), missing: lacked.within(&owed), finished, more }
         };
         Ok(spawn_blocking(list).await?)
     }
@@ -49,9 +73,15 @@ impl Inventory {
             .fold(self.finished.clone(), |rest, member| rest.without(&member.held))
     }
 
-    /// The missing files that one of `members` holds, and that this one has yet to fetch.
+    /// The files that one of `members` holds, and that this one has yet to fetch.
     pub fn arrears<'a>(&self, members: impl IntoIterator<Item = &'a Self>) -> FileSet {
-        self.missing.without(&self.gap(members))
+        let lacked = self.missing.with(&self.more.wanted);
+        lacked.without(&members.into_iter().fold(lacked.clone(), |rest, member| rest.without(&member.held)))
+    }
+
+    /// The retention that another member has last told this one, in the form of [`Self::keeps_s`].
+    pub(crate) fn heard_s(&self, member: NodeId) -> Option<u64> {
+        self.more.others_keep_s.get(&member).copied()
     }
 
     /// The retention, in a form that compares.

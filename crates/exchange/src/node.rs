@@ -27,9 +27,8 @@ use crate::open_files::Caps;
 use crate::outlet::Outlet;
 use crate::peer::Dialer;
 use crate::recovery::known_relays::KnownRelays;
-use crate::recovery::retentions::Retentions;
+use crate::recovery::retentions::{self, Retentions};
 use crate::recovery::state::Recovery;
-use crate::recovery::unproven_files::Unproven;
 use crate::recovery::{history_guard, lineup, missing_files, resume};
 use crate::replica::Replica;
 use crate::sealer::{FOREST_DIR, Sealer, Surroundings};
@@ -107,7 +106,6 @@ impl Node {
             is_vouched: options.vouch,
             relays: KnownRelays::open(outlet.clone(), data_dir.clone(), file.own_relays())?,
             retentions: Retentions::new(file.retention_s),
-            unproven: Unproven::open(location.clone(), &feed.id.0)?.into(),
             left: Arc::default(),
             files_came: Default::default(),
             cold_start: Mutex::new(history_guard::HEARING.into()),
@@ -141,7 +139,6 @@ impl Node {
             retention: file.retention(),
             agreement: shared.agreement.clone(),
             outlet: shared.outlet.clone(),
-            unproven: shared.recovery.unproven.clone(),
             left: shared.recovery.left.clone(),
             host: options.host,
             on_view: options.on_view,
@@ -190,7 +187,7 @@ impl Node {
                 warnings::watch(&node, &data_dir, retention),
                 nonce_roots::forward(&node, roots),
                 missing_files::fill(&node.recovery),
-                missing_files::keep_checking(&node.recovery),
+                retentions::keep_alike(&node.recovery),
             );
             Ok(())
         }));

@@ -32,12 +32,21 @@ const COMPARE_EVERY: Duration = Duration::from_millis(250);
 
 impl Operator {
     /// Writes the files of a node that is to replace a member. It starts with no data, and with the longest retention of
-    /// any member.
+    /// any member. One that is silent, and whose retention no other member remembers, is taken to keep all history.
     pub async fn prepare_member(&self, addresses: &NodeAddresses) -> Result<NodeFiles> {
         addresses.check()?;
         let (dir, (_, status)) = (self.dir(), self.wait_for_leader().await?);
-        let longest = self.inventories(&status).await?.into_values().max_by_key(Inventory::keeps_s);
-        let retention_s = longest.context("no member has said what history it keeps")?.retention_s;
+        let inventories = self.inventories(&status).await?;
+        ensure!(!inventories.is_empty(), "no member has said what history it keeps");
+        let kept_s = status.voters.iter().chain(inventories.keys()).map(|id| {
+            keeps_s(*id, &inventories).unwrap_or_else(|| {
+                tracing::warn!(
+                    "the retention of exchange-{id} is unknown, so the new node gets no retention_s"
+                );
+                u64::MAX
+            })
+        });
+        let retention_s = kept_s.max().filter(|longest| *longest < u64::MAX);
         let _lock = FolderLock::take(&self.path)?;
         let mut file: OperatorFile = files::read_toml(&self.path)?;
         // A restored exchange has forgotten the members since its backup.
@@ -60,8 +69,14 @@ impl Operator {
     /// first, and fetches the history afterwards.
     pub async fn replace_lost_member(&mut self, old: NodeId, new: NodeId) -> Result<()> {
         let (_, status) = self.wait_for_leader().await?;
-        if self.inventories(&status).await?.contains_key(&old) {
+        let inventories = self.inventories(&status).await?;
+        if inventories.contains_key(&old) {
             return self.replace_member(old, new).await;
+        }
+        let file = NodeFile::load(&files::node_dir(&self.dir(), new).join("node.toml"))?;
+        if let Some(old_s) = keeps_s(old, &inventories).filter(|_| status.voters.contains(&old)) {
+            let new_s = keeps_s(new, &inventories).or(file.retention_s).unwrap_or(u64::MAX);
+            check_retention((new, new_s), (old, old_s))?;
         }
         self.admit(old, new).await?;
         self.hand_over(old, new).await
@@ -150,8 +165,8 @@ impl Operator {
             if let Some(own) = others.remove(&new) {
                 let (gap, arrears) = (own.unheld(others.values()), own.arrears(others.values()));
                 let silent = leaving.filter(|old| !others.contains_key(old));
-                if let Some(old) = leaving.and_then(|old| others.get_key_value(&old)) {
-                    check_retention((new, &own), old)?;
+                if let Some(old) = leaving.filter(|_| silent.is_none() || gap.is_empty()) {
+                    check_retention((new, own.keeps_s()), (old, keeps_s(old, &others).unwrap_or(u64::MAX)))?;
                 }
                 match silent.filter(|_| !gap.is_empty()) {
                     None if arrears.is_empty() => return Ok(()),
@@ -223,12 +238,20 @@ impl Operator {
     }
 }
 
+/// A member's retention, as it says or as the others last heard it.
+fn keeps_s(id: NodeId, inventories: &BTreeMap<NodeId, Inventory>) -> Option<u64> {
+    inventories
+        .get(&id)
+        .map(Inventory::keeps_s)
+        .or_else(|| inventories.values().filter_map(|it| it.heard_s(id)).max())
+}
+
 /// Fails if `new` would delete history that `old` keeps.
-fn check_retention((new, own): (NodeId, &Inventory), (old, other): (&NodeId, &Inventory)) -> Result<()> {
+fn check_retention((new, new_s): (NodeId, u64), (old, old_s): (NodeId, u64)) -> Result<()> {
     let remedy =
-        other.retention_s.map_or("remove retention_s".into(), |it| format!("set retention_s = {it}"));
+        if old_s == u64::MAX { "remove retention_s".into() } else { format!("set retention_s = {old_s}") };
     ensure!(
-        own.keeps_s() >= other.keeps_s(),
+        new_s >= old_s,
         "exchange-{new} keeps less history than exchange-{old} does; {remedy} in its node.toml, restart it and repeat this"
     );
     Ok(())

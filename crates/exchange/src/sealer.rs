@@ -8,9 +8,7 @@ use anyhow::{Context, Result, anyhow, ensure};
 use parking_lot::Mutex;
 use rayon::ThreadPoolBuilder;
 use tickproof_core::{Amendment, Digest, Epoch, Feed, Format, Keyring, Nonce, Signer};
-use tickproof_forest::{
-    Batch, Checkpoint, Forest, Location, PAGE_EPOCHS, Retention, SignedEpoch, Spared, View,
-};
+use tickproof_forest::{Batch, Checkpoint, Forest, Location, Retention, SignedEpoch, View};
 use tokio::sync::{mpsc, oneshot, watch};
 
 use crate::agreement::Agreement;
@@ -18,7 +16,7 @@ use crate::builder::{Builder, Built, Contents};
 use crate::halt::Halt;
 use crate::host::{Host, RealHost};
 use crate::outlet::Outlet;
-use crate::recovery::unproven_files::Unproven;
+use crate::recovery::unproven_files;
 
 /// The forest's place in a data folder.
 pub(crate) const FOREST_DIR: &str = "forest";
@@ -88,7 +86,6 @@ pub(crate) struct Surroundings {
     pub(crate) retention: Retention,
     pub(crate) agreement: Arc<Agreement>,
     pub(crate) outlet: Arc<Outlet>,
-    pub(crate) unproven: Arc<Unproven>,
     pub(crate) left: Arc<Left>,
     pub(crate) host: Arc<dyn Host>,
     pub(crate) on_view: Box<dyn Fn(&View) + Send>,
@@ -339,21 +336,28 @@ impl<'a> Worker<'a> {
         let Surroundings { feed, location, retention, .. } = around;
         let keyring = &mut Keyring::new(*feed, 0);
         forest.as_ref().map(Forest::flush).transpose()?;
-        let page = |forest: &Forest| forest.view().end().0 / PAGE_EPOCHS;
-        let left = forest.as_ref().map_or(0, page);
         if let Some(forest) = forest.as_ref().filter(|_| place.origin == Origin::Relay) {
             around.left.lock().get_or_insert(forest.view());
         }
-        let mut forest = match (forest, &place.checkpoint) {
+        let sparing = |mut forest: Forest| {
+            if *retention != Retention::FOR_EVER {
+                forest.spare_outages();
+            }
+            forest
+        };
+        let forest = match forest {
+            // Only a jump from where its files end shows which of the pages since were an outage.
+            None if place.origin != Origin::OwnSnapshot => {
+                Forest::open(location.clone(), *feed, *retention)?.map(sparing)
+            }
+            forest => forest,
+        };
+        let mut forest = sparing(match (forest, &place.checkpoint) {
             (Some(mut forest), Some(checkpoint)) => forest.jump(checkpoint, keyring).map(|_| forest)?,
             (None, Some(checkpoint)) => Forest::restore(location.clone(), *retention, checkpoint, keyring)?,
             (_, None) => Forest::create(location.clone(), *feed, *retention)?,
-        };
-        let leapt = if place.origin == Origin::OwnSnapshot { 0..0 } else { left..page(&forest) };
-        around.unproven.note(forest.archive(), leapt)?;
-        if *retention != Retention::FOR_EVER {
-            forest.spare_outages(Spared::Kept);
-        }
+        });
+        unproven_files::take_over(&location.dir, forest.archive())?;
         place.epochs.into_iter().try_for_each(|epoch| forest.follow(epoch, keyring).map(drop))?;
         let view = forest.view();
         let builder = Builder::start(&view, around.agreement.clone(), halt.clone())?;

@@ -160,10 +160,10 @@ impl Source {
         self.talk(node, async |socket| ask(socket, request).await).await
     }
 
-    /// Whether it says that it is an exchange node, if it answers.
-    pub async fn is_member(&self, node: &Node) -> Option<bool> {
+    /// Its [`Report::depth`], if it answers.
+    pub async fn depth(&self, node: &Node) -> Option<Option<u8>> {
         let Reply::Report(report) = self.call(node, &Request::Report).await.ok()? else { return None };
-        Some(report.depth == Some(0))
+        Some(report.depth)
     }
 
     /// Holds a conversation on a connection that is then kept for the next. One that fails shuns the source.

@@ -75,6 +75,7 @@ impl Server {
         let stored = node.clone();
         history.handle().spawn(async move { stored.roster.store().await });
         history.handle().spawn(scrub::run(node.clone()));
+        history.handle().spawn(scrub::retry(node.clone()));
         Ok(Self { door: Door::new(node.clone(), live.handle(), history.handle()), node, live, history })
     }
 

@@ -121,7 +121,11 @@ impl Checkpoint {
             let market = Market::read_carried(end, peaks, &names, reader)?;
             let (page, mut stints) = (Digest::decode(reader)?, Vec::new());
             while !reader.is_empty() && !reader.rest().starts_with(&LOGS_FOLLOW) {
-                stints.push((Epoch::decode(reader)?, Epoch::decode(reader)?));
+                let (first, resumed) = (Epoch::decode(reader)?, Epoch::decode(reader)?);
+                if first.0 >= end || stints.last().is_some_and(|(earlier, _)| *earlier >= first) {
+                    return Err(Malformed("a stint is out of order").into());
+                }
+                stints.push((first, resumed));
             }
             let logs = Logs::from_bytes(reader.rest().strip_prefix(&LOGS_FOLLOW).unwrap_or_default())?;
             if logs.lanes_after(0).any(|lane| lane >= head.lanes) {

@@ -11,8 +11,8 @@ use crate::outages::Outages;
 use crate::state::State;
 use crate::store::{MAX_UNSYNCED_BYTES, MAX_UNSYNCED_FILES, Writer};
 use crate::{
-    Archive, Body, Checkpoint, Draft, Flusher, ForestError, Location, Retention, SignedBody, SignedEpoch,
-    Spared, View,
+    Archive, Body, Checkpoint, Draft, FileId, Flusher, ForestError, Kind, Location, Retention, SignedBody,
+    SignedEpoch, View,
 };
 
 /// Grows by one epoch at a time. A restart resumes at the last stored checkpoint, which is at a page's end.
@@ -45,7 +45,7 @@ impl Forest {
         opened.map(|(state, latest)| Self::start(View::start(archive, state, Some(latest)))).transpose()
     }
 
-    /// Starts from another node's checkpoint. The folder's history files, older or newer, stay in use.
+    /// Starts from another node's checkpoint. The folder's files of the same history, older or newer, stay in use.
     pub fn restore(
         dir: impl Into<Location>,
         retention: Retention,
@@ -58,15 +58,33 @@ impl Forest {
 
     /// Moves to another node's checkpoint, keeping the archive. Nothing changes if it does not verify.
     pub fn jump(&mut self, checkpoint: &Checkpoint, keyring: &mut Keyring) -> Result<Arc<View>, ForestError> {
-        let (state, latest) = checkpoint.open(keyring)?;
-        self.writer.flush();
-        self.view = Arc::new(View::start(self.archive().clone(), state, Some(latest)));
-        self.note_outage(true);
-        self.archive().expire(&self.view);
-        Ok(self.view())
+        let view = self.view.at(Some(checkpoint), keyring)?;
+        let parted = self.view.parts_from(&view);
+        Ok(self.jump_to(view, parted))
     }
 
-    fn start(view: View) -> Result<Self, ForestError> {
+    /// The same for one that [`View::at`] has verified. `parted` is where its history leaves this forest's, if it does.
+    pub fn jump_to(&mut self, mut view: View, parted: Option<Epoch>) -> Arc<View> {
+        self.writer.flush();
+        Self::leap(&mut view, parted);
+        self.view = Arc::new(view);
+        self.note_outage(true);
+        self.archive().expire(&self.view);
+        self.view()
+    }
+
+    /// Sets aside the files that are not of the history of a view which this forest has not built.
+    fn leap(view: &mut View, parted: Option<Epoch>) {
+        let archive = view.archive.clone();
+        archive.follow_lineage(view, parted);
+        view.pages()
+            .checked_sub(1)
+            .inspect(|page| archive.audit(view, FileId { kind: Kind::Page, page: *page }));
+    }
+
+    fn start(mut view: View) -> Result<Self, ForestError> {
+        view.archive.presume_lineage(&view)?;
+        Self::leap(&mut view, None);
         view.archive.expire(&view);
         view.archive.check_from(view.pages())?;
         Ok(Self { writer: Writer::spawn(view.end())?, view: Arc::new(view), prepared: None, outages: None })
@@ -74,8 +92,7 @@ impl Forest {
 
     /// From now on, pages in which the exchange seems to have been down do not count towards the retention. The
     /// folder remembers them.
-    pub fn spare_outages(&mut self, spared: Spared) {
-        self.archive().set_spared(spared);
+    pub fn spare_outages(&mut self) {
         self.outages = Some(Outages::since(&self.view));
     }
 
@@ -164,9 +181,13 @@ impl Forest {
         }
     }
 
-    fn adopt(&mut self, view: View) -> Arc<View> {
+    fn adopt(&mut self, mut view: View) -> Arc<View> {
+        let ends_page = view.end().0.is_multiple_of(PAGE_EPOCHS);
+        if ends_page {
+            self.archive().follow_lineage(&mut view, None);
+        }
         self.view = Arc::new(view);
-        if self.view.end().0.is_multiple_of(PAGE_EPOCHS) {
+        if ends_page {
             self.note_outage(false);
             self.writer.write(self.view());
         }

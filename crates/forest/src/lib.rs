@@ -53,7 +53,7 @@ pub use prove::{Estimate, Packed, Packing, Prover, Quiet, Room, Stream, StreamKe
 pub use restate::Restater;
 pub use signed_body::SignedBody;
 pub use signed_epoch::{MAX_NONCE_ROOTS, SignedEpoch};
-pub use store::{Archive, Flusher, LOADED_BYTES, Location, MAX_OPEN_FILES, Retention, SCRUB_BYTES, Spared};
+pub use store::{Archive, Flusher, LOADED_BYTES, Location, MAX_OPEN_FILES, Retention, SCRUB_BYTES};
 pub use tickproof_core::proof::node::PAGE_EPOCHS;
 pub use tree::Tree;
 pub use view::View;

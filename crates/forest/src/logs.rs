@@ -7,7 +7,7 @@ use tickproof_core::codec::{Encoded, Malformed, Put, Reader};
 use tickproof_core::kind::Naming;
 use tickproof_core::merkle::pair;
 use tickproof_core::proof::log::{Log, flag};
-use tickproof_core::{Amendment, Digest, Epoch, TradeKind};
+use tickproof_core::{Amendment, Digest, Epoch, MAX_SYMBOLS, TradeKind};
 
 use crate::names::Names;
 use crate::notice::{Notice, split};
@@ -94,7 +94,7 @@ impl Encoded for Logs {
     }
 
     fn decode(reader: &mut Reader<'_>) -> Result<Self, Malformed> {
-        let all = std::iter::from_fn(|| (!reader.is_empty()).then(|| read_log(reader)));
+        let all = std::iter::from_fn(|| (!reader.is_empty()).then(|| read_log(reader))).take(MAX_SYMBOLS + 1);
         let mut by_lane: BTreeMap<u32, Log> = all.collect::<Result<_, _>>()?;
         // No leaf would hash these, so nothing could prove them.
         by_lane.retain(|_, log| log.edge > 0);
@@ -117,6 +117,13 @@ impl View {
     #[inline]
     pub fn amended_at(&self) -> Option<u64> {
         Some(self.state.directory.logs.edge).filter(|edge| *edge > 0)
+    }
+
+    /// The same as of the edge `end`, or 0.
+    pub(crate) fn amended_by(&self, end: Epoch) -> Result<u64, Unavailable> {
+        let (later, logs) = (self.notices_since(end)?, self.state.directory.logs.by_lane.values());
+        let edges = later.iter().map(|notice| &notice.before).chain(logs).map(|log| log.edge);
+        Ok(edges.filter(|edge| *edge <= end.0).max().unwrap_or(0))
     }
 
     /// The notices of every kind's market that were signed with `epoch` or later, oldest first. They hold each amendment

@@ -1,15 +1,16 @@
 //! The whole feed as of one signed epoch.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
 
 use tickproof_core::proof::node::PAGE_EPOCHS;
-use tickproof_core::{Digest, Epoch, Feed, Format, Keyring, Nonce, Rejection, Signer, TimeProof};
+use tickproof_core::{Digest, Epoch, Feed, Format, Keyring, Nonce, Rejection, Signer, TimeProof, Timeline};
 
 use crate::Tree;
 use crate::market::Memo;
 use crate::moment::Moments;
 use crate::state::{Finished, State};
-use crate::store::{PageFile, TradesFile};
+use crate::store::{PageFile, TradesFile, branch};
 use crate::threads::Threads;
 use crate::{
     Archive, Body, Checkpoint, Cut, Draft, FileId, ForestError, Kind, SignedEpoch, Tip, Unavailable,
@@ -34,6 +35,8 @@ impl RecentPage {
 #[derive(Clone)]
 pub struct View {
     pub(crate) archive: Arc<Archive>,
+    /// See [`Self::histories_left`].
+    pub(crate) cuts: usize,
     pub(crate) state: Arc<State>,
     latest: Option<Arc<SignedEpoch>>,
     /// The nonce roots of that epoch, if this node made it.
@@ -62,6 +65,7 @@ impl View {
         Self {
             moments,
             memo: Arc::default(),
+            cuts: archive.cuts.load(SeqCst),
             archive,
             state,
             latest,
@@ -85,6 +89,22 @@ impl View {
     /// The next epoch.
     pub fn end(&self) -> Epoch {
         Epoch(self.state.end)
+    }
+
+    /// How often its forest had left one history for another. What was learnt from a view with another count may be false.
+    #[inline]
+    pub fn histories_left(&self) -> usize {
+        self.cuts
+    }
+
+    /// That of its newest epoch.
+    pub fn timeline(&self) -> Timeline {
+        self.latest().map_or_else(Timeline::default, |latest| Timeline::of(latest.delegation.serial))
+    }
+
+    /// The first epoch that both views have and do not share, as far as their stints tell.
+    pub fn parts_from(&self, other: &Self) -> Option<Epoch> {
+        Some(branch(&self.state.stints, &other.state.stints)).filter(|at| *at < self.end().min(other.end()))
     }
 
     /// Every symbol that has traded.
@@ -242,7 +262,10 @@ impl View {
     }
 
     pub(crate) fn page(&self, page: u64) -> Result<Arc<PageFile>, Unavailable> {
-        self.recent_page(page)
-            .map_or_else(|| self.archive.page_file(page), |recent| Ok(recent.finished.file.clone()))
+        if let Some(recent) = self.recent_page(page) {
+            return Ok(recent.finished.file.clone());
+        }
+        let file = self.archive.page_file(page)?;
+        if self.archive.serves(self, page) { Ok(file) } else { Err(Unavailable::Missing(file.id())) }
     }
 }

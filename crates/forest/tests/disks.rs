@@ -115,7 +115,7 @@ fn an_outage_expires_nothing_whether_it_is_replayed_or_jumped() {
         let mut exchange = Forest::create(&dirs[0], feed(), Retention::FOR_EVER).unwrap();
         let (mut relay, keyring) =
             (Forest::create(&dirs[1], feed(), SHORT).unwrap(), &mut Keyring::new(feed(), 0));
-        relay.spare_outages(Spared::Fetched);
+        relay.spare_outages();
         let mut oldest_after = |pages, symbols, jumps| {
             grow(&mut exchange, pages, symbols);
             let view = exchange.view();
@@ -140,7 +140,7 @@ fn a_jump_spares_an_outage_whatever_came_before_it_unless_it_is_seen_to_be_long_
         let dirs = [(); 2].map(|()| TempDir::new().unwrap());
         let mut exchange = Forest::create(&dirs[0], feed(), Retention::FOR_EVER).unwrap();
         let mut relay = Forest::create(&dirs[1], feed(), SHORT).unwrap();
-        relay.spare_outages(Spared::Fetched);
+        relay.spare_outages();
         for absence in [&[(2, 1)][..], &[(before, 1), (20, 0), (after, 1)]] {
             absence.iter().for_each(|(pages, symbols)| grow(&mut exchange, *pages, *symbols));
             relay.jump(&exchange.view().checkpoint().unwrap(), &mut Keyring::new(feed(), 0)).unwrap();
@@ -155,7 +155,7 @@ fn a_jump_over_pages_with_trades_is_no_outage() {
     let mut exchange = Forest::create(&dirs[0], feed(), Retention::FOR_EVER).unwrap();
     let (mut relay, keyring) =
         (Forest::create(&dirs[1], feed(), SHORT).unwrap(), &mut Keyring::new(feed(), 0));
-    relay.spare_outages(Spared::Fetched);
+    relay.spare_outages();
     for pages in [2, 10] {
         grow(&mut exchange, pages, 1);
         relay.jump(&exchange.view().checkpoint().unwrap(), keyring).unwrap();
@@ -164,11 +164,11 @@ fn a_jump_over_pages_with_trades_is_no_outage() {
 }
 
 /// A node that keeps `kept` pages, after as many with trades and an outage of so many `pages`.
-fn after_an_outage(dir: &TempDir, spared: Spared, kept: u64, pages: u64) -> Forest {
+fn after_an_outage(dir: &TempDir, kept: u64, pages: u64) -> Forest {
     let retention = Retention { trades_epochs: kept * PAGE_EPOCHS, pages_epochs: kept * PAGE_EPOCHS };
     let location = Location { dir: dir.path().into(), disk: Arc::new(Filling::default()) };
     let mut forest = Forest::create(location, feed(), retention).unwrap();
-    forest.spare_outages(spared);
+    forest.spare_outages();
     grow(&mut forest, kept, 50);
     grow(&mut forest, pages, 0);
     forest
@@ -180,30 +180,28 @@ fn oldest_trades(forest: &Forest) -> u64 {
 
 #[test]
 fn an_outage_is_remembered_across_restarts_within_it_and_after_it() {
-    for spared in [Spared::Kept, Spared::Fetched] {
-        let dir = TempDir::new().unwrap();
-        let mut forest = after_an_outage(&dir, spared, 3, 6);
-        let checkpoint = fs::read(dir.path().join("checkpoint")).unwrap();
-        grow(&mut forest, 10, 0);
-        drop(forest);
-        // A crash leaves files that are newer than the checkpoint.
-        fs::write(dir.path().join("checkpoint"), checkpoint).unwrap();
-        let oldest_after = |(pages, symbols)| {
-            Archive::expire_stored((&dir).into(), feed(), SHORT).unwrap();
-            let mut forest = Forest::open(&dir, feed(), SHORT).unwrap().unwrap();
-            forest.spare_outages(spared);
-            grow(&mut forest, pages, symbols);
-            oldest_trades(&forest)
-        };
-        assert_eq!([(11, 0), (1, 2), (1, 2), (1, 2)].map(oldest_after), [0, 1, 2, 20]);
-    }
+    let dir = TempDir::new().unwrap();
+    let mut forest = after_an_outage(&dir, 3, 6);
+    let checkpoint = fs::read(dir.path().join("checkpoint")).unwrap();
+    grow(&mut forest, 10, 0);
+    drop(forest);
+    // A crash leaves files that are newer than the checkpoint.
+    fs::write(dir.path().join("checkpoint"), checkpoint).unwrap();
+    let oldest_after = |(pages, symbols)| {
+        Archive::expire_stored((&dir).into(), feed(), SHORT).unwrap();
+        let mut forest = Forest::open(&dir, feed(), SHORT).unwrap().unwrap();
+        forest.spare_outages();
+        grow(&mut forest, pages, symbols);
+        oldest_trades(&forest)
+    };
+    assert_eq!([(11, 0), (1, 2), (1, 2), (1, 2)].map(oldest_after), [0, 1, 2, 20]);
 }
 
 #[test]
 fn if_the_record_of_outages_is_damaged_or_unreadable_the_files_stand_in_for_it() {
     for is_readable in [true, false] {
         let dir = TempDir::new().unwrap();
-        grow(&mut after_an_outage(&dir, Spared::Kept, 3, 10), 1, 2);
+        grow(&mut after_an_outage(&dir, 3, 10), 1, 2);
         let record = dir.path().join("outages");
         fs::remove_file(&record).unwrap();
         // Not even root can open a link to itself.
@@ -214,21 +212,21 @@ fn if_the_record_of_outages_is_damaged_or_unreadable_the_files_stand_in_for_it()
 }
 
 #[test]
-fn what_is_only_kept_for_an_outage_is_handed_out_and_never_missing() {
+fn what_is_only_kept_for_an_outage_is_handed_out_and_fetched_again() {
     let dir = TempDir::new().unwrap();
-    let forest = after_an_outage(&dir, Spared::Kept, 3, 10);
+    let forest = after_an_outage(&dir, 3, 10);
     let (view, archive) = (forest.view(), forest.archive());
     assert!(archive.export(trades(0)).is_ok());
     let (pack, range) = archive.place(trades(1)).unwrap();
     File::options().write(true).open(pack).unwrap().write_all_at(b"rot", range.start).unwrap();
-    assert_eq!(archive.export(trades(1)), Err(Unavailable::Expired));
-    assert_eq!((archive.oldest(Kind::Trades), archive.missing(&view)), (10, Vec::new()));
+    assert_eq!(archive.export(trades(1)), Err(Unavailable::Missing(trades(1))));
+    assert_eq!((archive.oldest_owed(&view, Kind::Trades), archive.missing(&view)), (10, vec![trades(1)]));
 }
 
 #[test]
 fn at_the_limit_on_disk_only_the_oldest_of_what_an_outage_spares_goes() {
     let dir = TempDir::new().unwrap();
-    let mut forest = after_an_outage(&dir, Spared::Fetched, 8, 12);
+    let mut forest = after_an_outage(&dir, 8, 12);
     let limit = forest.archive().bytes_on_disk();
     forest.archive().limit_sparing(limit);
     grow(&mut forest, 3, 0);
@@ -245,7 +243,7 @@ fn at_the_limit_on_disk_only_the_oldest_of_what_an_outage_spares_goes() {
 #[test]
 fn a_full_disk_spares_nothing_for_an_outage() {
     let dir = TempDir::new().unwrap();
-    drop(after_an_outage(&dir, Spared::Kept, 3, 10));
+    drop(after_an_outage(&dir, 3, 10));
     let location = Location { dir: dir.path().into(), disk: Arc::new(Filling(true.into())) };
     Archive::expire_stored(location, feed(), SHORT).unwrap();
     assert_eq!(oldest_trades(&Forest::open(&dir, feed(), SHORT).unwrap().unwrap()), 10);
@@ -273,4 +271,58 @@ fn a_scrub_reads_the_disk_and_not_the_cache() {
     rustix::fs::fadvise(&pack, 0, None, rustix::fs::Advice::DontNeed).unwrap();
     let can_tell = reaches_disk(&|| drop(archive.export(id).unwrap()));
     assert_eq!(reaches_disk(&|| assert!(archive.scrub(id, 0) > 0)), can_tell);
+}
+
+#[test]
+fn restarts_from_an_old_checkpoint_leave_one_copy_of_each_file() {
+    let dir = TempDir::new().unwrap();
+    let mut forest = Forest::create(&dir, feed(), Retention::FOR_EVER).unwrap();
+    grow(&mut forest, 1, 300);
+    let checkpoint = fs::read(dir.path().join("checkpoint")).unwrap();
+    grow(&mut forest, 4, 300);
+    let before = room_taken(dir.path());
+    for _ in 0..3 {
+        drop(forest);
+        fs::write(dir.path().join("checkpoint"), &checkpoint).unwrap();
+        forest = Forest::open(&dir, feed(), Retention::FOR_EVER).unwrap().unwrap();
+        grow(&mut forest, 4, 300);
+    }
+    assert!(room_taken(dir.path()) <= before + (128 << 10), "{} B after {before} B", room_taken(dir.path()));
+    assert_eq!(forest.archive().files().filter(|id| forest.archive().export(*id).is_ok()).count(), 10);
+}
+
+#[test]
+fn a_fetched_file_that_a_power_cut_tore_is_missing_after_the_restart() {
+    let dirs = [(); 2].map(|()| TempDir::new().unwrap());
+    let mut origin = Forest::create(&dirs[0], feed(), Retention::FOR_EVER).unwrap();
+    grow(&mut origin, 6, 3);
+    let checkpoint = origin.view().checkpoint().unwrap();
+    let start = || {
+        Forest::restore(&dirs[1], Retention::FOR_EVER, &checkpoint, &mut Keyring::new(feed(), 0))
+            .unwrap()
+            .view()
+    };
+    let view = start();
+    for id in (0..6).rev().map(|page| FileId { kind: Kind::Page, page }).chain([trades(4)]) {
+        view.archive().import(&view, id, &origin.archive().export(id).unwrap()).unwrap();
+    }
+    let (pack, range) = view.archive().place(trades(4)).unwrap();
+    File::options().write(true).open(pack).unwrap().write_all_at(&[0; 512], range.end - 512).unwrap();
+    let view = start();
+    assert_eq!(view.archive().missing(&view), [5, 4, 3, 2, 1, 0].map(trades));
+}
+
+#[test]
+fn a_checkpoint_with_a_bad_sector_counts_as_absent() {
+    struct BadSector;
+    impl Disk for BadSector {
+        fn read(&self, path: &Path, bytes: &mut Vec<u8>) -> io::Result<()> {
+            let read = tickproof_disk::RealDisk.read(path, bytes);
+            if path.ends_with("checkpoint") { Err(rustix::io::Errno::IO.into()) } else { read }
+        }
+    }
+    let dir = TempDir::new().unwrap();
+    grow(&mut Forest::create(&dir, feed(), Retention::FOR_EVER).unwrap(), 1, 3);
+    let location = Location { dir: dir.path().into(), disk: Arc::new(BadSector) };
+    assert!(Forest::open(location, feed(), Retention::FOR_EVER).unwrap().is_none());
 }

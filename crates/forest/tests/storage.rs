@@ -320,8 +320,8 @@ fn many_pages_and_a_restart_make_few_files_which_expire_whole() {
     drop(forest);
     let mut forest = Forest::open(&dir, feed, Retention::FOR_EVER).unwrap().unwrap();
     idle_until(&mut forest, 1040);
-    // Of each kind: the first pack, and each run's second. And the checkpoint.
-    assert_eq!(fs::read_dir(&dir).unwrap().count(), 7);
+    // Of each kind: the first pack, and each run's second. And the checkpoint and the lineage.
+    assert_eq!(fs::read_dir(&dir).unwrap().count(), 8);
     let (view, archive) = (forest.view(), forest.archive().clone());
     assert_eq!((archive.files().count(), archive.missing(&view)), (2080, vec![]));
     assert!(archive.files().all(|id| archive.export(id).is_ok()));
@@ -329,7 +329,7 @@ fn many_pages_and_a_restart_make_few_files_which_expire_whole() {
     archive.set_retention(Retention { trades_epochs: 5 * PAGE_EPOCHS, pages_epochs: 100 * PAGE_EPOCHS });
     idle_until(&mut forest, 1041);
     // The tables of the oldest page within the retention are rebuilt from the 36 before it.
-    assert_eq!((archive.files().count(), fs::read_dir(&dir).unwrap().count()), (105 + 36, 6));
+    assert_eq!((archive.files().count(), fs::read_dir(&dir).unwrap().count()), (105 + 36, 7));
     assert_eq!(archive.missing(&forest.view()), []);
 }
 
@@ -416,7 +416,7 @@ fn trades_without_their_page_are_taken_only_on_the_next_head() {
         (origin(), origin_of(|random| random.random_range(0..3)), TempDir::new().unwrap());
     let (view, _) = lacking_trades(&origin.forest.view(), &dir);
     let trades = |of: &Origin, page| of.forest.archive().export(FileId { kind: Kind::Trades, page }).unwrap();
-    let import = |page, bytes: Vec<u8>| view.archive().import_linked(&view, page, &bytes);
+    let import = |page, bytes: Vec<u8>| view.archive().import_linked(&view, page, &bytes[..]);
     let is_rejected =
         |page, bytes| matches!(import(page, bytes), Err(ForestError::Rejected(Rejection::WrongRoot)));
     // Another history under the same key would keep the true trades out.

@@ -101,7 +101,7 @@ mod tests {
 
     use tempfile::TempDir;
     use tickproof_core::*;
-    use tickproof_forest::{Batch, Forest, Spared};
+    use tickproof_forest::{Batch, Forest};
 
     use super::*;
 
@@ -116,7 +116,7 @@ mod tests {
         let grant = root.delegate(&feed, 1, PublicKey::of(&[3; 32]), Epoch(0), Epoch::MAX);
         let (signer, mut forest) =
             (Signer::new(&[3; 32], grant).unwrap(), Forest::create(dir, feed, kept).unwrap());
-        forest.spare_outages(Spared::Fetched);
+        forest.spare_outages();
         move |pages, trades| {
             for _ in 0..pages * PAGE_EPOCHS {
                 let epoch = forest.view().end();

@@ -67,7 +67,7 @@ fn report(operator: &Operator, without: &[String], recovered: Recovered) -> Resu
     )?;
     if !without.is_empty() {
         outln!(
-            "It went on without {}. Any later trades there are lost: keep a copy of such a relay's folder, and erase it.",
+            "It went on without {}. Any later trades there are lost. If such a relay returns, it sets them aside and follows the exchange.",
             without.join(", ")
         )?;
     }

@@ -134,8 +134,12 @@ fn a_gap_in_the_archive_does_not_hide_the_history_before_it() {
         .succeeds();
     first.signal(Signal::TERM);
     first.succeeds();
+    // The members would otherwise keep what it lacks.
+    network.operate(&["archive", "decline"]).succeeds();
     network.run(&["publish", "--to", "publisher.toml", "--stream", "lost", "trades.csv"]).succeeds();
     network.pass_pages(6);
+    fs::remove_file(network.dir().join("archive.toml")).unwrap();
+    network.operate(&["archive", "set", &address, "--out", "archive.toml"]).succeeds();
     let _second = archive(&network, &address);
     assert_ne!(network.report()["nodes"][4]["missing_files"], 0);
     assert_eq!(ask().replace(" fresh ", " past "), before.replace(" fresh ", " past "));

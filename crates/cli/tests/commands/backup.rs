@@ -182,7 +182,7 @@ fn a_publisher_that_runs_through_a_restore_is_told_and_no_result_is_taken_back()
 
 #[test]
 #[ignore = "long"]
-fn status_reports_the_other_history_of_a_relay_that_was_given_up_and_returns() {
+fn a_relay_that_was_given_up_and_returns_sets_its_history_aside_and_halts_nothing() {
     let network = Network::start(2);
     network.kill(Node::Relay(1)).unwrap();
     network.wipe(Node::Relay(1)).unwrap();
@@ -205,11 +205,11 @@ fn status_reports_the_other_history_of_a_relay_that_was_given_up_and_returns() {
         |stream| network.run(&["publish", "--to", "publisher.toml", "--stream", stream, "trades.csv"]);
     publish("before").succeeds();
     network.resume(Node::Relay(0)).unwrap();
-    wait_until("status shows both heads", || {
-        let mut status = network.run(&["status", "--operator", "operator.toml", "--quick"]);
-        let (code, text) = (status.exit_code(), status.stdout());
-        code == Some(1) && text.contains("has signed two histories")
+    wait_until("it follows the exchange", || {
+        network.run(&["status", "--feed", "feed.toml"]).exit_code() == Some(0)
     });
+    // It proves the trades that were published again, and not the lost ones too.
+    ledger.check_watch(&mut network.watch(&[0], &[]));
     publish("after").succeeds();
 }
 

@@ -138,7 +138,10 @@ impl Operator {
                 (forest.view(), filed.map_or(0, |at| at.epoch().next().0 / PAGE_EPOCHS));
             let held = view.archive().files();
             // The proof below takes the files since, which must not be added to another history's.
-            ensure!(!is_unlike_members(&view, &mut nodes).await, given_up(dir));
+            ensure!(
+                !view.archive().has_met_foreign() && !is_unlike_members(&view, &mut nodes).await,
+                given_up(dir)
+            );
             let recorded = Gone::read(dir, &feed);
             gone = self.complete(&view, nodes, recorded.as_ref().unwrap_or(&gone), &mut copied).await?;
             recorded.inspect(|earlier| gone.note_losses_since(earlier, proven_pages));
@@ -147,7 +150,10 @@ impl Operator {
             synced.with_context(|| format!("cannot write in {}", dir.display()))?;
             // An earlier run has proven its trades against their page files, so those stand for them.
             let mut doubtful = held.filter(|id| id.kind == Kind::Page || id.page >= proven_pages);
-            ensure!(!doubtful.any(|id| is_contradicted(&view, id)), given_up(dir));
+            ensure!(
+                !view.archive().has_met_foreign() && !doubtful.any(|id| is_contradicted(&view, id)),
+                given_up(dir)
+            );
             is_covered &= tail.as_ref().is_some_and(|tail| tail.is_filed(&view));
             copied.missing =
                 FileSet::from_iter(view.archive().missing(&view)).without(&gone.expired).without(&gone.gap);

@@ -102,10 +102,13 @@ pub(crate) fn open_forest(dir: &Path, feed: &Feed, log: &LogCopy) -> Result<Opti
     let open =
         |at| Forest::restore(dir.join(FOREST_DIR), Retention::FOR_EVER, &at, &mut Keyring::new(*feed, 0));
     let forest = filed_until(log)?.map(open).transpose()?;
-    // A file that cannot be read counts as missing from then on.
-    forest
-        .iter()
-        .map(Forest::archive)
-        .for_each(|archive| archive.files().for_each(|id| drop(archive.export(id))));
+    if let Some((view, archive)) = forest.as_ref().map(|forest| (forest.view(), forest.archive())) {
+        // A file that cannot be read counts as missing from then on.
+        archive.files().for_each(|id| drop(archive.export(id)));
+        // Those that an interrupted run has left. Nothing is written into a folder of another history.
+        for id in archive.missing(&view).into_iter().take_while(|_| !archive.has_met_foreign()) {
+            _ = archive.reclaim(&view, id);
+        }
+    }
     Ok(forest)
 }

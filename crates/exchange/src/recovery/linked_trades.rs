@@ -7,8 +7,8 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use anyhow::Result;
-use tickproof_feed::wire::unpack;
-use tickproof_feed::{MAX_DATA_BYTES, Visit};
+use tickproof_feed::Visit;
+use tickproof_feed::wire::unpacking;
 use tickproof_forest::{FileId, ForestError, Kind, PAGE_EPOCHS, View};
 use tokio::task::spawn_blocking;
 
@@ -28,7 +28,7 @@ pub(crate) async fn run(
     for id in Vec::from_iter(lacked.iter().rev().copied().filter(is_cut_off)) {
         let next = FileId { page: id.page + 1, ..id };
         let is_open = next.page == view.end().0 / PAGE_EPOCHS;
-        if (is_open || (view.archive().has(next) && !node.unproven.contains(next)))
+        if (is_open || view.archive().has(next))
             && let Some(silent) = take(node, relays, view, id).await?
         {
             return Ok(Some(silent));
@@ -44,6 +44,11 @@ async fn take(
     view: &Arc<View>,
     id: FileId,
 ) -> Result<Option<String>> {
+    let own = view.clone();
+    if spawn_blocking(move || own.archive().reclaim_linked(&own, id.page)).await? {
+        node.files_came.notify_one();
+        return Ok(None);
+    }
     let mut silent = None;
     for relay in relays {
         let Ok(answer) = async { Visit::start(&node.feed, relay).await?.packed_file(id).await }.await else {
@@ -51,7 +56,7 @@ async fn take(
             continue;
         };
         let (Some(packed), view) = (answer, view.clone()) else { continue };
-        let store = move || view.archive().import_linked(&view, id.page, &unpack(&packed, MAX_DATA_BYTES)?);
+        let store = move || view.archive().import_linked(&view, id.page, unpacking(&packed)?);
         match spawn_blocking(store).await? {
             Ok(()) => {
                 node.files_came.notify_one();

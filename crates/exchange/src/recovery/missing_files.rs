@@ -9,7 +9,7 @@ use std::future::ready;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, bail};
 use bytes::Bytes;
 use futures_util::future::join_all;
 use serde::Serialize;
@@ -38,9 +38,6 @@ const FILE_TIME: Duration = Duration::from_secs(100);
 /// How long the members' feeds have to supply a file, before it is asked for over the members' own links.
 const FEED_TIME: Duration = Duration::from_secs(5);
 
-/// The pause after a check of unproven files that settled nothing. A file before a gap may never be proven.
-const CHECK_EVERY: Backoff = Backoff { first: 10 * MS, longest: 5 * SECOND };
-
 /// Sent as the value inside, since the asker knows its type.
 #[derive(Serialize)]
 #[serde(untagged)]
@@ -48,6 +45,7 @@ pub(crate) enum Answer {
     Stranded(Bytes),
     File(Holding),
     Retention(Option<u64>),
+    Keeping(Bytes),
     Witnesses((bool, OwnRelays)),
 }
 
@@ -55,8 +53,6 @@ pub(crate) async fn answer(node: &Recovery, question: Question) -> Result<Answer
     let outlet = &node.outlet;
     match question {
         Question::Stranded => {
-            let may_prove_false = node.agreement.doubt.is_own() && !node.unproven.is_empty();
-            ensure!(!may_prove_false, "it has files that the relays' may yet contradict");
             let view = outlet.view().context("starting")?;
             let list = spawn_blocking(move || view.archive().stranded(&view).to_bytes()).await?;
             Ok(Answer::Stranded(list.into()))
@@ -64,6 +60,9 @@ pub(crate) async fn answer(node: &Recovery, question: Question) -> Result<Answer
         Question::File(id) => own_holding(outlet, FileId::from_bytes(&id)?).await.map(Answer::File),
         Question::Withdrawn => bail!("only `tickproof recover` ends a restore"),
         Question::Witnesses => Ok(Answer::Witnesses((node.needs_no_witness(), node.relays.own()))),
+        Question::Keeping => {
+            Ok(Answer::Keeping(outlet.view().context("starting")?.archive().keeping().into()))
+        }
         Question::Retention => Ok(Answer::Retention(node.retentions.own_s)),
     }
 }
@@ -171,7 +170,7 @@ async fn take(view: &Arc<View>, id: FileId, peers: &mut [Peer]) -> Result<bool> 
     if archive.has(id) || archive.has(id.prover()) || id.page < archive.oldest(id.kind) {
         return Ok(false);
     }
-    // A member that is only catching up has gaps too, and its old files may be of a history that was given up.
+    // A member that is only catching up has gaps too, and a hash is better than its word.
     if seek(peers, id.prover(), |_| ready(Ok(()))).await? == Holding::Has(()) {
         return Ok(false);
     }
@@ -184,32 +183,4 @@ async fn take(view: &Arc<View>, id: FileId, peers: &mut [Peer]) -> Result<bool> 
         tracing::info!(%id, "copied a file from before a gap, on a member's word");
     }
     Ok(is_taken)
-}
-
-/// Checks some of the node's files that can be checked now, and says whether there were any.
-pub(crate) async fn check_unproven(node: &Recovery, view: Arc<View>) -> Result<bool> {
-    if node.unproven.is_empty() {
-        return Ok(false);
-    }
-    let unproven = node.unproven.clone();
-    let [sound, foreign] = spawn_blocking(move || unproven.look(&view)).await?;
-    if foreign > 0 {
-        node.files_came.notify_one();
-    }
-    Ok(sound + foreign > 0)
-}
-
-/// Does so for as long as the node runs.
-pub(crate) async fn keep_checking(node: &Recovery) {
-    let mut looks = 0u32;
-    loop {
-        if let Some(view) = node.outlet.view()
-            && check_unproven(node, view).await.unwrap_or(false)
-        {
-            looks = 0;
-        } else {
-            sleep(Duration::from_nanos(CHECK_EVERY.pause(looks, rand::random()) as u64)).await;
-            looks = looks.saturating_add(1);
-        }
-    }
 }

@@ -15,4 +15,6 @@ pub(crate) enum Question {
     Withdrawn,
     /// Answered by whether it spares a start its witnesses, and by its record of the operator's own relays.
     Witnesses,
+    /// Answered by why it keeps more than its retention, as `Archive::keeping` gives that.
+    Keeping,
 }

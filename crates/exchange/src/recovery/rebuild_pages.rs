@@ -28,8 +28,6 @@ pub(crate) async fn run(node: &Recovery, view: &Arc<View>, lacked: &BTreeSet<Fil
         }
     }
     if page(&left) > first {
-        let (unproven, view, pages) = (node.unproven.clone(), view.clone(), first..page(&left));
-        spawn_blocking(move || unproven.note(view.archive(), pages)).await??;
         node.files_came.notify_one();
     }
     Ok(())

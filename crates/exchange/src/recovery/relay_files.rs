@@ -12,7 +12,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::recovery::relay_heads::how_to_give_up;
 use crate::recovery::state::Recovery;
-use crate::recovery::{linked_trades, missing_files, rebuild_pages};
+use crate::recovery::{linked_trades, rebuild_pages};
 
 /// The pause between two counts of the missing files.
 const POLL: Duration = Duration::from_millis(50);
@@ -52,8 +52,8 @@ pub(crate) async fn lacking(node: &Recovery, relays: &BTreeSet<String>) -> Resul
             )));
         }
     }
-    // A file that has come meanwhile proves others, which nobody was asked for. So does one that has been checked.
-    if missing_files::check_unproven(node, view.clone()).await? || missing().await? != lacked {
+    // A file that has come meanwhile proves others, which nobody was asked for.
+    if missing().await? != lacked {
         return Ok(Some(FETCHING.into()));
     }
     spawn_blocking(move || view.archive().sync_imported()).await?.context("cannot store history")?;

@@ -1,4 +1,5 @@
-//! How much history the other members keep, which decides whose [doubt](crate::recovery::doubt) ends first.
+//! How much history the other members keep, which decides what this one keeps beyond its retention, and whose
+//! [doubt](crate::recovery::doubt) ends first.
 //!
 //! A member fetches only the files within its own retention. So those that keep less could make a majority and sign,
 //! upon which relays delete what a member that keeps more has yet to fetch. They therefore wait for it.
@@ -6,13 +7,17 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use bytes::Bytes;
 use parking_lot::Mutex;
+use tickproof_forest::Archive;
 use tokio::sync::watch;
+use tokio::task::spawn_blocking;
 use tokio::time::sleep;
 
 use crate::member::{Members, NodeId};
 use crate::peer::{Dialer, GREETING_TIME, Peer, Service};
 use crate::recovery::questions::Question;
+use crate::recovery::state::Recovery;
 
 /// How often each is asked, since it may have restarted with another.
 const ASK_EVERY: Duration = Duration::from_millis(500);
@@ -24,20 +29,28 @@ pub(crate) struct Retentions {
     pub(crate) own_s: Option<u64>,
     /// What each other member has last said.
     said_s: Mutex<BTreeMap<NodeId, u64>>,
+    /// Why each keeps more than that, unless it is silent or its retention is longer than this node's.
+    keeping: Mutex<BTreeMap<NodeId, Option<Bytes>>>,
 }
 
 impl Retentions {
     pub(crate) fn new(own_s: Option<u64>) -> Self {
-        Self { own_s, said_s: Mutex::default() }
+        Self { own_s, said_s: Mutex::default(), keeping: Mutex::default() }
     }
 
     /// Asks the members for ever, unless none can keep more than this node.
     pub(crate) async fn learn(&self, dialer: &Dialer, members: watch::Receiver<Members>) {
         let keep_asking = |mut peer: Peer| async move {
             loop {
-                if let Ok(said_s) = peer.call::<Option<u64>>(&Question::Retention, GREETING_TIME).await {
+                let (said_s, mut keeping) =
+                    (peer.call::<Option<u64>>(&Question::Retention, GREETING_TIME).await, None);
+                if let Ok(said_s) = said_s {
                     self.said_s.lock().insert(peer.id, said_s.unwrap_or(FOR_EVER));
+                    if said_s.is_some() && said_s <= self.own_s {
+                        keeping = peer.call(&Question::Keeping, GREETING_TIME).await.ok();
+                    }
                 }
+                self.keeping.lock().insert(peer.id, keeping);
                 sleep(ASK_EVERY).await;
             }
         };
@@ -46,11 +59,42 @@ impl Retentions {
         }
     }
 
+    /// What each other member has last said, with [`u64::MAX`] for no limit.
+    pub(crate) fn said_s(&self) -> BTreeMap<NodeId, u64> {
+        self.said_s.lock().clone()
+    }
+
+    /// Has the archive keep and fetch what the other members keep beyond their retentions.
+    pub(crate) fn apply(&self, archive: &Archive) {
+        if let Err(error) = archive.keep_as(self.keeping.lock().values().flatten().map(|it| &it[..])) {
+            tracing::warn!(%error, "cannot read what another member keeps");
+        }
+    }
+
     /// One of the `unready` members that may keep more than this node, and than all who are `ready`.
     pub(crate) fn longer(&self, unready: &BTreeSet<NodeId>, ready: &BTreeSet<NodeId>) -> Option<NodeId> {
         let said_s = self.said_s.lock();
         let kept_s = ready.iter().filter_map(|id| said_s.get(id)).fold(self.own_s?, |most, it| most.max(*it));
         unready.iter().copied().find(|id| *said_s.get(id).unwrap_or(&FOR_EVER) > kept_s)
+    }
+}
+
+/// Keeps this node's history as long as the other members', and none for an archive that the operator has removed.
+pub(crate) async fn keep_alike(node: &Recovery) {
+    loop {
+        if let Some(view) = node.outlet.view() {
+            let (members, own) = (node.consensus.members(), node.relays.own());
+            node.retentions.keeping.lock().retain(|id, _| members.borrow().addresses.contains_key(id));
+            node.retentions.apply(view.archive());
+            let release = move || {
+                view.archive()
+                    .stop_keeping_for(|address| own.with([address.into()]).present().all(|it| it != address))
+            };
+            if let Ok(Err(error)) = spawn_blocking(release).await {
+                tracing::warn!(%error, "cannot store that the archive is removed");
+            }
+        }
+        sleep(ASK_EVERY).await;
     }
 }
 

@@ -17,8 +17,8 @@ use ring::digest::{SHA256, digest};
 use tickproof_core::codec::Encoded;
 use tickproof_core::{Amendment, Epoch, Feed, Keyring, Trade};
 use tickproof_disk::{Readers, RealDisk};
-use tickproof_feed::wire::{Signed, unpack};
-use tickproof_feed::{MAX_DATA_BYTES, Visit};
+use tickproof_feed::Visit;
+use tickproof_feed::wire::{Signed, unpacking};
 use tickproof_forest::{FileId, Kind, PAGE_EPOCHS, SignedEpoch};
 use tokio::task::spawn_blocking;
 
@@ -112,9 +112,7 @@ impl Salvage {
             );
             let settled = match Visit::start(&feed, relay).await?.packed_file(id).await? {
                 Some(packed) => {
-                    let open = move || {
-                        SignedEpoch::in_trades_file(&feed, &unpack(&packed, MAX_DATA_BYTES).ok()?).ok()
-                    };
+                    let open = move || SignedEpoch::in_trades_file(&feed, unpacking(&packed).ok()?).ok();
                     account.bytes +=
                         self.keep(relay, id.page, &spawn_blocking(open).await?.unwrap_or_default())?;
                     1

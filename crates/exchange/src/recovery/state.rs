@@ -14,7 +14,6 @@ use crate::outlet::Outlet;
 use crate::peer::Dialer;
 use crate::recovery::known_relays::KnownRelays;
 use crate::recovery::retentions::Retentions;
-use crate::recovery::unproven_files::Unproven;
 use crate::sealer::Left;
 use crate::vault::Vault;
 
@@ -30,7 +29,6 @@ pub(crate) struct Recovery {
     pub(crate) is_vouched: bool,
     pub(crate) relays: KnownRelays,
     pub(crate) retentions: Retentions,
-    pub(crate) unproven: Arc<Unproven>,
     pub(crate) left: Arc<Left>,
     /// Signals a file of history that has come or gone without the feed's filler.
     pub(crate) files_came: Notify,

@@ -1,6 +1,7 @@
 //! Asks a node's sources for one file, and judges by their answers whether it is still to be had.
 
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -13,7 +14,7 @@ use super::RECENT_PAGES;
 use crate::caller::{MAX_DATA_BYTES, Source, hear};
 use crate::node::Node;
 use crate::wire::web::Socket;
-use crate::wire::{Lack, Reply, Request, unpack, unpacking, write_frame};
+use crate::wire::{CallError, Lack, Refusal, Reply, Request, unpack, unpacking, write_frame};
 
 /// A file that unpacks to more than this is checked as a stream first. A few false bytes can unpack to gigabytes.
 const UNVETTED_BYTES: usize = 32 << 20;
@@ -35,22 +36,40 @@ pub(super) enum Outcome {
     Expired,
 }
 
+/// What a source has said of a file that it did not give.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Word {
+    /// Nothing final.
+    Pending,
+    Lacking,
+    Expired,
+    /// It is this node itself, or no upstream of it.
+    Void,
+}
+
 pub(super) struct Fetcher {
     node: Arc<Node>,
     sources: Arc<[Source]>,
-    /// Whether each is an exchange node, once it has said.
-    are_members: Vec<OnceLock<bool>>,
+    /// Whether each has said that it is an exchange node.
+    are_members: Vec<AtomicBool>,
 }
 
 impl Fetcher {
     pub fn new(node: Arc<Node>, sources: Arc<[Source]>) -> Self {
-        Self { node, are_members: vec![OnceLock::new(); sources.len()], sources }
+        Self { node, are_members: sources.iter().map(|_| false.into()).collect(), sources }
     }
 
     /// What became of `id`, and of any files that came with it.
     pub async fn fetch(&self, view: &Arc<View>, id: FileId) -> Vec<(FileId, Outcome)> {
+        if view.archive().is_set_aside(id) {
+            let view = view.clone();
+            if let Ok(Ok(true)) = spawn_blocking(move || view.archive().reclaim(&view, id)).await {
+                return vec![(id, Outcome::Filled)];
+            }
+        }
         let (outcome, small_from) = self.fetch_one(view, id).await;
-        let mut outcomes = vec![(id, outcome)];
+        let may_mend = outcome != Outcome::Filled && view.archive().may_read_soon(id);
+        let mut outcomes = vec![(id, if may_mend { Outcome::Later } else { outcome })];
         if let Some(index) = small_from.filter(|_| id.kind == Kind::Page) {
             _ = timeout(RUN_TIME, self.fetch_run(view, id, &self.sources[index], &mut outcomes)).await;
         }
@@ -92,17 +111,24 @@ impl Fetcher {
     /// Also says which source gave the file, if it was small.
     async fn fetch_one(&self, view: &Arc<View>, id: FileId) -> (Outcome, Option<usize>) {
         let Self { node, sources, .. } = self;
-        let denials = &Mutex::new(vec![None; sources.len()]);
+        let words = &Mutex::new(vec![Word::Pending; sources.len()]);
         // An exchange node may have yet to write the newest pages.
         let is_written = id.page + RECENT_PAGES < view.end().0 / PAGE_EPOCHS;
         let attempt = |index: usize| async move {
             let source = &sources[index];
-            let packed = match source.call(node, &Request::File(id)).await.ok()? {
+            let reply = source.call(node, &Request::File(id)).await;
+            if let Err(CallError::Refused(Refusal::Itself)) = reply {
+                words.lock()[index] = Word::Void;
+            }
+            let packed = match reply.ok()? {
                 Reply::Data(packed) => packed,
                 Reply::Lacking(lack) => {
-                    let is_final = lack == Lack::Expired
-                        || (lack == Lack::Missing && is_written && self.is_final(index).await);
-                    denials.lock()[index] = is_final.then_some(lack);
+                    let word = match lack {
+                        Lack::Expired => Word::Expired,
+                        Lack::Missing if is_written => self.weigh_missing(index).await,
+                        _ => Word::Pending,
+                    };
+                    words.lock()[index] = word;
                     return None;
                 }
                 _ => Bytes::new(),
@@ -112,9 +138,10 @@ impl Fetcher {
             Some((outcome, (is_small && outcome == Outcome::Filled).then_some(index)))
         };
         let outcome = Source::first_of(sources, attempt).await;
-        let denials = denials.lock();
-        let keepers = sources.iter().zip(&*denials).filter(|(source, _)| !source.spare);
-        outcome.unwrap_or_else(|| (judge(&Vec::from_iter(keepers.map(|(_, denial)| *denial))), None))
+        let words = words.lock();
+        let keepers =
+            sources.iter().zip(&*words).filter(|(source, word)| !source.spare && **word != Word::Void);
+        outcome.unwrap_or_else(|| (judge(&Vec::from_iter(keepers.map(|(_, word)| *word))), None))
     }
 
     /// Checks and stores what a source has sent. Nothing comes of a false file.
@@ -130,18 +157,19 @@ impl Fetcher {
         }
     }
 
-    /// Whether a source's word that a file is missing is its last. A relay says that while it still asks the exchange.
-    async fn is_final(&self, index: usize) -> bool {
-        if self.node.is_member() {
-            return true;
+    /// What it means that a source calls a file missing. A relay says that while it still asks the exchange. One that is
+    /// no nearer to the exchange may be waiting for this node in turn.
+    async fn weigh_missing(&self, index: usize) -> Word {
+        if self.node.is_member() || self.are_members[index].load(Relaxed) {
+            return Word::Lacking;
         }
-        let (source, known) = (&self.sources[index], &self.are_members[index]);
-        if known.get().is_none()
-            && let Some(is_member) = source.is_member(&self.node).await
-        {
-            _ = known.set(is_member);
+        let depth = self.sources[index].depth(&self.node).await.flatten();
+        self.are_members[index].store(depth == Some(0), Relaxed);
+        match (depth, self.node.standing.lock().depth) {
+            (Some(0), _) => Word::Lacking,
+            (Some(depth), Some(own)) if depth >= own => Word::Void,
+            _ => Word::Pending,
         }
-        known.get() == Some(&true)
     }
 }
 
@@ -153,13 +181,13 @@ fn import(view: &View, id: FileId, packed: &[u8]) -> Result<(), ForestError> {
     view.archive().import(view, id, &bytes)
 }
 
-/// What follows from each keeper's final denial, if it gave one.
-fn judge(denials: &[Option<Lack>]) -> Outcome {
-    if 2 * denials.iter().filter(|denial| **denial == Some(Lack::Expired)).count() > denials.len() {
+/// What follows from the words that count.
+fn judge(words: &[Word]) -> Outcome {
+    if 2 * words.iter().filter(|word| **word == Word::Expired).count() > words.len() {
         Outcome::Expired
-    } else if denials.iter().all(Option::is_some) {
-        Outcome::Lacking
-    } else {
+    } else if words.contains(&Word::Pending) {
         Outcome::Later
+    } else {
+        Outcome::Lacking
     }
 }

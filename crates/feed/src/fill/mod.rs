@@ -31,7 +31,7 @@ const MAX_WANTED: usize = 4096;
 /// How long a wanted file is awaited before it is [late](Prospect::Late): while no try has failed, and after one has.
 const PATIENCE: [Nanos; 2] = [20 * SECOND, 2 * SECOND];
 /// The newest pages, which a view has in memory and so never lacks.
-const RECENT_PAGES: u64 = 2;
+pub(crate) const RECENT_PAGES: u64 = 2;
 
 /// What to expect of a missing file.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -44,7 +44,7 @@ pub enum Prospect {
     Gone,
 }
 
-/// Repairs and completes a node's archive until it is dropped: pages and trades, newest first.
+/// Repairs and completes a node's archive until it is dropped: pages newest first, and then trades.
 pub struct Filler {
     work: Arc<Work>,
     task: AbortHandle,
@@ -70,6 +70,8 @@ struct State {
     scanned: Option<u64>,
     /// The first page that was still in memory at the last look.
     recent: u64,
+    /// Whether the oldest trades go first, as at the archive, which must have them before they expire upstream.
+    takes_oldest: bool,
 }
 
 struct Setback {
@@ -86,6 +88,7 @@ impl Filler {
         on_filled: impl Fn() + Send + 'static,
     ) -> Self {
         let work = Arc::new(Work::default());
+        work.state.lock().takes_oldest = node.standing.lock().synced_end.is_some();
         *node.filling.lock() = Arc::downgrade(&work);
         Self { task: runtime.spawn(run(node, work.clone(), sources, on_filled)).abort_handle(), work }
     }
@@ -134,6 +137,20 @@ impl State {
         self.failures(id).any(|outcome| outcome != Outcome::Later)
     }
 
+    /// The same for a run of missing files, judged by both ends.
+    fn are_gone(&self, run: &Range<FileId>) -> bool {
+        self.is_gone(run.start) && self.is_gone(last(run))
+    }
+
+    /// How many files are missing, without those that it is not owed and that nobody has.
+    fn count(&self, view: &View) -> u64 {
+        let owed = [Kind::Page, Kind::Trades]
+            .map(|kind| FileId { kind, page: view.archive().oldest_owed(view, kind) });
+        let spared = self.missing.iter().map(|run| run.start..run.end.min(owed[run.start.kind as usize]));
+        count_files(&self.missing)
+            - count_files(&spared.filter(|run| !run.is_empty() && self.are_gone(run)).collect())
+    }
+
     fn set_missing(&mut self, missing: RangeSet<FileId>) {
         self.missing = missing;
         self.setbacks.retain(|id, _| self.missing.contains(id));
@@ -156,7 +173,14 @@ impl State {
             };
             self.is_provable(**id) && !self.fetching.contains(id) && self.setbacks.get(id).is_none_or(rested)
         };
-        let untried = |kind| self.untried.overlapping(Kind::run(kind, 0..u64::MAX)).next_back().map(last);
+        let untried = |kind| {
+            let mut runs = self.untried.overlapping(Kind::run(kind, 0..u64::MAX));
+            if self.takes_oldest && kind == Kind::Trades {
+                runs.next().map(|run| run.start)
+            } else {
+                runs.next_back().map(last)
+            }
+        };
         let again = |kind| {
             let due = self.setbacks.iter().filter(|(id, _)| id.kind == kind && ready(id));
             due.min_by_key(|(_, setback)| setback.at).map(|(id, _)| *id)
@@ -192,6 +216,15 @@ fn last(run: &Range<FileId>) -> FileId {
 impl Work {
     pub fn is_gone(&self, id: FileId) -> bool {
         self.state.lock().is_gone(id)
+    }
+
+    pub fn are_gone(&self, run: &Range<FileId>) -> bool {
+        self.state.lock().are_gone(run)
+    }
+
+    /// Whether no try has failed for it, or for the files by which it is checked.
+    pub fn is_unhindered(&self, id: FileId) -> bool {
+        self.state.lock().failures(id).next().is_none()
     }
 
     /// Whether files are missing, and each that could be checked has been denied.
@@ -235,16 +268,23 @@ impl Work {
 
 async fn run(node: Arc<Node>, work: Arc<Work>, sources: Arc<[Source]>, on_filled: impl Fn()) {
     let (mut fetches, fetcher) = (JoinSet::new(), Arc::new(Fetcher::new(node.clone(), sources)));
+    let mut sync_at = now();
     loop {
         if let Some(view) = node.view() {
             work.look(&view);
             let mut state = work.state.lock();
-            node.meters.missing_files.set(count_files(&state.missing));
+            node.meters.missing_files.set(state.count(&view));
             while fetches.len() < MAX_FETCHES
                 && let Some(id) = state.pick(now())
             {
                 let (fetcher, view) = (fetcher.clone(), view.clone());
                 fetches.spawn(async move { fetcher.fetch(&view, id).await });
+            }
+            // The files beside a lasting gap close none.
+            if fetches.is_empty() && view.archive().has_unsynced_imports() && now() >= sync_at {
+                sync_at = now() + LOOK_EVERY;
+                // After a failure they are missing again.
+                fetches.spawn_blocking(move || (view.archive().sync_imported(), Vec::new()).1);
             }
         }
         tokio::select! {
@@ -278,6 +318,13 @@ mod tests {
             state.finished(id, &Outcome::Later);
         }
         assert!(state.pick(now() + 10 * SECOND).is_some());
+    }
+
+    #[test]
+    fn the_archive_takes_first_the_trades_that_expire_first() {
+        let mut state = State { takes_oldest: true, ..State::default() };
+        state.set_missing([Kind::Trades.run(4..6), Kind::Trades.run(8..9)].into());
+        assert!(std::iter::from_fn(|| state.pick(0)).map(|id| id.page).eq([4, 5, 8]));
     }
 
     #[test]

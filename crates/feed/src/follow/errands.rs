@@ -11,14 +11,14 @@ use tokio::time::timeout;
 
 use super::context::{Context, Done};
 use super::motion;
-use super::rebuild::Job;
+use super::rebuild::{Job, Jump, Refused};
 use crate::caller::{MAX_DATA_BYTES, Source, decode, read_epochs, report};
 use crate::pace::now;
 use crate::wire::{Fork, KeyedHead, Lack, Reply, Request, Signed};
 
 /// How long a call for epochs may take. Those that it has brought by then count.
 const FETCH_TIME: Duration = Duration::from_secs(10);
-/// How long upstreams must lack a relay's newest head, with none showing one, before it goes on without that check.
+/// How long upstreams must lack a relay's newest head, with none showing one, before it goes by their stints alone.
 const UNSHOWN_TIME: Nanos = 3 * SECOND;
 
 /// What an upstream shows of the way from a relay's newest head to its checkpoint.
@@ -101,24 +101,28 @@ async fn try_jump(
     }
     motion::allow(context, Epoch(checkpoint.epoch().0.saturating_add(1))).await;
     let ((done, jumped), jobs) = (oneshot::channel(), jobs.lock().await);
-    let _ = jobs.send(Job::Jump(checkpoint, done));
+    let _ = jobs.send(Job::Jump(Jump { checkpoint, is_given_up: held.is_none() }, done));
     match jumped.await {
         Ok(Ok(view)) => {
             if let Some(held) = held.filter(|_| shown == Shown::Lost) {
                 let epoch = held.head.epoch.0;
                 tracing::warn!(
                     epoch,
-                    "no upstream has this relay's last epoch, so it goes on without comparing it"
+                    "no upstream has this relay's last epoch, so only the stints have been compared"
                 );
             }
             Ok(view.latest().cloned())
         }
-        Ok(Err(ForestError::Rejected(rejection))) => Err(rejection),
+        Ok(Err(Refused::Unfit(ForestError::Rejected(rejection)))) => Err(rejection),
+        Ok(Err(Refused::Forked(fork))) => {
+            let _ = context.done.send(Done::Fork(from, fork));
+            Ok(None)
+        }
         _ => Ok(None),
     }
 }
 
-/// Asks an upstream for the head `held`. A checkpoint does not show what led to it.
+/// Asks an upstream for the head `held`. A checkpoint's stints show every branch but those of earlier releases.
 async fn show_head(context: &Context, from: usize, held: Option<SignedHead>) -> Result<Shown, Rejection> {
     let Some(held) = held else { return Ok(Shown::Enough) };
     let epoch = held.head.epoch;

@@ -29,3 +29,8 @@ pub(super) fn store(dir: &Path, head: &KeyedHead) -> io::Result<()> {
     let file = File::options().write(true).create(true).truncate(false).open(dir.join(FILE))?;
     file.write_all_at(&[MAGIC, &head.bytes()].concat(), 0)
 }
+
+/// Takes the file out of a folder of links, which would otherwise see each later head.
+pub(super) fn remove(dir: &Path) {
+    fs::remove_file(dir.join(FILE)).ok();
+}

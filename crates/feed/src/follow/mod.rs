@@ -6,6 +6,7 @@ mod driver;
 mod errands;
 mod floor;
 mod journal;
+mod lacks;
 mod link;
 mod motion;
 mod rebuild;
@@ -141,7 +142,7 @@ impl Follower {
             limits,
         } = config;
         let (is_archive, location) = (archive_of.is_some(), Location { dir: dir.clone(), disk });
-        let members = archive_of.filter(|_| upstreams.is_empty()).unwrap_or_default();
+        let members = archive_of.clone().filter(|_| upstreams.is_empty()).unwrap_or_default();
         let upstreams = [upstreams, members.clone()].concat();
         let follows_file = upstreams.is_empty();
         let upstreams = if follows_file { file.upstreams.clone() } else { upstreams };
@@ -151,9 +152,7 @@ impl Follower {
         // One that may be chained may have put off deleting when it stopped.
         let at_first = if follows_file { retention } else { Retention::FOR_EVER };
         let mut forest = Forest::open(location.clone(), file.feed, at_first)
-            .and_then(|opened| {
-                opened.map_or_else(|| Forest::create(location.clone(), file.feed, at_first), Ok)
-            })
+            .and_then(|opened| opened.map_or_else(|| tail::start_forest(&location, file.feed, at_first), Ok))
             .map_err(|cause| StartError::Folder { dir: dir.clone(), cause })?;
         forest.archive().defer_deleting(at_first != retention);
         forest.archive().set_retention(retention);
@@ -193,6 +192,7 @@ impl Follower {
             signed_live: Default::default(),
         });
         history.spawn(successors::keep(context.clone(), dir, members));
+        archive_of.map(|members| history.spawn(lacks::tell(context.clone(), members)));
         if !follows_file {
             history.spawn(chained::watch(context.clone()));
         }

@@ -9,12 +9,27 @@ use tickproof_forest::{Checkpoint, Forest, ForestError, SignedBody, SignedEpoch,
 use tokio::sync::oneshot;
 
 use super::context::{Context, Done, Event};
+use super::floor;
+use crate::wire::Fork;
 
 /// Work for the thread. The receiver's window bounds how much can wait.
 pub(super) enum Job {
     Prepare(Arc<SignedBody>),
     Follow(Arc<SignedEpoch>),
-    Jump(Checkpoint, oneshot::Sender<Result<Arc<View>, ForestError>>),
+    Jump(Jump, oneshot::Sender<Result<Arc<View>, Refused>>),
+}
+
+pub(super) struct Jump {
+    pub checkpoint: Checkpoint,
+    /// Whether the relay knows that its last epoch, if it has any, is not of any later timeline.
+    pub is_given_up: bool,
+}
+
+/// Why a checkpoint was not taken.
+pub(super) enum Refused {
+    Unfit(ForestError),
+    /// Its stints show another history, and no recovery has given the relay's up.
+    Forked(Box<Fork>),
 }
 
 /// Dropping it waits for the thread, which ends with the last sender of jobs.
@@ -82,20 +97,45 @@ impl Worker {
                     let _ = self.context.done.send(Done::Stuck);
                 }
             },
-            Job::Jump(checkpoint, done) if checkpoint.epoch() < end && !is_stuck => {
-                let _ = done.send(Err(ForestError::OutOfOrder { expected: end, got: checkpoint.epoch() }));
+            Job::Jump(jump, done) => _ = done.send(self.jump(jump, is_stuck)),
+        }
+    }
+
+    fn jump(&mut self, Jump { checkpoint, is_given_up }: Jump, is_stuck: bool) -> Result<Arc<View>, Refused> {
+        // A checkpoint that fails must not retire a key.
+        let (own, mut keyring) = (self.forest.view(), self.keyring.clone());
+        if checkpoint.epoch() < own.end() && !is_stuck {
+            return Err(Refused::Unfit(ForestError::OutOfOrder {
+                expected: own.end(),
+                got: checkpoint.epoch(),
+            }));
+        }
+        let view = own.at(Some(&checkpoint), &mut keyring).map_err(Refused::Unfit)?;
+        let is_later = view.timeline() > own.timeline();
+        let last = own.latest().filter(|_| is_given_up && is_later).map(|last| last.epoch());
+        let parted = own.parts_from(&view).or(last);
+        if let Some((branch, (held, other))) = parted.zip(own.latest().zip(view.latest())) {
+            if !is_later {
+                return Err(Refused::Forked(Box::new(Fork { held: held.head, other: other.head })));
             }
-            Job::Jump(checkpoint, done) => {
-                // A checkpoint that fails must not retire a key.
-                let mut keyring = self.keyring.clone();
-                let jumped = self.forest.jump(&checkpoint, &mut keyring);
-                if let Ok(view) = &jumped {
-                    (self.keyring, standing.lock().stuck) = (keyring, None);
-                    self.context.node.meters.checkpoints.add(1);
-                    self.show(view.clone());
-                }
-                let _ = done.send(jumped);
+            self.keep_given_up(branch);
+        }
+        let view = self.forest.jump_to(view, parted);
+        (self.keyring, self.context.node.standing.lock().stuck) = (keyring, None);
+        self.context.node.meters.checkpoints.add(1);
+        self.show(view.clone());
+        Ok(view)
+    }
+
+    fn keep_given_up(&self, Epoch(from): Epoch) {
+        const LEAVING: &str = "a recovery has given up this relay's newest epochs, so it leaves them";
+        _ = self.forest.flush();
+        match self.forest.archive().keep_given_up(Epoch(from)) {
+            Ok(kept) => {
+                floor::remove(&kept);
+                tracing::warn!(from, kept_in = %kept.display(), "{LEAVING}");
             }
+            Err(error) => tracing::warn!(from, %error, "{LEAVING}, and cannot keep a copy"),
         }
     }
 

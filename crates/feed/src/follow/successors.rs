@@ -144,7 +144,7 @@ async fn ask(node: &Node, address: String) -> Option<(Vec<String>, bool)> {
     // An older release hangs up, which must not count against the source.
     let call = Source::new(address, false);
     let Reply::Upstreams(peers) = call.call(node, &Request::Upstreams).await.ok()? else { return None };
-    Some((peers, call.is_member(node).await?))
+    Some((peers, call.depth(node).await? == Some(0)))
 }
 
 /// Asks one listed relay for its lineup, and says whether it has shown one.

@@ -10,10 +10,10 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tickproof_core::codec::{Encoded, Put, Reader};
-use tickproof_core::{Epoch, Keyring};
+use tickproof_core::{Epoch, Feed, Keyring};
 use tickproof_disk::{Readers, replace};
 use tickproof_forest::{
-    Checkpoint, Flusher, Forest, ForestError, Location, PAGE_EPOCHS, SignedEpoch, Spared, View,
+    Checkpoint, Flusher, Forest, ForestError, Location, PAGE_EPOCHS, Retention, SignedEpoch, View,
 };
 use tokio::task::spawn_blocking;
 use tokio::time::timeout;
@@ -34,6 +34,21 @@ fn load(dir: &Path, forest: &mut Forest) {
     let Ok(bytes) = fs::read(dir.join(FILE)) else { return };
     if let Err(error) = follow(bytes.strip_prefix(MAGIC).unwrap_or_default(), forest) {
         tracing::warn!(%error, "cannot read all of the open page, which is fetched again");
+    }
+}
+
+/// Starts a forest whose own checkpoint is absent or damaged: at the tail's, or else at the genesis.
+pub(super) fn start_forest(
+    location: &Location,
+    feed: Feed,
+    retention: Retention,
+) -> Result<Forest, ForestError> {
+    let bytes = fs::read(location.dir.join(FILE)).unwrap_or_default();
+    let checkpoint =
+        Reader::new(bytes.strip_prefix(MAGIC).unwrap_or_default()).blob().and_then(Checkpoint::from_bytes);
+    match checkpoint.map(|it| Forest::restore(location.clone(), retention, &it, &mut Keyring::new(feed, 0))) {
+        Err(_) | Ok(Err(ForestError::Rejected(_))) => Forest::create(location.clone(), feed, retention),
+        Ok(started) => started,
     }
 }
 
@@ -75,7 +90,7 @@ impl Tail {
     pub fn open(location: Location, forest: &mut Forest, is_archive: bool) -> Arc<Self> {
         load(&location.dir, forest);
         let stored = Stored { end: forest.view().end(), is_failing: false }.into();
-        forest.spare_outages(Spared::Fetched);
+        forest.spare_outages();
         forest.replay(journal::load(&location.dir));
         Arc::new(Self { location, flusher: is_archive.then(|| forest.flusher()), stored })
     }

@@ -3,11 +3,11 @@
 use bytes::Bytes;
 use tickproof_core::codec::Malformed;
 use tickproof_core::merkle::MAX_PATH_STEPS;
-use tickproof_core::{Delegation, Epoch, MS, Nanos, Rejection, SECOND, SignedHead};
+use tickproof_core::{Delegation, Epoch, MS, Nanos, Rejection, SECOND, SignedHead, Timeline};
 use tickproof_forest::SignedBody;
 
 use super::upstream::Uplink;
-use super::{Fault, Output, PROBATION, Receiver};
+use super::{Fault, Output, PROBATION, RETRY, Receiver};
 use crate::wire::{
     Beat, KeyedHead, Label, MAX_EPOCH_BYTES, MAX_REST_BYTES, Parcel, Piece, Portion, Reply, Time,
 };
@@ -36,6 +36,15 @@ impl Receiver {
     }
 
     pub(super) fn leave(&mut self, from: usize, fault: Fault, now: Nanos) {
+        if let Fault::Fork(fork) = &fault
+            && Timeline::of(self.keyring.lowest_serial().max(fork.other.head.serial))
+                > Timeline::of(fork.held.head.serial)
+        {
+            // Only the operator can start a timeline, so it is this relay's history that must go.
+            (self.stuck, self.is_given_up) = (true, true);
+            (self.upstreams[from].barred_until, self.upstreams[from].declined_at) = (now + RETRY, now);
+            return self.follow(None, now);
+        }
         self.handle_closed(from);
         self.fetching.take_if(|fetching| *fetching == from);
         self.upstreams[from].rest(now);

@@ -53,7 +53,7 @@ pub enum Output {
     Jump {
         /// The earliest that will do.
         oldest: Epoch,
-        /// The newest head that the relay has checked.
+        /// The newest head that the relay has checked, unless a recovery has given that up.
         held: Option<SignedHead>,
     },
     /// An upstream holds the relay list with this serial.
@@ -101,6 +101,8 @@ pub struct Receiver {
     /// The least that it has been behind since its last checkpoint came. Another would be no nearer by the time it came.
     nearest: u64,
     stuck: bool,
+    /// Whether its history is known to part from that of a later timeline.
+    is_given_up: bool,
     wake_at: Nanos,
     outputs: VecDeque<Output>,
     /// What it has done.
@@ -138,6 +140,7 @@ impl Receiver {
             may_jump_at: Some(now),
             nearest: 0,
             stuck: false,
+            is_given_up: false,
             wake_at: now,
             outputs: VecDeque::new(),
             stats: Stats::default(),
@@ -237,6 +240,7 @@ impl Receiver {
         if let Some(latest) = latest {
             self.chain.restart_at(latest);
             (self.stuck, self.progressed_at, self.nearest) = (false, now, u64::MAX);
+            self.is_given_up = false;
             self.follow(None, now);
         }
     }

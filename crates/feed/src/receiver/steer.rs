@@ -114,7 +114,7 @@ impl Receiver {
         {
             let newest = held.map_or(Epoch(0), |held| held.head.epoch);
             let oldest = Epoch(announced.0.saturating_sub(2 * PAGE_EPOCHS)).max(newest);
-            self.outputs.push_back(Output::Jump { oldest, held });
+            self.outputs.push_back(Output::Jump { oldest, held: held.filter(|_| !self.is_given_up) });
         }
 
         let may_follow = |upstream: &Upstream| upstream.end() >= next && now >= upstream.barred_until;

@@ -1,6 +1,7 @@
 //! Answers calls for past epochs, files, checkpoints and reports, away from the live feed.
 
 use std::io;
+use std::ops::Range;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, LazyLock};
 use std::thread::available_parallelism;
@@ -117,7 +118,23 @@ pub(super) async fn serve(
                 call.reply(Reply::Lineup(node.roster.lineup.get().map(Box::new))).await?;
             }
             Request::Archive => call.reply(Reply::Archive(node.archive_state())).await?,
+            Request::Lacks(runs) => {
+                keep_for_archive(node, caller, runs).await;
+                call.report().await?;
+            }
             _ => return Err(invalid("a request that only a link carries")),
+        }
+    }
+}
+
+/// At a member, keeps the files that the caller lacks, if it has the operator's present credentials.
+async fn keep_for_archive(node: &Node, caller: &Caller, runs: Vec<Range<FileId>>) {
+    let (Caller::Certified(certificate), Some(view)) = (caller, node.view()) else { return };
+    if node.is_member() && caller.is_own() && node.issues.is_newest(certificate) {
+        let (address, lacked) =
+            (certificate.address.clone(), runs.into_iter().filter(|run| !run.is_empty()).collect());
+        if let Ok(Err(error)) = spawn_blocking(move || view.archive().keep_for(&address, &lacked)).await {
+            tracing::warn!(%error, "cannot store that history is kept for the archive");
         }
     }
 }
@@ -238,14 +255,16 @@ fn data(bytes: Vec<u8>) -> Result<Reply, Lack> {
 }
 
 /// A file, or whether to wait for it. An exchange node's `Missing` is final, so it is `Busy` while it hopes to fetch the
-/// file. A relay says `Missing` for that long, since a restored exchange waits for its denial.
+/// file. A relay says `Missing` for that long, since a restored exchange waits for its denial, unless it is about to
+/// prove a copy of its own.
 fn file(view: &View, id: FileId, filling: Option<&Work>, is_member: bool) -> Result<Reply, Lack> {
+    let is_being_proven = filling.is_some_and(|it| it.is_unhindered(id)) && view.archive().is_set_aside(id);
     let denial = |unavailable| match filling
         .filter(|_| view.archive().is_missing(view, id))
         .map(|it| it.is_gone(id))
     {
-        Some(false) if is_member => Lack::Busy,
-        Some(true) if !is_member => Lack::Expired,
+        Some(false) if is_member || is_being_proven => Lack::Busy,
+        Some(true) if !is_member || id.page < view.archive().oldest_owed(view, id.kind) => Lack::Expired,
         _ => lack(unavailable),
     };
     data(view.archive().export(id).map_err(denial)?)

@@ -115,6 +115,7 @@ encoded!(Delegation, Digest, Epoch, FileId, RelayList, SignedHead, SignedNode, T
 fields!(KeyedHead: 0, 1);
 fields!(PublicKey: 0);
 fields!(Range<Epoch>: start, end);
+fields!(Range<FileId>: start, end);
 field!(u8, |value, out| out.push(*value), |reader, _| reader.byte());
 field!(bool, |value, out| out.push((*value).into()), |reader, _| reader
     .byte()?

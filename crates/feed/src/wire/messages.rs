@@ -57,6 +57,8 @@ pub enum Request {
     Lineup(Option<Box<SignedLineup>>),
     /// Calls for the server's state as the archive.
     Archive,
+    /// Tells a member which runs of files the archive lacks, and calls for a [`Report`].
+    Lacks(Vec<Range<FileId>>),
 }
 
 /// Who is connecting, and what for.
@@ -184,7 +186,7 @@ pub struct Time {
 
 variants!(Request: 0 Hello(hello), 1 Answer(answer), 2 Receipt(receipt), 3 Follow(range), 4 Repair(label, pieces),
     5 Nonces(roots), 6 Relays(list), 7 Checkpoint, 8 File(id), 9 Report, 10 Epochs(range),
-    11 Revocations(revocations), 12 Upstreams, 13 FinalReport, 14 Lineup(lineup), 20 Archive);
+    11 Revocations(revocations), 12 Upstreams, 13 FinalReport, 14 Lineup(lineup), 20 Archive, 21 Lacks(runs));
 variants!(Reply: 0 Refused(refusal), 1 Challenge(challenge), 2 Welcome(welcome), 3 Beat(beat), 4 Sent(label),
     5 Epoch(label, packed), 6 Time(time), 7 NoSlot, 8 Data(packed), 9 Lacking(lack), 10 Report(report), 11 Part(packed),
     12 Revocations(revocations), 13 Upstreams(addresses), 14 Lineup(lineup), 20 Archive(state));

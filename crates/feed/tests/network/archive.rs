@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use tempfile::TempDir;
 use tickproof_core::Epoch;
-use tickproof_feed::{Limits, inspect_archive};
+use tickproof_feed::{Holder, Limits, inspect_archive};
+use tickproof_forest::{FileId, Kind, PAGE_EPOCHS, Retention};
 
 use crate::rig::{Exchange, Market, Relay, Synced, eventually, listener};
 
@@ -82,4 +83,31 @@ fn an_archive_with_an_old_file_finds_the_successor_of_a_member_that_it_never_met
     eventually("it has heard who the members are", || relay.dir().join("members.txt").exists());
     exchange.kill(0);
     relay.passes(&exchange, 10);
+}
+
+#[test]
+fn members_keep_what_the_archive_lacks_until_it_has_that() {
+    let retention = Retention { trades_epochs: 3 * PAGE_EPOCHS, pages_epochs: 3 * PAGE_EPOCHS };
+    let exchange = Exchange::new(1, Limits::EXCHANGE, Market { retention, ..Market::SMALL }, Vec::new());
+    let start = |dir| {
+        Relay::start(&exchange.file, listener().0, dir, |config| {
+            config.archive_of = Some(exchange.file.upstreams.clone());
+            config.credentials = Some(exchange.credentials("archive:1", Holder::Operator, 1));
+        })
+    };
+    exchange.advance(2 * PAGE_EPOCHS);
+    let (relay, first) = (start(TempDir::new().unwrap()), FileId { kind: Kind::Trades, page: 0 });
+    relay.passes(&exchange, 0);
+    let (pack, _) = exchange.view().archive().place(first).unwrap();
+    eventually("the member has heard it", || pack.with_file_name("awaited").exists());
+    let dir = relay.stop();
+    exchange.advance(30 * PAGE_EPOCHS);
+    let (relay, end) = (start(dir), exchange.view().end());
+    relay.passes(&exchange, 0);
+    eventually("the member has let them go", || {
+        exchange.advance(1);
+        exchange.view().archive().oldest(Kind::Trades) >= 29
+    });
+    eventually("it has the rest", || relay.follower.missing_files() == 0);
+    check_holds(&exchange, relay.stop(), end);
 }

@@ -2,6 +2,7 @@
 
 mod archive;
 mod credentials;
+mod given_up;
 mod history;
 mod limits;
 mod nonces;

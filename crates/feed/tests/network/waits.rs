@@ -39,6 +39,37 @@ fn what_expired_before_the_retention_was_raised_is_gone_at_the_end_of_a_chain_to
 }
 
 #[test]
+fn so_it_is_at_a_site_whose_relays_name_themselves_and_each_other() {
+    let exchange = forgetful_exchange(1);
+    exchange.advance(10 * PAGE_EPOCHS);
+    let (head, [(a, first), (b, second)]) = (Relay::of(&exchange, &[]), [listener(), listener()]);
+    let shared = [head.address.clone(), first, second];
+    let start = |socket| {
+        Relay::start(&exchange.file, socket, TempDir::new().unwrap(), |it| it.upstreams = shared.to_vec())
+    };
+    [a, b].map(start).iter().for_each(|relay| comes_to_expect(relay, Prospect::Gone));
+}
+
+#[test]
+fn the_only_copy_of_a_file_is_read_again_after_a_passing_error() {
+    let exchange = forgetful_exchange(1);
+    let (relay, id) = (Relay::of(&exchange, &[]), FileId { kind: Kind::Trades, page: 0 });
+    for _ in 0..10 {
+        exchange.advance(PAGE_EPOCHS);
+        relay.passes(&exchange, 0);
+    }
+    let archive = relay.view().archive().clone();
+    let (pack, range) = archive.place(id).unwrap();
+    let (file, mut sound) = (fs::File::options().read(true).write(true).open(pack).unwrap(), [0; 3]);
+    file.read_exact_at(&mut sound, range.start)
+        .and_then(|()| file.write_all_at(b"rot", range.start))
+        .unwrap();
+    archive.export(id).unwrap_err();
+    file.write_all_at(&sound, range.start).unwrap();
+    eventually("it has the file", || archive.export(id).is_ok() && relay.follower.missing_files() == 0);
+}
+
+#[test]
 #[ignore = "long"]
 fn with_a_member_down_a_file_is_gone_only_if_it_has_expired_at_a_majority() {
     for (retention, prospect) in [(SHORT, Prospect::Gone), (Retention::FOR_EVER, Prospect::Late)] {

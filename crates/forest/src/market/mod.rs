@@ -232,8 +232,17 @@ impl Market {
         let mut number = || Epoch::decode(reader).map(|number| number.0);
         let (upgraded, era, base, changed_bytes, mut table) =
             (number()?, number()?, number()?, number()?, Table::default());
-        table.apply(reader.blob()?, Format::Two)?;
-        let mut tile = |height| Ok(Tile::new(end, height, read_bars(reader, |lane| table.get(lane))?.into()));
+        // A byte can stand for a row or a bar, which takes far more memory. The head signs how many lanes there are.
+        let check_count = |list: &[u8]| match Reader::new(list).varint() {
+            Ok(count) if count > names.len() as u64 => Err(Malformed("more rows than lanes")),
+            _ => Ok(()),
+        };
+        let rows = reader.blob()?;
+        check_count(rows).and_then(|()| table.apply(rows, Format::Two))?;
+        let mut tile = |height| {
+            check_count(reader.rest())?;
+            Ok(Tile::new(end, height, read_bars(reader, |lane| table.get(lane))?.into()))
+        };
         let waiting = Tiles(waiting_heights(end).map(&mut tile).collect::<Result<_, Malformed>>()?);
         if table.lanes().iter().any(|lane| *lane as usize >= names.len()) {
             return Err(Malformed("no such lane"));
@@ -267,4 +276,18 @@ fn end_tiles(
         put_bars(if whole { &tile.bars } else { &[] }, |lane| table.get(lane), &mut stored);
         (if whole { tile.digest } else { Digest::default() }, stored.into())
     })
+}
+
+#[test]
+fn a_checkpoint_gets_no_more_rows_or_bars_than_it_has_lanes() {
+    let mut list = vec![100];
+    list.resize(1000, 0);
+    for (rows, bars) in [(&list[..], &[][..]), (&[], &list)] {
+        let mut carried = vec![0; 4];
+        carried.put_blob(rows);
+        carried.extend(bars);
+        let read =
+            Market::read_carried(PAGE_EPOCHS, Vec::new(), &Names::default(), &mut Reader::new(&carried));
+        assert_eq!(read.err(), Some(Malformed("more rows than lanes")));
+    }
 }

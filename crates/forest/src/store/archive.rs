@@ -6,6 +6,7 @@ use std::io::ErrorKind::{QuotaExceeded, StorageFull};
 use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
 use std::{fs, io};
 
 use parking_lot::Mutex;
@@ -19,6 +20,7 @@ use super::expiry::Expiry;
 use super::loaded::LoadedPages;
 use super::pack;
 use super::shelf::{Retention, Shelf};
+use super::transfer::Heads;
 use super::writer::{MAX_UNSYNCED_BYTES, MAX_UNSYNCED_FILES};
 use super::{FileId, Kind, Location, PageFile, TradesFile, damaged};
 use crate::{Checkpoint, Sink, Unavailable, View};
@@ -32,6 +34,8 @@ const CHECKPOINT: &str = "checkpoint";
 /// Imported files wait for one sync until they are this many or this large, or until they close a gap.
 const IMPORT_BATCH_FILES: usize = 256;
 const IMPORT_BATCH_BYTES: usize = 4 << 20;
+/// A start frees the old copies of what it has stored again after so many bytes, so it needs little more room than this.
+const REWRITE_BATCH_BYTES: usize = 64 << 20;
 
 /// A folder of history files.
 pub struct Archive {
@@ -41,6 +45,12 @@ pub struct Archive {
     pub(super) expiry: Mutex<Expiry>,
     /// The kernel tells only one of two syncs of a failure, so each is noted before the next begins.
     syncing: Mutex<()>,
+    pub(super) storing_lineage: Mutex<()>,
+    /// That of the feed's archive, as the folder records it. It is locked while it is written.
+    pub(super) awaited_address: Mutex<Option<String>>,
+    /// How many cuts the shelf has.
+    pub(crate) cuts: AtomicUsize,
+    pub(super) heads: Mutex<Heads>,
     /// Imported files that are not synced yet, with their sizes.
     imported: Mutex<Vec<(FileId, usize)>>,
     /// Why the last file could not be written, if so.
@@ -63,12 +73,18 @@ impl Archive {
             feed,
             expiry: Mutex::default(),
             syncing: Mutex::default(),
+            storing_lineage: Mutex::default(),
+            awaited_address: Mutex::default(),
+            cuts: AtomicUsize::new(0),
+            heads: Mutex::default(),
             imported: Mutex::default(),
             write_failure: Mutex::default(),
             open_pages: Cache::new(MAX_OPEN_FILES / 2),
             open_trades: Cache::new(MAX_OPEN_FILES / 2),
             loaded: LoadedPages::new(),
         };
+        archive.load_lineage()?;
+        archive.load_awaited();
         archive.load_outages();
         Ok(Arc::new(archive))
     }
@@ -102,7 +118,7 @@ impl Archive {
         );
     }
 
-    /// Rises whenever a file may have become [missing](Self::missing), other than by a jump or as its page leaves memory.
+    /// Rises whenever a file may have become [missing](Self::missing) or readable, other than by a jump or as its page leaves memory.
     pub fn losses(&self) -> u64 {
         self.shelf.lock().losses
     }
@@ -140,15 +156,9 @@ impl Archive {
         missing.into_iter().flat_map(FileId::proves).filter(|id| shelf.has(*id)).collect()
     }
 
-    /// Whether it holds a file that is not known to be damaged.
+    /// Whether it holds a file that is neither set aside nor known to be damaged.
     pub fn has(&self, id: FileId) -> bool {
         self.shelf.lock().has(id)
-    }
-
-    /// Counts a file as damaged, for this run or until another copy replaces it.
-    pub fn discard(&self, id: FileId) {
-        self.shelf.lock().note_damage(id);
-        self.close(id);
     }
 
     /// A file's contents, for another node to import. Reading it whole also finds any damage in it.
@@ -157,14 +167,14 @@ impl Archive {
         self.checked(id, blocks.read(0..blocks.len()))
     }
 
-    /// The files that it holds.
+    /// The files of which it has any copy, even one that is damaged or set aside.
     pub fn files(&self) -> impl Iterator<Item = FileId> + Clone + Send + use<> {
         self.shelf.lock().files(0)
     }
 
     /// Where a file lies on disk, if it is held and not known to be damaged.
     pub fn place(&self, id: FileId) -> Option<(PathBuf, Range<u64>)> {
-        let (path, _, range) = self.open_place(id).ok()?.ok()?;
+        let (path, _, range) = self.has(id).then(|| self.open_place(id))?.ok()?;
         Some((path, range))
     }
 
@@ -191,7 +201,7 @@ impl Archive {
     pub(crate) fn check_from(&self, page: u64) -> io::Result<()> {
         let mut ids = Vec::from_iter(self.shelf.lock().files(page));
         ids.sort_unstable_by_key(|id| std::cmp::Reverse(id.page));
-        let (mut sound, mut bytes) = (Vec::new(), 0);
+        let (mut sound, mut bytes, mut synced) = (Vec::new(), 0, 0);
         for id in ids.into_iter().take(MAX_UNSYNCED_FILES) {
             // Twice, since the last page that waits for a sync may pass the limit.
             if bytes > 2 * MAX_UNSYNCED_BYTES {
@@ -201,12 +211,16 @@ impl Archive {
                 Ok(Some(length)) => {
                     bytes += length;
                     sound.push(id);
+                    if bytes - synced >= REWRITE_BATCH_BYTES {
+                        self.sync(&std::mem::take(&mut sound))?;
+                        synced = bytes;
+                    }
                 }
                 Ok(None) => {}
                 // Only a node that runs can let history expire, and so make room.
                 Err(error) if matches!(error.kind(), StorageFull | QuotaExceeded) => {
                     tracing::warn!(file = %id, %error, "cannot store a history file again, so it counts as missing");
-                    self.shelf.lock().note_damage(id);
+                    self.set_aside(id);
                 }
                 Err(error) => return Err(error),
             }
@@ -246,47 +260,55 @@ impl Archive {
     }
 
     pub(crate) fn trades_file(&self, page: u64) -> Result<Arc<TradesFile>, Unavailable> {
-        let id = FileId { kind: Kind::Trades, page };
-        self.open_trades.get_or_insert_with(&page, || {
-            self.checked(id, TradesFile::open(page, self.blocks(id)?)).map(Arc::new)
-        })
+        self.open_trades.get_or_insert_with(&page, || self.open_trades_file(page).map(Arc::new))
     }
 
-    fn open_place(&self, id: FileId) -> Result<io::Result<(PathBuf, File, Range<u64>)>, Unavailable> {
-        let pack = {
-            let shelf = self.shelf.lock();
-            shelf.has(id).then(|| shelf.pack_of(id)).ok_or_else(|| shelf.absence(id))?
-        };
+    /// The same, past the cache.
+    pub(super) fn open_trades_file(&self, page: u64) -> Result<TradesFile, Unavailable> {
+        let id = FileId { kind: Kind::Trades, page };
+        self.checked(id, TradesFile::open(page, self.blocks(id)?))
+    }
+
+    fn open_place(&self, id: FileId) -> io::Result<(PathBuf, File, Range<u64>)> {
+        let pack = self.shelf.lock().pack_of(id);
         let path = self.location.dir.join(pack.map_or_else(|| id.to_string(), |pack| pack.to_string()));
-        Ok(File::open(&path).and_then(|file| {
-            let range = if pack.is_some() { pack::find(&file, id.page)? } else { 0..file.metadata()?.len() };
-            Ok((path, file, range))
-        }))
+        let file = File::open(&path)?;
+        let range = if pack.is_some() { pack::find(&file, id.page)? } else { 0..file.metadata()?.len() };
+        Ok((path, file, range))
+    }
+
+    fn open_blocks(&self, id: FileId) -> io::Result<Blocks> {
+        self.open_place(id)
+            .and_then(|(_, file, range)| Blocks::open(file, range, &id.to_string(), &self.feed))
+    }
+
+    /// The contents of its copy, even if that is set aside or has failed a read.
+    pub(super) fn read_stored(&self, id: FileId) -> io::Result<Vec<u8>> {
+        self.open_blocks(id).and_then(|blocks| blocks.read(0..blocks.len()))
     }
 
     pub(super) fn blocks(&self, id: FileId) -> Result<Blocks, Unavailable> {
-        let open = |(_, file, range)| Blocks::open(file, range, &id.to_string(), &self.feed);
-        self.checked(id, self.open_place(id)?.and_then(open))
+        if !self.has(id) {
+            return Err(self.shelf.lock().absence(id));
+        }
+        self.checked(id, self.open_blocks(id))
     }
 
-    /// Passes on what was read from a file, or notes that the file needs replacing.
-    pub(crate) fn checked<T>(&self, id: FileId, read: io::Result<T>) -> Result<T, Unavailable> {
-        read.map_err(|error| {
-            const OUT_OF_DESCRIPTORS: [Option<i32>; 2] = [Some(23), Some(24)];
-            let mut shelf = self.shelf.lock();
-            if shelf.has(id) {
-                tracing::warn!(file = %id, %error, "cannot read a history file");
-                if !OUT_OF_DESCRIPTORS.contains(&error.raw_os_error()) {
-                    shelf.note_damage(id);
-                }
-            }
-            shelf.absence(id)
-        })
+    /// Stores a file that the forest has made, unless this run has stored the same, as a start does before it replays.
+    pub(super) fn write_made(&self, id: FileId, contents: &[u8]) -> io::Result<()> {
+        let is_written = self.shelf.lock().has_written(id);
+        if is_written && self.export(id).is_ok_and(|held| held == contents) {
+            return Ok(());
+        }
+        self.write(id, contents)
     }
 
     /// Stores a file, and leaves it for a [`sync`](Self::sync).
     pub(super) fn write(&self, id: FileId, contents: &[u8]) -> io::Result<()> {
-        let written = self.write_to_pack(id, contents);
+        self.note_write(self.write_to_pack(id, contents))
+    }
+
+    fn note_write(&self, written: io::Result<()>) -> io::Result<()> {
         *self.write_failure.lock() = written.as_ref().err().map(io::Error::to_string);
         written
     }
@@ -316,29 +338,49 @@ impl Archive {
     }
 
     /// Stores a file from another node. By the time that none is missing, all of them are synced.
-    pub(super) fn write_imported(&self, id: FileId, contents: &[u8]) -> io::Result<()> {
+    pub(super) fn write_imported(&self, view: &View, id: FileId, contents: &[u8]) -> io::Result<()> {
         let mut imported = self.imported.lock();
-        self.write(id, contents)?;
+        self.note_write(self.cover_lineage(Some(id)).and_then(|()| self.write_to_pack(id, contents)))?;
+        if !self.serves(view, id.page) {
+            self.set_aside(id);
+        }
         imported.push((id, contents.len()));
-        let closes_gap = {
-            let shelf = self.shelf.lock();
-            id.page <= shelf.oldest(id.kind) || shelf.has(FileId { page: id.page - 1, ..id })
-        };
+        let mut neighbours = id.page.checked_sub(1).into_iter().chain([id.page + 1]);
+        let closes_gap = !neighbours.any(|page| self.is_missing(view, FileId { page, ..id }));
         let bytes: usize = imported.iter().map(|(_, bytes)| bytes).sum();
         if !closes_gap && imported.len() < IMPORT_BATCH_FILES && bytes < IMPORT_BATCH_BYTES {
             return Ok(());
         }
-        let ids = Vec::from_iter(imported.drain(..).map(|(id, _)| id));
-        self.sync(&ids).inspect_err(|_| ids.iter().for_each(|id| self.shelf.lock().note_damage(*id)))
+        self.sync_batch(&mut imported)
+    }
+
+    /// Whether any imported file waits for a sync.
+    pub fn has_unsynced_imports(&self) -> bool {
+        self.imported.try_lock().is_none_or(|imported| !imported.is_empty())
     }
 
     /// Syncs the imported files that still wait for more.
     pub fn sync_imported(&self) -> io::Result<()> {
-        self.sync(&Vec::from_iter(self.imported.lock().drain(..).map(|(id, _)| id)))
+        self.sync_batch(&mut self.imported.lock())
+    }
+
+    fn sync_batch(&self, imported: &mut Vec<(FileId, usize)>) -> io::Result<()> {
+        let ids = Vec::from_iter(imported.drain(..).map(|(id, _)| id));
+        self.sync(&ids).inspect_err(|_| ids.iter().for_each(|id| self.set_aside(*id)))
+    }
+
+    /// Makes files that were written durable, and then frees their earlier copies.
+    pub(super) fn sync(&self, ids: &[FileId]) -> io::Result<()> {
+        self.cover_lineage(None)?;
+        self.sync_packs(ids)?;
+        self.settle_lineage(ids)?;
+        let replaced = self.shelf.lock().supersede(ids);
+        self.delete(replaced);
+        Ok(())
     }
 
     /// Syncs files that were written and have not expired since, and then the folder.
-    pub(super) fn sync(&self, ids: &[FileId]) -> io::Result<()> {
+    fn sync_packs(&self, ids: &[FileId]) -> io::Result<()> {
         let (Location { dir, disk }, _alone) = (&self.location, self.syncing.lock());
         for pack in BTreeSet::from_iter(ids.iter().filter_map(|id| self.shelf.lock().pack_of(*id))) {
             let path = dir.join(pack.to_string());
@@ -353,7 +395,7 @@ impl Archive {
         for id in ids {
             // The kernel forgets a failed write when it drops the file from its cache, so only a read shows that.
             (0..).take_while(|piece| self.read_piece(*id, *piece) == SCRUB_BYTES).count();
-            if self.shelf.lock().damaged.contains(id) {
+            if self.shelf.lock().damaged.contains_key(id) {
                 return Err(io::Error::other(format!("{id} did not reach the disk")));
             }
         }
@@ -400,12 +442,15 @@ impl Archive {
         name: &str,
         decode: impl FnOnce(Vec<u8>) -> io::Result<T>,
     ) -> io::Result<Option<T>> {
-        let bytes = File::open(self.location.dir.join(name))
-            .and_then(|file| Ok((0..file.metadata()?.len(), file)))
-            .and_then(|(range, file)| Blocks::open(file, range, name, &self.feed))
-            .and_then(|blocks| blocks.read(0..blocks.len()));
+        let (Location { dir, disk }, mut stored) = (&self.location, Vec::new());
+        let bytes =
+            disk.read(&dir.join(name), &mut stored).and_then(|()| blocks::contents(stored, name, &self.feed));
         match bytes.and_then(decode) {
             Err(error) if matches!(error.kind(), io::ErrorKind::NotFound | io::ErrorKind::InvalidData) => {
+                Ok(None)
+            }
+            Err(error) if tickproof_disk::is_damage(&error) => {
+                tracing::warn!(file = name, %error, "cannot read a file, so it counts as absent");
                 Ok(None)
             }
             read => read.map(Some),
@@ -419,7 +464,7 @@ impl Archive {
         self.loaded.retain(|page| page >= pages);
     }
 
-    fn close(&self, id: FileId) {
+    pub(super) fn close(&self, id: FileId) {
         match id.kind {
             Kind::Page => _ = (self.open_pages.remove(&id.page), self.loaded.remove(id.page)),
             Kind::Trades => _ = self.open_trades.remove(&id.page),

@@ -106,16 +106,7 @@ impl Blocks {
         let blocks = Self { file, start: range.start, seed: seed(feed, name), disk_bytes, len };
         let mut prefix = Vec::new();
         blocks.read_blocks(0..1, &mut prefix)?;
-        if !prefix.starts_with(&MAGIC) {
-            return Err(io::Error::new(
-                io::ErrorKind::Unsupported,
-                format!("{name} was written by a later release"),
-            ));
-        }
-        if !prefix[MAGIC.len()..].starts_with(&(len as u64).to_le_bytes()) {
-            return Err(damaged(Malformed("the file has the wrong length")));
-        }
-        Ok(blocks)
+        check_prefix(&prefix, name, len).map(|()| blocks)
     }
 
     pub fn len(&self) -> usize {
@@ -156,18 +147,41 @@ impl Blocks {
         let start = blocks.start * BLOCK_BYTES;
         buffer.resize((blocks.end * BLOCK_BYTES).min(self.disk_bytes).saturating_sub(start), 0);
         self.file.read_exact_at(buffer, self.start.saturating_add(start as u64))?;
-        let mut kept = 0;
-        for (block, at) in blocks.zip((0..).step_by(BLOCK_BYTES)) {
-            match buffer[at..buffer.len().min(at + BLOCK_BYTES)].split_last_chunk() {
-                Some((data, sum)) if *sum == checksum(self.seed, block, data) => {
-                    let len = data.len();
-                    buffer.copy_within(at..at + len, kept);
-                    kept += len;
-                }
-                _ => return Err(damaged(Malformed("a block fails its checksum"))),
-            }
-        }
-        buffer.truncate(kept);
-        Ok(())
+        strip_checksums(self.seed, blocks, buffer)
     }
+}
+
+/// What the file `name` holds, given all its bytes.
+pub(super) fn contents(mut stored: Vec<u8>, name: &str, feed: &Feed) -> io::Result<Vec<u8>> {
+    strip_checksums(seed(feed, name), 0..stored.len().div_ceil(BLOCK_BYTES).max(1), &mut stored)?;
+    check_prefix(&stored, name, stored.len().saturating_sub(PREFIX_BYTES))?;
+    stored.drain(..PREFIX_BYTES);
+    Ok(stored)
+}
+
+fn check_prefix(start: &[u8], name: &str, len: usize) -> io::Result<()> {
+    match start.strip_prefix(&MAGIC) {
+        None => {
+            Err(io::Error::new(io::ErrorKind::Unsupported, format!("{name} was written by a later release")))
+        }
+        Some(rest) if rest.starts_with(&(len as u64).to_le_bytes()) => Ok(()),
+        Some(_) => Err(damaged(Malformed("the file has the wrong length"))),
+    }
+}
+
+/// Checks the `blocks` in `buffer`, and leaves only their data there.
+fn strip_checksums(seed: u32, blocks: Range<usize>, buffer: &mut Vec<u8>) -> io::Result<()> {
+    let mut kept = 0;
+    for (block, at) in blocks.zip((0..).step_by(BLOCK_BYTES)) {
+        match buffer[at..buffer.len().min(at + BLOCK_BYTES)].split_last_chunk() {
+            Some((data, sum)) if *sum == checksum(seed, block, data) => {
+                let len = data.len();
+                buffer.copy_within(at..at + len, kept);
+                kept += len;
+            }
+            _ => return Err(damaged(Malformed("a block fails its checksum"))),
+        }
+    }
+    buffer.truncate(kept);
+    Ok(())
 }

@@ -1,28 +1,19 @@
-//! Deletes the history that is past the retention, and what is spared for an outage once there is no room for it.
+//! Deletes the history that is past the retention, and what is spared beyond that once there is no room for it.
 
 use std::ops::Range;
 use std::{fs, io};
 
-use tickproof_core::{Epoch, Feed};
+use tickproof_core::{Epoch, Feed, Stint};
 
 use super::blocks::Blocks;
+use super::shelf::Expired;
 use super::uncounted::Uncounted;
 use super::{Archive, FileId, Kind, Location, Retention, damaged, pack};
 use crate::{PAGE_EPOCHS, View};
 
 const OUTAGES: &str = "outages";
-/// Nothing is spared for an outage on a disk with less room than this, since a full one stops the node.
+/// Nothing is spared on a disk with less room than this, since a full one stops the node.
 const LEAST_FREE_BYTES: u64 = 256 << 20;
-
-/// What is done with the files that only an outage leaves within the retention.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub enum Spared {
-    /// They are kept and handed out, and never count as missing. So nodes of one retention agree on what they must hold.
-    #[default]
-    Kept,
-    /// They are fetched too.
-    Fetched,
-}
 
 /// Whoever deletes holds this.
 #[derive(Default)]
@@ -36,7 +27,7 @@ pub(super) struct Expiry {
 impl Archive {
     /// Whether it keeps more of one kind than its retention, for an [outage](crate::Forest::spare_outages).
     pub fn spares_outage(&self, kind: Kind) -> bool {
-        self.shelf.lock().has_uncounted(kind)
+        self.shelf.lock().spares_any(kind)
     }
 
     /// Keeps only as much more than its retention as fits in so many bytes with the rest.
@@ -58,8 +49,13 @@ impl Archive {
         std::mem::replace(&mut self.shelf.lock().defers_deleting, defers)
     }
 
-    pub(crate) fn set_spared(&self, spared: Spared) {
-        self.shelf.lock().spared = spared;
+    /// The oldest page whose file it must hold. It also wants any earlier ones that it would keep, but those may rightly
+    /// have expired everywhere, since only a stint is sure to mark an outage.
+    pub fn oldest_owed(&self, view: &View, kind: Kind) -> u64 {
+        let pages = |stint: &Stint| stint.first().0.div_ceil(PAGE_EPOCHS)..stint.resumed().0 / PAGE_EPOCHS;
+        let (signed, shelf) = (Uncounted::from_iter(view.state.stints.iter().map(pages)), self.shelf.lock());
+        let [plain, extended] = shelf.edges(kind, shelf.pages);
+        Some(signed.extend(plain, shelf.pages)).filter(|owed| *owed > extended).unwrap_or(shelf.oldest(kind))
     }
 
     /// Notes which of the pages from `start` on, which have just been passed, are `outages`.
@@ -197,7 +193,11 @@ impl Archive {
             return;
         }
         self.close_before(oldest);
-        let complain = |file: &str, error| tracing::warn!(file, %error, "cannot delete expired history");
+        self.delete(expired);
+    }
+
+    pub(super) fn delete(&self, expired: Expired) {
+        let complain = |file: &str, error| tracing::warn!(file, %error, "cannot delete old history");
         for name in expired.names {
             fs::remove_file(self.location.dir.join(&name)).unwrap_or_else(|error| complain(&name, error));
         }

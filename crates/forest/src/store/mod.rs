@@ -2,7 +2,11 @@
 
 mod archive;
 mod blocks;
+mod damage;
 mod expiry;
+mod given_up;
+mod keeping;
+mod lineage;
 mod loaded;
 mod location;
 mod pack;
@@ -16,7 +20,7 @@ mod vetting;
 mod writer;
 
 pub use archive::{Archive, MAX_OPEN_FILES, SCRUB_BYTES};
-pub use expiry::Spared;
+pub(crate) use lineage::branch;
 pub use loaded::LOADED_BYTES;
 pub use location::Location;
 pub(crate) use page_file::{PageFile, PageHeader, Part};

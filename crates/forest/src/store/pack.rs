@@ -59,9 +59,7 @@ pub(super) fn read_table(path: &Path) -> io::Result<Vec<(u64, u64)>> {
     let (file, mut table) = (File::open(path)?, vec![0; TABLE_BYTES as usize]);
     let length = file.metadata()?.len();
     match file.read_exact_at(&mut table, 0) {
-        Err(error) if error.kind() == io::ErrorKind::UnexpectedEof || tickproof_disk::is_damage(&error) => {
-            return Ok(Vec::new());
-        }
+        Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => return Ok(Vec::new()),
         read => read?,
     }
     let ranges = (0..).zip(table.as_chunks().0.iter().map(range));

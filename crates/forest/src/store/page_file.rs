@@ -246,6 +246,10 @@ impl PageFile {
         Ok((header.page, Tree::new(parts).root()))
     }
 
+    pub(super) fn header(contents: &[u8]) -> Result<PageHeader, Malformed> {
+        Front::decode(&mut Reader::new(contents)).map(|front| front.header)
+    }
+
     pub(super) fn open(blocks: &Blocks) -> io::Result<Self> {
         let length = u32::from_le_bytes(Reader::new(&blocks.read(0..4)?).array().map_err(damaged)?);
         let base = 4 + (length & !FORMAT_2) as usize;

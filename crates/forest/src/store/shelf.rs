@@ -3,14 +3,19 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::path::Path;
+use std::sync::Arc;
+use std::time::Instant;
 use std::{fs, io};
 
 use rangemap::RangeSet;
+use tickproof_core::Stint;
 use tickproof_core::proof::node::PAGE_EPOCHS;
 
+use super::keeping::Awaited;
+use super::lineage::Lineage;
 use super::pack::{self, PACK_PAGES, PackId, TABLE_BYTES};
 use super::uncounted::Uncounted;
-use super::{FileId, Kind, Spared};
+use super::{FileId, Kind};
 use crate::Unavailable;
 use crate::market::MAX_BASE_PAGES;
 
@@ -26,6 +31,12 @@ pub struct Retention {
 impl Retention {
     /// Deletes nothing.
     pub const FOR_EVER: Self = Self { trades_epochs: u64::MAX, pages_epochs: u64::MAX };
+}
+
+impl Default for Retention {
+    fn default() -> Self {
+        Self::FOR_EVER
+    }
 }
 
 /// Some of a pack's pages.
@@ -56,7 +67,7 @@ struct Pack {
     sync_failed: bool,
 }
 
-/// What has expired, and is still on disk.
+/// What is no longer wanted, and is still on disk.
 #[derive(Default)]
 pub(super) struct Expired {
     /// The names of loose files and whole packs.
@@ -64,19 +75,33 @@ pub(super) struct Expired {
     pub parts: Vec<(PackId, Vec<u64>)>,
 }
 
+#[derive(Default)]
 pub(super) struct Shelf {
     packs: BTreeMap<PackId, Pack>,
     /// The sizes of files that lie by themselves, as format version 1 stored all.
     loose: BTreeMap<FileId, u64>,
-    /// Those that failed a read. Each stays until a good copy replaces it.
-    pub damaged: BTreeSet<FileId>,
+    /// The packs whose tables the disk has failed to read.
+    pub unread: BTreeSet<PackId>,
+    /// The files that failed a read, and when, if the disk reported the error.
+    pub damaged: BTreeMap<FileId, Option<Instant>>,
+    /// Those of the [history](super::lineage) that its files are of, once that is known.
+    pub stints: Option<Arc<Vec<Stint>>>,
+    /// The files that need not be of that history.
+    pub aside: RangeSet<FileId>,
+    /// Those of them that have been checked in vain.
+    pub refuted: RangeSet<FileId>,
+    pub has_met_foreign: bool,
+    /// The page from which files were set aside, for each change of history in this run.
+    pub cuts: Vec<u64>,
+    /// What the folder records of all that.
+    pub lineage: Option<Lineage>,
     pub retention: Retention,
     /// How many pages the feed has finished.
     pub pages: u64,
     /// A page that was the first within the retention, and the page from which its tables are rebuilt.
     base: (u64, u64),
     pub uncounted: Uncounted,
-    pub spared: Spared,
+    pub awaited: Awaited,
     pub losses: u64,
     /// Whether what has expired stays on disk for now.
     pub defers_deleting: bool,
@@ -85,34 +110,37 @@ pub(super) struct Shelf {
 impl Shelf {
     /// Also removes the drafts that a crash has left.
     pub fn read(dir: &Path, retention: Retention) -> io::Result<Self> {
-        let (mut packs, mut loose) = (BTreeMap::new(), BTreeMap::new());
+        let mut shelf = Self { retention, ..Self::default() };
         for entry in fs::read_dir(dir)? {
             let entry = entry?;
             let name = entry.file_name().to_string_lossy().into_owned();
             if let Some(id) = PackId::from_name(&name) {
-                let pack: &mut Pack = packs.entry(id).or_default();
-                for (page, bytes) in pack::read_table(&entry.path())? {
-                    pack.held.set(page, true);
-                    pack.bytes += bytes;
+                shelf.packs.insert(id, Pack::default());
+                shelf.unread.insert(id);
+                match pack::read_table(&entry.path()) {
+                    Err(error) if tickproof_disk::is_damage(&error) => {
+                        tracing::warn!(pack = name, %error, "cannot read which history files a pack holds");
+                    }
+                    table => shelf.add_table(id, table?),
                 }
             } else if let Some(id) = FileId::from_name(&name) {
-                loose.insert(id, entry.metadata()?.len());
+                shelf.loose.insert(id, entry.metadata()?.len());
             } else if name.starts_with(".tmp") && name.ends_with(".tmp") {
                 fs::remove_file(entry.path())?;
             }
         }
-        Ok(Self {
-            packs,
-            loose,
-            damaged: BTreeSet::new(),
-            retention,
-            pages: 0,
-            base: (0, 0),
-            uncounted: Uncounted::default(),
-            spared: Spared::default(),
-            losses: 0,
-            defers_deleting: false,
-        })
+        Ok(shelf)
+    }
+
+    /// Notes the files of a pack that was unread.
+    pub fn add_table(&mut self, id: PackId, table: Vec<(u64, u64)>) {
+        if let Some(pack) = self.packs.get_mut(&id).filter(|_| self.unread.remove(&id)) {
+            table.into_iter().for_each(|(page, bytes)| {
+                pack.held.set(page, true);
+                pack.bytes += bytes;
+            });
+            self.losses += 1;
+        }
     }
 
     /// The oldest page whose file of this kind is kept.
@@ -123,29 +151,31 @@ impl Shelf {
 
     /// The first page within the retention of this kind, once so many `pages` are finished.
     pub fn edge(&self, kind: Kind, pages: u64) -> u64 {
-        let [plain, extended] = self.edges(kind, pages);
-        if self.spared == Spared::Fetched { extended } else { plain }
+        self.edges(kind, pages)[1]
     }
 
-    /// The same with outages counted, and without.
-    fn edges(&self, kind: Kind, pages: u64) -> [u64; 2] {
+    /// The same by the retention alone, and with what is spared for outages and for the feed's archive.
+    pub fn edges(&self, kind: Kind, pages: u64) -> [u64; 2] {
         let Retention { trades_epochs, pages_epochs } = self.retention;
         let epochs = if kind == Kind::Page { pages_epochs.max(trades_epochs) } else { trades_epochs };
         let plain = pages.saturating_sub(epochs.div_ceil(PAGE_EPOCHS));
-        [plain, self.uncounted.extend(kind, plain, pages)]
-    }
-
-    fn extended_edge(&self, kind: Kind) -> u64 {
-        self.edges(kind, self.pages)[1]
+        [
+            plain,
+            self.uncounted
+                .extend(plain, pages)
+                .min(self.awaited.first(kind))
+                .max(self.uncounted.floor(kind))
+                .min(plain),
+        ]
     }
 
     /// Lets the newest `pages`, which may be none, not count towards the retention.
     pub fn leave_uncounted(&mut self, pages: Range<u64>) {
-        self.uncounted.note(pages, self.extended_edge(Kind::Page));
+        self.uncounted.note(pages, self.edge(Kind::Page, self.pages));
     }
 
-    /// Whether any file of this kind is kept only because some pages do not count.
-    pub fn has_uncounted(&self, kind: Kind) -> bool {
+    /// Whether any file of this kind is spared, which is kept beyond the retention.
+    pub fn spares_any(&self, kind: Kind) -> bool {
         let [plain, extended] = self.edges(kind, self.pages);
         extended < plain
     }
@@ -165,7 +195,7 @@ impl Shelf {
 
     /// The oldest page that is not deleted. While a base is unknown, that is the earliest that it can be.
     fn undeleted(&self, kind: Kind) -> u64 {
-        let (edge, (known, base)) = (self.extended_edge(kind), self.base);
+        let (edge, (known, base)) = (self.edge(kind, self.pages), self.base);
         let earliest = edge.saturating_sub(MAX_BASE_PAGES - 1).max(if known <= edge { base } else { 0 });
         if kind == Kind::Page { earliest } else { edge }
     }
@@ -180,17 +210,37 @@ impl Shelf {
         self.packs_for(id).rfind(|(_, pack)| pack.held.has(id.page)).map(|(pack, _)| *pack)
     }
 
-    /// Whether it is there, and not known to be damaged.
+    /// Whether any copy is there.
+    pub fn stores(&self, id: FileId) -> bool {
+        self.pack_of(id).is_some() || self.loose.contains_key(&id)
+    }
+
+    /// Whether it is there, and neither set aside nor known to be damaged.
     pub fn has(&self, id: FileId) -> bool {
-        (self.pack_of(id).is_some() || self.loose.contains_key(&id)) && !self.damaged.contains(&id)
+        self.stores(id) && !self.damaged.contains_key(&id) && !self.aside.contains(&id)
+    }
+
+    /// Whether this run has written it, into a pack that has not failed since.
+    pub fn has_written(&self, id: FileId) -> bool {
+        self.pack_of(id).is_some_and(|pack| self.packs[&pack].end.is_some())
+    }
+
+    /// No file of this kind is there or due before this page.
+    pub fn first_stored(&self, kind: Kind) -> u64 {
+        let packed = self.packs.keys().find(|pack| pack.kind == kind).map(|pack| pack.first_page);
+        let loose = self.loose.range(kind.run(0..u64::MAX)).next().map(|(id, _)| id.page);
+        packed.into_iter().chain(loose).fold(self.undeleted(kind), u64::min)
     }
 
     pub fn absence(&self, id: FileId) -> Unavailable {
         if id.page < self.oldest(id.kind) { Unavailable::Expired } else { Unavailable::Missing(id) }
     }
 
-    pub fn note_damage(&mut self, id: FileId) {
-        self.losses += u64::from(self.has(id) && self.damaged.insert(id));
+    pub fn set_aside(&mut self, id: FileId) {
+        self.losses += u64::from(self.has(id));
+        self.aside.insert(id.alone());
+        self.refuted.remove(id.alone());
+        self.damaged.remove(&id);
     }
 
     /// The pages that are held, by the first pack that could hold them.
@@ -225,7 +275,11 @@ impl Shelf {
                 held.extend(all.filter(|page| pages.has(*page)).map(|page| FileId { kind, page }.alone()));
             }
         }
-        self.damaged.iter().for_each(|id| held.remove(id.alone()));
+        self.damaged
+            .keys()
+            .map(|id| id.alone())
+            .chain(self.aside.iter().cloned())
+            .for_each(|run| held.remove(run));
         let due = [Kind::Page, Kind::Trades].map(|kind| kind.run(self.oldest(kind).min(end)..end));
         due.iter().flat_map(|due| held.gaps(due)).collect()
     }
@@ -267,7 +321,29 @@ impl Shelf {
             pack.held.set(id.page, true);
             pack.bytes += bytes;
             self.damaged.remove(&id);
+            self.aside.remove(id.alone());
+            self.refuted.remove(id.alone());
         }
+    }
+
+    /// Forgets the copies of these files that later ones have replaced.
+    pub fn supersede(&mut self, ids: &[FileId]) -> Expired {
+        let (mut copies, mut replaced) = (BTreeMap::<_, Vec<u64>>::new(), Expired::default());
+        for id in ids {
+            let earlier = self.packs_for(*id).rev().filter(|(_, pack)| pack.held.has(id.page)).skip(1);
+            earlier.for_each(|(pack, _)| copies.entry(*pack).or_default().push(id.page));
+        }
+        for (id, pages) in copies {
+            let pack = self.packs.get_mut(&id).expect("it was just found");
+            pages.iter().for_each(|page| pack.held.set(*page, false));
+            if pack.held.count() == 0 {
+                self.packs.remove(&id);
+                replaced.names.push(id.to_string());
+            } else {
+                replaced.parts.push((id, pages));
+            }
+        }
+        replaced
     }
 
     /// Adds no more to a pack. After a failed sync, nothing in it that was unsynced ever counts as synced.
@@ -275,6 +351,11 @@ impl Shelf {
         self.packs
             .entry(pack)
             .and_modify(|pack| (pack.end, pack.sync_failed) = (None, pack.sync_failed || sync_failed));
+    }
+
+    /// Adds no more to any of its packs.
+    pub fn close_packs(&mut self) {
+        self.packs.values_mut().for_each(|pack| pack.end = None);
     }
 
     pub fn has_failed(&self, pack: PackId) -> bool {
@@ -286,7 +367,12 @@ impl Shelf {
         let mut expired = Expired::default();
         for kind in [Kind::Page, Kind::Trades] {
             let (first, oldest) = (FileId { kind, page: 0 }, FileId { kind, page: self.undeleted(kind) });
-            self.damaged.extract_if(first..oldest, |_| true).for_each(drop);
+            self.damaged.extract_if(first..oldest, |_, _| true).for_each(drop);
+            if first < oldest {
+                [&mut self.aside, &mut self.refuted]
+                    .into_iter()
+                    .for_each(|files| files.remove(first..oldest));
+            }
             expired
                 .names
                 .extend(self.loose.extract_if(first..oldest, |_, _| true).map(|(id, _)| id.to_string()));
@@ -300,6 +386,7 @@ impl Shelf {
                 expired.parts.extend((!pages.is_empty()).then_some((*id, pages)));
             }
         }
+        self.unread.retain(|id| self.packs.contains_key(id));
         expired
     }
 

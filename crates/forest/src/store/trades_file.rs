@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use tickproof_core::codec::{Malformed, Reader};
 use tickproof_core::proof::node::PAGE_EPOCHS;
-use tickproof_core::{Details, Digest, Nonce, Tag};
+use tickproof_core::{Details, Digest, Head, Keyring, Nonce, Rejection, Tag};
 
 use super::blocks::Blocks;
 use super::{FileId, Kind, damaged, vetting};
@@ -51,17 +51,25 @@ impl TradesFile {
 
     /// The digest of each body in a file's untrusted contents, if little else is there.
     pub(super) fn body_digests(contents: &mut impl Read) -> Result<Vec<Digest>, Malformed> {
-        let mut at = INDEX_BYTES;
-        let bodies = read_index(&vetting::read(contents, INDEX_BYTES)?);
-        let digests = bodies.into_iter().map(|[start, end]| {
-            let head =
-                start.checked_sub(std::mem::replace(&mut at, end)).filter(|head| *head <= MAX_HEAD_BYTES);
-            let body = end.checked_sub(start).filter(|body| *body <= MAX_BODY_BYTES);
-            let (head, body) = head.zip(body).ok_or(Malformed("a wrong index"))?;
+        read_each(contents, |contents, head, body| {
             vetting::read(contents, head).and_then(|_| vetting::digest(contents, Tag::Body, body))
-        });
-        let digests = digests.collect::<Result<_, _>>()?;
-        vetting::finish(contents).map(|()| digests)
+        })
+    }
+
+    /// The epochs in a file's untrusted contents. Each must be signed before the next is read.
+    pub(super) fn read_signed(
+        contents: &mut impl Read,
+        keyring: &mut Keyring,
+    ) -> Result<Vec<Arc<SignedEpoch>>, Rejection> {
+        read_each(contents, |contents, head, body| {
+            let bytes = vetting::read(contents, head + body)?;
+            let reader = &mut Reader::new(&bytes);
+            let epoch = SignedEpoch::read_stored(reader)?;
+            if !reader.is_empty() || epoch.body.bytes().len() != body {
+                return Err(Malformed("a wrong index").into());
+            }
+            epoch.check(keyring).map(|_| Arc::new(epoch))
+        })
     }
 
     pub(super) fn open(page: u64, blocks: Blocks) -> io::Result<Self> {
@@ -84,9 +92,17 @@ impl TradesFile {
 
     /// Reads none of the epoch's body.
     pub fn details(&self, epoch: u64) -> io::Result<Details> {
+        self.front(epoch).map(|(_, details)| details)
+    }
+
+    pub(super) fn last_head(&self) -> io::Result<Head> {
+        self.front(PAGE_EPOCHS - 1).map(|(head, _)| head)
+    }
+
+    fn front(&self, epoch: u64) -> io::Result<(Head, Details)> {
         let [start, body, _] = self.edges(epoch);
         let front = SignedEpoch::read_front(&mut Reader::new(&self.blocks.read(start..body)?));
-        front.map(|(.., details)| details).map_err(damaged)
+        front.map(|(_, signed, details)| (signed.head, details)).map_err(damaged)
     }
 
     /// Where an epoch starts, where its body does, and where both end.
@@ -107,6 +123,24 @@ impl TradesFile {
         let start = self.bodies[(epoch % PAGE_EPOCHS) as usize][0] + offset;
         self.blocks.read_around(start..start + len, buffer)
     }
+}
+
+/// What `read` makes of each epoch in a file's untrusted contents, given the lengths of its head and its body.
+fn read_each<R: Read, T, E: From<Malformed>>(
+    contents: &mut R,
+    mut read: impl FnMut(&mut R, usize, usize) -> Result<T, E>,
+) -> Result<Vec<T>, E> {
+    let mut at = INDEX_BYTES;
+    let bodies = read_index(&vetting::read(contents, INDEX_BYTES)?);
+    let each = bodies.into_iter().map(|[start, end]| {
+        let head = start.checked_sub(std::mem::replace(&mut at, end)).filter(|head| *head <= MAX_HEAD_BYTES);
+        let body = end.checked_sub(start).filter(|body| *body <= MAX_BODY_BYTES);
+        let (head, body) = head.zip(body).ok_or(Malformed("a wrong index"))?;
+        read(contents, head, body)
+    });
+    let all = each.collect::<Result<_, _>>()?;
+    vetting::finish(contents)?;
+    Ok(all)
 }
 
 fn read_index(index: &[u8]) -> Vec<[usize; 2]> {

@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 
+use rangemap::RangeSet;
 use tickproof_core::codec::{Malformed, Put, Reader};
 
 use super::Kind;
@@ -13,18 +14,27 @@ const TRIMMED_SHARE: u64 = 16;
 pub(super) struct Uncounted {
     /// In order.
     outages: Vec<Range<u64>>,
-    /// For each kind, the page before which there is no room to keep any for an outage's sake.
+    /// For each kind, the page before which there is no room to spare any.
     floors: [u64; 2],
 }
 
 impl Uncounted {
     /// Where a retention begins once so many `pages` are finished, if it would begin at `edge` with all of them counted.
-    pub fn extend(&self, kind: Kind, edge: u64, pages: u64) -> u64 {
+    pub fn extend(&self, edge: u64, pages: u64) -> u64 {
         let passed = self.outages.iter().rev().map(|outage| outage.start.min(pages)..outage.end.min(pages));
-        let extended = passed.fold(edge, |edge, outage| {
+        passed.fold(edge, |edge, outage| {
             if edge < outage.end { edge.saturating_sub(outage.end - outage.start) } else { edge }
-        });
-        extended.max(self.floors[kind as usize]).min(edge)
+        })
+    }
+
+    pub fn floor(&self, kind: Kind) -> u64 {
+        self.floors[kind as usize]
+    }
+
+    /// Adds the `other`'s outages, as far as they lie before page `end`.
+    pub fn merge(&mut self, other: Self, end: u64) {
+        let others = other.outages.into_iter().map(|outage| outage.start..outage.end.min(end));
+        self.outages = Self::from_iter(self.outages.drain(..).chain(others)).outages;
     }
 
     /// How many of `pages` count.
@@ -45,7 +55,8 @@ impl Uncounted {
 
     /// Gives up some of the `spared` pages. An outage's own go at once, when all before them have.
     pub fn trim(&mut self, kind: Kind, spared: Range<u64>) {
-        let next = self.outages.iter().find(|outage| spared.start < outage.end).unwrap_or(&spared);
+        let none = spared.end..spared.end;
+        let next = self.outages.iter().find(|outage| spared.start < outage.end).unwrap_or(&none);
         let before = next.start.saturating_sub(spared.start);
         let floor = if before > 0 { spared.start + before.div_ceil(TRIMMED_SHARE) } else { next.end };
         self.floors[kind as usize] = floor.min(spared.end);
@@ -71,5 +82,12 @@ impl Uncounted {
             outages.push(reader.varint()?..reader.varint()?);
         }
         Ok(Self { outages, ..Self::default() })
+    }
+}
+
+impl FromIterator<Range<u64>> for Uncounted {
+    fn from_iter<I: IntoIterator<Item = Range<u64>>>(outages: I) -> Self {
+        let joined = RangeSet::from_iter(outages.into_iter().filter(|outage| !outage.is_empty()));
+        Self { outages: joined.into_iter().collect(), ..Self::default() }
     }
 }

@@ -5,7 +5,7 @@ use std::io::Read;
 use tickproof_core::codec::Malformed;
 use tickproof_core::{Digest, Hasher, Rejection, Tag};
 
-use super::{Archive, FileId, Kind, PageFile, TradesFile};
+use super::{Archive, FileId, Kind, PageFile, PageHeader, TradesFile};
 use crate::{ForestError, View};
 
 const CUT_SHORT: Malformed = Malformed("the file is cut short, or cannot be unpacked");
@@ -13,19 +13,27 @@ const CUT_SHORT: Malformed = Malformed("the file is cut short, or cannot be unpa
 impl Archive {
     /// Fails for `contents` that are much longer than the genuine file, and for most other false ones. It holds only a
     /// page's header at a time. What passes must still be [imported](Self::import).
-    pub fn vet(&self, view: &View, id: FileId, mut contents: impl Read) -> Result<(), ForestError> {
-        let is_genuine = match id.kind {
-            Kind::Page => {
-                let signed = view.page_digest(id.page)?;
-                PageFile::digest(contents, view.state.lanes())? == (id.page, signed)
-            }
-            Kind::Trades => {
-                let page = view.page(id.page)?;
-                TradesFile::body_digests(&mut contents)? == page.header.bodies
-            }
-        };
-        if is_genuine { Ok(()) } else { Err(Rejection::WrongRoot.into()) }
+    pub fn vet(&self, view: &View, id: FileId, contents: impl Read) -> Result<(), ForestError> {
+        Ok(match id.kind {
+            Kind::Page => vet_page(view, (id.page, view.page_digest(id.page)?), contents),
+            Kind::Trades => view.page(id.page)?.header.vet(view, id, contents),
+        }?)
     }
+}
+
+impl PageHeader {
+    /// The same for a file whose [prover](FileId::prover) has this header.
+    pub(super) fn vet(&self, view: &View, id: FileId, mut contents: impl Read) -> Result<(), Rejection> {
+        match id.kind {
+            Kind::Page => vet_page(view, (id.page, self.previous), contents),
+            Kind::Trades if TradesFile::body_digests(&mut contents)? == self.bodies => Ok(()),
+            Kind::Trades => Err(Rejection::WrongRoot),
+        }
+    }
+}
+
+fn vet_page(view: &View, signed: (u64, Digest), contents: impl Read) -> Result<(), Rejection> {
+    (PageFile::digest(contents, view.state.lanes())? == signed).then_some(()).ok_or(Rejection::WrongRoot)
 }
 
 /// The next so many `bytes`.

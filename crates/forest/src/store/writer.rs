@@ -200,7 +200,7 @@ impl Shared {
         let recent = view.recent_page(page).expect("the view has just finished a page");
         view.archive.expire(&view);
         let files = recent.files(page);
-        files.iter().try_for_each(|(id, contents)| view.archive.write(*id, contents))?;
+        files.iter().try_for_each(|(id, contents)| view.archive.write_made(*id, contents))?;
         let files = files.map(|(id, contents)| (id, contents.len()));
         let mut backlog = self.backlog.lock();
         backlog.files.extend(files);

@@ -85,7 +85,9 @@ fn members_that_keep_less_wait_until_one_that_keeps_more_has_its_files() {
     scene.cluster.wait_for_compaction();
     let trades =
         FileId { kind: Kind::Trades, page: scene.cluster.stream("after").publish(5).epoch / PAGE_EPOCHS };
-    (0..2).for_each(|_| scene.cluster.wait_for_compaction());
+    // Pages without trades would pass for an outage, and then every member would want that file.
+    let later =
+        scene.cluster.stream("later").during(|| (0..3).for_each(|_| scene.cluster.wait_for_compaction()));
     scene.lose(&ALL);
     for id in [0, 1] {
         let path = scene.cluster.dir.path().join(format!("exchange-{id}/node.toml"));
@@ -112,7 +114,7 @@ fn members_that_keep_less_wait_until_one_that_keeps_more_has_its_files() {
     cluster.restart(2);
     eventually("the feed moves", || (cluster.witness.lock().heads.len() > signed).then_some(()));
     assert!(cluster.history(2).contains_key(&trades));
-    cluster.finish(10);
+    cluster.finish(10 + later);
 }
 
 #[test]

@@ -53,8 +53,7 @@ fn return_after_a_false_vouch(crashes: bool) {
         cluster.restart(stopped);
     }
     eventually("it has the others' files", || (held(&cluster, stopped) == others).then_some(()));
-    let list = cluster.data_dir(stopped).join("forest/unproven");
-    eventually("it has checked all", || (!list.exists()).then_some(()));
+    eventually("it has checked all", || (cluster.status(stopped).missing_files == 0).then_some(()));
 }
 
 #[test]

@@ -44,6 +44,7 @@ struct Inner {
     roots: Arc<Mutex<Vec<Nonce>>>,
     running: AtomicBool,
     loses_roots: AtomicBool,
+    resumes: AtomicBool,
     stopped: AtomicBool,
 }
 
@@ -79,6 +80,7 @@ impl Exchange {
             roots,
             running: false.into(),
             loses_roots: false.into(),
+            resumes: false.into(),
             stopped: false.into(),
         });
         let ticking = inner.clone();
@@ -117,6 +119,16 @@ impl Exchange {
     pub fn rotate_key(&self) {
         let (forest, old) = &mut *self.inner.forest.lock();
         *old = signer(&self.root, &self.file.feed, old.delegation().serial + 1, forest.view().end());
+    }
+
+    /// Has the next epoch begin a stint, and a timeline if this `is_recovery`.
+    pub fn resume(&self, is_recovery: bool) {
+        let (forest, old) = &mut *self.inner.forest.lock();
+        self.inner.resumes.store(true, Relaxed);
+        if is_recovery {
+            let serial = Timeline::of(old.delegation().serial).next_serial().unwrap();
+            *old = signer(&self.root, &self.file.feed, serial, forest.view().end());
+        }
     }
 
     /// Adds a nonce root to the next epoch.
@@ -186,7 +198,10 @@ impl Inner {
             };
             batch.push(view.feed().start_ns(epoch) + index * view.feed().epoch_ns / trades_per_epoch, &trade);
         }
-        let body = batch.index(view.feed(), epoch);
+        let mut body = batch.index(view.feed(), epoch);
+        if self.resumes.swap(false, Relaxed) {
+            body = body.beginning_stint(epoch.next());
+        }
         self.nodes.lock().iter().flatten().for_each(|(server, _)| server.publish_body(epoch, &body, signer));
         let mut roots = std::mem::take(&mut *self.roots.lock());
         roots.retain(|_| !self.loses_roots.load(Relaxed));

@@ -1,0 +1,64 @@
+//! Files that have failed a read. The fault may pass, so each can be read again.
+
+use std::io;
+use std::time::{Duration, Instant};
+
+use super::{Archive, FileId, pack};
+use crate::Unavailable;
+
+/// For this long an error of the disk is taken to be passing.
+const PASSING_TIME: Duration = Duration::from_secs(60);
+
+impl Archive {
+    /// Passes on what was read from a file, or notes that the file needs replacing.
+    pub(crate) fn checked<T>(&self, id: FileId, read: io::Result<T>) -> Result<T, Unavailable> {
+        read.map_err(|error| {
+            const OUT_OF_DESCRIPTORS: [Option<i32>; 2] = [Some(23), Some(24)];
+            let mut shelf = self.shelf.lock();
+            if shelf.has(id) {
+                tracing::warn!(file = %id, %error, "cannot read a history file");
+                if !OUT_OF_DESCRIPTORS.contains(&error.raw_os_error()) {
+                    shelf.damaged.insert(id, error.raw_os_error().map(|_| Instant::now()));
+                    shelf.losses += 1;
+                }
+            }
+            shelf.absence(id)
+        })
+    }
+
+    /// The files that have failed a read, and have not been replaced or read since.
+    pub fn damaged(&self) -> Vec<FileId> {
+        self.shelf.lock().damaged.keys().copied().collect()
+    }
+
+    /// How many packs' tables cannot be read, which hides their files.
+    pub fn unread_packs(&self) -> usize {
+        self.shelf.lock().unread.len()
+    }
+
+    /// Whether the disk has failed to read a file so lately that it may yet succeed.
+    pub fn may_read_soon(&self, id: FileId) -> bool {
+        self.shelf.lock().damaged.get(&id).copied().flatten().is_some_and(|at| at.elapsed() < PASSING_TIME)
+    }
+
+    /// Reads a [damaged](Self::damaged) file again. If all of it passes, it is held as before, and this says so.
+    pub fn read_again(&self, id: FileId) -> bool {
+        let is_sound = self.read_stored(id).is_ok();
+        if is_sound {
+            self.close(id);
+            let shelf = &mut *self.shelf.lock();
+            shelf.losses += u64::from(shelf.damaged.remove(&id).is_some());
+        }
+        is_sound
+    }
+
+    /// Does the same for the tables of packs.
+    pub fn read_tables_again(&self) {
+        let unread = self.shelf.lock().unread.clone();
+        for id in unread {
+            if let Ok(table) = pack::read_table(&self.location.dir.join(id.to_string())) {
+                self.shelf.lock().add_table(id, table);
+            }
+        }
+    }
+}

@@ -1,0 +1,140 @@
+//! A folder meets another history than its own.
+
+use std::fs;
+
+use tempfile::TempDir;
+use tickproof_core::*;
+use tickproof_forest::*;
+
+const PAGES: u64 = 8;
+/// The page in which the histories part.
+const BRANCH: u64 = 3;
+
+fn feed() -> Feed {
+    Feed {
+        id: Digest([2; 32]),
+        root_key: RootKey::new(&[1; 32]).public(),
+        genesis_ns: 0,
+        epoch_ns: 100_000_000,
+    }
+}
+
+/// How a history goes on from the branch.
+#[derive(Clone, Copy, Default)]
+struct Sequel {
+    begins_stint: bool,
+    /// Whether the branch's epoch has a trade. No later one does.
+    trades: bool,
+    has_nonce: bool,
+}
+
+const LOST: Sequel = Sequel { begins_stint: false, trades: true, has_nonce: false };
+const RECOVERED: Sequel = Sequel { begins_stint: true, trades: false, has_nonce: false };
+
+fn history(sequel: Sequel) -> (Forest, TempDir) {
+    let grant = RootKey::new(&[1; 32]).delegate(&feed(), 1, PublicKey::of(&[3; 32]), Epoch(0), Epoch::MAX);
+    let (signer, dir) = (Signer::new(&[3; 32], grant).unwrap(), TempDir::new().unwrap());
+    let (mut forest, branch) =
+        (Forest::create(&dir, feed(), Retention::FOR_EVER).unwrap(), Epoch(BRANCH * PAGE_EPOCHS + 5));
+    for epoch in (0..PAGES * PAGE_EPOCHS).map(Epoch) {
+        let mut batch = Batch::new(Seq(1 + epoch.0));
+        if epoch < branch || epoch == branch && sequel.trades {
+            let trade =
+                Submission { symbol: "A", price: Price(5), qty: Qty(1), side: Side::Buy, reference: "" };
+            batch.push(feed().start_ns(epoch), &trade);
+        }
+        let mut body = batch.index(&feed(), epoch);
+        if epoch == branch && sequel.begins_stint {
+            body = body.beginning_stint(epoch.next());
+        }
+        let nonces = Vec::from_iter((epoch == branch && sequel.has_nonce).then_some(Digest([7; 32])));
+        forest.extend(body, nonces, &signer).unwrap();
+    }
+    forest.flush().unwrap();
+    (forest, dir)
+}
+
+fn restore(dir: &TempDir, of: &Forest) -> Forest {
+    let checkpoint = of.view().checkpoint().unwrap();
+    Forest::restore(dir, Retention::FOR_EVER, &checkpoint, &mut Keyring::new(feed(), 0)).unwrap()
+}
+
+fn both(page: u64) -> [FileId; 2] {
+    [Kind::Page, Kind::Trades].map(|kind| FileId { kind, page })
+}
+
+fn missing(forest: &Forest) -> Vec<FileId> {
+    forest.archive().missing(&forest.view())
+}
+
+fn import(into: &Forest, id: FileId, from: &Forest) -> Result<(), ForestError> {
+    into.archive().import(&into.view(), id, &from.archive().export(id).unwrap())
+}
+
+#[test]
+fn files_from_the_branch_on_are_missing_after_a_jump_or_a_restore_and_after_a_restart() {
+    let (present, _dir) = history(RECOVERED);
+    for (jumps, has_record) in [(true, true), (false, true), (false, false)] {
+        let (mut forest, dir) = history(LOST);
+        if jumps {
+            forest.jump(&present.view().checkpoint().unwrap(), &mut Keyring::new(feed(), 0)).unwrap();
+        } else {
+            drop(forest);
+            (!has_record).then(|| fs::remove_file(dir.path().join("lineage")));
+            forest = restore(&dir, &present);
+        }
+        assert_eq!(missing(&forest), Vec::from_iter((BRANCH..PAGES).rev().flat_map(both)));
+        assert!(forest.view().epoch(Epoch(BRANCH * PAGE_EPOCHS)).is_err());
+        both(PAGES - 1).into_iter().for_each(|id| import(&forest, id, &present).unwrap());
+        forest.archive().sync_imported().unwrap();
+        drop(forest);
+        assert_eq!(
+            missing(&restore(&dir, &present)),
+            Vec::from_iter((BRANCH..PAGES - 1).rev().flat_map(both))
+        );
+    }
+}
+
+#[test]
+fn hashes_find_the_files_of_a_history_that_parted_with_no_stint() {
+    let ((present, _dir), (_, dir)) = (history(Sequel::default()), history(LOST));
+    // It restarts after every file.
+    while let forest = restore(&dir, &present)
+        && let Some(id) = missing(&forest).first()
+    {
+        import(&forest, *id, &present).unwrap();
+        forest.archive().sync_imported().unwrap();
+    }
+    let forest = restore(&dir, &present);
+    assert!((0..PAGES).flat_map(both).all(|id| forest.archive().export(id) == present.archive().export(id)));
+}
+
+/// A node that has every page of `present`, and no trades.
+fn lacking_trades(present: &Forest, dir: &TempDir) -> Forest {
+    let forest = restore(dir, present);
+    (0..PAGES).rev().for_each(|page| import(&forest, both(page)[0], present).unwrap());
+    forest
+}
+
+#[test]
+fn an_empty_page_under_the_heads_of_a_history_with_other_trades_is_refused() {
+    let ((present, _dir), (lost, _lost_dir), dir) =
+        (history(RECOVERED), history(LOST), TempDir::new().unwrap());
+    let forest = lacking_trades(&present, &dir);
+    for id in (BRANCH + 1..PAGES).map(|page| both(page)[1]) {
+        assert!(matches!(import(&forest, id, &lost), Err(ForestError::Rejected(_))), "{id}");
+        import(&forest, id, &present).unwrap();
+    }
+}
+
+#[test]
+fn the_same_trades_under_other_heads_go_once_the_next_heads_come() {
+    let other = Sequel { has_nonce: true, ..RECOVERED };
+    let ((present, _dir), (lost, _lost_dir), dir) =
+        (history(RECOVERED), history(other), TempDir::new().unwrap());
+    let (forest, [before, last]) = (lacking_trades(&present, &dir), [2, 1].map(|back| both(PAGES - back)[1]));
+    assert!(import(&forest, last, &lost).is_err());
+    import(&forest, before, &lost).unwrap();
+    import(&forest, last, &present).unwrap();
+    assert!(missing(&forest).contains(&before) && import(&forest, before, &lost).is_err());
+}
