@@ -53,7 +53,7 @@ pub fn amend(py: Python<'_>, to: PathBuf, rows: &Bound<'_, PyAny>) -> PyResult<V
 }
 
 fn read(
-    [action, seq, symbol, was_price, was_qty, price, qty, id]: &[Bound<'_, PyAny>; 8],
+    [action, seq, symbol, was_price, was_qty, price, qty, id, time]: &[Bound<'_, PyAny>; 9],
 ) -> Result<Amendment, Fault> {
     // `csv.DictReader` has the empty text for a missing value.
     let is_filled = |value: &Bound<'_, PyAny>| {
@@ -67,7 +67,13 @@ fn read(
         .trim()
         .parse()
         .map_err(|_| format!("seq {seq:?} is not a trade's sequence number"))?;
-    Amendment::from_row(&code("action", action)?, Seq(number), symbol_of(symbol)?, was, (price, qty), &id)
+    let read_time = || {
+        let text = digits("was_time_ns", time)
+            .map_err(|cause| format!("{cause}; a float has lost its last digits"))?;
+        text.trim().parse().map_err(|_| format!("was_time_ns {time:?} is not a trade's time in nanoseconds"))
+    };
+    let trade = (Seq(number), is_filled(time).then(read_time).transpose()?);
+    Amendment::from_row(&code("action", action)?, trade, symbol_of(symbol)?, was, (price, qty), &id)
         .map_err(|error| error.to_string().into())
 }
 

@@ -14,7 +14,7 @@ if TYPE_CHECKING:
     from ._tables import Rows
 
 _REQUIRED = ("action", "seq", "symbol", "was_price", "was_qty")
-_PARTS = (*_REQUIRED, "price", "qty", "id")
+_PARTS = (*_REQUIRED, "price", "qty", "id", "was_time_ns")
 
 
 class AmendAck(NamedTuple):
@@ -32,8 +32,9 @@ def amend(to: str | PathLike[str], rows: Rows) -> list[AmendAck]:
     """Busts and corrects trades, and returns an acknowledgement for each row once all are signed.
 
     `to` is the file of a publisher that was added with `--may-amend`. A row has `action`, `seq`, `symbol`,
-    `was_price`, `was_qty` and optionally `price`, `qty` and `id`: by name if it has names, and otherwise in
-    that order. The action is "bust", with no price and qty, or "correct", with both.
+    `was_price`, `was_qty` and optionally `price`, `qty`, `id` and `was_time_ns`: by name if it has names, and
+    otherwise in that order. The action is "bust", with no price and qty, or "correct", with both. A trade
+    that was signed after a recovery needs `was_time_ns`, which is its `time_ns`.
 
     Every row is compared with its trade before any is applied, and one that does not match raises ValueError.
     Repeating a row changes nothing, so after any other failure give the same rows again.
@@ -60,7 +61,7 @@ def _fields(rows: Any) -> Iterator[tuple[Any, ...]]:
         if names is None:
             if not isinstance(row, tuple | list) or not len(_REQUIRED) <= len(row) <= len(_PARTS):
                 raise ValueError(
-                    f"a row is ({', '.join(_REQUIRED)}[, price, qty[, id]]), not {row!r}; "
+                    f"a row is ({', '.join(_REQUIRED)}[, price, qty[, id[, was_time_ns]]]), not {row!r}; "
                     "amend takes many rows"
                 )
             yield (*row, *[None] * (len(_PARTS) - len(row)))

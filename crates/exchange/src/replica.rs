@@ -281,7 +281,7 @@ impl Replica {
         let mut ledger = self.ledger.lock();
         // The streams stand only if no trade is new to the log, and none of the log's is dropped.
         if latest.details.trade_count != ledger.trades || had_open_trades || view.end() < ledger.open.epoch {
-            ledger.streams.forget_all();
+            ledger.forget_streams(view.end());
         }
         // Earlier releases count no versions, and a snapshot of theirs must lead to the same state as the log before it.
         if ledger.has_amendments {

@@ -3,9 +3,11 @@
 use std::collections::HashMap;
 use std::ops::Range;
 
+use tickproof_core::codec::{Encoded, Malformed};
 use tickproof_core::proof::stats::Stats;
-use tickproof_core::{Amendment, Epoch, Feed, Price, Qty, Seq, Trade, TradeKind};
+use tickproof_core::{Amendment, Epoch, Feed, MAX_EDGE_AMENDMENTS, Price, Qty, Seq, Trade, TradeKind};
 
+use crate::logs::Logs;
 use crate::{Body, PAGE_EPOCHS, Unavailable, View};
 
 impl View {
@@ -14,8 +16,25 @@ impl View {
         if !(1..=self.latest().map_or(0, |latest| latest.details.trade_count)).contains(&seq) {
             return Ok(None);
         }
-        // `found` is readable and has the trade or follows it. No other readable epoch from `end` on comes before it.
-        let (mut start, mut end, mut found) = (0, self.end().0 - 1, self.end().0 - 1);
+        // Files come and go during a search, so it only proposes an epoch, and signed counts or trades confirm it.
+        let mut found = self.end().0 - 1;
+        loop {
+            found = self.first_readable_reaching(seq, found);
+            match found.checked_sub(1).map(|before| self.trade_count(before)) {
+                Some(Ok(count)) if count >= seq => found -= 1,
+                Some(Ok(_)) | None => return Ok(Some(Epoch(found))),
+                Some(Err(unavailable)) => {
+                    let mut is_there = false;
+                    self.epoch(Epoch(found))?.body.each_trade(|_, _, entry| is_there |= entry.seq.0 == seq);
+                    return is_there.then_some(Some(Epoch(found))).ok_or(unavailable);
+                }
+            }
+        }
+    }
+
+    /// The first readable epoch that has a trade or follows it, given that `found` does.
+    fn first_readable_reaching(&self, seq: u64, mut found: u64) -> u64 {
+        let (mut start, mut end) = (0, found);
         while start < end {
             let middle = start.midpoint(end);
             let later_pages =
@@ -28,14 +47,30 @@ impl View {
                 None => end = middle,
             }
         }
-        match found.checked_sub(1).map(|before| self.trade_count(before)) {
-            Some(Err(unavailable)) => {
-                let mut is_there = false;
-                self.epoch(Epoch(found))?.body.each_trade(|_, _, entry| is_there |= entry.seq.0 == seq);
-                is_there.then_some(Some(Epoch(found))).ok_or(unavailable)
+        found
+    }
+
+    /// The first epoch whose amendments have not expired, whether or not their files have been fetched yet.
+    pub fn amendments_kept_from(&self) -> Epoch {
+        let (mut start, mut end) = (0, self.end().0 / PAGE_EPOCHS);
+        while start < end {
+            let middle = u64::midpoint(start, end);
+            match self.page(middle) {
+                Err(Unavailable::Expired) => start = middle + 1,
+                _ => end = middle,
             }
-            _ => Ok(Some(Epoch(found))),
         }
+        Epoch(start * PAGE_EPOCHS)
+    }
+
+    /// Whether an epoch after this view could hold these records. One that it could not would stop every node that builds it.
+    pub fn check_amendments(&self, records: &[Amendment]) -> Result<(), Malformed> {
+        let edge = (self.end().0 + 1).next_multiple_of(PAGE_EPOCHS);
+        records.chunks(MAX_EDGE_AMENDMENTS).try_for_each(|page| {
+            let mut encoded = Vec::new();
+            page.iter().for_each(|record| record.encode(&mut encoded));
+            Logs::default().extend(edge, &encoded, &self.state.names).map(drop)
+        })
     }
 
     /// The trades up to the end of an epoch.

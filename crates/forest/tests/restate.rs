@@ -98,3 +98,35 @@ fn a_trade_is_found_whichever_other_files_are_missing_or_expired() {
         assert_eq!([0, epochs.len() as u64 + 1].map(|seq| view.epoch_of(Seq(seq))), [Ok(None); 2]);
     }
 }
+
+/// A member with a new disk fetches the newest files first, and may lead meanwhile.
+#[test]
+fn a_file_that_arrives_during_a_search_never_gives_a_later_epoch() {
+    const PAGES: u64 = 150;
+    let (random, dirs) = (&mut StdRng::seed_from_u64(3), tempfile::tempdir().unwrap());
+    let delegation =
+        RootKey::new(&[1; 32]).delegate(&feed(), 1, PublicKey::of(&[3; 32]), Epoch(0), Epoch::MAX);
+    let signer = Signer::new(&[3; 32], delegation).unwrap();
+    let mut origin = Forest::create(dirs.path().join("origin"), feed(), Retention::FOR_EVER).unwrap();
+    for epoch in 0..PAGES * PAGE_EPOCHS {
+        let body = body(random, Epoch(epoch), Seq(epoch.min(1) + 1), u64::from(epoch == 0));
+        origin.extend(body, Vec::new(), &signer).unwrap();
+    }
+    origin.flush().unwrap();
+    let (dir, checkpoint) = (dirs.path().join("new"), origin.view().checkpoint().unwrap());
+    let forest =
+        Forest::restore(dir, Retention::FOR_EVER, &checkpoint, &mut Keyring::new(feed(), 0)).unwrap();
+    let (view, from) = (forest.view(), origin.view());
+    std::thread::scope(|scope| {
+        let fetching = scope.spawn(|| {
+            for id in (0..PAGES).rev().map(|page| FileId { kind: Kind::Trades, page }) {
+                view.archive().import_from_member(&view, id, &from.archive().export(id).unwrap()).unwrap();
+            }
+        });
+        while !fetching.is_finished() {
+            let found = view.epoch_of(Seq(1));
+            assert!(matches!(found, Ok(Some(Epoch(0))) | Err(Unavailable::Missing(_))), "{found:?}");
+        }
+    });
+    assert_eq!(view.epoch_of(Seq(1)), Ok(Some(Epoch(0))));
+}

@@ -48,6 +48,9 @@ async fn ask(file: &PublisherFile, rows: &[Amendment], how: Amending) -> Result<
     let greeting = Greeting { amending: Some(how), ..Greeting::of_survey(Vec::new()) };
     let refusal = match search.ask(&greeting, Instant::now()).await?.reply {
         Reply::Amended(outcome) => return outcome.map_err(AmendError::Unmatched),
+        Reply::Refused(reason) if reason.ends_with("an unknown amendment") => {
+            "its leader knows no was_time_ns; upgrade the exchange's nodes first".into()
+        }
         Reply::Refused(reason) => reason,
         _ => "its leader knows no amendments; upgrade the exchange's nodes first".into(),
     };

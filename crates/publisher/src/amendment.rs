@@ -19,6 +19,9 @@ pub struct Amendment {
     /// Usually empty. An amendment that equals an earlier one changes nothing, so making the same change a second time
     /// takes a new id.
     pub id: String,
+    /// The trade's time, as in its acknowledgement. A recovery can give a lost trade's number to another, so a trade that was
+    /// signed after one is amended only with its time.
+    pub was_time_ns: Option<u64>,
 }
 
 /// Why a row is no amendment.
@@ -53,13 +56,14 @@ pub enum AmendmentError {
 }
 
 impl Amendment {
-    /// The columns of a table of amendments. The last three are optional.
-    pub const COLUMNS: [&str; 8] = ["action", "seq", "symbol", "was_price", "was_qty", "price", "qty", "id"];
+    /// The columns of a table of amendments. The last four are optional.
+    pub const COLUMNS: [&str; 9] =
+        ["action", "seq", "symbol", "was_price", "was_qty", "price", "qty", "id", "was_time_ns"];
 
     /// Reads the [columns](Self::COLUMNS) of a row of another program's table, as the command and Python do.
     pub fn from_row(
         action: &str,
-        seq: Seq,
+        (seq, was_time_ns): (Seq, Option<u64>),
         symbol: &str,
         was: (Price, Qty),
         now: (Option<Price>, Option<Qty>),
@@ -72,7 +76,8 @@ impl Amendment {
             ("correct", _) => return Err(AmendmentError::CorrectionWithoutValues),
             _ => return Err(AmendmentError::Action(action.into())),
         };
-        let amendment = Self { seq, symbol: clean_symbol(symbol)?.into(), was, now, id: id.trim().into() };
+        let amendment =
+            Self { seq, symbol: clean_symbol(symbol)?.into(), was, now, id: id.trim().into(), was_time_ns };
         amendment.check().map(|()| amendment)
     }
 
@@ -84,6 +89,7 @@ impl Amendment {
             was: (trade.price, trade.qty),
             now: None,
             id: String::new(),
+            was_time_ns: Some(trade.time_ns),
         }
     }
 
@@ -106,12 +112,17 @@ impl Amendment {
     }
 }
 
+/// The bits of the byte that says which of its optional parts an amendment has.
+const CORRECTS: u8 = 1;
+const HAS_TIME: u8 = 2;
+
 impl Encoded for Amendment {
     fn encode(&self, out: &mut Vec<u8>) {
         out.put_varint(self.seq.0);
         out.put_blob(self.symbol.as_bytes());
         out.put_blob(self.id.as_bytes());
-        out.push(self.now.is_some().into());
+        out.push(self.now.map_or(0, |_| CORRECTS) | self.was_time_ns.map_or(0, |_| HAS_TIME));
+        self.was_time_ns.into_iter().for_each(|time_ns| out.put_varint(time_ns));
         for (price, qty) in [self.was].into_iter().chain(self.now) {
             out.put_signed(price.0);
             out.put_varint(qty.0);
@@ -120,9 +131,17 @@ impl Encoded for Amendment {
 
     fn decode(reader: &mut Reader<'_>) -> Result<Self, Malformed> {
         let (seq, symbol, id) = (Seq(reader.varint()?), reader.text()?.into(), reader.text()?.into());
-        let corrects: bool = reader.byte()?.try_into().map_err(|_| Malformed("an unknown amendment"))?;
+        let parts @ ..=3 = reader.byte()? else { return Err(Malformed("an unknown amendment")) };
+        let was_time_ns = (parts & HAS_TIME != 0).then(|| reader.varint()).transpose()?;
         let mut values = || Ok::<_, Malformed>((Price(reader.signed()?), Qty(reader.varint()?)));
-        Ok(Self { seq, symbol, id, was: values()?, now: corrects.then(values).transpose()? })
+        Ok(Self {
+            seq,
+            symbol,
+            id,
+            was_time_ns,
+            was: values()?,
+            now: (parts & CORRECTS != 0).then(values).transpose()?,
+        })
     }
 }
 
@@ -135,9 +154,23 @@ mod tests {
     #[test]
     fn a_row_is_a_bust_with_no_new_values_or_a_correction_with_both() {
         let read = |action, price: Option<i64>, qty: Option<u64>| {
-            Amendment::from_row(action, Seq(7), " TIN", WAS, (price.map(Price), qty.map(Qty)), " a ")
+            Amendment::from_row(
+                action,
+                (Seq(7), Some(u64::MAX)),
+                " TIN",
+                WAS,
+                (price.map(Price), qty.map(Qty)),
+                " a ",
+            )
         };
-        let bust = Amendment { seq: Seq(7), symbol: "TIN".into(), was: WAS, now: None, id: "a".into() };
+        let bust = Amendment {
+            seq: Seq(7),
+            symbol: "TIN".into(),
+            was: WAS,
+            now: None,
+            id: "a".into(),
+            was_time_ns: Some(u64::MAX),
+        };
         let correction = Amendment { now: Some((Price(-1), Qty(0))), ..bust.clone() };
         assert_eq!(read(" Bust", None, None), Ok(bust.clone()));
         assert_eq!(read("CORRECT", Some(-1), Some(0)), Ok(correction.clone()));
@@ -145,15 +178,16 @@ mod tests {
         assert_eq!(read("correct", Some(1), None), Err(AmendmentError::CorrectionWithoutValues));
         assert_eq!(read("correct", Some(i64::MIN), Some(u64::MAX)), Err(AmendmentError::NoChange));
         assert_eq!(read("", None, None), Err(AmendmentError::Action(String::new())));
-        for amendment in [bust, correction] {
+        for amendment in [Amendment { was_time_ns: None, ..bust.clone() }, bust, correction] {
             assert_eq!(Amendment::from_bytes(&amendment.to_bytes()), Ok(amendment));
         }
     }
 
     #[test]
     fn a_symbol_and_an_id_are_short_and_undamaged() {
-        let read =
-            |symbol: &str, id: &str| Amendment::from_row("bust", Seq(1), symbol, WAS, (None, None), id).err();
+        let read = |symbol: &str, id: &str| {
+            Amendment::from_row("bust", (Seq(1), None), symbol, WAS, (None, None), id).err()
+        };
         assert_eq!(read(&"s".repeat(64), &"i".repeat(64)), None);
         assert_eq!(read(&"s".repeat(65), ""), Some(AmendmentError::SymbolLength));
         assert_eq!(read(" ", ""), Some(AmendmentError::SymbolLength));

@@ -15,7 +15,7 @@ use super::table::Table;
 use super::writer::write_text;
 use super::{bad_line, quoted, unpadded};
 
-const PARTS: [&str; 8] = Amendment::COLUMNS;
+const PARTS: [&str; 9] = Amendment::COLUMNS;
 
 /// Places among [`PARTS`].
 const ACTION: usize = 0;
@@ -24,6 +24,7 @@ const SYMBOL: usize = 2;
 const WAS: [usize; 2] = [3, 4];
 const NOW: [usize; 2] = [5, 6];
 const ID: usize = 7;
+const TIME: usize = 8;
 const REQUIRED: [usize; 5] = [ACTION, SEQ, SYMBOL, WAS[0], WAS[1]];
 
 type ColumnNames = [Option<String>; PARTS.len()];
@@ -31,8 +32,8 @@ type ColumnNames = [Option<String>; PARTS.len()];
 #[derive(Clone, Debug, Default, clap::Args)]
 #[command(next_help_heading = "Reading the file")]
 pub struct Format {
-    /// The header's names for action, seq, symbol, was_price, was_qty, price, qty and id, where they differ. `id=`
-    /// ignores a column
+    /// The header's names for action, seq, symbol, was_price, was_qty, price, qty, id and was_time_ns, where they
+    /// differ. `id=` ignores a column
     #[arg(long, value_name = "seq=A,was_price=B,...", default_value = "", hide_default_value = true)]
     #[arg(value_parser = |text: &str| column_names(text, PARTS, &REQUIRED))]
     columns: ColumnNames,
@@ -63,7 +64,8 @@ impl Layout for Format {
     /// The exchange compares the symbol and the old values with the trade, so it finds a cut in one of those.
     fn is_whole(&self, header: &Header, last: usize, word: &str, is_quoted: bool) -> bool {
         let holds = |part: usize| header.columns[part] == Some(last);
-        !holds(ID) && (is_quoted || word.is_empty() || ![SEQ, NOW[0], NOW[1]].into_iter().any(holds))
+        let may_go_on = holds(ID) || holds(TIME) && word.is_empty();
+        !may_go_on && (is_quoted || word.is_empty() || ![SEQ, NOW[0], NOW[1]].into_iter().any(holds))
     }
 
     fn could_be_row<'a>(&self, text: impl Fn(usize) -> &'a str) -> bool {
@@ -118,42 +120,56 @@ pub fn too_many() -> anyhow::Error {
 
 fn next_row(table: &mut Table, format: &Format) -> Result<Option<(u64, Amendment)>> {
     let (Some(line), flags) = (table.next_record(format)?, &format.text) else { return Ok(None) };
-    let [has_price, has_qty] =
-        NOW.map(|part| !table.text(line, part).is_ok_and(|text| unpadded(text).is_empty()));
+    let [has_price, has_qty, has_time] = [NOW[0], NOW[1], TIME]
+        .map(|part| !table.text(line, part).is_ok_and(|text| unpadded(text).is_empty()));
     // All are read before any fails, since each may show how the file writes numbers.
-    let (seq, was) =
-        (read_seq(table, line), (table.price(line, WAS[0], flags), table.qty(line, WAS[1], flags)));
+    let (seq, was) = (
+        read_whole(table, line, SEQ, "sequence number").map(Seq),
+        (table.price(line, WAS[0], flags), table.qty(line, WAS[1], flags)),
+    );
     let price = has_price.then(|| table.price(line, NOW[0], flags)).transpose();
     let qty = has_qty.then(|| table.qty(line, NOW[1], flags)).transpose();
+    let time = has_time.then(|| read_whole(table, line, TIME, "time in nanoseconds")).transpose();
     let text = |part| table.text(line, part).map(unpadded);
-    let row =
-        Amendment::from_row(text(ACTION)?, seq?, text(SYMBOL)?, (was.0?, was.1?), (price?, qty?), text(ID)?);
+    let row = Amendment::from_row(
+        text(ACTION)?,
+        (seq?, time?),
+        text(SYMBOL)?,
+        (was.0?, was.1?),
+        (price?, qty?),
+        text(ID)?,
+    );
     Ok(Some((line, row.map_err(|error| bad_line(line, error))?)))
 }
 
-fn read_seq(table: &mut Table, line: u64) -> Result<Seq> {
-    let text = unpadded(table.text(line, SEQ)?);
+/// Reads an integer that names a trade.
+fn read_whole(table: &mut Table, line: u64, part: usize, meaning: &str) -> Result<u64> {
+    let text = unpadded(table.text(line, part)?);
     if is_number(text) && text.contains(['e', 'E']) {
         let advice = "a spreadsheet may have rounded it; save that column with all its digits";
-        bail!(bad_line(line, format!("seq {} has an exponent, so {advice}", quoted(text))));
+        bail!(bad_line(line, format!("{} {} has an exponent, so {advice}", PARTS[part], quoted(text))));
     }
-    table.read(line, SEQ, false, |digits| {
+    table.read(line, part, false, |digits| {
         let (whole, fraction) = digits.split_once('.').unwrap_or((digits, ""));
         let number = whole.parse().ok().filter(|_| fraction.bytes().all(|digit| digit == b'0'));
-        number.map(Seq).ok_or_else(|| "is not a trade's sequence number".into())
+        number.ok_or_else(|| format!("is not a trade's {meaning}"))
     })
 }
 
 /// Writes standard CSV.
 pub fn write(out: impl Write, rows: &[Amendment]) -> io::Result<()> {
     let out = &mut BufWriter::new(out);
-    writeln!(out, "{}", PARTS.join(","))?;
+    let has_times = rows.iter().any(|row| row.was_time_ns.is_some());
+    writeln!(out, "{}", PARTS[..TIME + usize::from(has_times)].join(","))?;
     for row in rows {
         write!(out, "{},{},", row.action(), row.seq.0)?;
         write_text(out, &row.symbol)?;
         let now = row.now.map_or(",".into(), |(price, qty)| format!("{price},{qty}"));
         write!(out, ",{},{},{now},", row.was.0, row.was.1)?;
         write_text(out, &row.id)?;
+        if has_times {
+            write!(out, ",{}", row.was_time_ns.map(|time| time.to_string()).unwrap_or_default())?;
+        }
         writeln!(out)?;
     }
     out.flush()
@@ -218,13 +234,21 @@ mod tests {
             ("bust,1,A,1,1,,\n", "line 1: this looks like an amendment, so the file has no header"),
             ("symbol,price,qty\nA,1,1\n", "line 1: no column is named \"action\" or \"seq\""),
             (
-                &format!("{}\ncorrect,1,A,1,1,9101,5,3,\n", PARTS.join(",")),
+                &format!("{}\ncorrect,1,A,1,1,9101,5,3,\n", PARTS[..TIME].join(",")),
                 "line 2: expected 8 fields, found 9, so",
             ),
         ] {
             let said = understood(file, &Format::default());
             assert!(said.starts_with(error), "{said}");
         }
+    }
+
+    #[test]
+    fn a_trade_s_time_is_read_exactly_or_not_at_all() {
+        let file = |time| format!("{}\nbust,1,A,2,3,,,,{time}\nbust,2,A,2,3,,,,\n", PARTS.join(","));
+        let whole = file("1799150470123456789");
+        assert_eq!(understood(&whole, &Format::default()), whole);
+        assert!(understood(&file("1.79915E+18"), &Format::default()).contains("has an exponent"));
     }
 
     #[test]

@@ -76,6 +76,7 @@ async fn settle(
     let (mut are_repeats, mut most_read) = (vec![true; rows.len()], 0);
     loop {
         // 1. Judge the rows by the signed history and the open page's amendments, and make a record of each new one.
+        //    The records are checked here, where a failure is only a refusal.
         //    Requests take turns, only so that a long one is not made to start again and again.
         let (round, basis, turn) = judge(shared, rows.clone(), &mut most_read, outgoing).await?;
         let Round { acks, new, unmatched, mut records } = match round {
@@ -129,11 +130,15 @@ async fn judge(
     let mut judging = pin!(async {
         let (turn, basis) = (shared.amending.clone().lock_owned().await, Basis::of(shared).await?);
         let on_epoch = move || count.send_modify(|count| *count += 1);
-        spawn_blocking(move || (Round::judge(&basis, &rows, on_epoch), basis, turn)).await.ok()
+        let judged = spawn_blocking(move || {
+            let round = Round::judge(&basis, &rows, on_epoch);
+            round.iter().try_for_each(|round| basis.check(&round.records)).map(|()| (round, basis, turn))
+        });
+        judged.await.ok()
     });
     loop {
         if let Ok(judged) = keep_told(outgoing, READING, timeout(REPORT_EVERY, &mut judging)).await? {
-            return judged.ok_or(End::Dropped);
+            return judged.ok_or(End::Dropped)?.map_err(End::Refused);
         }
         let read = *epochs_read.borrow();
         if read > *most_read {

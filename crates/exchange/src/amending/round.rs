@@ -3,11 +3,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use tickproof_core::{Amendment as Record, Epoch, Format, Seq, TradeKind};
-use tickproof_forest::{Kind, PAGE_EPOCHS, Restater, Unavailable, View};
+use tickproof_core::{Amendment as Record, Epoch, Format, Seq, Timeline, TradeKind};
+use tickproof_forest::{Restater, Unavailable, View};
 use tickproof_publisher::{AmendAck, Amendment, Unmatched};
 
-use super::verdicts::{Verdict, judge};
+use super::verdicts::{Reported, Verdict, judge};
 use crate::replica::page_end;
 use crate::shared::Shared;
 
@@ -31,16 +31,24 @@ impl Basis {
         Some(Self { version, open, pending, view: shared.outlet.view().filter(|view| view.end() >= open)? })
     }
 
-    /// By trade, every amendment of the trades from `first` on, in order, with the epoch that holds it. If that trade has
+    /// The epoch from which amendments must be read to find all those of the trades from `first` on. If that trade has
     /// expired, so may its amendments have.
-    fn amendments_from(&self, first: Seq) -> Result<BTreeMap<Seq, Vec<(u64, Amendment)>>, Unavailable> {
-        let since = match self.view.epoch_of(first) {
-            Err(Unavailable::Expired) => {
-                let oldest = self.view.archive().files().find(|id| id.kind == Kind::Page);
-                Epoch(oldest.map_or(0, |oldest| oldest.page * PAGE_EPOCHS))
-            }
-            found => found?.unwrap_or(self.open),
-        };
+    fn reach(&self, first: Seq) -> Result<Epoch, Unavailable> {
+        match self.view.epoch_of(first) {
+            Err(Unavailable::Expired) => Ok(self.view.amendments_kept_from()),
+            found => Ok(found?.unwrap_or(self.open)),
+        }
+    }
+
+    /// Why no node could build these records into an epoch, if that is so.
+    pub(super) fn check(&self, records: &[Record]) -> Result<(), String> {
+        self.view.check_amendments(records).map_err(|error| {
+            format!("its history files do not fit its signed history ({error}), so it applied no more rows")
+        })
+    }
+
+    /// Every amendment that was signed with the epoch `since` or later, or waits to be.
+    fn amendments_since(&self, since: Epoch) -> Result<Earlier, Unavailable> {
         let (notices, edge) = (self.view.notices_since(since)?, page_end(self.open).0);
         let signed = notices
             .iter()
@@ -53,14 +61,22 @@ impl Basis {
                 by_trade.entry(was.seq).or_default().push((edge - 1, amendment));
             }
         }
-        Ok(by_trade)
+        Ok(Earlier { since, by_trade })
     }
+}
+
+/// All the amendments of the trades from the epoch `since` on.
+struct Earlier {
+    since: Epoch,
+    /// In order, each with the epoch that holds it.
+    by_trade: BTreeMap<Seq, Vec<(u64, Amendment)>>,
 }
 
 /// An epoch that is open for amending, and the number of its last trade.
 struct Opened {
     restater: Restater,
     last: Seq,
+    follows_recovery: bool,
 }
 
 pub(super) struct Round {
@@ -79,12 +95,12 @@ impl Round {
         let mut by_trade = BTreeMap::<_, Vec<_>>::new();
         rows.iter().enumerate().for_each(|(index, row)| by_trade.entry(row.seq).or_default().push(index));
         let first = by_trade.range(Seq(1)..).next().map_or(Seq(u64::MAX), |(seq, _)| *seq);
-        let (earlier, mut opened) = (basis.amendments_from(first)?, None::<Opened>);
-        let chosen: BTreeSet<_> = by_trade.keys().chain(earlier.keys()).copied().collect();
+        let (earlier, mut opened) = (basis.amendments_since(basis.reach(first)?)?, None::<Opened>);
+        let chosen: BTreeSet<_> = by_trade.keys().chain(earlier.by_trade.keys()).copied().collect();
         let (new, records, unmatched) = Default::default();
         let mut round = Self { acks: vec![None; rows.len()], new, records, unmatched };
         for (&seq, indices) in &by_trade {
-            let own = earlier.get(&seq).map_or(&[][..], Vec::as_slice);
+            let own = earlier.by_trade.get(&seq).map_or(&[][..], Vec::as_slice);
             let read = || {
                 if opened.as_ref().is_none_or(|opened| opened.last < seq) {
                     match open(&basis.view, seq, &chosen, &earlier)? {
@@ -93,15 +109,18 @@ impl Round {
                     }
                     on_epoch();
                 }
-                let trade = opened.as_ref().and_then(|opened| opened.restater.reported(seq));
-                let trade = trade.expect("sequence numbers have no gaps");
+                let found =
+                    opened.as_ref().and_then(|it| Some((it.restater.reported(seq)?, it.follows_recovery)));
+                let Some((trade, follows_recovery)) = found else {
+                    return Ok(Err(format!("the leader's history files lack trade {}", seq.0)));
+                };
                 if !TradeKind::of_lane(&trade.symbol).0.is_regular() {
                     return Ok(Err(format!(
                         "trade {} has a symbol that would pass for a kind of another",
                         seq.0
                     )));
                 }
-                Ok(Ok(((*trade.symbol).into(), (trade.price, trade.qty))))
+                Ok(Ok(Reported { trade: trade.clone(), follows_recovery }))
             };
             let given = Vec::from_iter(indices.iter().map(|index| &rows[*index]));
             let verdicts = judge(&given, &Vec::from_iter(own.iter().map(|(_, row)| row)), read)?;
@@ -119,7 +138,12 @@ impl Round {
                         let record = opened
                             .as_mut()
                             .and_then(|it| it.restater.amend(seq, rows[index].now, &rows[index].id));
-                        round.records.push(record.expect("the row matches its trade"));
+                        let Some(record) = record else {
+                            let reason = format!("the leader cannot restate trade {}", seq.0);
+                            round.unmatched.reasons.push((index, reason));
+                            continue;
+                        };
+                        round.records.push(record);
                         round.new.push(index);
                     }
                     Verdict::Unmatched(reason) => round.unmatched.reasons.push((index, reason)),
@@ -139,10 +163,12 @@ fn open(
     view: &View,
     seq: Seq,
     chosen: &BTreeSet<Seq>,
-    earlier: &BTreeMap<Seq, Vec<(u64, Amendment)>>,
+    earlier: &Earlier,
 ) -> Result<Result<Opened, String>, Unavailable> {
     let number = seq.0;
-    let signed = match view.epoch_of(seq).and_then(|epoch| epoch.map(|epoch| view.epoch(epoch)).transpose()) {
+    // An epoch is restated only after every amendment that it has had.
+    let read = |epoch| if epoch < earlier.since { Err(Unavailable::Expired) } else { view.epoch(epoch) };
+    let signed = match view.epoch_of(seq).and_then(|epoch| epoch.map(read).transpose()) {
         Ok(Some(signed)) if signed.head.head.format != Format::One => signed,
         Ok(Some(_)) => {
             return Ok(Err(format!("trade {number} was signed by release 0.1.0, and cannot be amended")));
@@ -159,8 +185,8 @@ fn open(
     let chosen = Vec::from_iter(chosen.range(near.clone()).copied());
     let mut restater =
         Restater::new(view.feed(), signed.epoch(), &signed.body, |seq| chosen.binary_search(&seq).is_ok());
-    for (_, amendment) in earlier.range(near).flat_map(|(_, own)| own) {
+    for (_, amendment) in earlier.by_trade.range(near).flat_map(|(_, own)| own) {
         restater.amend(amendment.seq, amendment.now, "");
     }
-    Ok(Ok(Opened { restater, last }))
+    Ok(Ok(Opened { restater, last, follows_recovery: Timeline::of(signed.delegation.serial) > Timeline(0) }))
 }

@@ -2,11 +2,15 @@
 
 use std::collections::{HashMap, HashSet};
 
-use tickproof_core::{Price, Qty};
+use tickproof_core::Trade;
 use tickproof_publisher::{Amendment, quoted};
 
-/// A trade's symbol, and its price and quantity as reported.
-pub(super) type Reported = (String, (Price, Qty));
+/// A trade as it was reported.
+pub(super) struct Reported {
+    pub(super) trade: Trade,
+    /// Whether it was signed after a recovery, so that a trade which was given up may have had its number.
+    pub(super) follows_recovery: bool,
+}
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(super) enum Verdict {
@@ -24,13 +28,23 @@ pub(super) fn judge<E>(
     earlier: &[&Amendment],
     mut read: impl FnMut() -> Result<Result<Reported, String>, E>,
 ) -> Result<Vec<Verdict>, E> {
-    let mut places: HashMap<_, _> = earlier.iter().copied().zip(0..).collect();
+    // A time says which trade a row is for, and is no part of the change.
+    let change = |row: &Amendment| Amendment { was_time_ns: None, ..row.clone() };
+    let mut places: HashMap<_, _> = earlier.iter().copied().map(change).zip(0..).collect();
+    let time_ns = match earlier.first() {
+        Some(amended) => amended.was_time_ns,
+        None => read()?.ok().map(|reported| reported.trade.time_ns),
+    };
     let (mut newest, mut count) = (earlier.last().copied(), earlier.len());
     let (mut verdicts, mut given) = (Vec::new(), HashSet::new());
     for (index, &row) in rows.iter().enumerate() {
+        if let Some(reason) = time_ns.and_then(|time_ns| other_time(row, time_ns)) {
+            verdicts.push(Verdict::Unmatched(reason));
+            continue;
+        }
         // It could be a repeat, or be meant to undo the row before it.
-        let is_ambiguous = !given.insert(row) && rows[index - 1].now == Some(row.was);
-        verdicts.push(match places.get(row) {
+        let is_ambiguous = !given.insert(change(row)) && rows[index - 1].now == Some(row.was);
+        verdicts.push(match places.get(&change(row)) {
             _ if is_ambiguous => Verdict::Unmatched(
                 "an earlier row is the same; remove this one, or give it a new id to make the change again"
                     .into(),
@@ -38,7 +52,7 @@ pub(super) fn judge<E>(
             Some(place) => Verdict::Repeat(*place),
             None => match read()?.and_then(|reported| compare(row, reported, newest)) {
                 Ok(()) => {
-                    places.insert(row, count);
+                    places.insert(change(row), count);
                     (newest, count) = (Some(row), count + 1);
                     Verdict::New
                 }
@@ -49,12 +63,27 @@ pub(super) fn judge<E>(
     Ok(verdicts)
 }
 
-fn compare(row: &Amendment, (symbol, reported): Reported, newest: Option<&Amendment>) -> Result<(), String> {
-    let seq = row.seq.0;
-    match newest.map_or(Some(reported), |newest| newest.now) {
-        _ if symbol != row.symbol => {
+/// Why a row is for another trade than the one that has its number and this time.
+fn other_time(row: &Amendment, time_ns: u64) -> Option<String> {
+    let given = row.was_time_ns.filter(|given| *given != time_ns)?;
+    Some(format!(
+        "trade {} has time_ns {time_ns}, not {given}; if a recovery gave the row's trade up, remove the row",
+        row.seq.0
+    ))
+}
+
+fn compare(row: &Amendment, reported: Reported, newest: Option<&Amendment>) -> Result<(), String> {
+    let (seq, Trade { symbol, price, qty, reference, .. }) = (row.seq.0, reported.trade);
+    match newest.map_or(Some((price, qty)), |newest| newest.now) {
+        _ if *symbol != *row.symbol => {
             Err(format!("trade {seq} is in {}, not {}", quoted(&symbol), quoted(&row.symbol)))
         }
+        _ if reported.follows_recovery && row.was_time_ns.is_none() => Err(format!(
+            "trade {seq}, with the ref {}, was signed after a recovery, so a trade that was given up may have had the \
+             same number; add a column was_time_ns, with the time_ns from the acknowledgement or result that gave you \
+             this seq",
+            quoted(&reference)
+        )),
         None => Err(format!("trade {seq} has been busted, and a bust is final")),
         Some((price, qty)) if (price, qty) != row.was => {
             let has = if newest.is_some() { "has been corrected to" } else { "has" };
@@ -66,18 +95,47 @@ fn compare(row: &Amendment, (symbol, reported): Reported, newest: Option<&Amendm
 
 #[cfg(test)]
 mod tests {
-    use tickproof_core::Seq;
+    use tickproof_core::{Price, Qty, Seq, Side, TradeKind};
 
     use super::*;
 
     /// A price of 0 stands for a bust.
     fn row(was: i64, now: i64, id: &str) -> Amendment {
         let now = (now != 0).then_some((Price(now), Qty(1)));
-        Amendment { seq: Seq(7), symbol: "TIN".into(), was: (Price(was), Qty(1)), now, id: id.into() }
+        Amendment {
+            seq: Seq(7),
+            symbol: "TIN".into(),
+            was: (Price(was), Qty(1)),
+            now,
+            id: id.into(),
+            was_time_ns: None,
+        }
     }
 
     fn verdicts(rows: &[&Amendment], earlier: &[&Amendment]) -> Vec<Verdict> {
-        judge(rows, earlier, || Ok::<_, ()>(Ok(("TIN".into(), (Price(1), Qty(1)))))).unwrap()
+        judge(rows, earlier, || reported(false)).unwrap()
+    }
+
+    fn reported(follows_recovery: bool) -> Result<Result<Reported, String>, ()> {
+        let (symbol, reference, side, kind) = ("TIN".into(), "".into(), Side::Buy, TradeKind::REGULAR);
+        let trade =
+            Trade { seq: Seq(7), time_ns: 5, symbol, price: Price(1), qty: Qty(1), side, reference, kind };
+        Ok(Ok(Reported { trade, follows_recovery }))
+    }
+
+    #[test]
+    fn a_number_that_may_have_been_used_twice_needs_its_trade_s_time() {
+        let [untimed, own, lost] =
+            &[None, Some(5), Some(4)].map(|was_time_ns| Amendment { was_time_ns, ..row(1, 0, "") });
+        let after_recovery =
+            |row, earlier: &[_]| judge(&[row], earlier, || reported(true)).unwrap().remove(0);
+        let says = |verdict, part| matches!(verdict, Verdict::Unmatched(reason) if reason.contains(part));
+        assert!(says(after_recovery(untimed, &[]), "add a column was_time_ns"));
+        assert!(says(after_recovery(lost, &[]), "has time_ns 5, not 4"));
+        assert!(says(after_recovery(lost, &[own]), "has time_ns 5, not 4"));
+        assert!(says(verdicts(&[lost], &[]).remove(0), "has time_ns 5, not 4"));
+        assert_eq!(after_recovery(own, &[]), Verdict::New);
+        assert_eq!([own, untimed].map(|row| after_recovery(row, &[own])), [0, 0].map(Verdict::Repeat));
     }
 
     /// The new ones, unless any row is refused.

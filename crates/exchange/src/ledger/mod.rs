@@ -149,6 +149,12 @@ impl Ledger {
         Some(time_ns)
     }
 
+    /// Call it before the epochs up to `end`, which were taken back from a relay, count as recorded.
+    pub(crate) fn forget_streams(&mut self, end: Epoch) {
+        tracing::debug!(from = self.recorded.end.0, end = end.0, "no stream accounts for these epochs");
+        self.streams.forget_all();
+    }
+
     pub(crate) fn allow_amending(&mut self, publisher: u64) -> Result<(), String> {
         self.has_amendments.then_some(()).ok_or(NOT_ENABLED)?;
         self.streams.allow_amending(publisher)

@@ -15,7 +15,7 @@ use crate::scene::{ALL, Scene};
 fn change(seq: u64, was: i64, now: i64) -> Amendment {
     let (symbol, now) =
         (["COPPER", "GOLD", "TIN"][seq as usize % 3].into(), (now != 0).then_some((Price(now), Qty(1))));
-    Amendment { seq: Seq(seq), symbol, was: (Price(was), Qty(1)), now, id: String::new() }
+    Amendment { seq: Seq(seq), symbol, was: (Price(was), Qty(1)), now, id: String::new(), was_time_ns: None }
 }
 
 pub fn bust(seq: u64) -> Amendment {
@@ -218,6 +218,25 @@ fn a_restore_keeps_the_amendments_of_the_backup_and_those_that_only_a_relay_held
     assert_eq!(cluster.amend(&file, &rows), Ok(repeated(&acks)));
     cluster.amend(&file, &[bust(5), bust(1)]).unwrap();
     cluster.finish_amended(5, 5);
+}
+
+#[test]
+#[ignore = "long"]
+fn a_row_without_a_time_never_hits_a_trade_that_was_signed_after_a_recovery() {
+    let mut scene = Scene::start(&[]);
+    scene.cluster.runtime.block_on(scene.cluster.operator().backup(&scene.backup)).unwrap();
+    scene.lose(&ALL);
+    scene.restore(&ALL);
+    let cluster = scene.cluster;
+    cluster.recovered().unwrap();
+    let file = cluster.amender("control");
+    cluster.open(&file, "later", Start::New).publish(1);
+
+    let row = Amendment::bust(&cluster.witness.lock().trades[&6].1);
+    let untimed = Amendment { was_time_ns: None, ..row.clone() };
+    assert!(cluster.amend(&file, &[untimed]).unwrap_err().contains("was signed after a recovery"));
+    cluster.amend(&file, &[row, bust(5)]).unwrap();
+    cluster.finish_amended(6, 2);
 }
 
 #[test]

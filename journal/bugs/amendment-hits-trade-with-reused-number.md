@@ -1,0 +1,13 @@
+# After a recovery, a repeated file busted another trade
+
+The manual admitted it, and an independent model tester of known issues showed it. A recovery gave trade 1 up, a new trade got its number, price and size, and the old file busted that trade with exit 0.
+
+**Cause.** A row named its trade only by a number that a recovery can give out again.
+
+**Fix.** A row can have `was_time_ns`, which must be its trade's time. A trade that was signed on a later timeline than the first is amended only by a row that has it.
+
+**Not chosen.** Naming the timeline is weaker. Acknowledgements do not give it, so a row written after the recovery from an earlier acknowledgement would get the new timeline, and still hit the wrong trade.
+
+**Test.** `amendments::a_row_without_a_time_never_hits_a_trade_that_was_signed_after_a_recovery`, and `a_number_that_may_have_been_used_twice_needs_its_trade_s_time` in `verdicts.rs`.
+
+**Cost.** After a feed's first recovery, files need one more column. Rust's `Amendment` has one more field, and a leader of 0.4.0 refuses a row that has a time.
