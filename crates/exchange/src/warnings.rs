@@ -41,6 +41,7 @@ pub(crate) async fn watch(shared: &Shared, data_dir: &Path, retention: Option<Du
             let bytes_per_s = grown / now_s.saturating_sub(then_s).max(1);
             let free = tickproof_disk::free_bytes(data_dir).unwrap_or(u64::MAX);
             warnings.extend(of_disk(free, bytes_per_s, retention));
+            warnings.extend(view.archive().sync_warning());
             warnings.extend(of_symbols(view.latest().map_or(0, |it| it.head.head.lanes as usize - 1)));
         }
         // `status` judges the key itself, by the notice that it is given.

@@ -5,7 +5,7 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tickproof_core::{Epoch, Feed, FeedFile};
+use tickproof_core::{Epoch, Feed, FeedFile, Signer};
 use tickproof_forest::{View, count_files};
 use tokio::net::TcpStream;
 use tokio::sync::{Notify, watch};
@@ -40,6 +40,8 @@ pub(crate) struct Node {
     pub gap: Notify,
     /// What its newest filler knows.
     pub filling: Mutex<Weak<Work>>,
+    /// At an exchange node, the key of the epoch that it has last closed.
+    pub signer: Mutex<Option<Signer>>,
     pub standing: Mutex<Standing>,
 }
 
@@ -76,6 +78,7 @@ impl Node {
             views: watch::Sender::new(None),
             gap: Notify::new(),
             filling: Mutex::default(),
+            signer: Mutex::default(),
             standing: Mutex::default(),
         }
     }
@@ -83,6 +86,10 @@ impl Node {
     /// Whether it is an exchange node.
     pub fn is_member(&self) -> bool {
         self.standing.lock().depth == Some(0)
+    }
+
+    pub fn is_archive(&self) -> bool {
+        self.standing.lock().synced_end.is_some()
     }
 
     pub fn epoch_time(&self) -> Duration {

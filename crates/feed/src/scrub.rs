@@ -46,15 +46,14 @@ pub(crate) async fn retry(node: Arc<Node>) {
     loop {
         sleep(Duration::from_nanos(RETRY.pause(rounds, rand::random()) as u64)).await;
         let Some(archive) = node.view().map(|view| view.archive().clone()) else { continue };
-        let (damaged, has_unread) = (archive.damaged(), archive.unread_packs() > 0);
-        rounds = if damaged.is_empty() && !has_unread { 0 } else { rounds.saturating_add(1) };
-        for id in damaged {
+        rounds = if archive.unreadable().is_empty() { 0 } else { rounds.saturating_add(1) };
+        for id in archive.damaged() {
             let archive = archive.clone();
             if !matches!(spawn_blocking(move || archive.read_again(id)).await, Ok(true)) {
                 sleep(FAILURE_PAUSE).await;
             }
         }
-        if has_unread {
+        if rounds > 0 {
             spawn_blocking(move || archive.read_tables_again()).await.ok();
         }
     }

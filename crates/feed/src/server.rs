@@ -93,6 +93,7 @@ impl Server {
 
     /// Sends followers the body of a committed epoch that is still to be built and signed, so that they rebuild it meanwhile.
     pub fn publish_body(&self, epoch: Epoch, body: &Body, signer: &Signer) {
+        *self.node.signer.lock() = Some(signer.clone());
         if body.bytes().len() >= AHEAD_BYTES && self.node.meters.followers.get() > 0 {
             let signed = SignedBody::new(&self.node.feed, epoch, body.clone(), signer);
             self.door.links.publish_body(Parcel::new(Arc::new(signed)));

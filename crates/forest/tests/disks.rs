@@ -326,3 +326,25 @@ fn a_checkpoint_with_a_bad_sector_counts_as_absent() {
     let location = Location { dir: dir.path().into(), disk: Arc::new(BadSector) };
     assert!(Forest::open(location, feed(), Retention::FOR_EVER).unwrap().is_none());
 }
+
+#[test]
+fn what_the_archive_lacks_outlasts_a_restart_and_is_shared_and_goes_only_for_room_or_with_the_archive() {
+    for is_removed in [false, true] {
+        let (dirs, disk) = ([(); 2].map(|()| TempDir::new().unwrap()), Arc::<Filling>::default());
+        let location = |at: usize| Location { dir: dirs[at].path().into(), disk: disk.clone() };
+        let [mut forest, mut other] = [0, 1].map(|at| Forest::create(location(at), feed(), SHORT).unwrap());
+        grow(&mut forest, 3, 1);
+        forest.archive().keep_for("archive:1", &[Kind::Trades.run(2..1000)].into()).unwrap();
+        grow(&mut forest, 5, 1);
+        drop(forest);
+        Archive::expire_stored(location(0), feed(), SHORT).unwrap();
+        let mut forest = Forest::open(location(0), feed(), SHORT).unwrap().unwrap();
+        other.archive().keep_as([&forest.archive().keeping()[..]]).unwrap();
+        grow(&mut other, 8, 1);
+        assert_eq!([&forest, &other].map(oldest_trades), [2, 2]);
+        forest.archive().stop_keeping_for(|address| is_removed && address == "archive:1").unwrap();
+        disk.0.store(!is_removed, Relaxed);
+        grow(&mut forest, 1, 1);
+        assert_eq!(oldest_trades(&forest), 6);
+    }
+}

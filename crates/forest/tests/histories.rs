@@ -138,3 +138,20 @@ fn the_same_trades_under_other_heads_go_once_the_next_heads_come() {
     import(&forest, last, &present).unwrap();
     assert!(missing(&forest).contains(&before) && import(&forest, before, &lost).is_err());
 }
+
+/// A known issue. The only way down to the first pages led through the lost one.
+#[test]
+#[should_panic(expected = "a lost page hides earlier ones")]
+fn the_pages_before_a_gap_can_be_proven() {
+    let (forest, _dir) = history(RECOVERED);
+    let prove = || {
+        let query = "SELECT * FROM trades WINDOW 1s".parse().unwrap();
+        let subscription = Subscription::new(&feed(), &query, Epoch(20)).unwrap();
+        let mut stream =
+            Stream::new(subscription.plan().clone(), subscription.cursor()).unwrap().until(Epoch(21));
+        Prover::default().advance(&forest.view(), &mut stream, 0, &mut Vec::new())
+    };
+    prove().unwrap();
+    both(BRANCH).into_iter().for_each(|id| forest.archive().set_aside(id));
+    prove().expect("a lost page hides earlier ones");
+}

@@ -23,6 +23,8 @@ pub struct OpenQuery {
     pub(crate) not_before: Epoch,
     /// The view's end when it was opened. What came before is history, which the budget does not count.
     pub(crate) opened: Epoch,
+    /// [That](View::histories_left) of the view on which it was opened.
+    pub(crate) histories_left: usize,
     pub(crate) spent: TokenBucket,
     /// Whether its next update is proven by itself as a task, where it is also charged for.
     pub(crate) is_costly: bool,
@@ -49,6 +51,7 @@ impl OpenQuery {
             stream,
             not_before: Epoch(0),
             opened,
+            histories_left: 0,
             spent: TokenBucket::default(),
             is_costly: false,
             is_unweighed,
@@ -63,6 +66,12 @@ impl OpenQuery {
     #[inline]
     pub(crate) fn is_outdated(&self, view: &View) -> bool {
         self.would_mix_kinds && view.has_kinds() || self.has_old_client && view.amended_at().is_some()
+    }
+
+    /// Whether what it remembers is of `view`'s history. If not, it must never meet that view.
+    #[inline]
+    pub(crate) fn is_of(&self, view: &View) -> bool {
+        self.histories_left == view.histories_left()
     }
 
     /// Has its steps sent ahead of their results from now on, if the market makes them large.

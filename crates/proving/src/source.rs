@@ -167,6 +167,7 @@ impl Source for Proving {
         let mut query = OpenQuery {
             would_mix_kinds,
             has_old_client: !is_current,
+            histories_left: self.newest.as_ref().map_or(0, |(view, _)| view.histories_left()),
             ..OpenQuery::new(stream, self.end, query.interval.is_some() && !query.has_parts())
         };
         self.newest.iter().for_each(|(view, _)| query.consider_sending_ahead(view));
@@ -186,14 +187,18 @@ impl Source for Proving {
         if self.tamper.as_ref().is_some_and(|tamper| tamper.takes(&query.stream, query.opened)) {
             return Some(0);
         }
-        let (view, _) =
-            self.newest.as_ref().filter(|(view, _)| !query.is_costly && !query.is_outdated(view))?;
+        let (view, _) = self
+            .newest
+            .as_ref()
+            .filter(|(view, _)| !query.is_costly && query.is_of(view) && !query.is_outdated(view))?;
         let estimate = query.stream.estimate(view);
         (!estimate.reads_history && estimate.bytes <= QUICK_BYTES as u64).then_some(estimate.bytes as usize)
     }
 
     fn is_heavy(&self, query: &OpenQuery) -> bool {
-        let Some((view, _)) = &self.newest else { return false };
+        let Some((view, _)) = self.newest.as_ref().filter(|(view, _)| query.is_of(view)) else {
+            return false;
+        };
         let steps = self.end.0.saturating_sub(query.cursor().known.0) / query.stream.plan().step;
         query.stream.estimate(view).bytes / steps.max(1) > HEAVY_BYTES
     }
@@ -201,7 +206,8 @@ impl Source for Proving {
     #[inline]
     fn fetch_ahead<'a>(&mut self, queries: impl Iterator<Item = &'a OpenQuery> + Clone) {
         if let Some((view, _)) = &self.newest {
-            self.prover.fetch_ahead(view, queries.map(|query| &query.stream));
+            self.prover
+                .fetch_ahead(view, queries.filter(|query| query.is_of(view)).map(|query| &query.stream));
         }
     }
 
@@ -214,7 +220,9 @@ impl Source for Proving {
     ) -> Vec<(u32, Declined)> {
         let Some((view, _)) = &self.newest else { return Vec::new() };
         let mut queries: SmallVec<[_; 4]> = queries
-            .filter_map(|(id, query)| (!query.stays_quiet(view)).then_some((id, query.cursor(), query)))
+            .filter_map(|(id, query)| {
+                (query.is_of(view) && !query.stays_quiet(view)).then_some((id, query.cursor(), query))
+            })
             .collect();
         let (start, packing) = (out.len(), Packing { budget_bytes, delegation: false });
         let mut declined = Vec::new();

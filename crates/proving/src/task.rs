@@ -32,7 +32,9 @@ impl Task {
     /// Proves it against a view that its machine has, or is about to get. If that fails for want of a file, run it
     /// again once the file has been fetched, or [decline](Self::decline) it.
     pub fn run(&self, view: &View, prover: &mut Prover) -> Result<Proved, FileId> {
-        if self.query.is_outdated(view) {
+        if !self.query.is_of(view) {
+            return Ok(self.decline(Declined::busy("this relay has just left a history that was given up")));
+        } else if self.query.is_outdated(view) {
             let reason = match view.amended_at() {
                 Some(_) => {
                     "this feed has amended trades, which your client cannot verify; upgrade it to 0.4.0 or later"

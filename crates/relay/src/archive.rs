@@ -1,7 +1,8 @@
-//! Marks the archive's folder, so that no ordinary relay is ever run on it and deletes its history.
+//! Looks after the archive's folder: no ordinary relay may run on it and delete its history, and damage is reported.
 
 use anyhow::{Context, Result, ensure};
 use tickproof_disk::{Readers, RealDisk};
+use tickproof_forest::Archive;
 
 use crate::Config;
 
@@ -30,4 +31,14 @@ pub(crate) fn mark_folder(config: &Config) -> Result<()> {
             .with_context(|| format!("cannot create {}", mark.display()))?;
     }
     Ok(())
+}
+
+/// Says so if the relay is the archive and cannot read some of its files, which may be the only copies.
+pub(crate) fn damage(config: &Config, archive: &Archive) -> Option<String> {
+    let unreadable = Some(archive.unreadable()).filter(|_| config.is_archive())?;
+    Some(format!(
+        "it cannot read {} of its history files, such as {}, and has not replaced them",
+        unreadable.len(),
+        unreadable.first()?
+    ))
 }

@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 use tickproof_feed::Follower;
 use tickproof_forest::LOADED_BYTES;
 
+use crate::archive;
 use crate::health::Health;
 use crate::shared::Shared;
 
@@ -37,6 +38,10 @@ fn size_cache(shared: &Shared) {
 pub(crate) fn look(shared: &Shared, follower: &Follower) {
     let reloaded = shared.config.certificate.as_ref().map_or(Ok(()), |certificate| certificate.reload());
     let mut health = Health::check(&shared.config, shared.backlog.view().as_deref());
+    if let Some(view) = shared.backlog.view() {
+        health.warnings.extend(view.archive().sync_warning());
+        health.warnings.extend(archive::damage(&shared.config, view.archive()));
+    }
     health
         .warnings
         .extend(reloaded.err().map(|error| format!("it keeps its old TLS certificate: {error:#}")));

@@ -5,7 +5,7 @@ use std::fs;
 use rustix::process::Signal;
 use tickproof_lab::cluster::{Node, Ports};
 
-use crate::support::{Ledger, Network, Run, tickproof, wait_until};
+use crate::support::{Ledger, Network, Run, nginx, tickproof, wait_until};
 
 /// A network whose one relay keeps about two pages, and an address for its archive, which `init` knows if it `has_one`.
 fn forgetful(ports: &mut Ports, has_one: bool) -> (Network, String) {
@@ -112,6 +112,7 @@ fn history_that_the_members_had_deleted_is_no_warning_and_ends_a_query() {
     network.operate(&["archive", "set", &address, "--out", "archive.toml"]).succeeds();
     let _archive = archive(&network, &address);
     assert_ne!(network.report()["nodes"][4]["missing_files"], 0);
+    assert!(network.report()["archive_lacks"].is_number());
     assert!(network.run(&["query", "--feed", "feed.toml", &query]).ends_with(1).stderr().contains("gone"));
 }
 
@@ -178,4 +179,21 @@ fn off_loopback_a_topology_names_an_archive_or_declines_one() {
         ["without", "with"].map(|name| dir.path().join(name).join("archive.toml").exists()),
         [false, true]
     );
+}
+
+#[test]
+#[ignore = "long"]
+fn status_knows_an_ordinary_relay_from_the_archive_behind_a_web_server() {
+    let mut ports = Ports::new(None);
+    let (network, address) = forgetful(&mut ports, false);
+    let Some((_nginx, front)) = nginx(&network, "relay.md", &[&address]) else { return };
+    network.operate(&["archive", "set", &front, "--out", "archive.toml"]).succeeds();
+    let (ordinary, status) = (relay(&network, &address, &[]), || network.operate(&["status"]));
+    wait_until("status says so", || {
+        let mut status = status();
+        status.exit_code() == Some(1) && status.stdout().contains("it runs as an ordinary relay")
+    });
+    drop(ordinary);
+    let _archive = relay(&network, &address, &["--credentials", "archive.toml"]);
+    wait_until("status passes", || status().exit_code() == Some(0));
 }

@@ -18,9 +18,8 @@ pub(crate) async fn run(node: &Recovery, view: &Arc<View>, lacked: &BTreeSet<Fil
     let page = |view: &View| view.end().0 / PAGE_EPOCHS;
     let (first, last) = (page(&left), lacked.iter().rfind(|id| id.kind == Kind::Page).map(|id| id.page));
     while Some(page(&left)) <= last {
-        let (id, view, earlier) =
-            (FileId { kind: Kind::Trades, page: page(&left) }, view.clone(), left.clone());
-        let build = move || view.archive().rebuild(&view, &earlier, &view.archive().export(id)?);
+        let (view, earlier) = (view.clone(), left.clone());
+        let build = move || view.archive().rebuild_held(&view, &earlier);
         match spawn_blocking(build).await? {
             Ok(built) => left = node.left.lock().insert(built.into()).clone(),
             Err(ForestError::Io(error)) => return Err(error.into()),

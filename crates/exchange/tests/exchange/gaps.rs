@@ -195,3 +195,55 @@ fn an_outage_that_outlasts_the_retention_expires_nothing_even_after_a_restore() 
     cluster.stream("restored").publish(1);
     assert!(holds(&cluster, page), "the restore has forgotten the outage");
 }
+
+/// Three members, of which these keep a minute of trades.
+fn keeping_a_minute_at(members: &[NodeId]) -> Cluster {
+    let mut cluster = Cluster::init(3, Vec::new());
+    members.iter().for_each(|id| keep_a_minute(&cluster, *id));
+    (0..3).for_each(|id| cluster.restart(id));
+    cluster.wait_until_all_serve();
+    cluster
+}
+
+fn keep_a_minute(cluster: &Cluster, id: NodeId) {
+    let path = cluster.dir.path().join(format!("exchange-{id}/node.toml"));
+    fs::write(&path, format!("retention_s = 60\n{}", fs::read_to_string(&path).unwrap())).unwrap();
+}
+
+#[test]
+#[ignore = "long"]
+fn the_successor_of_a_dead_member_keeps_as_much_as_that_did() {
+    let mut cluster = keeping_a_minute_at(&[0, 1]);
+    cluster.wait_for_compaction();
+    cluster.kill(&[2]);
+    cluster.runtime.block_on(cluster.operator().prepare_member(&fresh_addresses())).unwrap();
+    assert_eq!(cluster.node_file(NEW).retention_s, None);
+    keep_a_minute(&cluster, NEW);
+    cluster.restart(NEW);
+    let refusal = cluster.runtime.block_on(cluster.operator().replace_lost_member(2, NEW)).unwrap_err();
+    assert!(refusal.to_string().contains("keeps less history"), "{refusal}");
+    cluster.runtime.block_on(cluster.operator().replace_member(2, NEW)).unwrap_err();
+}
+
+#[test]
+#[ignore = "long"]
+fn a_member_that_has_missed_an_outage_gets_the_trades_before_it_with_or_without_its_files() {
+    let mut cluster = keeping_a_minute_at(&[0, 1, 2]);
+    let trades = FileId { kind: Kind::Trades, page: cluster.stream("before").publish(1).epoch / PAGE_EPOCHS };
+    let holds = |cluster: &Cluster, id| cluster.history(id).contains_key(&trades);
+    eventually("its page is stored", || (0..3).all(|id| holds(&cluster, id)).then_some(()));
+    cluster.kill(&[0, 1, 2]);
+    for id in 0..3 {
+        cluster.machines[&id].clock_offset_ns.store(70_000_000_000, Ordering::Relaxed);
+        cluster.restart(id);
+    }
+    cluster.stream("after").publish(1);
+    for (id, lost) in [(0, "raft"), (1, "")] {
+        cluster.wait_for_compaction();
+        cluster.kill(&[id]);
+        fs::remove_dir_all(cluster.data_dir(id).join(lost)).unwrap();
+        cluster.restart(id);
+        cluster.wait_until_all_serve();
+        eventually("it has the trades", || holds(&cluster, id).then_some(()));
+    }
+}

@@ -11,7 +11,7 @@ use tokio::task::spawn_blocking;
 use tokio::time::timeout;
 
 use super::RECENT_PAGES;
-use crate::caller::{MAX_DATA_BYTES, Source, hear};
+use crate::caller::{MAX_DATA_BYTES, Source, ask, hear};
 use crate::node::Node;
 use crate::wire::web::Socket;
 use crate::wire::{CallError, Lack, Refusal, Reply, Request, unpack, unpacking, write_frame};
@@ -68,12 +68,65 @@ impl Fetcher {
             }
         }
         let (outcome, small_from) = self.fetch_one(view, id).await;
+        if id.kind == Kind::Page
+            && matches!(outcome, Outcome::Lacking | Outcome::Expired)
+            && self.node.is_archive()
+        {
+            if self.rebuild(view, id).await {
+                return vec![(id, Outcome::Filled)];
+            }
+            self.cross_gap(view, id).await;
+        }
         let may_mend = outcome != Outcome::Filled && view.archive().may_read_soon(id);
         let mut outcomes = vec![(id, if may_mend { Outcome::Later } else { outcome })];
         if let Some(index) = small_from.filter(|_| id.kind == Kind::Page) {
             _ = timeout(RUN_TIME, self.fetch_run(view, id, &self.sources[index], &mut outcomes)).await;
         }
         outcomes
+    }
+
+    /// Makes a page's file again from a milestone and the trades since. Says whether it is there now.
+    async fn rebuild(&self, view: &Arc<View>, id: FileId) -> bool {
+        let own = view.clone();
+        let Ok(Some(mut built)) = spawn_blocking(move || own.archive().milestone_before(&own, id.page)).await
+        else {
+            return false;
+        };
+        tracing::warn!(%id, from_epoch = built.end().0, "no upstream has a history file, so it is being rebuilt");
+        while built.end().0 / PAGE_EPOCHS <= id.page {
+            let view = view.clone();
+            let Ok(Ok(next)) = spawn_blocking(move || view.archive().rebuild_held(&view, &built)).await
+            else {
+                break;
+            };
+            built = next;
+        }
+        // Earlier pages may have been made on the way.
+        self.node.gap.notify_one();
+        view.archive().has(id)
+    }
+
+    /// Takes from a member the last page before the gap that ends with `id`. That proves all earlier files.
+    async fn cross_gap(&self, view: &Arc<View>, id: FileId) {
+        let Some(run) = view.archive().missing_runs(view).get(&id).cloned() else { return };
+        for source in self.sources.iter().filter(|source| source.is_linked()) {
+            // On a connection of its own, since an earlier release hangs up.
+            let call = async {
+                ask(
+                    &mut Socket::Left(self.node.connect(&source.address(), false).await?),
+                    &Request::Edge(run.clone()),
+                )
+                .await
+            };
+            let (Ok(Reply::Edge(edge)), view) = (call.await, view.clone()) else { continue };
+            let store = move || {
+                edge.check(&view)?;
+                view.archive().import_from_member(&view, edge.id, &unpack(&edge.packed, MAX_DATA_BYTES)?)
+            };
+            if let Ok(Ok(())) = spawn_blocking(store).await {
+                return self.node.gap.notify_one();
+            }
+        }
     }
 
     /// Calls for the missing pages before `id` together, and notes those that are stored. The rest are left untried.

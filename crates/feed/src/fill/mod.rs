@@ -88,7 +88,7 @@ impl Filler {
         on_filled: impl Fn() + Send + 'static,
     ) -> Self {
         let work = Arc::new(Work::default());
-        work.state.lock().takes_oldest = node.standing.lock().synced_end.is_some();
+        work.state.lock().takes_oldest = node.is_archive();
         *node.filling.lock() = Arc::downgrade(&work);
         Self { task: runtime.spawn(run(node, work.clone(), sources, on_filled)).abort_handle(), work }
     }

@@ -156,6 +156,7 @@ impl Follower {
             .map_err(|cause| StartError::Folder { dir: dir.clone(), cause })?;
         forest.archive().defer_deleting(at_first != retention);
         forest.archive().set_retention(retention);
+        is_archive.then(|| forest.archive().keep_milestones());
         let tail = Tail::open(location, &mut forest, is_archive);
         let (latest, floor) = (forest.view().latest().cloned(), floor::load(&dir, file.feed));
 

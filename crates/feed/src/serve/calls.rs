@@ -9,9 +9,9 @@ use std::time::Duration;
 
 use rustix::time::{ClockId, clock_gettime};
 use tickproof_core::codec::Encoded;
-use tickproof_core::{Epoch, Nanos, nanos};
+use tickproof_core::{Epoch, Nanos, Signer, nanos};
 use tickproof_dial::TcpInfo;
-use tickproof_forest::{FileId, Unavailable, View};
+use tickproof_forest::{FileId, Kind, Unavailable, View};
 use tickproof_protocol::Allowance;
 use tokio::io::{AsyncRead, AsyncReadExt};
 use tokio::net::TcpStream;
@@ -24,7 +24,7 @@ use crate::fill::Work;
 use crate::node::Node;
 use crate::pace::{now, sleep_until};
 use crate::sender::{Class, OWED_COPIES, Rank};
-use crate::wire::{self, Lack, Reply, Request, Signed, invalid, pack};
+use crate::wire::{self, Edge, Lack, Reply, Request, Signed, invalid, pack};
 
 /// How long a call waits for the caller's earlier ones. After that another source is the better bet.
 const MAX_QUEUE_TIME: Duration = Duration::from_secs(2);
@@ -118,6 +118,10 @@ pub(super) async fn serve(
                 call.reply(Reply::Lineup(node.roster.lineup.get().map(Box::new))).await?;
             }
             Request::Archive => call.reply(Reply::Archive(node.archive_state())).await?,
+            Request::Edge(run) => {
+                let signer = node.signer.lock().clone().filter(|_| caller.is_own());
+                _ = call.give(Bulk::File, move |view| edge(view, run, &signer.ok_or(Lack::Missing)?)).await?
+            }
             Request::Lacks(runs) => {
                 keep_for_archive(node, caller, runs).await;
                 call.report().await?;
@@ -268,6 +272,14 @@ fn file(view: &View, id: FileId, filling: Option<&Work>, is_member: bool) -> Res
         _ => lack(unavailable),
     };
     data(view.archive().export(id).map_err(denial)?)
+}
+
+/// The last page before a gap, if that is among the caller's missing pages and the gap has the newest of them.
+fn edge(view: &View, run: Range<FileId>, signer: &Signer) -> Result<Reply, Lack> {
+    let before = |id: FileId| Some(FileId { kind: Kind::Page, page: id.page.checked_sub(1)? });
+    let gap = before(run.end).and_then(|newest| Some(view.archive().missing_runs(view).get(&newest)?.start));
+    let id = gap.and_then(before).filter(|id| run.contains(id)).ok_or(Lack::Missing)?;
+    Ok(Reply::Edge(Box::new(Edge::sign(view, id, pack(&view.archive().export(id).map_err(lack)?), signer))))
 }
 
 fn lack(unavailable: Unavailable) -> Lack {

@@ -11,6 +11,7 @@ use tickproof_protocol::RelayList;
 use super::codec::{KeyedHead, fields, frame, unframe, variants};
 use super::credentials::{Answer, Revocation};
 use super::datagram::Receipt;
+use super::edge::Edge;
 use super::lineup::SignedLineup;
 use super::parcel::Label;
 use super::report::Report;
@@ -59,6 +60,8 @@ pub enum Request {
     Archive,
     /// Tells a member which runs of files the archive lacks, and calls for a [`Report`].
     Lacks(Vec<Range<FileId>>),
+    /// Calls on a member for the last page before the gap with which this run of pages ends.
+    Edge(Range<FileId>),
 }
 
 /// Who is connecting, and what for.
@@ -109,6 +112,8 @@ pub enum Reply {
     Lineup(Option<Box<SignedLineup>>),
     /// Answers [`Request::Archive`], with nothing from any node but the archive.
     Archive(Option<ArchiveState>),
+    /// Answers [`Request::Edge`].
+    Edge(Box<Edge>),
 }
 
 /// How the archive is doing, beyond what its [`Report`] says.
@@ -186,10 +191,10 @@ pub struct Time {
 
 variants!(Request: 0 Hello(hello), 1 Answer(answer), 2 Receipt(receipt), 3 Follow(range), 4 Repair(label, pieces),
     5 Nonces(roots), 6 Relays(list), 7 Checkpoint, 8 File(id), 9 Report, 10 Epochs(range),
-    11 Revocations(revocations), 12 Upstreams, 13 FinalReport, 14 Lineup(lineup), 20 Archive, 21 Lacks(runs));
+    11 Revocations(revocations), 12 Upstreams, 13 FinalReport, 14 Lineup(lineup), 20 Archive, 21 Lacks(runs), 22 Edge(run));
 variants!(Reply: 0 Refused(refusal), 1 Challenge(challenge), 2 Welcome(welcome), 3 Beat(beat), 4 Sent(label),
     5 Epoch(label, packed), 6 Time(time), 7 NoSlot, 8 Data(packed), 9 Lacking(lack), 10 Report(report), 11 Part(packed),
-    12 Revocations(revocations), 13 Upstreams(addresses), 14 Lineup(lineup), 20 Archive(state));
+    12 Revocations(revocations), 13 Upstreams(addresses), 14 Lineup(lineup), 20 Archive(state), 22 Edge(edge));
 variants!(Refusal: 0 OtherFeed, 1 Full, 2 Itself, 3 Version, 4 Replaced);
 variants!(Lack: 0 Expired, 1 Missing, 2 Busy);
 fields!(ArchiveState: synced_end, has_all_that_is_left);

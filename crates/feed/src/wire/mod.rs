@@ -6,6 +6,7 @@
 mod codec;
 pub(crate) mod credentials;
 mod datagram;
+mod edge;
 mod lineup;
 mod messages;
 mod parcel;
@@ -14,6 +15,7 @@ mod socket;
 mod udp;
 pub(crate) mod web;
 
+pub use self::edge::Edge;
 pub use codec::KeyedHead;
 pub(crate) use codec::{Field, field};
 pub use datagram::{Channel, Datagram, MAX_DATAGRAM_BYTES, Receipt, key_of};

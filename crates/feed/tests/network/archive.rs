@@ -1,14 +1,26 @@
 //! What the archive does that other relays do not.
 
+use std::fs::{self, DirEntry, File};
+use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 use std::time::Duration;
 
 use tempfile::TempDir;
 use tickproof_core::Epoch;
 use tickproof_feed::{Holder, Limits, inspect_archive};
-use tickproof_forest::{FileId, Kind, PAGE_EPOCHS, Retention};
+use tickproof_forest::{Archive, FileId, Kind, PAGE_EPOCHS, Retention};
 
 use crate::rig::{Exchange, Market, Relay, Synced, eventually, listener};
+
+const SHORT: Retention = Retention { trades_epochs: 3 * PAGE_EPOCHS, pages_epochs: 3 * PAGE_EPOCHS };
+
+/// An archive that the members know for the operator's.
+fn certified(exchange: &Exchange, dir: TempDir) -> Relay {
+    Relay::start(&exchange.file, listener().0, dir, |config| {
+        config.archive_of = Some(exchange.file.upstreams.clone());
+        config.credentials = Some(exchange.credentials("archive:1", Holder::Operator, 1));
+    })
+}
 
 fn archive(exchange: &Exchange, dir: TempDir, disk: &Arc<Synced>) -> Relay {
     Relay::start(&exchange.file, listener().0, dir, |config| {
@@ -87,22 +99,17 @@ fn an_archive_with_an_old_file_finds_the_successor_of_a_member_that_it_never_met
 
 #[test]
 fn members_keep_what_the_archive_lacks_until_it_has_that() {
-    let retention = Retention { trades_epochs: 3 * PAGE_EPOCHS, pages_epochs: 3 * PAGE_EPOCHS };
-    let exchange = Exchange::new(1, Limits::EXCHANGE, Market { retention, ..Market::SMALL }, Vec::new());
-    let start = |dir| {
-        Relay::start(&exchange.file, listener().0, dir, |config| {
-            config.archive_of = Some(exchange.file.upstreams.clone());
-            config.credentials = Some(exchange.credentials("archive:1", Holder::Operator, 1));
-        })
-    };
+    let exchange =
+        Exchange::new(1, Limits::EXCHANGE, Market { retention: SHORT, ..Market::SMALL }, Vec::new());
     exchange.advance(2 * PAGE_EPOCHS);
-    let (relay, first) = (start(TempDir::new().unwrap()), FileId { kind: Kind::Trades, page: 0 });
+    let (relay, first) =
+        (certified(&exchange, TempDir::new().unwrap()), FileId { kind: Kind::Trades, page: 0 });
     relay.passes(&exchange, 0);
     let (pack, _) = exchange.view().archive().place(first).unwrap();
     eventually("the member has heard it", || pack.with_file_name("awaited").exists());
     let dir = relay.stop();
     exchange.advance(30 * PAGE_EPOCHS);
-    let (relay, end) = (start(dir), exchange.view().end());
+    let (relay, end) = (certified(&exchange, dir), exchange.view().end());
     relay.passes(&exchange, 0);
     eventually("the member has let them go", || {
         exchange.advance(1);
@@ -110,4 +117,50 @@ fn members_keep_what_the_archive_lacks_until_it_has_that() {
     });
     eventually("it has the rest", || relay.follower.missing_files() == 0);
     check_holds(&exchange, relay.stop(), end);
+}
+
+/// Overwrites the start of a file, and lets its node notice.
+fn damage(archive: &Archive, id: FileId) {
+    let (pack, range) = archive.place(id).unwrap();
+    File::options().write(true).open(pack).unwrap().write_all_at(b"rot", range.start).unwrap();
+    archive.export(id).unwrap_err();
+}
+
+#[test]
+fn it_rebuilds_a_damaged_page_that_the_members_no_longer_have() {
+    // From the genesis, or from a milestone.
+    for missed in [0, 8] {
+        let exchange =
+            Exchange::new(1, Limits::EXCHANGE, Market { retention: SHORT, ..Market::SMALL }, Vec::new());
+        exchange.advance(missed * PAGE_EPOCHS);
+        let (relay, id) = (
+            certified(&exchange, TempDir::new().unwrap()),
+            FileId { kind: Kind::Page, page: missed * 3 / 2 },
+        );
+        for _ in 0..10 {
+            exchange.advance(PAGE_EPOCHS);
+            relay.passes(&exchange, 0);
+            let is_milestone = |entry: DirEntry| entry.path().extension().is_some_and(|it| it == "milestone");
+            let may_have_one = relay.seen.lock().epochs.len() as u64 >= PAGE_EPOCHS;
+            eventually("it has a milestone", || {
+                !may_have_one || fs::read_dir(relay.dir()).unwrap().flatten().any(is_milestone)
+            });
+        }
+        let archive = relay.view().archive().clone();
+        let sound = archive.export(id).unwrap();
+        exchange.view().archive().set_aside(id);
+        damage(&archive, id);
+        eventually("it has the page again", || archive.export(id).is_ok_and(|rebuilt| rebuilt == sound));
+    }
+}
+
+#[test]
+fn it_fetches_the_history_before_a_gap() {
+    let exchange = Exchange::new(1, Limits::EXCHANGE, Market::SMALL, Vec::new());
+    exchange.advance(12 * PAGE_EPOCHS);
+    let gap = [5, 4].map(|page| [Kind::Page, Kind::Trades].map(|kind| FileId { kind, page })).concat();
+    gap.iter().for_each(|id| damage(exchange.view().archive(), *id));
+    let relay = certified(&exchange, TempDir::new().unwrap());
+    relay.passes(&exchange, 0);
+    eventually("it lacks only the gap", || relay.view().archive().missing(&relay.view()) == gap);
 }

@@ -7,6 +7,7 @@ use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
+use std::time::{Duration, Instant};
 use std::{fs, io};
 
 use parking_lot::Mutex;
@@ -29,6 +30,8 @@ use crate::{Checkpoint, Sink, Unavailable, View};
 pub const MAX_OPEN_FILES: usize = 256;
 /// How much of a file one [`Archive::scrub`] reads.
 pub const SCRUB_BYTES: usize = 256 << 10;
+/// A sync that has taken this long is reported before it ends.
+const HUNG_TIME: Duration = Duration::from_secs(10);
 const CHECKPOINT: &str = "checkpoint";
 
 /// Imported files wait for one sync until they are this many or this large, or until they close a gap.
@@ -53,6 +56,8 @@ pub struct Archive {
     pub(super) heads: Mutex<Heads>,
     /// Imported files that are not synced yet, with their sizes.
     imported: Mutex<Vec<(FileId, usize)>>,
+    /// When the forest began to sync its newest pages, until that ends.
+    pub(super) syncing_since: Mutex<Option<Instant>>,
     /// Why the last file could not be written, if so.
     write_failure: Mutex<Option<String>>,
     open_pages: Cache<u64, Arc<Blocks>>,
@@ -78,6 +83,7 @@ impl Archive {
             cuts: AtomicUsize::new(0),
             heads: Mutex::default(),
             imported: Mutex::default(),
+            syncing_since: Mutex::default(),
             write_failure: Mutex::default(),
             open_pages: Cache::new(MAX_OPEN_FILES / 2),
             open_trades: Cache::new(MAX_OPEN_FILES / 2),
@@ -107,6 +113,12 @@ impl Archive {
     /// Why the last file that it tried to store could not be written, if so.
     pub fn write_failure(&self) -> Option<String> {
         self.write_failure.lock().clone()
+    }
+
+    /// Says so if a sync of the newest pages has hung.
+    pub fn sync_warning(&self) -> Option<String> {
+        let has_hung = self.syncing_since.lock().is_some_and(|since| since.elapsed() > HUNG_TIME);
+        has_hung.then(|| format!("its disk has not synced its history for over {} s", HUNG_TIME.as_secs()))
     }
 
     /// Changes how much is kept, from the next page's end on.
@@ -408,7 +420,11 @@ impl Archive {
 
     /// The stored checkpoint, unless it is absent or damaged.
     pub(crate) fn read_checkpoint(&self) -> io::Result<Option<Checkpoint>> {
-        self.read_whole(CHECKPOINT, |bytes| Checkpoint::from_bytes(&bytes).map_err(damaged))
+        self.read_checkpoint_in(CHECKPOINT)
+    }
+
+    pub(super) fn read_checkpoint_in(&self, name: &str) -> io::Result<Option<Checkpoint>> {
+        self.read_whole(name, |bytes| Checkpoint::from_bytes(&bytes).map_err(damaged))
     }
 
     /// Replaces a file that lies by itself, durably.

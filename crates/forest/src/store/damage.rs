@@ -31,9 +31,15 @@ impl Archive {
         self.shelf.lock().damaged.keys().copied().collect()
     }
 
-    /// How many packs' tables cannot be read, which hides their files.
-    pub fn unread_packs(&self) -> usize {
-        self.shelf.lock().unread.len()
+    /// Their names, and those of the packs whose tables cannot be read.
+    pub fn unreadable(&self) -> Vec<String> {
+        let shelf = self.shelf.lock();
+        shelf
+            .unread
+            .iter()
+            .map(ToString::to_string)
+            .chain(shelf.damaged.keys().map(ToString::to_string))
+            .collect()
     }
 
     /// Whether the disk has failed to read a file so lately that it may yet succeed.

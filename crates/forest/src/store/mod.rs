@@ -9,6 +9,7 @@ mod keeping;
 mod lineage;
 mod loaded;
 mod location;
+mod milestones;
 mod pack;
 mod page_file;
 mod record;

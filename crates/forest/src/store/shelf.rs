@@ -95,6 +95,9 @@ pub(super) struct Shelf {
     pub cuts: Vec<u64>,
     /// What the folder records of all that.
     pub lineage: Option<Lineage>,
+    /// The pages that follow its [milestones](super::milestones).
+    pub milestones: BTreeSet<u64>,
+    pub keeps_milestones: bool,
     pub retention: Retention,
     /// How many pages the feed has finished.
     pub pages: u64,
@@ -125,6 +128,8 @@ impl Shelf {
                 }
             } else if let Some(id) = FileId::from_name(&name) {
                 shelf.loose.insert(id, entry.metadata()?.len());
+            } else if let Some(page) = super::milestones::page_of(&name) {
+                shelf.milestones.insert(page);
             } else if name.starts_with(".tmp") && name.ends_with(".tmp") {
                 fs::remove_file(entry.path())?;
             }

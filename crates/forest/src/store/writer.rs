@@ -229,9 +229,11 @@ impl Shared {
                     archive.write_checkpoint(&checkpoint)?;
                     since = (0, 0);
                 }
-                Ok(())
+                archive.offer_milestone(&checkpoint)
             };
+            *archive.syncing_since.lock() = Some(began);
             self.note(store());
+            *archive.syncing_since.lock() = None;
             if let Ok(durable) = &mut *self.progress.lock() {
                 *durable = checkpoint.epoch().next();
             }

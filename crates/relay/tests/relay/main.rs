@@ -5,6 +5,7 @@
 mod admission;
 mod budgets;
 mod datagrams;
+mod given_up;
 mod kinds;
 mod memory;
 mod overload;

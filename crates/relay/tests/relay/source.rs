@@ -144,6 +144,17 @@ impl Source {
         self.sign(Body::default().amending(&[bust]));
     }
 
+    /// Gives up every epoch, as a recovery can, and signs so many empty ones in a new timeline.
+    pub fn begin_anew(&mut self, epochs: u64) {
+        let (feed, secret) = (self.file.feed, [99; 32]);
+        let grant = root().delegate(&feed, Timeline::SERIALS, PublicKey::of(&secret), Epoch(0), Epoch::MAX);
+        self.signer = Signer::new(&secret, grant).unwrap();
+        self.forest = Forest::create(self._dir.path().join("anew"), feed, Retention::FOR_EVER).unwrap();
+        (self.oracle, self.next_seq) = (Oracle::new(&feed), 1);
+        self.sign(Body::default().beginning_stint(Epoch(epochs)));
+        (1..epochs).for_each(|_| self.sign(Body::default()));
+    }
+
     fn sign(&mut self, body: Body) {
         let nonces = std::mem::take(&mut *self.nonces.lock());
         self.server.publish(self.forest.extend(body, nonces, &self.signer).unwrap());

@@ -3,39 +3,43 @@
 use std::time::Duration;
 
 use tickproof_core::Feed;
-use tickproof_feed::inspect_archive;
+use tickproof_feed::{Visit, inspect_archive};
 
 use super::{MAX_LAG, Node};
 
 pub const ABSENT: &str = "the feed has no archive, so a restore can lose trades, and past days cannot be queried: \
     run `tickproof archive set`, or `tickproof archive decline`";
 
-/// Adds to the archive's row whatever would keep a restore from relying on it.
-pub async fn examine(node: &mut Node, feed: &Feed) {
-    let problem = problem(node, feed).await;
-    node.problem =
-        node.problem.take().into_iter().chain(problem).reduce(|all, next| format!("{all}; {next}"));
+/// Adds to the archive's row whatever would keep a restore from relying on it. Gives how many files it lacks for good.
+pub async fn examine(node: &mut Node, feed: &Feed) -> Option<u64> {
+    check(node, feed).await.unwrap_or_else(|problem| {
+        node.problem =
+            node.problem.take().into_iter().chain([problem]).reduce(|all, next| format!("{all}; {next}"));
+        None
+    })
 }
 
-async fn problem(node: &Node, feed: &Feed) -> Option<String> {
-    let (epoch, missing) = node.epoch.zip(node.missing_files)?;
-    let state = match inspect_archive(feed, &node.address).await {
-        Ok(Some(state)) => state,
-        Ok(None) => {
-            return Some(
-                "it runs as an ordinary relay, and deletes history: pass archive.toml as --credentials"
-                    .into(),
-            );
-        }
-        Err(error) => {
-            return Some(format!("it does not say that it is the archive, and may need upgrading: {error}"));
+async fn check(node: &Node, feed: &Feed) -> Result<Option<u64>, String> {
+    const UNSURE: &str = "it does not say that it is the archive, and may need upgrading";
+    let (epoch, missing) = match node.epoch.zip(node.missing_files) {
+        Some(surveyed) => surveyed,
+        None if node.problem.is_some() => return Ok(None),
+        // It has answered a query through a web server, which the survey does not pass.
+        None => {
+            let report =
+                Visit::start(feed, &node.address).await.map_err(|error| format!("{UNSURE}: {error}"))?.report;
+            (report.newest.ok_or("it has no epoch yet")?.1.head.epoch, report.missing_files)
         }
     };
+    let state = inspect_archive(feed, &node.address).await.map_err(|error| format!("{UNSURE}: {error}"))?;
+    let state = state
+        .ok_or("it runs as an ordinary relay, and deletes history: pass archive.toml as --credentials")?;
     let unsynced = Duration::from_nanos(feed.end_ns(epoch).saturating_sub(feed.start_ns(state.synced_end)));
     if unsynced > MAX_LAG {
-        Some(format!("its disk is {:.1} s behind", unsynced.as_secs_f64()))
+        Err(format!("its disk is {:.1} s behind", unsynced.as_secs_f64()))
+    } else if missing > 0 && !state.has_all_that_is_left {
+        Err(format!("it has yet to fetch {missing} files of history"))
     } else {
-        (missing > 0 && !state.has_all_that_is_left)
-            .then(|| format!("it has yet to fetch {missing} files of history"))
+        Ok(Some(missing).filter(|missing| *missing > 0))
     }
 }

@@ -60,6 +60,9 @@ struct Status {
     members: Vec<Member>,
     /// The history that no member has. Nothing brings it back, so it is no warning.
     gap: Option<String>,
+    /// How many files the archive lacks that the members no longer have. That is no warning either.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    archive_lacks: Option<u64>,
     warnings: Vec<String>,
     /// Whether the feed itself is late, so that no relay is to blame.
     #[serde(skip)]
@@ -112,16 +115,16 @@ pub async fn run(args: Args) -> Result<()> {
         ..Status::default()
     };
     status.judge(&file, u64::try_from(now_ns)?, DAY * args.warn_days);
+    if !args.quick {
+        let read = |path: PathBuf| std::fs::read(&path).with_context(|| path.display().to_string());
+        status.try_relays(&file, args.tls_ca.map(read).transpose()?.as_deref()).await;
+    }
     match status.nodes.iter_mut().find(|node| node.role == "archive") {
-        Some(node) => archive::examine(node, &file.feed).await,
+        Some(node) => status.archive_lacks = archive::examine(node, &file.feed).await,
         None if operator.is_some_and(|it| !it.has_declined_archive()) => {
             status.warnings.push(archive::ABSENT.into())
         }
         None => {}
-    }
-    if !args.quick {
-        let read = |path: PathBuf| std::fs::read(&path).with_context(|| path.display().to_string());
-        status.try_relays(&file, args.tls_ca.map(read).transpose()?.as_deref()).await;
     }
     status.gather_warnings();
     let printed = if args.json { outln!("{}", serde_json::to_string(&status)?) } else { status.print() };
@@ -262,6 +265,9 @@ impl Status {
         });
         table(["NODE", "ADDRESS", "EPOCH", "DEPTH", "FOLLOWERS", "MISSING FILES", "STATE"], rows)?;
         self.gap.iter().try_for_each(|gap| outln!("the history has a gap: no member has {gap}"))?;
+        self.archive_lacks.iter().try_for_each(|files| {
+            outln!("the archive lacks {files} history files that the members no longer have")
+        })?;
         self.warnings.iter().try_for_each(|warning| outln!("warning: {}", harmless(warning)))
     }
 }

@@ -1,0 +1,70 @@
+//! *Milestones* are old checkpoints, one for each pack of pages, from which a lost page's file can be made again.
+//!
+//! A page's file holds the nodes that lead down to many earlier pages, so its loss would hide those too. The trades that
+//! follow a milestone rebuild it.
+
+use std::io;
+
+use tickproof_core::Keyring;
+
+use super::pack::PACK_PAGES;
+use super::{Archive, FileId, Kind};
+use crate::{Checkpoint, ForestError, PAGE_EPOCHS, View};
+
+const SUFFIX: &str = ".milestone";
+
+/// The name of the milestone that ends before `page`.
+fn name(page: u64) -> String {
+    format!("{page:012}{SUFFIX}")
+}
+
+/// The page that follows the milestone of this name, if it is one's.
+pub(super) fn page_of(name: &str) -> Option<u64> {
+    name.strip_suffix(SUFFIX)?.parse().ok()
+}
+
+impl Archive {
+    /// Stores milestones from now on. They never expire.
+    pub fn keep_milestones(&self) {
+        self.shelf.lock().keeps_milestones = true;
+    }
+
+    /// Stores a checkpoint as the milestone of its pack, if that is wanted and has none.
+    pub(super) fn offer_milestone(&self, checkpoint: &Checkpoint) -> io::Result<()> {
+        let page = checkpoint.epoch().next().0 / PAGE_EPOCHS;
+        let is_due = {
+            let shelf = self.shelf.lock();
+            shelf.keeps_milestones && shelf.milestones.range(page - page % PACK_PAGES..=page).next().is_none()
+        };
+        if is_due {
+            self.write_whole(&name(page), checkpoint.pieces())?;
+            self.shelf.lock().milestones.insert(page);
+        }
+        Ok(())
+    }
+
+    /// The newest milestone, or else the genesis, from which the trades that it holds lead through `page`.
+    pub fn milestone_before(&self, view: &View, page: u64) -> Option<View> {
+        let has_trades = |page: &u64| self.has(FileId { kind: Kind::Trades, page: *page });
+        let open = |page: u64| {
+            let is_stored = self.shelf.lock().milestones.contains(&page);
+            let checkpoint = if page == 0 {
+                None
+            } else {
+                Some(is_stored.then(|| self.read_checkpoint_in(&name(page)))?.ok()??)
+            };
+            view.at(checkpoint.as_ref(), &mut Keyring::new(*self.feed(), 0)).ok()
+        };
+        let leads_on =
+            |start: &View| view.epoch(start.end()).is_ok_and(|next| next.details.previous == start.head());
+        (0..=page).rev().take_while(has_trades).filter_map(open).find(leads_on)
+    }
+
+    /// [Rebuilds](Self::rebuild) the page after `earlier` from the trades that it holds.
+    pub fn rebuild_held(&self, view: &View, earlier: &View) -> Result<View, ForestError> {
+        let built =
+            self.rebuild(view, earlier, &self.export(FileId { kind: Kind::Trades, page: earlier.pages() })?)?;
+        built.checkpoint().iter().try_for_each(|checkpoint| self.offer_milestone(checkpoint))?;
+        Ok(built)
+    }
+}

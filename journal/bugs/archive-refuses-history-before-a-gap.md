@@ -1,0 +1,11 @@
+# A gap made the archive refuse earlier history
+
+**Found by** an independent model tester of backups. After the archive had been down for longer than the members kept summaries, it refused 29 of 34 earlier epochs.
+
+**Cause.** Spans that merged within the gap have their children only in the gap's files, so no path leads down to earlier pages.
+
+**Fix.** Members now [keep what the archive lacks](../keeping-for-the-archive.md), so being down makes no gap.
+
+**Test.** `archive::members_keep_what_the_archive_lacks_until_it_has_that` in the feed's suite. The command's `a_gap_in_the_archive_does_not_hide_the_history_before_it` now declines the archive to make its gap.
+
+**Still open** where a gap exists all the same. A path from the present head needs the digests of spans within the gap, which are hashes of trades that no node has. The only other anchor is a head from before the gap, and a subscriber must refuse that, since a history that was given up has such heads too. `the_pages_before_a_gap_can_be_proven` in the forest's `histories.rs` is expected to fail.
