@@ -37,7 +37,7 @@ impl Proxies {
         };
         let exempt = exemptions(&read("NO_PROXY").unwrap_or_default());
         let through = |proxy: &str| Matcher::builder().https(proxy).no(&exempt);
-        let matcher = through(&escape_credentials(&proxy))
+        let matcher = through(&respell(&proxy))
             .build_strict()
             .unwrap_or_else(|_| through(UNREADABLE).build_strict().expect("it is a URL"));
         Self::Some(Box::new(matcher), variable)
@@ -61,15 +61,15 @@ impl Proxies {
     }
 }
 
-/// curl takes a user's name and password with characters that a URL may not have, such as `\` and `^`.
-fn escape_credentials(url: &str) -> String {
+/// curl takes a scheme in capitals, and a user's name and password with characters that a URL may not have, such as `\` and `^`.
+fn respell(url: &str) -> String {
     let start = url.find("://").map_or(0, |at| at + 3);
     let end = url.rfind('@').unwrap_or(0).max(start);
     let escape = |byte: u8| match byte.is_ascii_alphanumeric() || b"%:".contains(&byte) {
         true => char::from(byte).to_string(),
         false => format!("%{byte:02X}"),
     };
-    [&url[..start], &String::from_iter(url[start..end].bytes().map(escape)), &url[end..]].concat()
+    url[..start].to_ascii_lowercase() + &String::from_iter(url[start..end].bytes().map(escape)) + &url[end..]
 }
 
 /// For curl, blanks part names too, and `*` exempts all only if it stands alone.

@@ -3,10 +3,11 @@
  * never reaches a far relay whose last address is out of reach.
  */
 
-import { lookup } from "node:dns/promises";
 import { once } from "node:events";
 import { connect, type Socket } from "node:net";
 import { setTimeout as sleep } from "node:timers/promises";
+
+import { resolve } from "./names.js";
 
 /** How long an attempt runs before the next joins it. */
 const ATTEMPT_DELAY_MS = 100;
@@ -37,12 +38,4 @@ export async function dial(host: string, port: number, signal: AbortSignal): Pro
   } finally {
     for (const socket of sockets) if (socket !== winner) socket.destroy();
   }
-}
-
-/** The system's first choice comes first, and then IPv4 and IPv6 take turns. */
-async function resolve(host: string): Promise<string[]> {
-  const found = await lookup(host, { all: true });
-  const preferred = found.filter(({ family }) => family === found[0]?.family);
-  const other = found.filter((address) => !preferred.includes(address));
-  return found.flatMap((_, turn) => [preferred[turn]?.address ?? [], other[turn]?.address ?? []].flat());
 }

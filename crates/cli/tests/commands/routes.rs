@@ -210,10 +210,25 @@ fn all_proxy_names_an_http_or_socks_proxy_unless_https_proxy_does() {
     assert!(tunnels.try_iter().count() > 0);
     through(&http, &format!("socks5://{socks}"));
     assert!(tunnels.try_iter().count() > 0);
-    for (scheme, host) in [("socks5h", &b"localhost"[..]), ("socks5", &[127, 0, 0, 1])] {
+    for (scheme, host) in
+        [("socks5h", &b"localhost"[..]), ("socks5", &[127, 0, 0, 1]), ("SOCKS5H", b"localhost")]
+    {
         through("", &format!("{scheme}://desk:s%40cret@{socks}"));
         assert_eq!(asked.try_iter().last().unwrap(), [&b"desk"[..], b"s@cret", host]);
     }
+}
+
+#[test]
+#[should_panic(expected = "a password is required")]
+fn a_socks_user_needs_no_password() {
+    let network = Network::start(1);
+    let (socks, _asked) = socks_proxy(network.relay(0));
+    let run = watch(&network, &[], &[("HTTPS_PROXY", &format!("socks5://desk@{socks}")), ("NO_PROXY", "")]);
+    let is_served = || !results(&run.events(), 0).is_empty();
+    crate::support::wait_until("it is served, or says why not", || {
+        is_served() || run.stderr().contains("password")
+    });
+    assert!(is_served(), "a password is required");
 }
 
 #[test]
