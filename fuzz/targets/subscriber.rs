@@ -254,6 +254,7 @@ libfuzzer_sys::fuzz_target!(|input: (u8, bool, bool, Vec<Step>)| {
         prefer: prefers.then(|| names[0].clone()),
         datagrams,
         record: false,
+        unconfirmed: true,
     };
     let mut run = Run {
         subscriber: Subscriber::new(options, [0; 32]),

@@ -16,6 +16,10 @@ const LONGEST_SLEEP_MS = 500;
 
 const DONE: Step = { done: true, value: undefined };
 
+/** For how many results with amendments a query keeps what `sizeBefore` cannot tell. */
+const AMENDED_KEPT = 10_000;
+
+/** For a result with no amendment. */
 const sizeBefore = ({ size, expired, added }: TradesResult): number => size + expired - added.length;
 
 /**
@@ -34,8 +38,11 @@ export class Client implements AsyncIterableIterator<ClientEvent, undefined> {
   #last: { cursor: NumberedCursor; recording: Uint8Array<ArrayBuffer> } | undefined;
   readonly #links = new Map<number, Link>();
   readonly #queries: Map<number, Query>;
-  /** For each `SELECT *`: the epoch of its very first result, if that has been taken here, and of its last. */
-  readonly #taken = new Map<number, { first?: number; last: number; sizeBefore: number }>();
+  /**
+   * For each `SELECT *`: the epoch of its very first result, if that has been taken here, and the size before each of
+   * its results with amendments.
+   */
+  readonly #taken = new Map<number, { first?: number; sizes: Map<number, number | null | undefined> }>();
   /** Where each query was when its history was rewritten, for a cursor that is to go back to before that. */
   readonly #rewrites: { id: number; place: Cursor["queries"][number] | undefined }[] = [];
   readonly #keepOpen: boolean;
@@ -60,13 +67,13 @@ export class Client implements AsyncIterableIterator<ClientEvent, undefined> {
     if (typeof feed !== "string") throw new TypeError("give the feed file's text, as a string");
     if (!Array.isArray(queries)) throw new TypeError("give the queries as an array");
     checkOptions(options, OPTIONS);
-    const { prefer, signal, record = false, keepOpen = false } = options;
+    const { prefer, signal, record = false, unconfirmed = false, keepOpen = false } = options;
     const relays = options.relays?.length === 0 ? undefined : options.relays;
     const [from, cursor] = [fromText(options.from), JSON.stringify(options.cursor ?? undefined)];
     const module = await Module.load(options.wasm);
     signal?.throwIfAborted();
     const client = new Client(
-      new Verifier(module, { feed, queries, from, relays, prefer, cursor, record }),
+      new Verifier(module, { feed, queries, from, relays, prefer, cursor, record, unconfirmed }),
       keepOpen,
     );
     signal?.addEventListener("abort", () => client.close(), { signal: client.#life.signal });
@@ -118,21 +125,22 @@ export class Client implements AsyncIterableIterator<ClientEvent, undefined> {
    * Given only by `query` and `epoch`, a `SELECT *` result that is not the last one taken resumes with `expired` 0.
    */
   cursor(pending?: Result | Pick<Result, "query" | "epoch">): Cursor {
-    const [cursor, ids, marks] = this.#last ? structuredClone(this.#last.cursor) : this.#open().cursor();
+    const [cursor, ids, before] = this.#last ? structuredClone(this.#last.cursor) : this.#open().cursor();
     const goBefore = (result: NonNullable<typeof pending>) => {
       const place = cursor.queries[ids.indexOf(result.query)];
       if (!place) return;
+      if (before[result.query]?.next_epoch === result.epoch)
+        return void Object.assign(place, before[result.query]);
       const taken = this.#taken.get(result.query);
-      if (place.last_epoch === result.epoch) place.mark = marks[result.query];
       place.next_epoch = result.epoch;
       const undone = this.#rewrites.find(
         (it) => it.id === result.query && result.epoch <= (it.place?.next_epoch ?? -1),
       );
       if (undone) place.mark = undone.place?.mark;
-      if ("added" in result) place.size = result.reset ? null : sizeBefore(result);
-      else if (result.epoch === taken?.first) place.size = null;
-      else if (result.epoch === taken?.last) place.size = taken.sizeBefore;
-      else if (taken && result.epoch < taken.last) place.size = 0;
+      if ("added" in result ? result.reset : result.epoch === taken?.first) place.size = null;
+      else if (taken?.sizes.has(result.epoch)) place.size = taken.sizes.get(result.epoch);
+      else if ("added" in result) place.size = sizeBefore(result);
+      else if (taken && result.epoch <= (place.last_epoch ?? -1)) place.size = 0;
     };
     for (const event of [...this.#missed, this.#served?.unseen])
       if (event?.event === "result") goBefore(event);
@@ -250,16 +258,24 @@ export class Client implements AsyncIterableIterator<ClientEvent, undefined> {
         const [{ queries }, ids] = verifier.cursor();
         this.#rewrites.push({ id: event.query, place: queries[ids.indexOf(event.query)] });
       }
-      if (event && "added" in event) {
-        const first = event.reset ? event.epoch : this.#taken.get(event.query)?.first;
-        this.#taken.set(event.query, { first, last: event.epoch, sizeBefore: sizeBefore(event) });
-      }
+      if (event && "added" in event) this.#noteTaken(verifier, event);
       if (event) (this.#served = this.#endWait())?.give(event, this.#judge);
       else if (!this.#keepOpen && verifier.isIdle()) this.#endWait()?.resolve(DONE);
     } catch (cause) {
       this.#failure = new Error("the verifier failed", { cause });
       this.close();
     }
+  }
+
+  #noteTaken(verifier: Verifier, { query, epoch, reset, amended }: TradesResult): void {
+    const taken = this.#taken.get(query) ?? {
+      first: undefined,
+      sizes: new Map<number, number | null | undefined>(),
+    };
+    this.#taken.set(query, taken);
+    if (reset) taken.first = epoch;
+    if (amended) taken.sizes.set(epoch, verifier.cursor()[2][query]?.size);
+    if (taken.sizes.size > AMENDED_KEPT) taken.sizes.delete(taken.sizes.keys().next().value!);
   }
 
   /** Passes on one piece from each connection, and returns whether there was any. */

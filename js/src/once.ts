@@ -12,7 +12,7 @@ const PIECE_BYTES = 16 << 10;
 /** A `Date`, RFC 3339 text, or nanoseconds as a `bigint` or as text. */
 export type Time = Date | string | bigint;
 
-export interface QueryOptions extends Pick<Options, "relays" | "prefer" | "signal" | "wasm"> {
+export interface QueryOptions extends Pick<Options, "relays" | "prefer" | "unconfirmed" | "signal" | "wasm"> {
   /** The interval's first instant. The query then has no `WINDOW`. */
   start?: Time;
   /** The first instant after the interval. */
@@ -56,19 +56,29 @@ export function queryParts(feed: string, query: string, options: QueryOptions = 
 }
 
 async function ask(feed: string, query: string, options: QueryOptions, takesParts: boolean): Promise<Parts> {
-  checkOptions(options, ["start", "end", "record", "onNotice", "relays", "prefer", "signal", "wasm"]);
+  checkOptions(options, [
+    "start",
+    "end",
+    "record",
+    "onNotice",
+    "relays",
+    "prefer",
+    "unconfirmed",
+    "signal",
+    "wasm",
+  ]);
   const { start, end, onNotice, ...rest } = options;
   const module = await Module.load(options.wasm);
   module.write(JSON.stringify([query, fromText(start), fromText(end), takesParts]));
   const [text, endNs] = JSON.parse(module.text(module.calls.over())) as [string, Nanoseconds];
   const results: Result[] = [];
-  const client = await Client.open(feed, [text], { ...rest, from: "newest" });
+  const client = await Client.open(feed, [text], { ...rest, from: BigInt(endNs) ? undefined : "newest" });
   for await (const event of client) {
     if (event.event === "ended") throw new EndedError(event.reason);
     if (event.event === "rewritten")
       throw new EndedError("the exchange has given up the history of earlier parts; ask again");
     if (event.event !== "result") {
-      onNotice?.(event);
+      if (event.event !== "caught_up") onNotice?.(event);
     } else if (BigInt(event.end_ns) < BigInt(endNs)) {
       results.push(event);
     } else {

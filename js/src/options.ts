@@ -20,6 +20,8 @@ export interface Options {
   cursor?: Cursor | null;
   /** Keeps the proofs, for `Client.takeRecording()`. */
   record?: boolean;
+  /** Takes past results even while the exchange is down, although it may have given their history up. */
+  unconfirmed?: boolean;
   /** Lets the iteration go on while there is no query. */
   keepOpen?: boolean;
   /** Closes the client. */
@@ -34,6 +36,7 @@ export const OPTIONS = [
   "from",
   "cursor",
   "record",
+  "unconfirmed",
   "keepOpen",
   "signal",
   "wasm",

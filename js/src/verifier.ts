@@ -1,7 +1,7 @@
 /** One subscriber in the module, behind ordinary arguments. */
 
 import { Clock } from "./clock.js";
-import type { Cursor } from "./cursor.js";
+import type { Cursor, Place } from "./cursor.js";
 import type { ClientEvent, Column, TradesResult } from "./events.js";
 import type { End } from "./link.js";
 import type { Module } from "./module.js";
@@ -12,8 +12,8 @@ export type Action =
   | { kind: "send"; link: number; bytes: Uint8Array<ArrayBuffer> }
   | { kind: "close"; link: number };
 
-/** With the id of each of its queries, if this client has followed it, and each id's mark before its last result. */
-export type NumberedCursor = [Cursor, (number | null)[], Record<number, number[] | null>];
+/** With the id of each of its queries, if this client has followed it, and each id's place before its last result. */
+export type NumberedCursor = [Cursor, (number | null)[], Record<number, Place | undefined>];
 
 /** A query that a client answers. */
 export interface Query {
@@ -35,6 +35,7 @@ export interface Opening {
   prefer: string | undefined;
   cursor: string | undefined;
   record: boolean;
+  unconfirmed: boolean;
 }
 
 const SEED_BYTES = 32;

@@ -18,15 +18,15 @@ function give(command, to, rows) {
   return run(PROGRAM, [command, "--to", to, "rows.csv"], cluster.dir);
 }
 
-test("a window follows amendments just if it reads amended_trades, whether or not it resumes", async () => {
-  const add = "publishers add control --may-amend --operator operator.toml --out control.toml";
-  await run(PROGRAM, add.split(" "), cluster.dir);
-  await give("publish", "publisher.toml", "symbol,price,qty\nA,7,1\nA,3,1\nA,9,1\nA,6,1\nA,9,1\n");
-  const rows = "correct,2,A,3,1,8,1\nbust,3,A,9,1,,\nbust,5,A,9,1,,\n";
-  const acks = await give("amend", "control.toml", `action,seq,symbol,was_price,was_qty,price,qty\n${rows}`);
-  /** @type {{ epoch: number }} */
-  const { epoch } = parse(acks.split("\n")[0] ?? "");
+const add = "publishers add control --may-amend --operator operator.toml --out control.toml";
+await run(PROGRAM, add.split(" "), cluster.dir);
+await give("publish", "publisher.toml", "symbol,price,qty\nA,7,1\nA,3,1\nA,9,1\nA,6,1\nA,9,1\n");
+const rows = "correct,2,A,3,1,8,1\nbust,3,A,9,1,,\nbust,5,A,9,1,,\n";
+const acks = await give("amend", "control.toml", `action,seq,symbol,was_price,was_qty,price,qty\n${rows}`);
+/** @type {{ epoch: number }} */
+const { epoch } = parse(acks.split("\n")[0] ?? "");
 
+test("a window follows amendments just if it reads amended_trades, whether or not it resumes", async () => {
   for (const [table, prices] of Object.entries({ amended_trades: "786", trades: "7969" })) {
     for (const counts of [[3], [1, 1, 1]]) {
       const window = new TradeWindow();
@@ -46,5 +46,16 @@ test("a window follows amendments just if it reads amended_trades, whether or no
       assert.equal([...window].map((trade) => trade.price).join(""), prices);
       assert.deepEqual(told, [undefined, 3, undefined]);
     }
+  }
+});
+
+test("a pending result that tells of amendments resumes from the size that its window had", async () => {
+  const query = "SELECT * FROM amended_trades WHERE price > 5 WINDOW 1h";
+  for (const later of [0, 2]) {
+    const client = await Client.open(cluster.feed, [query], { from: epoch - 1 });
+    const [, pending] = /** @type {TradesResult[]} */ (await takeResults(client, 2 + later));
+    client.close();
+    assert.equal(pending?.amended?.length, 3);
+    assert.equal(client.cursor(structuredClone(pending)).queries[0]?.size, 4);
   }
 });

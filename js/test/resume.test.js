@@ -65,7 +65,7 @@ test("a pending result is not skipped once its query is unsubscribed", async () 
   client.close();
   assert.deepEqual(
     client.cursor(pending).queries.map((place) => place.next_epoch),
-    [5, 0],
+    [0, 5],
   );
   (await Client.open(feed, [COUNT], { cursor: null })).close();
 });
@@ -180,3 +180,11 @@ test(
     assert.deepEqual(Object.keys(own ?? {}).sort(), Object.keys(printed ?? {}).sort());
   },
 );
+
+test("an error about an option shows no token", async () => {
+  const relays = /** @type {never} */ ("wss://relay.example/feed?token=S3CRET");
+  await assert.rejects(
+    Client.open(feed, [COUNT], { relays }),
+    (error) => error instanceof TypeError && !error.message.includes("S3CRET"),
+  );
+});

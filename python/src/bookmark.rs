@@ -85,6 +85,14 @@ impl Bookmark {
         Ok(())
     }
 
+    /// A place in memory is stored together with a result's effect, and so is never in doubt.
+    pub fn hand_out(&mut self, query: usize, place: Place) -> io::Result<()> {
+        match self {
+            Self::Memory(_) => Ok(()),
+            Self::File(file) => file.hand_out(query, place),
+        }
+    }
+
     pub fn advance(&mut self, query: usize, place: Place, lowest_serial: u32) -> io::Result<()> {
         match self {
             Self::Memory(cursor) => cursor.seek(query, place),

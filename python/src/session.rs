@@ -47,6 +47,7 @@ struct Settings {
     record: Option<PathBuf>,
     tls_ca: Option<PathBuf>,
     datagrams: bool,
+    unconfirmed: bool,
 }
 
 pub struct State {
@@ -60,6 +61,7 @@ pub struct State {
     offer: Option<Offer>,
     /// Counts the times that an offer has been handed over.
     turn: u64,
+    has_results: bool,
     /// Its one thread only waits on sockets and timers. Verifying happens in [`Session::poll`].
     runtime: Runtime,
 }
@@ -69,6 +71,8 @@ struct Offer {
     query: Option<QueryId>,
     /// For a start, the query's first epoch.
     first: Option<Epoch>,
+    /// For a result, the place while the application has it.
+    in_hand: Option<Place>,
     /// For a result, the place after it.
     after: Option<Place>,
     /// Of the Python object that was last made of it.
@@ -82,7 +86,8 @@ type Handed = (u64, Parts, Option<Testimony>);
 impl Session {
     #[new]
     fn new(feed: PathBuf, queries: Vec<String>, settings: Settings) -> PyResult<Self> {
-        let Settings { relays, prefer, start, cursor, place, record, tls_ca, datagrams } = settings;
+        let Settings { relays, prefer, start, cursor, place, record, tls_ca, datagrams, unconfirmed } =
+            settings;
         let mut file = load_feed(feed).map_err(load_error)?;
         let (feed, first) = (file.feed, parse_start(start.as_deref(), &file.feed)?);
         let mut bookmark = Bookmark::read(cursor.as_deref(), place.as_deref(), &feed, &queries)?;
@@ -91,7 +96,8 @@ impl Session {
             .map_err(|error| value_error(format!("relays: {error}")))?;
         let prefer = prefer.as_deref().map(check_relay).transpose();
         let prefer = prefer.map_err(|error| value_error(format!("prefer: {error}")))?;
-        let mut client = Client::with(Options { prefer, datagrams, record: record.is_some(), ..options });
+        let mut client =
+            Client::with(Options { prefer, datagrams, unconfirmed, record: record.is_some(), ..options });
         if let Some(path) = tls_ca {
             let pem = std::fs::read(&path).map_err(|error| file_error(path.display(), error))?;
             client.trust(&pem).map_err(value_error)?;
@@ -119,6 +125,7 @@ impl Session {
             windows: Windows::default(),
             offer: None,
             turn: 0,
+            has_results: false,
             runtime,
         };
         let (state, loops) = (Arc::new(Mutex::new(Some(state))), Testimony::default());
@@ -185,6 +192,11 @@ impl Session {
         Ok(self.lock(py)?.as_ref().is_some_and(|state| state.client.is_fresh(Epoch(epoch))))
     }
 
+    /// Whether a query has `ON CHANGE`.
+    fn skips_results(&self, py: Python<'_>, query: usize) -> PyResult<bool> {
+        Ok(self.lock(py)?.as_ref().is_some_and(|state| state.bookmark.cursor().skips_results(query)))
+    }
+
     /// As JSON.
     fn stats(&self, py: Python<'_>) -> PyResult<String> {
         Ok(stats_json(&self.lock(py)?.as_ref().ok_or_else(closed)?.client.stats()).to_string())
@@ -244,7 +256,10 @@ impl Session {
         // A name lookup may be under way, and need not be waited for.
         state.runtime.shutdown_background();
         state.bookmark.cursor_mut().retire_keys(state.client.lowest_serial());
-        Ok(py.detach(|| state.record.iter().try_for_each(RecordFile::sync).and(state.bookmark.save()))?)
+        // `ON CHANGE` may have held back results since the last event.
+        let rest = if state.has_results { state.client.take_recording() } else { Vec::new() };
+        let finish = |record: &mut RecordFile| record.append(&rest).and_then(|()| record.sync());
+        Ok(py.detach(|| state.record.iter_mut().try_for_each(finish).and(state.bookmark.save()))?)
     }
 }
 
@@ -321,6 +336,9 @@ impl State {
             }
             _ => {}
         }
+        if let Some(Offer { query: Some(query), in_hand: Some(place), .. }) = self.offer {
+            self.bookmark.hand_out(query.0 as usize, place)?;
+        }
         self.bookmark.keep_up(self.client.lowest_serial())?;
         let hand_over =
             |offer: &Offer| (self.turn, offer.parts.clone(), offer.after.map(|_| offer.testimony.clone()));
@@ -328,7 +346,7 @@ impl State {
     }
 
     fn make_offer(&mut self, event: Event) -> Offer {
-        let (query, mut first, mut after) = (event.query(), None, None);
+        let (query, mut first, mut in_hand, mut after) = (event.query(), None, None, None);
         match event {
             Event::Started { first: epoch, .. } => first = Some(epoch),
             Event::Unchanged { query, ref answer, .. } => {
@@ -340,13 +358,15 @@ impl State {
         let parts = match event {
             Event::Result { query: QueryId(query), answer, fresh, relay, .. } => {
                 let cursor = self.bookmark.cursor();
+                self.has_results = true;
+                in_hand = cursor.place_in_hand(query as usize, &answer);
                 after = Some(cursor.place_after(query as usize, &answer));
                 let overlap = cursor.overlap(query as usize, &answer);
                 self.windows.result((query, fresh, Some(relay)), answer, overlap)
             }
             event => Parts::notice(&event),
         };
-        Offer { parts, query, first, after, testimony: Testimony::default() }
+        Offer { parts, query, first, in_hand, after, testimony: Testimony::default() }
     }
 
     /// For a forked child, whose copies of the files would keep them locked after its parent had died. Dropping the

@@ -9,6 +9,7 @@ import shutil
 import signal
 import subprocess
 import sys
+import time
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
 from itertools import islice
@@ -253,3 +254,26 @@ for result in subscribe({TICK!r}, start=0, cursor=sys.argv[1]):
     print(result.epoch, flush=True), os.kill(os.getpid(), {signal.SIGKILL:d})
 """
     assert [run(network, source, tmp_path / "place").communicate()[0] for _ in range(2)] == ["0\n", "1\n"]
+
+
+def test_an_unchanged_event_that_a_full_disk_held_up_is_not_fresh(network: Network, tmp_path: Path) -> None:
+    quiet = "SELECT count FROM trades WHERE symbol = 'NEVER' WINDOW 1s ON CHANGE"
+    with Client(network.feed, quiet, relays=network.relays[0], record=tmp_path / "proofs") as client:
+        take(client, 0)
+        with full_disk((tmp_path / "proofs").stat().st_size):
+            list(client)
+        time.sleep(2.1)
+        event = client.get()
+        assert isinstance(event, tickproof.Unchanged)
+        assert not event.fresh
+
+
+def test_an_outage_does_not_pass_for_no_change(tmp_path: Path) -> None:
+    with Network.up(tmp_path, "--relays", "1") as network:
+        results = subscribe(network, "SELECT count FROM trades WINDOW 1h ON CHANGE")
+        results.get(60)
+    with pytest.raises(tickproof.SubscriptionStale):
+        results.get(60)
+    with Network.up(tmp_path) as network, results:
+        network.publish_many("TIN", 1)
+        assert results.get(60).to_pandas()["count"][0] == 1

@@ -13,7 +13,7 @@
 """
 
 from ._amend import AmendAck, amend
-from ._client import Client, Closed, Event, Subscription, SubscriptionEnded, subscribe
+from ._client import Client, Closed, Event, Subscription, SubscriptionEnded, SubscriptionStale, subscribe
 from ._native import PublishError, QueryError, RecordingError
 from ._notices import (
     CaughtUp,
@@ -61,6 +61,7 @@ __all__ = [
     "Stats",
     "Subscription",
     "SubscriptionEnded",
+    "SubscriptionStale",
     "Switched",
     "Trade",
     "Trades",

@@ -18,11 +18,12 @@ from typing import Any, Generic, TypeVar
 
 from ._bell import Bell
 from ._native import Session, Witness, after_fork, before_fork
-from ._notices import CaughtUp, Ended, Notice, Started, Switched, Unchanged, read_notice
+from ._notices import CaughtUp, Ended, Notice, Rewritten, Stale, Started, Switched, Unchanged, read_notice
 from ._results import RESULTS, Aggregate, Result, Trades
 from ._stats import Stats, read_stats
 
 _log = logging.getLogger("tickproof")
+_LONGEST_SILENCE_S = 10
 
 if hasattr(os, "register_at_fork"):
     os.register_at_fork(
@@ -32,6 +33,7 @@ if hasattr(os, "register_at_fork"):
     )
 
 _Item = TypeVar("_Item")
+_Dated = TypeVar("_Dated", Result, Unchanged)
 _Self = TypeVar("_Self")
 StrPath = str | PathLike[str]
 Start = int | str | datetime | None
@@ -40,6 +42,16 @@ Event = Result | Notice
 
 class SubscriptionEnded(Exception):
     """No relay will serve the query, for example because its history has expired at all of them."""
+
+    rewritten: Rewritten | None = None
+    """Set if the exchange has also given up some of the query's earlier results."""
+
+
+class SubscriptionStale(TimeoutError):
+    """An `ON CHANGE` query has been stale for 10 s, so its silence does not mean that nothing has changed.
+
+    It is raised once for each outage. Nothing is lost, and the subscription can be iterated again.
+    """
 
 
 class Closed(EOFError):
@@ -59,6 +71,7 @@ class _Stream(Generic[_Item]):
         record: StrPath | None = None,
         tls_ca: StrPath | None = None,
         datagrams: bool = True,
+        unconfirmed: bool = False,
     ) -> None:
         """Reads the feed's public file. Nothing connects until the first event is asked for.
 
@@ -72,6 +85,7 @@ class _Stream(Generic[_Item]):
             record: A file to write the proofs to, for `verify`.
             tls_ca: PEM certificates to trust for `tls://` relays, in place of the system's.
             datagrams: Whether small updates may come by UDP.
+            unconfirmed: Takes past results even while the exchange is down, which may have given them up.
 
         Raises:
             QueryError: A query is wrong.
@@ -85,6 +99,7 @@ class _Stream(Generic[_Item]):
             "record": record,
             "tls_ca": tls_ca,
             "datagrams": datagrams,
+            "unconfirmed": unconfirmed,
         }
         self._session = Session(feed, list(queries), settings)
         self._queries = queries
@@ -195,6 +210,8 @@ class _Stream(Generic[_Item]):
                 raise end
             if witness is None or name not in RESULTS:
                 event: Event = read_notice(*fields)
+                if isinstance(event, Unchanged):
+                    event = self._judged(event)
             else:
                 event = self._result(name, fields, witness)
             if (item := self._select(event)) is not None:
@@ -209,7 +226,7 @@ class _Stream(Generic[_Item]):
         self._in_hand = weakref.ref(result)
         return result
 
-    def _judged(self, result: Result) -> Result:
+    def _judged(self, result: _Dated) -> _Dated:
         """Call it last: the disk, a large window or a pause of the process may have held the result up."""
         has_aged = result.fresh and not self._session.is_fresh(result.epoch)
         return replace(result, fresh=False) if has_aged else result
@@ -259,12 +276,15 @@ class Client(_Stream[Event]):
 class Subscription(_Stream[Result]):
     """One query's results, once and in order. Other events go to the `tickproof` logger.
 
-    Iterating raises `SubscriptionEnded` if no relay will serve the query.
+    Iterating raises `SubscriptionEnded` if no relay will serve the query, and `SubscriptionStale` if an
+    outage would pass for no change.
     """
 
     caught_up = False
     """Whether a replay from `start` or a saved place has reached the present."""
     _newest: Client | None = None
+    _untold: Rewritten | None = None
+    _alarm_at: float | None = None
 
     def latest(self, timeout: float | None = None) -> Result:
         """The newest result, however far behind the iteration is. That goes on where it was.
@@ -281,7 +301,7 @@ class Subscription(_Stream[Result]):
             # An earlier call's result comes again if Ctrl-C has discarded it.
             result = None
             while result is None or result.query != query:
-                result = self._select(self._newest.get(deadline - time.monotonic()))
+                result = self._result_in(self._newest.get(deadline - time.monotonic()))
         finally:
             self._newest.unsubscribe(query)
             self._session.learn(self._newest._session)
@@ -306,12 +326,39 @@ class Subscription(_Stream[Result]):
                 self._bell.wait(math.inf)
         return super().place()
 
+    def _poll(self, end: type[Exception], until: Callable[[], bool] = bool) -> tuple[int, Result] | None:
+        try:
+            offer = super()._poll(end, until)
+        except (end, SubscriptionEnded) as error:
+            if self._untold is None:
+                raise
+            ended = error if isinstance(error, SubscriptionEnded) else SubscriptionEnded("no result follows")
+            ended.args, ended.rewritten = (f"{ended}, after {self._untold}",), self._untold
+            raise ended from None
+        if offer is None and until is bool and time.monotonic() >= (self._alarm_at or math.inf):
+            self._alarm_at = math.inf
+            raise SubscriptionStale(f"nothing fresh has been proven for {_LONGEST_SILENCE_S} s")
+        return offer
+
     def _select(self, event: Event) -> Result | None:
+        match event:
+            case Rewritten():
+                self._untold = event
+            case Aggregate() | Trades():
+                self._untold = None
+            case Stale() if self._alarm_at is None and self._session.skips_results(0):
+                self._alarm_at = time.monotonic() + _LONGEST_SILENCE_S
+            case CaughtUp():
+                self.caught_up = True
+        if isinstance(event, (Aggregate, Trades, Unchanged)) and event.fresh:
+            self._alarm_at = None
+        return self._result_in(event)
+
+    def _result_in(self, event: Event) -> Result | None:
         if isinstance(event, (Aggregate, Trades)):
             return event
         if isinstance(event, Ended):
             raise SubscriptionEnded(repr(event.reason))
-        self.caught_up |= isinstance(event, CaughtUp)
         is_trouble = not isinstance(event, (Started, Unchanged, CaughtUp, Switched))
         _log.log(logging.WARNING if is_trouble else logging.INFO, "%r", event)
         return None
@@ -329,6 +376,7 @@ def subscribe(
     record: StrPath | None = None,
     tls_ca: StrPath | None = None,
     datagrams: bool = True,
+    unconfirmed: bool = False,
 ) -> Subscription:
     """One query's verified results, to iterate plainly or with `async for`. The arguments are `Client`'s."""
     return Subscription(
@@ -342,6 +390,7 @@ def subscribe(
         record=record,
         tls_ca=tls_ca,
         datagrams=datagrams,
+        unconfirmed=unconfirmed,
     )
 
 

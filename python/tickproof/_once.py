@@ -35,6 +35,7 @@ def query(
     prefer: str | None = None,
     tls_ca: StrPath | None = None,
     datagrams: bool = True,
+    unconfirmed: bool = False,
 ) -> Result:
     """One verified result: over the trades from `start` until `end`, or else the newest.
 
@@ -45,7 +46,14 @@ def query(
         SubscriptionEnded: No relay will serve it. The message says why.
         TimeoutError: It did not come within `timeout` seconds.
     """
-    options = {"record": record, "relays": relays, "prefer": prefer, "tls_ca": tls_ca, "datagrams": datagrams}
+    options = {
+        "record": record,
+        "relays": relays,
+        "prefer": prefer,
+        "tls_ca": tls_ca,
+        "datagrams": datagrams,
+        "unconfirmed": unconfirmed,
+    }
     (result,) = _ask(
         feed, *_native.query_over(query, time_text(start), time_text(end), False), timeout, options
     )
@@ -64,12 +72,20 @@ def query_parts(
     prefer: str | None = None,
     tls_ca: StrPath | None = None,
     datagrams: bool = True,
+    unconfirmed: bool = False,
 ) -> list[Result]:
     """Like `query`, for a text that ends with `EVERY` and a step: a result for each part of the interval.
 
     One receipt proves them all, and `timeout` is for all together.
     """
-    options = {"record": record, "relays": relays, "prefer": prefer, "tls_ca": tls_ca, "datagrams": datagrams}
+    options = {
+        "record": record,
+        "relays": relays,
+        "prefer": prefer,
+        "tls_ca": tls_ca,
+        "datagrams": datagrams,
+        "unconfirmed": unconfirmed,
+    }
     return _ask(feed, *_native.query_over(query, time_text(start), time_text(end), True), timeout, options)
 
 
@@ -77,7 +93,7 @@ def _ask(
     feed: StrPath, text: str, end_ns: int, timeout: float | None, options: dict[str, Any]
 ) -> list[Result]:
     began = time.monotonic()
-    with Subscription(feed, text, start="newest", **options) as subscription:
+    with Subscription(feed, text, start=None if end_ns else "newest", **options) as subscription:
         results = [subscription.get(timeout)]
         while results[-1].end_ns < end_ns:
             results.append(subscription.get(timeout and max(0, began + timeout - time.monotonic())))

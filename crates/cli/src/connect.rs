@@ -31,6 +31,9 @@ pub struct Args {
     /// Take every update over TCP
     #[arg(long)]
     pub no_datagrams: bool,
+    /// Take past results even while the exchange is down, although it may have given their history up
+    #[arg(long)]
+    unconfirmed: bool,
 }
 
 impl Args {
@@ -54,7 +57,7 @@ impl Args {
         let prefer = self.prefer.as_deref().map(check_relay).transpose();
         let prefer = prefer.map_err(|error| BadInput(format!("--prefer: {error}")))?;
         let datagrams = !self.no_datagrams;
-        let options = Options { datagrams, record, prefer, ..options };
+        let options = Options { datagrams, record, prefer, unconfirmed: self.unconfirmed, ..options };
         let mut client = Client::with(options.clone());
         if let Some(path) = &self.tls_ca {
             let trusted =

@@ -14,9 +14,14 @@ use crate::output::Stdout;
 use crate::show::{harmless, notice};
 use crate::signals;
 
-/// Says on standard error what holds the result up, or what to know about it. An old one is late by nature.
+/// Says on standard error what holds the result up, or what to know about it.
 pub fn tell(event: Event) {
-    notice(&event).filter(|_| !matches!(event, Event::Stale { .. })).inspect(|text| errln!("{text}"));
+    match event {
+        Event::Stale { .. } => {
+            errln!("still waiting; if the exchange is down, --unconfirmed gives past results without it")
+        }
+        _ => notice(&event).into_iter().for_each(|text| errln!("{text}")),
+    }
 }
 
 /// Why there is no result, with the exit code that suits it.

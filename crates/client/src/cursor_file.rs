@@ -17,6 +17,9 @@ use crate::RecordFile;
 /// How much progress a power cut may undo. Each sync waits for the disk.
 const SYNC_EVERY: Duration = Duration::from_secs(1);
 
+/// How many times as long as the last sync took must pass before a result waits for another.
+const SYNC_REST: u32 = 4;
+
 /// A cursor whose every move outlives the process at once, and a loss of power within about a second. While it
 /// is open, no other can be opened on the same file.
 ///
@@ -29,7 +32,9 @@ pub struct CursorFile {
     /// Where each query's place can be overwritten. Empty while the file lacks other changes too.
     offsets: BTreeMap<usize, u64>,
     synced_at: Instant,
-    /// Whether a place has been written since then.
+    /// From when a result waits for a sync again.
+    rested_at: Instant,
+    /// Whether a place has been written since the last sync.
     has_moved: bool,
     /// Whether the last write failed.
     is_behind: bool,
@@ -68,6 +73,7 @@ impl CursorFile {
             cursor,
             offsets: BTreeMap::new(),
             synced_at: Instant::now(),
+            rested_at: Instant::now(),
             has_moved: false,
             is_behind: false,
             has_started: false,
@@ -129,6 +135,19 @@ impl CursorFile {
         // Many queries start together, and the last one syncs for all.
         let is_last = self.cursor.next_epochs().all(|epoch| epoch.is_some());
         self.write(query, is_last)
+    }
+
+    /// Call before acting on a result, with its [`Cursor::place_in_hand`]. It also syncs, unless results come so fast that
+    /// this would take over a fifth of the time.
+    pub fn hand_out(&mut self, query: usize, place: Place) -> io::Result<()> {
+        self.cursor.seek(query, place);
+        let began = Instant::now();
+        let syncs = began >= self.rested_at;
+        self.write(query, syncs)?;
+        if syncs {
+            self.rested_at = Instant::now() + SYNC_REST * began.elapsed();
+        }
+        Ok(())
     }
 
     /// Call after acting on a result, with its [`Cursor::place_after`] and the client's

@@ -154,7 +154,8 @@ impl Client {
     }
 
     /// Adds a query whose results begin at `start`. To resume after a restart, pass what
-    /// [`Cursor::start`] gives. A fixed interval that has had its result by then takes a number, and has no event.
+    /// [`Cursor::start`] gives. A fixed interval that has had its result by then takes a number, and has no event
+    /// unless that result has been rewritten.
     pub fn subscribe_from(&mut self, query: &str, start: Start) -> Result<QueryId, QueryError> {
         self.start(query, start).map(|id| self.numbers.give(id))
     }
@@ -231,8 +232,7 @@ impl Client {
     }
 
     fn stop(&mut self, id: QueryId) {
-        self.replays.remove(id);
-        self.subscriber.unsubscribe(id, clock::now());
+        self.replays.unsubscribe(&mut self.subscriber, id, clock::now());
         // The relay hears of it now, since the client may never be polled again.
         if self.subscriber.is_idle() && !self.is_forked() {
             self.carry_out();
@@ -339,7 +339,7 @@ impl Client {
 impl Drop for Client {
     /// A relay would go on sending datagrams until the lease ran out.
     fn drop(&mut self) {
-        self.subscriber.stats(clock::now()).ages.into_iter().rev().for_each(|(id, _)| self.stop(id));
+        Vec::from_iter(self.replays.queries().rev()).into_iter().for_each(|id| self.stop(id));
     }
 }
 

@@ -47,7 +47,10 @@ impl Client {
     ) -> Result<Vec<Reply>, NoReply> {
         let (end_ns, mut replies) =
             (text.parse::<Query>()?.interval.map_or(0, |it| it.end), Vec::<Reply>::new());
-        let asked = Asked { query: self.start(text, Start::Newest)?, client: self };
+        let asked = Asked {
+            query: self.start(text, if end_ns > 0 { Start::Now } else { Start::Newest })?,
+            client: self,
+        };
         loop {
             match poll_fn(|context| asked.client.poll_event(context))
                 .await
@@ -69,7 +72,7 @@ impl Client {
                     ));
                 }
                 Event::Ended { query, reason } if query == asked.query => return Err(NoReply::Ended(reason)),
-                Event::Started { query, .. } if query == asked.query => {}
+                Event::Started { query, .. } | Event::CaughtUp { query } if query == asked.query => {}
                 event => other(asked.client.numbers.renumber(event)),
             }
         }

@@ -175,3 +175,43 @@ fn unix_times_in_other_units_are_refused_by_name() {
     // Years on, the feed has that epoch.
     assert_eq!(first(&seconds.to_string(), feed.end_ns(Epoch(seconds))), Ok(Start::At(Epoch(seconds))));
 }
+
+#[test]
+fn equal_queries_keep_their_own_places_whichever_is_removed_or_added_again() {
+    for (removed, is_added_again, first) in
+        [(0, false, Some(7)), (1, false, Some(7)), (0, true, None), (0, false, None)]
+    {
+        let mut cursor = Cursor::new(&feed(), &[VWAP, VWAP]).unwrap();
+        first.into_iter().for_each(|first| _ = cursor.anchor(0, Epoch(first)));
+        cursor.anchor(1, Epoch(57));
+        cursor.remove(removed);
+        if is_added_again {
+            cursor.add(VWAP).unwrap();
+        }
+        assert_eq!(epochs(&stored_again(&cursor, &[VWAP, VWAP])), [first, Some(57)]);
+    }
+}
+
+#[test]
+fn an_epoch_between_two_results_stands_for_the_earlier() {
+    for aligned in ["ALIGNED", "ALIGNED TO '09:30 America/New_York'"] {
+        let mut cursor =
+            Cursor::new(&feed(), &[format!("SELECT * FROM trades WINDOW 1m EVERY 16s {aligned}")]).unwrap();
+        cursor.anchor(0, Epoch(1000));
+        let bar = cursor.next_epoch(0).unwrap();
+        let place = cursor.place_after_kept(0, bar, None);
+        assert_eq!((place.last_epoch, place.next_epoch), (Some(bar), Some(Epoch(bar.0 + 160))));
+        (1..160).for_each(|later| assert_eq!(cursor.place_after_kept(0, Epoch(bar.0 + later), None), place));
+    }
+}
+
+#[test]
+fn a_start_chooses_among_an_intervals_parts_and_never_skips_its_only_result() {
+    let [start_ns, end_ns] = [0, 100].map(|epoch| feed().start_ns(Epoch(epoch)));
+    for (every, from, first) in [("EVERY 1s", 35, 39), ("", 500, 99)] {
+        let query =
+            tickproof_client::Query::over(&format!("SELECT count FROM trades {every}"), start_ns, end_ns);
+        let mut cursor = Cursor::new(&feed(), &[query.unwrap().text]).unwrap();
+        assert_eq!(cursor.start(0, Start::At(Epoch(from))).epoch(), Some(Epoch(first)));
+    }
+}

@@ -61,7 +61,9 @@ async fn a_result_does_not_wait_for_the_long_proofs_behind_it() {
     let (view, relays) = (history(&dir).view(), vec![listener.local_addr().unwrap().to_string()]);
     let (feed, upstreams) = (*view.feed(), Vec::new());
     let file = FeedFile { lowest_serial: 0, ..FeedFile::new(feed, upstreams, relays) };
-    let (mut client, mut replies) = (Client::direct(Options::new(&file)), Vec::new());
+    // The relay answers no nonce.
+    let (mut client, mut replies) =
+        (Client::direct(Options { unconfirmed: true, ..Options::new(&file) }), Vec::new());
     let mut ends = BTreeMap::new();
     for _ in 0..LONG_QUERIES {
         let [short, long] = [SHORT, LONG].map(|query| client.subscribe_from(query, Start::At(LAST)).unwrap());

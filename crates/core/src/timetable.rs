@@ -9,7 +9,7 @@ use jiff::tz::{TimeZone, TimeZoneDatabase};
 use crate::proof::plan::Plan;
 use crate::query::{Anchor, timestamp};
 use crate::recording::ZoneRules;
-use crate::{Epoch, Feed, Query, QueryError};
+use crate::{Epoch, Feed, Query, QueryError, Start};
 
 const SECOND_NS: u64 = 1_000_000_000;
 pub(crate) const MINUTE_NS: u64 = 60 * SECOND_NS;
@@ -81,10 +81,18 @@ impl Timetable {
         }
     }
 
+    /// The start that `wanted` means. It names an epoch if the present has no bearing on it.
+    pub fn start(&self, wanted: Start) -> Start {
+        match (self.count(), wanted) {
+            (Some(_), Start::Now) | (Some(1), Start::Newest) => Start::At(Epoch(0)),
+            _ => wanted,
+        }
+    }
+
     /// The epoch of the result that follows the one for `epoch`, unless that was the last.
     pub fn after(&self, epoch: Epoch) -> Option<Epoch> {
         match self.ends {
-            Ends::Regular => Some(Epoch(epoch.0.saturating_add(self.plan.step))),
+            Ends::Regular if !self.plan.is_aligned() => Some(Epoch(epoch.0.saturating_add(self.plan.step))),
             _ => self.first_from(Epoch(epoch.0.saturating_add(1))),
         }
     }
@@ -106,6 +114,7 @@ impl Timetable {
 
     /// The latest epoch up to `epoch` that can have a result. A change of clocks puts two less than two steps apart.
     pub fn last_by(&self, epoch: Epoch) -> Option<Epoch> {
+        let epoch = if let Ends::Parts(_, last) = self.ends { epoch.min(last) } else { epoch };
         let earlier = self.first_from(Epoch(epoch.0.saturating_sub(2 * self.step())));
         let last = std::iter::successors(earlier, |at| self.after(*at)).take_while(|at| *at <= epoch).last();
         self.first_from(epoch).filter(|first| *first == epoch).or(last)

@@ -9,6 +9,7 @@ use tickproof_core::{
     Timetable, Trade,
 };
 
+use crate::History;
 use crate::meaning::Meaning;
 use crate::recording::Outline;
 use crate::zone::check_coverage;
@@ -53,7 +54,8 @@ pub struct Place {
     pub size: Option<u64>,
     /// The epoch of its last result, which the timetable cannot tell once a zone's rules have changed.
     pub last_epoch: Option<Epoch>,
-    /// The history that its last result came from, if that is known.
+    /// The history of the furthest result that the application may have, if that is known. That can be one which is to
+    /// come again. See [`Cursor::place_in_hand`].
     pub mark: Option<HistoryMark>,
 }
 
@@ -71,11 +73,11 @@ struct Entry {
     text: String,
     meaning: Meaning,
     timetable: Timetable,
-    /// Whether it is over a fixed interval.
-    is_once: bool,
     place: Place,
     /// The number that it had, if this run has ended it. Adding it again then starts afresh.
     ended: Option<usize>,
+    /// Where it is stored among the others. Equal queries take their places in that order.
+    rank: usize,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -145,9 +147,9 @@ impl Entry {
             text: text.into(),
             meaning,
             timetable,
-            is_once: query.interval.is_some(),
             place: Place::default(),
             ended: None,
+            rank: usize::MAX,
         })
     }
 
@@ -201,7 +203,11 @@ impl Cursor {
             let place = Place { next_epoch, size: next_epoch.and(size.flatten()), last_epoch, mark };
             let mut entry = Entry { place, ..Entry::new(feed, &query)? };
             entry.place.mark = next_epoch.and_then(|next| match mark {
-                Some(mark) if mark.is_before(next) => Some(mark),
+                Some(mark)
+                    if mark.is_before(next) || last_epoch.map_or(size == Some(None), |last| last < next) =>
+                {
+                    Some(mark)
+                }
                 // An application has taken the place back.
                 Some(mark) => Some(mark.at(entry.result_before(next)?)),
                 None if size == Some(None) => None,
@@ -218,11 +224,15 @@ impl Cursor {
     pub fn follow(&self, queries: &[impl AsRef<str>]) -> Result<Self, CursorError> {
         let mut cursor = Self {
             lowest_serial: self.lowest_serial,
-            resting: self.entries().filter(|entry| entry.place.next_epoch.is_some()).cloned().collect(),
+            resting: self
+                .entries()
+                .map(|entry| Entry { ended: None, rank: usize::MAX, ..entry.clone() })
+                .collect(),
             first_count: queries.len(),
             ..Self::new(&self.feed, &[""; 0])?
         };
         queries.iter().try_for_each(|query| cursor.add(query.as_ref()).map(drop))?;
+        cursor.resting.retain(|entry| entry.place.next_epoch.is_some());
         let is_known = |entry: &Entry| self.entries().any(|known| known.meaning == entry.meaning);
         if !queries.is_empty() && !cursor.resting.is_empty() && !cursor.queries.values().any(is_known) {
             return Err(CursorError::OtherQueries(cursor.resting().map(String::from).collect()));
@@ -240,9 +250,13 @@ impl Cursor {
             return Ok(self.push(Entry { place, ..entry }));
         }
         let twin = twin.or_else(|| self.resting.iter().position(|it| it.meaning == entry.meaning));
-        if let Some(twin) = twin.and_then(|at| self.resting.remove(at)).filter(|twin| twin.ended.is_none()) {
-            entry.place = twin.place;
-            self.respelt.extend((twin.text != entry.text).then_some((twin.text, twin.place)));
+        match twin.and_then(|at| self.resting.remove(at)) {
+            Some(twin) if twin.ended.is_some() => entry.rank = twin.rank,
+            Some(twin) => {
+                entry.place = twin.place;
+                self.respelt.extend((twin.text != entry.text).then_some((twin.text, twin.place)));
+            }
+            None => {}
         }
         Ok(self.push(entry))
     }
@@ -259,7 +273,7 @@ impl Cursor {
 
     /// For each query in the order of the JSON, its number if this run has followed it.
     pub fn numbers(&self) -> impl Iterator<Item = Option<usize>> {
-        self.queries.keys().copied().map(Some).chain(self.resting.iter().map(|entry| entry.ended))
+        self.numbered().map(|(number, _)| number)
     }
 
     /// A query's text.
@@ -313,9 +327,11 @@ impl Cursor {
 
     /// Where to start a query: at its place, or else as `wanted`. An epoch that is known now becomes its place.
     pub fn start(&mut self, query: usize, wanted: Start) -> Start {
-        if self.queries.get(&query).is_some_and(|entry| entry.is_once) {
-            self.anchor(query, Epoch(0));
-        } else if let Start::At(first) = wanted {
+        let wanted = self.queries.get(&query).map_or(wanted, |Entry { timetable, .. }| {
+            // One start is often given for all of a run's queries, and has nothing to choose in this one.
+            timetable.start(if timetable.count() == Some(1) { Start::Now } else { wanted })
+        });
+        if let Start::At(first) = wanted {
             self.anchor(query, first);
         }
         self.next_epoch(query).map_or(wanted, |next| Start::Resume(next, self.place(query).mark))
@@ -324,7 +340,9 @@ impl Cursor {
     /// Notes the first epoch that was chosen for a query, and says whether it was news.
     pub fn anchor(&mut self, query: usize, first: Epoch) -> bool {
         let unplaced = self.queries.get_mut(&query).filter(|entry| entry.place.next_epoch.is_none());
-        unplaced.map(|entry| entry.place.next_epoch = entry.timetable.first_from(first)).is_some()
+        unplaced
+            .map(|entry| entry.place.next_epoch = entry.timetable.first_from(first).or(Some(first)))
+            .is_some()
     }
 
     /// Puts a query at a place.
@@ -353,12 +371,24 @@ impl Cursor {
         Place { mark: Some(answer.mark()), ..self.place_after_epoch(query, answer.epoch(), size) }
     }
 
-    /// A query's place just before this result, if the result shows that to be part of a newer history too. Whoever may
-    /// later know the result by its epoch alone stores this first.
-    pub fn place_before(&self, query: usize, answer: &Answer) -> Option<Place> {
-        let place = self.place(query);
-        let mark = Some(answer.mark().back_at(place.mark));
-        (mark != place.mark && answer.follows_rewrite().is_none()).then_some(Place { mark, ..place })
+    /// A query's place while the application may or may not have stored this result, or the earlier ones that it has yet
+    /// to acknowledge. A run that resumes there gives them again, and first tells if they have been rewritten.
+    ///
+    /// After a rewrite the place must stay as it is until it is passed, so that the rewrite is told again.
+    pub fn place_in_hand(&self, query: usize, answer: &Answer) -> Option<Place> {
+        answer.follows_rewrite().is_none().then(|| Place { mark: Some(answer.mark()), ..self.place(query) })
+    }
+
+    /// A query's place for a reader that has kept its results up to `epoch`, which need not have one itself.
+    ///
+    /// Without their `history`, the last counts as lost if it lies within a stop of the exchange, as every lost result does.
+    pub fn place_after_kept(&self, query: usize, epoch: Epoch, history: Option<History>) -> Place {
+        let Some(Entry { timetable, .. }) = self.queries.get(&query) else { return Place::default() };
+        let Some(last) = timetable.last_by(epoch.min(Epoch::MAX)) else {
+            return Place { next_epoch: timetable.first_from(epoch), ..Place::default() };
+        };
+        let mark = history.map_or(HistoryMark::of_any_timeline(last), |history| history.mark(last));
+        Place { mark: Some(mark), ..self.place_after_epoch(query, last, 0) }
     }
 
     /// A query's place after its result for `epoch`, which listed `size` trades.
@@ -378,7 +408,9 @@ impl Cursor {
             return None;
         };
         let goes_on = change.reset && answer.follows_rewrite().is_none();
-        let size = entry.place.size.filter(|_| goes_on && entry.place.next_epoch == Some(answer.epoch()))?;
+        // The results that `ON CHANGE` has held back since had the same trades as the last.
+        let is_next = |next| next == answer.epoch() || entry.meaning.plan.on_change && next < answer.epoch();
+        let size = entry.place.size.filter(|_| goes_on && entry.place.next_epoch.is_some_and(is_next))?;
         let last_end_ns = entry.result_before(answer.epoch()).map_or(0, |last| self.feed.end_ns(last));
         let repeated = change.added.partition_point(|trade| trade.time_ns < last_end_ns);
         // The earlier run had those trades as they were before this result's amendments.
@@ -432,27 +464,29 @@ impl Cursor {
         text += "\n  ],\n";
         text.extend(self.proven.iter().map(|proven| format!("  \"proven\": {},\n", json(proven))));
         text += &format!("  \"output\": {}\n}}\n", json(&self.output));
-        (text, self.queries.keys().copied().zip(offsets).collect())
+        (text, self.numbers().zip(offsets).filter_map(|(number, offset)| Some((number?, offset))).collect())
     }
 
     fn push(&mut self, entry: Entry) -> usize {
-        self.queries.insert(self.next_number, entry);
+        self.queries.insert(self.next_number, Entry { rank: entry.rank.min(self.next_number), ..entry });
         self.next_number += 1;
         self.next_number - 1
     }
 
     fn entries(&self) -> impl Iterator<Item = &Entry> {
-        self.queries.values().chain(&self.resting)
+        self.numbered().map(|(_, entry)| entry)
+    }
+
+    /// In the order of the JSON, each with its number if this run has followed it.
+    fn numbered(&self) -> impl Iterator<Item = (Option<usize>, &Entry)> {
+        let followed = self.queries.iter().map(|(number, entry)| (Some(*number), entry));
+        let mut all = Vec::from_iter(followed.chain(self.resting.iter().map(|entry| (entry.ended, entry))));
+        all.sort_by_key(|(_, entry)| entry.rank);
+        all.into_iter()
     }
 }
 
 impl Place {
-    /// The same place, whose last result is known to be of `timeline`.
-    pub fn on(self, timeline: Timeline) -> Self {
-        let known = self.mark.filter(|mark| mark.timeline() == timeline);
-        Self { mark: known.or(self.last_epoch.map(|last| HistoryMark::new(last, timeline))), ..self }
-    }
-
     /// Its part of a cursor's JSON, always of the same length, so that a file can be changed in place.
     pub fn field(&self) -> String {
         let (next, size, last) = (json(&self.next_epoch), json(&self.size), json(&self.last_epoch));

@@ -33,9 +33,13 @@ const NUMBERS: usize = 7;
 impl History {
     /// That of a result.
     pub fn of(answer: &Answer) -> Self {
-        let mark = answer.mark();
+        Self::of_mark(answer.mark(), answer.epoch())
+    }
+
+    /// That of the result for `epoch` that had this mark.
+    pub fn of_mark(mark: HistoryMark, epoch: Epoch) -> Self {
         match Vec::from(mark).get(RESUMED) {
-            Some(resumed) if answer.epoch().0 < *resumed => Self::Stint(mark.at(Epoch(0))),
+            Some(resumed) if epoch.0 < *resumed => Self::Stint(mark.at(Epoch(0))),
             _ => Self::Timeline(mark.timeline()),
         }
     }

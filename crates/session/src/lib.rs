@@ -13,6 +13,7 @@ mod meaning;
 pub mod recording;
 mod relays;
 mod replays;
+mod rewrites;
 mod stats;
 mod zone;
 

@@ -1,13 +1,16 @@
-//! Tells when a query that started in the past has reached the present, and has results sifted for `ON CHANGE`.
+//! Tells when a query that started in the past has reached the present. It also has results sifted for `ON CHANGE`, and
+//! the history of finished queries checked.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use tickproof_core::proof::plan::Plan;
 use tickproof_core::{Epoch, Event, Feed, Query, QueryError, QueryId, Start, Timetable};
 use tickproof_delivery::Subscriber;
 
 use crate::changes::Changes;
+use crate::rewrites::{Followed, Rewrites, Stage};
 use crate::zone::check_coverage;
 
 /// The queries that have yet to have their [`Event::CaughtUp`].
@@ -18,13 +21,14 @@ pub struct Replays {
     /// The query of the last event, if that was one of their results.
     moved: Option<QueryId>,
     changes: Changes,
+    rewrites: Rewrites,
     /// Whether each result that `ON CHANGE` holds back gives an [`Event::Unchanged`].
     pub reports_every_unchanged: bool,
 }
 
 impl Replays {
     /// Has `subscriber` take on a query. It fails only where [`Cursor::add`](crate::Cursor::add) does, so that the two
-    /// number alike: a fixed interval that is to start after its one result takes a number, and has no event.
+    /// number alike: a fixed interval that is to start after its last result takes a number, and can only be rewritten.
     pub fn subscribe(
         &mut self,
         subscriber: &mut Subscriber,
@@ -35,24 +39,45 @@ impl Replays {
     ) -> Result<QueryId, QueryError> {
         let timetable = Timetable::new(feed, &query)?;
         check_coverage(feed, &query)?;
+        let start = timetable.start(start);
         let first = start.epoch().map(|first| match start {
             Start::Resume(..) => timetable.resume_at(first),
             _ => timetable.first_from(first),
         });
+        let followed = Followed {
+            mark: if let Start::Resume(_, mark) = start { mark } else { None },
+            last: timetable.count().and_then(|_| timetable.last_by(Epoch::MAX)),
+            as_of: Plan::new(feed, &query)?.as_of.checked_sub(1).map(Epoch),
+            stage: Stage::Running,
+        };
         if first == Some(None) {
-            return Ok(subscriber.skip_number());
+            let id = subscriber.skip_number();
+            self.rewrites.add(id, Followed { stage: Stage::Answered, ..followed });
+            return Ok(id);
         }
-        let (slides, on_change) = (query.interval.is_none(), query.on_change);
+        let (has_more, on_change) = (timetable.count() != Some(1), query.on_change);
         let id = subscriber.subscribe(query, start, now)?;
-        self.behind.extend(first.flatten().filter(|_| slides).map(|first| (id, (timetable, first))));
+        self.rewrites.add(id, followed);
+        self.behind.extend(first.flatten().filter(|_| has_more).map(|first| (id, (timetable, first))));
         if on_change {
             self.changes.add(id);
         }
         Ok(id)
     }
 
-    /// Call when a query is unsubscribed.
-    pub fn remove(&mut self, id: QueryId) {
+    /// Has `subscriber` end a query. No further event is about it.
+    pub fn unsubscribe(&mut self, subscriber: &mut Subscriber, id: QueryId, now: Duration) {
+        self.remove(id);
+        self.rewrites.remove(subscriber, id, now);
+        subscriber.unsubscribe(id, now);
+    }
+
+    /// The queries that may still have an event.
+    pub fn queries(&self) -> impl DoubleEndedIterator<Item = QueryId> {
+        self.rewrites.queries()
+    }
+
+    fn remove(&mut self, id: QueryId) {
         self.behind.remove(&id);
         self.changes.remove(id);
     }
@@ -79,11 +104,14 @@ impl Replays {
         {
             return self.finish(query);
         }
-        let event = subscriber.poll_event(now);
+        let event = self.rewrites.poll_event(subscriber, now);
         match &event {
             Some(Event::Result { query, answer, .. }) => {
                 if let Some((timetable, next)) = self.behind.get_mut(query) {
-                    (*next, self.moved) = (timetable.after(answer.epoch()).unwrap_or(*next), Some(*query));
+                    match timetable.after(answer.epoch()) {
+                        Some(after) => (*next, self.moved) = (after, Some(*query)),
+                        None => _ = self.behind.remove(query),
+                    }
                 }
             }
             Some(Event::Ended { query, .. }) => self.remove(*query),

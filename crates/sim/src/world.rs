@@ -61,6 +61,7 @@ impl World {
             choice: Choice::InOrder,
             datagrams: true,
             record: false,
+            unconfirmed: false,
         };
         let relays = (0..relays).map(Relay::new).collect();
         let mut world = Self {

@@ -17,10 +17,10 @@ use std::time::Duration;
 
 use serde::Deserialize;
 use tickproof_core::proof::plan::Plan;
-use tickproof_core::{Epoch, Event, Feed, FeedFile, HistoryMark, Query, QueryId, Start, Stopwatch};
+use tickproof_core::{Epoch, Event, Feed, FeedFile, Query, QueryId, Start, Stopwatch};
 use tickproof_delivery::{Action, LinkId, Options, Subscriber};
 use tickproof_session::{
-    Cursor, CursorError, First, Overlap, RelaysError, Replays, check_relay, choose_relays, stats_json,
+    Cursor, CursorError, First, Overlap, Place, RelaysError, Replays, check_relay, choose_relays, stats_json,
 };
 
 use crate::memory::{attempt, read_input, throw};
@@ -35,8 +35,8 @@ struct Client {
     replays: Replays,
     /// The place after the last event that was polled.
     cursor: Cursor,
-    /// Each query's mark as it was before its last result.
-    marks: BTreeMap<u32, Option<HistoryMark>>,
+    /// Each query's place just before its last result.
+    before: BTreeMap<u32, Place>,
 }
 
 #[derive(Deserialize)]
@@ -49,6 +49,7 @@ struct Opening {
     prefer: Option<String>,
     cursor: Option<String>,
     record: bool,
+    unconfirmed: bool,
 }
 
 /// False once a call has trapped, which leaves the instance in an unknown state.
@@ -69,7 +70,7 @@ pub extern "C" fn read_clock(monotonic_ms: f64, wall_ms: f64) -> f64 {
 #[unsafe(no_mangle)]
 pub extern "C" fn open(client: u32, now_ms: f64, wall_ms: f64) -> bool {
     attempt(|input, output| {
-        let Opening { seed, feed, queries, from, relays, prefer, cursor, record } =
+        let Opening { seed, feed, queries, from, relays, prefer, cursor, record, unconfirmed } =
             serde_json::from_slice(input).map_err(|error| throw("TypeError", error))?;
         let mut file = read_feed(&feed)?;
         let first = read_start(from.as_deref(), &file.feed, wall_ms)?;
@@ -88,13 +89,13 @@ pub extern "C" fn open(client: u32, now_ms: f64, wall_ms: f64) -> bool {
         })?;
         let prefer =
             prefer.as_deref().map(check_relay).transpose().map_err(|error| throw("TypeError", error))?;
-        let subscriber = Subscriber::new(Options { prefer, record, ..options }, seed);
+        let subscriber = Subscriber::new(Options { prefer, record, unconfirmed, ..options }, seed);
         let mut opened = Client {
             subscriber,
             feed: file.feed,
             replays: Replays::default(),
             cursor,
-            marks: BTreeMap::new(),
+            before: BTreeMap::new(),
         };
         let started = queries.iter().enumerate().map(|(id, query)| opened.start(id, query, first, now_ms));
         write!(output, "[{}]", started.collect::<Result<Vec<_>, _>>()?.join(","))?;
@@ -130,20 +131,19 @@ pub extern "C" fn unsubscribe(client: u32, query: u32, now_ms: f64) {
     with(client, |client| {
         client.cursor.remove(query as usize);
         if !client.cursor.numbers().any(|number| number == Some(query as usize)) {
-            client.marks.remove(&query);
+            client.before.remove(&query);
         }
-        client.replays.remove(QueryId(query));
-        client.subscriber.unsubscribe(QueryId(query), time(now_ms));
+        client.replays.unsubscribe(&mut client.subscriber, QueryId(query), time(now_ms));
     });
 }
 
-/// The output lists the place after the last event that was polled, [`Cursor::numbers`] and [`Client::marks`].
+/// The output lists the place after the last event that was polled, [`Cursor::numbers`] and [`Client::before`].
 #[unsafe(no_mangle)]
 pub extern "C" fn cursor(client: u32) -> bool {
-    with(client, |Client { subscriber, cursor, marks, .. }| {
+    with(client, |Client { subscriber, cursor, before, .. }| {
         cursor.retire_keys(subscriber.lowest_serial());
         let numbers = serde_json::Value::from_iter(cursor.numbers());
-        attempt(|_, output| Ok(write!(output, "[{cursor},{numbers},{}]", serde_json::to_string(marks)?)?))
+        attempt(|_, output| Ok(write!(output, "[{cursor},{numbers},{}]", serde_json::to_string(before)?)?))
     })
 }
 
@@ -192,7 +192,7 @@ pub extern "C" fn handle_clock_jump(client: u32, now_ms: f64) {
 /// `bytes`, and one that follows an earlier run's its `overlap`: the trades repeated, and those expired.
 #[unsafe(no_mangle)]
 pub extern "C" fn poll_event(client: u32, now_ms: f64) -> bool {
-    with(client, |Client { subscriber, replays, cursor, marks, .. }| {
+    with(client, |Client { subscriber, replays, cursor, before, .. }| {
         let Some(event) = replays.poll_event(subscriber, time(now_ms)) else { return false };
         if let Event::Started { query, first } = event {
             cursor.anchor(query.0 as usize, first);
@@ -209,7 +209,10 @@ pub extern "C" fn poll_event(client: u32, now_ms: f64) -> bool {
             if let Some(Overlap { repeated, expired }) = cursor.overlap(query.0 as usize, answer) {
                 write!(output, r#","overlap":[{repeated},{expired}]"#)?;
             }
-            marks.insert(query.0, cursor.place(query.0 as usize).mark);
+            before.insert(
+                query.0,
+                Place { next_epoch: Some(answer.epoch()), ..cursor.place(query.0 as usize) },
+            );
             cursor.pass(query.0 as usize, answer);
             Ok(write!(output, r#","bytes":{bytes}}}"#)?)
         })

@@ -46,5 +46,5 @@ pub fn read_input<T>(read: impl FnOnce(&[u8]) -> T) -> T {
 
 /// An error for the caller, led by the name of the class to throw it as.
 pub fn throw(class: &str, error: impl ToString) -> Box<dyn Error> {
-    format!("{class} {}", error.to_string()).into()
+    format!("{class} {}", tickproof_core::secret::hide_urls(&error.to_string())).into()
 }

@@ -2,8 +2,10 @@
 
 use std::io::Write;
 
+use serde::de::Error;
+use serde::{Deserialize, Deserializer};
 use tickproof_client::{
-    Amended, Answer, Content, Cursor, Epoch, Event, History, Place, Restated, Timeline, Trade,
+    Amended, Answer, Column, Content, Cursor, Epoch, Event, History, Place, Restated, Timeline, Trade,
 };
 use tickproof_json::write_decimal;
 
@@ -19,6 +21,9 @@ pub fn write_event(out: &mut Vec<u8>, event: &Event) {
         }
         Event::Unchanged { query, .. } => {
             writeln!(out, "# unchanged: query {} is fresh again", query.0).expect(IN_MEMORY)
+        }
+        Event::Started { query, first } => {
+            writeln!(out, "# started: query {} begins at epoch {first}", query.0).expect(IN_MEMORY)
         }
         _ => writeln!(out, "# {}", notice(event).unwrap_or_default()).expect(IN_MEMORY),
     }
@@ -86,7 +91,7 @@ pub fn note_history(out: &mut Vec<u8>, answer: &Answer) {
 }
 
 /// A result that was printed, as far as a cursor needs it.
-#[derive(Clone, Copy, serde::Deserialize)]
+#[derive(Clone, Copy, Deserialize)]
 pub struct Printed {
     pub query: usize,
     pub epoch: Epoch,
@@ -94,19 +99,20 @@ pub struct Printed {
     pub size: u64,
     /// `None` if it is not stated.
     pub timeline: Option<Timeline>,
-    /// Only `--after` gives it. A cursor notes a result's history before the result is printed.
-    #[serde(skip)]
+    /// If it says more than the timeline.
+    #[serde(default, deserialize_with = "read_history")]
     pub history: Option<History>,
+}
+
+fn read_history<'de, D: Deserializer<'de>>(field: D) -> Result<Option<History>, D::Error> {
+    <&str>::deserialize(field)?.parse().map(Some).map_err(D::Error::custom)
 }
 
 impl Printed {
     pub fn place_after(&self, cursor: &Cursor) -> Place {
         let place = cursor.place_after_epoch(self.query, self.epoch, self.size);
-        match self.history.or(self.timeline.map(History::Timeline)) {
-            Some(History::Timeline(timeline)) => place.on(timeline),
-            Some(history) => Place { mark: Some(history.mark(self.epoch)), ..place },
-            None => place,
-        }
+        let history = self.history.or(self.timeline.map(History::Timeline));
+        Place { mark: history.map(|history| history.mark(self.epoch)).or(place.mark), ..place }
     }
 }
 
@@ -121,11 +127,25 @@ pub fn with_run(lines: &[u8], run: &str) -> Vec<u8> {
     out
 }
 
+/// How a result's lines start. A zero stands for any digit.
+const RESULT_STARTS: [&str; 2] =
+    ["0000-00-00T00:00:00.000Z fresh query=", "0000-00-00T00:00:00.000Z stale query="];
+
+fn agrees(start: &str, text: &[u8]) -> bool {
+    start
+        .bytes()
+        .zip(text)
+        .all(|(pattern, byte)| pattern == *byte || pattern == b'0' && byte.is_ascii_digit())
+}
+
 /// Whether text agrees, as far as it goes, with how a line of one of `watch`'s events starts.
 pub fn may_start_event(text: &[u8]) -> bool {
-    let fits = |(pattern, byte): (u8, &u8)| pattern == *byte || pattern == b'0' && byte.is_ascii_digit();
-    let starts = ["# ", "0000-00-00T00:00:00.000Z fresh query=", "0000-00-00T00:00:00.000Z stale query="];
-    starts.iter().any(|start| start.bytes().zip(text).all(fits))
+    agrees("# ", text) || RESULT_STARTS.iter().any(|start| agrees(start, text))
+}
+
+/// Whether text starts as a result's line does.
+pub fn starts_result(text: &[u8]) -> bool {
+    RESULT_STARTS.iter().any(|start| start.len() <= text.len() && agrees(start, text))
 }
 
 /// Whether a line names the query and the epoch of `result`.
@@ -138,11 +158,20 @@ pub fn may_continue(line: &[u8], result: &Printed) -> bool {
 /// Whether a line starts as a result does and ends as none does, since other text has ended it.
 pub fn is_torn(line: &str) -> bool {
     let last = line.trim_end().rsplit(' ').next().unwrap_or_default();
-    let is_field = |(name, value): (&str, &str)| {
-        matches!(name, "symbol" | "kind" | "side" | "ref" | "run")
-            || name == "history" && value.parse::<History>().is_ok()
-            || value == "null"
-            || value.parse::<f64>().is_ok()
+    // Any other name may be one that a query has given to a text.
+    let is_number = |name: &str| {
+        let counts = [
+            "query", "epoch", "rows", "restated", "size", "expired", "amended", "repeated", "added",
+            "timeline",
+        ];
+        counts.contains(&name)
+            || ["seq", "amends", "price", "qty", "was_price", "was_qty", "now_price", "now_qty"]
+                .contains(&name)
+            || Column::ALL.iter().any(|column| *column != Column::Symbol && column.name() == name)
+    };
+    let is_field = |(name, value): (&str, &str)| match name {
+        "history" => value.parse::<History>().is_ok(),
+        _ => !is_number(name) || value == "null" || value.parse::<f64>().is_ok(),
     };
     let ends_well = last.ends_with('"') || last.split_once('=').is_some_and(is_field);
     !ends_well && !line.starts_with('#') && may_start_event(line.as_bytes())
@@ -151,6 +180,7 @@ pub fn is_torn(line: &str) -> bool {
 /// For a line of a result: which result, how many further lines it announces, and the id of its run.
 pub fn read_line(line: &str) -> Option<(Printed, u64, Option<&str>)> {
     let (line, run) = split_last(line.trim_end(), " run=");
+    let (line, history) = split_last(line, " history=");
     let (line, timeline) = split_last(line, " timeline=");
     let mut fields = line.split(' ').skip(2).map(|field| field.split_once('='));
     let (Some(("query", query)), Some(("epoch", epoch))) = (fields.next()?, fields.next()?) else {
@@ -167,7 +197,8 @@ pub fn read_line(line: &str) -> Option<(Printed, u64, Option<&str>)> {
     }
     let (query, epoch, size) = (query.parse().ok()?, Epoch(epoch.parse().ok()?), size.parse().ok()?);
     let timeline = timeline.map(str::parse).transpose().ok()?.map(Timeline);
-    Some((Printed { query, epoch, size, timeline, history: None }, announced, run))
+    let history = history.map(str::parse).transpose().ok()?;
+    Some((Printed { query, epoch, size, timeline, history }, announced, run))
 }
 
 /// Splits off the value of a line's last field, if that field starts with `name`.

@@ -2,7 +2,6 @@
 
 use std::fs;
 
-use rustix::process::Signal;
 use tickproof_core::Query;
 
 use crate::support::Network;
@@ -60,23 +59,4 @@ fn a_computed_column_may_divide_by_the_unrounded_vwap() {
 #[should_panic(expected = "kind = 'odd'")]
 fn a_query_may_name_any_symbol_that_an_earlier_release_signed() {
     "SELECT count FROM trades WHERE symbol = '\x1fodd\x1fA' WINDOW 1s".parse::<Query>().unwrap();
-}
-
-#[test]
-#[should_panic(expected = "the recording ends early")]
-fn a_quiet_querys_recording_reaches_the_time_at_which_it_stopped() {
-    const COUNT: &str = "SELECT count FROM trades WINDOW 1h";
-    let network = Network::start(1);
-    let recorded = || fs::metadata(network.dir().join("proofs")).unwrap().len();
-    // A busy machine can hold a run up until the reminder, which is recorded.
-    for _ in 0..5 {
-        let watch = |flags: &[&str]| network.run(&[&["watch", "--feed=feed.toml", "--json"], flags].concat());
-        let mut quiet = watch(&["--record=proofs", &format!("{COUNT} ON CHANGE")]);
-        quiet.wait_for_event("it has a result", |event| event["event"] == "result");
-        let before = recorded();
-        watch(&["--count=5", COUNT]).succeeds();
-        quiet.signal(Signal::TERM);
-        quiet.exit_code();
-        assert!(recorded() > before, "the recording ends early");
-    }
 }

@@ -31,6 +31,7 @@ mod relay;
 mod restating;
 mod restores;
 mod resume;
+mod rewrites;
 mod rollbacks;
 mod routes;
 mod secrets;

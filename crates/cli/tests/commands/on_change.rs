@@ -67,3 +67,17 @@ fn a_quiet_query_moves_its_cursor_without_a_command_and_says_when_it_is_fresh_ag
     let count = |name: &str| run.events().iter().filter(|event| event["event"] == name).count();
     assert!(count("result") == 1 && count("unchanged") <= count("stale"), "{}", run.stdout());
 }
+
+#[test]
+fn a_quiet_querys_recording_reaches_the_time_at_which_it_stopped() {
+    let network = Network::start(1);
+    let recorded = || fs::metadata(network.dir().join("proofs")).unwrap().len();
+    let watch = |flags: &[&str]| network.run(&[&WATCH[..4], flags].concat());
+    let mut quiet = watch(&["--record=proofs", COUNT]);
+    quiet.wait_for_event("it has a result", |event| event["event"] == "result");
+    let before = recorded();
+    watch(&["--count=30", "SELECT count FROM trades WINDOW 1h"]).succeeds();
+    quiet.signal(Signal::TERM);
+    quiet.exit_code();
+    assert!(recorded() > before, "the recording ends early");
+}

@@ -76,7 +76,8 @@ impl<'a> Desk<'a> {
     fn assert_each_once(&self, column: &str) {
         let text = self.text("out");
         let epoch = |line: &str| -> u64 {
-            assert!(line.contains(&format!(" {column}=0 run=")), "{line:?}");
+            let fields = Vec::from_iter(line.split(' ').filter(|field| !field.starts_with("history=")));
+            assert!(fields.join(" ").contains(&format!(" {column}=0 run=")), "{line:?}");
             line.split(" epoch=").nth(1).unwrap().split(' ').next().unwrap().parse().unwrap()
         };
         let epochs = Vec::from_iter(text.lines().filter(|line| line.contains(column)).map(epoch));
@@ -292,6 +293,35 @@ fn a_crashed_run_goes_on_in_a_copy_of_its_folder() {
     drop(desk);
     copy.finish(&with(&["--count", "5"]));
     copy.assert_each_once("count");
+}
+
+#[test]
+fn a_run_stops_when_its_file_is_truncated() {
+    let network = Network::start(1);
+    for appends in [true, false] {
+        let desk = Desk::new(&network);
+        let output = File::options().create(true).write(true).append(appends).open(desk.path("out")).unwrap();
+        let mut run = desk.watch(&with(&["--count", "200"]), output);
+        wait_until("it prints", || desk.text("out").matches("count").count() > 1);
+        desk.append("out").set_len(0).unwrap();
+        assert_eq!(run.wait().unwrap().code(), Some(1));
+        assert_eq!(desk.watch(&with(&["--count", "1"]), desk.append("out")).wait().unwrap().code(), Some(2));
+    }
+}
+
+#[test]
+fn a_run_does_not_lose_its_first_result_to_a_line_that_the_last_left_torn_in_a_pipe() {
+    let network = Network::start(1);
+    let desk = Desk::new(&network);
+    for flags in [&["--after=0=4@0"][..], &["--from=5"], &["--from=5", VOLUME]] {
+        let (reader, mut writer) = std::io::pipe().unwrap();
+        writer.write_all(br#"{"event":"result","query":0,"epoch":5,"#).unwrap();
+        let args = [flags, &["--json", "--count=1", COUNT]].concat();
+        assert!(desk.watch(&args, writer).wait().unwrap().success());
+        let text = std::io::read_to_string(reader).unwrap();
+        let events = Vec::from_iter(text.lines().flat_map(serde_json::from_str::<Value>));
+        (0..flags.len()).for_each(|query| assert_eq!(results(&events, query).len(), 1, "{text}"));
+    }
 }
 
 #[test]

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use super::Verifier;
-use super::clock::{Nanos, SECOND};
+use super::clock::Nanos;
 use super::event::Event;
 use crate::evidence::{Anchor, Claim, Update};
 use crate::{Cursor, Epoch, Format, QueryId, Rejection, TimeProof};
@@ -17,7 +17,8 @@ pub enum Outcome {
         /// How many results it completed. A piece of a first window completes none.
         results: usize,
     },
-    /// An update does not start at its query's cursor, or builds on more than that holds, and was not checked.
+    /// An update does not start at its query's cursor, builds on more than that holds, or was signed too long before the
+    /// query was added. It was not checked.
     OutOfPlace {
         /// The first epoch that the query lacks.
         known: Epoch,
@@ -81,7 +82,8 @@ impl Verifier {
             self.saw_signed(anchor.epoch(), now);
         }
         let Some(cursor @ Cursor { known, .. }) = self.cursor(query) else { return Ok(Outcome::Ignored) };
-        if update.from != known {
+        let replay = self.queries.get(query).and_then(|slot| slot.replay.as_ref());
+        if update.from != known || replay.is_some_and(|replay| anchor.epoch() < replay.oldest_anchor) {
             return Ok(Outcome::OutOfPlace { known });
         } else if self.queue.is_full() {
             return Ok(Outcome::Full);
@@ -109,7 +111,7 @@ impl Verifier {
             // It ended the first window of a running start. No rewrite can undo what the application never had.
             series.subscription_mut().into_iter().for_each(|it| it.follow_mark(unseen.mark().back_at(None)));
         }
-        if let Some(recorder) = &mut self.recorder {
+        if let Some(recorder) = self.recorder.as_mut().filter(|_| !query.is_check()) {
             let grant = self.keyring.grant(anchor.serial(), anchor.epoch()).expect("it has just verified");
             recorder.update(*grant, anchor, *update);
         }
@@ -117,7 +119,7 @@ impl Verifier {
             self.queue.push(Event::NeverTraded { query, symbols });
         }
         let results = answers.len();
-        answers.first().inspect(|first| slot.note_arrival(self.clock.age(first.epoch(), now)));
+        answers.first().inspect(|first| slot.note_arrival(self.clock.age(first.epoch(), now), now));
         slot.bytes = slot.bytes.saturating_add(bytes as u32);
         self.queue.push_results(answers.into_iter().map(|answer| {
             let bytes = std::mem::take(&mut slot.bytes);
@@ -134,7 +136,6 @@ impl Verifier {
     fn accept_time(&mut self, spread: u8, proof: &TimeProof, now: Nanos) -> Result<Outcome, Rejection> {
         let Some((nonce, made)) = self.nonces.find(proof) else { return Ok(Outcome::Ignored) };
         let epoch = proof.verify(&mut self.keyring, nonce)?.epoch();
-        self.cross(proof.head.head.serial, epoch)?;
         self.nonces.answered(nonce);
         self.clock.saw_nonce(epoch, made);
         if self.clock.has_stood_still() {
@@ -142,20 +143,8 @@ impl Verifier {
             return Ok(Outcome::Ignored);
         }
 
-        // The advice is unproven, so it may delay a first result by less than a step and a second.
-        let spread = u64::from(spread).min((SECOND / self.clock.span(1)).cast_unsigned());
-        // One draw for all, so that queries that start together fall due together and share their packets.
-        let mut drawn = None;
-        for query in self.queries().collect::<Vec<_>>() {
-            if let Some(slot) = self.queries.get(query).filter(|slot| slot.awaits(made)) {
-                let phase = if slot.looks_back {
-                    0
-                } else {
-                    *drawn.get_or_insert_with(|| self.nonces.below(spread)) % slot.step
-                };
-                self.start_now(query, Epoch(epoch.0 + phase), now);
-            }
-        }
+        self.start_waiting(epoch, made, spread, now);
+        self.cross(proof.head.head.serial, epoch)?;
         self.set_timers(now);
         Ok(Outcome::Time { epoch, made })
     }

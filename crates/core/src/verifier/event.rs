@@ -57,6 +57,7 @@ pub enum Event {
     },
     /// The exchange has given up a history that some of a query's earlier results came from. The next result is the
     /// one that was due, and is exact in the new history. If it lists trades, it has `reset` and its whole window.
+    /// No result follows if the query has had its last, or is about to end.
     Rewritten {
         /// The query.
         query: QueryId,

@@ -23,7 +23,7 @@ impl Verifier {
         for query in behind {
             let before = self.cursor(query);
             let rewrite = grants.iter().filter_map(|grant| self.series(query).cross(grant)).min();
-            if let Some(recorder) = &mut self.recorder {
+            if let Some(recorder) = self.recorder.as_mut().filter(|_| !query.is_check()) {
                 grants.iter().for_each(|grant| recorder.crossed(query.0, grant));
             }
             if rewrite.is_some() || self.cursor(query).map(place) != before.map(place) {
@@ -85,7 +85,10 @@ impl Verifier {
 
     fn note_restart(&mut self, query: QueryId, rewrite: Option<Rewrite>) {
         self.restarts = self.restarts.wrapping_add(1);
-        self.recorder.iter_mut().for_each(|recorder| recorder.anew(query.0, rewrite));
+        self.recorder
+            .iter_mut()
+            .filter(|_| !query.is_check())
+            .for_each(|recorder| recorder.anew(query.0, rewrite));
         if let Some(rewrite) = rewrite {
             self.queue.push(rewrite.event(query));
         }

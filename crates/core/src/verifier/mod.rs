@@ -7,6 +7,8 @@ mod histories;
 mod nonces;
 mod queries;
 mod queue;
+mod replay;
+mod starts;
 mod stopwatch;
 
 use std::sync::Arc;
@@ -15,38 +17,14 @@ pub use accept::Outcome;
 pub use clock::{Clock, FRESH_FOR, MS, NEVER, Nanos, SECOND, nanos};
 pub use event::{Event, Refusal};
 pub use queries::Progress;
+pub use starts::Start;
 pub use stopwatch::Stopwatch;
 
 use self::nonces::Nonces;
 use self::queries::Queries;
 use self::queue::Queue;
 use crate::recording::Recorder;
-use crate::series::Series;
-use crate::{Epoch, Fetch, HistoryMark, Keyring, Nonce, Query, QueryError, QueryId, Timetable};
-
-/// Where a query's results begin.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Start {
-    /// At the present, as the exchange's signed time shows it.
-    Now,
-    /// At the last result whose window has ended by the present, or the first if there is none.
-    Newest,
-    /// At this epoch, or at the next that `ALIGNED` allows.
-    At(Epoch),
-    /// At a saved place, which is kept even if the rules of the query's zone have changed since. With the mark of the
-    /// result before it, the query is told if that history has been [rewritten](Event::Rewritten).
-    Resume(Epoch, Option<HistoryMark>),
-}
-
-impl Start {
-    /// The epoch that it names, if any.
-    pub fn epoch(&self) -> Option<Epoch> {
-        match self {
-            Self::At(epoch) | Self::Resume(epoch, _) => Some(*epoch),
-            Self::Now | Self::Newest => None,
-        }
-    }
-}
+use crate::{Fetch, Keyring, Nonce, Query, QueryId};
 
 /// One subscriber's queries, keys, nonces and waiting results.
 ///
@@ -65,6 +43,7 @@ pub struct Verifier {
     queue: Queue,
     recorder: Option<Box<Recorder>>,
     restarts: u32,
+    confirms: bool,
 }
 
 impl Verifier {
@@ -79,30 +58,8 @@ impl Verifier {
             recorder: record.then(|| Box::new(Recorder::new(keyring.feed()))),
             keyring,
             restarts: 0,
+            confirms: false,
         }
-    }
-
-    /// Adds a query. Fails if its times do not fit the feed's epochs.
-    ///
-    /// If it is to start now and the [present](Clock::present) is not known, it starts when a nonce is answered.
-    pub fn subscribe(&mut self, query: Arc<Query>, start: Start, now: Nanos) -> Result<QueryId, QueryError> {
-        let (feed, now) = (self.keyring.feed(), self.clock.advance(now));
-        let step = Timetable::new(feed, &query)?.step();
-        let series = match start {
-            Start::At(first) => Some(Series::new(feed, &query, first)?),
-            Start::Resume(place, mark) => Some(Series::resume(feed, &query, place)?.following(mark)),
-            _ if query.interval.is_some() => Some(Series::new(feed, &query, Epoch(0))?),
-            _ => None,
-        };
-        let id = self.queries.add(query, step, start == Start::Newest, now);
-        if let Some(series) = series {
-            self.start(id, series, now);
-        } else if let Some(present) =
-            self.clock.present(now).filter(|present| self.clock.has_seen_near(*present))
-        {
-            self.start_now(id, present, now);
-        }
-        Ok(id)
     }
 
     /// Uses up the next number, for a query that has no result left to give.
@@ -166,8 +123,7 @@ impl Verifier {
     pub fn handle_timeout(&mut self, now: Nanos) {
         let now = self.clock.advance(now);
         while let Some(query) = self.queries.pop_stale(now) {
-            // A fixed interval is not meant to be fresh.
-            if self.query(query).is_some_and(|query| query.interval.is_none()) {
+            if self.queries.get(query).is_some_and(|slot| !slot.is_bygone(self.keyring.feed(), &self.clock)) {
                 self.queue.push(Event::Stale { query });
             }
         }
@@ -204,7 +160,7 @@ impl Verifier {
         if let Event::Result { query, answer, fresh, .. } = &mut event {
             *fresh = self.clock.is_fresh(answer.epoch(), now);
             self.queries.took_result(*query, answer.epoch(), &self.clock, now);
-            if let Some(recorder) = &mut self.recorder {
+            if let Some(recorder) = self.recorder.as_mut().filter(|_| !query.is_check()) {
                 recorder.delivered(query.0, answer.epoch());
             }
         }
@@ -258,33 +214,6 @@ impl Verifier {
     /// The next bytes of the [recording](crate::recording), which prove every result taken so far.
     pub fn take_recording(&mut self) -> Vec<u8> {
         self.recorder.as_mut().map(|recorder| recorder.take()).unwrap_or_default()
-    }
-
-    fn start_now(&mut self, query: QueryId, present: Epoch, now: Nanos) {
-        let (feed, slot) =
-            (self.keyring.feed(), self.queries.get_mut(query).expect("only live queries start"));
-        let timetable = Timetable::new(feed, &slot.query).expect("it was made before");
-        let begins = if slot.looks_back {
-            timetable.last_by(present)
-        } else {
-            // A recording would prove the result that the application does not get.
-            let early = timetable.running_start(present).filter(|_| self.recorder.is_none());
-            early.inspect(|early| slot.first = Epoch(early.0 + slot.step))
-        };
-        let series = Series::new(feed, &slot.query, begins.unwrap_or(present));
-        let first = slot.first.max(self.start(query, series.expect("its timetable was made before"), now));
-        self.queue.push(Event::Started { query, first });
-    }
-
-    /// Returns the epoch of the query's first result.
-    fn start(&mut self, id: QueryId, series: Series, now: Nanos) -> Epoch {
-        let slot = self.queries.get_mut(id).expect("only live queries start");
-        let first = slot.series.insert(series).subscription().expect("it has had no result").due();
-        if let Some(recorder) = &mut self.recorder {
-            recorder.query(id.0, first, &slot.query);
-        }
-        self.queries.set_timer(id, &self.clock, now);
-        first
     }
 
     /// For a bound that has moved.

@@ -4,14 +4,25 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use super::clock::{Clock, FRESH_FOR, NEVER, Nanos, SECOND};
+use super::replay::Replay;
 use crate::series::Series;
-use crate::{Cursor, Epoch, Fetch, Query, QueryId};
+use crate::{Cursor, Epoch, Feed, Fetch, Query, QueryId};
 
 /// How long a query with a long step may be overdue before it is stale.
 const STALE_PAST_STEP: Nanos = SECOND;
 
 /// How much older than a query's youngest result so far another must be, to show that the application falls behind.
 const FALLS_BEHIND: Nanos = SECOND;
+
+/// The ids from here on are those of checks.
+const FIRST_CHECK: u32 = 1 << 31;
+
+impl QueryId {
+    /// Whether it is one that [`Verifier::check_history`](super::Verifier::check_history) gives. Those come after all others.
+    pub fn is_check(self) -> bool {
+        self.0 >= FIRST_CHECK
+    }
+}
 
 /// How far a started query has come.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -43,8 +54,8 @@ pub(super) struct Slot {
     /// `None` until signed time has shown where the present is.
     pub series: Option<Series>,
     pub step: u64,
-    /// Whether it starts at [`Start::Newest`](super::Start::Newest).
-    pub looks_back: bool,
+    /// Unless it starts at the present, or the application has taken a fresh result.
+    pub replay: Option<Box<Replay>>,
     /// The epoch of the first result that the application gets. With a running start, its series has one before that.
     pub first: Epoch,
     /// The bytes of its updates since its last result.
@@ -85,8 +96,23 @@ impl Slot {
     }
 
     /// Notes that a result has come, at this age.
-    pub fn note_arrival(&mut self, age: Option<Nanos>) {
-        self.is_live.get_or_insert(age.is_some_and(|age| age <= FRESH_FOR));
+    pub fn note_arrival(&mut self, age: Option<Nanos>, now: Nanos) {
+        if self.is_live.is_none() {
+            self.is_live = Some(age.is_some_and(|age| age <= FRESH_FOR));
+            self.replay
+                .iter_mut()
+                .filter(|_| age > Some(FRESH_FOR))
+                .for_each(|replay| replay.note_first(now));
+        }
+    }
+
+    /// Whether it is over an interval that was too old to be fresh when it was added, or that has started unconfirmed.
+    pub fn is_bygone(&self, feed: &Feed, clock: &Clock) -> bool {
+        let last = self.query.interval.as_ref().map(|interval| feed.epoch_ending(interval.end));
+        last.is_some_and(|last| match clock.is_new() {
+            true => self.series.is_some(),
+            false => clock.latest_end(last).is_some_and(|end| end + FRESH_FOR < self.added_at),
+        })
     }
 
     /// Whether the answer to a nonce that was `made` then is to start it. A relay could keep back the answer to an
@@ -104,6 +130,7 @@ impl Slot {
     fn turns_stale(&self, clock: &Clock, now: Nanos) -> Nanos {
         let progress = self.progress();
         let at = progress.map_or(0, |progress| self.overdue_at(progress.due, clock, now));
+        let at = at.max(self.replay.as_ref().filter(|_| at < now).map_or(0, |replay| replay.excused_until()));
         let is_joining = progress.is_none_or(|progress| progress.is_joining());
         // A replayed result can come before the first nonce's answer, which alone tells its age.
         if is_joining || clock.is_new() { at.max(self.added_at + FRESH_FOR) } else { at }
@@ -118,18 +145,19 @@ pub(super) struct Queries {
     /// Each query whose last taken result was fresh, by when that is too old.
     lives: BTreeSet<(Nanos, QueryId)>,
     added: u32,
+    checks: u16,
 }
 
 impl Queries {
-    pub fn add(&mut self, query: Arc<Query>, step: u64, looks_back: bool, now: Nanos) -> QueryId {
-        let (id, stale_at) = (self.take_number(), now + FRESH_FOR);
+    pub fn add(&mut self, id: QueryId, query: Arc<Query>, step: u64, replay: Option<Replay>, now: Nanos) {
+        let stale_at = now + FRESH_FOR;
         self.slots.insert(
             id,
             Box::new(Slot {
                 query,
                 series: None,
                 step,
-                looks_back,
+                replay: replay.map(Box::new),
                 first: Epoch(0),
                 bytes: 0,
                 is_live: None,
@@ -141,12 +169,18 @@ impl Queries {
             }),
         );
         self.timers.insert((stale_at, id));
-        id
     }
 
     pub fn take_number(&mut self) -> QueryId {
-        self.added = self.added.checked_add(1).expect("no subscriber adds four billion queries");
+        assert!(self.added < FIRST_CHECK, "no subscriber adds two billion queries");
+        self.added += 1;
         QueryId(self.added - 1)
+    }
+
+    /// Checks are brief, so their numbers may come round again.
+    pub fn take_check_number(&mut self) -> QueryId {
+        self.checks = self.checks.wrapping_add(1);
+        QueryId(FIRST_CHECK + u32::from(self.checks))
     }
 
     /// Returns whether there was such a query.
@@ -199,7 +233,12 @@ impl Queries {
         let fresh = clock.is_fresh(epoch, now).then_some(epoch);
         slot.youngest = slot.youngest.min(clock.age(epoch, now).unwrap_or(NEVER));
         if fresh.is_some() {
-            (slot.is_live, slot.is_warned) = (Some(true), false);
+            (slot.is_live, slot.is_warned, slot.replay) = (Some(true), false, None);
+        } else if let Some((replay, age)) = slot.replay.as_mut().zip(clock.age(epoch, now))
+            && slot.is_live == Some(false)
+            && replay.note_taken(age, now)
+        {
+            self.set_timer(id, clock, now);
         }
         let life = |slot: &Slot| {
             let due = slot.series.as_ref()?.after(fresh?)?;

@@ -8,6 +8,9 @@ use crate::advance::Advance;
 use crate::stint::Branch;
 use crate::{Answer, Content, Epoch, Event, QueryId, Rejection, Stint, Timeline};
 
+/// Stands for the key of a mark whose timeline is not known.
+const ANY_SERIAL: u32 = u32::MAX;
+
 /// What a result shows of the history that it came from. A query that [resumes](crate::Start::Resume) with it is told
 /// if that history has been given up.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -15,7 +18,7 @@ use crate::{Answer, Content, Epoch, Event, QueryId, Rejection, Stint, Timeline};
 pub struct HistoryMark {
     /// The newest key that has signed for the query.
     serial: u32,
-    /// Where the result's window ends, or 0 before any result.
+    /// Where the query's furthest result ends, or 0 before any. An earlier run may have got further than this one.
     edge: u64,
     /// The newest stint that has signed for it, if that is known.
     stint: Option<Stint>,
@@ -43,6 +46,11 @@ impl HistoryMark {
         Self { serial, edge: 0, stint: Some(Stint::default()) }.at(epoch)
     }
 
+    /// Like [`Self::new`], if not even the timeline is known.
+    pub fn of_any_timeline(epoch: Epoch) -> Self {
+        Self { serial: ANY_SERIAL, ..Self::new(epoch, Timeline(0)) }
+    }
+
     /// For the `earlier` result of the same query, if any, which this one has followed with no rewrite.
     pub fn back_at(self, earlier: Option<Self>) -> Self {
         Self { edge: earlier.map_or(0, |earlier| earlier.edge), ..self }
@@ -65,7 +73,26 @@ impl HistoryMark {
 
     /// The timeline that proved the result.
     pub fn timeline(&self) -> Timeline {
-        Timeline::of(self.serial)
+        Timeline::of(self.known_serial().unwrap_or(0))
+    }
+
+    /// Its timeline, and the epoch at which its stint resumed. Both rise as history goes on.
+    pub fn generation(&self) -> (Timeline, Epoch) {
+        (self.timeline(), self.stint.unwrap_or_default().resumed())
+    }
+
+    /// The newest stint that has signed for the result, if that is known.
+    pub fn stint(&self) -> Option<Stint> {
+        self.stint
+    }
+
+    /// Puts marks in the order in which the exchange signed them: by key, and then by stint.
+    pub fn era(&self) -> (u32, Epoch) {
+        (self.known_serial().unwrap_or(0), self.generation().1)
+    }
+
+    fn known_serial(&self) -> Option<u32> {
+        (self.serial != ANY_SERIAL).then_some(self.serial)
     }
 }
 
@@ -104,7 +131,7 @@ impl History {
     }
 
     pub fn timeline(&self) -> Option<Timeline> {
-        self.mark.map(|mark| mark.timeline())
+        self.mark?.known_serial().map(Timeline::of)
     }
 
     pub fn stint(&self) -> Option<Stint> {
@@ -118,7 +145,7 @@ impl History {
 
     /// Whether only keys below `serial` have signed for it.
     pub fn predates_key(&self, serial: u32) -> bool {
-        self.mark.is_some_and(|mark| mark.serial < serial)
+        self.mark.is_some_and(|mark| mark.known_serial() < Some(serial))
     }
 
     /// Whether a result depends on `epoch`, given the edge of the query's `AS OF`.
@@ -129,7 +156,7 @@ impl History {
     /// Goes on in `stint`, or else in any, and under the key with this serial if that is newer.
     pub fn follow(&mut self, serial: u32, stint: Option<Stint>) {
         let mark = self.mark.get_or_insert_default();
-        (mark.serial, mark.stint) = (mark.serial.max(serial), stint);
+        (mark.serial, mark.stint) = (mark.known_serial().unwrap_or(0).max(serial), stint);
     }
 
     /// Has the next result follow `rewrite`, in `stint` or else in any.
@@ -166,7 +193,7 @@ impl History {
     pub fn answers(&mut self, advance: &Advance<'_>, contents: Vec<Content>) -> Vec<Answer> {
         let mark = self.mark.get_or_insert_default();
         let answer = |(end, content)| {
-            mark.edge = end;
+            mark.edge = if self.rewrite.is_some() { end } else { end.max(mark.edge) };
             Answer::new(advance, Epoch(end - 1), content, *mark, self.rewrite.take())
         };
         advance.ends().zip(contents).map(answer).collect()

@@ -13,7 +13,7 @@ use tickproof_core::{
 };
 use tickproof_forest::{Prover, Stream};
 use tickproof_session::recording::{Entry, Outline, RecordingError};
-use tickproof_session::{Cursor, Place};
+use tickproof_session::{Cursor, History};
 
 use crate::properties::Seed;
 use crate::random;
@@ -311,8 +311,8 @@ fn a_place_that_names_no_stint_is_told_just_if_it_lies_within_a_stop() {
     for (world, last, told) in [(&fork.lost, 39, None), (&fork.lost, 45, Some(40)), (&fork.kept, 80, None)] {
         let mut follower = Follower::new(COUNT, 30);
         follower.follow(world, last, || 0);
-        let place = Place { mark: None, ..follower.cursor.place(0) };
-        follower.cursor.seek(0, place.on(Timeline(0)));
+        let history = Some(History::Timeline(Timeline(0)));
+        follower.cursor.seek(0, follower.cursor.place_after_kept(0, Epoch(last), history));
         follower.restart();
         follower.follow(&fork.kept, 130, || 130);
         let branches = Vec::from_iter(follower.told.iter().map(|(_, from)| from.unwrap().0));
@@ -327,11 +327,42 @@ fn a_result_of_a_stop_that_is_read_back_by_its_epoch_causes_no_notice() {
     follower.follow(&fork.kept, 39, || 0);
     let mut stored = follower.cursor.clone();
     follower.follow(&fork.kept, 40, || 0);
-    stored.seek(0, stored.place_before(0, follower.answers.last().unwrap()).unwrap());
-    stored.advance(0, Epoch(40));
+    stored.seek(0, stored.place_after_kept(0, Epoch(40), follower.answers.last().map(History::of)));
     follower.resume(&stored.lay_out().0);
     follower.follow(&fork.kept, 80, || 0);
     assert_eq!(follower.told, []);
+}
+
+#[test]
+fn a_place_that_names_no_history_is_told_of_any_loss_and_of_nothing_once_it_is_past_the_stop() {
+    for keys in [&[(1024, 40)][..], &[]] {
+        let fork = Fork::simple(keys);
+        for (last, told) in [(39, &[][..]), (45, &[(0, Some(Epoch(40)))]), (80, &[])] {
+            let mut follower = Follower::new(COUNT, 0);
+            follower.cursor.seek(0, follower.cursor.place_after_kept(0, Epoch(last), None));
+            follower.restart();
+            follower.follow(&fork.kept, 100, || 100);
+            assert_eq!((&follower.told[..], follower.rejections), (told, 0), "{keys:?} {last}");
+        }
+    }
+}
+
+#[test]
+fn a_result_that_was_in_hand_is_told_of_even_if_it_is_lost_while_earlier_ones_come_again() {
+    for (keys, again) in [(&[(1024, 40)][..], 0), (&[], 0), (&[(1024, 40)], 37), (&[], 37)] {
+        let fork = Fork::simple(keys);
+        let mut follower = until(&fork, SHAPES[5], 35);
+        let mut stored = follower.cursor.clone();
+        follower.follow(&fork.lost, 45, || 0);
+        stored.seek(0, stored.place_in_hand(0, follower.answers.last().unwrap()).unwrap());
+        follower.resume(&stored.lay_out().0);
+        follower.follow(&fork.lost, again, || 0);
+        follower.restart();
+        let old = follower.answers.len();
+        follower.follow(&fork.kept, 100, || 100);
+        assert_eq!(follower.told, [(old, Some(Epoch(40)))]);
+        assert_eq!(follower.answers[old].epoch(), Epoch(again.max(35) + 1));
+    }
 }
 
 #[test]

@@ -4,7 +4,7 @@ use rand::prelude::*;
 use tickproof_core::evidence::{Bundle, Claim};
 use tickproof_core::{Answer, Content, Epoch, Keyring, Query, Subscription};
 use tickproof_forest::{Packing, Prover, Quiet, Stream};
-use tickproof_session::LastChange;
+use tickproof_session::{Cursor, LastChange, Overlap};
 
 use crate::properties::for_drawn;
 use crate::random;
@@ -83,4 +83,13 @@ fn the_clause_comes_last_and_not_after_a_fixed_interval() {
         let error = format!("SELECT count FROM trades {rest}").parse::<Query>().unwrap_err();
         assert!(error.message.contains(advice), "{error}");
     }
+}
+
+#[test]
+fn a_window_that_begins_anew_after_results_that_were_held_back_repeats_its_trades() {
+    let (feed, query) = (random::feed(), "SELECT * FROM trades WINDOW 5m ON CHANGE");
+    let world = World::new(&[0, 1, 2].map(|epoch| crate::rig::trade(&feed, Epoch(epoch), 1)), 20);
+    let mut cursor = Cursor::new(&feed, &[query]).unwrap();
+    cursor.pass(0, &serve(&world, query, 5)[0].0);
+    assert_eq!(cursor.overlap(0, &serve(&world, query, 15)[0].0), Some(Overlap { repeated: 3, expired: 0 }));
 }

@@ -2,7 +2,7 @@
 
 use rand::prelude::*;
 use tickproof_core::evidence::{Bundle, Place};
-use tickproof_core::{Epoch, Event, Keyring, MS, Outcome, QueryId, Rejection, Start, Verifier};
+use tickproof_core::{Epoch, Event, Keyring, MS, Outcome, Query, QueryId, Rejection, Start, Verifier};
 
 use crate::rig::{COUNT, Exchange, User, end};
 
@@ -188,4 +188,83 @@ fn symbols_that_have_never_traded_are_named_once_before_the_first_result() {
         user.hear(&exchange, query, 11);
         assert_eq!(user.told(), "9! 10! 11!");
     }
+}
+
+/// One that waits for the present, as every client does by default.
+fn confirming(exchange: &Exchange) -> User {
+    let user = User::new(exchange);
+    User { verifier: user.verifier.confirming(true), now: end(exchange.views.len() as u64 - 1), ..user }
+}
+
+fn during(exchange: &Exchange, epochs: std::ops::Range<u64>, rest: &str) -> String {
+    let [start_ns, end_ns] = [epochs.start, epochs.end].map(|epoch| exchange.feed.start_ns(Epoch(epoch)));
+    Query::over(&format!("SELECT close FROM trades WHERE symbol = 'A' {rest}"), start_ns, end_ns)
+        .unwrap()
+        .text
+}
+
+#[test]
+fn no_new_query_is_answered_from_a_history_that_has_been_given_up() {
+    for serial in [1, 1024] {
+        let (lost, mut kept) = (Exchange::new(20), Exchange::new(10));
+        kept.signer = crate::world::signer(&kept.feed, serial, Epoch(10), Epoch::MAX);
+        (kept.price, kept.resumed) = (2, Some(Epoch(60)));
+        kept.run(60);
+        let interval = during(&kept, 5..15, "");
+        for (text, start) in [
+            (&*interval, Start::Now),
+            (&*interval, Start::Newest),
+            (COUNT, Start::At(Epoch(14))),
+            (COUNT, Start::Resume(Epoch(14), None)),
+        ] {
+            let mut trusting = User::new(&lost);
+            let query = trusting.subscribe(text, start);
+            let (mut user, bundle) = (confirming(&kept), trusting.bundle(&lost, query, 19));
+            user.subscribe(text, start);
+            _ = user.receive(&bundle);
+            user.renew(&mut kept, 100 * MS);
+            _ = user.receive(&bundle);
+            assert_eq!(user.told(), "", "{text}");
+            user.hear(&kept, query, 69);
+            assert!(user.told().starts_with("14!"), "{text}");
+        }
+    }
+}
+
+#[test]
+fn the_newest_result_of_an_interval_in_parts_is_the_last_that_has_ended() {
+    for (epochs, newest) in [(0..100, 29), (0..10, 9), (50..100, 59)] {
+        let mut exchange = Exchange::new(34);
+        let mut user = confirming(&exchange);
+        let every = if epochs.end == 10 { "EVERY 200ms" } else { "EVERY 1s" };
+        user.subscribe(&during(&exchange, epochs, every), Start::Newest);
+        user.renew(&mut exchange, 100 * MS);
+        assert_eq!(user.told(), format!("started@{newest}"));
+    }
+}
+
+#[test]
+fn an_interval_turns_stale_unless_it_was_long_over_when_it_was_added() {
+    let mut exchange = Exchange::new(50);
+    let mut user = User::timed(&mut exchange);
+    let live = user.subscribe(&during(&exchange, 40..400, "EVERY 1s"), Start::Now);
+    user.subscribe(&during(&exchange, 0..20, "EVERY 1s"), Start::Now);
+    user.hear(&exchange, live, 50);
+    assert_eq!(user.told(), "49");
+    user.now = end(75);
+    assert_eq!(user.events(), [Event::Stale { query: live }]);
+}
+
+#[test]
+fn a_replay_is_stale_only_once_it_has_stopped_gaining_on_the_present() {
+    let mut exchange = Exchange::new(200);
+    let mut user = User::timed(&mut exchange);
+    let query = user.subscribe_at(COUNT, 0);
+    let mut is_stale_at = |head| {
+        user.now += 500 * MS;
+        user.hear(&exchange, query, head);
+        user.told().contains("stale")
+    };
+    assert_eq!((10..=100).step_by(10).find(|head| is_stale_at(*head)), None);
+    assert_eq!((105..200).step_by(5).find(|head| is_stale_at(*head)), Some(120));
 }

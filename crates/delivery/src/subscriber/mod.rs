@@ -35,7 +35,9 @@ pub use options::{Action, Choice, Counts, LinkId, Options, Shunned, Stats};
 use rand::Rng;
 use rand::rngs::SmallRng;
 use tickproof_core::secret::{Addresses, hide_in_place};
-use tickproof_core::{Epoch, Event, Fetch, NEVER, Nanos, Query, QueryError, QueryId, Start, Verifier, nanos};
+use tickproof_core::{
+    Epoch, Event, Fetch, HistoryMark, NEVER, Nanos, Query, QueryError, QueryId, Start, Verifier, nanos,
+};
 use tickproof_protocol::{Backoff, TokenBucket};
 
 use self::budget::Budget;
@@ -96,10 +98,10 @@ pub struct Subscriber {
 impl Subscriber {
     /// Nonces and tags derive from `seed`, so freshness is proven only if no relay can guess it.
     pub fn new(options: Options, seed: [u8; 32]) -> Self {
-        let Options { keyring, relays, choice, prefer, datagrams, record } = options;
+        let Options { keyring, relays, choice, prefer, datagrams, record, unconfirmed } = options;
         let random = secret::generator(&seed);
         Self {
-            verifier: Verifier::new(keyring, seed, record),
+            verifier: Verifier::new(keyring, seed, record).confirming(!unconfirmed),
             queries: Vec::new(),
             relays: Relays::new(relays, choice, prefer, datagrams, secret::derive(&seed, "ranking", 0)),
             contacts: Vec::new(),
@@ -135,16 +137,25 @@ impl Subscriber {
         start: Start,
         now: Duration,
     ) -> Result<QueryId, QueryError> {
-        let (text_bytes, now) = (query.sent_text().len(), nanos(now));
-        let id = self.verifier.subscribe(query, start, now)?;
-        let mut tracked = Tracked::new(id, text_bytes, start.epoch().is_none(), now);
+        let id = self.verifier.subscribe(query, start, nanos(now))?;
+        self.track(id, start.epoch().is_none(), nanos(now));
+        Ok(id)
+    }
+
+    /// See [`Verifier::check_history`]. Unsubscribe it at its first result.
+    pub fn check_history(&mut self, mark: HistoryMark, now: Duration) -> Option<QueryId> {
+        self.verifier.check_history(mark, nanos(now)).inspect(|id| self.track(*id, false, nanos(now)))
+    }
+
+    fn track(&mut self, id: QueryId, starts_now: bool, now: Nanos) {
+        let text_bytes = self.verifier.query(id).map_or(0, |query| query.sent_text().len());
+        let mut tracked = Tracked::new(id, text_bytes, starts_now, now);
         self.verifier.progress(id).inspect(|progress| tracked.follow(progress));
         if self.queries.is_empty() {
             self.queries.reserve_exact(1);
         }
-        self.queries.push(tracked);
+        self.queries.insert(self.queries.partition_point(|query| query.id < id), tracked);
         (self.home.is_outdated, self.wake_at) = (true, now);
-        Ok(id)
     }
 
     /// See [`Verifier::skip_number`].
@@ -260,7 +271,12 @@ impl Subscriber {
         Stats {
             relay,
             shunned,
-            ages: self.queries.iter().map(|query| (query.id, age(query))).collect(),
+            ages: self
+                .queries
+                .iter()
+                .filter(|query| !query.id.is_check())
+                .map(|query| (query.id, age(query)))
+                .collect(),
             counts: self.counts,
         }
     }

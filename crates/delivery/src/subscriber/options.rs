@@ -23,11 +23,14 @@ pub struct Options {
     pub datagrams: bool,
     /// Whether to keep evidence for [`Subscriber::take_recording`](super::Subscriber::take_recording).
     pub record: bool,
+    /// Whether a query of the past starts without the exchange's answer to a nonce. It is then served while the exchange
+    /// is down, but perhaps from a history that has been given up.
+    pub unconfirmed: bool,
 }
 
 impl fmt::Debug for Options {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { keyring, relays, choice, prefer, datagrams, record } = self;
+        let Self { keyring, relays, choice, prefer, datagrams, record, unconfirmed } = self;
         f.debug_struct("Options")
             .field("keyring", keyring)
             .field("relays", relays)
@@ -35,6 +38,7 @@ impl fmt::Debug for Options {
             .field("prefer", &Addresses(prefer))
             .field("datagrams", datagrams)
             .field("record", record)
+            .field("unconfirmed", unconfirmed)
             .finish()
     }
 }
@@ -49,6 +53,7 @@ impl Options {
             prefer: None,
             datagrams: false,
             record: false,
+            unconfirmed: false,
         }
     }
 }

@@ -92,6 +92,7 @@ fn an_old_genuine_stream_is_not_fresh_to_a_new_subscriber() {
     let mut world = genesis(DATAGRAMS, 1);
     world.conduct(0).lag = ms(20_000);
     world.run(30_000);
+    world.options.unconfirmed = true;
     world.join(&[VWAP]);
     world.subscribe(0, VWAP, Start::At(Epoch(90)));
     world.run(10_000);
@@ -113,6 +114,7 @@ fn a_time_proof_for_another_nonce_proves_nothing() {
 
     let mut world = started(DATAGRAMS, 1);
     world.conduct(0).swaps_nonces = true;
+    world.options.unconfirmed = true;
     world.join(&[VWAP]);
     world.subscribe(0, VWAP, Start::At(Epoch(50)));
     world.run(10_000);

@@ -33,6 +33,7 @@ fn slow_first_window(trades: u64, before: fn(&mut World)) -> World {
 #[test]
 fn a_relay_may_die_at_any_point_of_a_first_window_a_catch_up_or_a_message() {
     let mut world = started(DATAGRAMS, 2);
+    world.options.unconfirmed = true;
     world.exchange.trading = Trading::Few(600);
     world.run(7000);
     for _ in 0..60 {
@@ -58,6 +59,7 @@ fn a_relay_may_die_at_any_point_of_a_first_window_a_catch_up_or_a_message() {
 #[test]
 fn a_relay_may_die_between_the_results_of_a_catch_up() {
     let mut world = started(DATAGRAMS, 2);
+    world.options.unconfirmed = true;
     world.exchange.trading = Trading::Few(4000);
     world.run(6000);
     world.exchange.trading = Trading::Few(2);

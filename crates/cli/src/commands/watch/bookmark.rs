@@ -1,5 +1,6 @@
 //! The file of `--cursor`, which moves only when a result has been acknowledged.
 
+use std::collections::BTreeSet;
 use std::fs::Permissions;
 use std::io::{self, Write};
 use std::os::unix::fs::PermissionsExt;
@@ -8,10 +9,10 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail};
 use rustix::fs::{FileType, fstat};
-use tickproof_client::{Cursor, CursorError, CursorFile, Epoch, Event, Feed, Place, RecordFile};
+use tickproof_client::{Cursor, CursorError, CursorFile, Epoch, Event, Feed, History, Place, RecordFile};
 
-use super::Args;
 use super::printed::{Mark, OutputFile};
+use super::{Args, Taken};
 use crate::exit::BadInput;
 use crate::show::harmless;
 
@@ -140,9 +141,12 @@ impl Bookmark {
         if !args.after.is_empty() && noted.iter().all(|query| is_named(args, *query)) {
             return Ok(());
         }
-        let flags = String::from_iter(noted.iter().map(|query| match cursor.place(*query).last_epoch {
-            Some(epoch) => format!(" --after {query}={epoch}"),
-            None => format!(" --after {query}=EPOCH"),
+        let flags = String::from_iter(noted.iter().map(|query| match cursor.place(*query) {
+            Place { last_epoch: Some(epoch), mark: Some(mark), .. } => {
+                format!(" --after {query}={epoch}@{}", History::of_mark(mark, epoch))
+            }
+            Place { last_epoch: Some(epoch), .. } => format!(" --after {query}={epoch}"),
+            _ => format!(" --after {query}=EPOCH"),
         }));
         let remedy = match cursor.next_epochs().flatten().min().filter(|_| noted.is_empty()) {
             Some(next) => {
@@ -174,17 +178,37 @@ impl Bookmark {
 
     /// Call before printing an event.
     pub fn prepare(&mut self, event: &Event) -> Result<()> {
-        if let (Event::Result { query, answer, .. }, Receipt::File(_)) = (event, &self.receipt)
-            && let Some(place) = self.cursor().place_before(query.0 as usize, answer)
+        if let (Event::Result { query, answer, .. }, Receipt::Write) = (event, &self.receipt)
+            && let Some(place) = self.cursor().place_in_hand(query.0 as usize, answer)
         {
-            // A line does not name its history, so the mark that it is read back from must.
-            self.file.cursor_mut().seek(query.0 as usize, place);
-            self.unmarked = true;
+            self.file.hand_out(query.0 as usize, place).context(UNSAVED)?;
         }
         if self.unmarked {
             self.mark().context(UNSAVED)?;
         }
         Ok(self.receipt.output().map_or(Ok(()), OutputFile::end_line)?)
+    }
+
+    /// Call after printing so many bytes.
+    pub fn check_output(&self, written: usize) -> io::Result<()> {
+        self.receipt.output().map_or(Ok(()), |output| output.length(written).map(drop))
+    }
+
+    /// Call before a command gets a batch, any part of which it may store and never acknowledge.
+    pub fn hand_out(&mut self, batch: &[Taken]) -> Result<()> {
+        let (mut rewritten, mut has_changed) = (BTreeSet::new(), false);
+        for Taken { event, .. } in batch {
+            let Event::Result { query, answer, .. } = event else { continue };
+            match self.cursor().place_in_hand(query.0 as usize, answer).filter(|_| !rewritten.contains(query))
+            {
+                Some(place) => {
+                    self.file.cursor_mut().seek(query.0 as usize, place);
+                    has_changed = true;
+                }
+                None => _ = rewritten.insert(query),
+            }
+        }
+        if has_changed { self.file.save(None).context(UNSAVED) } else { Ok(()) }
     }
 
     /// Call after printing a result, with the place after it.

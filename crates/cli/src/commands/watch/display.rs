@@ -69,11 +69,11 @@ impl Display {
                 if let Some(Overlap { repeated, .. }) = overlap {
                     lines::note_repeated(&mut out, repeated);
                 }
-                match (&event, run) {
-                    // The run's cursor keeps the history.
-                    (Event::Result { .. }, Some(run)) => out = lines::with_run(&out, run),
-                    (Event::Result { answer, .. }, None) => lines::note_history(&mut out, answer),
-                    _ => {}
+                if let Event::Result { answer, .. } = &event {
+                    lines::note_history(&mut out, answer);
+                    if let Some(run) = run {
+                        out = lines::with_run(&out, run);
+                    }
                 }
             }
         }

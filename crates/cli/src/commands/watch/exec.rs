@@ -43,6 +43,10 @@ impl<'a> Exec<'a> {
         !self.waiting.is_empty()
     }
 
+    pub fn waiting(&self) -> &[Taken] {
+        &self.waiting
+    }
+
     pub fn is_running(&self) -> bool {
         self.running.is_some()
     }

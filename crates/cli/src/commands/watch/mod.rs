@@ -3,6 +3,7 @@
 mod bookmark;
 mod display;
 mod exec;
+mod pipe;
 mod printed;
 mod tail;
 mod unproven;
@@ -16,14 +17,16 @@ use std::task::Poll;
 
 use anyhow::{Context, Result, bail};
 use futures_util::{FutureExt, StreamExt};
-use tickproof_client::{Client, Cursor, Epoch, Event, First, Overlap, RecordFile, Start, start_of};
+use tickproof_client::{
+    Client, Cursor, Epoch, Event, First, History, Overlap, QueryId, RecordFile, Start, start_of,
+};
 
 use self::bookmark::{Bookmark, Step};
 use self::display::Display;
 use self::exec::Exec;
+use self::pipe::Opening;
 use crate::connect::{self, UNRECORDED, start_recording};
 use crate::exit::{BadInput, Interrupted, bad_input};
-use crate::show::lines::Printed;
 use crate::{output, signals};
 
 /// Subscribe to queries and print their verified results
@@ -49,7 +52,7 @@ pub struct Args {
     exec: Option<String>,
     /// The last result that the reader kept of a query, as 0=41, or as 0=41@1 with its `history` or else its timeline. Resumes after it, whatever --cursor or --from says
     #[arg(long, value_name = "QUERY=EPOCH[@HISTORY]", value_parser = kept_result)]
-    after: Vec<Printed>,
+    after: Vec<Kept>,
     /// End after this many results of each query
     #[arg(long, value_name = "N")]
     count: Option<NonZeroU64>,
@@ -61,20 +64,22 @@ pub struct Args {
     queries: Vec<String>,
 }
 
-fn kept_result(text: &str) -> Result<Printed, &'static str> {
+/// What `--after` says of one query.
+#[derive(Clone, Copy)]
+struct Kept {
+    query: usize,
+    epoch: Epoch,
+    history: Option<History>,
+}
+
+fn kept_result(text: &str) -> Result<Kept, &'static str> {
     let numbers = || {
         let (query, epoch) = text.split_once('=')?;
         let (epoch, history) = match epoch.split_once('@') {
             Some((epoch, history)) => (epoch, Some(history.parse().ok()?)),
             None => (epoch, None),
         };
-        Some(Printed {
-            query: query.parse().ok()?,
-            epoch: Epoch(epoch.parse().ok()?),
-            size: 0,
-            timeline: None,
-            history,
-        })
+        Some(Kept { query: query.parse().ok()?, epoch: Epoch(epoch.parse().ok()?), history })
     };
     numbers().ok_or(
         "expected a query's number, counted from 0, and an epoch, as 0=41, or as 0=41@1 with a history or a timeline",
@@ -97,6 +102,8 @@ struct Taken {
 struct Watch {
     client: Client,
     display: Display,
+    /// With the event for it, until something has been printed.
+    opening: Option<(Opening, Event)>,
     /// The place after the last result, with or without a file for it.
     cursor: Cursor,
     bookmark: Option<Bookmark>,
@@ -104,6 +111,7 @@ struct Watch {
     /// How many results each query still owes.
     owed: Vec<u64>,
     ended: usize,
+    has_results: bool,
 }
 
 #[tokio::main(flavor = "current_thread")]
@@ -124,7 +132,10 @@ pub async fn run(args: Args) -> Result<()> {
         None => watch.print_all(stopped).await?,
     };
     watch.display.refresh()?;
-    watch.record.as_ref().map(RecordFile::sync).transpose().context(UNRECORDED)?;
+    if let Some(record) = watch.record.as_mut().filter(|_| watch.has_results) {
+        // `ON CHANGE` may have held back results since the last event.
+        record.append(&watch.client.take_recording()).and_then(|()| record.sync()).context(UNRECORDED)?;
+    }
     watch.bookmark.map(Bookmark::close).transpose()?;
     if watch.ended > 0 {
         bail!("no relay would serve {} of the {} queries", watch.ended, args.queries.len());
@@ -147,7 +158,7 @@ impl Watch {
     async fn new(args: &Args) -> Result<Self> {
         let mut file = args.connect.feed_file()?;
         let mut cursor = Cursor::new(&file.feed, &args.queries).map_err(bad_input)?;
-        if let Some(Printed { query, .. }) = args.after.iter().find(|kept| kept.query >= args.queries.len()) {
+        if let Some(Kept { query, .. }) = args.after.iter().find(|kept| kept.query >= args.queries.len()) {
             bail!(BadInput(format!("--after: there is no query {query}; queries count from 0")));
         }
         let from = args.from.map_or(Ok(Start::Now), |from| start_of(from, &file.feed));
@@ -176,7 +187,9 @@ impl Watch {
         }
 
         let overrule = |cursor: &mut Cursor| {
-            args.after.iter().for_each(|kept| cursor.seek(kept.query, kept.place_after(cursor)));
+            for &Kept { query, epoch, history } in &args.after {
+                cursor.seek(query, cursor.place_after_kept(query, epoch, history));
+            }
             (0..args.queries.len()).for_each(|query| _ = cursor.start(query, from));
         };
         match &mut bookmark {
@@ -195,7 +208,10 @@ impl Watch {
             }
         }
         let owed = vec![args.count.map_or(u64::MAX, NonZeroU64::get); args.queries.len()];
-        Ok(Self { client, display, cursor, bookmark, record, owed, ended: 0 })
+        let placed =
+            (0..).zip(cursor.next_epochs()).find_map(|(query, first)| Some((QueryId(query), first?)));
+        let opening = placed.map(|(query, first)| (Opening::choose(args), Event::Started { query, first }));
+        Ok(Self { client, display, opening, cursor, bookmark, record, owed, ended: 0, has_results: false })
     }
 
     /// Prints events until there are no more, or it is `stopped`. Returns whether it was.
@@ -232,6 +248,7 @@ impl Watch {
                     None => has_more = false,
                 },
                 () = ready(()), if has_waiting && !is_running => {
+                    self.bookmark.iter_mut().try_for_each(|bookmark| bookmark.hand_out(exec.waiting()))?;
                     let unshown = exec.start(|batch| self.display.show_batch(batch, &self.client))?;
                     self.acknowledge(unshown)?
                 }
@@ -281,7 +298,14 @@ impl Watch {
     fn print(&mut self, Taken { event, overlap, after }: Taken) -> Result<()> {
         self.bookmark.iter_mut().try_for_each(|bookmark| bookmark.prepare(&event))?;
         let must_last = matches!(event, Event::Rewritten { .. });
-        output::print(&self.display.show(event, overlap, &self.client))?;
+        let text = self.display.show(event, overlap, &self.client);
+        if let Some((opening, started)) = self.opening.take_if(|_| !text.is_empty())
+            && opening.is_due_before(&text)
+        {
+            output::print(&self.display.show(started, None, &self.client))?;
+        }
+        output::print(&text)?;
+        self.bookmark.iter().try_for_each(|bookmark| bookmark.check_output(text.len()))?;
         self.bookmark.iter_mut().filter(|_| must_last).for_each(Bookmark::sync_before_next);
         let Some(step @ (query, _)) = after else { return Ok(()) };
         if self.owed[query] == 0 || self.cursor.is_answered(query) {
@@ -298,7 +322,7 @@ impl Watch {
         match event {
             Event::Result { query, .. } => {
                 let owed = &mut self.owed[query.0 as usize];
-                *owed -= 1;
+                (*owed, self.has_results) = (*owed - 1, true);
                 if *owed == 0 {
                     self.client.unsubscribe(*query);
                 }

@@ -1,5 +1,6 @@
 //! Standard output as a regular file, which can tell a later run what was printed.
 
+use std::cell::RefCell;
 use std::fs::{self, File};
 use std::io::{self, BufReader, Read, Seek, SeekFrom, Write};
 use std::ops::Range;
@@ -21,6 +22,9 @@ use crate::show::lines::Printed;
 const STDOUT: &str = "/proc/self/fd/1";
 /// The bytes before a mark by which its file is recognised.
 const FINGERPRINT_BYTES: u64 = 4096;
+
+/// The bytes at its end by which a running `watch` knows that its file has only grown.
+const END_BYTES: u64 = 256;
 
 /// What a file keeps when it is renamed: its inode, and its time of birth, since inodes are used again.
 type Identity = (u64, SystemTime);
@@ -45,20 +49,31 @@ pub struct OutputFile {
     run: String,
     /// False for a temporary file, which its maker reads through a descriptor.
     had_name: bool,
+    /// Its length and its last bytes, when it was last looked at.
+    end: RefCell<(u64, Vec<u8>)>,
 }
 
 impl OutputFile {
     pub fn open() -> io::Result<Self> {
         let lock = Lock::file(File::open(STDOUT)?)?;
         let had_name = lock.held().metadata()?.nlink() > 0;
-        Ok(Self { lock, run: hex::encode(rand::random::<[u8; 6]>()), had_name })
+        Ok(Self { lock, run: hex::encode(rand::random::<[u8; 6]>()), had_name, end: RefCell::default() })
     }
 
-    /// Fails once the file has been removed, since nobody would get what is written to it.
-    fn length(&self) -> io::Result<u64> {
-        let metadata = self.lock.held().metadata()?;
+    /// Fails once the file has been removed, or has lost any of what it had or of the bytes `written` since the last call.
+    /// Whoever did that may not have copied the last results.
+    pub fn length(&self, written: usize) -> io::Result<u64> {
+        let file = self.lock.held();
+        let metadata = file.metadata()?;
         if self.had_name && metadata.nlink() == 0 {
             return Err(io::Error::other("standard output's file has been removed"));
+        }
+        let last_bytes = |length: u64| read_range(file, length.saturating_sub(END_BYTES)..length);
+        let (before, expected) = self.end.replace((metadata.len(), last_bytes(metadata.len())?));
+        if metadata.len() < before + written as u64 || last_bytes(before)? != expected {
+            return Err(io::Error::other(
+                "standard output's file has been truncated or overwritten, which can lose results; rotate it by renaming",
+            ));
         }
         Ok(metadata.len())
     }
@@ -71,14 +86,14 @@ impl OutputFile {
     /// Ends any line that was left open, as by an error message on a full disk.
     pub fn end_line(&self) -> io::Result<()> {
         let (file, mut last) = (self.lock.held(), *b"\n");
-        file.read_at(&mut last, self.length()?.saturating_sub(1))?;
+        file.read_at(&mut last, self.length(0)?.saturating_sub(1))?;
         if last == *b"\n" { Ok(()) } else { outln!("") }
     }
 
     /// Syncs the file, which must hold all the results before `cursor`, and none of its later ones.
     pub fn mark(&self, cursor: &Cursor) -> io::Result<Mark> {
         let file = self.lock.held();
-        let length = self.length()?;
+        let length = self.length(0)?;
         file.sync_data()?;
         Ok(Mark {
             path: fs::read_link(STDOUT)?,

@@ -29,7 +29,13 @@ pub fn read(mut text: impl BufRead, mut at: u64, run: Option<&str>) -> io::Resul
     let (mut pieces, mut line) = (Vec::<Piece>::new(), Vec::new());
     // The result of the last piece, while it lacks this many lines.
     let mut open = None::<(Printed, u64)>;
-    while text.read_until(b'\n', &mut line)? > 0 {
+    while !line.is_empty() || text.read_until(b'\n', &mut line)? > 0 {
+        let is_torn = match classify(&line, run) {
+            Line::Own(..) => false,
+            Line::Spoilt => true,
+            Line::Other => open.is_some_and(|(result, _)| lines::may_continue(&line, &result)),
+        };
+        let rest = line.split_off(end_of_torn(&line, is_torn).unwrap_or(line.len()));
         let (bytes, kind) = (at..at + line.len() as u64, classify(&line, run));
         at = bytes.end;
         let continued = open.take().filter(|(result, _)| lines::may_continue(&line, result));
@@ -48,9 +54,18 @@ pub fn read(mut text: impl BufRead, mut at: u64, run: Option<&str>) -> io::Resul
             (None, Line::Spoilt) => pieces.push(Piece { bytes, result: None }),
             (None, Line::Other) => {}
         }
-        line.clear();
+        line = rest;
     }
     Ok(pieces)
+}
+
+/// Where a torn event ends, if another `watch` has gone on in the same line.
+fn end_of_torn(line: &[u8], is_surely_torn: bool) -> Option<usize> {
+    let at = (1..line.len())
+        .find(|at| line[*at..].starts_with(JSON_START) || lines::starts_result(&line[*at..]))?;
+    // A notice or a quoted value can hold any text.
+    let may_quote = line.starts_with(b"#") || line[..at].contains(&b'"');
+    (matches!(classify(&line[..at], None), Line::Spoilt) && (is_surely_torn || !may_quote)).then_some(at)
 }
 
 /// The id ends a line, so a line that has it is whole.
@@ -141,6 +156,23 @@ mod tests {
         }
         for own in ["somebody's own", "12 of 30 done", "{\"level\":"] {
             assert_eq!(settle(&(before.clone() + own)), (results.clone(), before.clone() + own));
+        }
+    }
+
+    #[test]
+    fn another_watchs_results_stay_whatever_they_follow() {
+        let others = [
+            "T fresh query=1 epoch=9 close=9100 ticker=COPPER\n",
+            "T fresh query=1 epoch=9 ticker=3M\n",
+            "T fresh query=1 epoch=9 ticker=\"T fresh query=1\"\n",
+            EVENTS[1].0,
+        ];
+        for (other, (event, _)) in others.into_iter().flat_map(|other| EVENTS.map(|it| (timed(other), it))) {
+            let event = timed(event);
+            for cut in 0..event.len() {
+                let (results, rest) = settle(&[&event[..cut], &other].concat());
+                assert!(results.is_empty() && rest.ends_with(&other), "{event} at {cut}: {rest}");
+            }
         }
     }
 

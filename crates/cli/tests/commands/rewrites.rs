@@ -1,0 +1,124 @@
+//! Whoever has had a result of a lost history is told, however its query goes on.
+
+use std::fs::{self, File};
+
+use tickproof_core::{Epoch, Query};
+use tickproof_disk::copy_folder;
+
+use crate::rollbacks::{publish, restart, roll_back};
+use crate::support::{MEMBERS, Network, Run, command, wait_until};
+
+const SELECT: &str = "SELECT count FROM trades WHERE symbol = 'TIN'";
+const SLIDING: &str = "SELECT count FROM trades WHERE symbol = 'TIN' WINDOW 5m";
+
+fn watch(network: &Network, args: &[&str]) -> Run {
+    network.run(&[&["watch", "--feed=feed.toml", "--json", "--exec=cat"], args].concat())
+}
+
+/// The results' counts, with each rewrite and end.
+fn story(run: &Run) -> String {
+    let word = |event: serde_json::Value| match event["event"].as_str()? {
+        name @ ("rewritten" | "ended") => Some(name.to_owned()),
+        _ => Some(event["rows"][0]["count"].as_u64()?.to_string()),
+    };
+    Vec::from_iter(run.events().into_iter().filter_map(word)).join(" ")
+}
+
+/// A network with one trade in its images and two more since, and an epoch that has all three.
+fn doomed() -> (Network, u64) {
+    doom(Network::start(1))
+}
+
+fn doom(network: Network) -> (Network, u64) {
+    publish(&network, "kept", 1);
+    restart(&network, |data, image| copy_folder(data, image).unwrap());
+    publish(&network, "lost", 2);
+    let events = watch(&network, &["--count=1", SLIDING]).succeeds().events();
+    let epoch =
+        events.iter().find(|event| event["rows"][0]["count"] == 3).unwrap()["epoch"].as_u64().unwrap();
+    (network, epoch)
+}
+
+fn until(network: &Network, epoch: u64) -> String {
+    let feed = network.feed_file().feed;
+    Query::over(SELECT, feed.genesis_ns, feed.end_ns(Epoch(epoch))).unwrap().text
+}
+
+#[test]
+fn an_interval_that_has_had_its_result_is_told_running_or_resumed() {
+    let (network, epoch) = doomed();
+    let [lost, kept] = [epoch, 0].map(|epoch| until(&network, epoch));
+    let resume = |cursor, query| story(&watch(&network, &["--cursor", cursor, query]).succeeds());
+    let mut running = watch(&network, &[&lost, "SELECT volume FROM trades WINDOW 1s"]);
+    running.wait_for_event("the interval's result", |event| event["rows"][0]["count"] == 3);
+    assert_eq!([resume("lost", &lost), resume("lost", &lost), resume("kept", &kept)], ["3", "", "0"]);
+
+    restart(&network, roll_back);
+    assert_eq!([resume("lost", &lost), resume("kept", &kept)], ["rewritten", ""]);
+    running.wait_for_event("the rewrite", |event| event["event"] == "rewritten" && event["query"] == 0);
+}
+
+#[test]
+fn the_past_is_served_without_the_exchange_only_to_those_who_ask_for_that() {
+    let network = Network::start(1);
+    let interval = until(&network, 1);
+    let query = |flag| network.run(&["query", "--feed=feed.toml", "--json", flag, &interval]);
+    query("--timeout=100").succeeds();
+    network.kill_together(&MEMBERS).unwrap();
+    assert!(query("--timeout=4").ends_with(1).stderr().contains("--unconfirmed"));
+    assert_eq!(story(&query("--unconfirmed").succeeds()), "0");
+}
+
+#[test]
+fn a_reader_is_told_by_what_it_says_that_it_has_and_a_command_by_what_it_was_given() {
+    let (network, epoch) = doomed();
+    let one = |flags: &[&str]| story(&watch(&network, &[flags, &["--count=1", SLIDING]].concat()).succeeds());
+    // The command of the first batch waits until the second has every result.
+    let command = "if [ -e begun ]; then ! grep -q '\"count\":3'; else touch begun; sleep 2; fi";
+    let flags =
+        ["watch", "--feed=feed.toml", "--json", "--from=0", "--cursor=given", "--exec", command, SLIDING];
+    network.run(&flags).ends_with(1);
+
+    restart(&network, roll_back);
+    assert!(one(&["--cursor=given"]).starts_with("rewritten"));
+    assert_eq!(one(&["--cursor=new"]), "1");
+    for after in [format!("--after=0={epoch}@0"), format!("--after=0={epoch}")] {
+        assert_eq!([one(&[&after]), one(&[&after, "--cursor=new"])], ["rewritten 1"; 2]);
+    }
+}
+
+/// A power cut, or a result that `ON CHANGE` holds back, leaves the saved place at another result than the file's last.
+#[test]
+fn a_result_that_is_read_back_from_a_file_keeps_its_history() {
+    let (network, epoch) = doomed();
+    restart(&network, roll_back);
+    let (alert, after) = (format!("{SLIDING} ON CHANGE"), format!("--after=0={epoch}@0"));
+    for (name, form) in [("json", &["--json"][..]), ("plain", &[])] {
+        let [out, place] = ["out", "place"].map(|kind| network.dir().join(format!("{name}.{kind}")));
+        let start = |flag: &str| {
+            let args = ["watch", "--feed=feed.toml", "--cursor", place.to_str().unwrap(), flag, &alert];
+            let out = File::options().create(true).append(true).open(&out).unwrap();
+            command(network.dir(), &[&args, form].concat()).stdout(out).spawn().unwrap()
+        };
+        let (mut run, text) = (start(&after), || fs::read_to_string(&out).unwrap());
+        wait_until("a result is printed", || text().contains("count"));
+        run.kill().and_then(|()| run.wait()).unwrap();
+        let mut cursor: serde_json::Value = serde_json::from_slice(&fs::read(&place).unwrap()).unwrap();
+        cursor["queries"][0]["next_epoch"] = (epoch + 5).into();
+        fs::write(&place, cursor.to_string()).unwrap();
+        assert!(start("--count=1").wait().unwrap().success());
+        assert_eq!(text().matches("rewritten").count(), 1, "{}", text());
+    }
+}
+
+#[test]
+#[ignore = "long"]
+fn a_query_that_no_relay_will_serve_is_told_before_it_ends() {
+    let (network, epoch) =
+        doom(Network::with(|spec| (spec.relays, spec.relay_args) = (1, vec!["--keep-trades=1s".into()])));
+    restart(&network, roll_back);
+    let trades = "SELECT * FROM trades WINDOW 5m";
+    wait_until("the window has expired", || watch(&network, &["--count=1", trades]).exit_code() == Some(1));
+    let resumed = watch(&network, &[&format!("--after=0={epoch}@0"), trades]).ends_with(1);
+    assert_eq!(story(&resumed), "rewritten ended");
+}

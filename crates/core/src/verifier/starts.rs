@@ -1,0 +1,156 @@
+//! Starts each query, once signed time has shown the present and so which history holds.
+
+use std::sync::Arc;
+
+use super::replay::Replay;
+use super::{Event, Nanos, SECOND, Verifier};
+use crate::series::Series;
+use crate::{Epoch, HistoryMark, Query, QueryError, QueryId, Timetable};
+
+/// For how many epochs a relay may use a costly proof again.
+const REUSED_FOR_EPOCHS: u64 = 32;
+/// How far a healthy relay may be behind the answer to a nonce.
+const RELAY_LAG: Nanos = SECOND;
+
+/// Where a query's results begin.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Start {
+    /// At the present, as the exchange's signed time shows it. A fixed interval starts at its first part.
+    Now,
+    /// At the last result whose window has ended by the present, or the first if there is none.
+    Newest,
+    /// At this epoch, or at the next that `ALIGNED` allows.
+    At(Epoch),
+    /// At a saved place, which is kept even if the rules of the query's zone have changed since. With the mark of the
+    /// furthest result that the application has had, the query is told if that has been [rewritten](Event::Rewritten).
+    Resume(Epoch, Option<HistoryMark>),
+}
+
+impl Start {
+    /// The epoch that it names, if any.
+    pub fn epoch(&self) -> Option<Epoch> {
+        match self {
+            Self::At(epoch) | Self::Resume(epoch, _) => Some(*epoch),
+            Self::Now | Self::Newest => None,
+        }
+    }
+}
+
+impl Verifier {
+    /// With `confirms`, a query of the past also waits until the present is known, and then takes only updates that
+    /// were signed about then or later. Without it, a relay can serve such a query from a history that has been given up.
+    pub fn confirming(self, confirms: bool) -> Self {
+        Self { confirms, ..self }
+    }
+
+    /// Adds a query. Fails if its times do not fit the feed's epochs.
+    ///
+    /// If it needs the [present](super::Clock::present) and that is not known, it starts when a nonce is answered.
+    pub fn subscribe(&mut self, query: Arc<Query>, start: Start, now: Nanos) -> Result<QueryId, QueryError> {
+        let timetable = Timetable::new(self.keyring.feed(), &query)?;
+        let start = timetable.start(start);
+        let series = self.series_at(&query, start)?;
+        let id = self.queries.take_number();
+        let now = self.add(id, query, timetable.step(), start, now);
+        match series.filter(|_| !self.confirms) {
+            Some(series) => _ = self.start(id, series, now),
+            None => self.start_if_timed(id, now),
+        }
+        Ok(id)
+    }
+
+    /// Adds a query that serves only to compare `mark` with the present history, unless it does not
+    /// [confirm](Self::confirming). It gets [`Event::Rewritten`] before its first result if the mark's result was lost.
+    ///
+    /// Its id [says what it is](QueryId::is_check), and uses up no number. It is in no recording.
+    pub fn check_history(&mut self, mark: HistoryMark, now: Nanos) -> Option<QueryId> {
+        let epoch_ns = self.confirms.then_some(self.keyring.feed().epoch_ns)?;
+        let window_ns = (1..).map(|epochs| epochs * epoch_ns).find(|ns| ns.is_multiple_of(1_000_000))?;
+        let query = format!("SELECT count FROM trades WINDOW {}ms", window_ns / 1_000_000).parse().ok()?;
+        let id = self.queries.take_check_number();
+        let now = self.add(id, Arc::new(query), 1, Start::Resume(Epoch(0), Some(mark)), now);
+        self.start_if_timed(id, now);
+        Some(id)
+    }
+
+    /// Returns the time to go by.
+    fn add(&mut self, id: QueryId, query: Arc<Query>, step: u64, start: Start, now: Nanos) -> Nanos {
+        let now = self.clock.advance(now);
+        self.queries.add(id, query, step, (start != Start::Now).then(|| Replay::new(start)), now);
+        now
+    }
+
+    /// The series for a start that names its epoch.
+    fn series_at(&self, query: &Query, start: Start) -> Result<Option<Series>, QueryError> {
+        let feed = self.keyring.feed();
+        Ok(match start {
+            Start::At(first) => Some(Series::new(feed, query, first)?),
+            Start::Resume(place, mark) => Some(Series::resume(feed, query, place)?.following(mark)),
+            Start::Now | Start::Newest => None,
+        })
+    }
+
+    fn start_if_timed(&mut self, id: QueryId, now: Nanos) {
+        if let Some(present) = self.clock.present(now).filter(|present| self.clock.has_seen_near(*present)) {
+            self.start_at_present(id, present, now);
+        }
+    }
+
+    /// Starts the queries that waited for a nonce, which was `made` then and committed in `epoch`.
+    pub(super) fn start_waiting(&mut self, epoch: Epoch, made: Nanos, spread: u8, now: Nanos) {
+        // The advice is unproven, so it may delay a first result by less than a step and a second.
+        let spread = u64::from(spread).min((SECOND / self.clock.span(1)).cast_unsigned());
+        // One draw for all, so that queries that start together fall due together and share their packets.
+        let mut drawn = None;
+        for query in self.queries().collect::<Vec<_>>() {
+            if let Some(slot) = self.queries.get(query).filter(|slot| slot.awaits(made)) {
+                let phase = match slot.replay {
+                    Some(_) => 0,
+                    None => *drawn.get_or_insert_with(|| self.nonces.below(spread)) % slot.step,
+                };
+                self.start_at_present(query, Epoch(epoch.0 + phase), now);
+            }
+        }
+    }
+
+    fn start_at_present(&mut self, query: QueryId, present: Epoch, now: Nanos) {
+        const CHECKED: &str = "it was checked when it was added";
+        let leeway = REUSED_FOR_EPOCHS + (RELAY_LAG / self.clock.span(1)).cast_unsigned();
+        let slot = self.queries.get_mut(query).expect("only live queries start");
+        let start = slot.replay.as_mut().map_or(Start::Now, |replay| {
+            replay.oldest_anchor = Epoch(if self.confirms { present.0.saturating_sub(leeway) } else { 0 });
+            match replay.start {
+                Start::Resume(_, mark) if query.is_check() => Start::Resume(present, mark),
+                start => start,
+            }
+        });
+        let (feed, text) = (self.keyring.feed(), slot.query.clone());
+        if start.epoch().is_some() {
+            let series = self.series_at(&text, start).ok().flatten().expect(CHECKED);
+            self.start(query, series, now);
+            return;
+        }
+        let timetable = Timetable::new(feed, &text).expect(CHECKED);
+        let begins = if start == Start::Newest {
+            timetable.last_by(present)
+        } else {
+            // A recording would prove the result that the application does not get.
+            let early = timetable.running_start(present).filter(|_| self.recorder.is_none());
+            early.inspect(|early| slot.first = Epoch(early.0 + slot.step))
+        };
+        let series = Series::new(feed, &text, begins.unwrap_or(present)).expect(CHECKED);
+        let first = slot.first.max(self.start(query, series, now));
+        self.queue.push(Event::Started { query, first });
+    }
+
+    /// Returns the epoch of the query's first result.
+    fn start(&mut self, id: QueryId, series: Series, now: Nanos) -> Epoch {
+        let slot = self.queries.get_mut(id).expect("only live queries start");
+        let first = slot.series.insert(series).subscription().expect("it has had no result").due();
+        if let Some(recorder) = self.recorder.as_mut().filter(|_| !id.is_check()) {
+            recorder.query(id.0, first, &slot.query);
+        }
+        self.queries.set_timer(id, &self.clock, now);
+        first
+    }
+}

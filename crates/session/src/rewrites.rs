@@ -1,0 +1,164 @@
+//! Tells of a rewrite where no update of the query's own can: after its last result, and when no relay will serve it.
+//!
+//! The mark of its last result is then [checked](Subscriber::check_history) by a query that the application never sees.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use tickproof_core::{Epoch, Event, HistoryMark, QueryId, Timeline};
+use tickproof_delivery::Subscriber;
+
+#[derive(Debug, Default)]
+pub(crate) struct Rewrites {
+    queries: BTreeMap<QueryId, Followed>,
+    /// The queries whose marks wait for a check.
+    unchecked: BTreeSet<QueryId>,
+    /// The check that is under way, and its query. One at a time keeps a client within a relay's limit on queries.
+    check: Option<(QueryId, QueryId)>,
+    /// The newest [generation](HistoryMark::generation) that anything has shown.
+    newest: (Timeline, Epoch),
+}
+
+#[derive(Debug)]
+pub(crate) struct Followed {
+    /// That of its furthest result, if it has had one.
+    pub mark: Option<HistoryMark>,
+    /// The epoch of its last result, if it is over a fixed interval.
+    pub last: Option<Epoch>,
+    /// With `AS OF`, the last epoch on which all its results depend.
+    pub as_of: Option<Epoch>,
+    pub stage: Stage,
+}
+
+#[derive(Debug, PartialEq, Eq)]
+pub(crate) enum Stage {
+    Running,
+    /// It has had its last result.
+    Answered,
+    /// The application has yet to hear this reason.
+    Ended(String),
+}
+
+impl Rewrites {
+    pub fn add(&mut self, query: QueryId, followed: Followed) {
+        self.unchecked.extend((followed.stage == Stage::Answered).then_some(query));
+        self.queries.insert(query, followed);
+    }
+
+    pub fn remove(&mut self, subscriber: &mut Subscriber, query: QueryId, now: Duration) {
+        self.queries.remove(&query);
+        self.unchecked.remove(&query);
+        if let Some((check, _)) = self.check.take_if(|(_, checked)| *checked == query) {
+            subscriber.unsubscribe(check, now);
+        }
+    }
+
+    pub fn queries(&self) -> impl DoubleEndedIterator<Item = QueryId> {
+        self.queries.keys().copied()
+    }
+
+    /// The subscriber's next event, with those of checks turned into what they mean for their queries.
+    pub fn poll_event(&mut self, subscriber: &mut Subscriber, now: Duration) -> Option<Event> {
+        loop {
+            self.note_generation((Timeline::of(subscriber.lowest_serial()), Epoch(0)));
+            if let Some(ended) = self.start_check(subscriber, now) {
+                return Some(ended);
+            }
+            let event = subscriber.poll_event(now)?;
+            let event = match self.check.filter(|(check, _)| event.query() == Some(*check)) {
+                Some((_, query)) => self.follow_check(subscriber, query, event, now),
+                None => self.follow(event),
+            };
+            if event.is_some() {
+                return event;
+            }
+        }
+    }
+
+    /// Holds back the end of a query until its mark has been checked.
+    fn follow(&mut self, event: Event) -> Option<Event> {
+        let Some(followed) = event.query().and_then(|query| self.queries.get_mut(&query)) else {
+            return Some(event);
+        };
+        match event {
+            Event::Result { query, ref answer, .. } => {
+                followed.mark = Some(answer.mark());
+                if followed.last == Some(answer.epoch()) {
+                    followed.stage = Stage::Answered;
+                    self.unchecked.extend((answer.mark().generation() < self.newest).then_some(query));
+                }
+                self.note_generation(answer.mark().generation());
+            }
+            Event::Rewritten { .. } => followed.mark = None,
+            Event::Ended { query, reason } => {
+                followed.stage = Stage::Ended(reason);
+                if followed.mark.is_none() {
+                    return self.finish(query);
+                }
+                self.unchecked.insert(query);
+                return None;
+            }
+            _ => {}
+        }
+        Some(event)
+    }
+
+    fn note_generation(&mut self, generation: (Timeline, Epoch)) {
+        if generation > self.newest {
+            self.newest = generation;
+            let is_older = |it: &Followed| it.mark.is_some_and(|mark| mark.generation() < generation);
+            let answered = self.queries.iter().filter(|(_, it)| it.stage == Stage::Answered && is_older(it));
+            self.unchecked.extend(answered.map(|(query, _)| query));
+        }
+    }
+
+    /// Starts the next check if none is under way. Returns the end of a query that gets none.
+    fn start_check(&mut self, subscriber: &mut Subscriber, now: Duration) -> Option<Event> {
+        while self.check.is_none() {
+            let query = self.unchecked.pop_first()?;
+            let Followed { mark, as_of, .. } = self.queries[&query];
+            let reaching =
+                |mark: HistoryMark| as_of.filter(|at| mark.is_before(*at)).map_or(mark, |at| mark.at(at));
+            match mark.and_then(|mark| subscriber.check_history(reaching(mark), now)) {
+                Some(check) => self.check = Some((check, query)),
+                None if self.queries[&query].stage == Stage::Answered => {}
+                None => return self.finish(query),
+            }
+        }
+        None
+    }
+
+    fn follow_check(
+        &mut self,
+        subscriber: &mut Subscriber,
+        query: QueryId,
+        event: Event,
+        now: Duration,
+    ) -> Option<Event> {
+        let followed = self.queries.get_mut(&query)?;
+        match event {
+            Event::Rewritten { from, .. } => {
+                let from = from.filter(|_| followed.as_of.is_none());
+                let kept = from.and_then(|from| from.0.checked_sub(1)).map(Epoch);
+                followed.mark = followed.mark.zip(kept).map(|(mark, kept)| mark.at(kept));
+                return Some(Event::Rewritten { query, from });
+            }
+            Event::Stale { .. } if followed.stage != Stage::Answered => return Some(Event::Stale { query }),
+            Event::Result { answer, .. } => {
+                followed.mark = followed.mark.map(|mark| answer.mark().back_at(Some(mark)))
+            }
+            Event::Ended { .. } => {}
+            _ => return None,
+        }
+        subscriber.unsubscribe(self.check.take()?.0, now);
+        self.finish(query)
+    }
+
+    /// The end of a query, if it has ended.
+    fn finish(&mut self, query: QueryId) -> Option<Event> {
+        let Stage::Ended(reason) = &mut self.queries.get_mut(&query)?.stage else { return None };
+        let reason = std::mem::take(reason);
+        self.queries.remove(&query);
+        Some(Event::Ended { query, reason })
+    }
+}
