@@ -21,3 +21,4 @@ pub mod summary;
 pub mod table;
 pub mod tile;
 pub mod totals;
+pub mod work;

@@ -234,3 +234,20 @@ fn a_rollback_during_a_running_start_rewrites_nothing() {
     (0..3).for_each(|_| _ = user.hear(&other, query, first));
     assert_eq!(user.told(), format!("started@{first} {first}"));
 }
+
+/// Its short updates are proven by the market's one lane, which has less room than all of the symbols' together.
+#[test]
+#[ignore = "long"]
+fn a_board_of_a_wide_market_that_has_missed_a_step_gets_updates_that_verify() {
+    let listed = (0..140_000).map(|n| format!("0 S{n} 1 1 sell"));
+    let busy = (32..61)
+        .flat_map(|epoch| (0..35_000).map(move |n| format!("{epoch} S{} 1 1 buy", 4 * n + epoch % 4)));
+    let world = World::new(&trades(&Vec::from_iter(listed.chain(busy))), 62);
+    let mut client = world.subscribe(
+        "SELECT symbol, count FROM trades WHERE side = 'buy' GROUP BY symbol WINDOW 3s EVERY 3s",
+        31,
+    );
+    serve(client.catch_up(31), &world.views[61], usize::MAX);
+    assert_eq!(client.answers.len(), 2);
+    client.assert_exact();
+}

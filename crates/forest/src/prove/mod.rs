@@ -36,6 +36,7 @@ use tickproof_core::proof::ahead::Leaving;
 use tickproof_core::proof::lane::{BY_BOARD, RESTATES};
 use tickproof_core::proof::pass::Pass;
 use tickproof_core::proof::schedule::Schedule;
+use tickproof_core::proof::work;
 
 use self::cut::{Attempt, Tried};
 use self::held::Held;
@@ -268,9 +269,15 @@ impl Prover {
                 &mut self.proofs,
                 &mut self.buffer,
             );
-            (walk.lane_bytes, walk.full_at) = (lane_bytes, start + most_bytes);
+            // The form decides the lanes, and those decide how much a verifier reads.
+            let readable = work::most_bytes(lanes.count(&view.state, walk.pass.scope))
+                .filter(|_| !renews && to > from + 1);
+            (walk.lane_bytes, walk.full_at) =
+                (lane_bytes, start + most_bytes.min(readable.unwrap_or(most_bytes)));
             let mut write = || {
                 let opened = lanes.open(&mut walk, at, is_held, &mut self.places)?;
+                walk.check_size()?;
+                walk.full_at = start + most_bytes;
                 (is_quiet, paths_at) = (walk.met_idle_lane, walk.out.len());
                 let leaves_to = if form.leaving == Leaving::Early { next } else { to };
                 let leaving = Pass::leaving(plan, own, from, leaves_to)
