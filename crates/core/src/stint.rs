@@ -86,6 +86,12 @@ impl Stint {
         (stamps, &proof[size_of_val(stamps)..])
     }
 
+    /// Whether `stamps` are those of the stints just before this one, newest first.
+    pub(crate) fn follows_all(self, stamps: &[[u8; 32]]) -> bool {
+        let earlier = |later: Self, stamp: &[u8; 32]| Self::from_stamp(stamp).filter(|it| later.follows(it));
+        stamps.iter().try_fold(self, earlier).is_some()
+    }
+
     /// Where it parts from the history of a result that ended at `edge`, and that `ours` or a later stint proved.
     /// `between` are said to be the stints before this one, newest first.
     pub(crate) fn branch(mut self, ours: &Self, edge: Epoch, between: &[[u8; 32]]) -> Branch {

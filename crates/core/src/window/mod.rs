@@ -281,8 +281,14 @@ impl Subscription {
         let ((between, proof), history, reach) =
             (Stint::split_stamps(update.proof), self.history, self.reach());
         let (serial, as_of, mut parted) = (root.serial(), self.plan.as_of, None);
+        let padded = Rejection::Shape("it has stamps that nothing signed leads to");
+        // A query that allows no symbol is shown no stint.
+        if !between.is_empty() && self.plan.symbols.as_ref().is_some_and(|symbols| symbols.is_empty()) {
+            return Err(padded);
+        }
         // An update is taken only if its stint shares all that the query has had.
         let admit = |stint| match history.branch(serial, stint, between, as_of) {
+            _ if !stint.follows_all(between) => Err(padded),
             None => Err(Rejection::OutOfPlace { expected: update.from, got: update.from }),
             Some(branch) if reach <= branch.earliest() && !history.has_passed(branch.earliest(), as_of) => {
                 Ok(())

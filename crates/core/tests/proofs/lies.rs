@@ -262,3 +262,24 @@ fn the_only_match_cannot_be_hidden_behind_a_neighbour() {
         assert!(world.subscribe(&query("B"), 1).offer(1, &update(&frame)).is_err(), "{absent}");
     }
 }
+
+#[test]
+fn stamps_that_the_signed_stint_does_not_follow_are_no_padding() {
+    let world = World::stamped(&trades(&["5 A 1 1", "12 A 2 1"]), 20);
+    for selection in [
+        "count FROM trades",
+        "symbol, count FROM trades GROUP BY symbol",
+        "count FROM trades WHERE symbol = 'A' AND symbol = 'B'",
+    ] {
+        let query = format!("SELECT {selection} WINDOW 1s");
+        let mut client = world.subscribe(&query, 19);
+        let frame = client.peek(&world.views[19]).unwrap();
+        let honest = update(&frame);
+        let padded = [&[0xff; 8][..], b"any 24 bytes of my own. ", honest.proof].concat();
+        assert!(
+            matches!(client.offer(19, &Update { proof: &padded, ..honest }), Err(Rejection::Shape(_))),
+            "{query}"
+        );
+        assert_eq!(client.offer(19, &honest), Ok(()));
+    }
+}

@@ -1,0 +1,9 @@
+# A relay could pad true proofs, and fill a recorder's disk
+
+- **Found by** an independent model tester of lying relays.
+- **How it showed.** A relay put 2 MB of made-up stamps before each proof. Ten seconds of `SELECT count` made a recording of 200 MB, with no event.
+- **Cause.** A proof could start with any number of stamps, and those that were not needed were never checked.
+- **Fix.** Every stamp must be that of the stint before, starting from the signed one. So a proof holds at most the feed's true stints.
+- **Test.** `stamps_that_the_signed_stint_does_not_follow_are_no_padding` in core/tests/proofs/lies.rs.
+- **What failed.** Refusing all stamps that were not asked for would fail true recordings, which do not hold the asking.
+- **Cost.** A recording that holds such padding no longer verifies.
