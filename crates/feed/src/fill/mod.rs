@@ -72,6 +72,8 @@ struct State {
     recent: u64,
     /// Whether the oldest trades go first, as at the archive, which must have them before they expire upstream.
     takes_oldest: bool,
+    /// The page after the newest trades that have expired upstream.
+    expired_end: u64,
 }
 
 struct Setback {
@@ -163,6 +165,14 @@ impl State {
         self.setbacks.keys().chain(&self.fetching).for_each(|id| self.untried.remove(id.alone()));
     }
 
+    /// The oldest untried trades that need not have expired. Where expired ones may go on, it halves their run.
+    fn oldest_trades(&self) -> Option<FileId> {
+        let run = self.untried.overlapping(Kind::Trades.run(self.expired_end..u64::MAX)).next()?;
+        let start = run.start.page.max(self.expired_end);
+        let follows_expired = start > 0 && start == self.expired_end;
+        Some(FileId { page: if follows_expired { start.midpoint(run.end.page) } else { start }, ..run.start })
+    }
+
     /// The next file to fetch. However many files nobody has, each of the others gets its turn.
     fn pick(&mut self, now: Nanos) -> Option<FileId> {
         let ready = |id: &&FileId| {
@@ -174,12 +184,8 @@ impl State {
             self.is_provable(**id) && !self.fetching.contains(id) && self.setbacks.get(id).is_none_or(rested)
         };
         let untried = |kind| {
-            let mut runs = self.untried.overlapping(Kind::run(kind, 0..u64::MAX));
-            if self.takes_oldest && kind == Kind::Trades {
-                runs.next().map(|run| run.start)
-            } else {
-                runs.next_back().map(last)
-            }
+            let oldest = self.oldest_trades().filter(|_| self.takes_oldest && kind == Kind::Trades);
+            oldest.or_else(|| self.untried.overlapping(Kind::run(kind, 0..u64::MAX)).next_back().map(last))
         };
         let again = |kind| {
             let due = self.setbacks.iter().filter(|(id, _)| id.kind == kind && ready(id));
@@ -204,6 +210,9 @@ impl State {
             let proven = id.proves().filter(|id| self.missing.contains(id) && !self.fetching.contains(id));
             self.untried.extend(proven.map(FileId::alone));
         } else if self.missing.contains(&id) {
+            if id.kind == Kind::Trades && *outcome == Outcome::Expired {
+                self.expired_end = self.expired_end.max(id.page + 1);
+            }
             self.setbacks.insert(id, Setback { at: now(), tries, outcome: *outcome });
         }
     }
@@ -325,6 +334,18 @@ mod tests {
         let mut state = State { takes_oldest: true, ..State::default() };
         state.set_missing([Kind::Trades.run(4..6), Kind::Trades.run(8..9)].into());
         assert!(std::iter::from_fn(|| state.pick(0)).map(|id| id.page).eq([4, 5, 8]));
+    }
+
+    #[test]
+    fn it_finds_them_in_a_few_calls_among_a_million_that_have_expired() {
+        let (mut state, kept) = (State { takes_oldest: true, ..State::default() }, 999_000..1_000_000);
+        state.set_missing([Kind::Trades.run(0..kept.end)].into());
+        for calls in 0..kept.end - kept.start + 21 {
+            let id = state.pick(0).unwrap();
+            assert!(id.page != kept.start || calls <= 21);
+            state.finished(id, if kept.contains(&id.page) { &Outcome::Filled } else { &Outcome::Expired });
+        }
+        assert!(!state.missing.overlaps(&Kind::Trades.run(kept)));
     }
 
     #[test]

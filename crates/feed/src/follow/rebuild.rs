@@ -130,7 +130,7 @@ impl Worker {
     fn keep_given_up(&self, Epoch(from): Epoch) {
         const LEAVING: &str = "a recovery has given up this relay's newest epochs, so it leaves them";
         _ = self.forest.flush();
-        match self.forest.archive().keep_given_up(Epoch(from)) {
+        match self.forest.archive().keep_given_up(Epoch(from)..self.forest.view().end()) {
             Ok(kept) => {
                 floor::remove(&kept);
                 tracing::warn!(from, kept_in = %kept.display(), "{LEAVING}");

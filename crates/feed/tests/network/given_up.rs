@@ -43,7 +43,7 @@ fn after_a_recovery_it_keeps_its_earlier_files_and_serves_none_of_the_lost_ones(
         });
 
         let (dir, kept) = (relay.stop(), TempDir::new().unwrap());
-        std::fs::rename(dir.path().join(format!("given-up-{BRANCH}")), &kept).unwrap();
+        std::fs::rename(dir.path().join(format!("given-up-{}", BRANCH + LOST_EPOCHS)), &kept).unwrap();
         let keeper = Relay::in_folder(&lost, &[&listener().1], kept);
         let held = |epoch| keeper.view().epoch(Epoch(epoch)).ok().map(|it| it.head);
         assert!((0..BRANCH + LOST_EPOCHS).all(|epoch| held(epoch) == head(&lost, epoch)));

@@ -1,5 +1,6 @@
 //! Keeps a history that a relay is about to leave, since its trades may be nowhere else.
 
+use std::ops::Range;
 use std::path::PathBuf;
 use std::{fs, io};
 
@@ -11,15 +12,15 @@ use crate::PAGE_EPOCHS;
 
 impl Archive {
     /// Links the folder's files into a folder within it, on which a relay can run, and gives its path. Under a retention it
-    /// leaves out the packs before the `branch`, whose room would never come back. Flush the forest first.
-    pub fn keep_given_up(&self, branch: Epoch) -> io::Result<PathBuf> {
+    /// leaves out the packs before the `lost` epochs, whose room would never come back. Flush the forest first.
+    pub fn keep_given_up(&self, lost: Range<Epoch>) -> io::Result<PathBuf> {
         let Location { dir, disk } = &self.location;
-        let (kept, draft) = (dir.join(format!("given-up-{branch}")), dir.join("given-up.new"));
+        let (kept, draft) = (dir.join(format!("given-up-{}", lost.end)), dir.join("given-up.new"));
         if kept.exists() {
             return Ok(kept);
         }
         let first =
-            if self.shelf.lock().retention == Retention::FOR_EVER { 0 } else { branch.0 / PAGE_EPOCHS };
+            if self.shelf.lock().retention == Retention::FOR_EVER { 0 } else { lost.start.0 / PAGE_EPOCHS };
         self.shelf.lock().close_packs();
         fs::remove_dir_all(&draft).ok();
         fs::create_dir(&draft)?;
