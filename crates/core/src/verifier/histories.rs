@@ -83,7 +83,7 @@ impl Verifier {
         self.queries.get_mut(query).and_then(|slot| slot.series.as_mut()).expect("it has started")
     }
 
-    fn note_restart(&mut self, query: QueryId, rewrite: Option<Rewrite>) {
+    pub(super) fn note_restart(&mut self, query: QueryId, rewrite: Option<Rewrite>) {
         self.restarts = self.restarts.wrapping_add(1);
         self.recorder
             .iter_mut()

@@ -1,6 +1,7 @@
 //! Keeps the promises of exactness, order and freshness, whatever is asked of it.
 
 mod accept;
+mod anew;
 mod clock;
 mod event;
 mod histories;

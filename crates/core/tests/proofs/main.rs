@@ -42,6 +42,7 @@ mod shapes;
 mod siblings;
 mod since;
 mod sizes;
+mod starting_over;
 mod starts;
 mod stored;
 mod timetables;

@@ -120,3 +120,13 @@ fn a_relay_that_has_not_heard_of_anothers_renewal_is_no_liar() {
     renewed.fail_over();
     renewed.catch_up(world.last()).assert_exact();
 }
+
+#[test]
+fn a_previous_close_needs_no_history_from_the_window_before() {
+    const EPOCHS: u64 = 14 * PAGE_EPOCHS;
+    let tape = Vec::from_iter((0..EPOCHS).map(|epoch| format!("{epoch} A {} 1", 1 + epoch)));
+    let world = World::new(&trades(&tape), EPOCHS);
+    let query = "SELECT close, prev_close FROM trades WHERE symbol = 'A' WINDOW 15s EVERY 7s";
+    let mut clients = [170, 191, 230].map(|first| world.subscribe(query, first));
+    serve_within_retention(&mut StdRng::seed_from_u64(0), &world, &mut clients);
+}

@@ -286,7 +286,7 @@ impl Subscriber {
     }
 
     /// Call when the verifier has changed cursors by itself. No relay is to blame for answering the old ones.
-    fn note_new_cursors(&mut self, now: Nanos) {
+    pub(super) fn note_new_cursors(&mut self, now: Nanos) {
         self.contacts.iter_mut().for_each(|contact| contact.has_old_cursor = true);
         for query in &mut self.queries {
             query.rewound_to = None;

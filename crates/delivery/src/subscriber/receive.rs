@@ -406,11 +406,11 @@ impl Subscriber {
             None if origin.transport == Transport::Stream => self.end_stream(origin.contact, &said, now),
             None => self.leave(origin.contact, &said, now),
         }
-        refused.into_iter().for_each(|query| self.note_refusal(query, &relay, refusal, reason));
+        refused.into_iter().for_each(|query| self.note_refusal(query, &relay, refusal, reason, now));
         Effect::Useful
     }
 
-    fn note_refusal(&mut self, query: QueryId, relay: &Arc<str>, refusal: Refusal, reason: &str) {
+    fn note_refusal(&mut self, query: QueryId, relay: &Arc<str>, refusal: Refusal, reason: &str, now: Nanos) {
         let Some(index) = self.find(query) else { return };
         let refused_by = &mut self.queries[index].refused_by;
         refused_by.retain(|other| other != relay);
@@ -424,11 +424,39 @@ impl Subscriber {
         refused_by.push(relay.clone());
         self.queries[index].needs_old_history |= refusal == Refusal::HistoryGone;
         let tracked = &self.queries[index];
-        if self.relays.all().chain(self.archive_for(tracked)).all(|relay| tracked.refused_by.contains(relay))
-        {
+        let has_refused = |relay| tracked.refused_by.contains(relay);
+        let is_unanimous = self.relays.all().chain(self.archive_for(tracked)).all(has_refused);
+        // One relay's word must not cost a window, and one that is down must not hold the query up.
+        let is_seconded = tracked.refused_by.len() > 1 || self.relays.all().all(has_refused);
+        let may_be_cursors = matches!(refusal, Refusal::HistoryGone | Refusal::OverLimit);
+        let starts_over = may_be_cursors
+            && match is_unanimous {
+                true => self.verifier.start_over(query),
+                false => is_seconded && self.verifier.start_over_if_harmless(query),
+            };
+        if starts_over {
+            self.ask_as_new(index, now);
+        } else if is_unanimous {
             self.verifier
                 .end(query, format!("every relay refused the query; {relay} says that {why}: {reason}"));
             self.forget(query);
+        }
+    }
+
+    /// Offers a query that has dropped its window to every relay again. What they have said was about its old cursor.
+    fn ask_as_new(&mut self, index: usize, now: Nanos) {
+        self.note_new_cursors(now);
+        let query = &mut self.queries[index];
+        query.refused_by.clear();
+        if matches!(query.at_home, AtHome::Declined(_)) {
+            query.at_home = AtHome::Unasked;
+        }
+        self.home.is_outdated = true;
+        for contact in 0..self.contacts.len() {
+            let asked = &self.contacts[contact];
+            if asked.role == Role::Candidate && asked.asked.contains(&self.queries[index].id) {
+                self.dismiss(contact, now);
+            }
         }
     }
 }

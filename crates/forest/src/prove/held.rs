@@ -120,7 +120,10 @@ impl Search<'_, '_> {
     /// Visits a span, unless nothing in it can be held and cut. `proven` says that this update has shown it.
     fn judge(&mut self, lane: u32, span: &Span<'_>, proven: bool) -> Walked {
         let pass = &self.walk.pass;
-        let Some(cut_at) = pass.cut_at(&span.epochs).filter(|_| pass.wants(&span.epochs)) else {
+        // One that ends by the next window's start leaves whole, and its pages may be gone.
+        let may_be_cut =
+            pass.wants(&span.epochs) && pass.cut_at(&(self.horizons.start..span.epochs.end)).is_some();
+        let Some(cut_at) = pass.cut_at(&span.epochs).filter(|_| may_be_cut) else {
             return Ok(());
         };
         let settled = match pass.overlap(span.summary).expect(GENUINE) {

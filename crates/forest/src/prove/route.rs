@@ -67,8 +67,8 @@ impl Stream {
         let most = if plan.stride > plan.step { break_even.max(MAX_LANES) } else { break_even };
         let prefixes = plan.symbols.as_deref().unwrap_or_default();
         // Tables that look back must have one era, so the market needs room to grow.
-        let has_tables =
-            self.known >= state.market.upgraded && (!plan.looks_back || state.lanes() <= SPARE_ROWS / 2);
+        let lists_all = state.market.open.era == 0 && state.lanes() <= SPARE_ROWS / 2;
+        let has_tables = self.known >= state.market.upgraded && (!plan.looks_back || lists_all);
         has_tables && prefixes.iter().flat_map(|prefix| state.names.with_prefix(prefix)).nth(most).is_some()
     }
 

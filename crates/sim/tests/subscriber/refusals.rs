@@ -50,6 +50,26 @@ fn a_query_that_every_relay_refuses_for_good_ends_and_the_others_go_on() {
 }
 
 #[test]
+fn a_running_query_that_is_refused_asks_as_a_new_one_before_it_ends() {
+    for (relays, refuses_new_ones) in [(1, false), (3, false), (1, true), (3, true)] {
+        let mut world = started(DATAGRAMS, relays);
+        (0..relays).for_each(|relay| delay(&mut world, relay, 5));
+        world.join(&[VWAP]);
+        world.run(4000);
+        refuse(&mut world, 0..relays, Some((ANY, Refusal::HistoryGone)));
+        while world.users[0].refusals().len() < relays {
+            world.run(1);
+        }
+        if !refuses_new_ones {
+            refuse(&mut world, 0..relays, None);
+        }
+        world.run(20_000);
+        assert_eq!(world.users[0].endings().len(), usize::from(refuses_new_ones));
+        if refuses_new_ones { assert_safe(&world) } else { assert_well(&world) }
+    }
+}
+
+#[test]
 fn a_query_does_not_end_while_a_relay_that_may_serve_it_is_down_or_busy() {
     let mut world = started(DATAGRAMS, 3);
     refuse(&mut world, [0], Some((ANY, Refusal::HistoryGone)));
