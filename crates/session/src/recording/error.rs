@@ -21,6 +21,11 @@ pub enum RecordingError {
     /// A receipt in it names this query, and lacks its result, or that of one of its parts.
     #[error("it is cut short or was stopped before the result of: {0}")]
     Unanswered(String),
+    /// A receipt in it has every part of this query, but does not show that they hold in one history.
+    #[error(
+        "the exchange was stopped between these parts, and nothing shows that they are of one history: {0}"
+    )]
+    Mixed(String),
     /// It lacks results between two that it has.
     #[error("results are missing between epochs {after} and {before} of: {query}")]
     Gap {

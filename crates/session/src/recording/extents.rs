@@ -4,9 +4,12 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::hash::{BuildHasher, Hash, Hasher, RandomState};
 
 use tickproof_core::codec::Malformed;
+use tickproof_core::proof::plan::Plan;
 use tickproof_core::{Answer, Content, Epoch, Feed, Query, QueryError, Timeline, Timetable};
 
 use super::RecordingError;
+use super::branches::Branches;
+use super::parts::Parts;
 use crate::meaning::Meaning;
 
 /// The results that a recording proves for one query, with none missing between the first and the last.
@@ -48,21 +51,22 @@ struct Results {
     fingerprints: BTreeMap<(Epoch, Timeline, u64), u64>,
     /// The epochs of those that this release's zone rules do not give.
     strays: BTreeSet<Epoch>,
-    /// The parts of its interval that wait for the rest. `None` once all have been released.
-    parts: Option<BTreeMap<Epoch, Answer>>,
+    /// For an interval in parts, until those have been released.
+    parts: Option<Parts>,
 }
 
 impl Extents {
     /// Returns the query's place, for [`Self::add`].
     pub fn place(&mut self, query: &Query, feed: &Feed) -> Result<usize, QueryError> {
-        let timetable = Timetable::new(feed, query)?;
+        let (timetable, as_of) = (Timetable::new(feed, query)?, Epoch(Plan::new(feed, query)?.as_of));
+        let parts = timetable.count().filter(|_| query.has_parts()).map(|count| Parts::new(count, as_of));
         Ok(*self.places.entry(Meaning::new(feed, query, &timetable)?).or_insert_with(|| {
             self.queries.push(Results {
                 query: query.clone(),
                 timetable,
                 fingerprints: BTreeMap::new(),
                 strays: BTreeSet::new(),
-                parts: Some(BTreeMap::new()),
+                parts,
             });
             self.queries.len() - 1
         }))
@@ -113,17 +117,15 @@ impl Extents {
         Ok(())
     }
 
-    /// The results that a reader may have now that `answer` has been [added](Self::add). The parts of an interval count
-    /// only all together, and only once, so that no cut or join of recordings changes their sum.
-    pub fn release(&mut self, place: usize, answer: Answer) -> Vec<Answer> {
-        let Results { query, timetable, parts, .. } = &mut self.queries[place];
+    /// The results that a reader may have now that `answer` has been [added](Self::add).
+    pub fn release(&mut self, place: usize, answer: Answer, branches: &Branches) -> Vec<Answer> {
+        let Results { query, parts, .. } = &mut self.queries[place];
         if !query.has_parts() {
             return vec![answer];
         } else if let Some(parts) = parts {
-            parts.insert(answer.epoch(), answer);
+            parts.add(answer);
         }
-        let whole = parts.take_if(|parts| Some(parts.len() as u64) == timetable.count());
-        whole.unwrap_or_default().into_values().collect()
+        parts.take_if(|parts| parts.is_whole(branches)).map_or_else(Vec::new, Parts::into_answers)
     }
 
     /// Call with the places of a part's queries. If it has one, over a fixed interval, it is a receipt. A recording of
@@ -138,6 +140,11 @@ impl Extents {
 
     /// Fails on the first gap, and if a result that is owed is missing or there is none at all.
     pub fn finish(self) -> Result<Vec<Extent>, RecordingError> {
+        if !self.has_runs
+            && let Some(mixed) = self.queries.iter().find(|it| it.parts.as_ref().is_some_and(Parts::has_all))
+        {
+            return Err(RecordingError::Mixed(mixed.query.text.clone()));
+        }
         let counts = Vec::from_iter(self.queries.iter().map(|it| it.timetable.count()));
         let extents = self.queries.into_iter().map(Results::finish).collect::<Result<Vec<_>, _>>()?;
         if !self.has_runs
@@ -156,7 +163,7 @@ impl Extents {
 impl Results {
     fn finish(self) -> Result<Extent, RecordingError> {
         let Self { query, timetable, mut fingerprints, strays, parts } = self;
-        if parts.is_some_and(|waiting| !waiting.is_empty()) {
+        if parts.is_some() {
             fingerprints.clear();
         }
         let all = BTreeSet::from_iter(fingerprints.keys().map(|(epoch, ..)| *epoch));

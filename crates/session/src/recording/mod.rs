@@ -1,9 +1,11 @@
 //! Checks a [recording](tickproof_core::recording) offline. The verifier proves each result, and this reads the file
 //! and finds gaps and forks between them.
 
+mod branches;
 mod error;
 mod extents;
 mod outline;
+mod parts;
 mod replay;
 mod replayed;
 

@@ -6,8 +6,9 @@ use std::sync::Arc;
 use tickproof_core::codec::{Encoded, Malformed, Reader};
 use tickproof_core::evidence::{Anchor, Evidence, MAX_FRAME_BYTES, split_frame};
 use tickproof_core::recording::{ANEW, CROSSED, DELIVERED, MAGIC, QUERY, ZONE, ZoneRules, checksum};
-use tickproof_core::{Answer, Digest, Epoch, Feed, Keyring, Query, Timeline};
+use tickproof_core::{Answer, Delegation, Digest, Epoch, Feed, Keyring, Query, Stint, Timeline};
 
+use super::branches::Branches;
 use super::extents::{Extent, Extents};
 use super::replayed::{Replayed, Trust};
 use super::{HEADER_BYTES, RecordingError};
@@ -40,6 +41,7 @@ pub struct Replay {
     /// The rules that the present part's subscriber had, by the zone's name.
     zones: BTreeMap<String, ZoneRules>,
     extents: Extents,
+    branches: Branches,
     unread: Vec<u8>,
     checked_bytes: u64,
 }
@@ -56,6 +58,7 @@ impl Replay {
             queries: BTreeMap::new(),
             zones: BTreeMap::new(),
             extents: Extents::default(),
+            branches: Branches::default(),
             unread: Vec::new(),
             checked_bytes: 0,
         }
@@ -123,7 +126,14 @@ impl Replay {
                 let (name, rules) = ZoneRules::read(payload)?;
                 self.zones.insert(name.into(), rules);
             }
-            Some((&(ANEW | CROSSED), payload)) => self.read_step(Reader::new(payload).varint32()?, frame)?,
+            Some((&CROSSED, payload)) => {
+                let mut reader = Reader::new(payload);
+                let (id, grant) = (reader.varint32()?, Delegation::from_bytes(reader.rest())?);
+                self.trust.keyring.check_delegation(&grant)?;
+                self.branches.note_grant(&grant);
+                self.read_step(id, frame)?
+            }
+            Some((&ANEW, payload)) => self.read_step(Reader::new(payload).varint32()?, frame)?,
             _ => self.read_evidence(frame)?,
         }
         if self.retired.is_some() {
@@ -156,13 +166,17 @@ impl Replay {
         let query = self.queries.get_mut(&id).ok_or(Malformed("no such query"))?;
         let (feed, timetable) = (&self.feed, self.extents.timetable(query.place));
         let answer = query.deliver(feed, timetable, epoch)?;
+        self.branches.note_stint(answer.mark().stint().unwrap_or_default());
         let renamed = query.rename(feed, timetable, &answer)?;
         self.extents.add(query.place, &answer, query.strays, &self.feed)?;
         let is_new = query.last_change.as_mut().is_none_or(|last| last.is_new(&answer)) || query.strays;
         entries.extend(renamed.map(|query| Entry::Query(id, query)));
         if is_new {
             entries.extend(
-                self.extents.release(query.place, answer).into_iter().map(|it| Entry::Result(id, it)),
+                self.extents
+                    .release(query.place, answer, &self.branches)
+                    .into_iter()
+                    .map(|it| Entry::Result(id, it)),
             );
         }
         Ok(())
@@ -175,9 +189,16 @@ impl Replay {
 
     fn read_evidence(&mut self, frame: &[u8]) -> Result<(), RecordingError> {
         match Evidence::decode(frame)? {
-            Evidence::Delegation(delegation) => Arc::make_mut(&mut self.trust).keyring.admit(&delegation)?,
+            Evidence::Delegation(delegation) => {
+                Arc::make_mut(&mut self.trust).keyring.admit(&delegation)?;
+                self.branches.note_grant(&delegation);
+            }
             Evidence::Anchor(anchor) => self.read_anchor(anchor)?,
-            Evidence::Update(update) => self.read_step(update.id, frame)?,
+            Evidence::Update(update) => {
+                let stamps = update.proof.chunks(size_of::<Digest>()).map_while(Stint::from_stamp);
+                stamps.for_each(|stint| self.branches.note_stint(stint));
+                self.read_step(update.id, frame)?
+            }
             Evidence::Time { .. } => return Err(Malformed("a proof of time in a recording").into()),
         }
         Ok(())

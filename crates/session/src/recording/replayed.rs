@@ -107,7 +107,7 @@ impl Replayed {
         timetable.first_from(self.last.map_or(epoch, |last| last.next().min(epoch))) == Some(epoch)
     }
 
-    /// Takes the frame of an update, a new window or a change of timeline.
+    /// Takes the frame of an update, a new window or a change of timeline whose delegation has verified.
     pub fn step(&mut self, trust: &mut Arc<Trust>, frame: &[u8]) -> Result<(), RecordingError> {
         if self.sliding.is_none() {
             return self.check(Arc::make_mut(trust), frame);
@@ -148,11 +148,7 @@ impl Replayed {
         let reader = &mut Reader::new(frame);
         match (reader.byte()?, reader.varint32()?) {
             (ANEW, _) => self.series.begin_anew(Option::<Rewrite>::from_bytes(reader.rest())?),
-            (CROSSED, _) => {
-                let grant = Delegation::from_bytes(reader.rest())?;
-                keyring.check_delegation(&grant)?;
-                self.series.cross(&grant);
-            }
+            (CROSSED, _) => _ = self.series.cross(&Delegation::from_bytes(reader.rest())?),
             _ => {
                 let (Evidence::Update(update), Some(anchor)) = (Evidence::decode(frame)?, anchor) else {
                     return Err(Malformed("an update before any head").into());

@@ -1,14 +1,14 @@
 //! Recordings that someone has put together from genuine frames.
 
 use tickproof_core::recording::{ANEW, header};
-use tickproof_core::{Epoch, Query};
+use tickproof_core::{Epoch, Query, Timeline};
 use tickproof_session::recording::{Entry, RecordingError, Replay};
 
 use super::{extents, record, replay};
 use crate::history::busy_history;
 use crate::random;
 use crate::rig::{COUNT, Exchange, User};
-use crate::world::World;
+use crate::world::{World, signer};
 
 const ALIGNMENTS: [&str; 2] = ["ALIGNED", "ALIGNED TO '16:30 Europe/London'"];
 
@@ -85,4 +85,31 @@ fn a_run_with_only_an_unfinished_interval_leaves_the_other_runs_proven() {
     assert_eq!(extents(&exchange, &[&first_run, &second_run]), Ok(vec![[1, 4, 4], [0; 3]]));
     let receipt = record(&exchange, &settlement, 4..=4);
     assert_eq!(extents(&exchange, &[&receipt, &second_run]), Err(RecordingError::Unanswered(bars)));
+}
+
+#[test]
+fn the_parts_of_an_interval_count_only_if_they_are_shown_to_be_of_one_history() {
+    // The first part ends with epoch 19.
+    for (stops, recovers, is_shared) in [
+        (&[15][..], false, false),
+        (&[15], true, false),
+        (&[20], false, true),
+        (&[20], true, true),
+        (&[20, 23], false, false),
+    ] {
+        let (earlier, mut later) = (Exchange::new(20), Exchange::new(stops[0]));
+        if recovers {
+            later.signer = signer(&later.feed, Timeline::SERIALS, Epoch(stops[0]), Epoch::MAX);
+        }
+        for (stop, end) in stops.iter().zip(stops[1..].iter().chain(&[30])) {
+            (later.price, later.resumed) = (2, Some(Epoch(stop.max(&20) + 1)));
+            later.run(end - stop);
+        }
+        let query = during(&later, [10, 30], " EVERY 1s");
+        let (first, second) = (record(&earlier, &query, 19..=19), record(&later, &query, 29..=29));
+        let expected = if is_shared { Ok(vec![[2, 19, 29]]) } else { Err(RecordingError::Mixed(query)) };
+        for pieces in [[&first, &second], [&second, &first]] {
+            assert_eq!(extents(&later, &pieces.map(Vec::as_slice)), expected, "{stops:?}");
+        }
+    }
 }
