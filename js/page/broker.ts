@@ -25,6 +25,8 @@ const MOVERS = `SELECT symbol, close, (close - open) / abs(open) * 100 AS change
 class Card {
   id: number | undefined;
   last: RowsResult | undefined;
+  /** Whether its query has been called stale. */
+  stale = false;
 
   constructor(
     private readonly client: Client,
@@ -35,13 +37,14 @@ class Card {
   ask(text?: string, from?: number): void {
     const id = text === undefined ? undefined : this.client.subscribe(text, from).id;
     if (this.id !== undefined) this.client.unsubscribe(this.id);
-    [this.id, this.last] = [id, undefined];
+    [this.id, this.last, this.stale] = [id, undefined, false];
     fill(byId(`${this.name}-query`), text ?? "");
   }
 
   drawAge(): void {
     const old = this.last && !this.client.isFresh(this.last) ? this.last : undefined;
-    alertWith(`${this.name}-age`, old && `Stale: as of ${timeOfDay(toMs(old.end_ns))}`);
+    const none = this.stale && !this.last ? "Stale: no result yet" : "";
+    alertWith(`${this.name}-age`, old ? `Stale: as of ${timeOfDay(toMs(old.end_ns))}` : none);
     byId(this.name).closest("section")!.classList.toggle("stale", !!old);
   }
 }
@@ -66,9 +69,10 @@ export class Broker {
       const input = byId<HTMLInputElement>("symbol");
       if (this.#watch([...new Set([...this.#watched, input.value])])) input.value = "";
     };
-    byId("broker").onclick = ({ target }) => {
+    byId("broker").onclick = ({ target, detail }) => {
       const symbol = (target as Element).closest("tr")?.dataset.symbol;
-      if (symbol === undefined) return;
+      // The second click of two would hit the row that has moved up.
+      if (symbol === undefined || detail > 1) return;
       if ((target as Element).matches(".remove")) this.#watch(this.#watched.filter((it) => it !== symbol));
       else this.#choose(symbol);
     };
@@ -80,6 +84,12 @@ export class Broker {
       const card = Object.values(this.#cards).find(({ id }) => "query" in event && id === event.query);
       if (event.event !== "result") {
         this.#incidents.add(event, toMs(candles.last?.end_ns ?? "0"));
+        if (event.event === "stale" && card) card.stale = true;
+        if (event.event === "never_traded" && card === this.#cards.watchlist)
+          alertWith(
+            "symbol-error",
+            `Never traded: ${event.symbols.map(quoted).join(", ")}. Case and spaces matter.`,
+          );
         if (event.event === "rewritten" && card) card.last = undefined;
         if (event.event === "rewritten" && card === candles) this.#choose(this.#chosen);
       } else if (card && "rows" in event) {

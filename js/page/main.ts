@@ -6,7 +6,7 @@ import { drawChart } from "./chart.js";
 import { alertWith, byId, count, fill, make, toMs } from "./dom.js";
 import { Incidents } from "./incidents.js";
 import { Paced } from "./paced.js";
-import { RelayPanel } from "./relays.js";
+import { fetchFeed, RelayPanel } from "./relays.js";
 import { hasClause, type Point, Results } from "./results.js";
 import { Table } from "./table.js";
 
@@ -24,6 +24,7 @@ const EXAMPLES = {
     "SELECT symbol, last, turnover FROM trades WHERE symbol LIKE 'CO%' GROUP BY symbol WINDOW 10s",
 };
 const FRAME_MS = 100;
+const FRESH_S = 2;
 /** A relay whose results come within this time of each other is in use, however old they are. */
 const BACKLOG_MS = 1000;
 
@@ -72,7 +73,11 @@ class App {
     this.panel.draw(used, stats.shunned);
     this.#drawAge("chart-age", chart, running?.age_s);
     this.#drawAge("table-age", table, running?.age_s);
-    this.#drawFreshness(results, chart && table && (chart.epoch < table.epoch ? chart : table));
+    this.#drawFreshness(
+      results,
+      chart && table && (chart.epoch < table.epoch ? chart : table),
+      running?.age_s,
+    );
     this.#drawTiles(results, used);
   }
 
@@ -94,13 +99,16 @@ class App {
     return from;
   }
 
-  /** Groups that do not select their symbol could not be told apart, so it is added. */
+  /** Groups that do not select their symbol could not be told apart, so it is added, under its own name. */
   #subscribe(text: string): Query {
     const query = this.client.subscribe(text);
     const isGrouped = hasClause(text, /\bgroup\s+by\s+(kind\s*,\s*)?symbol\b/i);
     if (!isGrouped || query.columns.includes("symbol")) return query;
     this.client.unsubscribe(query.id);
-    return this.client.subscribe(text.replace(/select\b/i, "$& symbol,"));
+    const renamed = /\bsymbol\s+as\s+\w+/i;
+    return this.client.subscribe(
+      hasClause(text, renamed) ? text.replace(renamed, "symbol") : text.replace(/select\b/i, "$& symbol,"),
+    );
   }
 
   async listen(): Promise<void> {
@@ -116,7 +124,9 @@ class App {
         results.ended ||= event.event === "ended";
       }
       this.#incidents.add(event, endMs(results?.last));
-      if (event.event === "rewritten") results?.rewrite();
+      // The remaining parts alone would pass for the whole interval.
+      if (event.event === "rewritten" && results?.isFixed) this.ask(results.query.text);
+      else if (event.event === "rewritten") results?.rewrite();
     }
   }
 
@@ -131,17 +141,19 @@ class App {
     byId(id).closest("section")!.classList.toggle("stale", isOld);
   }
 
-  /** `shown` is the oldest result on the page. */
-  #drawFreshness(results: Results | undefined, shown: Result | undefined): void {
+  /** `shown` is the oldest result on the page, and `bound` the most that the newest proof's age can be. */
+  #drawFreshness(results: Results | undefined, shown: Result | undefined, bound?: number | null): void {
     const say = (value: string, note: string, tone?: string) => tile("freshness", value, note, tone);
     if (!results) say("–", "no query is running");
     else if (results.ended) say("Ended", "no relay serves this query", "bad");
     else if (!results.last) say("Waiting", "for the first result");
-    else if (!shown) say("Working", "on a large window");
+    else if (!shown || (results.final && shown !== results.last)) say("Working", "on a large window");
     else if (results.final) say("Final", "exact, over a fixed interval", "good");
     else if (results.stale) say("Stale", `exact, as of epoch ${count(shown.epoch)}`, "warn");
+    else if (results.hasParts) say("Unfinished", `parts so far: ${count(results.count)}`);
     else if (this.client.isFresh(shown)) say("Fresh", "proven under 2 s old", "good");
-    else if (results.onChange && shown === results.last) say("Fresh", "proven unchanged", "good");
+    else if (results.onChange && shown === results.last && (bound ?? Infinity) <= FRESH_S)
+      say("Fresh", "proven unchanged", "good");
     else say("Over 2 s old", `exact, as of epoch ${count(shown.epoch)}`);
   }
 
@@ -192,8 +204,8 @@ async function main(): Promise<void> {
     part.hidden = part.dataset.view !== view;
   byId(`${view}-link`).ariaCurrent = "page";
   const panel = new RelayPanel();
-  await panel.start();
-  const feed = await (await fetch("feed.toml")).text();
+  const feed = await fetchFeed();
+  await panel.start(feed);
   // In order, so that it starts at the relay that the demo has made a liar.
   const client = await Client.open(feed, [], { relays: panel.addresses, keepOpen: true });
   const app = view === "broker" ? new Broker(client, panel) : startQueries(new App(client, panel));

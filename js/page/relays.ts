@@ -15,8 +15,11 @@ const POLL_MS = 500;
 const PATIENCE = 6;
 const ENDED =
   "The demo has ended, or cannot be reached. Start it again, and open the address that it prints.";
+const REPLACED = "The demo was started again, with a new feed. Reload this page.";
 
 type Draw = (used: string | undefined, shunned: Stats["shunned"]) => void;
+
+export const fetchFeed = async (): Promise<string> => (await fetch("feed.toml")).text();
 
 export class RelayPanel {
   #relays: Relay[] = [];
@@ -34,7 +37,8 @@ export class RelayPanel {
     return this.#relays.some((relay) => relay.address === address && relay.conduct === "dead");
   }
 
-  async start(): Promise<void> {
+  /** Polls until the demo serves another `feed`. */
+  async start(feed: string): Promise<void> {
     await this.#refresh();
     this.#draws = this.#relays.map((relay, number) => this.#addLine(relay, number));
     const poll = async (failures: number) => {
@@ -42,6 +46,8 @@ export class RelayPanel {
         () => 0,
         () => failures + 1,
       );
+      const served = next ? feed : await fetchFeed().catch(() => feed);
+      if (served !== feed) return alertWith("problem", REPLACED);
       if (Math.max(failures, next) >= PATIENCE) alertWith("problem", next ? ENDED : "");
       setTimeout(() => void poll(next), POLL_MS);
     };

@@ -8,6 +8,8 @@ const HISTORY_MS = 60_000;
 const CHARTED_TRADES = 4000;
 /** The results that "bytes a result" is the mean of. */
 const MEAN_OF = 20;
+/** The column that tells the parts of an interval apart. No query can give a column this name. */
+export const PART_END = "part ends";
 
 /** For drawing only, so a value may be rounded. */
 export interface Point {
@@ -17,7 +19,8 @@ export interface Point {
 
 /** What has been verified of one query. */
 export class Results {
-  readonly trades = new TradeWindow();
+  readonly #window = new TradeWindow();
+  #parts: Trade[][] = [];
   last: Result | undefined;
   /** Whether the verifier has said so since the last result. */
   stale = false;
@@ -38,13 +41,34 @@ export class Results {
     return this.query.columns.length === 0;
   }
 
-  /** Whether it is over a fixed interval, and has had a result. */
+  /** Whether it is over a fixed interval. */
+  get isFixed(): boolean {
+    return hasClause(this.query.text, /\bduring\b/i);
+  }
+
+  /** Whether it gives a fixed interval part by part. All of them are kept and shown. */
+  get hasParts(): boolean {
+    return hasClause(this.query.text, /\bduring\b[^]*\bevery\b/i);
+  }
+
+  /** Whether it is over a fixed interval, and has had its last result. */
   get final(): boolean {
-    return this.last !== undefined && hasClause(this.query.text, /\bduring\b/i);
+    if (!this.last || !this.isFixed) return false;
+    const end = this.query.text.split("'").at(-2)!;
+    return !this.hasParts || toMs(this.last.end_ns) >= Date.parse(end);
   }
 
   get rows(): Row[] {
     return this.#history.at(-1)?.rows ?? [];
+  }
+
+  /** What the table lists: trades from the newest on, or rows, which say where their part ends if there are parts. */
+  get listed(): (Row | Trade)[] {
+    if (this.selectsTrades) return this.#allTrades().reverse();
+    if (!this.hasParts) return this.rows;
+    return this.#history.flatMap(({ ms, rows }) =>
+      rows.map((row) => ({ ...row, [PART_END]: new Date(ms).toISOString() })),
+    );
   }
 
   get meanBytes(): number {
@@ -52,7 +76,7 @@ export class Results {
     return bytes.length ? bytes.reduce((sum, each) => sum + each) / bytes.length : this.firstBytes;
   }
 
-  /** Whether its last result holds until it is said to be stale. */
+  /** Whether it has results only where they differ. */
   get onChange(): boolean {
     return hasClause(this.query.text, /\bon\s+change\b/i);
   }
@@ -65,28 +89,36 @@ export class Results {
     [this.last, this.stale] = [result, !result.fresh];
     this.takenAtMs = performance.now();
     this.count++;
-    if ("added" in result) return this.trades.apply(result);
+    if ("added" in result) {
+      this.#window.apply(result);
+      if (this.hasParts) this.#parts.push(this.#window.slice());
+      return;
+    }
     const ms = toMs(result.end_ns);
     this.#history.push({ ms, rows: result.rows });
-    while ((this.#history[1]?.ms ?? ms) < ms - HISTORY_MS) this.#history.shift();
+    while (!this.hasParts && (this.#history[1]?.ms ?? ms) < ms - HISTORY_MS) this.#history.shift();
   }
 
   /** Drops all that came from a history which the exchange has given up. */
   rewrite(): void {
-    [this.last, this.#history] = [undefined, []];
+    [this.last, this.#history, this.#parts] = [undefined, [], []];
     this.rewrites++;
+  }
+
+  #allTrades(): Trade[] {
+    return this.hasParts ? this.#parts.flat() : this.#window.slice();
   }
 
   /** The symbol to chart until the user picks one. */
   defaultSymbol(): string | undefined {
-    const rows = this.selectsTrades ? this.trades.slice(-1) : this.rows;
+    const rows = this.selectsTrades ? this.#window.slice(-1) : this.rows;
     return (rows.find((row) => row.symbol === "COPPER") ?? rows[0])?.symbol;
   }
 
   /** The prices of a symbol's trades over the whole window, or one column of its rows. */
   *points(symbol: string | undefined, column: Column): Work<Point[]> {
     if (this.selectsTrades) {
-      const trades = yield* byRuns(this.trades.slice(), (run) => run.filter((it) => it.symbol === symbol));
+      const trades = yield* byRuns(this.#allTrades(), (run) => run.filter((it) => it.symbol === symbol));
       return (yield* outline(trades)).map((trade) => ({
         ms: toMs(trade.time_ns),
         value: Number(trade.price),

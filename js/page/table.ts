@@ -1,14 +1,14 @@
 import type { Result, Row, Trade } from "../dist/index.js";
 import { byId, count, fill, make, timeOfDay, toMs } from "./dom.js";
 import { Paced } from "./paced.js";
-import { hasClause, type Results } from "./results.js";
+import { hasClause, PART_END, type Results } from "./results.js";
 import { byRuns, sorted, type Work } from "./work.js";
 
 /** More rows than this would make each redraw slow. */
 const PAGE_ROWS = 100;
 /** Prices come early, so that a narrow screen shows them. */
 const TRADE_COLUMNS = ["symbol", "price", "qty", "side", "time", "seq", "ref"];
-const TEXT_COLUMNS = new Set(["symbol", "kind", "side", "ref"]);
+const TEXT_COLUMNS = new Set(["symbol", "kind", "side", "ref", PART_END]);
 
 type Cells = Partial<Record<string, string | number | null>>;
 
@@ -34,7 +34,10 @@ export class Table {
   /** Starts afresh for a new query, or for none. */
   reset(results: Results | undefined): void {
     const kind = hasClause(results?.query.text ?? "", /\bkind\b/i) ? ["kind"] : [];
-    this.#columns = results?.selectsTrades ? [...TRADE_COLUMNS, ...kind] : (results?.query.columns ?? []);
+    const part = results?.hasParts ? [PART_END] : [];
+    this.#columns = results?.selectsTrades
+      ? [...TRADE_COLUMNS, ...kind]
+      : [...part, ...(results?.query.columns ?? [])];
     [this.#order, this.#page, this.#search.value] = [undefined, 0, ""];
     const heading = (column: string) => {
       const onclick = () => this.#sortBy(column);
@@ -94,7 +97,7 @@ export class Table {
   }
 
   *#list(results: Results): Work<(Row | Trade)[]> {
-    const all: (Row | Trade)[] = results.selectsTrades ? results.trades.slice().reverse() : results.rows;
+    const all = results.listed;
     const sought = this.#search.value.trim().toLowerCase();
     const matches = (row: Row | Trade) =>
       row.symbol?.toLowerCase().includes(sought) ||

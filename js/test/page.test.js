@@ -149,10 +149,13 @@ test("the broker's screen has a watchlist, candles and movers, and takes a symbo
   await page.fill("#symbol", sly).then(() => click("Add"));
   await shows("#log li", `Never traded ${sly}:`);
   await shows("#watchlist tr", `${sly}–`);
+  await shows("#symbol-error", "Never traded");
   await page.fill("#symbol", "x".repeat(65)).then(() => click("Add"));
   await shows("#symbol-error", "1 to 64 bytes");
   await click(`Remove ${sly}`);
   await page.waitForFunction(() => document.querySelectorAll("#watchlist tbody tr").length === 6);
+  await page.getByRole("button", { name: "Remove COPPER" }).dblclick({ delay: 150 });
+  await shows("#watchlist tbody tr:first-child", /^GOLD\d/);
   await page.getByRole("link", { name: "Any query" }).click();
   await shows("#freshness", "Fresh");
 });
@@ -242,6 +245,36 @@ test("an answered interval is final, and a symbol that never traded is named", a
   );
   await ask("SELECT count FROM trades WHERE symbol = 'copper' WINDOW 1s");
   await shows("#log li", "Never traded copper");
+});
+
+test("an interval shows every part, and is final only with its last", async () => {
+  const nowMs = Math.floor(Date.now() / 1000) * 1000;
+  /** @type {(endS: number) => string} */
+  const during = (endS) =>
+    `FROM trades WHERE symbol = 'COPPER' DURING '${[-6, endS].map((s) => new Date(nowMs + 1000 * s).toISOString()).join("' TO '")}'`;
+  await ask(`SELECT count ${during(-1)}`);
+  await shows("#freshness", "Final");
+  const total = Number(await page.innerText("td"));
+  await ask(`SELECT count ${during(-1)} EVERY 1s`);
+  await shows("#freshness", "Final");
+  const parts = (await page.locator("td:last-child").allTextContents()).map(Number);
+  assert.deepEqual([parts.length, parts.reduce((sum, part) => sum + part)], [5, total]);
+  await ask(`SELECT * ${during(-1)} EVERY 1s`);
+  await shows("#freshness", "Final");
+  assert.ok((await page.innerText("#table-note")).includes(`${total.toLocaleString("en")} trade`));
+  await ask(`SELECT count ${during(600)} EVERY 1s`);
+  await shows("#freshness", "Unfinished");
+});
+
+test("an unchanged result is fresh only while its newest proof is", async () => {
+  await ask("SELECT count FROM trades WINDOW 1m EVERY 1h ON CHANGE");
+  await shows("#freshness", /Over 2 s old|Stale/);
+});
+
+test("a renamed symbol is still one column of names", async () => {
+  await ask("SELECT symbol AS name, vwap FROM trades GROUP BY symbol WINDOW 2s");
+  await shows("#chart-title", "COPPER vwap");
+  assert.deepEqual(await page.locator("#table th").allTextContents(), ["symbol", "vwap"]);
 });
 
 test("symbols and refs stay text, and values exact", async () => {
@@ -337,5 +370,7 @@ test("it says when the demo has ended, and has had no error or outside request",
   await demo.stop();
   await shows("#problem", "The demo has ended");
   await shows("#freshness", "Stale");
+  const next = start(["demo", "--seconds", "600", "--port", new URL(url).port]);
+  await shows("#problem", "Reload this page").finally(() => next.stop());
   assert.deepEqual(problems, []);
 });
