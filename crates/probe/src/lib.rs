@@ -26,8 +26,8 @@ pub use crate::scores::LATE;
 use crate::scores::Scores;
 use crate::target::Target;
 
-/// A client has a socket for datagrams and a connection, and a second connection while it retries.
-const FILES_PER_TARGET: u64 = 3;
+/// A client has a socket for datagrams and a connection, and a second connection while it retries. Two overlap at a rejoin.
+const FILES_PER_TARGET: u64 = 6;
 /// For the metrics' port, the client that follows the list, the runtime, logs and name lookups.
 const OWN_FILES: u64 = 128;
 

@@ -14,6 +14,8 @@ use crate::target::Labels;
 
 /// How long a relay may take over a result before its subscriber gives up.
 pub const PATIENCE: Duration = Duration::from_secs(5);
+/// How often a subscription is made anew. One that runs does not show whether a newcomer would be served.
+const REJOIN: Duration = Duration::from_secs(30);
 /// Short, so that trades soon leave the window too.
 const WINDOW_EPOCHS: u64 = 20;
 /// Each kind of trouble is logged this often at most for one target.
@@ -43,15 +45,33 @@ pub(crate) async fn follow(
             tracing::warn!(%relay, %company, %transport, reason = %harmless(reason), "{outcome}");
         }
     };
+    let note_result = |client: &Client, epoch| {
+        scores.lock().note_result(&labels, epoch, client.ages().of(epoch), Instant::now());
+    };
+    // It goes on delivering until its successor does, or has failed.
+    let mut former: Option<Client> = None;
     loop {
-        let (mut client, mut until, mut is_explained) = (new_client(), Instant::now() + PATIENCE, false);
+        let (mut client, joined_at, mut is_explained) = (new_client(), Instant::now(), false);
+        let mut until = joined_at + PATIENCE;
         client.subscribe(&query).expect("the query fits every feed");
-        while let Ok(Some(event)) = timeout_at(until.into(), client.next()).await {
+        let is_served = loop {
+            let event = tokio::select! {
+                event = timeout_at(until.into(), client.next()) => event,
+                Some(event) = async { former.as_mut()?.next().await } => {
+                    if let (Event::Result { answer, .. }, Some(former)) = (event, &former) {
+                        note_result(former, answer.epoch());
+                    }
+                    continue;
+                }
+            };
+            let Ok(Some(event)) = event else { break false };
             let (trouble, reason) = match event {
                 Event::Result { answer, .. } => {
-                    let (now, age) = (Instant::now(), client.ages().of(answer.epoch()));
-                    scores.lock().note_result(&labels, answer.epoch(), age, now);
-                    (until, is_explained) = (now + PATIENCE, false);
+                    note_result(&client, answer.epoch());
+                    (until, is_explained, former) = (Instant::now() + PATIENCE, false, None);
+                    if joined_at.elapsed() >= REJOIN {
+                        break true;
+                    }
                     continue;
                 }
                 Event::Rejected { rejection, .. } => {
@@ -63,8 +83,11 @@ pub(crate) async fn follow(
             };
             report(trouble, &reason);
             is_explained = true;
-        }
-        if !is_explained {
+        };
+        former = is_served.then_some(client);
+        if is_served {
+            continue;
+        } else if !is_explained {
             report(Trouble::Silent, &format!("no result has come for {PATIENCE:?}"));
         }
         sleep_until(until.into()).await;

@@ -141,3 +141,13 @@ fn it_ends_rather_than_run_out_of_files() {
     let run = Run::start(Command::new("sh").current_dir(network.dir()).args(["-c", script, PROGRAM]));
     assert!(run.ends_with(1).stderr().contains("raise it to 134"));
 }
+
+#[test]
+#[ignore = "long"]
+fn a_relay_that_serves_nobody_new_is_blamed() {
+    let network = Network::with(|spec| (spec.exchange, spec.relays, spec.liars) = (1, 2, [(1, None)].into()));
+    let probe = Probe::start(&network, &[]);
+    probe.wait_for_outcome(&network.relay(1), "tcp", "on_time");
+    network.lie(1, Some(Mode::HoldNonces)).unwrap();
+    probe.wait_for_outcome(&network.relay(1), "tcp", "silent");
+}
