@@ -18,11 +18,6 @@ pub struct Ages {
 }
 
 impl Ages {
-    /// Itself, or if its client had no bound, that of another client of the same feed.
-    pub fn or_else(self, other: impl FnOnce() -> Self) -> Self {
-        if self.first.is_some() { self } else { other() }
-    }
-
     /// The longest that `epoch` can have been over by now. Zero proves that it has not ended.
     pub fn of(&self, epoch: Epoch) -> Option<Duration> {
         let since = Some(clock::now().saturating_sub(self.taken_at)).filter(|since| *since <= FRESH)?;

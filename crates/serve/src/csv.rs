@@ -1,14 +1,27 @@
 //! Results as CSV.
 
-use tickproof_client::{Answer, Content, Trade, Value};
+use tickproof_client::{Answer, Content, Query, Trade, Value};
 use tickproof_json::{is_harmless, write_decimal, write_integer};
 use tickproof_session::harmless;
 
+use crate::failure::Failure;
+
 const TRADE_COLUMNS: [&str; 8] = ["seq", "time_ns", "symbol", "price", "qty", "side", "kind", "ref"];
+const HEADER_END: &str = "epoch,end_ns,fresh\n";
+
+/// Refuses a query that would give two columns one name. A spreadsheet ignores letter case.
+pub(crate) fn check_names(query: &Query) -> Result<(), Failure> {
+    let is_taken = |name: &str| HEADER_END.trim_end().split(',').any(|own| own.eq_ignore_ascii_case(name));
+    match query.names().into_iter().find(|name| is_taken(name)) {
+        Some(name) => {
+            Err(Failure::bad(format!("CSV has its own column {name}; choose another name after AS")))
+        }
+        None => Ok(()),
+    }
+}
 
 /// Appends a line for each row or trade of a whole result, after the header if `out` is empty.
 pub(crate) fn write(out: &mut Vec<u8>, answer: &Answer, fresh: bool) {
-    const HEADER_END: &str = "epoch,end_ns,fresh\n";
     let end = format!("{},{},{fresh}\n", answer.epoch(), answer.end_ns());
     match answer.content() {
         Content::Rows(rows) => {

@@ -5,9 +5,9 @@
 
 use std::net::IpAddr;
 
-use hyper::header::{HOST, HeaderValue, ORIGIN};
+use hyper::header::{ACCEPT_LANGUAGE, HOST, HeaderValue, ORIGIN, REFERER, USER_AGENT};
 use hyper::http::uri::Authority;
-use hyper::{HeaderMap, StatusCode};
+use hyper::{HeaderMap, StatusCode, Uri};
 
 use crate::failure::Failure;
 
@@ -44,15 +44,12 @@ impl Guard {
     pub(crate) fn check(&self, headers: &HeaderMap) -> Result<Option<HeaderValue>, Failure> {
         let refuse = |reason: &str| Err(Failure(StatusCode::FORBIDDEN, reason.into()));
         let host = headers.get(HOST).and_then(|host| authority(host.to_str().ok()?));
-        if !host.is_some_and(|host| self.is_own(host.host())) {
+        let Some(host) = host.filter(|host| self.is_own(host.host())) else {
             return refuse("this server does not answer to that host name; see --allow-host");
-        }
-        // A page names no origin when it asks as for an image or a script.
-        let is_from_page =
-            headers.get("sec-fetch-site").is_some_and(|site| site != "none" && site != "same-origin");
+        };
         match headers.get(ORIGIN) {
             Some(origin) if self.origins.iter().any(|allowed| origin == allowed) => Ok(Some(origin.clone())),
-            None if !is_from_page => Ok(None),
+            None if !may_be_foreign_page(headers, &host) => Ok(None),
             _ => refuse("this server does not answer that web page; see --allow-origin"),
         }
     }
@@ -63,4 +60,16 @@ impl Guard {
         host.trim_matches(['[', ']']).parse::<IpAddr>().is_ok()
             || names.any(|name| name.eq_ignore_ascii_case(host))
     }
+}
+
+/// For a request that names no origin, as when a page asks for an image or a script.
+fn may_be_foreign_page(headers: &HeaderMap, host: &Authority) -> bool {
+    if let Some(site) = headers.get("sec-fetch-site") {
+        return site != "none" && site != "same-origin";
+    }
+    // Browsers tell that only to loopback and by TLS. A page can hide its address too, but not that a browser asks.
+    let is_browser = headers.contains_key(ACCEPT_LANGUAGE)
+        && headers.get(USER_AGENT).is_some_and(|agent| agent.as_bytes().starts_with(b"Mozilla/5"));
+    let page = headers.get(REFERER).and_then(|page| Uri::try_from(page.as_bytes()).ok());
+    is_browser && page.is_none_or(|page| page.host() != Some(host.host()))
 }

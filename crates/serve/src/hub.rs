@@ -2,21 +2,45 @@
 
 use std::collections::HashMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use tickproof_client::{Ages, Client, Epoch, Feed, Knowledge};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use crate::Limits;
+use crate::driver::Driver;
 use crate::failure::Failure;
+use crate::memory::Memory;
 use crate::metrics::Counts;
-use crate::place::{EventId, Place};
+use crate::place::{Era, Place};
 use crate::probe::Probe;
-use crate::subscription::{Driver, Subscription, Tap};
+use crate::subscription::{Subscription, Tap};
 use crate::topic::Topic;
 
-/// Whether the result for an epoch will do as a query's newest.
-pub(crate) type IsNewest = fn(&Topic, &Ages, Epoch) -> bool;
+/// Who wants a query's newest result.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Asker {
+    Once,
+    Stream,
+}
+
+impl Asker {
+    /// Whether the result for `epoch` will do.
+    pub fn takes(self, topic: &Topic, ages: &Ages, epoch: Epoch) -> bool {
+        match self {
+            // It is fresh, or no later window of the query has ended, as for an hourly bar.
+            Self::Once => {
+                let next = || topic.timetable.first_from(Epoch(epoch.0 + 1));
+                ages.is_fresh(epoch) || next().and_then(|next| ages.of(next)) == Some(Duration::ZERO)
+            }
+            // The one after it is not late.
+            Self::Stream => topic.timetable.after(epoch).is_some_and(|next| ages.is_fresh(next)),
+        }
+    }
+}
+
+type Topics = HashMap<Arc<Topic>, Vec<Arc<Subscription>>>;
 
 pub(crate) struct Hub {
     pub feed: Feed,
@@ -25,8 +49,11 @@ pub(crate) struct Hub {
     pub readers: Seats,
     pub subscriptions: Seats,
     pub replays: Seats,
+    pub memory: Arc<Memory>,
+    /// The latest that any client has verified.
+    era: Mutex<Era>,
     /// Each topic's subscriptions, oldest first. Lock this before any log.
-    topics: Mutex<HashMap<Arc<Topic>, Vec<Arc<Subscription>>>>,
+    topics: Mutex<Topics>,
     new_client: Box<dyn Fn() -> Client + Send + Sync>,
     /// The retired keys and the list of relays that any client has verified.
     knowledge: Mutex<Knowledge>,
@@ -67,6 +94,8 @@ impl Hub {
                 limits.replays(),
                 "replays of the past, which is half of --max-subscriptions",
             ),
+            memory: Memory::new(tickproof_ops::memory_limit_bytes() as u64 / 2),
+            era: Mutex::default(),
             topics: Mutex::default(),
             knowledge: Mutex::new(new_client().knowledge()),
             new_client,
@@ -86,49 +115,81 @@ impl Hub {
         *knowledge = client.knowledge();
     }
 
+    /// Call with the era of each result that a client verifies.
+    pub fn note_era(&self, era: Era) {
+        let mut latest = self.era.lock();
+        *latest = era.max(*latest);
+    }
+
     /// The events of `topic` from `place` on.
-    pub fn tap(
-        self: &Arc<Self>,
-        topic: &Arc<Topic>,
-        place: Place,
-        is_newest: IsNewest,
-    ) -> Result<Tap, Failure> {
+    pub fn tap(self: &Arc<Self>, topic: &Arc<Topic>, place: Place, asker: Asker) -> Result<Tap, Failure> {
+        let (era, ages) = (*self.era.lock(), self.probe.ages());
         let (mut topics, mut start) = (self.topics.lock(), place);
         for subscription in topics.get(topic).into_iter().flatten() {
             let log = subscription.log();
             // New readers of a step with no `ALIGNED` keep to the oldest rhythm, so that the others die out.
             let own = log.last.map_or(subscription.start, |(last, _)| Place::After(last));
-            if start != place && !topic.is_in_step(start, own) {
+            let starts_too_early = matches!((place, own), (Place::Newest, Place::At(first)) if !asker.takes(topic, &ages, first));
+            if starts_too_early || start != place && !topic.is_in_step(start, own) {
                 continue;
-            } else if let Some(position) = log.position_of(place) {
+            } else if let Some(position) = log.position_of(place, era) {
                 return Ok(subscription.tap(position, None));
             } else if let (Place::Newest, Some((last, position))) = (place, log.last)
-                && is_newest(topic, &log.ages, last.epoch)
+                && asker.takes(topic, &log.ages, last.epoch)
             {
-                // After an id that the timetable lacks, a result tells only of the amendments since that id.
-                let is_partial = matches!(subscription.start, Place::After(id) if !topic.timetable.has(id.epoch))
-                    && topic.due(subscription.start) == Some(last.epoch);
-                match log.whole.as_ref().filter(|whole| whole.is_recent() && !is_partial) {
+                let is_shared = log.era >= era && !(log.had_unknown_symbols && asker == Asker::Stream);
+                match log.whole.as_ref().filter(|whole| is_shared && whole.is_recent()) {
                     Some(whole) => return Ok(subscription.tap(position, Some(whole.clone()))),
+                    None if log.unprovable == Some(last.epoch) => {}
                     // A relay proves that result again, whole, and the two subscriptions then merge.
                     None => start = Place::At(last.epoch),
                 }
             }
         }
         let replay = (place != Place::Newest).then(|| self.replays.take()).transpose()?;
-        let (seat, subscription) =
-            (self.subscriptions.take()?, Subscription::new(topic.clone(), place, start));
+        let subscription = Subscription::new(topic.clone(), place, start, self.seat_among(&mut topics)?);
         let tap = subscription.tap(0, None);
         topics.entry(topic.clone()).or_default().push(subscription.clone());
-        tokio::spawn(Driver::run(self.clone(), subscription, seat, replay));
+        tokio::spawn(Driver::run(self.clone(), subscription, replay));
         Ok(tap)
     }
 
-    /// Forgets a subscription if another of its topic has had the result `id` too, and says whether it did.
-    pub fn merge(&self, own: &Arc<Subscription>, id: EventId) -> bool {
-        let whole = own.log().whole.clone();
+    /// A seat for a subscription.
+    pub fn seat(&self) -> Result<OwnedSemaphorePermit, Failure> {
+        self.seat_among(&mut self.topics.lock())
+    }
+
+    /// A free seat, or else that of a subscription which nobody reads.
+    fn seat_among(&self, topics: &mut Topics) -> Result<OwnedSemaphorePermit, Failure> {
+        self.subscriptions.take().or_else(|full| {
+            let idle = topics.values().flatten().find(|it| !it.has_readers()).cloned().ok_or(full)?;
+            forget(topics, &idle);
+            Ok(idle.seat.lock().take().expect("only a forgotten subscription has no seat"))
+        })
+    }
+
+    /// Has new readers start at the present, and not with the result for `epoch`.
+    pub fn note_unprovable(&self, topic: &Topic, epoch: Epoch) {
+        for subscription in self.topics.lock().get(topic).into_iter().flatten() {
+            subscription.change_quietly(|log| {
+                log.unprovable =
+                    log.last.map(|(last, _)| last.epoch).filter(|last| *last == epoch).or(log.unprovable);
+            });
+        }
+    }
+
+    /// Forgets a subscription if another of its topic has the same last result, and says whether it did. Both must be
+    /// drained, or a reader that is still sending a whole window would fall out of the joint log and need another.
+    pub fn merge(&self, own: &Arc<Subscription>) -> bool {
+        let (last, era, whole) = {
+            let log = own.log();
+            (log.last, log.era, log.whole.clone())
+        };
+        let Some((id, _)) = last.filter(|_| own.is_drained()) else { return false };
         self.forget_if(own, |all| {
-            all.iter().any(|other| !Arc::ptr_eq(own, other) && other.take_over(id, &whole))
+            all.iter().any(|other| {
+                !Arc::ptr_eq(own, other) && other.is_drained() && other.take_over(id, era, &whole)
+            })
         })
     }
 
@@ -139,11 +200,19 @@ impl Hub {
         test: impl FnOnce(&[Arc<Subscription>]) -> bool,
     ) -> bool {
         let mut topics = self.topics.lock();
-        let Some(all) = topics.get_mut(&own.topic).filter(|all| test(all)) else { return false };
+        let passes = topics.get(&own.topic).is_some_and(|all| test(all));
+        if passes {
+            forget(&mut topics, own);
+        }
+        passes
+    }
+}
+
+fn forget(topics: &mut Topics, own: &Arc<Subscription>) {
+    if let Some(all) = topics.get_mut(&own.topic) {
         all.retain(|other| !Arc::ptr_eq(own, other));
         if all.is_empty() {
             topics.remove(&own.topic);
         }
-        true
     }
 }

@@ -5,12 +5,15 @@
 //! closed, the `hub` gives it a log that goes on from that place, and subscribes only if there is none.
 
 mod csv;
+mod driver;
+mod entry;
 mod failure;
 mod guard;
 mod hub;
 mod limits;
 mod listener;
 mod log;
+mod memory;
 mod metrics;
 mod once;
 mod parameters;

@@ -1,16 +1,21 @@
 //! The answer to `/query`.
 
+use std::future::poll_fn;
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
+use futures_util::StreamExt;
 use hyper::StatusCode;
-use tickproof_client::{Ages, Answer, Epoch, Event};
+use tickproof_client::{Answer, Event};
 use tokio::time::timeout;
 
 use crate::csv;
+use crate::entry::Kind;
 use crate::failure::Failure;
-use crate::hub::Hub;
-use crate::log::{End, Kind};
+use crate::hub::{Asker, Hub};
+use crate::log::End;
+use crate::memory::Share;
 use crate::place::Place;
 use crate::topic::Topic;
 
@@ -29,10 +34,10 @@ pub(crate) enum Format {
 }
 
 impl Format {
-    pub fn parse(name: Option<&str>) -> Result<Self, Failure> {
+    pub fn parse(name: Option<&str>, topic: &Topic) -> Result<Self, Failure> {
         match name {
             None | Some("json") => Ok(Self::Json),
-            Some("csv") => Ok(Self::Csv),
+            Some("csv") => csv::check_names(&topic.query).map(|()| Self::Csv),
             Some(_) => Err(Failure::bad("format: expected json or csv")),
         }
     }
@@ -56,26 +61,35 @@ impl Format {
     }
 }
 
-pub(crate) async fn answer(hub: &Arc<Hub>, topic: Arc<Topic>, format: Format) -> Result<Vec<u8>, Failure> {
-    if topic.is_fixed() {
-        let late =
-            |_| Failure::unavailable(format!("the interval was not over and proven within {FIXED_WAIT:?}"));
-        timeout(FIXED_WAIT, Box::pin(fixed(hub, &topic, format))).await.map_err(late)?
-    } else {
-        timeout(NEWEST_WAIT, newest(hub, &topic, format))
-            .await
-            .map_err(|_| Failure::unavailable(NOTHING_FRESH))?
+/// An answer, which counts against the server's memory until it has been sent.
+struct Body {
+    text: Vec<u8>,
+    _share: Share,
+}
+
+impl AsRef<[u8]> for Body {
+    fn as_ref(&self) -> &[u8] {
+        &self.text
     }
 }
 
-/// A result will do if it is fresh, or if no later window of the query has ended, as for an hourly bar.
-fn is_newest(topic: &Topic, ages: &Ages, epoch: Epoch) -> bool {
-    let next = || topic.timetable.first_from(Epoch(epoch.0 + 1));
-    ages.is_fresh(epoch) || next().and_then(|next| ages.of(next)) == Some(Duration::ZERO)
+pub(crate) async fn answer(hub: &Arc<Hub>, topic: Arc<Topic>, format: Format) -> Result<Bytes, Failure> {
+    let text = if topic.is_fixed() {
+        let late =
+            |_| Failure::unavailable(format!("the interval was not over and proven within {FIXED_WAIT:?}"));
+        timeout(FIXED_WAIT, Box::pin(fixed(hub, &topic, format))).await.map_err(late)??
+    } else {
+        timeout(NEWEST_WAIT, newest(hub, &topic, format))
+            .await
+            .map_err(|_| Failure::unavailable(NOTHING_FRESH))??
+    };
+    let mut share = hub.memory.share(&topic);
+    share.claim(0, text.capacity() as u64)?;
+    Ok(Bytes::from_owner(Body { text, _share: share }))
 }
 
 async fn newest(hub: &Arc<Hub>, topic: &Arc<Topic>, format: Format) -> Result<Vec<u8>, Failure> {
-    let mut tap = hub.tap(topic, Place::Newest, is_newest)?;
+    let mut tap = hub.tap(topic, Place::Newest, Asker::Once)?;
     loop {
         let whole = match tap.first.take() {
             Some(whole) => Some(whole),
@@ -83,17 +97,17 @@ async fn newest(hub: &Arc<Hub>, topic: &Arc<Topic>, format: Format) -> Result<Ve
                 Ok(entry) if entry.kind == Kind::Stale => return Err(Failure::unavailable(NOTHING_FRESH)),
                 Ok(entry) if entry.kind.id().is_none() => continue,
                 Ok(entry) => tap.log.borrow().whole.clone().or_else(|| entry.whole.clone()),
-                Err(End::Refused(reason)) => return Err(refused(reason)),
                 Err(End::Closed | End::Complete) => None,
+                Err(end) => return Err(end.into()),
             },
         };
         let Some(whole) = whole else {
-            tap = hub.tap(topic, Place::Newest, is_newest)?;
+            tap = hub.tap(topic, Place::Newest, Asker::Once)?;
             continue;
         };
         let (ages, epoch) = (tap.log.borrow().ages, whole.result().0.epoch());
         let (fresh, mut out) = (ages.is_fresh(epoch), Vec::new());
-        if is_newest(topic, &ages, epoch) {
+        if Asker::Once.takes(topic, &ages, epoch) {
             format.write(&mut out, topic, whole.result(), fresh);
             // A large result can age while it is written.
             if fresh == ages.is_fresh(epoch) {
@@ -106,22 +120,41 @@ async fn newest(hub: &Arc<Hub>, topic: &Arc<Topic>, format: Format) -> Result<Ve
 
 /// It needs every result as a value, and none later, so it has a client and no log.
 async fn fixed(hub: &Hub, topic: &Topic, format: Format) -> Result<Vec<u8>, Failure> {
-    let _seats = (hub.replays.take()?, hub.subscriptions.take()?);
+    let _seats = (hub.replays.take()?, hub.seat()?);
     let (mut client, mut out) = (hub.new_client(), Vec::new());
     client.subscribe(&topic.query.text).map_err(Failure::bad)?;
-    while let Some(event) = client.next().await {
+    let mut share = hub.memory.share(topic);
+    while let Some(event) = poll_fn(|context| {
+        let event = client.poll_next_unpin(context);
+        share.weigh(&client, out.capacity() as u64)?;
+        event.map(Ok::<_, End>)
+    })
+    .await?
+    {
         hub.counts.note(&event);
         match event {
             Event::Result { .. } if out.len() > MAX_BYTES => {
                 return Err(refused(format!("the results take over {} MiB; use /watch", MAX_BYTES >> 20)));
             }
-            Event::Result { answer, relay, .. } => format.write(&mut out, topic, (&answer, &relay), false),
+            Event::Result { answer, relay, .. } => {
+                share.note_result(&client);
+                format.write(&mut out, topic, (&answer, &relay), false);
+            }
             Event::Rewritten { .. } => return Err(Failure::unavailable("history was rewritten meanwhile")),
             Event::Ended { reason, .. } => return Err(refused(reason)),
             _ => {}
         }
     }
     Ok(out)
+}
+
+impl From<End> for Failure {
+    fn from(end: End) -> Self {
+        match end {
+            End::Refused(reason) => refused(reason),
+            _ => Self::unavailable("other large results fill this server's memory"),
+        }
+    }
 }
 
 fn refused(reason: String) -> Failure {

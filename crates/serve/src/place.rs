@@ -5,6 +5,9 @@ use std::str::FromStr;
 
 use tickproof_client::{Answer, Epoch, History, Timeline};
 
+/// The key and the stint that proved a result. Histories part only where a later one begins.
+pub(crate) type Era = (u32, Epoch);
+
 /// A result's epoch and history. It prints as the epoch, and after an `@` the timeline, unless that is 0.
 ///
 /// Results of one query with equal ids are equal, whichever process or subscription has verified them.
@@ -29,6 +32,10 @@ impl EventId {
         Self { epoch: answer.epoch(), history: History::of(answer) }
     }
 
+    pub fn timeline(self) -> Timeline {
+        self.history.mark(self.epoch).timeline()
+    }
+
     /// The text with its whole history, where that spares a reader a `rewritten` after a plain stop.
     pub fn in_full(self) -> Option<String> {
         self.history.follows_a_stop().then(|| format!("{}@{}", self.epoch, self.history))
@@ -37,7 +44,7 @@ impl EventId {
 
 impl fmt::Display for EventId {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        match self.history.mark(self.epoch).timeline() {
+        match self.timeline() {
             Timeline(0) => write!(f, "{}", self.epoch),
             Timeline(timeline) => write!(f, "{}@{timeline}", self.epoch),
         }

@@ -4,25 +4,29 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tickproof_client::{Ages, Epoch, Event};
+use tickproof_client::{Ages, Epoch, Event, Timeline};
 
 use crate::hub::Hub;
 
 /// The pause after every relay has refused it for good.
 const RETRY: Duration = Duration::from_secs(5);
 
-/// The epoch of its last result, and what judges that.
+/// The epoch and the timeline of its last result, and what judges that.
 #[derive(Default)]
-pub(crate) struct Probe(Mutex<Option<(Epoch, Ages)>>);
+pub(crate) struct Probe(Mutex<Option<(Epoch, Timeline, Ages)>>);
 
 impl Probe {
     pub fn check(&self) -> Result<(), String> {
-        let is_fresh = self.0.lock().is_some_and(|(epoch, ages)| ages.is_fresh(epoch));
-        if is_fresh { Ok(()) } else { Err("no relay gives fresh results".into()) }
+        self.timeline().map(drop).ok_or_else(|| "no relay gives fresh results".into())
+    }
+
+    /// The feed's present timeline, if a fresh result shows it.
+    pub fn timeline(&self) -> Option<Timeline> {
+        self.0.lock().and_then(|(epoch, timeline, ages)| ages.is_fresh(epoch).then_some(timeline))
     }
 
     pub fn ages(&self) -> Ages {
-        self.0.lock().map(|(_, ages)| ages).unwrap_or_default()
+        self.0.lock().map(|(.., ages)| ages).unwrap_or_default()
     }
 }
 
@@ -36,7 +40,10 @@ pub(crate) async fn follow(hub: Arc<Hub>) {
         while let Some(event) = client.next().await {
             hub.share_knowledge(&mut client);
             match event {
-                Event::Result { answer, .. } => *hub.probe.0.lock() = Some((answer.epoch(), client.ages())),
+                Event::Result { answer, .. } => {
+                    hub.note_era(answer.mark().era());
+                    *hub.probe.0.lock() = Some((answer.epoch(), answer.mark().timeline(), client.ages()));
+                }
                 Event::Started { .. } => {}
                 event => tracing::warn!(?event, "news of the feed"),
             }

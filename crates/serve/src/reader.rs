@@ -5,18 +5,19 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
-use tickproof_client::{Ages, Epoch, Event, QueryId};
+use tickproof_client::{Event, QueryId};
 use tokio::sync::OwnedSemaphorePermit;
 
+use crate::entry::{Entry, Kind};
 use crate::failure::Failure;
-use crate::hub::Hub;
-use crate::log::{End, Entry, Kind};
+use crate::hub::{Asker, Hub};
+use crate::log::End;
 use crate::place::Place;
 use crate::subscription::Tap;
 use crate::topic::Topic;
 
 /// Opens each stream: how many milliseconds a browser waits before it connects again.
-const RETRY: &[u8] = b"retry: 1000\n\n";
+const RETRY: &str = "retry: 1000\n";
 const QUERY: QueryId = QueryId(0);
 
 /// It holds no backlog, and takes an event only when its connection has room, so that is when freshness is judged.
@@ -43,19 +44,19 @@ enum Told {
     Stale,
 }
 
-/// A new reader starts with a subscription's last result, unless the one after that is late.
-fn is_newest(topic: &Topic, ages: &Ages, epoch: Epoch) -> bool {
-    topic.timetable.after(epoch).is_some_and(|next| ages.is_fresh(next))
-}
-
 impl Reader {
     pub fn new(hub: Arc<Hub>, topic: Arc<Topic>, place: Place) -> Result<Self, Failure> {
+        // By the standard, a reader forgets its id at the first empty line of a stream that has not stated one.
+        let opening = match place {
+            Place::After(id) => format!("{RETRY}id: {}\n\n", id.in_full().unwrap_or_else(|| id.to_string())),
+            Place::Newest | Place::At(_) => format!("{RETRY}\n"),
+        };
         Ok(Self {
             _seat: hub.readers.take()?,
-            tap: hub.tap(&topic, place, is_newest)?,
-            waiting: [Bytes::from_static(RETRY)].into(),
+            tap: hub.tap(&topic, place, Asker::Stream)?,
+            waiting: [opening.into()].into(),
             told: Told::Nothing,
-            is_behind: place != Place::Newest && !topic.is_fixed(),
+            is_behind: place != Place::Newest && topic.timetable.count() != Some(1),
             quiet_beats: 0,
             hub,
             topic,
@@ -63,18 +64,19 @@ impl Reader {
         })
     }
 
-    /// The next server-sent event, or `None` at the stream's end. Cancelling this loses nothing.
-    pub async fn next(&mut self) -> Option<Bytes> {
+    /// The next server-sent event, or `None` at the stream's end. It fails if the server has no room for the rest of
+    /// the stream. Cancelling this loses nothing.
+    pub async fn next(&mut self) -> Result<Option<Bytes>, Failure> {
         loop {
             if let Some(text) = self.waiting.pop_front() {
                 self.hub.counts.sent_bytes.fetch_add(text.len() as u64, Relaxed);
-                return Some(text);
+                return Ok(Some(text));
             }
             match self.tap.next().await {
                 Ok(entry) => self.take(&entry),
-                // If the server is full, the reader learns that when it connects again.
-                Err(End::Closed) => self.tap = self.hub.tap(&self.topic, self.place, is_newest).ok()?,
-                Err(End::Complete | End::Refused(_)) => return None,
+                Err(End::Closed) => self.tap = self.hub.tap(&self.topic, self.place, Asker::Stream)?,
+                Err(End::Full) => return Err(End::Full.into()),
+                Err(End::Complete | End::Refused(_)) => return Ok(None),
             }
         }
     }

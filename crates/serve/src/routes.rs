@@ -18,7 +18,7 @@ use crate::failure::Failure;
 use crate::hub::Hub;
 use crate::once::{self, Format};
 use crate::parameters::Parameters;
-use crate::place::Place;
+use crate::place::{EventId, Place};
 use crate::reader::Reader;
 use crate::stream::{Claim, Stream};
 use crate::topic::Topic;
@@ -43,6 +43,10 @@ impl Routes {
     pub async fn answer(&self, request: Parts, claim: &Claim) -> Response {
         self.hub.counts.requests.fetch_add(1, Relaxed);
         let (origin, outcome) = match self.guard.check(&request.headers) {
+            // A load balancer's check may name no host, which every browser does.
+            _ if is_health_check(&request) && !request.headers.contains_key(header::HOST) => {
+                (None, self.route(&request, claim).await)
+            }
             Ok(origin) => (origin, self.route(&request, claim).await),
             Err(failure) => (None, Err(failure)),
         };
@@ -53,7 +57,9 @@ impl Routes {
     }
 
     async fn route(&self, request: &Parts, claim: &Claim) -> Result<Response, Failure> {
-        if request.method == Method::OPTIONS {
+        if is_health_check(request) {
+            return Ok(self.page(request));
+        } else if request.method == Method::OPTIONS {
             return Ok(with(
                 empty(),
                 [(header::ACCESS_CONTROL_ALLOW_HEADERS, "last-event-id, cache-control")],
@@ -64,9 +70,7 @@ impl Routes {
         match request.uri.path() {
             "/query" => self.query(request).await,
             "/watch" => self.watch(request, claim),
-            path @ ("/metrics" | "/healthz" | "/readyz") => {
-                Ok(self.pages.get(path).map(|text| Full::from(text).boxed_unsync()))
-            }
+            "/metrics" => Ok(self.page(request)),
             _ => Err(Failure(
                 StatusCode::NOT_FOUND,
                 "try /query?q=QUERY, /watch?q=QUERY, /metrics, /healthz or /readyz".into(),
@@ -74,10 +78,15 @@ impl Routes {
         }
     }
 
+    fn page(&self, request: &Parts) -> Response {
+        self.pages.get(request.uri.path()).map(|text| Full::from(text).boxed_unsync())
+    }
+
     async fn query(&self, request: &Parts) -> Result<Response, Failure> {
         let parameters = Parameters::parse(request.uri.query(), &["q", "format", "start", "end"])?;
-        let format = Format::parse(parameters.get("format"))?;
-        let text = once::answer(&self.hub, self.topic(&parameters)?, format).await?;
+        let topic = self.topic(&parameters)?;
+        let format = Format::parse(parameters.get("format"), &topic)?;
+        let text = once::answer(&self.hub, topic, format).await?;
         Ok(whole(StatusCode::OK, format.content_type(), text))
     }
 
@@ -113,7 +122,13 @@ impl Routes {
         let last = request.headers.get("last-event-id").map(|id| String::from_utf8_lossy(id.as_bytes()));
         match last.as_deref().filter(|id| !id.is_empty()).or(parameters.get("after")) {
             Some(id) => {
-                let place = Place::After(id.parse().map_err(Failure::bad)?);
+                let id: EventId = id.parse().map_err(Failure::bad)?;
+                if self.hub.probe.timeline().is_some_and(|present| id.timeline() > present) {
+                    return Err(Failure::bad(
+                        "this feed has had no such timeline, so that id is not from it",
+                    ));
+                }
+                let place = Place::After(id);
                 Ok(topic.due(place).map(|_| place))
             }
             None => Ok(topic.first_place(from.and_then(|from| from.epoch()))),
@@ -134,14 +149,18 @@ impl Routes {
     }
 }
 
-fn whole(status: StatusCode, content_type: &'static str, text: Vec<u8>) -> Response {
+fn is_health_check(request: &Parts) -> bool {
+    matches!(request.uri.path(), "/healthz" | "/readyz")
+}
+
+fn whole(status: StatusCode, content_type: &'static str, text: Bytes) -> Response {
     let mut response = Response::new(Full::from(text).boxed_unsync());
     *response.status_mut() = status;
     with(response, [(header::CONTENT_TYPE, content_type)])
 }
 
 fn empty() -> Response {
-    whole(StatusCode::NO_CONTENT, PLAIN, Vec::new())
+    whole(StatusCode::NO_CONTENT, PLAIN, Bytes::new())
 }
 
 fn with<const N: usize>(mut response: Response, headers: [(HeaderName, &'static str); N]) -> Response {

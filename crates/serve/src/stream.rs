@@ -7,6 +7,7 @@ use std::convert::Infallible;
 use std::io::{self, IoSlice};
 use std::pin::Pin;
 use std::task::{Context, Poll};
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::FutureExt;
@@ -19,6 +20,7 @@ use tokio::net::TcpStream;
 use tokio::net::tcp::WriteHalf;
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 
+use crate::failure::Failure;
 use crate::reader::Reader;
 
 /// A reader that is behind gets several events in one write, but no further one after so many, or so many bytes.
@@ -66,13 +68,17 @@ impl Stream {
     }
 
     async fn send_events(&mut self, socket: &TcpStream) -> io::Result<()> {
+        // With no chunks, only a reset tells of a cut. The kernel sends it even if this process is killed.
+        SockRef::from(socket).set_linger((!self.is_chunked).then_some(Duration::ZERO))?;
         let mut texts = Vec::new();
-        while let Some(text) = self.reader.next().await {
+        while let Some(text) =
+            self.reader.next().await.map_err(|Failure(_, reason)| io::Error::other(reason))?
+        {
             texts.push(text);
             while self.reader.has_more()
                 && texts.len() < BATCH_EVENTS
                 && length(&texts) < BATCH_BYTES
-                && let Some(Some(text)) = self.reader.next().now_or_never()
+                && let Some(Ok(Some(text))) = self.reader.next().now_or_never()
             {
                 texts.push(text);
             }
@@ -80,7 +86,8 @@ impl Stream {
             texts.clear();
         }
         // An empty chunk tells a stream that has ended from one that was cut.
-        self.send(socket, &[]).await
+        self.send(socket, &[]).await?;
+        SockRef::from(socket).set_linger(None)
     }
 
     async fn send(&self, socket: &TcpStream, texts: &[Bytes]) -> io::Result<()> {

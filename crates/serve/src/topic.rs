@@ -49,7 +49,10 @@ impl Topic {
         match place {
             Place::Newest => None,
             Place::At(epoch) => Some(epoch),
-            Place::After(id) => self.timetable.after(id.epoch),
+            Place::After(id) => match self.timetable.last_by(id.epoch) {
+                Some(last) => self.timetable.after(last),
+                None => self.timetable.first_from(id.epoch),
+            },
         }
     }
 
@@ -65,11 +68,7 @@ impl Topic {
         match place {
             Place::Newest => {}
             Place::At(epoch) => _ = cursor.anchor(0, epoch),
-            Place::After(id) => {
-                let mut after = cursor.place_after_epoch(0, id.epoch, 0);
-                after.mark = Some(id.history.mark(id.epoch));
-                cursor.seek(0, after);
-            }
+            Place::After(id) => cursor.seek(0, cursor.place_after_kept(0, id.epoch, Some(id.history))),
         }
         cursor
     }

@@ -1,6 +1,7 @@
 //! `tickproof serve`, as programs with no library of ours use it.
 
-mod known_issues;
+mod cuts;
 mod requests;
 mod rig;
+mod sharing;
 mod streams;

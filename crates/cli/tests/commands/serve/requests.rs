@@ -64,7 +64,7 @@ fn a_query_gives_json_or_csv_and_nothing_once_results_are_stale() {
     assert_eq!(server.get_ok(&target("/query", &parts)).lines().count(), 3);
     assert_eq!(server.get_ok(&(target("/query", &parts) + "&format=csv")).lines().count(), 4);
     let first = (newest["epoch"].as_u64().unwrap() - 2).to_string();
-    assert_eq!(server.resume(&parts, &first).expect(200, "").matches("\nid: ").count(), 2);
+    assert_eq!(server.resume(&parts, &first).expect(200, "").matches(r#""event":"result""#).count(), 2);
     for (prefix, count) in [("T", "2"), ("A", "1")] {
         assert_eq!(
             csv(&format!("SELECT count FROM trades WHERE symbol LIKE '{prefix}%' GROUP BY symbol WINDOW 1h"))
@@ -80,6 +80,9 @@ fn a_query_gives_json_or_csv_and_nothing_once_results_are_stale() {
     for target in ["/readyz", &target("/query", COUNT), &bars] {
         wait_until("nothing is fresh", || server.get(target).status == 503);
     }
+    for (method, headers) in [("OPTIONS", "Host: localhost"), ("GET", "Accept: */*")] {
+        assert_eq!(server.ask(method, "/readyz", &[headers]).status, 503);
+    }
     server.get("/healthz").expect(200, "alive");
     network.resume(Node::Relay(0)).unwrap();
     assert_eq!(json(&target("/query", COUNT))["fresh"], true);
@@ -89,6 +92,7 @@ fn a_query_gives_json_or_csv_and_nothing_once_results_are_stale() {
 
 #[test]
 fn strangers_mistakes_and_requests_past_a_limit_are_refused() {
+    const BROWSER: &str = "User-Agent: Mozilla/5.0 (X11; Linux x86_64)\r\nAccept-Language: en";
     let network = Network::start(1);
     let flags = [
         "--allow-host=ticks.example",
@@ -107,6 +111,10 @@ fn strangers_mistakes_and_requests_past_a_limit_are_refused() {
         (&["Host: localhost", "Origin: https://desk.example.other.example"], [403, 403]),
         (&["Host: localhost", "Origin: null"], [403, 403]),
         (&["Host: localhost", "Sec-Fetch-Site: cross-site"], [403, 403]),
+        (&["Host: 127.0.0.2", BROWSER], [403, 403]),
+        (&["Host: 127.0.0.2", BROWSER, "Referer: http://other.example/"], [403, 403]),
+        (&["Host: ticks.example", BROWSER, "Referer: http://ticks.example/desk"], [403, 200]),
+        (&["Host: 127.0.0.2", "User-Agent: Mozilla/5.0 PowerShell/7.4"], [200, 200]),
     ] {
         assert_eq!(
             [&usual, &server].map(|it| it.ask("GET", "/metrics", headers).status),
@@ -132,6 +140,7 @@ fn strangers_mistakes_and_requests_past_a_limit_are_refused() {
         (target("/query", COUNT) + "&fromat=csv", "unknown parameter"),
         (target("/query", COUNT) + "&format=xml", "json or csv"),
         (target("/query", COUNT) + "&q=", "twice"),
+        (target("/query", "SELECT count AS fresh FROM trades WINDOW 1s") + "&format=csv", "own column fresh"),
         (target("/watch", COUNT) + "&from=noon", "from: "),
         (target("/watch", COUNT) + "&after=41@0-1", "whole id"),
     ] {

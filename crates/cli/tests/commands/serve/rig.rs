@@ -32,7 +32,10 @@ pub fn target(path: &str, query: &str) -> String {
 
 impl Server {
     pub fn start(network: &Network, flags: &[&str]) -> Self {
-        let run = network.run(&[&["serve", "--feed=feed.toml", "--listen=127.0.0.1:0"], flags].concat());
+        Self::of(network.run(&[&["serve", "--feed=feed.toml", "--listen=127.0.0.1:0"], flags].concat()))
+    }
+
+    pub fn of(run: Run) -> Self {
         let address = || Some(run.stderr().split_once("serving address=")?.1.lines().next()?.to_owned());
         wait_until("it listens", || address().is_some());
         let server = Self { address: address().unwrap(), run };
@@ -42,11 +45,13 @@ impl Server {
 
     /// HTTP/1.0 has no chunks to take apart.
     pub fn ask(&self, method: &str, target: &str, headers: &[&str]) -> Reply {
+        self.send(&format!("{method} {target} HTTP/1.0\r\n{}", headers.join("\r\n")))
+    }
+
+    pub fn send(&self, head: &str) -> Reply {
         let mut socket = TcpStream::connect(&self.address).unwrap();
         socket.set_read_timeout(Some(Duration::from_secs(120))).unwrap();
-        socket
-            .write_all(format!("{method} {target} HTTP/1.0\r\n{}\r\n\r\n", headers.join("\r\n")).as_bytes())
-            .unwrap();
+        socket.write_all(format!("{head}\r\n\r\n").as_bytes()).unwrap();
         let (mut body, mut head) = (BufReader::new(socket), String::new());
         while body.read_line(&mut head).unwrap() > 2 {}
         let status = head.split(' ').nth(1).unwrap().parse().unwrap();
@@ -97,6 +102,19 @@ impl Reply {
         self.body.read_to_string(&mut text).unwrap();
         assert!(text.contains(part), "{text}");
         text
+    }
+
+    /// The lines up to the next empty one.
+    pub fn block(&mut self) -> String {
+        let mut text = String::new();
+        while self.body.read_line(&mut text).unwrap() > 1 {}
+        text.lines().filter_map(|line| line.strip_prefix("id: ")).for_each(|id| self.last_id = id.into());
+        text
+    }
+
+    /// All that comes until the connection ends, or an error if it is reset.
+    pub fn rest(self) -> std::io::Result<String> {
+        std::io::read_to_string(self.body)
     }
 
     /// Reads up to an event that is `wanted`.

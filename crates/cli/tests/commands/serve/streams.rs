@@ -176,11 +176,20 @@ fn a_new_reader_is_told_of_a_whole_step_after_another_has_resumed_within_it() {
     let shift = 800_000_000 / network.feed_file().feed.epoch_ns;
     let (next, query) = (0..8).map(with_next_result).filter(|(next, _)| *next >= bust + shift).min().unwrap();
     let [shared, other] = [(); 2].map(|()| Server::start(&network, &[]));
+    let merging = Server::start(&network, &[]);
+    let mut live = merging.get(&format!("{}&from={next}", target("/watch", &query)));
     let mut resumed = shared.resume(&query, &(next - shift).to_string());
     assert_eq!(epoch(&resumed.result()), next);
     let new = shared.watch(&query).result();
     let alone = other.get(&format!("{}&from={}", target("/watch", &query), epoch(&new))).result();
     assert_eq!(new["restated"], alone["restated"]);
+
+    let whole = live.result();
+    let mut resumed = merging.resume(&query, &(next - shift).to_string());
+    resumed.result();
+    merging.wait_for("subscriptions", 1);
+    let new = merging.watch(&query).result();
+    assert!(epoch(&new) > next || new["restated"] == whole["restated"], "{new}");
 }
 
 #[test]
