@@ -7,7 +7,7 @@ from itertools import groupby, zip_longest
 
 from audit.check.amendments import Log
 from audit.check.changes import spelt_out
-from audit.check.history import Subscriber
+from audit.check.history import History, Subscriber
 from audit.check.oracle import Aggregate, Series, printed, window
 from audit.check.tape import Tape
 from audit.check.verdict import Promise, Verdict
@@ -21,10 +21,11 @@ Run = tuple[list[Json], list[Trade]]
 """Results that reflect the same amendments, and the trades that match them."""
 
 
-def check(subscriber: Subscriber, tape: Tape, settings: Settings, verdict: Verdict) -> Opinions:
+def check(subscriber: Subscriber, tape: Tape, history: History, verdict: Verdict) -> Opinions:
+    settings = history.settings
     opinions: Opinions = {}
     for number, query in enumerate(subscriber.queries):
-        claimed = spelt_out(subscriber, number, settings, verdict)
+        claimed = spelt_out(subscriber, number, history.last_epoch, settings, verdict)
         if results := list(claimed if query.on_change else subscriber.results(number)):
             name = f"{subscriber.name} query {number}"
             opinions |= check_query(name, query, results, tape, settings, verdict)

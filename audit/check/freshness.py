@@ -6,6 +6,7 @@ Both go by a time at which the line had not yet been written, so a slow recorder
 from audit.check.history import Subscriber
 from audit.check.verdict import Promise, Verdict
 from audit.folder import MILLISECOND, SECOND, Settings
+from audit.query import Query
 
 FRESH_NS = 2 * SECOND
 TIMER_SLACK_NS = 500 * MILLISECOND
@@ -30,12 +31,17 @@ def check_fresh(subscriber: Subscriber, settings: Settings, verdict: Verdict) ->
                 )
 
 
+def life_ns(query: Query, settings: Settings) -> int:
+    """How long after its window a result turns stale."""
+    return max(FRESH_NS, query.step * settings.epoch_ns + SECOND)
+
+
 def check_stale(subscriber: Subscriber, settings: Settings, verdict: Verdict) -> None:
     for run in subscriber.runs:
         for number, query in enumerate(subscriber.queries):
-            if query.on_change:  # its silence may be right
+            if query.on_change:  # its silence is checked as a claim that nothing changed
                 continue
-            life = max(FRESH_NS, query.step * settings.epoch_ns + SECOND)
+            life = life_ns(query, settings)
             news = [
                 (event, absent_at)
                 for event, absent_at, _ in run.lines

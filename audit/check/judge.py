@@ -111,7 +111,7 @@ def _check_subscriber(name: str) -> tuple[Verdict, exact.Opinions]:
         freshness.check_stale(subscriber, history.settings, verdict)
     results = (one for query in range(len(subscriber.queries)) for one in subscriber.results(query))
     verdict.counts[f"results through: {subscriber.client}"] = sum(1 for _ in results)
-    return verdict, exact.check(subscriber, tape, history.settings, verdict)
+    return verdict, exact.check(subscriber, tape, history, verdict)
 
 
 def _check_tested(history: History, verdict: Verdict) -> None:

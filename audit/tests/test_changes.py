@@ -29,3 +29,13 @@ class Changes(unittest.TestCase):
         story = Story()
         story.desk[3][1]["rows"] = story.desk[2][1]["rows"]
         self.assertIn(Promise.IN_ORDER, broken(story))
+
+    def test_silence_until_the_end_claims_that_nothing_changed(self) -> None:
+        story = Story(stop_ms=5000)
+        del story.desk[2:4]
+        self.assertIn(Promise.EXACT, broken(story))
+
+    def test_a_query_that_stays_stale_has_not_reached_the_end(self) -> None:
+        story = Story(stop_ms=20_000)
+        story.desk[2:4] = [(2300, {"event": "stale", "query": 0})]
+        self.assertEqual(broken(story) & {Promise.EXACT, Promise.IN_ORDER}, {Promise.IN_ORDER})
