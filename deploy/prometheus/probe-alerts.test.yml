@@ -89,3 +89,14 @@ tests:
         eval_time: 40m
         exp_samples:
           - { labels: '{alertname="RelayFailing",relay="dead",company="good"}', value: 1 }
+  - name: A lie is remembered for an hour, though the probe restarts
+    interval: 30s
+    input_series:
+      - { series: 'tickproof_probe_false_proof_age_seconds{instance="a",relay="liar"}', values: 0+30x4 stale }
+    promql_expr_test:
+      - expr: count by (relay) (ALERTS{alertname="RelayLies"})
+        eval_time: 55m
+        exp_samples: [{ labels: '{relay="liar"}', value: 1 }]
+      - expr: count by (relay) (ALERTS{alertname="RelayLies"})
+        eval_time: 65m
+        exp_samples: []

@@ -17,7 +17,9 @@ groups:
             and on (instance) min by (instance) (instance_relay:failed_epochs:ratio) < 0.02
           )
       - alert: RelayLies
-        expr: min by (relay, company, region) (last_over_time(tickproof_probe_false_proof_age_seconds[10m])) < 3600
+        expr: |
+          min by (relay, company, region) (min_over_time(tickproof_probe_false_proof_age_seconds[1h])) < 60
+          or min by (relay, company, region) (tickproof_probe_false_proof_age_seconds) < 3600
         labels: { severity: page }
         annotations:
           summary: "{{ $labels.relay }} has sent a false proof within the last hour"

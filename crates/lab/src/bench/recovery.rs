@@ -82,6 +82,14 @@ pub fn on_time_after_ms(ticks: &[Punctuality]) -> Option<u64> {
     recovery_ms(&ticks[..calm.map_or(ticks.len(), |first| first + CALM_TICKS)])
 }
 
+/// Whether clearly more results were late `during` a fault on this `share` of the subscribers than in the best quarter of
+/// the ticks `around` it. A path that loses packets has late results at any time.
+pub fn stands_out(during: &[Punctuality], around: &[Punctuality], share: f64) -> bool {
+    let mut usual = Vec::from_iter(around.chunks(1).map(on_time));
+    usual.sort_by(f64::total_cmp);
+    on_time(during) <= usual.get(usual.len() * 3 / 4).unwrap_or(&1.0) * (1.0 - 0.1 * share)
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -97,6 +105,13 @@ mod tests {
         assert_eq!(recovery(&[(0, 100), (1, 100), (2, 5)]), Some(200));
         assert_eq!(recovery(&[(0, 100), (30, 11)]), Some(3100));
         assert_eq!(recovery(&[(45, 11)]), None);
+    }
+
+    #[test]
+    fn a_fault_stands_out_only_beyond_what_is_late_anyway() {
+        let ticks = |late| [Punctuality { owed: 100, late, ..Punctuality::default() }; 30];
+        assert_eq!([8, 30].map(|late| stands_out(&ticks(late), &ticks(5), 1.0)), [false, true]);
+        assert!(stands_out(&ticks(8), &ticks(5), 0.05));
     }
 
     #[test]

@@ -163,6 +163,8 @@ pub struct FaultReport {
     pub recovery_ms: Option<u64>,
     pub stale: u64,
     pub others_on_time: Option<f64>,
+    #[serde(skip)]
+    stands_out: bool,
 }
 
 /// What it cost a broker to deliver the bare results on the same schedule.
@@ -239,6 +241,14 @@ impl Report {
             recovery_ms: recovery_ms(after(fault)),
             stale: Punctuality::sum(until_next(fault)).stale,
             others_on_time: tally.others.share(),
+            stands_out: recovery::stands_out(
+                ticks(
+                    fault.at,
+                    fault.lasts.map_or(workload.duration, |lasts| workload.duration.min(fault.at + lasts)),
+                ),
+                &[ticks(Duration::ZERO, fault.at), after(fault)].concat(),
+                fault.share.unwrap_or(1.0),
+            ),
         });
         let for_each = |count: &u64| ratio(*count as f64, all.subscribers as f64);
         let mut complaints = Vec::from_iter(tally.complaints.clone());
@@ -401,9 +411,9 @@ impl TransportReport {
 }
 
 impl FaultReport {
-    /// Whether any result that it disturbed was late.
+    /// Whether it made more results late than the paths do by themselves.
     pub fn delayed_someone(&self) -> bool {
-        self.failover_wait_ms.max > Some((HELD_NS / MS) as f64)
+        self.stands_out && self.failover_wait_ms.max > Some((HELD_NS / MS) as f64)
     }
 }
 

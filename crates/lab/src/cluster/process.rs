@@ -48,11 +48,13 @@ pub(crate) struct Process {
     paused: bool,
     /// Whether it has been asked to end.
     stopping: bool,
+    /// How an earlier process of this node failed, after it was asked to end.
+    failed_stop: Option<ExitStatus>,
 }
 
 impl Process {
     pub(crate) fn new(info: NodeInfo, log: PathBuf) -> Self {
-        Self { info, log, child: None, paused: false, stopping: false }
+        Self { info, log, child: None, paused: false, stopping: false, failed_stop: None }
     }
 
     pub(crate) fn start(&mut self) -> Result<()> {
@@ -68,7 +70,9 @@ impl Process {
 
     /// How it ended, if it ended without [`Self::kill`], and not cleanly after [`Self::stop`]. Reaps it.
     pub(crate) fn exit_status(&mut self) -> Option<ExitStatus> {
-        self.child.as_mut()?.try_wait().ok()?.filter(|status| !(self.stopping && status.success()))
+        self.failed_stop.or_else(|| {
+            self.child.as_mut()?.try_wait().ok()?.filter(|status| !(self.stopping && status.success()))
+        })
     }
 
     pub(crate) fn is_alive(&mut self) -> bool {
@@ -87,6 +91,7 @@ impl Process {
         let child = child.with_context(|| format!("{} is not running", self.info.name))?;
         kill_process(Pid::from_child(child), signal)?;
         self.paused = signal == Signal::STOP;
+        self.stopping &= signal != Signal::KILL;
         Ok(())
     }
 
@@ -97,6 +102,9 @@ impl Process {
 
     /// Returns once the process has gone.
     pub(crate) fn kill(&mut self) -> Result<()> {
+        if self.stopping {
+            self.failed_stop = self.exit_status();
+        }
         if let Some(mut child) = self.child.take() {
             child.kill()?;
             child.wait()?;
@@ -111,5 +119,32 @@ impl Process {
         let lines: Vec<_> = log.lines().collect();
         let tail = &lines[lines.len().saturating_sub(TAIL_LINES)..];
         format!("{} ends:\n  {}", self.log.display(), tail.join("\n  "))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_node_that_dies_in_its_stop_is_reported_even_after_a_restart() {
+        let dir = tempfile::tempdir().unwrap();
+        // It has no handler for the signal, so it does not end cleanly.
+        let argv = vec!["sleep".into(), "600".into()];
+        let info = NodeInfo {
+            name: "relay-0".into(),
+            role: Role::Relay,
+            pid: 0,
+            address: String::new(),
+            data_dir: PathBuf::new(),
+            argv,
+        };
+        let mut process = Process::new(info, dir.path().join("log"));
+        process.start().and_then(|()| process.stop()).unwrap();
+        process.child.as_mut().unwrap().wait().unwrap();
+        process.kill().and_then(|()| process.start()).unwrap();
+        let status = process.exit_status();
+        process.kill().unwrap();
+        assert!(status.is_some());
     }
 }
