@@ -2,6 +2,9 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::Trail;
+use crate::protocol::Rows;
+
 /// Checksums of the first 1, 2, 4 and 8 rows, with 0 for those that the rows do not reach.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Beginning([u32; 4]);
@@ -13,6 +16,18 @@ impl Beginning {
     /// From the checksums after rows 1, 2, 4, 8…
     pub fn new(checksums: &[u32]) -> Self {
         Self(std::array::from_fn(|at| checksums.get(at).map_or(0, |checksum| 1.max(*checksum))))
+    }
+
+    /// Of the first rows of a stream, which have passed [`Rows::check`].
+    pub fn of(first: &Rows) -> Self {
+        let mut trail = Trail::default();
+        trail.add(first);
+        trail.beginning()
+    }
+
+    /// What release 0.3.0 kept among the names of forgotten streams for one that began so.
+    pub fn as_forgotten_name(self) -> Option<String> {
+        (self.0[3] != 0).then(|| format!("opening-{:08x}", self.0[3]))
     }
 
     /// That of the first row alone, which sorts before all that are like it.

@@ -36,6 +36,12 @@ const MAX_DOUBLINGS: u32 = 6;
 /// more than one lost packet costs.
 const BEHIND: Duration = Duration::from_millis(300);
 
+/// A sound exchange takes an epoch to acknowledge a row, whatever the publisher's patience.
+const LEAST_PATIENCE: Duration = Duration::from_secs(2);
+
+const UNANSWERED: &str = "it leads and answers, but has acknowledged no row; either it holds the rows back, or the line to \
+    it drops large packets";
+
 /// A place in the window, held from sending a batch until the application takes its acknowledgement.
 pub(crate) type Slot = OwnedSemaphorePermit;
 
@@ -47,6 +53,8 @@ pub(crate) struct Driver {
     doublings: u32,
     /// When a connection was first lost, if rows have been waiting since with no acknowledgement.
     stuck_since: Option<Instant>,
+    /// For how long leaders have given signs of life, and no acknowledgement, while rows were waiting.
+    unanswered: Duration,
     /// The row after the last one queued.
     end_row: u64,
     unacknowledged: VecDeque<(Rows, Slot)>,
@@ -67,6 +75,7 @@ impl Driver {
             leader: Default::default(),
             doublings: 0,
             stuck_since: None,
+            unanswered: Duration::ZERO,
             end_row: 1,
             unacknowledged: VecDeque::new(),
             batches,
@@ -145,8 +154,16 @@ impl Driver {
                 biased;
                 reply = incoming.receive() => match reply {
                     Ok(Update { reply: Reply::Acks(acks), awaited }) => {
+                        if self.open.first_unseen_row < self.end_row {
+                            // A longer silence was this process's own pause.
+                            self.unanswered += heard.elapsed().min(self.silence());
+                        }
                         heard = Instant::now();
                         acks.into_iter().try_for_each(|ack| self.deliver(ack))?;
+                        if self.unanswered > self.search.patience.max(LEAST_PATIENCE) {
+                            self.search.note(&self.leader.0, UNANSWERED.into());
+                            return Err(self.search.give_up());
+                        }
                         while sent.pop_front_if(|(row, _)| *row < self.open.first_unseen_row).is_some() {}
                         let trial = awaited.filter(|(row, _)| self.is_behind(&sent, *row));
                         padder = trial.map(|(_, trial)| self.pad(padder, trial));
@@ -197,7 +214,8 @@ impl Driver {
             PublishError::Refused(format!("it no longer has the acknowledgement of row {due}"))
         })?;
         (ack.first_row, ack.first_seq, ack.count) = (due, ack.first_seq + seen, ack.count - seen);
-        (self.open.first_unseen_row, self.stuck_since) = (ack.end_row(), None);
+        (self.open.first_unseen_row, self.stuck_since, self.unanswered) =
+            (ack.end_row(), None, Duration::ZERO);
         if ack.end_row() == self.end_row {
             self.doublings = 0;
         }

@@ -1,4 +1,16 @@
-//! The name that `tickproof publish` gives the stream of a file that the user has not named.
+//! The names that `tickproof publish` gives the streams that the user has not named.
+
+/// The name of a pipe's stream.
+pub fn pipe_name(number: u64) -> String {
+    format!("pipe-{number:016x}")
+}
+
+/// Whether the command has made this name up, so that it does not say that the stream's rows differ from any others.
+pub fn is_unnamed(name: &str) -> bool {
+    let number = name.strip_prefix("pipe-").and_then(|digits| u64::from_str_radix(digits, 16).ok());
+    number.is_some_and(|number| pipe_name(number) == name)
+        || FileName::parse(name).is_some_and(|file| file.others.is_some())
+}
 
 /// The parts of `file-TRADES~OTHERS-ROWS`. Release 0.3.0 wrote `.TEXT` and more after `OTHERS`, and earlier ones
 /// stopped after `TRADES`.

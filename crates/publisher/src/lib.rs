@@ -53,7 +53,7 @@ pub use batch::TradeBatch;
 pub use beginning::Beginning;
 pub use error::PublishError;
 pub use file::PublisherFile;
-pub use file_name::FileName;
+pub use file_name::{FileName, is_unnamed, pipe_name};
 pub use fingerprint::Fingerprint;
 pub use kind_codes::{KindCodes, KindCodesError};
 pub use limits::{TradeError, check_trade};

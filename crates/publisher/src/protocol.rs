@@ -70,12 +70,22 @@ pub struct Greeting {
     /// Says that the publisher has amendments, instead.
     #[serde(deserialize_with = "if_sent")]
     pub amending: Option<Amending>,
+    /// More of the [`Source`], for a stream that has no rows yet.
+    #[serde(deserialize_with = "if_sent")]
+    pub proposal: Option<Proposal>,
 }
 
 impl Greeting {
     /// Only opens a stream.
     pub fn new(open: Open) -> Self {
-        Self { open, survey: None, is_trial: false, source: Source::default(), amending: None }
+        Self {
+            open,
+            survey: None,
+            is_trial: false,
+            source: Source::default(),
+            amending: None,
+            proposal: None,
+        }
     }
 
     pub(crate) fn of_survey(names: Vec<String>) -> Self {
@@ -133,6 +143,24 @@ pub struct Source {
     pub beginnings: [Beginning; 2],
     /// The stream that is about to get its rows, if the exchange is to record that.
     pub stream: Option<String>,
+}
+
+/// The rows with which a run means to start a stream.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Proposal {
+    /// The stream's name.
+    pub stream: String,
+    /// Whether the run would rather continue an earlier one than make new trades.
+    pub resumes: bool,
+    /// Up to [`Beginning::ROWS`] of them.
+    pub first: Rows,
+    /// Up to [`Self::MAX_SAMPLES`] hashes of rows from all over the input, of which an edited copy keeps some.
+    pub samples: Vec<u64>,
+}
+
+impl Proposal {
+    /// They are kept in replicated state. A billion rows have about 45.
+    pub const MAX_SAMPLES: usize = 64;
 }
 
 /// A request for a stream.
@@ -227,6 +255,9 @@ pub enum Reply {
         /// [`Survey::alike`].
         #[serde(deserialize_with = "if_sent")]
         alike: Option<Alike>,
+        /// [`Survey::objection`].
+        #[serde(deserialize_with = "if_sent")]
+        objection: Option<String>,
     },
     /// Part of that answer. Each stream comes by itself, so that a slow line is not taken for a silent one.
     Listed(Listed),
@@ -278,9 +309,11 @@ pub struct Survey {
     pub used: Vec<String>,
     /// A leader of release 0.3.0 does not say.
     pub alike: Option<Alike>,
+    /// Why the leader would refuse the rows of the [`Proposal`].
+    pub objection: Option<String>,
 }
 
-/// The streams whose trades or recorded sources begin like a [`Source`].
+/// The streams whose trades or recorded sources begin like a [`Source`], or that share a sample with a [`Proposal`].
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Alike {
     /// Those among [`Survey::streams`].

@@ -150,6 +150,13 @@ impl Published {
         (self.vouched, self.stream.fingerprint, self.stream.trail) = (true, None, None);
     }
 
+    /// Goes on with a comparison that began when the stream had only the `earlier` rows.
+    pub fn after(self, earlier: Self) -> Self {
+        let mut given = earlier.given;
+        let differs = earlier.differs || given.rows > self.rows() || given.begin(&self.stream) == Some(false);
+        Self { given, differs, ..self }
+    }
+
     /// Whether the source's next trade is among the published ones. They are compared at rows 1, 2, 4, 8… and at the
     /// last, and only then is it certain. Once they have differed, every call fails.
     pub fn skips(&mut self, trade: &Submission<'_>) -> Result<bool, Mismatch> {
@@ -172,8 +179,8 @@ impl Published {
     /// Succeeds once all the published rows have been given. Call it at the source's end.
     pub fn finish(&self) -> Result<(), Mismatch> {
         match (self.given.rows, self.rows()) {
-            (_, 0) => Ok(()),
             (_, published) if self.differs => Err(Mismatch::Different(published)),
+            (_, 0) => Ok(()),
             (given, published) if given < published => Err(Mismatch::Short { given, published }),
             (_, published) if self.stream.fingerprint.is_none() && !self.vouched => {
                 Err(Mismatch::Unknown(published))

@@ -22,7 +22,7 @@ const REDIAL: Duration = Duration::from_millis(50);
 
 pub(crate) struct Search {
     pub(crate) caller: Caller,
-    patience: Duration,
+    pub(crate) patience: Duration,
     /// What the leader gets if it asks for amendments.
     pub(crate) amendments: Bytes,
     /// Each known node, with the reason that it last gave or was for not taking trades.
@@ -102,8 +102,12 @@ impl Search {
                 }
             }
         }
+        Err(self.give_up())
+    }
+
+    pub(crate) fn give_up(&self) -> PublishError {
         let reasons: Vec<_> = self.nodes.iter().map(|(address, why)| format!("{address}: {why}")).collect();
-        Err(PublishError::Unavailable { seconds: self.patience.as_secs(), reasons: reasons.join("; ") })
+        PublishError::Unavailable { seconds: self.patience.as_secs(), reasons: reasons.join("; ") }
     }
 }
 

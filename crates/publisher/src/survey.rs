@@ -2,13 +2,13 @@
 
 use tokio::time::Instant;
 
-use crate::protocol::{Greeting, Reply, Source, Survey};
+use crate::protocol::{Greeting, Proposal, Reply, Source, Survey};
 use crate::search::{Answer, Search};
 use crate::{PublishError, PublisherFile};
 
 /// Asks the leader for the publisher's streams, and whether these names have been used. It changes nothing.
 pub async fn survey(file: &PublisherFile, names: &[String]) -> Result<Survey, PublishError> {
-    survey_source(file, names, Source::default()).await
+    survey_source(file, names, Source::default(), None).await
 }
 
 /// Like [`survey`], and also asks which streams begin like `source`. If that names its stream, the exchange records it first.
@@ -16,12 +16,13 @@ pub async fn survey_source(
     file: &PublisherFile,
     names: &[String],
     source: Source,
+    proposal: Option<Proposal>,
 ) -> Result<Survey, PublishError> {
-    let greeting = Greeting { source, ..Greeting::of_survey(names.to_vec()) };
+    let greeting = Greeting { source, proposal, ..Greeting::of_survey(names.to_vec()) };
     let Answer { reply, listed: streams, .. } = Search::new(file)?.ask(&greeting, Instant::now()).await?;
     match reply {
-        Reply::Surveyed { used, alike } => {
-            Ok(Survey { streams, used: used.map_err(PublishError::Refused)?, alike })
+        Reply::Surveyed { used, alike, objection } => {
+            Ok(Survey { streams, used: used.map_err(PublishError::Refused)?, alike, objection })
         }
         _ => Err(PublishError::Refused(
             "its leader cannot list streams; upgrade the exchange's nodes first".into(),

@@ -97,7 +97,7 @@ fn a_publisher_that_a_restore_has_lost_does_not_resume_at_row_1_when_it_is_added
     publishers(&["revoke", "replaced"]);
     for name in ["replaced", "added"] {
         publishers(&["add", name, "--out", name]);
-        resume(name, "night").succeeds();
+        resume(name, name).succeeds();
     }
     wait_until_the_relay_has_all(&network, &ledger);
 
@@ -108,7 +108,7 @@ fn a_publisher_that_a_restore_has_lost_does_not_resume_at_row_1_when_it_is_added
     for name in ["replaced", "added"] {
         publishers(&["add", name, "--out", &format!("{name}.again")]);
         // The backup's count of a stream's rows may be out of date, so it is no advice.
-        for stream in ["day", "night"] {
+        for stream in ["day", name] {
             let refused = resume(&format!("{name}.again"), stream).ends_with(1);
             assert!(refused.stderr().contains("lost in a restore"), "{name}: {}", refused.stderr());
         }
@@ -117,8 +117,13 @@ fn a_publisher_that_a_restore_has_lost_does_not_resume_at_row_1_when_it_is_added
     piped.write(&ledger.csv(10));
     piped.refuses("lost in a restore");
     network.run(&["publish", "--to", "added.again", "trades.csv"]).refuses("lost in a restore");
+    let start = |file| network.run(&["publish", "--to", "added.again", "--stream", "added", file]);
+    start("trades.csv").refuses("the first row equals trade");
+    fs::write(network.dir().join("rest.csv"), "symbol,price,qty,ref\nTIN,1,1,new\n").unwrap();
+    start("rest.csv").succeeds();
     publishers(&["add", "new", "--out", "new"]);
-    resume("new", "day").succeeds();
+    resume("new", "day").refuses("of the publisher \"replaced\"");
+    resume("new", "tomorrow").succeeds();
 }
 
 #[test]
@@ -176,8 +181,12 @@ fn a_publisher_that_runs_through_a_restore_is_told_and_no_result_is_taken_back()
     network
         .run(&["publishers", "add", "second", "--out", "second.toml", "--operator", "operator.toml"])
         .succeeds();
+    let resume =
+        || network.run(&["publish", "--to", "second.toml", "--stream", "rest", "--resume", "trades.csv"]);
     fs::write(network.dir().join("trades.csv"), ledger.csv(10)).unwrap();
-    network.run(&["publish", "--to", "second.toml", "--stream", "rest", "--resume", "trades.csv"]).succeeds();
+    resume().refuses("may have been published already");
+    fs::write(network.dir().join("trades.csv"), "symbol,price,qty,ref\nTIN,1,1,new\n").unwrap();
+    resume().succeeds();
 }
 
 #[test]

@@ -80,7 +80,8 @@ fn a_publisher_publishes_until_it_is_revoked() {
     publish("desk.toml").succeeds();
     operate(network.dir(), &["publishers", "revoke", "desk"]);
     assert!(publish("desk.toml").ends_with(1).stderr().contains("the exchange refused"));
-    publish("publisher.toml").succeeds();
+    publish("publisher.toml").refuses("of the publisher \"desk\"");
+    network.run(&["publish", "--to", "publisher.toml", "--stream", "again", "trades.csv"]).succeeds();
 }
 
 #[test]

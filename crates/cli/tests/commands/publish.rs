@@ -1,6 +1,8 @@
 mod beginnings;
 mod known_issues;
+mod repeats;
 mod resuming;
+mod rivals;
 mod whole_lines;
 
 use std::fs;

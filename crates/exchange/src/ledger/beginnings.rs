@@ -11,6 +11,9 @@ use super::streams::checksum;
 /// This many are kept, which is about two for each stream. Beyond that, no input can be shown to be new.
 const MAX_BEGINNINGS: usize = 1 << 19;
 
+/// In the place of a name's checksum, says that an unnamed stream which is no longer remembered had rows that began so.
+pub(super) const UNNAMED: u32 = u32::MAX;
+
 /// Each beginning, with the checksum of its stream's name. None is ever removed.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(super) struct Beginnings(BTreeSet<(Beginning, u32)>);
@@ -26,9 +29,15 @@ impl Beginnings {
         self.0.len() >= MAX_BEGINNINGS
     }
 
-    /// The streams that began like `source`, given those that are remembered.
-    pub(super) fn alike(&self, source: &Source, streams: &[Listed]) -> Alike {
-        let recorded = BTreeSet::from_iter(source.beginnings.into_iter().flat_map(|own| self.like(own)));
+    /// The streams that began like `source` or are `sharing` rows with it, given those that are remembered.
+    pub(super) fn alike(
+        &self,
+        source: &Source,
+        sharing: impl Iterator<Item = u32>,
+        streams: &[Listed],
+    ) -> Alike {
+        let recorded =
+            BTreeSet::from_iter(source.beginnings.into_iter().flat_map(|own| self.like(own)).chain(sharing));
         let is_alike = |stream: &&Listed| {
             let trades = stream.summary.trail.as_ref().map(Trail::beginning).unwrap_or_default();
             recorded.contains(&checksum(&stream.name))
@@ -39,7 +48,7 @@ impl Beginnings {
         Alike { names, has_forgotten: self.is_full() || !recorded.is_subset(&remembered) }
     }
 
-    fn like(&self, beginning: Beginning) -> impl Iterator<Item = u32> {
+    pub(super) fn like(&self, beginning: Beginning) -> impl Iterator<Item = u32> {
         let first = beginning.first_row();
         let near = self.0.range((first, 0)..).take_while(move |(other, _)| other.first_row() == first);
         near.filter(move |(other, _)| other.is_like(beginning)).map(|(_, stream)| *stream)
@@ -48,14 +57,16 @@ impl Beginnings {
 
 /// The form that a source has in the log: a reconnection from row 0, which no stream has. A member of release 0.3.0
 /// passes over that, but could not read a new kind of entry.
-pub(crate) fn to_log(source: &Source, writer: u64) -> Open {
-    let stream = hex::encode(postcard::to_stdvec(source).expect("a vector takes any length"));
+pub(crate) fn to_log(source: &Source, samples: &[u64], writer: u64) -> Open {
+    let stream = hex::encode(postcard::to_stdvec(&(source, samples)).expect("a vector takes any length"));
     Open { stream, writer, mode: Mode::Reconnect, first_unseen_row: 0 }
 }
 
-pub(super) fn from_log(open: &Open) -> Option<Source> {
+pub(super) fn from_log(open: &Open) -> Option<(Source, Vec<u64>)> {
     let Open { stream, mode: Mode::Reconnect, first_unseen_row: 0, .. } = open else { return None };
-    postcard::from_bytes(&hex::decode(stream).ok()?).ok()
+    let bytes = hex::decode(stream).ok()?;
+    let (source, samples) = postcard::take_from_bytes(&bytes).ok()?;
+    Some((source, postcard::from_bytes(samples).unwrap_or_default()))
 }
 
 #[cfg(test)]
@@ -67,8 +78,11 @@ mod tests {
         let mut kept = Beginnings::default();
         let new = Source { beginnings: [Beginning::new(&[2]); 2], stream: None };
         (1..MAX_BEGINNINGS as u32).for_each(|stream| kept.add(Beginning::new(&[1]), stream));
-        assert!(!kept.alike(&new, &[]).has_forgotten);
+        assert!(!kept.alike(&new, [].into_iter(), &[]).has_forgotten);
         (3..5).for_each(|row| kept.add(Beginning::new(&[row]), 0));
-        assert_eq!((kept.0.len(), kept.alike(&new, &[]).has_forgotten), (MAX_BEGINNINGS, true));
+        assert_eq!(
+            (kept.0.len(), kept.alike(&new, [].into_iter(), &[]).has_forgotten),
+            (MAX_BEGINNINGS, true)
+        );
     }
 }

@@ -2,8 +2,11 @@
 
 mod beginnings;
 mod pending;
+mod repeats;
 mod revoked;
+mod samples;
 mod streams;
+mod twins;
 
 use std::collections::BTreeSet;
 
@@ -103,9 +106,18 @@ pub(crate) struct Ledger {
 impl Ledger {
     /// The fields of version 1, and then those added since.
     pub(crate) fn encode(&self) -> postcard::Result<Vec<u8>> {
-        let Streams { hints, records, beginnings, amenders, .. } = &self.streams;
+        let Streams { hints, records, beginnings, amenders, repeats, twins, .. } = &self.streams;
         let amending = (self.has_amendments, amenders, self.pending.version);
-        postcard::to_stdvec(&(self, hints, self.upgraded, records, beginnings, self.has_kinds, amending))
+        postcard::to_stdvec(&(
+            self,
+            hints,
+            self.upgraded,
+            records,
+            beginnings,
+            self.has_kinds,
+            amending,
+            (repeats, twins),
+        ))
     }
 
     pub(crate) fn decode(bytes: &[u8]) -> postcard::Result<Self> {
@@ -123,8 +135,13 @@ impl Ledger {
             (ledger.has_kinds, added) = postcard::take_from_bytes(added)?;
         }
         if !added.is_empty() {
-            (ledger.has_amendments, ledger.streams.amenders, ledger.pending.version) =
-                postcard::from_bytes(added)?;
+            ((ledger.has_amendments, ledger.streams.amenders, ledger.pending.version), added) =
+                postcard::take_from_bytes(added)?;
+        }
+        if added.is_empty() {
+            ledger.streams.check_all_recorded();
+        } else {
+            (ledger.streams.repeats, ledger.streams.twins) = postcard::from_bytes(added)?;
         }
         Ok(ledger)
     }
@@ -151,7 +168,7 @@ impl Ledger {
 
     /// Call it before the epochs up to `end`, which were taken back from a relay, count as recorded.
     pub(crate) fn forget_streams(&mut self, end: Epoch) {
-        tracing::debug!(from = self.recorded.end.0, end = end.0, "no stream accounts for these epochs");
+        self.streams.repeats.add_unrecorded(self.recorded.end.0..end.0);
         self.streams.forget_all();
     }
 

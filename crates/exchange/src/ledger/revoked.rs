@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use serde::{Deserialize, Serialize};
 use tickproof_publisher::protocol::Listed;
 
-use super::streams::{MAX_FORGOTTEN, MAX_STREAMS, Past, START_THE_REST, checksum, checksums};
+use super::streams::{MAX_STREAMS, Past, START_THE_REST, checksum, checksums};
 
 /// The streams of all the revoked publishers of one name.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -26,9 +26,10 @@ impl Revoked {
         self.forgotten.extend(surplus.flat_map(|stream| checksums(&stream.name)));
         self.has_unknown |= forgotten.is_none();
         self.forgotten.extend(forgotten.into_iter().flatten());
-        if self.forgotten.len() > MAX_FORGOTTEN {
-            (self.forgotten, self.has_unknown) = (BTreeSet::new(), true);
-        }
+    }
+
+    pub(super) fn forgotten_count(&self) -> usize {
+        self.forgotten.len()
     }
 
     /// Publishers of this name may have had any other stream too, and any number of rows in each.

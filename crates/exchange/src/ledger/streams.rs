@@ -7,10 +7,12 @@ use serde::{Deserialize, Serialize};
 use tickproof_publisher::protocol::{
     Ack, KEPT_ACKS, Listed, MAX_STREAM_NAME_BYTES, Mode, Open, Rows, STREAM_EXISTS, Source, Summary, Survey,
 };
-use tickproof_publisher::{Beginning, FileName, Fingerprint, Trail};
+use tickproof_publisher::{Beginning, FileName, Fingerprint, Trail, is_unnamed};
 
-use super::beginnings::{Beginnings, from_log};
+use super::beginnings::{Beginnings, UNNAMED, from_log};
+use super::repeats::Repeats;
 use super::revoked::Revoked;
+use super::twins::Twins;
 
 /// Publishers at one time. With the limits below, it bounds the replicated state.
 const MAX_PUBLISHERS: usize = 128;
@@ -25,8 +27,8 @@ const MAX_ACKS: usize = (MAX_LIVE_STREAMS + MAX_LIVE_STREAMS / 4) * KEPT_ACKS;
 /// Of its streams, this many of the most recently used keep their row count, so that resuming them repeats nothing.
 pub(super) const MAX_STREAMS: usize = 1024;
 
-/// This many checksums are kept of the others' names. Beyond that, no name can be shown to be new.
-pub(super) const MAX_FORGOTTEN: usize = 1 << 20;
+/// This many checksums are kept of the others' names. Beyond that, a publisher of that name starts no stream.
+const MAX_FORGOTTEN: usize = 1 << 20;
 
 const TAKEN_OVER: &str = "another process has opened this stream since";
 
@@ -52,8 +54,8 @@ pub(super) struct Past {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Stream {
-    publisher: u64,
-    name: String,
+    pub(super) publisher: u64,
+    pub(super) name: String,
     pub(crate) next_row: u64,
     /// The last acknowledgements, in order. They are due once their epochs are signed.
     pub(crate) acks: VecDeque<Ack>,
@@ -64,8 +66,8 @@ pub(crate) struct Stream {
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-struct Account {
-    name: String,
+pub(super) struct Account {
+    pub(super) name: String,
     /// Once a stream is forgotten, an unknown name no longer proves that nothing was published under it.
     forgot_a_stream: bool,
 }
@@ -73,7 +75,7 @@ struct Account {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Streams {
     accounts: BTreeMap<u64, Account>,
-    by_writer: BTreeMap<u64, Stream>,
+    pub(super) by_writer: BTreeMap<u64, Stream>,
     uses: u64,
     #[serde(skip)]
     pub(super) hints: Hints,
@@ -85,6 +87,11 @@ pub(crate) struct Streams {
     /// The publishers that may amend.
     #[serde(skip)]
     pub(super) amenders: BTreeSet<u64>,
+    #[serde(skip)]
+    pub(super) repeats: Repeats,
+    /// By publisher, for the names in [`Hints::forgotten`].
+    #[serde(skip)]
+    pub(super) twins: BTreeMap<u64, Twins>,
 }
 
 /// What the leader tells publishers. It decides nothing when the log is applied, since a node that started
@@ -103,7 +110,7 @@ pub(super) struct Hints {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(super) struct Records {
     /// By writer.
-    trails: BTreeMap<u64, Trail>,
+    pub(super) trails: BTreeMap<u64, Trail>,
     /// By publisher.
     last_trades_ns: BTreeMap<u64, u64>,
     /// By the publisher's name.
@@ -117,7 +124,11 @@ pub(super) fn checksum(name: &str) -> u32 {
 
 /// Those of a forgotten stream's name, and of the hash of trades in it.
 pub(super) fn checksums(name: &str) -> Vec<u32> {
-    FileName::parse(name).map(|file| file.trades).into_iter().chain([name]).map(checksum).collect()
+    aliases(name).map(checksum).collect()
+}
+
+fn aliases(name: &str) -> impl Iterator<Item = &str> {
+    FileName::parse(name).map(|file| file.trades).into_iter().chain([name])
 }
 
 impl Streams {
@@ -164,21 +175,29 @@ impl Streams {
     fn keep_names(&mut self, id: u64) {
         let streams = Vec::from_iter(self.list(id));
         for Listed { name, summary, .. } in &streams {
-            self.keep_beginnings(id, name, summary.trail.as_ref().map(Trail::beginning));
+            self.keep_trail(id, name, summary.trail.as_ref());
         }
+        self.twins.remove(&id);
         let account = &self.accounts[&id];
         let forgotten = self.hints.forgotten.remove(&id).or((!account.forgot_a_stream).then(BTreeSet::new));
         self.records.revoked.entry(account.name.clone()).or_default().add(streams, forgotten);
     }
 
+    /// Keeps how a stream began that is about to be forgotten.
+    fn keep_trail(&mut self, publisher: u64, name: &str, trail: Option<&Trail>) {
+        for stream in [checksum(name)].into_iter().chain(is_unnamed(name).then_some(UNNAMED)) {
+            self.keep_beginnings(publisher, stream, trail.map(Trail::beginning));
+        }
+    }
+
     fn keep_beginnings(
         &mut self,
         publisher: u64,
-        stream: &str,
+        stream: u32,
         beginnings: impl IntoIterator<Item = Beginning>,
     ) {
         let kept = self.beginnings.entry(self.accounts[&publisher].name.clone()).or_default();
-        beginnings.into_iter().for_each(|beginning| kept.add(beginning, checksum(stream)));
+        beginnings.into_iter().for_each(|beginning| kept.add(beginning, stream));
     }
 
     pub(crate) fn publishers(&self) -> Vec<String> {
@@ -231,23 +250,30 @@ impl Streams {
         let is_of_a_file = FileName::parse(&open.stream).is_some();
         match (open.mode, self.past(publisher, &open.stream)) {
             (Mode::Resume, Some(past)) => Err(past.why_not_resumed),
-            (Mode::Resume, None) if is_of_a_file => {
-                Err("it has no run of this file to resume; if none of its rows was published, start it anew"
-                    .into())
-            }
             (_, Some(past)) if past.is_certain => {
                 Err(format!("a stream of this name has been published before{STREAM_EXISTS}"))
             }
             (_, Some(_)) if is_of_a_file => {
                 Err(format!("this file may have been published before{STREAM_EXISTS}"))
             }
+            _ if self.forgotten_count(publisher) >= MAX_FORGOTTEN => Err(format!(
+                "it can remember no more names of this publisher's streams, since it has {MAX_FORGOTTEN}. The operator \
+                 makes a publisher of a new name with `tickproof publishers add`"
+            )),
             _ => Ok(Mode::New),
         }
     }
 
+    fn forgotten_count(&self, publisher: u64) -> usize {
+        self.hints.forgotten.get(&publisher).map_or(0, BTreeSet::len)
+            + self.revoked_before(publisher).map_or(0, Revoked::forgotten_count)
+    }
+
     /// `None` if no stream that is gone can have had this name.
-    fn past(&self, publisher: u64, name: &str) -> Option<Past> {
-        let forgotten = self.hints.forgotten.get(&publisher).map(|names| names.contains(&checksum(name)));
+    pub(super) fn past(&self, publisher: u64, name: &str) -> Option<Past> {
+        let is_twin = self.twins.get(&publisher).is_some_and(|twins| twins.rule_out(name));
+        let forgotten =
+            self.hints.forgotten.get(&publisher).map(|names| names.contains(&checksum(name)) && !is_twin);
         let revoked = self.revoked_before(publisher).and_then(|revoked| revoked.past(name));
         if !self.accounts.get(&publisher)?.forgot_a_stream || forgotten == Some(false) {
             return revoked;
@@ -274,7 +300,12 @@ impl Streams {
         self.accounts.contains_key(&publisher)
     }
 
-    fn account(&self, publisher: u64) -> Result<&Account, String> {
+    /// Of a publisher that is admitted.
+    pub(super) fn publisher_name(&self, publisher: u64) -> &str {
+        &self.accounts[&publisher].name
+    }
+
+    pub(super) fn account(&self, publisher: u64) -> Result<&Account, String> {
         self.accounts.get(&publisher).ok_or_else(|| REVOKED.into())
     }
 
@@ -289,7 +320,7 @@ impl Streams {
     }
 
     /// The feed has trades that these streams do not account for, under any name.
-    pub(crate) fn forget_all(&mut self) {
+    pub(super) fn forget_all(&mut self) {
         self.numbers().into_values().for_each(|id| self.keep_names(id));
         self.by_writer.clear();
         self.records.trails.clear();
@@ -306,7 +337,7 @@ impl Streams {
     }
 
     /// Whether nothing can have been published under this name.
-    fn is_unused(&self, publisher: u64, name: &str) -> bool {
+    pub(super) fn is_unused(&self, publisher: u64, name: &str) -> bool {
         self.writer_of(publisher, name).is_none() && self.past(publisher, name).is_none()
     }
 
@@ -336,14 +367,14 @@ impl Streams {
         publisher: u64,
         mut names: Vec<String>,
         source: &Source,
+        samples: &[u64],
     ) -> Result<Survey, String> {
-        let account = self.account(publisher)?;
+        self.account(publisher)?;
         names.retain(|name| !self.is_unused(publisher, name));
         let revoked = self.revoked_before(publisher).into_iter().flat_map(|revoked| revoked.streams.clone());
         let streams = Vec::from_iter(self.list(publisher).chain(revoked));
-        let alike =
-            self.beginnings.get(&account.name).unwrap_or(&Beginnings::default()).alike(source, &streams);
-        Ok(Survey { streams, used: names, alike: Some(alike) })
+        let alike = self.alike(publisher, source, samples, &streams);
+        Ok(Survey { streams, used: names, alike: Some(alike), objection: None })
     }
 
     /// Whether the stream has been quiet for so long that others may soon push it out.
@@ -354,8 +385,12 @@ impl Streams {
     /// Gives a stream to a new writer, unless its writer is no longer `replaces`.
     pub(crate) fn open(&mut self, publisher: u64, open: Open, replaces: Option<u64>) -> Result<(), String> {
         let forgot_a_stream = self.account(publisher)?.forgot_a_stream;
-        if let Some(Source { beginnings, stream: Some(stream) }) = from_log(&open) {
-            self.keep_beginnings(publisher, &stream, beginnings);
+        if let Some((Source { beginnings, stream: Some(stream) }, samples)) = from_log(&open) {
+            self.keep_beginnings(publisher, checksum(&stream), beginnings);
+            if is_unnamed(&stream) {
+                let kept = self.repeats.samples.entry(self.accounts[&publisher].name.clone());
+                kept.or_default().add(checksum(&stream), samples);
+            }
         }
         if open.mode == Mode::Reconnect || self.by_writer.contains_key(&open.writer) {
             return self.get(publisher, open.writer).map(drop);
@@ -391,14 +426,16 @@ impl Streams {
         let (oldest, name) = (**oldest, stream.name.clone());
         self.by_writer.remove(&oldest);
         self.hints.fingerprints.remove(&oldest);
-        let beginning = self.records.trails.remove(&oldest).map(|trail| trail.beginning());
-        self.keep_beginnings(publisher, &name, beginning);
+        let trail = self.records.trails.remove(&oldest);
+        self.keep_trail(publisher, &name, trail.as_ref());
         let account = self.accounts.get_mut(&publisher).expect("only a publisher opens streams");
         if !std::mem::replace(&mut account.forgot_a_stream, true) {
             self.hints.forgotten.insert(publisher, BTreeSet::new());
         }
-        self.hints.forgotten.entry(publisher).and_modify(|names| names.extend(checksums(&name)));
-        self.hints.forgotten.retain(|_, names| names.len() <= MAX_FORGOTTEN);
+        if let Some(names) = self.hints.forgotten.get_mut(&publisher) {
+            let twins = self.twins.entry(publisher).or_default();
+            aliases(&name).for_each(|name| twins.add(name, names.insert(checksum(name))));
+        }
     }
 
     /// Notes the rows that the writer's stream has just taken.
@@ -406,6 +443,9 @@ impl Streams {
         self.hints.fingerprints.entry(writer).and_modify(|fingerprint| fingerprint.add(&rows.trades));
         self.records.trails.entry(writer).and_modify(|trail| trail.add(rows));
         self.records.last_trades_ns.insert(self.by_writer[&writer].publisher, time_ns);
+        if rows.first_row == 1 {
+            self.check_recorded(writer);
+        }
     }
 
     /// The stream whose next rows these are. Any other batch is a repeat, follows a lost one, or comes
@@ -624,13 +664,13 @@ mod tests {
         for pair in events.iter().flat_map(|first| events.iter().map(move |second| [first, second])) {
             let mut streams = with_rows_in("monday");
             let source = Source { beginnings: [text, Beginning::default()], stream: Some("monday".into()) };
-            streams.open(1, to_log(&source, 6000), None).unwrap_err();
+            streams.open(1, to_log(&source, &[], 6000), None).unwrap_err();
             streams.took(5000, &rows, 0);
             let trades = streams.summary(5000).trail.unwrap().beginning();
             pair.iter().for_each(|event| event(&mut streams));
             let is_known = |beginning| {
                 let source = Source { beginnings: [beginning; 2], stream: None };
-                streams.survey(1, Vec::new(), &source).unwrap().alike.unwrap() != Alike::default()
+                streams.survey(1, Vec::new(), &source, &[]).unwrap().alike.unwrap() != Alike::default()
             };
             assert!(is_known(trades));
             let texts = [&[7][..], &[7, 8], &[7, 8, 9], &[7, 9], &[8], &[]].map(Beginning::new);
@@ -649,12 +689,14 @@ mod tests {
     }
 
     #[test]
-    fn resuming_starts_a_named_stream_and_never_a_file_s() {
-        let resumed = |name: &str| may_open(&with_a_publisher(), name, Mode::Resume).ok();
-        assert_eq!(
-            [resumed("file-eu"), resumed(&file(0, "")), resumed(&file(0, "~title"))],
-            [Some(Mode::New), None, None]
-        );
+    fn resuming_starts_a_stream_of_any_new_name() {
+        let mut streams = with_rows_in("plumless");
+        crowd_out(&mut streams);
+        assert_eq!(checksum("plumless"), checksum("buckeroo"));
+        for name in ["file-eu", &file(0, ""), "buckeroo"] {
+            assert_eq!(may_open(&streams, name, Mode::Resume), Ok(Mode::New));
+        }
+        assert!(may_open(&streams, "plumless", Mode::New).is_err());
     }
 
     #[test]
@@ -673,14 +715,18 @@ mod tests {
     }
 
     #[test]
-    fn forgotten_names_are_bounded_and_none_is_then_taken_for_new() {
-        let mut streams = with_a_publisher();
-        (0..=MAX_STREAMS as u64)
-            .for_each(|writer| _ = open(&mut streams, &writer.to_string(), writer, Mode::New));
-        streams.hints.forgotten.get_mut(&1).unwrap().extend(1..MAX_FORGOTTEN as u32);
-        assert!(streams.is_unused(1, "new"));
-        open(&mut streams, "one more", 5000, Mode::New).unwrap();
-        assert!(streams.hints.forgotten.is_empty());
-        assert_eq!(["0", "new"].map(|name| streams.is_unused(1, name)), [false; 2]);
+    fn forgotten_names_are_bounded_and_no_stream_is_then_started() {
+        let mut streams = with_rows_in("monday");
+        crowd_out(&mut streams);
+        streams.hints.forgotten.get_mut(&1).unwrap().extend(2..MAX_FORGOTTEN as u32);
+        assert_eq!(may_open(&streams, "one more", Mode::Resume), Ok(Mode::New));
+        open(&mut streams, "one more", 6000, Mode::New).unwrap();
+        for event in [|_: &mut Streams| {}, readmit] {
+            event(&mut streams);
+            assert!(may_open(&streams, "monday", Mode::New).unwrap_err().ends_with(STREAM_EXISTS));
+            assert!(
+                may_open(&streams, "new", Mode::Resume).unwrap_err().contains("can remember no more names")
+            );
+        }
     }
 }

@@ -295,3 +295,35 @@ fn silent_connections_of_one_certificate_are_few() {
     cluster.stream("a").publish(5);
     cluster.finish(5);
 }
+
+/// As through a tunnel that drops large packets.
+#[test]
+#[ignore = "long"]
+fn patience_ends_a_stream_whose_leader_answers_and_gets_no_rows() {
+    let cluster = Cluster::start(1);
+    cluster.stream("first").publish(1);
+    let mut file = PublisherFile { patience_s: 3, ..cluster.publisher_file() };
+    let failure = cluster.runtime.block_on(async {
+        let tunnel = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let node = std::mem::replace(&mut file.nodes[0], tunnel.local_addr().unwrap().to_string());
+        tokio::spawn(async move {
+            loop {
+                let (mut near, mut far) =
+                    (tunnel.accept().await.unwrap().0, TcpStream::connect(&node).await.unwrap());
+                tokio::spawn(async move {
+                    let ((from_near, mut to_near), (mut from_far, mut to_far)) = (near.split(), far.split());
+                    let opening = &mut from_near.take(8 << 10);
+                    _ = tokio::join!(
+                        tokio::io::copy(opening, &mut to_far),
+                        tokio::io::copy(&mut from_far, &mut to_near)
+                    );
+                });
+            }
+        });
+        let (mut publisher, mut acks) = Publisher::open(&file, "a", Start::New).await.unwrap();
+        publisher.send(trades_in(["TIN"; 1000])).await.unwrap();
+        timeout(PATIENCE, acks.next()).await.expect("it gives up").unwrap_err().to_string()
+    });
+    assert!(failure.starts_with("no exchange node took trades for 3 s"), "{failure}");
+    cluster.finish(1);
+}

@@ -7,10 +7,9 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, bail};
 use parking_lot::Mutex;
-use tickproof_publisher::Beginning;
 
-use super::first_rows::FirstRows;
 use super::frozen::Frozen;
+use super::likeness::Likeness;
 use super::names::Contents;
 use crate::exit::{BadInput, UnendedLine, bad_input};
 use crate::progress;
@@ -19,6 +18,9 @@ use crate::trade_file::{Compression, Format, Reader, Row};
 
 const GROWING: &str = "publish a growing file with --stream NAME --resume";
 
+/// A pipe is compared with other inputs before its first batch is sent, which has no more rows than this.
+const PIPE_SAMPLED_ROWS: u64 = 1 << 13;
+
 /// A file, and what it held when it was checked.
 type Checked = (Arc<Frozen>, Contents);
 
@@ -26,9 +28,9 @@ pub struct Input {
     name: String,
     reader: Reader,
     checked: Option<Checked>,
-    first: Arc<Mutex<FirstRows>>,
-    /// How many more rows are to be added to `first` as they are read.
-    first_to_come: u64,
+    likeness: Arc<Mutex<Likeness>>,
+    /// How many more rows are to be added to `likeness` as they are read.
+    to_sample: u64,
 }
 
 impl Input {
@@ -42,11 +44,11 @@ impl Input {
         if !reader.ignored().is_empty() {
             errln!("{name}: ignoring the columns {}", reader.ignored().join(", "));
         }
-        let (first, first_to_come) = match &checked {
-            Some((_, contents)) => (contents.first.clone(), 0),
-            None => (FirstRows::default(), Beginning::ROWS),
+        let (likeness, to_sample) = match &checked {
+            Some((_, contents)) => (contents.likeness.clone(), 0),
+            None => (Likeness::default(), PIPE_SAMPLED_ROWS),
         };
-        Ok(Self { name, reader, checked, first: Arc::new(Mutex::new(first)), first_to_come })
+        Ok(Self { name, reader, checked, likeness: Arc::new(Mutex::new(likeness)), to_sample })
     }
 
     fn start(path: &Path, mut format: Format) -> Result<(Option<Checked>, Reader)> {
@@ -87,9 +89,9 @@ impl Input {
         self.checked.as_ref().map(|(_, contents)| contents)
     }
 
-    /// A file's first rows, or those of a pipe's that have been read by the time that it is locked.
-    pub fn first_rows(&self) -> Arc<Mutex<FirstRows>> {
-        self.first.clone()
+    /// Of a file's rows, or of those of a pipe's that have been read by the time that it is locked.
+    pub fn likeness(&self) -> Arc<Mutex<Likeness>> {
+        self.likeness.clone()
     }
 
     /// Shows `wants_more` a file's trades from the first, apart from [`next`](Self::next).
@@ -105,9 +107,9 @@ impl Input {
 
     pub fn next(&mut self) -> Result<Option<Row<'_>>> {
         let Some(row) = self.reader.next_row().with_context(|| self.name.clone())? else { return Ok(None) };
-        if self.first_to_come > 0 {
-            self.first_to_come -= 1;
-            self.first.lock().add(&row);
+        if self.to_sample > 0 {
+            self.to_sample -= 1;
+            self.likeness.lock().add(&row);
         }
         Ok(Some(row))
     }

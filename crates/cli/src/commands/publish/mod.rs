@@ -4,32 +4,31 @@
 //! resuming needs no local record of what was sent, and it does not matter where a run was cut.
 
 mod ack_file;
-mod first_rows;
 mod frozen;
 mod input;
+mod likeness;
 mod names;
+mod opening;
 mod outbox;
 mod stream;
 
 use std::num::NonZeroU64;
 use std::path::{Path, PathBuf};
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, anyhow, bail};
+use anyhow::{Context, Result, anyhow};
 use parking_lot::Mutex;
-use tickproof_publisher::protocol::{ACKS_GONE, Listed, Source, Survey};
-use tickproof_publisher::{
-    Ack, Acks, PublishError, Published, Publisher, PublisherFile, Start, survey_source,
-};
+use tickproof_publisher::{Ack, Acks, PublishError, PublisherFile};
 use tokio::runtime::Builder;
 use tokio::sync::oneshot;
 
 use self::ack_file::AckFile;
 use self::input::Input;
+use self::opening::{Started, UNSTARTED};
 use self::outbox::OtherRows;
-use self::stream::{AS_NEW, BY_NAME, TO_CONTINUE, refusal};
-use crate::exit::{BadInput, Interrupted, bad_input};
+use crate::exit::{Interrupted, bad_input};
 use crate::trade_file::{Format, Writer};
 use crate::{output, progress, signals};
 
@@ -41,7 +40,7 @@ const LAST_WRITE: Duration = Duration::from_millis(500);
 /// The header names the columns symbol, price, qty and optionally side and ref. A file is checked whole
 /// before anything is published. A pipe is published as it arrives, and stops at a bad row. Exits 0 only
 /// when every row is acknowledged. A file or a stream that has been published is never started again.
-#[derive(clap::Args)]
+#[derive(Clone, clap::Args)]
 pub struct Args {
     /// The trades, or - for standard input
     file: PathBuf,
@@ -68,24 +67,25 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> Result<()> {
-    let open_input = || Input::open(&args.file, &args.format, args.stream.is_some() && args.resume);
     let Some(to) = args.to.as_ref().filter(|_| !args.dry_run) else {
-        return print(open_input()?, args.format.has_kinds());
+        return print(args.open_input()?, args.format.has_kinds());
     };
     let (started, credentials) = (Instant::now(), PublisherFile::load(to)?);
-    let ack_file = args.open_acks(Path::exists)?;
-    let input = open_input()?;
     let runtime = Builder::new_current_thread().enable_all().build()?;
-    let trades = runtime.block_on(publish(&args, &credentials, input, ack_file));
-    // A write to `--acks` may be stuck.
+    let trades = runtime.block_on(publish(&args, &credentials));
+    // A read of the input or a write to `--acks` may be stuck.
     runtime.shutdown_background();
-    let trades = trades?;
+    let trades = trades.map_err(|error| if error.is::<OtherRows>() { bad_input(error) } else { error })?;
     let note = if trades == 0 && args.resume { "; nothing was new" } else { "" };
     errln!("published {}{note}", progress::summary(trades, started.elapsed()));
     Ok(())
 }
 
 impl Args {
+    fn open_input(&self) -> Result<Input> {
+        Input::open(&self.file, &self.format, self.stream.is_some() && self.resume)
+    }
+
     fn open_acks(&self, is_wanted: impl Fn(&Path) -> bool) -> Result<Option<AckFile>> {
         let path = self.acks.as_deref().filter(|path| is_wanted(path));
         path.map(|path| AckFile::open(path, self.resume, &self.file)).transpose()
@@ -102,42 +102,38 @@ fn print(mut input: Input, has_kinds: bool) -> Result<()> {
 }
 
 /// Returns how many rows this run added.
-async fn publish(
-    args: &Args,
-    credentials: &PublisherFile,
-    input: Input,
-    ack_file: Option<AckFile>,
-) -> Result<u64> {
-    let name = choose_stream(args, credentials, &input).await?;
-    let (publisher, acks) = open(args, credentials, &name, ack_file.as_ref()).await?;
-    let (mut published, earlier) = (publisher.published(), publisher.next_row() - 1);
-    match input.contents() {
-        Some(contents) if contents.unclean_name().as_ref() == Some(&name) => published.vouch_respelt(),
-        Some(contents) if contents.is_named(&name) => published.vouch(),
-        _ => {}
-    }
-    let is_random = args.stream.is_none() && input.contents().is_none();
-    let ack_file = args.open_acks(|_| ack_file.is_none())?.or(ack_file);
-    ack_file.iter().try_for_each(|file| check_recorded(file, &published))?;
+async fn publish(args: &Args, credentials: &PublisherFile) -> Result<u64> {
+    let (mut stop, mut total) = (pin!(signals::stop_or_exit()?), None);
+    let starting = async {
+        let own = args.clone();
+        let opening = move || anyhow::Ok((own.open_acks(Path::exists)?, own.open_input()?));
+        let (ack_file, input) = tokio::task::spawn_blocking(opening).await??;
+        total = input.contents().map(|contents| contents.rows);
+        opening::start(args, credentials, input, ack_file).await
+    };
+    let Started { name, publisher, acks, mut outbox, published, ack_file } = tokio::select! {
+        started = starting => started?,
+        () = &mut stop => return Err(anyhow!(Interrupted).context(UNSTARTED)),
+    };
+    let earlier = published.rows();
     if args.resume {
         errln!("resuming at row {}", earlier + 1);
     }
 
-    let stop = signals::stop_or_exit()?;
     let mut acknowledged = ack_file.as_ref().filter(|file| file.is_on_disk()).map_or(earlier, AckFile::rows);
-    let bar = progress::acknowledged(acknowledged, input.contents().map(|contents| contents.rows));
+    let bar = progress::acknowledged(acknowledged, total);
     let (ack_file, (compared, is_compared)) =
         (ack_file.map(|file| Arc::new(Mutex::new(file))), oneshot::channel());
     let drop_leftovers = || ack_file.iter().try_for_each(|file| file.lock().drop_leftovers());
-    let (first_rows, mut is_unstarted) = (input.first_rows(), false);
-    let begin = async {
-        let source = Source { beginnings: first_rows.lock().beginnings(), stream: Some(name.clone()) };
-        let must_be_new = args.stream.is_none() && earlier == 0;
-        declare(credentials, source, must_be_new).await.inspect_err(|_| is_unstarted = true)?;
-        // A resumed stream's leftovers go with its first acknowledgement, which may hold the lock by now.
-        if earlier == 0 { drop_leftovers() } else { Ok(()) }
+    // A resumed stream's leftovers go with its first acknowledgement.
+    if earlier == 0 {
+        drop_leftovers().context(UNSTARTED)?;
+    }
+    let sending = async {
+        outbox.catch_up(published).await?;
+        compared.send(()).ok();
+        Ok(outbox.send(publisher).await)
     };
-    let sending = async { Ok(outbox::send(input, publisher, published, compared, args.rate, begin).await) };
     let receiving = receive(acks, is_compared, ack_file.as_ref(), |rows| {
         acknowledged = rows;
         bar.set_position(rows);
@@ -153,126 +149,23 @@ async fn publish(
         .as_ref()
         .and_then(|file| file.try_lock_for(LAST_WRITE))
         .map_or(Ok(()), |mut file| file.sync());
-    if outcome.as_ref().is_err_and(|error| error.is::<OtherRows>()) {
-        return outcome.map(|()| 0).map_err(bad_input);
-    }
-    if is_unstarted {
-        return outcome.map(|()| 0);
-    }
-    outcome.and(synced).with_context(|| {
-        let name = if is_random { format!(" --stream {name}") } else { String::new() };
-        format!("stopped with {acknowledged} rows acknowledged (add --resume{name} to continue)")
+    outcome.and(synced).map_err(|error| {
+        let name = if args.stream.is_none() && total.is_none() {
+            format!(" --stream {name}")
+        } else {
+            String::new()
+        };
+        let stopped = format!("stopped with {acknowledged} rows acknowledged");
+        match error.downcast_ref() {
+            _ if error.is::<OtherRows>() => error,
+            // The reason has its own advice, and resuming would only be refused again.
+            Some(PublishError::Refused(reason)) if reason.contains("tickproof publishers add") => {
+                error.context(stopped)
+            }
+            _ => error.context(format!("{stopped} (add --resume{name} to continue)")),
+        }
     })?;
     Ok(acknowledged - earlier)
-}
-
-async fn choose_stream(args: &Args, credentials: &PublisherFile, input: &Input) -> Result<String> {
-    match (&args.stream, input.contents()) {
-        (Some(name), _) => Ok(name.clone()),
-        (None, Some(contents)) => {
-            let source = Source { beginnings: contents.first.beginnings(), stream: None };
-            stream::of_file(
-                input,
-                contents,
-                args.resume,
-                &survey(credentials, &contents.hashes(), source).await?,
-            )
-        }
-        (None, None) if args.resume => {
-            let streams = list_streams(credentials).await?;
-            Err(refusal("a pipe is resumed only by its stream's name", &[BY_NAME, AS_NEW], &streams))
-        }
-        (None, None) => {
-            let name = format!("pipe-{:016x}", rand::random::<u64>());
-            // An exchange that has lost its record of streams cannot call even this name unused.
-            stream::check_new(&survey(credentials, std::slice::from_ref(&name), Source::default()).await?)?;
-            Ok(name)
-        }
-    }
-}
-
-async fn open(
-    args: &Args,
-    credentials: &PublisherFile,
-    name: &str,
-    acks: Option<&AckFile>,
-) -> Result<(Publisher, Acks)> {
-    let first_unseen_row = match acks.filter(|_| args.resume) {
-        None if args.acks.is_some() => 1,
-        None => u64::MAX,
-        Some(acks) if acks.is_on_disk() => acks.rows() + 1,
-        // What a pipe's reader has had is not known.
-        Some(_) => {
-            let streams = list_streams(credentials).await?;
-            streams.iter().find(|stream| stream.name == name).map_or(1, |stream| stream.first_kept_row)
-        }
-    };
-    let start = if args.resume { Start::Resume { first_unseen_row } } else { Start::New };
-    match patiently(credentials, Publisher::open(credentials, name, start)).await {
-        Err(PublishError::StreamExists(cause)) => {
-            Err(refusal(&cause, &[TO_CONTINUE, AS_NEW], &list_streams(credentials).await?))
-        }
-        Err(PublishError::Refused(reason)) if reason.ends_with(ACKS_GONE) => {
-            bail!("{reason}; to publish the rest, leave out --acks")
-        }
-        opened => opened.map_err(unstarted),
-    }
-}
-
-/// Has the exchange record how the input begins. If it `must_be_new`, this stops every other run that began alike, or fails if
-/// one has rows. Each run calls it between opening its stream and sending its first row, so of any two at least one sees the other.
-async fn declare(credentials: &PublisherFile, source: Source, must_be_new: bool) -> Result<()> {
-    let survey = survey(credentials, &[], source.clone()).await?;
-    if must_be_new {
-        for other in stream::check_new(&survey)?.iter().filter(|name| Some(*name) != source.stream.as_ref()) {
-            match patiently(credentials, Publisher::open(credentials, other, Start::New)).await {
-                Err(PublishError::StreamExists(_)) => {
-                    return Err(stream::begins_like(other, &survey.streams));
-                }
-                opened => drop(opened.map_err(unstarted)?),
-            }
-        }
-    }
-    Ok(())
-}
-
-async fn survey(credentials: &PublisherFile, names: &[String], source: Source) -> Result<Survey> {
-    patiently(credentials, survey_source(credentials, names, source)).await.map_err(unstarted)
-}
-
-async fn list_streams(credentials: &PublisherFile) -> Result<Vec<Listed>> {
-    Ok(survey(credentials, &[], Source::default()).await?.streams)
-}
-
-fn unstarted(error: PublishError) -> anyhow::Error {
-    match error {
-        PublishError::Unavailable { .. } => {
-            anyhow!(error).context("this run published nothing (run it again as it is)")
-        }
-        _ => error.into(),
-    }
-}
-
-/// Refuses acknowledgements that are not of these rows.
-fn check_recorded(file: &AckFile, published: &Published) -> Result<()> {
-    let (recorded, earlier) = (file.rows(), published.rows());
-    let problem = match published.last_seen_seq() {
-        _ if recorded > earlier => {
-            format!("lists {recorded} rows, but the exchange has {earlier} of this run")
-        }
-        Some(seq) if recorded > 0 && seq != file.last_seq() => {
-            format!("has seq {} for row {recorded}, but the exchange has {seq}", file.last_seq())
-        }
-        _ => return Ok(()),
-    };
-    bail!(BadInput(format!(
-        "--acks {problem}; the file, the publisher or the feed is not the interrupted run's. Give that run's own --acks, or for a \
-         new run leave out --resume"
-    )))
-}
-
-async fn patiently<T>(credentials: &PublisherFile, asking: impl Future<Output = T>) -> T {
-    progress::patiently(credentials, Duration::from_secs(2), asking).await
 }
 
 /// Repeated acknowledgements are held back until the input has shown that their rows are its own.

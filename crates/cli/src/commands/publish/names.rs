@@ -5,7 +5,7 @@ use tickproof_core::Submission;
 use tickproof_publisher::FileName;
 use tickproof_publisher::protocol::Listed;
 
-use super::first_rows::FirstRows;
+use super::likeness::Likeness;
 use crate::trade_file::Row;
 
 /// How many rows release 0.3.0 took into [`FileName::text`].
@@ -15,7 +15,7 @@ const TEXT_ROWS: u64 = 64;
 #[derive(Default)]
 pub struct Contents {
     pub rows: u64,
-    pub first: FirstRows,
+    pub likeness: Likeness,
     trades: Sha256,
     /// The same with the symbols as they are written, once one has needed cleaning.
     written: Option<Sha256>,
@@ -40,7 +40,7 @@ impl Contents {
             self.texts.push(row.text().fold(earlier, Sha256::chain_update));
         }
         self.rows += 1;
-        self.first.add(row);
+        self.likeness.add(row);
         encode(&mut self.encoded, &row.trade);
         self.trades.update(&self.encoded);
         if !row.kind.is_regular() {
@@ -94,7 +94,7 @@ impl Contents {
 }
 
 /// Replaces `bytes` by the trade, as it is hashed.
-fn encode(bytes: &mut Vec<u8>, trade: &Submission<'_>) {
+pub fn encode(bytes: &mut Vec<u8>, trade: &Submission<'_>) {
     bytes.clear();
     bytes.extend([trade.symbol.len() as u8, trade.reference.len() as u8, trade.side as u8]);
     bytes.extend(trade.price.0.to_le_bytes());

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::thread;
 use std::time::{Duration, Instant};
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use parking_lot::{Condvar, Mutex};
 use tickproof_publisher::{Mismatch, Published, Publisher, TradeBatch};
 use tokio::sync::{Notify, oneshot};
@@ -41,8 +41,15 @@ impl OtherRows {
     }
 }
 
+/// The input's rows after those that the stream was known to have.
+pub struct Outbox {
+    shared: Arc<Shared>,
+    /// What has been gathered, and not yet sent.
+    gathered: Option<State>,
+}
+
 #[derive(Default)]
-struct Outbox {
+struct Shared {
     state: Mutex<State>,
     filled: Notify,
     emptied: Condvar,
@@ -55,59 +62,98 @@ struct State {
     end: Option<Result<()>>,
 }
 
-/// Sends the rows that the exchange lacks. If the input fails, the rows before that are sent first.
-/// `compared` is told once the input has shown all the `published` rows, and `begin` is awaited before the first new one
-/// is sent.
-pub async fn send(
-    input: Input,
-    mut publisher: Publisher,
-    published: Published,
-    compared: oneshot::Sender<()>,
-    rate: Option<NonZeroU64>,
-    begin: impl Future<Output = Result<()>>,
-) -> Result<()> {
-    let mut begin = Some(begin);
-    let outbox = Arc::new(Outbox::default());
-    let shared = outbox.clone();
-    // Never joined: it may be blocked on a pipe when the command ends.
-    thread::spawn(move || {
-        let end = shared.fill(input, published, compared, rate);
-        shared.state.lock().end = Some(end);
-        shared.filled.notify_one();
-    });
-    loop {
-        outbox.filled.notified().await;
-        let deadline = tokio::time::Instant::now() + GATHER;
-        while !outbox.state.lock().batch.is_full() {
-            if tokio::time::timeout_at(deadline, outbox.filled.notified()).await.is_err() {
-                break;
+impl Outbox {
+    /// Starts reading, and returns once the input has shown all the `published` rows.
+    pub async fn after(
+        mut input: Input,
+        mut published: Published,
+        rate: Option<NonZeroU64>,
+    ) -> Result<(Self, Published)> {
+        let (shared, (compared, is_compared)) = (Arc::new(Shared::default()), oneshot::channel());
+        let outbox = Self { shared: shared.clone(), gathered: None };
+        // Never joined: it may be blocked on a pipe when the command ends.
+        thread::spawn(move || {
+            if let Err(error) = compare(&mut input, &mut published) {
+                return drop(compared.send(Err(error)));
             }
+            compared.send(Ok(published)).ok();
+            let end = shared.fill(input, rate);
+            shared.state.lock().end = Some(end);
+            shared.filled.notify_one();
+        });
+        Ok((outbox, is_compared.await??))
+    }
+
+    /// Waits for the first row or the end, and fails if the input does before it has a row.
+    pub async fn wait(&mut self) -> Result<()> {
+        match self.gather().await {
+            State { batch, end: Some(Err(error)) } if batch.is_empty() => return Err(error),
+            state => self.gathered = Some(state),
         }
-        let State { batch, end } = std::mem::take(&mut *outbox.state.lock());
-        outbox.emptied.notify_one();
-        if let Some(begin) = begin.take_if(|_| !batch.is_empty()) {
-            begin.await?;
+        Ok(())
+    }
+
+    async fn gather(&mut self) -> State {
+        let Self { shared, gathered } = self;
+        loop {
+            if let Some(state) =
+                gathered.take().filter(|state| !state.batch.is_empty() || state.end.is_some())
+            {
+                return state;
+            }
+            shared.filled.notified().await;
+            let deadline = tokio::time::Instant::now() + GATHER;
+            while !shared.state.lock().batch.is_full() {
+                if tokio::time::timeout_at(deadline, shared.filled.notified()).await.is_err() {
+                    break;
+                }
+            }
+            *gathered = Some(std::mem::take(&mut *shared.state.lock()));
+            shared.emptied.notify_one();
         }
-        publisher.send(batch).await?;
-        if let Some(end) = end {
-            return end;
+    }
+
+    /// Compares and drops the rows that an earlier writer has published since the comparison began.
+    pub async fn catch_up(&mut self, mut published: Published) -> Result<()> {
+        while let Err(mismatch) = published.finish() {
+            ensure!(matches!(mismatch, Mismatch::Short { .. }), OtherRows(mismatch));
+            let State { batch, end } = self.gather().await;
+            if batch.is_empty() {
+                return end.unwrap_or(Ok(())).and(Err(OtherRows(mismatch).into()));
+            }
+            let mut rest = TradeBatch::default();
+            for (kind, trade) in batch.into_rows(0).trades().flatten() {
+                if !published.skips_as(kind, &trade).map_err(OtherRows)? {
+                    rest.push_as(kind, &trade);
+                }
+            }
+            self.gathered = Some(State { batch: rest, end });
+        }
+        Ok(())
+    }
+
+    /// If the input fails, the rows before that are sent first.
+    pub async fn send(mut self, mut publisher: Publisher) -> Result<()> {
+        loop {
+            let State { batch, end } = self.gather().await;
+            publisher.send(batch).await?;
+            if let Some(end) = end {
+                return end;
+            }
         }
     }
 }
 
-impl Outbox {
-    fn fill(
-        &self,
-        mut input: Input,
-        mut published: Published,
-        compared: oneshot::Sender<()>,
-        rate: Option<NonZeroU64>,
-    ) -> Result<()> {
-        while let Err(mismatch) = published.finish() {
-            let row = input.next()?.ok_or(OtherRows(mismatch))?;
-            published.skips_as(row.kind, &row.trade).map_err(OtherRows)?;
-        }
-        compared.send(()).ok();
+fn compare(input: &mut Input, published: &mut Published) -> Result<()> {
+    while let Err(mismatch) = published.finish() {
+        let row = input.next()?.ok_or(OtherRows(mismatch))?;
+        published.skips_as(row.kind, &row.trade).map_err(OtherRows)?;
+    }
+    Ok(())
+}
+
+impl Shared {
+    fn fill(&self, mut input: Input, rate: Option<NonZeroU64>) -> Result<()> {
         let mut pace = rate.map(Pace::new);
         while let Some(row) = input.next()? {
             pace.iter_mut().for_each(Pace::wait);

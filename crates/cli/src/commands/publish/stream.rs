@@ -1,11 +1,10 @@
 //! Chooses the stream that a run writes. Only a name or an exact hash identifies a run, and likeness only refuses one.
 
-use std::collections::BTreeSet;
 use std::fmt::Write;
 
 use anyhow::Result;
 use tickproof_publisher::protocol::{Alike, Listed, Survey};
-use tickproof_publisher::{FileName, Overlap};
+use tickproof_publisher::{FileName, Overlap, is_unnamed};
 
 use super::input::Input;
 use super::names::Contents;
@@ -53,10 +52,9 @@ pub fn of_file(input: &Input, contents: &Contents, resume: bool, survey: &Survey
     }
 }
 
-/// Refuses an input with no `--stream` that begins like a stream that has rows, or may have had. Returns the empty streams
-/// that begin like it.
-pub fn check_new(survey: &Survey) -> Result<&BTreeSet<String>> {
-    let Survey { streams, used, alike } = survey;
+/// Refuses an input with no `--stream` that begins like a stream that has rows, or may have had.
+pub fn check_new(survey: &Survey) -> Result<()> {
+    let Survey { streams, used, alike, .. } = survey;
     let Some(Alike { names, has_forgotten }) = alike else {
         let cause =
             "the exchange's leader is of an earlier release, and cannot tell whether it has these rows";
@@ -66,17 +64,34 @@ pub fn check_new(survey: &Survey) -> Result<&BTreeSet<String>> {
         return Err(begins_like(&stream.name, streams));
     }
     if *has_forgotten || used.iter().any(|name| streams.iter().all(|stream| stream.name != *name)) {
-        let cause = "the exchange cannot tell whether it has these rows, since its record of the run is too old or \
-                     was lost in a restore";
+        let cause = "the exchange cannot tell whether it has these rows, since its record of earlier runs is too old, \
+                     was made by release 0.3.0 or earlier, or was lost in a restore";
         let look = "Look at the feed's last trades first, and remove the rows that it has.";
         return Err(refusal(cause, &[look, AS_NEW], streams));
     }
-    Ok(names)
+    check_objection(survey)
+}
+
+/// Refuses to start the stream `name` if another that is like it has rows, and returns those that are still empty. Two names that
+/// the user has given say that their streams differ, and so does one without `resume`.
+pub fn rivals(name: &str, resume: bool, survey: &Survey) -> Result<Vec<String>> {
+    let is_rival = |other: &&String| *other != name && (is_unnamed(name) || resume && is_unnamed(other));
+    let rivals = Vec::from_iter(survey.alike.iter().flat_map(|alike| &alike.names).filter(is_rival).cloned());
+    if let Some(stream) = survey.streams.iter().find(|it| it.summary.rows > 0 && rivals.contains(&it.name)) {
+        return Err(begins_like(&stream.name, &survey.streams));
+    }
+    if is_unnamed(name) { check_new(survey) } else { check_objection(survey) }.map(|()| rivals)
+}
+
+fn check_objection(survey: &Survey) -> Result<()> {
+    let objection = survey.objection.as_ref();
+    objection.map_or(Ok(()), |reason| Err(BadInput(format!("{reason}. This run published nothing.")).into()))
 }
 
 pub fn begins_like(name: &str, streams: &[Listed]) -> anyhow::Error {
     let cause = format!(
-        "the input begins like that of the stream {name:?}, so its rows may have been published already"
+        "the input begins like that of the stream {name:?} or has rows of it, so its rows may have been published \
+         already"
     );
     let go_on =
         format!("To continue that run, give its whole input, its flags and --stream {name:?} --resume.");

@@ -105,7 +105,7 @@ fn a_run_that_starts_stops_one_that_reads_the_same_file_in_another_way() {
     tokio::runtime::Runtime::new().unwrap().block_on(async {
         let (mut other, mut acks) = Publisher::open(&file, "other", Start::New).await.unwrap();
         let beginnings = [Beginning::new(&[crc32fast::hash(b"TIN,1,1,")]), Beginning::default()];
-        survey_source(&file, &[], Source { beginnings, stream: Some("other".into()) }).await.unwrap();
+        survey_source(&file, &[], Source { beginnings, stream: Some("other".into()) }, None).await.unwrap();
         publish(&network, &["--columns", "ref=", "day.csv"]).succeeds();
         other.send(first_trade()).await.ok();
         assert!(acks.next().await.unwrap_err().to_string().contains("another process"));

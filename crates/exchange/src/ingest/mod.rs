@@ -1,5 +1,7 @@
 //! One publisher's connection to this node.
 
+mod first_rows;
+
 use std::convert::Infallible;
 use std::io;
 use std::time::{Duration, Instant};
@@ -10,10 +12,10 @@ use tickproof_core::Epoch;
 use tickproof_publisher::TradeBatch;
 use tickproof_publisher::link::{Incoming, Link, Outgoing};
 use tickproof_publisher::protocol::{
-    ACKS_GONE, Evidence, Greeting, KEEPALIVE, MAX_BATCH_BYTES, MAX_STREAM_NAME_BYTES, Mode, Open, Reply,
-    Rows, Source, Summary, Update,
+    ACKS_GONE, Evidence, Greeting, KEEPALIVE, MAX_BATCH_BYTES, MAX_STREAM_NAME_BYTES, Mode, Open, Proposal,
+    Reply, Rows, Source, Summary, Update,
 };
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use crate::command::{Command, Outcome};
 use crate::conversation::{End, keep_told};
@@ -25,6 +27,9 @@ use crate::{amending, kinds};
 
 /// A survey looks for each name among all streams, with the ledger locked.
 const MAX_SURVEYED_NAMES: usize = 16;
+
+/// How long a stream that another writer has opened is given to get its first rows, before a second start takes it over.
+const HEAD_START: Duration = Duration::from_secs(1);
 
 const SLOW: &str = "it leads, and its commits are slow";
 
@@ -43,7 +48,7 @@ pub(crate) async fn serve(shared: &Shared, publisher: u64, mut link: Link) {
 }
 
 async fn converse(shared: &Shared, publisher: u64, link: &mut Link) -> Result<Infallible, End> {
-    let Greeting { open, survey, is_trial, source, amending } =
+    let Greeting { open, survey, is_trial, source, amending, proposal } =
         timeout(GREETING_TIME, link.incoming.receive()).await.map_err(io::Error::from)??;
     if is_trial {
         return take_padding(shared, publisher, &mut link.incoming).await;
@@ -61,7 +66,7 @@ async fn converse(shared: &Shared, publisher: u64, link: &mut Link) -> Result<In
         return Err(End::Dropped);
     }
     if let Some(names) = survey {
-        return answer_survey(shared, publisher, open.writer, names, source, link).await;
+        return answer_survey(shared, publisher, open.writer, names, source, proposal, link).await;
     }
     let Some(_seat) = shared.seats.take(publisher, &open) else {
         let reason = format!("this publisher has {MAX_LIVE_STREAMS} streams running already");
@@ -88,9 +93,8 @@ async fn converse(shared: &Shared, publisher: u64, link: &mut Link) -> Result<In
             invalid: &invalid,
             reading: &reading,
         };
-        let pacer = Pacer::new(shared, publisher);
         tokio::select! {
-            end = take_rows(shared, pacer, &mut link.incoming, &door, open.writer, &invalid, &reading) => end,
+            end = take_rows(shared, publisher, &mut link.incoming, &door, &open, &invalid, &reading) => end,
             end = acknowledger.run(&mut link.outgoing, open.first_unseen_row.min(next_row), members) => end,
         }
     };
@@ -152,28 +156,41 @@ async fn answer_survey(
     writer: u64,
     names: Vec<String>,
     source: Source,
+    proposal: Option<Proposal>,
     link: &mut Link,
 ) -> Result<Infallible, End> {
-    let mut survey = if names.len() > MAX_SURVEYED_NAMES {
-        Err("a survey asks for too many names".into())
+    let samples = proposal.as_ref().map_or(&[][..], |proposal| &proposal.samples);
+    let mut survey = if names.len() > MAX_SURVEYED_NAMES || samples.len() > Proposal::MAX_SAMPLES {
+        Err("a survey asks for too many names or samples".into())
     } else if source.stream.as_ref().is_some_and(|name| name.len() > MAX_STREAM_NAME_BYTES) {
         Err("the stream's name is too long".into())
     } else {
         let is_admitted = shared.ledger.lock().streams.is_admitted(publisher);
         if is_admitted {
             // Even if there is nothing to record, going through the log makes the answer current.
-            let command = Command::Open { publisher, open: to_log(&source, writer), replaces: None };
+            let command = Command::Open { publisher, open: to_log(&source, samples, writer), replaces: None };
             keep_told(&mut link.outgoing, SLOW, shared.consensus.commit(command))
                 .await?
                 .map_err(|_| End::Dropped)?;
         }
-        shared.ledger.lock().streams.survey(publisher, names, &source)
+        shared.ledger.lock().streams.survey(publisher, names, &source, samples)
     };
+    let mut objection = None;
+    // A run that has its source recorded has asked before.
+    if let (Ok(_), None, Some(Proposal { stream, resumes, first, .. })) = (&survey, &source.stream, &proposal)
+    {
+        let admit = async {
+            first.check()?;
+            first_rows::admit(shared, publisher, stream, *resumes, first).await
+        };
+        let reason = "it leads, and is comparing the rows with the trades that a restore took back";
+        objection = keep_told(&mut link.outgoing, reason, admit).await?.err();
+    }
     for stream in survey.as_mut().map(|survey| std::mem::take(&mut survey.streams)).unwrap_or_default() {
         link.outgoing.send(&Reply::Listed(stream)).await?;
     }
     let alike = survey.as_mut().ok().and_then(|survey| survey.alike.take());
-    link.outgoing.send(&Reply::Surveyed { used: survey.map(|survey| survey.used), alike }).await?;
+    link.outgoing.send(&Reply::Surveyed { used: survey.map(|survey| survey.used), alike, objection }).await?;
     Err(End::Dropped)
 }
 
@@ -188,6 +205,18 @@ async fn open_stream(
     let writer = || shared.ledger.lock().streams.writer_of(publisher, &open.stream);
     // Noted before the publisher shows that it is alive, so it replaces no writer that came after its death.
     let replaces = writer();
+    if let Some(rival) = replaces.filter(|rival| *rival != open.writer && open.mode == Mode::New) {
+        // Taking it over while its first rows are on their way would stop both runs.
+        let is_empty = || shared.ledger.lock().streams.get(publisher, rival).is_ok_and(|it| it.next_row == 1);
+        let head_start = timeout(HEAD_START, async {
+            while is_empty() {
+                sleep(KEEPALIVE).await;
+            }
+        });
+        keep_told(&mut link.outgoing, "it leads, and another run is starting this stream", head_start)
+            .await?
+            .ok();
+    }
     if open.mode != Mode::Reconnect {
         link.outgoing.send(&Reply::Repeat).await?;
         timeout(GREETING_TIME, link.incoming.receive::<Open>()).await.map_err(io::Error::from)??;
@@ -267,22 +296,27 @@ impl Reading {
 
 async fn take_rows(
     shared: &Shared,
-    mut pacer: Pacer<'_>,
+    publisher: u64,
     incoming: &mut Incoming,
     door: &Door,
-    writer: u64,
+    open: &Open,
     invalid: &Invalid,
     reading: &Mutex<Reading>,
 ) -> Result<Infallible, End> {
+    let (mut pacer, writer) = (Pacer::new(shared, publisher), open.writer);
     loop {
         let rows: Rows = incoming.receive().await?;
         let (arrived, next_row) = (Instant::now(), rows.first_row.saturating_add(rows.count.into()));
         reading.lock().arrived = Some(arrived);
-        let checked = if rows.trades.len() > MAX_BATCH_BYTES {
+        let mut checked = if rows.trades.len() > MAX_BATCH_BYTES {
             Err("a batch is too large".into())
         } else {
             rows.check().and_then(|irregular| kinds::admit(shared, &rows, irregular))
         };
+        if rows.first_row == 1 && checked.is_ok() {
+            let resumes = open.mode == Mode::Resume;
+            checked = first_rows::admit(shared, publisher, &open.stream, resumes, &rows).await.and(checked);
+        }
         match checked {
             Ok(lanes) => {
                 pacer.admit(&rows).await;

@@ -1,0 +1,93 @@
+//! The leader's check of the rows that start a stream, for the repeats that the stream's name cannot show.
+
+use std::ops::Range;
+use std::time::{Duration, Instant};
+
+use tickproof_core::{Epoch, Seq};
+use tickproof_forest::{Unavailable, View};
+use tickproof_publisher::Beginning;
+use tickproof_publisher::protocol::Rows;
+use tokio::task::spawn_blocking;
+use tokio::time::sleep;
+
+use crate::shared::Shared;
+
+/// How long the trades that a restore has taken back are searched, or their files awaited.
+const SEARCH_TIME: Duration = Duration::from_secs(20);
+
+/// The pause before a history file that is being fetched is tried again.
+const MENDING_TIME: Duration = Duration::from_millis(250);
+
+const LOST: &str = "this publisher's record of streams was lost in a restore";
+
+const NEW_NAME: &str = "a publisher of a new name, which the operator makes with `tickproof publishers add`";
+
+enum Search {
+    Found(Seq),
+    Absent,
+    TooLong,
+}
+
+/// Refuses rows that may be in the feed already. They have passed [`Rows::check`].
+pub(super) async fn admit(
+    shared: &Shared,
+    publisher: u64,
+    stream: &str,
+    resumes: bool,
+    first: &Rows,
+) -> Result<(), String> {
+    let (beginning, deadline) = (Beginning::of(first), Instant::now() + SEARCH_TIME);
+    let unrecorded = {
+        let streams = &shared.ledger.lock().streams;
+        streams.may_begin(publisher, stream, resumes, beginning)?;
+        streams.unrecorded(publisher, stream)
+    };
+    let Some(end) = unrecorded.iter().map(|epochs| epochs.end).max() else { return Ok(()) };
+    shared.outlet.until_announced(Epoch(end.saturating_sub(1))).await;
+    let obstacle = loop {
+        let (view, epochs, first) =
+            (shared.outlet.view().ok_or("it is stopping")?, unrecorded.clone(), first.clone());
+        let searched = spawn_blocking(move || search(&view, &epochs, &first, deadline)).await;
+        match searched.map_err(|error| error.to_string())? {
+            Ok(Search::Absent) => return Ok(()),
+            Ok(Search::Found(Seq(seq))) => {
+                return Err(format!(
+                    "{LOST}, and the first row equals trade {seq}, which was signed after the backup. Look at the feed's \
+                     last trades, and give only the rows that it lacks. Rows that are new and only look the same need \
+                     {NEW_NAME}"
+                ));
+            }
+            Ok(Search::TooLong) => break "they are too many".into(),
+            Err(Unavailable::Missing(_)) if Instant::now() < deadline => sleep(MENDING_TIME).await,
+            Err(unavailable) => break unavailable.to_string(),
+        }
+    };
+    Err(format!(
+        "{LOST}, and the trades that were signed after the backup cannot be searched for these rows ({obstacle}). Give \
+         the rows that the feed lacks to {NEW_NAME}"
+    ))
+}
+
+/// Looks for the first of `rows`. An earlier run may have got no further.
+fn search(
+    view: &View,
+    unrecorded: &[Range<u64>],
+    rows: &Rows,
+    deadline: Instant,
+) -> Result<Search, Unavailable> {
+    let Some(Ok((kind, row))) = rows.trades().next() else { return Ok(Search::Absent) };
+    for epochs in unrecorded {
+        let mut next = Some(Epoch(epochs.start));
+        while let Some(epoch) = next.filter(|epoch| epoch.0 < epochs.end) {
+            let signed = view.epoch(epoch)?;
+            if let Some(seq) = signed.body.find(kind, &row) {
+                return Ok(Search::Found(seq));
+            } else if Instant::now() >= deadline {
+                return Ok(Search::TooLong);
+            }
+            // Empty epochs are passed over where the files allow it.
+            next = view.epoch_of(Seq(signed.details.trade_count + 1)).unwrap_or(Some(epoch.next()));
+        }
+    }
+    Ok(Search::Absent)
+}

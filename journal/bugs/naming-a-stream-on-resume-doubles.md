@@ -1,0 +1,13 @@
+# Naming a stream, or changing its publisher, signed its rows again
+
+The manual admitted it, and an independent model tester of known issues showed it. 150 rows became 250 trades by the manual's `--stream NAME --resume` after a run with no name, and 400 when that job got a new publisher's file.
+
+**Cause.** A named stream was compared with nothing, and no stream with another publisher's.
+
+**Fix.** The leader refuses to start a stream that begins like one of any publisher, unless their names say that they differ. It does so at the first batch, so Python, Rust and older commands are covered. The command asks beforehand, so a refusal leaves `--acks` alone.
+
+**Not chosen.** Continuing the unnamed stream under the new name would skip rows on likeness alone, and so drop a new batch's first row if an earlier batch consisted of an equal one.
+
+**Test.** `publish::repeats::resuming_under_a_new_name_never_repeats_a_run_that_had_none` and `a_job_that_gets_another_publisher_s_file_does_not_start_again`. Two tests of backups and one of revocation published the same rows through a second publisher and expected success. They now expect the refusal, and then succeed with new rows or a new name.
+
+**Cost.** Two publishers that use one name for streams that begin alike are refused, and must choose different names.

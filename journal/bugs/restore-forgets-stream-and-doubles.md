@@ -1,0 +1,13 @@
+# After a restore, a retried job signed its rows again
+
+The manual admitted it, and an independent model tester of known issues showed it. A stream that began after the backup was started again under its own name, although the restore had taken all its trades back.
+
+**Cause.** Names live only in the log, and a publisher whose names were lost could start any unknown name.
+
+**Fix.** The ledger remembers which epochs were taken back. For such a publisher, the leader looks in them for a new stream's first row, and refuses the stream if it finds the row or cannot finish the search.
+
+**Not chosen.** Refusing every unknown name is simpler, but ends the manual's procedure for publishing after a restore.
+
+**Test.** `backup::a_publisher_that_a_restore_has_lost_does_not_resume_at_row_1_when_it_is_added_again`.
+
+**Cost.** Each new stream of that publisher waits for the search. After a large restore it is refused, and the job needs a publisher of a new name. That publisher is not searched for, because it is the only way on when the search cannot succeed. A restore that release 0.4.0 made left no record of its epochs.
