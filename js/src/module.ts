@@ -70,15 +70,20 @@ export class Module {
   static async load(wasm?: Wasm): Promise<Module> {
     const module = shared?.deref();
     if (module?.calls.is_sound()) return module;
-    return (loading ??= Module.#instantiate(wasm).finally(() => (loading = undefined)));
+    const share = (made: Module) => {
+      shared = new WeakRef(made);
+      return made;
+    };
+    return (loading ??= Module.instantiate(wasm)
+      .then(share)
+      .finally(() => (loading = undefined)));
   }
 
-  static async #instantiate(wasm?: Wasm): Promise<Module> {
+  /** An instance that no client shares, so that none ends if it runs out of memory. */
+  static async instantiate(wasm?: Wasm): Promise<Module> {
     if (wasm) compiled = wasm instanceof WebAssembly.Module ? wasm : await WebAssembly.compile(wasm);
     compiled ??= await WebAssembly.compile(await readWasm());
-    const module = new Module(await WebAssembly.instantiate(compiled));
-    shared = new WeakRef(module);
-    return module;
+    return new Module(await WebAssembly.instantiate(compiled));
   }
 
   private constructor(instance: WebAssembly.Instance) {

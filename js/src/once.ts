@@ -115,7 +115,7 @@ export async function verify(
 ): Promise<Recorded[]> {
   checkOptions(options, ["lowestSerial", "wasm"]);
   if (!(recording instanceof Uint8Array)) throw new TypeError("give the recording as a Uint8Array");
-  const [module, results] = [await Module.load(options.wasm), [] as Recorded[]];
+  const [module, results] = [await Module.instantiate(options.wasm), [] as Recorded[]];
   module.write(JSON.stringify([feed, options.lowestSerial]));
   module.text(module.calls.start_check());
   for (let at = 0; at < recording.length; at += PIECE_BYTES) {

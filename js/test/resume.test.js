@@ -188,3 +188,12 @@ test("an error about an option shows no token", async () => {
     (error) => error instanceof TypeError && !error.message.includes("S3CRET"),
   );
 });
+
+test("a recording is checked in an instance that no client shares", async (t) => {
+  const client = await Client.open(feed, [COUNT]);
+  t.after(() => client.close());
+  const instantiate = t.mock.method(WebAssembly, "instantiate");
+  await assert.rejects(verify(feed, new Uint8Array(100)), RecordingError);
+  assert.equal(instantiate.mock.callCount(), 1);
+  assert.equal((await takeResults(client, 1)).length, 1);
+});

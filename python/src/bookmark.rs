@@ -26,10 +26,12 @@ impl Bookmark {
         match (path, stored) {
             (Some(_), Some(_)) => Err(value_error("give `cursor` or `place`, not both")),
             (Some(path), None) => CursorFile::read(path, feed)
-                .and_then(|file| file.cursor().follow(queries).map(|_| Self::File(file.into())))
+                .and_then(|file| {
+                    file.cursor().follow(queries)?.check_sizes().map(|()| Self::File(file.into()))
+                })
                 .map_err(|error| cursor_error(format!("cursor {}", path.display()), error)),
             (None, Some(stored)) => Cursor::resume(stored.as_bytes(), feed, queries)
-                .map(|cursor| Self::Memory(cursor.into()))
+                .and_then(|cursor| cursor.check_sizes().map(|()| Self::Memory(cursor.into())))
                 .map_err(|error| cursor_error("place", error)),
             (None, None) => Ok(Self::Memory(new.into())),
         }

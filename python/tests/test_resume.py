@@ -105,7 +105,8 @@ def resume_as_the_first_release_did(network: Network, symbol: str) -> Trades:
     with subscribe(network, query, start="newest") as results:
         next(result for result in results if isinstance(result, Trades) and result.size == 5)
         place = json.loads(results.place())
-    del place["queries"][0]["size"]
+    for later in ("size", "last_epoch", "mark"):
+        del place["queries"][0][later]
     with subscribe(network, query, place=json.dumps(place)) as results:
         first = next(results)
     assert isinstance(first, Trades)

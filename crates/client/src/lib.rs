@@ -176,7 +176,13 @@ impl Client {
         self.subscriber.is_fresh(epoch, clock::now())
     }
 
-    /// The same judgement, for tasks that cannot reach the client. Take a new copy whenever the client has been polled.
+    /// For a program that has passed a fresh result on as no longer fresh. With `ON CHANGE`, the query's next fresh result
+    /// then gives an event.
+    pub fn note_aged(&mut self, query: QueryId) {
+        self.numbers.id(query).into_iter().for_each(|id| self.replays.note_aged(id));
+    }
+
+    /// [`Self::is_fresh`], for tasks that cannot reach the client. Take a new copy whenever the client has been polled.
     pub fn ages(&self) -> Ages {
         let taken_at = clock::now();
         Ages { first: self.subscriber.age(Epoch(0), taken_at), taken_at, epoch_ns: self.feed.epoch_ns }

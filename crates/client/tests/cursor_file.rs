@@ -4,7 +4,8 @@ use std::path::{Path, PathBuf};
 use std::{fs, io};
 
 use tickproof_client::{
-    Cursor, CursorError, CursorFile, Epoch, Feed, First, FirstError, HistoryMark, Start, Timeline, load_feed,
+    Cursor, CursorError, CursorFile, Epoch, Feed, First, FirstError, History, HistoryMark, Start, Timeline,
+    load_feed,
 };
 
 const TRADES: &str = "SELECT * FROM trades WHERE symbol = 'COPPER' WINDOW 5m";
@@ -214,4 +215,21 @@ fn a_start_chooses_among_an_intervals_parts_and_never_skips_its_only_result() {
         let mut cursor = Cursor::new(&feed(), &[query.unwrap().text]).unwrap();
         assert_eq!(cursor.start(0, Start::At(Epoch(from))).epoch(), Some(Epoch(first)));
     }
+}
+
+#[test]
+fn a_readers_word_keeps_the_size_of_the_same_result_and_invents_none() {
+    let (mut cursor, history) = (released(&[TRADES]).unwrap(), Some(History::default()));
+    cursor.seek(0, cursor.place_after_epoch(0, Epoch(5), 412));
+    assert_eq!(cursor.place_after_kept(0, Epoch(5), history).size, Some(412));
+    assert!(cursor.check_sizes().is_ok());
+    cursor.seek(0, cursor.place_after_kept(0, Epoch(9), history));
+    assert!(matches!(stored_again(&cursor, &[TRADES]).check_sizes(), Err(CursorError::UnknownSize(_))));
+}
+
+#[test]
+fn a_time_in_the_place_of_an_epoch_is_refused() {
+    let mut stored = serde_json::to_value(released(&[TRADES]).unwrap()).unwrap();
+    stored["queries"][0]["next_epoch"] = feed().genesis_ns.into();
+    assert!(matches!(Cursor::read(stored.to_string().as_bytes(), &feed()), Err(CursorError::Epoch(_))));
 }

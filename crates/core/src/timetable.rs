@@ -114,7 +114,7 @@ impl Timetable {
 
     /// The latest epoch up to `epoch` that can have a result. A change of clocks puts two less than two steps apart.
     pub fn last_by(&self, epoch: Epoch) -> Option<Epoch> {
-        let epoch = if let Ends::Parts(_, last) = self.ends { epoch.min(last) } else { epoch };
+        let epoch = epoch.min(if let Ends::Parts(_, last) = self.ends { last } else { Epoch::MAX });
         let earlier = self.first_from(Epoch(epoch.0.saturating_sub(2 * self.step())));
         let last = std::iter::successors(earlier, |at| self.after(*at)).take_while(|at| *at <= epoch).last();
         self.first_from(epoch).filter(|first| *first == epoch).or(last)

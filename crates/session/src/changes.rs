@@ -54,6 +54,11 @@ impl Changes {
         self.0.remove(&query);
     }
 
+    /// Has the query's next fresh result give an event.
+    pub fn note_aged(&mut self, query: QueryId) {
+        self.0.get_mut(&query).into_iter().for_each(|told| told.is_fresh = false);
+    }
+
     /// What the application gets for an event, if anything. With `must_tell` it gets something.
     pub fn sift(&mut self, mut event: Event, must_tell: bool) -> Option<Event> {
         let Some(told) = event.query().and_then(|query| self.0.get_mut(&query)) else { return Some(event) };

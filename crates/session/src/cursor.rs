@@ -10,6 +10,7 @@ use tickproof_core::{
 };
 
 use crate::History;
+use crate::first::{FirstError, check_epoch};
 use crate::meaning::Meaning;
 use crate::recording::Outline;
 use crate::zone::check_coverage;
@@ -50,7 +51,7 @@ pub struct Cursor {
 pub struct Place {
     /// The epoch of its next result, once that has been chosen.
     pub next_epoch: Option<Epoch>,
-    /// How many trades its last result listed, if it has had a result.
+    /// How many trades its last result listed, if it has had a result and that is known.
     pub size: Option<u64>,
     /// The epoch of its last result, which the timetable cannot tell once a zone's rules have changed.
     pub last_epoch: Option<Epoch>,
@@ -130,6 +131,15 @@ pub enum CursorError {
     /// Another release wrote it.
     #[error("it has version {0}, and this program reads version {VERSION}")]
     Version(u32),
+    /// It has a number that is too high for an epoch.
+    #[error(transparent)]
+    Epoch(#[from] FirstError),
+    /// See [`Cursor::check_sizes`].
+    #[error(
+        "`watch --after` has set this query's place, and could not tell how many trades its window had; let `watch` \
+         pass a result of it first, or give a start in place of the cursor: {0:?}"
+    )]
+    UnknownSize(String),
     /// It names another feed.
     #[error("it belongs to another feed")]
     OtherFeed,
@@ -200,6 +210,7 @@ impl Cursor {
         let mut cursor =
             Self { lowest_serial, first_count, output, printing, proven, ..Self::new(feed, &[""; 0])? };
         for StoredQuery { query, next_epoch, size, last_epoch, mark } in queries {
+            next_epoch.into_iter().chain(last_epoch).try_for_each(|epoch| check_epoch(feed, epoch))?;
             let place = Place { next_epoch, size: next_epoch.and(size.flatten()), last_epoch, mark };
             let mut entry = Entry { place, ..Entry::new(feed, &query)? };
             entry.place.mark = next_epoch.and_then(|next| match mark {
@@ -274,6 +285,13 @@ impl Cursor {
     /// For each query in the order of the JSON, its number if this run has followed it.
     pub fn numbers(&self) -> impl Iterator<Item = Option<usize>> {
         self.numbered().map(|(number, _)| number)
+    }
+
+    /// Fails if some query's [`Overlap::expired`] would not be known.
+    pub fn check_sizes(&self) -> Result<(), CursorError> {
+        let unknown =
+            self.entries().find(|entry| entry.place.has_passed_result() && entry.place.size.is_none());
+        unknown.map_or(Ok(()), |entry| Err(CursorError::UnknownSize(entry.text.clone())))
     }
 
     /// A query's text.
@@ -383,12 +401,17 @@ impl Cursor {
     ///
     /// Without their `history`, the last counts as lost if it lies within a stop of the exchange, as every lost result does.
     pub fn place_after_kept(&self, query: usize, epoch: Epoch, history: Option<History>) -> Place {
-        let Some(Entry { timetable, .. }) = self.queries.get(&query) else { return Place::default() };
-        let Some(last) = timetable.last_by(epoch.min(Epoch::MAX)) else {
+        let Some(Entry { timetable, meaning, place, .. }) = self.queries.get(&query) else {
+            return Place::default();
+        };
+        let Some(last) = timetable.last_by(epoch) else {
             return Place { next_epoch: timetable.first_from(epoch), ..Place::default() };
         };
         let mark = history.map_or(HistoryMark::of_any_timeline(last), |history| history.mark(last));
-        Place { mark: Some(mark), ..self.place_after_epoch(query, last, 0) }
+        let is_noted =
+            place.last_epoch == Some(last) && place.mark.map(|it| History::of_mark(it, last)) == history;
+        let size = if meaning.plan.lists_trades { place.size.filter(|_| is_noted) } else { Some(0) };
+        Place { mark: Some(mark), size, ..self.place_after_epoch(query, last, 0) }
     }
 
     /// A query's place after its result for `epoch`, which listed `size` trades.
@@ -410,7 +433,8 @@ impl Cursor {
         let goes_on = change.reset && answer.follows_rewrite().is_none();
         // The results that `ON CHANGE` has held back since had the same trades as the last.
         let is_next = |next| next == answer.epoch() || entry.meaning.plan.on_change && next < answer.epoch();
-        let size = entry.place.size.filter(|_| goes_on && entry.place.next_epoch.is_some_and(is_next))?;
+        let size = entry.place.size.or(entry.place.has_passed_result().then_some(0));
+        let size = size.filter(|_| goes_on && entry.place.next_epoch.is_some_and(is_next))?;
         let last_end_ns = entry.result_before(answer.epoch()).map_or(0, |last| self.feed.end_ns(last));
         let repeated = change.added.partition_point(|trade| trade.time_ns < last_end_ns);
         // The earlier run had those trades as they were before this result's amendments.
@@ -487,6 +511,11 @@ impl Cursor {
 }
 
 impl Place {
+    /// Whether it is known to lie after a result.
+    pub fn has_passed_result(&self) -> bool {
+        self.size.is_some() || self.last_epoch.is_some_and(|last| Some(last) < self.next_epoch)
+    }
+
     /// Its part of a cursor's JSON, always of the same length, so that a file can be changed in place.
     pub fn field(&self) -> String {
         let (next, size, last) = (json(&self.next_epoch), json(&self.size), json(&self.last_epoch));

@@ -40,6 +40,9 @@ pub enum FirstError {
     /// It is what a number in the wrong unit gives.
     #[error("{0} is in 1970: were Unix seconds or milliseconds taken for a smaller unit?")]
     Misread(Timestamp),
+    /// It would end centuries from now.
+    #[error("{0} is too high for an epoch; is it a time?")]
+    TooHigh(u64),
 }
 
 impl First {
@@ -49,7 +52,9 @@ impl First {
     pub fn start(self, feed: &Feed, now_ns: u64) -> Result<Start, FirstError> {
         match self {
             Self::Epoch(epoch) if feed.start_ns(epoch) <= now_ns + DAY_NS => Ok(Start::At(epoch)),
-            Self::Epoch(epoch) => check_unit(epoch.0).map(|()| Start::At(epoch)),
+            Self::Epoch(epoch) => {
+                check_unit(epoch.0).and(check_epoch(feed, epoch)).map(|()| Start::At(epoch))
+            }
             Self::Time(_) => self.time_ns().map(|time_ns| Start::At(feed.epoch_ending(time_ns))),
             Self::Newest => Ok(Start::Newest),
         }
@@ -66,6 +71,11 @@ impl First {
             Self::Newest => Err(FirstError::Unreadable),
         }
     }
+}
+
+/// Refuses an epoch whose time 63 bits of nanoseconds cannot hold.
+pub(crate) fn check_epoch(feed: &Feed, epoch: Epoch) -> Result<(), FirstError> {
+    if i64::try_from(feed.end_ns(epoch)).is_ok() { Ok(()) } else { Err(FirstError::TooHigh(epoch.0)) }
 }
 
 fn check_unit(number: u64) -> Result<(), FirstError> {

@@ -72,6 +72,12 @@ impl Replays {
         subscriber.unsubscribe(id, now);
     }
 
+    /// Call when a result that was fresh here has reached the application as not fresh. With `ON CHANGE` it then hears as
+    /// soon as the query is fresh again.
+    pub fn note_aged(&mut self, id: QueryId) {
+        self.changes.note_aged(id);
+    }
+
     /// The queries that may still have an event.
     pub fn queries(&self) -> impl DoubleEndedIterator<Item = QueryId> {
         self.rewrites.queries()

@@ -55,7 +55,7 @@ struct Opening {
 /// False once a call has trapped, which leaves the instance in an unknown state.
 #[unsafe(no_mangle)]
 pub extern "C" fn is_sound() -> bool {
-    CLIENTS.with(|clients| clients.try_borrow_mut().is_ok())
+    CLIENTS.with(|clients| clients.try_borrow_mut().is_ok()) && memory::is_free()
 }
 
 /// See [`Stopwatch::read`].
@@ -78,6 +78,7 @@ pub extern "C" fn open(client: u32, now_ms: f64, wall_ms: f64) -> bool {
             Some(stored) => Cursor::resume(stored.as_bytes(), &file.feed, &queries),
             None => Cursor::new(&file.feed, &queries).map_err(CursorError::Query),
         };
+        let cursor = cursor.and_then(|cursor| cursor.check_sizes().map(|()| cursor));
         let cursor = cursor.map_err(|error| match error {
             CursorError::Query(error) => throw("QueryError", error),
             error => throw("CursorError", format!("the cursor cannot be used: {error}")),

@@ -40,6 +40,11 @@ pub fn attempt(act: impl FnOnce(&[u8], &mut Vec<u8>) -> Outcome) -> bool {
     })
 }
 
+/// Whether no call is using the input. One that has trapped does so for ever.
+pub fn is_free() -> bool {
+    INPUT.with(|input| input.try_borrow_mut().is_ok())
+}
+
 pub fn read_input<T>(read: impl FnOnce(&[u8]) -> T) -> T {
     INPUT.with_borrow(|input| read(input))
 }

@@ -81,3 +81,28 @@ fn a_quiet_querys_recording_reaches_the_time_at_which_it_stopped() {
     quiet.exit_code();
     assert!(recorded() > before, "the recording ends early");
 }
+
+#[test]
+#[ignore = "long"]
+fn a_change_that_aged_in_a_batch_is_soon_followed_by_word_that_it_still_holds() {
+    let network = Network::start(1);
+    let holds = "cat; until [ ! -e hold ] || [ ! -e feed.toml ]; do sleep 0.01; done";
+    let mut run = watch(&network, &["--exec", holds]);
+    run.wait_for_event("a result", |event| event["fresh"] == true);
+    fs::write(network.dir().join("hold"), "").unwrap();
+    for count in 1..=2 {
+        fs::write(network.dir().join("trade.csv"), "symbol,price,qty\nTIN,9,1\n").unwrap();
+        network
+            .run(&["publish", "--to=publisher.toml", &format!("--stream={count}"), "trade.csv"])
+            .succeeds();
+    }
+    network
+        .run(&["watch", "--feed=feed.toml", "--count=25", "SELECT count FROM trades WINDOW 1s"])
+        .succeeds();
+    fs::remove_file(network.dir().join("hold")).unwrap();
+    run.wait_for_event("freshness", |event| event["event"] == "unchanged");
+    let events = run.events();
+    let change = results(&events, 0).last().unwrap()["epoch"].as_u64().unwrap();
+    let holds = events.iter().find(|event| event["event"] == "unchanged").unwrap()["epoch"].as_u64().unwrap();
+    assert_ne!(holds, change + 100, "only the reminder came");
+}

@@ -76,8 +76,7 @@ impl<'a> Desk<'a> {
     fn assert_each_once(&self, column: &str) {
         let text = self.text("out");
         let epoch = |line: &str| -> u64 {
-            let fields = Vec::from_iter(line.split(' ').filter(|field| !field.starts_with("history=")));
-            assert!(fields.join(" ").contains(&format!(" {column}=0 run=")), "{line:?}");
+            assert!(without_history(line).contains(&format!(" {column}=0 run=")), "{line:?}");
             line.split(" epoch=").nth(1).unwrap().split(' ').next().unwrap().parse().unwrap()
         };
         let epochs = Vec::from_iter(text.lines().filter(|line| line.contains(column)).map(epoch));
@@ -89,6 +88,11 @@ impl<'a> Desk<'a> {
         let args = ["verify", "--feed", "feed.toml", "--json", proofs.to_str().unwrap()];
         self.network.run(&args).succeeds().events()
     }
+}
+
+/// The first few epochs have a history, since they ended before the exchange was up.
+fn without_history(text: &str) -> String {
+    Vec::from_iter(text.split(' ').filter(|field| !field.starts_with("history="))).join(" ")
 }
 
 const RESUMING: [&str; 5] = ["--cursor", "place", "--from", "0", COUNT];
@@ -227,6 +231,18 @@ fn a_torn_result_is_printed_again_although_other_text_has_ended_its_line() {
     desk.finish(&with(&["--count", "2"]));
     desk.assert_each_once("count");
     assert!(desk.text("out").contains("\nrestarting\n"));
+}
+
+#[test]
+fn another_programs_text_is_never_moved() {
+    let network = Network::start(1);
+    let desk = Desk::new(&network);
+    tear_and_move(&desk, "out");
+    desk.append("out").write_all(b"Killed\nits only copy\n").unwrap();
+    let place = desk.text("out").find("its only copy");
+    desk.finish(&with(&["--count", "5"]));
+    assert_eq!(desk.text("out").find("its only copy"), place);
+    desk.assert_each_once("count");
 }
 
 /// Kills a run, and leaves its output torn three results before the cursor and under another name.
@@ -514,6 +530,9 @@ fn a_killed_run_of_an_earlier_release_is_carried_on_exactly() {
         desk.finish(&with(&["--count", "1"]));
         let text = desk.text("out");
         let new = text.strip_prefix(&(own.concat() + &others)).expect(&text);
-        assert!(new.contains(" epoch=6 count=0 run=") && new.matches("query=").count() == 1, "{text}");
+        assert!(
+            without_history(new).contains(" epoch=6 count=0 run=") && new.matches("query=").count() == 1,
+            "{text}"
+        );
     }
 }

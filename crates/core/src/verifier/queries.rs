@@ -76,7 +76,7 @@ pub(super) struct Slot {
 enum Known {
     /// Its last result was fresh, and by the present bound is too old at this time, for want of this epoch's.
     FreshUntil(Nanos, Epoch),
-    /// It has been told since its last result that the query is stale.
+    /// It has been told since its last fresh result that the query is stale.
     Stale,
     Neither,
 }
@@ -239,6 +239,9 @@ impl Queries {
             && replay.note_taken(age, now)
         {
             self.set_timer(id, clock, now);
+        }
+        if fresh.is_none() && self.get(id).is_some_and(|slot| slot.known == Known::Stale) {
+            return;
         }
         let life = |slot: &Slot| {
             let due = slot.series.as_ref()?.after(fresh?)?;

@@ -268,3 +268,14 @@ fn a_replay_is_stale_only_once_it_has_stopped_gaining_on_the_present() {
     assert_eq!((10..=100).step_by(10).find(|head| is_stale_at(*head)), None);
     assert_eq!((105..200).step_by(5).find(|head| is_stale_at(*head)), Some(120));
 }
+
+#[test]
+fn stale_is_not_said_again_until_a_fresh_result_has_come() {
+    let mut exchange = Exchange::new(10);
+    let mut user = User::timed(&mut exchange);
+    let query = user.subscribe_at(COUNT, 9);
+    user.hear(&exchange, query, 10);
+    user.now = end(50);
+    user.verifier.handle_timeout(user.now);
+    assert_eq!(user.told(), "stale 9! 10!");
+}

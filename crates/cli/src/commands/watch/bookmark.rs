@@ -137,7 +137,7 @@ impl Bookmark {
     fn require_after(&self, output: &Path, args: &Args) -> Result<()> {
         let cursor = self.cursor().follow(&args.queries)?;
         let noted =
-            Vec::from_iter((0..args.queries.len()).filter(|query| cursor.place(*query).size.is_some()));
+            Vec::from_iter((0..args.queries.len()).filter(|query| cursor.place(*query).has_passed_result()));
         if !args.after.is_empty() && noted.iter().all(|query| is_named(args, *query)) {
             return Ok(());
         }

@@ -18,6 +18,7 @@ pub struct Display {
     form: Form,
     /// The queries that the reader last saw stale.
     stale: BTreeSet<QueryId>,
+    aged: Vec<QueryId>,
 }
 
 /// Results carry the id of their `run`, if it has one.
@@ -37,7 +38,7 @@ impl Display {
         } else {
             Form::Lines { run }
         };
-        Self { form, stale: BTreeSet::new() }
+        Self { form, stale: BTreeSet::new(), aged: Vec::new() }
     }
 
     /// Returns the text to print at once, if any. A result's freshness is judged last, since the disk or its text may have
@@ -83,6 +84,11 @@ impl Display {
     /// Says whether an event is worth a line. That a result is unchanged is so only if its freshness is not.
     fn note_freshness(&mut self, event: &mut Event, client: &Client) -> bool {
         unmark_if_aged(event, client);
+        if let Event::Result { query, fresh: false, .. } | Event::Unchanged { query, fresh: false, .. } =
+            event
+        {
+            self.aged.push(*query);
+        }
         match *event {
             Event::Unchanged { query, fresh: true, .. } => return self.stale.remove(&query),
             Event::Unchanged { query, .. } => {
@@ -108,6 +114,11 @@ impl Display {
             out.extend(self.show(event, overlap, client));
         }
         out
+    }
+
+    /// The queries whose results it has shown as not fresh since the last call.
+    pub fn aged(&mut self) -> impl Iterator<Item = QueryId> {
+        self.aged.drain(..)
     }
 
     /// See [`Screen::finish`].

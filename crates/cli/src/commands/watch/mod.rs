@@ -161,6 +161,11 @@ impl Watch {
         if let Some(Kept { query, .. }) = args.after.iter().find(|kept| kept.query >= args.queries.len()) {
             bail!(BadInput(format!("--after: there is no query {query}; queries count from 0")));
         }
+        for kept in &args.after {
+            start_of(First::Epoch(kept.epoch), &file.feed).map_err(|_| {
+                BadInput(format!("--after: {} looks like a time; give the result's epoch", kept.epoch))
+            })?;
+        }
         let from = args.from.map_or(Ok(Start::Now), |from| start_of(from, &file.feed));
         let from = from.map_err(|error| BadInput(format!("--from: {error}")))?;
         let open = |path| Bookmark::open(path, &file.feed, args);
@@ -250,6 +255,7 @@ impl Watch {
                 () = ready(()), if has_waiting && !is_running => {
                     self.bookmark.iter_mut().try_for_each(|bookmark| bookmark.hand_out(exec.waiting()))?;
                     let unshown = exec.start(|batch| self.display.show_batch(batch, &self.client))?;
+                    self.display.aged().for_each(|query| self.client.note_aged(query));
                     self.acknowledge(unshown)?
                 }
             }
@@ -305,6 +311,7 @@ impl Watch {
             output::print(&self.display.show(started, None, &self.client))?;
         }
         output::print(&text)?;
+        self.display.aged().for_each(|query| self.client.note_aged(query));
         self.bookmark.iter().try_for_each(|bookmark| bookmark.check_output(text.len()))?;
         self.bookmark.iter_mut().filter(|_| must_last).for_each(Bookmark::sync_before_next);
         let Some(step @ (query, _)) = after else { return Ok(()) };

@@ -2,13 +2,14 @@
 
 use std::cell::RefCell;
 use std::fs::{self, File};
-use std::io::{self, BufReader, Read, Seek, SeekFrom, Write};
+use std::io::{self, BufReader, Read, Seek, SeekFrom};
 use std::ops::Range;
 use std::os::fd::AsFd;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 
+use rustix::fs::{OFlags, fcntl_getfl, fcntl_setfl};
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 use tickproof_client::{Cursor, CursorFile, Place, Timeline};
@@ -188,22 +189,31 @@ impl Mark {
         itself.or_else(|| likely.into_iter().find(|path| path.is_file() && may_be_copy(path)))
     }
 
-    /// Removes these bytes, and keeps all that lies between and after them.
+    /// Cuts off those of these bytes that end the file, and blanks the rest. Nothing is moved, since a kill or another
+    /// program's write meanwhile would lose text.
     fn remove(path: &Path, file: &File, spoilt: &[Range<u64>]) -> io::Result<()> {
-        let Some(first) = spoilt.first() else { return Ok(()) };
+        if spoilt.is_empty() {
+            return Ok(());
+        }
         // Whoever opened standard output may have had rights that this process lacks.
         let inode = |file: &File| file.metadata().map(|metadata| (metadata.dev(), metadata.ino()));
-        let mut writer = match stdout()? {
-            stdout if inode(&stdout)? == inode(file)? => stdout,
-            _ => File::options().append(true).open(path)?,
+        let writer = match (File::options().write(true).open(path), stdout()?) {
+            (Err(_), stdout) if inode(&stdout)? == inode(file)? => stdout,
+            (opened, _) => opened?,
         };
-        let mut kept = Vec::new();
-        for (index, bytes) in spoilt.iter().enumerate() {
-            kept.extend(read_range(file, bytes.end..spoilt.get(index + 1).map_or(u64::MAX, |it| it.start))?);
+        for adjoining in spoilt.chunk_by(|bytes, next| bytes.end == next.start).rev() {
+            let (start, end) = (adjoining[0].start, adjoining[adjoining.len() - 1].end);
+            let Some(next) = read_range(file, end..end + 1)?.pop() else {
+                writer.set_len(start)?;
+                continue;
+            };
+            let flags = fcntl_getfl(&writer)?;
+            fcntl_setfl(&writer, flags - OFlags::APPEND)?;
+            let written = writer.write_all_at(&tail::blank((end - start) as usize, next), start);
+            fcntl_setfl(&writer, flags)?;
+            written?;
         }
-        writer.set_len(first.start)?;
-        writer.seek(SeekFrom::End(0))?;
-        writer.write_all(&kept)
+        Ok(())
     }
 }
 

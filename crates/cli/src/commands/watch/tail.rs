@@ -59,6 +59,15 @@ pub fn read(mut text: impl BufRead, mut at: u64, run: Option<&str>) -> io::Resul
     Ok(pieces)
 }
 
+/// What takes the place of so many spoilt bytes before the byte `next`: spaces before JSON, and otherwise an empty notice.
+pub fn blank(length: usize, next: u8) -> Vec<u8> {
+    let mut text = vec![b' '; length];
+    if next != b'{' {
+        (text[0], text[length - 1]) = (b'#', b'\n');
+    }
+    text
+}
+
 /// Where a torn event ends, if another `watch` has gone on in the same line.
 fn end_of_torn(line: &[u8], is_surely_torn: bool) -> Option<usize> {
     let at = (1..line.len())
@@ -79,7 +88,9 @@ fn classify(line: &[u8], run: Option<&str>) -> Line {
         Line::Spoilt
     } else if !line.ends_with(b"\n") {
         spoilt_if(JSON_START.iter().zip(line).all(|(a, b)| a == b) || lines::may_start_event(line))
-    } else if line.starts_with(JSON_START) {
+    } else if let line = line.trim_ascii_start()
+        && line.starts_with(JSON_START)
+    {
         let is_own = serde_json::from_slice(line).is_ok_and(|it: Signed<'_>| it.run == run);
         let is_result = is_own && line[JSON_START.len()..].starts_with(br#":"result""#);
         match is_result.then(|| serde_json::from_slice(line).ok()).flatten() {
