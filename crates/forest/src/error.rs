@@ -60,6 +60,12 @@ pub enum Unproven {
     /// It passes a frame, however it is cut.
     #[error("one update of this query takes too many bytes, and a frame holds {MAX_FRAME_BYTES}")]
     TooManyBytes,
+    /// The amendments that it must show pass a frame or a verifier's limit of work, however it is cut.
+    #[error("one update of this query would have to show more amendments than a proof holds")]
+    TooManyAmendments,
+    /// Nobody [waits](crate::Prover::work_for) for it any longer.
+    #[error("this proof was given up")]
+    Abandoned,
     /// Its `LIKE` matches more lanes than a query may name.
     #[error("this prefix matches over {MAX_NAMED_LANES} symbols, counting each kind apart")]
     TooManyLanes,

@@ -25,6 +25,7 @@ mod market;
 mod moment;
 mod names;
 mod notice;
+mod notices;
 mod outages;
 mod patched;
 mod prove;

@@ -1,6 +1,6 @@
 //! Each lane's log of amendments: its newest digest in the directory, and its notices in the files of their pages.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use tickproof_core::codec::{Encoded, Malformed, Put, Reader};
@@ -11,22 +11,11 @@ use tickproof_core::{Amendment, Digest, Epoch, MAX_SYMBOLS, TradeKind};
 
 use crate::names::Names;
 use crate::notice::{Notice, split};
-use crate::{PAGE_EPOCHS, Unavailable, View};
+use crate::{Unavailable, View};
 
-/// The notices at one page's end, by lane.
-pub(crate) type Notices = BTreeMap<u32, Arc<Notice>>;
-
-/// Reads what [`Logs::extend`] has stored at `edge`, and says about how much memory that takes.
-pub(crate) fn read_notices(edge: u64, stored: &[u8]) -> Result<(usize, Notices), Malformed> {
-    let (reader, mut notices, mut bytes) = (&mut Reader::new(stored), Notices::new(), 3 * stored.len());
-    while !reader.is_empty() {
-        let (lane, before) = read_log(reader)?;
-        let notice = Notice::new(before, edge, reader.byte()? == 1, reader.blob()?)?;
-        bytes += size_of::<Notice>() + size_of_val(&notice.amendments[..]);
-        notices.insert(lane, Arc::new(notice));
-    }
-    Ok((bytes, notices))
-}
+/// The most pages whose notices stay in memory, and their most bytes: about a full file of amendments.
+const REMEMBERED_PAGES: usize = 4096;
+const REMEMBERED_BYTES: usize = 32 << 20;
 
 /// The logs that have a notice, as of one epoch.
 #[derive(Clone, Debug, Default)]
@@ -34,6 +23,8 @@ pub(crate) struct Logs {
     /// The edge of the newest notice of all, or 0.
     pub edge: u64,
     by_lane: Arc<BTreeMap<u32, Log>>,
+    /// What the newest files hold of notices, by edge. A result tells of its whole step, which may outlast those files.
+    remembered: Arc<VecDeque<(u64, Arc<[u8]>)>>,
 }
 
 impl Logs {
@@ -83,7 +74,25 @@ impl Logs {
             let Notice { epochs, digest, .. } = Notice::new(*log, edge, is_market, &records)?;
             (*log, self.edge) = (log.then(edge, &epochs, &digest), edge);
         }
+        if !stored.is_empty() {
+            self.remember(edge, &stored);
+        }
         Ok(stored)
+    }
+
+    fn remember(&mut self, edge: u64, stored: &[u8]) {
+        let pages = Arc::make_mut(&mut self.remembered);
+        pages.push_back((edge, stored.into()));
+        let mut bytes: usize = pages.iter().map(|(_, stored)| stored.len()).sum();
+        while bytes > REMEMBERED_BYTES || pages.len() > REMEMBERED_PAGES {
+            bytes -= pages.pop_front().map_or(0, |(_, oldest)| oldest.len());
+        }
+    }
+
+    /// What was stored at `edge`, if that is still in memory.
+    pub fn remembered(&self, edge: u64) -> Option<Arc<[u8]>> {
+        let at = self.remembered.binary_search_by_key(&edge, |(edge, _)| *edge).ok()?;
+        Some(self.remembered[at].1.clone())
     }
 }
 
@@ -98,7 +107,8 @@ impl Encoded for Logs {
         let mut by_lane: BTreeMap<u32, Log> = all.collect::<Result<_, _>>()?;
         // No leaf would hash these, so nothing could prove them.
         by_lane.retain(|_, log| log.edge > 0);
-        Ok(Self { edge: by_lane.values().map(|log| log.edge).max().unwrap_or(0), by_lane: Arc::new(by_lane) })
+        let edge = by_lane.values().map(|log| log.edge).max().unwrap_or(0);
+        Ok(Self { edge, by_lane: Arc::new(by_lane), remembered: Arc::default() })
     }
 }
 
@@ -108,7 +118,7 @@ fn put_log(lane: u32, log: &Log, out: &mut Vec<u8>) {
     log.digest.encode(out);
 }
 
-fn read_log(reader: &mut Reader<'_>) -> Result<(u32, Log), Malformed> {
+pub(crate) fn read_log(reader: &mut Reader<'_>) -> Result<(u32, Log), Malformed> {
     Ok((reader.varint32()?, Log { edge: reader.varint()?, digest: Digest::decode(reader)? }))
 }
 
@@ -131,28 +141,12 @@ impl View {
     pub fn notices_since(&self, Epoch(epoch): Epoch) -> Result<Vec<Arc<Notice>>, Unavailable> {
         let (logs, mut all) = (&self.state.directory.logs, Vec::new());
         let naming = Naming { has_kinds: self.has_kinds() };
-        for market in logs.lanes_after(epoch).filter(|lane| naming.is_market(self.state.names.get(*lane))) {
-            all.append(&mut self.notices(market, logs.of(market), epoch)?);
-        }
-        all.sort_by_key(|notice| notice.edge);
+        let markets = logs.lanes_after(epoch).filter(|lane| naming.is_market(self.state.names.get(*lane)));
+        self.each_notice::<Unavailable>(markets.map(|market| (market, logs.of(market), epoch)), |listed| {
+            all.push(listed.open());
+            Ok(())
+        })?;
+        all.reverse();
         Ok(all)
-    }
-
-    /// The notices in a lane's `log` that come after the edge `since`, oldest first.
-    pub(crate) fn notices(
-        &self,
-        lane: u32,
-        mut log: Log,
-        since: u64,
-    ) -> Result<Vec<Arc<Notice>>, Unavailable> {
-        let mut notices = Vec::new();
-        while log.edge > since {
-            let file = self.page(log.edge / PAGE_EPOCHS - 1)?;
-            let notice = file.notices(&self.archive)?.get(&lane).ok_or(Unavailable::Missing(file.id()))?;
-            log = notice.before;
-            notices.push(notice.clone());
-        }
-        notices.reverse();
-        Ok(notices)
     }
 }

@@ -68,6 +68,7 @@ impl Notice {
             bar.encode_or_none(scales[newest], base, &mut bars);
             base = if bar.is_empty() { base } else { bar.base() };
         }
+        amendments.shrink_to_fit();
         let epochs = by_epoch.keys().next().map_or(0..0, |first| *first..last_epoch + 1);
         let [symbols, bars, records] =
             [(symbols, by_symbol.len()), (bars, by_epoch.len()), (records, amendments.len())]
@@ -75,6 +76,14 @@ impl Notice {
         let parts = [symbols, bars, Part { bytes: shown, ..records }];
         let digest = parts_digest(&parts.each_ref().map(|part| part.digest));
         Ok(Self { edge, epochs, amendments, by_epoch, by_symbol, before, parts, digest })
+    }
+
+    /// About how much memory it takes.
+    pub(crate) fn memory_bytes(&self) -> usize {
+        /// Two maps with one node each, which most notices of a wide file of busts have.
+        const MAPS_BYTES: usize = 1024;
+        let parts: usize = self.parts.iter().map(|part| part.bytes.capacity()).sum();
+        size_of::<Self>() + MAPS_BYTES + 3 * parts + self.amendments.capacity() * size_of::<Amendment>()
     }
 
     /// Its amendments of trades in `epochs`.

@@ -72,6 +72,11 @@ impl Task {
                     self.decline(Declined(Refusal::OverLimit, format!("{limit}; lengthen the prefix")))
                 );
             }
+            Some((_, limit @ Unproven::TooManyAmendments)) => {
+                let reason = format!("{limit}, counting all since its window began; name fewer symbols");
+                return Ok(self.decline(Declined(Refusal::OverLimit, reason)));
+            }
+            Some((_, end @ Unproven::Abandoned)) => return Ok(self.decline(Declined::busy(end))),
             Some((_, limit)) => {
                 let reason = format!("{limit}; name fewer symbols or shorten the window");
                 return Ok(self.decline(Declined(Refusal::OverLimit, reason)));

@@ -9,9 +9,6 @@ use super::plan::Plan;
 use super::schedule::Schedule;
 use crate::Amendment;
 
-/// The most notices, and rows of their parts, that an update shows, which keeps it within a verifier's limit of work.
-pub const MAX_SHOWN: usize = 1 << 18;
-
 /// The amendments that matter to the update from edge `from` to edge `to`.
 #[derive(Clone, Copy, Debug)]
 pub struct Amending<'a> {
@@ -86,7 +83,8 @@ impl Amending<'_> {
         self.plan.nets && edge <= cutoff && netted.start < epochs.end && epochs.start < netted.end
     }
 
-    fn may_disturb(&self, edge: u64, epochs: &Range<u64>) -> bool {
+    /// Whether an amendment at `edge` of a matching trade in the last of `epochs` is disturbing.
+    pub fn may_disturb(&self, edge: u64, epochs: &Range<u64>) -> bool {
         let Self { plan, schedule, .. } = self;
         plan.has_holes()
             && edge > schedule.first

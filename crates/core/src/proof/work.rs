@@ -8,6 +8,12 @@ const LANE_NODES: usize = 1 << 14;
 const MAX_NODES: usize = 1 << 23;
 /// A true proof has at least this many bytes for each node.
 pub const NODE_BYTES: usize = 2;
+/// How many nodes a notice of amendments counts as.
+pub const NOTICE_NODES: usize = 4;
+/// The same for each restated bar in a notice.
+pub const BAR_NODES: usize = 1;
+/// The same for each record.
+pub const RECORD_NODES: usize = 2;
 
 /// The most nodes in a walk of so many `lanes`.
 pub fn most_nodes(lanes: usize) -> usize {

@@ -8,12 +8,10 @@ use crate::codec::{Encoded, Malformed, Reader};
 use crate::proof::log::{Log, Parts, parts_digest};
 use crate::proof::record::Record;
 use crate::proof::stats::{Mark, Scale, Stats};
+use crate::proof::work::{BAR_NODES, NOTICE_NODES, RECORD_NODES};
 use crate::query::Filter;
 use crate::{Amendment, Digest, Epoch, Hasher, Rejection, Tag};
 
-/// How many nodes a notice counts as, and a record. A bar counts as one.
-const NOTICE_WORK: usize = 4;
-const RECORD_WORK: usize = 2;
 /// The place of the records among a notice's parts.
 const RECORDS: usize = 2;
 /// Restored records are hashed in runs of so many bytes, which is quicker than one by one.
@@ -103,14 +101,14 @@ pub(super) fn read_opened<'a>(walk: &mut Walk<'a, '_>, lane: &'a str) -> Result<
         return Err(Rejection::Shape("a notice of amendments is left out"));
     }
     for _ in 0..walk.reader.length()? {
-        walk.work.spend(NOTICE_WORK)?;
+        walk.work.spend(NOTICE_NODES)?;
         let (Epoch(edge), epochs) = (Epoch::decode(walk.reader)?, read_epochs(walk.reader)?);
         if edge <= log.edge.max(amending.since()) {
             return Err(Rejection::Shape("a notice of amendments is out of place"));
         }
         let (parts @ [_, bars, records], digest) = read_parts(amending.opens(edge, &epochs), walk)?;
         for row in read_bars(bars) {
-            walk.work.spend(1)?;
+            walk.work.spend(BAR_NODES)?;
             holes.extend(Some(row?.0).filter(|epoch| amending.may_net(edge, &(*epoch..epoch + 1))));
         }
         let plan = walk.pass.plan;
@@ -128,7 +126,7 @@ pub(super) fn read_opened<'a>(walk: &mut Walk<'a, '_>, lane: &'a str) -> Result<
 fn records_digest(part: &[u8], work: &mut Work) -> Result<Digest, Rejection> {
     let (mut hasher, mut hashed) = (Hasher::new(Tag::Records), Vec::new());
     for record in read_records(part) {
-        work.spend(RECORD_WORK)?;
+        work.spend(RECORD_NODES)?;
         record?.put(&mut hashed);
         if hashed.len() >= HASHED_TOGETHER {
             hasher.put(&hashed);

@@ -2,14 +2,16 @@
 
 use std::ops::Range;
 
+use rustc_hash::FxHashMap;
 use tickproof_core::proof::amending::Holes;
 use tickproof_core::query::Overlap;
 
 use super::lanes::Lanes;
+use super::logs::holes_in;
 use super::tree::{Walk, Walked};
 use crate::fetch::fetch;
 use crate::span::{Span, last_page};
-use crate::{GENUINE, PAGE_EPOCHS, Unavailable};
+use crate::{GENUINE, PAGE_EPOCHS, Unavailable, Unproven};
 use tickproof_core::proof::pass::Use;
 
 /// The most spans that a stream remembers: 32 KB, or about a hundred lanes. Longer lists are found anew.
@@ -86,7 +88,11 @@ impl Held {
         left.clear();
         // No held span has a hole.
         walk.holes = Holes::default();
-        let mut search = Search { walk, first, horizons, left };
+        let holes = match walk.pass.plan.nets && view.state.directory.logs.edge > horizons.start {
+            true => find_holes(walk, lanes, known.as_deref(), &horizons)?,
+            false => FxHashMap::default(),
+        };
+        let mut search = Search { walk, first, horizons, holes, left };
         match &mut known {
             Some(spans) => spans.drain(..).try_for_each(|span| search.visit(span, false))?,
             None => {
@@ -109,10 +115,50 @@ impl Held {
     }
 }
 
+/// By lane, the holes beneath the `known` spans that a move across `horizons` opens, or else beneath all.
+///
+/// A span that starts before the old horizon is no longer held in any case, so older holes do not matter.
+#[cold]
+fn find_holes(
+    walk: &Walk<'_>,
+    lanes: &Lanes,
+    known: Option<&[Pending]>,
+    horizons: &Range<u64>,
+) -> Result<FxHashMap<u32, Holes>, Unproven> {
+    let (view, mut reaches) = (walk.view, FxHashMap::<u32, Range<u64>>::default());
+    match known {
+        Some(spans) => {
+            for Pending { lane, epochs, .. } in
+                spans.iter().filter(|it| it.height > 0 && it.cut_at <= horizons.end)
+            {
+                reaches.entry(*lane).or_insert(epochs.clone()).end = epochs.end;
+            }
+        }
+        None => {
+            let wanted = lanes.each(&view.state, walk.pass.scope).filter(|(_, is_wanted)| *is_wanted);
+            reaches.extend(wanted.map(|(lane, _)| (lane, horizons.start..u64::MAX)));
+        }
+    }
+    let (amending, mut holes) =
+        (walk.pass.amending().recalling(horizons.start), FxHashMap::<_, Vec<_>>::default());
+    let log = |(lane, epochs): (&u32, &Range<u64>)| {
+        (*lane, view.state.directory.logs.of(*lane), epochs.start.max(horizons.start))
+    };
+    view.each_notice(reaches.iter().map(log), |listed| {
+        if amending.may_net(listed.edge, &listed.closed().0) {
+            let (notice, epochs) = (listed.open(), reaches[&listed.lane].clone());
+            holes.entry(listed.lane).or_default().extend(holes_in(&notice, epochs, amending));
+        }
+        walk.check_size()
+    })?;
+    Ok(holes.into_iter().map(|(lane, epochs)| (lane, epochs.into())).collect())
+}
+
 struct Search<'w, 'a> {
     walk: &'w mut Walk<'a>,
     first: u64,
     horizons: Range<u64>,
+    holes: FxHashMap<u32, Holes>,
     left: &'w mut Vec<Pending>,
 }
 
@@ -128,23 +174,13 @@ impl Search<'_, '_> {
         };
         let settled = match pass.overlap(span.summary).expect(GENUINE) {
             Overlap::Outside => return Ok(()),
-            _ if self.walk.pass.plan.nets && self.has_hole(lane, &span.epochs)? => false,
+            _ if self.holes.get(&lane).is_some_and(|holes| holes.any_in(&span.epochs)) => false,
             overlap => overlap == Overlap::Inside || self.ladder_settles(lane, span)?,
         };
         self.visit(
             Pending { lane, height: span.height, settled, epochs: span.epochs.clone(), cut_at },
             proven,
         )
-    }
-
-    /// A span that starts before the old horizon is no longer held in any case, so older holes do not matter.
-    fn has_hole(&self, lane: u32, epochs: &Range<u64>) -> Result<bool, Unavailable> {
-        let (view, amending) = (self.walk.view, self.walk.pass.amending().recalling(self.horizons.start));
-        let notices =
-            view.notices(lane, view.state.directory.logs.of(lane), epochs.start.max(self.horizons.start))?;
-        Ok(notices
-            .iter()
-            .any(|notice| amending.nets(notice.edge, notice.within(epochs.clone())).next().is_some()))
     }
 
     fn ladder_settles(&mut self, lane: u32, span: &Span<'_>) -> Result<bool, Unavailable> {

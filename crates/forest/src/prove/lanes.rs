@@ -13,7 +13,7 @@ use tickproof_core::proof::plan::{Plan, Scope};
 use tickproof_core::proof::totals::{Depth, Totals};
 use tickproof_core::query::{MAX_NAMED_LANES, Overlap};
 
-use super::amendments::put_closed;
+use super::logs::put_closed;
 use super::steps::Stride;
 use super::tree::Walk;
 use crate::directory::Leaf;
@@ -179,7 +179,7 @@ impl Lanes {
             walk.holes = Default::default();
             if let Some(log) = log {
                 walk.out[form] |= AMENDED;
-                if wanted { walk.open_log(lane, log)? } else { put_closed(log, walk.out) }
+                if wanted { walk.open_log(lane, log) } else { put_closed(log, walk.out) }
             }
             if !wanted || !walk.pass.reads_trades {
                 leaf.history.encode(walk.out);

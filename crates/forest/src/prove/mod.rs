@@ -8,6 +8,7 @@ mod early;
 mod flat;
 mod held;
 mod lanes;
+mod logs;
 mod market;
 mod once;
 mod passed;
@@ -22,6 +23,7 @@ mod table;
 mod tree;
 
 use std::ops::Range;
+use std::sync::Weak;
 
 pub use bundle::{Packed, Packing};
 pub use cut::Room;
@@ -36,7 +38,6 @@ use tickproof_core::proof::ahead::Leaving;
 use tickproof_core::proof::lane::{BY_BOARD, RESTATES};
 use tickproof_core::proof::pass::Pass;
 use tickproof_core::proof::schedule::Schedule;
-use tickproof_core::proof::work;
 
 use self::cut::{Attempt, Tried};
 use self::held::Held;
@@ -70,6 +71,7 @@ pub struct Prover {
     /// Holds what is read from disk.
     buffer: Vec<u8>,
     tables: table::TablePaths,
+    waiter: Option<Weak<()>>,
 }
 
 /// An update that lacks only its paths through the directory.
@@ -107,6 +109,11 @@ impl Prover {
     /// One that cuts its updates at other sizes than the default's.
     pub fn with_room(room: Room) -> Self {
         Self { room, ..Self::default() }
+    }
+
+    /// Has it give up whatever it proves from now on, once `waiter` has been dropped.
+    pub fn work_for(&mut self, waiter: Weak<()>) {
+        self.waiter = Some(waiter);
     }
 
     /// Proves the stream's next update by following its lanes to a remembered moment, if that is possible and smallest.
@@ -169,7 +176,7 @@ impl Prover {
         if !by_table {
             if restates && !stream.renews() {
                 match self.prove_lanes(view, newest, stream, id, to, Aim::Restatement) {
-                    Err(Unproven::TooManyBytes) => {}
+                    Err(Unproven::TooManyBytes | Unproven::TooManyAmendments) => {}
                     proven => return proven,
                 }
             }
@@ -194,7 +201,13 @@ impl Prover {
             None => (prove(true)?, Method::Table),
             Some(Err(unmoved)) if renews => {
                 // A file that the move lacks may yet come, whereas a refusal for size is for good.
-                let why = |unproven| if unproven == Unproven::TooManyBytes { unmoved } else { unproven };
+                let why = |unproven| {
+                    if matches!(unproven, Unproven::TooManyBytes | Unproven::TooManyAmendments) {
+                        unmoved
+                    } else {
+                        unproven
+                    }
+                };
                 (prove(true).map_err(why)?, Method::Table)
             }
             Some(moved) => (moved?, Method::Held),
@@ -255,6 +268,7 @@ impl Prover {
             Aim::Bytes(target) => (self.room, (!renews).then(|| self.room.for_each_of(count, target))),
             Aim::Restatement => (Room { frame_bytes: self.room.piece_bytes, ..self.room }, None),
         };
+        let mut excess = Unproven::TooManyBytes;
         let fitted = room.fit(from..to, lane_bytes, |Attempt { to, lane_bytes, most_bytes }| {
             self.proofs.truncate(start);
             let form = chosen.form(to - from, to >= next, owes_edge);
@@ -268,13 +282,11 @@ impl Prover {
                 Pass::entering(plan, own, from, to).in_form(form),
                 &mut self.proofs,
                 &mut self.buffer,
+                self.waiter.as_ref(),
             );
-            // The form decides the lanes, and those decide how much a verifier reads.
-            let readable = work::most_bytes(lanes.count(&view.state, walk.pass.scope))
-                .filter(|_| !renews && to > from + 1);
-            (walk.lane_bytes, walk.full_at) =
-                (lane_bytes, start + most_bytes.min(readable.unwrap_or(most_bytes)));
+            (walk.lane_bytes, walk.full_at) = (lane_bytes, start + most_bytes);
             let mut write = || {
+                walk.prepare(lanes, at, &self.room, !renews && to > from + 1)?;
                 let opened = lanes.open(&mut walk, at, is_held, &mut self.places)?;
                 walk.check_size()?;
                 walk.full_at = start + most_bytes;
@@ -295,7 +307,10 @@ impl Prover {
                     Ok(Tried::Cut(walk.pass.to()))
                 }
                 Ok(true) => Ok(Tried::Proven(walk.out.len() - start)),
-                Err(Unproven::TooManyBytes) => Ok(Tried::Full),
+                Err(unproven @ (Unproven::TooManyBytes | Unproven::TooManyAmendments)) => {
+                    excess = unproven;
+                    Ok(Tried::Full)
+                }
                 Err(unproven) => Err(unproven),
             }
         });
@@ -305,7 +320,9 @@ impl Prover {
             if has_split {
                 *held = Held::default();
             }
-            return fitted.map(|_| false);
+            return fitted
+                .map(|_| false)
+                .map_err(|why| if why == Unproven::TooManyBytes { excess } else { why });
         };
         let (proof, places) =
             ([start..paths_at, paths_at..self.proofs.len()], Some(places..self.places.len()));

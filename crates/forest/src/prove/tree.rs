@@ -1,6 +1,7 @@
 //! Walks a lane's tree over time. Each function writes what the verifier's walk reads at the same node.
 
 use std::ops::Range;
+use std::sync::Weak;
 
 use smallvec::SmallVec;
 use tickproof_core::codec::{Encoded, Put};
@@ -10,6 +11,7 @@ use tickproof_core::proof::pass::{Pass, Use};
 use tickproof_core::query::{Filter, Overlap};
 use tickproof_core::{Digest, Tag};
 
+use super::logs::ShownLogs;
 use super::segment::{Source, read_links};
 use crate::body::Place;
 use crate::fetch::fetch;
@@ -45,8 +47,9 @@ pub(super) struct Walk<'a> {
     pub met_idle_lane: bool,
     /// Those of that lane.
     pub holes: Holes,
-    /// How many notices of amendments, and rows of their parts, it has written.
-    pub shown: usize,
+    pub logs: ShownLogs,
+    /// See [`Prover::work_for`](super::Prover::work_for).
+    waiter: Option<&'a Weak<()>>,
 }
 
 /// Where the links of a page's chain are.
@@ -79,7 +82,13 @@ impl<'a> Chain<'a> {
 }
 
 impl<'a> Walk<'a> {
-    pub fn new(view: &'a View, pass: Pass<'a>, out: &'a mut Vec<u8>, buffer: &'a mut Vec<u8>) -> Self {
+    pub fn new(
+        view: &'a View,
+        pass: Pass<'a>,
+        out: &'a mut Vec<u8>,
+        buffer: &'a mut Vec<u8>,
+        waiter: Option<&'a Weak<()>>,
+    ) -> Self {
         Self {
             view,
             pass,
@@ -91,7 +100,8 @@ impl<'a> Walk<'a> {
             lane: 0,
             met_idle_lane: false,
             holes: Holes::default(),
-            shown: 0,
+            logs: ShownLogs::default(),
+            waiter,
         }
     }
 
@@ -184,8 +194,12 @@ impl<'a> Walk<'a> {
         self.check_size()
     }
 
+    /// Fails if the walk has written too much, or nobody waits for it.
     #[inline]
     pub fn check_size(&self) -> Walked {
+        if self.waiter.is_some_and(|waiter| waiter.strong_count() == 0) {
+            return Err(Unproven::Abandoned);
+        }
         if self.out.len() > self.full_at { Err(Unproven::TooManyBytes) } else { Ok(()) }
     }
 

@@ -24,8 +24,8 @@ use crate::directory::BLOCK_LANES;
 use crate::fetch::fetch;
 use crate::ladder::{Ladder, Of, Stored};
 use crate::links::Links;
-use crate::logs::{Notices, read_notices};
 use crate::market::{Tables, tiles_before, tiles_ending};
+use crate::notices::Notices;
 
 /// One entry for the table at the page's start, and one for each epoch.
 const TABLE_ENTRIES: usize = PAGE_EPOCHS as usize + 1;
@@ -258,7 +258,7 @@ impl PageFile {
 
     /// What it holds in `cell`. The first time, `read` gives that and its size.
     #[inline]
-    fn keep<'a, T>(
+    pub(crate) fn keep<'a, T>(
         &self,
         archive: &Archive,
         cell: &'a OnceLock<T>,
@@ -292,8 +292,7 @@ impl PageFile {
     /// Those at the page's end, which a log has said that there are.
     pub fn notices(&self, archive: &Archive) -> Result<&Notices, Unavailable> {
         let (entry, loaded) = self.notices.as_ref().ok_or(Unavailable::Missing(self.id()))?;
-        let edge = (self.header.page + 1) * PAGE_EPOCHS;
-        self.keep(archive, loaded, || Ok(read_notices(edge, &self.read(archive, *entry)?).expect(GENUINE)))
+        self.keep(archive, loaded, || Ok(Notices::read(self.read(archive, *entry)?.into()).expect(GENUINE)))
     }
 
     pub fn id(&self) -> FileId {

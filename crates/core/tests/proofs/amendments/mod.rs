@@ -3,6 +3,7 @@
 mod clocks;
 mod cousins;
 mod lies;
+mod masses;
 mod netting;
 mod properties;
 mod restarts;

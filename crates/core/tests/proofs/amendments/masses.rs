@@ -1,0 +1,111 @@
+//! Very many amendments, or very old ones, stop no query.
+
+use std::sync::{Arc, LazyLock};
+
+use tickproof_core::{MAX_EDGE_AMENDMENTS, Seq};
+use tickproof_forest::{Forest, PAGE_EPOCHS, Prover, Retention, Room, Unproven};
+
+use super::{steady, to};
+use crate::history::trades;
+use crate::world::{Amend, World};
+
+/// So many full pages have more than 262,144 amendments.
+const PAGES: u64 = 66;
+const EPOCHS: u64 = (PAGES + 2) * PAGE_EPOCHS;
+
+/// Each of so many `symbols` trades in epoch 1. The trades of the second page are then corrected at the end of every page.
+fn corrected(symbols: usize, each_page: usize) -> World {
+    let early = (0..symbols).map(|n| format!("1 S{n} 5 1"));
+    let tape = Vec::from_iter(
+        early.chain((0..each_page).map(|n| format!("{} S{} 5 1", 32 + 32 * n / each_page, n % symbols))),
+    );
+    let page = |page: u64| {
+        let now = to(&(6 + page).to_string(), "1");
+        (1..=each_page).map(move |n| ((page + 2) * PAGE_EPOCHS, Seq((symbols + n) as u64), now))
+    };
+    World::amended(&trades(&tape), EPOCHS, &Vec::<Amend>::from_iter((0..PAGES).flat_map(page)))
+}
+
+static NARROW: LazyLock<World> = LazyLock::new(|| corrected(20, 20));
+
+const EARLY_BOARD: &str =
+    "SELECT symbol, volume FROM trades WHERE price > 1 GROUP BY symbol WINDOW 1s EVERY 1h";
+
+#[test]
+#[ignore = "long"]
+fn boards_are_served_after_full_pages_of_amendments_of_every_symbol() {
+    let world = corrected(MAX_EDGE_AMENDMENTS, MAX_EDGE_AMENDMENTS);
+    world.subscribe(EARLY_BOARD, 9).catch_up(world.last()).assert_exact();
+    let netted = "SELECT symbol, vwap FROM amended_trades GROUP BY symbol WINDOW 1h EVERY 1s";
+    world.subscribe(netted, world.last() - 10).follow(world.last()).assert_exact();
+}
+
+#[test]
+#[ignore = "long"]
+fn a_filtered_query_nets_full_pages_of_amendments_of_its_symbol() {
+    let world = corrected(1, MAX_EDGE_AMENDMENTS);
+    let query = "SELECT vwap FROM amended_trades WHERE symbol = 'S0' AND price > 1 WINDOW 1h EVERY 1s";
+    world.subscribe(query, world.last() - 40).follow(world.last()).assert_exact();
+}
+
+/// What this thread has read from files so far.
+fn read_bytes() -> u64 {
+    let counts = std::fs::read_to_string("/proc/thread-self/io").unwrap();
+    counts.lines().find_map(|line| line.strip_prefix("rchar: ")).unwrap().parse().unwrap()
+}
+
+#[test]
+fn the_logs_of_many_lanes_read_each_page_once_however_small_the_cache() {
+    let world = corrected(200, 200);
+    let archive = world.views[0].archive();
+    archive.set_loaded_bytes(1);
+    let before = read_bytes();
+    world.subscribe(EARLY_BOARD, 9).catch_up(world.last()).assert_exact();
+    let (read, stored) = (read_bytes() - before, archive.bytes_on_disk());
+    assert!(read < 2 * stored, "it read {read} bytes of {stored}");
+}
+
+#[test]
+fn a_result_tells_of_an_amendment_whose_page_has_expired() {
+    let world = World::amended(&steady(400), 400, &[(64, Seq(9), None)]);
+    let (dir, retention) = (tempfile::tempdir().unwrap(), Retention { trades_epochs: 32, pages_epochs: 32 });
+    let mut forest = Forest::create(dir.path(), world.feed, retention).unwrap();
+    for view in &world.views {
+        forest.follow(view.latest().unwrap().clone(), &mut world.keyring()).unwrap();
+    }
+    forest.flush().unwrap();
+    let mut client = world.subscribe("SELECT count FROM trades WHERE symbol = 'A' WINDOW 1s EVERY 38s", 19);
+    client.catch_up(19).take_all(&forest.view());
+    client.assert_exact();
+}
+
+#[test]
+fn a_proof_stops_once_nobody_waits_for_it() {
+    let (waiter, mut prover) = (Arc::new(()), Prover::default());
+    prover.work_for(Arc::downgrade(&waiter));
+    let mut prove = || {
+        prover.advance(
+            NARROW.views.last().unwrap(),
+            &mut NARROW.subscribe(EARLY_BOARD, 9).stream,
+            0,
+            &mut Vec::new(),
+        )
+    };
+    assert_eq!(prove(), Ok(true));
+    drop(waiter);
+    assert_eq!(prove(), Err(Unproven::Abandoned));
+}
+
+/// See `docs/known-issues.md`. A small frame stands for 64 MiB.
+#[test]
+#[should_panic(expected = "TooManyAmendments")]
+fn an_old_result_is_served_however_many_amendments_came_later() {
+    let mut prover = Prover::with_room(Room { frame_bytes: 40_000, ..Room::default() });
+    let [before, after] = [50, NARROW.last() as usize].map(|head| {
+        let mut stream = NARROW.subscribe(EARLY_BOARD, 9).stream;
+        while prover.advance(&NARROW.views[head], &mut stream, 0, &mut Vec::new())? {}
+        Ok::<_, Unproven>(())
+    });
+    assert!(before.is_ok(), "it does not fit even without amendments");
+    after.unwrap();
+}
