@@ -5,7 +5,7 @@ use std::pin::pin;
 
 use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
-use pyo3::types::{PyBool, PyFloat};
+use pyo3::types::PyFloat;
 use tickproof_core::Seq;
 use tickproof_publisher::{AmendAck, AmendError, Amendment, MAX_AMENDMENTS, PublisherFile};
 use tokio::runtime::Builder;
@@ -82,7 +82,6 @@ fn digits(part: &str, value: &Bound<'_, PyAny>) -> Result<String, String> {
     let float = value.cast::<PyFloat>().map(|float| float.value());
     match float {
         Ok(float) if float.fract() == 0.0 && float.abs() < EXACT_FLOAT => Ok(float.to_string()),
-        _ if value.is_instance_of::<PyBool>() => Err(format!("the {part} {value:?} is no text or integer")),
         _ => code(part, value).map(String::from),
     }
 }

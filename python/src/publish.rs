@@ -11,8 +11,10 @@ use pyo3::create_exception;
 use pyo3::exceptions::{PyException, PyValueError};
 use pyo3::prelude::*;
 use pyo3::types::PyTuple;
+use tickproof_publisher::protocol::ACKS_GONE;
 use tickproof_publisher::{
-    Ack, KindCodes, Mismatch, Published, Publisher, PublisherFile, RowNotes, RowRules, Start, TradeBatch,
+    Ack, Acks, KindCodes, Mismatch, Published, Publisher, PublisherFile, RowNotes, RowRules, Start,
+    TradeBatch, survey,
 };
 use tokio::runtime::{Builder, Runtime};
 use tokio::sync::Notify;
@@ -60,12 +62,32 @@ struct State {
     notes: RowNotes,
     /// Rows given, those skipped included.
     given: u64,
-    unacknowledged: u64,
+    /// The stream's rows when it was opened, and those queued since.
+    earlier: u64,
+    queued: u64,
+    /// The last row whose acknowledgement has come, or is no longer kept.
+    acknowledged: u64,
     queue: VecDeque<TradeBatch>,
     acks: Vec<Acked>,
     /// It takes no more rows, and still sends those that it has.
     is_ending: bool,
     failure: Option<String>,
+}
+
+impl State {
+    /// Earlier runs' acknowledgements are held back until the source has shown that their rows are its own.
+    fn take_acks(&mut self) -> Vec<Acked> {
+        let is_compared = self.published.iter().all(|published| published.finish().is_ok());
+        if is_compared { std::mem::take(&mut self.acks) } else { Vec::new() }
+    }
+
+    fn last_row(&self) -> u64 {
+        self.earlier + self.queued
+    }
+
+    fn unacknowledged(&self) -> u64 {
+        self.queued.min(self.last_row() - self.acknowledged)
+    }
 }
 
 #[pymethods]
@@ -90,10 +112,9 @@ impl Outbox {
         let (file, shared) = (PublisherFile::load(&to)?, Arc::<Shared>::default());
         let runtime =
             Builder::new_multi_thread().worker_threads(1).thread_name("tickproof").enable_all().build()?;
-        let start = if resume { Start::Resume { first_unseen_row: u64::MAX } } else { Start::New };
         let (own, name) = (shared.clone(), stream.clone());
         runtime.spawn(async move {
-            let Err(error) = own.run(&file, &name, start).await else { return };
+            let Err(error) = own.run(&file, &name, resume).await else { return };
             let remedy = match error {
                 tickproof_publisher::PublishError::StreamExists(_) => {
                     "; pass resume=True to continue it, or name another stream to publish the rows as new trades"
@@ -158,10 +179,10 @@ impl Outbox {
                 state.queue.push_back(TradeBatch::default());
             }
             state.queue.back_mut().expect("one was just added").push_as(kind, &trade);
-            state.unacknowledged += 1;
+            state.queued += 1;
         }
         self.shared.filled.notify_one();
-        Ok(std::mem::take(&mut state.acks))
+        Ok(state.take_acks())
     }
 
     /// Refuses later rows, so that a flush covers all that were taken.
@@ -172,7 +193,9 @@ impl Outbox {
     }
 
     fn flush(&self, py: Python<'_>) -> PyResult<Vec<Acked>> {
-        self.wait(py, |state| state.unacknowledged == 0)?;
+        self.wait(py, |_| true)?;
+        let last_row = self.shared.state.lock().last_row();
+        self.wait(py, |state| state.acknowledged >= last_row)?;
         let state = &mut *self.shared.state.lock();
         match state.published.as_ref().map(Published::finish) {
             Some(Err(Mismatch::Short { given: given @ 1.., published })) if !state.notes.confirm() => {
@@ -181,7 +204,7 @@ impl Outbox {
                      compared; flush after those, or call skip_published() first and send only the rest"
                 )))
             }
-            None | Some(Ok(()) | Err(Mismatch::Short { .. })) => Ok(std::mem::take(&mut state.acks)),
+            None | Some(Ok(()) | Err(Mismatch::Short { .. })) => Ok(state.take_acks()),
             Some(Err(other)) => Err(mismatch(other)),
         }
     }
@@ -194,7 +217,7 @@ impl Outbox {
     /// Rows that were queued, and are not known to be trades.
     fn unacknowledged(&self) -> u64 {
         // After a fork they are the parent's, and so may the lock be.
-        if self.process == process::id() { self.shared.state.lock().unacknowledged } else { 0 }
+        if self.process == process::id() { self.shared.state.lock().unacknowledged() } else { 0 }
     }
 
     /// Stops at once.
@@ -246,10 +269,14 @@ impl Shared {
         &self,
         file: &PublisherFile,
         stream: &str,
-        start: Start,
+        resume: bool,
     ) -> Result<(), tickproof_publisher::PublishError> {
-        let (mut publisher, mut acks) = Publisher::open(file, stream, start).await?;
-        self.change(|state| state.published = Some(publisher.published()));
+        let (mut publisher, mut acks, first_unseen_row) = open(file, stream, resume).await?;
+        self.change(|state| {
+            state.earlier = publisher.next_row() - 1;
+            (state.acknowledged, state.published) =
+                (state.earlier.min(first_unseen_row - 1), Some(publisher.published()));
+        });
         let sending = async {
             loop {
                 self.filled.notified().await;
@@ -265,7 +292,7 @@ impl Shared {
         let receiving = async {
             while let Some(Ack { first_row, count, first_seq, time_ns, epoch }) = acks.next().await? {
                 self.change(|state| {
-                    state.unacknowledged -= count;
+                    state.acknowledged = first_row + count - 1;
                     state.acks.push((first_row, count, first_seq, time_ns, epoch));
                 });
             }
@@ -275,6 +302,29 @@ impl Shared {
             outcome = sending => outcome,
             outcome = receiving => outcome,
         }
+    }
+}
+
+/// Also returns the row from which acknowledgements come. For a resumed stream, that is the first that the exchange keeps.
+async fn open(
+    file: &PublisherFile,
+    stream: &str,
+    resume: bool,
+) -> Result<(Publisher, Acks, u64), tickproof_publisher::PublishError> {
+    if !resume {
+        return Publisher::open(file, stream, Start::New).await.map(|(publisher, acks)| (publisher, acks, 1));
+    }
+    let from = async |first_unseen_row| {
+        let (publisher, acks) = Publisher::open(file, stream, Start::Resume { first_unseen_row }).await?;
+        Ok((publisher, acks, first_unseen_row))
+    };
+    match from(1).await {
+        Err(tickproof_publisher::PublishError::Refused(reason)) if reason.ends_with(ACKS_GONE) => {
+            // That attempt has stopped the earlier writer, so the stream now stands still.
+            let listed = survey(file, &[]).await?.streams.into_iter().find(|listed| listed.name == stream);
+            from(listed.map_or(u64::MAX, |listed| listed.first_kept_row)).await
+        }
+        opened => opened,
     }
 }
 

@@ -13,6 +13,12 @@ use tickproof_publisher::{RowError, RowRules, TradeBatch};
 /// The significant digits that a float is sure to keep. Any beyond them come from its arithmetic.
 const FLOAT_DIGITS: usize = 15;
 
+/// A float is taken for a widened `float32` if that shows this many digits fewer. No price in 256ths below 128 does.
+const WIDENED_DIGITS: usize = 4;
+
+/// Every number of up to this many digits is the shortest form of its `float32`, if it equals that.
+const NARROW_DIGITS: u32 = 7;
+
 /// Why a row is not taken.
 pub enum Fault {
     Bad(String),
@@ -36,6 +42,9 @@ impl From<RowError> for Fault {
             }
             RowError::Code(_) => {
                 "; add it to the Publisher's kinds, where 'regular': '*' covers all the rest"
+            }
+            RowError::Cancel(_) => {
+                "; drop the row, and give a bust to amend(). If it is a trade, drop that column"
             }
             RowError::Action(_) => {
                 "; drop the row, and give a bust or correction to amend(). If it is a trade, \
@@ -99,7 +108,11 @@ fn billionths(value: &Bound<'_, PyAny>) -> Option<i64> {
     let float = value.cast::<PyFloat>().ok()?.value();
     let units = (float * 1e9).round();
     // No two numbers of so few digits have the same float, so these are its shortest digits.
-    (units.abs() < 10_f64.powi(FLOAT_DIGITS as i32) && units / 1e9 == float).then_some(units as i64)
+    let units =
+        (units.abs() < 10_f64.powi(FLOAT_DIGITS as i32) && units / 1e9 == float).then_some(units as i64)?;
+    let surplus_digits =
+        || (units.unsigned_abs().checked_ilog10().unwrap_or(0) + 1).saturating_sub(NARROW_DIGITS);
+    (f64::from(float as f32) != float || units % 10_i64.pow(surplus_digits()) == 0).then_some(units)
 }
 
 /// `None` is the empty text.
@@ -109,6 +122,11 @@ fn text<'a>(value: &'a Bound<'_, PyAny>) -> Option<&'a str> {
 
 /// Text, or an integer's digits.
 pub fn code<'a>(part: &str, value: &'a Bound<'_, PyAny>) -> Result<Cow<'a, str>, String> {
+    if value.is_instance_of::<PyBool>() {
+        return Err(format!(
+            "the {part} {value:?} is no text or integer; convert it with astype(str) or astype(int)"
+        ));
+    }
     let digits = || Some(value.extract::<i128>().ok()?.to_string().into());
     text(value)
         .map(Cow::from)
@@ -122,14 +140,37 @@ fn number<T: FromStr<Err = NumberError> + PartialEq + Display>(
 ) -> Result<T, Fault> {
     let shown =
         as_shown(value).map_err(Fault::Raised)?.map_err(|error| format!("{part} {value:?} {error}"))?;
+    if let Some(narrow) = before_widening(value) {
+        return Err(Fault::Bad(format!(
+            "{part} {value:?} may be {narrow}, widened from a float32; send the frame itself, or give the number that you \
+             mean as text"
+        )));
+    }
     // A narrow float stands both for its shortest digits and for the number that it equals.
     match narrow_float(value).and_then(|exact| exact.to_string().parse::<T>().ok()) {
         Some(exact) if exact != shown => Err(Fault::Bad(format!(
             "{part} {value:?} may be {shown} or {exact}; choose the first with astype(str), or the second with \
-             astype('float64')"
+             astype('float64').astype(str)"
         ))),
         _ => Ok(shown),
     }
+}
+
+/// The `float32` that a float, or a scalar of Arrow's, has most likely been made from.
+fn before_widening(value: &Bound<'_, PyAny>) -> Option<f32> {
+    let wide: f64 = match value.cast::<PyFloat>() {
+        Ok(float) => float.value(),
+        Err(_) if value.is_instance_of::<PyString>() || value.get_type().name().ok()? != "FloatScalar" => {
+            return None;
+        }
+        Err(_) => value.call_method0("as_py").ok()?.extract().ok()?,
+    };
+    let digits =
+        |text: String| text.bytes().take_while(|byte| *byte != b'e').filter(u8::is_ascii_digit).count();
+    Some(wide as f32).filter(|narrow| {
+        f64::from(*narrow) == wide
+            && digits(format!("{wide:e}")) >= digits(format!("{narrow:e}")) + WIDENED_DIGITS
+    })
 }
 
 /// The value of a NumPy float that has fewer bits than Python's.

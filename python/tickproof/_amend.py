@@ -8,7 +8,7 @@ from os import PathLike
 from typing import TYPE_CHECKING, Any, NamedTuple
 
 from . import _native
-from ._tables import by_name, column_values, find, is_frame, names_of, warn_of, with_columns
+from ._tables import by_name, column_values, described, find, is_frame, names_of, warn_of, with_columns
 
 if TYPE_CHECKING:
     from ._tables import Rows
@@ -56,7 +56,7 @@ def _fields(rows: Any) -> Iterator[tuple[Any, ...]]:
         yield from zip(*(column_values(frame, key) for key in _keys(tuple(frame.columns))), strict=True)
         return
     known, keys = None, tuple[Any, ...]()
-    for row in rows:
+    for row in described(rows, _PARTS):
         names = None if type(row) in (tuple, list) else names_of(row)
         if names is None:
             if not isinstance(row, tuple | list) or not len(_REQUIRED) <= len(row) <= len(_PARTS):

@@ -10,7 +10,7 @@ from typing import TYPE_CHECKING, Any, NamedTuple
 
 from ._amend import AmendAck, amend
 from ._native import Outbox, PublishError
-from ._tables import by_name, column_values, find, is_frame, names_of, warn_of, with_columns
+from ._tables import by_name, column_values, described, find, is_frame, names_of, warn_of, with_columns
 
 if TYPE_CHECKING:
     from ._tables import Rows
@@ -35,8 +35,8 @@ class Publisher:
     """One stream of trades to the exchange that `to`, a publisher.toml, names.
 
     With `resume`, send the stream's rows again from the first: those that the exchange has are compared
-    and skipped. Without it, a stream that has rows is refused. Leaving a `with` block waits for every
-    acknowledgement, unless an error ends it.
+    and skipped, and their acknowledgements come again as far as the exchange keeps them. Without it, a stream
+    that has rows is refused. Leaving a `with` block waits for every acknowledgement, unless an error ends it.
 
     A row that may be no trade is refused. `no_totals` says that a field such as "Total" or "SUM" labels no
     row of totals. `actions`, as in `{"new": "T"}`, says which values of a column named `action` mean a new
@@ -69,6 +69,7 @@ class Publisher:
         if kinds is not None and kind is None:
             raise ValueError("kinds needs the column that it reads, as in kind='COND'")
         codes = [(name, code) for name, given in (kinds or {}).items() for code in _words(given)]
+        self._needed = (*_REQUIRED, *([kind] if kind else []), *(["action"] if actions else []))
         self._kind, rules = kind, (no_totals, listed, new_actions)
         self._outbox = self._open = Outbox(to, stream, resume, rules, None if kinds is None else codes)
 
@@ -90,7 +91,7 @@ class Publisher:
             raise PublishError(
                 "the last send had queued its rows when it was interrupted; close, and resume the stream"
             )
-        fields = (_columns if is_frame(rows) else _rows)(rows, self._kind)
+        fields = (_columns if is_frame(rows) else _rows)(rows, self._kind, self._needed)
         returned: list[list[tuple[int, int, int, int, int]]] = []
         try:
             # No signal's handler can run between the call and the keeping of its result.
@@ -101,7 +102,7 @@ class Publisher:
             raise
 
     def flush(self) -> list[Ack]:
-        """Waits until every row is acknowledged, and returns the acknowledgements not yet returned.
+        """Waits for the rows sent before this call, and returns the acknowledgements not yet returned.
 
         While a resumed stream is being given its published rows, those are compared with notes beside
         publisher.toml. Without those, as on another machine, they are certain only once all have been given,
@@ -162,10 +163,10 @@ def _words(given: str | Iterable[str]) -> list[str]:
     return [given] if isinstance(given, str) else list(given)
 
 
-def _rows(rows: Any, kind: str | None) -> Iterator[tuple[Any, ...]]:
+def _rows(rows: Any, kind: str | None, needed: tuple[str, ...]) -> Iterator[tuple[Any, ...]]:
     """Each row's parts, and then its ignored fields."""
     known, keys = None, tuple[Any, ...]()
-    for row in rows:
+    for row in described(rows, (*_REQUIRED, *_OPTIONAL, kind or "action", "action")):
         if type(row) in (tuple, list) and len(row) in _PLAIN_LENGTHS:
             yield tuple(row)
             continue
@@ -181,17 +182,17 @@ def _rows(rows: Any, kind: str | None) -> Iterator[tuple[Any, ...]]:
             yield tuple(row)
             continue
         if names != known:
-            ignored = [name for name in names if name not in _find(names, kind)]
+            ignored = [name for name in names if name not in _find(names, kind, needed)]
             warn_of(ignored)
-            known, keys = names, (*_find(names, kind), *ignored)
+            known, keys = names, (*_find(names, kind, needed), *ignored)
         named = row if type(row) is dict else by_name(row, names)
         yield tuple([None if key is None else named[key] for key in keys])
 
 
-def _columns(frame: Any, kind: str | None) -> Iterator[tuple[Any, ...]]:
+def _columns(frame: Any, kind: str | None, needed: tuple[str, ...]) -> Iterator[tuple[Any, ...]]:
     """Like `_rows`, for a frame."""
     frame = with_columns(frame, (*_PARTS, kind) if kind else _PARTS)
-    keys = _find(tuple(frame.columns), kind)
+    keys = _find(tuple(frame.columns), kind, needed)
     warn_of([name for name in frame.columns if name not in keys])
 
     # A total's label may be in any other text.
@@ -201,8 +202,8 @@ def _columns(frame: Any, kind: str | None) -> Iterator[tuple[Any, ...]]:
     return zip(*(column_values(frame, key) for key in keys), *labels, strict=True)
 
 
-def _find(names: tuple[Any, ...], kind: str | None) -> tuple[Any, ...]:
+def _find(names: tuple[Any, ...], kind: str | None, needed: tuple[str, ...]) -> tuple[Any, ...]:
     """Each part's name among `names`, or None, and last that of the column `kind`."""
     if kind is None:
-        return (*find(names, _PARTS, _REQUIRED), None)
-    return find(names, (*_PARTS, kind), (*_REQUIRED, kind))
+        return (*find(names, _PARTS, needed), None)
+    return find(names, (*_PARTS, kind), needed)

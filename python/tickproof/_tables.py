@@ -22,6 +22,22 @@ def is_frame(rows: Any) -> bool:
     return has_columns
 
 
+def described(rows: Any, order: tuple[str, ...]) -> Any:
+    """Gives a database cursor's tuples their names, if one of those says that they are not in this order."""
+    columns = getattr(rows, "description", None)
+    names = tuple(str(column[0]) for column in columns) if isinstance(columns, list | tuple) else ()
+    places = {_plain(part): at for at, part in enumerate(order)}
+    if all(places.get(_plain(name), at) == at for at, name in enumerate(names)):
+        return rows
+    named = type("Row", (tuple,), {"_fields": names})
+    return (named(row) if type(row) in (tuple, list) else row for row in rows)
+
+
+def _plain(name: str) -> str:
+    """`csv.DictReader` leaves a byte-order mark in the first name, and with it that name's quotes."""
+    return (name[1:].strip('"') if name.startswith("\ufeff") else name).strip().lower()
+
+
 def by_name(row: Any, names: tuple[Any, ...]) -> Any:
     named = row._asdict() if hasattr(row, "_asdict") else row
     # A row of SQLite's would look a name up in any case.
@@ -40,7 +56,8 @@ def names_of(row: Any) -> tuple[Any, ...] | None:
             "change refs and prices; use send(frame), or send(frame.iloc[start:end]) for some rows"
         )
     if hasattr(row, "_asdict"):
-        return tuple(row._asdict())
+        # A dict would hide a name that two fields have.
+        return _listed(row) or tuple(row._asdict())
     if hasattr(row, "keys"):
         names = tuple(row.keys())
         # That is where `csv.DictReader` puts them.
@@ -89,7 +106,7 @@ def find(names: tuple[Any, ...], parts: tuple[str, ...], required: tuple[str, ..
 
     def name_of(part: str) -> Any:
         sought = part.strip().lower()
-        alike = [name for name in names if isinstance(name, str) and name.strip().lower() == sought]
+        alike = [name for name in names if isinstance(name, str) and _plain(name) == sought]
         found = [name for name in alike if name == part != "action"] or alike
         if len(found) > 1:
             raise ValueError(f"{part} is named twice, as {found}; drop one")

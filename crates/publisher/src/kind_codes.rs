@@ -52,9 +52,12 @@ impl KindCodes {
 
     /// What a code means, if that has been said. The empty one is regular.
     pub fn kind(&self, code: &str) -> Option<TradeKind> {
+        // Whoever lists `F|I` may mean this one code, so `*` does not stand for it.
+        let may_be_listed =
+            |code: &str| code.contains('|') && code.split('|').all(|part| self.0.contains_key(part.trim()));
         match code.trim() {
             "" => Some(TradeKind::REGULAR),
-            code => self.0.get(code).or_else(|| self.0.get(REST)).copied(),
+            code => self.0.get(code).or_else(|| self.0.get(REST).filter(|_| !may_be_listed(code))).copied(),
         }
     }
 }

@@ -7,6 +7,10 @@ use tickproof_core::{KindError, Submission, TradeKind};
 use crate::totals::is_label;
 use crate::{Invisible, KindCodes, TradeError, Undecodable, check_reference, check_trade, clean_symbol};
 
+/// What venues write in a column of statuses for a trade that does not stand. No list of them is complete.
+const CANCELS: [&str; 9] =
+    ["cancel", "cancelled", "canceled", "cancelado", "storniert", "bust", "busted", "void", "voided"];
+
 /// Why a row is not taken for a trade.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum RowError {
@@ -16,6 +20,9 @@ pub enum RowError {
     /// It has this action. See [`RowRules::new_actions`].
     #[error("the action {} may not be a new trade, and publishing a row never cancels or corrects another", quoted(.0))]
     Action(String),
+    /// One of its ignored fields is this, which [`RowRules::new_actions`] does not list.
+    #[error("{} may mark a trade that was cancelled", quoted(.0))]
+    Cancel(String),
     /// It has this symbol. See [`RowRules::symbols`].
     #[error("the symbol {} is not listed", quoted(.0))]
     Unlisted(String),
@@ -93,10 +100,21 @@ impl RowRules {
             return Err(RowError::Unlisted(trade.symbol.into()));
         }
         let symbol = if self.symbols.is_some() { "" } else { trade.symbol };
-        let mut fields = [symbol.as_bytes(), trade.reference.as_bytes()].into_iter().chain(others);
-        match fields.find(|field| !self.no_totals && is_label(field)) {
-            Some(label) => Err(RowError::Total(String::from_utf8_lossy(label).into())),
-            None => Ok(trade),
+        [symbol, trade.reference].into_iter().try_for_each(|field| self.check_label(field.as_bytes()))?;
+        for field in others {
+            self.check_label(field)?;
+            if CANCELS.iter().any(|word| field.trim_ascii().eq_ignore_ascii_case(word.as_bytes())) {
+                let word = String::from_utf8_lossy(field);
+                self.check_action(&word).map_err(|_| RowError::Cancel(word.into()))?;
+            }
+        }
+        Ok(trade)
+    }
+
+    fn check_label(&self, field: &[u8]) -> Result<(), RowError> {
+        match !self.no_totals && is_label(field) {
+            true => Err(RowError::Total(String::from_utf8_lossy(field).into())),
+            false => Ok(()),
         }
     }
 }

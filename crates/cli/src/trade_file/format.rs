@@ -96,7 +96,8 @@ impl Text {
         // Unless asked to transcode, bytes pass unchanged, so damage in UTF-8 is reported and not replaced.
         let encoding = self.encoding.filter(|encoding| *encoding != encoding_rs::UTF_8);
         let mut decoder = DecodeReaderBytesBuilder::new();
-        decoder.encoding(encoding).utf8_passthru(true).strip_bom(true).bom_override(true);
+        // Passing UTF-8 through would keep its byte-order mark from overruling a named encoding.
+        decoder.encoding(encoding).utf8_passthru(encoding.is_none()).strip_bom(true).bom_override(true);
         Ok(Lines::new(Box::new(decoder.build(source))))
     }
 }
@@ -148,7 +149,13 @@ impl Layout for Format {
             headings[*at].eq_ignore_ascii_case(PARTS[ACTION]) && !columns[..ACTION].contains(&Some(*at))
                 || self.is_needed(ACTION) && columns[ACTION] == Some(*at)
         };
-        Ok((0..headings.len()).filter(is_action).collect())
+        let actions = Vec::from_iter((0..headings.len()).filter(is_action));
+        if actions.is_empty() && !self.actions.0.is_empty() {
+            return Err(
+                "it has no action column for --actions to check; name one, as in --columns action=Status",
+            );
+        }
+        Ok(actions)
     }
 
     fn is_whole(&self, header: &Header, last: usize, word: &str, is_quoted: bool) -> bool {
@@ -191,9 +198,11 @@ fn read_symbols(path: &str) -> Result<HashSet<String>, String> {
 }
 
 pub(super) fn parse_kinds(text: &str) -> Result<KindCodes, String> {
-    let lists: Option<Vec<_>> = text.split_terminator(',').map(|list| list.split_once('=')).collect();
-    let lists = lists.ok_or("expected kinds with their values, such as odd=I|X,regular=*")?;
-    let pairs = lists.into_iter().flat_map(|(kind, codes)| codes.split('|').map(move |code| (kind, code)));
+    let lists: Option<Vec<_>> =
+        split(text, ',').filter(|list| !list.is_empty()).map(|list| list.split_once('=')).collect();
+    let lists = lists.ok_or("expected kinds with their values, such as odd=I|X|\"12,37\",regular=*")?;
+    let pairs =
+        lists.into_iter().flat_map(|(kind, codes)| split(codes, '|').map(move |code| (kind, unquoted(code))));
     KindCodes::new(pairs).map_err(|error| error.to_string())
 }
 
@@ -218,14 +227,29 @@ impl Compression {
     }
 }
 
+/// Splits a flag's text at each `separator` that is not within a value in double quotes.
+fn split(text: &str, separator: char) -> impl Iterator<Item = &str> {
+    let (mut is_quoted, mut starts_value) = (false, true);
+    text.split(move |c: char| {
+        is_quoted ^= c == '"' && (is_quoted || starts_value);
+        starts_value = "=|,".contains(c) || starts_value && c == ' ';
+        c == separator && !is_quoted
+    })
+}
+
+fn unquoted(value: &str) -> &str {
+    let value = value.trim();
+    value.strip_prefix('"').and_then(|rest| rest.strip_suffix('"')).unwrap_or(value)
+}
+
 /// The `key=value` pairs of a flag, each with its key's place among `keys`.
 fn pairs<'a>(text: &'a str, keys: &[&str], example: &str) -> Result<Vec<(usize, &'a str)>, String> {
     let pair = |pair: &'a str| {
         let (key, value) = pair.split_once('=').ok_or_else(|| format!("expected pairs such as {example}"))?;
         let index = keys.iter().position(|known| key.trim().eq_ignore_ascii_case(known));
-        Ok((index.ok_or_else(|| format!("{key:?} is none of {}", keys.join(", ")))?, value.trim()))
+        Ok((index.ok_or_else(|| format!("{key:?} is none of {}", keys.join(", ")))?, unquoted(value)))
     };
-    text.split_terminator(',').map(pair).collect()
+    split(text, ',').filter(|pair| !pair.is_empty()).map(pair).collect()
 }
 
 /// `--columns`: for each of [`PARTS`], the column's name if it has another. An empty name is no column.

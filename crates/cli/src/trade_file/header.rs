@@ -5,7 +5,7 @@ use anyhow::{Result, bail};
 use super::layout::{Columns, Layout};
 use super::numbers::is_number;
 use super::records::{Lines, Record};
-use super::{OPEN_QUOTE, bad_line, quoted, unpadded};
+use super::{OPEN_QUOTE, bad_line, damage, quoted, unpadded};
 use crate::exit::BadInput;
 
 /// How far down a header is looked for.
@@ -15,6 +15,9 @@ const MAX_HEADING_BYTES: usize = 1 << 16;
 pub const SEPARATORS: [u8; 4] = *b",;\t|";
 
 pub struct Header {
+    pub line: u64,
+    /// Whether a heading is a number. With no row below it, the rows are then likely to be in this line.
+    pub has_numbers: bool,
     pub separator: u8,
     pub parts: &'static [&'static str],
     pub columns: Columns,
@@ -154,6 +157,9 @@ impl Header {
             }
             *column = places.first().copied();
         }
+        if header.text.contains(&0) {
+            bail!(bad_line(header.line, damage::HOLE));
+        }
         if header.is_row::<L>(&columns) {
             bail!(bad_line(header.line, no_header::<L>()));
         }
@@ -200,10 +206,17 @@ impl Header {
     ) -> Result<Self> {
         let Candidate { separator, padded, ref fields, .. } = *line;
         let named_width = fields.iter().rposition(|field| !field.is_empty()).map_or(0, |last| last + 1);
+        if damage::holds_next_row(fields, columns.iter().flatten().max().map_or(0, |last| last + 1)) {
+            bail!(bad_line(line.line, damage::UNKNOWN_ENDS));
+        }
         let actions = layout.actions(fields, &columns).map_err(|cause| bad_line(line.line, cause))?;
         let is_ignored = |at: &usize| !columns.contains(&Some(*at)) && !actions.contains(at);
         let ignored = (0..named_width).filter(is_ignored).map(show).collect();
         Ok(Self {
+            line: line.line,
+            has_numbers: layout.has_header()
+                && !line.counts_columns()
+                && fields.iter().any(|field| is_number(field)),
             separator,
             parts: L::PARTS,
             columns,

@@ -4,6 +4,7 @@
 //! decimal commas. Whatever has two is an error that names the line and the flag that settles it.
 
 pub mod amendments;
+mod damage;
 mod format;
 mod header;
 mod layout;
@@ -200,7 +201,13 @@ fn bad_row(line: u64, error: &RowError) -> anyhow::Error {
         RowError::Total(_) => "; remove the row, or give --no-totals if every row is a trade",
         RowError::Unlisted(_) => "; remove the row, or add the symbol to the --symbols file",
         RowError::Kind(_) => "; say what the column's values mean, as in --kinds 'odd=I|X,regular=*'",
-        RowError::Code(_) => "; add it to --kinds, where regular=* covers all the rest",
+        RowError::Code(_) => {
+            "; add it to --kinds, in double quotes if it has a comma or a |. regular=* covers all the rest"
+        }
+        RowError::Cancel(_) => {
+            "; remove the row, and give a bust to `tickproof amend`. If it is a trade, name that column and all the values \
+             that mean a trade, as in --columns action=Status --actions new=Filled,new=Cancelled"
+        }
         RowError::Action(_) => {
             "; remove the row, and give a bust or correction to `tickproof amend`. If it is a trade, say so as in --actions new=T, or give \
              --columns side=action if that column holds sides"

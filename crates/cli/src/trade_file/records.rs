@@ -93,6 +93,10 @@ impl Record {
         }
     }
 
+    pub fn contains(&self, byte: u8) -> bool {
+        self.ends[..self.width].last().is_some_and(|end| memchr::memchr(byte, &self.bytes[..*end]).is_some())
+    }
+
     pub fn fields(&self) -> impl Iterator<Item = &[u8]> {
         (0..self.width).map(|index| self.field(index))
     }

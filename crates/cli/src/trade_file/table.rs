@@ -10,7 +10,7 @@ use super::header::Header;
 use super::layout::Layout;
 use super::numbers::{self, Notation, Problem};
 use super::records::{Lines, Record};
-use super::{OPEN_QUOTE, bad_line, is_blank, quoted, shift, unpadded};
+use super::{OPEN_QUOTE, bad_line, damage, is_blank, quoted, shift, unpadded};
 
 const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
 
@@ -71,6 +71,9 @@ impl Table {
                 self.line.drain(..BYTE_ORDER_MARK.len());
             }
             let closed = self.record.split(&mut self.line, Some(&mut self.lines))?;
+            if damage::has_hole(&self.record, !self.lines.is_unended || layout.text().finished) {
+                return Err(bad_line(line, damage::HOLE));
+            }
             // Two stray quotes would otherwise hide the rows between them inside one field.
             let hides_rows = |field: &[u8]| {
                 let parts = field.split(|byte| [*separator, b'\n'].contains(byte));
@@ -102,6 +105,9 @@ impl Table {
                 _ => "",
             };
             return Err(bad_line(line, format!("expected {expected} fields, found {found}{advice}")));
+        }
+        if self.width.is_none() && self.header.has_numbers {
+            return Err(bad_line(self.header.line, damage::UNKNOWN_ENDS));
         }
         Ok(None)
     }
@@ -144,7 +150,15 @@ impl Table {
 
     /// One part of the row, or nothing if the file has no such column.
     pub fn text(&self, line: u64, part: usize) -> Result<&str> {
-        text(&self.record, &self.header, line, part)
+        let text = text(&self.record, &self.header, line, part)?;
+        if damage::has_escaped_quote(&self.line, text) {
+            let name = self.header.parts[part];
+            return Err(bad_line(
+                line,
+                format!("the {name} has a quote after a backslash; CSV writes a quote as two"),
+            ));
+        }
+        Ok(text)
     }
 
     pub fn price(&mut self, line: u64, part: usize, flags: &Text) -> Result<Price> {

@@ -186,10 +186,11 @@ fn unseen_characters_never_split_a_symbol() {
     let file = "symbol,price,qty\nTIN,10,1\n\u{feff}TIN,20,1\nTIN\0\0,30,1\n TIN\u{a0} ,100,1\n\u{feff}\"TIN\",5,1\n";
     assert_eq!(read_with(file, ""), "TIN,10,1,,\nTIN,20,1,,\nTIN,30,1,,\nTIN,100,1,,\nTIN,5,1,,\n");
     assert_eq!(read_with("symbol,price,qty\n❤\u{fe0f}USD,1,1\n", ""), "❤\u{fe0f}USD,1,1,,\n");
-    for symbol in ["TIN\u{200d}", "\0\0TIN", "T\u{200b}IN", "TIN\u{200e}", "T\u{a0}IN", "TIN\u{1b}"] {
+    for symbol in ["TIN\u{200d}", "T\u{200b}IN", "TIN\u{200e}", "T\u{a0}IN", "TIN\u{1b}"] {
         let message = read_with(format!("symbol,price,qty\n{symbol},1,1\n"), "");
         assert!(message.starts_with("line 2: the symbol has the invisible character U+"), "{message}");
     }
+    assert!(read_with("symbol,price,qty\n\0\0TIN,1,1\n", "").starts_with("line 2: it has NUL bytes"));
 }
 
 #[test]
@@ -296,7 +297,7 @@ fn a_list_of_symbols_admits_its_own_and_no_other() {
 
 #[test]
 fn a_column_of_actions_is_never_ignored() {
-    let file = |action| format!("symbol,price,qty, Action,state\nTIN,1,1,,ok\nTIN,2,1,{action},void\n");
+    let file = |action| format!("symbol,price,qty, Action,state\nTIN,1,1,,ok\nTIN,2,1,{action},late\n");
     for (action, flags) in [
         ("cancel", ""),
         ("T", ""),
@@ -304,7 +305,7 @@ fn a_column_of_actions_is_never_ignored() {
         ("C", "--actions new=T"),
         ("cancel", "--columns action="),
         ("new", "--columns action=state --actions new=ok"),
-        ("cancel", "--columns action=state --actions new=ok,new=void"),
+        ("cancel", "--columns action=state --actions new=ok,new=late"),
     ] {
         let message = read_with(file(action), flags);
         assert!(message.starts_with("line 3: the action") && message.contains("--actions"), "{message}");

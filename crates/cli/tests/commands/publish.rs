@@ -1,5 +1,6 @@
 mod beginnings;
 mod known_issues;
+mod misread;
 mod repeats;
 mod resuming;
 mod rivals;

@@ -83,7 +83,11 @@ async fn settle(
             Ok(round) => round,
             Err(missing) => {
                 drop(turn);
-                keep_told(outgoing, &format!("it leads, and its {missing}"), sleep(MENDING_TIME)).await?;
+                let reason = format!(
+                    "it leads, and its {missing}; if `tickproof status` shows that in a gap, these rows cannot be applied \
+                     until `tickproof salvage` has filled it"
+                );
+                keep_told(outgoing, &reason, sleep(MENDING_TIME)).await?;
                 continue;
             }
         };

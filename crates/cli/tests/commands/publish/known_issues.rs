@@ -31,3 +31,27 @@ fn utf_16_without_a_mark_needs_no_flag() {
         "it needs --encoding"
     );
 }
+
+/// At another venue, `X` in such a column marks a cross, which is a trade.
+#[test]
+#[should_panic(expected = "it needs --columns action=")]
+fn a_cancel_with_a_venue_s_own_code_is_left_out() {
+    let dir = tempfile::tempdir().unwrap();
+    fs::write(dir.path().join("day.csv"), "symbol,price,qty,flag\nTIN,1,2,X\n").unwrap();
+    let mut run = tickproof(dir.path(), &["publish", "--dry-run", "day.csv"]);
+    assert!(run.exit_code() != Some(0) || !run.stdout().contains("TIN,1,2"), "it needs --columns action=");
+}
+
+/// A new day that shares its first and last trade has the same bytes.
+#[test]
+#[should_panic(expected = "its rows are signed twice")]
+fn a_short_unnamed_file_with_no_refs_is_known_after_an_edit() {
+    let network = Network::start(0);
+    let publish = |price: u32| {
+        let rows = format!("symbol,price,qty\nTIN,1,1\nTIN,{price},1\nTIN,3,1\n");
+        fs::write(network.dir().join("day.csv"), rows).unwrap();
+        network.run(&["publish", "--to", "publisher.toml", "day.csv"])
+    };
+    publish(20).succeeds();
+    assert!(publish(2).exit_code() != Some(0), "its rows are signed twice");
+}

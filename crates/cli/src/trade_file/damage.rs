@@ -1,0 +1,43 @@
+//! Notices text that would read as fewer rows than its writer wrote.
+
+use tickproof_core::MAX_SYMBOL_BYTES;
+
+use super::numbers::is_number;
+use super::records::Record;
+
+pub const HOLE: &str = "it has NUL bytes in the place of text, as a power cut or a write over NFS can leave, so rows may be \
+    missing here; get a whole copy of the file";
+
+pub const UNKNOWN_ENDS: &str =
+    "this line seems to hold more rows, with line ends other than LF, CRLF or CR; convert those to LF";
+
+/// What other systems end lines or records with, and the escapes that a program may have failed to expand.
+const FOREIGN_ENDS: [&str; 9] =
+    ["\u{85}", "\u{2028}", "\u{2029}", "\u{1e}", "\u{b}", "\u{c}", "\0", "\\n", "\\r"];
+
+/// Whether a row has NULs other than those that fill a short field of fixed width.
+pub fn has_hole(record: &Record, is_ended: bool) -> bool {
+    let is_hole = |(at, field): (usize, &[u8])| {
+        memchr::memchr(0, field).is_some_and(|first| {
+            let is_padding = field.len() <= MAX_SYMBOL_BYTES && field[first..].iter().all(|byte| *byte == 0);
+            !is_padding || (at, first) == (0, 0) || !is_ended && at + 1 == record.width()
+        })
+    };
+    record.contains(0) && record.fields().enumerate().any(is_hole)
+}
+
+/// Whether a first line goes on, after a foreign line end, with a row of `width` fields.
+pub fn holds_next_row(fields: &[String], width: usize) -> bool {
+    let ended = fields.iter().position(|field| FOREIGN_ENDS.iter().any(|end| field.contains(end)));
+    ended.is_some_and(|at| {
+        at + 1 >= width && fields.len() - at >= width && fields[at + 1..].iter().any(|field| is_number(field))
+    })
+}
+
+/// Whether a quote in `line` was escaped with a backslash, and the parser has made `field` of it.
+pub fn has_escaped_quote(line: &[u8], field: &str) -> bool {
+    field.ends_with('"')
+        && field.contains('\\')
+        && !field.contains("\\\"")
+        && memchr::memmem::find(line, b"\\\"").is_some()
+}

@@ -1,0 +1,76 @@
+//! Damaged and unusual files give their trades, or a refusal that names the cause.
+
+use crate::support::tickproof;
+
+/// The rows as they are understood, or the refusal.
+fn read(file: impl AsRef<[u8]>, flags: &[&str]) -> Result<String, String> {
+    let dir = tempfile::tempdir().unwrap();
+    std::fs::write(dir.path().join("day.csv"), file).unwrap();
+    let mut run = tickproof(dir.path(), &[&["publish", "--dry-run", "day.csv"], flags].concat());
+    match run.exit_code() {
+        Some(0) => Ok(run.stdout().split_once('\n').unwrap().1.into()),
+        _ => Err(run.ends_with(2).stderr()),
+    }
+}
+
+#[track_caller]
+fn assert_refused(file: impl AsRef<[u8]>, flags: &[&str], cause: &str) {
+    let outcome = read(file, flags);
+    assert!(outcome.as_ref().is_err_and(|said| said.contains(cause)), "{outcome:?}");
+}
+
+#[test]
+fn zeros_in_the_place_of_rows_are_refused_wherever_they_start() {
+    let (header, row) = ("time,symbol,note,price,qty,desk\n", "09:30,TIN,first,100,2,metals\n");
+    let whole = header.to_owned() + &row.repeat(9);
+    for (start, rows) in (0..row.len()).map(|start| (start, 3)).chain([(0, 1), (12, 1)]) {
+        let mut holed = whole.clone().into_bytes();
+        holed[header.len() + start..][..rows * row.len()].fill(0);
+        assert_refused(holed, &[], "line 2: it has NUL bytes");
+    }
+    assert_refused(format!("{}\0\0\0", whole.trim_end()), &[], "line 10: it has NUL bytes");
+    assert_eq!(read(format!("{header}1,TIN\0\0,a\0,1,2,\0\0\n"), &[]).unwrap(), "TIN,1,2,,\n");
+}
+
+#[test]
+fn rows_behind_unknown_line_ends_are_not_taken_for_columns() {
+    let rows = "TIN,1,2,a\nTIN,3,4,b\n";
+    for (end, last) in [("\u{85}", ""), ("\u{2028}", "\n"), ("\\n", "\n"), ("\u{1e}", "")] {
+        assert_refused(format!("symbol,price,qty,note\n{rows}").replace('\n', end) + last, &[], "line ends");
+        assert_refused(rows.replace('\n', end) + last, &["--no-header"], "line ends");
+    }
+    assert_refused("symbol,price,qty,note~TIN,1,2,a~", &[], "line ends");
+    assert_eq!(read("symbol,price,qty,note\n", &[]).unwrap(), "");
+    assert_eq!(read("symbol,price,qty,2027\nTIN,1,2,x\n", &[]).unwrap(), "TIN,1,2,,\n");
+}
+
+#[test]
+fn the_mark_of_utf_8_overrules_a_named_encoding() {
+    let read = read("\u{feff}symbol,price,qty\nCAFÉ,1,2\n", &["--encoding", "windows-1252"]);
+    assert_eq!(read.unwrap(), "CAFÉ,1,2,,\n");
+}
+
+#[test]
+fn a_flag_can_name_a_value_that_has_its_separators() {
+    let file = "symbol,price,qty,\"a, b\"\nTIN,1,2,\"12,37\"\nTIN,3,4,F|I\n";
+    let flags = |kinds| ["--columns", "kind=\"a, b\"", "--kinds", kinds];
+    let kinds = read(file, &flags("odd=37|\"12,37\"|\"F|I\",regular=*")).unwrap();
+    assert_eq!(kinds.matches("odd").count(), 2, "{kinds}");
+    assert_refused(file, &flags("odd=F|I,regular=*"), "line 3: no kind of trade is given for \"F|I\"");
+}
+
+#[test]
+fn a_cancelled_row_is_not_signed_because_its_column_was_not_named() {
+    let file = |status| format!("symbol,price,qty,Status\nTIN,1,2,Confirmed\nTIN,3,4,{status}\n");
+    assert_refused(file("X"), &["--actions", "new=Confirmed"], "no action column");
+    assert_refused(file("Cancelled"), &[], "line 3: \"Cancelled\" may mark");
+    let flags = ["--columns", "action=Status", "--actions", "new=Confirmed,new=Cancelled"];
+    assert_eq!(read(file("Cancelled"), &flags).unwrap().lines().count(), 2);
+}
+
+#[test]
+fn a_quote_that_a_backslash_escapes_is_not_moved() {
+    let file = |reference| format!("symbol,price,qty,ref\nTIN,1,2,{reference}\n");
+    assert_refused(file(r#""12\" bar""#), &[], "the ref has a quote after a backslash");
+    assert_eq!(read(file(r#""12\"" bar""""#), &[]).unwrap(), "TIN,1,2,,\"12\\\"\" bar\"\"\"\n");
+}
