@@ -5,6 +5,7 @@
 
 mod lock;
 mod rewrite;
+mod salvage;
 
 use std::fs::{self, File};
 use std::io::{self, Read, Write};
@@ -102,7 +103,8 @@ pub fn replace(disk: &dyn Disk, path: &Path, bytes: &[u8], readers: Readers) -> 
     Ok(file)
 }
 
-/// Copies a folder and all under it to a new one, durably.
+/// Copies a folder and all under it to a new one, durably. A block that is [damaged](is_damage) is copied as zeros, so the
+/// files need checksums of their own.
 pub fn copy_folder(from: &Path, to: &Path) -> io::Result<()> {
     fs::create_dir(to)?;
     for entry in fs::read_dir(from)? {
@@ -112,7 +114,7 @@ pub fn copy_folder(from: &Path, to: &Path) -> io::Result<()> {
             copy_folder(&from, &to)?;
         } else {
             let mut copy = open_new(&to, Readers::All)?;
-            io::copy(&mut File::open(from)?, &mut copy)?;
+            salvage::copy(&mut File::open(from)?, &mut copy)?;
             RealDisk.sync(&to, &copy)?;
         }
     }

@@ -67,10 +67,6 @@ impl FileSet {
         self.insert_pages(id.kind, id.page..id.page + 1);
     }
 
-    pub(crate) fn remove(&mut self, id: FileId) {
-        [&mut self.summaries, &mut self.trades][id.kind as usize].remove(id.page..id.page + 1);
-    }
-
     /// The page files, and then the trades files, so that each comes after its prover.
     pub(crate) fn newest_first(&self) -> impl Iterator<Item = FileId> {
         [(Kind::Page, &self.summaries), (Kind::Trades, &self.trades)].into_iter().flat_map(|(kind, runs)| {

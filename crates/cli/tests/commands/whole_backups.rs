@@ -268,6 +268,21 @@ fn so_is_its_loss_with_a_whole_pack() {
     (0..2).for_each(|_| assert!(backup(&network, "backup").succeeds().stderr().contains("has a gap")));
 }
 
+#[test]
+#[ignore = "long"]
+fn so_are_trades_that_expired_between_two_runs() {
+    let network =
+        Network::with_topology(|spec| (spec.relays, spec.epoch_ms) = (0, 20), |it| it.retention_s = Some(1));
+    network.pass_pages(2);
+    backup(&network, "backup").succeeds();
+    publish(&network);
+    network.pass_pages(12);
+    (0..2).for_each(|_| assert!(backup(&network, "backup").succeeds().stderr().contains("has a gap")));
+    let config = network.dir().join("exchange-0/node.toml");
+    fs::write(&config, fs::read_to_string(&config).unwrap().replace("retention_s = 1\n", "")).unwrap();
+    assert!(network.restore(0, "backup").succeeds().stderr().contains("has a gap"));
+}
+
 /// The backup begins with a page of 3.2 s, and so is still waiting for its end when the leader fails.
 #[test]
 #[ignore = "long"]

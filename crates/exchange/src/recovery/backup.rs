@@ -48,7 +48,7 @@ pub struct Copied {
     pub files: u64,
     /// Those that it lacks although some member may have them.
     pub missing: FileSet,
-    /// Those that every member has said it lacks, unless they had expired before any backup here could copy them.
+    /// Those that every member has said it lacks, unless they had expired before the folder's first backup.
     pub gap: FileSet,
     /// Where the folder's earlier log was put, since it may hold trades that nothing else there does, or mend a fork.
     pub kept_log: Option<PathBuf>,
@@ -144,7 +144,7 @@ impl Operator {
             );
             let recorded = Gone::read(dir, &feed);
             gone = self.complete(&view, nodes, recorded.as_ref().unwrap_or(&gone), &mut copied).await?;
-            recorded.inspect(|earlier| gone.note_losses_since(earlier, proven_pages));
+            recorded.inspect(|earlier| gone.note_losses_since(earlier));
             // An interrupted run may have left files unsynced.
             let synced = view.archive().sync_imported().and_then(|()| sync_files(&dir.join(FOREST_DIR)));
             synced.with_context(|| format!("cannot write in {}", dir.display()))?;

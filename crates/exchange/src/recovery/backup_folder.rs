@@ -27,7 +27,7 @@ pub(crate) const LOST_AND_FOUND: &str = "lost+found";
 /// What tells a whole backup from part of one: the files that it lacks, and why.
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct Gone {
-    /// Those that are past every member's retention.
+    /// Those that were past every member's retention at the folder's first backup.
     pub(crate) expired: FileSet,
     /// The others that every member has denied.
     pub(crate) gap: FileSet,
@@ -43,13 +43,11 @@ impl Gone {
         unwrap(&feed.id.0, &fs::read(dir.join(GONE_FILE)).ok()?).ok()?
     }
 
-    /// Counts as a gap, and not as expired, each file that the `earlier` backup of so many `pages` held or had a gap for.
-    pub(crate) fn note_losses_since(&mut self, earlier: &Self, pages: u64) {
-        let unexcused = self.expired.without(&earlier.expired).without(&earlier.missing);
-        for id in unexcused.newest_first().filter(|id| id.page < pages) {
-            self.expired.remove(id);
-            self.gap.insert(id);
-        }
+    /// Counts as a gap, and not as expired, each file that had not expired by the `earlier` backup. A folder owes every
+    /// file from its first backup on.
+    pub(crate) fn note_losses_since(&mut self, earlier: &Self) {
+        self.gap = self.gap.with(&self.expired.without(&earlier.expired));
+        self.expired = self.expired.within(&earlier.expired);
     }
 
     pub(crate) fn write(&self, dir: &Path, feed: &Feed) -> Result<()> {

@@ -1,0 +1,9 @@
+# A backup that had missed trades reported no gap
+
+**Found by** an independent model tester of the operator's tools. Two runs into one folder lay further apart than the retention.
+
+**Cause.** Files that had expired were excused unless the earlier run had covered their pages.
+
+**Fix.** A folder excuses only what had expired by its first backup. Anything later that it lacks is a gap, which `backup` and `restore` report.
+
+**Test.** `whole_backups::so_are_trades_that_expired_between_two_runs` in the commands' suite.
