@@ -68,12 +68,17 @@ impl NodeFile {
         &self.feed.feed
     }
 
-    /// The feed's upstreams that are no exchange nodes, and its archive.
-    pub(crate) fn own_relays(&self) -> Vec<String> {
+    /// The feed's upstreams that are no exchange nodes.
+    pub(crate) fn own_upstreams(&self) -> Vec<String> {
         let is_node = |address: &String| self.members.values().any(|member| member.feed == *address);
+        self.feed.upstreams.iter().filter(|address| !is_node(address)).cloned().collect()
+    }
+
+    /// Those, and its archive.
+    pub(crate) fn own_relays(&self) -> Vec<String> {
         let archive =
             self.feed.archive.as_deref().map(|address| tickproof_feed::wire::endpoint(address).into());
-        self.feed.upstreams.iter().filter(|address| !is_node(address)).cloned().chain(archive).collect()
+        self.own_upstreams().into_iter().chain(archive).collect()
     }
 
     pub(crate) fn retention(&self) -> Retention {

@@ -18,6 +18,8 @@ pub(crate) const WAITING_ROOTS: usize = 256;
 
 pub(crate) struct Outlet {
     pub(crate) server: Server,
+    /// The upstreams that are relays of the operator's, and whether there are no others.
+    own_upstreams: (Vec<String>, bool),
     serving: AtomicBool,
     view: Mutex<Option<Arc<View>>>,
     /// The newest view, if followers have not been told of it.
@@ -35,7 +37,17 @@ impl Outlet {
             (Limits { slots, bytes_per_s, connections, ..usual }, move |root| _ = roots.try_send(root));
         let server = Server::start(&file.feed, &file.data_dir, limits, credentials, on_root)?;
         let (serving, view, held, signed) = Default::default();
-        Ok((Self { server, serving, view, held, signed }, roots_in))
+        let own_upstreams = (file.own_upstreams(), file.own_upstreams() == file.feed.upstreams);
+        Ok((Self { server, own_upstreams, serving, view, held, signed }, roots_in))
+    }
+
+    /// Tells the feed its members' addresses. The upstreams must come out as in the relays' feed file, since both sides
+    /// work out each relay's home from them.
+    pub(crate) fn set_members(&self, feeds: Vec<String>) {
+        match &self.own_upstreams {
+            (_, true) => self.server.set_members(feeds),
+            (own, false) => self.server.set_upstreams([feeds, own.clone()].concat()),
+        }
     }
 
     /// Starts to answer relays.

@@ -78,17 +78,12 @@ impl Holder for Peer {
 /// from the listed relays. It also tells the feed who the members are.
 pub(crate) async fn fill(node: &Recovery) {
     let (server, mut members) = (&node.outlet.server, node.consensus.members());
-    let members_feed_relays = server.upstreams() != node.relays.configured;
     loop {
         let Members { addresses: mut others, voters, .. } = members.borrow_and_update().clone();
         if !voters.is_empty() {
             // In the order in which a replacement writes them to the feed file.
             let feeds = others.iter().filter(|(id, _)| voters.contains(id)).map(|(_, member)| &member.feed);
-            if members_feed_relays {
-                server.set_upstreams(feeds.chain(&node.relays.configured).cloned().collect());
-            } else {
-                server.set_members(feeds.cloned().collect());
-            }
+            node.outlet.set_members(feeds.cloned().collect());
         }
         others.remove(&node.dialer.id);
         let (relays_changed, relays) = (node.relays.changed(), node.relays.awaited());

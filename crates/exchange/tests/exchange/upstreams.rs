@@ -39,18 +39,29 @@ fn members_tell_the_feed_who_they_are_after_a_replacement() {
     assert_eq!(replace_and_ask(Cluster::start(3)).len(), 3);
 }
 
-#[test]
-#[ignore = "long"]
-fn so_do_members_that_feed_only_the_operators_own_relays() {
+fn start(upstreams: Vec<String>, archive: Option<String>) -> Cluster {
     let (dir, exchange) = (TempDir::new().unwrap(), (0..3).map(|_| fresh_addresses()).collect());
-    let upstreams = vec![fresh_addresses().feed];
+    let relays = Vec::new();
     let topology =
-        Topology { epoch_ms: EPOCH_MS, exchange, relays: Vec::new(), upstreams, ..Topology::default() };
+        Topology { epoch_ms: EPOCH_MS, exchange, relays, upstreams, archive, ..Topology::default() };
     tickproof_exchange::init(dir.path(), &topology).unwrap();
     let mut cluster = Cluster::of(dir);
     (0..3).for_each(|id| cluster.restart(id));
     cluster.wait_until_all_serve();
-    assert!(replace_and_ask(cluster).is_empty());
+    cluster
+}
+
+#[test]
+#[ignore = "long"]
+fn so_do_members_that_feed_only_the_operators_own_relays() {
+    assert!(replace_and_ask(start(vec![fresh_addresses().feed], None)).is_empty());
+}
+
+/// Otherwise they would disagree with the relays about each relay's home.
+#[test]
+#[ignore = "long"]
+fn members_do_not_count_the_archive_among_the_upstreams() {
+    assert_eq!(replace_and_ask(start(Vec::new(), Some(fresh_addresses().feed))).len(), 3);
 }
 
 /// Replaces every member, and `stops` the old ones at once or never. A listed relay must go on, and one with `upstreams`.
