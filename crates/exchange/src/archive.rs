@@ -3,9 +3,8 @@
 use std::path::Path;
 
 use anyhow::{Result, ensure};
-use futures_util::future::join_all;
 use tickproof_feed::wire::endpoint;
-use tickproof_feed::{ArchiveFile, Holder, show_credentials};
+use tickproof_feed::{ArchiveFile, Holder};
 
 use crate::files::{self, OperatorFile};
 use crate::operator::Operator;
@@ -32,14 +31,8 @@ impl Operator {
         self.name_archive(Some(address)).await?;
         self.add_own_relay(address).await?;
         self.edit_operator_file(|file| file.archive_declined = false)?;
-        let ArchiveFile { members, credentials } = self.file.write_archive(address, path)?;
-        let shown = members.iter().map(|member| show_credentials(self.feed(), member, &credentials));
-        for (member, shown) in members.iter().zip(join_all(shown).await) {
-            if let Err(error) = shown {
-                tracing::warn!("{member} learns of the archive only once the archive calls it: {error}");
-            }
-        }
-        Ok(())
+        self.record_issue(address)?;
+        self.announce_credentials(&self.file.write_archive(address, path)?.credentials).await
     }
 
     /// Records that the feed is to have no archive.

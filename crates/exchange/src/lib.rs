@@ -17,6 +17,7 @@ mod clock;
 mod command;
 mod consensus;
 mod conversation;
+mod credentials;
 mod features;
 mod file_set;
 mod files;

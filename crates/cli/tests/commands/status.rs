@@ -1,5 +1,7 @@
 //! `status` and `relays`.
 
+mod credentials;
+
 use std::net::UdpSocket;
 use std::time::Duration;
 
@@ -110,4 +112,15 @@ fn a_warning_fails_status_although_nobody_reads_it() {
     drop(reader);
     let mut status = command(network.dir(), &["status", "--feed", "feed.toml", "--warn-days", "1000"]);
     assert_eq!(status.stdout(writer).output().unwrap().status.code(), Some(1));
+}
+
+#[test]
+#[ignore = "long"]
+fn no_node_is_blamed_just_after_a_rotation() {
+    let network = Network::with(|spec| (spec.relays, spec.epoch_ms) = (1, 1000));
+    for _ in 0..3 {
+        network.operate(&["keys", "rotate"]).succeeds();
+        let warnings = network.report()["warnings"].to_string();
+        assert!(!warnings.contains("rejected"), "{warnings}");
+    }
 }

@@ -1,11 +1,7 @@
 //! Keeps in `operator.toml` what a recovery must know about relays. Each change is recorded before it takes effect.
 
-use std::path::Path;
-
 use anyhow::{Result, ensure};
 use tickproof_core::codec::Encoded;
-use tickproof_feed::Holder;
-use tickproof_feed::wire::endpoint;
 use tickproof_protocol::RelayList;
 use tokio::time::{Instant, sleep};
 
@@ -22,13 +18,6 @@ fn now_ms() -> u64 {
 }
 
 impl Operator {
-    /// Writes new credentials for the relay at `address` to `path`. They replace any that it had, also after a restore.
-    pub fn issue_credentials(&self, address: &str, holder: Holder, path: &Path) -> Result<()> {
-        files::check_creatable(path)?;
-        self.edit_operator_file(|file| file.issued_ms.insert(endpoint(address).into(), now_ms()))?;
-        self.file.write_relay(address, holder, path)
-    }
-
     /// The operator's own relays, the archive among them, as this folder and the running members have them.
     pub async fn own_relays(&self) -> Result<Vec<String>> {
         let mut all = self.plan()?.own_relays;
@@ -41,9 +30,10 @@ impl Operator {
         self.change_own_relay(address, false).await
     }
 
-    /// Ends that, even if a `node.toml` names the relay.
+    /// Ends that, even if a `node.toml` names the relay. Its credentials then count no more.
     pub async fn remove_own_relay(&self, address: &str) -> Result<()> {
         self.check_may_remove_relays().await?;
+        self.void_credentials(address).await?;
         self.change_own_relay(address, true).await
     }
 

@@ -6,11 +6,10 @@ use std::num::NonZeroU32;
 use std::path::PathBuf;
 
 use anyhow::{Result, bail};
-use futures_util::future::join_all;
 use tickproof_core::{FeedFile, Label, Site};
 use tickproof_exchange::{Operator, check_address, check_relay_address};
 use tickproof_feed::wire::endpoint;
-use tickproof_feed::{CallError, Credentials, Holder, Report, show_credentials};
+use tickproof_feed::{CallError, Credentials, Holder, Report};
 use tickproof_protocol::RelayList;
 
 use crate::exit::BadInput;
@@ -114,6 +113,7 @@ pub async fn run(args: Args) -> Result<()> {
             if out.exists() {
                 bail!(BadInput(format!("{} exists already", out.display())));
             }
+            check_holder(&Operator::load(&change.operator)?, relay, false).await?;
             apply(&change, Some(&site)).await?;
             issue(Issue { operator: change.operator.clone(), out, own: false, relay: relay.clone() }).await
         }
@@ -138,19 +138,29 @@ async fn issue(Issue { operator, out, own, relay }: Issue) -> Result<()> {
     if out.exists() {
         bail!(BadInput(format!("{} exists already", out.display())));
     }
+    check_holder(&operator, &relay, own).await?;
     if own {
         operator.add_own_relay(address).await?;
     }
     operator.issue_credentials(address, if own { Holder::Operator } else { Holder::Company }, &out)?;
-    let (credentials, upstreams) =
-        (Credentials::load(&out, operator.feed())?, operator.feed_file()?.upstreams);
-    let shown = upstreams.iter().map(|upstream| show_credentials(operator.feed(), upstream, &credentials));
-    for (upstream, shown) in upstreams.iter().zip(join_all(shown).await) {
-        if let Err(error) = shown {
-            errln!("warning: {upstream} takes any earlier credentials until it is shown these: {error}");
-        }
-    }
+    operator.announce_credentials(&Credentials::load(&out, operator.feed())?).await?;
     Ok(outln!("{}\n    secret: move it to {address}, for `tickproof relay --credentials`", out.display())?)
+}
+
+/// Fails if the new credentials would replace those of a higher rank, which the relay needs.
+async fn check_holder(operator: &Operator, relay: &str, own: bool) -> Result<()> {
+    if place(operator.feed_file()?.archive.as_slice(), relay).is_some() {
+        bail!(BadInput(format!(
+            "{relay:?} is the archive, whose credentials come from `tickproof archive set`; list it without --out"
+        )));
+    }
+    if !own && place(&operator.own_relays().await?, relay).is_some() {
+        bail!(BadInput(format!(
+            "{relay:?} is a relay of your own, whose credentials come from `tickproof relays issue --own`; list it \
+             without --out"
+        )));
+    }
+    Ok(())
 }
 
 async fn remove(Change { operator: path, relays }: Change) -> Result<()> {

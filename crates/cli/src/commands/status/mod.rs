@@ -104,8 +104,7 @@ pub async fn run(args: Args) -> Result<()> {
     let roles = [("exchange", &file.upstreams[..]), ("relay", &relays), ("archive", file.archive.as_slice())];
     let (roles, addresses): (Vec<_>, Vec<_>) =
         roles.into_iter().flat_map(|(role, all)| all.iter().map(move |it| (role, it.clone()))).unzip();
-    let now_ns = jiff::Timestamp::now().as_nanosecond();
-    let reports = survey(file.feed, &addresses, None).await;
+    let (now_ns, reports) = survey_under_present_key(&file, &addresses).await;
     let node = |((role, address), report)| Node::new(role, address, report, &file);
     let mut status = Status {
         warnings: members.warnings,
@@ -136,6 +135,21 @@ pub async fn run(args: Args) -> Result<()> {
     }
 }
 
+/// The nodes' reports, and when they were asked for. Just after a rotation, the new key's first epoch has yet to end and to
+/// reach them, so this waits for as long as that may take.
+async fn survey_under_present_key(
+    file: &FeedFile,
+    addresses: &[String],
+) -> (i128, Vec<Result<Report, CallError>>) {
+    let ask = async || (jiff::Timestamp::now().as_nanosecond(), survey(file.feed, addresses, None).await);
+    let (now_ns, reports) = ask().await;
+    if reports.iter().flatten().filter_map(|it| it.newest).all(|(key, _)| key.serial >= file.lowest_serial) {
+        return (now_ns, reports);
+    }
+    tokio::time::sleep(Duration::from_nanos(file.feed.epoch_ns) + MAX_LAG).await;
+    ask().await
+}
+
 impl Node {
     fn new(role: &'static str, address: String, report: Result<Report, CallError>, file: &FeedFile) -> Self {
         let mut node = Self { role, address, ..Self::default() };
@@ -148,6 +162,9 @@ impl Node {
         (self.depth, self.followers) = (report.depth, Some(report.followers));
         self.missing_files = Some(report.missing_files);
         let (delegation, signed) = report.newest.ok_or("it has no epoch yet")?;
+        if delegation.serial < file.lowest_serial {
+            return Err(format!("it has no epoch from after signing key {} was retired", delegation.serial));
+        }
         let mut keyring = Keyring::new(file.feed, file.lowest_serial);
         let head = keyring.admit(&delegation).and_then(|()| keyring.verify(&signed));
         self.epoch = Some(head.map_err(|rejection| format!("its head is rejected: {rejection}"))?.epoch());

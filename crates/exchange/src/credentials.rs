@@ -1,0 +1,47 @@
+//! Issues and voids relays' credentials. Of all that were issued for one address, only the newest count.
+
+use std::collections::BTreeSet;
+use std::path::Path;
+
+use anyhow::Result;
+use futures_util::future::join_all;
+use tickproof_feed::wire::endpoint;
+use tickproof_feed::{Credentials, Holder, show_credentials};
+
+use crate::files;
+use crate::host::{Host, RealHost};
+use crate::operator::Operator;
+
+impl Operator {
+    /// Writes new credentials for the relay at `address` to `path`. They replace any that it had, also after a restore.
+    pub fn issue_credentials(&self, address: &str, holder: Holder, path: &Path) -> Result<()> {
+        files::check_creatable(path)?;
+        self.record_issue(address)?;
+        self.file.write_relay(address, holder, path)
+    }
+
+    /// Replaces them with credentials that nobody gets.
+    pub(crate) async fn void_credentials(&self, address: &str) -> Result<()> {
+        self.record_issue(address)?;
+        self.announce_credentials(&self.file.relay_credentials(address, Holder::Company)?).await
+    }
+
+    /// Call it just before credentials are made. A recovery refuses those from before this time.
+    pub(crate) fn record_issue(&self, address: &str) -> Result<()> {
+        let now_ms = RealHost.wall_ns() / 1_000_000;
+        self.edit_operator_file(|file| _ = file.issued_ms.insert(endpoint(address).into(), now_ms))
+    }
+
+    /// Shows new credentials to every node that feeds relays, which then refuses those that they replace.
+    pub async fn announce_credentials(&self, credentials: &Credentials) -> Result<()> {
+        let members = self.members().values().map(|member| member.feed.clone());
+        let nodes = BTreeSet::from_iter(members.chain(self.feed_file()?.upstreams));
+        let show = async |node: &String| {
+            if let Err(error) = show_credentials(self.feed(), node, credentials).await {
+                tracing::warn!("{node} takes any earlier credentials until it is shown newer ones: {error}");
+            }
+        };
+        join_all(nodes.iter().map(show)).await;
+        Ok(())
+    }
+}
