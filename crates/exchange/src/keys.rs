@@ -42,7 +42,10 @@ impl Operator {
             let (serial, key) = match made.take().filter(|(serial, _)| *serial >= status.unused_key_serial) {
                 Some(made) => made,
                 None => {
-                    let (under, first) = (self.keys_to_wrap_under(&status).await?, Epoch(status.next_epoch));
+                    let (under, first) = (
+                        self.keys_to_wrap_under(&status, Purpose::Rotation).await?,
+                        Epoch(status.next_epoch),
+                    );
                     let key = self.edit_operator_file(|file| {
                         self.make_key(file, &status, Purpose::Rotation, first, life, &under)
                     })??;
@@ -87,7 +90,8 @@ impl Operator {
         if opening.has_forked {
             self.note_fork(Timeline::of(leader.key_serial))?;
         }
-        let (under, replaced) = (self.keys_to_wrap_under(leader).await?, self.replaced_members(leader)?);
+        let (under, replaced) =
+            (self.keys_to_wrap_under(leader, Purpose::Recovery).await?, self.replaced_members(leader)?);
         let fits = |made: &TimelineKey| {
             Opening { boot: opening.boot, ..made.opening } == opening
                 && made.replaced == replaced
@@ -140,7 +144,7 @@ pub(crate) struct TimelineKey {
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
-enum Purpose {
+pub(crate) enum Purpose {
     Rotation,
     Recovery,
 }

@@ -1,6 +1,6 @@
 //! The operator's calls to nodes: finding the members and their leader, and getting an answer while nodes fail.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::time::Duration;
 
@@ -8,11 +8,11 @@ use anyhow::{Context, Result, anyhow, bail, ensure};
 use futures_util::future::join_all;
 use serde::de::DeserializeOwned;
 use tickproof_publisher::link::{Link, connect_tcp};
-use tickproof_publisher::tls::Caller;
+use tickproof_publisher::tls::{Caller, Identity};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::admin::{NodeStatus, Order};
-use crate::consensus::{NOT_LEADING, UNFINISHED};
+use crate::consensus::{NOT_LEADING, REPLACED, UNFINISHED};
 use crate::inventory::Inventory;
 use crate::member::NodeId;
 use crate::operator::Operator;
@@ -47,7 +47,7 @@ impl std::error::Error for Refusal {}
 
 impl Operator {
     /// Each member's address and status, in the order of their numbers. Members are those in `operator.toml`, and any
-    /// that they name, as after a restore or during a replacement.
+    /// that they name, as after a restore or during a replacement. A node that another knows to have left is not believed.
     pub async fn status(&self) -> Vec<(String, Result<NodeStatus>)> {
         let (mut unasked, mut answers) = (self.file.members.clone(), BTreeMap::new());
         while !unasked.is_empty() {
@@ -60,11 +60,27 @@ impl Operator {
                 (id, (member.address, status))
             });
             answers.extend(join_all(asking).await);
+            self.disown_replaced(&mut answers);
             let statuses = answers.values().filter_map(|(_, status)| status.as_ref().ok());
             unasked = statuses.flat_map(|status| status.members.clone()).collect();
             unasked.retain(|id, _| !answers.contains_key(id));
         }
         answers.into_values().collect()
+    }
+
+    /// Discards the answers of replaced nodes, whose machines may have gone on with another history. One counts for as long
+    /// as a node that was not replaced has it among its members, as after a restore.
+    fn disown_replaced(&self, answers: &mut BTreeMap<NodeId, (String, Result<NodeStatus>)>) {
+        let statuses = answers.values().filter_map(|(_, status)| status.as_ref().ok());
+        let believed = statuses.filter(|status| !self.file.replaced.contains(&status.id));
+        let replaced = BTreeSet::from_iter(believed.clone().flat_map(|it| it.retired.clone()).flatten());
+        let present = believed.filter(|status| !replaced.contains(&status.id));
+        let named = BTreeSet::from_iter(present.flat_map(|status| status.members.keys().copied()));
+        for id in replaced.difference(&named) {
+            if let Some((_, status @ Ok(_))) = answers.get_mut(id) {
+                *status = Err(anyhow!("exchange-{id} {REPLACED}"));
+            }
+        }
     }
 
     /// The node that takes trades at present, if any does.
@@ -97,7 +113,7 @@ impl Operator {
         let mut first_failed = None;
         loop {
             let (leader, status) = self.wait_for_leader().await?;
-            let mut link = self.link(&leader);
+            let mut link = self.link_to(status.id, &leader);
             let error = tokio::select! {
                 outcome = link.ask(order) => match outcome {
                     Ok(answer) => return Ok(answer),
@@ -219,7 +235,12 @@ impl<'a> OrderLink<'a> {
     }
 
     async fn status_within(&mut self, limit: Duration) -> Result<NodeStatus> {
-        timeout(limit, self.call(&Order::Status)).await.context("no answer in time")?
+        let status: NodeStatus =
+            timeout(limit, self.call(&Order::Status)).await.context("no answer in time")??;
+        let is_proven =
+            self.link.as_ref().is_some_and(|link| link.incoming.is_from(Identity::Node(status.id)));
+        ensure!(is_proven, "the node there does not have the certificate of exchange-{}", status.id);
+        Ok(status)
     }
 
     async fn call<T: DeserializeOwned>(&mut self, order: &Order) -> Result<T> {

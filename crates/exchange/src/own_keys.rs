@@ -2,10 +2,11 @@
 
 use std::collections::BTreeSet;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 
 use crate::admin::{NodeStatus, Order};
 use crate::files::{self, NodeFile, OperatorFile};
+use crate::keys::Purpose;
 use crate::member::{Member, NodeId};
 use crate::operator::Operator;
 use crate::vault::{Secret, Vault};
@@ -15,7 +16,11 @@ impl Operator {
     ///
     /// A node stops at a signing key that it cannot open. So this fails if a present member's own key is unknown. A
     /// replaced member that a restore has brought back does stop, and this fails unless the others are a majority.
-    pub(crate) async fn keys_to_wrap_under(&self, leader: &NodeStatus) -> Result<Vec<Secret>> {
+    pub(crate) async fn keys_to_wrap_under(
+        &self,
+        leader: &NodeStatus,
+        purpose: Purpose,
+    ) -> Result<Vec<Secret>> {
         let file: OperatorFile = files::read_toml(&self.path)?;
         let replaced = replaced(&file, leader)?;
         if replaced.is_empty() {
@@ -29,6 +34,15 @@ impl Operator {
              Repeat `tickproof members replace`, or restore the present members in place of the replaced",
             returned.join(" and ")
         );
+        // A recovery cannot wait, and the order may be among the entries that were lost.
+        if let Some(id) =
+            self.unfinished_replacements(leader)?.first().filter(|_| purpose == Purpose::Rotation)
+        {
+            bail!(
+                "the key was not changed, since the replacement of exchange-{id} is unfinished, and that member would \
+                 stop at a new key. Finish `tickproof members replace` first"
+            );
+        }
 
         let mut present = file.members.clone();
         present.extend(leader.members.clone());

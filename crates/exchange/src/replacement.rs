@@ -1,6 +1,6 @@
 //! The operator's side of replacing a member.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
@@ -123,6 +123,11 @@ impl Operator {
         })
     }
 
+    /// The members that `operator.toml` has as replaced by a command that ended before that took effect.
+    pub fn unfinished_replacements(&self, leader: &NodeStatus) -> Result<BTreeSet<NodeId>> {
+        Ok(unfinished(&files::read_toml(&self.path)?, leader))
+    }
+
     /// Gives `new` a moment to end its [doubt](crate::recovery::doubt) beside the working members. If the others no longer made a
     /// majority without it, the feed would wait for every relay.
     async fn wait_until_ready(&self, new: NodeId) -> Result<()> {
@@ -160,6 +165,10 @@ impl Operator {
         let (mut fewest, mut progressed, mut was_sure) = (u64::MAX, Instant::now(), Instant::now());
         while progressed.elapsed() < FETCH_TIME {
             let (_, status) = self.wait_for_leader().await?;
+            ensure!(
+                !status.has_retired(new),
+                "another replacement has given exchange-{new} up; prepare a new node"
+            );
             let (mut others, leaving) =
                 (self.inventories(&status).await?, leaving.filter(|old| status.voters.contains(old)));
             if let Some(own) = others.remove(&new) {
@@ -217,11 +226,14 @@ impl Operator {
         let mut members = leader.members.clone();
         members.retain(|id, _| leader.voters.contains(id));
         let (mut file, mut feed): (OperatorFile, _) = (files::read_toml(&self.path)?, self.feed_file()?);
+        // Only one node joins at a time, so any other replacement that was begun has been given up.
+        file.replaced = &file.replaced - &unfinished(&file, &leader);
         file.replaced.insert(old);
         // A restore has brought a replaced member back, and only this file knows of its successor.
         if !leader.voters.is_disjoint(&file.replaced) {
             let is_awaited = |id: &NodeId| !file.replaced.contains(id) && !leader.has_retired(*id);
             members.extend(file.members.clone().into_iter().filter(|(id, _)| is_awaited(id)));
+            members.retain(|id, _| !file.replaced.contains(id));
         }
         // The operator's own relays may stand in for the members. Only the old list tells, so it is replaced last.
         let is_member =
@@ -236,6 +248,13 @@ impl Operator {
         self.file = file;
         Ok(())
     }
+}
+
+/// A replacement that has ended has taken its member out of the file's, and a recovery retires those of the others.
+fn unfinished(file: &OperatorFile, leader: &NodeStatus) -> BTreeSet<NodeId> {
+    let sits =
+        |id: &NodeId| file.members.contains_key(id) && leader.voters.contains(id) && !leader.has_retired(*id);
+    file.replaced.iter().copied().filter(sits).collect()
 }
 
 /// A member's retention, as it says or as the others last heard it.

@@ -153,7 +153,7 @@ impl Driver {
             tokio::select! {
                 biased;
                 reply = incoming.receive() => match reply {
-                    Ok(Update { reply: Reply::Acks(acks), awaited }) => {
+                    Ok(Update { reply: Reply::Acks(acks), awaited, .. }) => {
                         if self.open.first_unseen_row < self.end_row {
                             // A longer silence was this process's own pause.
                             self.unanswered += heard.elapsed().min(self.silence());
@@ -168,7 +168,8 @@ impl Driver {
                         let trial = awaited.filter(|(row, _)| self.is_behind(&sent, *row));
                         padder = trial.map(|(_, trial)| self.pad(padder, trial));
                     }
-                    Ok(Update { reply: Reply::Waiting { members, .. }, .. }) => {
+                    Ok(Update { reply: Reply::Waiting { members, .. }, replaced, .. }) => {
+                        self.search.replaced.note(replaced);
                         members.iter().for_each(|member| self.search.note(member, "no answer".into()));
                     }
                     Ok(Update { reply: Reply::Refused(reason), .. }) => {

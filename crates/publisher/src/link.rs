@@ -4,6 +4,7 @@ use std::io;
 use std::time::Duration;
 
 use futures_util::{SinkExt, StreamExt};
+use rustls::pki_types::CertificateDer;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use socket2::SockRef;
@@ -11,6 +12,7 @@ use tokio::io::{AsyncRead, AsyncWrite, ReadHalf, WriteHalf};
 use tokio_util::codec::{FramedRead, FramedWrite, LengthDelimitedCodec};
 
 pub use crate::congestion::Connection;
+use crate::tls::Identity;
 
 /// The largest message that a link takes until [`Incoming::allow`] says otherwise: a full batch, with room.
 const DEFAULT_MESSAGE_BYTES: usize = 1 << 20;
@@ -37,12 +39,12 @@ pub struct Link {
 }
 
 impl Link {
-    pub(crate) fn new(socket: Box<dyn Socket>) -> Self {
+    pub(crate) fn new(socket: Box<dyn Socket>, peer: CertificateDer<'static>) -> Self {
         let codec = |limit| LengthDelimitedCodec::builder().max_frame_length(limit).new_codec();
         let (read, write) = tokio::io::split(socket);
         Self {
             outgoing: Outgoing(FramedWrite::new(write, codec(u32::MAX as usize))),
-            incoming: Incoming(FramedRead::new(read, codec(DEFAULT_MESSAGE_BYTES))),
+            incoming: Incoming(FramedRead::new(read, codec(DEFAULT_MESSAGE_BYTES)), peer),
         }
     }
 }
@@ -59,9 +61,14 @@ impl Outgoing {
 }
 
 /// The receiving half of a [`Link`].
-pub struct Incoming(FramedRead<ReadHalf<Box<dyn Socket>>, LengthDelimitedCodec>);
+pub struct Incoming(FramedRead<ReadHalf<Box<dyn Socket>>, LengthDelimitedCodec>, CertificateDer<'static>);
 
 impl Incoming {
+    /// Whether the other end's certificate was issued to `identity`.
+    pub fn is_from(&self, identity: Identity) -> bool {
+        identity.holds(&self.1)
+    }
+
     /// Sets the largest message that the peer may send.
     pub fn allow(&mut self, message_bytes: usize) {
         self.0.decoder_mut().set_max_frame_length(message_bytes);

@@ -269,7 +269,7 @@ pub enum Reply {
     Amended(Result<Vec<AmendAck>, Unmatched>),
 }
 
-/// A [`Reply`] on an open stream, with what may follow it.
+/// A [`Reply`], with what may follow it.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Update {
     /// All that a publisher of an earlier version reads.
@@ -278,6 +278,9 @@ pub struct Update {
     /// leader itself holds the stream back.
     #[serde(deserialize_with = "if_sent")]
     pub awaited: Option<(u64, Trial)>,
+    /// After [`Reply::Waiting`], the numbers of the nodes that have left for good. The publisher believes them no more.
+    #[serde(deserialize_with = "if_sent")]
+    pub replaced: BTreeSet<u64>,
 }
 
 /// Asks a publisher that is behind to send padding to another member. The leader hands over to that member if its line

@@ -1,16 +1,16 @@
 //! Finds the node that leads, by calling all of them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::time::Duration;
 
 use bytes::Bytes;
-use tokio::sync::mpsc;
+use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::link::{Link, connect_tcp};
-use crate::protocol::{Greeting, Listed, MAX_AMENDMENTS_BYTES, Reply};
+use crate::protocol::{Greeting, Listed, MAX_AMENDMENTS_BYTES, Reply, Update};
 use crate::tls::{Caller, Identity};
 use crate::{PublishError, PublisherFile};
 
@@ -27,6 +27,26 @@ pub(crate) struct Search {
     pub(crate) amendments: Bytes,
     /// Each known node, with the reason that it last gave or was for not taking trades.
     nodes: BTreeMap<String, String>,
+    pub(crate) replaced: Replaced,
+}
+
+/// The nodes that are known to have left for good. Their certificates still pass a handshake, and their machines may have
+/// gone on with a history that is not the feed's. Clones share it.
+#[derive(Clone, Default)]
+pub(crate) struct Replaced(watch::Sender<BTreeSet<u64>>);
+
+impl Replaced {
+    pub(crate) fn note(&self, nodes: BTreeSet<u64>) {
+        self.0.send_modify(|known| known.extend(nodes));
+    }
+
+    /// Fails if `link` leads to one of them.
+    fn check(&self, link: &Link) -> io::Result<()> {
+        let node = self.0.borrow().iter().copied().find(|id| link.incoming.is_from(Identity::Node(*id)));
+        node.map_or(Ok(()), |id| {
+            Err(io::Error::other(format!("exchange-{id} runs there, and has been replaced")))
+        })
+    }
 }
 
 /// A node's last word on a greeting.
@@ -62,6 +82,7 @@ impl Search {
         Ok(Self {
             caller,
             amendments: Bytes::new(),
+            replaced: Replaced::default(),
             patience: Duration::from_secs(file.patience_s.min(u32::MAX.into())),
             nodes: file.nodes.iter().map(|address| (address.clone(), "no answer".into())).collect(),
         })
@@ -80,7 +101,13 @@ impl Search {
         let mut calls = JoinSet::new();
         let mut call = |address: String| {
             let request = (greeting.clone(), self.amendments.clone());
-            calls.spawn(keep_calling(self.caller.clone(), address, request, report.clone()));
+            calls.spawn(keep_calling(
+                self.caller.clone(),
+                self.replaced.clone(),
+                address,
+                request,
+                report.clone(),
+            ));
         };
         self.nodes.keys().cloned().for_each(&mut call);
         loop {
@@ -89,7 +116,10 @@ impl Search {
                 () = sleep_until(deadline) => break,
             };
             match progress {
-                Progress::Answered(answer) => return Ok(*answer),
+                Progress::Answered(answer) if self.replaced.check(&answer.link).is_ok() => {
+                    return Ok(*answer);
+                }
+                Progress::Answered(answer) => call(answer.address),
                 Progress::Advanced => deadline = Instant::now() + self.patience,
                 Progress::Waiting { address, reason, members } => {
                     self.nodes.insert(address, reason);
@@ -113,13 +143,14 @@ impl Search {
 
 async fn keep_calling(
     caller: Caller,
+    replaced: Replaced,
     address: String,
     request: (Greeting, Bytes),
     report: mpsc::Sender<Progress>,
 ) {
     loop {
         let mut gave_reason = false;
-        match call(&caller, &address, &request, &report, &mut gave_reason).await {
+        match call(&caller, &replaced, &address, &request, &report, &mut gave_reason).await {
             Ok(answer) => return drop(report.send(Progress::Answered(answer.into())).await),
             // A node that says why and hangs up has told more than the hanging up does.
             Err(_) if gave_reason => {}
@@ -135,6 +166,7 @@ async fn keep_calling(
 /// Stays with one node until it has a last word.
 async fn call(
     caller: &Caller,
+    replaced: &Replaced,
     address: &str,
     (greeting, amendments): &(Greeting, Bytes),
     report: &mpsc::Sender<Progress>,
@@ -144,11 +176,15 @@ async fn call(
     let mut link =
         timeout(CALL_TIMEOUT, async { caller.call(connect_tcp(address).await?, None).await }).await??;
     let handshake = began.elapsed();
+    replaced.check(&link)?;
     link.outgoing.send(greeting).await?;
     let mut listed = Vec::new();
     loop {
-        match timeout(CALL_TIMEOUT, link.incoming.receive()).await?? {
+        let update: Update = timeout(CALL_TIMEOUT, link.incoming.receive()).await??;
+        replaced.check(&link)?;
+        match update.reply {
             Reply::Waiting { reason, members } => {
+                replaced.note(update.replaced);
                 *gave_reason = true;
                 report.send(Progress::Waiting { address: address.into(), reason, members }).await.ok();
             }

@@ -11,7 +11,7 @@ use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime};
 use rustls::server::{ParsedCertificate, WebPkiClientVerifier};
 use rustls::time_provider::TimeProvider;
-use rustls::{AlertDescription, ClientConfig, RootCertStore, ServerConfig};
+use rustls::{AlertDescription, ClientConfig, CommonState, RootCertStore, ServerConfig};
 use serde::{Deserialize, Serialize};
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
@@ -69,6 +69,18 @@ impl Identity {
             Self::Operator => "operator.tickproof.invalid".into(),
         }
     }
+
+    pub(crate) fn holds(self, certificate: &CertificateDer<'_>) -> bool {
+        let name = ServerName::try_from(self.certificate_name()).expect("it is a DNS name");
+        ParsedCertificate::try_from(certificate)
+            .and_then(|parsed| rustls::client::verify_server_name(&parsed, &name))
+            .is_ok()
+    }
+}
+
+fn peer_certificate(session: &CommonState) -> io::Result<CertificateDer<'static>> {
+    let certificate = session.peer_certificates().and_then(<[_]>::first).cloned();
+    certificate.ok_or_else(|| io::Error::other("the other end has no certificate"))
 }
 
 /// A certificate, its key and the authority to trust, all in PEM.
@@ -143,7 +155,8 @@ impl Caller {
                 _ => error,
             }
         })?;
-        let mut link = Link::new(Box::new(stream));
+        let certificate = peer_certificate(stream.get_ref().1)?;
+        let mut link = Link::new(Box::new(stream), certificate);
         link.outgoing.send(&self.identity).await?;
         Ok(link)
     }
@@ -172,15 +185,14 @@ impl Answerer {
     /// of the kind `Unsupported`.
     pub async fn answer(&self, socket: Box<dyn Socket>) -> io::Result<(Identity, Link)> {
         let stream = self.0.accept(socket).await?;
-        let certificate = stream.get_ref().1.peer_certificates().and_then(<[_]>::first).cloned();
-        let certificate = certificate.ok_or_else(|| io::Error::other("the caller has no certificate"))?;
+        let certificate = peer_certificate(stream.get_ref().1)?;
         let is_current = stream.get_ref().1.alpn_protocol() == Some(PROTOCOL);
-        let mut link = Link::new(Box::new(stream));
+        let mut link = Link::new(Box::new(stream), certificate);
         let identity: Identity = link.incoming.receive().await?;
-        let name = ServerName::try_from(identity.certificate_name()).map_err(io::Error::other)?;
-        ParsedCertificate::try_from(&certificate)
-            .and_then(|parsed| rustls::client::verify_server_name(&parsed, &name))
-            .map_err(|error| io::Error::new(io::ErrorKind::PermissionDenied, error))?;
+        if !link.incoming.is_from(identity) {
+            let reason = format!("the caller's certificate is not for {}", identity.certificate_name());
+            return Err(io::Error::new(io::ErrorKind::PermissionDenied, reason));
+        }
         if !is_current {
             turn_away(identity, link).await.ok();
             return Err(other_version());

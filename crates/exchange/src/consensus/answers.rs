@@ -32,7 +32,8 @@ impl Consensus {
                 };
                 // Read first, so that it never speaks for a log from before the doubt ended.
                 let is_in_doubt = Some(doubt.is_own());
-                encoded(Surveyed { standing: self.standing(), position, is_in_doubt, has_proof })
+                let replaced = self.snapshots.replaced();
+                encoded(Surveyed { standing: self.standing(), position, is_in_doubt, has_proof, replaced })
             }
             Message::Introduce(members) => {
                 self.introduced.lock().extend(members);
@@ -56,6 +57,7 @@ impl Consensus {
             Message::KeepsUp => encoded(Pace {
                 keeps_up: self.keeps_up.load(Ordering::Relaxed),
                 padding: Some(self.trials.padding(Instant::now())),
+                waiting: self.reach.waiting(),
             }),
             Message::Vote(request) => {
                 let raft = self.raft_above(request.last_log_id)?;

@@ -68,6 +68,14 @@ fn concerned(earlier: &Round, round: &Round, members: &Members) -> BTreeSet<Node
     members.addresses.keys().chain(committed).copied().chain(last_writer).collect()
 }
 
+/// Those of the `replaced` nodes that the other nodes' logs no longer concern. Their machines may have gone on with another
+/// history, so nothing that they say counts.
+fn outsiders(earlier: &Round, round: &Round, replaced: BTreeSet<NodeId>) -> BTreeSet<NodeId> {
+    let mut others = round.clone();
+    others.retain(|id, _| !replaced.contains(id));
+    &replaced - &members(&others).map(|members| concerned(earlier, &others, members)).unwrap_or_default()
+}
+
 fn no_answer(from: &str) -> String {
     format!(
         "no answer from {from}, which may hold trades that this node acknowledged and no longer has; if that is \
@@ -134,6 +142,10 @@ pub(super) struct Survey<'a> {
     positions: BTreeMap<NodeId, (Position, bool)>,
     /// The members to go on with, if the last floor was found without a majority of the log's own.
     pub(super) successors: Option<(LogId, Members)>,
+    /// Whether the last floor came from a boot id or a clean stop, and so covers this node's promises whatever disks were lost.
+    pub(super) is_exact: bool,
+    /// Who has left for good, by each node's last answer.
+    replaced: BTreeMap<NodeId, BTreeSet<NodeId>>,
 }
 
 impl<'a> Survey<'a> {
@@ -153,6 +165,8 @@ impl<'a> Survey<'a> {
             shown,
             positions,
             successors,
+            is_exact: false,
+            replaced: BTreeMap::new(),
         }
     }
 
@@ -173,13 +187,20 @@ impl<'a> Survey<'a> {
             if answer.as_ref().is_err_and(is_replaced) {
                 self.refusals.insert(id, Instant::now());
             }
-            let Ok(Surveyed { standing, position, is_in_doubt, has_proof }) = answer else { continue };
+            let Ok(Surveyed { standing, position, is_in_doubt, has_proof, replaced }) = answer else {
+                continue;
+            };
+            self.replaced.insert(id, replaced);
             self.doubts.extend(Some(id).zip(is_in_doubt));
             self.consensus.note_own_log(id, &standing);
             round.insert(id, standing);
             self.positions.extend(Option::map(position, |position| (id, (position, has_proof))));
         }
         round.insert(self.consensus.id, self.consensus.standing());
+        for id in outsiders(&self.round, &round, self.replaced()) {
+            round.remove(&id);
+            self.forget(id);
+        }
         let snapshots = round.values().map(|standing| &standing.snapshot.1);
         for members in members(&round).into_iter().chain(snapshots) {
             self.consensus.meet(&mut self.peers, &members.addresses);
@@ -202,6 +223,23 @@ impl<'a> Survey<'a> {
             Some((id, _)) => Err(no_answer(&format!("exchange-{id}"))),
             None => Ok(floor),
         }
+    }
+
+    /// The other nodes that have left for good, by this node's snapshot or the word of any node that has not left by that.
+    fn replaced(&self) -> BTreeSet<NodeId> {
+        let own = self.consensus.snapshots.replaced();
+        let told = self.replaced.iter().filter(|(by, _)| !own.contains(by)).flat_map(|(_, ids)| ids);
+        told.chain(&own).copied().filter(|id| *id != self.consensus.id).collect()
+    }
+
+    /// Drops all that a node has said.
+    fn forget(&mut self, id: NodeId) {
+        self.round.remove(&id);
+        self.doubts.remove(&id);
+        self.refusals.remove(&id);
+        self.shown.remove(&id);
+        self.positions.remove(&id);
+        self.replaced.remove(&id);
     }
 
     /// The members as of an entry that is later than every log in the last round, if relays have shown one.
@@ -237,14 +275,14 @@ impl<'a> Survey<'a> {
     /// Finds a floor, however long that takes. Raft must not be running on this node.
     pub(super) async fn find_floor(&mut self, doubt: &Doubt) -> Floor {
         let Self { vouched, started, .. } = *self;
-        self.successors = None;
+        (self.successors, self.is_exact) = (None, false);
         self.next_round().await.ok();
         // A boot id may be waiting for members who are themselves surveying, so the rounds go on beside it.
         let mut booting = pin!(Fuse::terminated());
-        loop {
+        let exact = loop {
             let round = tokio::select! {
                 round = self.next_round() => round,
-                Some(floor) = &mut booting => return floor,
+                Some(floor) = &mut booting => break floor,
             };
             let reason = match round {
                 Ok(_) if doubt.knows_of_loss() && started.elapsed() < INTRODUCTION_TIME => {
@@ -254,14 +292,14 @@ impl<'a> Survey<'a> {
                 Err(reason) => reason,
             };
             if let Some(position) = self.left_position() {
-                return position.floor;
+                break position.floor;
             }
             if booting.is_terminated() {
                 booting.set(self.commit_boot().fuse());
             }
             tokio::select! {
                 () = tokio::time::sleep(RETRY) => {}
-                Some(floor) = &mut booting => return floor,
+                Some(floor) = &mut booting => break floor,
             }
             let may_go_on = vouched && started.elapsed() > VOUCH_GRACE && self.refusals.is_empty();
             let vouched_for = members(&self.round).filter(|_| may_go_on);
@@ -274,7 +312,9 @@ impl<'a> Survey<'a> {
                 return highest(&self.round);
             }
             self.consensus.wait_because(Some(vouched_for.map_or(reason, |it| too_few(&self.round, it))));
-        }
+        };
+        self.is_exact = true;
+        exact
     }
 
     /// The standing with the most advanced log, in the last round.

@@ -77,7 +77,7 @@ impl Consensus {
                 floor = later;
                 break;
             }
-            if !doubt.is_vouched() && survey.majority_is_sound() {
+            if !doubt.is_vouched() && (survey.is_exact || survey.majority_is_sound()) {
                 break;
             }
             let members = survey.successors.clone().map(|(_, members)| members);

@@ -1,5 +1,6 @@
-//! A leader gives way when it stops, when it alone is slow, when another member wins a [trial](super::trials), or when it
-//! has lost its majority. Raft would keep it for as long as its heartbeats flow.
+//! A leader gives way when it stops, when it alone is slow, when another member wins a [trial](super::trials), when a
+//! publisher cannot [reach](super::reach) it, or when it has lost its majority.
+//! Raft would keep it for as long as its heartbeats flow.
 
 use std::collections::VecDeque;
 use std::sync::atomic::Ordering;
@@ -131,12 +132,8 @@ impl Consensus {
                 self.giving_way.send_replace(false);
                 alone_since = None;
             }
-            if let Some(Winner { member, publishers }) = self.judge_trials(raft) {
-                tracing::warn!(
-                    member,
-                    ?publishers,
-                    "handing over the lead, since publishers are behind and have a wider line to another member"
-                );
+            if let Some((Winner { member, publishers }, cause)) = self.judge_lines(raft) {
+                tracing::warn!(member, ?publishers, "handing over the lead, since publishers {cause}");
                 self.giving_way.send_replace(true);
                 self.hand_over_to(raft, member).await;
                 self.giving_way.send_replace(false);
@@ -144,11 +141,17 @@ impl Consensus {
         }
     }
 
-    fn judge_trials(&self, raft: &Raft) -> Option<Winner> {
+    fn judge_lines(&self, raft: &Raft) -> Option<(Winner, &'static str)> {
         let (leads, members, paces) = (raft.is_leader(), self.members.borrow(), self.paces.lock());
         let able = paces.iter().filter(|(id, word)| leads && members.voters.contains(id) && keeps_up(word));
+        if let Some((member, publishers)) =
+            self.reach.judge(able.clone().map(|(id, (_, pace))| (*id, &pace.waiting)))
+        {
+            return Some((Winner { member, publishers }, "reach another member, and not this one"));
+        }
         let reports = able.filter_map(|(id, (_, pace))| Some((*id, pace.padding.as_ref()?)));
-        self.trials.judge(&reports.collect(), Instant::now())
+        let winner = self.trials.judge(&reports.collect(), Instant::now())?;
+        Some((winner, "are behind and have a wider line to another member"))
     }
 
     /// What a publisher that is behind should do.

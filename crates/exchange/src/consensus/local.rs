@@ -17,6 +17,7 @@ use super::folder::Folder;
 use super::log::Log;
 use super::machine::Raft;
 use super::messages::{Pace, Standing};
+use super::reach::Reach;
 use super::replication::Brakes;
 use super::snapshots::Snapshots;
 use super::stop_positions::Keeper;
@@ -49,6 +50,8 @@ pub(crate) struct Consensus {
     pub(super) raft: OnceLock<Raft>,
     /// Shared by all who [write](Self::writer) to the log, and held alone while this node removes itself.
     pub(super) writing: Arc<RwLock<()>>,
+    /// Held while a node is admitted, so that each admission sees the one before.
+    pub(super) admitting: tokio::sync::Mutex<()>,
     /// The floor's log position, until the log has reached it.
     pub(super) floor: Mutex<Option<LogId>>,
     waiting: Mutex<Option<String>>,
@@ -69,6 +72,7 @@ pub(crate) struct Consensus {
     /// What each member last told this leader of its pace, and when.
     pub(super) paces: Mutex<BTreeMap<NodeId, (Instant, Pace)>>,
     pub(crate) trials: Arc<Trials>,
+    pub(crate) reach: Reach,
     pub(super) commit_time: Mutex<Duration>,
     pub(super) giving_way: watch::Sender<bool>,
     pub(super) brakes: Arc<Brakes>,
@@ -100,6 +104,7 @@ impl Consensus {
             snapshots,
             raft: OnceLock::new(),
             writing: Arc::default(),
+            admitting: Default::default(),
             floor: Mutex::default(),
             waiting: Mutex::new(Some("starting".into())),
             introduced: Mutex::default(),
@@ -113,6 +118,7 @@ impl Consensus {
             keeps_up: AtomicBool::new(false),
             paces: Mutex::default(),
             trials: Arc::default(),
+            reach: Reach::default(),
             commit_time: Mutex::default(),
             giving_way: watch::Sender::default(),
             brakes: Arc::default(),

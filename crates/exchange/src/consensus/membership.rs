@@ -19,7 +19,7 @@ use super::local::{Consensus, NOT_LEADING};
 use super::machine::Raft;
 use super::messages::{ANSWER_TIME, Message, Standing, ask};
 use crate::member::{Member, Members, NodeId};
-use crate::peer::Service;
+use crate::peer::{GREETING_TIME, Service};
 
 /// How often the members are told of each other.
 const INTRODUCE_EVERY: Duration = Duration::from_millis(250);
@@ -55,14 +55,27 @@ impl Consensus {
 
     /// Replicates to `new`, which is to replace `old`, and waits until its log has caught up. Can be repeated.
     pub(crate) async fn admit_member(&self, old: NodeId, new: NodeId, member: Member) -> Result<()> {
+        let _alone = self
+            .admitting
+            .try_lock()
+            .ok()
+            .with_context(|| format!("{UNFINISHED} once no other node is joining"))?;
         let raft = self.writer()?;
-        let Members { voters, addresses, .. } = self.members.borrow().clone();
+        let Members { voters, addresses, .. } =
+            raft.server_metrics().borrow_watched().membership_config.membership().into();
         if !voters.contains(&new) {
             ensure!(voters.contains(&old), "exchange-{old} is not a member");
             self.check_log_of(new, &member).await?;
-            // An earlier replacement that never caught up is given up.
+            // An earlier replacement is given up if its node has stopped, and that node can then never join.
             let strays: BTreeSet<_> =
-                addresses.into_keys().filter(|id| !voters.contains(id) && *id != new).collect();
+                addresses.keys().copied().filter(|id| !voters.contains(id) && *id != new).collect();
+            for id in &strays {
+                let mut peer = self.dialer.peer(*id, &addresses[id], Service::Consensus);
+                ensure!(
+                    ask::<Standing>(&mut peer, Message::Standing(None), GREETING_TIME).await.is_err(),
+                    "{UNFINISHED} once exchange-{id} has taken a member's place, or stop that node to give it up"
+                );
+            }
             if !strays.is_empty() {
                 raft.change_membership(ChangeMembers::RemoveNodes(strays), false)
                     .await

@@ -1,6 +1,6 @@
 //! What members ask each other about the log, apart from its entries.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use anyhow::Result;
@@ -62,6 +62,9 @@ pub(super) struct Pace {
     /// `None` from a member of release 0.3.0, which takes no part in trials.
     #[serde(deserialize_with = "if_sent")]
     pub(super) padding: Option<Padding>,
+    /// The publishers that have long been waiting there.
+    #[serde(deserialize_with = "if_sent")]
+    pub(super) waiting: BTreeSet<u64>,
 }
 
 /// The answer to a survey.
@@ -75,6 +78,9 @@ pub(super) struct Surveyed {
     /// Whether the position still carries the proof of the run that left it.
     #[serde(deserialize_with = "if_sent")]
     pub(super) has_proof: bool,
+    /// The nodes that have left for good, by the member's snapshot.
+    #[serde(deserialize_with = "if_sent")]
+    pub(super) replaced: BTreeSet<NodeId>,
 }
 
 /// What a member says about itself, even while it recovers.

@@ -15,6 +15,7 @@ mod mark;
 mod membership;
 mod messages;
 mod network;
+mod reach;
 mod replication;
 mod run;
 mod snapshots;

@@ -1,5 +1,6 @@
 //! The one snapshot that a node keeps: the replica as it was at the end of a page.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::{fs, io};
 
@@ -9,7 +10,9 @@ use openraft::RaftSnapshotBuilder;
 use parking_lot::Mutex;
 
 use super::folder::Folder;
-use super::types::{Snapshot, SnapshotMeta, Types};
+use super::types::{LogId, Snapshot, SnapshotMeta, Types};
+use crate::member::NodeId;
+use crate::replica::ledger_in;
 
 pub(super) const SNAPSHOT_FILE: &str = "snapshot";
 
@@ -19,12 +22,18 @@ pub(crate) struct Snapshots {
     /// Locked for the whole of a write.
     folder: Arc<Mutex<Folder>>,
     current: Arc<Mutex<Option<Snapshot>>>,
+    /// The last answer of [`Self::replaced`], and where its snapshot ends.
+    replaced: Arc<Mutex<(Option<LogId>, BTreeSet<NodeId>)>>,
 }
 
 impl Snapshots {
     pub(super) fn open(folder: Folder) -> Result<Self> {
         let current = folder.read(SNAPSHOT_FILE)?.map(|(meta, snapshot)| Snapshot { meta, snapshot });
-        Ok(Self { folder: Arc::new(Mutex::new(folder)), current: Arc::new(Mutex::new(current)) })
+        Ok(Self {
+            folder: Arc::new(Mutex::new(folder)),
+            current: Arc::new(Mutex::new(current)),
+            replaced: Arc::default(),
+        })
     }
 
     pub(super) fn current(&self) -> Option<Snapshot> {
@@ -34,6 +43,17 @@ impl Snapshots {
     /// The current snapshot's place in the log; the default if there is no snapshot.
     pub(super) fn meta(&self) -> SnapshotMeta {
         self.current().map(|snapshot| snapshot.meta).unwrap_or_default()
+    }
+
+    /// The nodes that had left for good by then.
+    pub(super) fn replaced(&self) -> BTreeSet<NodeId> {
+        let mut known = self.replaced.lock();
+        if let Some(current) = self.current().filter(|it| it.meta.last_log_id != known.0) {
+            // One that cannot be read stops the node when it is installed.
+            let replaced = ledger_in(&current.snapshot).map(|ledger| ledger.retired().clone());
+            *known = (current.meta.last_log_id, replaced.unwrap_or_default());
+        }
+        known.1.clone()
     }
 
     /// Makes `image` the durable snapshot, unless a later one was saved meanwhile. Blocks.

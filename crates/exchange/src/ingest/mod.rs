@@ -1,6 +1,7 @@
 //! One publisher's connection to this node.
 
 mod first_rows;
+mod other_nodes;
 
 use std::convert::Infallible;
 use std::io;
@@ -17,6 +18,7 @@ use tickproof_publisher::protocol::{
 };
 use tokio::time::{sleep, timeout};
 
+use self::other_nodes::{LEADS, OtherNodes};
 use crate::command::{Command, Outcome};
 use crate::conversation::{End, keep_told};
 use crate::ledger::{MAX_LIVE_STREAMS, to_log};
@@ -53,12 +55,15 @@ async fn converse(shared: &Shared, publisher: u64, link: &mut Link) -> Result<In
     if is_trial {
         return take_padding(shared, publisher, &mut link.incoming).await;
     }
+    // A node that has not caught up may only be ignorant of the publisher.
+    let counts = !shared.outlet.is_serving() || shared.ledger.lock().streams.is_admitted(publisher);
+    let unanswered = counts.then(|| shared.consensus.reach.note_request(publisher));
     // A running stream has its seat before this node leads, and so before any that has yet to start.
     let is_running = open.mode == Mode::Reconnect && survey.is_none();
     let place = if is_running { shared.seats.take(publisher, &open) } else { shared.seats.wait(publisher) };
     let door = wait_to_lead(shared, &mut link.outgoing, place.is_some()).await?;
     if let Some(how) = amending {
-        tell_members(&mut link.outgoing, &other_members(shared)).await?;
+        OtherNodes::of(shared).tell(&mut link.outgoing, LEADS).await?;
         tokio::select! {
             answered = amending::answer(shared, publisher, how, link) => answered?,
             () = door.rows.closed() => {}
@@ -76,14 +81,15 @@ async fn converse(shared: &Shared, publisher: u64, link: &mut Link) -> Result<In
     drop(place);
     let invalid = Mutex::new(None);
     let session = async {
-        let members = other_members(shared);
-        if !members.is_empty() {
-            tell_members(&mut link.outgoing, &members).await?;
+        let members = OtherNodes::of(shared);
+        if members != OtherNodes::default() {
+            members.tell(&mut link.outgoing, LEADS).await?;
         }
         let (Summary { rows, fingerprint, trail }, last_seen_seq) =
             open_stream(shared, publisher, &open, link).await?;
         let (next_row, evidence) = (rows + 1, Evidence { trail, last_seen_seq });
         link.outgoing.send(&Reply::Opened { next_row, fingerprint, evidence }).await?;
+        drop(unanswered);
         let reading = Mutex::new(Reading { next_row, arrived: None, busy_until: Instant::now() });
         let acknowledger = Acknowledger {
             shared,
@@ -124,30 +130,12 @@ async fn wait_to_lead(shared: &Shared, outgoing: &mut Outgoing, may_stay: bool) 
             Ok(door) => return Ok(door),
             Err(reason) => shared.consensus.waiting().unwrap_or(reason),
         };
-        outgoing.send(&Reply::Waiting { reason, members: other_members(shared) }).await?;
+        OtherNodes::of(shared).tell(outgoing, &reason).await?;
         if !may_stay {
             return Err(End::Dropped);
         }
         timeout(4 * KEEPALIVE, doors.changed()).await.ok();
     }
-}
-
-fn other_members(shared: &Shared) -> Vec<String> {
-    let members = shared.consensus.members();
-    let members = members.borrow();
-    members
-        .addresses
-        .iter()
-        .filter(|(id, _)| **id != shared.id)
-        .map(|(_, member)| member.address.clone())
-        .collect()
-}
-
-/// Tells a publisher where else to call if this leader is lost.
-async fn tell_members(outgoing: &mut Outgoing, members: &[String]) -> io::Result<()> {
-    outgoing
-        .send(&Reply::Waiting { reason: "it leads, and has not answered".into(), members: members.into() })
-        .await
 }
 
 async fn answer_survey(
@@ -345,12 +333,12 @@ impl Acknowledger<'_> {
         &self,
         outgoing: &mut Outgoing,
         mut row: u64,
-        mut told: Vec<String>,
+        mut told: OtherNodes,
     ) -> Result<Infallible, End> {
         loop {
-            let members = other_members(self.shared);
+            let members = OtherNodes::of(self.shared);
             if members != told {
-                tell_members(outgoing, &members).await?;
+                members.tell(outgoing, LEADS).await?;
                 told = members;
             }
             let end = self.shared.outlet.announced();
@@ -375,7 +363,9 @@ impl Acknowledger<'_> {
             };
             row = acks.last().map_or(row, |ack| ack.end_row());
             let awaited = self.reading.lock().waits_for_line().zip(self.shared.consensus.trial());
-            outgoing.send(&Update { reply: Reply::Acks(acks), awaited }).await?;
+            outgoing
+                .send(&Update { reply: Reply::Acks(acks), awaited, replaced: Default::default() })
+                .await?;
             timeout(KEEPALIVE, self.shared.outlet.until_announced(end)).await.ok();
         }
     }

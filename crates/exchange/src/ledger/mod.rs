@@ -202,6 +202,10 @@ impl Ledger {
         self.retired.extend(replaced);
     }
 
+    pub(crate) fn retired(&self) -> &BTreeSet<NodeId> {
+        &self.retired
+    }
+
     pub(crate) fn is_retired(&self, node: NodeId) -> bool {
         self.retired.contains(&node)
     }
@@ -269,6 +273,20 @@ mod tests {
         assert_eq!([add(1, Some("a limit".into())), add(1, None), add(2, None)], [None, None, Some(5)]);
         assert!(ledger.streams.get(1, 1).unwrap().refusal.as_ref().unwrap().ends_with("past a limit"));
         assert_eq!(ledger.trades, 1);
+    }
+
+    #[test]
+    fn a_publisher_that_is_added_again_is_silent_since_the_last_trade_of_its_name() {
+        let mut ledger = Ledger::default();
+        ledger.streams.add_publisher("desk".into(), 1).unwrap();
+        let open = Open { stream: "day".into(), writer: 7, mode: Mode::New, first_unseen_row: 1 };
+        ledger.streams.open(1, open, None).unwrap();
+        ledger.streams.took(7, &TradeBatch::default().into_rows(1), 5);
+        ledger.streams.revoke_publisher("desk").unwrap();
+        assert!(ledger.streams.last_trades_ns().is_empty());
+        let mut ledger = Ledger::decode(&ledger.encode().unwrap()).unwrap();
+        ledger.streams.add_publisher("desk".into(), 2).unwrap();
+        assert_eq!(ledger.streams.last_trades_ns(), [("desk".into(), 5)].into());
     }
 
     #[test]

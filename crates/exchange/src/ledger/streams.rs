@@ -111,7 +111,7 @@ pub(super) struct Hints {
 pub(super) struct Records {
     /// By writer.
     pub(super) trails: BTreeMap<u64, Trail>,
-    /// By publisher.
+    /// By publisher, and for those that were revoked by [`name_key`].
     last_trades_ns: BTreeMap<u64, u64>,
     /// By the publisher's name.
     revoked: BTreeMap<String, Revoked>,
@@ -120,6 +120,11 @@ pub(super) struct Records {
 /// What stands for a forgotten stream's name.
 pub(super) fn checksum(name: &str) -> u32 {
     crc32fast::hash(name.as_bytes())
+}
+
+/// What stands for a publisher's name among publishers' numbers, which have only 63 bits.
+fn name_key(name: &str) -> u64 {
+    1 << 63 | u64::from(checksum(name))
 }
 
 /// Those of a forgotten stream's name, and of the hash of trades in it.
@@ -166,7 +171,8 @@ impl Streams {
         self.by_writer.retain(|_, stream| stream.publisher != id);
         self.hints.fingerprints.retain(|writer, _| self.by_writer.contains_key(writer));
         self.records.trails.retain(|writer, _| self.by_writer.contains_key(writer));
-        self.records.last_trades_ns.remove(&id);
+        let last_trade_ns = self.records.last_trades_ns.remove(&id);
+        self.records.last_trades_ns.extend(last_trade_ns.map(|time_ns| (name_key(name), time_ns)));
         self.hints.restored.remove(&id);
         Ok(())
     }
@@ -223,12 +229,13 @@ impl Streams {
         self.accounts.iter().map(|(id, account)| (account.name.clone(), *id)).collect()
     }
 
-    /// By name, when each publisher last made a trade.
+    /// By name, when each publisher, or a revoked one of the same name, last made a trade.
     pub(crate) fn last_trades_ns(&self) -> BTreeMap<String, u64> {
         let last = |id: u64| {
             let own = self.by_writer.values().filter(move |stream| stream.publisher == id);
             let acknowledged = || own.filter_map(|stream| Some(stream.acks.back()?.time_ns)).max();
-            self.records.last_trades_ns.get(&id).copied().or_else(acknowledged)
+            let inherited = || self.records.last_trades_ns.get(&name_key(&self.accounts[&id].name)).copied();
+            self.records.last_trades_ns.get(&id).copied().or_else(acknowledged).or_else(inherited)
         };
         self.accounts.iter().filter_map(|(id, account)| Some((account.name.clone(), last(*id)?))).collect()
     }

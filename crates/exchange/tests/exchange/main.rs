@@ -16,6 +16,7 @@ mod gaps;
 mod machine;
 mod nonces;
 mod operations;
+mod outsiders;
 mod platter;
 mod power;
 mod publishing;

@@ -46,6 +46,10 @@ impl Members {
             let now_ns = u64::try_from(jiff::Timestamp::now().as_nanosecond()).unwrap_or(0);
             warnings.extend(silent_publishers(&newest.last_trades_ns, now_ns, warn_silence));
             warnings.extend(unfinished_change(newest, &operator.members().keys().copied().collect()));
+            let unfinished = operator.unfinished_replacements(newest).into_iter().flatten();
+            warnings.extend(unfinished.filter(|_| newest.serving).map(|id| {
+                format!("the replacement of exchange-{id} is unfinished: repeat `tickproof members replace`")
+            }));
         }
         if let Some((leader, _)) = statuses.iter().find(|(_, it)| it.as_ref().is_ok_and(|it| it.leading)) {
             warnings.extend(operator.revived_publishers(leader).await.into_iter().flatten().map(|name| {

@@ -1,0 +1,149 @@
+//! Nodes that have left, are away or have yet to join, and what their word may cost the members.
+
+use std::time::Duration;
+use std::{fs, thread};
+
+use tempfile::TempDir;
+use tickproof_exchange::NodeId;
+use tickproof_publisher::link::connect_tcp;
+use tickproof_publisher::protocol::{Greeting, Mode, Open, Reply};
+use tickproof_publisher::tls::{Caller, Identity};
+use tokio::time::timeout;
+
+use crate::cluster::{Cluster, PATIENCE, QUIET, copy_folder, eventually, fresh_addresses};
+
+const KEY_LIFE: Duration = Duration::from_secs(3600);
+
+fn prepare(cluster: &mut Cluster, new: NodeId) {
+    cluster.runtime.block_on(cluster.operator().prepare_member(&fresh_addresses())).unwrap();
+    cluster.restart(new);
+}
+
+/// Replaces the only member by node 1. Returns an exchange in which the old member leads again, from an earlier disk.
+fn replace_and_revive(cluster: &mut Cluster) -> Cluster {
+    let image = TempDir::new().unwrap();
+    cluster.stop(0);
+    copy_folder(cluster.dir.path(), image.path());
+    cluster.restart(0);
+    prepare(cluster, 1);
+    cluster.runtime.block_on(cluster.operator().replace_member(0, 1)).unwrap();
+    cluster.stop(0);
+    let mut revived = Cluster::of(image);
+    revived.launch(0, true);
+    revived.wait_until_all_serve();
+    revived
+}
+
+#[test]
+#[ignore = "long"]
+fn a_running_publisher_gives_a_replaced_member_no_trade() {
+    let mut cluster = Cluster::start(1);
+    let mut stream = cluster.stream("a");
+    stream.publish(5);
+    let revived = replace_and_revive(&mut cluster);
+    cluster.kill(&[1]);
+    stream.send(5);
+    thread::sleep(QUIET);
+    assert_eq!(revived.status(0).trades, 5);
+    cluster.restart(1);
+    stream.ack();
+    cluster.finish(10);
+}
+
+#[test]
+#[ignore = "long"]
+fn a_starting_member_does_not_believe_the_one_that_it_replaced() {
+    let mut cluster = Cluster::start(1);
+    cluster.stream("a").publish(5);
+    let _revived = replace_and_revive(&mut cluster);
+    cluster.stop(1);
+    cluster.restart(1);
+    thread::sleep(QUIET);
+    assert!(!cluster.data_dir(1).join("raft/damaged").exists());
+    cluster.finish(5);
+}
+
+#[test]
+#[ignore = "long"]
+fn the_operator_does_not_believe_a_replaced_member_that_its_file_still_names() {
+    let mut cluster = Cluster::start(1);
+    let (path, old) = (cluster.dir.path().join("operator.toml"), cluster.operator().members()[&0].clone());
+    let _revived = replace_and_revive(&mut cluster);
+    let (file, old) = (fs::read_to_string(&path).unwrap(), toml::to_string(&old).unwrap());
+    fs::write(&path, format!("{file}\n[members.0]\n{old}")).unwrap();
+    assert_eq!(eventually("a node leads", || cluster.runtime.block_on(cluster.operator().leader())), 1);
+}
+
+#[test]
+#[ignore = "long"]
+fn the_feed_goes_on_when_a_member_returns_that_was_down_while_another_got_a_new_disk() {
+    let mut cluster = Cluster::start(3);
+    let (mut stream, [first, ..]) = (cluster.stream("a"), cluster.roles::<3>());
+    cluster.wait_for_compaction();
+    cluster.kill(&[first]);
+    stream.publish(5);
+    cluster.wait_for_compaction();
+    let [_, moved] = cluster.roles();
+    cluster.stop(moved);
+    cluster.wipe(moved);
+    cluster.restart(moved);
+    eventually("it has the log", || cluster.status(moved).serving.then_some(()));
+    cluster.restart(first);
+    thread::sleep(QUIET);
+    assert!(!cluster.data_dir(first).join("raft/damaged").exists());
+    stream.publish(5);
+    cluster.finish(10);
+}
+
+#[test]
+#[ignore = "long"]
+fn a_replacement_that_never_took_effect_costs_no_member_its_key() {
+    let mut cluster = Cluster::start(3);
+    prepare(&mut cluster, 3);
+    // As a command leaves it that is killed just before its order.
+    let path = cluster.dir.path().join("operator.toml");
+    fs::write(&path, fs::read_to_string(&path).unwrap().replace("replaced = []", "replaced = [0]")).unwrap();
+    let rotate = |cluster: &Cluster| cluster.runtime.block_on(cluster.operator().rotate_key(KEY_LIFE));
+    assert!(rotate(&cluster).unwrap_err().to_string().contains("replacement of exchange-0 is unfinished"));
+
+    cluster.runtime.block_on(cluster.operator().replace_member(2, 3)).unwrap();
+    cluster.stop(2);
+    rotate(&cluster).unwrap();
+    cluster.finish(0);
+}
+
+#[test]
+#[ignore = "long"]
+fn two_replacements_at_once_can_both_be_finished() {
+    let mut cluster = Cluster::start(3);
+    [3, 4].into_iter().for_each(|new| prepare(&mut cluster, new));
+    let replace = |old, new| {
+        let replacing = async { timeout(PATIENCE, cluster.operator().replace_member(old, new)).await };
+        cluster.runtime.block_on(replacing).expect("it finishes or is refused")
+    };
+    thread::scope(|scope| {
+        scope.spawn(|| replace(0, 3));
+        eventually("the first is admitted", || cluster.status(2).members.contains_key(&3).then_some(()));
+        replace(1, 4).ok();
+    });
+    replace(0, 3).and_then(|()| replace(1, 4)).unwrap();
+    [0, 1].into_iter().for_each(|old| cluster.stop(old));
+    cluster.finish(0);
+}
+
+#[test]
+#[ignore = "long"]
+fn the_lead_goes_to_a_member_that_a_publisher_can_reach() {
+    let cluster = Cluster::start(3);
+    let (file, [_, follower, _]) = (cluster.publisher_file(), cluster.roles());
+    let caller = Caller::new(&file.tls, Identity::Publisher(file.id)).unwrap();
+    let wait = async {
+        let socket = connect_tcp(&cluster.machines[&follower].address).await.unwrap();
+        let mut link = caller.call(socket, None).await.unwrap();
+        let open = Open { stream: "a".into(), writer: 1, mode: Mode::New, first_unseen_row: 1 };
+        link.outgoing.send(&Greeting::new(open)).await.unwrap();
+        while !matches!(link.incoming.receive().await.unwrap(), Reply::Repeat) {}
+    };
+    cluster.runtime.block_on(async { timeout(PATIENCE, wait).await }).expect("that member leads");
+    cluster.finish(0);
+}
