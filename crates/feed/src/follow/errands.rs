@@ -1,11 +1,12 @@
 //! The calls that a relay makes for its [`Receiver`](crate::receiver::Receiver), on the history thread.
 
 use std::ops::Range;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
 use tickproof_core::{Epoch, Keyring, Nanos, Rejection, SECOND, SignedHead};
-use tickproof_forest::{Checkpoint, ForestError, SignedEpoch};
+use tickproof_forest::{Checkpoint, ForestError, PAGE_EPOCHS, SignedEpoch};
 use tokio::sync::{Mutex, oneshot};
 use tokio::time::timeout;
 
@@ -18,6 +19,8 @@ use crate::wire::{Fork, KeyedHead, Lack, Reply, Request, Signed};
 
 /// How long a call for epochs may take. Those that it has brought by then count.
 const FETCH_TIME: Duration = Duration::from_secs(10);
+/// A checkpoint that has been held back while so many epochs were signed is fetched again.
+const MAX_HELD_EPOCHS: u64 = 20 * PAGE_EPOCHS;
 /// How long upstreams must lack a relay's newest head, with none showing one, before it goes by their stints alone.
 const UNSHOWN_TIME: Nanos = 3 * SECOND;
 
@@ -99,7 +102,13 @@ async fn try_jump(
     {
         return Ok(None);
     }
+    let announced = || context.progress.announced.load(Relaxed);
+    let before = announced();
     motion::allow(context, Epoch(checkpoint.epoch().0.saturating_add(1))).await;
+    // An outage may have been signed meanwhile, all of which the relay would then replay.
+    if announced() > before + MAX_HELD_EPOCHS {
+        return Ok(None);
+    }
     let ((done, jumped), jobs) = (oneshot::channel(), jobs.lock().await);
     let _ = jobs.send(Job::Jump(Jump { checkpoint, is_given_up: held.is_none() }, done));
     match jumped.await {

@@ -217,3 +217,25 @@ async fn nor_for_ever_for_anything() {
     let said_without_end = wire::read_reply(&mut tokio::io::repeat(0), MAX_DATA_BYTES).await;
     assert!(said_without_end.unwrap_err().to_string().contains("too long"));
 }
+
+#[test]
+fn a_checkpoint_that_has_grown_old_while_the_feed_stood_still_is_not_replayed_from() {
+    let exchange = Exchange::new(1, Limits::EXCHANGE, Market::SMALL, Vec::new());
+    let kept = Retention { trades_epochs: 30 * PAGE_EPOCHS, pages_epochs: 30 * PAGE_EPOCHS };
+    let start = |dir| Relay::start(&exchange.file, listener().0, dir, |config| config.retention = kept);
+    let relay = start(TempDir::new().unwrap());
+    exchange.advance(2 * PAGE_EPOCHS);
+    relay.passes(&exchange, 0);
+    let dir = relay.stop();
+    // Only the checkpoint's last page makes a file expire, so the relay fetches it before it waits for a nonce.
+    exchange.lose_roots(true);
+    exchange.advance(29 * PAGE_EPOCHS);
+    let relay = start(dir);
+    eventually("it waits", || exchange.has_roots());
+    exchange.advance(60 * PAGE_EPOCHS);
+    eventually("it knows of them", || relay.metric("behind_epochs") >= (89 * PAGE_EPOCHS) as f64);
+    exchange.lose_roots(false);
+    exchange.run(true);
+    relay.passes(&exchange, 0);
+    assert!(relay.seen.lock().epochs.iter().all(|(epoch, _)| epoch.0 != 80 * PAGE_EPOCHS));
+}

@@ -34,8 +34,8 @@ impl Lineage {
 
 /// The first epoch that histories with these stints do not share, if both reach it.
 pub(crate) fn branch(a: &[Stint], b: &[Stint]) -> Epoch {
-    let shared = a.iter().zip(b).take_while(|(a, b)| a == b).count();
-    [a, b].into_iter().filter_map(|stints| stints.get(shared)).map(Stint::first).min().unwrap_or(Epoch::MAX)
+    let [a, b] = [a, b].map(|stints| tickproof_core::Lineage { stints, end: Epoch::MAX });
+    a.shared(&b)
 }
 
 impl Archive {

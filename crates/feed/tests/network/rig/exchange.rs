@@ -136,6 +136,11 @@ impl Exchange {
         self.inner.roots.lock().push(root);
     }
 
+    /// Whether a nonce root waits for the next epoch.
+    pub fn has_roots(&self) -> bool {
+        !self.inner.roots.lock().is_empty()
+    }
+
     /// Drops nonce roots, as an election can.
     pub fn lose_roots(&self, lose: bool) {
         self.inner.loses_roots.store(lose, Relaxed);
