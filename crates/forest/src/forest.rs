@@ -32,16 +32,16 @@ impl Forest {
         Self::start(View::start(Archive::open(dir.into(), feed, retention)?, State::genesis(), None))
     }
 
-    /// Resumes from the folder's checkpoint. `None` means that it has none, or a damaged one.
+    /// Resumes from the folder's checkpoint, or failing that from its newest milestone. `None` means that it has no sound one.
     pub fn open(
         dir: impl Into<Location>,
         feed: Feed,
         retention: Retention,
     ) -> Result<Option<Self>, ForestError> {
         let archive = Archive::open(dir.into(), feed, retention)?;
-        let opened = archive
-            .read_checkpoint()?
-            .and_then(|checkpoint| checkpoint.open(&mut Keyring::new(feed, 0)).ok());
+        let mut stored = archive.read_checkpoint()?.into_iter().chain(archive.milestones());
+        let opened = stored.find_map(|checkpoint| checkpoint.open(&mut Keyring::new(feed, 0)).ok());
+        drop(stored);
         opened.map(|(state, latest)| Self::start(View::start(archive, state, Some(latest)))).transpose()
     }
 
@@ -162,6 +162,7 @@ impl Forest {
 
     /// Follows the epochs in its own files and in `more`, while they verify. Of its files it reads only as many as a crash
     /// can leave after a stored checkpoint, so a start without one does not rebuild the whole history.
+    /// In a folder with milestones, those limit it.
     pub fn replay(&mut self, mut more: BTreeMap<Epoch, Arc<SignedEpoch>>) {
         let (keyring, first) = (&mut Keyring::new(*self.view.feed(), 0), self.view.pages());
         let mut bytes = 0;
@@ -169,7 +170,8 @@ impl Forest {
             let (pages, end) = (self.view.pages() - first, self.view.end());
             let synced =
                 (pages.saturating_sub(MAX_UNSYNCED_FILES as u64 / 2), bytes - bytes.min(MAX_UNSYNCED_BYTES));
-            let is_enough = self.view.checkpoint().is_some_and(|it| it.is_worth_storing(synced.0, synced.1));
+            let is_enough = !self.archive().has_milestones()
+                && self.view.checkpoint().is_some_and(|it| it.is_worth_storing(synced.0, synced.1));
             let Some(signed) = more.remove(&end).or_else(|| self.view.epoch(end).ok().filter(|_| !is_enough))
             else {
                 return;

@@ -449,3 +449,15 @@ fn no_bit_of_an_expiring_files_slot_makes_expiry_touch_another_file() {
         assert!((1..8).all(|page| archive.export(FileId { kind: Kind::Trades, page }).is_ok()), "bit {bit}");
     }
 }
+
+#[test]
+fn with_milestones_a_damaged_checkpoint_costs_no_page() {
+    let Origin { dir, feed, mut forest } = origin();
+    forest.archive().keep_milestones();
+    [1030, 1040].into_iter().for_each(|pages| idle_until(&mut forest, pages));
+    drop(forest);
+    flip(dir.path(), feed, None, 0.5);
+    let mut forest = Forest::open(&dir, feed, Retention::FOR_EVER).unwrap().unwrap();
+    forest.replay(Default::default());
+    assert_eq!(forest.view().end(), Epoch(1040 * PAGE_EPOCHS));
+}

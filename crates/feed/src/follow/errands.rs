@@ -107,7 +107,7 @@ async fn try_jump(
     motion::allow(context, Epoch(checkpoint.epoch().0.saturating_add(1))).await;
     // An outage may have been signed meanwhile, all of which the relay would then replay.
     if announced() > before + MAX_HELD_EPOCHS {
-        return Ok(None);
+        return Box::pin(try_jump(context, from, jobs, oldest, held)).await;
     }
     let ((done, jumped), jobs) = (oneshot::channel(), jobs.lock().await);
     let _ = jobs.send(Job::Jump(Jump { checkpoint, is_given_up: held.is_none() }, done));

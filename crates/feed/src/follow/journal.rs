@@ -12,19 +12,22 @@ use std::sync::Arc;
 
 use tickproof_core::Epoch;
 use tickproof_core::codec::{Encoded, Put, Reader};
-use tickproof_forest::{Flusher, Location, PAGE_EPOCHS, SignedEpoch, View};
+use tickproof_forest::{FileId, Flusher, Kind, Location, PAGE_EPOCHS, SignedEpoch, View};
 
 /// The first bytes of each file, which end in its version. Then come the epochs.
 const MAGIC: &[u8] = b"TPJ1";
 
-fn path(dir: &Path, page: u64) -> PathBuf {
-    dir.join(format!("open-{}.bin", page % 2))
+/// Each file with its page. Release 0.4.0 had two, which it named as those of pages 0 and 1.
+fn files(dir: &Path) -> impl Iterator<Item = (u64, PathBuf)> {
+    let page = |name: &str| name.strip_prefix("open-")?.strip_suffix(".bin")?.split('-').next()?.parse().ok();
+    let entries = fs::read_dir(dir).into_iter().flatten().flatten();
+    entries.filter_map(move |entry| Some((page(entry.file_name().to_str()?)?, entry.path())))
 }
 
 /// The stored epochs, unchecked.
 pub(super) fn load(dir: &Path) -> BTreeMap<Epoch, Arc<SignedEpoch>> {
     let mut epochs = BTreeMap::new();
-    for bytes in (0..2).flat_map(|page| fs::read(path(dir, page))) {
+    for bytes in files(dir).flat_map(|(_, path)| fs::read(path)) {
         let mut reader = Reader::new(bytes.strip_prefix(MAGIC).unwrap_or_default());
         while let Ok(signed) = reader.blob().and_then(SignedEpoch::from_bytes) {
             epochs.insert(signed.epoch(), Arc::new(signed));
@@ -41,12 +44,14 @@ pub(super) struct Journal {
     pub next: Epoch,
     /// The file of the epoch before that, unless that could not be written.
     file: Option<(PathBuf, File)>,
+    /// All that are in the folder, with their pages.
+    files: Vec<(u64, PathBuf)>,
 }
 
 impl Journal {
     /// It begins with the page in which the forest ends.
     pub fn new(location: Location, flusher: Option<Flusher>, end: Epoch) -> Self {
-        Self { location, flusher, next: page_start(end), file: None }
+        Self { files: files(&location.dir).collect(), location, flusher, next: page_start(end), file: None }
     }
 
     /// Adds the epochs up to `view`'s. Says whether they follow on from the last, as they do not after a jump or a
@@ -59,7 +64,7 @@ impl Journal {
             let epoch = self.next;
             self.next = epoch.next();
             match view.epoch(epoch) {
-                Ok(signed) if self.append(&signed).is_ok() => {}
+                Ok(signed) if self.append(view, &signed).is_ok() => {}
                 // The forest reports a disk that fails.
                 _ => (follows_on, self.file) = (false, None),
             }
@@ -74,17 +79,31 @@ impl Journal {
         self.file.is_some()
     }
 
-    fn append(&mut self, signed: &SignedEpoch) -> io::Result<()> {
+    fn append(&mut self, view: &View, signed: &SignedEpoch) -> io::Result<()> {
         let (Location { dir, disk }, mut bytes) = (&self.location, Vec::new());
         if signed.epoch() == page_start(signed.epoch()) {
-            let path = path(dir, signed.epoch().0 / PAGE_EPOCHS);
+            let page = signed.epoch().0 / PAGE_EPOCHS;
+            let mut is_synced = true;
             if let Some(flusher) = &self.flusher {
                 self.file.iter().try_for_each(|(path, file)| disk.sync(path, file))?;
                 flusher.sync_until(Epoch(signed.epoch().0.saturating_sub(PAGE_EPOCHS)));
+                is_synced = !flusher.has_last_sync_failed();
             }
-            // Some file systems write out a file that was emptied, as soon as it is closed.
-            fs::remove_file(&path).ok();
-            self.file = Some((path.clone(), File::create_new(path)?));
+            let is_needed = |old: u64, path: &Path| match self.flusher {
+                None => old + 1 == page,
+                Some(_) => {
+                    let trades = FileId { kind: Kind::Trades, page: old };
+                    let is_stored = old + 1 < page && is_synced && view.archive().has_durably(trades);
+                    !is_stored && path.metadata().is_ok_and(|file| file.len() > 0)
+                }
+            };
+            self.files
+                .extract_if(.., |(old, path)| !is_needed(*old, path))
+                .for_each(|(_, path)| _ = fs::remove_file(path));
+            let mut paths = (0..).map(|number| dir.join(format!("open-{page}-{number}.bin")));
+            let path = paths.find(|path| !path.exists()).expect("the numbers do not end");
+            self.file = Some((path.clone(), File::create_new(&path)?));
+            self.files.push((page, path));
             self.flusher.iter().try_for_each(|_| disk.sync_folder(dir))?;
             bytes.extend(MAGIC);
         }

@@ -3,6 +3,7 @@
 use std::fs::{self, DirEntry, File};
 use std::os::unix::fs::FileExt;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use tempfile::TempDir;
@@ -163,4 +164,20 @@ fn it_fetches_the_history_before_a_gap() {
     let relay = certified(&exchange, TempDir::new().unwrap());
     relay.passes(&exchange, 0);
     eventually("it lacks only the gap", || relay.view().archive().missing(&relay.view()) == gap);
+}
+
+#[test]
+fn a_full_disk_takes_no_epoch_that_it_had_synced() {
+    let exchange = Exchange::new(1, Limits::EXCHANGE, Market::SMALL, Vec::new());
+    let disk = Arc::<Synced>::default();
+    let relay = archive(&exchange, TempDir::new().unwrap(), &disk);
+    exchange.advance(PAGE_EPOCHS + 10);
+    let end = exchange.view().end();
+    eventually("it has synced all that it has", || synced_end(&exchange, &relay) >= end);
+    disk.is_full.store(true, Relaxed);
+    for _ in 0..4 {
+        exchange.advance(PAGE_EPOCHS);
+        relay.passes(&exchange, 0);
+    }
+    check_holds(&exchange, relay.stop(), end);
 }

@@ -462,10 +462,8 @@ impl Archive {
         let bytes =
             disk.read(&dir.join(name), &mut stored).and_then(|()| blocks::contents(stored, name, &self.feed));
         match bytes.and_then(decode) {
-            Err(error) if matches!(error.kind(), io::ErrorKind::NotFound | io::ErrorKind::InvalidData) => {
-                Ok(None)
-            }
-            Err(error) if tickproof_disk::is_damage(&error) => {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+            Err(error) if error.kind() == io::ErrorKind::InvalidData || tickproof_disk::is_damage(&error) => {
                 tracing::warn!(file = name, %error, "cannot read a file, so it counts as absent");
                 Ok(None)
             }

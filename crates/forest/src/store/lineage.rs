@@ -97,6 +97,12 @@ impl Archive {
         self.shelf.lock().has_met_foreign
     }
 
+    /// Whether it [has](Self::has) a file, which is synced if it was fetched.
+    pub fn has_durably(&self, id: FileId) -> bool {
+        let shelf = self.shelf.lock();
+        shelf.has(id) && shelf.lineage.as_ref().is_none_or(|stored| !stored.unproven.contains(&id))
+    }
+
     /// Whether it has a copy of a file that it may yet [prove](Self::reclaim).
     pub fn is_set_aside(&self, id: FileId) -> bool {
         let shelf = self.shelf.lock();

@@ -43,6 +43,16 @@ impl Archive {
         Ok(())
     }
 
+    /// Those that can be read, newest first.
+    pub(crate) fn milestones(&self) -> impl Iterator<Item = Checkpoint> {
+        let pages = self.shelf.lock().milestones.clone();
+        pages.into_iter().rev().filter_map(|page| self.read_checkpoint_in(&name(page)).ok()?)
+    }
+
+    pub(crate) fn has_milestones(&self) -> bool {
+        !self.shelf.lock().milestones.is_empty()
+    }
+
     /// The newest milestone, or else the genesis, from which the trades that it holds lead through `page`.
     pub fn milestone_before(&self, view: &View, page: u64) -> Option<View> {
         let has_trades = |page: &u64| self.has(FileId { kind: Kind::Trades, page: *page });

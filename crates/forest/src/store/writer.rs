@@ -54,6 +54,11 @@ pub(crate) struct Writer {
 pub struct Flusher(Arc<Shared>);
 
 impl Flusher {
+    /// Whether files that are written may not have reached the disk, although they were waited for.
+    pub fn has_last_sync_failed(&self) -> bool {
+        self.0.backlog.lock().has_failed
+    }
+
     /// Waits until the pages that the forest has finished before `end` are synced, and hurries them. One that cannot be
     /// stored is not waited for.
     pub fn sync_until(&self, end: Epoch) {
@@ -88,6 +93,8 @@ struct Backlog {
     flushing: bool,
     /// Somebody has waited for the pages before this one.
     hurried_pages: u64,
+    /// Whether the last sync has failed.
+    has_failed: bool,
     closed: bool,
 }
 
@@ -232,7 +239,9 @@ impl Shared {
                 archive.offer_milestone(&checkpoint)
             };
             *archive.syncing_since.lock() = Some(began);
-            self.note(store());
+            let stored = store();
+            self.backlog.lock().has_failed = stored.is_err();
+            self.note(stored);
             *archive.syncing_since.lock() = None;
             if let Ok(durable) = &mut *self.progress.lock() {
                 *durable = checkpoint.epoch().next();

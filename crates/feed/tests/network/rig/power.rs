@@ -6,16 +6,19 @@ use std::fs::{self, File};
 use std::io;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use tempfile::TempDir;
-use tickproof_disk::Disk;
+use tickproof_disk::{Disk, RealDisk};
 
 #[derive(Default)]
 pub struct Synced {
     /// How long each sync of a pack takes.
     pack_time: Duration,
+    /// While this is set, every write fails.
+    pub is_full: AtomicBool,
     state: Mutex<State>,
 }
 
@@ -31,6 +34,10 @@ impl Synced {
         Self { pack_time, ..Self::default() }
     }
 
+    fn check_room(&self) -> io::Result<()> {
+        if self.is_full.load(Relaxed) { Err(io::ErrorKind::StorageFull.into()) } else { Ok(()) }
+    }
+
     /// The folder as it would be after a loss of power now.
     pub fn cut_power(&self) -> TempDir {
         let (left, state) = (TempDir::new().unwrap(), self.state.lock());
@@ -42,6 +49,14 @@ impl Synced {
 }
 
 impl Disk for Synced {
+    fn write(&self, path: &Path, file: &File, bytes: &[u8]) -> io::Result<()> {
+        self.check_room().and_then(|()| RealDisk.write(path, file, bytes))
+    }
+
+    fn write_at(&self, file: &File, bytes: &[u8], offset: u64) -> io::Result<()> {
+        self.check_room().and_then(|()| RealDisk.write_at(file, bytes, offset))
+    }
+
     fn sync(&self, path: &Path, file: &File) -> io::Result<()> {
         let bytes = fs::read(path)?;
         if path.extension().is_some_and(|it| it == "pack") {
