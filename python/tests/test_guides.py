@@ -143,3 +143,17 @@ def test_a_matching_engine_that_seeks(market: Network, monkeypatch: pytest.Monke
             run(crash_at)
     run(None)
     assert refs(market, "SOUGHT") == [str(n) for n in range(1000)]
+
+
+def test_the_script_does_not_bring_back_a_trade_that_was_deleted(network: Network, tmp_path: Path) -> None:
+    (tmp_path / "store.py").write_text(*examples("Exactly once from a script", "python"))
+    kept, busted = network.publish_many("TAPED", 2)
+    query = "SELECT * FROM trades WHERE symbol = 'TAPED' WINDOW 5m"
+    flags = ["--json", "--cursor=place", "--count=1", f"--exec={sys.executable} store.py"]
+    with closing(sqlite3.connect(tmp_path / "tape.db", isolation_level=None)) as db:
+        for expected in ([kept, busted], [kept]):
+            subprocess.run(
+                [PROGRAM, "watch", "--feed", network.feed, *flags, query], cwd=tmp_path, check=True
+            )
+            assert db.execute("SELECT seq FROM trades").fetchall() == [(trade.seq,) for trade in expected]
+            db.execute("DELETE FROM trades WHERE seq = ?", (busted.seq,))

@@ -155,3 +155,18 @@ fn a_queue_full_of_unchanged_results_gives_an_event_as_it_gains_room() {
     }
     assert!(matches!(last, Some(Event::Unchanged { fresh: false, .. })), "{last:?}");
 }
+
+#[test]
+#[should_panic = "only the query with ON CHANGE turns stale"]
+fn known_issue_a_far_path_turns_it_stale_where_a_plain_query_stays_fresh() {
+    // By stream alone, this path is too far for either.
+    let mut world = started(true, 1);
+    delay(&mut world, 0, 700);
+    let quiet = "SELECT count FROM trades WHERE symbol = 'NEVER' WINDOW 1s";
+    world.join(&[quiet]);
+    world.join(&[format!("{quiet} ON CHANGE")]);
+    world.run(40_000);
+    let turns_stale = |user: usize| world.users[user].stales(0).last() > Some(&ms(30_000));
+    assert!(!turns_stale(0));
+    assert!(!turns_stale(1), "only the query with ON CHANGE turns stale");
+}
