@@ -31,6 +31,8 @@ pub const PIECE_TIME: Nanos = 600 * MS;
 pub const QUERY_TIME: Nanos = 5 * MS;
 /// A first window must advance this many times as fast as the feed: five minutes of it in three seconds.
 pub const FIRST_WINDOW_SPEED: Nanos = 100;
+/// However long the window, its pieces hold off the search for no longer than this.
+pub const FIRST_WINDOW_TIME: Nanos = 5 * SECOND;
 /// A catch-up holds off the search for one part in this many of the time that it gains.
 pub const CATCH_UP_SPEED: Nanos = 4;
 /// Beyond two epochs, a nonce that takes longer makes a bound so loose that honest relays look late.
@@ -69,10 +71,16 @@ pub const MAX_PULLS: u8 = 8;
 pub const FIRST_WINDOW_TRAINS: f64 = 6.0;
 /// How long a train's holes get once its last fragment has come. Its packets left together, so few are overtaken by more.
 pub const REORDERING: Nanos = 5 * MS;
+/// Beside a large frame from home, a slower candidate gets one part in this many of the time that its query has waited.
+pub const FRAME_PATIENCE: Nanos = 8;
 /// Bytes that move no query on. The burst covers what is under way when thousands of queries end.
 pub const WASTE: Allowance = Allowance { per_second: 1e6, burst: 8e6 };
 /// What a useless frame counts as beside its bytes. It may have cost a signature.
 pub const WASTED_FRAME_BYTES: usize = 2200;
+/// What an update for another place counts as, also in a frame that is of use.
+pub const WASTED_UPDATE_BYTES: usize = 16;
+/// Updates at a query's cursor that may fail at no cost. An honest relay's do once for each way of asking for them.
+pub const FREE_FAILURES: u8 = 3;
 
 // What a subscriber knows of relays.
 
@@ -85,5 +93,7 @@ pub const HEARING: Nanos = 1500 * MS;
 pub const OPENING: Nanos = 5 * SECOND;
 /// What a train aims at. One that passes it by as much again still fits.
 pub const TRAIN_BYTES: usize = Train::capacity(SAFE_DATAGRAM_BYTES) / 2;
+/// No bundle on a stream is cut for its size before it has this much.
+pub const LEAST_PIECE_BYTES: usize = TRAIN_BYTES / 2;
 /// A live update that has waited this long is late anyway, and becomes a catch-up.
 pub const SHED_WAIT: Nanos = 200 * MS;

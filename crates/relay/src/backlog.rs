@@ -1,29 +1,26 @@
 //! Queues what may take long to prove, for threads that hold no live update up.
-//!
-//! Tasks run in order of a deadline, so one kind outranks the next by a fixed time and starves nobody.
 
-use std::collections::{BTreeSet, HashMap, VecDeque};
-use std::sync::Arc;
+use std::collections::{HashMap, VecDeque};
+use std::sync::{Arc, LazyLock};
 use std::time::{Duration, Instant};
 
 use parking_lot::{Condvar, Mutex, MutexGuard};
-use tickproof_delivery::relay::JobId;
+use tickproof_core::{Nanos, nanos};
+use tickproof_delivery::relay::{JobId, JobLine, JobName};
 use tickproof_forest::View;
 use tickproof_proving::Task;
 
-/// How long a task of each urgency yields to more urgent ones.
-const PATIENCE: [Duration; 3] = [Duration::ZERO, Duration::from_millis(250), Duration::from_millis(500)];
-/// A task also yields for this long for each packet that its subscriber has lately had, so small answers pass huge ones.
-const YIELD_PER_PACKET: Duration = Duration::from_millis(1);
-const LONGEST_YIELD: Duration = Duration::from_secs(5);
 /// How often a task that lacks a file looks for it.
 const RETRY_EVERY: Duration = Duration::from_millis(100);
 /// Views held here after workers have let go of them. Freeing a page takes tens of milliseconds, and falls to
 /// whoever drops its last view.
 const KEPT_VIEWS: usize = 3;
 
-/// A task's worker, and its name there.
-type Name = (usize, JobId);
+/// The time, for the lines.
+fn now() -> Nanos {
+    static START: LazyLock<Instant> = LazyLock::new(Instant::now);
+    nanos(START.elapsed())
+}
 
 #[derive(Default)]
 pub(crate) struct Backlog {
@@ -34,12 +31,12 @@ pub(crate) struct Backlog {
 
 #[derive(Default)]
 struct State {
-    /// Each task that is neither done nor cancelled, with its deadline and its line. It is `None` while it runs.
-    tasks: HashMap<Name, (Instant, usize, Option<Box<Task>>)>,
+    /// Each task that is neither done nor cancelled, with when it came and its line. It is `None` while it runs.
+    tasks: HashMap<JobName, (Nanos, usize, Option<Box<Task>>)>,
     /// The line of urgent tasks, and that of patient ones.
-    ready: [BTreeSet<(Instant, Name)>; 2],
+    ready: [JobLine; 2],
     /// Those that lack a file, and when to try each again.
-    postponed: VecDeque<(Instant, Name)>,
+    postponed: VecDeque<(Instant, JobName)>,
     /// The newest last.
     views: VecDeque<Arc<View>>,
     is_stopped: bool,
@@ -47,13 +44,10 @@ struct State {
 
 impl Backlog {
     pub fn submit(&self, worker: usize, task: Box<Task>) {
-        let (name, weight) = ((worker, task.job.id), task.job.weight);
-        let patience =
-            PATIENCE[task.job.urgency as usize] + YIELD_PER_PACKET.mul_f32(weight).min(LONGEST_YIELD);
-        let (deadline, line) = (Instant::now() + patience, usize::from(task.job.is_patient()));
+        let (since, line) = (now(), usize::from(task.job.is_patient()));
         let mut state = self.state.lock();
-        state.tasks.insert(name, (deadline, line, Some(task)));
-        state.ready[line].insert((deadline, name));
+        state.ready[line].push(worker, &task.job, since);
+        state.tasks.insert((worker, task.job.id), (since, line, Some(task)));
         drop(state);
         self.changed[line].notify_one();
     }
@@ -61,8 +55,8 @@ impl Backlog {
     /// Forgets a task that is done, or no longer wanted.
     pub fn remove(&self, worker: usize, job: JobId) {
         let mut state = self.state.lock();
-        if let Some((deadline, line, _)) = state.tasks.remove(&(worker, job)) {
-            state.ready[line].remove(&(deadline, (worker, job)));
+        if let Some((_, line, _)) = state.tasks.remove(&(worker, job)) {
+            state.ready[line].remove((worker, job));
         }
     }
 
@@ -103,14 +97,15 @@ impl Backlog {
         let mut state = self.state.lock();
         while !state.is_stopped {
             while let Some((_, name)) = state.postponed.pop_front_if(|(at, _)| *at <= Instant::now()) {
-                if let Some(&(deadline, line, _)) = state.tasks.get(&name) {
-                    state.ready[line].insert((deadline, name));
+                let State { tasks, ready, .. } = &mut *state;
+                if let Some((since, line, Some(task))) = tasks.get(&name) {
+                    ready[*line].push(name.0, &task.job, *since);
                 }
             }
             if state.views.len() > KEPT_VIEWS {
                 let oldest = state.views.pop_front();
                 MutexGuard::unlocked(&mut state, || drop(oldest));
-            } else if let Some((_, name)) = state.ready[line].pop_first() {
+            } else if let Some(name) = state.ready[line].pop(now()) {
                 let task = state.tasks.get_mut(&name).and_then(|(.., task)| task.take());
                 let view = state.views.back().expect("a worker has had one").clone();
                 return Some((name.0, task.expect("a task that is ready is not running"), view));

@@ -119,7 +119,7 @@ impl Relay {
         move || {
             let draining = shared.is_draining.load(Relaxed).then(|| "draining".into());
             let fault = draining.or_else(|| shared.health.lock().faults.first().cloned());
-            fault.map_or_else(|| follower.ready(), Err)
+            fault.or_else(|| shared.stuck_worker()).map_or_else(|| follower.ready(), Err)
         }
     }
 

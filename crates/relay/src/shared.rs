@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use tickproof_delivery::relay::{Census, Stats, User};
@@ -14,6 +14,9 @@ use crate::files::Files;
 use crate::health::Health;
 use crate::heaviest::Heaviest;
 use crate::mailbox::{Mail, Mailbox};
+
+/// A worker that has been behind for this long serves nobody. Under any load, each lease has a turn within a second or two.
+const STUCK: Duration = Duration::from_secs(10);
 
 pub(crate) struct Shared {
     pub config: Config,
@@ -44,6 +47,8 @@ pub(crate) struct Report {
     pub load: f64,
     /// From when it has no time for a new connection, unless it gets through its work first.
     pub backed_up_at: Option<Instant>,
+    /// Until when it had done all that was due.
+    pub clear_at: Option<Instant>,
 }
 
 impl Shared {
@@ -80,6 +85,13 @@ impl Shared {
         let fullest =
             counts.map(|(taken, limit)| taken as f64 / limit as f64).into_iter().fold(0.0, f64::max);
         fullest * 1000.0 / thousandths as f64
+    }
+
+    /// Says so if a worker has long sent nothing to those who wait, or has not looked up from its work.
+    pub fn stuck_worker(&self) -> Option<String> {
+        let behind = self.reports.iter().filter_map(|report| report.lock().clear_at).min()?.elapsed();
+        (behind > STUCK)
+            .then(|| format!("its subscribers have waited {} s for a live thread", behind.as_secs()))
     }
 
     /// The most subscribers that it admits.

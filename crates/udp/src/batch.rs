@@ -22,6 +22,8 @@ pub(crate) struct Batch {
     messages: Vec<Message>,
     /// Whether the kernel has said that it cannot cut up trains on their way out.
     cannot_segment: bool,
+    /// Whether it has refused a datagram as too long for its interface.
+    pub is_narrow: bool,
 }
 
 struct Message {
@@ -47,7 +49,12 @@ impl Batch {
                     self.cannot_segment = true;
                     self.push(&tried[0].train.clone());
                 }
-                Err(_) => sent.refused += datagrams,
+                Err(error) => {
+                    // Older kernels call a train invalid if its segments are too long.
+                    self.is_narrow |= error.raw_os_error() == Some(libc::EMSGSIZE)
+                        || (datagrams > 1 && error.raw_os_error() == Some(libc::EINVAL));
+                    sent.refused += datagrams;
+                }
             }
         }
         self.controls.clear();

@@ -114,6 +114,13 @@ impl Port {
         is_flushed
     }
 
+    /// Whether the kernel has refused a datagram as longer than its own interface takes. The whole train is lost then, so
+    /// no peer can tell what was wrong.
+    #[inline]
+    pub fn is_narrow(&self) -> bool {
+        self.batch.is_narrow
+    }
+
     /// The counts so far.
     pub fn sent(&self) -> Sent {
         self.sent

@@ -9,7 +9,7 @@ use super::door::{Knock, TurnedAway, told};
 use super::lease::{ByDatagram, Lease, Route, Wait};
 use super::limits::User;
 use super::queues::Queue;
-use super::tuning::{BACKED_UP, QUIET};
+use super::tuning::{BACKED_UP, CROWDED, QUIET};
 use super::{Declined, Relay, Source, Wire};
 
 impl<S: Source> Relay<S> {
@@ -45,7 +45,7 @@ impl<S: Source> Relay<S> {
         // One who resumes by datagram gets no place. Most are about to be served by their own homes.
         let has_place = knock == Knock::ByStream || (joins && is_open && self.room.has_place(intent));
         let is_from_standby = intent == Intent::Resume && knock != Knock::Bare && want.needs.0 == 0;
-        if joins && self.addresses.troubled(now) == Some(user) {
+        if joins && self.crowded_address(now) == Some(user) {
             is_full |= !can_wait;
         } else if ((is_clear || knock != Knock::Bare) && self.room.has_seat(intent))
             || (is_from_standby && self.room.has_standby_seat())
@@ -63,6 +63,14 @@ impl<S: Source> Relay<S> {
             }
             () => TurnedAway::Silence,
         })
+    }
+
+    /// An address that is in trouble, and has so many leases that they may have filled its link. A few only have bad lines
+    /// of their own, perhaps behind a proxy that others use too.
+    pub(super) fn crowded_address(&self, now: Nanos) -> Option<User> {
+        self.addresses
+            .troubled(now)
+            .filter(|user| self.census.leases_of(*user) >= CROWDED * self.limits.machines)
     }
 
     /// A connection loses nothing, so its subscriber need hardly ask again.
@@ -107,10 +115,15 @@ impl<S: Source> Relay<S> {
         self.load.processor_share() > 0.5
     }
 
-    /// From when a turn will have waited too long. The heaviest leases get only what is left, so they do not count.
+    /// From when a turn will have waited too long.
     fn overdue_at(&self) -> Option<Nanos> {
+        Some(self.turn_since()? + BACKED_UP)
+    }
+
+    /// Since when a turn has waited. The heaviest leases get only what is left, so they do not count.
+    pub(super) fn turn_since(&self) -> Option<Nanos> {
         let queues = [Queue::Repairs, Queue::Live, Queue::CatchUps];
-        queues.into_iter().filter_map(|queue| Some(self.queues.since(queue)? + BACKED_UP)).min()
+        queues.into_iter().filter_map(|queue| self.queues.since(queue)).min()
     }
 }
 

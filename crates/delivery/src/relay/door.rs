@@ -112,9 +112,10 @@ impl<S: Source> Relay<S> {
         match &outcome {
             Ok(wait) => self.open(slot, *wait),
             Err(TurnedAway::Refusal(declined)) => self.refuse_lease(slot, declined),
-            Err(_) => {
+            Err(other) => {
                 self.stats.ignored += 1;
-                self.dismiss(slot, &Reply::Bye);
+                let is_later = matches!(other, TurnedAway::Later);
+                self.dismiss(slot, &if is_later { self.word_to_wait(false) } else { Reply::Bye });
             }
         }
         outcome.is_ok()

@@ -8,9 +8,9 @@ use tickproof_protocol::MAX_REPLY_BYTES;
 use super::lease::Lease;
 use super::queues::Queue;
 use super::send::TRAIN_ROOM;
-use super::tuning::{MAX_JOBS, PIECE_BYTES};
+use super::tuning::{MAX_JOBS, PIECE_BYTES, TURN_BYTES};
 use super::{Declined, Job, JobId, Place, Relay, Source, Urgency};
-use crate::tuning::TRAIN_BYTES;
+use crate::tuning::LEAST_PIECE_BYTES;
 
 impl<S: Source> Relay<S> {
     /// Takes the outcome of a job: its copy of the stream, and the bundle that advanced that. With an empty bundle the
@@ -19,12 +19,9 @@ impl<S: Source> Relay<S> {
         let Some(index) = self.query_of(job) else { return };
         let (slot, end, lease) = (job.slot, self.queues.end(), &mut self.leases[job.slot as usize]);
         lease.take_job(slot, index);
-        // A first window is not late yet, and must not make others so.
-        let is_first = lease.queries[index].urgency(end, self.behind_epochs) == Urgency::FirstWindow;
-        if lease.queries[index].urgency(end, self.behind_epochs) != Urgency::Live
-            && !lease.rank(slot, now).is_bulk()
-            && !self.heavy.has_started(job)
-        {
+        let (urgency, is_bulk) =
+            (lease.queries[index].urgency(end, self.behind_epochs), lease.rank(slot, now).is_bulk());
+        if urgency != Urgency::Live && !is_bulk && !self.heavy.has_started(job) {
             self.load.note_job(now - lease.job_at);
         }
         match outcome {
@@ -42,6 +39,9 @@ impl<S: Source> Relay<S> {
                 self.refer_to_stream(slot, job.query);
             }
             Ok((stream, bundle)) => {
+                if urgency == Urgency::Live && !is_bulk {
+                    self.rate.note_live(bundle.len().min(TURN_BYTES));
+                }
                 let query = &mut lease.queries[index];
                 (query.sent, query.due) = ((query.stream.cursor().known, NEVER), stream.due());
                 query.stream = stream;
@@ -53,7 +53,8 @@ impl<S: Source> Relay<S> {
                 self.stats.pieces += 1;
             }
         }
-        self.file(slot, if is_first { Queue::CatchUps } else { Queue::Repairs }, now);
+        // A first window is not late yet, and must not make others so.
+        self.file(slot, if urgency == Urgency::FirstWindow { Queue::CatchUps } else { Queue::Repairs }, now);
         self.limit_memory();
     }
 
@@ -79,12 +80,12 @@ impl<S: Source> Relay<S> {
         let is_short = self.buffers_more_than(self.limits.buffered_bytes / 2);
         let (lease, end) = (&mut self.leases[slot as usize], self.queues.end());
         let (max_jobs, budget_bytes) = match lease.is_stream() {
-            true => (MAX_JOBS, (PIECE_BYTES / (slow + usize::from(lease.jobs))).max(TRAIN_BYTES / 2)),
+            true => (MAX_JOBS, (PIECE_BYTES / (slow + usize::from(lease.jobs))).max(LEAST_PIECE_BYTES)),
             false => (1, self.rate.train_bytes()),
         };
         let weight = lease.usage(now);
         let must_yield = is_short && lease.rank(slot, now).is_bulk();
-        let Lease { queries, jobs, job_at, .. } = lease;
+        let Lease { queries, jobs, job_at, user, birth, .. } = lease;
         for urgency in [Urgency::Live, Urgency::CatchUp, Urgency::FirstWindow] {
             for query in
                 queries.iter_mut().filter(|query| query.due < end && query.job.is_none() && !query.is_chosen)
@@ -98,7 +99,16 @@ impl<S: Source> Relay<S> {
                     (query.job, *jobs, *job_at) = (NonZeroU64::new(self.numbers), *jobs + 1, now);
                     let id = JobId { number: self.numbers, slot, query: query.id };
                     let is_heavy = self.source.is_heavy(&query.stream);
-                    let job = Job { id, query: query.id, budget_bytes, urgency, weight, is_heavy };
+                    let job = Job {
+                        id,
+                        query: query.id,
+                        budget_bytes,
+                        urgency,
+                        weight,
+                        is_heavy,
+                        user: *user,
+                        lease: *birth,
+                    };
                     if is_heavy { self.heavy.push(job) } else { self.source.prove_later(job, &query.stream) }
                 }
             }

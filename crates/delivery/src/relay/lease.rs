@@ -215,6 +215,11 @@ impl ByDatagram {
         if is_doubted { SAFE_DATAGRAM_BYTES } else { MAX_DATAGRAM_BYTES }
     }
 
+    /// Takes it as known that the path drops long datagrams.
+    pub fn keep_short(&mut self) {
+        self.long_losses = u8::MAX;
+    }
+
     /// As many of these fragments as make about `bytes`, the first of them. The others wait for the next turn.
     #[inline]
     pub fn take_slice(&mut self, fragments: Holes, bytes: usize) -> u64 {

@@ -106,6 +106,10 @@ impl Census {
         self.lock().all
     }
 
+    pub(super) fn leases_of(&self, user: User) -> usize {
+        self.lock().of(user).subscribers as usize
+    }
+
     /// Takes in that a machine has `now` so many bytes buffered, where it last said `before`. Returns those of all.
     pub(super) fn buffered_bytes(&self, before: usize, now: usize) -> usize {
         let change = now.wrapping_sub(before);

@@ -10,7 +10,7 @@ use super::tuning::{
     SETTLING, TICK,
 };
 use super::{Relay, Source};
-use crate::tuning::MARGIN;
+use crate::tuning::{LEASE, MARGIN};
 
 #[derive(Default)]
 pub(super) struct Link {
@@ -28,6 +28,11 @@ pub(super) struct Link {
     pub news: f64,
     /// Whether all marks go unanswered.
     pub is_silent: bool,
+    /// Whether marks have long been too few to say anything, as when all steps are long, and when they last were not.
+    pub is_unmeasured: bool,
+    measured_at: Nanos,
+    /// When it was last silent with no congestion to explain that.
+    cut_at: Option<Nanos>,
     /// How sure it is that the link is a limit, from 0 to 1. That takes seconds of congestion, which one burst is not.
     pub certainty: f64,
     /// The ticks in which there were marks enough to judge by.
@@ -35,7 +40,7 @@ pub(super) struct Link {
 }
 
 impl Link {
-    pub fn tick(&mut self, now: Nanos) {
+    pub fn tick(&mut self, is_processor_full: bool, now: Nanos) {
         self.awaited.forget_old(now);
         self.judged.truncate(MARKS_PER_SECOND / 2);
         while self.judged.pop_back_if(|(at, _)| now - *at > ECHO_MEMORY).is_some() {}
@@ -51,10 +56,24 @@ impl Link {
         self.queue = delays[delays.len() / 4];
         self.news = self.judged.partition_point(|(at, _)| now - at < TICK).min(FEW) as f64 / FEW as f64;
         self.is_silent = now - self.echoed_at > SETTLING
+            && !self.awaited.is_empty()
             && (self.is_silent || self.awaited.silent_addresses(self.echoed_at, now) > FEW / 2);
+        if self.is_silent && self.certainty < 0.5 {
+            self.cut_at = Some(now);
+        }
+        if self.is_silent || self.judged.len() >= FEW / 2 || is_processor_full {
+            self.measured_at = now;
+        }
+        self.is_unmeasured = now - self.measured_at > ECHO_MEMORY;
         let span = if self.is_congested() { FULL_AFTER / 4 } else { -2 * FULL_AFTER };
         self.certainty = (self.certainty + TICK as f64 / span as f64).clamp(0.0, 1.0);
         self.rounds += u64::from(self.judged.len() >= FEW);
+    }
+
+    /// How likely the link is to fill again if merging ends, from 0 to 1. After a cut, subscribers are quick to ask again,
+    /// and a link that they have filled is idle only because of the merging.
+    pub fn relapse_risk(&self, now: Nanos) -> f64 {
+        if self.cut_at.is_some_and(|at| now - at < LEASE) { self.certainty } else { 0.0 }
     }
 
     /// The share of what is sent that the link loses, and the share that it would take to drain its queue.

@@ -28,6 +28,8 @@ pub(super) struct Waiting {
 pub(super) struct Signs {
     /// The share of the time for which the link has a queue.
     pub link_share: f64,
+    /// See [`Link::relapse_risk`](super::link::Link::relapse_risk).
+    pub relapse_risk: f64,
     /// How long the first of the catch-ups has waited.
     pub catch_up_wait: Nanos,
     /// Whether anybody waits for a seat.
@@ -108,7 +110,8 @@ impl Load {
         // A crowd's first windows need the time too, unless live updates have next to none to give.
         let has_crowd = signs.has_queue && job_wait > BACKLOG_WAIT / 4 && self.live_share > FULL_LOAD / 4.0;
         let excess = if has_crowd { 1.0 } else { self.busy_share } - FULL_LOAD;
-        self.merging = (self.merging + excess * GAINS[usize::from(excess < 0.0)]).clamp(0.0, 1.0);
+        let least = self.merging.min(signs.relapse_risk);
+        self.merging = (self.merging + excess * GAINS[usize::from(excess < 0.0)]).clamp(least, 1.0);
     }
 
     /// The share of the time for which live updates usually wait.

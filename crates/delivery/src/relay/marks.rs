@@ -62,6 +62,10 @@ impl Awaited {
         while self.0.pop_front_if(|mark| now - mark.sent_at > MARK_MEMORY).is_some() {}
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
     pub fn forget(&mut self, lease: LeaseId) {
         self.0.retain(|mark| mark.lease != lease);
     }

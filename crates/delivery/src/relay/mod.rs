@@ -10,6 +10,7 @@ mod jobs;
 mod late;
 mod lease;
 mod limits;
+mod line;
 mod link;
 mod load;
 mod marks;
@@ -33,6 +34,7 @@ use std::sync::Arc;
 use branches::prefetch_read_data;
 pub use late::is_worth_serving;
 pub use limits::{Census, Held, Limits, User};
+pub use line::{JobLine, JobName};
 use rand::Rng;
 use rand::rngs::SmallRng;
 use rustc_hash::FxHashMap;
@@ -57,7 +59,7 @@ use self::rate::Rate;
 use self::room::Room;
 use self::send::{Due, Recent};
 use self::standby::Standbys;
-use self::tuning::TICK;
+use self::tuning::{FULL_LOAD, TICK};
 use crate::secret;
 use crate::tuning::{BEHIND, OPENING};
 
@@ -231,9 +233,10 @@ impl<S: Source> Relay<S> {
             standbys: self.standbys.count(),
             catch_ups: self.queues.catch_ups(),
             wait: self.load.wait(),
+            waiting_since: self.turn_since(),
             load: self.load.demand(),
             merging: self.load.merging(),
-            is_shut: self.room.is_short() || self.addresses.troubled(self.ticked_at).is_some(),
+            is_shut: self.room.is_short() || self.crowded_address(self.ticked_at).is_some(),
             is_full: self.room.is_full(Intent::Join),
             link: self.rate.stats(&self.link),
             ..self.stats
@@ -245,10 +248,11 @@ impl<S: Source> Relay<S> {
         self.forget_stalled_marks(now);
         let passed = now - std::mem::replace(&mut self.ticked_at, now);
         let served = self.served();
-        self.link.tick(now);
+        self.link.tick(self.load.processor_share() > FULL_LOAD, now);
         self.rate.tick(served, &self.room, &self.link);
         let signs = Signs {
             link_share: self.link_share(now),
+            relapse_risk: self.link.relapse_risk(now),
             catch_up_wait: now - self.queues.since(Queue::CatchUps).unwrap_or(now),
             has_queue: self.stats.waiting > 0,
         };

@@ -28,8 +28,9 @@ pub(super) struct Rate {
 #[derive(Default)]
 struct Pacer {
     per_second: f64,
-    /// What it drifts back to, and what it never passes.
+    /// What it drifts back to, and what it never passes either way.
     usual: f64,
+    lowest: f64,
     highest: f64,
     bucket: TokenBucket,
     /// The longest that work has waited for it in this tick, and what has been sent meanwhile.
@@ -97,12 +98,16 @@ impl Rate {
             .bytes_per_second
             .map_or(packets * (MAX_DATAGRAM_BYTES + HEADER_BYTES) as f64, |bytes| bytes.max(1) as f64);
         let usual_packets = packets.min(USUAL_PACKETS / limits.machines.max(1) as f64);
-        let pacers = [(usual_packets, packets), (bytes, bytes)].map(|(usual, highest)| Pacer {
-            per_second: usual,
-            usual,
-            highest,
-            ..Pacer::default()
-        });
+        let pacers = [(usual_packets, packets, 1), (bytes, bytes, MAX_DATAGRAM_BYTES + HEADER_BYTES)].map(
+            |(usual, highest, datagram)| Pacer {
+                // One datagram never takes all of a stranger's patience.
+                lowest: highest.min(datagram as f64 * SECOND as f64 / BUSY_WAIT as f64),
+                per_second: usual,
+                usual,
+                highest,
+                ..Pacer::default()
+            },
+        );
         Self { pacers, leases: 1, cuts: 0 }
     }
 
@@ -152,6 +157,14 @@ impl Rate {
         }
     }
 
+    /// Counts a live update of so many `bytes` that was proven as a job, and so leaves by another queue.
+    pub fn note_live(&mut self, bytes: usize) {
+        let packets = bytes.div_ceil(MAX_DATAGRAM_BYTES);
+        for (pacer, amount) in self.pacers.iter_mut().zip([packets, bytes + packets * HEADER_BYTES]) {
+            pacer.live += amount as f64;
+        }
+    }
+
     /// Notes that work has waited this long, and is held back.
     pub fn hold_back(&mut self, wait: Nanos, now: Nanos) {
         for pacer in self.pacers.iter_mut().filter(|pacer| pacer.ready_at() > now) {
@@ -187,14 +200,16 @@ impl Rate {
                 raised.max(pacer.usual)
             } else if link.is_silent {
                 // Everybody will catch up together, so the link is tried afresh, the more gently the fewer marks it has.
-                pacer.per_second.min(pacer.needed * (1.0 + leases as f64 / 32.0).max(2.0))
+                pacer.per_second.min((pacer.needed * (1.0 + leases as f64 / 32.0).max(2.0)).max(pacer.passed))
+            } else if link.is_unmeasured {
+                raised.max(pacer.usual.min(pacer.per_second * (1.0 + GROWTH[2])))
             } else if cut > 0.0 {
                 pacer.lowered((cut.min(1.0) * link.news).min(GROWTH[2] / 2.0))
             } else {
                 raised
             };
             pacer.per_second =
-                rate.max(pacer.needed * (HEADROOM - 0.5 * link.certainty)).clamp(1.0, pacer.highest);
+                rate.max(pacer.needed * (HEADROOM - 0.5 * link.certainty)).clamp(pacer.lowest, pacer.highest);
         }
     }
 

@@ -5,6 +5,8 @@ use std::net::{IpAddr, SocketAddr};
 use tickproof_core::{Cursor, Epoch, Nonce, Refusal};
 use tickproof_protocol::RelayList;
 
+use super::User;
+
 /// Where the evidence comes from. Its bytes are opaque here.
 pub trait Source {
     /// The relay's place in one query.
@@ -90,6 +92,12 @@ pub trait Wire {
         self.datagrams(path, bytes, segment_bytes);
     }
 
+    /// Whether the relay's own interface takes only [short](tickproof_protocol::SAFE_DATAGRAM_BYTES) datagrams.
+    #[inline]
+    fn is_narrow(&self) -> bool {
+        false
+    }
+
     /// Says that a stream is about to be written to, so that the driver can fetch its state from memory.
     #[inline]
     fn fetch_ahead(&self, _stream: StreamId) {}
@@ -160,6 +168,10 @@ pub struct Job {
     pub weight: f32,
     /// Whether it is [heavy](Source::is_heavy). A machine has one such job at a time.
     pub is_heavy: bool,
+    /// Its subscriber's address.
+    pub user: User,
+    /// Tells its subscriber from the machine's others.
+    pub lease: u64,
 }
 
 impl Job {

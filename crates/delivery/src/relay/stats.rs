@@ -35,6 +35,8 @@ pub struct Stats {
     pub buffered_bytes: usize,
     /// The longest recent wait of a live update.
     pub wait: Nanos,
+    /// Since when the first of the light leases has waited for its turn.
+    pub waiting_since: Option<Nanos>,
     /// The share of its capacity that live updates would take with no merging. It may be over 1.
     pub load: f64,
     /// The share of the leases that get one update for two epochs.

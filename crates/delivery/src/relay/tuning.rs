@@ -65,6 +65,8 @@ pub const QUIET: [Nanos; 2] = [2 * SECOND, 8 * SECOND];
 
 /// Fewer leases than this cannot tell their own paths from the relay's link.
 pub const FEW: usize = 8;
+/// An address is in trouble if a quarter of its leases are. With this many on each thread, those are more than a few.
+pub const CROWDED: usize = 4 * FEW;
 /// Leases that are marked each second, at a cost that does not grow with the crowd.
 pub const MARKS_PER_SECOND: usize = 128;
 /// How long an echo is awaited, and then remembered.

@@ -187,8 +187,11 @@ impl<'a> Worker<'a> {
             self.shared.heaviest.lock().add(&mut self.sockets.sampler);
         }
         let Sockets { port, connections, .. } = &self.sockets;
+        let (machine, instant) =
+            (self.machine.stats(), |at: Nanos| self.started + Duration::from_nanos(at.max(0) as u64));
         *self.shared.reports[self.index].lock() = Report {
-            machine: self.machine.stats(),
+            machine,
+            clear_at: Some(instant(machine.waiting_since.unwrap_or(now))),
             sent: port.as_ref().map(Port::sent).unwrap_or_default(),
             writes: connections.writes,
             unsent_bytes: connections.unsent_bytes,
@@ -199,7 +202,7 @@ impl<'a> Worker<'a> {
                 .into_iter()
                 .flatten()
                 .min()
-                .map(|at| self.started + Duration::from_nanos(at.max(0) as u64)),
+                .map(instant),
         };
     }
 }
@@ -223,6 +226,11 @@ impl Wire for Sockets {
         self.port
             .iter_mut()
             .for_each(|port| port.send_noted(Ends { remote, local }, note, bytes, segment_bytes));
+    }
+
+    #[inline]
+    fn is_narrow(&self) -> bool {
+        self.port.as_ref().is_some_and(Port::is_narrow)
     }
 
     #[inline]

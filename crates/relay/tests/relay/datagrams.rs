@@ -1,6 +1,7 @@
 //! Subscribers that have no connection. Loss, replays and forgeries are tried on the state machine, in the simulation.
 
 use std::net::{SocketAddr, TcpListener};
+use std::process::Command;
 
 use tickproof_protocol::Request;
 
@@ -49,4 +50,35 @@ fn a_relay_on_every_address_answers_from_the_one_that_was_asked() {
         hold(&mut source, &mut peers, 5);
         assert!(peers.iter().all(|peer| peer.longest_train > 1));
     }
+}
+
+#[test]
+fn a_relay_whose_interface_is_narrow_sends_short_datagrams() {
+    const INSIDE: &str = "TICKPROOF_TEST_INSIDE";
+    if std::env::var_os(INSIDE).is_none() {
+        let inside = || {
+            let mut command = Command::new("unshare");
+            let script = r#"ip link set lo up mtu 1460 && exec "$0" "$@""#;
+            command.args(["--user", "--map-root-user", "--net", "sh", "-c", script]).env(INSIDE, "1");
+            command
+        };
+        if !inside().arg("true").status().is_ok_and(|status| status.success()) {
+            let reason = "a narrow interface needs user namespaces and iproute2";
+            assert!(std::env::var_os("TICKPROOF_SKIP_NOTHING").is_none(), "{reason}");
+            return eprintln!("skipped: {reason}");
+        }
+        let (tests, thread) = (std::env::current_exe().unwrap(), std::thread::current());
+        return assert!(
+            inside().arg(tests).args(["--exact", thread.name().unwrap()]).status().unwrap().success()
+        );
+    }
+    let mut source = Source::new(500);
+    let relay = source.relay(|config| config.threads = 1);
+    let refused = [(); 2].map(|()| {
+        let mut peer = Peer::by_datagram(&source, relay.address());
+        peer.subscribe("SELECT * FROM trades WINDOW 100ms", source.newest());
+        hold(&mut source, &mut [peer], 5);
+        relay.metric("datagrams_refused_total")
+    });
+    assert!(refused[0] > 0.0 && refused[1] == refused[0], "{refused:?}");
 }

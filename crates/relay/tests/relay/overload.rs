@@ -262,3 +262,16 @@ fn threads_that_serve_subscribers_yield_to_the_feed() {
     let feed = Vec::from_iter(threads().filter(|(name, _)| ["feed", "rebuild"].contains(&&**name)));
     assert!(feed.len() >= 2 && feed.iter().all(|(_, niceness)| *niceness == own), "{feed:?}");
 }
+
+#[test]
+#[ignore = "long"]
+fn a_relay_that_sends_nothing_is_not_ready() {
+    let mut source = Source::new(10);
+    let relay = source.relay(|config| (config.threads, config.limits.bytes_per_second) = (1, Some(1)));
+    let _waiting = Peer::join(&source, &relay, VWAP);
+    wait_until("it said why it is not ready", || {
+        source.step(1);
+        std::thread::sleep(Duration::from_millis(100));
+        relay.readiness()().is_err_and(|reason| reason.contains("for a live thread"))
+    });
+}

@@ -136,7 +136,7 @@ impl Process {
 
     /// Runs the most urgent task, and says what that cost.
     pub fn prove(&mut self, backlog: usize, now: Duration) -> Duration {
-        let (Some(task), Some(view)) = (self.backlogs[backlog].pop(), &self.view) else {
+        let (Some(task), Some(view)) = (self.backlogs[backlog].pop(now), &self.view) else {
             panic!("a task waits, and its machine had a view");
         };
         let proved = task.run(view, &mut self.prover).expect("all history is kept");

@@ -20,6 +20,9 @@ impl<S: Source> Relay<S> {
         let is_marked = due.wants_mark && self.frames.len() <= TURN_BYTES;
         let (packets, bytes, number) = match &mut lease.route {
             Route::Datagrams(route) => {
+                if wire.is_narrow() {
+                    route.keep_short();
+                }
                 let datagram_bytes = route.datagram_bytes(now);
                 // Only a liar's frames can be too long.
                 self.frames.truncate(Train::capacity(datagram_bytes));
