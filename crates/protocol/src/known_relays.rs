@@ -16,8 +16,10 @@ pub struct KnownRelays {
     sites: Arc<[Site]>,
     /// Only a signed list with a higher serial is taken. `None` takes none.
     serial: Option<u64>,
-    /// How many at the front stay whatever is signed, since they may be newer than any list that a relay shows.
-    undated: usize,
+    /// The feed file's. They stay whatever is signed, since no list proves to be the newest.
+    from_file: Arc<[Arc<str>]>,
+    /// Whether that file had a serial. If not, it may itself be newer than any list that a relay shows.
+    is_dated: bool,
     /// Those of them that the signed list lacks.
     unlisted: Arc<[Arc<str>]>,
     /// The operator's archive, which is asked only for history that those have deleted.
@@ -35,10 +37,10 @@ impl fmt::Debug for KnownRelays {
 }
 
 impl KnownRelays {
-    /// A feed file's relays and its [`list_serial`](FeedFile::list_serial), which newer signed lists replace.
+    /// A feed file's relays and its [`list_serial`](FeedFile::list_serial), which newer signed lists go before.
     pub fn new(relays: Arc<[Arc<str>]>, list_serial: Option<u64>) -> Self {
-        let undated = list_serial.map_or(relays.len(), |_| 0);
-        Self { undated, serial: list_serial.or(Some(0)), ..Self::fixed(relays) }
+        let (from_file, is_dated) = (relays.clone(), list_serial.is_some());
+        Self { from_file, is_dated, serial: list_serial.or(Some(0)), ..Self::fixed(relays) }
     }
 
     /// [`Self::new`] for those of `file`.
@@ -67,7 +69,15 @@ impl KnownRelays {
     /// These, and never any other.
     pub fn fixed(relays: Arc<[Arc<str>]>) -> Self {
         let sites = vec![Site::default(); relays.len()].into();
-        Self { relays, sites, serial: None, undated: 0, unlisted: Arc::default(), archive: None }
+        Self {
+            relays,
+            sites,
+            serial: None,
+            from_file: Arc::default(),
+            is_dated: true,
+            unlisted: Arc::default(),
+            archive: None,
+        }
     }
 
     /// Their addresses.
@@ -80,9 +90,14 @@ impl KnownRelays {
         &self.sites
     }
 
-    /// Those that are kept only in case the signed list is older than the feed file. Most likely they were removed.
+    /// Those that are kept only in case the signed list is not the newest. Most likely they were removed.
     pub fn unlisted(&self) -> &[Arc<str>] {
         &self.unlisted
+    }
+
+    /// Whether a signed list that has been taken is at least newer than the feed file.
+    pub fn is_dated(&self) -> bool {
+        self.is_dated
     }
 
     /// The serial that a signed list must pass, unless they are fixed.
@@ -103,12 +118,15 @@ impl KnownRelays {
                 self.relays.iter().map(|relay| relay.to_string()).zip(self.sites.iter().cloned()).collect()
             }
         };
-        let kept = &self.relays[..self.undated];
-        self.unlisted =
-            kept.iter().filter(|relay| list.relays.iter().all(|it| **it != ***relay)).cloned().collect();
-        let others =
-            list.relays.iter().map(|relay| Arc::from(&**relay)).filter(|relay| !kept.contains(relay));
-        (self.relays, self.serial) = (kept.iter().cloned().chain(others).collect(), Some(list.serial));
+        self.unlisted = self
+            .from_file
+            .iter()
+            .filter(|relay| list.relays.iter().all(|it| **it != ***relay))
+            .cloned()
+            .collect();
+        let listed = list.relays.iter().map(|relay| Arc::from(&**relay));
+        (self.relays, self.serial) =
+            (listed.chain(self.unlisted.iter().cloned()).collect(), Some(list.serial));
         *self = self.clone().with_sites(&sites);
         Ok(true)
     }
@@ -122,20 +140,21 @@ mod tests {
     use crate::relay_list::tests::{feed, in_region};
 
     #[test]
-    fn known_relays_only_move_forward_and_those_of_an_undated_file_stay() {
+    fn known_relays_only_move_forward_and_those_of_the_file_stay_as_unlisted() {
         let (root, file) = (RootKey::new(&[7; 32]), Arc::<[_]>::from(["a".into(), "b".into()]));
         let list = |serial, relays: &str| {
             RelayList::sign(&feed(&root), &root, serial, relays.chars().map(String::from).collect())
         };
         for (mut known, taken, relays, serial) in [
-            (KnownRelays::new(file.clone(), Some(5)), [false, true, false, false], "db", Some(6)),
-            (KnownRelays::new(file.clone(), None), [true, true, false, false], "abd", Some(6)),
+            (KnownRelays::new(file.clone(), Some(5)), [false, true, false, false], "dba", Some(6)),
+            (KnownRelays::new(file.clone(), None), [true, true, false, false], "dba", Some(6)),
             (KnownRelays::fixed(file), [false; 4], "ab", None),
         ] {
             let offers = [list(5, "c"), list(6, "db"), list(5, "c"), list(7, "")];
             assert_eq!(offers.map(|list| known.offer(&list, &feed(&root)).unwrap()), taken);
             assert_ne!(known.offer(&RelayList { serial: 9, ..list(8, "e") }, &feed(&root)), Ok(true));
             assert_eq!((known.relays().concat(), known.serial()), (relays.into(), serial));
+            assert_eq!(known.unlisted().concat(), serial.map_or("", |_| "a"));
         }
     }
 

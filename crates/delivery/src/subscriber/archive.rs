@@ -5,6 +5,7 @@ use std::sync::Arc;
 use tickproof_core::Nanos;
 
 use super::Subscriber;
+use super::contact::Role;
 use super::query::Tracked;
 
 /// The archive has one turn after this many of the list's, so that one relay's word sends nobody there.
@@ -22,10 +23,23 @@ impl Subscriber {
         if steps as usize % (listed_turns + 1) != listed_turns {
             return None;
         }
-        let mut refused = self.queries.iter().filter(|query| !query.refused_by.is_empty());
+        let mut refused = self.queries.iter().filter(|it| !it.refused_by.is_empty() && self.turn.heeds(it));
         let archive =
             refused.find_map(|query| self.archive_for(query).filter(|it| !query.refused_by.contains(it)));
         archive.filter(|archive| !self.relays.is_shunned(archive, now)).cloned()
+    }
+
+    /// The archive, if it has left a datagram unanswered. No other relay can stand in for it, so the next step connects
+    /// to it.
+    pub(super) fn silent_archive(&self) -> Option<usize> {
+        let archive = self.relays.known().archive()?;
+        self.contacts.iter().position(|it| {
+            it.role == Role::Candidate
+                && it.relay == *archive
+                && it.cookie_since.is_some()
+                && !it.has_lease
+                && it.ticket.is_none()
+        })
     }
 
     /// Whether `relay` is listed or preferred, or is the archive and still needed.

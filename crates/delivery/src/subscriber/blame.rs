@@ -1,9 +1,10 @@
 //! Decides whose fault it is that something does not verify.
 //!
 //! Anyone on the path can damage a train, so a bad one counts as a loss. If its repair is bad too, the relay is asked by
-//! stream, and judged by that. The trains count against it only if it takes no connection.
+//! stream, and judged by that. If it takes no connection it is left, but not blamed.
 
-use tickproof_core::{Event, NEVER, Nanos, Rejection};
+use tickproof_core::evidence::{Claim, Method};
+use tickproof_core::{Event, NEVER, Nanos, QueryId, Rejection};
 
 use super::Subscriber;
 use super::contact::{Role, Transport};
@@ -12,12 +13,40 @@ use super::query::AtHome;
 use super::receive::Origin;
 use crate::tuning::{LEASE, MARGIN};
 
+fn is_for_want_of_key(rejection: Rejection) -> bool {
+    matches!(rejection, Rejection::UnknownKey(_) | Rejection::KeyOutsideSpan(..))
+}
+
 impl Subscriber {
+    /// Whether a claim that has failed may be a true answer to a cursor that the verifier has changed since. Home has
+    /// been told the new one, so that can be only until it has answered.
+    pub(super) fn may_answer_old_cursor(&self, contact: usize, claim: &Claim<'_>) -> bool {
+        let (Claim::Update { update, .. }, contact) = (claim, &self.contacts[contact]) else { return false };
+        let id = QueryId(update.id);
+        self.find(id).zip(self.verifier.progress(id)).is_some_and(|(index, progress)| {
+            let may_be_old =
+                progress.is_joining() || (update.method == Method::Held && !progress.cursor.held);
+            contact.enlisted_at <= self.queries[index].changed_at
+                && (may_be_old || contact.role != Role::Home)
+        })
+    }
+
+    /// Takes in such a claim. A new lease has no old cursor, so the relay is left unless a repair will do.
+    pub(super) fn excuse(&mut self, origin: Origin, rejection: Rejection, now: Nanos) {
+        self.has_key &= !is_for_want_of_key(rejection);
+        let contact = &self.contacts[origin.contact];
+        if origin.transport == Transport::Stream {
+            self.leave(origin.contact, "a query has begun anew since it was asked", now);
+        } else if contact.role == Role::Home && contact.transport == Transport::Datagrams {
+            self.count_as_lost(origin.contact, now);
+        }
+    }
+
     pub(super) fn reject(&mut self, origin: Origin, rejection: Rejection, now: Nanos) {
         let contact = &mut self.contacts[origin.contact];
-        let lacks_key = matches!(rejection, Rejection::UnknownKey(_) | Rejection::KeyOutsideSpan(..));
+        let lacks_key = is_for_want_of_key(rejection);
         self.has_key &= !lacks_key;
-        let is_excused = lacks_key || contact.has_old_cursor || matches!(rejection, Rejection::RetiredKey(_));
+        let is_excused = lacks_key || matches!(rejection, Rejection::RetiredKey(_));
         self.counts.unverified += u64::from(!is_excused);
         if matches!(rejection, Rejection::RetiredKey(serial) if serial >= contact.key_serial) {
             // Another relay has shown a new key since this one was first asked, which it cannot know.
@@ -42,7 +71,7 @@ impl Subscriber {
             (contact.failed_at, contact.failed_under, contact.failed_before) = (now, contact.counter, due);
             self.count_as_lost(origin.contact, now);
         } else if is_repair {
-            self.suspect(origin.contact, rejection, now);
+            self.suspect(origin.contact, now);
         }
     }
 
@@ -60,13 +89,13 @@ impl Subscriber {
     }
 
     /// Asks by stream for what has twice failed by datagram.
-    fn suspect(&mut self, index: usize, rejection: Rejection, now: Nanos) {
+    fn suspect(&mut self, index: usize, now: Nanos) {
         let contact = &mut self.contacts[index];
         if !matches!(contact.role, Role::Home | Role::Candidate) {
             return self.dismiss(index, now);
         }
         let has_spoken = contact.link.as_ref().is_some_and(|link| link.has_spoken);
-        (contact.transport, contact.suspicion) = (Transport::Stream, (!has_spoken).then(|| rejection.into()));
+        (contact.transport, contact.is_suspect) = (Transport::Stream, !has_spoken);
         if contact.role == Role::Home {
             self.update_home(now);
             self.plan_placement(now);
@@ -75,19 +104,17 @@ impl Subscriber {
         }
     }
 
-    /// Call when a contact's connection has failed, or has had its time. Says whether that has settled a suspicion.
-    pub(super) fn uphold_suspicion(&mut self, contact: usize, now: Nanos) -> bool {
-        self.contacts[contact]
-            .suspicion
-            .take()
-            .map(|rejection| self.blame(contact, *rejection, now))
-            .is_some()
+    /// Call when a contact's connection has failed, or has had its time. Leaves it if it is a suspect, and says so.
+    pub(super) fn leave_suspect(&mut self, contact: usize, now: Nanos) -> bool {
+        let is_suspect = std::mem::take(&mut self.contacts[contact].is_suspect);
+        if is_suspect {
+            self.note_no(contact, No::Itself, now);
+            self.leave(contact, "its datagrams fail verification, and it takes no connection", now);
+        }
+        is_suspect
     }
 
     fn blame(&mut self, contact: usize, rejection: Rejection, now: Nanos) {
-        if self.contacts[contact].has_old_cursor {
-            return self.leave(contact, "a query has begun anew since it was asked", now);
-        }
         let relay = self.contacts[contact].relay.clone();
         self.relays.shun(&relay, rejection, now);
         self.verifier.notify(Event::Rejected { relay, rejection });

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use tickproof_core::{Epoch, NEVER, Nanos, QueryId, Rejection};
+use tickproof_core::{Epoch, NEVER, Nanos, QueryId};
 use tickproof_protocol::{Cookie, Tag, TokenBucket};
 
 use super::LinkId;
@@ -86,14 +86,14 @@ pub(super) struct Contact {
     pub retries: u8,
     /// The oldest signing key that was accepted when it was first asked.
     pub key_serial: u32,
-    /// Whether a query has begun anew since then. An update for its old cursor may seem to be for the new.
-    pub has_old_cursor: bool,
+    /// When that was.
+    pub enlisted_at: Nanos,
     /// When a train of its last failed to verify and was taken for lost, and the counter and the first due result then.
     pub failed_at: Nanos,
     pub failed_under: u32,
     pub failed_before: Option<Epoch>,
-    /// Why its trains have failed, while the connection that is to show whose fault that was has brought nothing.
-    pub suspicion: Option<Box<Rejection>>,
+    /// Whether its trains have failed, while the connection that is to show whose fault that was has brought nothing.
+    pub is_suspect: bool,
     pub waste: TokenBucket,
     pub ticket: Option<Ticket>,
     /// Whether it has said that the subscriber's turn in its queue has come.
@@ -102,6 +102,8 @@ pub(super) struct Contact {
     pub waiting_cookie: Option<Cookie>,
     /// Whether its connection gets all the time that a far relay takes.
     pub is_awaited: bool,
+    /// Until when it is kept beyond the usual time, in case its proof takes long.
+    pub kept_until: Option<Nanos>,
 }
 
 /// A connection.
@@ -150,22 +152,23 @@ impl Contact {
             active_at: now,
             retries: 0,
             key_serial,
-            has_old_cursor: false,
+            enlisted_at: now,
             failed_at: -NEVER,
             failed_under: 0,
             failed_before: None,
-            suspicion: None,
+            is_suspect: false,
             waste: TokenBucket::default(),
             ticket: None,
             has_called: false,
             waiting_cookie: None,
             is_awaited: false,
+            kept_until: None,
         }
     }
 
     /// Gives one that has only been pinged another role, as if it were new.
     pub fn enlist(&mut self, role: Role, key_serial: u32, now: Nanos) {
-        (self.role, self.key_serial, self.has_old_cursor, self.active_at) = (role, key_serial, false, now);
+        (self.role, self.key_serial, self.enlisted_at, self.active_at) = (role, key_serial, now, now);
         self.link.iter_mut().for_each(|link| link.opened_at = now);
         // Its ping has drawn the cookie, as a first Want would. A swamped relay drops those.
         self.counter = self.counter.max(self.cookie.is_some().into());
@@ -196,9 +199,9 @@ impl Contact {
         self.link.as_ref().is_some_and(|link| !link.has_spoken && now - link.opened_at < OPENING)
     }
 
-    /// When a suspicion comes to stand, if its connection stays silent.
+    /// When a suspect is given up, if its connection stays silent.
     pub fn verdict_at(&self) -> Option<Nanos> {
-        let link = self.link.as_ref().filter(|_| self.suspicion.is_some())?;
+        let link = self.link.as_ref().filter(|_| self.is_suspect)?;
         Some(link.opened_at + 2 * self.round_trip + HEARING)
     }
 

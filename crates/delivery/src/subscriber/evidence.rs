@@ -7,10 +7,11 @@ use tickproof_protocol::Advice;
 
 use super::Subscriber;
 use super::contact::{Role, Transport};
+use super::deadline::Timetable;
 use super::placement::SLOW;
 use super::query::AtHome;
 use super::receive::{Effect, Origin};
-use crate::tuning::{PIECE_TIME, RENEWAL, TRAIN_BYTES};
+use crate::tuning::{LEAST_PIECE_BYTES, PIECE_TIME, RENEWAL, TRAIN_BYTES};
 
 /// How often a candidate that is ahead of home is asked again. Its claim is not proven, and holds up other updates.
 const MAX_RETRIES: u8 = 2;
@@ -29,6 +30,8 @@ impl Subscriber {
             && bytes.len() > TRAIN_BYTES
             && bytes.len() / Bundle::new(bytes).count().max(1) > TRAIN_BYTES;
         let reaches = self.reaches(origin, bytes);
+        // A stream sends the rest unasked, so its relay does not say that it has cut a bundle for its size.
+        let may_be_cut = origin.transport == Transport::Stream && bytes.len() >= LEAST_PIECE_BYTES;
         for (count, claim) in Bundle::new(bytes).enumerate() {
             let claim = claim?;
             let place = claim.place();
@@ -43,7 +46,7 @@ impl Subscriber {
                 continue;
             }
             if self.contacts[origin.contact].role == Role::Candidate
-                && !advice.more
+                && !(advice.more || may_be_cut)
                 && place.is_some_and(|place| self.is_no_better(&reach(place), now))
             {
                 self.pass_over(origin.contact, now);
@@ -56,15 +59,25 @@ impl Subscriber {
                 self.home.updated_at = Some(now);
                 self.hold_search(place.query, now);
             }
-            let first = place
-                .and_then(|place| self.verifier.progress(place.query))
-                .map(|progress| progress.cursor.first);
+            let cursor = place.and_then(|place| self.verifier.progress(place.query)).map(|it| it.cursor);
             let restarts = self.verifier.restarts();
             let outcome = self.verifier.accept(&claim, &relay, now);
             if self.verifier.restarts() != restarts || outcome == Ok(Outcome::AskAgain) {
-                self.note_new_cursors(now);
+                self.note_new_cursors(
+                    place.map(|place| place.query),
+                    self.verifier.restarts() != restarts,
+                    now,
+                );
             }
-            match (outcome?, place) {
+            let outcome = match outcome {
+                Ok(outcome) => outcome,
+                Err(rejection) if self.may_answer_old_cursor(origin.contact, &claim) => {
+                    self.excuse(origin, rejection, now);
+                    return Ok(Effect::Void);
+                }
+                Err(rejection) => return Err(rejection),
+            };
+            match (outcome, place) {
                 (Outcome::AskAgain, Some(place)) => {
                     if self.note_service(origin, &place, now) {
                         self.note_gap(origin, &place, now);
@@ -78,7 +91,14 @@ impl Subscriber {
 
                     let is_kept = self.note_service(origin, &place, now);
                     let advice = Advice { resent: advice.resent || !is_kept, ..advice };
-                    self.note_update(origin, advice, &place, first, is_large && results == 1, now);
+                    self.note_update(
+                        origin,
+                        advice,
+                        &place,
+                        cursor.map(|it| it.first),
+                        is_large && results == 1,
+                        now,
+                    );
                     if !is_kept {
                         self.dismiss(origin.contact, now);
                     }
@@ -94,13 +114,22 @@ impl Subscriber {
                     if place.from > known {
                         self.keep_early(origin, advice, bytes);
                     }
-                    self.note_misfit(origin, advice, &reach(place), known, now)
+                    let more = advice.more || (may_be_cut && reach(place).to > known);
+                    self.note_misfit(origin, Advice { more, ..advice }, &reach(place), known, now)
                 }
                 (Outcome::Ignored, Some(_)) if origin.transport == Transport::Datagrams => {
                     self.home.is_confused |=
                         self.contacts[origin.contact].role == Role::Home && !self.home.is_outdated;
                 }
                 _ => {}
+            }
+            if let (Outcome::OutOfPlace { .. } | Outcome::Ignored, Some(place)) = (outcome, place) {
+                self.count_failure(
+                    origin.contact,
+                    &place,
+                    cursor.is_some_and(|it| it.known == place.from),
+                    now,
+                );
             }
             if self.contacts[origin.contact].role == Role::Dismissed {
                 return Ok(effect);
@@ -146,20 +175,23 @@ impl Subscriber {
 
     /// Whether the result after an update would be past the cap already.
     fn leaves_late(&self, place: &Place, now: Nanos) -> bool {
-        let step = self.verifier.progress(place.query).map_or(1, |progress| progress.stride);
-        self.timetable(now).is_some_and(|timetable| timetable.cap(Epoch(place.to.0 + step - 1)) < now)
+        let next = match self.verifier.progress(place.query) {
+            // It is only a part of a step.
+            Some(progress) if place.to <= progress.proof_due && !progress.is_joining() => progress.proof_due,
+            progress => Epoch(place.to.0.saturating_add(progress.map_or(1, |progress| progress.stride) - 1)),
+        };
+        self.timetable(now).is_some_and(|timetable| timetable.cap(next) < now)
     }
 
     /// Whether a candidate's update is as late as those that home goes on sending.
     fn is_no_better(&self, place: &Place, now: Nanos) -> bool {
-        let (progress, (active_at, timeout)) = (self.verifier.progress(place.query), self.activity());
+        let (progress, (_, timeout)) = (self.verifier.progress(place.query), self.activity());
         let step = progress.map_or(0, |progress| self.verifier.clock().span(progress.stride));
-        let is_served = self
-            .find(place.query)
-            .is_some_and(|index| matches!(self.queries[index].at_home, AtHome::Asked(_)));
+        let is_served = self.find(place.query).map(|index| &self.queries[index]).is_some_and(|it| {
+            matches!(it.at_home, AtHome::Asked(_)) && now - it.advanced_at < step + timeout
+        });
         is_served
             && self.home.deadline.was_past_cap
-            && now - active_at < step + timeout
             && self.leaves_late(place, now)
             && progress.is_some_and(|progress| place.to.0 - place.from.0 <= 2 * progress.stride)
     }
@@ -183,8 +215,10 @@ impl Subscriber {
         match self.contacts[origin.contact].role {
             Role::Candidate => {
                 self.search.pace.awaited = None;
-                let is_declined =
-                    self.queries.iter().any(|query| matches!(query.at_home, AtHome::Declined(_)));
+                let is_declined = self
+                    .queries
+                    .iter()
+                    .any(|it| matches!(it.at_home, AtHome::Declined(_)) && self.turn.heeds(it));
                 self.move_to(
                     origin.contact,
                     if is_declined { "it refused a query" } else { "a result was overdue" },
@@ -249,7 +283,10 @@ impl Subscriber {
         if !was_joining && is_own && self.contacts[origin.contact].role == Role::Home {
             self.home.deadline.note_reach(clock, place.to, now);
         }
-        if let Some((timetable, due)) = timetable.zip(due).filter(|_| !was_joining) {
+        // Nor is home to blame for a result that was already late when its query was added.
+        let is_telling =
+            |(timetable, due): &(Timetable, Epoch)| !was_joining && timetable.cap(*due) >= query.added_at;
+        if let Some((timetable, due)) = timetable.zip(due).filter(is_telling) {
             if !advice.resent && !origin.was_repaired && !advice.more {
                 self.home.deadline.note(timetable, due, origin.transport == Transport::Stream, now);
             } else if let Some(noticed_at) = self.search.noticed_at.filter(|_| timetable.cap(due) < now)
@@ -257,10 +294,6 @@ impl Subscriber {
             {
                 self.home.deadline.note_catch_up(timetable, due, noticed_at, now);
             }
-        }
-        // A train that this has overtaken is of no more use.
-        if origin.transport == Transport::Datagrams && self.queries.len() == 1 {
-            self.contacts[origin.contact].partial.take_if(|partial| partial.is_due(now));
         }
 
         let timetable = self.timetable(now);
@@ -278,16 +311,19 @@ impl Subscriber {
             (query.streamed_until, self.home.is_outdated) = (None, true);
         }
         self.home.has_earned |= !is_late;
+        if !is_late && !was_joining {
+            self.note_punctual(now);
+        }
         // Its windows have moved, as daily bars do when the clocks change.
         if first != Some(progress.cursor.first) && progress.is_joining() {
-            self.contacts.iter_mut().for_each(|contact| contact.has_old_cursor = true);
+            self.queries[index].changed_at = now;
             self.note_gap(origin, place, now);
         }
     }
 
-    /// Call when the verifier has changed cursors by itself. No relay is to blame for answering the old ones.
-    pub(super) fn note_new_cursors(&mut self, now: Nanos) {
-        self.contacts.iter_mut().for_each(|contact| contact.has_old_cursor = true);
+    /// Call when the verifier has changed the cursor of an update's query by itself. If it `has_restarted` any, those may
+    /// be others too.
+    pub(super) fn note_new_cursors(&mut self, updated: Option<QueryId>, has_restarted: bool, now: Nanos) {
         for query in &mut self.queries {
             query.rewound_to = None;
             if let Some(progress) =
@@ -295,6 +331,9 @@ impl Subscriber {
             {
                 query.follow(&progress);
                 query.grace = now + PIECE_TIME;
+            }
+            if Some(query.id) == updated || (has_restarted && query.is_joining) {
+                query.changed_at = now;
             }
         }
     }

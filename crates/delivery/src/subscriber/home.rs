@@ -39,7 +39,7 @@ pub(super) struct Home {
     offers: u32,
     offer_pause: Nanos,
     /// Trains in a row that had to be asked for.
-    pulls: u8,
+    pub pulls: u8,
     /// When first windows that were moved to its stream return, unless that has brought something.
     pub trains_again_at: Option<Nanos>,
     /// Whether anything from it has verified.
@@ -107,7 +107,7 @@ impl Subscriber {
         let (transport, timeout) = (self.contacts[home].transport, self.contacts[home].timeout());
         let (mut room, mut streamed, mut counts) = (Room::default(), Vec::new(), [0; 2]);
         // A new home whose trains have failed gains no time by being asked again.
-        let is_suspect = self.contacts[home].suspicion.is_some() && self.is_on_probation(now);
+        let is_suspect = self.contacts[home].is_suspect && self.is_on_probation(now);
         let mut datagrams_changed = std::mem::take(&mut self.home.is_owed_want);
         for query in self.queries.iter_mut().filter(|query| !matches!(query.at_home, AtHome::Declined(_))) {
             // One that has started meanwhile.

@@ -1,6 +1,7 @@
 //! The subscriber's end: one home relay, a deadline, and a search of the others when that passes.
 
 mod archive;
+mod aside;
 mod blame;
 mod budget;
 mod contact;
@@ -20,10 +21,12 @@ mod receive;
 mod relays;
 mod search;
 mod send;
+mod silence;
 mod standby;
 mod ticket;
 mod timers;
 mod train;
+mod waste;
 
 use std::collections::VecDeque;
 use std::fmt;
@@ -40,6 +43,7 @@ use tickproof_core::{
 };
 use tickproof_protocol::{Backoff, TokenBucket};
 
+use self::aside::{Resting, Turn};
 use self::budget::Budget;
 use self::contact::{Contact, Role};
 use self::deadline::Timetable;
@@ -65,6 +69,8 @@ pub struct Subscriber {
     contacts: Vec<Contact>,
     home: Home,
     search: Search,
+    turn: Turn,
+    resting: Option<Box<Resting>>,
     placement: Placement,
     nonces: Nonces,
     budget: Budget,
@@ -107,6 +113,8 @@ impl Subscriber {
             contacts: Vec::new(),
             home: Home::default(),
             search: Search::default(),
+            turn: Turn::All,
+            resting: None,
             placement: Placement::default(),
             nonces: Nonces::default(),
             budget: Budget::default(),

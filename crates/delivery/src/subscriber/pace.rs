@@ -1,7 +1,7 @@
 //! When the search takes its next step. The budget sets the pace, and what relays say can only bend it within bounds.
 
 use rand::Rng;
-use tickproof_core::{NEVER, Nanos, QueryId};
+use tickproof_core::{Epoch, NEVER, Nanos, QueryId};
 use tickproof_protocol::Backoff;
 
 use super::Subscriber;
@@ -20,6 +20,8 @@ pub(super) struct Pace {
     /// When the last step was taken, and how, until its relay has said no.
     pub stepped_at: Option<Nanos>,
     pub awaited: Option<Transport>,
+    /// Whether the last ping or connection has had no answer. A relay that lacks the epoch answers both.
+    pub is_unanswered: bool,
     /// When a connection was last opened, or a catch-up asked for.
     pub tried_at: Option<Nanos>,
     /// Until when the last relay's answer is waited for.
@@ -178,11 +180,13 @@ impl Subscriber {
         }
     }
 
-    /// Whether the feed has most likely halted: home lacks the epoch, and the standby has not had it.
+    /// Whether the feed has most likely halted: home lacks the epoch, and the standby has not had it. Silence from
+    /// others points to another trouble, of which home's word may be the last news.
     fn is_halted(&self) -> bool {
         self.home().is_some()
             && self.home.deadline.lacks_epoch
             && self.search.standby == Stage::Unasked
+            && !self.search.pace.is_unanswered
             && !self.home.deadline.lags()
     }
 
@@ -231,7 +235,7 @@ impl Subscriber {
         (pace.stepped_at, pace.awaited, pace.jitter) = (Some(now), Some(transport), self.random.random());
         pace.not_before = now + answer_time;
         if transport == Transport::Stream {
-            pace.tried_at = Some(now);
+            (pace.tried_at, pace.is_unanswered) = (Some(now), true);
         }
         self.allow_for_queue(now);
     }
@@ -249,9 +253,14 @@ impl Subscriber {
     /// Call for another relay's first answer, which `took` so long. If that is near the lateness of home's updates, both
     /// stand in a queue on the subscriber's own side, and this says so. No relay can help then, and each request hurts.
     pub(super) fn note_answer(&mut self, took: Nanos, now: Nanos) -> bool {
+        // If every head that it has seen was late, only the signed bound shows how late home is. That may be loose.
+        let (deadline, clock) = (&self.home.deadline, self.verifier.clock());
+        let by_bound =
+            deadline.least.zip(clock.earliest_end(Epoch(0), now)).map_or(0, |(least, end)| least - end);
+        let lateness = deadline.lateness(clock).max(by_bound / 2);
         let is_queued = (self.home.deadline.lags() || self.home.deadline.slow_since.is_some())
             && self.home.updated_at > Some(now - took.max(LONGEST_WAIT))
-            && took > self.home.deadline.lateness(self.verifier.clock()).max(BEHIND) * 2 / 3;
+            && took > lateness.max(BEHIND) * 2 / 3;
         self.search.pace.queued_until = Some(now + if is_queued { self.pause(PATIENT, u32::MAX) } else { 0 });
         is_queued
     }
@@ -322,6 +331,7 @@ impl Subscriber {
                 Some(now + Backoff::steady(LONGEST_WAIT).pause(0, self.search.pace.jitter));
             for contact in 0..self.contacts.len() {
                 if self.contacts[contact].role == Role::Candidate && self.contacts[contact].is_dialling(now) {
+                    self.return_turn(contact, now);
                     self.dismiss(contact, now);
                 }
             }

@@ -6,7 +6,7 @@ use tickproof_core::{Epoch, NEVER, Nanos, Progress, QueryId};
 
 use super::contact::Transport;
 use super::deadline::Timetable;
-use crate::tuning::{CATCH_UP_SPEED, FIRST_WINDOW_SPEED, PIECE_TIME};
+use crate::tuning::{CATCH_UP_SPEED, FIRST_WINDOW_SPEED, FIRST_WINDOW_TIME, PIECE_TIME};
 
 #[derive(Debug)]
 pub(super) struct Tracked {
@@ -19,6 +19,7 @@ pub(super) struct Tracked {
     pub is_joining: bool,
     /// Whether it is new, and does not carry on from a place.
     pub starts_now: bool,
+    pub added_at: Nanos,
     pub at_home: AtHome,
     /// Whether home serves it on a stream although datagrams work, and for how long at least.
     pub streamed_until: Option<Nanos>,
@@ -30,10 +31,21 @@ pub(super) struct Tracked {
     pub has_gap: bool,
     /// The cursor that home's stream was last sent back to. A stream loses nothing, so once is enough.
     pub rewound_to: Option<Epoch>,
+    /// When the verifier last changed its cursor by itself. An update for the old one may seem to be for the new.
+    pub changed_at: Nanos,
+    /// The updates at its cursor that have been worked through in vain, but may be true of another history.
+    pub failures: u8,
     /// However late it is, it is not overdue before this while home is active.
     pub grace: Nanos,
-    advanced_at: Nanos,
-    /// The relays that have said, since its last update, that waiting will not help.
+    /// When an update of it last verified.
+    pub advanced_at: Nanos,
+    /// When the first piece of its first window did, until it has the last.
+    first_piece_at: Option<Nanos>,
+    /// Whether it is [set aside](super::aside).
+    pub is_aside: bool,
+    /// How often it has been refused since it last had an update, or was in no trouble.
+    pub refusals: u32,
+    /// The relays among those that have said that waiting will not help.
     pub refused_by: Vec<Arc<str>>,
     /// Whether a relay has said that it has deleted history which the query needs, until the query has caught up.
     pub needs_old_history: bool,
@@ -56,14 +68,20 @@ impl Tracked {
             due: None,
             is_joining: true,
             starts_now,
+            added_at: now,
             at_home: AtHome::Unasked,
             streamed_until: None,
             large_until: 0,
             was_weighed: false,
             has_gap: false,
             rewound_to: None,
+            changed_at: -NEVER,
+            failures: 0,
             grace: 0,
             advanced_at: now,
+            first_piece_at: None,
+            is_aside: false,
+            refusals: 0,
             refused_by: Vec::new(),
             needs_old_history: false,
         }
@@ -77,13 +95,20 @@ impl Tracked {
     /// than it uses it up, and one that only keeps pace or trickles does not.
     pub fn advance(&mut self, progress: &Progress, span: Nanos, now: Nanos) {
         let earned = match self.is_joining {
-            true => self.grace.max(now - PIECE_TIME) + span / FIRST_WINDOW_SPEED,
+            true => (self.grace.max(now - PIECE_TIME) + span / FIRST_WINDOW_SPEED)
+                .min(*self.first_piece_at.get_or_insert(now) + FIRST_WINDOW_TIME),
             false => now + (span - (now - self.advanced_at)) / CATCH_UP_SPEED,
         };
         self.follow(progress);
+        self.first_piece_at.take_if(|_| !self.is_joining);
         self.grace = earned.min(now + PIECE_TIME).max(if self.is_joining { self.grace } else { 0 });
         (self.advanced_at, self.has_gap, self.rewound_to) = (now, false, None);
-        self.refused_by = Vec::new();
+        self.failures = 0;
+        self.forget_refusals();
+    }
+
+    pub fn forget_refusals(&mut self) {
+        (self.refusals, self.refused_by) = (0, Vec::new());
     }
 
     /// When its next update is late. Without a bound that is known only from its grace.

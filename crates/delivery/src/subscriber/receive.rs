@@ -12,10 +12,10 @@ use tickproof_protocol::{
 
 use super::contact::{Role, Transport};
 use super::pace::No;
-use super::query::AtHome;
+use super::query::{AtHome, Tracked};
 use super::train::{Joined, Partial};
 use super::{LinkId, Subscriber};
-use crate::tuning::{ANSWER_TIME, LONGEST_WAIT, PEAK_MEMORY, RENEWAL, WASTE, WASTED_FRAME_BYTES};
+use crate::tuning::{ANSWER_TIME, LONGEST_WAIT, PEAK_MEMORY, RENEWAL};
 
 /// Where frames came from.
 #[derive(Clone, Copy)]
@@ -34,6 +34,8 @@ pub(super) enum Effect {
     Useless,
     /// It must be read again once the application has caught up.
     Blocked,
+    /// It has failed to verify, and what follows it is not read.
+    Void,
 }
 
 impl Subscriber {
@@ -95,7 +97,7 @@ impl Subscriber {
         }
         let contact = &mut self.contacts[index];
         // From here on only the connection counts. One that is no longer wanted was kept just to hear that.
-        if contact.suspicion.take().is_some() && contact.role == Role::Dismissed {
+        if std::mem::take(&mut contact.is_suspect) && contact.role == Role::Dismissed {
             self.close_link(index);
         }
         self.read_stream(index, bytes, now);
@@ -105,18 +107,22 @@ impl Subscriber {
     /// Says that a connection has failed or ended.
     pub fn handle_closed(&mut self, link: LinkId, reason: &str, now: Duration) {
         let (Some(index), now) = (self.find_link(link), nanos(now)) else { return };
-        let contact = &mut self.contacts[index];
-        if contact.link.take().is_some_and(|link| !link.has_spoken)
-            && self.relays.note_connection(&contact.relay, false)
-        {
-            self.verifier
-                .notify(Event::Unreachable { relay: contact.relay.clone(), reason: reason.to_owned() });
+        if self.contacts[index].link.take().is_some_and(|link| !link.has_spoken) {
+            self.note_unreachable(index, reason);
         }
         self.note_no(index, No::Down, now);
-        if !self.uphold_suspicion(index, now) {
+        if !self.leave_suspect(index, now) {
             self.end_stream(index, reason, now);
         }
         self.follow_up(now);
+    }
+
+    /// Call for a connection that has brought nothing. The application is told of the first in a row.
+    pub(super) fn note_unreachable(&mut self, contact: usize, reason: &str) {
+        let relay = &self.contacts[contact].relay;
+        if self.relays.note_connection(relay, false) {
+            self.verifier.notify(Event::Unreachable { relay: relay.clone(), reason: reason.to_owned() });
+        }
     }
 
     /// Carries on reading, if the application has just taken enough events.
@@ -206,6 +212,8 @@ impl Subscriber {
             self.tell(index, Transport::Datagrams, &Request::Echo(fragment.train));
         }
         let origin = Origin { contact: index, transport: Transport::Datagrams, was_repaired: false };
+        let epoch = self.verifier.clock().span(1);
+        self.contacts[index].partial.take_if(|partial| partial.is_spent(fragment, epoch, now));
         if fragment.count == 1 {
             self.read_train(origin, fragment.bytes, now);
         } else if self.contacts[index].joined.is_some_and(|joined| joined.has(fragment, now)) {
@@ -269,18 +277,11 @@ impl Subscriber {
                 });
             match outcome {
                 Ok(None | Some((Effect::Blocked, _))) => break,
+                Ok(Some((Effect::Void, _))) => return None,
                 Ok(Some((Effect::Useful, length))) => used += length,
                 Ok(Some((Effect::Useless, length))) => {
                     used += length;
-                    let waste = &mut self.contacts[origin.contact].waste;
-                    waste.spend(
-                        WASTE,
-                        (length.min(WASTE.burst as usize / 2) + WASTED_FRAME_BYTES) as f64,
-                        now,
-                    );
-                    if waste.ready_at(WASTE, 0.0) > now {
-                        self.leave(origin.contact, "it sends far more than the queries need", now);
-                    }
+                    self.count_useless_frame(origin.contact, length, now);
                 }
                 Err(rejection) => {
                     self.reject(origin, rejection, now);
@@ -395,7 +396,10 @@ impl Subscriber {
         self.note_no(origin.contact, if refusal == Refusal::Congested { No::Full } else { No::Itself }, now);
         let said = format!("it refused: {reason}");
         match query.and_then(|query| self.find(query)) {
-            Some(index) if role == Role::Home => self.queries[index].at_home = AtHome::Declined(now),
+            Some(index) if role == Role::Home => {
+                self.queries[index].at_home = AtHome::Declined(now);
+                self.set_aside(index);
+            }
             Some(index) => {
                 let asked = &mut self.contacts[origin.contact].asked;
                 asked.retain(|query| *query != self.queries[index].id);
@@ -412,7 +416,8 @@ impl Subscriber {
 
     fn note_refusal(&mut self, query: QueryId, relay: &Arc<str>, refusal: Refusal, reason: &str, now: Nanos) {
         let Some(index) = self.find(query) else { return };
-        let refused_by = &mut self.queries[index].refused_by;
+        let Tracked { refusals, refused_by, .. } = &mut self.queries[index];
+        *refusals = refusals.saturating_add(1);
         refused_by.retain(|other| other != relay);
         let why = match refusal {
             Refusal::Busy | Refusal::Draining | Refusal::Congested => return,
@@ -425,7 +430,7 @@ impl Subscriber {
         self.queries[index].needs_old_history |= refusal == Refusal::HistoryGone;
         let tracked = &self.queries[index];
         let has_refused = |relay| tracked.refused_by.contains(relay);
-        let is_unanimous = self.relays.all().chain(self.archive_for(tracked)).all(has_refused);
+        let is_unanimous = self.is_refused_by_all(tracked);
         // One relay's word must not cost a window, and one that is down must not hold the query up.
         let is_seconded = tracked.refused_by.len() > 1 || self.relays.all().all(has_refused);
         let may_be_cursors = matches!(refusal, Refusal::HistoryGone | Refusal::OverLimit);
@@ -443,11 +448,19 @@ impl Subscriber {
         }
     }
 
+    /// The relay that showed the list may hide a newer one. So those that it removes are asked too, but may be silent.
+    fn is_refused_by_all(&self, query: &Tracked) -> bool {
+        let is_removed = |relay: &&Arc<str>| self.relays.known().is_dated() && self.relays.is_unlisted(relay);
+        let were_asked = self.search.unlisted_steps >= self.relays.all().filter(is_removed).count();
+        let mut all = self.relays.all().chain(self.archive_for(query));
+        all.all(|relay| query.refused_by.contains(relay) || (were_asked && is_removed(&relay)))
+    }
+
     /// Offers a query that has dropped its window to every relay again. What they have said was about its old cursor.
     fn ask_as_new(&mut self, index: usize, now: Nanos) {
-        self.note_new_cursors(now);
+        self.note_new_cursors(Some(self.queries[index].id), false, now);
         let query = &mut self.queries[index];
-        query.refused_by.clear();
+        query.forget_refusals();
         if matches!(query.at_home, AtHome::Declined(_)) {
             query.at_home = AtHome::Unasked;
         }

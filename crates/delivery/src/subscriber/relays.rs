@@ -240,6 +240,13 @@ impl Relays {
         Some(list[place].clone())
     }
 
+    /// Gives the last relay that has had its turn another.
+    pub fn step_back(&mut self, transport: Transport) {
+        let last = self.count().saturating_sub(1);
+        let place = &mut self.places[transport as usize];
+        *place = place.checked_sub(1).unwrap_or(last);
+    }
+
     /// Call when a search is over.
     pub fn rewind(&mut self) {
         // While the transports take turns, each step then reaches another relay.

@@ -6,9 +6,10 @@ use rand::Rng;
 use tickproof_core::{Nanos, QueryId};
 use tickproof_protocol::Tag;
 
+use super::aside::Turn;
 use super::contact::{Contact, Role, Transport};
 use super::pace::Pace;
-use super::query::AtHome;
+use super::query::{AtHome, Tracked};
 use super::relays::QUICK_STEPS;
 use super::send::Room;
 use super::standby::Stage;
@@ -17,8 +18,8 @@ use super::timers::Survey;
 use super::{Choice, Subscriber};
 use crate::secret;
 use crate::tuning::{
-    ANSWER_TIME, DIAL_COST, FIRST_STEPS, HEARING, LEASE, LONGEST_ROUND_TRIP, OPENING, PATIENT, PIECE_TIME,
-    REQUEST_COST,
+    ANSWER_TIME, DIAL_COST, FIRST_STEPS, FRAME_PATIENCE, HEARING, LEASE, LONGEST_ROUND_TRIP, OPENING,
+    PATIENT, PIECE_TIME, REQUEST_COST,
 };
 
 /// It lasts from when something is overdue until home is on time.
@@ -29,14 +30,20 @@ pub(super) struct Search {
     /// Relays asked, and those of them by stream.
     pub steps: u32,
     pub stream_steps: u32,
+    /// Those of them that the newest known list lacks.
+    pub unlisted_steps: usize,
     /// When the first was asked.
     pub began_at: Option<Nanos>,
+    /// Since when home has sent some results on time, while others are late.
+    pub punctual_since: Option<Nanos>,
     pub pace: Pace,
     pub standby: Stage,
     /// Whether it has used the standby's cookie. The short deadline that the cookie allowed then holds to its end.
     pub is_hedged: bool,
     /// The first relay that has given a place in its queue, and when that comes to count as a refusal.
     pub queued_at: Option<(Arc<str>, Nanos)>,
+    /// Whether any relay has said so again much later. If not, the wait has another cause, such as a halt of the feed.
+    pub is_still_queued: bool,
     /// Until when a candidate's catch-up is awaited.
     pub fetches_until: Nanos,
     /// Until when late updates are dropped, so that the cursor stays where a better relay was asked to start.
@@ -58,6 +65,12 @@ impl Subscriber {
             self.take_standby(standby, now);
             return self.try_candidate(standby, now);
         }
+        if let Some(archive) = self.silent_archive() {
+            self.note_step(Transport::Stream, now);
+            let contact = &mut self.contacts[archive];
+            (contact.transport, contact.active_at) = (Transport::Stream, now);
+            return self.ask(archive, now);
+        }
         let transport = self.next_transport(now);
         let relay = match standby.filter(|_| is_first) {
             Some(standby) => Some(self.contacts[standby].relay.clone()),
@@ -71,8 +84,11 @@ impl Subscriber {
             self.note_step(Transport::Datagrams, now);
             // It may yet be asked, and must not take two turns of a round.
             self.search.steps -= u32::from(is_first);
+            self.search.pace.is_unanswered = true;
             return self.ping(standby, now);
         }
+        self.search.unlisted_steps +=
+            usize::from(relay.as_ref().is_some_and(|it| self.relays.is_unlisted(it)));
         self.search.stream_steps += u32::from(transport == Transport::Stream);
         let transport = relay.as_ref().map_or(transport, |relay| usable(transport, relay));
         self.note_step(transport, now);
@@ -163,17 +179,42 @@ impl Subscriber {
         match (contact.link.as_ref().filter(|_| contact.role == Role::Candidate), contact.ticket) {
             (_, Some(ticket)) => ticket.since + 2 * PATIENT.longest,
             // It shares the subscriber's link with a large frame from home, and gets less of it.
-            (Some(link), _) if is_slower => link.opened_at + PATIENT.first,
+            // That frame may never end, so the time grows while nothing of home's verifies.
+            (Some(link), _) if is_slower => {
+                let in_vain = link.opened_at - self.waited_since(contact).unwrap_or(link.opened_at);
+                link.opened_at + PATIENT.first.max(in_vain / FRAME_PATIENCE)
+            }
             // Behind a queue, a connection that is closed early has cost a fifth of the packets. A long search can
             // afford to outlast a lost packet, and cannot afford to pass the one good relay.
             (Some(link), _)
-                if !link.has_spoken && !contact.is_awaited && contact.transport == Transport::Stream =>
+                if !link.has_spoken
+                    && !contact.is_awaited
+                    && contact.transport == Transport::Stream
+                    && self.relays.known().archive() != Some(&contact.relay) =>
             {
                 let opening = self.opening.max(LONGEST_ROUND_TRIP);
                 let spare = if self.search.steps > 2 * FIRST_STEPS { HEARING } else { ANSWER_TIME };
                 link.opened_at + (2 * opening + spare).min(OPENING) + self.own_delay()
             }
             _ => contact.active_at + OPENING + self.own_delay(),
+        }
+    }
+
+    /// Since when the first query that a contact was asked for has been due, and had no update.
+    pub(super) fn waited_since(&self, contact: &Contact) -> Option<Nanos> {
+        let query = &self.queries[self.find(*contact.asked.first()?)?];
+        let ended_at = query.due.and_then(|due| self.verifier.clock().latest_end(due));
+        ended_at.max(Some(query.advanced_at))
+    }
+
+    /// Call before a candidate is told to stop. If a new home has been late too, and the candidate has had no time to
+    /// answer, it need not wait for the next round.
+    pub(super) fn return_turn(&mut self, contact: usize, now: Nanos) {
+        let link = self.contacts[contact].link.as_ref();
+        let is_cut_short =
+            link.is_some_and(|link| !link.has_spoken && now - link.opened_at < 2 * LONGEST_ROUND_TRIP);
+        if is_cut_short && self.home.deadline.was_past_cap && self.has_just_moved(now) {
+            self.relays.step_back(Transport::Stream);
         }
     }
 
@@ -190,40 +231,50 @@ impl Subscriber {
             self.budget.earn(REQUEST_COST);
         }
         let noticed_at = self.search.noticed_at.take();
-        noticed_at.inspect(|at| self.put_off_placement(now - at));
+        self.search.punctual_since = None;
+        noticed_at.filter(|_| self.turn != Turn::Aside).inspect(|at| self.put_off_placement(now - at));
         if (noticed_at.is_some() || self.search.pace.stepped_at.is_some())
             && !self.home.deadline.lags()
             && self.home.deadline.slow_since.is_none()
         {
             // Two relays that each serve for a moment must not hide those after them.
-            if self.placement.has_settled(now) {
+            if self.placement.has_settled(now) && self.turn != Turn::Others {
                 self.relays.rewind();
             }
             for contact in 0..self.contacts.len() {
-                if self.contacts[contact].role == Role::Candidate {
+                let Contact { role, asked, .. } = &self.contacts[contact];
+                let first = asked.first().and_then(|query| self.find(*query));
+                if *role == Role::Candidate && first.is_none_or(|index| self.turn.heeds(&self.queries[index]))
+                {
+                    self.return_turn(contact, now);
                     self.stand_down(contact, now);
                 }
             }
+            // A query ends only if one search has met the refusals of all.
+            self.queries.iter_mut().filter(|query| self.turn.heeds(query)).for_each(Tracked::forget_refusals);
             self.search = Search::default();
         }
     }
 
-    /// As many of the queries that another relay may help with as fit a datagram, the longest overdue first.
-    fn overdue(&self, now: Nanos) -> Vec<QueryId> {
+    /// What to ask another relay for: the most promising overdue query, with as many others as fit its datagram.
+    fn overdue(&mut self, now: Nanos) -> Vec<QueryId> {
         let timetable = self.timetable(now).map(|timetable| timetable.for_candidates());
         let (active_at, timeout) = self.activity();
-        let when = |index: usize| (self.queries[index].overdue_at(timetable, active_at, timeout), index);
-        let mut overdue: Vec<_> = (0..self.queries.len()).map(when).filter(|(at, _)| *at <= now).collect();
-        // Those that fewest have refused go first, or some would never be tried.
+        let since = |query: &Tracked| query.overdue_at(timetable, active_at, timeout);
+        let fits = |room: &mut Room, query: &Tracked| now >= query.large_until && room.take(query);
+        let mut overdue = Vec::from_iter(self.queries.iter().filter(|query| since(query) <= now));
         overdue
-            .sort_unstable_by_key(|(at, index)| (!self.queries[*index].refused_by.is_empty(), *at, *index));
-        let (mut room, overdue) = (Room::default(), overdue.iter().map(|(_, index)| &self.queries[*index]));
-        let fitting: Vec<_> = overdue
-            .clone()
-            .filter(|query| now >= query.large_until && room.take(query))
-            .map(|query| query.id)
-            .collect();
-        if fitting.is_empty() { overdue.take(1).map(|query| query.id).collect() } else { fitting }
+            .sort_by_cached_key(|it| (it.is_aside, it.refusals, !fits(&mut Room::default(), it), since(it)));
+        // In a long search each gets its chance at each relay, whatever has become of those ahead of it.
+        if overdue.len() > 1 && self.search.steps > FIRST_STEPS && self.random.random() {
+            let first = self.random.random_range(0..overdue.len());
+            overdue.swap(0, first);
+        }
+        let mut room = Room::default();
+        match overdue.first() {
+            Some(first) if !fits(&mut Room::default(), first) => vec![first.id],
+            _ => overdue.iter().filter(|query| fits(&mut room, query)).map(|query| query.id).collect(),
+        }
     }
 
     /// The transport that is known to work is the usual one. The other gets a step after each round of the list.
@@ -239,6 +290,12 @@ impl Subscriber {
         let is_named = self.relays.choice == Choice::InOrder;
         let round = match () {
             () if !datagrams_work && !self.has_streamed && self.search.stream_steps < 2 => count.min(2),
+            () if datagrams_work
+                && self.search.stream_steps < QUICK_STEPS
+                && self.others_ignore_pings(now) =>
+            {
+                1
+            }
             // Some datagrams pass, so the path only loses many.
             () if self.was_served()
                 && !is_named
@@ -278,8 +335,10 @@ impl Subscriber {
         let others = self.contacts.iter().enumerate().filter(|(_, contact)| contact.role != Role::Home);
         let promise = |contact: &Contact| {
             let bytes = if now - contact.active_at < PIECE_TIME { contact.unread_bytes() } else { 0 };
-            let is_kept =
-                contact.role == Role::Standby || contact.ticket.is_some() || contact.is_dialling(now);
+            let is_kept = contact.role == Role::Standby
+                || contact.ticket.is_some()
+                || contact.is_dialling(now)
+                || contact.kept_until.is_some();
             (contact.role != Role::Dismissed, bytes, is_kept, contact.active_at)
         };
         others

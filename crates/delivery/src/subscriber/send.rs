@@ -60,7 +60,9 @@ impl Subscriber {
     /// Sends a Want by datagram, which lists all that the contact is to serve that way.
     pub(super) fn send_want(&mut self, index: usize, cookie: Option<Cookie>, now: Nanos) {
         let (is_probe, contact) = (self.needs_stream(index, now), &mut self.contacts[index]);
-        let (repeats, cookie) = (cookie.is_some(), cookie.or(contact.cookie));
+        // A kept cookie could open a new lease unnoticed, whose trains would have the numbers of the old one's.
+        let (repeats, cookie) =
+            (cookie.is_some(), cookie.or(contact.cookie.filter(|_| contact.partial.is_none())));
         let holes =
             contact.partial.as_mut().filter(|partial| partial.is_due(now)).map(|partial| partial.ask());
         contact.cookies = if cookie.is_some() { contact.cookies + 1 } else { 0 };
@@ -153,7 +155,7 @@ impl Subscriber {
     }
 
     pub(super) fn close_link(&mut self, contact: usize) {
-        self.contacts[contact].suspicion = None;
+        self.contacts[contact].is_suspect = false;
         self.actions.extend(self.contacts[contact].link.take().map(|link| Action::Close { link: link.id }));
     }
 
@@ -161,7 +163,7 @@ impl Subscriber {
     pub(super) fn dismiss(&mut self, contact: usize, now: Nanos) {
         self.note_dismissal(contact, now);
         self.say_bye(contact);
-        if self.contacts[contact].suspicion.is_none() {
+        if !self.contacts[contact].is_suspect {
             self.close_link(contact);
         }
         let contact = &mut self.contacts[contact];

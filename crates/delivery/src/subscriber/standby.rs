@@ -45,7 +45,9 @@ impl Subscriber {
     /// Whether the standby's last pong has claimed an epoch whose result is missing.
     pub(super) fn standby_is_ahead(&self) -> bool {
         let end = self.spare_standby().map(|standby| self.contacts[standby].pings.end);
-        self.queries.iter().any(|query| query.due.zip(end).is_some_and(|(due, end)| due < end))
+        self.queries
+            .iter()
+            .any(|query| self.turn.heeds(query) && query.due.zip(end).is_some_and(|(due, end)| due < end))
     }
 
     /// Makes the standby a candidate. It was ready lately, so a lost packet or a queue is likelier than its death. No
@@ -81,6 +83,7 @@ impl Subscriber {
 
     /// Call when a relay has sent anything.
     pub(super) fn note_life(&mut self, contact: usize) {
+        self.search.pace.is_unanswered &= self.contacts[contact].role == Role::Home;
         if self.asked_standby() == Some(contact) {
             self.search.standby = Stage::Alive;
         }

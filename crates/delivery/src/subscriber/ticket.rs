@@ -30,7 +30,9 @@ impl Subscriber {
     /// stand in every queue.
     pub(super) fn read_wait(&mut self, index: usize, millis: u32, now: Nanos) {
         self.note_no(index, No::Full, now);
-        self.search.queued_at.get_or_insert_with(|| (self.contacts[index].relay.clone(), now + RENEWAL));
+        let (_, report_at) =
+            self.search.queued_at.get_or_insert_with(|| (self.contacts[index].relay.clone(), now + RENEWAL));
+        self.search.is_still_queued |= now >= *report_at - RENEWAL / 2;
         let has_other = (self.contacts.iter().enumerate())
             .any(|(other, it)| other != index && it.role == Role::Candidate && it.ticket.is_some());
         let contact = &mut self.contacts[index];
@@ -46,7 +48,11 @@ impl Subscriber {
     /// When a wait has lasted so long, with no update from anywhere, that the application should hear of it.
     pub(super) fn report_at(&self) -> Nanos {
         let served_until = self.home.updated_at.map_or(-NEVER, |at| at + RENEWAL);
-        self.search.queued_at.as_ref().map_or(NEVER, |(_, at)| served_until.max(*at))
+        self.search
+            .queued_at
+            .as_ref()
+            .filter(|_| self.search.is_still_queued)
+            .map_or(NEVER, |(_, at)| served_until.max(*at))
     }
 
     pub(super) fn report_wait(&mut self) {

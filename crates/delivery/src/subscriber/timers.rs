@@ -2,6 +2,7 @@
 
 use tickproof_core::{NEVER, Nanos, SECOND};
 
+use super::aside::Turn;
 use super::contact::{Role, Transport};
 use super::query::AtHome;
 use super::{Action, Subscriber};
@@ -12,6 +13,8 @@ use crate::tuning::{ANSWER_TIME, UNPROMPTED};
 enum Timer {
     /// Reports queries that have turned stale.
     Stale,
+    /// Takes the turn from the queries that are set aside.
+    Turn,
     /// Reports a long wait in a relay's queue.
     Report,
     /// Tells home of changes to the queries.
@@ -65,8 +68,7 @@ pub(super) struct Survey {
     pub has_gap: bool,
     /// Whether one that has had results is overdue, unless most relays have refused it for good.
     pub is_urgent: bool,
-    /// Whether a relay has refused an overdue one for good.
-    pub is_refused: bool,
+
     /// Whether home has declined one.
     pub is_declined: bool,
     /// Whether one waits for the time in order to start.
@@ -85,6 +87,7 @@ impl Subscriber {
             let (before, is_free) = (self.actions.len(), timer == Timer::Edit && self.edit_is_free());
             match timer {
                 Timer::Stale => self.verifier.handle_timeout(now),
+                Timer::Turn => {}
                 Timer::Report => self.report_wait(),
                 Timer::Edit => self.update_home(now),
                 Timer::Offer => self.offer_again(now),
@@ -111,8 +114,8 @@ impl Subscriber {
                 }
                 Timer::Renew => self.renew(now),
                 Timer::Placement => self.tend_placement(now),
-                Timer::Verdict(contact) => _ = self.uphold_suspicion(contact, now),
-                Timer::Forget(contact) => self.drop_contact(contact),
+                Timer::Verdict(contact) => _ = self.leave_suspect(contact, now),
+                Timer::Forget(contact) => self.end_wait(contact, now),
             }
             if !is_free {
                 self.count_actions(before, now);
@@ -143,6 +146,7 @@ impl Subscriber {
 
     /// Ends what is over, and sets the time to wake for the timer that it returns.
     fn next_timer(&mut self, now: Nanos) -> (Timer, Survey) {
+        self.review_aside(now);
         let mut survey = self.survey(now);
         // One old head is far more likely the feed's doing than the clock's, and then a whole crowd would ask.
         let is_doubtful = self.verifier.clock().is_doubtful(now)
@@ -161,10 +165,20 @@ impl Subscriber {
         } else if is_calm && home.is_some() {
             self.note_calm(now);
         }
+        let mut turn_ends_at = NEVER;
+        if is_calm && home.is_some() && self.turn == Turn::Others {
+            turn_ends_at = survey.late_at.min(survey.overdue_at);
+            self.give_turn(Turn::Aside);
+            survey = self.survey(now);
+            if now < survey.late_at.min(survey.overdue_at) {
+                self.note_calm(now);
+            }
+        }
 
         // Timers that are due go in their own order, however long each has been.
         let mut next = (self.verifier.poll_timeout().unwrap_or(NEVER).max(now), Timer::Stale);
         let mut set = |timer: Timer, at: Nanos| next = next.min((at.max(now), timer));
+        set(Timer::Turn, turn_ends_at);
         if home.is_some() {
             set(Timer::Renew, self.home.renew_at);
         }
@@ -248,12 +262,12 @@ impl Subscriber {
             lost_at: NEVER,
             has_gap: false,
             is_urgent: false,
-            is_refused: false,
+
             is_declined: false,
             is_unstarted: false,
         };
         let (timetable, (active_at, timeout)) = (self.timetable(now), self.activity());
-        for query in &self.queries {
+        for query in self.queries.iter().filter(|query| self.turn.heeds(query) || query.due.is_none()) {
             let overdue_at = query.overdue_at(timetable, active_at, timeout);
             let late_at = query.late_at(timetable);
             survey.late_at = survey.late_at.min(late_at);
@@ -276,7 +290,7 @@ impl Subscriber {
             if overdue_at <= now {
                 let limit_at = timetable.zip(query.due).map_or(overdue_at, |(it, due)| it.limit(due));
                 survey.limit_at = survey.limit_at.min(limit_at);
-                survey.is_refused |= !query.refused_by.is_empty();
+
                 survey.is_urgent |= !query.is_joining && query.refused_by.len() < self.relays.count() / 2 + 1;
             }
         }

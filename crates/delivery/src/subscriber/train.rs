@@ -8,6 +8,9 @@ use crate::tuning::{ANSWER_TIME, LONGEST_ROUND_TRIP, MARGIN, REORDERING};
 /// So many fragments show the pace of a train. Fewer may have passed a slow link in one burst.
 const PACED_FRAGMENTS: usize = 4;
 
+/// Trains' numbers wrap. One that is less than this far ahead of another is the later.
+const HALF_OF_NUMBERS: u8 = 128;
+
 /// A train of which some fragments have come.
 #[derive(Debug)]
 pub(super) struct Partial {
@@ -100,6 +103,15 @@ impl Partial {
     /// Whether its fragments have stopped coming.
     pub fn is_due(&self, now: Nanos) -> bool {
         self.ask_at <= now || self.ask_at == NEVER
+    }
+
+    /// Whether it must be forgotten now that `next` has come, before another train has its number. A relay fills the holes
+    /// of its last train only. Trains may also have passed unheard, at about one in an `epoch`.
+    pub fn is_spent(&self, next: &Fragment<'_>, epoch: Nanos, now: Nanos) -> bool {
+        // Probes and pongs have no place among the trains.
+        let ahead = if (next.train, next.count) == (0, 1) { 0 } else { next.train.wrapping_sub(self.number) };
+        ((1..HALF_OF_NUMBERS).contains(&ahead) && self.is_due(now))
+            || now - self.began_at > epoch * Nanos::from(HALF_OF_NUMBERS)
     }
 
     /// What to ask for.

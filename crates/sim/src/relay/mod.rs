@@ -51,7 +51,7 @@ pub struct Relay {
     orders: Arc<Orders>,
     /// The copy of `conduct` that its source of evidence reads.
     shared: Arc<Mutex<Conduct>>,
-    has_swapped: bool,
+    has_lied: bool,
     /// The line's packets when the processor was last charged, and what they had cost.
     charged: ([u64; 2], Duration),
     /// Until then it has nothing to do, unless a packet or an epoch comes or its conduct changes.
@@ -70,15 +70,15 @@ impl Relay {
             process: None,
             orders: Arc::default(),
             shared: Arc::default(),
-            has_swapped: false,
+            has_lied: false,
             charged: Default::default(),
             rests_until: Duration::ZERO,
         }
     }
 
-    /// The lies that it has told, with those for another nonce counted as one.
+    /// The lies that it has told, with those that no mode makes counted as one.
     pub fn lies(&self) -> u64 {
-        self.orders.told() + u64::from(self.has_swapped)
+        self.orders.told() + u64::from(self.has_lied)
     }
 
     /// Its machine's, since its last start.
@@ -99,8 +99,11 @@ impl Relay {
             query_bytes_per_second: QUERY_BYTES_PER_SECOND,
             linger_epochs: 0,
         };
-        let source =
-            Proving::new(config).tampered(Some(Box::new(Misconduct { liar, conduct: self.shared.clone() })));
+        let source = Proving::new(config).tampered(Some(Box::new(Misconduct {
+            liar,
+            conduct: self.shared.clone(),
+            view: None,
+        })));
         let seed = std::array::from_fn(|_| random.word() as u8);
         let config = relay::Config { feed, limits: self.limits, census: Arc::default(), seed };
         self.process = Some(Process::new(relay::Relay::new(config, source, nanos(now))));
@@ -122,7 +125,7 @@ impl Relay {
         self.shared.lock().expect("one thread uses it").clone_from(&self.conduct);
         self.wake();
         self.orders.set(self.conduct.lie);
-        self.has_swapped |= self.conduct.swaps_nonces;
+        self.has_lied |= self.conduct.swaps_nonces || self.conduct.rewrites.is_some();
         if let Some((process, list)) = self.process.as_mut().zip(self.conduct.list.clone()) {
             process.machine.source_mut().set_relays(Arc::new(list));
         }

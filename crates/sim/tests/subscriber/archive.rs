@@ -1,6 +1,7 @@
 //! Subscribers ask the archive for what the relays have deleted, and for nothing else.
 
-use tickproof_core::Refusal;
+use tickproof_core::{Event, Refusal};
+use tickproof_delivery::Choice;
 use tickproof_sim::World;
 use tickproof_sim::judge::assert_well;
 use tickproof_sim::net::Line;
@@ -55,4 +56,28 @@ fn a_query_for_old_history_ends_only_once_the_archive_has_refused_it_too() {
         world.run(60_000);
         assert_eq!(world.users[0].endings().len(), 1);
     }
+}
+
+#[test]
+fn it_is_soon_reached_if_it_takes_no_datagrams() {
+    let mut world = with_archive(7);
+    world.options.choice = Choice::Spread;
+    refuse(&mut world, 0..7, Some((LISTS, Refusal::HistoryGone)));
+    world.net.lines[7].impairment.request_loss = 1.0;
+    world.join(&[TRADES]);
+    world.join(&[TRADES, VWAP]);
+    world.run(3000);
+    assert!(world.users.iter().all(|user| !user.results(0).is_empty()));
+}
+
+#[test]
+fn the_application_is_told_if_it_is_silent() {
+    let mut world = with_archive(2);
+    refuse(&mut world, 0..2, Some((ANY, Refusal::HistoryGone)));
+    world.switch_off(2);
+    world.join(&[VWAP]);
+    world.run(10_000);
+    let names_it =
+        |event: &Event| matches!(event, Event::Unreachable { relay, .. } if Line::number_of(relay) == 2);
+    assert!(world.users[0].events.iter().any(|(_, event)| names_it(event)));
 }

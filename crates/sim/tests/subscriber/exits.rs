@@ -128,9 +128,8 @@ fn nor_without_connections_if_each_is_repaired() {
     assert_eq!((blames(&world), never_stale(&world)), (0, true));
 }
 
-/// A known issue: only a connection can tell that from a lie.
+/// Only a connection can tell that from a lie.
 #[test]
-#[should_panic(expected = "an honest relay is blamed")]
 fn nor_if_the_repairs_are_damaged_too() {
     let mut world = joined(1, false);
     damage(&mut world, 0.3, 5000);
@@ -138,7 +137,7 @@ fn nor_if_the_repairs_are_damaged_too() {
 }
 
 #[test]
-fn a_liar_that_cannot_be_connected_to_is_left_in_time_and_blamed_for_its_datagrams() {
+fn a_liar_that_cannot_be_connected_to_is_left_in_time_and_its_failures_are_counted() {
     for mode in [Mode::Alter, Mode::Garbage] {
         let mut world = joined(2, false);
         world.exchange.trading = Trading::Few(40);
@@ -147,7 +146,11 @@ fn a_liar_that_cannot_be_connected_to_is_left_in_time_and_blamed_for_its_datagra
         assert_well(&world);
         assert!(never_stale(&world), "{mode}");
         for user in &world.users {
-            assert!(user.relay() == Some(1) && matches!(user.rejections()[..], [(0, _)]), "{mode}");
+            let counts = user.subscriber.stats(user.clock(world.now())).counts;
+            assert!(
+                user.relay() == Some(1) && counts.unverified >= 2 && user.rejections().is_empty(),
+                "{mode}"
+            );
         }
     }
 }

@@ -353,3 +353,43 @@ fn spent_trials_give_up_their_seats() {
     world.run(1000);
     assert_current(&world, user, 0);
 }
+
+/// A known issue: on a relay that serves nobody else, they look just like a crowd behind a link that fills.
+#[test]
+#[should_panic(expected = "a joiner was kept out")]
+fn late_echoes_from_a_few_addresses_keep_no_other_out() {
+    const LEASES: u64 = 10;
+    let mut world = started(true, 1);
+    let want = want(&world, vec![entry(&world, 0, VWAP, present(&world))]);
+    let mut parties = Vec::from_iter((0..8).map(|_| Party { user: world.join(NO_QUERY), counter: 0 }));
+    for lease in 0..8 * LEASES {
+        parties[(lease / LEASES) as usize].ask(&mut world, lease, want.clone());
+    }
+    let mut held = Vec::new();
+    for turn in 0..20_000_u64 {
+        world.net.tap = Some(Vec::new());
+        world.run(1);
+        for sent in world.net.tap.take().unwrap().into_iter().filter(|sent| sent.to == End::User) {
+            let (Tag(lease), datagram) = Datagram::decode(&sent.bytes).unwrap();
+            match (parties.get_mut((lease / LEASES) as usize), datagram) {
+                (Some(party), Datagram::Cookie { cookie, .. }) => {
+                    party.ask(&mut world, lease, Want { cookie: Some(cookie), ..want.clone() })
+                }
+                (Some(_), Datagram::Fragment(it)) if it.marked => {
+                    held.push(Mark { lease, number: it.train, at: world.now() })
+                }
+                _ => {}
+            }
+        }
+        let (now, delay) = (world.now(), ms(turn.saturating_sub(3000) / 40));
+        for mark in held.extract_if(.., |mark| now >= mark.at + delay) {
+            parties[(mark.lease / LEASES) as usize].send(&mut world, mark.lease, &Request::Echo(mark.number));
+        }
+        if [2000, 12_000].contains(&turn) {
+            world.join(&[VWAP]);
+        }
+    }
+    let [before, meanwhile] = [8, 9].map(|user| world.users[user].queries[0].first_wait());
+    assert!(before < ms(1000), "the control is slow");
+    assert!(meanwhile < ms(5000), "a joiner was kept out");
+}

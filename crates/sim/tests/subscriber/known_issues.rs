@@ -1,7 +1,5 @@
 //! The README's known issues of delivery. Each test says what should hold, and is expected to fail.
 
-use tickproof_delivery::Choice;
-use tickproof_sim::judge::assert_well;
 use tickproof_sim::ms;
 
 use crate::support::*;
@@ -22,26 +20,4 @@ fn nobody_is_refused_after_a_cut_by_a_relay_that_held_them_all() {
     }
     let refused = world.users.iter().filter(|user| user.was_refused_since(ms(8000))).count();
     assert_eq!(refused, 0, "they were refused");
-}
-
-/// Datagrams have just worked, so the silence looks like a cut, in which connections are tried seldom.
-#[test]
-#[should_panic(expected = "it was slow to connect")]
-fn a_failover_soon_finds_a_relay_whose_firewall_drops_datagrams() {
-    let wait = |request_loss| {
-        let mut world = started(true, 2);
-        world.options.choice = Choice::Spread;
-        world.kill(1);
-        world.join(&[VWAP]);
-        world.run(3000);
-        world.restart(1);
-        world.net.lines[1].impairment.request_loss = request_loss;
-        world.kill(0);
-        world.run(30_000);
-        assert_well(&world);
-        longest_wait(&world)
-    };
-    assert!(wait(0.0) < ms(2000), "the control is slow");
-    let wait = wait(1.0);
-    assert!(wait < ms(2000), "it was slow to connect: {wait:?}");
 }

@@ -3,10 +3,11 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use tickproof_core::Start;
 use tickproof_market::{Market, MarketSpec};
 use tickproof_protocol::Datagram;
-use tickproof_sim::judge::{assert_well, quantile};
-use tickproof_sim::net::{End, Paths};
+use tickproof_sim::judge::{assert_safe, assert_well, quantile};
+use tickproof_sim::net::{End, Impairment, Paths};
 use tickproof_sim::{Trading, World, ms};
 
 use crate::support::*;
@@ -142,4 +143,59 @@ fn the_lost_end_of_a_streamed_result_is_soon_sent_again_whatever_the_transport()
         assert!((ms(40)..ms(150)).contains(&cost), "datagrams {datagrams}: {cost:?}");
         assert_eq!(world.users[0].connections, 1);
     }
+}
+
+/// Trains are numbered by one byte, so the long ones here all have about the same number.
+#[test]
+fn a_fragment_that_comes_twice_joins_no_later_train() {
+    let mut world = busy_symbol(Paths::Near, 1);
+    for step_ms in (25_000..=25_600).step_by(100) {
+        let tape = format!("SELECT * FROM trades WINDOW 100ms EVERY {step_ms}ms");
+        join(&mut world, 2, &["SELECT count FROM trades WINDOW 1s", &tape]);
+        world.run(100);
+    }
+    world.run(1000);
+    let mut doubled = 0;
+    for _ in 0..270 {
+        world.net.tap = Some(Vec::new());
+        world.run(150);
+        let heard = world.net.tap.take().unwrap();
+        world.run(150);
+        for datagram in heard.into_iter().filter(|datagram| datagram.to == End::User) {
+            if matches!(Datagram::decode(&datagram.bytes), Ok((_, Datagram::Fragment(it))) if it.count > 1 && it.index == 0)
+            {
+                doubled += 1;
+                world.net.send(datagram);
+            }
+        }
+    }
+    assert_eq!((unverified(&world), doubled > 5), (0, true));
+}
+
+#[test]
+#[ignore = "sweep"]
+fn nothing_honest_fails_verification_while_paths_repeat_and_reorder_and_queries_change() {
+    let mut world = busy_symbol(Paths::Mixed, 3);
+    let impairment = Impairment { loss: 0.03, repeats: 0.05, jitter: ms(300), ..Impairment::default() };
+    world.net.lines.iter_mut().for_each(|line| line.impairment = impairment);
+    join(&mut world, 60, &["SELECT count FROM trades WINDOW 1s"]);
+    let mut tapes = [None; 120];
+    for turn in 0..1500 {
+        let (place, step) = (world.random.below(120) as usize, world.random.between(5, 260));
+        let tape = format!("SELECT * FROM trades WINDOW 200ms EVERY {step}00ms");
+        if let Some(old) = tapes[place].replace(world.subscribe(place / 2, &tape, Start::Now)) {
+            world.unsubscribe(place / 2, old);
+        }
+        if turn % 400 == 399 {
+            world.kill(turn % 3);
+            world.restart(turn % 3);
+        }
+        world.run(200);
+    }
+    assert_safe(&world);
+    assert_eq!(unverified(&world), 0);
+}
+
+fn unverified(world: &World) -> u64 {
+    world.users.iter().map(|it| it.subscriber.stats(it.clock(world.now())).counts.unverified).sum()
 }

@@ -3,12 +3,15 @@
 
 mod datagrams;
 mod exits;
+mod forgers;
 mod greed;
 mod known_issues;
 mod large;
 mod paths;
 mod pongs;
 mod probation;
+mod progress;
+mod shared_address;
 mod storms;
 mod strangers;
 mod support;
@@ -28,6 +31,8 @@ mod by_datagram {
     mod holds;
     mod liars;
     mod load;
+    mod long_steps;
+    mod neighbours;
     mod on_change;
     mod order;
     mod placement;
@@ -48,6 +53,8 @@ mod by_stream {
     mod holds;
     mod liars;
     mod load;
+    mod long_steps;
+    mod neighbours;
     mod on_change;
     mod order;
     mod placement;

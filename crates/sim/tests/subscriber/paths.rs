@@ -150,3 +150,24 @@ fn a_tunnel_holds_up_no_far_joiner_with_several_queries() {
     let moves = moves(100);
     assert!(moves <= 4, "they have changed relays {moves} times");
 }
+
+/// Datagrams have just worked, so the silence looks like a cut. But the other relay was silent while home served.
+#[test]
+fn a_failover_soon_finds_a_relay_whose_firewall_drops_datagrams() {
+    let wait = |request_loss| {
+        let mut world = started(true, 2);
+        world.options.choice = Choice::Spread;
+        world.kill(1);
+        world.join(&[VWAP]);
+        world.run(3000);
+        world.restart(1);
+        world.net.lines[1].impairment.request_loss = request_loss;
+        world.kill(0);
+        world.run(30_000);
+        assert_well(&world);
+        longest_wait(&world)
+    };
+    assert!(wait(0.0) < ms(2000), "the control is slow");
+    let wait = wait(1.0);
+    assert!(wait < ms(2000), "it was slow to connect: {wait:?}");
+}

@@ -164,3 +164,21 @@ fn an_old_signed_list_does_not_hide_the_relays_of_a_newer_feed_file() {
         assert_eq!(world.users[0].switches(), [(0, 1)]);
     }
 }
+
+#[test]
+fn nor_does_a_list_that_is_newer_than_the_file_but_not_the_newest() {
+    for (refusal, is_back) in
+        [(Refusal::HistoryGone, true), (Refusal::Busy, true), (Refusal::HistoryGone, false)]
+    {
+        let mut world = started(DATAGRAMS, 2);
+        world.conduct(0).list = list(&world, 1, 0);
+        (!is_back).then(|| world.switch_off(1));
+        world.join(&[VWAP]);
+        world.run(2000);
+        refuse(&mut world, [0], Some((ANY, refusal)));
+        world.run(5000);
+        // A relay that has really gone keeps no query from ending.
+        let user = &world.users[0];
+        assert_eq!((user.relay() == Some(1), user.endings().is_empty()), (is_back, is_back), "{refusal:?}");
+    }
+}

@@ -147,6 +147,16 @@ impl Subscriber {
         self.counts.moves > 0 && now - self.placement.moved_at < PATIENT.longest
     }
 
+    /// Whether the search for a standby has been in vain while home served. The other relays may take no datagrams.
+    pub(super) fn others_ignore_pings(&self, now: Nanos) -> bool {
+        let others = self.relays.count().saturating_sub(1);
+        let all_have_failed =
+            |home: usize| self.relays.standby_for(&self.contacts[home].relay, now).is_none();
+        others > 0
+            && (self.placement.seeks as usize >= others.min(2)
+                || (others <= 2 && self.home().is_some_and(all_have_failed)))
+    }
+
     /// Whether another relay is wanted for more than speed.
     pub(super) fn must_move(&self) -> bool {
         matches!(self.wish(), Some(Wish::Leave | Wish::Preferred))

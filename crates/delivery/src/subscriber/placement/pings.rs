@@ -8,6 +8,7 @@ use tickproof_protocol::{Backoff, Pong, Request};
 
 use super::SLOW;
 use crate::subscriber::Subscriber;
+use crate::subscriber::aside::Turn;
 use crate::subscriber::contact::{Role, Transport};
 use crate::subscriber::query::{AtHome, Tracked};
 use crate::subscriber::search::usable;
@@ -114,7 +115,9 @@ impl Subscriber {
         (self.contacts[index].cookie, self.contacts[index].pings.end) = (pong.cookie, pong.end);
         if role == Role::Standby && self.search.noticed_at.or(self.search.began_at).is_some() {
             self.note_answer(now - sent_at, now);
-            return;
+            if self.turn != Turn::Aside {
+                return;
+            }
         }
 
         let clock = self.verifier.clock();
