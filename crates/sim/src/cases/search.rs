@@ -65,6 +65,9 @@ impl Trick {
 /// A result counts as service if it waits no longer than this and the three round trips of a failover.
 const SERVED_WITHIN: Duration = ms(630);
 
+/// How long a run goes on for the results that are still owed at its end.
+const LAST_WATCH: Duration = ms(20_000);
+
 /// What the subscribers of the bad relays went through.
 pub struct Search {
     /// Each one's time without service until an honest relay served it, or the run ended.
@@ -84,8 +87,11 @@ pub fn find(crowd: &mut Crowd, honest: usize, trick: Trick, most_ms: u64) -> Sea
         crowd.world.run(1000);
     }
     let end = crowd.watch(0).end;
-    if trick == Trick::Lie(Mode::Fitful) {
-        // Its last results take 1.2 s, and would count as lost.
+    // A result that is still owed is late by as long as it takes, and not lost.
+    let is_owed = |world: &World| {
+        Waits::of(world, start..end, displaced.iter().copied()).longest.contains(&Duration::MAX)
+    };
+    while is_owed(&crowd.world) && crowd.world.now() < end + LAST_WATCH {
         crowd.world.run(1000);
     }
     let world = &crowd.world;

@@ -49,11 +49,14 @@ impl Score {
         self.figures.iter().find(|figure| figure.name == name)
     }
 
-    /// Takes a figure. Of two with one name, the worse is kept.
+    /// Takes a figure. Of two with one name, the worse is kept, with its own limit.
     pub fn at_most(&mut self, name: &'static str, value: f64, limit: f64) {
         assert!(!value.is_nan(), "{name} was not measured");
         match self.figures.iter_mut().find(|figure| figure.name == name) {
-            Some(figure) => (figure.value, figure.limit) = (figure.value.max(value), figure.limit.min(limit)),
+            Some(kept) if (value > limit, value) > (kept.is_miss(), kept.value) => {
+                *kept = Figure { name, value, limit }
+            }
+            Some(_) => {}
             None => self.figures.push(Figure { name, value, limit }),
         }
     }

@@ -1,8 +1,6 @@
 //! The figures that are known to miss their limits, in `known-misses.txt`.
 //!
-//! Only a figure can be listed. A broken promise, like any other panic, is never excused.
-
-use std::sync::Mutex;
+//! Only a figure of speed or load can be listed. A lack of progress is never excused, and nor is a panic.
 
 use tickproof_sim::judge::{Figure, Score, rounded};
 
@@ -35,8 +33,7 @@ impl Miss {
     fn parse(line: &str) -> Option<Self> {
         let [_, run, figure, _limit, range, count] = *Vec::from_iter(line.split(" | ")) else { return None };
         let pair = |text: &str, word| {
-            let number = |text: &str| if text == "never" { Some(f64::INFINITY) } else { text.parse().ok() };
-            text.split_once(word).and_then(|(first, second)| number(first).zip(number(second)))
+            text.split_once(word).and_then(|(first, second)| first.parse().ok().zip(second.parse().ok()))
         };
         let ((best, worst), (missed, seeds)) = (pair(range, " to ")?, pair(count, " of ")?);
         Some(Self { run: run.into(), figure: figure.into(), best, worst, missed, seeds })
@@ -79,6 +76,11 @@ fn always(
         && needed.is_some_and(|needed| more.take(needed.saturating_sub(scores.len())).all(|it| holds(&it)))
 }
 
+/// Whether a miss is a wait that never ended, or a count that must be zero, such as that of the stuck or the refused.
+fn is_lack_of_progress(figure: &Figure) -> bool {
+    figure.value.is_infinite() || figure.limit == 0.0
+}
+
 impl Known {
     pub fn of(test: &str) -> Self {
         Self::parse(&std::fs::read_to_string(FILE).unwrap(), test)
@@ -105,6 +107,7 @@ impl Known {
         let (listed, mut complaints) = (self.0.iter().filter(|miss| miss.run == run), Vec::new());
         for figure in Score::worst(scores).figures().iter().filter(|figure| figure.is_miss()) {
             match listed.clone().find(|miss| miss.figure == figure.name) {
+                _ if is_lack_of_progress(figure) => complaints.push(format!("BROKEN {run}: {figure}")),
                 None => complaints.push(format!("MISSED {run}: {figure}")),
                 Some(miss @ Miss { worst, .. }) if figure.value > miss.ceiling() => {
                     complaints.push(format!("WORSE {run}: {figure}, where {worst} is listed"));
@@ -121,18 +124,8 @@ impl Known {
     }
 }
 
-/// Replaces a test's lines with the misses of these runs.
-pub fn record<'a>(test: &str, runs: impl Iterator<Item = (&'a str, &'a [Score])>) {
-    static WRITING: Mutex<()> = Mutex::new(());
-    let _alone = WRITING.lock().unwrap();
-    let text = std::fs::read_to_string(FILE).unwrap();
-    let mut lines = Vec::from_iter(text.lines().filter(|line| !is_of(line, test)).map(String::from));
-    lines.extend(runs.flat_map(|(run, scores)| lines_of(test, run, scores)));
-    lines.sort_by_key(|line| (!line.starts_with('#')).then(|| line.clone()));
-    std::fs::write(FILE, lines.join("\n") + "\n").unwrap();
-}
-
-fn lines_of(test: &str, run: &str, scores: &[Score]) -> Vec<String> {
+/// How the misses in the `scores` of a run would be listed.
+pub fn lines_of(test: &str, run: &str, scores: &[Score]) -> Vec<String> {
     let line = |Figure { name, value, limit }: &Figure| {
         let figures = || scores.iter().filter_map(|score| score.get(name));
         let best = figures().map(|figure| figure.value).fold(f64::INFINITY, f64::min);
@@ -178,8 +171,15 @@ mod tests {
         }
         assert_eq!(verdicts(&[0.9, 0.9, 0.9, 1.2], &[1.2; 3], 1.2), "WORSE");
         assert_eq!(verdicts(&[0.9, 0.9, 0.9, 1.2], &[1.2; 3], 0.9), "");
-        assert_eq!(verdicts(&[1.2, 2.0], &[f64::INFINITY], 1.2), "WORSE");
-        assert_eq!(verdicts(&[f64::INFINITY; 2], &[f64::INFINITY], 1.2), "");
+    }
+
+    #[test]
+    fn no_line_excuses_a_lack_of_progress() {
+        assert_eq!(verdicts(&[1.2, 2.0], &[f64::INFINITY], 1.2), "BROKEN");
+        let (known, mut score) =
+            (Known::parse("test | run | stuck | 0 | 1 to 1 | 1 of 1", "test"), Score::default());
+        score.none("stuck", 1);
+        assert!(known.complaints("run", &[score], std::iter::empty())[0].starts_with("BROKEN"));
     }
 
     #[test]

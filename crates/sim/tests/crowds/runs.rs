@@ -10,7 +10,7 @@ use tickproof_sim::judge::{Score, busiest_second};
 use tickproof_sim::net::Paths::{self, Far, Mixed};
 use tickproof_sim::{in_parallel, seeds_or};
 
-use crate::misses::{self, Known};
+use crate::misses::{Known, lines_of};
 
 const SEEDS: Range<u64> = 0..6;
 /// A subscriber's packets in the busiest second of an undisturbed crowd, by datagram and by TCP.
@@ -63,7 +63,6 @@ pub fn judge_with<V: Copy + Debug + Sync>(
             setup.play(|crowd, score| {
                 case(crowd, score, **variant);
                 bound_packets(crowd, score);
-                count_nevers(score);
             })
         }));
         let score = score.unwrap_or_else(|_| panic!("{name} failed as above, on seed {seed}"));
@@ -74,12 +73,11 @@ pub fn judge_with<V: Copy + Debug + Sync>(
     let jobs = (0..runs.len()).flat_map(|run| seeds.clone().map(move |seed| (run, seed)));
     let scores = in_parallel(jobs, |(run, seed)| play(run, seed));
     let by_run = || runs.iter().map(|(name, ..)| name.as_str()).zip(scores.chunks(seeds.clone().count()));
-    if std::env::var_os("TICKPROOF_RECORD").is_some() {
-        return misses::record(&test, by_run());
-    }
+
     let known = Known::of(&test);
     let mut complaints = known.strays(&Vec::from_iter(by_run().map(|(name, _)| name)));
     for (run, (name, scores)) in by_run().enumerate() {
+        lines_of(&test, name, scores).iter().for_each(|line| println!("as a line: {line}"));
         complaints.extend(known.complaints(name, scores, (seeds.end..).map(|seed| play(run, seed))));
     }
     assert!(complaints.is_empty(), "\n{}\ndocs/simulation.md says what to do.", complaints.join("\n"));
@@ -89,12 +87,6 @@ fn name(setup: &Setup, variant: &impl Debug) -> String {
     let Setup { paths, transport, bottleneck, relays, seed, .. } = setup;
     let seeds = if *seed > 0 { format!(" from seed {seed}") } else { String::new() };
     format!("{paths:?} {transport:?} {bottleneck:?} x{relays}{seeds} {variant:?}").replace(" ()", "")
-}
-
-/// A listed "never" has no ceiling. As a figure of its own, it still fails if it spreads to every seed.
-fn count_nevers(score: &mut Score) {
-    let nevers = score.figures().iter().filter(|it| it.is_miss() && it.value.is_infinite()).count();
-    score.none("waits that never ended", nevers);
 }
 
 fn bound_packets(crowd: &Crowd, score: &mut Score) {

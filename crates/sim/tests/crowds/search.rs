@@ -38,6 +38,17 @@ fn nearly_all_at_the_first(crowd: &Crowd, score: &mut Score) {
     score.at_most("not at the honest relay", (all - crowd.served_by(0..1).len()) as f64, (all / 100) as f64);
 }
 
+/// A lost packet can cost a round of the list, but whoever is stale has a fresh result within three more.
+fn assert_nobody_stays_stale(crowd: &mut Crowd) {
+    let start = crowd.world.now();
+    let is_stale =
+        |user: &User| user.results(0).iter().rev().take_while(|it| it.at > start).all(|it| !it.fresh);
+    while crowd.world.users.iter().any(is_stale) {
+        assert!(crowd.world.now() < start + ms(3 * ONE_OF_SIXTY_MS), "a subscriber stays stale");
+        crowd.world.run(1000);
+    }
+}
+
 #[test]
 #[ignore = "sweep"]
 fn one_relay_of_sixty_is_honest() {
@@ -107,6 +118,7 @@ fn all_relays_but_one_slip_by_20_ms_a_second() {
         }
         crowd.world.run(1000);
         nearly_all_at_the_first(crowd, score);
+        assert_nobody_stays_stale(crowd);
     });
 }
 
@@ -119,6 +131,7 @@ fn relays_that_hold_nonces_make_nobody_stale() {
         score.few_late("share late", &crowd.waits(240_000));
         let is_stale = |user: &&User| user.results(0).iter().rev().take(60).any(|taken| !taken.fresh);
         score.at_most("stale", crowd.world.users.iter().filter(is_stale).count() as f64, 1.0);
+        assert_nobody_stays_stale(crowd);
         assert!(crowd.world.relays.iter().any(|relay| relay.lies() > 0));
     });
 }

@@ -118,3 +118,14 @@ fn a_policer_cannot_hide_its_losses_from_the_survivors_of_a_dead_site() {
 fn the_feed_pauses_at_80_percent() {
     judge(&on(targets::TIPPING, [(Near, Datagram, Processor), (Near, Browser, Processor)]), targets::pause);
 }
+
+/// Requests take the link's packets too, so each relapse would feed the next. The run goes on until merging has ended.
+#[test]
+#[ignore = "sweep"]
+fn a_crowd_gets_clear_of_a_cut_on_links_that_are_nearly_full_of_packets() {
+    let setup = Setup { bottleneck: Packets, load: 0.85, ..targets::BUSY };
+    judge(&[setup], |crowd, score| {
+        jolt(crowd, score, (Jolt::Cut(5000), 20_000));
+        score.few_late("share late afterwards", &crowd.waits(40_000));
+    });
+}
