@@ -134,8 +134,8 @@ fn outline(mut file: &File, header: &[u8], synced: Option<u64>) -> io::Result<Ou
     }
     let is_torn = match synced {
         Some(synced) => outline.length() >= synced,
-        // Each write ends with a result's delivery, and each run syncs all before its header.
-        None if written == whole && outline.ends_with_delivery(&rest) => false,
+        // A torn frame has no whole ones after it, and each run syncs all before its header.
+        None if written == whole && outline.ends_whole(&rest) => false,
         None => file.read_to_end(&mut rest).map(|_| !rest.windows(header.len()).any(|it| it == header))?,
     };
     if is_torn {

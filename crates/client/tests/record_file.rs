@@ -49,7 +49,7 @@ fn kept(bytes: &[u8]) -> Option<usize> {
 #[test]
 fn a_length_that_points_past_the_end_is_damage_and_no_torn_end() {
     let torn_run = &run(2)[..1500];
-    for later in [&[][..], &run(2), torn_run] {
+    for later in [&[][..], &[3, 0, 1, 1], &run(2), torn_run] {
         let mut bytes = [&run(2), later].concat();
         bytes[run(1).len() + 1] ^= 0x40;
         assert_eq!(kept(&bytes), None);

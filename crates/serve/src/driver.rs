@@ -9,7 +9,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures_util::StreamExt;
-use tickproof_client::{Client, Cursor, Epoch, Event, QueryId, Start};
+use tickproof_client::{Client, Cursor, Epoch, Event, QueryId, Refusal, Start};
 use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::{Instant, MissedTickBehavior, interval_at};
 
@@ -19,6 +19,7 @@ use crate::log::End;
 use crate::memory::Share;
 use crate::place::Place;
 use crate::subscription::Subscription;
+use crate::topic::Topic;
 
 /// How far a subscription runs ahead of its fastest reader. Further results wait at the relay.
 const AHEAD_BYTES: u64 = 256 << 10;
@@ -35,6 +36,8 @@ pub(crate) struct Driver {
     cursor: Cursor,
     /// Held from a start in the past until it has caught up.
     replay: Option<OwnedSemaphorePermit>,
+    /// The epoch of its first result while that has yet to come, if only another subscription's rhythm has chosen it.
+    borrowed: Option<Epoch>,
     share: Share,
     ticks: u32,
     /// Whether the client has said so since its last fresh result.
@@ -42,14 +45,16 @@ pub(crate) struct Driver {
 }
 
 impl Driver {
-    pub async fn run(hub: Arc<Hub>, subscription: Arc<Subscription>, replay: Option<OwnedSemaphorePermit>) {
-        let (mut client, mut cursor) = (hub.new_client(), subscription.topic.cursor_at(subscription.start));
-        client.report_every_unchanged();
-        let subscribed =
-            client.subscribe_from(&subscription.topic.query.text, cursor.start(0, Start::Newest));
-        subscribed.expect("a client takes any query that a cursor does");
+    pub async fn run(
+        hub: Arc<Hub>,
+        subscription: Arc<Subscription>,
+        replay: Option<OwnedSemaphorePermit>,
+        borrowed: Option<Epoch>,
+    ) {
+        let (client, cursor) = subscribe(&hub, &subscription.topic, subscription.start);
         let share = hub.memory.share(&subscription.topic);
-        let mut driver = Self { hub, subscription, client, cursor, replay, share, ticks: 0, is_stale: false };
+        let mut driver =
+            Self { hub, subscription, client, cursor, replay, borrowed, share, ticks: 0, is_stale: false };
         let end = driver.fill().await;
         driver.hub.share_knowledge(&mut driver.client);
         driver.hub.forget_if(&driver.subscription, |_| true);
@@ -99,11 +104,12 @@ impl Driver {
             // Each reader catches up in its own time.
             Event::CaughtUp { .. } => self.replay = None,
             Event::Started { .. } | Event::Unreachable { .. } => {}
-            Event::Refused { query: Some(_), .. } | Event::Ended { .. }
-                if let Some(epoch) = self.borrowed_start() =>
+            Event::Refused { refusal: Refusal::HistoryGone, .. } | Event::Ended { .. }
+                if let Some(epoch) = self.borrowed =>
             {
                 self.hub.note_unprovable(&self.subscription.topic, epoch);
-                return Err(End::Closed);
+                (self.client, self.cursor) = subscribe(&self.hub, &self.subscription.topic, Place::Newest);
+                (self.borrowed, self.share) = (None, self.hub.memory.share(&self.subscription.topic));
             }
             Event::Ended { reason, .. } => return Err(End::Refused(reason)),
             _ => {
@@ -117,12 +123,6 @@ impl Driver {
         Ok(())
     }
 
-    /// The epoch of its first result while that has yet to come, if only another subscription's rhythm has chosen it.
-    fn borrowed_start(&self) -> Option<Epoch> {
-        let log = self.subscription.log();
-        log.position_of(Place::Newest, log.era).and(self.subscription.topic.due(self.subscription.start))
-    }
-
     fn append_result(&mut self, mut event: Event) {
         let (Event::Result { answer, fresh, .. } | Event::Unchanged { answer, fresh, .. }) = &event else {
             unreachable!("it is a result")
@@ -132,6 +132,7 @@ impl Driver {
         self.hub.note_era(era);
         self.share.note_result(&self.client);
         self.is_stale &= !fresh;
+        self.borrowed = None;
         let (is_first, before) = {
             let log = self.subscription.log();
             (log.last.is_none(), log.whole.clone())
@@ -189,4 +190,13 @@ impl Driver {
             _ => Ok(()),
         }
     }
+}
+
+/// A new client whose query 0 is at `place`, and its cursor.
+pub(crate) fn subscribe(hub: &Hub, topic: &Topic, place: Place) -> (Client, Cursor) {
+    let (mut client, mut cursor) = (hub.new_client(), topic.cursor_at(place));
+    client.report_every_unchanged();
+    let subscribed = client.subscribe_from(&topic.query.text, cursor.start(0, Start::Newest));
+    subscribed.expect("a client takes any query that a cursor does");
+    (client, cursor)
 }

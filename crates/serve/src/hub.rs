@@ -150,7 +150,12 @@ impl Hub {
         let subscription = Subscription::new(topic.clone(), place, start, self.seat_among(&mut topics)?);
         let tap = subscription.tap(0, None);
         topics.entry(topic.clone()).or_default().push(subscription.clone());
-        tokio::spawn(Driver::run(self.clone(), subscription, replay));
+        tokio::spawn(Driver::run(
+            self.clone(),
+            subscription,
+            replay,
+            topic.due(start).filter(|_| start != place),
+        ));
         Ok(tap)
     }
 

@@ -1,6 +1,6 @@
-//! The answer to `/query`.
+//! The answers that are no stream.
 
-use std::future::poll_fn;
+use std::future::{poll_fn, ready};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -11,7 +11,8 @@ use tickproof_client::{Answer, Event};
 use tokio::time::timeout;
 
 use crate::csv;
-use crate::entry::Kind;
+use crate::driver::subscribe;
+use crate::entry::{Entry, Kind};
 use crate::failure::Failure;
 use crate::hub::{Asker, Hub};
 use crate::log::End;
@@ -146,6 +147,15 @@ async fn fixed(hub: &Hub, topic: &Topic, format: Format) -> Result<Vec<u8>, Fail
         }
     }
     Ok(out)
+}
+
+/// For a reader that has had the last result of its interval: the `rewritten` event that it is owed, if any.
+pub(crate) async fn rewrite(hub: &Hub, topic: &Topic, place: Place) -> Result<Option<Bytes>, Failure> {
+    let (_seat, (mut client, _)) = (hub.seat()?, subscribe(hub, topic, place));
+    let mut rewrites = (&mut client).filter(|event| ready(matches!(event, Event::Rewritten { .. })));
+    let event =
+        timeout(NEWEST_WAIT, rewrites.next()).await.map_err(|_| Failure::unavailable(NOTHING_FRESH))?;
+    Ok(event.map(|mut event| Entry::new(&mut event, None).text(false)))
 }
 
 impl From<End> for Failure {

@@ -44,17 +44,20 @@ enum Told {
     Stale,
 }
 
+/// How a stream starts. By the standard, a reader forgets its id at the first empty line that does not follow one.
+pub(crate) fn opening(place: Place) -> String {
+    match place {
+        Place::After(id) => format!("{RETRY}id: {}\n\n", id.in_full().unwrap_or_else(|| id.to_string())),
+        Place::Newest | Place::At(_) => format!("{RETRY}\n"),
+    }
+}
+
 impl Reader {
     pub fn new(hub: Arc<Hub>, topic: Arc<Topic>, place: Place) -> Result<Self, Failure> {
-        // By the standard, a reader forgets its id at the first empty line of a stream that has not stated one.
-        let opening = match place {
-            Place::After(id) => format!("{RETRY}id: {}\n\n", id.in_full().unwrap_or_else(|| id.to_string())),
-            Place::Newest | Place::At(_) => format!("{RETRY}\n"),
-        };
         Ok(Self {
             _seat: hub.readers.take()?,
             tap: hub.tap(&topic, place, Asker::Stream)?,
-            waiting: [opening.into()].into(),
+            waiting: [opening(place).into()].into(),
             told: Told::Nothing,
             is_behind: place != Place::Newest && topic.timetable.count() != Some(1),
             quiet_beats: 0,

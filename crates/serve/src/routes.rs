@@ -19,13 +19,14 @@ use crate::hub::Hub;
 use crate::once::{self, Format};
 use crate::parameters::Parameters;
 use crate::place::{EventId, Place};
-use crate::reader::Reader;
+use crate::reader::{Reader, opening};
 use crate::stream::{Claim, Stream};
 use crate::topic::Topic;
 use crate::{Guard, metrics};
 
 type Response = hyper::Response<UnsyncBoxBody<Bytes, Infallible>>;
 
+const EVENTS: &str = "text/event-stream";
 const PLAIN: &str = "text/plain; charset=utf-8";
 
 pub(crate) struct Routes {
@@ -69,7 +70,7 @@ impl Routes {
         }
         match request.uri.path() {
             "/query" => self.query(request).await,
-            "/watch" => self.watch(request, claim),
+            "/watch" => self.watch(request, claim).await,
             "/metrics" => Ok(self.page(request)),
             _ => Err(Failure(
                 StatusCode::NOT_FOUND,
@@ -90,15 +91,20 @@ impl Routes {
         Ok(whole(StatusCode::OK, format.content_type(), text))
     }
 
-    fn watch(&self, request: &Parts, claim: &Claim) -> Result<Response, Failure> {
+    async fn watch(&self, request: &Parts, claim: &Claim) -> Result<Response, Failure> {
         let parameters = Parameters::parse(request.uri.query(), &["q", "from", "after"])?;
         let topic = self.topic(&parameters)?;
         // That status tells a browser not to connect again.
         let Some(place) = self.place(request, &parameters, &topic)? else { return Ok(empty()) };
+        if matches!(place, Place::After(_)) && topic.due(place).is_none() {
+            let event = Box::pin(once::rewrite(&self.hub, &topic, place)).await?;
+            let text = event.map(|event| [opening(place).as_bytes(), &event].concat());
+            return Ok(text.map_or_else(empty, |text| whole(StatusCode::OK, EVENTS, text.into())));
+        }
         let reader = Reader::new(self.hub.clone(), topic, place)?;
         // Without the second, nginx holds events back.
         let headers = [
-            (header::CONTENT_TYPE, "text/event-stream"),
+            (header::CONTENT_TYPE, EVENTS),
             (HeaderName::from_static("x-accel-buffering"), "no"),
             (header::CONNECTION, "close"),
         ];
@@ -110,7 +116,7 @@ impl Routes {
         Topic::new(&self.hub.feed, query.map_err(Failure::bad)?).map(Arc::new).map_err(Failure::bad)
     }
 
-    /// `None` if no result is left. The header wins, since a browser repeats the URL when it connects again.
+    /// `None` if no result is left for a new reader. The header wins, since a browser repeats the URL when it connects again.
     fn place(
         &self,
         request: &Parts,
@@ -128,8 +134,7 @@ impl Routes {
                         "this feed has had no such timeline, so that id is not from it",
                     ));
                 }
-                let place = Place::After(id);
-                Ok(topic.due(place).map(|_| place))
+                Ok(Some(Place::After(id)))
             }
             None => Ok(topic.first_place(from.and_then(|from| from.epoch()))),
         }

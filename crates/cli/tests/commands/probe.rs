@@ -139,7 +139,7 @@ fn it_ends_rather_than_run_out_of_files() {
     let network = Network::with(|spec| (spec.exchange, spec.relays) = (1, 1));
     let script = r#"ulimit -n 100 && exec "$0" probe --feed feed.toml --metrics 127.0.0.1:0"#;
     let run = Run::start(Command::new("sh").current_dir(network.dir()).args(["-c", script, PROGRAM]));
-    assert!(run.ends_with(1).stderr().contains("raise it to 134"));
+    assert!(run.ends_with(1).stderr().contains("raise it to 140"));
 }
 
 #[test]

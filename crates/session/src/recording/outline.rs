@@ -8,7 +8,7 @@ use tickproof_core::evidence::{MAX_FRAME_BYTES, split_frame};
 use tickproof_core::recording::{DELIVERED, MAGIC, QUERY};
 use tickproof_core::{Epoch, Feed, Query, Timetable};
 
-use super::HEADER_BYTES;
+use super::{HEADER_BYTES, whole_frames};
 use crate::meaning::Meaning;
 
 /// How far a subscriber's own recording has come, for the run that carries it on.
@@ -52,21 +52,18 @@ impl Outline {
         twins.map(|(_, epoch)| *epoch).max()
     }
 
-    /// Whether the last of `bytes` are a frame that delivers a result of one of the present part's queries.
-    pub fn ends_with_delivery(&self, bytes: &[u8]) -> bool {
-        /// Its length, its kind, a query's number and an epoch.
-        const LONGEST: usize = 2 + 5 + 10;
+    /// Whether `bytes` hold a frame that delivers a result of the present part, and end with a whole frame from there on.
+    pub fn ends_whole(&self, bytes: &[u8]) -> bool {
         let delivers = |payload| {
             let mut reader = Reader::new(payload);
             reader.varint32().is_ok_and(|id| self.texts.contains_key(&id))
                 && Epoch::from_bytes(reader.rest()).is_ok()
         };
-        (bytes.len().saturating_sub(LONGEST)..bytes.len()).any(|start| match &bytes[start..] {
-            [length, DELIVERED, payload @ ..] => {
-                usize::from(*length) == 1 + payload.len() && delivers(payload)
-            }
-            _ => false,
-        })
+        let is_delivery = |rest| matches!(split_frame(rest, MAX_FRAME_BYTES), Ok(Some(([DELIVERED, payload @ ..], _))) if delivers(payload));
+        (0..bytes.len())
+            .rev()
+            .map(|start| &bytes[start..])
+            .any(|rest| is_delivery(rest) && whole_frames(rest) == Ok(rest.len()))
     }
 
     fn read_next(&mut self, bytes: &[u8]) -> Result<Option<usize>, Malformed> {

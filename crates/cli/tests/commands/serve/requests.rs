@@ -57,7 +57,7 @@ fn a_query_gives_json_or_csv_and_nothing_once_results_are_stale() {
     assert_eq!((&fixed["rows"], &fixed["epoch"]), (&newest["rows"], &newest["epoch"]));
     let during = fixed["text"].as_str().unwrap();
     server.watch(during).expect(200, r#""rows":[{"count":3}]"#);
-    server.resume(during, &fixed["epoch"].to_string()).expect(204, "");
+    server.available(|| server.resume(during, &fixed["epoch"].to_string())).expect(204, "");
     let [start, end] = [300_000_000, 0]
         .map(|back| jiff::Timestamp::from_nanosecond(end.parse::<i128>().unwrap() - back).unwrap());
     let parts = format!("SELECT count FROM trades DURING '{start}' TO '{end}' EVERY 100ms");

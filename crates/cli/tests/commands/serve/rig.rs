@@ -65,9 +65,14 @@ impl Server {
     /// The body, once the status is not 503, which a starved machine can cause.
     #[track_caller]
     pub fn get_ok(&self, target: &str) -> String {
+        self.available(|| self.get(target)).expect(200, "")
+    }
+
+    #[track_caller]
+    pub fn available(&self, ask: impl Fn() -> Reply) -> Reply {
         let mut reply = None;
-        wait_until("it is available", || reply.insert(self.get(target)).status != 503);
-        reply.unwrap().expect(200, "")
+        wait_until("it is available", || reply.insert(ask()).status != 503);
+        reply.unwrap()
     }
 
     pub fn watch(&self, query: &str) -> Reply {

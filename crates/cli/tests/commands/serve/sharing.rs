@@ -2,8 +2,10 @@
 
 use rustix::process::Signal;
 use serde_json::Value;
+use tickproof_core::Query;
 use tickproof_disk::copy_folder;
 use tickproof_lab::cluster::Node;
+use tickproof_lab::liar::Mode;
 
 use super::rig::{Server, target};
 use crate::rollbacks::{publish, restart, roll_back};
@@ -60,13 +62,19 @@ fn a_result_of_a_lost_history_is_given_to_no_later_reader() {
     restart(&network, |data, image| copy_folder(data, image).unwrap());
     publish(&network, "lost", 1);
     let mut live = server.watch(COUNT);
-    let epoch = &live.until(|event| event["rows"][0]["count"] == 1)["epoch"];
+    let lost = live.until(|event| event["rows"][0]["count"] == 1);
+    let (epoch, end_ns) = (&lost["epoch"], lost["end_ns"].as_str().unwrap().parse::<u64>().unwrap());
+    let (id, interval) = (
+        live.last_id.clone(),
+        Query::over("SELECT count FROM trades", end_ns - 100_000_000, end_ns).unwrap(),
+    );
     let from = format!("{}&from={epoch}", target("/watch", &hourly));
     let mut first = server.get(&from);
     assert_eq!(first.result()["rows"][0]["count"], 1);
     restart(&network, roll_back);
     live.until(|event| event["rows"][0]["count"] == 0);
     assert_eq!(server.get(&from).result()["rows"][0]["count"], 0);
+    server.available(|| server.resume(&interval.text, &id)).expect(200, r#""event":"rewritten""#);
 }
 
 #[test]
@@ -159,4 +167,15 @@ fn no_old_result_is_fresh_after_a_pause_that_only_the_readers_subscription_has_n
         assert!(!(is_fresh(event) && old.contains(&event["epoch"].as_u64().unwrap())), "{event}");
         event["epoch"] == old.end
     });
+}
+
+#[test]
+fn a_new_reader_gets_past_a_relay_that_refuses() {
+    let network = Network::with(|spec| (spec.relays, spec.liars) = (2, [(0, Some(Mode::Refuse))].into()));
+    let server = Server::start(&network, &["--relay", &network.relay(0), "--relay", &network.relay(1)]);
+    // Each reader of a symbol that has never traded has its first result proven again.
+    let query = "SELECT count FROM trades WHERE symbol = 'TIN' WINDOW 1s";
+    let mut early = server.watch(query);
+    (0..3).for_each(|_| _ = early.result());
+    assert_eq!(server.watch(query).result()["relay"], network.relay(1));
 }

@@ -113,3 +113,16 @@ fn the_parts_of_an_interval_count_only_if_they_are_shown_to_be_of_one_history() 
         }
     }
 }
+
+#[test]
+#[should_panic(expected = "the later results are not given")]
+fn results_after_an_epoch_that_a_rollback_signed_again_are_still_given() {
+    let (lost, mut kept) = (Exchange::new(12), Exchange::new(10));
+    kept.resumed = Some(Epoch(13));
+    kept.run(10);
+    let query = "SELECT count FROM trades WINDOW 1s";
+    let joined = [record(&lost, query, 9..=11), record(&kept, query, 11..=19)].concat();
+    let given = epochs(&replay(kept.feed, 0, &joined).0);
+    assert!(given.starts_with(&[9, 10, 11]));
+    assert!(given.ends_with(&[19]), "the later results are not given");
+}
