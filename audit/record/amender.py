@@ -14,7 +14,7 @@ from audit.record import awkward
 from audit.record.clients import Desk
 from audit.record.plan import Plan
 
-COLUMNS = ["action", "seq", "symbol", "was_price", "was_qty", "price", "qty", "id"]
+COLUMNS = ["action", "seq", "symbol", "was_price", "was_qty", "price", "qty", "id", "was_time_ns"]
 MOST_ROWS = 40
 AGES = (10, 400, 4000, 100_000)
 """A trade is drawn from so many of the newest. The most lie within the exchange's retention."""
@@ -40,6 +40,7 @@ class Amender:
         self._lock = threading.Lock()
         self._amended: dict[int, Values | None] = {}
         self._symbols: dict[int, str] = {}
+        self._times: dict[int, str] = {}
         self._under_way: set[int] = set()
         self._signed: list[str] = []
 
@@ -105,6 +106,7 @@ class Amender:
                 ack = json.loads(rng.choice(acks[-rng.choice(AGES) :]))
                 seq, (symbol, price, qty, *_) = ack["seq"], trades[ack["row"]]
                 self._symbols[seq], was = symbol, (price, qty)
+                self._times[seq] = ack["time_ns"]
             was, symbol = versions.get(seq, self._amended.get(seq, was)), self._symbols[seq]
             if was is None or seq in self._under_way:
                 continue
@@ -114,7 +116,7 @@ class Amender:
             # Only a change that may have been made before needs an id.
             ticket = f"{name}/{len(rows)}" * (seq in versions or seq in self._amended)
             action, new = ("bust", ("", "")) if is_bust else ("correct", now)
-            rows.append([action, str(seq), symbol, *was, *new, ticket])
+            rows.append([action, str(seq), symbol, *was, *new, ticket, self._times[seq]])
             versions[seq] = None if is_bust else now
         return rows, versions
 
