@@ -6,3 +6,5 @@
 - **Fix.** Its mark is kept, and checked by a hidden query at each resume and whenever the client meets a newer timeline or stint. Python's `subscribe` raises `SubscriptionEnded` if no result follows.
 - **Test.** `an_interval_that_has_had_its_result_is_told_running_or_resumed` in cli/tests/commands/rewrites.rs.
 - **Cost.** A run whose intervals are all answered needs the network to end.
+
+The first fix checked one mark at a time. An independent model tester of that fix found that resuming 100 answered intervals then took 78 s. The checks now run together, as the queries did. `each_of_many_answered_intervals_is_told_once` has 300.

@@ -4,6 +4,7 @@ use std::path::PathBuf;
 use std::pin::pin;
 use std::sync::Arc;
 use std::task::{Context, Poll, Waker};
+use std::time::Duration;
 use std::{io, mem, process};
 
 use parking_lot::{Mutex, MutexGuard};
@@ -192,9 +193,12 @@ impl Session {
         Ok(self.lock(py)?.as_ref().is_some_and(|state| state.client.is_fresh(Epoch(epoch))))
     }
 
-    /// Whether a query has `ON CHANGE`.
-    fn skips_results(&self, py: Python<'_>, query: usize) -> PyResult<bool> {
-        Ok(self.lock(py)?.as_ref().is_some_and(|state| state.bookmark.cursor().skips_results(query)))
+    /// Whether the first query has `ON CHANGE`, and its next proof may be over so many `seconds` late.
+    fn may_hide_change(&self, py: Python<'_>, seconds: u64) -> PyResult<bool> {
+        let Some(State { client, bookmark, .. }) = &*self.lock(py)? else { return Ok(false) };
+        let age = client.stats().ages.first().and_then(|(_, age)| *age);
+        let limit = bookmark.cursor().step(0).unwrap_or_default() + Duration::from_secs(seconds);
+        Ok(bookmark.cursor().skips_results(0) && age.is_none_or(|age| age > limit))
     }
 
     /// As JSON.

@@ -277,3 +277,15 @@ def test_an_outage_does_not_pass_for_no_change(tmp_path: Path) -> None:
     with Network.up(tmp_path) as network, results:
         network.publish_many("TIN", 1)
         assert results.get(60).to_pandas()["count"][0] == 1
+
+
+def test_a_late_result_of_a_long_step_is_no_outage(network: Network) -> None:
+    with subscribe(
+        network, "SELECT count FROM trades WHERE symbol = 'LATE' WINDOW 1h EVERY 16s ON CHANGE"
+    ) as results:
+        first = results.get(60)
+        network.publish_many("LATE", 1)
+        time.sleep(max(0, first.end.timestamp() + 18.5 - time.time()))
+        assert not results.get(60).fresh
+        with pytest.raises(TimeoutError, match="nothing came"):
+            results.get(11.5)

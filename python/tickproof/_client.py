@@ -48,7 +48,7 @@ class SubscriptionEnded(Exception):
 
 
 class SubscriptionStale(TimeoutError):
-    """An `ON CHANGE` query has been stale for 10 s, so its silence does not mean that nothing has changed.
+    """An `ON CHANGE` query's proof is 10 s late, so its silence does not mean that nothing has changed.
 
     It is raised once for each outage. Nothing is lost, and the subscription can be iterated again.
     """
@@ -284,7 +284,8 @@ class Subscription(_Stream[Result]):
     """Whether a replay from `start` or a saved place has reached the present."""
     _newest: Client | None = None
     _untold: Rewritten | None = None
-    _alarm_at: float | None = None
+    _is_stale = False
+    _waiting_since: float | None = None
 
     def latest(self, timeout: float | None = None) -> Result:
         """The newest result, however far behind the iteration is. That goes on where it was.
@@ -335,9 +336,17 @@ class Subscription(_Stream[Result]):
             ended = error if isinstance(error, SubscriptionEnded) else SubscriptionEnded("no result follows")
             ended.args, ended.rewritten = (f"{ended}, after {self._untold}",), self._untold
             raise ended from None
-        if offer is None and until is bool and time.monotonic() >= (self._alarm_at or math.inf):
-            self._alarm_at = math.inf
-            raise SubscriptionStale(f"nothing fresh has been proven for {_LONGEST_SILENCE_S} s")
+        if offer is not None or not self._is_stale:
+            self._waiting_since = None
+        elif self._waiting_since is None:
+            self._waiting_since = time.monotonic()
+        elif (
+            until is bool
+            and time.monotonic() - self._waiting_since >= _LONGEST_SILENCE_S
+            and self._session.may_hide_change(_LONGEST_SILENCE_S)
+        ):
+            self._waiting_since = math.inf
+            raise SubscriptionStale(f"the query's next proof is over {_LONGEST_SILENCE_S} s late")
         return offer
 
     def _select(self, event: Event) -> Result | None:
@@ -346,12 +355,12 @@ class Subscription(_Stream[Result]):
                 self._untold = event
             case Aggregate() | Trades():
                 self._untold = None
-            case Stale() if self._alarm_at is None and self._session.skips_results(0):
-                self._alarm_at = time.monotonic() + _LONGEST_SILENCE_S
+            case Stale():
+                self._is_stale = True
             case CaughtUp():
                 self.caught_up = True
         if isinstance(event, (Aggregate, Trades, Unchanged)) and event.fresh:
-            self._alarm_at = None
+            self._is_stale = False
         return self._result_in(event)
 
     def _result_in(self, event: Event) -> Result | None:

@@ -1,6 +1,7 @@
 //! A subscriber's place, as a value that an application can store with its own state.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
 use std::{fmt, io};
 
 use serde::{Deserialize, Serialize};
@@ -309,6 +310,11 @@ impl Cursor {
     /// Whether a query has `ON CHANGE`, so that its next result may lie past its place.
     pub fn skips_results(&self, query: usize) -> bool {
         self.queries.get(&query).is_some_and(|entry| entry.meaning.plan.on_change)
+    }
+
+    /// The usual time between a query's results.
+    pub fn step(&self, query: usize) -> Option<Duration> {
+        Some(Duration::from_nanos(self.queries.get(&query)?.timetable.step() * self.feed.epoch_ns))
     }
 
     /// The queries that have a place here and are not being followed.

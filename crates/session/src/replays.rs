@@ -49,6 +49,7 @@ impl Replays {
             last: timetable.count().and_then(|_| timetable.last_by(Epoch::MAX)),
             as_of: Plan::new(feed, &query)?.as_of.checked_sub(1).map(Epoch),
             stage: Stage::Running,
+            check: None,
         };
         if first == Some(None) {
             let id = subscriber.skip_number();

@@ -13,8 +13,8 @@ pub(crate) struct Rewrites {
     queries: BTreeMap<QueryId, Followed>,
     /// The queries whose marks wait for a check.
     unchecked: BTreeSet<QueryId>,
-    /// The check that is under way, and its query. One at a time keeps a client within a relay's limit on queries.
-    check: Option<(QueryId, QueryId)>,
+    /// Each check that is under way, with its query.
+    checks: BTreeMap<QueryId, QueryId>,
     /// The newest [generation](HistoryMark::generation) that anything has shown.
     newest: (Timeline, Epoch),
 }
@@ -28,6 +28,7 @@ pub(crate) struct Followed {
     /// With `AS OF`, the last epoch on which all its results depend.
     pub as_of: Option<Epoch>,
     pub stage: Stage,
+    pub check: Option<QueryId>,
 }
 
 #[derive(Debug, PartialEq, Eq)]
@@ -46,9 +47,9 @@ impl Rewrites {
     }
 
     pub fn remove(&mut self, subscriber: &mut Subscriber, query: QueryId, now: Duration) {
-        self.queries.remove(&query);
         self.unchecked.remove(&query);
-        if let Some((check, _)) = self.check.take_if(|(_, checked)| *checked == query) {
+        if let Some(check) = self.queries.remove(&query).and_then(|followed| followed.check) {
+            self.checks.remove(&check);
             subscriber.unsubscribe(check, now);
         }
     }
@@ -61,12 +62,12 @@ impl Rewrites {
     pub fn poll_event(&mut self, subscriber: &mut Subscriber, now: Duration) -> Option<Event> {
         loop {
             self.note_generation((Timeline::of(subscriber.lowest_serial()), Epoch(0)));
-            if let Some(ended) = self.start_check(subscriber, now) {
+            if let Some(ended) = self.start_checks(subscriber, now) {
                 return Some(ended);
             }
             let event = subscriber.poll_event(now)?;
-            let event = match self.check.filter(|(check, _)| event.query() == Some(*check)) {
-                Some((_, query)) => self.follow_check(subscriber, query, event, now),
+            let event = match event.query().and_then(|check| self.checks.get(&check)) {
+                Some(&query) => self.follow_check(subscriber, query, event, now),
                 None => self.follow(event),
             };
             if event.is_some() {
@@ -112,16 +113,22 @@ impl Rewrites {
         }
     }
 
-    /// Starts the next check if none is under way. Returns the end of a query that gets none.
-    fn start_check(&mut self, subscriber: &mut Subscriber, now: Duration) -> Option<Event> {
-        while self.check.is_none() {
-            let query = self.unchecked.pop_first()?;
-            let Followed { mark, as_of, .. } = self.queries[&query];
+    /// Starts the checks that wait. Returns the end of a query that gets none.
+    fn start_checks(&mut self, subscriber: &mut Subscriber, now: Duration) -> Option<Event> {
+        while let Some(query) = self.unchecked.pop_first() {
+            let Some(followed) = self.queries.get_mut(&query) else { continue };
+            // One that is under way may be answered from the history before.
+            if let Some(earlier) = followed.check.take() {
+                self.checks.remove(&earlier);
+                subscriber.unsubscribe(earlier, now);
+            }
+            let Followed { mark, as_of, .. } = *followed;
             let reaching =
                 |mark: HistoryMark| as_of.filter(|at| mark.is_before(*at)).map_or(mark, |at| mark.at(at));
-            match mark.and_then(|mark| subscriber.check_history(reaching(mark), now)) {
-                Some(check) => self.check = Some((check, query)),
-                None if self.queries[&query].stage == Stage::Answered => {}
+            followed.check = mark.and_then(|mark| subscriber.check_history(reaching(mark), now));
+            match followed.check {
+                Some(check) => _ = self.checks.insert(check, query),
+                None if followed.stage == Stage::Answered => {}
                 None => return self.finish(query),
             }
         }
@@ -150,7 +157,9 @@ impl Rewrites {
             Event::Ended { .. } => {}
             _ => return None,
         }
-        subscriber.unsubscribe(self.check.take()?.0, now);
+        let check = followed.check.take()?;
+        self.checks.remove(&check);
+        subscriber.unsubscribe(check, now);
         self.finish(query)
     }
 

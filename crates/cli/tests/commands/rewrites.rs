@@ -122,3 +122,13 @@ fn a_query_that_no_relay_will_serve_is_told_before_it_ends() {
     let resumed = watch(&network, &[&format!("--after=0={epoch}@0"), trades]).ends_with(1);
     assert_eq!(story(&resumed), "rewritten ended");
 }
+
+#[test]
+fn each_of_many_answered_intervals_is_told_once() {
+    let (network, epoch) = doomed();
+    let lost = until(&network, epoch);
+    let resume = || story(&watch(&network, &[&["--cursor=place"][..], &[&*lost; 300]].concat()).succeeds());
+    assert_eq!(resume(), ["3"; 300].join(" "));
+    restart(&network, roll_back);
+    assert_eq!(resume(), ["rewritten"; 300].join(" "));
+}

@@ -145,7 +145,7 @@ pub(super) struct Queries {
     /// Each query whose last taken result was fresh, by when that is too old.
     lives: BTreeSet<(Nanos, QueryId)>,
     added: u32,
-    checks: u16,
+    checks: u32,
 }
 
 impl Queries {
@@ -179,8 +179,8 @@ impl Queries {
 
     /// Checks are brief, so their numbers may come round again.
     pub fn take_check_number(&mut self) -> QueryId {
-        self.checks = self.checks.wrapping_add(1);
-        QueryId(FIRST_CHECK + u32::from(self.checks))
+        self.checks = (self.checks + 1) % (FIRST_CHECK / 4);
+        QueryId(FIRST_CHECK + self.checks)
     }
 
     /// Returns whether there was such a query.
