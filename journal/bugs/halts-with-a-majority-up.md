@@ -23,3 +23,17 @@ A model that had not written these arguments checked them against the code. Each
 | `two_clocks_disagree` | It holds. A node can see which clock stepped, but the step may be the correction, as after both machines were paused. Following the other clock would then backdate trades |
 | `long_outage_recovery` | It holds. Each head names the one before, so no later epoch can be signed first, and a trade that was stamped meanwhile could not be acknowledged any sooner |
 | `starved_members_sign_late` | It holds from the stamp. That relays saw a head long after the acknowledgement had another cause, [which is fixed](head-leaves-after-acknowledgement.md) |
+
+## The runs that look alike
+
+A, B and C are the members, and A is silent. In each row, B and C have the same disks, memory and messages in both runs. So a program that goes on in the first run does harm in the second.
+
+| Halt | Going on is right | Going on does harm |
+|---|---|---|
+| B has crashed | A died at entry 100, and B crashed with its disk intact | C was cut off at entry 100. A and B committed entry 101, and acknowledged its trade. A died, and B came back from an image made at entry 100 |
+| B and C were stopped together | Both stopped cleanly at entry 100, and start from those disks | They stopped at entry 100, and an image was made of B. A and B were started, by the very rule that would end the halt, and committed entry 101. A died, and B came back from the image |
+| All crash while A is being replaced | A was dead from the start | A still had its vote. It returned while C and the new node were cut off, and the first row's second run followed |
+| The clocks of B and C differ by a second | B is right, and the feed follows B | C is right, and following B signs the future or backdates trades |
+
+The second row holds for any rule under which a majority may start from its disks alone. It does not rule out the marks described above, with which B could start only beside C, and C would store that it had.
+That would end the halt for three members, and is still not built.

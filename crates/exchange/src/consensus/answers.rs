@@ -26,14 +26,25 @@ impl Consensus {
         }
         match message {
             Message::Standing(boot) => {
-                let (position, has_proof) = {
+                let (position, has_proof, was_sound) = {
                     let mut keeper = self.keeper.lock();
-                    (keeper.hand_back(from, boot, &self.log.admissions()), keeper.has_proof(from))
+                    (
+                        keeper.hand_back(from, boot, &self.log.admissions()),
+                        keeper.has_proof(from),
+                        keeper.was_sound(from),
+                    )
                 };
                 // Read first, so that it never speaks for a log from before the doubt ended.
                 let is_in_doubt = Some(doubt.is_own());
                 let replaced = self.snapshots.replaced();
-                encoded(Surveyed { standing: self.standing(), position, is_in_doubt, has_proof, replaced })
+                encoded(Surveyed {
+                    standing: self.standing(),
+                    position,
+                    is_in_doubt,
+                    has_proof,
+                    replaced,
+                    was_sound,
+                })
             }
             Message::Introduce(members) => {
                 self.introduced.lock().extend(members);
@@ -50,8 +61,8 @@ impl Consensus {
                 );
                 encoded(ticket)
             }
-            Message::Keep(ticket, position, is_proven) => {
-                self.keeper.lock().keep(from, ticket, position, is_proven);
+            Message::Keep(ticket, position, parting) => {
+                self.keeper.lock().keep(from, ticket, position, parting);
                 encoded(())
             }
             Message::KeepsUp => encoded(Pace {

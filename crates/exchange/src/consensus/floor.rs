@@ -13,10 +13,13 @@ use anyhow::{Result, ensure};
 use futures_util::future::{Fuse, FusedFuture, join_all, ready, try_join_all};
 use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, StreamExt};
+use openraft::async_runtime::WatchReceiver;
 
 use super::generation::generation;
 use super::local::Consensus;
-use super::messages::{ANSWER_TIME, DISK_TIME, Floor, Message, Position, Standing, Surveyed, Ticket, ask};
+use super::messages::{
+    ANSWER_TIME, DISK_TIME, Floor, Message, Parting, Position, Standing, Surveyed, Ticket, ask,
+};
 use super::successors::is_replaced;
 use super::types::LogId;
 use crate::member::{Member, Members, NodeId};
@@ -138,8 +141,9 @@ pub(super) struct Survey<'a> {
     refusals: BTreeMap<NodeId, Instant>,
     /// Where each node's log last ended. One that only its own log names is not forgotten for missing a round.
     shown: BTreeMap<NodeId, Option<LogId>>,
-    /// What the members have handed back of this node's last stop, and whether that carried its proof.
-    positions: BTreeMap<NodeId, (Position, bool)>,
+    /// What the members have handed back of this node's last stop, whether that carried its proof, and whether that run
+    /// was free of doubt.
+    positions: BTreeMap<NodeId, (Position, bool, bool)>,
     /// The members to go on with, if the last floor was found without a majority of the log's own.
     pub(super) successors: Option<(LogId, Members)>,
     /// Whether the last floor came from a boot id or a clean stop, and so covers this node's promises whatever disks were lost.
@@ -187,14 +191,15 @@ impl<'a> Survey<'a> {
             if answer.as_ref().is_err_and(is_replaced) {
                 self.refusals.insert(id, Instant::now());
             }
-            let Ok(Surveyed { standing, position, is_in_doubt, has_proof, replaced }) = answer else {
+            let Ok(Surveyed { standing, position, is_in_doubt, has_proof, replaced, was_sound }) = answer
+            else {
                 continue;
             };
             self.replaced.insert(id, replaced);
             self.doubts.extend(Some(id).zip(is_in_doubt));
             self.consensus.note_own_log(id, &standing);
             round.insert(id, standing);
-            self.positions.extend(Option::map(position, |position| (id, (position, has_proof))));
+            self.positions.extend(Option::map(position, |position| (id, (position, has_proof, was_sound))));
         }
         round.insert(self.consensus.id, self.consensus.standing());
         for id in outsiders(&self.round, &round, self.replaced()) {
@@ -349,7 +354,7 @@ impl<'a> Survey<'a> {
 
     /// Where this node stood when it last stopped, once all who kept that have handed it back.
     fn left_position(&self) -> Option<&Position> {
-        let from = |keeper: &NodeId| self.positions.get(keeper).map(|(position, _)| position);
+        let from = |keeper: &NodeId| self.positions.get(keeper).map(|(position, ..)| position);
         self.positions
             .keys()
             .filter_map(from)
@@ -361,6 +366,13 @@ impl<'a> Survey<'a> {
         let Standing { ballot, last, whole, .. } = self.consensus.standing();
         let position = self.left_position().filter(|it| whole && it.floor == Floor { ballot, last });
         position.is_some_and(|it| it.keepers.iter().all(|keeper| self.positions[keeper].1))
+    }
+
+    /// Where the log of a run ended that was free of doubt, if `floor` is its position and this node's log goes no further.
+    pub(super) fn sound_stop(&self, floor: Floor) -> Option<LogId> {
+        let position =
+            self.left_position().filter(|it| it.floor == floor && self.consensus.last() <= floor.last)?;
+        floor.last.filter(|_| position.keepers.iter().all(|keeper| self.positions[keeper].2))
     }
 
     /// Has a leader commit this run's boot id. This node takes no entries yet, so a majority without it
@@ -383,19 +395,28 @@ impl Consensus {
         self.continues_proven.load(Ordering::SeqCst)
     }
 
+    /// Whether this node has caught up with a run that stopped cleanly and free of doubt. It has then forgotten nothing,
+    /// whatever became of its disk.
+    pub(crate) fn has_regained_sound_log(&self) -> bool {
+        let (stop, last) = (*self.sound_stop.lock(), self.last());
+        stop.is_some() && stop <= last && generation(stop) == generation(last)
+    }
+
     /// Leaves this node's position with other members, so that its next run needs only those. Raft must be closed.
     ///
     /// They are one fewer than a majority, so each majority without this node has one of them in it. That one voids
     /// the position if a later run is let in by a boot id, or if the members change.
     pub(crate) async fn leave_position(&self, is_proven: bool) {
-        if let Err(reason) = self.try_to_leave_position(is_proven).await {
+        let committed = self.raft.get().and_then(|raft| raft.metrics().borrow_watched().last_applied);
+        let parting = Parting { is_proven, committed, was_sound: self.was_sound.load(Ordering::SeqCst) };
+        if let Err(reason) = self.try_to_leave_position(parting).await {
             tracing::warn!(
                 "{reason:#}, so its next start waits for every member, unless a majority is running without it"
             );
         }
     }
 
-    async fn try_to_leave_position(&self, is_proven: bool) -> Result<()> {
+    async fn try_to_leave_position(&self, parting: Parting) -> Result<()> {
         let Standing { boot, ballot, last, members, .. } = self.standing();
         let (mut peers, needed) = (BTreeMap::new(), members.voters.len() / 2);
         if members.addresses.len() == 1 {
@@ -416,7 +437,7 @@ impl Consensus {
         let (floor, ids) = (Floor { ballot, last }, keepers.iter().map(|(peer, _)| peer.id).collect());
         let position = Position { boot, floor, keepers: ids };
         let keep = keepers.iter_mut().map(|(peer, ticket)| {
-            ask::<()>(peer, Message::Keep(*ticket, position.clone(), is_proven), LEAVING_TIME)
+            ask::<()>(peer, Message::Keep(*ticket, position.clone(), parting), LEAVING_TIME)
         });
         ensure!(try_join_all(keep).await.is_ok(), "a member may not have noted where this node stopped");
         Ok(())

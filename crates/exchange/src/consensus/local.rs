@@ -67,6 +67,10 @@ pub(crate) struct Consensus {
     pub(super) caught_up: watch::Sender<bool>,
     pub(super) keeper: Mutex<Keeper>,
     pub(super) continues_proven: AtomicBool,
+    /// Whether this run has been free of doubt. Only a start can put its disk in doubt again.
+    pub(super) was_sound: AtomicBool,
+    /// Where the last run's log ended, if it stopped cleanly and free of doubt.
+    pub(super) sound_stop: Mutex<Option<LogId>>,
     /// Whether this node's disk and signing keep up with the log.
     pub(super) keeps_up: AtomicBool,
     /// What each member last told this leader of its pace, and when.
@@ -115,6 +119,8 @@ impl Consensus {
             caught_up: watch::Sender::default(),
             keeper: Mutex::new(Keeper::new(boot)),
             continues_proven: AtomicBool::new(false),
+            was_sound: AtomicBool::new(false),
+            sound_stop: Mutex::default(),
             keeps_up: AtomicBool::new(false),
             paces: Mutex::default(),
             trials: Arc::default(),

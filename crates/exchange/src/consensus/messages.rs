@@ -39,8 +39,8 @@ pub(crate) enum Message {
     Introduce(BTreeMap<NodeId, Member>),
     /// A [`Ticket`] for a stopping node, if these are the members here too.
     Ticket(Members),
-    /// Nothing. Leaves a stopping node's position, and says whether its run was proven.
-    Keep(Ticket, Position, #[serde(deserialize_with = "if_sent")] bool),
+    /// Nothing. Leaves a stopping node's position.
+    Keep(Ticket, Position, #[serde(deserialize_with = "if_sent")] Parting),
     /// [`Pace`].
     KeepsUp,
 }
@@ -81,6 +81,9 @@ pub(super) struct Surveyed {
     /// The nodes that have left for good, by the member's snapshot.
     #[serde(deserialize_with = "if_sent")]
     pub(super) replaced: BTreeSet<NodeId>,
+    /// [`Parting::was_sound`], of the run that left the position.
+    #[serde(deserialize_with = "if_sent")]
+    pub(super) was_sound: bool,
 }
 
 /// What a member says about itself, even while it recovers.
@@ -113,6 +116,18 @@ pub(crate) struct Position {
     pub(super) floor: Floor,
     /// The members that keep it. It counts only if all of them hand it back.
     pub(super) keepers: Vec<NodeId>,
+}
+
+/// What a stopping run says beside its [`Position`].
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub(crate) struct Parting {
+    pub(super) is_proven: bool,
+    /// The last entry that it had applied.
+    #[serde(deserialize_with = "if_sent")]
+    pub(super) committed: Option<LogId>,
+    /// Whether it had no [doubt](crate::recovery::doubt) about its own disk. The log itself shows any other cause.
+    #[serde(deserialize_with = "if_sent")]
+    pub(super) was_sound: bool,
 }
 
 /// All that a keeper knows of a member's later runs. A position is good only while this stays as it was.

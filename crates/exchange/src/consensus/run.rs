@@ -52,6 +52,7 @@ impl Consensus {
         let mut survey = Survey::new(self, seeds, vouched);
         let floor = self.floor_to_enter_by(&mut survey, doubt).await;
         self.continues_proven.store(survey.continues_proven_run() && !doubt.is_own(), Ordering::SeqCst);
+        *self.sound_stop.lock() = survey.sound_stop(floor).filter(|_| !vouched);
         let floor = self.enter_generation(&mut survey, floor, doubt).await?;
         if let Some(ballot) = floor.ballot.filter(|ballot| Some(*ballot) > self.ballot()) {
             self.log.clone().save_vote(&Vote::new(ballot.term, ballot.node_id)).await?;
@@ -71,6 +72,7 @@ impl Consensus {
         let raft = self.raft.get_or_init(|| raft);
         tokio::try_join!(
             self.catch_up(raft, survey),
+            doubt.until_own(false).map(|()| self.was_sound.store(true, Ordering::SeqCst)).map(Ok),
             self.follow_roles(raft),
             self.give_way_when_slow(raft, has_time),
             self.give_way_without_a_majority(raft),

@@ -5,9 +5,12 @@
 //! cannot wait: relays count their retention in epochs, so signing an outage's epochs makes them delete what they hold.
 //! For the same reason it lets a member that [keeps more](crate::recovery::retentions) go first.
 //!
+//! A node that lost its disk after a clean stop needs neither, once it has copied all that it then had.
+//!
 //! A disk that seems whole and is vouched for has the operator's word as its evidence. It gives the relays one round.
 
 use std::convert::Infallible;
+use std::future::ready;
 use std::time::Duration;
 
 use anyhow::Result;
@@ -28,11 +31,13 @@ pub(crate) async fn run(node: &Recovery, mark: Mark) -> Result<()> {
     let doubt = &node.agreement.doubt;
     // Until then its log may never reach the floor, and the members' word may be of disks that are lost first.
     node.consensus.caught_up().await;
+    let mut has_regained_log = node.consensus.has_regained_sound_log() && doubt.is_own();
     loop {
         node.set_ready(false);
         doubt.until_own(true).await;
         let taken_back_at = tokio::select! {
             () = doubt.until_own(false) => continue,
+            () = ready(()), if std::mem::take(&mut has_regained_log) => 0,
             () = doubt.sound_majority() => doubt.taken_back_at(),
             // A relay that has just been given up may be in the middle of a slow answer.
             () = node.relays.plan_changed() => continue,

@@ -147,3 +147,61 @@ fn the_lead_goes_to_a_member_that_a_publisher_can_reach() {
     cluster.runtime.block_on(async { timeout(PATIENCE, wait).await }).expect("that member leads");
     cluster.finish(0);
 }
+
+#[test]
+#[ignore = "long"]
+fn a_member_gets_a_new_disk_after_a_clean_stop_while_another_is_down() {
+    let mut cluster = Cluster::start(3);
+    let mut stream = cluster.stream("a");
+    cluster.kill(&[2]);
+    for moved in [0, 1] {
+        stream.publish(5);
+        cluster.wait_until_all_serve();
+        cluster.stop(moved);
+        cluster.wipe(moved);
+        cluster.restart(moved);
+    }
+    stream.publish(5);
+    cluster.restart(2);
+    cluster.finish(15);
+}
+
+#[test]
+#[ignore = "long"]
+fn a_clean_stop_ends_no_doubt_that_came_before_it() {
+    let (mut cluster, backup) = (Cluster::start(3), TempDir::new().unwrap());
+    cluster.runtime.block_on(cluster.operator().backup(backup.path())).unwrap();
+    cluster.kill(&[0, 1, 2]);
+    for id in 0..3 {
+        cluster.wipe(id);
+        cluster.runtime.block_on(tickproof_exchange::restore(&cluster.node_file(id), backup.path())).unwrap();
+        cluster.restart(id);
+    }
+    let all_serve = |cluster: &Cluster| {
+        eventually("all serve", || (0..3).all(|id| cluster.status(id).serving).then_some(()))
+    };
+    for id in 0..3 {
+        all_serve(&cluster);
+        cluster.stop(id);
+        cluster.restart(id);
+    }
+    all_serve(&cluster);
+    cluster.assert_halted();
+}
+
+/// Only a majority's own reports prove its run (`journal/bugs/member-unready-beside-a-moving-feed.md`).
+#[test]
+#[ignore = "long"]
+#[should_panic(expected = "it is not ready")]
+fn known_issue_a_member_that_reaches_only_the_leader_is_ready_after_a_crash() {
+    let mut cluster = Cluster::start(3);
+    let [leader, other, crashed] = cluster.roles();
+    cluster.kill(&[crashed]);
+    cluster.join_only(&[[leader, other], [leader, crashed]]);
+    *cluster.machines[&other].muzzle.lock() = Some(Box::new(|| true));
+    cluster.restart(crashed);
+    eventually("it serves", || cluster.status(crashed).serving.then_some(()));
+    thread::sleep(QUIET);
+    let waiting = cluster.status(crashed).waiting;
+    assert!(!waiting.is_some_and(|why| why.contains("not an old copy")), "it is not ready");
+}

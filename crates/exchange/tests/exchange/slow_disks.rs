@@ -24,6 +24,18 @@ fn trades_are_acknowledged_while_history_waits_for_every_disk() {
 
 #[test]
 #[ignore = "long"]
+fn a_sync_of_history_that_never_returns_is_warned_of() {
+    let cluster = Cluster::start(1);
+    let warns =
+        || cluster.status(0).warnings.iter().any(|warning| warning.contains("has not synced its history"));
+    *cluster.machines[&0].disk.lock() = Disk::HistoryHangs;
+    eventually("it warns", || warns().then_some(()));
+    *cluster.machines[&0].disk.lock() = Disk::Working;
+    eventually("the warning ends", || (!warns()).then_some(()));
+}
+
+#[test]
+#[ignore = "long"]
 fn one_hung_disk_stops_nothing_and_is_named() {
     for role in 0..2 {
         let cluster = Cluster::start(3);

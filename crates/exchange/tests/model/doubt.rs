@@ -26,6 +26,10 @@ enum Rule {
     VouchedAreSound,
     /// A majority's word counts before the node has caught up.
     ClearAtTheFloor,
+    /// A clean stop counts although that run was in doubt itself.
+    AnyCleanStopIsSound,
+    /// It counts although the node has caught up with a shorter log than it stopped with.
+    ClearShortOfTheStop,
     /// Taking history back puts nobody in doubt.
     SurvivorsStaySound,
     /// The doubt ends with the heads.
@@ -44,6 +48,8 @@ struct Node {
     /// Whether it has yet to copy the longest of the others' logs.
     is_recovering: bool,
     is_in_doubt: bool,
+    /// The log with which it stopped cleanly and free of doubt, before it lost its disk.
+    left_with: Option<u8>,
     keeps_less: bool,
     /// The newest head that each relay has shown it.
     heard: [Option<u8>; RELAYS],
@@ -82,6 +88,7 @@ impl<const N: usize> State<N> {
     /// A node counts as in doubt even before it has applied this.
     fn taken_back(mut self, rule: Rule) -> Self {
         self.nodes.iter_mut().for_each(|node| node.is_in_doubt |= rule != Rule::SurvivorsStaySound);
+        self.nodes.iter_mut().for_each(|node| node.left_with = None);
         Self { lost_since_taking: Some(0), ..self }
     }
 }
@@ -96,6 +103,9 @@ fn work<const N: usize>(rule: Rule, state: State<N>, i: usize, next: &mut Vec<St
             State { losses, lost_since_taking: state.lost_since_taking.map(|lost| lost + 1), ..state };
         next.extend((0..=node.files).map(|backup| state.with(i, lost(backup, true))));
         next.push(state.with(i, lost(0, rule != Rule::EmptyDisksAreSound)));
+        if !node.is_recovering && (!node.is_in_doubt || rule == Rule::AnyCleanStopIsSound) {
+            next.push(state.with(i, Node { left_with: Some(node.log), ..lost(0, true) }));
+        }
         // All but a majority are stopped.
         let vouched = Node { is_recovering: false, ..lost(0, rule != Rule::VouchedAreSound) };
         let mut alone = state.with(i, vouched);
@@ -108,7 +118,11 @@ fn work<const N: usize>(rule: Rule, state: State<N>, i: usize, next: &mut Vec<St
         if rule == Rule::ClearAtTheFloor && state.nodes.iter().filter(|it| !it.is_in_doubt).count() > N / 2 {
             next.push(state.with(i, Node { is_in_doubt: false, ..node }));
         }
-        return next.push(state.with(i, Node { log, is_recovering: false, ..node }));
+        let has_regained =
+            node.left_with.is_some_and(|left| left <= log || rule == Rule::ClearShortOfTheStop);
+        let is_in_doubt = node.is_in_doubt && !has_regained;
+        return next
+            .push(state.with(i, Node { log, is_recovering: false, is_in_doubt, left_with: None, ..node }));
     }
     let sources = state.relays.into_iter().chain(state.nodes.map(|node| node.files));
     next.push(state.with(i, Node { files: sources.max().unwrap_or(0).min(node.log), ..node }));
@@ -232,6 +246,8 @@ fn nothing_that_a_relay_holds_is_signed_again_whatever_disks_are_lost() {
         Rule::EmptyDisksAreSound,
         Rule::VouchedAreSound,
         Rule::ClearAtTheFloor,
+        Rule::AnyCleanStopIsSound,
+        Rule::ClearShortOfTheStop,
         Rule::RotateAtOnce,
     ] {
         assert!(explore::<3>(rule, 1, 3).is_err(), "{rule:?}");

@@ -8,7 +8,7 @@
 //!
 //! A node that stops cleanly may leave its position with any keepers, if no other is kept. A keeper ties it to the
 //! first run that asks. That run may get it from all of them at any later instant, however many answers were lost.
-//! Entries that the stopped run had itself logged do not void it.
+//! Entries that the stopped run had itself logged do not void it, nor do earlier leaders' in the place of committed ones.
 //!
 //! A leader may hand over to any node, which then campaigns at once, however late the request comes.
 //!
@@ -147,8 +147,10 @@ impl<const N: usize> Model<N> {
                 let mut boots = state.surveys.iter().filter_map(|survey| survey.boot);
                 let has_boot = boots
                     .any(|(by, length)| by == ballot && (own.len() + 1..=entries.len()).contains(&length));
-                let was_logged =
-                    state.position.is_some_and(|(_, (by, length))| by == ballot && entries.len() <= length);
+                let was_logged = state.position.is_some_and(|(_, (by, length), committed)| {
+                    by == ballot && entries.len() <= length
+                        || ballot <= committed.0 && entries.len() <= committed.1
+                });
                 if !was_logged && (has_boot || !own.holds(entries) && entries.members() != own.members()) {
                     self.admit(next, i);
                 }
@@ -225,7 +227,11 @@ impl<const N: usize> Model<N> {
             for keepers in self.keepers(state, i).filter(|_| may_lose || disk == own) {
                 step(&|next| {
                     restart(next);
-                    next.position = Some((node.ballot, own.position()));
+                    let committed = (0..=own.len())
+                        .map(|length| own.prefix(length))
+                        .rfind(|it| state.committed.holds(*it));
+                    next.position =
+                        Some((node.ballot, own.position(), committed.unwrap_or_default().position()));
                     (next.nodes[i].left, next.nodes[i].lossy) = (true, next.nodes[i].lossy || disk != own);
                     (0..N).for_each(|k| next.nodes[k].keeps = keepers & 1 << k != 0);
                 });
@@ -263,7 +269,7 @@ impl<const N: usize> Model<N> {
                 }
             }
         };
-        if let Some((ballot, last)) = state.position.filter(|_| node.left && node.recovering) {
+        if let Some((ballot, last, _)) = state.position.filter(|_| node.left && node.recovering) {
             step(&|next| {
                 take_floor(next, ballot, last);
                 if self.rule != Rule::ReusePosition {

@@ -85,8 +85,9 @@ pub struct State<const N: usize> {
     pub surveys: [Survey; MAX_SURVEYS],
     pub surveys_used: u8,
     pub committed: Log,
-    /// The ballot and the log position of a clean stop, while all of its keepers would hand them back.
-    pub position: Option<(u8, Position)>,
+    /// The ballot, the log position and the last committed entry of a clean stop, while all of its keepers would hand them
+    /// back.
+    pub position: Option<(u8, Position, Position)>,
     /// Whether a keeper has tied it to the node's present run.
     pub claimed: bool,
 }

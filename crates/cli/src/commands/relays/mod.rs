@@ -113,7 +113,7 @@ pub async fn run(args: Args) -> Result<()> {
             if out.exists() {
                 bail!(BadInput(format!("{} exists already", out.display())));
             }
-            check_holder(&Operator::load(&change.operator)?, relay, false).await?;
+            check_holder(&Operator::load(&change.operator)?, relay).await?;
             apply(&change, Some(&site)).await?;
             issue(Issue { operator: change.operator.clone(), out, own: false, relay: relay.clone() }).await
         }
@@ -138,23 +138,24 @@ async fn issue(Issue { operator, out, own, relay }: Issue) -> Result<()> {
     if out.exists() {
         bail!(BadInput(format!("{} exists already", out.display())));
     }
-    check_holder(&operator, &relay, own).await?;
     if own {
         operator.add_own_relay(address).await?;
+    } else {
+        check_holder(&operator, &relay).await?;
     }
     operator.issue_credentials(address, if own { Holder::Operator } else { Holder::Company }, &out)?;
     operator.announce_credentials(&Credentials::load(&out, operator.feed())?).await?;
     Ok(outln!("{}\n    secret: move it to {address}, for `tickproof relay --credentials`", out.display())?)
 }
 
-/// Fails if the new credentials would replace those of a higher rank, which the relay needs.
-async fn check_holder(operator: &Operator, relay: &str, own: bool) -> Result<()> {
+/// Fails if a company's credentials would replace those of a higher rank, which the relay needs.
+async fn check_holder(operator: &Operator, relay: &str) -> Result<()> {
     if place(operator.feed_file()?.archive.as_slice(), relay).is_some() {
         bail!(BadInput(format!(
             "{relay:?} is the archive, whose credentials come from `tickproof archive set`; list it without --out"
         )));
     }
-    if !own && place(&operator.own_relays().await?, relay).is_some() {
+    if place(&operator.own_relays().await?, relay).is_some() {
         bail!(BadInput(format!(
             "{relay:?} is a relay of your own, whose credentials come from `tickproof relays issue --own`; list it \
              without --out"

@@ -52,5 +52,4 @@ fn the_archive_gets_no_other_relays_credentials() {
     network.operate(&["relays", "add", "--out", "new.toml", &address]).refuses("is the archive");
     network.operate(&["relays", "add", &address]).succeeds();
     network.operate(&["relays", "issue", "--out", "new.toml", &address]).refuses("is the archive");
-    network.operate(&["relays", "issue", "--own", "--out", "new.toml", &address]).refuses("is the archive");
 }
