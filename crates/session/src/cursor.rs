@@ -471,7 +471,16 @@ impl Cursor {
                 let later = std::mem::replace(&mut entry.place, *proven).mark;
                 // Earlier releases stored no mark.
                 let last = proven.size.and(proven.next_epoch).and_then(|next| entry.result_before(next));
-                entry.place.mark = proven.mark.or(later.zip(last).map(|(mark, last)| mark.at(last)));
+                // The application may have the later results all the same. One of another history may follow a rewrite,
+                // which must be told again.
+                let is_alike = |later: &HistoryMark| match proven.mark {
+                    Some(mark) => mark.generation() == later.generation(),
+                    None => proven.size.is_none(),
+                };
+                entry.place.mark = later
+                    .filter(is_alike)
+                    .or(proven.mark)
+                    .or(later.zip(last).map(|(mark, last)| mark.at(last)));
             }
         }
     }

@@ -154,6 +154,10 @@ impl Rewrites {
             Event::Result { answer, .. } => {
                 followed.mark = followed.mark.map(|mark| answer.mark().back_at(Some(mark)))
             }
+            Event::Ended { reason, .. } if followed.stage == Stage::Answered => {
+                followed.stage =
+                    Stage::Ended(format!("it is not known whether its results still hold: {reason}"))
+            }
             Event::Ended { .. } => {}
             _ => return None,
         }

@@ -73,13 +73,17 @@ fn a_quiet_querys_recording_reaches_the_time_at_which_it_stopped() {
     let network = Network::start(1);
     let recorded = || fs::metadata(network.dir().join("proofs")).unwrap().len();
     let watch = |flags: &[&str]| network.run(&[&WATCH[..4], flags].concat());
-    let mut quiet = watch(&["--record=proofs", COUNT]);
-    quiet.wait_for_event("it has a result", |event| event["event"] == "result");
-    let before = recorded();
-    watch(&["--count=30", "SELECT count FROM trades WINDOW 1h"]).succeeds();
-    quiet.signal(Signal::TERM);
-    quiet.exit_code();
-    assert!(recorded() > before, "the recording ends early");
+    for _ in 0..5 {
+        let mut quiet = watch(&["--record=proofs", COUNT]);
+        quiet.wait_for_event("it has a result", |event| event["event"] == "result");
+        let before = recorded();
+        // A proof comes every five epochs, so after just five it may still be on its way.
+        watch(&["--count=15", "SELECT count FROM trades WINDOW 1h"]).succeeds();
+        quiet.signal(Signal::TERM);
+        quiet.exit_code();
+        assert!(recorded() > before, "the recording ends early");
+        fs::remove_file(network.dir().join("proofs")).unwrap();
+    }
 }
 
 #[test]

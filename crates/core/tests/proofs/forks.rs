@@ -366,6 +366,19 @@ fn a_result_that_was_in_hand_is_told_of_even_if_it_is_lost_while_earlier_ones_co
 }
 
 #[test]
+fn a_cursor_that_falls_back_to_its_recording_is_told_of_the_results_that_it_had_passed() {
+    let fork = Fork::simple(&[]);
+    let mut follower = until(&fork, SHAPES[5], 35);
+    follower.cursor.note_proven(Some(("proofs".into(), 0)));
+    follower.follow(&fork.lost, 45, || 0);
+    follower.cursor.fall_back(&Outline::default());
+    follower.restart();
+    let old = follower.answers.len();
+    follower.follow(&fork.kept, 100, || 100);
+    assert_eq!((follower.answers[old].epoch(), follower.told), (Epoch(36), vec![(old, Some(Epoch(40)))]));
+}
+
+#[test]
 fn a_rollback_is_told_to_one_who_also_missed_a_later_recovery() {
     let fork = Fork::simple(&[(1024, 90)]);
     for query in SHAPES {

@@ -32,8 +32,12 @@ fn slow_first_window(trades: u64, before: fn(&mut World)) -> World {
 
 #[test]
 fn a_relay_may_die_at_any_point_of_a_first_window_a_catch_up_or_a_message() {
+    [true, false].into_iter().for_each(kill_amid_first_windows);
+}
+
+fn kill_amid_first_windows(unconfirmed: bool) {
     let mut world = started(DATAGRAMS, 2);
-    world.options.unconfirmed = true;
+    world.options.unconfirmed = unconfirmed;
     world.exchange.trading = Trading::Few(600);
     world.run(7000);
     for _ in 0..60 {
@@ -43,8 +47,16 @@ fn a_relay_may_die_at_any_point_of_a_first_window_a_catch_up_or_a_message() {
         QUERIES.iter().for_each(|query| _ = world.subscribe(user, query, Start::At(first)));
         world.run(5);
     }
-    let served: Vec<_> =
-        world.users.iter().map(|user| (0..4).filter(|id| !user.results(*id).is_empty()).count()).collect();
+    let served = |world: &World| -> Vec<_> {
+        world.users.iter().map(|user| (0..4).filter(|id| !user.results(*id).is_empty()).count()).collect()
+    };
+    // Those who wait for the present start together, once an epoch.
+    for _ in 0..100 {
+        if !unconfirmed && !served(&world).iter().any(|count| (1..4).contains(count)) {
+            world.run(1);
+        }
+    }
+    let served = served(&world);
     assert!(served.contains(&0) && served.iter().any(|count| (1..4).contains(count)), "{served:?}");
     world.kill(0);
     world.run(1500);
@@ -58,8 +70,12 @@ fn a_relay_may_die_at_any_point_of_a_first_window_a_catch_up_or_a_message() {
 
 #[test]
 fn a_relay_may_die_between_the_results_of_a_catch_up() {
+    [true, false].into_iter().for_each(kill_amid_catch_ups);
+}
+
+fn kill_amid_catch_ups(unconfirmed: bool) {
     let mut world = started(DATAGRAMS, 2);
-    world.options.unconfirmed = true;
+    world.options.unconfirmed = unconfirmed;
     world.exchange.trading = Trading::Few(4000);
     world.run(6000);
     world.exchange.trading = Trading::Few(2);
