@@ -239,6 +239,11 @@ fn damage_to_a_file_that_only_the_backup_holds_is_reported() {
     let network =
         Network::with_topology(|spec| (spec.relays, spec.epoch_ms) = (0, 20), |it| it.retention_s = Some(10));
     let trades = publish_and_file(&network, "backup");
+    // The members let that file expire, and none that the folder lacks.
+    for _ in 0..5 {
+        network.pass_pages(4);
+        assert!(!backup(&network, "backup").succeeds().stderr().contains("gap"));
+    }
     let forest =
         Forest::create(network.dir().join("backup/forest"), network.feed_file().feed, Retention::FOR_EVER);
     let archive = forest.unwrap().archive().clone();
@@ -246,7 +251,6 @@ fn damage_to_a_file_that_only_the_backup_holds_is_reported() {
     let mut pack = fs::read(&path).unwrap();
     pack[range.start as usize] ^= 1;
     fs::write(path, pack).unwrap();
-    network.pass_pages(20);
     assert!(backup(&network, "backup").succeeds().stderr().contains("no member has 1 history file"));
     let config = network.dir().join("exchange-0/node.toml");
     fs::write(&config, fs::read_to_string(&config).unwrap().replace("retention_s = 10\n", "")).unwrap();
