@@ -200,6 +200,11 @@ impl Client {
         stats
     }
 
+    /// How many verified trades it holds for results that are not whole yet.
+    pub fn pending_trades(&self) -> usize {
+        self.subscriber.pending_trades()
+    }
+
     /// Signing keys below this serial are retired. Put it in the [`FeedFile`] after a restart.
     pub fn lowest_serial(&self) -> u32 {
         self.subscriber.lowest_serial()

@@ -52,7 +52,7 @@ impl Driver {
         borrowed: Option<Epoch>,
     ) {
         let (client, cursor) = subscribe(&hub, &subscription.topic, subscription.start);
-        let share = hub.memory.share(&subscription.topic);
+        let share = hub.memory.share();
         let mut driver =
             Self { hub, subscription, client, cursor, replay, borrowed, share, ticks: 0, is_stale: false };
         let end = driver.fill().await;
@@ -91,7 +91,7 @@ impl Driver {
             let event = self.client.poll_next_unpin(context);
             self.subscription.change_quietly(|log| log.ages = self.client.ages());
             // An entry may have a second text, for readers to whom it is not fresh.
-            self.share.weigh(&self.client, 2 * self.subscription.log().kept_bytes())?;
+            self.share.weigh(&self.client, &event, 2 * self.subscription.log().kept_bytes())?;
             event.map(|event| event.ok_or(End::Complete))
         })
         .await
@@ -109,7 +109,7 @@ impl Driver {
             {
                 self.hub.note_unprovable(&self.subscription.topic, epoch);
                 (self.client, self.cursor) = subscribe(&self.hub, &self.subscription.topic, Place::Newest);
-                (self.borrowed, self.share) = (None, self.hub.memory.share(&self.subscription.topic));
+                self.borrowed = None;
             }
             Event::Ended { reason, .. } => return Err(End::Refused(reason)),
             _ => {
@@ -130,7 +130,6 @@ impl Driver {
         let (overlap, era) = (self.cursor.overlap(0, answer), answer.mark().era());
         self.cursor.pass(0, answer);
         self.hub.note_era(era);
-        self.share.note_result(&self.client);
         self.is_stale &= !fresh;
         self.borrowed = None;
         let (is_first, before) = {

@@ -3,14 +3,14 @@
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
+use std::task::Poll;
 
-use tickproof_client::Client;
+use tickproof_client::{Client, Content, Event};
 
 use crate::log::End;
-use crate::topic::Topic;
 
-/// A trade takes about 10 bytes in a proof, and up to 640 as a value and as text, with room to grow.
-const BYTES_PER_PROOF_BYTE: u64 = 64;
+/// What a trade takes as a value and as text, with room to grow.
+const TRADE_BYTES: u64 = 640;
 /// A result that needs no more is never refused, so heavy readers cannot stop light ones.
 const LIGHT_BYTES: u64 = 4 << 20;
 
@@ -24,9 +24,6 @@ pub(crate) struct Memory {
 pub(crate) struct Share {
     memory: Arc<Memory>,
     bytes: u64,
-    lists_trades: bool,
-    /// How many bytes the client had received by its last result.
-    received: u64,
 }
 
 impl Memory {
@@ -34,16 +31,23 @@ impl Memory {
         Arc::new(Self { most, used: 0.into() })
     }
 
-    pub fn share(self: &Arc<Self>, topic: &Topic) -> Share {
-        Share { memory: self.clone(), bytes: 0, lists_trades: topic.query.columns.is_empty(), received: 0 }
+    pub fn share(self: &Arc<Self>) -> Share {
+        Share { memory: self.clone(), bytes: 0 }
     }
 }
 
 impl Share {
-    /// Counts the `kept` results, and the one that the client is still receiving.
-    pub fn weigh(&mut self, client: &Client, kept: u64) -> Result<(), End> {
-        let proof_bytes = if self.lists_trades { client.stats().counts.bytes - self.received } else { 0 };
-        self.claim(kept, proof_bytes * BYTES_PER_PROOF_BYTE)
+    /// Counts the `kept` results, and the trades that the client is still gathering or has just `given`.
+    pub fn weigh(&mut self, client: &Client, given: &Poll<Option<Event>>, kept: u64) -> Result<(), End> {
+        let added = match given {
+            Poll::Ready(Some(Event::Result { answer, .. }))
+                if let Content::Trades(change) = answer.content() =>
+            {
+                change.added.len()
+            }
+            _ => 0,
+        };
+        self.claim(kept, (client.pending_trades() + added) as u64 * TRADE_BYTES)
     }
 
     /// Fails if the `coming` result needs over half of what is free.
@@ -59,13 +63,6 @@ impl Share {
                 "one result would take over {} MiB, which is a quarter of this server's memory; ask for a shorter window",
                 most >> 21
             )))
-        }
-    }
-
-    /// Call with each result of the client.
-    pub fn note_result(&mut self, client: &Client) {
-        if self.lists_trades {
-            self.received = client.stats().counts.bytes;
         }
     }
 

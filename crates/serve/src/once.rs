@@ -84,7 +84,7 @@ pub(crate) async fn answer(hub: &Arc<Hub>, topic: Arc<Topic>, format: Format) ->
             .await
             .map_err(|_| Failure::unavailable(NOTHING_FRESH))??
     };
-    let mut share = hub.memory.share(&topic);
+    let mut share = hub.memory.share();
     share.claim(0, text.capacity() as u64)?;
     Ok(Bytes::from_owner(Body { text, _share: share }))
 }
@@ -124,10 +124,10 @@ async fn fixed(hub: &Hub, topic: &Topic, format: Format) -> Result<Vec<u8>, Fail
     let _seats = (hub.replays.take()?, hub.seat()?);
     let (mut client, mut out) = (hub.new_client(), Vec::new());
     client.subscribe(&topic.query.text).map_err(Failure::bad)?;
-    let mut share = hub.memory.share(topic);
+    let mut share = hub.memory.share();
     while let Some(event) = poll_fn(|context| {
         let event = client.poll_next_unpin(context);
-        share.weigh(&client, out.capacity() as u64)?;
+        share.weigh(&client, &event, out.capacity() as u64)?;
         event.map(Ok::<_, End>)
     })
     .await?
@@ -138,7 +138,6 @@ async fn fixed(hub: &Hub, topic: &Topic, format: Format) -> Result<Vec<u8>, Fail
                 return Err(refused(format!("the results take over {} MiB; use /watch", MAX_BYTES >> 20)));
             }
             Event::Result { answer, relay, .. } => {
-                share.note_result(&client);
                 format.write(&mut out, topic, (&answer, &relay), false);
             }
             Event::Rewritten { .. } => return Err(Failure::unavailable("history was rewritten meanwhile")),

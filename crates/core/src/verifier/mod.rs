@@ -182,6 +182,12 @@ impl Verifier {
         self.queue.is_full()
     }
 
+    /// How many verified trades it holds for results that are not whole yet.
+    pub fn pending_trades(&self) -> usize {
+        let subscription = |query| self.queries.get(query)?.series.as_ref()?.subscription();
+        self.queries().filter_map(subscription).map(|it| it.pending_trades()).sum()
+    }
+
     /// Whether no query and no event is left.
     pub fn is_idle(&self) -> bool {
         self.queries().len() == 0 && self.queue.is_empty()

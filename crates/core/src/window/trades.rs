@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use super::netted::Netted;
+use super::{Subscription, Window};
 use crate::advance::Advance;
 use crate::proof::leaf::read_leaf;
 use crate::query::Filter;
@@ -18,6 +19,13 @@ pub(super) struct TradeWindow {
     size: u64,
     /// The amendments that no result has told of yet, each with the edge of its notice.
     untold: Vec<(u64, Amendment)>,
+}
+
+impl Subscription {
+    /// How many verified trades it holds for results that are not whole yet.
+    pub(crate) fn pending_trades(&self) -> usize {
+        if let Window::Trades(window) = &self.window { window.pending.len() } else { 0 }
+    }
 }
 
 impl TradeWindow {

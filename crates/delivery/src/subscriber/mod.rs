@@ -248,6 +248,11 @@ impl Subscriber {
         self.announced.as_ref()
     }
 
+    /// How many verified trades it holds for results that are not whole yet.
+    pub fn pending_trades(&self) -> usize {
+        self.verifier.pending_trades()
+    }
+
     /// Signing keys below this serial are retired. Carry it over a restart, so that they stay so.
     pub fn lowest_serial(&self) -> u32 {
         self.verifier.keyring().lowest_serial()
