@@ -6,7 +6,7 @@ use tickproof_core::kind::Naming;
 use tickproof_core::proof::plan::Plan;
 use tickproof_core::{Epoch, Feed, Nanos, Refusal, SECOND, Symbol};
 use tickproof_delivery::relay::Declined;
-use tickproof_forest::{Packing, Prover, Stream, View};
+use tickproof_forest::{Prover, Stream, View};
 use tickproof_protocol::{Allowance, TokenBucket};
 
 /// The epochs in a sample that a new query is tried on.
@@ -50,18 +50,19 @@ impl Budget {
         Epoch((spent.ready_at(allowance, 0.0).max(0) as u64).div_ceil(self.epoch_ns).saturating_sub(1))
     }
 
-    /// Declines a query whose updates would be past the budget, both of the last few epochs and just after its `first`
+    /// Declines a query whose updates would be past the budget, both of the last few epochs and just after its first
     /// result. The refusal is a lasting one only if that was also so well before. A query that `is_fixed` has no other result.
     pub fn weigh(
         &self,
-        plan: &Plan,
-        (first, is_fixed): (Epoch, bool),
+        stream: &Stream,
+        is_fixed: bool,
         view: &View,
         prover: &mut Prover,
     ) -> Result<(), Declined> {
+        let (plan, first) = (stream.plan(), stream.cursor().first);
         self.weigh_first_window(plan, first, view, prover)?;
         if is_fixed {
-            return self.weigh_interval(plan, first, view, prover);
+            return self.weigh_interval(stream, view, prover);
         }
         let small = plan.uses_bars
             && !plan.is_prefix
@@ -70,14 +71,14 @@ impl Budget {
         let comparable = plan.step <= SAMPLE_EPOCHS || (plan.lists_trades && plan.step <= plan.window);
         let mut excess = |ago: Duration| {
             let end = view.end().0.checked_sub(ago.as_nanos() as u64 / self.epoch_ns)?;
-            self.excess(plan, end, SAMPLE_EPOCHS, view, prover)
+            self.excess(stream, end, SAMPLE_EPOCHS, view, prover)
         };
         let Some(needed) = (comparable && !small).then(|| excess(Duration::ZERO)).flatten() else {
             return Ok(());
         };
         let lasts = EARLIER_SAMPLES.into_iter().all(|ago| excess(ago).is_some());
         let replayed = first.next().0 + SAMPLE_EPOCHS;
-        if replayed < view.end().0 && self.excess(plan, replayed, SAMPLE_EPOCHS, view, prover).is_none() {
+        if replayed < view.end().0 && self.excess(stream, replayed, SAMPLE_EPOCHS, view, prover).is_none() {
             return Ok(());
         }
         let reason = format!(
@@ -89,14 +90,9 @@ impl Budget {
         Err(Declined(if lasts { Refusal::OverLimit } else { Refusal::Busy }, reason))
     }
 
-    /// Declines a list of the trades in the interval that ends with `last`, if they are too many.
-    fn weigh_interval(
-        &self,
-        plan: &Plan,
-        last: Epoch,
-        view: &View,
-        prover: &mut Prover,
-    ) -> Result<(), Declined> {
+    /// Declines a list of the trades in a fixed interval, if they are too many.
+    fn weigh_interval(&self, stream: &Stream, view: &View, prover: &mut Prover) -> Result<(), Declined> {
+        let (plan, last) = (stream.plan(), stream.cursor().first);
         if !plan.lists_trades {
             return Ok(());
         }
@@ -104,7 +100,7 @@ impl Budget {
         let window = plan.window.min(end);
         let mut rates: [f64; INTERVAL_SAMPLES] = std::array::from_fn(|index| {
             let back = window.saturating_sub(epochs) * index as u64 / (INTERVAL_SAMPLES as u64 - 1);
-            self.excess(plan, end - back, epochs, view, prover).unwrap_or(0.0)
+            self.excess(stream, end - back, epochs, view, prover).unwrap_or(0.0)
         });
         // The median, since a burst does not stand for the rest.
         rates.sort_by(f64::total_cmp);
@@ -165,18 +161,18 @@ impl Budget {
     }
 
     /// The bytes a second of the sample of so many `epochs` that ends at `end`, if it can be read and is past the budget.
-    fn excess(&self, plan: &Plan, end: u64, epochs: u64, view: &View, prover: &mut Prover) -> Option<f64> {
-        let mut sample = plan.clone();
-        sample.step = plan.step.min(epochs);
-        let first = end.checked_sub(epochs / sample.step * sample.step + 1)?;
-        let cursor =
-            sample.schedule(Epoch(first)).cursor(first + 1, sample.uses_table() || !sample.is_board());
-        let (mut stream, mut out) = (Stream::new(sample, cursor).ok()?.until(Epoch(end)), Vec::new());
-        let budget_bytes = self.bytes_per_epoch.saturating_mul(SAMPLE_EPOCHS) as usize;
-        prover.bundle(view, [(0, &mut stream)], Packing { budget_bytes, delegation: false }, &mut out);
-        let epochs = stream.cursor().known.0 - cursor.known.0;
-        let exceeds = epochs > 0 && !self.covers(out.len(), epochs);
-        exceeds.then(|| out.len() as f64 * SECOND as f64 / (epochs * self.epoch_ns) as f64)
+    fn excess(
+        &self,
+        stream: &Stream,
+        end: u64,
+        epochs: u64,
+        view: &View,
+        prover: &mut Prover,
+    ) -> Option<f64> {
+        let most_bytes = self.bytes_per_epoch.saturating_mul(SAMPLE_EPOCHS) as usize;
+        let (epochs, bytes) = prover.sample(view, stream, end, epochs, most_bytes)?;
+        let exceeds = epochs > 0 && !self.covers(bytes, epochs);
+        exceeds.then(|| bytes as f64 * SECOND as f64 / (epochs * self.epoch_ns) as f64)
     }
 }
 
@@ -185,7 +181,7 @@ mod tests {
     use std::os::unix::fs::FileExt;
 
     use tickproof_core::*;
-    use tickproof_forest::{Batch, FileId, Forest, Kind, PAGE_EPOCHS, Retention};
+    use tickproof_forest::{Batch, FileId, Forest, Kind, PAGE_EPOCHS, Packing, Retention};
 
     use super::*;
     use crate::OpenQuery;
@@ -219,9 +215,9 @@ mod tests {
         let query =
             Query::over("SELECT * FROM trades", feed.start_ns(Epoch(20)), feed.end_ns(Epoch(39))).unwrap();
         let (plan, prover) = (Plan::new(&feed, &query).unwrap(), &mut Prover::default());
-        assert!(Budget::new(&feed, 2 << 20).weigh(&plan, (Epoch(39), true), &view, prover).is_ok());
         let cursor = plan.schedule(Epoch(39)).cursor(20, false);
         let mut stream = OpenQuery::new(Stream::new(plan, cursor).unwrap(), view.end(), true).stream;
+        assert!(Budget::new(&feed, 2 << 20).weigh(&stream, true, &view, prover).is_ok());
         prover.bundle(
             &view,
             [(0, &mut stream)],

@@ -5,12 +5,16 @@
 #![forbid(unsafe_code)]
 
 mod budget;
+mod debts;
+mod panics;
 mod query;
 mod shared;
 mod source;
 mod tamper;
 mod task;
 
+pub use debts::Debts;
+pub use panics::abort_on_other_panics;
 pub use query::OpenQuery;
 pub use source::{Config, Errand, Proving};
 pub use tamper::Tamper;

@@ -21,8 +21,10 @@ pub struct OpenQuery {
     pub stream: Stream,
     /// Nothing is proven before this epoch has come, because it lingers or its budget is spent.
     pub(crate) not_before: Epoch,
-    /// The view's end when it was opened. What came before is history, which the budget does not count.
+    /// The view's end when it was opened.
     pub(crate) opened: Epoch,
+    /// The same for its first lease at this relay. What came before is history, which the budget does not count.
+    pub(crate) charged_from: Epoch,
     /// [That](View::histories_left) of the view on which it was opened.
     pub(crate) histories_left: usize,
     pub(crate) spent: TokenBucket,
@@ -51,6 +53,7 @@ impl OpenQuery {
             stream,
             not_before: Epoch(0),
             opened,
+            charged_from: opened,
             histories_left: 0,
             spent: TokenBucket::default(),
             is_costly: false,
@@ -112,5 +115,9 @@ impl Place for OpenQuery {
     #[inline]
     fn due(&self) -> Epoch {
         self.stream.due().max(self.not_before).max(self.quiet.0)
+    }
+
+    fn most_heap_bytes(&self) -> usize {
+        self.stream.most_heap_bytes()
     }
 }

@@ -1,5 +1,6 @@
 //! The machine's source of evidence.
 
+use std::cell::Cell;
 use std::collections::VecDeque;
 use std::sync::Arc;
 
@@ -12,9 +13,10 @@ use tickproof_forest::{Packing, Prover, Stream, View};
 use tickproof_protocol::RelayList;
 
 use crate::budget::Budget;
+use crate::panics::contain;
 use crate::query::QUICK_BYTES;
 use crate::shared::SharedBundles;
-use crate::{OpenQuery, Proved, Tamper, Task};
+use crate::{Debts, OpenQuery, Proved, Tamper, Task};
 
 /// A step of this many bytes takes some tens of milliseconds to prove.
 const HEAVY_BYTES: u64 = 2 << 20;
@@ -56,6 +58,8 @@ pub struct Proving {
     shared: SharedBundles,
     errands: VecDeque<Errand>,
     delayed: u64,
+    panics: Cell<u64>,
+    debts: Arc<Debts>,
     tamper: Option<Box<dyn Tamper>>,
 }
 
@@ -73,6 +77,8 @@ impl Proving {
             shared: SharedBundles::default(),
             errands: VecDeque::new(),
             delayed: 0,
+            panics: Cell::new(0),
+            debts: Arc::default(),
             tamper: None,
         }
     }
@@ -80,6 +86,11 @@ impl Proving {
     /// Makes it a liar's.
     pub fn tampered(self, tamper: Option<Box<dyn Tamper>>) -> Self {
         Self { tamper, ..self }
+    }
+
+    /// Has it share its debts with the other sources of its relay.
+    pub fn sharing(self, debts: Arc<Debts>) -> Self {
+        Self { debts, ..self }
     }
 
     /// Moves on to a later view.
@@ -112,15 +123,23 @@ impl Proving {
         self.delayed
     }
 
+    /// How often work on a query has panicked.
+    pub fn panics(&self) -> u64 {
+        self.panics.get()
+    }
+
     /// Gives a machine the outcome of a task. If the key has changed meanwhile it is proven again, since a subscriber
     /// that has seen the new one rejects the old.
     pub fn finish(machine: &mut Relay<Self>, proved: Proved, now: Nanos) {
-        let (Proved { task, outcome, key_serial }, source) = (proved, machine.source_mut());
+        let source = machine.source_mut();
+        *source.panics.get_mut() += u64::from(proved.panicked_at().is_some());
+        let Proved { task, outcome, key_serial, .. } = proved;
         if let Ok((query, _)) = &outcome {
             if key_serial != source.key_serial() {
                 return source.errands.push_back(Errand::Prove(Box::new(task)));
             }
             source.delayed += u64::from(query.not_before >= source.end);
+            source.debts.note(query, &source.config.feed, source.end);
             source
                 .tamper
                 .iter_mut()
@@ -128,6 +147,14 @@ impl Proving {
         }
         machine.handle_proved(task.job.id, outcome, now);
     }
+}
+
+/// What `work` returns, unless it panics and adds to the count of `panics`.
+#[inline]
+fn counted<T>(panics: &Cell<u64>, work: impl FnOnce() -> T) -> Option<T> {
+    let outcome = contain(work);
+    panics.set(panics.get() + u64::from(outcome.is_none()));
+    outcome
 }
 
 impl Source for Proving {
@@ -171,6 +198,7 @@ impl Source for Proving {
             ..OpenQuery::new(stream, self.end, query.interval.is_some() && !query.has_parts())
         };
         self.newest.iter().for_each(|(view, _)| query.consider_sending_ahead(view));
+        self.debts.restore(&mut query, &self.config.feed, self.end);
         declined.map_or(Ok(query), Err)
     }
 
@@ -191,7 +219,7 @@ impl Source for Proving {
             .newest
             .as_ref()
             .filter(|(view, _)| !query.is_costly && query.is_of(view) && !query.is_outdated(view))?;
-        let estimate = query.stream.estimate(view);
+        let estimate = counted(&self.panics, || query.stream.estimate(view))?;
         (!estimate.reads_history && estimate.bytes <= QUICK_BYTES as u64).then_some(estimate.bytes as usize)
     }
 
@@ -200,14 +228,15 @@ impl Source for Proving {
             return false;
         };
         let steps = self.end.0.saturating_sub(query.cursor().known.0) / query.stream.plan().step;
-        query.stream.estimate(view).bytes / steps.max(1) > HEAVY_BYTES
+        counted(&self.panics, || query.stream.estimate(view))
+            .is_some_and(|it| it.bytes / steps.max(1) > HEAVY_BYTES)
     }
 
     #[inline]
     fn fetch_ahead<'a>(&mut self, queries: impl Iterator<Item = &'a OpenQuery> + Clone) {
         if let Some((view, _)) = &self.newest {
-            self.prover
-                .fetch_ahead(view, queries.filter(|query| query.is_of(view)).map(|query| &query.stream));
+            let streams = queries.filter(|query| query.is_of(view)).map(|query| &query.stream);
+            counted(&self.panics, || self.prover.fetch_ahead(view, streams));
         }
     }
 
@@ -221,7 +250,8 @@ impl Source for Proving {
         let Some((view, _)) = &self.newest else { return Vec::new() };
         let mut queries: SmallVec<[_; 4]> = queries
             .filter_map(|(id, query)| {
-                (query.is_of(view) && !query.stays_quiet(view)).then_some((id, query.cursor(), query))
+                (query.is_of(view) && counted(&self.panics, || query.stays_quiet(view)) != Some(true))
+                    .then_some((id, query.cursor(), query))
             })
             .collect();
         let (start, packing) = (out.len(), Packing { budget_bytes, delegation: false });
@@ -241,7 +271,7 @@ impl Source for Proving {
                 }
             }
         }
-        let packed = match &mut queries[..] {
+        let packed = counted(&self.panics, || match &mut queries[..] {
             [(id, _, query)] if SharedBundles::suits(&query.stream) => {
                 self.shared.bundle(&mut self.prover, view, (*id, &mut query.stream), packing, out)
             }
@@ -249,6 +279,18 @@ impl Source for Proving {
                 let streams = several.iter_mut().map(|(id, _, query)| (*id, &mut query.stream));
                 self.prover.bundle(view, streams, packing, out)
             }
+        });
+        let Some(packed) = packed else {
+            // Each is now proven by itself as a task, which refuses only the one that panics.
+            out.truncate(start);
+            self.prover = Prover::default();
+            for (id, before, query) in queries {
+                match query.stream.anew_at(before) {
+                    Ok(stream) => (query.stream, query.is_costly) = (stream, true),
+                    Err(misfit) => declined.push((id, Declined::busy(misfit))),
+                }
+            }
+            return declined;
         };
         for (id, before, query) in queries {
             if packed.failed.iter().any(|(failed, _)| *failed == id) {

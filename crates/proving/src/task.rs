@@ -3,10 +3,11 @@
 use jiff::{SignedDuration, Timestamp};
 use tickproof_core::{Epoch, Refusal};
 use tickproof_delivery::relay::{Declined, Job};
-use tickproof_forest::{FileId, Kind, PAGE_EPOCHS, Packing, Prover, Unavailable, Unproven, View};
+use tickproof_forest::{FileId, Kind, PAGE_EPOCHS, Packing, Prover, Stream, Unavailable, Unproven, View};
 
 use crate::OpenQuery;
 use crate::budget::Budget;
+use crate::panics::contain;
 
 /// One of the machine's jobs, with all that another thread needs for it.
 #[derive(Clone, Debug)]
@@ -26,12 +27,29 @@ pub struct Proved {
     pub(crate) outcome: Result<(OpenQuery, Vec<u8>), Declined>,
     /// Of the key that signed what it is proven against.
     pub(crate) key_serial: u32,
+    has_panicked: bool,
+}
+
+impl Proved {
+    /// The query and its place, if its proof panicked. That is a bug, which a driver should log.
+    pub fn panicked_at(&self) -> Option<&Stream> {
+        self.has_panicked.then_some(&self.task.query.stream)
+    }
 }
 
 impl Task {
     /// Proves it against a view that its machine has, or is about to get. If that fails for want of a file, run it
     /// again once the file has been fetched, or [decline](Self::decline) it.
     pub fn run(&self, view: &View, prover: &mut Prover) -> Result<Proved, FileId> {
+        contain(|| self.prove(view, prover)).unwrap_or_else(|| {
+            *prover = Prover::default();
+            // Its cause may pass, so it must not end the query.
+            let declined = Declined::busy("this relay met a bug of its own while it proved the query");
+            Ok(Proved { has_panicked: true, ..self.decline(declined) })
+        })
+    }
+
+    fn prove(&self, view: &View, prover: &mut Prover) -> Result<Proved, FileId> {
         if !self.query.is_of(view) {
             return Ok(self.decline(Declined::busy("this relay has just left a history that was given up")));
         } else if self.query.is_outdated(view) {
@@ -48,12 +66,7 @@ impl Task {
         }
         let (mut query, mut bundle) = (self.query.clone(), Vec::new());
         if std::mem::take(&mut query.is_unweighed)
-            && let Err(declined) = self.budget.weigh(
-                query.stream.plan(),
-                (query.stream.cursor().first, query.is_fixed),
-                view,
-                prover,
-            )
+            && let Err(declined) = self.budget.weigh(&query.stream, query.is_fixed, view, prover)
         {
             return Ok(self.decline(declined));
         }
@@ -84,16 +97,16 @@ impl Task {
             None => {}
         }
         query.note_bundle(before, bundle.len(), &self.budget);
-        if before.known > before.first && before.known >= query.opened {
+        if before.known > before.first && before.known >= query.charged_from {
             query.not_before = self.budget.charge(&mut query.spent, bundle.len(), view.end());
         }
         let key_serial = view.latest().map_or(0, |latest| latest.delegation.serial);
-        Ok(Proved { task: self.clone(), outcome: Ok((query, bundle)), key_serial })
+        Ok(Proved { task: self.clone(), outcome: Ok((query, bundle)), key_serial, has_panicked: false })
     }
 
     /// Gives it up.
     pub fn decline(&self, declined: Declined) -> Proved {
-        Proved { task: self.clone(), outcome: Err(declined), key_serial: 0 }
+        Proved { task: self.clone(), outcome: Err(declined), key_serial: 0, has_panicked: false }
     }
 
     /// Gives it up, since a file that it needs is gone for good, and says how far back history goes.

@@ -1,7 +1,7 @@
 //! Queues what may take long to prove, for threads that hold no live update up.
 
 use std::collections::{HashMap, VecDeque};
-use std::sync::{Arc, LazyLock};
+use std::sync::{Arc, LazyLock, Weak};
 use std::time::{Duration, Instant};
 
 use parking_lot::{Condvar, Mutex, MutexGuard};
@@ -22,6 +22,9 @@ fn now() -> Nanos {
     nanos(START.elapsed())
 }
 
+/// A task's worker, the task, the newest view, and a waiter that lasts until the task is removed.
+type Turn = (usize, Box<Task>, Arc<View>, Weak<()>);
+
 #[derive(Default)]
 pub(crate) struct Backlog {
     state: Mutex<State>,
@@ -33,6 +36,8 @@ pub(crate) struct Backlog {
 struct State {
     /// Each task that is neither done nor cancelled, with when it came and its line. It is `None` while it runs.
     tasks: HashMap<JobName, (Nanos, usize, Option<Box<Task>>)>,
+    /// For each that runs, what its prover [works for](tickproof_forest::Prover::work_for).
+    waiters: HashMap<JobName, Arc<()>>,
     /// The line of urgent tasks, and that of patient ones.
     ready: [JobLine; 2],
     /// Those that lack a file, and when to try each again.
@@ -55,6 +60,7 @@ impl Backlog {
     /// Forgets a task that is done, or no longer wanted.
     pub fn remove(&self, worker: usize, job: JobId) {
         let mut state = self.state.lock();
+        state.waiters.remove(&(worker, job));
         if let Some((_, line, _)) = state.tasks.remove(&(worker, job)) {
             state.ready[line].remove((worker, job));
         }
@@ -91,8 +97,8 @@ impl Backlog {
         self.changed.iter().for_each(|changed| _ = changed.notify_all());
     }
 
-    /// Waits for the most urgent task of a line, and returns it with its worker and the newest view. `None` once stopped.
-    pub fn next(&self, is_patient: bool) -> Option<(usize, Box<Task>, Arc<View>)> {
+    /// Waits for the most urgent task of a line. `None` once stopped.
+    pub fn next(&self, is_patient: bool) -> Option<Turn> {
         let line = usize::from(is_patient);
         let mut state = self.state.lock();
         while !state.is_stopped {
@@ -108,7 +114,8 @@ impl Backlog {
             } else if let Some(name) = state.ready[line].pop(now()) {
                 let task = state.tasks.get_mut(&name).and_then(|(.., task)| task.take());
                 let view = state.views.back().expect("a worker has had one").clone();
-                return Some((name.0, task.expect("a task that is ready is not running"), view));
+                let waiter = Arc::downgrade(state.waiters.entry(name).or_default());
+                return Some((name.0, task.expect("a task that is ready is not running"), view, waiter));
             } else if let Some(&(at, _)) = state.postponed.front() {
                 self.changed[line].wait_until(&mut state, at);
             } else {

@@ -69,7 +69,7 @@ pub struct Limits {
     pub files: usize,
     /// The share of the connections that is kept for subscribers who resume.
     pub reserve: f64,
-    /// Queries in all, where a long one counts as several. Each takes under a kilobyte.
+    /// Queries in all, where each counts once for every kilobyte of its memory.
     pub queries: usize,
     /// Queries in one lease.
     pub queries_per_subscriber: usize,
@@ -96,7 +96,7 @@ impl Default for Limits {
             subscribers: usual.subscribers,
             files: usize::MAX,
             reserve: usual.reserve,
-            queries: usual.queries,
+            queries: usual.queries.min(quarter / 1024),
             queries_per_subscriber: usual.queries_per_subscriber,
             query_bytes_per_second: 2 << 20,
             bytes_per_second: usual.bytes_per_second,

@@ -26,3 +26,4 @@ mod worker;
 pub use certificate::Certificate;
 pub use config::{Config, Limits, MAX_LINGER};
 pub use relay::Relay;
+pub use tickproof_proving::abort_on_other_panics;

@@ -120,6 +120,7 @@ const COUNTERS: &[Row<Report, u64>] = &[
     }),
     ("link_cuts", "Times that the rate was cut", |report| report.machine.link.cuts),
     ("delayed", "Times that a query was held back by its byte budget", |report| report.delayed),
+    ("proof_panics", "Times that proving a query met a bug, which the log describes", |report| report.panics),
     ("admitted", "Leases opened", |report| report.machine.admitted),
     ("refused", "Subscribers and queries that were told no", |report| report.machine.refused),
     ("ignored", "Requests of strangers that got no answer, or only word to ask later", |report| {

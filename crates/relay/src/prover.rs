@@ -11,7 +11,8 @@ use crate::shared::Shared;
 /// Proves the patient tasks, or all others.
 pub(crate) fn run(shared: &Shared, follower: &Follower, is_patient: bool) {
     let mut prover = Prover::default();
-    while let Some((worker, mut task, view)) = shared.backlog.next(is_patient) {
+    while let Some((worker, mut task, view, waiter)) = shared.backlog.next(is_patient) {
+        prover.work_for(waiter);
         let (job, mailbox) = (task.job.id, &shared.mailboxes[worker]);
         let mail = match task.awaited {
             Some(file)
@@ -23,7 +24,13 @@ pub(crate) fn run(shared: &Shared, follower: &Follower, is_patient: bool) {
             // It has given up its place among its subscriber's jobs, and must ask for another.
             Some(_) => Mail::Ready(job),
             None => match prove(shared, follower, &task, &view, &mut prover) {
-                Ok(proved) => Mail::Proved(Box::new(proved)),
+                Ok(proved) => {
+                    if let Some(stream) = proved.panicked_at() {
+                        let (plan, cursor) = (stream.plan(), stream.cursor());
+                        tracing::error!(?plan, ?cursor, "refused a query whose proof met a bug");
+                    }
+                    Mail::Proved(Box::new(proved))
+                }
                 Err(file) => {
                     task.awaited = Some(file);
                     mailbox.post(Mail::Waiting(job));

@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use tickproof_delivery::relay::{Census, Stats, User};
+use tickproof_proving::Debts;
 use tickproof_udp::Sent;
 
 use crate::Config;
@@ -21,6 +22,7 @@ const STUCK: Duration = Duration::from_secs(10);
 pub(crate) struct Shared {
     pub config: Config,
     pub census: Arc<Census>,
+    pub debts: Arc<Debts>,
     pub files: Files,
     pub backlog: Backlog,
     /// By worker.
@@ -44,6 +46,7 @@ pub(crate) struct Report {
     pub unsent_bytes: usize,
     pub evicted: u64,
     pub delayed: u64,
+    pub panics: u64,
     pub load: f64,
     /// From when it has no time for a new connection, unless it gets through its work first.
     pub backed_up_at: Option<Instant>,
@@ -55,6 +58,7 @@ impl Shared {
     pub fn new(config: Config, mailboxes: Vec<Arc<Mailbox>>) -> Self {
         Self {
             census: Arc::default(),
+            debts: Arc::default(),
             files: Files::new(config.limits.files),
             backlog: Backlog::default(),
             reports: mailboxes.iter().map(|_| Mutex::default()).collect(),

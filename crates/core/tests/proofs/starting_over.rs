@@ -66,3 +66,34 @@ fn a_prefix_has_last_prices_on_a_feed_whose_tables_have_had_two_eras() {
     let text = "SELECT symbol, last FROM trades WHERE symbol LIKE 'CU%' GROUP BY symbol WINDOW 1s";
     world.subscribe(text, 70).follow(79).assert_exact();
 }
+
+/// One symbol with the prefix trades at first, and 9,000 more in epoch 20.
+fn outgrown_prefix() -> World {
+    let later = (0..9000).map(|n| format!("20 CU{n} 1 1"));
+    World::new(&trades(&Vec::from_iter(["0 CU 1 1".to_owned()].into_iter().chain(later))), 22)
+}
+
+#[test]
+fn a_prefix_with_too_many_symbols_for_lanes_takes_the_board() {
+    let world = outgrown_prefix();
+    let mut user = User::of(world.feed);
+    let query = user.subscribe_at(
+        "SELECT symbol, last FROM trades WHERE symbol LIKE 'CU%' GROUP BY symbol WINDOW 1s",
+        19,
+    );
+    user.receive(&user.bundle_from(&world.views[19], query, usize::MAX)).unwrap();
+    assert!(
+        user.bundle_from(&world.views[21], query, usize::MAX).is_empty() && user.verifier.start_over(query)
+    );
+    user.receive(&user.bundle_from(&world.views[21], query, usize::MAX)).unwrap();
+    assert_eq!(user.told(), "19! 20! 21!");
+}
+
+/// See `docs/known-issues.md`.
+#[test]
+#[should_panic(expected = "TooManyLanes")]
+fn an_earlier_result_of_a_prefix_is_served_however_many_symbols_gain_it_later() {
+    let world = outgrown_prefix();
+    let query = "SELECT count FROM trades WHERE symbol LIKE 'CU%' WINDOW 1s EVERY 1h";
+    world.subscribe(query, 9).catch_up(world.last()).assert_exact();
+}

@@ -18,6 +18,8 @@ use crate::tuning::{MARGIN, RENEWAL};
 
 /// A query counts once more for each this many bytes of its text, which are mostly symbols.
 const BYTES_PER_WEIGHT: usize = 256;
+/// The same for its memory, if that gives more.
+const HEAP_BYTES_PER_WEIGHT: usize = 1024;
 
 impl<S: Source> Relay<S> {
     /// Takes a datagram from anyone.
@@ -277,10 +279,20 @@ impl<S: Source> Relay<S> {
                 format!("this relay serves at most {most} queries to one subscriber"),
             ));
         }
-        let weight = (1 + entry.text.len() / BYTES_PER_WEIGHT) as u16;
-        self.census.take_query(&self.limits, lease.user, lease.weight, weight.into())?;
-        let stream = self.source.open(entry.text, entry.cursor, lease.is_current).inspect_err(|_| {
-            self.census.give_back(lease.user, Held { queries: weight.into(), ..Held::default() });
+        // The text is counted before it is parsed, and the rest once it is known.
+        let by_text = (1 + entry.text.len() / BYTES_PER_WEIGHT) as u16;
+        let take =
+            |weight: u16| self.census.take_query(&self.limits, lease.user, lease.weight, weight.into());
+        take(by_text)?;
+        let opened = self.source.open(entry.text, entry.cursor, lease.is_current).and_then(|stream| {
+            let weight = by_text.max((1 + stream.most_heap_bytes() / HEAP_BYTES_PER_WEIGHT) as u16);
+            if weight > by_text {
+                take(weight - by_text)?;
+            }
+            Ok((stream, weight))
+        });
+        let (stream, weight) = opened.inspect_err(|_| {
+            self.census.give_back(lease.user, Held { queries: by_text.into(), ..Held::default() });
         })?;
         let (id, due, sent) = (entry.id, stream.due(), (Epoch::MAX, -NEVER));
         lease.queries.push(Served {

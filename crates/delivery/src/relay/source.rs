@@ -79,6 +79,9 @@ pub trait Place {
 
     /// There is more to prove once the source has this epoch.
     fn due(&self) -> Epoch;
+
+    /// About the most memory that it will point to.
+    fn most_heap_bytes(&self) -> usize;
 }
 
 /// Where packets go.

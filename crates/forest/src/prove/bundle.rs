@@ -154,6 +154,7 @@ impl Prover {
         self.updates.clear();
         self.proofs.clear();
         self.places.clear();
+        self.surplus = Default::default();
     }
 
     fn next(

@@ -43,6 +43,12 @@ impl Held {
         self.spans.as_ref().map_or(0, |spans| spans.capacity() * size_of::<Pending>())
     }
 
+    /// What that may come to, for a first window of so many `lanes` and `epochs`.
+    pub fn most_heap_bytes(lanes: usize, epochs: u64) -> usize {
+        let levels = (epochs / PAGE_EPOCHS + 1).ilog2() as usize;
+        (lanes * levels).min(MAX_REMEMBERED) * size_of::<Pending>()
+    }
+
     /// What another stream at the same place may take over.
     pub fn without_spans(&self) -> Self {
         Self { next_cut: self.next_cut, spans: None }

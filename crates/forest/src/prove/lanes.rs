@@ -189,6 +189,10 @@ impl Lanes {
                 walk.out[form] |= WALKED;
                 leaf.chain.encode(walk.out);
                 walk.tree(place)?;
+                if walk.pass.keeps_lanes() {
+                    let results = (epochs.end - epochs.start).div_ceil(walk.pass.plan.step);
+                    walk.surplus.count_lane(walk.out.len() - form, walk.met, results as usize);
+                }
             } else {
                 return Ok(false);
             }

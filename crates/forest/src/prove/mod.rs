@@ -15,6 +15,7 @@ mod passed;
 mod quiet;
 mod route;
 mod runs;
+mod sample;
 mod segment;
 mod single;
 mod steps;
@@ -72,6 +73,7 @@ pub struct Prover {
     buffer: Vec<u8>,
     tables: table::TablePaths,
     waiter: Option<Weak<()>>,
+    surplus: sample::Surplus,
 }
 
 /// An update that lacks only its paths through the directory.
@@ -268,7 +270,7 @@ impl Prover {
             Aim::Bytes(target) => (self.room, (!renews).then(|| self.room.for_each_of(count, target))),
             Aim::Restatement => (Room { frame_bytes: self.room.piece_bytes, ..self.room }, None),
         };
-        let mut excess = Unproven::TooManyBytes;
+        let (mut excess, mut surplus) = (Unproven::TooManyBytes, sample::Surplus::default());
         let fitted = room.fit(from..to, lane_bytes, |Attempt { to, lane_bytes, most_bytes }| {
             self.proofs.truncate(start);
             let form = chosen.form(to - from, to >= next, owes_edge);
@@ -290,7 +292,7 @@ impl Prover {
                 let opened = lanes.open(&mut walk, at, is_held, &mut self.places)?;
                 walk.check_size()?;
                 walk.full_at = start + most_bytes;
-                (is_quiet, paths_at) = (walk.met_idle_lane, walk.out.len());
+                (is_quiet, paths_at, surplus) = (walk.met_idle_lane, walk.out.len(), walk.surplus);
                 let leaves_to = if form.leaving == Leaving::Early { next } else { to };
                 let leaving = Pass::leaving(plan, own, from, leaves_to)
                     .filter(|_| opened && !renews && form.leaving != Leaving::Sent);
@@ -324,6 +326,7 @@ impl Prover {
                 .map(|_| false)
                 .map_err(|why| if why == Unproven::TooManyBytes { excess } else { why });
         };
+        self.surplus.add(surplus);
         let (proof, places) =
             ([start..paths_at, paths_at..self.proofs.len()], Some(places..self.places.len()));
         let (epochs, edge, is_alone) = (*known..to, at.end(), !pass.keeps_lanes());

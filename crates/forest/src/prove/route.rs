@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use tickproof_core::proof::plan::Plan;
 use tickproof_core::proof::table::SPARE_ROWS;
+use tickproof_core::query::MAX_NAMED_LANES;
 
 use super::Stream;
 use super::quiet::MAX_LANES;
@@ -66,10 +67,13 @@ impl Stream {
         // Only a search of its own lanes can find that a result is unchanged.
         let most = if plan.stride > plan.step { break_even.max(MAX_LANES) } else { break_even };
         let prefixes = plan.symbols.as_deref().unwrap_or_default();
-        // Tables that look back must have one era, so the market needs room to grow.
-        let lists_all = state.market.open.era == 0 && state.lanes() <= SPARE_ROWS / 2;
-        let has_tables = self.known >= state.market.upgraded && (!plan.looks_back || lists_all);
-        has_tables && prefixes.iter().flat_map(|prefix| state.names.with_prefix(prefix)).nth(most).is_some()
+        let has_over =
+            |lanes| prefixes.iter().flat_map(|prefix| state.names.with_prefix(prefix)).nth(lanes).is_some();
+        // Tables that look back must have one era, so the market needs room to grow, unless there is no other way.
+        let has_tables =
+            self.known >= state.market.upgraded && (!plan.looks_back || state.market.open.era == 0);
+        let has_room = !plan.looks_back || state.lanes() <= SPARE_ROWS / 2;
+        has_tables && has_over(if has_room { most.min(MAX_NAMED_LANES) } else { MAX_NAMED_LANES })
     }
 
     /// Finds the lanes of its prefix, if it has one. Until then its [estimate](Self::estimate) is that of the widest.

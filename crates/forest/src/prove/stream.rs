@@ -3,6 +3,7 @@
 use tickproof_core::codec::Malformed;
 use tickproof_core::proof::plan::Plan;
 use tickproof_core::proof::schedule::Schedule;
+use tickproof_core::query::MAX_NAMED_LANES;
 use tickproof_core::{Cursor, Epoch};
 
 use super::early::Ahead;
@@ -102,10 +103,7 @@ impl Stream {
     /// Goes back or ahead to where the subscriber says that it is. On an error nothing changes.
     pub fn rewind(&mut self, cursor: Cursor) -> Result<(), Malformed> {
         if cursor != self.cursor() {
-            let mut new = Self::new(self.plan().clone(), cursor)?.until(Epoch(self.stop));
-            if self.ahead != Ahead::Never {
-                new.send_ahead();
-            }
+            let new = self.anew_at(cursor)?;
             let lanes = if new.plan.is_prefix == self.plan.is_prefix {
                 std::mem::take(&mut self.lanes)
             } else {
@@ -114,6 +112,15 @@ impl Stream {
             *self = Self { lanes: lanes.doubted(), ..new };
         }
         Ok(())
+    }
+
+    /// The same subscription at `cursor`, without anything that has been worked out.
+    pub fn anew_at(&self, cursor: Cursor) -> Result<Self, Malformed> {
+        let mut new = Self::new(self.plan().clone(), cursor)?.until(Epoch(self.stop));
+        if self.ahead != Ahead::Never {
+            new.send_ahead();
+        }
+        Ok(new)
     }
 
     /// What its next bundle depends on.
@@ -179,6 +186,21 @@ impl Stream {
         size_of::<Self>()
             + 12 * self.plan.symbols.as_ref().map_or(0, |names| names.len().max(self.lanes.len()))
             + self.held.heap_bytes()
+    }
+
+    /// About the most that its names, its lanes and its held spans will take. Look its prefix up first.
+    pub fn most_heap_bytes(&self) -> usize {
+        /// A name's pointer, its counts and the allocator's rounding, and its lane.
+        const NAME_BYTES: usize = 56;
+        let plan = self.plan();
+        let names = plan.symbols.as_deref().unwrap_or(&plan.markets);
+        let lanes =
+            if self.leaves_every_lane() { MAX_NAMED_LANES } else { names.len().max(self.lanes.len()) };
+        let has_tables = plan.uses_table() || matches!(self.route, Route::Open | Route::Board(_));
+        let has_spans = !(plan.lists_trades || plan.grows || has_tables);
+        names.iter().map(|name| NAME_BYTES + name.len()).sum::<usize>()
+            + size_of_val(self.lanes.known())
+            + if has_spans { Held::most_heap_bytes(lanes, plan.window) } else { 0 }
     }
 
     /// Whether its first window opens every lane, and has yet to leave.

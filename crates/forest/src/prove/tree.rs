@@ -6,12 +6,14 @@ use std::sync::Weak;
 use smallvec::SmallVec;
 use tickproof_core::codec::{Encoded, Put};
 use tickproof_core::proof::amending::Holes;
+use tickproof_core::proof::bars::COLUMNS;
 use tickproof_core::proof::node::{EpochLabel, NEAR_LINK, Node, PAGE_EPOCHS, SHORT_RANGE};
 use tickproof_core::proof::pass::{Pass, Use};
 use tickproof_core::query::{Filter, Overlap};
 use tickproof_core::{Digest, Tag};
 
 use super::logs::ShownLogs;
+use super::sample::{Met, Surplus};
 use super::segment::{Source, read_links};
 use crate::body::Place;
 use crate::fetch::fetch;
@@ -47,6 +49,8 @@ pub(super) struct Walk<'a> {
     pub met_idle_lane: bool,
     /// Those of that lane.
     pub holes: Holes,
+    pub met: Met,
+    pub surplus: Surplus,
     pub logs: ShownLogs,
     /// See [`Prover::work_for`](super::Prover::work_for).
     waiter: Option<&'a Weak<()>>,
@@ -100,6 +104,8 @@ impl<'a> Walk<'a> {
             lane: 0,
             met_idle_lane: false,
             holes: Holes::default(),
+            met: Met::default(),
+            surplus: Surplus::default(),
             logs: ShownLogs::default(),
             waiter,
         }
@@ -110,6 +116,7 @@ impl<'a> Walk<'a> {
         let state = &*self.view.state;
         let (leaf, lane, epochs) = (state.directory.at(place), state.lane(place), 0..state.end);
         (self.lane, self.lane_start) = (leaf.lane, self.out.len());
+        self.met = Met::default();
         if lane.mask == 0 {
             return self.finished_pages(&leaf.tree, epochs);
         } else if self.closes(&epochs, &leaf.tree) {
@@ -136,6 +143,7 @@ impl<'a> Walk<'a> {
             let (older, label) = state.strips[offset as usize].bar(place);
             let epochs = 0..state.page_start() + u64::from(offset);
             Node { tag: Tag::Bar, label }.put(self.out);
+            self.meet_bars(state.page_start(), 1 << offset);
             mask ^= 1 << offset;
             if !self.pass.reaches(&epochs) {
                 self.out.extend_from_slice(older);
@@ -144,6 +152,17 @@ impl<'a> Walk<'a> {
                 return self.chain_base(state.page_start(), spine, epochs);
             }
         }
+    }
+
+    /// Notes the bars in `mask` of the page that starts at `page_start`.
+    #[inline]
+    fn meet_bars(&mut self, page_start: u64, mask: u32) {
+        let before = |edge: u64| {
+            (u64::from(mask) & ((1 << edge.saturating_sub(page_start).min(PAGE_EPOCHS)) - 1)).count_ones()
+        };
+        let wanted = before(self.pass.to()).saturating_sub(before(self.pass.epochs().start));
+        self.met.epochs += wanted as usize;
+        self.met.needs_tree |= wanted > 0 && self.pass.plan.columns == COLUMNS;
     }
 
     /// Proves what a chain begins with. Under a finished page, `epochs` leaves out the pages before.
@@ -286,6 +305,7 @@ impl<'a> Walk<'a> {
         Node::PAGE.put(self.out);
         if self.pass.plan.uses_bars {
             let opened = self.pass.columns;
+            self.meet_bars(epochs.start, record.mask);
             self.out.push(Tag::Column as u8);
             record.columns[..opened].iter().for_each(|label| self.out.put_blob(label));
             record.digests.get(opened).unwrap_or(&EMPTY).encode(self.out);
@@ -363,6 +383,8 @@ impl<'a> Walk<'a> {
         let (plan, one_symbol, root) =
             (self.pass.plan, !self.pass.scope.is_market(), &top[..link.root_len as usize]);
         let overlap = plan.filter.overlap(&link.bounds);
+        self.met.epochs += 1;
+        self.met.needs_tree |= overlap != Overlap::Outside;
         let taken = overlap == Overlap::Inside && self.pass.sum_use(one_symbol) == Use::Take;
         if taken || overlap == Overlap::Outside || link.root_len == link.place.len {
             self.out.extend_from_slice(root);

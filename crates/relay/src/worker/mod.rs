@@ -67,7 +67,9 @@ impl<'a> Worker<'a> {
         let limits = config.machine_limits(shared.files.max_streams());
         let census = shared.census.clone();
         let start = machine::Config { feed: config.feed.feed, limits, census, seed: rand::random() };
-        let source = Proving::new(config.proving()).tampered(config.tamper.as_ref().map(|make| make()));
+        let source = Proving::new(config.proving())
+            .sharing(shared.debts.clone())
+            .tampered(config.tamper.as_ref().map(|make| make()));
         let connections = Connections::new(limits.buffered_bytes / limits.machines);
         Self {
             index,
@@ -197,6 +199,7 @@ impl<'a> Worker<'a> {
             unsent_bytes: connections.unsent_bytes,
             evicted: connections.evicted,
             delayed: self.machine.source().delayed(),
+            panics: self.machine.source().panics(),
             load: self.load,
             backed_up_at: [self.machine.backed_up_at(), connections.handshakes.backed_up_at()]
                 .into_iter()

@@ -3,7 +3,7 @@
 use tickproof_core::{Epoch, Price, Qty, Query, Refusal, Side, Submission};
 
 use crate::peer::{Note, Peer};
-use crate::source::{Source, TestRelay};
+use crate::source::{Source, TestRelay, wait_until};
 
 const BYTES_PER_SECOND: u64 = 20_000;
 
@@ -63,4 +63,67 @@ fn a_first_window_of_every_symbol_is_weighed_without_paths_and_not_by_its_busies
     list(&mut source, 4000..8000);
     let outcome = first_result(&source, &frugal_relay(&source), query, source.newest());
     assert!(matches!(outcome, Err(Note::Refused(_, Refusal::OverLimit, _))), "{outcome:?}");
+}
+
+#[test]
+fn idle_symbols_are_weighed_at_what_they_take_live() {
+    let mut source = Source::new(1);
+    let names = Vec::from_iter((0..3000).map(|number| format!("CU{number}")));
+    let trade = |symbol| Submission { symbol, price: Price(1), qty: Qty(1), side: Side::Buy, reference: "" };
+    source.step_with(names.iter().map(|name| trade(name)));
+    source.step(100);
+    let relay = source.relay(|_| {});
+    for query in [
+        "SELECT symbol, last FROM trades WHERE symbol LIKE 'CU%' GROUP BY symbol WINDOW 1m",
+        "SELECT symbol, volume FROM trades WHERE side = 'buy' GROUP BY symbol WINDOW 5s",
+        "SELECT volume FROM trades WHERE symbol LIKE 'CU%' WINDOW 5s",
+        "SELECT * FROM trades WHERE symbol LIKE 'CU%' WINDOW 5s",
+    ] {
+        assert_eq!(first_result(&source, &relay, query, source.newest()), Ok(()), "{query}");
+    }
+}
+
+#[test]
+fn a_new_lease_does_not_cancel_a_querys_debt() {
+    let mut source = Source::new(1);
+    let relay = frugal_relay(&source);
+    let mut peer = Peer::held(&source, &relay, "SELECT * FROM trades WINDOW 1s");
+    // The first of these shows that it is costly, and the second takes more than its savings.
+    source.trades_per_epoch = 40_000;
+    for _ in 0..2 {
+        source.step(1);
+        peer.follow(&source);
+    }
+    wait_until("it was held back", || relay.metric("delayed_total") > 0.0);
+    source.trades_per_epoch = 1;
+    source.step(1);
+    relay.catch_up(&source);
+    let mut peer = peer.resume(&source, &relay);
+    let place = peer.cursor(0);
+    peer.subscribe("SELECT count FROM trades WINDOW 1s", source.newest());
+    for _ in 0..5 {
+        while peer.cursor(1).known <= source.newest() {
+            peer.read_frame();
+            assert_eq!(peer.notes.back(), None);
+        }
+        source.step(1);
+    }
+    assert_eq!(peer.cursor(0), place, "it was served while in debt");
+    source.step(600);
+    peer.follow(&source);
+    peer.assert_exact(&source);
+}
+
+#[test]
+fn a_query_counts_by_its_memory_where_that_is_more_than_its_text() {
+    let source = Source::new(1);
+    let relay = source.relay(|config| config.limits.queries = 200);
+    let names = Vec::from_iter((0..512).map(|number| format!("'{number}'"))).join(",");
+    let query = |kinds| {
+        format!("SELECT volume FROM trades WHERE symbol IN ({names}) AND kind IN ({kinds}) WINDOW 1s")
+    };
+    let outcome = first_result(&source, &relay, &query("'a','b','c','d','e','f','g','h'"), source.newest());
+    assert!(matches!(outcome, Err(Note::Refused(Some(0), Refusal::Busy, _))), "{outcome:?}");
+    assert_eq!(relay.metric("queries"), 0.0);
+    assert_eq!(first_result(&source, &relay, &query("'regular'"), source.newest()), Ok(()));
 }

@@ -9,6 +9,7 @@ mod given_up;
 mod kinds;
 mod memory;
 mod overload;
+mod panics;
 mod peer;
 mod serving;
 mod shares;
