@@ -72,3 +72,9 @@ def test_a_column_of_actions_is_not_missed(network: Network, publisher: Publishe
         pytest.raises(ValueError, match="action missing"),
     ):
         checking.send([{"symbol": "MR5", "price": 1, "qty": 1, "status": "X"}])
+
+
+@pytest.mark.xfail(raises=pytest.fail.Exception, strict=True, reason="999999.125 is also a price in eighths")
+def test_a_widened_float32_with_a_short_tail_is_refused(publisher: Publisher) -> None:
+    with pytest.raises(ValueError, match="widened"):
+        publisher.send([("MR6", pandas.Series([999999.1], dtype="float32").tolist()[0], 1)])

@@ -130,3 +130,28 @@ fn a_file_that_arrives_during_a_search_never_gives_a_later_epoch() {
     });
     assert_eq!(view.epoch_of(Seq(1)), Ok(Some(Epoch(0))));
 }
+
+#[test]
+fn a_leader_without_its_files_reads_amendments_from_the_start_and_commits_none_of_an_unknown_symbol() {
+    let (random, dirs) = (&mut StdRng::seed_from_u64(4), tempfile::tempdir().unwrap());
+    let delegation =
+        RootKey::new(&[1; 32]).delegate(&feed(), 1, PublicKey::of(&[3; 32]), Epoch(0), Epoch::MAX);
+    let signer = Signer::new(&[3; 32], delegation).unwrap();
+    let mut origin = Forest::create(dirs.path().join("origin"), feed(), Retention::FOR_EVER).unwrap();
+    for epoch in 0..3 * PAGE_EPOCHS {
+        origin.extend(body(random, Epoch(epoch), Seq(epoch + 1), 1), Vec::new(), &signer).unwrap();
+    }
+    origin.flush().unwrap();
+    let (dir, checkpoint) = (dirs.path().join("new"), origin.view().checkpoint().unwrap());
+    let forest =
+        Forest::restore(dir, Retention::FOR_EVER, &checkpoint, &mut Keyring::new(feed(), 0)).unwrap();
+    let (view, newest) = (forest.view(), FileId { kind: Kind::Page, page: 2 });
+    view.archive().import_from_member(&view, newest, &origin.archive().export(newest).unwrap()).unwrap();
+    assert_eq!(view.amendments_kept_from(), Epoch(0));
+
+    let first = origin.view().epoch(Epoch(0)).unwrap();
+    let mut bust = Restater::new(&feed(), Epoch(0), &first.body, |_| true).amend(Seq(1), None, "").unwrap();
+    assert_eq!(view.check_amendments(&[bust.clone()]), Ok(()));
+    bust.was.symbol = "LOST".into();
+    assert!(view.check_amendments(&[bust]).is_err());
+}

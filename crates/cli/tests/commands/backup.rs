@@ -123,6 +123,8 @@ fn a_publisher_that_a_restore_has_lost_does_not_resume_at_row_1_when_it_is_added
     start("rest.csv").succeeds();
     publishers(&["add", "new", "--out", "new"]);
     resume("new", "day").refuses("of the publisher \"replaced\"");
+    resume("new", "added").refuses("the first row equals trade");
+    fs::write(network.dir().join("trades.csv"), "symbol,price,qty,ref\nTIN,1,1,newer\n").unwrap();
     resume("new", "tomorrow").succeeds();
 }
 
@@ -147,6 +149,28 @@ fn nor_does_it_if_the_operators_file_is_as_old_as_the_backup() {
     network.wait_ready().unwrap();
     let refused = add_and_resume("again").ends_with(1).stderr();
     assert!(refused.contains("lost in a restore"), "{refused}");
+}
+
+/// A name without `--resume` is also how rows that only look the same are published.
+#[test]
+#[ignore = "long"]
+#[should_panic(expected = "its rows are signed twice")]
+fn nor_does_a_publisher_of_a_new_name_repeat_a_lost_stream() {
+    let network = Network::with(|spec| (spec.relays, spec.epoch_ms) = (1, 20));
+    let ledger = Ledger::new(network.dir(), 10);
+    let add_and_start = |name: &str| {
+        network.run(&["publishers", "add", name, "--out", name, "--operator", "operator.toml"]).succeeds();
+        network.run(&["publish", "--to", name, "--stream", "day", "trades.csv"])
+    };
+    backup(&network);
+    add_and_start("desk").succeeds();
+    wait_until_the_relay_has_all(&network, &ledger);
+
+    lose_every_disk_and_restore(&network);
+    start_exchange(&network);
+    network.recover(&[]);
+    network.wait_ready().unwrap();
+    assert!(add_and_start("new").exit_code() != Some(0), "its rows are signed twice");
 }
 
 #[test]

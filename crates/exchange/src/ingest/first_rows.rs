@@ -10,17 +10,21 @@ use tickproof_publisher::protocol::Rows;
 use tokio::task::spawn_blocking;
 use tokio::time::sleep;
 
+use crate::ledger::Unrecorded;
+use crate::replica::page_end;
 use crate::shared::Shared;
 
 /// How long the trades that a restore has taken back are searched, or their files awaited.
 const SEARCH_TIME: Duration = Duration::from_secs(20);
 
+/// The same for a publisher that was added since.
+const OTHERS_SEARCH_TIME: Duration = Duration::from_secs(3);
+
 /// The pause before a history file that is being fetched is tried again.
 const MENDING_TIME: Duration = Duration::from_millis(250);
 
-const LOST: &str = "this publisher's record of streams was lost in a restore";
-
-const NEW_NAME: &str = "a publisher of a new name, which the operator makes with `tickproof publishers add`";
+const NEW_PUBLISHER: &str =
+    "a publisher of a new name, which the operator makes with `tickproof publishers add`";
 
 enum Search {
     Found(Seq),
@@ -36,25 +40,27 @@ pub(super) async fn admit(
     resumes: bool,
     first: &Rows,
 ) -> Result<(), String> {
-    let (beginning, deadline) = (Beginning::of(first), Instant::now() + SEARCH_TIME);
-    let unrecorded = {
+    let beginning = Beginning::of(first);
+    let Unrecorded { epochs, is_own } = {
         let streams = &shared.ledger.lock().streams;
         streams.may_begin(publisher, stream, resumes, beginning)?;
-        streams.unrecorded(publisher, stream)
+        streams.unrecorded(publisher, stream, resumes)
     };
-    let Some(end) = unrecorded.iter().map(|epochs| epochs.end).max() else { return Ok(()) };
+    let Some(end) = epochs.iter().map(|epochs| epochs.end).max() else { return Ok(()) };
     shared.outlet.until_announced(Epoch(end.saturating_sub(1))).await;
+    let deadline = Instant::now() + if is_own { SEARCH_TIME } else { OTHERS_SEARCH_TIME };
     let obstacle = loop {
         let (view, epochs, first) =
-            (shared.outlet.view().ok_or("it is stopping")?, unrecorded.clone(), first.clone());
+            (shared.outlet.view().ok_or("it is stopping")?, epochs.clone(), first.clone());
         let searched = spawn_blocking(move || search(&view, &epochs, &first, deadline)).await;
         match searched.map_err(|error| error.to_string())? {
             Ok(Search::Absent) => return Ok(()),
             Ok(Search::Found(Seq(seq))) => {
+                let way_on = if is_own { NEW_PUBLISHER } else { "a named stream, without resuming" };
                 return Err(format!(
-                    "{LOST}, and the first row equals trade {seq}, which was signed after the backup. Look at the feed's \
-                     last trades, and give only the rows that it lacks. Rows that are new and only look the same need \
-                     {NEW_NAME}"
+                    "the first row equals trade {seq}, whose stream's record was lost in a restore. Look at the feed's last \
+                     trades, and give only the rows that it lacks. If the rows are new and only look the same, give them to \
+                     {way_on}"
                 ));
             }
             Ok(Search::TooLong) => break "they are too many".into(),
@@ -62,32 +68,42 @@ pub(super) async fn admit(
             Err(unavailable) => break unavailable.to_string(),
         }
     };
-    Err(format!(
-        "{LOST}, and the trades that were signed after the backup cannot be searched for these rows ({obstacle}). Give \
-         the rows that the feed lacks to {NEW_NAME}"
-    ))
+    match is_own {
+        true => Err(format!(
+            "this publisher's record of streams was lost in a restore, and the trades that were signed after the backup \
+             cannot be searched for these rows ({obstacle}). Give the rows that the feed lacks to {NEW_PUBLISHER}"
+        )),
+        false => Ok(()),
+    }
 }
 
-/// Looks for the first of `rows`. An earlier run may have got no further.
+/// Looks for the first of `rows` in every page that can be read. An earlier run may have got no further.
 fn search(
     view: &View,
     unrecorded: &[Range<u64>],
     rows: &Rows,
     deadline: Instant,
 ) -> Result<Search, Unavailable> {
-    let Some(Ok((kind, row))) = rows.trades().next() else { return Ok(Search::Absent) };
+    let mut outcome = Ok(Search::Absent);
+    let Some(Ok((kind, row))) = rows.trades().next() else { return outcome };
     for epochs in unrecorded {
         let mut next = Some(Epoch(epochs.start));
         while let Some(epoch) = next.filter(|epoch| epoch.0 < epochs.end) {
-            let signed = view.epoch(epoch)?;
-            if let Some(seq) = signed.body.find(kind, &row) {
-                return Ok(Search::Found(seq));
-            } else if Instant::now() >= deadline {
-                return Ok(Search::TooLong);
+            next = match view.epoch(epoch) {
+                Ok(signed) => match signed.body.find(kind, &row) {
+                    Some(seq) => return Ok(Search::Found(seq)),
+                    // Empty epochs are passed over where the files allow it.
+                    None => view.epoch_of(Seq(signed.details.trade_count + 1)).unwrap_or(Some(epoch.next())),
+                },
+                Err(unavailable) => {
+                    outcome = outcome.and(Err(unavailable));
+                    Some(page_end(epoch))
+                }
+            };
+            if Instant::now() >= deadline {
+                return outcome.and(Ok(Search::TooLong));
             }
-            // Empty epochs are passed over where the files allow it.
-            next = view.epoch_of(Seq(signed.details.trade_count + 1)).unwrap_or(Some(epoch.next()));
         }
     }
-    Ok(Search::Absent)
+    outcome
 }

@@ -9,7 +9,7 @@ use tickproof_publisher::{Beginning, Trail, is_unnamed};
 
 use super::beginnings::{Beginnings, UNNAMED};
 use super::samples::Samples;
-use super::streams::{Streams, checksum};
+use super::streams::{MAX_LIVE_STREAMS, Streams, checksum};
 
 /// Beyond this many restores, the last range of epochs grows to cover the next.
 const MAX_UNRECORDED: usize = 64;
@@ -23,6 +23,14 @@ pub(super) struct Repeats {
     must_name: BTreeSet<String>,
     /// The epochs that restores have taken back, and whose trades no stream accounts for.
     unrecorded: Vec<Range<u64>>,
+}
+
+/// The epochs to search for a new stream's first row.
+pub(crate) struct Unrecorded {
+    pub(crate) epochs: Vec<Range<u64>>,
+    /// Whether this publisher's own streams may be among them. Otherwise a search that fails refuses nothing, since a publisher of
+    /// a new name is the only way on from such a refusal.
+    pub(crate) is_own: bool,
 }
 
 impl Repeats {
@@ -123,8 +131,16 @@ impl Streams {
         writer.is_some_and(|writer| self.by_writer[&writer].next_row == 1)
     }
 
-    /// The epochs in which a stream of this name may have had rows of which a restore has lost the record.
-    pub(crate) fn unrecorded(&self, publisher: u64, name: &str) -> Vec<Range<u64>> {
-        self.past(publisher, name).map(|_| self.repeats.unrecorded.clone()).unwrap_or_default()
+    /// Where a new stream may have had rows of which a restore has lost the record.
+    pub(crate) fn unrecorded(&self, publisher: u64, name: &str, resumes: bool) -> Unrecorded {
+        let is_own = self.past(publisher, name).is_some();
+        // A job that is retried with a new publisher's file is among that publisher's first.
+        let may_be_retried = || {
+            let mut own = self.by_writer.values().filter(|stream| stream.publisher == publisher);
+            (resumes || is_unnamed(name)) && own.nth(MAX_LIVE_STREAMS).is_none()
+        };
+        let epochs =
+            Some(&self.repeats.unrecorded).filter(|all| !all.is_empty() && (is_own || may_be_retried()));
+        Unrecorded { epochs: epochs.cloned().unwrap_or_default(), is_own }
     }
 }

@@ -2,6 +2,9 @@
 
 use std::fs;
 
+use tickproof_publisher::{PublishError, Start};
+
+use super::repeats::send_first_row;
 use crate::support::{Network, tickproof};
 
 /// Only beginnings are compared, so this looks like the first file with its third row edited.
@@ -54,4 +57,14 @@ fn a_short_unnamed_file_with_no_refs_is_known_after_an_edit() {
     };
     publish(20).succeeds();
     assert!(publish(2).exit_code() != Some(0), "its rows are signed twice");
+}
+
+/// That command names a pipe by its `--acks`. Letting it start the stream again would sign a retried batch twice.
+#[test]
+#[should_panic(expected = "it needs --stream")]
+fn a_pipe_of_release_0_3_starts_its_stream_again_for_each_batch() {
+    let network = Network::start(0);
+    let start = || send_first_row(&network, "publisher.toml", "pipe-00000000000000aa", Start::New);
+    start().unwrap();
+    assert!(!matches!(start(), Err(PublishError::StreamExists(_))), "it needs --stream");
 }

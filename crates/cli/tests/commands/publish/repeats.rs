@@ -20,7 +20,7 @@ pub fn first_row() -> TradeBatch {
     batch
 }
 
-fn send_first_row(network: &Network, file: &str, stream: &str, start: Start) -> Result<(), PublishError> {
+pub fn send_first_row(network: &Network, file: &str, stream: &str, start: Start) -> Result<(), PublishError> {
     let file = PublisherFile::load(&network.dir().join(file)).unwrap();
     tokio::runtime::Runtime::new().unwrap().block_on(async {
         let (mut publisher, mut acks) = Publisher::open(&file, stream, start).await?;
