@@ -5,6 +5,7 @@ use std::hash::BuildHasher;
 use std::sync::{Mutex, MutexGuard, PoisonError};
 
 use tickproof_core::{Epoch, Feed, SECOND};
+use tickproof_delivery::relay::Declined;
 use tickproof_protocol::TokenBucket;
 
 use crate::OpenQuery;
@@ -39,8 +40,9 @@ impl Debts {
         }
     }
 
-    /// Gives a query that has just been opened the debt that it left, if any.
-    pub(crate) fn restore(&self, query: &mut OpenQuery, feed: &Feed, end: Epoch) {
+    /// Gives a query that has just been opened the debt that it left, if any. It is declined while that is unpaid, since its
+    /// old lease may still be open, and each of the two would get the whole budget.
+    pub(crate) fn restore(&self, query: &mut OpenQuery, feed: &Feed, end: Epoch) -> Result<(), Declined> {
         let debts = self.lock();
         if !debts.is_empty()
             && !query.is_unweighed
@@ -49,7 +51,13 @@ impl Debts {
             Debt { spent: query.spent, not_before: query.not_before, charged_from: query.charged_from } =
                 *debt;
             query.is_costly = true;
+            if debt.not_before >= end {
+                return Err(Declined::busy(
+                    "this query has outgrown this relay's byte budget, so its results are delayed",
+                ));
+            }
         }
+        Ok(())
     }
 
     fn lock(&self) -> MutexGuard<'_, HashMap<u64, Debt>> {

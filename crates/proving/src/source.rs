@@ -198,7 +198,7 @@ impl Source for Proving {
             ..OpenQuery::new(stream, self.end, query.interval.is_some() && !query.has_parts())
         };
         self.newest.iter().for_each(|(view, _)| query.consider_sending_ahead(view));
-        self.debts.restore(&mut query, &self.config.feed, self.end);
+        self.debts.restore(&mut query, &self.config.feed, self.end)?;
         declined.map_or(Ok(query), Err)
     }
 

@@ -83,8 +83,8 @@ fn idle_symbols_are_weighed_at_what_they_take_live() {
     }
 }
 
-#[test]
-fn a_new_lease_does_not_cancel_a_querys_debt() {
+/// A subscriber whose query is in debt, and has yet to get one large epoch.
+fn indebted() -> (Source, TestRelay, Peer) {
     let mut source = Source::new(1);
     let relay = frugal_relay(&source);
     let mut peer = Peer::held(&source, &relay, "SELECT * FROM trades WINDOW 1s");
@@ -95,20 +95,36 @@ fn a_new_lease_does_not_cancel_a_querys_debt() {
         peer.follow(&source);
     }
     wait_until("it was held back", || relay.metric("delayed_total") > 0.0);
-    source.trades_per_epoch = 1;
     source.step(1);
+    source.trades_per_epoch = 1;
+    (source, relay, peer)
+}
+
+#[test]
+fn a_new_lease_does_not_cancel_a_querys_debt() {
+    let (source, relay, peer) = indebted();
+    let mut peer = peer.resume(&source, &relay);
+    let refusal = peer.try_follow(&source);
+    assert!(
+        matches!(&refusal, Err(Note::Refused(_, Refusal::Busy, why)) if why.contains("budget")),
+        "{refusal:?}"
+    );
+}
+
+#[test]
+fn a_query_that_returns_after_its_debt_is_charged_for_what_it_missed() {
+    let (mut source, relay, mut peer) = indebted();
+    peer.send(&tickproof_protocol::Request::Drop(0));
+    peer.settle();
+    source.step(400);
     relay.catch_up(&source);
+    let delays = relay.metric("delayed_total");
     let mut peer = peer.resume(&source, &relay);
     let place = peer.cursor(0);
-    peer.subscribe("SELECT count FROM trades WINDOW 1s", source.newest());
-    for _ in 0..5 {
-        while peer.cursor(1).known <= source.newest() {
-            peer.read_frame();
-            assert_eq!(peer.notes.back(), None);
-        }
-        source.step(1);
+    while peer.cursor(0) == place && peer.notes.is_empty() {
+        peer.read_frame();
     }
-    assert_eq!(peer.cursor(0), place, "it was served while in debt");
+    wait_until("it was held back again", || relay.metric("delayed_total") > delays);
     source.step(600);
     peer.follow(&source);
     peer.assert_exact(&source);
