@@ -1,7 +1,7 @@
 //! Decides whose fault it is that something does not verify.
 //!
 //! Anyone on the path can damage a train, so a bad one counts as a loss. If its repair is bad too, the relay is asked by
-//! stream, and judged by that. If it takes no connection it is left, but not blamed.
+//! stream, and judged by that. The trains count against it only if it takes no connection.
 
 use tickproof_core::evidence::{Claim, Method};
 use tickproof_core::{Event, NEVER, Nanos, QueryId, Rejection};
@@ -71,7 +71,7 @@ impl Subscriber {
             (contact.failed_at, contact.failed_under, contact.failed_before) = (now, contact.counter, due);
             self.count_as_lost(origin.contact, now);
         } else if is_repair {
-            self.suspect(origin.contact, now);
+            self.suspect(origin.contact, rejection, now);
         }
     }
 
@@ -89,13 +89,13 @@ impl Subscriber {
     }
 
     /// Asks by stream for what has twice failed by datagram.
-    fn suspect(&mut self, index: usize, now: Nanos) {
+    fn suspect(&mut self, index: usize, rejection: Rejection, now: Nanos) {
         let contact = &mut self.contacts[index];
         if !matches!(contact.role, Role::Home | Role::Candidate) {
             return self.dismiss(index, now);
         }
         let has_spoken = contact.link.as_ref().is_some_and(|link| link.has_spoken);
-        (contact.transport, contact.is_suspect) = (Transport::Stream, !has_spoken);
+        (contact.transport, contact.suspicion) = (Transport::Stream, (!has_spoken).then(|| rejection.into()));
         if contact.role == Role::Home {
             self.update_home(now);
             self.plan_placement(now);
@@ -104,14 +104,13 @@ impl Subscriber {
         }
     }
 
-    /// Call when a contact's connection has failed, or has had its time. Leaves it if it is a suspect, and says so.
-    pub(super) fn leave_suspect(&mut self, contact: usize, now: Nanos) -> bool {
-        let is_suspect = std::mem::take(&mut self.contacts[contact].is_suspect);
-        if is_suspect {
-            self.note_no(contact, No::Itself, now);
-            self.leave(contact, "its datagrams fail verification, and it takes no connection", now);
-        }
-        is_suspect
+    /// Call when a contact's connection has failed, or has had its time. Says whether that has settled a suspicion.
+    pub(super) fn uphold_suspicion(&mut self, contact: usize, now: Nanos) -> bool {
+        self.contacts[contact]
+            .suspicion
+            .take()
+            .map(|rejection| self.blame(contact, *rejection, now))
+            .is_some()
     }
 
     fn blame(&mut self, contact: usize, rejection: Rejection, now: Nanos) {

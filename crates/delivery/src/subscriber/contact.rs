@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use tickproof_core::{Epoch, NEVER, Nanos, QueryId};
+use tickproof_core::{Epoch, NEVER, Nanos, QueryId, Rejection};
 use tickproof_protocol::{Cookie, Tag, TokenBucket};
 
 use super::LinkId;
@@ -92,8 +92,8 @@ pub(super) struct Contact {
     pub failed_at: Nanos,
     pub failed_under: u32,
     pub failed_before: Option<Epoch>,
-    /// Whether its trains have failed, while the connection that is to show whose fault that was has brought nothing.
-    pub is_suspect: bool,
+    /// Why its trains have failed, while the connection that is to show whose fault that was has brought nothing.
+    pub suspicion: Option<Box<Rejection>>,
     pub waste: TokenBucket,
     pub ticket: Option<Ticket>,
     /// Whether it has said that the subscriber's turn in its queue has come.
@@ -156,7 +156,7 @@ impl Contact {
             failed_at: -NEVER,
             failed_under: 0,
             failed_before: None,
-            is_suspect: false,
+            suspicion: None,
             waste: TokenBucket::default(),
             ticket: None,
             has_called: false,
@@ -199,9 +199,9 @@ impl Contact {
         self.link.as_ref().is_some_and(|link| !link.has_spoken && now - link.opened_at < OPENING)
     }
 
-    /// When a suspect is given up, if its connection stays silent.
+    /// When a suspicion comes to stand, if its connection stays silent.
     pub fn verdict_at(&self) -> Option<Nanos> {
-        let link = self.link.as_ref().filter(|_| self.is_suspect)?;
+        let link = self.link.as_ref().filter(|_| self.suspicion.is_some())?;
         Some(link.opened_at + 2 * self.round_trip + HEARING)
     }
 

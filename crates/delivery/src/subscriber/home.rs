@@ -107,7 +107,7 @@ impl Subscriber {
         let (transport, timeout) = (self.contacts[home].transport, self.contacts[home].timeout());
         let (mut room, mut streamed, mut counts) = (Room::default(), Vec::new(), [0; 2]);
         // A new home whose trains have failed gains no time by being asked again.
-        let is_suspect = self.contacts[home].is_suspect && self.is_on_probation(now);
+        let is_suspect = self.contacts[home].suspicion.is_some() && self.is_on_probation(now);
         let mut datagrams_changed = std::mem::take(&mut self.home.is_owed_want);
         for query in self.queries.iter_mut().filter(|query| !matches!(query.at_home, AtHome::Declined(_))) {
             // One that has started meanwhile.

@@ -97,7 +97,7 @@ impl Subscriber {
         }
         let contact = &mut self.contacts[index];
         // From here on only the connection counts. One that is no longer wanted was kept just to hear that.
-        if std::mem::take(&mut contact.is_suspect) && contact.role == Role::Dismissed {
+        if contact.suspicion.take().is_some() && contact.role == Role::Dismissed {
             self.close_link(index);
         }
         self.read_stream(index, bytes, now);
@@ -111,7 +111,7 @@ impl Subscriber {
             self.note_unreachable(index, reason);
         }
         self.note_no(index, No::Down, now);
-        if !self.leave_suspect(index, now) {
+        if !self.uphold_suspicion(index, now) {
             self.end_stream(index, reason, now);
         }
         self.follow_up(now);

@@ -155,7 +155,7 @@ impl Subscriber {
     }
 
     pub(super) fn close_link(&mut self, contact: usize) {
-        self.contacts[contact].is_suspect = false;
+        self.contacts[contact].suspicion = None;
         self.actions.extend(self.contacts[contact].link.take().map(|link| Action::Close { link: link.id }));
     }
 
@@ -163,7 +163,7 @@ impl Subscriber {
     pub(super) fn dismiss(&mut self, contact: usize, now: Nanos) {
         self.note_dismissal(contact, now);
         self.say_bye(contact);
-        if !self.contacts[contact].is_suspect {
+        if self.contacts[contact].suspicion.is_none() {
             self.close_link(contact);
         }
         let contact = &mut self.contacts[contact];

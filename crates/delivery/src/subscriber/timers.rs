@@ -114,7 +114,7 @@ impl Subscriber {
                 }
                 Timer::Renew => self.renew(now),
                 Timer::Placement => self.tend_placement(now),
-                Timer::Verdict(contact) => _ = self.leave_suspect(contact, now),
+                Timer::Verdict(contact) => _ = self.uphold_suspicion(contact, now),
                 Timer::Forget(contact) => self.end_wait(contact, now),
             }
             if !is_free {
