@@ -98,6 +98,8 @@ pub enum Tag {
     Stint = 48,
     /// The digests of a notice's parts.
     Parts = 49,
+    /// The exchange's record of the operator's own relays.
+    Witnesses = 56,
     /// A subscriber's nonce, from its secret.
     Nonce = 255,
 }

@@ -94,6 +94,11 @@ impl Series {
         self.subscription.as_mut()?.cross(grant)
     }
 
+    /// The same as a recording has it.
+    pub fn replay_crossing(&mut self, grant: &Delegation) {
+        self.subscription.iter_mut().for_each(|subscription| subscription.replay_crossing(grant));
+    }
+
     /// Has its next result proven from nothing, perhaps in another history.
     pub fn begin_anew(&mut self, rewrite: Option<Rewrite>) {
         match (&mut self.subscription, rewrite) {

@@ -26,6 +26,7 @@ use crate::recovery::plan::{Opening, Plan, Progress};
 use crate::recovery::publishers::{is_spent, revoke};
 use crate::recovery::relay_heads::all_agree;
 use crate::recovery::runs::Runs;
+use crate::recovery::salvage;
 use crate::replica::page_end;
 use crate::shared::Shared;
 use crate::vault::{Secret, WrappedKey};
@@ -112,6 +113,8 @@ pub(crate) enum Order {
     AllowAmending {
         id: u64,
     },
+    /// Answered by the encoded epochs of each of the node's [`LeftPages`](crate::sealer::LeftPages) whose trades it lacks.
+    LeftPages,
 }
 
 /// Sent as the value inside, since the asker knows its type.
@@ -132,6 +135,7 @@ pub(crate) enum Answer {
     BranchEpoch(Opening),
     OwnRelaysRecord(OwnRelays),
     RelaysAgree(bool),
+    LeftPages(Vec<Vec<Bytes>>),
 }
 
 /// One node's view of itself and of the exchange.
@@ -201,7 +205,8 @@ impl NodeStatus {
         let behind = (behind_s >= BEHIND_S).then(|| format!("the newest signed epoch is {behind_s} s old"));
         let fork = shared.ledger.lock().fork.clone().map(|(_, reason)| reason);
         let recorded = shared.ledger.lock().recorded;
-        let recovery = shared.ledger.lock().is_recovering.then(|| RECOVERING.into());
+        let recovery =
+            shared.ledger.lock().is_recovering.then(|| obstacle.clone().unwrap_or(RECOVERING.into()));
         let waiting = consensus.waiting().or(fork).or(shared.agreement.doubt.reason()).or(recovery);
         let waiting = waiting.or(shared.agreement.complaint(recorded)).or(obstacle).or(behind);
         // Stopping another member before then would make a start from cold.
@@ -270,6 +275,7 @@ pub(crate) async fn obey(shared: &Shared, order: Order) -> Result<Answer> {
             recovery.relays.learn_own(&record).await?;
             return Ok(Answer::OwnRelaysRecord(recovery.relays.own()));
         }
+        Order::LeftPages => return Ok(Answer::LeftPages(salvage::left_pages(recovery))),
         Order::RelaysAgree => return Ok(Answer::RelaysAgree(all_agree(recovery).await)),
         Order::AdmitMember { old, new, member } => {
             ensure!(old != new && !shared.ledger.lock().is_retired(new), "exchange-{new} cannot join again");
@@ -277,7 +283,9 @@ pub(crate) async fn obey(shared: &Shared, order: Order) -> Result<Answer> {
         }
         Order::ReplaceMember { old, new } => shared.consensus.replace_member(old, new).await?,
         Order::CopyRelays => return Ok(Answer::Relays(shared.outlet.server.relays_file())),
-        Order::OwnRelays => return Ok(Answer::OwnRelays(shared.outlet.server.own_relays())),
+        Order::OwnRelays => {
+            return Ok(Answer::OwnRelays(shared.outlet.server.own_relays().into_keys().collect()));
+        }
         Order::OwnKey => return Ok(Answer::OwnKey((shared.id, shared.vault.own.clone()))),
         Order::WrappedKey => return Ok(Answer::WrappedKey(shared.ledger.lock().key.clone())),
         Order::CopyLog => {

@@ -4,7 +4,7 @@
 //! agreeing on all before it. A member's word binds it to nothing, and is gone when it restarts: only the log decides
 //! what is signed. Asking a majority first keeps out of the log a head that sound nodes could not build.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::io;
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -91,6 +91,9 @@ struct Report {
     news: Heads,
     #[serde(deserialize_with = "if_sent")]
     run: Run,
+    /// Whether it knows [`Command::Restart`](crate::command::Command::Restart), which release 0.4.0 does not.
+    #[serde(deserialize_with = "if_sent")]
+    knows_restart: bool,
 }
 
 /// What the log has fixed, on which every later record must build. One that did not would stop every node for good.
@@ -100,7 +103,7 @@ pub(crate) struct Recorded {
     pub(crate) end: Epoch,
     /// The last of them.
     pub(crate) head: Digest,
-    /// The index in the log at which history was last taken back or a timeline started. Either voids the heads that
+    /// The index in the log at which history was last taken back, or a timeline or a cold start began. Each voids the heads that
     /// were built and not recorded.
     pub(crate) taken_back_at: u64,
 }
@@ -118,6 +121,8 @@ pub(crate) struct Agreement {
     members: watch::Receiver<Members>,
     own: watch::Sender<Heads>,
     others: Mutex<BTreeMap<NodeId, Heads>>,
+    /// The members whose last reports did not say that they know a `Restart` entry.
+    outdated: Mutex<BTreeSet<NodeId>>,
     /// Changes, while `others` is locked, whenever those are to be asked anew.
     round: watch::Sender<()>,
     changed: Notify,
@@ -131,13 +136,14 @@ pub(crate) struct Agreement {
 
 impl Agreement {
     pub(crate) fn new(id: NodeId, members: watch::Receiver<Members>) -> Self {
-        let (own, others, round, changed, caught_up, current) = Default::default();
+        let (own, others, outdated, round, changed, caught_up, current) = Default::default();
         Self {
             id,
             doubt: Doubt::new(id, members.clone()),
             members,
             own,
             others,
+            outdated,
             round,
             changed,
             caught_up,
@@ -191,6 +197,12 @@ impl Agreement {
     /// may all be replaying what was once signed otherwise, so it records nothing as leader.
     pub(crate) fn is_current(&self) -> bool {
         self.current.load(Ordering::SeqCst) && !self.doubt.blocks() && !self.runs(Runs::is_cold)
+    }
+
+    /// Whether no member is known to run a release that cannot apply a `Restart` entry.
+    pub(crate) fn all_know_restart(&self) -> bool {
+        let members = self.members.borrow();
+        !self.outdated.lock().iter().any(|id| members.addresses.contains_key(id))
     }
 
     /// Reads what this node knows of the members' runs.
@@ -282,7 +294,7 @@ impl Agreement {
             // Asked after the heads are read, since a vote changes before any of its leader's entries is applied.
             let news = Heads { follows_another: !is_followed(), ..news };
             let news = if self.doubt.is_own() { Heads::IN_DOUBT } else { news };
-            let report = Report { news, run: self.runs.borrow().report() };
+            let report = Report { news, run: self.runs.borrow().report(), knows_restart: true };
             outgoing.send(&report).await?;
             known.merge(report.news);
             timeout(REPORT_EVERY, own.changed()).await.ok();
@@ -314,7 +326,11 @@ impl Agreement {
         // It may have restarted, with another build.
         self.others.lock().remove(&peer.id);
         loop {
-            let Report { news, run } = timeout(SILENCE, link.incoming.receive()).await??;
+            let Report { news, run, knows_restart } = timeout(SILENCE, link.incoming.receive()).await??;
+            match knows_restart {
+                true => self.outdated.lock().remove(&peer.id),
+                false => self.outdated.lock().insert(peer.id),
+            };
             self.doubt.note_report(peer.id, Some(news.since).filter(|since| *since != Heads::IN_DOUBT.since));
             let (members, mut others) = (self.members.borrow(), self.others.lock());
             if round.has_changed().unwrap_or(true) {
@@ -425,7 +441,7 @@ mod tests {
 
     #[test]
     fn a_report_of_the_release_before_counts() {
-        let Report { news, run } = postcard::from_bytes(&[4, 7, 0]).unwrap();
+        let Report { news, run, .. } = postcard::from_bytes(&[4, 7, 0]).unwrap();
         assert_eq!((news.since, news.first, news.follows_another), (4, 7, false));
         let mut runs = Runs::new(0);
         runs.note_report(&Members::default(), 1, &run);

@@ -55,6 +55,8 @@ pub(crate) enum Command {
     /// Adds encoded records to those that the open page will end with, if the feed's amendments still have the
     /// [`version`](crate::ledger::Pending::version) from which the leader made them.
     Amend { publisher: u64, version: u64, records: Bytes },
+    /// As `Resume`, but the stint begins with the first epoch whose head is not recorded.
+    Restart { at: Epoch },
 }
 
 /// A publisher's batch with its exchange time.

@@ -29,7 +29,7 @@ use crate::peer::Dialer;
 use crate::recovery::known_relays::KnownRelays;
 use crate::recovery::retentions::{self, Retentions};
 use crate::recovery::state::Recovery;
-use crate::recovery::{history_guard, lineup, missing_files, resume};
+use crate::recovery::{history_guard, lineup, missing_files, resume, witnesses};
 use crate::replica::Replica;
 use crate::sealer::{FOREST_DIR, Sealer, Surroundings};
 use crate::shared::Shared;
@@ -107,10 +107,12 @@ impl Node {
             relays: KnownRelays::open(outlet.clone(), data_dir.clone(), file.own_relays())?,
             retentions: Retentions::new(file.retention_s),
             left: Arc::default(),
+            left_pages: Arc::default(),
             files_came: Default::default(),
             cold_start: Mutex::new(history_guard::HEARING.into()),
             missing_witnesses: Mutex::default(),
             is_ready: Default::default(),
+            unpacking: Arc::default(),
             steering: Default::default(),
         };
         let shared = Arc::new(Shared {
@@ -140,6 +142,7 @@ impl Node {
             agreement: shared.agreement.clone(),
             outlet: shared.outlet.clone(),
             left: shared.recovery.left.clone(),
+            left_pages: shared.recovery.left_pages.clone(),
             host: options.host,
             on_view: options.on_view,
         };
@@ -159,6 +162,7 @@ impl Node {
                 spares,
                 retentions,
                 reports,
+                witnesses::keep_alike(&node.recovery),
                 node.clock.keep_reading(),
                 lineup::learn(&node.recovery)
             );

@@ -18,7 +18,7 @@ use crate::kinds;
 use crate::ledger::{Ledger, OpenEpoch};
 use crate::listings::{LastTraded, Listings};
 use crate::member::NodeId;
-use crate::sealer::{ClosedEpoch, Origin, Sealer, SignedPlace};
+use crate::sealer::{Anew, ClosedEpoch, Origin, Sealer, SignedPlace};
 use crate::symbols::passed_limit;
 use crate::vault::{Vault, WrappedKey};
 
@@ -130,12 +130,18 @@ impl Replica {
             Command::TakeBack { checkpoint, epochs } => self.take_back(index, checkpoint, &epochs).await?,
             Command::Fork { serial, reason } => self.fork(serial, reason),
             Command::Halt => {
+                self.agreement.doubt.note_halt(index);
                 self.ledger.lock().is_recovering = true;
                 Outcome::Done
             }
             Command::Branch { key, replaced } => self.branch(index, key, replaced).await?,
             Command::Resume { at } => {
                 self.resumed = self.resumed.max(at);
+                Outcome::Done
+            }
+            Command::Restart { at } => {
+                self.sealer.rebuild(index, Anew::Stint(at)).await?;
+                (self.resumed, self.ledger.lock().recorded.taken_back_at) = (self.resumed.max(at), index);
                 Outcome::Done
             }
             Command::EnableKinds => {
@@ -345,7 +351,7 @@ impl Replica {
         if !fits(&self.ledger.lock()) {
             return Ok(Outcome::Refused("the log has moved on since the new timeline's key was made".into()));
         }
-        self.sealer.branch(index, signer.clone()).await?;
+        self.sealer.rebuild(index, Anew::Key(signer.clone())).await?;
         let mut ledger = self.ledger.lock();
         // The entries that were lost may have revoked any of them.
         let revoked = ledger.streams.publishers();

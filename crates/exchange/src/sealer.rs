@@ -8,7 +8,9 @@ use anyhow::{Context, Result, anyhow, ensure};
 use parking_lot::Mutex;
 use rayon::ThreadPoolBuilder;
 use tickproof_core::{Amendment, Digest, Epoch, Feed, Format, Keyring, Nonce, Signer};
-use tickproof_forest::{Batch, Checkpoint, Forest, Location, Retention, SignedEpoch, View};
+use tickproof_forest::{
+    Batch, Body, Checkpoint, Forest, Location, PAGE_EPOCHS, Retention, SignedEpoch, View,
+};
 use tokio::sync::{mpsc, oneshot, watch};
 
 use crate::agreement::Agreement;
@@ -30,6 +32,9 @@ const INDEX_THREADS: usize = 4;
 
 /// The view from which this node first leapt to history that was taken back, as far as it has been followed since.
 pub(crate) type Left = Mutex<Option<Arc<View>>>;
+
+/// The signed epochs of each open page from which it has leapt so. No file holds them, so they may have no other copy.
+pub(crate) type LeftPages = Mutex<Vec<Vec<Arc<SignedEpoch>>>>;
 
 /// A committed epoch that takes no more trades.
 pub(crate) struct ClosedEpoch {
@@ -68,7 +73,15 @@ enum Job {
     Commit(Step),
     Restore(Box<SignedPlace>, oneshot::Sender<Arc<View>>),
     /// With its index in the log.
-    Branch(u64, Arc<Signer>, oneshot::Sender<()>),
+    Rebuild(u64, Anew, oneshot::Sender<()>),
+}
+
+/// Why the epochs that are closed and not signed are built again. A history that was lost may have others in their place.
+pub(crate) enum Anew {
+    /// A timeline starts with this key.
+    Key(Arc<Signer>),
+    /// The first of them begins a stint that resumed at this epoch.
+    Stint(Epoch),
 }
 
 /// What moves an epoch on.
@@ -87,6 +100,7 @@ pub(crate) struct Surroundings {
     pub(crate) agreement: Arc<Agreement>,
     pub(crate) outlet: Arc<Outlet>,
     pub(crate) left: Arc<Left>,
+    pub(crate) left_pages: Arc<LeftPages>,
     pub(crate) host: Arc<dyn Host>,
     pub(crate) on_view: Box<dyn Fn(&View) + Send>,
 }
@@ -121,9 +135,9 @@ impl Sealer {
         self.finish(|done| Job::Restore(place.into(), done)).await
     }
 
-    /// Builds the epochs that are not signed anew, for another key. The log has that at `index`.
-    pub(crate) async fn branch(&self, index: u64, signer: Arc<Signer>) -> Result<()> {
-        self.finish(|done| Job::Branch(index, signer, done)).await
+    /// Builds the epochs that are not signed anew, as the log says at `index`.
+    pub(crate) async fn rebuild(&self, index: u64, anew: Anew) -> Result<()> {
+        self.finish(|done| Job::Rebuild(index, anew, done)).await
     }
 
     /// Queues a job, and waits for its outcome.
@@ -154,11 +168,8 @@ fn work(around: &Surroundings, halt: &Halt, queue: &mut mpsc::Receiver<Job>) -> 
             Job::Commit(step) => {
                 worker.as_mut().context("an entry was applied before any snapshot")?.commit(step)?;
             }
-            Job::Branch(index, signer, done) => {
-                worker
-                    .as_mut()
-                    .context("an entry was applied before any snapshot")?
-                    .branch(index, &signer)?;
+            Job::Rebuild(index, anew, done) => {
+                worker.as_mut().context("an entry was applied before any snapshot")?.rebuild(index, anew)?;
                 done.send(()).ok();
             }
             Job::Restore(place, done) => {
@@ -181,9 +192,21 @@ fn next_job(worker: Option<&Worker<'_>>, queue: &mut mpsc::Receiver<Job>) -> Opt
 /// An epoch that is closed, and waits for the log to record a head.
 struct Unsigned {
     contents: Contents,
+    /// If it begins a stint, its body without that.
+    plain: Option<Body>,
     checkpoint: Option<watch::Sender<Option<Checkpoint>>>,
     /// When its `Seal` was applied.
     closed_ns: u64,
+}
+
+impl Unsigned {
+    /// Has it begin a stint that `resumed` then, unless the `last` one resumed as late.
+    fn begin_stint(&mut self, resumed: Epoch, epoch: Epoch, last: &mut Epoch) {
+        let Contents { format, body, .. } = &mut self.contents;
+        if *format == Format::Two && resumed > epoch.max(*last) {
+            (*body, *last) = (self.plain.insert(body.clone()).clone().beginning_stint(resumed), resumed);
+        }
+    }
 }
 
 struct Worker<'a> {
@@ -222,7 +245,7 @@ impl<'a> Worker<'a> {
         };
         for _ in 0..recorded {
             let (
-                Unsigned { contents: Contents { signer, .. }, checkpoint, closed_ns },
+                Unsigned { contents: Contents { signer, .. }, checkpoint, closed_ns, .. },
                 Built { draft, head, at_ns },
             ) = self.unsigned.pop_front().zip(self.built.pop_front()).expect("only built epochs are counted");
             // Held until after the offer, since freeing what only it holds takes milliseconds at a page end.
@@ -262,12 +285,12 @@ impl<'a> Worker<'a> {
             closed;
         let closed_ns = RealHost.wall_ns();
         self.around.host.before_building(epoch, &mut trades);
-        let mut body = trades.index(&self.around.feed, epoch).amending(&amendments);
-        if format == Format::Two && resumed > epoch.max(self.resumed) {
-            (body, self.resumed) = (body.beginning_stint(resumed), resumed);
-        }
+        let body = trades.index(&self.around.feed, epoch).amending(&amendments);
         let contents = Contents { format, body, nonce_roots, signer };
-        self.unsigned.push_back(Unsigned { contents: contents.clone(), checkpoint, closed_ns });
+        let mut unsigned = Unsigned { contents, plain: None, checkpoint, closed_ns };
+        unsigned.begin_stint(resumed, epoch, &mut self.resumed);
+        let contents = unsigned.contents.clone();
+        self.unsigned.push_back(unsigned);
         if self.unsigned.len() == 1 {
             self.send_body_ahead();
         }
@@ -281,15 +304,25 @@ impl<'a> Worker<'a> {
         }
     }
 
-    fn branch(&mut self, index: u64, signer: &Arc<Signer>) -> Result<()> {
+    fn rebuild(&mut self, index: u64, anew: Anew) -> Result<()> {
         let (agreement, view) = (&self.around.agreement, self.forest.view());
         self.builder.stop();
         self.built.clear();
         agreement.start_from(index, view.end(), view.head());
         self.builder = Builder::start(&view, agreement.clone(), self.halt.clone())?;
+        match anew {
+            Anew::Key(signer) => self.unsigned.iter_mut().for_each(|it| it.contents.signer = signer.clone()),
+            Anew::Stint(resumed) => {
+                let resumed = resumed.max(std::mem::replace(&mut self.resumed, view.tip().stint().resumed()));
+                for (epoch, unsigned) in (view.end().0..).zip(&mut self.unsigned) {
+                    unsigned.plain.take().into_iter().for_each(|plain| unsigned.contents.body = plain);
+                    unsigned.begin_stint(resumed, Epoch(epoch), &mut self.resumed);
+                }
+            }
+        }
         for epoch in &mut self.unsigned {
-            // The snapshot that waits for a page end among them would hold the old key, so none is saved.
-            (epoch.contents.signer, epoch.checkpoint) = (signer.clone(), None);
+            // The snapshot that waits for a page end among them is of the log before this entry, so none is saved.
+            epoch.checkpoint = None;
             self.builder.order(vec![epoch.contents.clone()])?;
             self.built.extend(self.builder.take()?);
         }
@@ -337,7 +370,10 @@ impl<'a> Worker<'a> {
         let keyring = &mut Keyring::new(*feed, 0);
         forest.as_ref().map(Forest::flush).transpose()?;
         if let Some(forest) = forest.as_ref().filter(|_| place.origin == Origin::Relay) {
-            around.left.lock().get_or_insert(forest.view());
+            let view = forest.view();
+            let open = view.end().0 / PAGE_EPOCHS * PAGE_EPOCHS..view.end().0;
+            around.left_pages.lock().push(open.map_while(|epoch| view.epoch(Epoch(epoch)).ok()).collect());
+            around.left.lock().get_or_insert(view);
         }
         let sparing = |mut forest: Forest| {
             if *retention != Retention::FOR_EVER {

@@ -1,6 +1,6 @@
 //! When each relay's newest credentials were issued, so that those which they replace stay replaced after a restart.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 
 use parking_lot::Mutex;
@@ -18,8 +18,10 @@ pub(crate) struct Issues {
     path: PathBuf,
     newest: Mutex<BTreeMap<String, u64>>,
     changed: Notify,
-    /// The operator's own relays that have shown theirs since this start.
-    pub own: watch::Sender<BTreeSet<String>>,
+    /// Signals that credentials may have been replaced.
+    pub replaced: watch::Sender<()>,
+    /// The operator's own relays that have linked since this start, and when their credentials were issued.
+    pub own: watch::Sender<BTreeMap<String, u64>>,
 }
 
 impl Issues {
@@ -27,16 +29,26 @@ impl Issues {
     pub fn open(dir: &Path) -> Self {
         let path = dir.join(FILE);
         let stored = std::fs::read_to_string(&path).unwrap_or_default();
-        let (changed, own) = Default::default();
-        Self { path, newest: Mutex::new(stored.lines().filter_map(read_line).collect()), changed, own }
+        let (changed, replaced, own) = Default::default();
+        Self {
+            path,
+            newest: Mutex::new(stored.lines().filter_map(read_line).collect()),
+            changed,
+            replaced,
+            own,
+        }
     }
 
     /// Takes in a certificate that has verified.
     pub fn note(&self, certificate: &Certificate) {
-        if certificate.holder == Holder::Operator {
-            self.own.send_if_modified(|own| own.insert(certificate.address.clone()));
-        }
         self.note_issue(&certificate.address, certificate.issued_ms);
+    }
+
+    /// Its holder follows this node. The command that issues a certificate shows it too, but never links.
+    pub fn note_link(&self, Certificate { address, holder, issued_ms, .. }: &Certificate) {
+        if *holder == Holder::Operator && self.own.borrow().get(address) < Some(issued_ms) {
+            self.own.send_modify(|own| _ = own.insert(address.clone(), *issued_ms));
+        }
     }
 
     pub fn note_issue(&self, address: &str, issued_ms: u64) {
@@ -44,6 +56,7 @@ impl Issues {
         if newest.get(address).is_none_or(|at| *at < issued_ms) {
             newest.insert(address.into(), issued_ms);
             self.changed.notify_one();
+            self.replaced.send_replace(());
         }
     }
 

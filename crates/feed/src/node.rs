@@ -1,11 +1,12 @@
 //! What all the tasks of one exchange node or relay share.
 
+use std::collections::BTreeMap;
 use std::path::Path;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tickproof_core::{Epoch, Feed, FeedFile, Signer};
+use tickproof_core::{Epoch, Feed, FeedFile, Head, Signer};
 use tickproof_forest::{View, count_files};
 use tokio::net::TcpStream;
 use tokio::sync::{Notify, watch};
@@ -42,6 +43,8 @@ pub(crate) struct Node {
     pub filling: Mutex<Weak<Work>>,
     /// At an exchange node, the key of the epoch that it has last closed.
     pub signer: Mutex<Option<Signer>>,
+    /// At an exchange node, the newest head that the relays at each address have shown it unasked.
+    pub held_by_callers: Mutex<BTreeMap<String, Head>>,
     pub standing: Mutex<Standing>,
 }
 
@@ -79,6 +82,7 @@ impl Node {
             gap: Notify::new(),
             filling: Mutex::default(),
             signer: Mutex::default(),
+            held_by_callers: Mutex::default(),
             standing: Mutex::default(),
         }
     }

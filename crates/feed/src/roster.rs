@@ -1,4 +1,4 @@
-//! The operator's newest relay list, its revocations, and the exchange's lineup.
+//! The operator's newest relay list, its revocations, and the exchange's lineup and witnesses.
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -10,9 +10,9 @@ use tickproof_protocol::RelayList;
 use tokio::sync::watch;
 use tokio::task::spawn_blocking;
 
-use crate::lineup::NewestLineup;
+use crate::newest::Newest;
 use crate::revocations::Revocations;
-use crate::wire::endpoint;
+use crate::wire::{SignedLineup, SignedWitnesses, endpoint};
 
 /// The file in a node's folder that holds its relay list.
 pub const RELAYS_FILE: &str = "relays.bin";
@@ -42,7 +42,8 @@ pub(crate) struct Roster {
     unsigned: Vec<String>,
     signed: watch::Sender<Option<Arc<RelayList>>>,
     pub revocations: Revocations,
-    pub lineup: NewestLineup,
+    pub lineup: Newest<SignedLineup>,
+    pub witnesses: Newest<SignedWitnesses>,
 }
 
 impl Roster {
@@ -57,7 +58,8 @@ impl Roster {
             unsigned: file.relays.clone(),
             signed,
             revocations: Revocations::open(file.feed, dir),
-            lineup: NewestLineup::open(file, dir),
+            lineup: Newest::open(file, dir),
+            witnesses: Newest::open(file, dir),
         }
     }
 

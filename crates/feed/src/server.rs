@@ -1,11 +1,12 @@
 //! The feed as a node serves it.
 
+use std::collections::BTreeMap;
 use std::io;
 use std::net::{SocketAddr, TcpListener};
 use std::path::Path;
 use std::sync::Arc;
 
-use tickproof_core::{Epoch, FeedFile, MS, Nanos, Nonce, Signer};
+use tickproof_core::{Epoch, FeedFile, Head, MS, Nanos, Nonce, Signer};
 use tickproof_forest::{Body, SignedBody, View};
 use tickproof_ops::{Background, Registry, gauge};
 use tokio::sync::watch;
@@ -18,7 +19,7 @@ use crate::pace::{now, sleep_until};
 use crate::scrub;
 use crate::serve::Door;
 use crate::wire::credentials::{Credentials, Revocation};
-use crate::wire::{Parcel, SignedLineup};
+use crate::wire::{Parcel, SignedLineup, SignedWitnesses};
 
 /// The least time between an exchange node's nonce roots.
 const ROOT_GAP: Nanos = 5 * MS;
@@ -148,9 +149,9 @@ impl Server {
         self.node.roster.relays()
     }
 
-    /// The operator's own relays that have called since this start.
-    pub fn own_relays(&self) -> Vec<String> {
-        self.node.issues.own.borrow().iter().cloned().collect()
+    /// The operator's own relays that have followed it since this start, and when their credentials were issued.
+    pub fn own_relays(&self) -> BTreeMap<String, u64> {
+        self.node.issues.own.borrow().clone()
     }
 
     /// Waits until either may differ from what it was at this call.
@@ -193,6 +194,21 @@ impl Server {
     /// Takes and stores one that is genuine and newer.
     pub async fn offer_lineup(&self, lineup: Option<SignedLineup>) {
         self.node.roster.lineup.offer(lineup).await
+    }
+
+    /// The newest record of witnesses that this node has been given.
+    pub fn witnesses(&self) -> Option<SignedWitnesses> {
+        self.node.roster.witnesses.get()
+    }
+
+    /// Takes and stores one that is genuine and newer.
+    pub async fn offer_witnesses(&self, witnesses: Option<SignedWitnesses>) {
+        self.node.roster.witnesses.offer(witnesses).await
+    }
+
+    /// The newest genuine head that the relays at each address have shown unasked since the last call.
+    pub fn take_shown_heads(&self) -> BTreeMap<String, Head> {
+        std::mem::take(&mut self.node.held_by_callers.lock())
     }
 
     /// The signed list's serial, and the contents of [`RELAYS_FILE`](crate::RELAYS_FILE) for it.

@@ -12,7 +12,7 @@ use tokio::time::{sleep, timeout};
 use crate::caller::{MAX_DATA_BYTES, ask, report};
 use crate::wire::credentials::Revocation;
 use crate::wire::web::{self, Socket};
-use crate::wire::{self, CallError, Lack, Reply, Report, Request, SignedLineup};
+use crate::wire::{self, CallError, Lack, Reply, Report, Request, SignedLineup, SignedWitnesses};
 
 /// Files that are asked for before the first answer is read.
 const FILES_AT_ONCE: usize = 64;
@@ -52,6 +52,15 @@ impl Visit {
     ) -> Result<Option<SignedLineup>, CallError> {
         let reply = ask(&mut self.socket, &Request::Lineup(known.map(Box::new))).await?;
         Ok(if let Reply::Lineup(own) = reply { own.map(|it| *it) } else { None })
+    }
+
+    /// The same for a record of witnesses. A relay of release 0.4.0 hangs up.
+    pub async fn swap_witnesses(
+        &mut self,
+        known: Option<SignedWitnesses>,
+    ) -> Result<Option<SignedWitnesses>, CallError> {
+        let reply = ask(&mut self.socket, &Request::Witnesses(known.map(Box::new))).await?;
+        Ok(if let Reply::Witnesses(own) = reply { own.map(|it| *it) } else { None })
     }
 
     /// Renews its [`report`](Self::report), unless it expects more history from an upstream that the exchange does not hear.

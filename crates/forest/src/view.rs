@@ -4,7 +4,9 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 
 use tickproof_core::proof::node::PAGE_EPOCHS;
-use tickproof_core::{Digest, Epoch, Feed, Format, Keyring, Nonce, Rejection, Signer, TimeProof, Timeline};
+use tickproof_core::{
+    Digest, Epoch, Feed, Format, Keyring, Lineage, Nonce, Rejection, Signer, TimeProof, Timeline,
+};
 
 use crate::Tree;
 use crate::market::Memo;
@@ -146,6 +148,11 @@ impl View {
     /// The digest of the newest head, or zeros at the genesis.
     pub fn head(&self) -> Digest {
         self.latest().map_or(Digest::default(), |latest| latest.head.head.digest(self.feed()))
+    }
+
+    /// What names its history.
+    pub fn lineage(&self) -> Lineage<'_> {
+        Lineage { stints: &self.state.stints, end: self.end() }
     }
 
     /// What the next epoch is built on.

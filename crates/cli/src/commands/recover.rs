@@ -60,6 +60,8 @@ pub async fn run(Args { operator, without, salvage_gib }: Args) -> Result<()> {
 
 fn report(operator: &Operator, without: &[String], recovered: Recovered) -> Result<()> {
     let Recovered { serial, first, trades, revoked, gap, salvaged } = recovered;
+    // Before anything is printed, since a closed output ends the command.
+    let former = operator.retire_keys_below(serial)?;
     let plural = if trades == 1 { "" } else { "s" };
     let time = jiff::Timestamp::from_nanosecond(operator.feed().start_ns(first).into())?;
     outln!(
@@ -70,6 +72,10 @@ fn report(operator: &Operator, without: &[String], recovered: Recovered) -> Resu
             "It went on without {}. Any later trades there are lost. If such a relay returns, it sets them aside and follows the exchange.",
             without.join(", ")
         )?;
+    }
+    if let Some(former) = former {
+        outln!("feed.toml now refuses the keys on the lost disks: hand it to relays and subscribers.")?;
+        outln!("{} still verifies the recordings that you have from before.", former.display())?;
     }
     if !gap.is_empty() {
         errln!("warning: the history has a gap: no member has {}", gap.describe(operator.feed()));

@@ -123,11 +123,13 @@ pub(super) struct History {
     mark: Option<HistoryMark>,
     /// What the next result follows.
     rewrite: Option<Rewrite>,
+    /// Whether the mark's stint is of an earlier timeline than its key.
+    is_crossing: bool,
 }
 
 impl History {
     pub fn after(mark: HistoryMark) -> Self {
-        Self { mark: Some(mark), rewrite: None }
+        Self { mark: Some(mark), ..Self::default() }
     }
 
     pub fn timeline(&self) -> Option<Timeline> {
@@ -148,20 +150,29 @@ impl History {
         self.mark.is_some_and(|mark| mark.known_serial() < Some(serial))
     }
 
-    /// Whether a result depends on `epoch`, given the edge of the query's `AS OF`.
+    /// Whether a result that has not been undone depends on `epoch`, given the edge of the query's `AS OF`.
     pub fn has_passed(&self, epoch: Epoch, as_of: u64) -> bool {
         self.mark.is_some_and(|mark| epoch < mark.reach(as_of))
+            && self.rewrite.is_none_or(|told| Some(epoch) < told.from)
     }
 
     /// Goes on in `stint`, or else in any, and under the key with this serial if that is newer.
     pub fn follow(&mut self, serial: u32, stint: Option<Stint>) {
         let mark = self.mark.get_or_insert_default();
         (mark.serial, mark.stint) = (mark.known_serial().unwrap_or(0).max(serial), stint);
+        self.is_crossing = false;
+    }
+
+    /// Goes on in the timeline of key `serial`, whose stints are yet to be compared with `stint`.
+    pub fn cross(&mut self, serial: u32, stint: Option<Stint>) {
+        self.follow(serial, stint);
+        self.is_crossing = true;
     }
 
     /// Has the next result follow `rewrite`, in `stint` or else in any.
     pub fn give_up(&mut self, rewrite: Rewrite, stint: Option<Stint>) {
         self.mark.iter_mut().for_each(|mark| mark.stint = stint);
+        self.is_crossing = false;
         self.rewrite = Some(self.rewrite.map_or(rewrite, |earlier| earlier.min(rewrite)));
     }
 
@@ -181,6 +192,9 @@ impl History {
             Some(mark @ HistoryMark { stint: Some(ours), .. }) if ours != stint => {
                 if stint.resumed() > ours.resumed() {
                     Some(stint.branch(&ours, mark.reach(as_of), between))
+                } else if self.is_crossing {
+                    let branch = ours.branch(&stint, Epoch(0), &[]);
+                    Some(if branch == Branch::Unshown { Branch::Unknown } else { branch })
                 } else {
                     (serial > mark.serial).then_some(Branch::Unknown)
                 }

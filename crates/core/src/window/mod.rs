@@ -137,10 +137,24 @@ impl Subscription {
     pub(crate) fn cross(&mut self, grant: &Delegation) -> Option<Rewrite> {
         let ours = self.timeline().filter(|ours| *ours < Timeline::of(grant.serial))?;
         let from = (ours.next_serial() == Some(grant.serial)).then_some(grant.first);
-        // A stint from before the branch still matters, since a rollback may have lost it.
-        let stint = self.history.stint().filter(|stint| Some(stint.resumed()) <= from);
-        self.history.follow(grant.serial, stint);
-        self.part(from, None)
+        // The key tells where the exchange's own history branched. The query's may have left that earlier, by a rollback.
+        let stint = self.history.stint();
+        let within_stop = |stint: &Stint| {
+            from.is_some_and(|from| from < stint.resumed() && self.history.has_passed(from, self.plan.as_of))
+        };
+        let rewrite =
+            self.part(stint.filter(within_stop).map_or(from, |stint| from.min(Some(stint.first()))), None);
+        self.history.cross(grant.serial, from.and(stint));
+        rewrite
+    }
+
+    /// The same as a recording has it. One of release 0.4.0 shows no stints that lead from those after the branch.
+    pub(crate) fn replay_crossing(&mut self, grant: &Delegation) {
+        let is_later = self.timeline().is_some_and(|ours| ours < Timeline::of(grant.serial));
+        self.cross(grant);
+        if is_later && self.history.stint().is_some_and(|stint| stint.resumed() > grant.first) {
+            self.history.follow(grant.serial, None);
+        }
     }
 
     /// Drops all that it has from epoch `from` on, or all of it, to go on in `stint`. Says if that undoes a result.

@@ -390,6 +390,32 @@ fn a_rollback_is_told_to_one_who_also_missed_a_later_recovery() {
     }
 }
 
+/// The exchange was rolled back to epoch 40. A recovery has then taken back the history that went on until epoch 50.
+#[test]
+fn one_who_followed_a_rollback_is_told_from_its_branch_when_the_other_history_is_taken_back() {
+    let (feed, keys) = (random::feed(), [(1, 0), (1024, 50)]);
+    let trades = Vec::from_iter((0..50).map(|epoch| crate::rig::trade(&feed, Epoch(epoch), 1)));
+    let trades =
+        Vec::from_iter(trades.into_iter().zip(1..).map(|(trade, seq)| Trade { seq: Seq(seq), ..trade }));
+    let fork = Fork {
+        lost: World::signed_by(feed, &trades[..40], 100, 0, &keys[..1], &[40..70, 85..90]),
+        kept: World::signed_by(feed, &trades, 200, 0, &keys, std::slice::from_ref(&(50..120))),
+        branch: 40,
+    };
+    for query in SHAPES {
+        for (last, from) in [(39, None), (44, Some(Some(40))), (79, Some(Some(40))), (99, Some(None))] {
+            let mut follower = until(&fork, query, last);
+            let old = follower.answers.len();
+            follower.follow(&fork.kept, 150, || 100);
+            let earliest = follower.told.iter().map(|(at, from)| (*at, from.map(|from| from.0))).min();
+            assert_eq!((earliest, follower.rejections), (from.map(|from| (old, from)), 0), "{last}: {query}");
+            if last < 85 {
+                follower.assert_exact(&fork, old);
+            }
+        }
+    }
+}
+
 /// The lost history had the same totals at edge 50 as the other has at 80, so only the stamp tells them apart.
 #[test]
 fn a_liar_cannot_follow_totals_across_a_rollback_in_one_step() {
@@ -592,7 +618,7 @@ fn a_recovery_that_knows_nothing_of_the_last_and_uses_its_serial_again_is_told()
 #[test]
 fn a_stint_that_a_stolen_key_has_signed_is_given_up_for_any_later_key() {
     for (serial, price, told) in
-        [(2, 1, "19! rewritten 20!"), (2, 2, "19! rewritten 20!"), (1024, 1, "19! 20!")]
+        [(2, 1, "19! rewritten 20!"), (2, 2, "19! rewritten 20!"), (1024, 1, "19! rewritten 20!")]
     {
         let [mut thief, mut exchange] = [Exchange::new(19), Exchange::new(20)];
         (thief.price, thief.resumed) = (price, Some(Epoch(1 << 39)));

@@ -11,7 +11,7 @@ use crate::recovery::checklist::{Case, Check, Checklist};
 use crate::recovery::doubt::IN_DOUBT;
 use crate::recovery::plan::Plan;
 use crate::recovery::relay_heads::{
-    Finding, HEARING_TIME, compare, hear_relays, how_to_give_up, of_fork, of_lacking,
+    Finding, HEARING_TIME, compare, hear_relays, of_fork, of_lacking, of_silence,
 };
 use crate::recovery::state::Recovery;
 use crate::recovery::{lineup, relay_files};
@@ -86,7 +86,9 @@ impl<'a> Checks<'a> {
             Check::Files => relay_files::lacking(node, relays).await?,
             Check::Turn => keeping_more(node),
             Check::Halt => {
-                let (is_halted, until) = (|| node.ledger.lock().is_recovering, Instant::now() + HALT_TIME);
+                let is_halted =
+                    || !node.agreement.doubt.needs_another_halt() && node.ledger.lock().is_recovering;
+                let until = Instant::now() + HALT_TIME;
                 while !is_halted() && Instant::now() < until {
                     node.set_ready(true);
                     sleep(POLL).await;
@@ -106,14 +108,7 @@ impl<'a> Checks<'a> {
             sleep_until(lists_by.unwrap_or_else(Instant::now)).await;
             self.heard.get_or_insert_default().extend(answers.into_keys());
         }
-        let silent = Vec::from_iter(relays.difference(self.heard.as_ref()?).cloned());
-        let advice = how_to_give_up(silent.first()?);
-        let (relays, them) = if silent.len() == 1 { ("relay", "it") } else { ("relays", "them") };
-        Some(format!(
-            "no answer from {relays} {}, which may hold trades that this node's log lacks, as after a restore. Start \
-             {them}, and any unlisted relay that feeds {them}; or {advice}",
-            silent.join(", "),
-        ))
+        of_silence(&Vec::from_iter(relays.difference(self.heard.as_ref()?).cloned()))
     }
 }
 

@@ -39,6 +39,8 @@ struct State {
     taken_back_at: u64,
     /// The last such index after which this node was cleared.
     cleared_at: u64,
+    /// The index of the last `Halt` entry.
+    halted_at: u64,
     reason: Option<String>,
     /// When each other member last reported, and the index at which it last started afresh, unless it was in doubt.
     reports: BTreeMap<NodeId, (Instant, Option<u64>)>,
@@ -96,6 +98,16 @@ impl Doubt {
     /// from there, if that is 0.
     pub(crate) fn note_taking_back(&self, index: u64) {
         self.state.lock().taken_back_at = index;
+    }
+
+    pub(crate) fn note_halt(&self, index: u64) {
+        self.state.lock().halted_at = index;
+    }
+
+    /// Whether history has been taken back since the last halt. `recover` salvages what it can before each.
+    pub(crate) fn needs_another_halt(&self) -> bool {
+        let state = self.state.lock();
+        state.halted_at < state.taken_back_at
     }
 
     pub(crate) fn taken_back_at(&self) -> u64 {

@@ -4,7 +4,7 @@
 //! So a leader that starts [from cold](crate::recovery::runs), or whose members are in [doubt](crate::recovery::doubt), hears
 //! them before anything is signed, and takes back what its log lacks.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
@@ -14,7 +14,7 @@ use futures_util::stream::FuturesUnordered;
 use tickproof_core::Epoch;
 use tickproof_feed::wire::endpoint;
 use tokio::sync::watch;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::agreement::Agreement;
 use crate::clock::Clock;
@@ -22,13 +22,14 @@ use crate::command::Command;
 use crate::consensus::Term;
 use crate::peer::Service;
 use crate::recovery::checklist::missing_witnesses;
-use crate::recovery::lineup;
+use crate::recovery::newest_page::{self, FETCH_TIME};
 use crate::recovery::own_relays::OwnRelays;
 use crate::recovery::questions::Question;
-use crate::recovery::relay_heads::{Finding, REDIAL, compare, hear_relays};
+use crate::recovery::relay_heads::{Finding, REDIAL, compare, hear_relays, needs_stints};
 use crate::recovery::runs::Runs;
 use crate::recovery::state::Recovery;
-use crate::recovery::take_back::{declare_fork, take_back};
+use crate::recovery::take_back::{commit, declare_fork, take_back};
+use crate::recovery::{lineup, witnesses};
 
 /// How often the relays are asked while members are in doubt.
 const HEAR_AGAIN: Duration = Duration::from_millis(500);
@@ -39,11 +40,14 @@ const HEAR_EVERY: Duration = Duration::from_secs(5);
 /// The least time between two heads in the log.
 const RECORD_GAP: Duration = Duration::from_millis(2);
 
-/// A feed that is younger than this starts without witnesses.
+/// A feed that is younger than this, and whose log has signed nothing, starts without witnesses.
 const DEPLOYING_TIME: Duration = Duration::from_secs(60);
 
 /// How long a member has to say whether the start needs witnesses, and to say that they have proven its run.
 const MEMBER_TIME: Duration = Duration::from_secs(2);
+
+/// How long a running relay takes to link to a member that has started, and show its head: twice its longest pause.
+const LINKING_TIME: Duration = Duration::from_secs(1);
 
 pub(crate) const HEARING: &str = "asking the relays for their newest heads, as after every start from cold";
 
@@ -76,6 +80,8 @@ async fn lead<T>(node: &Recovery, clock: &Clock, door: &watch::Sender<Result<T, 
     tokio::select! {
         ended = record_heads(node, term) => ended,
         ended = watch_relays(node, term) => ended,
+        ended = fetch_stints(node) => ended,
+        ended = witnesses::publish(node) => ended,
         ended = lineup::publish(node) => ended,
         () = node.agreement.doubt.until_blocks(true) => {
             node.agreement.set_current(false);
@@ -105,6 +111,7 @@ async fn start_from_cold<T>(
     // Outside a recovery, a proven majority ends the hearing. A leader that has just restarted finds one within moments.
     let mut may_be_warm = !doubt.blocks() && !node.ledger.lock().is_halted();
     *node.cold_start.lock() = HEARING.into();
+    let linked_by = Instant::now() + LINKING_TIME;
     loop {
         agreement.set_current(false);
         if !agreement.runs(|runs, members| runs.has_majority_with(members, &unproven)) {
@@ -116,7 +123,7 @@ async fn start_from_cold<T>(
         let needs_witnesses = tokio::select! {
             biased;
             () = agreement.until_runs(Runs::is_warm), if may_be_warm => None,
-            (needed, answers) = join(needs_witnesses(node, clock), hear_relays(node, true)) => {
+            (needed, answers) = join(needs_witnesses(node, clock, linked_by), hear_relays(node, true)) => {
                 heard.extend(answers.keys().map(|relay| endpoint(relay).to_owned()));
                 Some(needed?)
             }
@@ -124,8 +131,8 @@ async fn start_from_cold<T>(
         may_be_warm &= needs_witnesses.is_some() && !doubt.blocks();
         // No publisher may be waiting for epochs that are about to be dropped.
         door.subscribe().wait_for(Result::is_err).await.map(drop)?;
-        if !take_back(node, term).await? {
-            sleep(REDIAL).await;
+        if !take_back(node, term, &heard).await? {
+            sleep(if node.relays.plan().is_some() { REDIAL } else { HEAR_AGAIN }).await;
             continue;
         }
         if timeout(HEAR_AGAIN, doubt.until_blocks(false)).await.is_err() {
@@ -153,6 +160,18 @@ async fn start_from_cold<T>(
         missing.retain(|_| !node.ledger.lock().is_halted());
         node.missing_witnesses.lock().clone_from(&missing);
         if missing.is_empty() {
+            // Before any run is proven, or the next leader would not know of the stop.
+            if is_cold || node.ledger.lock().is_halted() {
+                let now = node.feed.epoch_at(clock.agreed().await).unwrap_or_default();
+                // A leader that has kept running has gone on closing epochs alone. One that has restarted must not build
+                // any anew, since the former leader's log may end with a record of its head.
+                let rebuilds = is_cold
+                    && agreement.runs(|runs, _| runs.is_proven(node.dialer.id))
+                    && agreement.all_know_restart();
+                let at = now.max(node.ledger.lock().open.epoch).next();
+                commit(node, term, if rebuilds { Command::Restart { at } } else { Command::Resume { at } })
+                    .await?;
+            }
             if is_cold {
                 if !agreement.runs(|runs, members| runs.has_majority_with(members, &unproven)) {
                     continue;
@@ -171,10 +190,13 @@ async fn start_from_cold<T>(
     }
 }
 
-/// Whether a start from cold would need witnesses. If so, this node also learns every own relay that the members know of.
-async fn needs_witnesses(node: &Recovery, clock: &Clock) -> Result<bool> {
+/// Whether a start from cold would need witnesses. If so, this node also learns every own relay that the members know of,
+/// and waits until the relays have `linked_by` themselves.
+async fn needs_witnesses(node: &Recovery, clock: &Clock, linked_by: Instant) -> Result<bool> {
     let age_ns = clock.agreed().await.saturating_sub(node.feed.genesis_ns);
-    if node.needs_no_witness() || Duration::from_nanos(age_ns) <= DEPLOYING_TIME {
+    let is_new =
+        Duration::from_nanos(age_ns) <= DEPLOYING_TIME && node.ledger.lock().recorded.end == Epoch(0);
+    if node.needs_no_witness() || is_new {
         return Ok(false);
     }
     let mut others = node.consensus.members().borrow().addresses.clone();
@@ -190,6 +212,7 @@ async fn needs_witnesses(node: &Recovery, clock: &Clock) -> Result<bool> {
             Err(_) => {}
         }
     }
+    sleep_until(linked_by).await;
     Ok(true)
 }
 
@@ -212,6 +235,25 @@ async fn record_heads(node: &Recovery, term: Term) -> Result<()> {
         tokio::select! {
             Some(outcome) = outcomes.next() => drop(outcome.context("the lead was lost")?),
             () = node.agreement.changed() => {}
+        }
+    }
+}
+
+/// Fetches the stints behind each head that cannot be judged without them. `watch_relays` acts on what they show.
+async fn fetch_stints(node: &Recovery) -> Result<()> {
+    let mut agreeing = BTreeMap::new();
+    loop {
+        sleep(HEAR_EVERY).await;
+        for (relay, head) in node.relays.shown() {
+            let own = node.outlet.view().context("starting")?;
+            if agreeing.get(&relay) != Some(&head)
+                && node.relays.awaited().contains(&relay)
+                && !node.relays.has_parted(&head)
+                && needs_stints(node, &own, &head).await
+                && let Ok(Ok(_)) = timeout(FETCH_TIME, newest_page::fetch(node, &own, &relay, &head)).await
+            {
+                agreeing.insert(relay, head);
+            }
         }
     }
 }

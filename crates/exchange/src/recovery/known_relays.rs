@@ -26,23 +26,27 @@ pub(crate) struct KnownRelays {
     outlet: Arc<Outlet>,
     /// The data folder, locked while the record of own relays is written there.
     dir: Arc<Mutex<PathBuf>>,
-    /// The operator's own relays that `node.toml` names.
+    /// The endpoints of the operator's own relays that `node.toml` names.
     pub(crate) configured: Vec<String>,
     own: watch::Sender<OwnRelays>,
     plan: watch::Sender<Option<Arc<Plan>>>,
     /// A relay that leaves the list, or is erased, cannot take its head back.
     shown: Mutex<BTreeMap<String, Head>>,
+    /// The last head that each relay has proven to be of another history than this node's.
+    parted: Mutex<BTreeMap<String, Head>>,
 }
 
 impl KnownRelays {
     pub(crate) fn open(outlet: Arc<Outlet>, dir: PathBuf, configured: Vec<String>) -> Result<Self> {
-        let (own, (plan, shown)) = (watch::Sender::new(OwnRelays::read(&dir)?), Default::default());
-        Ok(Self { outlet, dir: Arc::new(dir.into()), configured, own, plan, shown })
+        let own = watch::Sender::new(OwnRelays::read(&dir)?.with(configured.clone()));
+        let configured = configured.iter().map(|address| endpoint(address).into()).collect();
+        let (plan, shown, parted) = Default::default();
+        Ok(Self { outlet, dir: Arc::new(dir.into()), configured, own, plan, shown, parted })
     }
 
-    /// The operator's own: those on record, in `node.toml`, or that have called this node.
+    /// The operator's own: those on record, in `node.toml`, or that have followed this node.
     pub(crate) fn own(&self) -> OwnRelays {
-        self.own.borrow().clone().with(self.configured.clone()).with(self.outlet.server.own_relays())
+        self.own.borrow().clone().with_followers(self.outlet.server.own_relays())
     }
 
     /// Merges another copy of that record into this node's, and stores it.
@@ -120,8 +124,27 @@ impl KnownRelays {
         *kept = std::cmp::max_by_key(*kept, head, rank);
     }
 
+    /// Notes those that relays have shown unasked. A call to a load balancer reaches only one of the relays behind it.
+    fn note_unasked(&self) {
+        let heads = self.outlet.server.take_shown_heads();
+        for relay in self.all() {
+            heads.get(endpoint(&relay)).inspect(|head| self.note_shown(&relay, **head));
+        }
+    }
+
+    /// Notes a genuine head whose history parts from this node's.
+    pub(crate) fn note_parted(&self, relay: &str, head: Head) {
+        self.note_shown(relay, head);
+        self.parted.lock().insert(relay.into(), head);
+    }
+
+    pub(crate) fn has_parted(&self, head: &Head) -> bool {
+        self.parted.lock().values().any(|parted| parted == head)
+    }
+
     /// The newest head of each relay that has shown one, whether or not it is given up.
     pub(crate) fn ever_shown(&self) -> BTreeMap<String, Head> {
+        self.note_unasked();
         self.shown.lock().clone()
     }
 

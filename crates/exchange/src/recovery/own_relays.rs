@@ -1,21 +1,23 @@
-//! The record of the operator's own relays, which `operator.toml`, each member and each backup keep.
+//! The record of the operator's own relays, which `operator.toml`, each member, each backup and each relay keep.
 //!
 //! Any copy may be old. So each entry has the time of its last change, a removal is an entry too, and copies are merged.
 
 use std::collections::BTreeMap;
-use std::fs;
 use std::io::ErrorKind;
 use std::path::Path;
+use std::{fmt, fs};
 
 use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
 use tickproof_disk::{Readers, RealDisk};
 use tickproof_feed::wire::endpoint;
 
-/// On each line an address. A time in milliseconds may follow it, and then the word `removed`.
+/// On each line an address, a time in milliseconds, perhaps the word `removed`, and a CRC-32 of those. Release 0.4.0 wrote
+/// no CRC, and 0.3.0 only the address.
 pub(crate) const OWN_RELAYS_FILE: &str = "own-relays.txt";
 
 const REMOVED: &str = "removed";
+const CHECKSUM: &str = " crc=";
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 struct Entry {
@@ -27,21 +29,56 @@ struct Entry {
 pub(crate) struct OwnRelays(BTreeMap<String, Entry>);
 
 impl OwnRelays {
-    /// Those that have not been removed.
+    /// Those that have not been removed. Of several addresses with one endpoint, the longest says how to reach it.
     pub(crate) fn present(&self) -> impl Iterator<Item = &String> {
-        self.0.iter().filter(|(_, entry)| !entry.removed).map(|(address, _)| address)
+        self.0.keys().filter(|address| {
+            let kept = self.alike(address).filter(|(_, entry)| !entry.removed).map(|(address, _)| address);
+            self.last_change(address).is_some_and(|last| !last.removed)
+                && kept.max_by_key(|address| address.len()) == Some(address)
+        })
+    }
+
+    /// The entries with the same endpoint as `address`.
+    fn alike(&self, address: &str) -> impl Iterator<Item = (&String, &Entry)> {
+        self.0.iter().filter(move |(other, _)| endpoint(other) == endpoint(address))
+    }
+
+    fn last_change(&self, address: &str) -> Option<Entry> {
+        self.alike(address).map(|(_, entry)| *entry).max()
+    }
+
+    /// Whether `address` leads to one of those.
+    pub(crate) fn contains(&self, address: &str) -> bool {
+        self.present().any(|own| endpoint(own) == endpoint(address))
     }
 
     /// Adds relays that are known from elsewhere, such as a feed file, unless they have been removed.
     pub(crate) fn with(mut self, addresses: impl IntoIterator<Item = String>) -> Self {
-        addresses.into_iter().for_each(|address| _ = self.0.entry(endpoint(&address).into()).or_default());
+        addresses.into_iter().for_each(|address| _ = self.0.entry(address).or_default());
         self
     }
 
-    /// Records the operator's adding or removing of one.
+    /// Adds relays that follow the feed, unless they have been removed since their credentials were issued.
+    pub(crate) fn with_followers(mut self, issued_ms: BTreeMap<String, u64>) -> Self {
+        let entry = |(address, changed_ms)| (address, Entry { changed_ms, removed: false });
+        self.merge(&Self(issued_ms.into_iter().map(entry).collect()));
+        self
+    }
+
+    /// The entries that add a relay by this time.
+    pub(crate) fn additions(mut self, until_ms: u64) -> Self {
+        let present = Vec::from_iter(self.present().cloned());
+        let entry = |address: String| Some((address.clone(), self.last_change(&address)?));
+        self.0 = present.into_iter().filter_map(entry).filter(|(_, it)| it.changed_ms <= until_ms).collect();
+        self
+    }
+
+    /// Records the adding or removing of one, in place of any other address with its endpoint.
     pub(crate) fn change(&mut self, address: &str, removed: bool, now_ms: u64) {
-        let entry = self.0.entry(endpoint(address).into()).or_default();
-        *entry = Entry { changed_ms: now_ms.max(entry.changed_ms + 1), removed };
+        let changed_ms = now_ms.max(self.last_change(address).unwrap_or_default().changed_ms);
+        let alike = self.0.iter_mut().filter(|(other, _)| endpoint(other) == endpoint(address));
+        alike.for_each(|(_, entry)| *entry = Entry { changed_ms, removed: true });
+        self.0.insert(address.into(), Entry { changed_ms: changed_ms + u64::from(!removed), removed });
     }
 
     pub(crate) fn merge(&mut self, other: &Self) {
@@ -57,30 +94,79 @@ impl OwnRelays {
             Err(error) if error.kind() == ErrorKind::NotFound => Vec::new(),
             read => read.with_context(|| format!("cannot read {}", path.display()))?,
         };
+        Ok(Self::parse(&String::from_utf8_lossy(&bytes)))
+    }
+
+    /// Leaves out damaged lines, which the other copies replace.
+    pub(crate) fn parse(text: &str) -> Self {
         let entry = |line: &str| {
-            let mut words = line.split_whitespace();
-            let (address, changed_ms) =
-                (words.next()?, words.next().and_then(|it| it.parse().ok()).unwrap_or(0));
-            Some((address.into(), Entry { changed_ms, removed: words.next() == Some(REMOVED) }))
+            let checked = match line.split_once(CHECKSUM) {
+                Some((rest, sum)) => (sum.parse() == Ok(crc32fast::hash(rest.as_bytes()))).then_some(rest)?,
+                None => Some(line).filter(|_| !text.contains(CHECKSUM))?,
+            };
+            let (address, changed_ms, removed) = match Vec::from_iter(checked.split(' '))[..] {
+                [address] if !address.is_empty() => (address, "0", false),
+                [address, changed_ms] => (address, changed_ms, false),
+                [address, changed_ms, REMOVED] => (address, changed_ms, true),
+                _ => return None,
+            };
+            Some((address.into(), Entry { changed_ms: changed_ms.parse().ok()?, removed }))
         };
-        Ok(Self(String::from_utf8_lossy(&bytes).lines().filter_map(entry).collect()))
+        Self(text.lines().filter_map(entry).collect())
     }
 
     /// Merges this into the file in `dir`. A feed that has never had an own relay gets no file.
     pub(crate) fn store(&self, dir: &Path) -> Result<()> {
-        let (stored, mut merged, path) = (Self::read(dir)?, self.clone(), dir.join(OWN_RELAYS_FILE));
-        merged.merge(&stored);
-        if merged == stored {
+        let (mut merged, path) = (Self::read(dir)?, dir.join(OWN_RELAYS_FILE));
+        merged.merge(self);
+        let lines = merged.to_string();
+        if fs::read(&path).unwrap_or_default() == lines.as_bytes() {
             return Ok(());
         }
-        let line = |(address, Entry { changed_ms, removed }): (&String, &Entry)| match removed {
-            true => format!("{address} {changed_ms} {REMOVED}\n"),
-            false => format!("{address} {changed_ms}\n"),
-        };
-        let lines = String::from_iter(merged.0.iter().map(line));
         let stored = tickproof_disk::replace(&RealDisk, &path, lines.as_bytes(), Readers::All);
         stored.map(drop).with_context(|| format!("cannot write {}", path.display()))
     }
+}
+
+impl fmt::Display for OwnRelays {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.iter().try_for_each(|(address, Entry { changed_ms, removed })| {
+            let line = match removed {
+                true => format!("{address} {changed_ms} {REMOVED}"),
+                false => format!("{address} {changed_ms}"),
+            };
+            writeln!(f, "{line}{CHECKSUM}{}", crc32fast::hash(line.as_bytes()))
+        })
+    }
+}
+
+#[test]
+fn no_flipped_bit_invents_an_entry() {
+    let dir = tempfile::tempdir().unwrap();
+    let mut record = OwnRelays::default();
+    for (address, removed) in [("a:18000", false), ("b:18001", true)] {
+        record.change(address, removed, 1_700_000_000_000);
+        record.store(dir.path()).unwrap();
+        let sound = fs::read(dir.path().join(OWN_RELAYS_FILE)).unwrap();
+        for bit in 0..8 * sound.len() {
+            let mut damaged = sound.clone();
+            damaged[bit / 8] ^= 1 << (bit % 8);
+            fs::write(dir.path().join(OWN_RELAYS_FILE), damaged).unwrap();
+            let mut merged = OwnRelays::read(dir.path()).unwrap();
+            merged.merge(&record);
+            assert_eq!(merged, record, "bit {bit}");
+        }
+    }
+}
+
+#[test]
+fn an_address_keeps_its_scheme_until_the_operator_changes_that() {
+    let mut record = OwnRelays::default();
+    record.change("tls://a:1", false, 50);
+    let mut record = record.with(["a:1".into()]);
+    assert!(record.present().eq(["tls://a:1"]));
+    record.change("a:1", false, 50);
+    assert!(record.with(["tls://a:1".into()]).present().eq(["a:1"]));
 }
 
 #[test]
@@ -93,5 +179,5 @@ fn the_last_change_counts_whichever_copy_is_older() {
     new.change("c:1", true, 50);
     new.change("tls://c:1", false, 40);
     [new, old].iter().for_each(|copy| copy.store(dir.path()).unwrap());
-    assert!(OwnRelays::read(dir.path()).unwrap().with(["a:1".into()]).present().eq(["b:1", "c:1"]));
+    assert!(OwnRelays::read(dir.path()).unwrap().with(["a:1".into()]).present().eq(["b:1", "tls://c:1"]));
 }

@@ -243,6 +243,13 @@ impl Run<'_> {
         }
         let gap =
             inventories.iter().map(|it| it.gap(&inventories)).max_by_key(FileSet::len).unwrap_or_default();
+        for answer in answers.values().filter(|_| !gap.is_empty()) {
+            let pages = self.operator.link(&answer.address).ask(&Order::LeftPages).await;
+            let pages = pages.context(
+                "a member does not hand over its open page, which needs a release as new as this command",
+            )?;
+            self.salvage.keep_left(&answer.address, pages)?;
+        }
         let relays = answers.values().flat_map(|it| it.progress.relays.clone()).collect();
         self.salvage.copy(&gap, &relays).await.map(|()| gap)
     }

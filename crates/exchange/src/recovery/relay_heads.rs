@@ -8,9 +8,11 @@ use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use tickproof_core::{Head, Keyring, Timeline};
 use tickproof_feed::{CallError, Report, Visit};
+use tickproof_forest::View;
 use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
 use crate::recovery::state::Recovery;
+use crate::recovery::witnesses;
 
 /// How long a relay has for each answer, and how long one that is not on this node's list has to call.
 pub(crate) const HEARING_TIME: Duration = Duration::from_secs(3);
@@ -70,6 +72,7 @@ async fn hear(
             answer_by(soon(), visit.final_report()).await?;
             head = note_report(node, relay, &visit.report);
         }
+        witnesses::swap(node, &mut visit).await;
         Ok(())
     };
     finished.await.err().filter(|_| insist).map_or(Ok(head), Err)
@@ -111,6 +114,9 @@ pub(crate) async fn compare(node: &Recovery, head: &Head) -> Finding {
     if Some(head.serial) < signed || Some(Timeline::of(head.serial)) < timeline {
         return Finding::Nothing;
     }
+    if node.relays.has_parted(head) {
+        return Finding::Contradicted;
+    }
     let is_signed = node.outlet.view().is_some_and(|view| head.epoch < view.end());
     let own = match node.agreement.own_head(head.epoch) {
         None if is_signed => node.outlet.signed_head(head.epoch).await,
@@ -122,6 +128,15 @@ pub(crate) async fn compare(node: &Recovery, head: &Head) -> Finding {
         (Some(false), true) => Finding::Contradicted,
         (None | Some(false), false) => Finding::Lacking,
     }
+}
+
+/// Whether only its relay's stints can tell if `head` is of this history. This node has deleted that epoch, which lies within
+/// a stop of the exchange, as every epoch that was signed twice does.
+pub(crate) async fn needs_stints(node: &Recovery, own: &View, head: &Head) -> bool {
+    own.lineage().stint_at(head.epoch).is_some_and(|stint| head.epoch < stint.resumed())
+        && own.latest().is_some_and(|latest| latest.head.head.serial <= head.serial)
+        && node.agreement.own_head(head.epoch).is_none()
+        && node.outlet.signed_head(head.epoch).await.is_none()
 }
 
 /// Whether every relay answers, and none shows a head that is not this history's.
@@ -139,11 +154,22 @@ pub(crate) fn how_to_give_up(address: &str) -> String {
     format!("give up what only {address} holds with `tickproof recover --without {address}`")
 }
 
+/// What to tell the operator while a recovery waits for these relays, if there are any.
+pub(crate) fn of_silence(silent: &[String]) -> Option<String> {
+    let advice = how_to_give_up(silent.first()?);
+    let (relays, them) = if silent.len() == 1 { ("relay", "it") } else { ("relays", "them") };
+    Some(format!(
+        "no answer from {relays} {}, which may hold trades that this node's log lacks, as after a restore. Start \
+         {them}, and any unlisted relay that feeds {them}; or {advice}",
+        silent.join(", "),
+    ))
+}
+
 /// What to tell the operator while `head` is [`Finding::Lacking`].
 pub(crate) fn of_lacking(relay: &str, head: &Head) -> String {
     format!(
-        "relay {relay} holds epoch {}, signed by this exchange, whose log lacks it, as after a restore. It goes on \
-         once a relay has handed that history over. If none can, {}",
+        "relay {relay} holds epoch {}, signed by this exchange, whose log lacks it, as after a restore. To take \
+         that history back, run `tickproof recover`. If no relay hands it over, {}",
         head.epoch,
         how_to_give_up(relay)
     )
@@ -154,7 +180,7 @@ pub(crate) fn of_fork(relay: &str, head: &Head) -> String {
     format!(
         "relay {relay} holds a signed head for epoch {} that is not in this exchange's history, as when the members' \
          disks were rolled back. To keep the relay's history, erase every relay that has followed the exchange since, \
-         and restore a backup from before the two parted. To keep the exchange's, {}, and erase that relay",
+         and restore a backup from before the two parted. To keep the exchange's, {}",
         head.epoch,
         how_to_give_up(relay)
     )

@@ -87,8 +87,7 @@ pub(crate) async fn keep_alike(node: &Recovery) {
             node.retentions.keeping.lock().retain(|id, _| members.borrow().addresses.contains_key(id));
             node.retentions.apply(view.archive());
             let release = move || {
-                view.archive()
-                    .stop_keeping_for(|address| own.with([address.into()]).present().all(|it| it != address))
+                view.archive().stop_keeping_for(|address| !own.with([address.into()]).contains(address))
             };
             if let Ok(Err(error)) = spawn_blocking(release).await {
                 tracing::warn!(%error, "cannot store that the archive is removed");

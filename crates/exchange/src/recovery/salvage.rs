@@ -25,6 +25,7 @@ use tokio::task::spawn_blocking;
 use crate::consensus::{unwrap, wrap};
 use crate::file_set::FileSet;
 use crate::recovery::relay_files::ASKED_AT_ONCE;
+use crate::recovery::state::Recovery;
 
 /// The folder, beside `operator.toml`.
 pub(crate) const SALVAGE_DIR: &str = "salvage";
@@ -39,7 +40,7 @@ pub struct Salvaged {
     pub path: PathBuf,
     /// The page's number.
     pub page: u64,
-    /// The relays that hold this version.
+    /// The relays and members that hold this version.
     pub relays: BTreeSet<String>,
 }
 
@@ -140,6 +141,19 @@ impl Salvage {
             .map(drop)
     }
 
+    /// Stores what [`left_pages`] has given at the member with this address.
+    pub(crate) fn keep_left(&self, member: &str, pages: Vec<Vec<Bytes>>) -> Result<()> {
+        for page in pages {
+            let epochs = page.iter().map(|epoch| SignedEpoch::from_bytes(epoch).map(Arc::new));
+            let epochs = epochs.collect::<Result<Vec<_>, _>>()?;
+            epochs
+                .first()
+                .map(|first| self.keep(member, first.epoch().0 / PAGE_EPOCHS, &epochs))
+                .transpose()?;
+        }
+        Ok(())
+    }
+
     /// Stores signed epochs, if they are of this page and hold any trade or amendment. Returns the bytes that they take.
     fn keep(&self, relay: &str, page: u64, epochs: &[Arc<SignedEpoch>]) -> Result<u64> {
         let is_its_page = (page * PAGE_EPOCHS..).zip(epochs).all(|(number, epoch)| epoch.epoch().0 == number);
@@ -166,6 +180,17 @@ impl Salvage {
             .with_context(|| format!("cannot write {}", holders.display()))?;
         Ok(bytes.len() as u64)
     }
+}
+
+/// The encoded epochs of each open page that this member has left, and whose file has not come.
+pub(crate) fn left_pages(node: &Recovery) -> Vec<Vec<Bytes>> {
+    let is_lost = |first: &Arc<SignedEpoch>| {
+        let id = FileId { kind: Kind::Trades, page: first.epoch().0 / PAGE_EPOCHS };
+        node.outlet.view().is_some_and(|view| view.archive().is_missing(&view, id))
+    };
+    let mut pages = node.left_pages.lock().clone();
+    pages.retain(|page| page.first().is_some_and(is_lost));
+    pages.iter().map(|page| page.iter().map(|epoch| epoch.to_bytes().into()).collect()).collect()
 }
 
 fn write(dir: &Path, path: &Path, bytes: &[u8]) -> std::io::Result<()> {

@@ -14,7 +14,7 @@ use crate::outlet::Outlet;
 use crate::peer::Dialer;
 use crate::recovery::known_relays::KnownRelays;
 use crate::recovery::retentions::Retentions;
-use crate::sealer::Left;
+use crate::sealer::{Left, LeftPages};
 use crate::vault::Vault;
 
 pub(crate) struct Recovery {
@@ -30,6 +30,7 @@ pub(crate) struct Recovery {
     pub(crate) relays: KnownRelays,
     pub(crate) retentions: Retentions,
     pub(crate) left: Arc<Left>,
+    pub(crate) left_pages: Arc<LeftPages>,
     /// Signals a file of history that has come or gone without the feed's filler.
     pub(crate) files_came: Notify,
     /// What a leader that started from cold is waiting for, until it is current.
@@ -38,6 +39,8 @@ pub(crate) struct Recovery {
     pub(crate) missing_witnesses: Mutex<Vec<String>>,
     /// Whether this node is in doubt, and lacks only the halt in the log.
     pub(crate) is_ready: AtomicBool,
+    /// Held while a page from a relay is unpacked.
+    pub(crate) unpacking: Arc<tokio::sync::Mutex<()>>,
     /// Held by the leader while it takes history back or starts a timeline. Each would spoil what the other proposes.
     pub(crate) steering: tokio::sync::Mutex<()>,
 }

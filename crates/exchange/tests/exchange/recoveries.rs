@@ -14,7 +14,7 @@ use tokio::task::JoinHandle;
 use tokio::time::timeout;
 
 use crate::cluster::{Cluster, PATIENCE, eventually, fresh_addresses};
-use crate::relay::Relay;
+use crate::relay::{Relay, empty_relay};
 use crate::restores::{copy, made_over_a_minute_ago, put_back, put_copies_back, start_all};
 use crate::scene::{ALL, Scene};
 
@@ -268,11 +268,13 @@ fn an_interrupted_recovery_lets_no_old_key_sign_after_a_restart() {
     cluster.finish(5);
 }
 
-/// The feed is under a minute old, so the relay is no witness, like one of a minority.
+/// The relay is one of a minority, so a cold start could go on without it.
 #[test]
 #[ignore = "long"]
 fn a_relay_that_is_slow_to_answer_is_heard_at_a_cold_start_and_in_a_recovery() {
-    let mut scene = Scene::start(&[]);
+    let others = [(); 2].map(|()| fresh_addresses().address);
+    let mut scene = Scene::start(&others);
+    let _others = others.map(|address| empty_relay(&scene.cluster, &address));
     scene.cluster.kill(&ALL);
     ALL.into_iter().for_each(|id| copy(&scene.cluster, id));
     start_all(&mut scene.cluster);
@@ -283,10 +285,8 @@ fn a_relay_that_is_slow_to_answer_is_heard_at_a_cold_start_and_in_a_recovery() {
     ALL.into_iter().for_each(|id| put_back(&cluster, id));
     relay.is_slow.store(true, Ordering::SeqCst);
     start_all(&mut cluster);
-    eventually("the trades are taken back", || {
-        cluster.witness.lock().check();
-        (cluster.status(0).trades == 10).then_some(())
-    });
+    cluster.wait_until_any_says("whose log lacks it");
+    cluster.witness.lock().check();
     cluster.recover(&[]);
     cluster.finish(10);
 }

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use parking_lot::Mutex;
+use tickproof_core::FeedFile;
 use tickproof_feed::wire::{
     Lack, MAX_REQUEST_BYTES, PREAMBLE, Reply, Request, pack, read_frame, write_frame,
 };
@@ -56,6 +57,14 @@ pub fn has_let_go(cluster: &Cluster, relay: &str, page: u64) -> bool {
         Some(is_whole && visit.lacks_all(&[FileId { kind: Kind::Page, page }]).await.ok()?)
     };
     cluster.runtime.block_on(ask) == Some(true)
+}
+
+/// A relay that answers, and never gets an epoch.
+pub fn empty_relay(cluster: &Cluster, address: &str) -> Follower {
+    let file = FeedFile { lowest_serial: u32::MAX, ..cluster.feed_file() };
+    let relay = Follower::start(Config::new(file, cluster.dir.path().join(address)), |_| {}).unwrap();
+    relay.listen(TcpListener::bind(address).unwrap()).unwrap();
+    relay
 }
 
 /// A relay that got as far as `view`, and follows no more.

@@ -15,7 +15,7 @@ use tickproof_publisher::{Publisher, Start};
 
 use crate::cluster::{Cluster, PATIENCE, copy_folder, eventually, fresh_addresses};
 use crate::machine::names;
-use crate::relay::{Relay, relay_with_checkpoint, stalling_relay, stuck_relay};
+use crate::relay::{Relay, empty_relay, relay_with_checkpoint, stalling_relay, stuck_relay};
 
 const ALL: [u64; 3] = [0, 1, 2];
 
@@ -33,19 +33,21 @@ pub fn put_back(cluster: &Cluster, id: u64) {
 }
 
 /// An exchange with five trades, a relay that follows it, and copies of its stopped nodes' folders.
-fn copied(relay_answers: bool) -> (Cluster, Relay) {
-    let mut cluster = Cluster::init(3, vec![fresh_addresses().address]);
+fn copied() -> (Cluster, Relay) {
+    let cluster = Cluster::init(3, vec![fresh_addresses().address]);
     let relay = Relay::start(&cluster, 0);
-    if relay_answers {
-        relay.listen();
-    }
+    relay.listen();
+    (run_and_copy(cluster), relay)
+}
+
+fn run_and_copy(mut cluster: Cluster) -> Cluster {
     start_all(&mut cluster);
     cluster.stream("before").publish(5);
     cluster.kill(&ALL);
     ALL.into_iter().for_each(|id| copy(&cluster, id));
     start_all(&mut cluster);
     cluster.wait_until_all_serve();
-    (cluster, relay)
+    cluster
 }
 
 /// Stops the exchange once the relay has all that it signed, and puts the copies back.
@@ -122,7 +124,7 @@ fn they_ask_for_the_relay_that_feeds_the_listed_one_too() {
 #[ignore = "long"]
 fn a_restored_exchange_takes_back_what_a_relay_holds() {
     for pages_later in [false, true] {
-        let (mut cluster, relay) = copied(true);
+        let (mut cluster, relay) = copied();
         let mut stream = cluster.stream("after");
         let lost = stream.publish(5);
         if pages_later {
@@ -155,7 +157,7 @@ fn a_restored_exchange_takes_back_what_a_relay_holds() {
 #[test]
 #[ignore = "long"]
 fn a_key_that_was_lost_in_a_restore_is_replaced_by_a_later_one() {
-    let (mut cluster, relay) = copied(true);
+    let (mut cluster, relay) = copied();
     let operator = cluster.operator();
     assert_eq!(cluster.runtime.block_on(operator.rotate_key(DEFAULT_KEY_LIFE)).unwrap(), 2);
     cluster.stream("after").publish(5);
@@ -170,8 +172,12 @@ fn a_key_that_was_lost_in_a_restore_is_replaced_by_a_later_one() {
 
 #[test]
 #[ignore = "long"]
-fn silence_only_delays_the_start_of_a_new_feed_and_another_history_that_is_shown_later_halts_the_feed() {
-    let (mut cluster, relay) = copied(false);
+fn a_silent_minority_only_delays_a_start_and_another_history_that_is_shown_later_halts_the_feed() {
+    let listed = [(); 3].map(|()| fresh_addresses().address);
+    let cluster = Cluster::init(3, listed.to_vec());
+    let (relay, _others) =
+        (Relay::start(&cluster, 0), [1, 2].map(|index| empty_relay(&cluster, &listed[index])));
+    let mut cluster = run_and_copy(cluster);
     cluster.stream("after").publish(5);
     put_copies_back(&mut cluster, &relay);
     let started = Instant::now();
@@ -224,16 +230,17 @@ fn a_head_that_only_a_relay_shows_is_kept_although_a_majority_builds_another() {
     cluster.wait_for_reason(leader, "has built another head");
     let newest = cluster.status(leader).next_epoch + 1;
     // The leader's log ends up the longest, so it leads again.
-    cluster.kill(&[b]);
+    cluster.stop(b);
     stream.assert_unacknowledged();
     drop(stream);
-    cluster.kill(&[leader]);
+    cluster.assert_halted();
     ALL.into_iter().for_each(|id| copy(&cluster, id));
 
     miscompute(&cluster, None);
     cluster.witness.lock().wanted = Some((newest, None));
-    start_all(&mut cluster);
-    let view = stop_and_keep_only_the_wanted(&mut cluster, &ALL);
+    // A start from cold would wait for the relay.
+    cluster.restart(b);
+    let view = stop_and_keep_only_the_wanted(&mut cluster, &[leader, b]);
     let _relay = stuck_relay(&cluster, &cluster.feed_file().relays[0], view);
     ALL.into_iter().for_each(|id| put_back(&cluster, id));
     miscompute(&cluster, Some(Epoch(0)));

@@ -4,6 +4,7 @@
 //! `leaps` shows when a generation must start, and `successors` that other members can go on from a backup.
 //! `timelines` shows that whatever is given up is signed anew only in a new timeline, and `witnesses` that disks which were
 //! rolled back sign nothing anew. `amendments` shows that the record of a bust is true wherever the log takes it.
+//! `stints` shows that stints tell where any two histories part.
 
 mod amendments;
 #[allow(dead_code, reason = "no model has a vouch for a whole disk")]
@@ -25,6 +26,7 @@ mod roles;
 #[path = "../../src/recovery/runs.rs"]
 mod runs;
 mod state;
+mod stints;
 mod successors;
 mod timelines;
 mod witnesses;

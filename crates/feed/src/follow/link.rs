@@ -11,12 +11,13 @@ use tickproof_protocol::Backoff;
 use tokio::io::BufReader;
 use tokio::sync::mpsc;
 
-use crate::caller::Source;
+use crate::caller::{Source, ask};
 use crate::node::Node;
 use crate::pace::{Pace, now, sleep_until};
 use crate::receiver::Transmit;
+use crate::wire::web::Socket;
 use crate::wire::{
-    self, CallError, MAX_EPOCH_BYTES, MAX_REQUEST_BYTES, Refusal, Reply, Route, Udp, invalid, key_of,
+    self, CallError, MAX_EPOCH_BYTES, MAX_REQUEST_BYTES, Refusal, Reply, Request, Route, Udp, invalid, key_of,
 };
 
 /// Requests that wait for the stream: over ten seconds of them.
@@ -165,11 +166,23 @@ async fn carry(node: &Node, source: &Source, address: &str, inbox: &Inbox) -> Re
         }
         Ok(())
     };
+    let show = async {
+        show_head(node, address).await;
+        std::future::pending().await
+    };
     // Pieces go before the stream's word that they were sent.
     tokio::select! {
         biased;
         ended = receive => ended,
         ended = read => ended,
         ended = write => ended,
+        never = show => never,
     }
+}
+
+/// The upstream may be a member whose disk was rolled back, and its own call to this relay's address may reach another
+/// relay behind the same load balancer.
+async fn show_head(node: &Node, address: &str) -> Option<Reply> {
+    let request = Request::Holds(node.credentials.as_ref().and(node.newest())?.into());
+    ask(&mut Socket::Left(node.connect(address, false).await.ok()?), &request).await.ok()
 }

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use rustix::time::{ClockId, clock_gettime};
 use tickproof_core::codec::Encoded;
-use tickproof_core::{Epoch, Nanos, Signer, nanos};
+use tickproof_core::{Epoch, Keyring, Nanos, Signer, nanos};
 use tickproof_dial::TcpInfo;
 use tickproof_forest::{FileId, Kind, Unavailable, View};
 use tickproof_protocol::Allowance;
@@ -24,7 +24,7 @@ use crate::fill::Work;
 use crate::node::Node;
 use crate::pace::{now, sleep_until};
 use crate::sender::{Class, OWED_COPIES, Rank};
-use crate::wire::{self, Edge, Lack, Reply, Request, Signed, invalid, pack};
+use crate::wire::{self, Edge, KeyedHead, Lack, Reply, Request, Signed, invalid, pack};
 
 /// How long a call waits for the caller's earlier ones. After that another source is the better bet.
 const MAX_QUEUE_TIME: Duration = Duration::from_secs(2);
@@ -117,6 +117,14 @@ pub(super) async fn serve(
                 node.roster.lineup.offer(offered.map(|it| *it)).await;
                 call.reply(Reply::Lineup(node.roster.lineup.get().map(Box::new))).await?;
             }
+            Request::Witnesses(offered) => {
+                node.roster.witnesses.offer(offered.map(|it| *it)).await;
+                call.reply(Reply::Witnesses(node.roster.witnesses.get().map(Box::new))).await?;
+            }
+            Request::Holds(head) => {
+                note_held(node, caller, &head);
+                call.report().await?;
+            }
             Request::Archive => call.reply(Reply::Archive(node.archive_state())).await?,
             Request::Edge(run) => {
                 let signer = node.signer.lock().clone().filter(|_| caller.is_own());
@@ -140,6 +148,19 @@ async fn keep_for_archive(node: &Node, caller: &Caller, runs: Vec<Range<FileId>>
         if let Ok(Err(error)) = spawn_blocking(move || view.archive().keep_for(&address, &lacked)).await {
             tracing::warn!(%error, "cannot store that history is kept for the archive");
         }
+    }
+}
+
+/// At a member, notes a genuine head under the address in the caller's credentials, which several relays may share.
+fn note_held(node: &Node, caller: &Caller, shown: &KeyedHead) {
+    if let Caller::Certified(certificate) = caller
+        && node.is_member()
+        && node.issues.is_newest(certificate)
+        && shown.verify(&mut Keyring::new(node.feed, 0)).is_ok()
+    {
+        let (mut held, head) = (node.held_by_callers.lock(), shown.1.head);
+        let kept = held.entry(certificate.address.clone()).or_insert(head);
+        *kept = std::cmp::max_by_key(*kept, head, |head| (head.serial, head.epoch));
     }
 }
 

@@ -173,6 +173,7 @@ impl Driver {
     async fn run(mut self, mut inbox: mpsc::UnboundedReceiver<Input>) {
         let (mut lists, mut buffer, mut inputs, mut datagrams) =
             (self.node.roster.watch(), Vec::new(), Vec::new(), Vec::new());
+        let mut replaced = self.node.issues.replaced.subscribe();
         loop {
             let receive = async {
                 self.udp.as_ref()?.receive(&mut buffer, &mut datagrams).await;
@@ -182,6 +183,7 @@ impl Driver {
                 _ = inbox.recv_many(&mut inputs, 64) => inputs.drain(..).for_each(|input| self.handle(input)),
                 Some(()) = receive => datagrams.drain(..).for_each(|(route, bytes)| self.take_datagram(route, &bytes)),
                 Ok(()) = lists.changed() => self.review(),
+                Ok(()) = replaced.changed() => self.review(),
                 () = sleep_until(self.sender.poll_timeout()) => {}
             }
             self.sender.describe(self.node.standing.lock().depth, self.node.roster.serial());
@@ -238,6 +240,9 @@ impl Driver {
 
     fn open(&mut self, key: Key, link: Connection) {
         let rank = self.gate.standing(&link.caller).0;
+        if let Caller::Certified(certificate) = &link.caller {
+            self.node.issues.note_link(certificate);
+        }
         if matches!(link.caller, Caller::Certified(_)) && rank != Rank::Stranger {
             let older = self.links.iter().find(|(_, older)| Arc::ptr_eq(&older.share, &link.share));
             if let Some(older) = older.map(|(key, _)| *key) {
@@ -252,7 +257,8 @@ impl Driver {
         self.sender.open(key, rank, now());
     }
 
-    /// Applies a new relay list. A follower whose share changes dials again, and gets the one that is now its due.
+    /// Applies a new relay list, or new credentials. A follower whose share changes dials again, and gets the one that is
+    /// now its due.
     fn review(&mut self) {
         for key in Vec::from_iter(self.links.keys().copied()) {
             match self.gate.standing(&self.links[&key].caller) {

@@ -3,6 +3,7 @@
 use tickproof_core::{Delegation, Digest, Feed, Keyring, Rejection, SignedNode, Signer, Tag};
 
 use super::codec::{Field, fields};
+use crate::newest::Notice;
 
 /// The exchange's machines, as of one entry of its log.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -64,13 +65,17 @@ impl SignedLineup {
     pub fn serial(&self) -> u32 {
         self.signed.serial
     }
+}
 
-    /// Orders them. An earlier key may have leaked, so it outranks no later one.
-    pub(crate) fn rank(&self) -> (u32, Place) {
+impl Notice for SignedLineup {
+    const FILE: &str = "lineup.bin";
+    const MAGIC: &[u8] = b"TPM1";
+
+    fn rank(&self) -> impl Ord {
         (self.serial(), self.lineup.place)
     }
 
-    pub(crate) fn verify(&self, mut keyring: Keyring) -> Result<(), Rejection> {
+    fn verify(&self, mut keyring: Keyring) -> Result<(), Rejection> {
         keyring.admit(&self.delegation)?;
         keyring.verify_node(&self.signed, &self.lineup.digest())
     }

@@ -14,6 +14,7 @@ mod report;
 mod socket;
 mod udp;
 pub(crate) mod web;
+mod witnesses;
 
 pub use self::edge::Edge;
 pub use codec::KeyedHead;
@@ -35,3 +36,4 @@ pub use socket::{
 };
 pub(crate) use udp::{Route, Udp};
 pub use web::UPGRADE;
+pub use witnesses::SignedWitnesses;

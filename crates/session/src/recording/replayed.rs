@@ -148,7 +148,7 @@ impl Replayed {
         let reader = &mut Reader::new(frame);
         match (reader.byte()?, reader.varint32()?) {
             (ANEW, _) => self.series.begin_anew(Option::<Rewrite>::from_bytes(reader.rest())?),
-            (CROSSED, _) => _ = self.series.cross(&Delegation::from_bytes(reader.rest())?),
+            (CROSSED, _) => self.series.replay_crossing(&Delegation::from_bytes(reader.rest())?),
             _ => {
                 let (Evidence::Update(update), Some(anchor)) = (Evidence::decode(frame)?, anchor) else {
                     return Err(Malformed("an update before any head").into());

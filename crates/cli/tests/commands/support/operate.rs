@@ -83,6 +83,12 @@ impl Network {
         let args =
             Vec::from_iter(["recover"].into_iter().chain(without.iter().flat_map(|it| ["--without", it])));
         assert!(self.operate(&args).succeeds().stdout().contains("\n    first\n"));
+        let feed: tickproof_core::FeedFile =
+            fs::read_to_string(self.dir().join("feed.toml")).unwrap().parse().unwrap();
+        assert!(
+            feed.lowest_serial >= tickproof_core::Timeline::SERIALS,
+            "the lost disks' keys are still accepted"
+        );
         fs::remove_file(self.dir().join("publisher.toml")).unwrap();
         self.operate(&["publishers", "add", "first", "--out", "publisher.toml"]).succeeds();
     }

@@ -1,9 +1,11 @@
 //! Members that were restored or vouched for sign nothing before they hold what the relays hold.
 
 mod files;
+mod histories;
 mod listed_relays;
 mod revocations;
 mod salvage;
 mod survivors;
 mod unlisted_relays;
 mod vouching;
+mod witnesses;

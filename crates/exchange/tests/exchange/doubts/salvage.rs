@@ -9,6 +9,7 @@ use tickproof_forest::{FileId, Kind, PAGE_EPOCHS, Retention};
 use crate::amendments::bust;
 use crate::cluster::{eventually, fresh_addresses};
 use crate::fronted::follow;
+use crate::relay::has_let_go;
 use crate::scene::{ALL, Scene};
 
 #[test]
@@ -40,6 +41,41 @@ fn a_bust_is_salvaged_with_the_trades_of_its_page() {
 #[ignore = "long"]
 fn a_bust_is_salvaged_from_a_page_with_no_trade() {
     salvage_from_within_a_gap(Trouble::LaterBust);
+}
+
+#[test]
+#[ignore = "long"]
+fn so_is_the_open_page_of_a_member_that_has_kept_its_disk() {
+    let mut scene = Scene::start(&[]);
+    let (listed, inner) = (scene.relay.listed.clone(), scene.relay.inner.clone());
+    scene.relay.follower = None;
+    let retention = Retention { trades_epochs: PAGE_EPOCHS, pages_epochs: PAGE_EPOCHS };
+    scene.relay.follower = Some(follow(&scene.cluster, &listed, &inner, retention));
+    let ([a, b, survivor], ack) = loop {
+        let roles @ [_, _, survivor] = scene.cluster.roles();
+        let ack = scene.cluster.stream("open").publish(1);
+        eventually("it has signed them", || {
+            (scene.cluster.status(survivor).next_epoch > ack.epoch).then_some(())
+        });
+        scene.cluster.stop(survivor);
+        // The page must not have ended meanwhile.
+        if (scene.last_signed().0 + 4) / PAGE_EPOCHS == ack.epoch / PAGE_EPOCHS {
+            break (roles, ack);
+        }
+        scene.cluster.restart(survivor);
+        scene.cluster.wait_until_all_serve();
+    };
+    let page = ack.epoch / PAGE_EPOCHS;
+    eventually("the relay has deleted them", || has_let_go(&scene.cluster, &inner, page).then_some(()));
+    scene.lose(&[a, b]);
+    scene.cluster.restart(survivor);
+    scene.restore(&[a, b]);
+    let salvaged = scene.cluster.recovered().unwrap().salvaged;
+    let file =
+        std::fs::read(&salvaged.iter().find(|file| file.page == page).expect("they are salvaged").path);
+    let (trades, _) =
+        tickproof_exchange::salvaged_trades(&scene.cluster.feed_file().feed, &file.unwrap()).unwrap();
+    assert!(trades.iter().any(|trade| trade.seq.0 == ack.first_seq));
 }
 
 #[derive(PartialEq)]

@@ -87,9 +87,11 @@ fn no_relay_halts_a_true_vouch_or_the_swap_of_one_disk_after_it() {
     cluster.launch(crashed, true);
     cluster.wait_until_all_serve();
     (0..2).for_each(|_| cluster.wait_for_compaction());
+    cluster.restart(down);
+    cluster.wait_until_all_serve();
     cluster.kill(&[erased]);
     cluster.wipe(erased);
-    [down, erased].into_iter().for_each(|id| cluster.restart(id));
+    cluster.restart(erased);
     cluster.finish(5);
 }
 

@@ -1,0 +1,149 @@
+//! A recovery chooses among the histories that relays hold, and every stop of the exchange leaves its mark.
+
+use std::sync::atomic::Ordering;
+use std::thread;
+
+use tickproof_feed::inspect;
+
+use super::witnesses::take_images;
+use crate::cluster::{Cluster, QUIET, eventually, fresh_addresses};
+use crate::relay::Relay;
+use crate::restores::{put_back, start_all};
+use crate::scene::{ALL, Scene};
+
+fn listening(cluster: &Cluster, index: usize) -> Relay {
+    let relay = Relay::start(cluster, index);
+    relay.listen();
+    relay
+}
+
+/// The backup has five trades, the first relay ten, and the scene's own fifteen. All members are erased.
+fn with_a_relay_behind(is_own: bool) -> (Scene, Relay) {
+    let address = fresh_addresses().address;
+    let mut scene = Scene::start(std::slice::from_ref(&address));
+    let (cluster, behind) = (&scene.cluster, listening(&scene.cluster, 0));
+    is_own.then(|| cluster.runtime.block_on(cluster.operator().add_own_relay(&address)).unwrap());
+    cluster.stream("archived").publish(5);
+    cluster.wait_for_compaction();
+    behind.catch_up(cluster);
+    drop(behind);
+    cluster.wait_for_compaction();
+    cluster.stream("last").publish(5);
+    cluster.wait_for_compaction();
+    scene.lose(&ALL);
+    let behind = listening(&scene.cluster, 0);
+    (scene, behind)
+}
+
+#[test]
+#[ignore = "long"]
+fn a_relay_that_is_given_up_after_its_newest_page_cuts_off_nothing() {
+    let (mut scene, _behind) = with_a_relay_behind(false);
+    scene.relay.withholds_files.store(true, Ordering::SeqCst);
+    scene.restore(&ALL);
+    eventually("its page is taken back", || (scene.cluster.status(0).trades == 15).then_some(()));
+    scene.stop_relay();
+    scene.cluster.witness.lock().may_branch = true;
+    scene.cluster.recover(&[&scene.relay.listed]);
+    let recovered = scene.cluster.recovered().unwrap();
+    assert_eq!((recovered.trades, recovered.gap.len()), (10, 0));
+    scene.cluster.kill(&ALL);
+    scene.restart_relay();
+    start_all(&mut scene.cluster);
+    scene.cluster.finish(10);
+}
+
+#[test]
+#[ignore = "long"]
+fn what_an_own_relay_holds_is_fetched_before_a_later_head_can_cut_it_off() {
+    let (mut scene, _behind) = with_a_relay_behind(true);
+    let file = scene.cluster.feed_file();
+    let report = scene.cluster.runtime.block_on(inspect(&file.feed, &file.relays[0])).unwrap();
+    let last = report.newest.unwrap().1.head.epoch.0 / tickproof_forest::PAGE_EPOCHS - 1;
+    scene.relay.withholds_files.store(true, Ordering::SeqCst);
+    scene.restore(&ALL);
+    eventually("its page is taken back", || (scene.cluster.status(0).trades == 15).then_some(()));
+    let has_both_files = |id| scene.cluster.history(id).keys().filter(|file| file.page == last).count() == 2;
+    assert!(ALL.into_iter().any(has_both_files));
+}
+
+#[test]
+#[ignore = "long"]
+fn a_history_that_was_given_up_is_not_taken_back_for_answering_first() {
+    let stale_address = fresh_addresses().address;
+    let mut scene = Scene::start(std::slice::from_ref(&stale_address));
+    let stale = listening(&scene.cluster, 0);
+    scene.stop_relay();
+    scene.cluster.stream("given up").publish(3);
+    scene.cluster.wait_for_compaction();
+    stale.catch_up(&scene.cluster);
+    drop(stale);
+    scene.cluster.kill(&ALL);
+    ALL.into_iter().for_each(|id| scene.cluster.wipe(id));
+    scene.restart_relay();
+    scene.cluster.witness.lock().may_branch = true;
+    scene.restore(&ALL);
+    scene.cluster.recover(&[&stale_address]);
+    scene.cluster.stream("kept").publish(5);
+
+    scene.lose(&ALL);
+    let _stale = listening(&scene.cluster, 0);
+    scene.relay.is_silent.store(true, Ordering::SeqCst);
+    scene.restore(&ALL);
+    scene.cluster.wait_until_any_says("no answer from relay");
+    thread::sleep(3 * QUIET);
+    assert_eq!(scene.cluster.status(0).trades, 5);
+    scene.relay.is_silent.store(false, Ordering::SeqCst);
+    assert_eq!(scene.cluster.recovered().unwrap().trades, 10);
+}
+
+#[test]
+#[ignore = "long"]
+fn a_second_history_halts_the_feed_after_its_epochs_have_expired() {
+    let mut cluster = Cluster::init(3, Vec::from([(); 3].map(|()| fresh_addresses().address)));
+    for id in ALL {
+        let path = cluster.dir.path().join(format!("exchange-{id}/node.toml"));
+        std::fs::write(&path, "retention_s = 2\n".to_owned() + &std::fs::read_to_string(&path).unwrap())
+            .unwrap();
+    }
+    let [keeper, other] = [0, 1].map(|index| listening(&cluster, index));
+    start_all(&mut cluster);
+    cluster.wait_until_all_serve();
+    take_images(&mut cluster);
+    drop(other);
+    std::fs::remove_dir_all(cluster.dir.path().join("relay-1")).unwrap();
+    cluster.stream("lost").publish(5);
+    cluster.wait_for_compaction();
+    drop(keeper);
+    cluster.kill(&ALL);
+    ALL.into_iter().for_each(|id| put_back(&cluster, id));
+    let _others = [1, 2].map(|index| listening(&cluster, index));
+    start_all(&mut cluster);
+    // Members remember 512 heads.
+    (0..7).for_each(|_| cluster.wait_for_compaction());
+    let _keeper = listening(&cluster, 0);
+    cluster.wait_until_any_says("not in this exchange's history");
+}
+
+/// The leader goes on closing epochs that the others may have closed otherwise, before they were rolled back.
+#[test]
+#[ignore = "long"]
+fn a_quick_cold_start_begins_a_stint_under_a_leader_that_has_kept_running() {
+    let mut cluster = Cluster::init(3, vec![fresh_addresses().address]);
+    let _relay = listening(&cluster, 0);
+    start_all(&mut cluster);
+    for _ in 0..3 {
+        // While an outage is signed, one record stands for many heads.
+        cluster.stream("level").publish(1);
+        let [_, a, b] = cluster.roles();
+        cluster.kill(&[a, b]);
+        thread::sleep(QUIET);
+        let unsigned = cluster.witness.lock().heads.len() as u64;
+        // The leader's log may end with records of a few more heads.
+        cluster.witness.lock().wanted = Some((unsigned + 20, None));
+        [a, b].into_iter().for_each(|id| cluster.restart(id));
+        let view = eventually("it is signed", || cluster.witness.lock().wanted.clone()?.1);
+        assert!(view.tip().stint().first().0 >= unsigned, "{unsigned}: {:?}", view.lineage());
+        cluster.wait_until_all_serve();
+    }
+}

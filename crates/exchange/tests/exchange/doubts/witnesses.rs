@@ -1,0 +1,101 @@
+//! No new disk, rollback or load balancer hides a witness from a cold start.
+
+use tickproof_feed::{Config, Credentials, Follower};
+
+use crate::cluster::{Cluster, eventually, fresh_addresses};
+use crate::relay::{Relay, stuck_relay};
+use crate::restores::{copy, made_over_a_minute_ago, put_back, start_all};
+use crate::scene::ALL;
+
+fn running() -> (Cluster, Relay) {
+    let mut cluster = made_over_a_minute_ago(1);
+    let relay = Relay::start(&cluster, 0);
+    relay.listen();
+    cluster.witness.lock().wanted = Some((1, None));
+    start_all(&mut cluster);
+    cluster.wait_until_all_serve();
+    (cluster, relay)
+}
+
+pub fn take_images(cluster: &mut Cluster) {
+    cluster.kill(&ALL);
+    ALL.into_iter().for_each(|id| copy(cluster, id));
+    start_all(cluster);
+    cluster.wait_until_all_serve();
+}
+
+/// The members must come to give this reason, and until then none may be ready.
+fn assert_held(cluster: &Cluster, reason: &str) {
+    eventually("they wait", || {
+        let statuses = ALL.map(|id| cluster.status(id));
+        assert!(statuses.iter().all(|it| !it.leading || it.waiting.is_some()), "they sign");
+        statuses.into_iter().filter_map(|it| it.waiting).find(|why| why.contains(reason))
+    });
+}
+
+#[test]
+#[ignore = "long"]
+fn a_feed_that_has_signed_needs_its_witnesses_in_its_first_minute() {
+    let listed = fresh_addresses().address;
+    let mut cluster = Cluster::init(3, vec![listed.clone()]);
+    start_all(&mut cluster);
+    cluster.wait_for_compaction();
+    cluster.kill(&ALL);
+    start_all(&mut cluster);
+    assert_held(&cluster, &format!("no answer from {listed}."));
+}
+
+#[test]
+#[ignore = "long"]
+fn members_that_each_get_a_new_disk_remember_an_own_relay() {
+    let ((mut cluster, relay), own) = (running(), fresh_addresses().address);
+    drop(relay);
+    cluster.runtime.block_on(cluster.operator().add_own_relay(&own)).unwrap();
+    for id in ALL {
+        cluster.stop(id);
+        cluster.wipe(id);
+        cluster.restart(id);
+        cluster.wait_until_all_serve();
+        cluster.wait_for_compaction();
+    }
+    cluster.kill(&ALL);
+    start_all(&mut cluster);
+    assert_held(&cluster, &format!("no answer from {own},"));
+}
+
+#[test]
+#[ignore = "long"]
+fn a_listed_relay_tells_rolled_back_members_of_a_later_own_relay() {
+    let ((mut cluster, relay), own) = (running(), format!("tls://{}", fresh_addresses().address));
+    drop(relay);
+    let view = cluster.witness.lock().wanted.take().unwrap().1.unwrap();
+    let _relay = stuck_relay(&cluster, &cluster.feed_file().relays[0], view);
+    take_images(&mut cluster);
+    cluster.runtime.block_on(cluster.operator().add_own_relay(&own)).unwrap();
+    cluster.wait_for_compaction();
+    cluster.kill(&ALL);
+    ALL.into_iter().for_each(|id| put_back(&cluster, id));
+    start_all(&mut cluster);
+    assert_held(&cluster, &format!("no answer from {own}."));
+}
+
+/// Every call to the listed address reaches the relay that is behind.
+#[test]
+#[ignore = "long"]
+fn a_relay_that_shares_its_address_shows_its_head_unasked() {
+    let (mut cluster, first) = running();
+    let (file, dir) = (cluster.feed_file(), cluster.dir.path().to_owned());
+    take_images(&mut cluster);
+    drop(first);
+    let view = cluster.witness.lock().wanted.take().unwrap().1.unwrap();
+    let _behind = stuck_relay(&cluster, &file.relays[0], view);
+    let credentials = Some(Credentials::load(&dir.join("relay-0.toml"), &file.feed).unwrap());
+    let hidden =
+        Follower::start(Config { credentials, ..Config::new(file, dir.join("hidden")) }, |_| {}).unwrap();
+    cluster.wait_for_compaction();
+    eventually("it has the feed", || hidden.ready().ok());
+    cluster.kill(&ALL);
+    ALL.into_iter().for_each(|id| put_back(&cluster, id));
+    start_all(&mut cluster);
+    assert_held(&cluster, "whose log lacks it");
+}
