@@ -1,7 +1,7 @@
 """A rollback goes unnoticed, a relay then shows the first history, and the operator gives that relay up.
 
 The histories parted long before the recovery, so a reader whose place is in the first must be told.
-The feed is under a minute old, and so needs no witnesses.
+Most relays have lost their disks, so they witness the start.
 """
 
 import shutil
@@ -12,8 +12,8 @@ QUERY = "SELECT count FROM trades WINDOW 5m"
 
 
 def scene():
-    with Rig(members=1, relays=2) as rig:
-        (member,), (knowing, other), image = rig.up().members, rig.relays, rig.dir / "image"
+    with Rig(members=1, relays=3) as rig:
+        (member,), (knowing, *others), image = rig.up().members, rig.relays, rig.dir / "image"
         member.kill()
         shutil.copytree(member.data, image, copy_function=shutil.copy)
         (image / "raft/birth").unlink(missing_ok=True)
@@ -21,13 +21,14 @@ def scene():
         (lost,) = rig.publish(["lost"])
         need(rig.trades(lost["epoch"], lost["epoch"], "--relay", knowing.address), "the trade at the relay")
 
-        for node in member, knowing, other:
+        for node in member, knowing, *others:
             node.kill()
-        other.wipe()
+        for other in others:
+            other.wipe()
         shutil.rmtree(member.data)
         image.rename(member.data)
-        member.start()
-        other.start()
+        for node in member, *others:
+            node.start()
         need(rig.publish(["new"])[0]["seq"] == lost["seq"], "a second history")
         knowing.start()
         need(until(lambda: "the feed is halted" in member.log.read_text(), 40), "a halt")

@@ -124,7 +124,7 @@ fn a_restore_from_such_a_folder_replaces_those_files_before_it_signs() {
 #[test]
 #[ignore = "long"]
 fn a_backup_of_a_forked_exchange_leaves_the_earlier_one_as_it_is() {
-    let network = Network::brisk(1);
+    let network = Network::brisk(3);
     let data = |member: usize| format!("exchange-{member}/data");
     backup(&network, "backup").succeeds();
     network.kill_together(&MEMBERS).unwrap();
@@ -141,9 +141,12 @@ fn a_backup_of_a_forked_exchange_leaves_the_earlier_one_as_it_is() {
     ledger.publish(&["trades.csv"]).succeeds();
     ledger.wait_for_end(&mut network.watch(&[0], &[]));
 
-    // Old disks that are put back look like any restart, which needs no witness in a feed's first minute.
+    // Old disks that are put back look like any restart, if only relays with new disks witness it.
     network.pause(Node::Relay(0)).unwrap();
     network.kill_together(&MEMBERS).unwrap();
+    for relay in [1, 2].map(Node::Relay) {
+        network.wipe(relay).and_then(|()| network.restart(relay)).unwrap();
+    }
     for member in 0..3 {
         fs::remove_dir_all(network.dir().join(data(member))).unwrap();
         rename(format!("old-{member}"), data(member));

@@ -30,6 +30,8 @@ pub struct Witness {
     pub wanted: Option<(u64, Option<Arc<View>>)>,
     /// Whether the test loses signed epochs for good, so that a later timeline may sign them anew.
     pub may_branch: bool,
+    /// The heads that such a timeline has replaced.
+    lost: BTreeMap<u64, SignedHead>,
     broken: Vec<String>,
 }
 
@@ -40,15 +42,21 @@ impl Witness {
         if view.feed().end_ns(epoch) > RealHost.wall_ns() + 250_000_000 {
             self.broken.push(format!("epoch {epoch} was signed in the future"));
         }
+        // A member that lags, or replays its log, passes a head that was taken back and then given up.
+        if self.lost.get(&epoch.0) == Some(&latest.head) {
+            return;
+        }
         let timeline = |signed: &SignedHead| Timeline::of(signed.head.serial);
         if self.may_branch && self.heads.get(&epoch.0).is_some_and(|it| timeline(it) < timeline(&latest.head))
         {
-            self.heads.split_off(&epoch.0);
+            self.lost.extend(self.heads.split_off(&epoch.0));
             self.amendments.split_off(&epoch.0);
             self.trades.retain(|_, (its, _)| *its < epoch.0);
         }
-        if *self.heads.entry(epoch.0).or_insert(latest.head) != latest.head {
-            self.broken.push(format!("epoch {epoch} was signed two ways"));
+        let first = *self.heads.entry(epoch.0).or_insert(latest.head);
+        if first != latest.head {
+            let keys = [first, latest.head].map(|signed| signed.head.serial);
+            self.broken.push(format!("epoch {epoch} was signed two ways, by the keys {keys:?}"));
         }
         if let Some((_, kept)) = self.wanted.as_mut().filter(|(wanted, _)| *wanted == epoch.0) {
             *kept = Some(Arc::new(view.clone()));
