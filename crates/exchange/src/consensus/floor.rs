@@ -148,6 +148,8 @@ pub(super) struct Survey<'a> {
     pub(super) successors: Option<(LogId, Members)>,
     /// Whether the last floor came from a boot id or a clean stop, and so covers this node's promises whatever disks were lost.
     pub(super) is_exact: bool,
+    /// Whether nothing but that floor has spared this node a new generation, so that no later survey may lower it.
+    pub(super) is_binding: bool,
     /// Who has left for good, by each node's last answer.
     replaced: BTreeMap<NodeId, BTreeSet<NodeId>>,
 }
@@ -170,6 +172,7 @@ impl<'a> Survey<'a> {
             positions,
             successors,
             is_exact: false,
+            is_binding: false,
             replaced: BTreeMap::new(),
         }
     }
@@ -396,7 +399,8 @@ impl Consensus {
     }
 
     /// Whether this node has caught up with a run that stopped cleanly and free of doubt. It has then forgotten nothing,
-    /// whatever became of its disk.
+    /// whatever became of its disk. Its floor was never lowered, so a later leader of the same generation has all of that
+    /// run's committed entries.
     pub(crate) fn has_regained_sound_log(&self) -> bool {
         let (stop, last) = (*self.sound_stop.lock(), self.last());
         stop.is_some() && stop <= last && generation(stop) == generation(last)

@@ -78,6 +78,7 @@ impl Consensus {
                 break;
             }
             if !doubt.is_vouched() && (survey.is_exact || survey.majority_is_sound()) {
+                survey.is_binding = !survey.majority_is_sound();
                 break;
             }
             let members = survey.successors.clone().map(|(_, members)| members);

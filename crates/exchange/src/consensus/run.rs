@@ -27,6 +27,9 @@ const CATCH_UP_POLL: Duration = Duration::from_millis(10);
 
 const CATCHING_UP: &str = "catching up with the other members";
 
+const LOST_SINCE_STOP: &str = "no member has all the entries that this node once had, so it waits for the others to go on \
+    without it; if they cannot, restart this node";
+
 impl Consensus {
     /// Recovers, then replicates into `replica`. Returns only with an error.
     pub(crate) async fn run(
@@ -93,7 +96,12 @@ impl Consensus {
                 continue;
             }
             match survey.next_round().await {
+                Ok(floor) if survey.is_binding => {
+                    let is_lost = floor.last < *self.floor.lock();
+                    self.wait_because(Some(if is_lost { LOST_SINCE_STOP } else { CATCHING_UP }.into()));
+                }
                 Ok(floor) => {
+                    self.sound_stop.lock().take();
                     *self.floor.lock() = floor.last;
                     self.wait_because(Some(survey.deadlock().unwrap_or(CATCHING_UP.into())));
                     was_stuck = survey.deadlock().is_some();

@@ -11,6 +11,7 @@ use tickproof_publisher::tls::{Caller, Identity};
 use tokio::time::timeout;
 
 use crate::cluster::{Cluster, PATIENCE, QUIET, copy_folder, eventually, fresh_addresses};
+use crate::machine::Disk;
 
 const KEY_LIFE: Duration = Duration::from_secs(3600);
 
@@ -204,4 +205,34 @@ fn known_issue_a_member_that_reaches_only_the_leader_is_ready_after_a_crash() {
     thread::sleep(QUIET);
     let waiting = cluster.status(crashed).waiting;
     assert!(!waiting.is_some_and(|why| why.contains("not an old copy")), "it is not ready");
+}
+
+/// The trades are on two members alone, and both lose their disks.
+#[test]
+#[ignore = "long"]
+fn a_clean_stop_counts_for_nothing_once_no_member_has_its_log() {
+    let (mut cluster, backup) = (Cluster::start(3), TempDir::new().unwrap());
+    cluster.runtime.block_on(cluster.operator().backup(backup.path())).unwrap();
+    let (mut stream, [leader, moved, lagging]) = (cluster.stream("a"), cluster.roles());
+    cluster.wait_until_all_serve();
+    cluster.isolate(&[lagging]);
+    // What was on its way at the cut arrives after the healing.
+    thread::sleep(QUIET);
+    stream.publish(5);
+    drop(stream);
+    cluster.kill(&[leader]);
+    // It can keep a position, but can save no vote.
+    *cluster.machines[&lagging].disk.lock() = Disk::Hangs;
+    cluster.heal();
+    cluster.stop(moved);
+    *cluster.machines[&lagging].disk.lock() = Disk::Working;
+    [moved, leader].into_iter().for_each(|id| cluster.wipe(id));
+    cluster.restart(moved);
+    cluster.wait_for_reason(moved, "catching up");
+    cluster.runtime.block_on(tickproof_exchange::restore(&cluster.node_file(leader), backup.path())).unwrap();
+    cluster.restart(leader);
+    eventually("all serve", || (0..3).all(|id| cluster.status(id).serving).then_some(()));
+    assert!(cluster.status(lagging).term >= 1 << 20, "no generation has started");
+    cluster.assert_halted();
+    cluster.wait_for_reason(moved, "tickproof recover");
 }
