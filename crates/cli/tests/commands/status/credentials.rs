@@ -25,6 +25,18 @@ fn start_archive(network: &Network, address: &str) -> Run {
 
 #[test]
 #[ignore = "long"]
+fn replaced_credentials_lose_their_open_link() {
+    let mut ports = Ports::new(None);
+    let (network, address) = with_archive(&mut ports);
+    let archive = start_archive(&network, &address);
+    wait_until("it follows", || !network.report()["warnings"].to_string().contains("archive"));
+    assert!(!archive.stderr().contains(STRANGER));
+    network.operate(&["archive", "set", &address, "--out", "new.toml"]).succeeds();
+    wait_until("it is a stranger", || archive.stderr().contains(STRANGER));
+}
+
+#[test]
+#[ignore = "long"]
 fn a_removed_relay_of_the_operators_is_a_stranger() {
     let mut ports = Ports::new(None);
     let (network, address) = with_archive(&mut ports);
