@@ -1,0 +1,24 @@
+"""A trade is published while no relay runs, and the member then loses its disk. In the control the archive runs."""
+
+from audit.scenes.rig import CONTROL, Rig, main, need
+
+
+def scene():
+    with Rig(members=1, relays=1, archive=True) as rig:
+        rig.up().publish(["early"])
+        rig.must("backup", "--operator", rig.operator, "--to", rig.dir / "backup")
+        down = [] if CONTROL else rig.relays
+        for relay in down:
+            relay.kill()
+        if rig.run("publish", "--to", rig.publisher, rig.csv("late.csv", ["late"]), timeout=10).returncode:
+            return None
+        need(down or rig.trades(), "the trade at a relay")
+        rig.restore(rig.dir / "backup")
+        for relay in down:
+            relay.start()
+        rig.recover()
+        if "late" not in [trade["ref"] for trade in need(rig.trades(), "a result")]:
+            return "an acknowledged trade is missing from a verified window"
+
+
+main(scene)
