@@ -5,6 +5,8 @@ mod splices;
 use std::fs;
 use std::ops::RangeInclusive;
 
+use tickproof_core::evidence::{Evidence, Update, split_frame};
+use tickproof_core::recording::header;
 use tickproof_core::{Digest, Epoch, Feed, FeedFile};
 use tickproof_session::recording::{Entry, Extent, RecordingError, Replay, whole_frames};
 
@@ -168,4 +170,25 @@ fn a_recording_from_before_long_lists_and_two_bounds_were_treated_apart_is_exact
         world.oracle.assert_exact(&extent.query.text, &Vec::from_iter(entries.iter().filter_map(own)));
     }
     assert_eq!(Vec::from_iter(extents.unwrap().iter().map(|extent| extent.results)), [6, 6]);
+}
+
+/// A known issue. Subscribers of 0.4.0 took such padding from a relay, and stored it.
+#[test]
+#[should_panic(expected = "stamps that nothing signed leads to")]
+fn made_up_stamps_before_a_recorded_proof_spoil_nothing() {
+    let exchange = Exchange::new(20);
+    let recording = record(&exchange, COUNT, 10..=15);
+    let mut padded = header(&exchange.feed);
+    let mut rest = &recording[padded.len()..];
+    while let Some((frame, length)) = split_frame(rest, usize::MAX).unwrap() {
+        if let Ok(Evidence::Update(update)) = Evidence::decode(frame) {
+            let proof = [&[0xff; 32], update.proof].concat();
+            Evidence::Update(Update { proof: &proof, ..update }).encode(&mut padded);
+        } else {
+            padded.extend(&rest[..length]);
+        }
+        rest = &rest[length..];
+    }
+    assert!(padded.len() > recording.len());
+    assert_eq!(extents(&exchange, &[&padded]), Ok(vec![[6, 10, 15]]));
 }
