@@ -7,6 +7,7 @@ A stored file was known only by its page number. Members kept a list of files to
 ## The rule
 
 A folder records the stints of the history that its files are of. When its forest starts at, jumps to or builds a head with other stints, every file from the branch's page on is *set aside*.
+The record can be older than the files, so those that a chain of hashes links to that head are spared.
 A file that is set aside is simply missing. Inventories, gaps, backups, amendments and proofs therefore need no check of their own, and the list that members kept is gone.
 The filler tries the folder's own copy before any other node's, through the same check as a fetched file.
 

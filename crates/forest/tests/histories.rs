@@ -95,6 +95,42 @@ fn files_from_the_branch_on_are_missing_after_a_jump_or_a_restore_and_after_a_re
     }
 }
 
+/// Gives a folder the record that it had before any stint.
+fn outdate_record(dir: &TempDir) {
+    let (_, earlier) = history(LOST);
+    fs::copy(earlier.path().join("lineage"), dir.path().join("lineage")).unwrap();
+}
+
+#[test]
+fn a_replay_goes_on_past_a_stint_that_the_record_lacks() {
+    let (_, dir) = history(RECOVERED);
+    outdate_record(&dir);
+    let mut forest = Forest::create(&dir, feed(), Retention::FOR_EVER).unwrap();
+    // Each reads only as far as a crash can leave files after a checkpoint.
+    (0..PAGES).for_each(|_| forest.replay(Default::default()));
+    assert_eq!(forest.view().end(), Epoch(PAGES * PAGE_EPOCHS));
+    assert!(!forest.archive().has_met_foreign());
+}
+
+#[test]
+fn a_start_keeps_the_files_that_its_head_proves_past_a_stint_that_the_record_lacks() {
+    let ((present, _dir), (_, dir)) = (history(RECOVERED), history(RECOVERED));
+    outdate_record(&dir);
+    let forest = restore(&dir, &present);
+    assert_eq!(missing(&forest), []);
+    assert!(!forest.archive().has_met_foreign());
+}
+
+#[test]
+fn a_forest_that_builds_another_stint_sets_aside_the_later_files() {
+    let ((present, _dir), (_, dir)) = (history(RECOVERED), history(LOST));
+    let mut forest = Forest::create(&dir, feed(), Retention::FOR_EVER).unwrap();
+    for epoch in (0..(BRANCH + 1) * PAGE_EPOCHS).map(Epoch) {
+        forest.follow(present.view().epoch(epoch).unwrap(), &mut Keyring::new(feed(), 0)).unwrap();
+    }
+    assert!(!(BRANCH + 1..PAGES).flat_map(both).any(|id| forest.archive().has(id)));
+}
+
 #[test]
 fn hashes_find_the_files_of_a_history_that_parted_with_no_stint() {
     let ((present, _dir), (_, dir)) = (history(Sequel::default()), history(LOST));

@@ -269,3 +269,25 @@ fn a_folder_that_is_no_backup_is_left_alone() {
     let run = network.run(&["backup", "--operator", "operator.toml", "--to", "."]).ends_with(1);
     assert!(run.stderr().contains("so it is no backup"));
 }
+
+/// Release 0.4.0 adds files and leaves the record as it was.
+#[test]
+#[ignore = "long"]
+fn a_folder_whose_record_lacks_a_cold_start_is_extended() {
+    let network = Network::brisk(1);
+    network.pass_pages(3);
+    backup(&network);
+    let record = network.dir().join("backup/forest/lineage");
+    let outdated = fs::read(&record).unwrap();
+    network.kill_together(&EXCHANGE).unwrap();
+    start_exchange(&network);
+    network.wait_ready().unwrap();
+    wait_until("the backup has files from after the cold start", || {
+        network.pass_pages(2);
+        backup(&network);
+        fs::read(&record).unwrap() != outdated
+    });
+    fs::write(&record, outdated).unwrap();
+    network.pass_pages(8);
+    backup(&network);
+}

@@ -12,7 +12,7 @@ use tickproof_core::codec::Encoded;
 use tickproof_core::{Digest, Epoch, Feed, Timeline};
 use tickproof_disk::{Disk, RealDisk};
 use tickproof_feed::{RELAYS_FILE, stored_relays};
-use tickproof_forest::{FileId, ForestError, Kind, PAGE_EPOCHS, SignedEpoch, View};
+use tickproof_forest::{FileId, Forest, ForestError, Kind, PAGE_EPOCHS, SignedEpoch, View};
 use tokio::time::sleep;
 
 use crate::admin::Order;
@@ -133,7 +133,7 @@ impl Operator {
             }
         }
         let (relays, mut gone) = (newest_relays(&mut nodes).await?, Gone::default());
-        if let Some(forest) = open_forest(dir, &feed, &copy)? {
+        if let Some(forest) = open_to_extend(dir, &feed, earlier.as_ref(), &copy)? {
             let (view, proven_pages) =
                 (forest.view(), filed.map_or(0, |at| at.epoch().next().0 / PAGE_EPOCHS));
             let held = view.archive().files();
@@ -211,6 +211,25 @@ impl Operator {
             (nodes, is_repeat) = (self.links_to_members(READ_TIME[1]).await?, true);
         }
     }
+}
+
+/// The folder's forest as of the `later` log. An earlier release adds files and leaves the record of their history as it
+/// was, so before they count as another history's, the folder's `earlier` log may prove them and renew the record.
+fn open_to_extend(
+    dir: &Path,
+    feed: &Feed,
+    earlier: Option<&LogCopy>,
+    later: &LogCopy,
+) -> Result<Option<Forest>> {
+    let forest = open_forest(dir, feed, later)?;
+    let is_doubted =
+        forest.as_ref().is_some_and(|it| it.archive().has_met_foreign() && it.archive().has_lineage());
+    let Some(earlier) = earlier.filter(|_| is_doubted) else { return Ok(forest) };
+    drop(forest);
+    if let Some(own) = open_forest(dir, feed, earlier)?.filter(|it| !it.archive().has_met_foreign()) {
+        own.archive().sync_imported().with_context(|| format!("cannot write in {}", dir.display()))?;
+    }
+    open_forest(dir, feed, later)
 }
 
 fn timeline_of(log: &LogCopy) -> Result<Timeline> {

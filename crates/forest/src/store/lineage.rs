@@ -1,7 +1,8 @@
 //! Which history a folder's files are of, and which of them are *set aside*.
 //!
 //! A folder records the stints of its history. When its forest comes to a head with other stints, every file from the
-//! branch on is set aside. So is a file that a hash contradicts, and after a restart a fetched one that was not synced.
+//! branch on is set aside, unless hashes link it to that head. So is a file that a hash contradicts, and after a restart
+//! a fetched one that was not synced.
 //! Such a file counts as missing until a hash proves it or another copy replaces it. See `journal/proven-files.md`.
 
 use std::io;
@@ -11,9 +12,9 @@ use std::sync::atomic::Ordering::SeqCst;
 
 use rangemap::RangeSet;
 use tickproof_core::codec::{Encoded, Malformed, Put, Reader};
-use tickproof_core::{Epoch, Keyring, Stint};
+use tickproof_core::{Digest, Epoch, Keyring, Stint};
 
-use super::{Archive, FileId, Kind, blocks, damaged};
+use super::{Archive, FileId, Kind, PageFile, blocks, damaged};
 use crate::{PAGE_EPOCHS, View};
 
 const LINEAGE: &str = "lineage";
@@ -57,7 +58,7 @@ impl Archive {
             let keyring = &mut Keyring::new(*self.feed(), 0);
             let stored = self.read_checkpoint()?.and_then(|it| Some(it.open(keyring).ok()?.0.stints));
             if stored.is_none() {
-                self.set_aside_from(view.pages());
+                self.set_aside_from(view.pages(), &RangeSet::new());
             }
             self.shelf.lock().stints = Some(stored.unwrap_or_else(|| view.state.stints.clone()));
         }
@@ -72,7 +73,9 @@ impl Archive {
         let Some(page) = differs.into_iter().chain(parted).min().map(|epoch| epoch.0 / PAGE_EPOCHS) else {
             return;
         };
-        let files = self.set_aside_from(page);
+        // The record may be older than the files: after a crash, or if an earlier release has written them.
+        let linked = if parted.is_none() { self.linked_to(view, page) } else { RangeSet::new() };
+        let files = self.set_aside_from(page, &linked);
         let shelf = &mut *self.shelf.lock();
         shelf.stints = Some(view.state.stints.clone());
         if files > 0 {
@@ -83,6 +86,54 @@ impl Archive {
             shelf.cuts.push(page);
             view.cuts = self.cuts.fetch_add(1, SeqCst) + 1;
         }
+    }
+
+    /// The files from page `first` on that an unbroken chain of hashes leads to from `view`'s last page end, either way.
+    fn linked_to(&self, view: &View, first: u64) -> RangeSet<FileId> {
+        let (mut linked, end) = (RangeSet::new(), view.pages());
+        let page = end.checked_sub(1).and_then(|last| view.page_digest(last).ok());
+        for (kind, anchor) in [(Kind::Page, page), (Kind::Trades, Some(view.head()))] {
+            let Some(anchor) = anchor else { continue };
+            let (mut oldest, mut newest) = (anchor, anchor);
+            for id in (first..end).rev().map(|page| FileId { kind, page }) {
+                let Some([before, _]) = self.links(view, id).filter(|[_, own]| *own == oldest) else { break };
+                oldest = before;
+                linked.insert(id.alone());
+            }
+            for id in (end..).map(|page| FileId { kind, page }) {
+                let Some([_, own]) = self.links(view, id).filter(|[before, _]| *before == newest) else {
+                    break;
+                };
+                newest = own;
+                linked.insert(id.alone());
+            }
+        }
+        linked
+    }
+
+    /// The digest by which a file names the one of its kind before it, and that by which the next names it.
+    fn links(&self, view: &View, id: FileId) -> Option<[Digest; 2]> {
+        Some(match id.kind {
+            Kind::Page => {
+                let bytes = self.export(id).ok()?;
+                [
+                    PageFile::header(&bytes).ok()?.previous,
+                    PageFile::digest(&bytes[..], view.state.lanes()).ok()?.1,
+                ]
+            }
+            Kind::Trades => {
+                let file = self.open_trades_file(id.page).ok()?;
+                [
+                    file.details(id.page * PAGE_EPOCHS).ok()?.previous,
+                    file.last_head().ok()?.digest(self.feed()),
+                ]
+            }
+        })
+    }
+
+    /// Whether the folder records which history its files are of.
+    pub fn has_lineage(&self) -> bool {
+        self.shelf.lock().lineage.is_some()
     }
 
     /// Whether its files of `page` are still those of `view`'s history.
@@ -109,10 +160,10 @@ impl Archive {
         shelf.stores(id) && shelf.aside.contains(&id) && !shelf.refuted.contains(&id)
     }
 
-    /// Returns how many files there are from that page on.
-    fn set_aside_from(&self, page: u64) -> usize {
+    /// Returns how many files there are from that page on, besides the `spared`.
+    fn set_aside_from(&self, page: u64, spared: &RangeSet<FileId>) -> usize {
         let files = self.shelf.lock().files(page);
-        files.inspect(|id| self.set_aside(*id)).count()
+        files.filter(|id| !spared.contains(id)).inspect(|id| self.set_aside(*id)).count()
     }
 
     /// Has a file count as missing until a hash [proves](Self::reclaim) it, or another copy replaces it.
