@@ -348,3 +348,38 @@ fn what_the_archive_lacks_outlasts_a_restart_and_is_shared_and_goes_only_for_roo
         assert_eq!(oldest_trades(&forest), 6);
     }
 }
+
+#[test]
+fn what_the_archive_lacks_outlasts_the_members_that_it_told_until_it_calls_or_is_removed() {
+    for is_removed in [false, true] {
+        let dirs = [(); 3].map(|()| TempDir::new().unwrap());
+        let [mut told, mut second, mut third] =
+            dirs.each_ref().map(|dir| Forest::create(dir, feed(), SHORT).unwrap());
+        let hear = |forest: &Forest, other: Option<&Forest>| {
+            forest.archive().keep_as(other.map(|it| it.archive().keeping()).as_deref()).unwrap();
+            forest.archive().stop_keeping_for(|_| false).unwrap();
+        };
+        grow(&mut told, 3, 1);
+        told.archive().keep_for("archive:1", &[Kind::Trades.run(2..1000)].into()).unwrap();
+        hear(&second, Some(&told));
+        hear(&second, None);
+        grow(&mut second, 8, 1);
+        drop(second);
+        let second = Forest::open(&dirs[1], feed(), SHORT).unwrap().unwrap();
+        hear(&third, Some(&second));
+        hear(&third, None);
+        grow(&mut third, 8, 1);
+        assert_eq!([&second, &third].map(oldest_trades), [2, 2]);
+        if is_removed {
+            third.archive().stop_keeping_for(|address| address == "archive:1").unwrap();
+            drop(third);
+            third = Forest::open(&dirs[2], feed(), SHORT).unwrap().unwrap();
+        } else {
+            hear(&second, Some(&third));
+            second.archive().keep_for("archive:1", &[Kind::Trades.run(8..1000)].into()).unwrap();
+            hear(&third, Some(&second));
+        }
+        grow(&mut third, 1, 1);
+        assert_eq!(oldest_trades(&third), 6);
+    }
+}

@@ -11,32 +11,45 @@ use super::{Archive, FileId, Kind, blocks};
 
 /// It holds the address of the feed's archive, while that is awaited.
 const AWAITED: &str = "awaited";
+/// The same, at a member that knows of the archive only from others.
+const INHERITED: &str = "inherited";
 const KINDS: [Kind; 2] = [Kind::Page, Kind::Trades];
 
 /// For each kind, the first page that the feed's archive has yet to get.
 #[derive(Default)]
 pub(super) struct Awaited {
-    /// As it has told this node.
-    own: Option<[u64; 2]>,
+    /// As it has told this node, and its address.
+    own: Option<([u64; 2], String)>,
     /// As it has told other members.
     others: Option<[u64; 2]>,
+    /// Until it calls this node: the last word of other members, which outlasts them, and the archive's address.
+    inherited: Option<([u64; 2], String)>,
+    /// That address, as the folder records it.
+    recorded: Option<String>,
 }
 
 impl Awaited {
     pub fn first(&self, kind: Kind) -> u64 {
-        self.own.iter().chain(&self.others).map(|firsts| firsts[kind as usize]).min().unwrap_or(u64::MAX)
+        let held = self.own.iter().chain(&self.inherited).map(|(firsts, _)| firsts);
+        held.chain(&self.others).map(|firsts| firsts[kind as usize]).min().unwrap_or(u64::MAX)
     }
 }
 
 impl Archive {
     /// Until the feed's archive calls again, it is taken to lack all that is here.
     pub(super) fn load_awaited(&self) {
+        let first = |kind| self.files().find(|id| id.kind == kind).map_or(u64::MAX, |id| id.page);
+        let address = |name| {
+            self.read_whole(name, |bytes| Ok(String::from_utf8_lossy(&bytes).into_owned())).ok().flatten()
+        };
         if self.location.dir.join(AWAITED).exists() {
-            let first = |kind| self.files().find(|id| id.kind == kind).map_or(u64::MAX, |id| id.page);
-            let firsts = KINDS.map(first);
-            self.shelf.lock().awaited.own = Some(firsts);
-            let address = self.read_whole(AWAITED, |bytes| Ok(String::from_utf8_lossy(&bytes).into_owned()));
-            *self.awaited_address.lock() = address.ok().flatten();
+            let (firsts, address) = (KINDS.map(first), address(AWAITED));
+            self.shelf.lock().awaited.own = Some((firsts, address.clone().unwrap_or_default()));
+            *self.awaited_address.lock() = address;
+        }
+        if let Some(address) = address(INHERITED) {
+            let (firsts, awaited) = (KINDS.map(first), &mut self.shelf.lock().awaited);
+            (awaited.inherited, awaited.recorded) = (Some((firsts, address.clone())), Some(address));
         }
     }
 
@@ -53,7 +66,7 @@ impl Archive {
                     runs.find_map(|run| absent.gaps(&run).next()).map_or(u64::MAX, |run| run.start.page);
                 first.max(shelf.edge(kind, shelf.pages))
             };
-            shelf.awaited.own = Some(KINDS.map(first));
+            shelf.awaited.own = Some((KINDS.map(first), address.into()));
         }
         if stored.as_deref() != Some(address) {
             self.write_whole(AWAITED, blocks::whole(address.as_bytes()))?;
@@ -62,12 +75,26 @@ impl Archive {
         Ok(())
     }
 
-    /// Keeps no more files for an archive whose address `is_removed`. Blocks.
+    /// Keeps no more files for an archive whose address `is_removed`, and records any other that members have told of. Blocks.
     pub fn stop_keeping_for(&self, is_removed: impl FnOnce(&str) -> bool) -> io::Result<()> {
         let stored = &mut *self.awaited_address.lock();
-        if stored.take_if(|address| is_removed(address)).is_some() {
-            self.shelf.lock().awaited.own = None;
-            fs::remove_file(self.location.dir.join(AWAITED))?;
+        let inherited = || self.shelf.lock().awaited.inherited.clone().map(|(_, address)| address);
+        if stored.clone().or_else(inherited).is_some_and(|address| is_removed(&address)) {
+            {
+                let awaited = &mut self.shelf.lock().awaited;
+                (awaited.own, awaited.inherited) = (None, None);
+            }
+            if stored.take().is_some() {
+                fs::remove_file(self.location.dir.join(AWAITED))?;
+            }
+        }
+        let due = inherited();
+        if due != self.shelf.lock().awaited.recorded {
+            match &due {
+                Some(address) => self.write_whole(INHERITED, blocks::whole(address.as_bytes()))?,
+                None => fs::remove_file(self.location.dir.join(INHERITED))?,
+            }
+            self.shelf.lock().awaited.recorded = due;
         }
         Ok(())
     }
@@ -75,10 +102,15 @@ impl Archive {
     /// Why it keeps more than its retention, for another member's [`keep_as`](Self::keep_as).
     pub fn keeping(&self) -> Vec<u8> {
         let (shelf, mut out) = (self.shelf.lock(), Vec::new());
+        let word = shelf.awaited.own.as_ref().or(shelf.awaited.inherited.as_ref());
         for kind in KINDS {
-            let first = shelf.awaited.own.map_or(u64::MAX, |firsts| firsts[kind as usize]);
+            let first = word.map_or(u64::MAX, |(firsts, _)| firsts[kind as usize]);
             out.put_varint(first.max(shelf.edge(kind, shelf.pages)));
         }
+        let address = word.map_or("", |(_, address)| address);
+        out.put_varint(shelf.awaited.own.is_some().into());
+        out.put_varint(address.len() as u64);
+        out.extend(address.as_bytes());
         out.put_varint(shelf.pages);
         out.extend(shelf.uncounted.stored(u64::MAX));
         out
@@ -88,13 +120,30 @@ impl Archive {
     pub fn keep_as<'a>(&self, others: impl IntoIterator<Item = &'a [u8]>) -> Result<(), Malformed> {
         let (shelf, mut firsts) = (&mut *self.shelf.lock(), [u64::MAX; 2]);
         let oldest = KINDS.map(|kind| shelf.oldest(kind));
+        let (mut direct, mut passed_on) = (Vec::new(), Vec::from_iter(shelf.awaited.inherited.clone()));
         for reader in &mut Vec::from_iter(others.into_iter().map(Reader::new)) {
-            firsts = [firsts[0].min(reader.varint()?), firsts[1].min(reader.varint()?)];
+            let (said, is_direct, length) =
+                ([reader.varint()?, reader.varint()?], reader.varint()? == 1, reader.length()?);
+            let address = String::from_utf8_lossy(reader.take(length)?).into_owned();
+            if is_direct {
+                firsts = earliest(firsts, said);
+            }
+            if !address.is_empty() {
+                if is_direct { &mut direct } else { &mut passed_on }.push((said, address));
+            }
             let pages = reader.varint()?.min(shelf.pages);
             shelf.uncounted.merge(Uncounted::read(reader.rest())?, pages);
         }
+        // The word of a member that the archive has called replaces all that was passed on, so no stale one circulates.
+        let words = if direct.is_empty() { passed_on } else { direct };
+        let word = words.into_iter().reduce(|(a, address), (b, _)| (earliest(a, b), address));
+        shelf.awaited.inherited = word.filter(|_| shelf.awaited.own.is_none());
         shelf.awaited.others = Some(firsts);
         shelf.losses += u64::from(KINDS.into_iter().any(|kind| shelf.oldest(kind) < oldest[kind as usize]));
         Ok(())
     }
+}
+
+fn earliest(a: [u64; 2], b: [u64; 2]) -> [u64; 2] {
+    [a[0].min(b[0]), a[1].min(b[1])]
 }
