@@ -15,6 +15,8 @@ The prover now counts bytes and work as the verifier does, and refuses only past
 | A filtered query of one symbol's `amended_trades` | 262,144 records in its window | About 790,000, or 48 MiB of them |
 | A board of `amended_trades` | From 87,400 amendments | From about 400,000, if each is alone in its notice |
 
+One run checked the third row: a first window with 790,528 records took 5.6 MB and verified, and one with 811,008 was refused. 0.4.0's `watch` followed a board through 96,000 busts.
+
 **That is still a limit.** The refusal now names it, and `an_old_result_is_served_however_many_amendments_came_later` is expected to fail.
 
 ## What was weighed

@@ -115,6 +115,11 @@ impl Process {
         let (now, reading, mut nonces) = (net.now(), self.read(net), 0);
         let sockets = &mut Sockets { relay, net, handshakes: &mut self.handshakes };
         let has_more = self.machine.work(nanos(now), sockets, TURN_PACKETS);
+        assert_eq!(
+            self.machine.source().panics(),
+            0,
+            "a proof panicked, which a relay survives and a test must not"
+        );
         while let Some(errand) = self.machine.source_mut().poll_errand() {
             match errand {
                 Errand::Prove(task) => self.backlogs[usize::from(task.job.is_patient())].push(task, now),

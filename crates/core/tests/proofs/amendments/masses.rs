@@ -2,8 +2,9 @@
 
 use std::sync::{Arc, LazyLock};
 
+use tickproof_core::codec::Encoded;
 use tickproof_core::{MAX_EDGE_AMENDMENTS, Seq};
-use tickproof_forest::{Forest, PAGE_EPOCHS, Prover, Retention, Room, Unproven};
+use tickproof_forest::{Checkpoint, Forest, PAGE_EPOCHS, Prover, Retention, Room, Unproven};
 
 use super::{steady, to};
 use crate::history::trades;
@@ -67,6 +68,17 @@ fn the_logs_of_many_lanes_read_each_page_once_however_small_the_cache() {
 
 #[test]
 fn a_result_tells_of_an_amendment_whose_page_has_expired() {
+    serve_a_step_past_the_retention(false);
+}
+
+/// See `docs/known-issues.md`.
+#[test]
+#[should_panic(expected = "History(Expired)")]
+fn a_restarted_relay_tells_of_an_amendment_whose_page_has_expired() {
+    serve_a_step_past_the_retention(true);
+}
+
+fn serve_a_step_past_the_retention(restarts: bool) {
     let world = World::amended(&steady(400), 400, &[(64, Seq(9), None)]);
     let (dir, retention) = (tempfile::tempdir().unwrap(), Retention { trades_epochs: 32, pages_epochs: 32 });
     let mut forest = Forest::create(dir.path(), world.feed, retention).unwrap();
@@ -74,9 +86,17 @@ fn a_result_tells_of_an_amendment_whose_page_has_expired() {
         forest.follow(view.latest().unwrap().clone(), &mut world.keyring()).unwrap();
     }
     forest.flush().unwrap();
+    if restarts {
+        let stored = Checkpoint::from_bytes(&forest.view().checkpoint().unwrap().to_bytes()).unwrap();
+        forest.jump(&stored, &mut world.keyring()).unwrap();
+        for view in &world.views[forest.view().end().0 as usize..] {
+            forest.follow(view.latest().unwrap().clone(), &mut world.keyring()).unwrap();
+        }
+    }
     let mut client = world.subscribe("SELECT count FROM trades WHERE symbol = 'A' WINDOW 1s EVERY 38s", 19);
     client.catch_up(19).take_all(&forest.view());
     client.assert_exact();
+    assert_eq!(client.answers.len(), 2);
 }
 
 #[test]
