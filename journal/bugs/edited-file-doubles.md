@@ -4,8 +4,10 @@ The manual admitted it, and an independent model tester of known issues showed i
 
 **Cause.** An unnamed input was known only by a checksum of its first eight rows.
 
-**Fix.** The exchange also keeps a sample of each unnamed input: its first rows, and each row whose checksum is among the two highest so far. An input that has any of them is refused. A row with no `ref` is sampled together with the three before it, since it may recur by chance.
+**Fix.** The exchange also keeps a sample of each unnamed input: its first rows, and each row whose checksum is among the two highest so far. An input that has any of them is refused. A row with no `ref` is sampled together with the 15 before it, since it may recur by chance.
 
-**Test.** `publish::repeats::an_edited_copy_of_an_unnamed_input_is_refused_wherever_the_edit_is`. `resuming_never_starts_a_file_however_it_was_edited` now gets this refusal for a file that lost one row, and its former one for a file that lost nearly all.
+**Test.** `publish::repeats::an_edited_copy_of_an_unnamed_input_is_refused_wherever_the_edit_is`.
 
 **Cost.** One more checksum for each row of a file, and up to 64 hashes for each of a publisher's last 1,024 unnamed streams. A short file with no refs can still lose its whole sample to one edit. Its bytes are then those of a new day that shares some trades, so only a name can tell the two apart.
+
+**A wrong guess.** Runs of four rows were taken for unique. An independent model tester of the fix then had 12 of a real day's 24 hourly files refused, because equal one-lots recur all day. A run now has 16 rows, includes their ignored fields, and must vary (`trades_that_recur_by_chance_refuse_neither_a_new_file_nor_a_named_batch`). The same tester showed that an edited file still doubles if its first run had a name, another publisher or an earlier release, since those leave no sample.

@@ -11,3 +11,5 @@ The manual admitted it, and an independent model tester of known issues showed i
 **Test.** `publish::repeats::resuming_under_a_new_name_never_repeats_a_run_that_had_none` and `a_job_that_gets_another_publisher_s_file_does_not_start_again`. Two tests of backups and one of revocation published the same rows through a second publisher and expected success. They now expect the refusal, and then succeed with new rows or a new name.
 
 **Cost.** Two publishers that use one name for streams that begin alike are refused, and must choose different names.
+
+**A wrong guess.** At first one unnamed trade with no ref refused every named batch that began with an equal one, as an independent model tester of the fix showed. An unnamed stream now counts against a name only if it has eight rows or a ref. That tester also showed that two publishers which start together both publish, because each is compared only with applied entries. That is still open.

@@ -11,3 +11,5 @@ The manual admitted it, and an independent model tester of known issues showed i
 **Test.** `backup::a_publisher_that_a_restore_has_lost_does_not_resume_at_row_1_when_it_is_added_again`, and `nor_does_a_publisher_of_a_new_name_repeat_a_lost_stream` for what is left.
 
 **Cost.** Each new stream of that publisher waits for the search. After a large restore it is refused, and the job needs a publisher of a new name. That publisher's first 64 streams get a short search too, if they resume or have no name. A failure of that search refuses nothing, because a new name is the only way on, so a retried job can still double its rows there. A restore that release 0.4.0 made left no record of its epochs.
+
+**A wrong guess.** Expired trades at first refused the stream too. An independent model tester of the fix showed that every job then stopped a whole retention after the restore, so they are now passed over.

@@ -13,7 +13,7 @@ use tickproof_publisher::{RowError, RowRules, TradeBatch};
 /// The significant digits that a float is sure to keep. Any beyond them come from its arithmetic.
 const FLOAT_DIGITS: usize = 15;
 
-/// A float is taken for a widened `float32` if that shows this many digits fewer. No price in 256ths below 128 does.
+/// A float is taken for a widened `float32` if that shows this many digits fewer.
 const WIDENED_DIGITS: usize = 4;
 
 /// Every number of up to this many digits is the shortest form of its `float32`, if it equals that.
@@ -165,6 +165,10 @@ fn before_widening(value: &Bound<'_, PyAny>) -> Option<f32> {
         }
         Err(_) => value.call_method0("as_py").ok()?.extract().ok()?,
     };
+    // Bonds are priced in 256ths.
+    if wide.abs() < 1024.0 && (wide * 256.0).fract() == 0.0 {
+        return None;
+    }
     let digits =
         |text: String| text.bytes().take_while(|byte| *byte != b'e').filter(u8::is_ascii_digit).count();
     Some(wide as f32).filter(|narrow| {

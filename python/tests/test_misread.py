@@ -49,8 +49,8 @@ def test_a_widened_float32_is_refused_and_a_price_in_256ths_is_not(publisher: Pu
         rows: Any = frame.to_dict("records")
         with pytest.raises(ValueError, match=f"may be {price}, widened"):
             publisher.send(rows)
-    acks = publisher.send(("MR3", ticks / 256, 1) for ticks in range(128 * 256)) + publisher.flush()
-    assert sum(ack.rows for ack in acks) == 128 * 256
+    acks = publisher.send(("MR3", ticks / 256, 1) for ticks in range(200 * 256)) + publisher.flush()
+    assert sum(ack.rows for ack in acks) == 200 * 256
 
 
 def test_a_cursor_s_columns_are_not_swapped(network: Network, publisher: Publisher) -> None:

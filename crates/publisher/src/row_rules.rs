@@ -8,8 +8,7 @@ use crate::totals::is_label;
 use crate::{Invisible, KindCodes, TradeError, Undecodable, check_reference, check_trade, clean_symbol};
 
 /// What venues write in a column of statuses for a trade that does not stand. No list of them is complete.
-const CANCELS: [&str; 9] =
-    ["cancel", "cancelled", "canceled", "cancelado", "storniert", "bust", "busted", "void", "voided"];
+const CANCELS: [&str; 7] = ["cancel", "cancelled", "canceled", "cancelado", "storniert", "bust", "busted"];
 
 /// Why a row is not taken for a trade.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]

@@ -16,7 +16,7 @@ pub const SEPARATORS: [u8; 4] = *b",;\t|";
 
 pub struct Header {
     pub line: u64,
-    /// Whether a heading is a number. With no row below it, the rows are then likely to be in this line.
+    /// Whether as many headings are numbers as a row has. With no row below it, the rows are then likely to be in this line.
     pub has_numbers: bool,
     pub separator: u8,
     pub parts: &'static [&'static str],
@@ -216,7 +216,7 @@ impl Header {
             line: line.line,
             has_numbers: layout.has_header()
                 && !line.counts_columns()
-                && fields.iter().any(|field| is_number(field)),
+                && fields.iter().filter(|field| is_number(field)).count() >= L::NUMBERS.len(),
             separator,
             parts: L::PARTS,
             columns,

@@ -81,7 +81,7 @@ fn compare(row: &Amendment, reported: Reported, newest: Option<&Amendment>) -> R
         _ if reported.follows_recovery && row.was_time_ns.is_none() => Err(format!(
             "trade {seq}, with the ref {}, was signed after a recovery, so a trade that was given up may have had the \
              same number; add a column was_time_ns, with the time_ns from the acknowledgement or result that gave you \
-             this seq",
+             this seq. Release 0.4.0 ignores that column, so upgrade it first",
             quoted(&reference)
         )),
         None => Err(format!("trade {seq} has been busted, and a bust is final")),

@@ -5,7 +5,6 @@ use std::time::{Duration, Instant};
 
 use tickproof_core::{Epoch, Seq};
 use tickproof_forest::{Unavailable, View};
-use tickproof_publisher::Beginning;
 use tickproof_publisher::protocol::Rows;
 use tokio::task::spawn_blocking;
 use tokio::time::sleep;
@@ -40,10 +39,9 @@ pub(super) async fn admit(
     resumes: bool,
     first: &Rows,
 ) -> Result<(), String> {
-    let beginning = Beginning::of(first);
     let Unrecorded { epochs, is_own } = {
         let streams = &shared.ledger.lock().streams;
-        streams.may_begin(publisher, stream, resumes, beginning)?;
+        streams.may_begin(publisher, stream, resumes, first)?;
         streams.unrecorded(publisher, stream, resumes)
     };
     let Some(end) = epochs.iter().map(|epochs| epochs.end).max() else { return Ok(()) };
@@ -95,6 +93,8 @@ fn search(
                     // Empty epochs are passed over where the files allow it.
                     None => view.epoch_of(Seq(signed.details.trade_count + 1)).unwrap_or(Some(epoch.next())),
                 },
+                // Refusing would stop every job a whole retention after the restore.
+                Err(Unavailable::Expired) => Some(page_end(epoch)),
                 Err(unavailable) => {
                     outcome = outcome.and(Err(unavailable));
                     Some(page_end(epoch))

@@ -49,9 +49,13 @@ impl Beginnings {
     }
 
     pub(super) fn like(&self, beginning: Beginning) -> impl Iterator<Item = u32> {
+        self.entries_like(beginning).map(|(_, stream)| stream)
+    }
+
+    pub(super) fn entries_like(&self, beginning: Beginning) -> impl Iterator<Item = (Beginning, u32)> {
         let first = beginning.first_row();
         let near = self.0.range((first, 0)..).take_while(move |(other, _)| other.first_row() == first);
-        near.filter(move |(other, _)| other.is_like(beginning)).map(|(_, stream)| *stream)
+        near.filter(move |(other, _)| other.is_like(beginning)).copied()
     }
 }
 

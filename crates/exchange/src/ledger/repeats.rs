@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
-use tickproof_publisher::protocol::{Alike, Listed, Source};
+use tickproof_publisher::protocol::{Alike, Listed, Rows, Source};
 use tickproof_publisher::{Beginning, Trail, is_unnamed};
 
 use super::beginnings::{Beginnings, UNNAMED};
@@ -88,15 +88,18 @@ impl Streams {
     }
 
     /// Refuses to start a stream that begins like one of any publisher, unless their names say that they differ. Equal names do
-    /// not say so. Nor does a missing one, except beside a name that a run has given without `resumes`.
+    /// not say so. Nor does a missing one, except beside a name that a run has given without `resumes`, or
+    /// for a few rows with no ref.
     pub(crate) fn may_begin(
         &self,
         publisher: u64,
         name: &str,
         resumes: bool,
-        first: Beginning,
+        rows: &Rows,
     ) -> Result<(), String> {
-        let (own, meets_unnamed) = (&self.account(publisher)?.name, resumes || is_unnamed(name));
+        let (own, first) = (&self.account(publisher)?.name, Beginning::of(rows));
+        let meets_unnamed =
+            |other: Beginning| is_unnamed(name) || resumes && (other.is_full() || rows.starts_with_ref());
         let refuse = |stream: String, owner: &str| {
             Err(format!(
                 "these rows begin like {stream} of the publisher {owner:?}, so they may have been published already. \
@@ -105,7 +108,8 @@ impl Streams {
             ))
         };
         for (writer, other) in &self.by_writer {
-            let is_same = other.name == name || meets_unnamed && is_unnamed(&other.name);
+            let is_same =
+                other.name == name || is_unnamed(&other.name) && meets_unnamed(self.beginning(*writer));
             if is_same
                 && (other.publisher, &*other.name) != (publisher, name)
                 && self.beginning(*writer).is_like(first)
@@ -115,8 +119,8 @@ impl Streams {
             }
         }
         for (owner, kept) in &self.beginnings {
-            for stream in kept.like(first) {
-                if stream == UNNAMED && meets_unnamed {
+            for (beginning, stream) in kept.entries_like(first) {
+                if stream == UNNAMED && meets_unnamed(beginning) {
                     return refuse("an unnamed stream".into(), owner);
                 } else if stream == checksum(name) && owner != own && !self.is_empty_stream(owner, name) {
                     return refuse(format!("the stream {name:?}"), owner);

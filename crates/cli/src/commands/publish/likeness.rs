@@ -11,8 +11,8 @@ use tickproof_publisher::{Beginning, TradeBatch, pipe_name};
 use super::names::encode;
 use crate::trade_file::Row;
 
-/// A trade with no ref may recur by chance, so its sample covers this many rows.
-const RUN_ROWS: usize = 4;
+/// A trade with no ref may recur by chance, so its sample covers this many rows, with their ignored fields.
+const RUN_ROWS: usize = 16;
 
 #[derive(Clone, Default)]
 pub struct Likeness {
@@ -48,12 +48,19 @@ impl Likeness {
         let is_full = self.run.len() == RUN_ROWS;
         let (mut trade, _) = self.run.pop_front_if(|_| is_full).unwrap_or_default();
         encode(&mut trade, &row.trade);
+        if row.trade.reference.is_empty() {
+            row.others().for_each(|field| trade.extend(field));
+        }
         let checksum = crc32fast::hash(&trade);
         self.run.push_back((trade, checksum));
         let length = if row.trade.reference.is_empty() { RUN_ROWS } else { 1 };
         let Some(run) = self.run.len().checked_sub(length).map(|start| self.run.range(start..)) else {
             return;
         };
+        // One price and size can trade many times in a row, on any day.
+        if run.clone().zip(run.clone().skip(1)).filter(|(row, next)| row.1 != next.1).count() < length / 2 {
+            return;
+        }
         let checksum = run.clone().fold(0_u32, |sum, (_, checksum)| sum.rotate_left(7) ^ checksum);
         let is_high = checksum > self.highest[0] && checksum != self.highest[1];
         if is_high {

@@ -143,8 +143,9 @@ async fn rivals(
     is_recorded: bool,
 ) -> Result<Vec<String>> {
     let source = Source { beginnings: likeness.beginnings(), stream: is_recorded.then(|| name.into()) };
-    let survey = survey(credentials, &[], source, likeness.proposal(name, args.resume)).await?;
-    stream::rivals(name, args.resume, &survey)
+    let proposal = likeness.proposal(name, args.resume);
+    let has_ref = proposal.as_ref().is_some_and(|proposal| proposal.first.starts_with_ref());
+    stream::rivals(name, args.resume, has_ref, &survey(credentials, &[], source, proposal).await?)
 }
 
 async fn open(

@@ -4,7 +4,7 @@ use std::fmt::Write;
 
 use anyhow::Result;
 use tickproof_publisher::protocol::{Alike, Listed, Survey};
-use tickproof_publisher::{FileName, Overlap, is_unnamed};
+use tickproof_publisher::{Beginning, FileName, Overlap, is_unnamed};
 
 use super::input::Input;
 use super::names::Contents;
@@ -73,9 +73,14 @@ pub fn check_new(survey: &Survey) -> Result<()> {
 }
 
 /// Refuses to start the stream `name` if another that is like it has rows, and returns those that are still empty. Two names that
-/// the user has given say that their streams differ, and so does one without `resume`.
-pub fn rivals(name: &str, resume: bool, survey: &Survey) -> Result<Vec<String>> {
-    let is_rival = |other: &&String| *other != name && (is_unnamed(name) || resume && is_unnamed(other));
+/// the user has given say that their streams differ, and so does one without `resume` or beside a few rows with no ref.
+pub fn rivals(name: &str, resume: bool, has_ref: bool, survey: &Survey) -> Result<Vec<String>> {
+    let is_short = |other: &str| {
+        survey.streams.iter().any(|it| it.name == other && (1..Beginning::ROWS).contains(&it.summary.rows))
+    };
+    let is_rival = |other: &&String| {
+        *other != name && (is_unnamed(name) || resume && is_unnamed(other) && (has_ref || !is_short(other)))
+    };
     let rivals = Vec::from_iter(survey.alike.iter().flat_map(|alike| &alike.names).filter(is_rival).cloned());
     if let Some(stream) = survey.streams.iter().find(|it| it.summary.rows > 0 && rivals.contains(&it.name)) {
         return Err(begins_like(&stream.name, &survey.streams));

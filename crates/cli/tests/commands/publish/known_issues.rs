@@ -68,3 +68,13 @@ fn a_pipe_of_release_0_3_starts_its_stream_again_for_each_batch() {
     start().unwrap();
     assert!(!matches!(start(), Err(PublishError::StreamExists(_))), "it needs --stream");
 }
+
+/// Only a publisher's own unnamed streams have samples.
+#[test]
+#[should_panic(expected = "its rows are signed twice")]
+fn a_file_that_had_a_name_is_known_without_it_after_an_edit() {
+    let (network, whole) = (Network::start(0), super::repeats::csv(0..100));
+    super::resuming::pipe(&network, &["--stream", "monday"], &whole).succeeds();
+    let mut edited = super::resuming::pipe(&network, &[], &whole.replace("TIN,0,", "TIN,9,"));
+    assert!(edited.exit_code() != Some(0), "its rows are signed twice");
+}

@@ -115,3 +115,15 @@ fn unnamed_runs_of_release_0_3_and_of_this_one_do_not_repeat_each_other() {
     assert!(send_first_row(&network, "publisher.toml", name, Start::New).is_err());
     check_count(&network, 9);
 }
+
+#[test]
+fn trades_that_recur_by_chance_refuse_neither_a_new_file_nor_a_named_batch() {
+    let network = Network::start(0);
+    for hour in [7, 8] {
+        write(&network, "hour.csv", &format!("symbol,price,qty\nTIN,{hour},1\n{}", "TIN,5,1\n".repeat(40)));
+        publish(&network, &["hour.csv"]).succeeds();
+    }
+    pipe(&network, &[], "symbol,price,qty\nTIN,1,1\n").succeeds();
+    pipe(&network, &["--stream", "09:30", "--resume"], "symbol,price,qty\nTIN,1,1\nTIN,2,1\n").succeeds();
+    check_count(&network, 85);
+}

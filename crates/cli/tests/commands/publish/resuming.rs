@@ -70,8 +70,7 @@ fn resuming_never_starts_a_file_however_it_was_edited() {
     export(0, &[]).succeeds();
     assert_eq!(seqs(&network, "acks"), Vec::from_iter(1..=40));
     write(&network, "acks", "");
-    offered(export(1, &["--resume"]));
-    export(38, &["--resume"]).refuses("no run of this file");
+    export(1, &["--resume"]).refuses("no run of this file");
 }
 
 #[test]
