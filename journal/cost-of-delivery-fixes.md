@@ -15,7 +15,7 @@ No figure was measured for one fix alone, so the causes below are guesses. Nor w
 
 The new test of a cut on a nearly full link adds a line too. Every seed recovers within its 20 s, but 0.75 to 1.43% of the next 40 s are late, against a limit of 1%.
 
-One more line came after refused queries began to [start over](starting-over.md), which is its likely cause. While half of the relays say that their history is gone, the busiest second has 10.5 to just over 11 packets each, against 11.
+One more figure had been just within its limit, and passed it after later changes. While half of the relays say that their history is gone, the busiest second has 10.5 to just over 11 packets each, against 11.
 
 Eleven lines have left the list. Six were waits that the run stopped watching too soon, and which end within 2.5 s at p99. One compared a seed's value with another's limit. Four were mended.
 

@@ -71,6 +71,11 @@ impl Series {
         self.subscription.as_ref()
     }
 
+    /// Lets its updates start with made-up stamps, which a recording of 0.4.0 may hold. They prove nothing.
+    pub fn allow_padding(&mut self) {
+        self.subscription.iter_mut().for_each(|subscription| subscription.takes_padding = true);
+    }
+
     pub(crate) fn subscription_mut(&mut self) -> Option<&mut Subscription> {
         self.subscription.as_mut()
     }

@@ -63,6 +63,8 @@ pub struct Subscription {
     asks_whole: bool,
     /// Whether it is to show the stints since that of `history`.
     asks_stints: bool,
+    /// Whether stamps that nothing signed leads to are passed over.
+    pub(crate) takes_padding: bool,
     /// What the last update has undone, until the application is told.
     notice: Option<Rewrite>,
 }
@@ -113,6 +115,7 @@ impl Subscription {
             history: History::default(),
             asks_whole: false,
             asks_stints: false,
+            takes_padding: false,
             notice: None,
         })
     }
@@ -295,14 +298,15 @@ impl Subscription {
         let ((between, proof), history, reach) =
             (Stint::split_stamps(update.proof), self.history, self.reach());
         let (serial, as_of, mut parted) = (root.serial(), self.plan.as_of, None);
+        let checked = if self.takes_padding { &[] } else { between };
         let padded = Rejection::Shape("it has stamps that nothing signed leads to");
         // A query that allows no symbol is shown no stint.
-        if !between.is_empty() && self.plan.symbols.as_ref().is_some_and(|symbols| symbols.is_empty()) {
+        if !checked.is_empty() && self.plan.symbols.as_ref().is_some_and(|symbols| symbols.is_empty()) {
             return Err(padded);
         }
         // An update is taken only if its stint shares all that the query has had.
         let admit = |stint| match history.branch(serial, stint, between, as_of) {
-            _ if !stint.follows_all(between) => Err(padded),
+            _ if !stint.follows_all(checked) => Err(padded),
             None => Err(Rejection::OutOfPlace { expected: update.from, got: update.from }),
             Some(branch) if reach <= branch.earliest() && !history.has_passed(branch.earliest(), as_of) => {
                 Ok(())

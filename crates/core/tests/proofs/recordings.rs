@@ -172,9 +172,8 @@ fn a_recording_from_before_long_lists_and_two_bounds_were_treated_apart_is_exact
     assert_eq!(Vec::from_iter(extents.unwrap().iter().map(|extent| extent.results)), [6, 6]);
 }
 
-/// A known issue. Subscribers of 0.4.0 took such padding from a relay, and stored it.
+/// Subscribers of 0.4.0 took such padding from a relay, and stored it.
 #[test]
-#[should_panic(expected = "stamps that nothing signed leads to")]
 fn made_up_stamps_before_a_recorded_proof_spoil_nothing() {
     let exchange = Exchange::new(20);
     let recording = record(&exchange, COUNT, 10..=15);

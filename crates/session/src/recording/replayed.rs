@@ -153,6 +153,7 @@ impl Replayed {
                 let (Evidence::Update(update), Some(anchor)) = (Evidence::decode(frame)?, anchor) else {
                     return Err(Malformed("an update before any head").into());
                 };
+                self.series.allow_padding();
                 self.undelivered.extend(self.series.accept(keyring, anchor, &update)?.0);
             }
         }
