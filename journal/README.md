@@ -27,6 +27,8 @@ were measured at the time; [the manual](../docs/performance.md) has the current 
 | [computed-columns](computed-columns.md) | Expressions and rankings are worked out exactly, after verifying |
 | [prefixes-and-parts](prefixes-and-parts.md) | Every symbol with a prefix, and the parts of an interval |
 | [netting-amendments](netting-amendments.md) | Busts and corrections are netted by holes, and a disturbed result is proven anew |
+| [amendments-without-a-new-format](amendments-without-a-new-format.md) | Many amendments are served with no change to what is signed |
+| [starting-over](starting-over.md) | A refused query starts over before it ends |
 | **Exchange** | |
 | [recording-heads](recording-heads.md) | A head is signed only once the log has recorded it, and what that costs |
 | [agreeing-on-heads](agreeing-on-heads.md) | Members compare heads before signing, and a restored exchange takes history back from relays |
@@ -46,6 +48,9 @@ were measured at the time; [the manual](../docs/performance.md) has the current 
 | [own-keys](own-keys.md) | New keys are kept from replaced members |
 | [narrow-leader](narrow-leader.md) | The lead moves to a line that proves wider |
 | [amending-at-the-exchange](amending-at-the-exchange.md) | How a repeated amendment is recognised, and busts under load |
+| [keeping-for-the-archive](keeping-for-the-archive.md) | Members keep what the archive lacks |
+| [proven-files](proven-files.md) | A folder reads only files of its own history |
+| [telling-repeated-runs](telling-repeated-runs.md) | How a repeated run is told from a new one |
 | **Feed and relay** | |
 | [feed-far](feed-far.md) | An erasure code against TCP and QUIC, direct against a tree, and what 60 far sites showed |
 | [feed-hedging](feed-hedging.md) | Asking a second upstream in place of moving, BBR's lost pace, and which of the feed's mechanisms earn their place |
@@ -102,6 +107,9 @@ were measured at the time; [the manual](../docs/performance.md) has the current 
 | [on-change](on-change.md) | Results only on a change, with quiet epochs proven together |
 | [probe](probe.md) | Judging every relay, without blaming any for a halt or for the probe's own network |
 | [serve](serve.md) | Verifying once for a whole firm, and what an event's id holds |
+| [queries-aside](queries-aside.md) | A query that no relay serves has a search of its own |
+| [queries-first-learn-the-present](queries-first-learn-the-present.md) | A query meets the present history before it gives a result |
+| [what-a-subscriber-cannot-know](what-a-subscriber-cannot-know.md) | The faults that a subscriber has no means to notice |
 | **Checking and measuring** | |
 | [simulation](simulation.md) | Both ends' production code on a modelled network: what that found, and what it missed |
 | [trouble-table](trouble-table.md) | Each kind of trouble with real processes |
@@ -133,6 +141,7 @@ were measured at the time; [the manual](../docs/performance.md) has the current 
 | [eased-limits](eased-limits.md) | The other limits that were eased before 0.2.0, and which checks are still weaker than their promise |
 | [figures-of-0.2.0](figures-of-0.2.0.md) | Proof sizes, delays and costs as they were measured on that release |
 | [cost-of-fixes](cost-of-fixes.md) | 0.2.0 against 0.3.0 on the standard mix |
+| [cost-of-delivery-fixes](cost-of-delivery-fixes.md) | What the fixes of delivery cost in the sweep |
 | [local-clusters](local-clusters.md) | Nodes end with their launcher, and clusters never share a port |
 | [benchmark-harness](benchmark-harness.md) | Each checker regenerates the trades from the seed and the acknowledgements |
 | [benchmark-swarm](benchmark-swarm.md) | Real state machines as subscribers, and what the brokers are given |

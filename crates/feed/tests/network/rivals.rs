@@ -70,6 +70,9 @@ async fn checkpoints_and_epochs_do_not_wait_in_one_queue() {
     upstream.passes(&exchange, 0);
     let (id, archive) = (FileId { kind: Kind::Trades, page: 0 }, upstream.view().archive().clone());
     eventually("it has the file", || archive.place(id).is_some());
+    // A page leaves memory only at the end of a later page, once its file has been written.
+    exchange.advance(2 * PAGE_EPOCHS);
+    upstream.passes(&exchange, 0);
     // Nobody can open a pipe until it has a writer, so the call for an epoch in it keeps its turn.
     let (pack, _) = archive.place(id).unwrap();
     let aside = pack.with_extension("aside");
