@@ -15,7 +15,7 @@ const MEMORY_NS: u64 = 60 * SECOND as u64;
 
 /// The debts at one relay, which all its threads share. Only a query that has spent its savings has one.
 ///
-/// A subscription is known by its plan and its first result. Two that share those cost the same.
+/// A subscription is known by its address, its plan and its first result, so that nobody can run up a debt for another address.
 #[derive(Debug, Default)]
 pub struct Debts(Mutex<HashMap<u64, Debt>>);
 
@@ -73,5 +73,5 @@ impl Debt {
 
 /// A keyed hash, since a plan may take hundreds of kilobytes and subscribers choose it.
 fn key(debts: &HashMap<u64, Debt>, query: &OpenQuery) -> u64 {
-    debts.hasher().hash_one((query.stream.plan(), query.stream.cursor().first))
+    debts.hasher().hash_one((query.user, query.stream.plan(), query.stream.cursor().first))
 }

@@ -2,7 +2,7 @@
 
 use tickproof_core::proof::plan::Plan;
 use tickproof_core::{Cursor, Epoch};
-use tickproof_delivery::relay::Place;
+use tickproof_delivery::relay::{Place, User};
 use tickproof_forest::{PAGE_EPOCHS, Quiet, Stream, View};
 use tickproof_protocol::TokenBucket;
 
@@ -19,6 +19,8 @@ const AHEAD_SEGMENTS: u64 = 2048;
 pub struct OpenQuery {
     /// Its place.
     pub stream: Stream,
+    /// Who opened it, and so owes its debt.
+    pub(crate) user: Option<User>,
     /// Nothing is proven before this epoch has come, because it lingers or its budget is spent.
     pub(crate) not_before: Epoch,
     /// The view's end when it was opened.
@@ -51,6 +53,7 @@ impl OpenQuery {
             if schedule.grows { known <= first } else { known.0 <= schedule.start_of(schedule.first) };
         Self {
             stream,
+            user: None,
             not_before: Epoch(0),
             opened,
             charged_from: opened,

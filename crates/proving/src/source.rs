@@ -8,7 +8,7 @@ use smallvec::SmallVec;
 use tickproof_core::evidence::Evidence;
 use tickproof_core::proof::plan::Plan;
 use tickproof_core::{Cursor, Delegation, Epoch, Feed, Nanos, Nonce, Query, Timeline};
-use tickproof_delivery::relay::{Asker, Declined, Job, JobId, Place, Relay, Source};
+use tickproof_delivery::relay::{Asker, Declined, Job, JobId, Place, Relay, Source, User};
 use tickproof_forest::{Packing, Prover, Stream, View};
 use tickproof_protocol::RelayList;
 
@@ -181,7 +181,13 @@ impl Source for Proving {
         self.relays.as_deref()
     }
 
-    fn open(&mut self, text: &str, cursor: Cursor, is_current: bool) -> Result<OpenQuery, Declined> {
+    fn open(
+        &mut self,
+        user: User,
+        text: &str,
+        cursor: Cursor,
+        is_current: bool,
+    ) -> Result<OpenQuery, Declined> {
         let query = text.parse::<Query>().map_err(Declined::invalid)?;
         let plan = Plan::new(&self.config.feed, &query);
         let stream = Stream::new(plan.map_err(Declined::invalid)?, cursor).map_err(Declined::invalid)?;
@@ -192,6 +198,7 @@ impl Source for Proving {
         let declined = self.tamper.as_mut().and_then(|tamper| tamper.declines(stream.plan()));
         let would_mix_kinds = !is_current && stream.plan().scope(true).is_every();
         let mut query = OpenQuery {
+            user: Some(user),
             would_mix_kinds,
             has_old_client: !is_current,
             histories_left: self.newest.as_ref().map_or(0, |(view, _)| view.histories_left()),

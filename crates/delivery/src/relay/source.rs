@@ -24,9 +24,15 @@ pub trait Source {
     /// The operator's newest list of relays.
     fn relays(&self) -> Option<&RelayList>;
 
-    /// Starts a query at a cursor. Both come from a stranger, who says whether its client [is
+    /// Starts a query at a cursor. Both come from `user`, a stranger who says whether its client [is
     /// current](tickproof_protocol::Want::is_current).
-    fn open(&mut self, text: &str, cursor: Cursor, is_current: bool) -> Result<Self::Stream, Declined>;
+    fn open(
+        &mut self,
+        user: User,
+        text: &str,
+        cursor: Cursor,
+        is_current: bool,
+    ) -> Result<Self::Stream, Declined>;
 
     /// Moves a stream back or ahead to another cursor.
     fn rewind(&mut self, stream: &mut Self::Stream, cursor: Cursor) -> Result<(), Declined>;

@@ -1,8 +1,10 @@
 //! A query is weighed by what it asks for.
 
+use std::net::Ipv4Addr;
+
 use tickproof_core::{Epoch, Price, Qty, Query, Refusal, Side, Submission};
 
-use crate::peer::{Note, Peer};
+use crate::peer::{Note, Peer, dial_from};
 use crate::source::{Source, TestRelay, wait_until};
 
 const BYTES_PER_SECOND: u64 = 20_000;
@@ -83,11 +85,15 @@ fn idle_symbols_are_weighed_at_what_they_take_live() {
     }
 }
 
+const DEBTOR: Ipv4Addr = Ipv4Addr::new(127, 3, 0, 1);
+
 /// A subscriber whose query is in debt, and has yet to get one large epoch.
 fn indebted() -> (Source, TestRelay, Peer) {
     let mut source = Source::new(1);
     let relay = frugal_relay(&source);
-    let mut peer = Peer::held(&source, &relay, "SELECT * FROM trades WINDOW 1s");
+    let mut peer = Peer::over(&source, dial_from(DEBTOR, &relay));
+    peer.subscribe("SELECT * FROM trades WINDOW 1s", source.newest());
+    peer.follow(&source);
     // The first of these shows that it is costly, and the second takes more than its savings.
     source.trades_per_epoch = 40_000;
     for _ in 0..2 {
@@ -103,12 +109,20 @@ fn indebted() -> (Source, TestRelay, Peer) {
 #[test]
 fn a_new_lease_does_not_cancel_a_querys_debt() {
     let (source, relay, peer) = indebted();
-    let mut peer = peer.resume(&source, &relay);
+    let mut peer = peer.resume_over(&source, dial_from(DEBTOR, &relay));
     let refusal = peer.try_follow(&source);
     assert!(
         matches!(&refusal, Err(Note::Refused(_, Refusal::Busy, why)) if why.contains("budget")),
         "{refusal:?}"
     );
+}
+
+#[test]
+fn a_debt_does_not_keep_out_the_same_subscription_from_another_address() {
+    let (source, relay, peer) = indebted();
+    let mut other = peer.resume(&source, &relay);
+    other.follow(&source);
+    other.assert_exact(&source);
 }
 
 #[test]
@@ -119,7 +133,7 @@ fn a_query_that_returns_after_its_debt_is_charged_for_what_it_missed() {
     source.step(400);
     relay.catch_up(&source);
     let delays = relay.metric("delayed_total");
-    let mut peer = peer.resume(&source, &relay);
+    let mut peer = peer.resume_over(&source, dial_from(DEBTOR, &relay));
     let place = peer.cursor(0);
     while peer.cursor(0) == place && peer.notes.is_empty() {
         peer.read_frame();

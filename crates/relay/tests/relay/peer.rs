@@ -61,6 +61,10 @@ pub enum Note {
 pub fn dial(relay: &TestRelay) -> TcpStream {
     static DIALLED: AtomicU32 = AtomicU32::new(0);
     let own = Ipv4Addr::from_bits(Ipv4Addr::new(127, 2, 0, 1).to_bits() + DIALLED.fetch_add(1, Relaxed));
+    dial_from(own, relay)
+}
+
+pub fn dial_from(own: Ipv4Addr, relay: &TestRelay) -> TcpStream {
     let socket = Socket::new(Domain::IPV4, Type::STREAM, None).unwrap();
     socket.bind(&SocketAddr::from((own, 0)).into()).unwrap();
     socket.connect(&relay.address().into()).unwrap();
@@ -134,8 +138,12 @@ impl Peer {
 
     /// Carries on at another relay.
     pub fn resume(self, source: &Source, relay: &TestRelay) -> Self {
+        self.resume_over(source, dial(relay))
+    }
+
+    pub fn resume_over(self, source: &Source, pipe: TcpStream) -> Self {
         let Self { queries, verifier, .. } = self;
-        let mut peer = Self { queries, verifier, intent: Intent::Resume, ..Self::connect(source, relay) };
+        let mut peer = Self { queries, verifier, intent: Intent::Resume, ..Self::over(source, pipe) };
         peer.ask_all(false);
         peer
     }
