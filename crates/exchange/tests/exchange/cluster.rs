@@ -187,9 +187,10 @@ impl Cluster {
             .or_insert_with(|| Machine::new(&file.addresses.address, self.network.clone()));
         host.switch_on(&["raft", "forest"].map(|name| file.data_dir.join(name)));
         let (witness, signing) = (self.witness.clone(), self.signing.entry(id).or_default().clone());
+        let shown = Default::default();
         let on_view = Box::new(move |view: &_| {
             drop(signing.read());
-            witness.lock().signed(view);
+            witness.lock().signed(view, &shown);
         });
         let runtime = Builder::new_multi_thread().worker_threads(1).enable_all().build().unwrap();
         let node = runtime.block_on(Node::start(file, Options { vouch, host: host.clone(), on_view }))?;

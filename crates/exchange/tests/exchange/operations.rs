@@ -72,7 +72,7 @@ fn nodes_go_on_from_backdated_history() {
     })
     .unwrap();
     let mut cluster = Cluster::of(dir);
-    views.drain(..).for_each(|view| cluster.witness.lock().signed(&view));
+    views.drain(..).for_each(|view| cluster.witness.lock().signed(&view, &Default::default()));
     (0..3).for_each(|id| cluster.restart(id));
     assert_eq!(cluster.stream("a").publish(5).first_seq, 65);
     cluster.finish(69);

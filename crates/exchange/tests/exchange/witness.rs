@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 
 use tickproof_core::proof::stats::Stats;
 use tickproof_core::{Amendment as Record, Price, Qty, Side, SignedHead, Submission, Timeline, Trade};
@@ -36,17 +37,19 @@ pub struct Witness {
 }
 
 impl Witness {
-    pub fn signed(&mut self, view: &View) {
+    /// Takes a view from a member whose latest key since it started is `shown`.
+    pub fn signed(&mut self, view: &View, shown: &AtomicU32) {
         let Some(latest) = view.latest() else { return };
+        let reached = Timeline::of(shown.fetch_max(latest.head.head.serial, Relaxed));
         let epoch = latest.head.head.epoch;
         if view.feed().end_ns(epoch) > RealHost.wall_ns() + 250_000_000 {
             self.broken.push(format!("epoch {epoch} was signed in the future"));
         }
-        // A member that lags, or replays its log, passes a head that was taken back and then given up.
-        if self.lost.get(&epoch.0) == Some(&latest.head) {
+        let timeline = |signed: &SignedHead| Timeline::of(signed.head.serial);
+        // A member that lags, or replays its log, passes a head that was given up. None may return to one.
+        if self.lost.get(&epoch.0) == Some(&latest.head) && reached <= timeline(&latest.head) {
             return;
         }
-        let timeline = |signed: &SignedHead| Timeline::of(signed.head.serial);
         if self.may_branch && self.heads.get(&epoch.0).is_some_and(|it| timeline(it) < timeline(&latest.head))
         {
             self.lost.extend(self.heads.split_off(&epoch.0));
