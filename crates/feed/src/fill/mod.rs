@@ -298,6 +298,10 @@ async fn run(node: Arc<Node>, work: Arc<Work>, sources: Arc<[Source]>, on_filled
         }
         tokio::select! {
             Some(Ok(outcomes)) = fetches.join_next() => for (id, outcome) in outcomes {
+                // A file can be lost again, and that loss be counted, before its fetch reports.
+                if outcome == Outcome::Filled && node.view().is_some_and(|it| it.archive().is_missing(&it, id)) {
+                    work.state.lock().scanned = None;
+                }
                 work.state.lock().finished(id, &outcome);
                 if matches!(outcome, Outcome::Filled) {
                     node.meters.files_filled.add(1);
