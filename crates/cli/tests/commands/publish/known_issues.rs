@@ -78,3 +78,13 @@ fn a_file_that_had_a_name_is_known_without_it_after_an_edit() {
     let mut edited = super::resuming::pipe(&network, &[], &whole.replace("TIN,0,", "TIN,9,"));
     assert!(edited.exit_code() != Some(0), "its rows are signed twice");
 }
+
+/// So few rows with no `ref` can recur by chance.
+#[test]
+#[should_panic(expected = "its rows are signed twice")]
+fn a_short_unnamed_input_with_no_refs_is_known_when_it_gets_a_name() {
+    let (network, rows) = (Network::start(0), "symbol,price,qty\nTIN,10,1\nTIN,11,2\nTIN,12,3\n");
+    super::resuming::pipe(&network, &[], rows).succeeds();
+    let mut named = super::resuming::pipe(&network, &["--stream", "monday"], rows);
+    assert!(named.exit_code() != Some(0), "its rows are signed twice");
+}
