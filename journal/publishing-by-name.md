@@ -1,5 +1,7 @@
 # Publishing: a name or a hash, and no likeness
 
+This is the design of release 0.4.0. Every stream now [needs a name](telling-repeated-runs.md).
+
 ## The problem
 
 Release 0.3.0 signed wrong trades under its default settings. On real processes, the same command run twice signed 200 trades of 100, a row with `action=cancel` was signed as one more

@@ -131,7 +131,8 @@ class Changes:
         file = str(self._plan.cluster / f"{name}.toml")
         if not self._succeeds("publishers", "add", name, "--out", file):
             return {"hit": False}
-        argv, pipe = [str(self._plan.program), "publish", "--to", file, "-"], subprocess.PIPE
+        argv = [str(self._plan.program), "publish", "--to", file, "--stream", name, "-"]
+        pipe = subprocess.PIPE
         with subprocess.Popen(argv, stdin=pipe, stdout=pipe, stderr=pipe, text=True) as publish:
             print("symbol,price,qty", file=publish.stdin, flush=True)
             time.sleep(blow.lasts_s)

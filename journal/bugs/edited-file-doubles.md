@@ -11,3 +11,7 @@ The manual admitted it, and an independent model tester of known issues showed i
 **Cost.** One more checksum for each row of a file, and up to 64 hashes for each of a publisher's last 1,024 unnamed streams. A short file with no refs can still lose its whole sample to one edit. Its bytes are then those of a new day that shares some trades, so only a name can tell the two apart.
 
 **A wrong guess.** Runs of four rows were taken for unique. An independent model tester of the fix then had 12 of a real day's 24 hourly files refused, because equal one-lots recur all day. A run now has 16 rows, includes their ignored fields, and must vary (`trades_that_recur_by_chance_refuse_neither_a_new_file_nor_a_named_batch`). The same tester showed that an edited file still doubles if its first run had a name, another publisher or an earlier release, since those leave no sample.
+
+**Second fix.** The samples are gone, and `publish` [needs a name](../telling-repeated-runs.md) for every stream. An edited file has its name, and is refused. New input has a new name, and is no longer refused for being like earlier input.
+`publish::repeats::no_input_is_published_without_a_name` fails without it. `an_edited_input_is_refused_wherever_the_edit_is` and `batches_of_different_names_are_new_however_alike_they_are` replace the two tests above.
+The cost is that every command needs `--stream`. An input that an earlier release published with no name, and whose first rows are edited before it gets one, still counts as new.

@@ -12,4 +12,8 @@ The manual admitted it, and an independent model tester of known issues showed i
 
 **Cost.** Two publishers that use one name for streams that begin alike are refused, and must choose different names.
 
-**A wrong guess.** At first one unnamed trade with no ref refused every named batch that began with an equal one, as an independent model tester of the fix showed. An unnamed stream now counts against a name only if it has eight rows or a ref. That tester also showed that two publishers which start together both publish, because each is compared only with applied entries. That is still open.
+**A wrong guess.** At first one unnamed trade with no ref refused every named batch that began with an equal one, as an independent model tester of the fix showed. An unnamed stream now counts against a name only if it has eight rows or a ref. That tester also showed that two publishers which start together both publish, because each is compared only with applied entries. That has [its own entry](two-publishers-start-together.md).
+
+**Second fix.** That exception signed fewer than eight rows twice, and a name without `--resume` did so for any number. No run is unnamed any more. The command compares a new stream with the unnamed ones of earlier releases, however short they are and with or without `--resume`,
+and only `--new-trades` overrules it. The tests are now in `publish::unnamed`, where `a_short_unnamed_input_with_no_refs_is_known_when_it_gets_a_name` was an expected failure.
+Python and Rust are no longer compared with unnamed streams, since they never had any.

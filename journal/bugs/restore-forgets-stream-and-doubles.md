@@ -13,3 +13,11 @@ The manual admitted it, and an independent model tester of known issues showed i
 **Cost.** Each new stream of that publisher waits for the search. After a large restore it is refused, and the job needs a publisher of a new name. That publisher's first 64 streams get a short search too, if they resume or have no name. A failure of that search refuses nothing, because a new name is the only way on, so a retried job can still double its rows there. A restore that release 0.4.0 made left no record of its epochs.
 
 **A wrong guess.** Expired trades at first refused the stream too. An independent model tester of the fix showed that every job then stopped a whole retention after the restore, so they are now passed over.
+
+**Second fix.** Passing over expired trades let the very same command sign its rows again, so they refuse the stream once more. A publisher of a new name is now searched for without `--resume` too.
+`--new-trades` is the way on from both refusals. `backup::nor_does_a_publisher_of_a_new_name_repeat_a_lost_stream` was the expected failure, and `nor_is_a_lost_stream_repeated_once_its_trades_have_expired` is new.
+The cost is that a publisher whose record was lost needs that flag, or a new name, a whole retention after the restore.
+
+**What is left.** A job from before the restore can be given a publisher of a new name, against the manual, while its trades have expired, lie in a gap or take over 3 s to search, or after that publisher's first 64 streams. It then signs them again.
+Where the trades are gone, that run and a new job look alike to the exchange, which has neither the name nor the rows. Refusing both would stop every unattended job for ever.
+Keeping names in signed history would end this, but it changes what relays rebuild. The roots of nonces were considered as a place for them, but history does not store those.

@@ -15,12 +15,12 @@ after(cluster.stop);
 /** @type {(command: string, to: string, rows: string) => Promise<string>} */
 function give(command, to, rows) {
   writeFileSync(join(cluster.dir, "rows.csv"), rows);
-  return run(PROGRAM, [command, "--to", to, "rows.csv"], cluster.dir);
+  return run(PROGRAM, [...command.split(" "), "--to", to, "rows.csv"], cluster.dir);
 }
 
 const add = "publishers add control --may-amend --operator operator.toml --out control.toml";
 await run(PROGRAM, add.split(" "), cluster.dir);
-await give("publish", "publisher.toml", "symbol,price,qty\nA,7,1\nA,3,1\nA,9,1\nA,6,1\nA,9,1\n");
+await give("publish --stream day", "publisher.toml", "symbol,price,qty\nA,7,1\nA,3,1\nA,9,1\nA,6,1\nA,9,1\n");
 const rows = "correct,2,A,3,1,8,1\nbust,3,A,9,1,,\nbust,5,A,9,1,,\n";
 const acks = await give("amend", "control.toml", `action,seq,symbol,was_price,was_qty,price,qty\n${rows}`);
 /** @type {{ epoch: number }} */

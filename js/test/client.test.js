@@ -54,7 +54,7 @@ test("several queries give what the native client gives", async () => {
 test("kinds, growing windows and last prices are what the native client gives", async () => {
   const csv = join(cluster.dir, "kinds.csv");
   writeFileSync(csv, "symbol,price,qty,kind\nJSK,5,1,odd\nJSK,6,1,block\n");
-  await run(PROGRAM, ["publish", "--to", cluster.publisher, "--columns", "kind=kind", csv]);
+  await run(PROGRAM, ["publish", "--to", cluster.publisher, "--stream", "kinds", "--columns", "kind=kind", csv]);
   const among = "FROM trades WHERE kind IN ('odd', 'block')";
   const queries = [
     `SELECT * ${among} WINDOW 10m`,
@@ -88,7 +88,7 @@ test("ON CHANGE gives only changes, and moves the cursor between them", async ()
   for await (const event of client) {
     if ("added" in event) {
       sizes.push(event.size);
-      if (event.reset) await run(PROGRAM, ["publish", "--to", cluster.publisher, csv]);
+      if (event.reset) await run(PROGRAM, ["publish", "--to", cluster.publisher, "--stream", "reset", csv]);
     } else if (event.event === "unchanged" && sizes.length > 2) {
       assert.equal(client.cursor().queries[0]?.next_epoch, event.epoch + 1);
       break;
@@ -104,7 +104,7 @@ test("values that no float holds, and any text, arrive unchanged", async () => {
     csv,
     `symbol,price,qty,ref\n${symbol},${price},${qty},a\\b\u202e\n${symbol},-0.000000001,0,\n`,
   );
-  await run(PROGRAM, ["publish", "--to", cluster.publisher, "--acks", acks, csv]);
+  await run(PROGRAM, ["publish", "--to", cluster.publisher, "--stream", "acked", "--acks", acks, csv]);
   /** @type {{ seq: number, time_ns: string }[]} */
   const [first, second] = parse(`[${readFileSync(acks, "utf8").trim().replace("\n", ",")}]`);
 

@@ -285,7 +285,7 @@ test("symbols and refs stay text, and values exact", async () => {
   ];
   const csv = join(dir, "markup.csv");
   writeFileSync(csv, `symbol,price,qty,ref\n${symbol},${price},1,${ref}\n`);
-  await run(PROGRAM, ["publish", "--to", join(dir, "publisher.toml"), csv]);
+  await run(PROGRAM, ["publish", "--to", join(dir, "publisher.toml"), "--stream", "day", csv]);
   await ask(`SELECT * FROM trades WHERE symbol = '${symbol}' WINDOW 1m`);
   await shows("#chart-title", symbol);
   const cells = await page.locator("td").allTextContents();

@@ -21,7 +21,7 @@ after(cluster.stop);
 async function publish(/** @type {string[]} */ ...refs) {
   const csv = join(cluster.dir, "trades.csv");
   writeFileSync(csv, `symbol,price,qty,ref\n${refs.map((ref) => `TIN,1,1,${ref}\n`).join("")}`);
-  await run(PROGRAM, ["publish", "--to", cluster.publisher, csv]);
+  await run(PROGRAM, ["publish", "--to", cluster.publisher, "--stream", crypto.randomUUID(), csv]);
 }
 
 const takeUntilRef = (/** @type {Client} */ client, /** @type {string} */ ref) =>

@@ -97,11 +97,12 @@ impl Outbox {
         py: Python<'_>,
         to: PathBuf,
         stream: String,
-        resume: bool,
+        start: (bool, bool),
         rules: (bool, Option<HashSet<String>>, Vec<String>),
         kinds: Option<Vec<(String, String)>>,
     ) -> PyResult<Self> {
-        let (no_totals, symbols, new_actions) = rules;
+        let ((resume, new_trades), (no_totals, symbols, new_actions)) = (start, rules);
+        let anew = (!resume).then_some(if new_trades { Start::NewTrades } else { Start::New });
         let kinds = kinds.map(|pairs| KindCodes::new(pairs.iter().map(|(kind, code)| (&**kind, &**code))));
         let rules = RowRules {
             no_totals,
@@ -114,7 +115,7 @@ impl Outbox {
             Builder::new_multi_thread().worker_threads(1).thread_name("tickproof").enable_all().build()?;
         let (own, name) = (shared.clone(), stream.clone());
         runtime.spawn(async move {
-            let Err(error) = own.run(&file, &name, resume).await else { return };
+            let Err(error) = own.run(&file, &name, anew).await else { return };
             let remedy = match error {
                 tickproof_publisher::PublishError::StreamExists(_) => {
                     "; pass resume=True to continue it, or name another stream to publish the rows as new trades"
@@ -269,9 +270,9 @@ impl Shared {
         &self,
         file: &PublisherFile,
         stream: &str,
-        resume: bool,
+        anew: Option<Start>,
     ) -> Result<(), tickproof_publisher::PublishError> {
-        let (mut publisher, mut acks, first_unseen_row) = open(file, stream, resume).await?;
+        let (mut publisher, mut acks, first_unseen_row) = open(file, stream, anew).await?;
         self.change(|state| {
             state.earlier = publisher.next_row() - 1;
             (state.acknowledged, state.published) =
@@ -309,10 +310,10 @@ impl Shared {
 async fn open(
     file: &PublisherFile,
     stream: &str,
-    resume: bool,
+    anew: Option<Start>,
 ) -> Result<(Publisher, Acks, u64), tickproof_publisher::PublishError> {
-    if !resume {
-        return Publisher::open(file, stream, Start::New).await.map(|(publisher, acks)| (publisher, acks, 1));
+    if let Some(start) = anew {
+        return Publisher::open(file, stream, start).await.map(|(publisher, acks)| (publisher, acks, 1));
     }
     let from = async |first_unseen_row| {
         let (publisher, acks) = Publisher::open(file, stream, Start::Resume { first_unseen_row }).await?;

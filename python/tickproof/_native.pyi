@@ -23,7 +23,7 @@ class Outbox:
         cls,
         to: str | PathLike[str],
         stream: str,
-        resume: bool,
+        start: tuple[bool, bool],
         rules: tuple[bool, set[str] | None, list[str]],
         kinds: list[tuple[str, str]] | None,
     ) -> Outbox: ...

@@ -37,6 +37,7 @@ class Publisher:
     With `resume`, send the stream's rows again from the first: those that the exchange has are compared
     and skipped, and their acknowledgements come again as far as the exchange keeps them. Without it, a stream
     that has rows is refused. Leaving a `with` block waits for every acknowledgement, unless an error ends it.
+    `new_trades`, without `resume`, starts a stream that was refused because a restored feed may have its rows.
 
     A row that may be no trade is refused. `no_totals` says that a field such as "Total" or "SUM" labels no
     row of totals. `actions`, as in `{"new": "T"}`, says which values of a column named `action` mean a new
@@ -53,6 +54,7 @@ class Publisher:
         stream: str,
         *,
         resume: bool = False,
+        new_trades: bool = False,
         no_totals: bool = False,
         actions: Mapping[str, str | Iterable[str]] | None = None,
         symbols: Iterable[str] | None = None,
@@ -70,8 +72,8 @@ class Publisher:
             raise ValueError("kinds needs the column that it reads, as in kind='COND'")
         codes = [(name, code) for name, given in (kinds or {}).items() for code in _words(given)]
         self._needed = (*_REQUIRED, *([kind] if kind else []), *(["action"] if actions else []))
-        self._kind, rules = kind, (no_totals, listed, new_actions)
-        self._outbox = self._open = Outbox(to, stream, resume, rules, None if kinds is None else codes)
+        self._kind, start, rules = kind, (resume, new_trades), (no_totals, listed, new_actions)
+        self._outbox = self._open = Outbox(to, stream, start, rules, None if kinds is None else codes)
 
     def skip_published(self) -> int:
         """For a source that can seek: returns how many rows the stream has. Send those after them."""

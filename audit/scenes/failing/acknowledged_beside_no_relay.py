@@ -10,7 +10,9 @@ def scene():
         down = [] if CONTROL else rig.relays
         for relay in down:
             relay.kill()
-        if rig.run("publish", "--to", rig.publisher, rig.csv("late.csv", ["late"]), timeout=10).returncode:
+        if rig.run(
+            "publish", "--to", rig.publisher, "--stream", "last", rig.csv("late.csv", ["late"]), timeout=10
+        ).returncode:
             return None
         need(down or rig.trades(), "the trade at a relay")
         rig.restore(rig.dir / "backup")

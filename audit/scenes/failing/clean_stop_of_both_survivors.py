@@ -18,7 +18,7 @@ def scene():
             need(until(lambda: all(node.ready() for node in survivors), 20), "two working members")
             [node.kill(signal.SIGTERM) for node in together]
             [node.start() for node in together]
-        done = rig.run("publish", "--to", rig.publisher, rig.csv("c.csv", ["c"]), timeout=15)
+        done = rig.run("publish", "--to", rig.publisher, "--stream", "last", rig.csv("c.csv", ["c"]), timeout=15)
         say("publish exits", done.returncode, [node.http("/readyz") for node in survivors])
         if done.returncode != 0:
             return "two of three members are up after clean stops, and nothing was signed for 15 s"

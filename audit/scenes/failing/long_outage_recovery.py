@@ -10,7 +10,7 @@ def scene():
     with Rig(relays=1, settings=f"genesis_ns = {genesis}") as rig:
         began = time.time()
         [node.start() for node in rig.members + rig.relays]
-        done = rig.run("publish", "--to", rig.publisher, rig.csv("a.csv", ["a"]), timeout=20)
+        done = rig.run("publish", "--to", rig.publisher, "--stream", "last", rig.csv("a.csv", ["a"]), timeout=20)
         took = time.time() - began
         say(f"publish exits {done.returncode} after {took:.0f} s")
         if took > 6:

@@ -18,7 +18,7 @@ def scene():
         time.sleep(2)
         crashed.kill(signal.SIGTERM if CONTROL else signal.SIGKILL)
         crashed.start()
-        done = rig.run("publish", "--to", rig.publisher, rig.csv("c.csv", ["c"]), timeout=30)
+        done = rig.run("publish", "--to", rig.publisher, "--stream", "last", rig.csv("c.csv", ["c"]), timeout=30)
         say("publish exits", done.returncode, "; the restarted member says:", crashed.http("/readyz"))
         if done.returncode != 0:
             return "two of three members are up, and nothing was signed for 30 s"

@@ -23,7 +23,7 @@ def scene():
         replace.kill()
         [node.kill() for node in rig.members]
         [node.start() for node in rig.members]
-        done = rig.run("publish", "--to", rig.publisher, rig.csv("b.csv", ["b"]), timeout=25)
+        done = rig.run("publish", "--to", rig.publisher, "--stream", "last", rig.csv("b.csv", ["b"]), timeout=25)
         say("publish exits", done.returncode, rig.members[0].http("/readyz"))
         if done.returncode != 0:
             return "three nodes are up with intact disks, and nothing was signed for 25 s"

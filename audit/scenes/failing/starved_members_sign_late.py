@@ -63,7 +63,8 @@ def scene():
         time.sleep(1)
         for _ in range(0 if CONTROL else 40):
             rig.spawn(["taskset", "-c", starved, sys.executable, "-c", "while True: pass"], os.devnull)
-        acks = Lines(rig, [PROGRAM, "publish", "--to", rig.publisher, "--rate", 50, "--acks", "/dev/stdout", rows])
+        flags = ["--stream", "paced", "--rate", 50, "--acks", "/dev/stdout"]
+        acks = Lines(rig, [PROGRAM, "publish", "--to", rig.publisher, *flags, rows])
         acks.thread.join(60)
         time.sleep(3)
 

@@ -17,7 +17,7 @@ def scene():
         if not CONTROL:
             rig.members[0].kill()
         time.sleep(2)
-        done = rig.run("publish", "--to", rig.publisher, rig.csv("b.csv", ["b"]), timeout=15)
+        done = rig.run("publish", "--to", rig.publisher, "--stream", "last", rig.csv("b.csv", ["b"]), timeout=15)
         say("publish exits", done.returncode, [node.http("/readyz") for node in rig.members[1:]])
         if done.returncode != 0:
             return "a majority is up, one clock is wrong, and nothing was signed for 15 s"

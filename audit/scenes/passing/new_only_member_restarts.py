@@ -27,7 +27,12 @@ def fault(restarted, delay):
             rig.members[number].kill()
         for number in restarted:
             rig.members[number].start()
-        if rig.run("publish", "--to", rig.publisher, rig.csv("b.csv", ["b"]), timeout=15).returncode != 0:
+        if (
+            rig.run(
+                "publish", "--to", rig.publisher, "--stream", "last", rig.csv("b.csv", ["b"]), timeout=15
+            ).returncode
+            != 0
+        ):
             return "both nodes are up with intact disks, and nothing is signed"
         if replacing.wait(90) != 0 and (again := rig.run(*replace)).returncode != 0:
             return f"the replacement cannot be finished: {again.stderr}"

@@ -146,7 +146,7 @@ impl Tenure<'_> {
 
         let (rows, mut rows_in) = mpsc::channel(QUEUE);
         let (nonce_roots, mut roots_in) = mpsc::channel(QUEUE);
-        drop(shared.door.send_replace(Ok(Door { rows, nonce_roots })));
+        drop(shared.door.send_replace(Ok(Door { rows, nonce_roots, starting: Default::default() })));
         let (mut waiting, mut readings) = (Waiting::default(), shared.clock.readings());
         let mut moved = Instant::now();
         loop {

@@ -10,7 +10,7 @@ use tokio::sync::{mpsc, watch};
 use crate::agreement::Agreement;
 use crate::clock::Clock;
 use crate::consensus::Consensus;
-use crate::ledger::Ledger;
+use crate::ledger::{Ledger, Starting};
 use crate::listings::Listings;
 use crate::member::NodeId;
 use crate::outlet::Outlet;
@@ -47,4 +47,6 @@ pub(crate) struct Door {
     /// A writer, the most lanes that its checked rows have, and those rows.
     pub(crate) rows: mpsc::Sender<(u64, usize, Rows)>,
     pub(crate) nonce_roots: mpsc::Sender<Vec<Nonce>>,
+    /// Lock the ledger first.
+    pub(crate) starting: Arc<Mutex<Starting>>,
 }

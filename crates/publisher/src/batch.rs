@@ -82,11 +82,6 @@ impl Rows {
         count + count.min(self.trades.len().saturating_sub(LEAST_TRADE_BYTES * count) / LEAST_KIND_BYTES)
     }
 
-    /// Whether the first trade has a ref, so that an equal one is unlikely to be another trade.
-    pub fn starts_with_ref(&self) -> bool {
-        matches!(self.trades().next(), Some(Ok((_, trade))) if !trade.reference.is_empty())
-    }
-
     /// Decodes the trades, each with its kind. Stop at the first error.
     pub fn trades(&self) -> impl Iterator<Item = Result<(TradeKind, Submission<'_>), Malformed>> {
         let mut reader = Reader::new(&self.trades);

@@ -27,12 +27,7 @@ impl Beginning {
 
     /// What release 0.3.0 kept among the names of forgotten streams for one that began so.
     pub fn as_forgotten_name(self) -> Option<String> {
-        self.is_full().then(|| format!("opening-{:08x}", self.0[3]))
-    }
-
-    /// Whether it covers [`Self::ROWS`] rows.
-    pub fn is_full(self) -> bool {
-        self.0[3] != 0
+        (self.0[3] != 0).then(|| format!("opening-{:08x}", self.0[3]))
     }
 
     /// That of the first row alone, which sorts before all that are like it.

@@ -48,6 +48,7 @@ pub(crate) type Slot = OwnedSemaphorePermit;
 pub(crate) struct Driver {
     search: Search,
     open: Open,
+    pub(crate) has_new_trades: bool,
     /// The node that last led, and how long its handshake took.
     leader: (String, Duration),
     doublings: u32,
@@ -72,6 +73,7 @@ impl Driver {
         Ok(Self {
             search: Search::new(file)?,
             open,
+            has_new_trades: false,
             leader: Default::default(),
             doublings: 0,
             stuck_since: None,
@@ -85,7 +87,7 @@ impl Driver {
 
     /// Opens the stream. Returns the leader's link and the rows that it has.
     pub(crate) async fn find_leader(&mut self) -> Result<(Link, Published), PublishError> {
-        let greeting = Greeting::new(self.open.clone());
+        let greeting = Greeting { has_new_trades: self.has_new_trades, ..Greeting::new(self.open.clone()) };
         let since = self.stuck_since.unwrap_or_else(Instant::now);
         let Answer { address, handshake, link, reply, .. } = self.search.ask(&greeting, since).await?;
         if address != self.leader.0 {

@@ -1,15 +1,9 @@
-//! The names that `tickproof publish` gives the streams that the user has not named.
-
-/// The name of a pipe's stream.
-pub fn pipe_name(number: u64) -> String {
-    format!("pipe-{number:016x}")
-}
+//! The names that `tickproof publish` made up, until release 0.4.0, for the streams that the user had not named.
 
 /// Whether the command has made this name up, so that it does not say that the stream's rows differ from any others.
 pub fn is_unnamed(name: &str) -> bool {
-    let number = name.strip_prefix("pipe-").and_then(|digits| u64::from_str_radix(digits, 16).ok());
-    number.is_some_and(|number| pipe_name(number) == name)
-        || FileName::parse(name).is_some_and(|file| file.others.is_some())
+    let is_number = |digits: &str| digits.len() == 16 && digits.bytes().all(|byte| byte.is_ascii_hexdigit());
+    name.strip_prefix("pipe-").is_some_and(is_number) || FileName::parse(name).is_some()
 }
 
 /// The parts of `file-TRADES~OTHERS-ROWS`. Release 0.3.0 wrote `.TEXT` and more after `OTHERS`, and earlier ones

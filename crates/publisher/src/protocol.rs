@@ -70,9 +70,12 @@ pub struct Greeting {
     /// Says that the publisher has amendments, instead.
     #[serde(deserialize_with = "if_sent")]
     pub amending: Option<Amending>,
-    /// More of the [`Source`], for a stream that has no rows yet.
+    /// What [`Survey::objection`] is to be about.
     #[serde(deserialize_with = "if_sent")]
     pub proposal: Option<Proposal>,
+    /// Says that the stream starts with [`Start::NewTrades`](crate::Start::NewTrades).
+    #[serde(deserialize_with = "if_sent")]
+    pub has_new_trades: bool,
 }
 
 impl Greeting {
@@ -85,6 +88,7 @@ impl Greeting {
             source: Source::default(),
             amending: None,
             proposal: None,
+            has_new_trades: false,
         }
     }
 
@@ -150,17 +154,8 @@ pub struct Source {
 pub struct Proposal {
     /// The stream's name.
     pub stream: String,
-    /// Whether the run would rather continue an earlier one than make new trades.
-    pub resumes: bool,
     /// Up to [`Beginning::ROWS`] of them.
     pub first: Rows,
-    /// Up to [`Self::MAX_SAMPLES`] hashes of rows from all over the input, of which an edited copy keeps some.
-    pub samples: Vec<u64>,
-}
-
-impl Proposal {
-    /// They are kept in replicated state. A billion rows have about 45.
-    pub const MAX_SAMPLES: usize = 64;
 }
 
 /// A request for a stream.
@@ -316,7 +311,7 @@ pub struct Survey {
     pub objection: Option<String>,
 }
 
-/// The streams whose trades or recorded sources begin like a [`Source`], or that share a sample with a [`Proposal`].
+/// The streams whose trades or recorded sources begin like a [`Source`].
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Alike {
     /// Those among [`Survey::streams`].

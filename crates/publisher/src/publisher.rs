@@ -13,6 +13,9 @@ use crate::{AmendAck, AmendError, Amendment, PublishError, Published, PublisherF
 pub enum Start {
     /// At row 1. It fails with [`PublishError::StreamExists`] if rows were published under this name before.
     New,
+    /// The same, for rows that someone has found to be absent from the feed. After a restore, the exchange does not look for
+    /// them among the trades whose streams it has lost, so a job that may be retried must not use this.
+    NewTrades,
     /// After the last row that the exchange has under this name, or at row 1 if there is none.
     Resume {
         /// The original acknowledgements are repeated from this row on; `u64::MAX` asks for none.
@@ -59,7 +62,7 @@ impl Publisher {
             return Err(PublishError::Invalid(problem));
         }
         let (mode, first_unseen_row) = match start {
-            Start::New => (Mode::New, 1),
+            Start::New | Start::NewTrades => (Mode::New, 1),
             Start::Resume { first_unseen_row } => (Mode::Resume, first_unseen_row.max(1)),
         };
         let open = Open { stream: stream.into(), writer: rand::random(), mode, first_unseen_row };
@@ -67,6 +70,7 @@ impl Publisher {
         let (batches, batches_in) = mpsc::unbounded_channel();
         let (acks_out, acks) = mpsc::unbounded_channel();
         let mut driver = Driver::new(file, open, batches_in, acks_out)?;
+        driver.has_new_trades = matches!(start, Start::NewTrades);
         let (link, published) = driver.find_leader().await?;
         let next_row = published.rows() + 1;
 

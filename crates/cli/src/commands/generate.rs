@@ -71,7 +71,7 @@ fn write(market: &Market, span_ms: Range<i64>, in_real_time: bool) -> Result<()>
 #[tokio::main(flavor = "current_thread")]
 async fn publish(market: &Market, span_ms: Range<i64>, to: &Path) -> Result<()> {
     let stream = format!("generate-{:016x}", rand::random::<u64>());
-    let (publisher, mut acks) = Publisher::open(&PublisherFile::load(to)?, &stream, Start::New).await?;
+    let (publisher, mut acks) = Publisher::open(&PublisherFile::load(to)?, &stream, Start::NewTrades).await?;
     let total = (span_ms.end < i64::MAX).then(|| market.count_before(span_ms.end) as u64);
     let (bar, started, stop) = (progress::acknowledged(0, total), Instant::now(), signals::stop_or_exit()?);
     let offering = load::offer(market, publisher, started.into(), span_ms);

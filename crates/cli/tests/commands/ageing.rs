@@ -49,7 +49,7 @@ impl Ageing {
 
     fn publish(&self, rows: &str) {
         fs::write(self.network.dir().join("trades.csv"), format!("symbol,price,qty\n{rows}")).unwrap();
-        self.run(&["publish", "--to", "publisher.toml", "trades.csv"]).succeeds();
+        self.run(&["publish", "--to", "publisher.toml", "--stream", "day", "trades.csv"]).succeeds();
     }
 }
 
@@ -123,7 +123,7 @@ fn a_quiet_pipe_stays_open_and_a_new_file_can_be_resumed_after_any_number_of_str
         status.exit_code();
         status.events()[0]["members"][0]["trades"].clone()
     };
-    let mut pipe = network.run(&["publish", "--to", "publisher.toml", "-"]);
+    let mut pipe = network.run(&["publish", "--to", "publisher.toml", "--stream", "live", "-"]);
     pipe.write("symbol,price,qty\nTIN,9,1\n");
     wait_until("its first row is published", || trades() == 1);
     tokio::runtime::Runtime::new().unwrap().block_on(async {
@@ -133,7 +133,9 @@ fn a_quiet_pipe_stays_open_and_a_new_file_can_be_resumed_after_any_number_of_str
     });
     fs::write(network.dir().join("trades.csv"), "symbol,price,qty\nTIN,10,1\n").unwrap();
     for flags in [&[][..], &["--resume"]] {
-        network.run(&[&["publish", "--to", "publisher.toml", "trades.csv"], flags].concat()).succeeds();
+        network
+            .run(&[&["publish", "--to", "publisher.toml", "--stream", "day", "trades.csv"], flags].concat())
+            .succeeds();
     }
     pipe.write("TIN,11,1\n");
     pipe.succeeds();

@@ -16,7 +16,7 @@ const LIST: &str = "SELECT * FROM amended_trades WHERE price > 9050 WINDOW 1h EV
 fn with_tape() -> Network {
     let network = Network::brisk(1);
     fs::write(network.dir().join("tape.csv"), TAPE).unwrap();
-    network.run(&["publish", "--to", "publisher.toml", "tape.csv"]).succeeds();
+    network.run(&["publish", "--to", "publisher.toml", "--stream", "tape", "tape.csv"]).succeeds();
     network.operate(&["publishers", "add", "control", "--may-amend", "--out", "control.toml"]).succeeds();
     network
 }

@@ -113,10 +113,6 @@ fn a_publisher_that_a_restore_has_lost_does_not_resume_at_row_1_when_it_is_added
             assert!(refused.stderr().contains("lost in a restore"), "{name}: {}", refused.stderr());
         }
     }
-    let mut piped = network.run(&["publish", "--to", "added.again", "-"]);
-    piped.write(&ledger.csv(10));
-    piped.refuses("lost in a restore");
-    network.run(&["publish", "--to", "added.again", "trades.csv"]).refuses("lost in a restore");
     let start = |file| network.run(&["publish", "--to", "added.again", "--stream", "added", file]);
     start("trades.csv").refuses("the first row equals trade");
     fs::write(network.dir().join("rest.csv"), "symbol,price,qty,ref\nTIN,1,1,new\n").unwrap();
@@ -151,10 +147,8 @@ fn nor_does_it_if_the_operators_file_is_as_old_as_the_backup() {
     assert!(refused.contains("lost in a restore"), "{refused}");
 }
 
-/// A name without `--resume` is also how rows that only look the same are published.
 #[test]
 #[ignore = "long"]
-#[should_panic(expected = "its rows are signed twice")]
 fn nor_does_a_publisher_of_a_new_name_repeat_a_lost_stream() {
     let network = Network::with(|spec| (spec.relays, spec.epoch_ms) = (1, 20));
     let ledger = Ledger::new(network.dir(), 10);
@@ -170,7 +164,50 @@ fn nor_does_a_publisher_of_a_new_name_repeat_a_lost_stream() {
     start_exchange(&network);
     network.recover(&[]);
     network.wait_ready().unwrap();
-    assert!(add_and_start("new").exit_code() != Some(0), "its rows are signed twice");
+    add_and_start("new").refuses("--new-trades");
+    network.run(&["publish", "--to", "new", "--stream", "day", "--new-trades", "trades.csv"]).succeeds();
+}
+
+/// Runs a job, loses its stream in a restore, lets its trades expire, and runs it again with a publisher of this name.
+fn retry_after_expiry(name: &str) -> (Option<i32>, String) {
+    let network = Network::with(|spec| (spec.relays, spec.epoch_ms) = (1, 20));
+    let ledger = Ledger::new(network.dir(), 10);
+    let start = |file: &str| network.run(&["publish", "--to", file, "--stream", "day", "trades.csv"]);
+    network.operate(&["publishers", "add", "desk", "--out", "before"]).succeeds();
+    backup(&network);
+    start("before").succeeds();
+    wait_until_the_relay_has_all(&network, &ledger);
+
+    lose_every_disk_and_restore(&network);
+    for member in 0..3 {
+        let path = network.dir().join(format!("exchange-{member}/node.toml"));
+        fs::write(&path, format!("retention_s = 2\n{}", fs::read_to_string(&path).unwrap())).unwrap();
+    }
+    start_exchange(&network);
+    network.recover(&[]);
+    network.operate(&["publishers", "add", name, "--out", "after"]).succeeds();
+    let mut outcome = Default::default();
+    wait_until("the trades expire", || {
+        let mut retry = start("after");
+        outcome = (retry.exit_code(), retry.stderr());
+        !retry.stderr().contains("the first row equals")
+    });
+    outcome
+}
+
+#[test]
+#[ignore = "long"]
+fn nor_is_a_lost_stream_repeated_once_its_trades_have_expired() {
+    let (code, said) = retry_after_expiry("desk");
+    assert!(code == Some(2) && said.contains("cannot be searched"), "{said}");
+}
+
+/// The exchange has neither the name nor the rows, so this looks like any new job.
+#[test]
+#[ignore = "long"]
+#[should_panic(expected = "its rows are signed twice")]
+fn nor_does_a_publisher_of_a_new_name_repeat_it_then() {
+    assert!(retry_after_expiry("new").0 != Some(0), "its rows are signed twice");
 }
 
 #[test]
@@ -206,7 +243,7 @@ fn a_publisher_that_runs_through_a_restore_is_told_and_no_result_is_taken_back()
         .run(&["publishers", "add", "second", "--out", "second.toml", "--operator", "operator.toml"])
         .succeeds();
     let resume =
-        || network.run(&["publish", "--to", "second.toml", "--stream", "rest", "--resume", "trades.csv"]);
+        || network.run(&["publish", "--to", "second.toml", "--stream", "trades", "--resume", "trades.csv"]);
     fs::write(network.dir().join("trades.csv"), ledger.csv(10)).unwrap();
     resume().refuses("may have been published already");
     fs::write(network.dir().join("trades.csv"), "symbol,price,qty,ref\nTIN,1,1,new\n").unwrap();

@@ -19,7 +19,7 @@ fn publish(network: &Network, flags: &[&str]) -> Run {
 #[test]
 fn a_query_counts_the_kinds_that_it_names_and_its_receipt_proves_that() {
     let network = Network::start(1);
-    publish(&network, &["--kinds", KINDS]).succeeds();
+    publish(&network, &["--stream", "day", "--kinds", KINDS]).succeeds();
     let mut watch =
         network.run(&["watch", "--feed", "feed.toml", "--json", "SELECT count FROM trades WINDOW 1h"]);
     watch.wait_for_event("the relay has the trades", |event| event["rows"][0]["count"] == 2);

@@ -16,7 +16,7 @@ fn receipt_bytes(queries: [&str; 2]) -> [u64; 2] {
         format!("symbol,price,qty,side\n{}", String::from_iter(rows)),
     )
     .unwrap();
-    network.run(&["publish", "--to", "publisher.toml", "trades.csv"]).succeeds();
+    network.run(&["publish", "--to", "publisher.toml", "--stream", "day", "trades.csv"]).succeeds();
     let mut all = network.run(&["watch", "--feed=feed.toml", "--json", "SELECT count FROM trades WINDOW 1h"]);
     all.wait_for_event("the relay has them", |event| event["rows"][0]["count"] == 20_000);
     queries.map(|query| {

@@ -17,7 +17,7 @@ fn watch(network: &Network, flags: &[&str]) -> Run {
 fn trade(network: &Network, price: u32) {
     let name = format!("{price}.csv");
     fs::write(network.dir().join(&name), format!("symbol,price,qty\nTIN,{price},1\n")).unwrap();
-    network.run(&["publish", "--to", "publisher.toml", &name]).succeeds();
+    network.run(&["publish", "--to", "publisher.toml", "--stream", &name, &name]).succeeds();
 }
 
 fn counts(events: &[Value]) -> Vec<u64> {

@@ -75,7 +75,7 @@ fn the_signing_key_changes_under_a_live_subscriber() {
 fn a_publisher_publishes_until_it_is_revoked() {
     let network = Network::start(0);
     Ledger::new(network.dir(), 10);
-    let publish = |file| network.run(&["publish", "--to", file, "trades.csv"]);
+    let publish = |file| network.run(&["publish", "--to", file, "--stream", "day", "trades.csv"]);
     operate(network.dir(), &["publishers", "add", "desk", "--out", "desk.toml"]);
     publish("desk.toml").succeeds();
     operate(network.dir(), &["publishers", "revoke", "desk"]);

@@ -1,9 +1,9 @@
-mod beginnings;
 mod known_issues;
 mod misread;
 mod repeats;
 mod resuming;
 mod rivals;
+mod unnamed;
 mod whole_lines;
 
 use std::fs;
@@ -90,7 +90,7 @@ fn resuming_after_any_interruption_loses_and_repeats_nothing() {
 
 #[test]
 #[ignore = "long"]
-fn resuming_an_edited_file_is_refused_until_the_user_vouches_for_it() {
+fn a_file_that_has_grown_since_its_run_was_killed_is_resumed() {
     let network = Network::start(1);
     let ledger = Ledger::new(network.dir(), 20_000);
     fs::write(network.dir().join("trades.csv"), ledger.csv(19_000)).unwrap();
@@ -99,8 +99,7 @@ fn resuming_an_edited_file_is_refused_until_the_user_vouches_for_it() {
     run.killed();
 
     fs::write(network.dir().join("trades.csv"), ledger.csv(20_000)).unwrap();
-    let stream = resuming::offered(ledger.publish(&["--resume", "trades.csv"]));
-    ledger.publish(&["--resume", "--stream", &stream, "trades.csv"]).succeeds();
+    ledger.publish(&["--resume", "trades.csv"]).succeeds();
     check_feed(&network, &ledger, 20_000);
 }
 
@@ -110,7 +109,7 @@ fn a_file_is_published_again_only_under_a_new_name() {
     let network = Network::start(0);
     let ledger = Ledger::new(network.dir(), 10);
     ledger.publish(&["trades.csv"]).succeeds();
-    ledger.publish(&["trades.csv"]).refuses("10 of this file's 10 rows have been published");
+    ledger.publish(&["trades.csv"]).refuses("is at row 10");
     assert!(ledger.publish(&["--resume", "trades.csv"]).succeeds().stderr().contains("nothing was new"));
     assert_eq!(ledger.trades().len(), 10);
     ledger.publish(&["--stream", "again", "trades.csv"]).succeeds();

@@ -19,7 +19,7 @@ fn live_queries_and_a_waiting_receipt_pass_a_bust_without_a_gap_or_blame() {
     fs::write(network.dir().join("tape.csv"), "symbol,price,qty\nTIN,5,1\nTIN,900,1\n").unwrap();
     fs::write(network.dir().join("bust.csv"), "action,seq,symbol,was_price,was_qty\nbust,2,TIN,900,1\n")
         .unwrap();
-    network.run(&["publish", "--to", "publisher.toml", "tape.csv"]).succeeds();
+    network.run(&["publish", "--to", "publisher.toml", "--stream", "tape", "tape.csv"]).succeeds();
     network.operate(&["publishers", "add", "control", "--may-amend", "--out", "control.toml"]).succeeds();
     // No period is to end during the test.
     let since =

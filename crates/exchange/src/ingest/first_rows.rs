@@ -5,11 +5,12 @@ use std::time::{Duration, Instant};
 
 use tickproof_core::{Epoch, Seq};
 use tickproof_forest::{Unavailable, View};
-use tickproof_publisher::protocol::Rows;
+use tickproof_publisher::Beginning;
+use tickproof_publisher::protocol::{Proposal, Rows};
 use tokio::task::spawn_blocking;
 use tokio::time::sleep;
 
-use crate::ledger::Unrecorded;
+use crate::ledger::{Starting, Unrecorded};
 use crate::replica::page_end;
 use crate::shared::Shared;
 
@@ -22,8 +23,8 @@ const OTHERS_SEARCH_TIME: Duration = Duration::from_secs(3);
 /// The pause before a history file that is being fetched is tried again.
 const MENDING_TIME: Duration = Duration::from_millis(250);
 
-const NEW_PUBLISHER: &str =
-    "a publisher of a new name, which the operator makes with `tickproof publishers add`";
+const IF_NEW: &str = "If you have made sure that the feed has none of these rows, start the stream with --new-trades and \
+    without --resume (in Python new_trades=True, and in Rust Start::NewTrades)";
 
 enum Search {
     Found(Seq),
@@ -31,19 +32,33 @@ enum Search {
     TooLong,
 }
 
-/// Refuses rows that may be in the feed already. They have passed [`Rows::check`].
-pub(super) async fn admit(
+/// Says beforehand why a run should not start its stream. `hashes` are the names that its input would have had with no `--stream`.
+pub(super) async fn consider(
+    shared: &Shared,
+    publisher: u64,
+    hashes: &[String],
+    Proposal { stream, first }: &Proposal,
+) -> Result<(), String> {
+    first.check()?;
+    let beginning = Beginning::of(first);
+    shared.ledger.lock().streams.may_begin(publisher, stream, beginning, &Starting::new())?;
+    if shared.ledger.lock().streams.forgot_unnamed(publisher, hashes, beginning) {
+        return Err(format!(
+            "these rows begin like an unnamed stream of an earlier release, which can no longer be resumed, so they may have \
+             been published already. Give only the rows that the feed lacks. {IF_NEW}"
+        ));
+    }
+    check_unrecorded(shared, publisher, stream, first).await
+}
+
+/// Refuses rows that may be among the trades whose streams a restore has lost. They have passed [`Rows::check`].
+pub(super) async fn check_unrecorded(
     shared: &Shared,
     publisher: u64,
     stream: &str,
-    resumes: bool,
     first: &Rows,
 ) -> Result<(), String> {
-    let Unrecorded { epochs, is_own } = {
-        let streams = &shared.ledger.lock().streams;
-        streams.may_begin(publisher, stream, resumes, first)?;
-        streams.unrecorded(publisher, stream, resumes)
-    };
+    let Unrecorded { epochs, is_own } = shared.ledger.lock().streams.unrecorded(publisher, stream);
     let Some(end) = epochs.iter().map(|epochs| epochs.end).max() else { return Ok(()) };
     shared.outlet.until_announced(Epoch(end.saturating_sub(1))).await;
     let deadline = Instant::now() + if is_own { SEARCH_TIME } else { OTHERS_SEARCH_TIME };
@@ -54,11 +69,9 @@ pub(super) async fn admit(
         match searched.map_err(|error| error.to_string())? {
             Ok(Search::Absent) => return Ok(()),
             Ok(Search::Found(Seq(seq))) => {
-                let way_on = if is_own { NEW_PUBLISHER } else { "a named stream, without resuming" };
                 return Err(format!(
                     "the first row equals trade {seq}, whose stream's record was lost in a restore. Look at the feed's last \
-                     trades, and give only the rows that it lacks. If the rows are new and only look the same, give them to \
-                     {way_on}"
+                     trades, and give only the rows that it lacks. {IF_NEW}"
                 ));
             }
             Ok(Search::TooLong) => break "they are too many".into(),
@@ -69,7 +82,8 @@ pub(super) async fn admit(
     match is_own {
         true => Err(format!(
             "this publisher's record of streams was lost in a restore, and the trades that were signed after the backup \
-             cannot be searched for these rows ({obstacle}). Give the rows that the feed lacks to {NEW_PUBLISHER}"
+             cannot be searched for these rows ({obstacle}). {IF_NEW}. For jobs that began after the restore, \
+             the operator can make a publisher of a new name with `tickproof publishers add`"
         )),
         false => Ok(()),
     }
@@ -93,8 +107,6 @@ fn search(
                     // Empty epochs are passed over where the files allow it.
                     None => view.epoch_of(Seq(signed.details.trade_count + 1)).unwrap_or(Some(epoch.next())),
                 },
-                // Refusing would stop every job a whole retention after the restore.
-                Err(Unavailable::Expired) => Some(page_end(epoch)),
                 Err(unavailable) => {
                     outcome = outcome.and(Err(unavailable));
                     Some(page_end(epoch))

@@ -10,12 +10,12 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tickproof_core::Epoch;
-use tickproof_publisher::TradeBatch;
 use tickproof_publisher::link::{Incoming, Link, Outgoing};
 use tickproof_publisher::protocol::{
     ACKS_GONE, Evidence, Greeting, KEEPALIVE, MAX_BATCH_BYTES, MAX_STREAM_NAME_BYTES, Mode, Open, Proposal,
     Reply, Rows, Source, Summary, Update,
 };
+use tickproof_publisher::{Beginning, TradeBatch};
 use tokio::time::{sleep, timeout};
 
 use self::other_nodes::{LEADS, OtherNodes};
@@ -50,7 +50,7 @@ pub(crate) async fn serve(shared: &Shared, publisher: u64, mut link: Link) {
 }
 
 async fn converse(shared: &Shared, publisher: u64, link: &mut Link) -> Result<Infallible, End> {
-    let Greeting { open, survey, is_trial, source, amending, proposal } =
+    let Greeting { open, survey, is_trial, source, amending, proposal, has_new_trades } =
         timeout(GREETING_TIME, link.incoming.receive()).await.map_err(io::Error::from)??;
     if is_trial {
         return take_padding(shared, publisher, &mut link.incoming).await;
@@ -80,7 +80,7 @@ async fn converse(shared: &Shared, publisher: u64, link: &mut Link) -> Result<In
     };
     drop(place);
     let invalid = Mutex::new(None);
-    let session = async {
+    let running = async {
         let members = OtherNodes::of(shared);
         if members != OtherNodes::default() {
             members.tell(&mut link.outgoing, LEADS).await?;
@@ -91,7 +91,7 @@ async fn converse(shared: &Shared, publisher: u64, link: &mut Link) -> Result<In
         link.outgoing.send(&Reply::Opened { next_row, fingerprint, evidence }).await?;
         drop(unanswered);
         let reading = Mutex::new(Reading { next_row, arrived: None, busy_until: Instant::now() });
-        let acknowledger = Acknowledger {
+        let session = Session {
             shared,
             door: &door,
             publisher,
@@ -100,12 +100,12 @@ async fn converse(shared: &Shared, publisher: u64, link: &mut Link) -> Result<In
             reading: &reading,
         };
         tokio::select! {
-            end = take_rows(shared, publisher, &mut link.incoming, &door, &open, &invalid, &reading) => end,
-            end = acknowledger.run(&mut link.outgoing, open.first_unseen_row.min(next_row), members) => end,
+            end = session.take_rows(&mut link.incoming, &open.stream, has_new_trades) => end,
+            end = session.acknowledge(&mut link.outgoing, open.first_unseen_row.min(next_row), members) => end,
         }
     };
     tokio::select! {
-        end = session => end,
+        end = running => end,
         () = door.rows.closed() => Err(End::Dropped),
     }
 }
@@ -147,30 +147,24 @@ async fn answer_survey(
     proposal: Option<Proposal>,
     link: &mut Link,
 ) -> Result<Infallible, End> {
-    let samples = proposal.as_ref().map_or(&[][..], |proposal| &proposal.samples);
-    let mut survey = if names.len() > MAX_SURVEYED_NAMES || samples.len() > Proposal::MAX_SAMPLES {
-        Err("a survey asks for too many names or samples".into())
+    let mut survey = if names.len() > MAX_SURVEYED_NAMES {
+        Err("a survey asks for too many names".into())
     } else if source.stream.as_ref().is_some_and(|name| name.len() > MAX_STREAM_NAME_BYTES) {
         Err("the stream's name is too long".into())
     } else {
         let is_admitted = shared.ledger.lock().streams.is_admitted(publisher);
         if is_admitted {
             // Even if there is nothing to record, going through the log makes the answer current.
-            let command = Command::Open { publisher, open: to_log(&source, samples, writer), replaces: None };
+            let command = Command::Open { publisher, open: to_log(&source, writer), replaces: None };
             keep_told(&mut link.outgoing, SLOW, shared.consensus.commit(command))
                 .await?
                 .map_err(|_| End::Dropped)?;
         }
-        shared.ledger.lock().streams.survey(publisher, names, &source, samples)
+        shared.ledger.lock().streams.survey(publisher, names.clone(), &source)
     };
     let mut objection = None;
-    // A run that has its source recorded has asked before.
-    if let (Ok(_), None, Some(Proposal { stream, resumes, first, .. })) = (&survey, &source.stream, &proposal)
-    {
-        let admit = async {
-            first.check()?;
-            first_rows::admit(shared, publisher, stream, *resumes, first).await
-        };
+    if let (Ok(_), Some(proposal)) = (&survey, &proposal) {
+        let admit = first_rows::consider(shared, publisher, &names, proposal);
         let reason = "it leads, and is comparing the rows with the trades that a restore took back";
         objection = keep_told(&mut link.outgoing, reason, admit).await?.err();
     }
@@ -282,42 +276,8 @@ impl Reading {
     }
 }
 
-async fn take_rows(
-    shared: &Shared,
-    publisher: u64,
-    incoming: &mut Incoming,
-    door: &Door,
-    open: &Open,
-    invalid: &Invalid,
-    reading: &Mutex<Reading>,
-) -> Result<Infallible, End> {
-    let (mut pacer, writer) = (Pacer::new(shared, publisher), open.writer);
-    loop {
-        let rows: Rows = incoming.receive().await?;
-        let (arrived, next_row) = (Instant::now(), rows.first_row.saturating_add(rows.count.into()));
-        reading.lock().arrived = Some(arrived);
-        let mut checked = if rows.trades.len() > MAX_BATCH_BYTES {
-            Err("a batch is too large".into())
-        } else {
-            rows.check().and_then(|irregular| kinds::admit(shared, &rows, irregular))
-        };
-        if rows.first_row == 1 && checked.is_ok() {
-            let resumes = open.mode == Mode::Resume;
-            checked = first_rows::admit(shared, publisher, &open.stream, resumes, &rows).await.and(checked);
-        }
-        match checked {
-            Ok(lanes) => {
-                pacer.admit(&rows).await;
-                door.rows.send((writer, lanes, rows)).await.map_err(|_| End::Dropped)?;
-            }
-            // The stream's later batches are ignored, as they follow a gap.
-            Err(reason) => drop(invalid.lock().get_or_insert((rows.first_row, reason))),
-        }
-        reading.lock().note_taken(arrived, next_row);
-    }
-}
-
-struct Acknowledger<'a> {
+/// An open stream on one connection.
+struct Session<'a> {
     shared: &'a Shared,
     door: &'a Door,
     publisher: u64,
@@ -326,10 +286,54 @@ struct Acknowledger<'a> {
     reading: &'a Mutex<Reading>,
 }
 
-impl Acknowledger<'_> {
+impl Session<'_> {
+    async fn take_rows(
+        &self,
+        incoming: &mut Incoming,
+        stream: &str,
+        are_new: bool,
+    ) -> Result<Infallible, End> {
+        let Self { shared, door, publisher, writer, invalid, reading } = *self;
+        let mut pacer = Pacer::new(shared, publisher);
+        loop {
+            let rows: Rows = incoming.receive().await?;
+            let (arrived, first_row) = (Instant::now(), rows.first_row);
+            let next_row = first_row.saturating_add(rows.count.into());
+            reading.lock().arrived = Some(arrived);
+            let mut checked = if rows.trades.len() > MAX_BATCH_BYTES {
+                Err("a batch is too large".into())
+            } else {
+                rows.check().and_then(|irregular| kinds::admit(shared, &rows, irregular))
+            };
+            if first_row == 1 && checked.is_ok() && !are_new {
+                checked = first_rows::check_unrecorded(shared, publisher, stream, &rows).await.and(checked);
+            }
+            if checked.is_ok() {
+                pacer.admit(&rows).await;
+                let room = door.rows.reserve().await.map_err(|_| End::Dropped)?;
+                // Nothing waits from here on, so of two streams that start together the second is compared with the first.
+                if first_row == 1 {
+                    let (first, ledger) = (Beginning::of(&rows), shared.ledger.lock());
+                    checked = ledger
+                        .streams
+                        .begin(publisher, writer, first, &mut door.starting.lock())
+                        .and(checked);
+                }
+                if let Ok(lanes) = checked {
+                    room.send((writer, lanes, rows));
+                }
+            }
+            if let Err(reason) = checked {
+                // The stream's later batches are ignored, as they follow a gap.
+                invalid.lock().get_or_insert((first_row, reason));
+            }
+            reading.lock().note_taken(arrived, next_row);
+        }
+    }
+
     /// Acknowledges from `row` on, as epochs are signed and announced to relays. A refusal comes only
     /// after the acknowledgement of every row before it.
-    async fn run(
+    async fn acknowledge(
         &self,
         outgoing: &mut Outgoing,
         mut row: u64,

@@ -1,4 +1,4 @@
-//! How a publisher's streams began, so that an input with no name is not published after one that began alike.
+//! How a publisher's streams began, which outlasts the publisher and its streams.
 
 use std::collections::BTreeSet;
 
@@ -29,15 +29,9 @@ impl Beginnings {
         self.0.len() >= MAX_BEGINNINGS
     }
 
-    /// The streams that began like `source` or are `sharing` rows with it, given those that are remembered.
-    pub(super) fn alike(
-        &self,
-        source: &Source,
-        sharing: impl Iterator<Item = u32>,
-        streams: &[Listed],
-    ) -> Alike {
-        let recorded =
-            BTreeSet::from_iter(source.beginnings.into_iter().flat_map(|own| self.like(own)).chain(sharing));
+    /// The streams that began like `source`, given those that are remembered.
+    pub(super) fn alike(&self, source: &Source, streams: &[Listed]) -> Alike {
+        let recorded = source.beginnings.into_iter().flat_map(|own| self.like(own)).collect::<BTreeSet<_>>();
         let is_alike = |stream: &&Listed| {
             let trades = stream.summary.trail.as_ref().map(Trail::beginning).unwrap_or_default();
             recorded.contains(&checksum(&stream.name))
@@ -49,28 +43,22 @@ impl Beginnings {
     }
 
     pub(super) fn like(&self, beginning: Beginning) -> impl Iterator<Item = u32> {
-        self.entries_like(beginning).map(|(_, stream)| stream)
-    }
-
-    pub(super) fn entries_like(&self, beginning: Beginning) -> impl Iterator<Item = (Beginning, u32)> {
         let first = beginning.first_row();
         let near = self.0.range((first, 0)..).take_while(move |(other, _)| other.first_row() == first);
-        near.filter(move |(other, _)| other.is_like(beginning)).copied()
+        near.filter(move |(other, _)| other.is_like(beginning)).map(|(_, stream)| *stream)
     }
 }
 
 /// The form that a source has in the log: a reconnection from row 0, which no stream has. A member of release 0.3.0
 /// passes over that, but could not read a new kind of entry.
-pub(crate) fn to_log(source: &Source, samples: &[u64], writer: u64) -> Open {
-    let stream = hex::encode(postcard::to_stdvec(&(source, samples)).expect("a vector takes any length"));
+pub(crate) fn to_log(source: &Source, writer: u64) -> Open {
+    let stream = hex::encode(postcard::to_stdvec(source).expect("a vector takes any length"));
     Open { stream, writer, mode: Mode::Reconnect, first_unseen_row: 0 }
 }
 
-pub(super) fn from_log(open: &Open) -> Option<(Source, Vec<u64>)> {
+pub(super) fn from_log(open: &Open) -> Option<Source> {
     let Open { stream, mode: Mode::Reconnect, first_unseen_row: 0, .. } = open else { return None };
-    let bytes = hex::decode(stream).ok()?;
-    let (source, samples) = postcard::take_from_bytes(&bytes).ok()?;
-    Some((source, postcard::from_bytes(samples).unwrap_or_default()))
+    postcard::from_bytes(&hex::decode(stream).ok()?).ok()
 }
 
 #[cfg(test)]
@@ -82,11 +70,8 @@ mod tests {
         let mut kept = Beginnings::default();
         let new = Source { beginnings: [Beginning::new(&[2]); 2], stream: None };
         (1..MAX_BEGINNINGS as u32).for_each(|stream| kept.add(Beginning::new(&[1]), stream));
-        assert!(!kept.alike(&new, [].into_iter(), &[]).has_forgotten);
+        assert!(!kept.alike(&new, &[]).has_forgotten);
         (3..5).for_each(|row| kept.add(Beginning::new(&[row]), 0));
-        assert_eq!(
-            (kept.0.len(), kept.alike(&new, [].into_iter(), &[]).has_forgotten),
-            (MAX_BEGINNINGS, true)
-        );
+        assert_eq!((kept.0.len(), kept.alike(&new, &[]).has_forgotten), (MAX_BEGINNINGS, true));
     }
 }

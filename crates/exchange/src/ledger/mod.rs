@@ -4,7 +4,6 @@ mod beginnings;
 mod pending;
 mod repeats;
 mod revoked;
-mod samples;
 mod streams;
 mod twins;
 
@@ -18,7 +17,7 @@ use tickproof_publisher::protocol::Rows;
 
 pub(crate) use self::beginnings::to_log;
 pub(crate) use self::pending::Pending;
-pub(crate) use self::repeats::Unrecorded;
+pub(crate) use self::repeats::{Starting, Unrecorded};
 pub(crate) use self::streams::{MAX_LIVE_STREAMS, Streams};
 use crate::agreement::Recorded;
 use crate::command::Stamped;
@@ -139,9 +138,7 @@ impl Ledger {
             ((ledger.has_amendments, ledger.streams.amenders, ledger.pending.version), added) =
                 postcard::take_from_bytes(added)?;
         }
-        if added.is_empty() {
-            ledger.streams.check_all_recorded();
-        } else {
+        if !added.is_empty() {
             (ledger.streams.repeats, ledger.streams.twins) = postcard::from_bytes(added)?;
         }
         Ok(ledger)

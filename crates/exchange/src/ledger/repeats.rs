@@ -4,23 +4,25 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
-use tickproof_publisher::protocol::{Alike, Listed, Rows, Source};
+use tickproof_publisher::protocol::{Alike, Listed, Source};
 use tickproof_publisher::{Beginning, Trail, is_unnamed};
 
 use super::beginnings::{Beginnings, UNNAMED};
-use super::samples::Samples;
 use super::streams::{MAX_LIVE_STREAMS, Streams, checksum};
 
 /// Beyond this many restores, the last range of epochs grows to cover the next.
 const MAX_UNRECORDED: usize = 64;
 
+/// Two fields that some stored snapshots have filled.
+type Unused = (BTreeMap<String, Vec<(u32, Vec<u64>)>>, BTreeSet<String>);
+
+/// By writer, how the streams begin whose first rows this leader has taken and not yet applied.
+pub(crate) type Starting = BTreeMap<u64, Beginning>;
+
 /// Nothing here decides anything when the log is applied, since members of release 0.4.0 do not keep it.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(super) struct Repeats {
-    /// By the publisher's name.
-    pub(super) samples: BTreeMap<String, Samples>,
-    /// The names of the publishers that have had an unnamed stream whose input was never recorded, as under release 0.3.0.
-    must_name: BTreeSet<String>,
+    unused: Unused,
     /// The epochs that restores have taken back, and whose trades no stream accounts for.
     unrecorded: Vec<Range<u64>>,
 }
@@ -28,8 +30,8 @@ pub(super) struct Repeats {
 /// The epochs to search for a new stream's first row.
 pub(crate) struct Unrecorded {
     pub(crate) epochs: Vec<Range<u64>>,
-    /// Whether this publisher's own streams may be among them. Otherwise a search that fails refuses nothing, since a publisher of
-    /// a new name is the only way on from such a refusal.
+    /// Whether this publisher's own streams may be among them. Otherwise a search that fails refuses nothing, since no job could
+    /// then ever run unattended again.
     pub(crate) is_own: bool,
 }
 
@@ -47,80 +49,65 @@ impl Repeats {
 
 impl Streams {
     /// Which of a publisher's streams an input is like, given those that are remembered.
-    pub(super) fn alike(
+    pub(super) fn alike(&self, publisher: u64, source: &Source, streams: &[Listed]) -> Alike {
+        let (name, none) = (self.publisher_name(publisher), Beginnings::default());
+        self.beginnings.get(name).unwrap_or(&none).alike(source, streams)
+    }
+
+    /// Whether a publisher of this name had an unnamed stream like this input, which is no longer listed. `hashes` are the names
+    /// that the input would have had.
+    pub(crate) fn forgot_unnamed(&self, publisher: u64, hashes: &[String], first: Beginning) -> bool {
+        let kept = self.account(publisher).ok().and_then(|account| self.beginnings.get(&account.name));
+        let was_used = |name: &String| self.past(publisher, name).is_some_and(|past| past.is_certain);
+        kept.is_some_and(|kept| kept.like(first).any(|stream| stream == UNNAMED))
+            || hashes.iter().chain(&first.as_forgotten_name()).any(was_used)
+    }
+
+    /// Checks the `first` rows of a writer's stream, and counts them among those that are `starting`. They must then be logged.
+    pub(crate) fn begin(
         &self,
         publisher: u64,
-        source: &Source,
-        samples: &[u64],
-        streams: &[Listed],
-    ) -> Alike {
-        let (name, none) = (self.publisher_name(publisher), Beginnings::default());
-        let sharing = self.repeats.samples.get(name).into_iter().flat_map(|kept| kept.sharing(samples));
-        let mut alike = self.beginnings.get(name).unwrap_or(&none).alike(source, sharing, streams);
-        let mut old_names = source.beginnings.into_iter().filter_map(Beginning::as_forgotten_name);
-        alike.has_forgotten |=
-            self.repeats.must_name.contains(name) || old_names.any(|name| !self.is_unused(publisher, &name));
-        alike
-    }
-
-    /// Notes it if the stream is unnamed and has rows, but its input was not recorded.
-    pub(super) fn check_recorded(&mut self, writer: u64) {
-        let stream = &self.by_writer[&writer];
-        if stream.next_row > 1 && is_unnamed(&stream.name) {
-            let name = self.publisher_name(stream.publisher);
-            let like =
-                |kept: &Beginnings| kept.like(self.beginning(writer)).any(|it| it == checksum(&stream.name));
-            if !self.beginnings.get(name).is_some_and(like) {
-                self.repeats.must_name.insert(name.into());
-            }
-        }
-    }
-
-    /// The same for every stream of an earlier release's snapshot.
-    pub(super) fn check_all_recorded(&mut self) {
-        Vec::from_iter(self.by_writer.keys().copied())
-            .into_iter()
-            .for_each(|writer| self.check_recorded(writer));
-    }
-
-    fn beginning(&self, writer: u64) -> Beginning {
-        self.records.trails.get(&writer).map(Trail::beginning).unwrap_or_default()
+        writer: u64,
+        first: Beginning,
+        starting: &mut Starting,
+    ) -> Result<(), String> {
+        starting.retain(|writer, _| {
+            self.by_writer.get(writer).is_some_and(|stream| stream.next_row == 1 && stream.refusal.is_none())
+        });
+        self.may_begin(publisher, &self.get(publisher, writer)?.name, first, starting)?;
+        starting.insert(writer, first);
+        Ok(())
     }
 
     /// Refuses to start a stream that begins like one of any publisher, unless their names say that they differ. Equal names do
-    /// not say so. Nor does a missing one, except beside a name that a run has given without `resumes`, or
-    /// for a few rows with no ref.
+    /// not say so, nor do two that a command made up.
     pub(crate) fn may_begin(
         &self,
         publisher: u64,
         name: &str,
-        resumes: bool,
-        rows: &Rows,
+        first: Beginning,
+        starting: &Starting,
     ) -> Result<(), String> {
-        let (own, first) = (&self.account(publisher)?.name, Beginning::of(rows));
-        let meets_unnamed =
-            |other: Beginning| is_unnamed(name) || resumes && (other.is_full() || rows.starts_with_ref());
+        let (own, is_made_up) = (&self.account(publisher)?.name, is_unnamed(name));
         let refuse = |stream: String, owner: &str| {
             Err(format!(
                 "these rows begin like {stream} of the publisher {owner:?}, so they may have been published already. \
                  Resume that stream with that publisher's file, or give only the rows that the feed lacks. If all are new \
-                 trades, start a stream of another name, without resuming"
+                 trades, give the stream another name"
             ))
         };
         for (writer, other) in &self.by_writer {
-            let is_same =
-                other.name == name || is_unnamed(&other.name) && meets_unnamed(self.beginning(*writer));
-            if is_same
+            let applied = || self.records.trails.get(writer).map(Trail::beginning);
+            if (other.name == name || is_made_up && is_unnamed(&other.name))
                 && (other.publisher, &*other.name) != (publisher, name)
-                && self.beginning(*writer).is_like(first)
+                && starting.get(writer).copied().or_else(applied).is_some_and(|other| other.is_like(first))
             {
-                let stream = format!("the {} rows in the stream {:?}", other.next_row - 1, other.name);
-                return refuse(stream, self.publisher_name(other.publisher));
+                return refuse(format!("the stream {:?}", other.name), self.publisher_name(other.publisher));
             }
         }
         for (owner, kept) in &self.beginnings {
-            for (beginning, stream) in kept.entries_like(first) {
-                if stream == UNNAMED && meets_unnamed(beginning) {
+            for stream in kept.like(first) {
+                if stream == UNNAMED && is_made_up {
                     return refuse("an unnamed stream".into(), owner);
                 } else if stream == checksum(name) && owner != own && !self.is_empty_stream(owner, name) {
                     return refuse(format!("the stream {name:?}"), owner);
@@ -136,12 +123,12 @@ impl Streams {
     }
 
     /// Where a new stream may have had rows of which a restore has lost the record.
-    pub(crate) fn unrecorded(&self, publisher: u64, name: &str, resumes: bool) -> Unrecorded {
+    pub(crate) fn unrecorded(&self, publisher: u64, name: &str) -> Unrecorded {
         let is_own = self.past(publisher, name).is_some();
         // A job that is retried with a new publisher's file is among that publisher's first.
         let may_be_retried = || {
             let mut own = self.by_writer.values().filter(|stream| stream.publisher == publisher);
-            (resumes || is_unnamed(name)) && own.nth(MAX_LIVE_STREAMS).is_none()
+            own.nth(MAX_LIVE_STREAMS).is_none()
         };
         let epochs =
             Some(&self.repeats.unrecorded).filter(|all| !all.is_empty() && (is_own || may_be_retried()));

@@ -374,13 +374,12 @@ impl Streams {
         publisher: u64,
         mut names: Vec<String>,
         source: &Source,
-        samples: &[u64],
     ) -> Result<Survey, String> {
         self.account(publisher)?;
         names.retain(|name| !self.is_unused(publisher, name));
         let revoked = self.revoked_before(publisher).into_iter().flat_map(|revoked| revoked.streams.clone());
         let streams = Vec::from_iter(self.list(publisher).chain(revoked));
-        let alike = self.alike(publisher, source, samples, &streams);
+        let alike = self.alike(publisher, source, &streams);
         Ok(Survey { streams, used: names, alike: Some(alike), objection: None })
     }
 
@@ -392,12 +391,8 @@ impl Streams {
     /// Gives a stream to a new writer, unless its writer is no longer `replaces`.
     pub(crate) fn open(&mut self, publisher: u64, open: Open, replaces: Option<u64>) -> Result<(), String> {
         let forgot_a_stream = self.account(publisher)?.forgot_a_stream;
-        if let Some((Source { beginnings, stream: Some(stream) }, samples)) = from_log(&open) {
+        if let Some(Source { beginnings, stream: Some(stream) }) = from_log(&open) {
             self.keep_beginnings(publisher, checksum(&stream), beginnings);
-            if is_unnamed(&stream) {
-                let kept = self.repeats.samples.entry(self.accounts[&publisher].name.clone());
-                kept.or_default().add(checksum(&stream), samples);
-            }
         }
         if open.mode == Mode::Reconnect || self.by_writer.contains_key(&open.writer) {
             return self.get(publisher, open.writer).map(drop);
@@ -450,9 +445,6 @@ impl Streams {
         self.hints.fingerprints.entry(writer).and_modify(|fingerprint| fingerprint.add(&rows.trades));
         self.records.trails.entry(writer).and_modify(|trail| trail.add(rows));
         self.records.last_trades_ns.insert(self.by_writer[&writer].publisher, time_ns);
-        if rows.first_row == 1 {
-            self.check_recorded(writer);
-        }
     }
 
     /// The stream whose next rows these are. Any other batch is a repeat, follows a lost one, or comes
@@ -671,13 +663,13 @@ mod tests {
         for pair in events.iter().flat_map(|first| events.iter().map(move |second| [first, second])) {
             let mut streams = with_rows_in("monday");
             let source = Source { beginnings: [text, Beginning::default()], stream: Some("monday".into()) };
-            streams.open(1, to_log(&source, &[], 6000), None).unwrap_err();
+            streams.open(1, to_log(&source, 6000), None).unwrap_err();
             streams.took(5000, &rows, 0);
             let trades = streams.summary(5000).trail.unwrap().beginning();
             pair.iter().for_each(|event| event(&mut streams));
             let is_known = |beginning| {
                 let source = Source { beginnings: [beginning; 2], stream: None };
-                streams.survey(1, Vec::new(), &source, &[]).unwrap().alike.unwrap() != Alike::default()
+                streams.survey(1, Vec::new(), &source).unwrap().alike.unwrap() != Alike::default()
             };
             assert!(is_known(trades));
             let texts = [&[7][..], &[7, 8], &[7, 8, 9], &[7, 9], &[8], &[]].map(Beginning::new);

@@ -8,18 +8,15 @@ use std::sync::Arc;
 use anyhow::{Context, Result, bail};
 use parking_lot::Mutex;
 
+use super::first_rows::FirstRows;
 use super::frozen::Frozen;
-use super::likeness::Likeness;
 use super::names::Contents;
 use crate::exit::{BadInput, UnendedLine, bad_input};
 use crate::progress;
 use crate::stdin::Stdin;
 use crate::trade_file::{Compression, Format, Reader, Row};
 
-const GROWING: &str = "publish a growing file with --stream NAME --resume";
-
-/// A pipe is compared with other inputs before its first batch is sent, which has no more rows than this.
-const PIPE_SAMPLED_ROWS: u64 = 1 << 13;
+const GROWING: &str = "publish a growing file with --resume";
 
 /// A file, and what it held when it was checked.
 type Checked = (Arc<Frozen>, Contents);
@@ -28,9 +25,9 @@ pub struct Input {
     name: String,
     reader: Reader,
     checked: Option<Checked>,
-    likeness: Arc<Mutex<Likeness>>,
-    /// How many more rows are to be added to `likeness` as they are read.
-    to_sample: u64,
+    first: Arc<Mutex<FirstRows>>,
+    /// Whether rows are still to be added to `first` as they are read.
+    is_beginning: bool,
 }
 
 impl Input {
@@ -44,11 +41,14 @@ impl Input {
         if !reader.ignored().is_empty() {
             errln!("{name}: ignoring the columns {}", reader.ignored().join(", "));
         }
-        let (likeness, to_sample) = match &checked {
-            Some((_, contents)) => (contents.likeness.clone(), 0),
-            None => (Likeness::default(), PIPE_SAMPLED_ROWS),
-        };
-        Ok(Self { name, reader, checked, likeness: Arc::new(Mutex::new(likeness)), to_sample })
+        let first = checked.as_ref().map(|(_, contents)| contents.first.clone()).unwrap_or_default();
+        Ok(Self {
+            name,
+            reader,
+            is_beginning: checked.is_none(),
+            checked,
+            first: Arc::new(Mutex::new(first)),
+        })
     }
 
     fn start(path: &Path, mut format: Format) -> Result<(Option<Checked>, Reader)> {
@@ -90,8 +90,8 @@ impl Input {
     }
 
     /// Of a file's rows, or of those of a pipe's that have been read by the time that it is locked.
-    pub fn likeness(&self) -> Arc<Mutex<Likeness>> {
-        self.likeness.clone()
+    pub fn first_rows(&self) -> Arc<Mutex<FirstRows>> {
+        self.first.clone()
     }
 
     /// Shows `wants_more` a file's trades from the first, apart from [`next`](Self::next).
@@ -107,10 +107,7 @@ impl Input {
 
     pub fn next(&mut self) -> Result<Option<Row<'_>>> {
         let Some(row) = self.reader.next_row().with_context(|| self.name.clone())? else { return Ok(None) };
-        if self.to_sample > 0 {
-            self.to_sample -= 1;
-            self.likeness.lock().add(&row);
-        }
+        self.is_beginning = self.is_beginning && self.first.lock().add(&row);
         Ok(Some(row))
     }
 }

@@ -4,13 +4,13 @@
 //! resuming needs no local record of what was sent, and it does not matter where a run was cut.
 
 mod ack_file;
+mod first_rows;
 mod frozen;
 mod input;
-mod likeness;
 mod names;
 mod opening;
 mod outbox;
-mod stream;
+mod unnamed;
 
 use std::num::NonZeroU64;
 use std::path::{Path, PathBuf};
@@ -35,11 +35,15 @@ use crate::{output, progress, signals};
 /// How long a run that has been interrupted waits for its write to `--acks`, which a full pipe can hold up for ever.
 const LAST_WRITE: Duration = Duration::from_millis(500);
 
+const NEEDS_NAME: &str = "give --stream NAME, such as --stream 2027-01-04. The exchange knows a repeated run by that \
+    name alone, so keep it when you retry, extend or edit this input, and give each new day or batch a new one. If an \
+    earlier release began this input with no name, give it unchanged with any name, and the command says how to continue";
+
 /// Publish a CSV file of trades, in order and exactly once
 ///
 /// The header names the columns symbol, price, qty and optionally side and ref. A file is checked whole
 /// before anything is published. A pipe is published as it arrives, and stops at a bad row. Exits 0 only
-/// when every row is acknowledged. A file or a stream that has been published is never started again.
+/// when every row is acknowledged. A stream that has been published is never started again.
 #[derive(Clone, clap::Args)]
 pub struct Args {
     /// The trades, or - for standard input
@@ -53,12 +57,15 @@ pub struct Args {
     /// Write one JSON line for each acknowledged trade
     #[arg(long, value_name = "FILE")]
     acks: Option<PathBuf>,
-    /// Continue an interrupted run, without duplicates. With --stream, start it if it has not begun
+    /// Continue the stream without duplicates, or start it if it has not begun
     #[arg(long, overrides_with = "resume")]
     resume: bool,
-    /// Names the run. Give one for a pipe, a file that grows, or a job that is retried [default: a hash of the file]
+    /// Required. Names these trades, such as 2027-01-04. Give the same name whenever they are given again
     #[arg(long, value_name = "NAME")]
     stream: Option<String>,
+    /// Start a stream that was refused because the feed may have its rows. It has no effect with --resume
+    #[arg(long)]
+    new_trades: bool,
     /// Publish nothing, and print the trades as they are understood
     #[arg(long)]
     dry_run: bool,
@@ -71,8 +78,9 @@ pub fn run(args: Args) -> Result<()> {
         return print(args.open_input()?, args.format.has_kinds());
     };
     let (started, credentials) = (Instant::now(), PublisherFile::load(to)?);
+    let name = args.stream.as_deref().ok_or_else(|| bad_input(NEEDS_NAME))?;
     let runtime = Builder::new_current_thread().enable_all().build()?;
-    let trades = runtime.block_on(publish(&args, &credentials));
+    let trades = runtime.block_on(publish(&args, &credentials, name));
     // A read of the input or a write to `--acks` may be stuck.
     runtime.shutdown_background();
     let trades = trades.map_err(|error| if error.is::<OtherRows>() { bad_input(error) } else { error })?;
@@ -102,16 +110,16 @@ fn print(mut input: Input, has_kinds: bool) -> Result<()> {
 }
 
 /// Returns how many rows this run added.
-async fn publish(args: &Args, credentials: &PublisherFile) -> Result<u64> {
+async fn publish(args: &Args, credentials: &PublisherFile, name: &str) -> Result<u64> {
     let (mut stop, mut total) = (pin!(signals::stop_or_exit()?), None);
     let starting = async {
         let own = args.clone();
         let opening = move || anyhow::Ok((own.open_acks(Path::exists)?, own.open_input()?));
         let (ack_file, input) = tokio::task::spawn_blocking(opening).await??;
         total = input.contents().map(|contents| contents.rows);
-        opening::start(args, credentials, input, ack_file).await
+        opening::start(args, credentials, name, input, ack_file).await
     };
-    let Started { name, publisher, acks, mut outbox, published, ack_file } = tokio::select! {
+    let Started { publisher, acks, mut outbox, published, ack_file } = tokio::select! {
         started = starting => started?,
         () = &mut stop => return Err(anyhow!(Interrupted).context(UNSTARTED)),
     };
@@ -150,11 +158,6 @@ async fn publish(args: &Args, credentials: &PublisherFile) -> Result<u64> {
         .and_then(|file| file.try_lock_for(LAST_WRITE))
         .map_or(Ok(()), |mut file| file.sync());
     outcome.and(synced).map_err(|error| {
-        let name = if args.stream.is_none() && total.is_none() {
-            format!(" --stream {name}")
-        } else {
-            String::new()
-        };
         let stopped = format!("stopped with {acknowledged} rows acknowledged");
         match error.downcast_ref() {
             _ if error.is::<OtherRows>() => error,
@@ -162,7 +165,7 @@ async fn publish(args: &Args, credentials: &PublisherFile) -> Result<u64> {
             Some(PublishError::Refused(reason)) if reason.contains("tickproof publishers add") => {
                 error.context(stopped)
             }
-            _ => error.context(format!("{stopped} (add --resume{name} to continue)")),
+            _ => error.context(format!("{stopped} (add --resume to continue)")),
         }
     })?;
     Ok(acknowledged - earlier)

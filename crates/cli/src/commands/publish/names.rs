@@ -1,11 +1,11 @@
-//! The name that a file's stream gets when the user gives none.
+//! The name that earlier releases gave a file's stream when the user gave none.
 
 use sha2::{Digest, Sha256};
 use tickproof_core::Submission;
 use tickproof_publisher::FileName;
 use tickproof_publisher::protocol::Listed;
 
-use super::likeness::Likeness;
+use super::first_rows::FirstRows;
 use crate::trade_file::Row;
 
 /// How many rows release 0.3.0 took into [`FileName::text`].
@@ -15,7 +15,7 @@ const TEXT_ROWS: u64 = 64;
 #[derive(Default)]
 pub struct Contents {
     pub rows: u64,
-    pub likeness: Likeness,
+    pub first: FirstRows,
     trades: Sha256,
     /// The same with the symbols as they are written, once one has needed cleaning.
     written: Option<Sha256>,
@@ -23,8 +23,6 @@ pub struct Contents {
     others: Sha256,
     /// Of the text up to each of the first [`TEXT_ROWS`] rows.
     texts: Vec<Sha256>,
-    /// The last trade, as it is hashed.
-    encoded: Vec<u8>,
 }
 
 impl Contents {
@@ -32,17 +30,15 @@ impl Contents {
         let symbol = row.written_symbol();
         if self.written.is_some() || symbol != row.trade.symbol {
             let written = self.written.get_or_insert_with(|| self.trades.clone());
-            encode(&mut self.encoded, &Submission { symbol: &symbol, ..row.trade });
-            written.update(&self.encoded);
+            hash(written, &Submission { symbol: &symbol, ..row.trade });
         }
         if self.rows < TEXT_ROWS {
             let earlier = self.texts.last().cloned().unwrap_or_default();
             self.texts.push(row.text().fold(earlier, Sha256::chain_update));
         }
         self.rows += 1;
-        self.likeness.add(row);
-        encode(&mut self.encoded, &row.trade);
-        self.trades.update(&self.encoded);
+        self.first.add(row);
+        hash(&mut self.trades, &row.trade);
         if !row.kind.is_regular() {
             // No trade starts with a zero, since every symbol has a length.
             self.trades.update([&[0], row.kind.name().as_bytes(), &[0]].concat());
@@ -58,7 +54,7 @@ impl Contents {
     }
 
     /// As [`FileName`] reads it.
-    pub fn name(&self) -> String {
+    fn name(&self) -> String {
         let Self { trades, others, rows, .. } = self;
         format!("file-{}~{}-{rows}", short(trades, 16), short(others, 8))
     }
@@ -93,14 +89,12 @@ impl Contents {
     }
 }
 
-/// Replaces `bytes` by the trade, as it is hashed.
-pub fn encode(bytes: &mut Vec<u8>, trade: &Submission<'_>) {
-    bytes.clear();
-    bytes.extend([trade.symbol.len() as u8, trade.reference.len() as u8, trade.side as u8]);
-    bytes.extend(trade.price.0.to_le_bytes());
-    bytes.extend(trade.qty.0.to_le_bytes());
-    bytes.extend(trade.symbol.as_bytes());
-    bytes.extend(trade.reference.as_bytes());
+fn hash(trades: &mut Sha256, trade: &Submission<'_>) {
+    trades.update([trade.symbol.len() as u8, trade.reference.len() as u8, trade.side as u8]);
+    trades.update(trade.price.0.to_le_bytes());
+    trades.update(trade.qty.0.to_le_bytes());
+    trades.update(trade.symbol);
+    trades.update(trade.reference);
 }
 
 fn short(hash: &Sha256, bytes: usize) -> String {

@@ -3,30 +3,21 @@
 use std::time::Duration;
 
 use anyhow::{Result, anyhow, bail};
-use tickproof_publisher::protocol::{ACKS_GONE, Listed, Proposal, Source, Survey};
-use tickproof_publisher::{
-    Acks, PublishError, Published, Publisher, PublisherFile, Start, pipe_name, survey_source,
-};
+use tickproof_publisher::protocol::{ACKS_GONE, Survey};
+use tickproof_publisher::{Acks, PublishError, Published, Publisher, PublisherFile, Start, propose, survey};
 
-use super::Args;
 use super::ack_file::AckFile;
 use super::input::Input;
-use super::likeness::Likeness;
 use super::names::Contents;
 use super::outbox::Outbox;
-use super::stream::{self, AS_NEW, BY_NAME, TO_CONTINUE, refusal};
+use super::{Args, unnamed};
 use crate::exit::BadInput;
 use crate::progress;
-
-/// Of two runs that would stop each other, the one whose stream sorts last waits this long. That is longer than the leader gives
-/// an empty stream to get its first rows.
-const GIVING_WAY: Duration = Duration::from_secs(2);
 
 pub const UNSTARTED: &str = "this run published nothing (run it again as it is)";
 
 /// A run that has its stream.
 pub struct Started {
-    pub name: String,
     pub publisher: Publisher,
     pub acks: Acks,
     pub outbox: Outbox,
@@ -40,112 +31,66 @@ pub struct Started {
 pub async fn start(
     args: &Args,
     credentials: &PublisherFile,
+    name: &str,
     input: Input,
     ack_file: Option<AckFile>,
 ) -> Result<Started> {
-    // 1. Find the stream. A pipe with no name has none until its first rows have come.
-    let (name, Survey { streams, used, .. }) = find_stream(args, credentials, &input).await?;
-    let listed = streams.iter().find(|stream| Some(&stream.name) == name.as_ref());
-    let open = async |name: &str| open(args, credentials, name, ack_file.as_ref()).await;
+    // 1. Find the stream.
+    let Survey { streams, used, .. } = look_up(credentials, name).await?;
+    let listed = streams.iter().find(|stream| stream.name == name);
     let summary = listed.map(|stream| stream.summary.clone()).unwrap_or_default();
-    let will_be_refused = |name: &&String| match args.resume {
-        true => listed.is_none() && used.contains(name),
-        false => summary.rows > 0,
-    };
-    if let Some(name) = name.as_ref().filter(will_be_refused) {
-        open(name).await?;
+    let open = async || open(args, credentials, name, ack_file.as_ref()).await;
+    let will_be_refused = if args.resume { listed.is_none() && !used.is_empty() } else { summary.rows > 0 };
+    if will_be_refused {
+        open().await?;
     }
 
-    // 2. Compare the input with the stream's rows, or with other streams if this one has none.
-    let (likeness, vouch) = (input.likeness(), voucher(input.contents().zip(name.as_deref())));
+    // 2. Compare the input with the stream's rows. If it has none, look for the input where no name would show it.
+    let may_repeat = summary.rows == 0 && (args.resume || !args.new_trades);
+    if may_repeat {
+        unnamed::check_file(&input, &streams)?;
+    }
+    let (first_rows, hashes) =
+        (input.first_rows(), input.contents().map(Contents::hashes).unwrap_or_default());
+    let vouch = voucher(input.contents(), name);
     let (mut outbox, compared) = Outbox::after(input, vouch(summary.into()), args.rate).await?;
-    let is_new = compared.rows() == 0;
-    if is_new {
+    if compared.rows() == 0 {
         ack_file.iter().filter(|_| listed.is_none()).try_for_each(|file| check_recorded(file, &compared))?;
         outbox.wait().await?;
     }
-    let likeness = likeness.lock().clone();
-    let name = name.unwrap_or_else(|| likeness.pipe_name());
-    if is_new {
-        rivals(args, credentials, &name, &likeness, false).await?;
+    let proposal = first_rows.lock().proposal(name);
+    if let Some((source, proposal)) = proposal.filter(|_| may_repeat) {
+        let asking = propose(credentials, &hashes, source, proposal);
+        let survey = patiently(credentials, asking).await.map_err(unstarted)?;
+        unnamed::check_beginning(&survey)?;
+        if let Some(reason) = survey.objection {
+            bail!(BadInput(format!("{reason}. This run published nothing.")));
+        }
     }
 
     // 3. Take the stream over. Its earlier writer may have added rows since step 1.
-    let (publisher, acks) = open(&name).await?;
+    let (publisher, acks) = open().await?;
     let published = vouch(publisher.published()).after(compared);
-
-    // 4. Have the input recorded, and look again. Of any two runs that start together, at least one thus sees the other, and
-    //    either stops it or is refused.
-    if published.rows() == 0 {
-        for other in rivals(args, credentials, &name, &likeness, true).await? {
-            if other < name {
-                tokio::time::sleep(GIVING_WAY).await;
-            }
-            match patiently(credentials, Publisher::open(credentials, &other, Start::New)).await {
-                Err(PublishError::StreamExists(_)) => return Err(stream::begins_like(&other, &streams)),
-                opened => drop(opened.map_err(unstarted)?),
-            }
-        }
-    }
     let ack_file = args.open_acks(|_| ack_file.is_none())?.or(ack_file);
     ack_file.iter().try_for_each(|file| check_recorded(file, &published))?;
-    Ok(Started { name, publisher, acks, outbox, published, ack_file })
+    Ok(Started { publisher, acks, outbox, published, ack_file })
 }
 
-async fn find_stream(
-    args: &Args,
-    credentials: &PublisherFile,
-    input: &Input,
-) -> Result<(Option<String>, Survey)> {
-    let ask = async |names: &[String]| survey(credentials, names, Source::default(), None).await;
-    match (&args.stream, input.contents()) {
-        (Some(name), _) => Ok((Some(name.clone()), ask(std::slice::from_ref(name)).await?)),
-        (None, Some(contents)) => {
-            let source = Source { beginnings: contents.likeness.beginnings(), stream: None };
-            let proposal = contents.likeness.proposal(&contents.name(), args.resume);
-            let survey = survey(credentials, &contents.hashes(), source, proposal).await?;
-            Ok((Some(stream::of_file(input, contents, args.resume, &survey)?), survey))
-        }
-        (None, None) if args.resume => {
-            let streams = list_streams(credentials).await?;
-            Err(refusal("a pipe is resumed only by its stream's name", &[BY_NAME, AS_NEW], &streams))
-        }
-        (None, None) => {
-            // An exchange that has lost its record of streams cannot call even this name unused.
-            let survey = ask(&[pipe_name(rand::random())]).await?;
-            stream::check_new(&survey)?;
-            Ok((None, survey))
-        }
-    }
+async fn look_up(credentials: &PublisherFile, name: &str) -> Result<Survey> {
+    patiently(credentials, survey(credentials, &[name.into()])).await.map_err(unstarted)
 }
 
 /// Lets the hash in a stream's name stand in for the fingerprint that an early release did not keep.
-fn voucher(file: Option<(&Contents, &str)>) -> impl Fn(Published) -> Published + use<> {
+fn voucher(file: Option<&Contents>, name: &str) -> impl Fn(Published) -> Published + use<> {
     let vouch: fn(&mut Published) = match file {
-        Some((contents, name)) if contents.unclean_name().as_deref() == Some(name) => {
-            Published::vouch_respelt
-        }
-        Some((contents, name)) if contents.is_named(name) => Published::vouch,
+        Some(contents) if contents.unclean_name().as_deref() == Some(name) => Published::vouch_respelt,
+        Some(contents) if contents.is_named(name) => Published::vouch,
         _ => |_| {},
     };
     move |mut published| {
         vouch(&mut published);
         published
     }
-}
-
-/// Refuses a start whose rows may have been published under another name. Returns the empty streams that may be about to get them.
-async fn rivals(
-    args: &Args,
-    credentials: &PublisherFile,
-    name: &str,
-    likeness: &Likeness,
-    is_recorded: bool,
-) -> Result<Vec<String>> {
-    let source = Source { beginnings: likeness.beginnings(), stream: is_recorded.then(|| name.into()) };
-    let proposal = likeness.proposal(name, args.resume);
-    let has_ref = proposal.as_ref().is_some_and(|proposal| proposal.first.starts_with_ref());
-    stream::rivals(name, args.resume, has_ref, &survey(credentials, &[], source, proposal).await?)
 }
 
 async fn open(
@@ -160,33 +105,26 @@ async fn open(
         Some(acks) if acks.is_on_disk() => acks.rows() + 1,
         // What a pipe's reader has had is not known.
         Some(_) => {
-            let streams = list_streams(credentials).await?;
+            let streams = look_up(credentials, name).await?.streams;
             streams.iter().find(|stream| stream.name == name).map_or(1, |stream| stream.first_kept_row)
         }
     };
-    let start = if args.resume { Start::Resume { first_unseen_row } } else { Start::New };
+    let start = match args {
+        Args { resume: true, .. } => Start::Resume { first_unseen_row },
+        Args { new_trades: true, .. } => Start::NewTrades,
+        _ => Start::New,
+    };
     match patiently(credentials, Publisher::open(credentials, name, start)).await {
-        Err(PublishError::StreamExists(cause)) => {
-            Err(refusal(&cause, &[TO_CONTINUE, AS_NEW], &list_streams(credentials).await?))
-        }
+        Err(PublishError::StreamExists(cause)) => bail!(BadInput(format!(
+            "{cause}. This run published nothing.\n\
+             To continue that run, or to complete its --acks, add --resume.\n\
+             If none of these rows has been published, give --stream a new name."
+        ))),
         Err(PublishError::Refused(reason)) if reason.ends_with(ACKS_GONE) => {
             bail!("{reason}; to publish the rest, leave out --acks")
         }
         opened => opened.map_err(unstarted),
     }
-}
-
-async fn survey(
-    credentials: &PublisherFile,
-    names: &[String],
-    source: Source,
-    proposal: Option<Proposal>,
-) -> Result<Survey> {
-    patiently(credentials, survey_source(credentials, names, source, proposal)).await.map_err(unstarted)
-}
-
-async fn list_streams(credentials: &PublisherFile) -> Result<Vec<Listed>> {
-    Ok(survey(credentials, &[], Source::default(), None).await?.streams)
 }
 
 fn unstarted(error: PublishError) -> anyhow::Error {

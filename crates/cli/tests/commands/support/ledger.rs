@@ -56,9 +56,13 @@ impl Ledger {
         csv
     }
 
-    /// Starts `publish` with `--acks`. The last of `args` is the input.
+    /// Starts `publish` with `--acks`, in the stream `trades` unless `args` name another. The last of them is the input.
     pub fn publish(&self, args: &[&str]) -> Run {
-        tickproof(&self.dir, &[&["publish", "--to", "publisher.toml", "--acks", "acks.jsonl"], args].concat())
+        let stream = if args.contains(&"--stream") { &[][..] } else { &["--stream", "trades"] };
+        tickproof(
+            &self.dir,
+            &[&["publish", "--to", "publisher.toml", "--acks", "acks.jsonl"], stream, args].concat(),
+        )
     }
 
     /// The whole lines of the acknowledgement file.
