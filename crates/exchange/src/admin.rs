@@ -25,6 +25,7 @@ use crate::recovery::own_relays::OwnRelays;
 use crate::recovery::plan::{Opening, Plan, Progress};
 use crate::recovery::publishers::{is_spent, revoke};
 use crate::recovery::relay_heads::all_agree;
+use crate::recovery::reminder::{EntryId, Reminder};
 use crate::recovery::runs::Runs;
 use crate::recovery::salvage;
 use crate::replica::page_end;
@@ -115,6 +116,12 @@ pub(crate) enum Order {
     },
     /// Answered by the encoded epochs of each of the node's [`LeftPages`](crate::sealer::LeftPages) whose trades it lacks.
     LeftPages,
+    /// Answered by the status.
+    Remind(Reminder),
+    /// For the leader. Answered by the [`EntryId`] of an entry that it has just committed.
+    CommitPlace,
+    /// Answered by all that the node and its relays have been given.
+    Revocations,
 }
 
 /// Sent as the value inside, since the asker knows its type.
@@ -136,6 +143,8 @@ pub(crate) enum Answer {
     OwnRelaysRecord(OwnRelays),
     RelaysAgree(bool),
     LeftPages(Vec<Vec<Bytes>>),
+    Place(EntryId),
+    Revocations(Vec<Revocation>),
 }
 
 /// One node's view of itself and of the exchange.
@@ -276,6 +285,9 @@ pub(crate) async fn obey(shared: &Shared, order: Order) -> Result<Answer> {
             return Ok(Answer::OwnRelaysRecord(recovery.relays.own()));
         }
         Order::LeftPages => return Ok(Answer::LeftPages(salvage::left_pages(recovery))),
+        Order::Remind(reminder) => reminder.apply(recovery),
+        Order::CommitPlace => return Ok(Answer::Place(shared.consensus.commit_place().await?.into())),
+        Order::Revocations => return Ok(Answer::Revocations(shared.outlet.server.revocations())),
         Order::RelaysAgree => return Ok(Answer::RelaysAgree(all_agree(recovery).await)),
         Order::AdmitMember { old, new, member } => {
             ensure!(old != new && !shared.ledger.lock().is_retired(new), "exchange-{new} cannot join again");

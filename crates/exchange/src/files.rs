@@ -19,6 +19,7 @@ use crate::addresses::NodeAddresses;
 use crate::authority::Authority;
 use crate::member::{Member, NodeId};
 use crate::recovery::own_relays::OwnRelays;
+use crate::recovery::reminder::EntryId;
 use crate::vault::Secret;
 
 pub(crate) const FEED_FILE: &str = "feed.toml";
@@ -133,6 +134,9 @@ pub(crate) struct OperatorFile {
     /// The members that have left for good. One stays in `members` too until its replacement has finished.
     #[serde(default)]
     pub(crate) replaced: BTreeSet<NodeId>,
+    /// An entry of the log at which `members` were the voters, if a replacement has changed them.
+    #[serde(default)]
+    pub(crate) members_at: Option<EntryId>,
     /// Relays that are being added or removed. A recovery waits for them.
     #[serde(default)]
     pub(crate) changing_relays: BTreeSet<String>,

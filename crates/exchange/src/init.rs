@@ -83,6 +83,7 @@ pub fn init_with_history(
         publishers: Default::default(),
         archive_declined: archive.is_none(),
         replaced: Default::default(),
+        members_at: None,
         own_keys: Default::default(),
         changing_relays: Default::default(),
         issued_ms: Default::default(),

@@ -77,15 +77,13 @@ impl Operator {
 
     /// The first key of a timeline. Some relay has shown the serial `seen`.
     ///
-    /// A serial that is made in vain makes every subscriber prove its windows anew. So this prefers the key that the caller
-    /// has `sent` before, or one that an interrupted command made for this very run of the leader. After a restart, that
-    /// key may have signed a history that a second restore has lost.
+    /// A serial that is made in vain makes every subscriber prove its windows anew. So this prefers a key that was made
+    /// for this very recovery. That of another may have signed a history that a second restore has lost.
     pub(crate) async fn timeline_key(
         &self,
         leader: &NodeStatus,
         opening: Opening,
         seen: u32,
-        sent: Option<TimelineKey>,
     ) -> Result<TimelineKey> {
         if opening.has_forked {
             self.note_fork(Timeline::of(leader.key_serial))?;
@@ -93,7 +91,7 @@ impl Operator {
         let (under, replaced) =
             (self.keys_to_wrap_under(leader, Purpose::Recovery).await?, self.replaced_members(leader)?);
         let fits = |made: &TimelineKey| {
-            Opening { boot: opening.boot, ..made.opening } == opening
+            made.opening == opening
                 && made.replaced == replaced
                 && made
                     .key
@@ -102,7 +100,7 @@ impl Operator {
         };
         self.edit_operator_file(|file| {
             let stored = postcard::from_bytes::<TimelineKey>(&file.timeline_key).ok();
-            if let Some(made) = sent.or(stored.filter(|it| it.opening == opening)).filter(fits) {
+            if let Some(made) = stored.filter(fits) {
                 return Ok(made);
             }
             file.key_serial = seen.max(file.key_serial);
@@ -112,6 +110,14 @@ impl Operator {
             file.timeline_key = postcard::to_stdvec(&made)?;
             Ok(made)
         })?
+    }
+
+    /// Drops the stored key once the exchange signs, since a rollback could bring its recovery back.
+    pub(crate) fn forget_timeline_key(&self) -> Result<()> {
+        if files::read_toml::<OperatorFile>(&self.path)?.timeline_key.is_empty() {
+            return Ok(());
+        }
+        self.edit_operator_file(|file| file.timeline_key.clear())
     }
 
     /// Makes a key with a serial that is later than any known. The caller stores `file` before the key can be used.

@@ -108,6 +108,7 @@ impl Operator {
         self.tell_leader(&Order::ReplaceMember { old, new }).await?;
         self.wait_until_settled(old, new).await?;
         self.write_members(old).await?;
+        self.announce_replacements(&self.wait_for_leader().await?.1).await;
         self.wait_for_history(new, None).await
     }
 
@@ -120,6 +121,7 @@ impl Operator {
         self.edit_operator_file(|file| {
             file.members.insert(new, member.clone());
             file.replaced.insert(old);
+            file.members_at = None;
         })
     }
 
@@ -222,7 +224,9 @@ impl Operator {
     /// Writes the running members into the operator's files, whatever other commands have done meanwhile.
     async fn write_members(&mut self, old: NodeId) -> Result<()> {
         let (dir, lock) = (self.dir(), FolderLock::take(&self.path)?);
-        let (_, leader) = self.wait_for_leader().await?;
+        let (address, leader) = self.wait_for_leader().await?;
+        // A leader of release 0.4.0 hangs up.
+        let place = self.link(&address).ask(&Order::CommitPlace).await.ok();
         let mut members = leader.members.clone();
         members.retain(|id, _| leader.voters.contains(id));
         let (mut file, mut feed): (OperatorFile, _) = (files::read_toml(&self.path)?, self.feed_file()?);
@@ -243,6 +247,7 @@ impl Operator {
             lock.replace_feed_file(&dir, &feed)?;
         }
         file.own_keys.retain(|id, _| !file.replaced.contains(id));
+        file.members_at = place.filter(|_| members.keys().eq(&leader.voters));
         file.members = members;
         lock.replace_secret(&self.path, &file)?;
         self.file = file;

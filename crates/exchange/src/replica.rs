@@ -119,7 +119,11 @@ impl Replica {
             Command::Open { publisher, open, replaces } => {
                 self.ledger.lock().streams.open(publisher, open, replaces).into()
             }
-            Command::Boot { .. } => Outcome::Done,
+            Command::Boot { boot, .. } => {
+                let (doubt, is_recovering) = (&self.agreement.doubt, self.ledger.lock().is_recovering);
+                doubt.set_recovery_id(doubt.recovery_id().or(is_recovering.then_some(boot)));
+                Outcome::Done
+            }
             Command::AddPublisher { name, id } => self.ledger.lock().streams.add_publisher(name, id).into(),
             Command::ReadmitPublisher { name, id } => {
                 self.ledger.lock().streams.readmit_publisher(name, id).into()
@@ -352,6 +356,7 @@ impl Replica {
             return Ok(Outcome::Refused("the log has moved on since the new timeline's key was made".into()));
         }
         self.sealer.rebuild(index, Anew::Key(signer.clone())).await?;
+        self.agreement.doubt.set_recovery_id(None);
         let mut ledger = self.ledger.lock();
         // The entries that were lost may have revoked any of them.
         let revoked = ledger.streams.publishers();
@@ -381,6 +386,7 @@ impl Replica {
         self.resume_at(&view);
         ledger.recorded = Recorded { end: view.end(), head: view.head(), taken_back_at: 0 };
         self.agreement.doubt.note_taking_back(0);
+        self.agreement.doubt.set_recovery_id(None);
         self.signer = Some(Arc::new(signer));
         *self.ledger.lock() = ledger;
         self.choose_format();

@@ -24,11 +24,17 @@ pub struct Args {
 pub async fn run(Args { config, from }: Args) -> Result<()> {
     let node = NodeFile::load(&config).map_err(bad_input)?;
     let owner = service_user([&node.data_dir, &config]);
-    let Restored { files, missing, gap, relays, own_relays, lacks_relays } =
+    let Restored { files, missing, gap, relays, own_relays, lacks_relays, used_spare_log } =
         tickproof_exchange::restore(&node, &from).await?;
     if let Some(owner) = owner {
         let given = give(&node.data_dir.join("."), owner);
         given.with_context(|| format!("cannot give {} to user {}", node.data_dir.display(), owner.0))?;
+    }
+    if used_spare_log {
+        errln!(
+            "warning: the backup's file `log` is damaged or absent, so its spare copy was used. That is from the last \
+             backup by a release after 0.4.0"
+        );
     }
     if !gap.is_empty() {
         errln!("warning: the backup has a gap: it was made without {}", gap.describe(node.feed()));

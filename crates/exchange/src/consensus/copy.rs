@@ -27,6 +27,15 @@ impl Consensus {
     /// Everything that was committed before this call, which only a leader in touch with a majority can know.
     pub(crate) async fn copy_log(&self) -> Result<LogCopy> {
         let last = self.writer()?.write_blank().await.context("the lead was lost; try again")?.log_id;
+        self.copy_until(last).await
+    }
+
+    /// All that this node's disk holds, committed or not.
+    pub(crate) async fn copy_own_log(&self) -> Result<LogCopy> {
+        self.copy_until(self.last().context("this node has no log")?).await
+    }
+
+    async fn copy_until(&self, last: LogId) -> Result<LogCopy> {
         let snapshot = self.snapshots.current().context("this node has no history yet")?;
         let first = snapshot.meta.last_log_id.next_index();
         let end = first.max(last.index + 1);

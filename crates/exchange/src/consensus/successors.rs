@@ -1,9 +1,11 @@
 //! The members that joined after a node's log ends, as the relays' [lineup](crate::recovery::lineup) names them.
 
+use std::collections::{BTreeMap, BTreeSet};
+
 use anyhow::{Context, Result};
 use openraft::EntryPayload;
 use openraft::storage::{RaftLogStorage, RaftLogStorageExt};
-use tickproof_feed::wire::{Lineup, Place};
+use tickproof_feed::wire::Place;
 use tokio::task::spawn_blocking;
 
 use super::generation::{ELECTION_BITS, generation};
@@ -32,14 +34,12 @@ impl Consensus {
         Ok(Place { term: leader_id.term, leader: leader_id.node_id, index })
     }
 
-    pub(crate) fn note_lineup(&self, Lineup { place, members, .. }: &Lineup) {
-        let member = |seat: &tickproof_feed::wire::Seat| {
-            (seat.id, Member { address: seat.address.clone(), feed: seat.feed.clone() })
-        };
-        let voters = std::collections::BTreeSet::from_iter(members.iter().map(|seat| seat.id));
-        let members =
-            Members { addresses: members.iter().map(member).collect(), sets: vec![voters.clone()], voters };
-        *self.lineup.lock() = Some((entry_at(*place), members));
+    /// Notes who voted as of a committed entry, unless a later one is known.
+    pub(crate) fn note_lineup(&self, place: Place, addresses: BTreeMap<NodeId, Member>) {
+        let (voters, known) = (BTreeSet::from_iter(addresses.keys().copied()), &mut *self.lineup.lock());
+        if known.as_ref().is_none_or(|(entry, _)| *entry <= entry_at(place)) {
+            *known = Some((entry_at(place), Members { addresses, sets: vec![voters.clone()], voters }));
+        }
     }
 
     /// A committed entry and the members there, if that is later than `last`.

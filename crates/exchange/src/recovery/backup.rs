@@ -17,15 +17,17 @@ use tokio::time::sleep;
 
 use crate::admin::Order;
 use crate::command::Command;
-use crate::consensus::{LogCopy, unwrap};
+use crate::consensus::LogCopy;
 use crate::file_set::FileSet;
 use crate::holding::{Holder, Holding, seek};
 use crate::operator::Operator;
 use crate::orders::OrderLink;
 use crate::recovery::backup_folder::{
-    GONE_FILE, Gone, LOG_FILE, LOST_AND_FOUND, filed_until, lock, open_forest, read_log, signing_keys, store,
+    GONE_FILE, Gone, LOG_FILE, LOST_AND_FOUND, filed_until, is_intact, keep_for_archive, lock, open_forest,
+    read_log, signing_keys, store, write_log,
 };
 use crate::recovery::own_relays::{OWN_RELAYS_FILE, OwnRelays};
+use crate::recovery::salvage::SALVAGE_DIR;
 use crate::replica::checkpoint_in;
 use crate::sealer::FOREST_DIR;
 
@@ -99,9 +101,8 @@ impl Operator {
     pub async fn backup(&self, dir: &Path) -> Result<Copied> {
         let (feed, _lock) = (*self.feed(), lock(dir)?);
         check_names(dir)?;
-        let damaged = damaged_log(dir, &feed)?;
-        let has_log = dir.join(LOG_FILE).exists() && damaged.is_none();
-        let earlier = has_log.then(|| read_log(dir, &feed)).transpose()?;
+        let (has_log, earlier) = (is_intact(&dir.join(LOG_FILE), &feed)?, read_log(dir, &feed));
+        let (earlier, earlier_path) = if has_log { Some(earlier?) } else { earlier.ok() }.unzip();
         let tail = earlier.as_ref().map(|log| Tail::of(log, &feed)).transpose()?.flatten();
         let filed = earlier.as_ref().map(filed_until).transpose()?.flatten();
         let last_filed = filed.as_ref().map(|at| at.epoch());
@@ -154,6 +155,9 @@ impl Operator {
                 !view.archive().has_met_foreign() && !doubtful.any(|id| is_contradicted(&view, id)),
                 given_up(dir)
             );
+            if let Ok(feed_file) = self.feed_file() {
+                keep_for_archive(view.archive(), feed_file.archive.as_deref())?;
+            }
             is_covered &= tail.as_ref().is_some_and(|tail| tail.is_filed(&view));
             copied.missing =
                 FileSet::from_iter(view.archive().missing(&view)).without(&gone.expired).without(&gone.gap);
@@ -164,9 +168,13 @@ impl Operator {
             None => false,
         };
         let last = tail.map(|tail| tail.last).or(last_filed).unwrap_or_default();
-        if let Some(name) = is_needed.then(|| format!("{KEPT_LOG}{last}")).or(damaged) {
-            store(copied.kept_log.insert(dir.join(name)), &fs::read(dir.join(LOG_FILE))?)?;
+        if !has_log && let Ok(damaged) = fs::read(dir.join(LOG_FILE)) {
+            store(copied.kept_log.insert(dir.join(DAMAGED_LOG)), &damaged)?;
         }
+        if let Some(path) = earlier_path.filter(|_| is_needed) {
+            store(copied.kept_log.insert(dir.join(format!("{KEPT_LOG}{last}"))), &fs::read(path)?)?;
+        }
+        copy_salvage(&self.dir().join(SALVAGE_DIR), &dir.join(SALVAGE_DIR), &feed)?;
         // A restored exchange may have an older list than the folder.
         let held = stored_relays(&feed, dir).map(|list| list.serial);
         gone.is_unlisted = held.is_none() && relays.is_none();
@@ -177,7 +185,7 @@ impl Operator {
         OwnRelays::default().with(called).store(dir)?;
         self.swap_own_relays().await?.iter().try_for_each(|record| record.store(dir))?;
         gone.write(dir, &feed)?;
-        store(&dir.join(LOG_FILE), &log).map(|()| copied)
+        write_log(dir, &log).map(|()| copied)
     }
 
     /// Whether some relay may hold another history that leads on from the `earlier` log, and not from the `later`. That
@@ -270,8 +278,16 @@ async fn is_unlike_members(view: &View, nodes: &mut [OrderLink<'_>]) -> bool {
 
 fn check_names(dir: &Path) -> Result<()> {
     let is_ours = |name: &str| {
-        let names =
-            [FOREST_DIR, LOG_FILE, DAMAGED_LOG, GONE_FILE, RELAYS_FILE, OWN_RELAYS_FILE, LOST_AND_FOUND];
+        let names = [
+            FOREST_DIR,
+            LOG_FILE,
+            DAMAGED_LOG,
+            GONE_FILE,
+            RELAYS_FILE,
+            OWN_RELAYS_FILE,
+            SALVAGE_DIR,
+            LOST_AND_FOUND,
+        ];
         names.contains(&name.trim_end_matches(".new")) || name.starts_with(KEPT_LOG)
     };
     for entry in fs::read_dir(dir)? {
@@ -281,12 +297,27 @@ fn check_names(dir: &Path) -> Result<()> {
     Ok(())
 }
 
-/// The name under which to keep the folder's log, if that is damaged.
-fn damaged_log(dir: &Path, feed: &Feed) -> Result<Option<String>> {
-    let Ok(bytes) = fs::read(dir.join(LOG_FILE)) else { return Ok(None) };
-    let intact = unwrap::<()>(&feed.id.0, &bytes);
-    let intact = intact.with_context(|| format!("cannot read {}", dir.join(LOG_FILE).display()))?;
-    Ok(intact.is_none().then(|| DAMAGED_LOG.into()))
+/// Copies the trades that only the operator's folder holds. A damaged file replaces no earlier copy.
+fn copy_salvage(from: &Path, to: &Path, feed: &Feed) -> Result<()> {
+    if !from.exists() {
+        return Ok(());
+    }
+    fs::create_dir_all(to)?;
+    for entry in fs::read_dir(from).with_context(|| format!("cannot read {}", from.display()))? {
+        let name = entry?.file_name();
+        let (source, copy) = (from.join(&name), to.join(name));
+        let is_due = match source.extension().and_then(|it| it.to_str()) {
+            Some("trades") => !copy.exists() || (!is_intact(&copy, feed)? && is_intact(&source, feed)?),
+            other => other == Some("relays"),
+        };
+        if is_due {
+            match fs::read(&source) {
+                Ok(bytes) => store(&copy, &bytes)?,
+                Err(error) => tracing::warn!("cannot read {}: {error}", source.display()),
+            }
+        }
+    }
+    Ok(())
 }
 
 /// Why the log has halted the feed, unless a new key has ended that. No page ends meanwhile, so no snapshot hides it.

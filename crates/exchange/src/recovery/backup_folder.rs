@@ -1,15 +1,17 @@
 //! What a backup's folder holds: the history files in `forest`, the committed log in `log`, the lists of relays, and in
-//! `gone` the files that the exchange no longer had. It holds no secret in the clear.
+//! `gone` the files that the exchange no longer had. `forest` also has a spare copy of the log, and `salvage` copies the
+//! operator's folder of that name. A backup holds no secret in the clear.
 
 use std::fs;
-use std::path::Path;
+use std::io::ErrorKind;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, anyhow};
 use serde::{Deserialize, Serialize};
 use tickproof_core::codec::Encoded;
 use tickproof_core::{Feed, Keyring};
 use tickproof_disk::{Disk, Lock, Readers, RealDisk};
-use tickproof_forest::{Checkpoint, Forest, Retention};
+use tickproof_forest::{Archive, Checkpoint, Forest, Retention};
 
 use crate::command::Command;
 use crate::consensus::{LogCopy, unwrap, wrap};
@@ -67,11 +69,45 @@ pub(crate) fn lock(dir: &Path) -> Result<Lock> {
         .with_context(|| format!("cannot use {}", dir.display()))
 }
 
-pub(crate) fn read_log(dir: &Path, feed: &Feed) -> Result<LogCopy> {
-    let path = dir.join(LOG_FILE);
-    let log =
-        fs::read(&path).map_err(|error| anyhow!(error)).and_then(|it| LogCopy::from_bytes(&feed.id.0, &it));
-    log.with_context(|| format!("cannot read {}", path.display()))
+/// The folder's log, and the file that it came from. That is the spare copy if `log` is damaged.
+pub(crate) fn read_log(dir: &Path, feed: &Feed) -> Result<(LogCopy, PathBuf)> {
+    let read = |path: PathBuf| {
+        let log = fs::read(&path)
+            .map_err(|error| anyhow!(error))
+            .and_then(|it| LogCopy::from_bytes(&feed.id.0, &it));
+        Ok((log.with_context(|| format!("cannot read {}", path.display()))?, path))
+    };
+    match read(dir.join(LOG_FILE)) {
+        Err(error) if !is_intact(&dir.join(LOG_FILE), feed)? => read(spare_log(dir)).or(Err(error)),
+        read => read,
+    }
+}
+
+/// Whether a file can be read, and passes its checksum. One of another feed or version is an error.
+pub(crate) fn is_intact(path: &Path, feed: &Feed) -> Result<bool> {
+    let contents = match fs::read(path) {
+        Ok(bytes) => unwrap::<()>(&feed.id.0, &bytes),
+        Err(error) if error.kind() == ErrorKind::NotFound || tickproof_disk::is_damage(&error) => Ok(None),
+        Err(error) => Err(error.into()),
+    };
+    Ok(contents.with_context(|| format!("cannot read {}", path.display()))?.is_some())
+}
+
+/// Earlier releases refuse a folder with any other name at its top.
+fn spare_log(dir: &Path) -> PathBuf {
+    dir.join(FOREST_DIR).join(LOG_FILE)
+}
+
+/// Stores it twice, since no history file can be restored without it.
+pub(crate) fn write_log(dir: &Path, log: &[u8]) -> Result<()> {
+    fs::create_dir_all(dir.join(FOREST_DIR))?;
+    [spare_log(dir), dir.join(LOG_FILE)].iter().try_for_each(|path| store(path, log))
+}
+
+/// Records that the feed's archive at `address` may lack any of these files, so that no restored member lets them expire.
+pub(crate) fn keep_for_archive(files: &Archive, address: Option<&str>) -> Result<()> {
+    address.inspect(|address| files.presume_lacked_by(address));
+    files.stop_keeping_for(|_| address.is_none()).context("cannot record the archive's address")
 }
 
 /// The snapshot's signing key, and then each that the log changes to.

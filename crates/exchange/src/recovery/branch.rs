@@ -91,11 +91,12 @@ async fn check_relays(node: &Recovery) -> Result<()> {
 }
 
 pub(crate) async fn opening(node: &Recovery) -> Result<Opening> {
-    Ok(Opening {
-        first: first_epoch(node).await?,
-        has_forked: has_forked(node).await,
-        boot: node.consensus.boot,
-    })
+    let (first, doubt) = (first_epoch(node).await?, &node.agreement.doubt);
+    if doubt.recovery_id().is_none() {
+        node.consensus.commit(Command::Boot { node: node.dialer.id, boot: node.consensus.boot }).await?;
+    }
+    let recovery_id = doubt.recovery_id().context("the log has not halted")?;
+    Ok(Opening { first, has_forked: has_forked(node).await, recovery_id })
 }
 
 /// The epoch at which the new timeline starts, once it may.

@@ -41,6 +41,8 @@ struct State {
     cleared_at: u64,
     /// The index of the last `Halt` entry.
     halted_at: u64,
+    /// See [`Doubt::recovery_id`].
+    recovery_id: Option<u64>,
     reason: Option<String>,
     /// When each other member last reported, and the index at which it last started afresh, unless it was in doubt.
     reports: BTreeMap<NodeId, (Instant, Option<u64>)>,
@@ -102,6 +104,15 @@ impl Doubt {
 
     pub(crate) fn note_halt(&self, index: u64) {
         self.state.lock().halted_at = index;
+    }
+
+    /// The first boot id in the log since it halted for the present recovery. No other recovery has the same.
+    pub(crate) fn recovery_id(&self) -> Option<u64> {
+        self.state.lock().recovery_id
+    }
+
+    pub(crate) fn set_recovery_id(&self, id: Option<u64>) {
+        self.state.lock().recovery_id = id;
     }
 
     /// Whether history has been taken back since the last halt. `recover` salvages what it can before each.

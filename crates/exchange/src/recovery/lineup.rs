@@ -10,10 +10,11 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use futures_util::future::join_all;
 use tickproof_feed::Visit;
-use tickproof_feed::wire::{Lineup, Seat};
+use tickproof_feed::wire::{Lineup, Place, Seat};
 use tokio::time::{sleep, timeout};
 
 use crate::member::{Member, NodeId};
+use crate::recovery::backup_folder::signing_keys;
 use crate::recovery::relay_heads::{HEARING_TIME, REDIAL, how_to_give_up};
 use crate::recovery::state::Recovery;
 
@@ -64,8 +65,15 @@ pub(crate) async fn learn(node: &Recovery) {
     if !node.agreement.doubt.knows_of_loss() {
         return;
     }
-    let tell =
-        || node.outlet.server.lineup().into_iter().for_each(|it| node.consensus.note_lineup(&it.lineup));
+    // The ledger is empty until Raft runs.
+    let key =
+        node.consensus.copy_own_log().await.and_then(|log| signing_keys(&log)).unwrap_or_default().pop();
+    let serial = key.and_then(|key| key.delegation().ok()).map_or(0, |key| key.serial);
+    let tell = || {
+        if let Some((place, members)) = signed_since(node, serial) {
+            node.consensus.note_lineup(place, members);
+        }
+    };
     let ask = async |relay: String| {
         while !node.consensus.has_floor() && !swap(node, relay.clone()).await {
             sleep(5 * REDIAL).await;
@@ -76,15 +84,18 @@ pub(crate) async fn learn(node: &Recovery) {
     join_all(node.relays.awaited().into_iter().map(ask)).await;
 }
 
-/// The members of the relays' lineup, if it may be later than this node's log. One under an earlier key than the log's own
-/// does not count, since that key may have leaked.
+/// The relays' lineup, unless its key is earlier than the log's own, which has this `serial`. Such a key may have leaked.
+fn signed_since(node: &Recovery, serial: u32) -> Option<(Place, BTreeMap<NodeId, Member>)> {
+    let lineup = node.outlet.server.lineup().filter(|it| it.serial() >= serial)?.lineup;
+    let member = |Seat { id, address, feed }| (id, Member { address, feed });
+    Some((lineup.place, lineup.members.into_iter().map(member).collect()))
+}
+
+/// The members of that lineup, if it may be later than this node's log.
 async fn named_by_relays(node: &Recovery) -> Option<BTreeMap<NodeId, Member>> {
     let key = node.ledger.lock().key.clone()?;
-    let serial = key.signer(&node.vault).ok()?.delegation().serial;
-    let lineup = node.outlet.server.lineup().filter(|it| it.serial() >= serial)?.lineup;
-    let is_later = !node.consensus.was_restored_past(lineup.place).await;
-    let member = |Seat { id, address, feed }| (id, Member { address, feed });
-    is_later.then(|| lineup.members.into_iter().map(member).collect())
+    let (place, members) = signed_since(node, key.delegation().ok()?.serial)?;
+    (!node.consensus.was_restored_past(place).await).then_some(members)
 }
 
 /// Says so while a member that this node's log has never named may hold a later one. A `--vouch` answers for the silent.

@@ -24,6 +24,8 @@ pub(crate) mod recover;
 mod relay_files;
 pub(crate) mod relay_heads;
 mod relay_records;
+pub(crate) mod reminder;
+mod replaced_members;
 pub(crate) mod restore;
 pub(crate) mod resume;
 pub(crate) mod retentions;

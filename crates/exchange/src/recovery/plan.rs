@@ -55,8 +55,8 @@ pub(crate) struct Opening {
     pub(crate) first: Epoch,
     /// Whether two histories have been signed in the present timeline.
     pub(crate) has_forked: bool,
-    /// The leader's boot id, which no restore or rollback can repeat.
-    pub(crate) boot: u64,
+    /// A random number in the halted log. It outlasts restarts and elections, and no second restore repeats it.
+    pub(crate) recovery_id: u64,
 }
 
 /// A member's answer to a [`Plan`].

@@ -83,8 +83,6 @@ struct Run<'a> {
     salvage: Salvage,
     /// The leader's next epoch in the last round, if it knew of no obstacle then.
     signing_at: Option<u64>,
-    /// The last key that this run has sent.
-    key: Option<TimelineKey>,
     /// Each timeline that this run has proposed, by its serial. An order can be carried out and its answer lost.
     proposed: BTreeMap<u32, Recovered>,
 }
@@ -104,7 +102,6 @@ impl Operator {
             own_relays: OwnRelays::default(),
             salvage: Salvage::new(*self.feed(), self.dir().join(SALVAGE_DIR), options.salvage_bytes),
             signing_at: None,
-            key: None,
             proposed: BTreeMap::new(),
         };
         loop {
@@ -125,6 +122,7 @@ impl Operator {
             match outcome {
                 Ok(Some(leader)) => {
                     self.forget_changing_relays()?;
+                    self.forget_timeline_key()?;
                     let admitted =
                         BTreeSet::from_iter(run.proposed.values().flat_map(|it| it.revoked.clone()));
                     let revoked =
@@ -218,9 +216,12 @@ impl Run<'_> {
     /// Gives the plan to each member that runs.
     async fn hand_out(&self, plan: &Plan) -> Result<BTreeMap<NodeId, Answer>> {
         let (operator, order) = (self.operator, &Order::Plan(plan.clone()));
+        let reminder = &Order::Remind(operator.reminder()?);
         let running =
             operator.status().await.into_iter().filter_map(|(address, it)| Some((address, it.ok()?)));
         let ask = |(address, status): (String, NodeStatus)| async move {
+            // A member of release 0.4.0 hangs up.
+            timeout(PLAN_TIME, operator.link(&address).ask::<NodeStatus>(reminder)).await.ok();
             let progress = async { timeout(PLAN_TIME, operator.link(&address).ask(order)).await? };
             let progress = progress.await.with_context(|| {
                 format!(
@@ -264,8 +265,9 @@ impl Run<'_> {
             link.ask::<Opening>(&Order::BranchEpoch).await? == opening,
             "more history has come from a relay"
         );
-        let made = self.operator.timeline_key(&status, opening, given_up, self.key.clone()).await?;
-        let TimelineKey { key, replaced, .. } = self.key.insert(made).clone();
+        self.operator.learn_replacements().await?;
+        let TimelineKey { key, replaced, .. } =
+            self.operator.timeline_key(&status, opening, given_up).await?;
         let (serial, first) = (key.delegation()?.serial, opening.first);
         let (NodeStatus { trades, publishers: revoked, .. }, salvaged) = (status, self.salvage.files());
         self.proposed.insert(serial, Recovered { serial, first, trades, revoked, gap, salvaged });

@@ -15,7 +15,7 @@ use crate::file_set::FileSet;
 use crate::files::NodeFile;
 use crate::host::RealHost;
 use crate::recovery::backup_folder::{
-    Gone, LOST_AND_FOUND, lock, open_forest, read_log, signing_keys, store,
+    Gone, LOG_FILE, LOST_AND_FOUND, lock, open_forest, read_log, signing_keys, store,
 };
 use crate::recovery::own_relays::OwnRelays;
 use crate::sealer::FOREST_DIR;
@@ -36,12 +36,14 @@ pub struct Restored {
     pub own_relays: BTreeSet<String>,
     /// Whether the backup's own list is absent or damaged, so that those are only the ones in `node.toml`.
     pub lacks_relays: bool,
+    /// Whether the backup's `log` is absent or damaged, so that its spare copy was used.
+    pub used_spare_log: bool,
 }
 
 /// Makes the node's data folder, which must be empty, from the backup in `from`. That is only read.
 pub async fn restore(node: &NodeFile, from: &Path) -> Result<Restored> {
     let (feed, dir) = (node.feed.feed, &node.data_dir);
-    let log = read_log(from, &feed)?;
+    let (log, log_path) = read_log(from, &feed)?;
     check_keys(node, &log)?;
     let _lock = lock(dir)?;
     ensure!(
@@ -52,7 +54,7 @@ pub async fn restore(node: &NodeFile, from: &Path) -> Result<Restored> {
     let (source, gone) = (from.join(FOREST_DIR), Gone::read(from, &feed));
     let relays = from.join(RELAYS_FILE);
     let should_list = relays.exists() || gone.as_ref().is_some_and(|gone| !gone.is_unlisted);
-    let mut restored = Restored::default();
+    let mut restored = Restored { used_spare_log: log_path != from.join(LOG_FILE), ..Restored::default() };
     if stored_relays(&feed, from).is_some() {
         let list = fs::read(&relays).with_context(|| format!("cannot read {}", relays.display()))?;
         store(&dir.join(RELAYS_FILE), &list)?;
@@ -64,6 +66,7 @@ pub async fn restore(node: &NodeFile, from: &Path) -> Result<Restored> {
     if source.exists() {
         tickproof_disk::copy_folder(&source, &dir.join(FOREST_DIR))
             .with_context(|| format!("cannot copy {}", source.display()))?;
+        fs::remove_file(dir.join(FOREST_DIR).join(LOG_FILE)).ok();
     }
     if let Some(forest) = open_forest(dir, &feed, &log)? {
         let archive = forest.archive();

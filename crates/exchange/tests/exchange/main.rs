@@ -2,6 +2,7 @@
 
 mod agreement;
 mod amendments;
+mod backup_contents;
 mod backups;
 mod clocks;
 mod cluster;

@@ -111,10 +111,39 @@ fn two_runs_take_turns_and_leave_no_timeline_out() {
 #[test]
 #[ignore = "long"]
 fn nor_does_a_run_that_is_killed_once_it_has_made_its_key() {
+    let Scene { cluster, relay: _relay, .. } = stop_recover_at_its_key();
+    cluster.recover(&[]);
+    assert_eq!(cluster.recovered().unwrap().serial, 1024);
+    cluster.finish(5);
+}
+
+#[test]
+#[ignore = "long"]
+fn not_even_if_the_members_restart_before_the_next_run() {
+    let Scene { mut cluster, relay: _relay, .. } = stop_recover_at_its_key();
+    cluster.kill(&ALL);
+    start_all(&mut cluster);
+    cluster.recover(&[]);
+    assert_eq!(cluster.recovered().unwrap().serial, 1024);
+    cluster.finish(5);
+}
+
+/// For all that the command knows, that key has signed a history which the second restore has lost.
+#[test]
+#[ignore = "long"]
+fn but_its_key_does_not_serve_a_second_restore() {
+    let mut scene = stop_recover_at_its_key();
+    scene.lose(&ALL);
+    scene.restore(&ALL);
+    assert_eq!(scene.cluster.recovered().unwrap().serial, 3072);
+}
+
+/// Leaves the members halted, and the key with serial 1024 only in `operator.toml`.
+fn stop_recover_at_its_key() -> Scene {
     let mut scene = Scene::start(&[]);
     scene.lose(&ALL);
     scene.restore(&ALL);
-    let Scene { cluster, relay, .. } = scene;
+    let Scene { cluster, relay, .. } = &scene;
     cluster.recovery.lock().take();
     let (operator, options) = (cluster.operator(), RecoverOptions::default());
     let file = || std::fs::read_to_string(cluster.dir.path().join("operator.toml")).unwrap();
@@ -132,9 +161,28 @@ fn nor_does_a_run_that_is_killed_once_it_has_made_its_key() {
     });
     (0..2).for_each(|_| cluster.assert_halted());
     relay.is_silent.store(false, Ordering::SeqCst);
-    cluster.recover(&[]);
-    assert_eq!(cluster.recovered().unwrap().serial, 1024);
-    cluster.finish(5);
+    scene
+}
+
+#[test]
+#[ignore = "long"]
+#[should_panic(expected = "one number names two histories")]
+fn known_issue_a_recovery_that_nothing_records_leaves_its_number_to_the_next() {
+    let mut cluster = Cluster::start(1);
+    let [backup, path] = ["backup", "operator.toml"].map(|name| cluster.dir.path().join(name));
+    cluster.runtime.block_on(cluster.operator().backup(&backup)).unwrap();
+    let earlier = std::fs::read(&path).unwrap();
+    let [first, second] = [(); 2].map(|()| {
+        cluster.kill(&[0]);
+        cluster.wipe(0);
+        cluster.witness.lock().may_branch = true;
+        std::fs::write(&path, &earlier).unwrap();
+        cluster.runtime.block_on(tickproof_exchange::restore(&cluster.node_file(0), &backup)).unwrap();
+        cluster.restart(0);
+        cluster.recover(&[]);
+        cluster.recovered().unwrap().serial
+    });
+    assert!(first != second, "one number names two histories");
 }
 
 /// A deposed leader's last entries were never committed, so the lost history has other epochs in their place.

@@ -37,6 +37,13 @@ fn replace_a_follower(cluster: &mut Cluster) -> [NodeId; 3] {
     first
 }
 
+/// Returns what puts the copy back.
+fn copy_operators_folder(cluster: &Cluster) -> impl Fn() + use<> {
+    let paths = ["operator.toml", "feed.toml"].map(|name| cluster.dir.path().join(name));
+    let files = paths.map(|path| (std::fs::read(&path).unwrap(), path));
+    move || files.iter().for_each(|(bytes, path)| std::fs::write(path, bytes).unwrap())
+}
+
 /// No relay hands over the last five trades.
 fn restore_beside_the_new_member(restarts: bool) {
     let mut scene = Scene::start(&[]);
@@ -115,6 +122,25 @@ fn a_replaced_members_certificate_stays_refused_although_the_restored_log_names_
     }
     cluster.restart(NEW);
     cluster.runtime.block_on(cluster.operator().replace_member(old, NEW)).unwrap();
+    scene.cluster.finish(5);
+}
+
+#[test]
+#[ignore = "long"]
+fn a_replaced_member_gets_no_key_although_only_a_relay_knows_of_its_replacement() {
+    let mut scene = Scene::start(&[]);
+    let put_folder_back = copy_operators_folder(&scene.cluster);
+    let first @ [a, b, old] = replace_a_follower(&mut scene.cluster);
+    scene.wait_for_lineup(NEW);
+    put_folder_back();
+    scene.lose(&[a, b, NEW]);
+    scene.cluster.restart(NEW);
+    scene.restore(&first);
+    scene.cluster.recovered().unwrap();
+    assert_eq!(scene.cluster.status(old).key_serial, 1, "it has opened the new key");
+    assert!(scene.cluster.failure(old).contains("does not open the signing key"));
+    scene.cluster.kill(&[old]);
+    scene.cluster.runtime.block_on(scene.cluster.operator().replace_member(old, NEW)).unwrap();
     scene.cluster.finish(5);
 }
 
@@ -293,15 +319,17 @@ fn a_replaced_member_that_several_refuse_keeps_naming_one() {
 #[ignore = "long"]
 fn a_lineup_of_a_history_that_was_given_up_holds_no_restore_of_a_later_backup() {
     let mut scene = Scene::start(&[]);
-    let folder = ["operator.toml", "feed.toml"].map(|name| scene.cluster.dir.path().join(name));
-    let folder = folder.map(|path| (std::fs::read(&path).unwrap(), path));
+    let put_folder_back = copy_operators_folder(&scene.cluster);
     let first @ [a, b, _] = replace_a_follower(&mut scene.cluster);
     scene.wait_for_lineup(NEW);
     let file = scene.cluster.dir.path().join(&scene.relay.listed).join("lineup.bin");
     let given_up = std::fs::read(&file).unwrap();
-    // The operator gives the replacement up too.
-    folder.iter().for_each(|(bytes, path)| std::fs::write(path, bytes).unwrap());
+    // The replacement is given up too, with every record that would keep the old member from the new key.
+    put_folder_back();
     scene.lose(&[a, b, NEW]);
+    scene.stop_relay();
+    std::fs::remove_file(file.with_file_name("revoked.bin")).unwrap();
+    scene.restart_relay();
     let Scene { cluster, backup, .. } = &mut scene;
     for id in first {
         cluster.runtime.block_on(tickproof_exchange::restore(&cluster.node_file(id), backup)).unwrap();
@@ -319,7 +347,6 @@ fn a_lineup_of_a_history_that_was_given_up_holds_no_restore_of_a_later_backup() 
 }
 
 #[test]
-#[should_panic(expected = "a replaced key holds the restore up")]
 fn nor_does_one_under_a_key_from_before_the_backup() {
     let mut scene = Scene::start(&[]);
     let (operator, feed) = (scene.cluster.operator(), scene.cluster.feed_file().feed);
@@ -468,7 +495,6 @@ fn restore_only_a_new_member() -> (Cluster, PathBuf) {
     cluster.witness.lock().may_branch = true;
     cluster.runtime.block_on(tickproof_exchange::restore(&cluster.node_file(1), &backup)).unwrap();
     cluster.launch(1, true);
-    cluster.recover(&[]);
     (cluster, backup)
 }
 
@@ -479,6 +505,8 @@ fn a_vouch_that_lacks_a_majority_of_the_backups_members_names_them() {
     cluster.wait_for_reason(1, &format!("no answer from exchange-0 at {}", cluster.machines[&0].address));
     cluster.runtime.block_on(tickproof_exchange::restore(&cluster.node_file(0), &backup)).unwrap();
     cluster.restart(0);
+    eventually("the old member leads", || cluster.status(0).leading.then_some(()));
+    cluster.recover(&[]);
     cluster.runtime.block_on(cluster.operator().replace_member(0, 1)).unwrap();
     cluster.stop(0);
     cluster.finish(5);
@@ -486,14 +514,15 @@ fn a_vouch_that_lacks_a_majority_of_the_backups_members_names_them() {
 
 #[test]
 #[ignore = "long"]
-#[should_panic(expected = "it waits for the replaced member")]
-fn known_issue_it_needs_those_members_if_no_relay_knows_of_their_successors() {
+fn it_does_not_need_those_members_if_only_the_operator_knows_of_their_successors() {
     let (cluster, _) = restore_only_a_new_member();
+    cluster.recover(&[]);
     let waiting = eventually("it goes on, or gives up", || {
         Some(cluster.status(1).waiting)
             .filter(|why| why.as_ref().is_none_or(|why| why.contains("a majority")))
     });
     assert!(waiting.is_none(), "it waits for the replaced member");
+    cluster.finish(5);
 }
 
 #[test]

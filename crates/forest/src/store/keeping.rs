@@ -38,18 +38,32 @@ impl Awaited {
 impl Archive {
     /// Until the feed's archive calls again, it is taken to lack all that is here.
     pub(super) fn load_awaited(&self) {
-        let first = |kind| self.files().find(|id| id.kind == kind).map_or(u64::MAX, |id| id.page);
         let address = |name| {
             self.read_whole(name, |bytes| Ok(String::from_utf8_lossy(&bytes).into_owned())).ok().flatten()
         };
         if self.location.dir.join(AWAITED).exists() {
-            let (firsts, address) = (KINDS.map(first), address(AWAITED));
+            let (firsts, address) = (self.first_held(), address(AWAITED));
             self.shelf.lock().awaited.own = Some((firsts, address.clone().unwrap_or_default()));
             *self.awaited_address.lock() = address;
         }
         if let Some(address) = address(INHERITED) {
-            let (firsts, awaited) = (KINDS.map(first), &mut self.shelf.lock().awaited);
+            let (firsts, awaited) = (self.first_held(), &mut self.shelf.lock().awaited);
             (awaited.inherited, awaited.recorded) = (Some((firsts, address.clone())), Some(address));
+        }
+    }
+
+    fn first_held(&self) -> [u64; 2] {
+        KINDS.map(|kind| self.files().find(|id| id.kind == kind).map_or(u64::MAX, |id| id.page))
+    }
+
+    /// Takes the feed's archive at `address` to lack all that is here, unless it has said otherwise. The next
+    /// [`stop_keeping_for`](Self::stop_keeping_for) records that.
+    pub fn presume_lacked_by(&self, address: &str) {
+        let firsts = self.first_held();
+        let shelf = &mut *self.shelf.lock();
+        let Awaited { own, inherited, .. } = &mut shelf.awaited;
+        if own.is_none() && inherited.as_ref().is_none_or(|(_, known)| known != address) {
+            *inherited = Some((firsts.map(|first| first.min(shelf.pages)), address.into()));
         }
     }
 

@@ -1,0 +1,53 @@
+//! Tells restored members of what the operator has set up since their backup, beyond what a [plan](super::plan) waits for.
+
+use std::collections::BTreeMap;
+
+use anyhow::Result;
+use serde::{Deserialize, Serialize};
+use tickproof_feed::wire::Place;
+
+use crate::files::{self, OperatorFile};
+use crate::member::{Member, NodeId};
+use crate::operator::Operator;
+use crate::recovery::state::Recovery;
+
+/// A [`Place`], as `operator.toml` and the orders have it.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct EntryId([u64; 3]);
+
+impl From<Place> for EntryId {
+    fn from(Place { term, leader, index }: Place) -> Self {
+        Self([term, leader, index])
+    }
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Reminder {
+    /// A committed entry since the last replacement, and the members there.
+    lineup: Option<(EntryId, BTreeMap<NodeId, Member>)>,
+    /// The archive's address.
+    archive: Option<String>,
+}
+
+impl Operator {
+    pub(crate) fn reminder(&self) -> Result<Reminder> {
+        let file: OperatorFile = files::read_toml(&self.path)?;
+        Ok(Reminder { lineup: file.members_at.zip(Some(file.members)), archive: self.feed_file()?.archive })
+    }
+}
+
+impl Reminder {
+    pub(crate) fn apply(self, node: &Recovery) {
+        let doubt = &node.agreement.doubt;
+        // Only a `--vouch` goes on with other members than the log's. Without one, the plan has them awaited.
+        if let Some((EntryId([term, leader, index]), members)) = self.lineup
+            && doubt.knows_of_loss()
+            && doubt.is_vouched()
+        {
+            node.consensus.note_lineup(Place { term, leader, index }, members);
+        }
+        if let Some((address, view)) = self.archive.zip(node.outlet.view()).filter(|_| !node.is_signing()) {
+            view.archive().presume_lacked_by(&address);
+        }
+    }
+}
