@@ -14,14 +14,11 @@ use tickproof_session::{Cursor, CursorError, Place};
 
 use crate::RecordFile;
 
-/// How much progress a power cut may undo. Each sync waits for the disk.
+/// How long the last move may wait for a sync, if no result follows it.
 const SYNC_EVERY: Duration = Duration::from_secs(1);
 
-/// How many times as long as the last sync took must pass before a result waits for another.
-const SYNC_REST: u32 = 4;
-
-/// A cursor whose every move outlives the process at once, and a loss of power within about a second. While it
-/// is open, no other can be opened on the same file.
+/// A cursor whose every move outlives the process at once, and a loss of power before the next result is acted on. So
+/// each result waits for the disk once. While it is open, no other can be opened on the same file.
 ///
 /// A crash between acting on a result and [`Self::advance`] repeats that one result. No file can prevent that: store
 /// a [`Cursor`] in the same transaction as the result's effect instead.
@@ -32,8 +29,8 @@ pub struct CursorFile {
     /// Where each query's place can be overwritten. Empty while the file lacks other changes too.
     offsets: BTreeMap<usize, u64>,
     synced_at: Instant,
-    /// From when a result waits for a sync again.
-    rested_at: Instant,
+    /// Whether a result has been handed out, and not passed.
+    is_in_hand: bool,
     /// Whether a place has been written since the last sync.
     has_moved: bool,
     /// Whether the last write failed.
@@ -73,7 +70,7 @@ impl CursorFile {
             cursor,
             offsets: BTreeMap::new(),
             synced_at: Instant::now(),
-            rested_at: Instant::now(),
+            is_in_hand: false,
             has_moved: false,
             is_behind: false,
             has_started: false,
@@ -137,23 +134,24 @@ impl CursorFile {
         self.write(query, is_last)
     }
 
-    /// Call before acting on a result, with its [`Cursor::place_in_hand`]. It also syncs, unless results come so fast that
-    /// this would take over a fifth of the time.
+    /// Call before acting on a result, with its [`Cursor::place_in_hand`]. It syncs that, and the last move.
     pub fn hand_out(&mut self, query: usize, place: Place) -> io::Result<()> {
         self.cursor.seek(query, place);
-        let began = Instant::now();
-        let syncs = began >= self.rested_at;
-        self.write(query, syncs)?;
-        if syncs {
-            self.rested_at = Instant::now() + SYNC_REST * began.elapsed();
-        }
-        Ok(())
+        self.is_in_hand = true;
+        self.write(query, true)
     }
 
     /// Call after acting on a result, with its [`Cursor::place_after`] and the client's
     /// [`lowest_serial`](crate::Client::lowest_serial). The move is one small write, and comes before anything
     /// that may wait for the disk.
     pub fn advance(&mut self, query: usize, place: Place, lowest_serial: u32) -> io::Result<()> {
+        let was_in_hand = std::mem::take(&mut self.is_in_hand);
+        self.advance_unsynced(query, place, lowest_serial)?;
+        if self.has_moved && !was_in_hand { self.sync() } else { Ok(()) }
+    }
+
+    /// Like [`Self::advance`], for a move whose loss repeats nothing. It is synced within about a second.
+    pub fn advance_unsynced(&mut self, query: usize, place: Place, lowest_serial: u32) -> io::Result<()> {
         self.cursor.seek(query, place);
         // A query that has started since the last save has no place to go back to.
         self.write(query, self.has_started && self.recording.is_some())?;

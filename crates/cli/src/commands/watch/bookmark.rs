@@ -216,7 +216,7 @@ impl Bookmark {
         if matches!(self.receipt, Receipt::Reader) {
             return Ok(());
         }
-        self.file.advance(query, place, lowest_serial).context(UNSAVED)?;
+        self.file.advance_unsynced(query, place, lowest_serial).context(UNSAVED)?;
         if self.receipt.output().is_some() && Instant::now() >= self.mark_at {
             self.mark().context(UNSAVED)?;
         }
