@@ -536,3 +536,17 @@ fn a_killed_run_of_an_earlier_release_is_carried_on_exactly() {
         );
     }
 }
+
+#[test]
+#[ignore = "long"]
+fn a_reader_that_leaves_results_in_the_pipe_is_told_that_it_has_fallen_behind() {
+    let network = Network::start(1);
+    let desk = Desk::new(&network);
+    // They all fit in the pipe.
+    let mut watch = desk.watch(&["--json", "--count", "50", COUNT], Stdio::piped());
+    assert!(watch.wait().unwrap().success());
+    let events = serde_json::Deserializer::from_reader(watch.stdout.unwrap()).into_iter::<Value>();
+    let events = Vec::from_iter(events.map(Result::unwrap));
+    assert_eq!(results(&events, 0).last().unwrap()["fresh"], false);
+    assert!(events.iter().any(|event| event["event"] == "stale"));
+}

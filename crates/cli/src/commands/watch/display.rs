@@ -81,6 +81,19 @@ impl Display {
         if unmark_if_aged(&mut event, client) { self.show(event, overlap, client) } else { out }
     }
 
+    /// Like [`Self::show`], for a reader that has fallen behind.
+    pub fn show_late(&mut self, mut event: Event, overlap: Option<Overlap>, client: &Client) -> Vec<u8> {
+        let mut out = Vec::new();
+        if let Event::Result { query, fresh, .. } | Event::Unchanged { query, fresh, .. } = &mut event
+            && std::mem::take(fresh)
+            && !self.stale.contains(query)
+        {
+            out = self.show(Event::Stale { query: *query }, None, client);
+        }
+        out.extend(self.show(event, overlap, client));
+        out
+    }
+
     /// Says whether an event is worth a line. That a result is unchanged is so only if its freshness is not.
     fn note_freshness(&mut self, event: &mut Event, client: &Client) -> bool {
         unmark_if_aged(event, client);

@@ -1,5 +1,6 @@
 //! `tickproof watch`: subscribes, and prints verified results.
 
+mod backlog;
 mod bookmark;
 mod display;
 mod exec;
@@ -21,6 +22,7 @@ use tickproof_client::{
     Client, Cursor, Epoch, Event, First, History, Overlap, QueryId, RecordFile, Start, start_of,
 };
 
+use self::backlog::Backlog;
 use self::bookmark::{Bookmark, Step};
 use self::display::Display;
 use self::exec::Exec;
@@ -102,6 +104,7 @@ struct Taken {
 struct Watch {
     client: Client,
     display: Display,
+    backlog: Option<Backlog>,
     /// With the event for it, until something has been printed.
     opening: Option<(Opening, Event)>,
     /// The place after the last result, with or without a file for it.
@@ -216,7 +219,18 @@ impl Watch {
         let placed =
             (0..).zip(cursor.next_epochs()).find_map(|(query, first)| Some((QueryId(query), first?)));
         let opening = placed.map(|(query, first)| (Opening::choose(args), Event::Started { query, first }));
-        Ok(Self { client, display, opening, cursor, bookmark, record, owed, ended: 0, has_results: false })
+        Ok(Self {
+            client,
+            display,
+            backlog: Backlog::new(),
+            opening,
+            cursor,
+            bookmark,
+            record,
+            owed,
+            ended: 0,
+            has_results: false,
+        })
     }
 
     /// Prints events until there are no more, or it is `stopped`. Returns whether it was.
@@ -304,13 +318,21 @@ impl Watch {
     fn print(&mut self, Taken { event, overlap, after }: Taken) -> Result<()> {
         self.bookmark.iter_mut().try_for_each(|bookmark| bookmark.prepare(&event))?;
         let must_last = matches!(event, Event::Rewritten { .. });
-        let text = self.display.show(event, overlap, &self.client);
+        let recent = match &event {
+            Event::Result { answer, fresh: true, .. } => Some(answer.epoch()),
+            _ => None,
+        };
+        let text = match self.backlog.as_mut().map_or(Ok(false), |backlog| backlog.is_old(&self.client))? {
+            true => self.display.show_late(event, overlap, &self.client),
+            false => self.display.show(event, overlap, &self.client),
+        };
         if let Some((opening, started)) = self.opening.take_if(|_| !text.is_empty())
             && opening.is_due_before(&text)
         {
             output::print(&self.display.show(started, None, &self.client))?;
         }
         output::print(&text)?;
+        self.backlog.iter_mut().for_each(|backlog| backlog.note_printed(text.len(), recent));
         self.display.aged().for_each(|query| self.client.note_aged(query));
         self.bookmark.iter().try_for_each(|bookmark| bookmark.check_output(text.len()))?;
         self.bookmark.iter_mut().filter(|_| must_last).for_each(Bookmark::sync_before_next);
