@@ -15,7 +15,7 @@ use crate::memory::Memory;
 use crate::metrics::Counts;
 use crate::place::{Era, Place};
 use crate::probe::Probe;
-use crate::subscription::{Subscription, Tap};
+use crate::subscription::{Seat, Subscription, Tap};
 use crate::topic::Topic;
 
 /// Who wants a query's newest result.
@@ -124,7 +124,7 @@ impl Hub {
     /// The events of `topic` from `place` on.
     pub fn tap(self: &Arc<Self>, topic: &Arc<Topic>, place: Place, asker: Asker) -> Result<Tap, Failure> {
         let (era, ages) = (*self.era.lock(), self.probe.ages());
-        let (mut topics, mut start) = (self.topics.lock(), place);
+        let (mut topics, mut start, mut host) = (self.topics.lock(), place, None);
         for subscription in topics.get(topic).into_iter().flatten() {
             let log = subscription.log();
             // New readers of a step with no `ALIGNED` keep to the oldest rhythm, so that the others die out.
@@ -142,12 +142,14 @@ impl Hub {
                     Some(whole) => return Ok(subscription.tap(position, Some(whole.clone()))),
                     None if log.unprovable == Some(last.epoch) => {}
                     // A relay proves that result again, whole, and the two subscriptions then merge.
-                    None => start = Place::At(last.epoch),
+                    None => (start, host) = (Place::At(last.epoch), Some(subscription.clone())),
                 }
             }
         }
         let replay = (place != Place::Newest).then(|| self.replays.take()).transpose()?;
-        let subscription = Subscription::new(topic.clone(), place, start, self.seat_among(&mut topics)?);
+        let beside_host = || host?.seat.lock().as_ref().filter(|seat| Arc::strong_count(seat) == 1).cloned();
+        let seat = self.seat_among(&mut topics).or_else(|full| beside_host().ok_or(full))?;
+        let subscription = Subscription::new(topic.clone(), place, start, seat);
         let tap = subscription.tap(0, None);
         topics.entry(topic.clone()).or_default().push(subscription.clone());
         tokio::spawn(Driver::run(
@@ -160,13 +162,13 @@ impl Hub {
     }
 
     /// A seat for a subscription.
-    pub fn seat(&self) -> Result<OwnedSemaphorePermit, Failure> {
+    pub fn seat(&self) -> Result<Seat, Failure> {
         self.seat_among(&mut self.topics.lock())
     }
 
     /// A free seat, or else that of a subscription which nobody reads.
-    fn seat_among(&self, topics: &mut Topics) -> Result<OwnedSemaphorePermit, Failure> {
-        self.subscriptions.take().or_else(|full| {
+    fn seat_among(&self, topics: &mut Topics) -> Result<Seat, Failure> {
+        self.subscriptions.take().map(Arc::new).or_else(|full| {
             let idle = topics.values().flatten().find(|it| !it.has_readers()).cloned().ok_or(full)?;
             forget(topics, &idle);
             Ok(idle.seat.lock().take().expect("only a forgotten subscription has no seat"))

@@ -12,12 +12,15 @@ use crate::log::{End, Log};
 use crate::place::{Era, EventId, Place};
 use crate::topic::Topic;
 
+/// Room for a subscription, and for a second that is about to merge with it.
+pub(crate) type Seat = Arc<OwnedSemaphorePermit>;
+
 pub(crate) struct Subscription {
     pub topic: Arc<Topic>,
     /// Where its results begin.
     pub start: Place,
     /// `None` once another query has needed it.
-    pub seat: Mutex<Option<OwnedSemaphorePermit>>,
+    pub seat: Mutex<Option<Seat>>,
     pub log: watch::Sender<Log>,
     /// The furthest position that a reader has reached.
     pub taken: AtomicU64,
@@ -39,7 +42,7 @@ pub(crate) struct Tap {
 
 impl Subscription {
     /// For readers whose place is `base`.
-    pub fn new(topic: Arc<Topic>, base: Place, start: Place, seat: OwnedSemaphorePermit) -> Arc<Self> {
+    pub fn new(topic: Arc<Topic>, base: Place, start: Place, seat: Seat) -> Arc<Self> {
         let log = watch::Sender::new(Log::new(base));
         Arc::new(Self {
             topic,

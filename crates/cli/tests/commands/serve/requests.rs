@@ -21,7 +21,7 @@ fn a_query_gives_json_or_csv_and_nothing_once_results_are_stale() {
     let network = Network::start(1);
     let trades = "symbol,price,qty,side,ref\nTIN,-1.5,2,buy,=1+1\nTIN,3,1,,\n\"A,\"\"B\",7,1,sell,r\n";
     fs::write(network.dir().join("trades.csv"), trades).unwrap();
-    network.run(&["publish", "--to", "publisher.toml", "trades.csv"]).succeeds();
+    network.run(&["publish", "--stream", "day", "--to", "publisher.toml", "trades.csv"]).succeeds();
     let server = Server::start(&network, &[]);
     let json = |target: &str| serde_json::from_str::<Value>(&server.get_ok(target)).unwrap();
     let csv = |query: &str| {
@@ -194,4 +194,19 @@ fn on_one_core_a_stream_follows_earlier_answers_in_whole_chunks_and_marks_its_en
         }
         assert_eq!(events.matches(r#"{"event":"result""#).count(), 20, "{text}");
     }
+}
+
+#[test]
+fn a_full_server_takes_a_new_reader_of_a_query_that_it_follows() {
+    // Each new reader of it needs a proof that the symbol has still not traded.
+    const UNKNOWN: &str = "SELECT count FROM trades WHERE symbol = 'NONE' WINDOW 1s";
+    let network = Network::start(1);
+    let server = Server::start(&network, &["--max-subscriptions=1"]);
+    let mut first = server.watch(UNKNOWN);
+    (0..40).for_each(|_| _ = first.result());
+    let mut second = server.watch(UNKNOWN);
+    assert_eq!(second.status, 200);
+    second.until(|event| event["event"] == "never_traded");
+    second.result();
+    server.watch(COUNT).expect(503, "--max-subscriptions");
 }
