@@ -1,11 +1,19 @@
 //! Proof that a head was signed after a subscriber made a nonce.
 
 use crate::codec::{Encoded, Malformed, Reader};
-use crate::merkle::Path;
-use crate::{Details, Digest, Keyring, Rejection, SignedHead, VerifiedHead};
+use crate::merkle::{Path, Step};
+use crate::{Details, Digest, Epoch, Feed, Keyring, Rejection, SignedHead, VerifiedHead};
 
 /// 32 fresh random bytes, or the root of a batch of nonces.
 pub type Nonce = Digest;
+
+/// For how many epochs a relay may use a costly proof again.
+const REUSED_FOR_EPOCHS: u64 = 32;
+/// How far a healthy relay may be behind the answer to a nonce.
+const RELAY_LAG_NS: u64 = 1_000_000_000;
+
+/// How a [marker](TimeProof::marker) starts.
+const MARKER: [u8; 24] = [0xfe; 24];
 
 /// Shows which epoch was current when a nonce reached the exchange.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -28,6 +36,28 @@ impl TimeProof {
             return Err(Rejection::WrongNonce);
         }
         keyring.verify(&self.head)
+    }
+
+    /// How many epochs before the present a new query's updates may have been signed.
+    pub fn leeway(feed: &Feed) -> u64 {
+        REUSED_FOR_EPOCHS + RELAY_LAG_NS / feed.epoch_ns
+    }
+
+    /// Says that the exchange [`resumed`](crate::Stint::resumed) at this epoch. For the [leeway](Self::leeway) after that,
+    /// it pairs each root of nonces with this, so that no path can leave it out.
+    pub fn marker(resumed: Epoch) -> Digest {
+        let mut marker = [MARKER[0]; 32];
+        marker[MARKER.len()..].copy_from_slice(&resumed.0.to_le_bytes());
+        Digest(marker)
+    }
+
+    /// By its markers, the epoch before which a signature may be of a history that has just been lost. A relay can only
+    /// make that later.
+    pub fn resumed(&self) -> Epoch {
+        let marked = self.path.0.iter().filter_map(|(Step::Left(sibling) | Step::Right(sibling))| {
+            Some(Epoch(u64::from_le_bytes(*sibling.0.strip_prefix(&MARKER)?.first_chunk()?)))
+        });
+        marked.max().unwrap_or_default().min(self.head.head.epoch)
     }
 
     /// Turns the proof for a batch's root into the proof for the member that `inner` starts at.

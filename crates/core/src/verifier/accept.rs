@@ -107,6 +107,8 @@ impl Verifier {
             Err(rejection) => return self.handle_misfit(query, anchor, update, rejection),
         };
 
+        let resumed = answers.last().map(|answer| answer.mark().generation().1.min(anchor.epoch()));
+        self.resumed = self.resumed.max(resumed.unwrap_or_default());
         if let Some(unseen) = answers.pop_if(|answer| answer.epoch() < slot.first) {
             // It ended the first window of a running start. No rewrite can undo what the application never had.
             series.subscription_mut().into_iter().for_each(|it| it.follow_mark(unseen.mark().back_at(None)));
@@ -137,6 +139,7 @@ impl Verifier {
         let Some((nonce, made)) = self.nonces.find(proof) else { return Ok(Outcome::Ignored) };
         let epoch = proof.verify(&mut self.keyring, nonce)?.epoch();
         self.nonces.answered(nonce);
+        self.resumed = self.resumed.max(proof.resumed());
         self.clock.saw_nonce(epoch, made);
         if self.clock.has_stood_still() {
             self.handle_clock_jump(now);

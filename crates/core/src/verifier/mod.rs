@@ -25,7 +25,7 @@ use self::nonces::Nonces;
 use self::queries::Queries;
 use self::queue::Queue;
 use crate::recording::Recorder;
-use crate::{Fetch, Keyring, Nonce, Query, QueryId};
+use crate::{Epoch, Fetch, Keyring, Nonce, Query, QueryId};
 
 /// One subscriber's queries, keys, nonces and waiting results.
 ///
@@ -45,6 +45,8 @@ pub struct Verifier {
     recorder: Option<Box<Recorder>>,
     restarts: u32,
     confirms: bool,
+    /// Where the exchange has last been seen to resume. An earlier signature may be of a lost history.
+    resumed: Epoch,
 }
 
 impl Verifier {
@@ -60,6 +62,7 @@ impl Verifier {
             keyring,
             restarts: 0,
             confirms: false,
+            resumed: Epoch(0),
         }
     }
 

@@ -5,12 +5,7 @@ use std::sync::Arc;
 use super::replay::Replay;
 use super::{Event, Nanos, SECOND, Verifier};
 use crate::series::Series;
-use crate::{Epoch, HistoryMark, Query, QueryError, QueryId, Timetable};
-
-/// For how many epochs a relay may use a costly proof again.
-const REUSED_FOR_EPOCHS: u64 = 32;
-/// How far a healthy relay may be behind the answer to a nonce.
-const RELAY_LAG: Nanos = SECOND;
+use crate::{Epoch, HistoryMark, Query, QueryError, QueryId, TimeProof, Timetable};
 
 /// Where a query's results begin.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -115,10 +110,10 @@ impl Verifier {
 
     fn start_at_present(&mut self, query: QueryId, present: Epoch, now: Nanos) {
         const CHECKED: &str = "it was checked when it was added";
-        let leeway = REUSED_FOR_EPOCHS + (RELAY_LAG / self.clock.span(1)).cast_unsigned();
+        let recent = Epoch(present.0.saturating_sub(TimeProof::leeway(self.keyring.feed())));
         let slot = self.queries.get_mut(query).expect("only live queries start");
         let start = slot.replay.as_mut().map_or(Start::Now, |replay| {
-            replay.oldest_anchor = Epoch(if self.confirms { present.0.saturating_sub(leeway) } else { 0 });
+            replay.oldest_anchor = if self.confirms { recent.max(self.resumed) } else { Epoch(0) };
             match replay.start {
                 Start::Resume(_, mark) if query.is_check() => Start::Resume(present, mark),
                 start => start,

@@ -7,7 +7,7 @@ use tickproof_core::evidence::{Anchor, Bundle, Evidence};
 use tickproof_core::proof::plan::Plan;
 use tickproof_core::{
     Epoch, Event, Feed, Keyring, MS, Nanos, Nonce, Outcome, Price, Qty, QueryId, Rejection, Seq, Side,
-    Signer, Start, Trade, Verifier,
+    Signer, Start, TimeProof, Trade, Verifier,
 };
 use tickproof_forest::{Batch, Body, Forest, Packing, Prover, Retention, Stream, View};
 
@@ -73,7 +73,9 @@ impl Exchange {
 
     /// Commits `nonce` in the next epoch, and returns the bundle that proves it.
     pub fn answer(&mut self, nonce: Nonce, spread: u8) -> Vec<u8> {
-        self.sign(vec![nonce]);
+        let resumed = self.views.last().and_then(|view| Some(view.lineage().stints.last()?.resumed()));
+        let recent = resumed.filter(|it| (self.views.len() as u64) < it.0 + TimeProof::leeway(&self.feed));
+        self.sign(recent.map(TimeProof::marker).into_iter().chain([nonce]).collect());
         let (mut bundle, proof) = (Vec::new(), self.views.last().unwrap().time_proof(&nonce).unwrap());
         Evidence::Delegation(*self.signer.delegation()).encode(&mut bundle);
         Evidence::Time { spread, proof: Box::new(proof) }.encode(&mut bundle);

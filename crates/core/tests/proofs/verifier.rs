@@ -232,6 +232,31 @@ fn no_new_query_is_answered_from_a_history_that_has_been_given_up() {
 }
 
 #[test]
+fn nor_from_one_that_was_lost_a_moment_ago() {
+    for has_other_query in [false, true] {
+        let (mut lost, mut kept) = (Exchange::new(19), Exchange::new(10));
+        (kept.price, kept.resumed) = (2, Some(Epoch(22)));
+        kept.run(13);
+        let mut user = confirming(if has_other_query { &lost } else { &kept });
+        if has_other_query {
+            // Its bound is from before the rollback, so only an update shows that.
+            user.renew(&mut lost, 100 * MS);
+            let other = user.subscribe_at(COUNT, 22);
+            user.now = end(22);
+            user.hear(&kept, other, 22);
+            assert_eq!(user.told(), "22");
+        } else {
+            user.renew(&mut kept, 100 * MS);
+        }
+        let query = user.subscribe(&during(&kept, 5..15, ""), Start::Now);
+        _ = user.receive(&user.bundle(&lost, query, 18));
+        assert_eq!(user.told(), "", "{has_other_query}");
+        user.hear(&kept, query, 22);
+        assert!(user.told().starts_with("14"));
+    }
+}
+
+#[test]
 fn the_newest_result_of_an_interval_in_parts_is_the_last_that_has_ended() {
     for (epochs, newest) in [(0..100, 29), (0..10, 9), (50..100, 59)] {
         let mut exchange = Exchange::new(34);
