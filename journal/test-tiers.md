@@ -36,7 +36,7 @@ The quick tier's processor time fell from 923 to 489 s, in one run each on a bus
 
 One of the 58 runs itself again in a namespace, and did not pass `--include-ignored`. It would have passed without running.
 
-Three tests of salvage failed once, in a run of 14 threads at a load of 74, and passed in quieter runs. Two could not set their scene. The third found no salvaged file, and its cause was not traced.
+Three tests of salvage failed once, in a run of 14 threads at a load of 74, and passed in quieter runs. Two could not set their scene. The third found no salvaged file, [probably through a race in the test](bugs/salvage-test-expires-its-own-file.md).
 
 ## CI's lanes
 

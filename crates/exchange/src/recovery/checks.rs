@@ -14,6 +14,7 @@ use crate::recovery::relay_heads::{
     Finding, HEARING_TIME, compare, hear_relays, of_fork, of_lacking, of_silence,
 };
 use crate::recovery::state::Recovery;
+use crate::recovery::take_back::is_cut_off;
 use crate::recovery::{lineup, relay_files};
 
 /// The pause between two looks at the log.
@@ -116,8 +117,10 @@ impl<'a> Checks<'a> {
 async fn lacking_head(node: &Recovery) -> Option<String> {
     for (relay, head) in &node.relays.shown() {
         match compare(node, head).await {
-            Finding::Nothing => {}
-            Finding::Unrecorded | Finding::Lacking => return Some(of_lacking(relay, head)),
+            Finding::Nothing if !is_cut_off(node, head) => {}
+            Finding::Nothing | Finding::Unrecorded | Finding::Lacking => {
+                return Some(of_lacking(relay, head));
+            }
             Finding::Contradicted => return Some(of_fork(relay, head)),
         }
     }

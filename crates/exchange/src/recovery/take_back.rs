@@ -13,7 +13,7 @@ use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use tickproof_core::{Head, Relation, Timeline};
 use tickproof_feed::wire::endpoint;
-use tickproof_forest::{Kind, PAGE_EPOCHS, View};
+use tickproof_forest::{FileId, Kind, PAGE_EPOCHS, View};
 use tokio::time::sleep;
 
 use crate::command::Command;
@@ -49,10 +49,7 @@ pub(crate) async fn take_back(node: &Recovery, term: Term, heard: &BTreeSet<Stri
     }
     let mut own = node.outlet.view().context("starting")?;
     if let Some(left) = cut_off_from(node, &own).filter(|_| ahead.is_empty()) {
-        ahead = shown
-            .iter()
-            .filter(|(_, head)| head.epoch >= left.end() && lacks_page_from(&own, head))
-            .collect();
+        ahead = shown.iter().filter(|(_, head)| is_cut_off(node, head)).collect();
         own = left;
     }
     ahead.sort_by_key(|(_, head)| Reverse(rank(head)));
@@ -93,17 +90,29 @@ fn wait_for(node: &Recovery, reason: String) {
 
 /// The view from which this node leapt to `own`, if every relay that has shown as much has since been given up. Files are
 /// proven from the newest head backwards, so what such a relay never handed over would cut off all that the others hold.
+///
+/// A restart forgets which relay that was, so it is enough that some relay is given up and no other shows as much.
+/// `tests/model/taking_back.rs` checks this.
 fn cut_off_from(node: &Recovery, own: &View) -> Option<Arc<View>> {
     let taken = rank(&own.latest()?.head.head);
-    let mut sources = node.relays.ever_shown();
-    sources.retain(|_, head| rank(head) >= taken);
-    let is_cut_off = !sources.is_empty() && sources.keys().all(|relay| node.relays.is_given_up(relay));
+    let is_cut_off = node.agreement.doubt.taken_back_at() > 0
+        && node
+            .relays
+            .all()
+            .iter()
+            .chain(node.relays.ever_shown().keys())
+            .any(|it| node.relays.is_given_up(it))
+        && node.relays.shown().values().all(|head| rank(head) < taken);
     node.left.lock().clone().filter(|_| is_cut_off)
 }
 
-/// Whether the page of `head` or a later one is missing.
-fn lacks_page_from(own: &View, head: &Head) -> bool {
-    own.archive().missing(own).iter().any(|id| id.kind == Kind::Page && id.page >= head.epoch.0 / PAGE_EPOCHS)
+/// Whether the log has to step back to `head`, since a missing page keeps its files from being proven.
+pub(crate) fn is_cut_off(node: &Recovery, head: &Head) -> bool {
+    let is_in_the_way = |id: &FileId| id.kind == Kind::Page && id.page >= head.epoch.0 / PAGE_EPOCHS;
+    node.outlet.view().is_some_and(|own| {
+        cut_off_from(node, &own).is_some_and(|left| head.epoch >= left.end())
+            && own.archive().missing(&own).iter().any(is_in_the_way)
+    })
 }
 
 /// What to take back next from the relays that are `ahead` of `own`, newest first. The part that the operator's own relays

@@ -4,7 +4,7 @@
 //! `leaps` shows when a generation must start, and `successors` that other members can go on from a backup.
 //! `timelines` shows that whatever is given up is signed anew only in a new timeline, and `witnesses` that disks which were
 //! rolled back sign nothing anew. `amendments` shows that the record of a bust is true wherever the log takes it.
-//! `stints` shows that stints tell where any two histories part.
+//! `stints` shows that stints tell where any two histories part, and `taking_back` that no restart spoils a take-back.
 
 mod amendments;
 #[allow(dead_code, reason = "no model has a vouch for a whole disk")]
@@ -28,5 +28,6 @@ mod runs;
 mod state;
 mod stints;
 mod successors;
+mod taking_back;
 mod timelines;
 mod witnesses;

@@ -2,11 +2,14 @@
 
 use std::sync::atomic::Ordering;
 use std::thread;
+use std::time::Duration;
 
 use tickproof_feed::inspect;
+use tickproof_feed::wire::Lack;
 
 use super::witnesses::take_images;
 use crate::cluster::{Cluster, QUIET, eventually, fresh_addresses};
+use crate::fronted::Fronted;
 use crate::relay::Relay;
 use crate::restores::{put_back, start_all};
 use crate::scene::{ALL, Scene};
@@ -38,12 +41,45 @@ fn with_a_relay_behind(is_own: bool) -> (Scene, Relay) {
 #[test]
 #[ignore = "long"]
 fn a_relay_that_is_given_up_after_its_newest_page_cuts_off_nothing() {
-    let (mut scene, _behind) = with_a_relay_behind(false);
+    let (scene, _behind) = with_a_relay_behind(false);
+    give_up_after_the_newest_page(scene, |_| {});
+}
+
+#[test]
+#[ignore = "long"]
+fn nor_does_it_if_the_members_restart_first() {
+    let (scene, _behind) = with_a_relay_behind(false);
+    give_up_after_the_newest_page(scene, |cluster| {
+        cluster.kill(&ALL);
+        start_all(cluster);
+    });
+}
+
+#[test]
+#[ignore = "long"]
+fn nor_if_the_other_relay_fails_for_a_while_to_hand_over_its_own() {
+    let (scene, behind) = with_a_relay_behind(false);
+    drop(behind);
+    let (dir, address) = (scene.cluster.dir.path(), &scene.cluster.feed_file().relays[0]);
+    std::fs::rename(dir.join("relay-0"), dir.join(address)).unwrap();
+    let behind = Fronted::start(&scene.cluster, address);
+    give_up_after_the_newest_page(scene, |cluster| {
+        let refusals = behind.refusals.clone();
+        refusals.lock().extend([Lack::Missing; 10_000]);
+        cluster.runtime.spawn(async move {
+            tokio::time::sleep(Duration::from_secs(12)).await;
+            refusals.lock().clear();
+        });
+    });
+}
+
+fn give_up_after_the_newest_page(mut scene: Scene, meanwhile: impl FnOnce(&mut Cluster)) {
     scene.relay.withholds_files.store(true, Ordering::SeqCst);
     scene.restore(&ALL);
     eventually("its page is taken back", || (scene.cluster.status(0).trades == 15).then_some(()));
     scene.stop_relay();
     scene.cluster.witness.lock().may_branch = true;
+    meanwhile(&mut scene.cluster);
     scene.cluster.recover(&[&scene.relay.listed]);
     let recovered = scene.cluster.recovered().unwrap();
     assert_eq!((recovered.trades, recovered.gap.len()), (10, 0));

@@ -4,7 +4,7 @@ use std::net::TcpListener;
 
 use tickproof_exchange::{DEFAULT_KEY_LIFE, NodeId};
 use tickproof_feed::{Config, Follower, inspect};
-use tickproof_forest::{FileId, Kind, PAGE_EPOCHS, Retention};
+use tickproof_forest::{FileId, Forest, Kind, PAGE_EPOCHS, Retention};
 
 use crate::amendments::bust;
 use crate::cluster::{eventually, fresh_addresses};
@@ -46,6 +46,20 @@ fn a_bust_is_salvaged_from_a_page_with_no_trade() {
 #[test]
 #[ignore = "long"]
 fn so_is_the_open_page_of_a_member_that_has_kept_its_disk() {
+    salvage_a_survivors_open_page();
+}
+
+#[test]
+#[ignore = "long"]
+#[should_panic(expected = "they are only in `salvage`")]
+fn known_issue_that_page_stays_in_the_members_history() {
+    let (scene, page) = salvage_a_survivors_open_page();
+    let has_them = |id| scene.cluster.history(id).contains_key(&FileId { kind: Kind::Trades, page });
+    assert!(ALL.into_iter().any(has_them), "they are only in `salvage`");
+}
+
+/// Also returns that page.
+fn salvage_a_survivors_open_page() -> (Scene, u64) {
     let mut scene = Scene::start(&[]);
     let (listed, inner) = (scene.relay.listed.clone(), scene.relay.inner.clone());
     scene.relay.follower = None;
@@ -76,6 +90,7 @@ fn so_is_the_open_page_of_a_member_that_has_kept_its_disk() {
     let (trades, _) =
         tickproof_exchange::salvaged_trades(&scene.cluster.feed_file().feed, &file.unwrap()).unwrap();
     assert!(trades.iter().any(|trade| trade.seq.0 == ack.first_seq));
+    (scene, page)
 }
 
 #[derive(PartialEq)]
@@ -107,12 +122,15 @@ fn salvage_from_within_a_gap(trouble: Trouble) {
         .then(|| cluster.amend(&cluster.amender("control"), &[bust(2)]).unwrap()[0].epoch / PAGE_EPOCHS);
     let feed = cluster.feed_file().feed;
     let early = follow(cluster, &stopped, &stopped, Retention::FOR_EVER);
-    let end = eventually("it has them in a file", || {
+    eventually("it has them in a file", || {
         let report =
             cluster.runtime.block_on(inspect(&feed, &stopped)).ok().filter(|it| it.missing_files == 0)?;
         Some(report.newest?.1.head.epoch.0 / PAGE_EPOCHS).filter(|end| *end > busted.unwrap_or(page) + 2)
     });
     drop(early);
+    // It may have gone on since that report.
+    let stored = Forest::open(cluster.dir.path().join(&stopped), feed, Retention::FOR_EVER);
+    let end = stored.unwrap().unwrap().view().end().0 / PAGE_EPOCHS;
     let serial = cluster.runtime.block_on(cluster.operator().rotate_key(DEFAULT_KEY_LIFE)).unwrap();
     (trouble == Trouble::RetiredKey).then(|| cluster.operator().retire_keys_below(serial).unwrap());
     cluster.wait_for_compaction();
