@@ -14,6 +14,7 @@ mod known_relays;
 mod relay_list;
 mod reply;
 mod request;
+mod revision;
 mod tag;
 
 pub use address::{Address, AddressError};
@@ -25,6 +26,7 @@ pub use known_relays::KnownRelays;
 pub use relay_list::{RelayList, Sited};
 pub use reply::{Advice, MAX_REASON_BYTES, MAX_REPLY_BYTES, Pong, REFUSALS, Reply};
 pub use request::{Entry, FeedPrefix, Holes, Intent, MAX_REQUEST_BYTES, Request, Want};
+pub use revision::{MAX_COUNTER, Revision};
 pub use tag::Tag;
 
 /// A subscriber's first bytes on a stream and in each datagram. They end in the protocol's version.

@@ -4,7 +4,7 @@ use tickproof_core::codec::{Encoded, Malformed, Put, Reader};
 use tickproof_core::query::MAX_QUERY_BYTES;
 use tickproof_core::{Cursor, Epoch, Feed, Nonce};
 
-use crate::{Cookie, PREAMBLE, Tag};
+use crate::{Cookie, PREAMBLE, Revision, Tag};
 
 /// The longest frame from a subscriber, which holds the longest query with room to spare.
 pub const MAX_REQUEST_BYTES: usize = 2 * MAX_QUERY_BYTES;
@@ -49,8 +49,8 @@ pub struct Want<'a> {
     pub has_key: bool,
     /// The serial of its list of relays, if it takes newer ones.
     pub list_serial: Option<u64>,
-    /// Whether it is of release 0.4 or later, and so reads a list that has sites.
-    pub is_current: bool,
+    /// What it understands.
+    pub revision: Revision,
     /// Asks for a time proof.
     pub nonce: Option<Nonce>,
     /// The cookie that answered the Want before.
@@ -141,7 +141,14 @@ impl<'a> Request<'a> {
     /// This as a datagram.
     pub fn to_datagram(&self, tag: Tag) -> Vec<u8> {
         let mut out = [&PREAMBLE[..], &tag.0.to_le_bytes()].concat();
-        self.encode(&mut out);
+        match self {
+            // A first Want only draws a cookie, and a swamped relay's packet filter knows it by a bare counter.
+            Self::Want(want @ Want { counter: 1, cookie: None, .. }) => {
+                Self::Want(Want { revision: want.revision.min(Revision::TIMELINES), ..want.clone() })
+                    .encode(&mut out)
+            }
+            _ => self.encode(&mut out),
+        }
         if matches!(self, Self::Want(_) | Self::Ping(_)) {
             out.resize(out.len().max(LEAST_WANT_BYTES), 0);
         }
@@ -198,6 +205,7 @@ impl<'a> Request<'a> {
 
 impl<'a> Want<'a> {
     fn encode(&self, out: &mut Vec<u8>) {
+        let (number, is_revised) = self.revision.pack(self.counter);
         let flags = [
             self.has_key,
             self.list_serial.is_some(),
@@ -206,9 +214,9 @@ impl<'a> Want<'a> {
             self.holes.is_some(),
             self.is_trial,
             self.can_wait,
-            self.is_current,
+            is_revised,
         ];
-        out.put_varint(self.counter.into());
+        out.put_varint(number.into());
         out.extend_from_slice(&self.feed.0);
         out.push(self.intent as u8);
         self.needs.encode(out);
@@ -230,11 +238,12 @@ impl<'a> Want<'a> {
     }
 
     fn decode(reader: &mut Reader<'a>) -> Result<Self, Malformed> {
-        let (counter, feed) = (reader.varint32()?, FeedPrefix(reader.array()?));
+        let (number, feed) = (reader.varint32()?, FeedPrefix(reader.array()?));
         let intents = [Intent::Resume, Intent::Join, Intent::Race];
         let intent = *intents.get(usize::from(reader.byte()?)).ok_or(Malformed("unknown intent"))?;
         let (needs, key_serial, flags) = (Epoch::decode(reader)?, reader.varint32()?, reader.byte()?);
         let has = |bit: u8| flags >> bit & 1 == 1;
+        let (revision, counter) = Revision::unpack(number, has(7));
         let list_serial = has(1).then(|| reader.varint()).transpose()?;
         let nonce = has(2).then(|| Nonce::decode(reader)).transpose()?;
         let cookie = has(3).then(|| reader.array().map(Cookie)).transpose()?;
@@ -257,7 +266,7 @@ impl<'a> Want<'a> {
             key_serial,
             has_key: has(0),
             list_serial,
-            is_current: has(7),
+            revision,
             nonce,
             cookie,
             holes,
@@ -269,11 +278,11 @@ impl<'a> Want<'a> {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::MAX_FRAGMENTS;
+    use crate::{MAX_COUNTER, MAX_FRAGMENTS};
 
     fn longest_want() -> Want<'static> {
         Want {
-            counter: u32::MAX,
+            counter: MAX_COUNTER,
             feed: FeedPrefix([1; 8]),
             intent: Intent::Race,
             needs: Epoch::MAX,
@@ -282,7 +291,7 @@ mod tests {
             key_serial: u32::MAX,
             has_key: true,
             list_serial: Some(u64::MAX),
-            is_current: true,
+            revision: Revision::NEWEST,
             nonce: Some(Nonce::default()),
             cookie: Some(Cookie([2; 12])),
             holes: Some(Holes { train: 3, missing: (1 << MAX_FRAGMENTS) - 1 }),
@@ -297,6 +306,8 @@ mod tests {
         for request in [
             Request::Want(Want { entries, ..longest_want() }),
             Request::Want(Want { can_wait: false, ..longest_want() }),
+            Request::Want(Want { revision: Revision::FIRST, ..longest_want() }),
+            Request::Want(Want { revision: Revision::TIMELINES, ..longest_want() }),
             Request::Echo(4),
             Request::Bye,
             Request::Drop(999),
@@ -327,7 +338,7 @@ mod tests {
         let fields: [&[u8]; 8] = [
             b"TPS2",
             &[9, 0, 0, 0, 0, 0, 0, 0],
-            &[0, 7],
+            &[0, 0x87, 0x80, 0x80, 0x80, 1],
             &[1; 8],
             &[2, 8, 4, 0b1111_1011, 6],
             &[2; 12],

@@ -10,7 +10,7 @@ use tickproof_core::proof::plan::Plan;
 use tickproof_core::{Cursor, Delegation, Epoch, Feed, Nanos, Nonce, Query, Timeline};
 use tickproof_delivery::relay::{Asker, Declined, Job, JobId, Place, Relay, Source, User};
 use tickproof_forest::{Packing, Prover, Stream, View};
-use tickproof_protocol::RelayList;
+use tickproof_protocol::{RelayList, Revision};
 
 use crate::budget::Budget;
 use crate::panics::contain;
@@ -186,7 +186,7 @@ impl Source for Proving {
         user: User,
         text: &str,
         cursor: Cursor,
-        is_current: bool,
+        revision: Revision,
     ) -> Result<OpenQuery, Declined> {
         let query = text.parse::<Query>().map_err(Declined::invalid)?;
         let plan = Plan::new(&self.config.feed, &query);
@@ -196,11 +196,12 @@ impl Source for Proving {
         let mut stream = stream.until(query.interval.as_ref().map_or(Epoch::MAX, |it| Epoch(edge(it.end))));
         self.newest.iter().for_each(|(view, _)| stream.look_up_prefix(view));
         let declined = self.tamper.as_mut().and_then(|tamper| tamper.declines(stream.plan()));
-        let would_mix_kinds = !is_current && stream.plan().scope(true).is_every();
+        let has_old_client = revision < Revision::TIMELINES;
+        let would_mix_kinds = has_old_client && stream.plan().scope(true).is_every();
         let mut query = OpenQuery {
             user: Some(user),
             would_mix_kinds,
-            has_old_client: !is_current,
+            has_old_client,
             histories_left: self.newest.as_ref().map_or(0, |(view, _)| view.histories_left()),
             ..OpenQuery::new(stream, self.end, query.interval.is_some() && !query.has_parts())
         };

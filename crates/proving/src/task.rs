@@ -8,6 +8,7 @@ use tickproof_forest::{FileId, Kind, PAGE_EPOCHS, Packing, Prover, Stream, Unava
 use crate::OpenQuery;
 use crate::budget::Budget;
 use crate::panics::contain;
+use crate::query::may_have_branched;
 
 /// One of the machine's jobs, with all that another thread needs for it.
 #[derive(Clone, Debug)]
@@ -56,6 +57,10 @@ impl Task {
             let reason = match view.amended_at() {
                 Some(_) => {
                     "this feed has amended trades, which your client cannot verify; upgrade it to 0.4.0 or later"
+                }
+                None if may_have_branched(view) => {
+                    "this exchange has been stopped or recovered, after which your client could mix two histories; \
+                     upgrade it to 0.4.0 or later"
                 }
                 None => {
                     "this feed has kinds of trade, which your client would take for symbols; upgrade it to 0.4.0 or \

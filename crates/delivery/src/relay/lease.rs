@@ -1,7 +1,9 @@
 //! What a relay remembers of one subscriber on one transport. It is a cache: a Want makes it again.
 
 use tickproof_core::{Epoch, NEVER, Nanos, SECOND};
-use tickproof_protocol::{Advice, Holes, Intent, MAX_DATAGRAM_BYTES, SAFE_DATAGRAM_BYTES, Tag, TokenBucket};
+use tickproof_protocol::{
+    Advice, Holes, Intent, MAX_DATAGRAM_BYTES, Revision, SAFE_DATAGRAM_BYTES, Tag, TokenBucket,
+};
 
 use super::limits::User;
 use super::marks::Marks;
@@ -43,7 +45,7 @@ pub(super) struct Lease<T> {
     pub key_serial: Option<u32>,
     /// The same for the list of relays, if it takes them.
     pub list_serial: Option<u64>,
-    pub is_current: bool,
+    pub revision: Revision,
     /// Whether its next update is a first or a repeated one.
     pub resends: bool,
     /// Limits its nonces to what an honest subscriber sends.
@@ -124,7 +126,7 @@ impl<T: Place> Lease<T> {
             outgoing: Vec::new(),
             key_serial: None,
             list_serial: None,
-            is_current: false,
+            revision: Revision::FIRST,
             resends: true,
             nonces: TokenBucket::default(),
             marks,

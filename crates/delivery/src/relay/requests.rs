@@ -5,7 +5,7 @@ use tickproof_core::evidence::split_frame;
 use tickproof_core::{Epoch, NEVER, Nanos, Refusal};
 use tickproof_protocol::{
     Advice, COOKIE_LIFE, Entry, MAX_REASON_BYTES, MAX_REQUEST_BYTES, PREAMBLE, RelayList, Reply, Request,
-    SAFE_DATAGRAM_BYTES, Want,
+    Revision, SAFE_DATAGRAM_BYTES, Want,
 };
 
 use super::lease::Route;
@@ -157,7 +157,7 @@ impl<S: Source> Relay<S> {
         }
         // With no query, nothing else would give it the turn in which the list goes.
         let lacks = |list: &RelayList| {
-            want.list_serial.is_some_and(|known| list.is_newer_than(known, want.is_current))
+            want.list_serial.is_some_and(|known| list.is_newer_than(known, want.revision > Revision::FIRST))
         };
         if want.entries.is_empty() && self.source.relays().is_some_and(lacks) {
             self.enqueue(slot, Queue::Live, now);
@@ -217,7 +217,7 @@ impl<S: Source> Relay<S> {
             lease.key_serial = want.has_key.then_some(want.key_serial);
         }
         if !lease.is_stream() || lease.list_serial.is_none() {
-            (lease.list_serial, lease.is_current) = (want.list_serial, want.is_current);
+            (lease.list_serial, lease.revision) = (want.list_serial, want.revision);
         }
         if want.entries.iter().all(|entry| !entry.lacking) {
             lease.marks.lot = self.random.random();
@@ -284,7 +284,7 @@ impl<S: Source> Relay<S> {
         let take =
             |weight: u16| self.census.take_query(&self.limits, lease.user, lease.weight, weight.into());
         take(by_text)?;
-        let opened = self.source.open(lease.user, entry.text, entry.cursor, lease.is_current);
+        let opened = self.source.open(lease.user, entry.text, entry.cursor, lease.revision);
         let opened = opened.and_then(|stream| {
             let weight = by_text.max((1 + stream.most_heap_bytes() / HEAP_BYTES_PER_WEIGHT) as u16);
             if weight > by_text {

@@ -3,7 +3,7 @@
 use std::net::{IpAddr, SocketAddr};
 
 use tickproof_core::{Cursor, Epoch, Nonce, Refusal};
-use tickproof_protocol::RelayList;
+use tickproof_protocol::{RelayList, Revision};
 
 use super::User;
 
@@ -24,14 +24,13 @@ pub trait Source {
     /// The operator's newest list of relays.
     fn relays(&self) -> Option<&RelayList>;
 
-    /// Starts a query at a cursor. Both come from `user`, a stranger who says whether its client [is
-    /// current](tickproof_protocol::Want::is_current).
+    /// Starts a query at a cursor. Both come from `user`, a stranger who says which `revision` its client has.
     fn open(
         &mut self,
         user: User,
         text: &str,
         cursor: Cursor,
-        is_current: bool,
+        revision: Revision,
     ) -> Result<Self::Stream, Declined>;
 
     /// Moves a stream back or ahead to another cursor.

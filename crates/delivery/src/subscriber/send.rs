@@ -3,7 +3,7 @@
 use rand::Rng;
 use tickproof_core::{Epoch, Nanos, QueryId};
 use tickproof_protocol::{
-    Cookie, Entry, FeedPrefix, Holes, Intent, PREAMBLE, Request, SAFE_DATAGRAM_BYTES, Want,
+    Cookie, Entry, FeedPrefix, Holes, Intent, PREAMBLE, Request, Revision, SAFE_DATAGRAM_BYTES, Want,
 };
 
 use super::contact::{Connection, Role, Transport};
@@ -237,7 +237,7 @@ impl Subscriber {
             key_serial: self.lowest_serial(),
             has_key: self.has_key,
             list_serial: self.relays.serial(),
-            is_current: true,
+            revision: Revision::NEWEST,
             nonce: has_nonce.then(|| self.verifier.nonce(now)),
             cookie: None,
             holes: None,

@@ -15,7 +15,7 @@ use tickproof_delivery::relay::{self, Limits, Path, Relay, StreamId, Wire};
 use tickproof_forest::{Prover, Stream, View};
 use tickproof_lab::market::{Market, Random};
 use tickproof_lab::workload::{Template, Workload};
-use tickproof_protocol::{Cookie, Datagram, Entry, FeedPrefix, Intent, Request, Tag, Want};
+use tickproof_protocol::{Cookie, Datagram, Entry, FeedPrefix, Intent, Request, Revision, Tag, Want};
 use tickproof_proving::{Errand, Proving};
 
 use crate::tape::{EPOCH_MS, EPOCHS_A_SECOND, Tape};
@@ -92,7 +92,7 @@ impl Counter {
             is_trial: false,
             can_wait: false,
             list_serial: None,
-            is_current: true,
+            revision: Revision::NEWEST,
             nonce: None,
             cookie,
             holes: None,

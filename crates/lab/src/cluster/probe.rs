@@ -9,7 +9,7 @@ use anyhow::{Context, Result, anyhow, bail, ensure};
 use tickproof_core::evidence::split_frame;
 use tickproof_core::{Digest, Epoch, Feed};
 use tickproof_exchange::{NodeStatus, Operator};
-use tickproof_protocol::{FeedPrefix, Intent, MAX_REPLY_BYTES, PREAMBLE, Reply, Request, Want};
+use tickproof_protocol::{FeedPrefix, Intent, MAX_REPLY_BYTES, PREAMBLE, Reply, Request, Revision, Want};
 
 use crate::threads::joined;
 
@@ -31,7 +31,7 @@ pub(super) fn relay(address: &str, feed: &Feed) -> Result<()> {
         key_serial: 0,
         has_key: false,
         list_serial: None,
-        is_current: true,
+        revision: Revision::NEWEST,
         nonce: Some(Digest(rand::random())),
         cookie: None,
         holes: None,

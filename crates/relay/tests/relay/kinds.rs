@@ -1,6 +1,7 @@
-//! Clients from before there were kinds of trade, or amendments.
+//! Clients from before there were kinds of trade, amendments or timelines.
 
 use tickproof_core::{Price, Qty, Refusal, Side, Submission};
+use tickproof_protocol::Revision;
 
 use crate::peer::Peer;
 use crate::source::Source;
@@ -18,12 +19,14 @@ fn at_the_first_kind_an_old_client_is_told_to_upgrade_if_its_proofs_list_every_l
         ("* FROM trades WHERE symbol = 'COPPER'", false),
     ];
     let mut peers = Vec::new();
-    for ((query, lists_lanes), is_current) in queries.into_iter().flat_map(|it| [(it, false), (it, true)]) {
+    for ((query, lists_lanes), revision) in
+        queries.into_iter().flat_map(|it| [(it, Revision::FIRST), (it, Revision::TIMELINES)])
+    {
         let mut peer = Peer::connect(&source, &relay);
-        peer.is_current = is_current;
+        peer.revision = revision;
         peer.subscribe(&format!("SELECT {query} WINDOW 1s"), source.newest());
         peer.follow(&source);
-        peers.push((peer, lists_lanes && !is_current));
+        peers.push((peer, lists_lanes && revision == Revision::FIRST));
     }
     let trade = Submission { symbol: "COPPER", price: Price(1), qty: Qty(1), side: Side::Buy, reference: "" };
     source.step_as("odd".parse().unwrap(), [trade].into_iter());
@@ -48,19 +51,20 @@ fn at_the_first_amendment_every_old_client_is_told_to_upgrade_and_gets_no_proof_
         "* FROM trades WHERE symbol = 'IDLE'",
         "symbol, vwap FROM trades GROUP BY symbol",
     ];
-    let join = |source: &Source, query: &str, is_current| {
+    let join = |source: &Source, query: &str, revision| {
         let mut peer = Peer::connect(source, &relay);
-        peer.is_current = is_current;
+        peer.revision = revision;
         peer.subscribe(&format!("SELECT {query} WINDOW 1s"), source.newest());
         peer
     };
-    let mut peers = [false, true].map(|is_current| queries.map(|query| join(&source, query, is_current)));
+    let mut peers = [Revision::FIRST, Revision::TIMELINES]
+        .map(|revision| queries.map(|query| join(&source, query, revision)));
     peers.as_flattened_mut().iter_mut().for_each(|peer| peer.follow(&source));
     source.bust_the_first_trade();
     relay.catch_up(&source);
     let [old, current] = peers;
     for (mut peer, results) in
-        old.map(|peer| (peer, 1)).into_iter().chain([(join(&source, queries[1], false), 0)])
+        old.map(|peer| (peer, 1)).into_iter().chain([(join(&source, queries[1], Revision::FIRST), 0)])
     {
         peer.expect_refusal(Some(0), Refusal::Invalid, "upgrade");
         assert_eq!(peer.queries[0].1.len(), results);
@@ -69,4 +73,23 @@ fn at_the_first_amendment_every_old_client_is_told_to_upgrade_and_gets_no_proof_
         peer.follow(&source);
         peer.assert_exact(&source);
     }
+}
+
+#[test]
+fn once_history_may_have_branched_an_old_client_is_told_to_upgrade() {
+    let mut source = Source::new(20);
+    source.begin_stint();
+    source.step(5);
+    let relay = source.relay(|_| {});
+    relay.catch_up(&source);
+    let [mut old, mut current] = [Revision::FIRST, Revision::TIMELINES].map(|revision| {
+        let mut peer = Peer::connect(&source, &relay);
+        peer.revision = revision;
+        peer.subscribe("SELECT count FROM trades WINDOW 1s", source.newest());
+        peer
+    });
+    old.expect_refusal(Some(0), Refusal::Invalid, "upgrade");
+    assert!(old.queries[0].1.is_empty());
+    current.follow(&source);
+    current.assert_exact(&source);
 }

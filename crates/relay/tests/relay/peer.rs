@@ -10,7 +10,8 @@ use socket2::{Domain, Socket, Type};
 use tickproof_core::evidence::{Bundle, Claim, split_frame};
 use tickproof_core::*;
 use tickproof_protocol::{
-    Cookie, Datagram, Entry, FeedPrefix, Intent, MAX_REPLY_BYTES, PREAMBLE, Reply, Request, Tag, Want,
+    Cookie, Datagram, Entry, FeedPrefix, Intent, MAX_REPLY_BYTES, PREAMBLE, Reply, Request, Revision, Tag,
+    Want,
 };
 
 use crate::source::{PATIENCE, Source, TestRelay};
@@ -44,7 +45,7 @@ pub struct Peer {
     /// The most fragments that a train has had.
     pub longest_train: u8,
     /// What it says of its release.
-    pub is_current: bool,
+    pub revision: Revision,
 }
 
 /// Whatever is no update.
@@ -86,7 +87,7 @@ impl Peer {
             notes: VecDeque::new(),
             bundles: 0,
             longest_train: 0,
-            is_current: true,
+            revision: Revision::NEWEST,
         }
     }
 
@@ -178,7 +179,7 @@ impl Peer {
             key_serial: keyring.lowest_serial(),
             has_key: false,
             list_serial: None,
-            is_current: self.is_current,
+            revision: self.revision,
             nonce,
             cookie: if let Way::Datagrams { cookie, .. } = &mut self.way { cookie.take() } else { None },
             holes: None,

@@ -155,6 +155,11 @@ impl Source {
         (1..epochs).for_each(|_| self.sign(Body::default()));
     }
 
+    /// Signs one empty epoch, as an exchange does after a stop.
+    pub fn begin_stint(&mut self) {
+        self.sign(Body::default().beginning_stint(self.forest.view().end().next()));
+    }
+
     fn sign(&mut self, body: Body) {
         let nonces = std::mem::take(&mut *self.nonces.lock());
         self.server.publish(self.forest.extend(body, nonces, &self.signer).unwrap());

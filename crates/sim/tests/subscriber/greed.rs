@@ -3,7 +3,9 @@
 use std::time::Duration;
 
 use tickproof_core::{Cursor, Epoch, Subscription};
-use tickproof_protocol::{Datagram, Entry, FeedPrefix, Holes, Intent, PREAMBLE, Reply, Request, Tag, Want};
+use tickproof_protocol::{
+    Datagram, Entry, FeedPrefix, Holes, Intent, PREAMBLE, Reply, Request, Revision, Tag, Want,
+};
 use tickproof_sim::cases::{Crowd, Setup};
 use tickproof_sim::judge::{assert_current, assert_safe};
 use tickproof_sim::net::{End, Link, Overheard, Paths, Unit};
@@ -52,7 +54,7 @@ fn want(world: &World, entries: Vec<Entry<'static>>) -> Want<'static> {
         key_serial: 0,
         has_key: false,
         list_serial: None,
-        is_current: true,
+        revision: Revision::NEWEST,
         nonce: None,
         cookie: None,
         holes: None,
