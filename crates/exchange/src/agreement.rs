@@ -239,10 +239,11 @@ impl Agreement {
     }
 
     /// The log has recorded the head of `epoch`. Only a current leader closes epochs, so one that was closed since this
-    /// start makes all current. An earlier one may be recorded on a single relay's word.
+    /// start proves this run. An earlier one may be recorded on a single relay's word.
     pub(crate) fn note_record(&self, epoch: Epoch) {
         self.doubt.note_taking_back(0);
         if self.caught_up.get().is_some_and(|open| *open <= epoch) && !self.doubt.blocks() {
+            self.change_runs(Runs::note_later_record);
             self.set_current(true);
         }
     }

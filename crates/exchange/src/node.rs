@@ -219,6 +219,7 @@ impl Node {
 
     /// Hands over the lead, if the node has it, stops, and leaves its position with other members.
     pub async fn stop(mut self) {
+        self.shared.consensus.let_starts_finish().await;
         self.work.shutdown().await;
         self.shared.consensus.hand_over().await;
         self.membership.shutdown().await;

@@ -140,12 +140,13 @@ impl Replica {
             }
             Command::Branch { key, replaced } => self.branch(index, key, replaced).await?,
             Command::Resume { at } => {
-                self.resumed = self.resumed.max(at);
+                self.note_stop(at);
                 Outcome::Done
             }
             Command::Restart { at } => {
                 self.sealer.rebuild(index, Anew::Stint(at)).await?;
-                (self.resumed, self.ledger.lock().recorded.taken_back_at) = (self.resumed.max(at), index);
+                self.note_stop(at);
+                self.ledger.lock().recorded.taken_back_at = index;
                 Outcome::Done
             }
             Command::EnableKinds => {
@@ -170,6 +171,11 @@ impl Replica {
                 Outcome::Done
             }
         })
+    }
+
+    fn note_stop(&mut self, resumed: Epoch) {
+        let mut ledger = self.ledger.lock();
+        (self.resumed, ledger.resumed) = (self.resumed.max(resumed), ledger.resumed.max(resumed));
     }
 
     fn add(&mut self, epoch: Epoch, batches: &[Stamped], nonce_roots: Vec<Nonce>) -> Result<Outcome> {
@@ -385,6 +391,7 @@ impl Replica {
         let view = self.sealer.restore(SignedPlace { index, checkpoint, epochs: Vec::new(), origin }).await?;
         self.resume_at(&view);
         ledger.recorded = Recorded { end: view.end(), head: view.head(), taken_back_at: 0 };
+        ledger.resumed = view.tip().stint().resumed();
         self.agreement.doubt.note_taking_back(0);
         self.agreement.doubt.set_recovery_id(None);
         self.signer = Some(Arc::new(signer));

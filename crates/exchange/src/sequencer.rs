@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use futures_util::StreamExt;
 use futures_util::future::BoxFuture;
 use futures_util::stream::FuturesUnordered;
-use tickproof_core::{Epoch, Nonce};
+use tickproof_core::{Epoch, Nonce, TimeProof};
 use tickproof_publisher::protocol::Rows;
 use tokio::sync::mpsc;
 use tokio::task::spawn_blocking;
@@ -65,7 +65,12 @@ const QUIET_RETRIES: u64 = 20;
 
 /// Sequences whenever this node leads, and otherwise keeps the reason in [`Shared::door`].
 pub(crate) async fn run(shared: &Shared) {
-    let (mut leader, mut retries, mut stops) = (shared.consensus.leader(), 0, Stops::default());
+    let stops = Stops::new(shared.feed, shared.dialer.host.clone());
+    tokio::join!(stops.keep_watch(), sequence(shared, &stops));
+}
+
+async fn sequence(shared: &Shared, stops: &Stops) {
+    let (mut leader, mut retries) = (shared.consensus.leader(), 0);
     loop {
         let known = *leader.borrow_and_update();
         let reason = match known {
@@ -73,7 +78,7 @@ pub(crate) async fn run(shared: &Shared) {
                 biased;
                 _ = leader.changed() => continue,
                 () = shared.consensus.gives_way() => "this node is slow, and is handing over the lead".into(),
-                Err(reason) = Tenure::run(shared, &mut stops) => reason,
+                Err(reason) = Tenure::run(shared, stops) => reason,
             },
             Some(id) => format!("exchange-{id} leads"),
             None => "no leader is elected".into(),
@@ -99,6 +104,8 @@ struct Tenure<'a> {
     term: Term,
     /// The ledger's open epoch as it will be once everything proposed and drafted is applied.
     open: OpenEpoch,
+    /// The same for where its newest stint has resumed.
+    resumed: Epoch,
     symbols: EpochSymbols,
     draft: Draft,
     in_flight: FuturesUnordered<BoxFuture<'static, (Option<Outcome>, usize)>>,
@@ -129,7 +136,7 @@ fn held_bytes(rows: &Rows) -> usize {
 
 impl Tenure<'_> {
     /// Ends with the reason why this node cannot go on.
-    async fn run(shared: &Shared, stops: &mut Stops) -> Result<Infallible, String> {
+    async fn run(shared: &Shared, stops: &Stops) -> Result<Infallible, String> {
         let open = || shared.ledger.lock().open;
         exchange_time(shared, open().epoch)?;
         let term = timeout(STUCK_TIME + commit_time(shared), shared.consensus.lead())
@@ -139,7 +146,9 @@ impl Tenure<'_> {
         let (draft, in_flight) = Default::default();
         let (open, upgraded) = (open(), shared.ledger.lock().upgraded);
         let symbols = EpochSymbols::new(open.most_trades());
-        let mut tenure = Tenure { shared, term, open, symbols, draft, in_flight, in_flight_bytes: 0 };
+        let resumed = shared.ledger.lock().resumed;
+        let mut tenure =
+            Tenure { shared, term, open, resumed, symbols, draft, in_flight, in_flight_bytes: 0 };
         if !upgraded {
             tenure.propose(Command::Upgrade).await;
         }
@@ -207,7 +216,7 @@ impl Tenure<'_> {
 
     /// Closes every epoch that ended by `now_ns`, as far as the key and the limits allow.
     /// After an outage, nothing is stamped until this has caught up, so those epochs stay empty.
-    async fn close_ended_epochs(&mut self, now_ns: u64, stops: &mut Stops) {
+    async fn close_ended_epochs(&mut self, now_ns: u64, stops: &Stops) {
         let signable = {
             let ledger = self.shared.ledger.lock();
             ledger.signable().min(Epoch(ledger.recorded.end.0 + MAX_UNAGREED_EPOCHS))
@@ -215,7 +224,8 @@ impl Tenure<'_> {
         let target = self.shared.feed.epoch_at(now_ns).unwrap_or_default().min(signable);
         while self.open.epoch < target {
             self.propose_draft().await;
-            if let Some(at) = stops.resumed(&self.shared.feed, self.open.epoch, now_ns) {
+            if let Some(at) = stops.resumed(self.open.epoch, self.resumed, now_ns) {
+                self.resumed = self.resumed.max(at);
                 self.propose(Command::Resume { at }).await;
             }
             let until = target.min(page_end(self.open.epoch));
@@ -249,11 +259,14 @@ impl Tenure<'_> {
             self.draft.bytes += rows.trades.len();
             self.draft.batches.push(Stamped { time_ns, writer, rows });
         }
-        while let Some((_, root)) = waiting
-            .nonce_roots
-            .pop_front_if(|(arrived, _)| self.time_of(*arrived).is_some() && self.open.admit_nonce_root())
+        let follows_stop = self.open.epoch.0 < self.resumed.0 + TimeProof::leeway(&self.shared.feed);
+        let marker = follows_stop.then(|| TimeProof::marker(self.resumed));
+        while let Some((_, root)) =
+            waiting.nonce_roots.front().filter(|(arrived, _)| self.time_of(*arrived).is_some())
+            && let Some(leaves) = self.open.admit_marked_root(*root, marker)
         {
-            self.draft.nonce_roots.push(root);
+            waiting.nonce_roots.pop_front();
+            self.draft.nonce_roots.extend(leaves);
         }
         if !self.draft.batches.is_empty() || !self.draft.nonce_roots.is_empty() {
             self.draft.due_ns.get_or_insert((now_ns + 1).next_multiple_of(GATHER_NS));

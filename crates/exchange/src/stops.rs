@@ -1,38 +1,81 @@
-//! Decides when a leader begins a [stint](tickproof_core::Stint).
+//! Decides when a leader begins a [stint](tickproof_core::Stint), apart from a cold start.
 //!
-//! After a rollback the log looks as after any stop: its open epoch is an old one, which may have been signed already.
+//! After a rollback the log looks as after any stop: its open epoch is an old one, which may have been signed already. A
+//! machine that is rolled back with its memory never starts. It only finds that time has passed without it.
 
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use parking_lot::Mutex;
 use tickproof_core::{Epoch, Feed};
+use tokio::time::sleep;
 
-/// A running node takes a longer delay for a stop, since its machine may have been rolled back with its memory. An
-/// election takes far less.
+use crate::host::Host;
+
+/// A node that has missed more time than this takes that for a stop.
+const LONGEST_ABSENCE: Duration = Duration::from_secs(1);
+
+/// A longer delay of the feed also counts as a stop, whatever its cause. An election takes far less.
 const LONGEST_DELAY: Duration = Duration::from_secs(5);
+
+const LOOK_EVERY: Duration = Duration::from_millis(50);
 
 /// What one process knows of the exchange's stops.
 pub(crate) struct Stops {
-    started: Instant,
-    /// The first epoch that had not begun when it last noticed one.
+    feed: Feed,
+    host: Arc<dyn Host>,
+    seen: Mutex<Seen>,
+}
+
+struct Seen {
+    /// The last look at both clocks. Only the wall clock is sure to count a time in which the machine did not run.
+    look: (Instant, u64),
+    /// Since when the process has run without an absence.
+    present_since: Instant,
+    /// The first epoch that had not begun when it last noticed a stop since then.
     resumed: Epoch,
 }
 
-impl Default for Stops {
-    fn default() -> Self {
-        Self { started: Instant::now(), resumed: Epoch(0) }
+impl Seen {
+    fn starting_at(wall_ns: u64) -> Self {
+        Self { look: (Instant::now(), wall_ns), present_since: Instant::now(), resumed: Epoch(0) }
     }
 }
 
 impl Stops {
-    /// The epoch at which the exchange resumed, if it may have been stopped since `open` began. Every epoch of one
-    /// outage gets the same answer, so that the outage makes one stint even if a proposal is lost.
-    pub(crate) fn resumed(&mut self, feed: &Feed, open: Epoch, now_ns: u64) -> Option<Epoch> {
-        let age = Duration::from_nanos(now_ns.saturating_sub(feed.start_ns(open)));
-        let longest = LONGEST_DELAY + Duration::from_nanos(feed.epoch_ns);
-        if open >= self.resumed && age > self.started.elapsed().min(longest) {
-            self.resumed = feed.epoch_at(now_ns)?.next();
+    pub(crate) fn new(feed: Feed, host: Arc<dyn Host>) -> Self {
+        Self { feed, seen: Mutex::new(Seen::starting_at(host.wall_ns())), host }
+    }
+
+    /// Never returns.
+    pub(crate) async fn keep_watch(&self) {
+        loop {
+            self.look();
+            sleep(LOOK_EVERY).await;
         }
-        Some(self.resumed).filter(|resumed| open < *resumed)
+    }
+
+    fn look(&self) {
+        let (mut seen, wall_ns) = (self.seen.lock(), self.host.wall_ns());
+        let (then, then_ns) = std::mem::replace(&mut seen.look, (Instant::now(), wall_ns));
+        if then.elapsed().max(Duration::from_nanos(wall_ns.saturating_sub(then_ns))) > LONGEST_ABSENCE {
+            *seen = Seen::starting_at(wall_ns);
+        }
+    }
+
+    /// The epoch at which the exchange resumed, if it may have been stopped since `open` began. Every epoch of one
+    /// outage gets the same answer, so that the outage makes one stint even if a proposal is lost. The log's newest stint has
+    /// resumed at `logged`, and serves if a cold start has just begun it.
+    pub(crate) fn resumed(&self, open: Epoch, logged: Epoch, now_ns: u64) -> Option<Epoch> {
+        self.look();
+        let mut seen = self.seen.lock();
+        let age = |epoch| Duration::from_nanos(now_ns.saturating_sub(self.feed.start_ns(epoch)));
+        let longest =
+            seen.present_since.elapsed().min(LONGEST_DELAY + Duration::from_nanos(self.feed.epoch_ns));
+        if open >= seen.resumed && age(open) > longest {
+            seen.resumed = if age(logged) <= longest { logged } else { self.feed.epoch_at(now_ns)?.next() };
+        }
+        Some(seen.resumed).filter(|resumed| open < *resumed)
     }
 }
 
@@ -41,24 +84,53 @@ mod tests {
     use tickproof_core::{Digest, RootKey};
 
     use super::*;
+    use crate::host::RealHost;
 
     /// What a process of this age says as it closes each epoch during another.
-    fn answers<const N: usize>(age: Duration, closings: [(u64, u64); N]) -> [Option<u64>; N] {
+    fn answers<const N: usize>(age: Duration, logged: u64, closings: [(u64, u64); N]) -> [Option<u64>; N] {
+        answers_with(3_000_000_000, age, logged, closings)
+    }
+
+    fn answers_with<const N: usize>(
+        epoch_ns: u64,
+        age: Duration,
+        logged: u64,
+        closings: [(u64, u64); N],
+    ) -> [Option<u64>; N] {
         let root_key = RootKey::new(&[1; 32]).public();
-        let feed = Feed { id: Digest::default(), root_key, genesis_ns: 0, epoch_ns: 3_000_000_000 };
-        let mut stops = Stops { started: Instant::now() - age, resumed: Epoch(0) };
-        closings.map(|(open, now)| Some(stops.resumed(&feed, Epoch(open), feed.start_ns(Epoch(now)))?.0))
+        let feed = Feed { id: Digest::default(), root_key, genesis_ns: 0, epoch_ns };
+        let stops = Stops::new(feed, Arc::new(RealHost));
+        stops.seen.lock().present_since -= age;
+        closings
+            .map(|(open, now)| Some(stops.resumed(Epoch(open), Epoch(logged), feed.start_ns(Epoch(now)))?.0))
     }
 
     #[test]
     fn an_epoch_from_before_the_process_follows_a_stop_however_short() {
-        assert_eq!(answers(Duration::ZERO, [(10, 11)]), [Some(12)]);
+        assert_eq!(answers(Duration::ZERO, 0, [(10, 11)]), [Some(12)]);
     }
 
     #[test]
     fn a_running_node_notices_each_long_delay_once_and_no_short_one() {
         let closings = [(10, 11), (11, 13), (13, 100), (32, 101), (101, 102), (102, 200)];
         let expected = [None, None, Some(101), Some(101), None, Some(201)];
-        assert_eq!(answers(Duration::from_secs(10), closings), expected);
+        assert_eq!(answers(Duration::from_secs(10), 0, closings), expected);
+    }
+
+    #[test]
+    fn the_stint_of_a_cold_start_serves_unless_it_is_from_before_the_process() {
+        let answer = |age_s| answers(Duration::from_secs(age_s), 99, [(10, 100)]);
+        assert_eq!([4, 0].map(answer), [[Some(99)], [Some(101)]]);
+    }
+
+    /// See `journal/bugs/restored-memory-begins-no-stint.md`.
+    #[test]
+    #[should_panic(expected = "no stint begins")]
+    fn known_issue_a_node_whose_memory_is_rolled_back_by_half_a_second_notices_that() {
+        assert_eq!(
+            answers_with(100_000_000, Duration::from_secs(10), 0, [(10, 15)]),
+            [Some(16)],
+            "no stint begins"
+        );
     }
 }

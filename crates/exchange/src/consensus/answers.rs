@@ -10,6 +10,7 @@ use serde::Serialize;
 use std::sync::atomic::Ordering;
 use tickproof_publisher::link::{Incoming, Link};
 
+use super::clean_stop::NO_TICKET;
 use super::local::{Consensus, MAX_LOG_BYTES};
 use super::messages::{Message, Pace, Surveyed};
 use super::replication::{Appended, unpacked};
@@ -55,16 +56,14 @@ impl Consensus {
                 let ticket = self.keeper.lock().ticket(from, &self.log.admissions());
                 let logged = self.log.membership().as_ref().map(Members::from);
                 let own = logged.unwrap_or_else(|| self.snapshots.meta().last_membership.membership().into());
-                ensure!(
-                    *self.caught_up.borrow() && own == members,
-                    "this node's members may not be the same"
-                );
+                ensure!(self.has_reached_floor() && own == members, NO_TICKET);
                 encoded(ticket)
             }
             Message::Keep(ticket, position, parting) => {
                 self.keeper.lock().keep(from, ticket, position, parting);
                 encoded(())
             }
+            Message::BeganWith => encoded(self.began_with),
             Message::KeepsUp => encoded(Pace {
                 keeps_up: self.keeps_up.load(Ordering::Relaxed),
                 padding: Some(self.trials.padding(Instant::now())),

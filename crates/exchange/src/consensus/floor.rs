@@ -6,20 +6,14 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::pin::pin;
-use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, ensure};
-use futures_util::future::{Fuse, FusedFuture, join_all, ready, try_join_all};
-use futures_util::stream::FuturesUnordered;
-use futures_util::{FutureExt, StreamExt};
-use openraft::async_runtime::WatchReceiver;
+use futures_util::FutureExt;
+use futures_util::future::{Fuse, FusedFuture, join_all};
 
 use super::generation::generation;
 use super::local::Consensus;
-use super::messages::{
-    ANSWER_TIME, DISK_TIME, Floor, Message, Parting, Position, Standing, Surveyed, Ticket, ask,
-};
+use super::messages::{ANSWER_TIME, DISK_TIME, Floor, Message, Position, Standing, Surveyed, ask};
 use super::successors::is_replaced;
 use super::types::LogId;
 use crate::member::{Member, Members, NodeId};
@@ -37,10 +31,6 @@ const INTRODUCTION_TIME: Duration = Duration::from_secs(2);
 
 /// How long a refusal stands. A member closes a replaced node's connections now and then.
 const REFUSAL_LIFE: Duration = Duration::from_secs(3);
-
-/// How long a stopping node waits for each answer of those who are to keep its position. A member that has died costs
-/// nothing, unless it is needed.
-const LEAVING_TIME: Duration = Duration::from_secs(3);
 
 /// The standings heard in one round, this node's among them.
 type Round = BTreeMap<NodeId, Standing>;
@@ -148,7 +138,8 @@ pub(super) struct Survey<'a> {
     pub(super) successors: Option<(LogId, Members)>,
     /// Whether the last floor came from a boot id or a clean stop, and so covers this node's promises whatever disks were lost.
     pub(super) is_exact: bool,
-    /// Whether nothing but that floor has spared this node a new generation, so that no later survey may lower it.
+    /// Whether this node is in doubt and has started no generation. Only its floor then keeps the places of lost entries
+    /// from being used again, so no later survey may lower it.
     pub(super) is_binding: bool,
     /// Who has left for good, by each node's last answer.
     replaced: BTreeMap<NodeId, BTreeSet<NodeId>>,
@@ -389,62 +380,6 @@ impl<'a> Survey<'a> {
             let entry: LogId = ask(&mut peer?, message, DISK_TIME).await.ok()?;
             Some(Floor { ballot: Some(entry.leader_id), last: Some(entry) })
         }
-    }
-}
-
-impl Consensus {
-    /// Whether this run goes on exactly where a [proven](crate::recovery::runs) one stopped.
-    pub(crate) fn continues_proven_run(&self) -> bool {
-        self.continues_proven.load(Ordering::SeqCst)
-    }
-
-    /// Whether this node has caught up with a run that stopped cleanly and free of doubt. It has then forgotten nothing,
-    /// whatever became of its disk. Its floor was never lowered, so a later leader of the same generation has all of that
-    /// run's committed entries.
-    pub(crate) fn has_regained_sound_log(&self) -> bool {
-        let (stop, last) = (*self.sound_stop.lock(), self.last());
-        stop.is_some() && stop <= last && generation(stop) == generation(last)
-    }
-
-    /// Leaves this node's position with other members, so that its next run needs only those. Raft must be closed.
-    ///
-    /// They are one fewer than a majority, so each majority without this node has one of them in it. That one voids
-    /// the position if a later run is let in by a boot id, or if the members change.
-    pub(crate) async fn leave_position(&self, is_proven: bool) {
-        let committed = self.raft.get().and_then(|raft| raft.metrics().borrow_watched().last_applied);
-        let parting = Parting { is_proven, committed, was_sound: self.was_sound.load(Ordering::SeqCst) };
-        if let Err(reason) = self.try_to_leave_position(parting).await {
-            tracing::warn!(
-                "{reason:#}, so its next start waits for every member, unless a majority is running without it"
-            );
-        }
-    }
-
-    async fn try_to_leave_position(&self, parting: Parting) -> Result<()> {
-        let Standing { boot, ballot, last, members, .. } = self.standing();
-        let (mut peers, needed) = (BTreeMap::new(), members.voters.len() / 2);
-        if members.addresses.len() == 1 {
-            return Ok(());
-        }
-        // A node that has not caught up does not know all that it once promised.
-        ensure!(*self.caught_up.borrow(), "this node stops before it has caught up");
-        let is_logged = self.log.membership().is_none_or(|logged| Members::from(&logged) == members);
-        ensure!(is_logged && self.is_settled(), "this node stops while a member is being replaced");
-        ensure!(!members.voters.len().is_multiple_of(2), "this node is one of an even number");
-        self.meet(&mut peers, &members.addresses);
-        let tickets = FuturesUnordered::from_iter(peers.into_values().map(|mut peer| async {
-            let ticket = ask::<Ticket>(&mut peer, Message::Ticket(members.clone()), LEAVING_TIME).await;
-            Some((peer, ticket.ok()?))
-        }));
-        let mut keepers: Vec<_> = tickets.filter_map(ready).take(needed).collect().await;
-        ensure!(keepers.len() == needed, "too few members are up to note where this node stopped");
-        let (floor, ids) = (Floor { ballot, last }, keepers.iter().map(|(peer, _)| peer.id).collect());
-        let position = Position { boot, floor, keepers: ids };
-        let keep = keepers.iter_mut().map(|(peer, ticket)| {
-            ask::<()>(peer, Message::Keep(*ticket, position.clone(), parting), LEAVING_TIME)
-        });
-        ensure!(try_join_all(keep).await.is_ok(), "a member may not have noted where this node stopped");
-        Ok(())
     }
 }
 

@@ -74,11 +74,11 @@ impl Consensus {
     ) -> Result<Floor> {
         while doubt.is_own() && (survey.is_voter() || survey.successors.is_some()) {
             if let Some(later) = timeout(BOOT_TIME, survey.commit_boot()).await.ok().flatten() {
-                floor = later;
+                (floor, survey.is_binding) = (later, true);
                 break;
             }
             if !doubt.is_vouched() && (survey.is_exact || survey.majority_is_sound()) {
-                survey.is_binding = !survey.majority_is_sound();
+                survey.is_binding = true;
                 break;
             }
             let members = survey.successors.clone().map(|(_, members)| members);

@@ -54,6 +54,9 @@ pub(crate) struct Consensus {
     pub(super) admitting: tokio::sync::Mutex<()>,
     /// The floor's log position, until the log has reached it.
     pub(super) floor: Mutex<Option<LogId>>,
+    pub(super) reached_floor: AtomicBool,
+    /// The last entry on the disk at this start, if the node was still following its writer.
+    pub(super) began_with: Option<LogId>,
     waiting: Mutex<Option<String>>,
     /// The members, as others have named them. It says whom to ask, and is no evidence.
     pub(super) introduced: Mutex<BTreeMap<NodeId, Member>>,
@@ -100,6 +103,8 @@ impl Consensus {
         let log = Log::open(folder, meta.last_log_id, halt)?;
         let members = Members::from(log.membership().as_ref().unwrap_or(meta.last_membership.membership()));
         let boot = rand::random();
+        let began_with =
+            log.last().filter(|last| log.vote().is_some_and(|vote| *vote.leader_id() == last.leader_id));
         Ok(Self {
             id,
             boot,
@@ -110,6 +115,8 @@ impl Consensus {
             writing: Arc::default(),
             admitting: Default::default(),
             floor: Mutex::default(),
+            reached_floor: AtomicBool::new(false),
+            began_with,
             waiting: Mutex::new(Some("starting".into())),
             introduced: Mutex::default(),
             lineup: Mutex::default(),

@@ -43,6 +43,8 @@ pub(crate) enum Message {
     Keep(Ticket, Position, #[serde(deserialize_with = "if_sent")] Parting),
     /// [`Pace`].
     KeepsUp,
+    /// An optional [`LogId`]: where the member's log ended when it started.
+    BeganWith,
 }
 
 pub(super) async fn ask<T: DeserializeOwned>(
@@ -119,7 +121,7 @@ pub(crate) struct Position {
 }
 
 /// What a stopping run says beside its [`Position`].
-#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Parting {
     pub(super) is_proven: bool,
     /// The last entry that it had applied.
@@ -128,6 +130,9 @@ pub(crate) struct Parting {
     /// Whether it had no [doubt](crate::recovery::doubt) about its own disk. The log itself shows any other cause.
     #[serde(deserialize_with = "if_sent")]
     pub(super) was_sound: bool,
+    /// The boot ids, memberships and snapshots that it had logged.
+    #[serde(deserialize_with = "if_sent")]
+    pub(super) admissions: Vec<LogId>,
 }
 
 /// All that a keeper knows of a member's later runs. A position is good only while this stays as it was.

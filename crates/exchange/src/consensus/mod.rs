@@ -2,6 +2,8 @@
 
 mod answers;
 mod campaign;
+mod clean_stop;
+mod closed_epochs;
 mod copied_folder;
 mod copy;
 mod floor;

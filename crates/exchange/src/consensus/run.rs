@@ -27,8 +27,8 @@ const CATCH_UP_POLL: Duration = Duration::from_millis(10);
 
 const CATCHING_UP: &str = "catching up with the other members";
 
-const LOST_SINCE_STOP: &str = "no member has all the entries that this node once had, so it waits for the others to go on \
-    without it; if they cannot, restart this node";
+const FLOOR_IS_LOST: &str = "no member has all the entries that this node may have had, so it waits for the others to go \
+    on without it; if they cannot, restart this node";
 
 impl Consensus {
     /// Recovers, then replicates into `replica`. Returns only with an error.
@@ -98,7 +98,7 @@ impl Consensus {
             match survey.next_round().await {
                 Ok(floor) if survey.is_binding => {
                     let is_lost = floor.last < *self.floor.lock();
-                    self.wait_because(Some(if is_lost { LOST_SINCE_STOP } else { CATCHING_UP }.into()));
+                    self.wait_because(Some(if is_lost { FLOOR_IS_LOST } else { CATCHING_UP }.into()));
                 }
                 Ok(floor) => {
                     self.sound_stop.lock().take();
@@ -114,6 +114,7 @@ impl Consensus {
             self.log.declare_whole().await?;
         }
         let reached = self.floor.lock().take();
+        self.reached_floor.store(true, Ordering::SeqCst);
         tokio::try_join!(self.campaign(raft), self.apply_floor(raft, reached)).map(drop)
     }
 

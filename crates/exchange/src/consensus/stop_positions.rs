@@ -33,6 +33,7 @@ impl Kept {
     fn had_logged(&self, entry: Option<LogId>) -> bool {
         let both = entry.zip(self.position.floor.last);
         both.is_some_and(|(entry, last)| entry.leader_id == last.leader_id && entry.index <= last.index)
+            || entry.is_some_and(|entry| self.parting.admissions.contains(&entry))
             || entry
                 .zip(self.parting.committed)
                 .is_some_and(|(entry, last)| entry <= last && entry.index <= last.index)
@@ -159,6 +160,21 @@ mod tests {
             [at(1, 5), at(2, 17), at(2, 18), at(1, 18), at(4, 15), None].map(holds_after),
             [true, true, false, false, false, false]
         );
+    }
+
+    /// The stopped run had just been elected, and had not yet seen the entry committed.
+    #[test]
+    fn and_one_that_gets_any_other_entry_which_the_stopped_run_had() {
+        let at = |term, index| LogId::new(Ballot { term, node_id: 2 }, index);
+        let position =
+            Position { boot: 7, floor: Floor { ballot: None, last: Some(at(3, 20)) }, keepers: vec![0] };
+        let holds_after = |admission| {
+            let (mut keeper, parting) =
+                (Keeper::new(1), Parting { admissions: vec![at(2, 18)], ..Parting::default() });
+            keeper.keep(2, keeper.ticket(2, &[]), position.clone(), parting);
+            keeper.hand_back(2, Some(8), &[Some(admission)]).is_some()
+        };
+        assert_eq!([at(2, 18), at(2, 19)].map(holds_after), [true, false]);
     }
 
     #[test]

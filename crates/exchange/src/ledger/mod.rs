@@ -10,7 +10,7 @@ mod twins;
 use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
-use tickproof_core::{Amendment, Delegation, Epoch, Feed, MAX_EDGE_AMENDMENTS, MAX_EPOCH_SYMBOLS};
+use tickproof_core::{Amendment, Delegation, Epoch, Feed, MAX_EDGE_AMENDMENTS, MAX_EPOCH_SYMBOLS, Nonce};
 use tickproof_forest::{MAX_NONCE_ROOTS, MAX_TREE_BYTES};
 use tickproof_publisher::Ack;
 use tickproof_publisher::protocol::Rows;
@@ -59,6 +59,14 @@ impl OpenEpoch {
         self.body_bytes / BODY_BYTES_PER_TRADE
     }
 
+    /// Makes room for `root`, and gives the leaves to add. If there is a `marker`, that becomes the root's sibling.
+    pub(crate) fn admit_marked_root(&mut self, root: Nonce, marker: Option<Nonce>) -> Option<Vec<Nonce>> {
+        let padding = marker.filter(|_| !self.nonce_roots.is_multiple_of(2));
+        let leaves = Vec::from_iter([padding, marker, Some(root)].into_iter().flatten());
+        self.nonce_roots = Some(self.nonce_roots + leaves.len()).filter(|all| *all <= MAX_NONCE_ROOTS)?;
+        Some(leaves)
+    }
+
     /// Makes room for one more root, if there is any.
     pub(crate) fn admit_nonce_root(&mut self) -> bool {
         (self.nonce_roots < MAX_NONCE_ROOTS).then(|| self.nonce_roots += 1).is_some()
@@ -78,6 +86,9 @@ pub(crate) struct Ledger {
     pub(crate) delegation: Option<Delegation>,
     #[serde(skip)]
     pub(crate) recorded: Recorded,
+    /// Where the newest stint has resumed, even if it has signed nothing yet.
+    #[serde(skip)]
+    pub(crate) resumed: Epoch,
     /// The key under which a relay holds another history, and what to tell the operator. No epoch is closed
     /// meanwhile, so no snapshot holds it.
     #[serde(skip)]

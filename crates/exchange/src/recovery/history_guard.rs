@@ -163,10 +163,9 @@ async fn start_from_cold<T>(
             // Before any run is proven, or the next leader would not know of the stop.
             if is_cold || node.ledger.lock().is_halted() {
                 let now = node.feed.epoch_at(clock.agreed().await).unwrap_or_default();
-                // A leader that has kept running has gone on closing epochs alone. One that has restarted must not build
-                // any anew, since the former leader's log may end with a record of its head.
-                let rebuilds = is_cold
-                    && agreement.runs(|runs, _| runs.is_proven(node.dialer.id))
+                // A halted log's closed epochs are built again in any case, for the new key.
+                let is_halted = node.ledger.lock().is_halted();
+                let rebuilds = (is_halted || !node.consensus.keeps_closed_epochs().await?)
                     && agreement.all_know_restart();
                 let at = now.max(node.ledger.lock().open.epoch).next();
                 commit(node, term, if rebuilds { Command::Restart { at } } else { Command::Resume { at } })

@@ -3,16 +3,17 @@
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use tickproof_core::{Digest, Keyring};
+use tickproof_core::{Digest, Keyring, TimeProof};
 use tickproof_exchange::{Host, NodeId, RealHost};
 use tickproof_feed::wire::{self, Reply, Request};
 use tokio::task::JoinHandle;
 use tokio::time::timeout;
 
-use crate::cluster::{Cluster, PATIENCE};
+use crate::cluster::{Cluster, PATIENCE, QUIET, eventually};
+use crate::stints::stints;
 
-/// Sends a node a nonce, as a relay would. Gives how long before that moment the signed epoch ended, if at all.
-fn ask_the_time(cluster: &Cluster, id: NodeId) -> JoinHandle<Duration> {
+/// Sends a node a nonce, as a relay would. Gives how long before that moment the signed epoch ended, if at all, and the proof.
+fn ask_the_time(cluster: &Cluster, id: NodeId) -> JoinHandle<(Duration, TimeProof)> {
     let file = cluster.feed_file();
     let (feed, address) = (file.feed, file.upstreams[id as usize].clone());
     cluster.runtime.spawn(async move {
@@ -32,13 +33,20 @@ fn ask_the_time(cluster: &Cluster, id: NodeId) -> JoinHandle<Duration> {
                 let keyring = &mut Keyring::new(feed, 0);
                 keyring.admit(&time.delegation).unwrap();
                 let epoch = time.proof.verify(keyring, nonce).unwrap().epoch();
-                return Duration::from_nanos(sent_ns.saturating_sub(feed.end_ns(epoch)));
+                return (
+                    Duration::from_nanos(sent_ns.saturating_sub(feed.end_ns(epoch))),
+                    time.proof.clone(),
+                );
             }
         }
     })
 }
 
-fn backdating(cluster: &Cluster, asked: JoinHandle<Duration>) -> Duration {
+fn backdating(cluster: &Cluster, asked: JoinHandle<(Duration, TimeProof)>) -> Duration {
+    answer(cluster, asked).0
+}
+
+fn answer(cluster: &Cluster, asked: JoinHandle<(Duration, TimeProof)>) -> (Duration, TimeProof) {
     cluster.runtime.block_on(async { timeout(PATIENCE, asked).await }).unwrap().unwrap()
 }
 
@@ -98,4 +106,23 @@ fn a_nonce_from_during_an_outage_is_in_none_of_the_earlier_epochs_that_fill_it()
     cluster.heal();
     assert_eq!(asked.map(|asked| backdating(&cluster, asked)), [Duration::ZERO; 3]);
     cluster.finish(0);
+}
+
+/// Otherwise a new query would take updates that were signed just before the stop, which may have been a rollback.
+#[test]
+#[ignore = "long"]
+fn every_time_proof_shows_a_recent_stop() {
+    let cluster = Cluster::start(1);
+    let leeway = TimeProof::leeway(&cluster.feed_file().feed);
+    eventually("a nonce is answered soon after a stop", || {
+        let pause = cluster.pause(0);
+        std::thread::sleep(QUIET);
+        drop(pause);
+        let ask_some = |_| [0; 3].map(|id| ask_the_time(&cluster, id)).map(|asked| answer(&cluster, asked).1);
+        let mut proofs = Vec::from_iter((0..leeway / 2).flat_map(ask_some));
+        let resumed = stints(&cluster).last()?.resumed();
+        proofs.retain(|proof| (resumed.0..resumed.0 + leeway).contains(&proof.head.head.epoch.0));
+        assert!(proofs.iter().all(|proof| proof.resumed() == resumed), "a proof hides the stop");
+        proofs.pop()
+    });
 }

@@ -190,11 +190,9 @@ fn a_clean_stop_ends_no_doubt_that_came_before_it() {
     cluster.assert_halted();
 }
 
-/// Only a majority's own reports prove its run (`journal/bugs/member-unready-beside-a-moving-feed.md`).
 #[test]
 #[ignore = "long"]
-#[should_panic(expected = "it is not ready")]
-fn known_issue_a_member_that_reaches_only_the_leader_is_ready_after_a_crash() {
+fn a_member_that_reaches_only_the_leader_is_ready_after_a_crash() {
     let mut cluster = Cluster::start(3);
     let [leader, other, crashed] = cluster.roles();
     cluster.kill(&[crashed]);

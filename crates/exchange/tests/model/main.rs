@@ -21,6 +21,7 @@ mod member;
 #[path = "../../src/ledger/pending.rs"]
 mod pending;
 mod reports;
+mod restarts;
 mod roles;
 #[allow(dead_code, reason = "the model lets a leader hear the witnesses whether or not it needs to")]
 #[path = "../../src/recovery/runs.rs"]

@@ -75,6 +75,15 @@ fn step(
                 }
             });
         }
+        // The other two record a later epoch, of which it hears through the log alone.
+        let mut others = ALL.into_iter().filter(|j| *j != i);
+        if node.has_caught_up && others.clone().all(|j| state[j].runs.is_proven(j as NodeId)) {
+            let has_epoch = others.any(|j| state[j].has_epoch);
+            then(&|it| {
+                it[i].has_epoch = has_epoch;
+                it[i].runs.note_later_record();
+            });
+        }
         for (j, other) in state.iter().enumerate().filter(|(j, _)| *j != i) {
             let mut runs = node.runs.clone();
             runs.note_report(members, j as NodeId, &other.runs.report());

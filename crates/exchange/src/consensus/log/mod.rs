@@ -236,6 +236,12 @@ impl Log {
         })
     }
 
+    /// The last entry that closes an epoch.
+    pub(super) fn last_seal(&self) -> Option<LogId> {
+        let is_seal = |entry: &&Entry| matches!(entry.payload, EntryPayload::Normal(Command::Seal { .. }));
+        self.memory.lock().entries.iter().rfind(is_seal).map(|entry| entry.log_id)
+    }
+
     /// Finishes the queued writes and ends the thread.
     pub(super) fn close(&self) {
         self.work.send(Work::Stop).ok();
