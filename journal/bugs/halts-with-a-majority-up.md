@@ -37,3 +37,14 @@ A, B and C are the members, and A is silent. In each row, B and C have the same 
 
 The second row holds for any rule under which a majority may start from its disks alone. It does not rule out the marks described above, with which B could start only beside C, and C would store that it had.
 That would end the halt for three members, and is still not built.
+
+## A third reading
+
+**Marks on both disks would not do either.** B and C stop cleanly, and an image is made of C. A returns, and A and C go on under a true `--vouch` while B is stopped. A dies, C comes back from the image, and B starts.
+Only one disk is old, and both hold the marks of a clean stop. Positions in memory have no such run, since a vouch says that the silent members have stopped.
+
+**Witnesses do not end these halts.** Suppose that every acknowledged trade is at a witness. In the first row's second run, A and B can still sign entry 101's epoch and hand it to one other relay, whose subscribers accept it.
+If that relay is silent too, B, C and the witnesses see what they see in the first run. Going on would sign the epoch twice, with one disk lost. Entry 101 may also revoke a publisher, of which no head tells.
+The operator can choose that risk with `--vouch`.
+
+**Logging that the absent member no longer counts** would end the first row's halt, once A had been away for a while. It would add a halt when C dies just as a cut to A heals. It is a new protocol, and was not tried.
