@@ -73,6 +73,8 @@ pub const FIRST_WINDOW_TRAINS: f64 = 6.0;
 pub const REORDERING: Nanos = 5 * MS;
 /// Beside a large frame from home, a slower candidate gets one part in this many of the time that its query has waited.
 pub const FRAME_PATIENCE: Nanos = 8;
+/// A frame that comes more slowly than this is not taken for a piece of a first window that is under way.
+pub const SLOWEST_PIECE_BYTES_PER_SECOND: Nanos = 10_000;
 /// Bytes that move no query on. The burst covers what is under way when thousands of queries end.
 pub const WASTE: Allowance = Allowance { per_second: 1e6, burst: 8e6 };
 /// What a useless frame counts as beside its bytes. It may have cost a signature.

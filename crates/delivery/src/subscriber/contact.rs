@@ -30,6 +30,8 @@ pub(super) enum Role {
     Rival,
     /// It would be better than home, and becomes home by answering a nonce promptly.
     Successor,
+    /// It was home, and [finishes the first windows](super::carrier) that it was sending.
+    Carrier,
     /// It was told to stop, and is told again if it does not.
     Dismissed,
     /// It is pinged now and then, and is the first to be asked when home fails.

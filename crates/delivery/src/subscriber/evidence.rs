@@ -45,7 +45,11 @@ impl Subscriber {
             {
                 continue;
             }
-            if self.contacts[origin.contact].role == Role::Candidate
+            let contact = &self.contacts[origin.contact];
+            if contact.role == Role::Carrier && place.is_some_and(|it| !contact.asked.contains(&it.query)) {
+                continue;
+            }
+            if contact.role == Role::Candidate
                 && !(advice.more || may_be_cut)
                 && place.is_some_and(|place| self.is_no_better(&reach(place), now))
             {
@@ -79,7 +83,7 @@ impl Subscriber {
             };
             match (outcome, place) {
                 (Outcome::AskAgain, Some(place)) => {
-                    if self.note_service(origin, &place, now) {
+                    if self.note_service(origin, &place, now) && self.carrier() != Some(origin.contact) {
                         self.note_gap(origin, &place, now);
                     } else {
                         self.dismiss(origin.contact, now);
@@ -394,7 +398,7 @@ impl Subscriber {
                     self.pass_over(origin.contact, now);
                 }
             }
-            Role::Rival => self.dismiss(origin.contact, now),
+            Role::Rival | Role::Carrier => self.dismiss(origin.contact, now),
             _ => {}
         }
     }

@@ -109,7 +109,9 @@ impl Subscriber {
         // A new home whose trains have failed gains no time by being asked again.
         let is_suspect = self.contacts[home].suspicion.is_some() && self.is_on_probation(now);
         let mut datagrams_changed = std::mem::take(&mut self.home.is_owed_want);
-        for query in self.queries.iter_mut().filter(|query| !matches!(query.at_home, AtHome::Declined(_))) {
+        for query in
+            self.queries.iter_mut().filter(|it| matches!(it.at_home, AtHome::Unasked | AtHome::Asked(_)))
+        {
             // One that has started meanwhile.
             if query.due.is_none() {
                 let Some(progress) = self.verifier.progress(query.id) else { continue };
@@ -261,7 +263,7 @@ impl Subscriber {
             if self.contacts[home].relay != self.contacts[contact].relay {
                 self.left_because.get_or_insert_with(|| reason.into());
             }
-            self.dismiss(home, now);
+            self.relieve_home(home, contact, now);
         }
         let renew_at = now + self.pause(Backoff::steady(RENEWAL), 0);
         // A rival has been quicker than home, so home's deadline is long enough for it.
@@ -278,6 +280,7 @@ impl Subscriber {
         for query in &mut self.queries {
             let was_asked = asked.contains(&query.id);
             query.at_home = match (was_asked, has_link) {
+                (false, _) if query.at_home == AtHome::Carried => AtHome::Carried,
                 (false, _) => AtHome::Unasked,
                 (true, false) => AtHome::Asked(Transport::Datagrams),
                 (true, true) => AtHome::Asked(Transport::Stream),

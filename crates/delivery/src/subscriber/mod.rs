@@ -4,6 +4,7 @@ mod archive;
 mod aside;
 mod blame;
 mod budget;
+mod carrier;
 mod contact;
 mod deadline;
 mod early;
@@ -82,6 +83,8 @@ pub struct Subscriber {
     heard_at: Nanos,
     /// Whether a connection has ever brought anything.
     has_streamed: bool,
+    /// Whether queries are left to a [carrier].
+    has_carrier: bool,
     /// How long that of the last home took to do so. One that is turned away may have been kept waiting for the load's sake.
     opening: Nanos,
     /// Whether the verifier holds the delegation of its lowest serial.
@@ -122,6 +125,7 @@ impl Subscriber {
             datagrams,
             heard_at: -NEVER,
             has_streamed: false,
+            has_carrier: false,
             opening: 0,
             has_key: false,
             announced: None,

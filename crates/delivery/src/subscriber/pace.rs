@@ -6,6 +6,7 @@ use tickproof_protocol::Backoff;
 
 use super::Subscriber;
 use super::contact::{Contact, Role, Transport};
+use super::query::Tracked;
 use super::relays::QUICK_STEPS;
 use super::search::cost;
 use super::standby::Stage;
@@ -175,6 +176,8 @@ impl Subscriber {
         {
             // Its stream has most likely stalled behind a queue, which a crowd's connections would keep full.
             survey.limit_at + LONGEST_WAIT
+        } else if !survey.is_urgent && !is_joiner && self.home().is_some() {
+            self.queries.iter().map(Tracked::piece_comes_until).max().unwrap_or(-NEVER)
         } else {
             self.contacts.iter().filter(|_| is_joiner).map(coming_until).max().unwrap_or(-NEVER)
         }

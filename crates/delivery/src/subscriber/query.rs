@@ -23,7 +23,7 @@ pub(super) struct Tracked {
     pub at_home: AtHome,
     /// Whether home serves it on a stream although datagrams work, and for how long at least.
     pub streamed_until: Option<Nanos>,
-    /// Until when its verified steps count as too large for a train.
+    /// Until when its verified steps, or the pieces of its first window, count as too large for a train.
     pub large_until: Nanos,
     /// Whether a train has shown how large its first window is.
     pub was_weighed: bool,
@@ -56,6 +56,8 @@ pub(super) struct Tracked {
 pub(super) enum AtHome {
     Unasked,
     Asked(Transport),
+    /// It is not asked while the [carrier](super::carrier) sends the first window.
+    Carried,
     /// It has declined since then.
     Declined(Nanos),
 }

@@ -101,6 +101,9 @@ impl Subscriber {
             self.close_link(index);
         }
         self.read_stream(index, bytes, now);
+        if self.contacts[index].unread_bytes() > 0 {
+            self.note_part(index, bytes.len(), now);
+        }
         self.follow_up(now);
     }
 

@@ -130,7 +130,7 @@ impl Subscriber {
     fn try_candidate(&mut self, contact: usize, now: Nanos) {
         if let Some(home) = self.home() {
             self.contacts[contact].asked = self.overdue(now);
-            self.contacts[contact].home_bytes = self.contacts[home].bytes;
+            self.contacts[contact].home_bytes = self.contacts[self.carrier().unwrap_or(home)].bytes;
             self.ask(contact, now);
         } else {
             self.search.noticed_at.get_or_insert(now);
@@ -155,8 +155,10 @@ impl Subscriber {
             _ => {
                 let steps = if transport == Transport::Stream { search.stream_steps } else { search.steps };
                 let avoid = home.map(|home| &home.relay).or(self.announced.as_ref());
-                let is_sending =
-                    now - self.activity().0 < HEARING && self.home.has_served && !survey.is_declined;
+                let is_sending = now - self.activity().0 < HEARING
+                    && self.home.has_served
+                    && !survey.is_declined
+                    && !self.has_carrier;
                 let avoid = avoid.filter(|_| is_sending || (steps as usize) < self.relays.count()).cloned();
                 let standby =
                     self.asked_standby().filter(|_| steps < QUICK_STEPS && transport == Transport::Datagrams);
@@ -173,7 +175,11 @@ impl Subscriber {
 
     /// When to give up on a contact other than home.
     pub(super) fn forget_at(&self, contact: &Contact) -> Nanos {
-        let home = self.home().map(|home| &self.contacts[home]).filter(|home| home.unread_bytes() > 0);
+        let home = self
+            .carrier()
+            .or(self.home())
+            .map(|home| &self.contacts[home])
+            .filter(|home| home.unread_bytes() > 0);
         let is_slower =
             home.is_some_and(|home| contact.bytes < home.bytes.saturating_sub(contact.home_bytes));
         match (contact.link.as_ref().filter(|_| contact.role == Role::Candidate), contact.ticket) {

@@ -146,6 +146,7 @@ impl Subscriber {
 
     /// Ends what is over, and sets the time to wake for the timer that it returns.
     fn next_timer(&mut self, now: Nanos) -> (Timer, Survey) {
+        self.review_carrier(now);
         self.review_aside(now);
         let mut survey = self.survey(now);
         // One old head is far more likely the feed's doing than the clock's, and then a whole crowd would ask.

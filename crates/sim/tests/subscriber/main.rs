@@ -12,6 +12,7 @@ mod pongs;
 mod probation;
 mod progress;
 mod shared_address;
+mod slow_links;
 mod storms;
 mod strangers;
 mod support;

@@ -1,0 +1,78 @@
+//! Lets a first window finish on a slow link, beside queries that have results.
+//!
+//! There a large piece makes the other results late, so another relay wins them. The old home then becomes the *carrier*:
+//! it keeps its stream for the first windows alone. The search goes on as if it were home, so it can hold nothing up.
+
+use tickproof_core::{NEVER, Nanos, SECOND};
+use tickproof_protocol::Request;
+
+use super::Subscriber;
+use super::contact::{Role, Transport};
+use super::query::{AtHome, Tracked};
+use crate::tuning::{HEARING, SLOWEST_PIECE_BYTES_PER_SECOND};
+
+impl Tracked {
+    /// Until when a piece of its first window counts as under way on a stream.
+    pub fn piece_comes_until(&self) -> Nanos {
+        if self.is_joining { self.large_until } else { -NEVER }
+    }
+}
+
+impl Subscriber {
+    pub(super) fn carrier(&self) -> Option<usize> {
+        self.contacts.iter().position(|contact| contact.role == Role::Carrier)
+    }
+
+    /// Call when a stream has brought so many bytes, and is in the middle of a frame. Its first windows then count as
+    /// large, since a train from another relay would move the cursor from under their piece.
+    pub(super) fn note_part(&mut self, contact: usize, bytes: usize, now: Nanos) {
+        let place = match self.contacts[contact].role {
+            Role::Home if self.was_served() => AtHome::Asked(Transport::Stream),
+            Role::Carrier => AtHome::Carried,
+            _ => return,
+        };
+        let earned = bytes as Nanos * SECOND / SLOWEST_PIECE_BYTES_PER_SECOND;
+        for query in self.queries.iter_mut().filter(|query| query.is_joining && query.at_home == place) {
+            query.large_until = (query.large_until.max(now) + earned).min(now + HEARING);
+        }
+    }
+
+    /// Lets go of home, whose place `winner` takes. It stays as the carrier of the pieces that it is sending.
+    pub(super) fn relieve_home(&mut self, home: usize, winner: usize, now: Nanos) {
+        let winner = &self.contacts[winner];
+        let streamed = self.queries.iter_mut().filter(|it| it.at_home == AtHome::Asked(Transport::Stream));
+        let (kept, dropped): (Vec<_>, Vec<_>) =
+            streamed.partition(|it| now < it.piece_comes_until() && !winner.asked.contains(&it.id));
+        if kept.is_empty() || self.has_carrier || self.home.is_leaving {
+            return self.dismiss(home, now);
+        }
+        let mut frames = Vec::new();
+        dropped.iter().for_each(|query| Request::Drop(query.id.0).encode_frame(&mut frames));
+        self.contacts[home].asked = kept.iter().map(|query| query.id).collect();
+        kept.into_iter().for_each(|query| query.at_home = AtHome::Carried);
+        (self.contacts[home].role, self.has_carrier) = (Role::Carrier, true);
+        self.say_bye(home);
+        if !frames.is_empty() {
+            self.write(home, frames);
+        }
+    }
+
+    /// Gives the carrier's queries to home once it has gone, or any of them is no longer a first window of its own.
+    #[inline]
+    pub(super) fn review_carrier(&mut self, now: Nanos) {
+        if !self.has_carrier {
+            return;
+        }
+        if let Some(carrier) = self.carrier() {
+            let carried = self.queries.iter().filter(|it| it.at_home == AtHome::Carried && it.is_joining);
+            if carried.map(|it| &it.id).eq(&self.contacts[carrier].asked) {
+                return;
+            }
+            self.dismiss(carrier, now);
+        }
+        for query in self.queries.iter_mut().filter(|query| query.at_home == AtHome::Carried) {
+            (query.at_home, query.streamed_until) = (AtHome::Unasked, Some(now));
+        }
+        (self.has_carrier, self.home.is_outdated) = (false, true);
+    }
+}
