@@ -3,11 +3,12 @@
 use std::sync::atomic::Ordering;
 use std::thread;
 
-use tickproof_core::Stint;
+use tickproof_core::{Epoch, Stint};
 
 use crate::cluster::{Cluster, QUIET, eventually, fresh_addresses};
-use crate::relay::Relay;
-use crate::restores::start_all;
+use crate::relay::{Relay, stuck_relay};
+use crate::restores::{copy, made_over_a_minute_ago, put_back, start_all, stop_and_keep_only_the_wanted};
+use crate::scene::ALL;
 
 /// The stints, once all that is closed by now has been signed.
 pub fn stints(cluster: &Cluster) -> Vec<Stint> {
@@ -51,4 +52,44 @@ fn a_member_that_has_missed_over_a_second_begins_a_stint() {
     cluster.machines[&0].clock_offset_ns.store(1_200_000_000, Ordering::SeqCst);
     thread::sleep(QUIET);
     assert_ne!(stints(&cluster), before);
+}
+
+/// The silent member might have a record of them. After a rollback they are built alike, so one relay's head is recorded,
+/// which must not spare the other witness.
+#[test]
+#[ignore = "long"]
+fn beside_a_silent_member_the_epochs_that_a_majority_had_closed_keep_their_stint() {
+    let mut cluster = made_over_a_minute_ago(2);
+    let relays = [0, 1].map(|index| Relay::start(&cluster, index));
+    relays.iter().for_each(Relay::listen);
+    start_all(&mut cluster);
+    cluster.wait_until_all_serve();
+    let (mut stream, [leader, a, silent]) = (cluster.stream("a"), cluster.roles());
+    cluster.kill(&[silent]);
+    let term = cluster.status(leader).term;
+    *cluster.machines[&a].miscomputes_from.lock() = Some(Epoch(0));
+    stream.send(5);
+    cluster.wait_until_any_says("has built another head");
+    drop(stream);
+    thread::sleep(QUIET / 3);
+    let unrecorded = cluster.status(leader).next_epoch;
+    // After a stall of the machine, a later leader's entry may follow them.
+    let is_same_term = [leader, a].iter().all(|id| cluster.status(*id).term == term);
+    cluster.kill(&[leader, a]);
+    ALL.into_iter().for_each(|id| copy(&cluster, id));
+
+    *cluster.machines[&a].miscomputes_from.lock() = None;
+    cluster.witness.lock().wanted = Some((unrecorded, None));
+    [leader, a].into_iter().for_each(|id| cluster.launch(id, true));
+    let view = stop_and_keep_only_the_wanted(&mut cluster, &[leader, a]);
+    assert!(view.tip().stint().first().0 < unrecorded || !is_same_term);
+
+    drop(relays);
+    let _stale = stuck_relay(&cluster, &cluster.feed_file().relays[0], view);
+    ALL.into_iter().for_each(|id| put_back(&cluster, id));
+    start_all(&mut cluster);
+    let other_witness = &cluster.feed_file().relays[1];
+    cluster.wait_until_any_says(if is_same_term { other_witness } else { "relay" });
+    cluster.assert_halted();
+    assert!(ALL.into_iter().all(|id| cluster.status(id).next_epoch <= unrecorded + 1));
 }

@@ -58,6 +58,10 @@ pub fn epochs(feed: &Feed, timed: &[Timed], strikes: &[(u64, u64)]) {
     }
     let delays = first_acks.iter().map(|(epoch, came)| (came - feed.end_ns(*epoch), 1));
     quantiles("epoch's end to acknowledged", delays);
+    quantiles(
+        "stamp to acknowledged",
+        timed.iter().map(|it| (it.came_ns.saturating_sub(it.ack.time_ns), it.ack.count)),
+    );
     if !strikes.is_empty() {
         // An epoch that ends after the fault cannot have been closed by the old leader.
         let resumed =
