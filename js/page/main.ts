@@ -105,10 +105,11 @@ class App {
     const isGrouped = hasClause(text, /\bgroup\s+by\s+(kind\s*,\s*)?symbol\b/i);
     if (!isGrouped || query.columns.includes("symbol")) return query;
     this.client.unsubscribe(query.id);
-    const renamed = /\bsymbol\s+as\s+\w+/i;
-    return this.client.subscribe(
-      hasClause(text, renamed) ? text.replace(renamed, "symbol") : text.replace(/select\b/i, "$& symbol,"),
-    );
+    const [renaming, name] = /\bsymbol\s+as\s+(\w+)/i.exec(text) ?? [];
+    if (!renaming || !hasClause(text, new RegExp(renaming)))
+      return this.client.subscribe(text.replace(/select\b/i, "$& symbol,"));
+    const ordered = new RegExp(String.raw`(?<=\border\s+by\b[^']*)\b${name}\b`, "gi");
+    return this.client.subscribe(text.replace(renaming, "symbol").replace(ordered, "symbol"));
   }
 
   async listen(): Promise<void> {

@@ -54,7 +54,7 @@ export class Results {
   /** Whether it is over a fixed interval, and has had its last result. */
   get final(): boolean {
     if (!this.last || !this.isFixed) return false;
-    const end = this.query.text.split("'").at(-2)!;
+    const end = /\bduring\s*'[^']*'\s*to\s*'([^']*)'/i.exec(this.query.text)?.[1] ?? "";
     return !this.hasParts || toMs(this.last.end_ns) >= Date.parse(end);
   }
 

@@ -54,7 +54,16 @@ test("several queries give what the native client gives", async () => {
 test("kinds, growing windows and last prices are what the native client gives", async () => {
   const csv = join(cluster.dir, "kinds.csv");
   writeFileSync(csv, "symbol,price,qty,kind\nJSK,5,1,odd\nJSK,6,1,block\n");
-  await run(PROGRAM, ["publish", "--to", cluster.publisher, "--stream", "kinds", "--columns", "kind=kind", csv]);
+  await run(PROGRAM, [
+    "publish",
+    "--to",
+    cluster.publisher,
+    "--stream",
+    "kinds",
+    "--columns",
+    "kind=kind",
+    csv,
+  ]);
   const among = "FROM trades WHERE kind IN ('odd', 'block')";
   const queries = [
     `SELECT * ${among} WINDOW 10m`,

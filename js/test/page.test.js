@@ -264,6 +264,9 @@ test("an interval shows every part, and is final only with its last", async () =
   assert.ok((await page.innerText("#table-note")).includes(`${total.toLocaleString("en")} trade`));
   await ask(`SELECT count ${during(600)} EVERY 1s`);
   await shows("#freshness", "Unfinished");
+  const amended = during(-3).replace("trades", "amended_trades");
+  await ask(`SELECT count ${amended} EVERY 1s AS OF '${new Date(nowMs).toISOString()}'`);
+  await shows("#freshness", "Final");
 });
 
 test("an unchanged result is fresh only while its newest proof is", async () => {
@@ -275,6 +278,8 @@ test("a renamed symbol is still one column of names", async () => {
   await ask("SELECT symbol AS name, vwap FROM trades GROUP BY symbol WINDOW 2s");
   await shows("#chart-title", "COPPER vwap");
   assert.deepEqual(await page.locator("#table th").allTextContents(), ["symbol", "vwap"]);
+  await ask("SELECT symbol AS name, count FROM trades GROUP BY symbol ORDER BY name WINDOW 2s");
+  await shows("#chart-title", "COPPER count");
 });
 
 test("symbols and refs stay text, and values exact", async () => {
