@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
 use bytes::Bytes;
 use tickproof_client::{Event, QueryId};
@@ -18,6 +19,8 @@ use crate::topic::Topic;
 
 /// Opens each stream: how many milliseconds a browser waits before it connects again.
 const RETRY: &str = "retry: 1000\n";
+/// How much older than a reader's youngest result another must be, to show that it is losing ground.
+const LOST_GROUND: Duration = Duration::from_secs(1);
 const QUERY: QueryId = QueryId(0);
 
 /// It holds no backlog, and takes an event only when its connection has room, so that is when freshness is judged.
@@ -29,6 +32,8 @@ pub(crate) struct Reader {
     /// The texts for the last entry.
     waiting: VecDeque<Bytes>,
     told: Told,
+    /// The age of the youngest result that it has been sent.
+    youngest: Duration,
     /// Whether it started in the past, and is still owed `caught_up`.
     is_behind: bool,
     /// Heartbeats since the last event that it was sent.
@@ -59,6 +64,7 @@ impl Reader {
             tap: hub.tap(&topic, place, Asker::Stream)?,
             waiting: [opening(place).into()].into(),
             told: Told::Nothing,
+            youngest: Duration::MAX,
             is_behind: place != Place::Newest && topic.timetable.count() != Some(1),
             quiet_beats: 0,
             hub,
@@ -93,8 +99,11 @@ impl Reader {
         let ages = self.tap.log.borrow().ages;
         let fresh = entry.kind.id().is_some_and(|id| ages.is_fresh(id.epoch));
         self.place = entry.kind.id().map_or(self.place, Place::After);
-        let has_aged = entry.kind.id().is_some() && !fresh && self.told == Told::Fresh;
-        if has_aged || entry.kind == Kind::Stale && self.told != Told::Stale {
+        let age = entry.kind.id().and_then(|id| ages.of(id.epoch));
+        self.youngest = age.map_or(self.youngest, |age| age.min(self.youngest));
+        let loses_ground = age.is_some_and(|age| age - self.youngest >= LOST_GROUND);
+        let has_aged = entry.kind.id().is_some() && !fresh && (self.told == Told::Fresh || loses_ground);
+        if (has_aged || entry.kind == Kind::Stale) && self.told != Told::Stale {
             self.told = Told::Stale;
             self.tell(Event::Stale { query: QUERY });
         }

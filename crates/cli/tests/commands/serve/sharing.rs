@@ -179,3 +179,25 @@ fn a_new_reader_gets_past_a_relay_that_refuses() {
     (0..3).for_each(|_| _ = early.result());
     assert_eq!(server.watch(query).result()["relay"], network.relay(1));
 }
+
+#[test]
+#[ignore = "long"]
+fn a_reader_that_resumes_behind_another_and_loses_ground_is_told_that_it_is_stale() {
+    const TAPE: &str = "SELECT * FROM trades WINDOW 300ms";
+    const TRADES: usize = 15_000;
+    let is_last = |event: &Value| {
+        event["added"].as_array().and_then(|it| it.last()).is_some_and(|it| it["seq"] == TRADES)
+    };
+    let network = Network::start(1);
+    let server = Server::start(&network, &[]);
+    let mut quick = server.watch(TAPE);
+    (0..30).for_each(|_| _ = quick.result());
+    let id = quick.last_id.clone();
+    let _publisher = Ledger::new(network.dir(), TRADES).publish(&["--rate", "15000", "trades.csv"]);
+    quick.until(is_last);
+    (0..25).for_each(|_| _ = quick.result());
+    let mut slow = server.resume(TAPE, &id);
+    (0..25).for_each(|_| _ = quick.result());
+    slow.until(is_last);
+    assert!(slow.count("stale") > 0);
+}
