@@ -91,6 +91,12 @@ impl Session {
             settings;
         let mut file = load_feed(feed).map_err(load_error)?;
         let (feed, first) = (file.feed, parse_start(start.as_deref(), &file.feed)?);
+        if record.is_some() {
+            tickproof_client::Cursor::new(&feed, &queries)
+                .map_err(query_error)?
+                .check_recordable(first)
+                .map_err(value_error)?;
+        }
         let mut bookmark = Bookmark::read(cursor.as_deref(), place.as_deref(), &feed, &queries)?;
         file.lowest_serial = file.lowest_serial.max(bookmark.cursor().lowest_serial());
         let options = choose_relays(&file, relays.as_deref())

@@ -25,6 +25,8 @@ pub struct RecordFile {
     unwritten: Vec<u8>,
     /// How much has been written since it last synced by itself.
     unsynced: u64,
+    /// Whether a query's start has yet to be synced.
+    owes_sync: bool,
     /// What it held when it was opened.
     pub(crate) earlier: Outline,
 }
@@ -50,6 +52,7 @@ impl RecordFile {
                 lock: None,
                 unwritten: Vec::new(),
                 unsynced: 0,
+                owes_sync: false,
                 earlier: Outline::default(),
             });
         }
@@ -81,6 +84,7 @@ impl RecordFile {
             lock: Some(lock),
             unwritten: Vec::new(),
             unsynced: 0,
+            owes_sync: false,
             earlier: kept,
         })
     }
@@ -90,9 +94,17 @@ impl RecordFile {
         self.earlier.last_result_by_meaning(feed, query)
     }
 
+    /// The epoch at which the query, in any spelling, last started before it was opened.
+    pub fn start(&self, feed: &Feed, query: &str) -> Option<Epoch> {
+        self.earlier.start(feed, query)
+    }
+
     /// Call before acting on a result, so that no result lacks its proof. After an error nothing is lost: the next call,
     /// which may add no bytes, goes on where this one failed.
     pub fn append(&mut self, bytes: &[u8]) -> io::Result<()> {
+        // Results whose proofs a power cut takes can be proven again only if their query's start is left.
+        let mut added = Outline::default();
+        self.owes_sync |= added.read(bytes).is_ok() && added.has_query();
         self.unwritten.extend_from_slice(bytes);
         while !self.unwritten.is_empty() {
             if self.unsynced == UNSYNCED_BYTES {
@@ -106,6 +118,10 @@ impl RecordFile {
                 Err(error) if error.kind() == io::ErrorKind::Interrupted => {}
                 Err(error) => return Err(error),
             }
+        }
+        if self.owes_sync {
+            self.sync()?;
+            self.owes_sync = false;
         }
         Ok(())
     }

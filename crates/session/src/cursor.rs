@@ -141,6 +141,11 @@ pub enum CursorError {
          pass a result of it first, or give a start in place of the cursor: {0:?}"
     )]
     UnknownSize(String),
+    /// See [`Cursor::check_recordable`].
+    #[error(
+        "a recording proves an interval's parts only all together; give no start, or a shorter interval: {0:?}"
+    )]
+    Partial(String),
     /// It names another feed.
     #[error("it belongs to another feed")]
     OtherFeed,
@@ -305,6 +310,18 @@ impl Cursor {
         let is_past =
             |entry: &Entry| entry.place.next_epoch.is_some_and(|at| entry.timetable.first_from(at).is_none());
         self.queries.get(&query).is_some_and(is_past)
+    }
+
+    /// Fails if a new query that starts as `wanted` would leave out parts of its interval. Its recording would prove none.
+    pub fn check_recordable(&self, wanted: Start) -> Result<(), CursorError> {
+        let skips_parts = |Entry { timetable, .. }: &&Entry| {
+            let first = timetable.start(wanted).epoch().and_then(|epoch| timetable.first_from(epoch));
+            timetable.count() > Some(1) && first != timetable.first_from(Epoch(0))
+        };
+        self.queries
+            .values()
+            .find(skips_parts)
+            .map_or(Ok(()), |it| Err(CursorError::Partial(it.text.clone())))
     }
 
     /// Whether a query has `ON CHANGE`, so that its next result may lie past its place.

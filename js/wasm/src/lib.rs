@@ -83,6 +83,9 @@ pub extern "C" fn open(client: u32, now_ms: f64, wall_ms: f64) -> bool {
             CursorError::Query(error) => throw("QueryError", error),
             error => throw("CursorError", format!("the cursor cannot be used: {error}")),
         })?;
+        if record {
+            cursor.check_recordable(first).map_err(|error| throw("RangeError", error))?;
+        }
         file.lowest_serial = file.lowest_serial.max(cursor.lowest_serial());
         let options = choose_relays(&file, relays.as_deref()).map_err(|error| match error {
             RelaysError::None => throw("FeedError", error),

@@ -72,6 +72,19 @@ impl<'a> Desk<'a> {
         }
     }
 
+    /// Leaves a terminal's cursor four results past its last sync, as a run of 0.4.0 could, and returns it.
+    fn outrun_syncs(&self, args: &[&str]) -> Value {
+        let [synced, mut place] = ["2", "4"].map(|count| {
+            assert!(
+                self.watch(&[args, &["--count", count]].concat(), Stdio::null()).wait().unwrap().success()
+            );
+            serde_json::from_str::<Value>(&self.text("place")).unwrap()
+        });
+        place["proven"] = synced["proven"].clone();
+        fs::write(self.path("place"), place.to_string()).unwrap();
+        place
+    }
+
     /// The epochs of the lines that have `column`, which must all be whole.
     fn assert_each_once(&self, column: &str) {
         let text = self.text("out");
@@ -404,7 +417,7 @@ fn a_recording_has_no_gap_after_losing_what_was_not_synced() {
     for (is_file, leaves_zeros) in [(true, false), (false, false), (false, true)] {
         let (desk, args) = (Desk::new(&network), with(&["--record", "proofs"]));
         let output = || if is_file { desk.append("out").into() } else { Stdio::null() };
-        let place = desk.kill(&args, output);
+        let place = if is_file { desk.kill(&args, output) } else { desk.outrun_syncs(&args) };
         let (proofs, synced) = (desk.append("proofs"), place["proven"]["length"].as_u64().unwrap_or(36));
         let length = proofs.metadata().unwrap().len();
         proofs.set_len(synced).unwrap();
@@ -437,6 +450,32 @@ fn nor_has_it_if_the_reader_has_kept_results_whose_proofs_were_lost() {
             |query| Vec::from_iter(results(&proven, query).iter().map(|it| it["epoch"].as_u64().unwrap()));
         assert_eq!([epochs(0), epochs(1)], [Vec::from_iter(0..4), Vec::from_iter(0..9)]);
     }
+}
+
+#[test]
+fn nor_if_it_has_lost_even_a_querys_first_result() {
+    let network = Network::start(1);
+    let (desk, args) = (Desk::new(&network), ["--from", "0", COUNT, "--record", "proofs", "--count", "1"]);
+    desk.finish(&args);
+    let proofs = fs::read(desk.path("proofs")).unwrap();
+    let text_at = proofs.windows(COUNT.len()).position(|bytes| bytes == COUNT.as_bytes()).unwrap();
+    desk.append("proofs").set_len((text_at + COUNT.len() + 40) as u64).unwrap();
+    desk.finish(&[&args[2..], &["--after", "0=3"]].concat());
+    assert_eq!(
+        Vec::from_iter(results(&desk.proven(), 0).iter().map(|it| it["epoch"].as_u64().unwrap())),
+        [0, 1, 2, 3, 4]
+    );
+}
+
+#[test]
+fn a_recording_that_would_lack_an_intervals_first_parts_is_refused() {
+    let network = Network::start(1);
+    let [start, end] = [0, 10].map(|epoch| network.feed_file().feed.start_ns(Epoch(epoch)));
+    let parts = Query::over("SELECT count FROM trades EVERY 200ms", start, end).unwrap().text;
+    let watch = |from| network.run(&["watch", "--feed=feed.toml", "--record=parts", "--from", from, &parts]);
+    watch("5").refuses("only all together");
+    watch("0").succeeds();
+    network.run(&["verify", "--feed=feed.toml", "parts"]).succeeds();
 }
 
 #[test]

@@ -17,6 +17,8 @@ pub struct Outline {
     length: u64,
     /// The queries of the present part.
     texts: BTreeMap<u32, Arc<str>>,
+    /// Where each query started in the last part that names it.
+    starts: HashMap<Arc<str>, Epoch>,
     last_results: HashMap<Arc<str>, Epoch>,
 }
 
@@ -43,13 +45,17 @@ impl Outline {
 
     /// Like [`Self::last_result`], for the query in any spelling.
     pub fn last_result_by_meaning(&self, feed: &Feed, query: &str) -> Option<Epoch> {
-        let meaning = |text: &str| {
-            let query: Query = text.parse().ok()?;
-            Meaning::new(feed, &query, &Timetable::new(feed, &query).ok()?).ok()
-        };
-        let wanted = meaning(query)?;
-        let twins = self.last_results.iter().filter(|(text, _)| meaning(text).as_ref() == Some(&wanted));
-        twins.map(|(_, epoch)| *epoch).max()
+        latest_by_meaning(&self.last_results, feed, query)
+    }
+
+    /// The epoch at which the query, in any spelling, last started.
+    pub fn start(&self, feed: &Feed, query: &str) -> Option<Epoch> {
+        latest_by_meaning(&self.starts, feed, query)
+    }
+
+    /// Whether any query has started.
+    pub fn has_query(&self) -> bool {
+        !self.starts.is_empty()
     }
 
     /// Whether `bytes` hold a frame that delivers a result of the present part, and end with a whole frame from there on.
@@ -77,7 +83,9 @@ impl Outline {
             let mut reader = Reader::new(payload);
             let (id, epoch) = (reader.varint32()?, Epoch::decode(&mut reader)?);
             if kind == QUERY {
-                self.texts.insert(id, reader.text()?.into());
+                let text: Arc<str> = reader.text()?.into();
+                self.starts.insert(text.clone(), epoch);
+                self.texts.insert(id, text);
             } else if let Some(text) = self.texts.get(&id) {
                 let last = self.last_results.entry(text.clone()).or_insert(epoch);
                 *last = epoch.max(*last);
@@ -85,4 +93,14 @@ impl Outline {
         }
         Ok(Some(length))
     }
+}
+
+fn latest_by_meaning(epochs: &HashMap<Arc<str>, Epoch>, feed: &Feed, query: &str) -> Option<Epoch> {
+    let meaning = |text: &str| {
+        let query: Query = text.parse().ok()?;
+        Meaning::new(feed, &query, &Timetable::new(feed, &query).ok()?).ok()
+    };
+    let wanted = meaning(query)?;
+    let twins = epochs.iter().filter(|(text, _)| meaning(text).as_ref() == Some(&wanted));
+    twins.map(|(_, epoch)| *epoch).max()
 }

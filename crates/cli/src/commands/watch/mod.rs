@@ -171,6 +171,9 @@ impl Watch {
         }
         let from = args.from.map_or(Ok(Start::Now), |from| start_of(from, &file.feed));
         let from = from.map_err(|error| BadInput(format!("--from: {error}")))?;
+        if args.record.is_some() {
+            cursor.check_recordable(from).map_err(|error| BadInput(format!("--from: {error}")))?;
+        }
         let open = |path| Bookmark::open(path, &file.feed, args);
         let mut bookmark = args.cursor.as_deref().map(open).transpose()?;
         if let Some(batch) = bookmark.as_ref().map(Bookmark::batch_path) {

@@ -12,6 +12,8 @@ use crate::show::notice;
 pub async fn record(args: &Args, file: &FeedFile, record: &mut RecordFile, heir: &mut Client) -> Result<()> {
     let mut places = Cursor::new(&file.feed, &args.queries)?;
     for query in args.after.iter().map(|kept| kept.query) {
+        let start = record.start(&file.feed, &args.queries[query]);
+        start.into_iter().for_each(|epoch| _ = places.anchor(query, epoch));
         let last = record.last_result(&file.feed, &args.queries[query]);
         last.into_iter().for_each(|epoch| places.advance(query, epoch));
     }
