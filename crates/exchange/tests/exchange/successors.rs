@@ -519,7 +519,7 @@ fn it_does_not_need_those_members_if_only_the_operator_knows_of_their_successors
     cluster.recover(&[]);
     let waiting = eventually("it goes on, or gives up", || {
         Some(cluster.status(1).waiting)
-            .filter(|why| why.as_ref().is_none_or(|why| why.contains("a majority")))
+            .filter(|why| why.as_ref().is_none_or(|why| why.contains("even with --vouch")))
     });
     assert!(waiting.is_none(), "it waits for the replaced member");
     cluster.finish(5);
