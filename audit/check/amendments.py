@@ -17,6 +17,7 @@ from audit.check.verdict import Promise, Verdict
 from audit.folder import Json, Settings
 from audit.query import Query, Trade
 
+PAGE_EPOCHS = 32
 MOST = {"price": (-(2**63), 2**63 - 1), "qty": (0, 2**64 - 1)}
 
 
@@ -31,15 +32,34 @@ def _acks(history: History, run: Json) -> list[Json]:
     return list(map(json.loads, (history.folder / run["acks"]).read_bytes().splitlines()))
 
 
+def _rows(history: History, run: Json) -> list[Json]:
+    with (history.folder / f"{run['name']}.csv").open(newline="", encoding="utf-8") as file:
+        return list(csv.DictReader(file))
+
+
 def _signed_rows(history: History) -> Iterator[tuple[int, Json]]:
     """Each file's rows with their epochs, as they were first acknowledged."""
     seen = set()
     for run in history.events["amended"]:
         if run["exit_code"] == 0 and run["name"] not in seen:
             seen.add(run["name"])
-            with (history.folder / f"{run['name']}.csv").open(newline="", encoding="utf-8") as file:
-                epochs = [ack["epoch"] for ack in _acks(history, run)]
-                yield from zip(epochs, csv.DictReader(file), strict=True)
+            epochs = [ack["epoch"] for ack in _acks(history, run)]
+            yield from zip(epochs, _rows(history, run), strict=True)
+
+
+def _was_undone(history: History, run: Json) -> bool:
+    """Whether another file had put a trade back where this one's rows with no id could change it."""
+    rows = _rows(history, run)
+    unmarked = {seq for seq, row in {row["seq"]: row for row in rows}.items() if not row["id"]}
+    starts = {(row["seq"], row["was_price"], row["was_qty"]) for row in rows}
+    return any(
+        other["seq"] in unmarked
+        and (other["seq"], other["price"], other["qty"]) in starts
+        # An amendment is committed during the page that it ends.
+        and history.settings.end_ns(epoch - PAGE_EPOCHS)
+        <= run["at"] + history.settings.clock_error_ns
+        for epoch, other in _signed_rows(history)
+    )
 
 
 def read(history: History, trades: list[Trade]) -> list[Amendment]:
@@ -58,7 +78,8 @@ def check(history: History, verdict: Verdict) -> None:
     settings, first_epochs = history.settings, dict[str, list[int]]()
     for run in history.events["amended"]:
         name, code = run["name"], run["exit_code"]
-        if code != (2 if run["spoilt"] else 0):
+        is_ambiguous = code == 2 and name in first_epochs and _was_undone(history, run)
+        if code != (2 if run["spoilt"] or is_ambiguous else 0):
             verdict.broken(Promise.AMENDED, f"{name} ended with {code}: see {name}.err")
         verdict.counts["files of amendments refused"] += code == 2
         if code:

@@ -1,5 +1,5 @@
 import assert from "node:assert/strict";
-import { writeFileSync } from "node:fs";
+import { readFileSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { after, test } from "node:test";
 
@@ -20,9 +20,14 @@ function give(command, to, rows) {
 
 const add = "publishers add control --may-amend --operator operator.toml --out control.toml";
 await run(PROGRAM, add.split(" "), cluster.dir);
-await give("publish --stream day", "publisher.toml", "symbol,price,qty\nA,7,1\nA,3,1\nA,9,1\nA,6,1\nA,9,1\n");
-const rows = "correct,2,A,3,1,8,1\nbust,3,A,9,1,,\nbust,5,A,9,1,,\n";
-const acks = await give("amend", "control.toml", `action,seq,symbol,was_price,was_qty,price,qty\n${rows}`);
+const tape = "symbol,price,qty\nA,7,1\nA,3,1\nA,9,1\nA,6,1\nA,9,1\n";
+await give("publish --stream day --acks acks", "publisher.toml", tape);
+const times = readFileSync(join(cluster.dir, "acks"), "utf8").match(/\d{19}/g) ?? [];
+/** @type {(seq: number) => string} */
+const trade = (seq) => [seq, times[seq - 1], "A"].join();
+const header = "action,seq,was_time_ns,symbol,was_price,was_qty,price,qty\n";
+const rows = `correct,${trade(2)},3,1,8,1\nbust,${trade(3)},9,1,,\nbust,${trade(5)},9,1,,\n`;
+const acks = await give("amend", "control.toml", header + rows);
 /** @type {{ epoch: number }} */
 const { epoch } = parse(acks.split("\n")[0] ?? "");
 

@@ -67,12 +67,12 @@ fn read(
         .trim()
         .parse()
         .map_err(|_| format!("seq {seq:?} is not a trade's sequence number"))?;
-    let read_time = || {
-        let text = digits("was_time_ns", time)
-            .map_err(|cause| format!("{cause}; a float has lost its last digits"))?;
-        text.trim().parse().map_err(|_| format!("was_time_ns {time:?} is not a trade's time in nanoseconds"))
-    };
-    let trade = (Seq(number), is_filled(time).then(read_time).transpose()?);
+    let time_ns = digits("was_time_ns", time)
+        .map_err(|cause| format!("{cause}; a float has lost its last digits"))?
+        .trim()
+        .parse()
+        .map_err(|_| format!("was_time_ns {time:?} is not a trade's time in nanoseconds"))?;
+    let trade = (Seq(number), time_ns);
     Amendment::from_row(&code("action", action)?, trade, symbol_of(symbol)?, was, (price, qty), &id)
         .map_err(|error| error.to_string().into())
 }

@@ -26,7 +26,8 @@ def test_a_frame_amends_trades_and_windows_follow(network: Network, control: Pat
     corrected = second._replace(price=Decimal("8.1"), qty=Decimal(1))
     frame = pandas.DataFrame(
         {"Action": ["bust", "correct"], "symbol": "AM1", "was_price": [9, 3], "was_qty": 2}
-        | {"price": [None, 8.1], "qty": [None, 1], "id": [None, 17]},
+        | {"price": [None, 8.1], "qty": [None, 1], "id": [None, 17]}
+        | {"was_time_ns": [third.time_ns, second.time_ns]},
         pandas.Index([third.seq, second.seq], name="seq"),
     )
     queries = [
@@ -37,7 +38,10 @@ def test_a_frame_amends_trades_and_windows_follow(network: Network, control: Pat
         acks = publisher.amend(frame)
     epoch = acks[0].epoch
     assert acks == [(third.seq, epoch, False, False), (second.seq, epoch, False, False)]
-    rows = [("bust", third.seq, "AM1", "9", 2), ("correct", str(second.seq), "AM1", 3, 2, "8.1", 1, "17")]
+    rows = [
+        ("bust", third.seq, "AM1", "9", 2, None, None, None, third.time_ns),
+        ("correct", str(second.seq), "AM1", 3, 2, "8.1", 1, "17", str(second.time_ns)),
+    ]
     assert tickproof.amend(control, rows) == [ack._replace(repeat=True) for ack in acks]
 
     results: dict[int, tickproof.Result] = {}
@@ -59,6 +63,9 @@ def test_a_frame_amends_trades_and_windows_follow(network: Network, control: Pat
 def test_a_bad_row_applies_none(network: Network, control: Path) -> None:
     (trade,) = network.publish([("AM2", "1", "1", None, None)])
     good = {"action": "bust", "seq": trade.seq, "symbol": "AM2", "was_price": 1, "was_qty": 1, "price": ""}
+    with pytest.raises(ValueError, match="was_time_ns missing"):
+        tickproof.amend(control, [good])
+    good["was_time_ns"] = trade.time_ns
     for change, cause in [
         ({"was_qty": 2}, "row 1: trade .* has price 1 and qty 1, not 1 and 2\nno row was applied"),
         ({"action": "cancel"}, 'row 1: the action "cancel" is not'),

@@ -120,7 +120,7 @@ def test_every_shape_resumes_exactly(tmp_path: Path, is_noticed: bool) -> None:
     shutil.copytree(home, image)
     with Network.up(home) as network:
         bust = {"action": "bust", "seq": 1, "symbol": "TIN", "was_price": "9000.25", "was_qty": "0.5"}
-        (ack,) = tickproof.amend(home / "control.toml", [bust])
+        (ack,) = tickproof.amend(home / "control.toml", [{**bust, "was_time_ns": kept[0][0]}])
         last = readers[0].results[-1]
         busted_ns = int(last["end_ns"]) + (ack.epoch - last["epoch"] - 1) * EPOCH_NS
         check(network, [(kept[0][0], busted_ns), *kept[1:], *publish(network, 2)])

@@ -13,8 +13,8 @@ from ._tables import by_name, column_values, described, find, is_frame, names_of
 if TYPE_CHECKING:
     from ._tables import Rows
 
-_REQUIRED = ("action", "seq", "symbol", "was_price", "was_qty")
-_PARTS = (*_REQUIRED, "price", "qty", "id", "was_time_ns")
+_PARTS = ("action", "seq", "symbol", "was_price", "was_qty", "price", "qty", "id", "was_time_ns")
+_REQUIRED = tuple(part for part in _PARTS if part not in ("price", "qty", "id"))
 
 
 class AmendAck(NamedTuple):
@@ -32,9 +32,9 @@ def amend(to: str | PathLike[str], rows: Rows) -> list[AmendAck]:
     """Busts and corrects trades, and returns an acknowledgement for each row once all are signed.
 
     `to` is the file of a publisher that was added with `--may-amend`. A row has `action`, `seq`, `symbol`,
-    `was_price`, `was_qty` and optionally `price`, `qty`, `id` and `was_time_ns`: by name if it has names, and
-    otherwise in that order. The action is "bust", with no price and qty, or "correct", with both. A trade
-    that was signed after a recovery needs `was_time_ns`, which is its `time_ns`.
+    `was_price`, `was_qty`, `price`, `qty`, `id` and `was_time_ns`: by name if it has names, and otherwise in
+    that order, with None for what it lacks. The action is "bust", with no price and qty, or "correct", with
+    both. The id is optional. `was_time_ns` is the `time_ns` of the acknowledgement or trade that gave `seq`.
 
     Every row is compared with its trade before any is applied, and one that does not match raises ValueError.
     Repeating a row changes nothing, so after any other failure give the same rows again.
@@ -61,12 +61,12 @@ def _fields(rows: Any) -> Iterator[tuple[Any, ...]]:
     for row in described(rows, _PARTS) if names_old else rows:
         names = None if type(row) in (tuple, list) else names_of(row)
         if names is None:
-            if not isinstance(row, tuple | list) or not len(_REQUIRED) <= len(row) <= len(_PARTS):
+            if not isinstance(row, tuple | list) or len(row) != len(_PARTS):
                 raise ValueError(
-                    f"a row is ({', '.join(_REQUIRED)}[, price, qty[, id[, was_time_ns]]]), not {row!r}; "
+                    f"a row is ({', '.join(_PARTS)}), with None for no price, qty or id, not {row!r}; "
                     "amend takes many rows"
                 )
-            yield (*row, *[None] * (len(_PARTS) - len(row)))
+            yield tuple(row)
             continue
         if names != known:
             known, keys = names, _keys(names)

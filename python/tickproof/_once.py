@@ -5,7 +5,7 @@ from __future__ import annotations
 import time
 from collections.abc import Sequence
 from datetime import datetime
-from typing import Any, NamedTuple
+from typing import NamedTuple
 
 from . import _native
 from ._client import Start, StrPath, Subscription, SubscriptionEnded, time_text
@@ -46,17 +46,8 @@ def query(
         SubscriptionEnded: No relay will serve it. The message says why.
         TimeoutError: It did not come within `timeout` seconds.
     """
-    options = {
-        "record": record,
-        "relays": relays,
-        "prefer": prefer,
-        "tls_ca": tls_ca,
-        "datagrams": datagrams,
-        "unconfirmed": unconfirmed,
-    }
-    (result,) = _ask(
-        feed, *_native.query_over(query, time_text(start), time_text(end), False), timeout, options
-    )
+    options = _Options(record, relays, prefer, tls_ca, datagrams, unconfirmed)
+    (result,) = _ask(feed, query, start, end, timeout, options, in_parts=False)
     return result
 
 
@@ -78,22 +69,34 @@ def query_parts(
 
     One receipt proves them all, and `timeout` is for all together.
     """
-    options = {
-        "record": record,
-        "relays": relays,
-        "prefer": prefer,
-        "tls_ca": tls_ca,
-        "datagrams": datagrams,
-        "unconfirmed": unconfirmed,
-    }
-    return _ask(feed, *_native.query_over(query, time_text(start), time_text(end), True), timeout, options)
+    options = _Options(record, relays, prefer, tls_ca, datagrams, unconfirmed)
+    return _ask(feed, query, start, end, timeout, options, in_parts=True)
+
+
+class _Options(NamedTuple):
+    """Those that are passed on to the subscription."""
+
+    record: StrPath | None
+    relays: Sequence[str] | None
+    prefer: str | None
+    tls_ca: StrPath | None
+    datagrams: bool
+    unconfirmed: bool
 
 
 def _ask(
-    feed: StrPath, text: str, end_ns: int, timeout: float | None, options: dict[str, Any]
+    feed: StrPath,
+    query: str,
+    start: Start,
+    end: Start,
+    timeout: float | None,
+    options: _Options,
+    *,
+    in_parts: bool,
 ) -> list[Result]:
+    text, end_ns = _native.query_over(query, time_text(start), time_text(end), in_parts)
     began = time.monotonic()
-    with Subscription(feed, text, start=None if end_ns else "newest", **options) as subscription:
+    with Subscription(feed, text, start=None if end_ns else "newest", **options._asdict()) as subscription:
         results = [subscription.get(timeout)]
         while results[-1].end_ns < end_ns:
             results.append(subscription.get(timeout and max(0, began + timeout - time.monotonic())))

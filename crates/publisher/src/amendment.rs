@@ -19,9 +19,9 @@ pub struct Amendment {
     /// Usually empty. An amendment that equals an earlier one changes nothing, so making the same change a second time
     /// takes a new id.
     pub id: String,
-    /// The trade's time, as in its acknowledgement. A recovery can give a lost trade's number to another, so a trade that was
-    /// signed after one is amended only with its time.
-    pub was_time_ns: Option<u64>,
+    /// The trade's time, from the same acknowledgement or result as `seq`. A recovery or a rollback can give a lost trade's
+    /// number to another trade, but not its time.
+    pub was_time_ns: u64,
 }
 
 /// Why a row is no amendment.
@@ -56,14 +56,14 @@ pub enum AmendmentError {
 }
 
 impl Amendment {
-    /// The columns of a table of amendments. The last four are optional.
+    /// The columns of a table of amendments. Only `price`, `qty` and `id` are optional.
     pub const COLUMNS: [&str; 9] =
         ["action", "seq", "symbol", "was_price", "was_qty", "price", "qty", "id", "was_time_ns"];
 
     /// Reads the [columns](Self::COLUMNS) of a row of another program's table, as the command and Python do.
     pub fn from_row(
         action: &str,
-        (seq, was_time_ns): (Seq, Option<u64>),
+        (seq, was_time_ns): (Seq, u64),
         symbol: &str,
         was: (Price, Qty),
         now: (Option<Price>, Option<Qty>),
@@ -89,7 +89,7 @@ impl Amendment {
             was: (trade.price, trade.qty),
             now: None,
             id: String::new(),
-            was_time_ns: Some(trade.time_ns),
+            was_time_ns: trade.time_ns,
         }
     }
 
@@ -112,27 +112,43 @@ impl Amendment {
     }
 }
 
-/// The bits of the byte that says which of its optional parts an amendment has.
+/// The bits of the byte that says which parts an amendment has.
 const CORRECTS: u8 = 1;
 const HAS_TIME: u8 = 2;
 
-impl Encoded for Amendment {
-    fn encode(&self, out: &mut Vec<u8>) {
+/// Release 0.4.0 says this of an amendment that has a time.
+pub(crate) const UNKNOWN: &str = "an unknown amendment";
+pub(crate) const UNTIMED: &str = "an amendment has no was_time_ns; upgrade this program, and add that column";
+
+impl Amendment {
+    /// A leader of release 0.4.0 reads it only without its time.
+    pub(crate) fn put(&self, has_time: bool, out: &mut Vec<u8>) {
         out.put_varint(self.seq.0);
         out.put_blob(self.symbol.as_bytes());
         out.put_blob(self.id.as_bytes());
-        out.push(self.now.map_or(0, |_| CORRECTS) | self.was_time_ns.map_or(0, |_| HAS_TIME));
-        self.was_time_ns.into_iter().for_each(|time_ns| out.put_varint(time_ns));
+        out.push(self.now.map_or(0, |_| CORRECTS) | if has_time { HAS_TIME } else { 0 });
+        if has_time {
+            out.put_varint(self.was_time_ns);
+        }
         for (price, qty) in [self.was].into_iter().chain(self.now) {
             out.put_signed(price.0);
             out.put_varint(qty.0);
         }
     }
+}
+
+impl Encoded for Amendment {
+    fn encode(&self, out: &mut Vec<u8>) {
+        self.put(true, out);
+    }
 
     fn decode(reader: &mut Reader<'_>) -> Result<Self, Malformed> {
         let (seq, symbol, id) = (Seq(reader.varint()?), reader.text()?.into(), reader.text()?.into());
-        let parts @ ..=3 = reader.byte()? else { return Err(Malformed("an unknown amendment")) };
-        let was_time_ns = (parts & HAS_TIME != 0).then(|| reader.varint()).transpose()?;
+        let parts @ ..=3 = reader.byte()? else { return Err(Malformed(UNKNOWN)) };
+        if parts & HAS_TIME == 0 {
+            return Err(Malformed(UNTIMED));
+        }
+        let was_time_ns = reader.varint()?;
         let mut values = || Ok::<_, Malformed>((Price(reader.signed()?), Qty(reader.varint()?)));
         Ok(Self {
             seq,
@@ -156,7 +172,7 @@ mod tests {
         let read = |action, price: Option<i64>, qty: Option<u64>| {
             Amendment::from_row(
                 action,
-                (Seq(7), Some(u64::MAX)),
+                (Seq(7), u64::MAX),
                 " TIN",
                 WAS,
                 (price.map(Price), qty.map(Qty)),
@@ -169,16 +185,19 @@ mod tests {
             was: WAS,
             now: None,
             id: "a".into(),
-            was_time_ns: Some(u64::MAX),
+            was_time_ns: u64::MAX,
         };
         let correction = Amendment { now: Some((Price(-1), Qty(0))), ..bust.clone() };
         assert_eq!(read(" Bust", None, None), Ok(bust.clone()));
         assert_eq!(read("CORRECT", Some(-1), Some(0)), Ok(correction.clone()));
         assert_eq!(read("bust", None, Some(1)), Err(AmendmentError::BustWithValues));
         assert_eq!(read("correct", Some(1), None), Err(AmendmentError::CorrectionWithoutValues));
-        assert_eq!(read("correct", Some(i64::MIN), Some(u64::MAX)), Err(AmendmentError::NoChange));
+        assert_eq!(read("correct", Some(i64::MIN), u64::MAX), Err(AmendmentError::NoChange));
         assert_eq!(read("", None, None), Err(AmendmentError::Action(String::new())));
-        for amendment in [Amendment { was_time_ns: None, ..bust.clone() }, bust, correction] {
+        for amendment in [bust, correction] {
+            let mut untimed = Vec::new();
+            amendment.put(false, &mut untimed);
+            assert!(Amendment::from_bytes(&untimed).unwrap_err().to_string().contains("was_time_ns"));
             assert_eq!(Amendment::from_bytes(&amendment.to_bytes()), Ok(amendment));
         }
     }

@@ -25,9 +25,9 @@ const UNKNOWN: &str = "the rows may or may not be applied (run this again as it 
 
 /// Bust or correct signed trades, from a CSV file
 ///
-/// The header names the columns action, seq, symbol, was_price, was_qty and, for corrections, price and qty. An action
-/// is bust or correct. Every row is compared with its trade before any is applied. Prints one JSON line for each row
-/// once all are signed. Repeating a row changes nothing, so after any failure run the same command again.
+/// The header names the columns action, seq, was_time_ns, symbol, was_price, was_qty and, for corrections, price and qty.
+/// An action is bust or correct. Every row is compared with its trade before any is applied. Prints one JSON line for
+/// each row once all are signed. Repeating a row changes nothing, so after any failure run the same command again.
 #[derive(clap::Args)]
 pub struct Args {
     /// The amendments, or - for standard input

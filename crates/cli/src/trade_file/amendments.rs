@@ -25,7 +25,7 @@ const WAS: [usize; 2] = [3, 4];
 const NOW: [usize; 2] = [5, 6];
 const ID: usize = 7;
 const TIME: usize = 8;
-const REQUIRED: [usize; 5] = [ACTION, SEQ, SYMBOL, WAS[0], WAS[1]];
+const REQUIRED: [usize; 6] = [ACTION, SEQ, TIME, SYMBOL, WAS[0], WAS[1]];
 
 type ColumnNames = [Option<String>; PARTS.len()];
 
@@ -46,8 +46,8 @@ impl Layout for Format {
     const PARTS: &[&str] = &PARTS;
     const NUMBERS: [usize; 2] = WAS;
     const SIGNED: [usize; 2] = NOW;
-    const USUAL_HEADER: &str = "action,seq,symbol,was_price,was_qty,price,qty";
-    const WITHOUT_HEADER: &str = "add one, such as action,seq,symbol,was_price,was_qty,price,qty";
+    const USUAL_HEADER: &str = "action,seq,symbol,was_price,was_qty,price,qty,was_time_ns";
+    const WITHOUT_HEADER: &str = "add one, such as action,seq,symbol,was_price,was_qty,price,qty,was_time_ns";
 
     fn text(&self) -> &Text {
         &self.text
@@ -61,7 +61,16 @@ impl Layout for Format {
         REQUIRED.contains(&part)
     }
 
-    /// The exchange compares the symbol and the old values with the trade, so it finds a cut in one of those.
+    fn other_remedy(&self, missing: &[usize]) -> &'static str {
+        match missing.contains(&TIME) {
+            true => {
+                "add was_time_ns, with the time_ns of the acknowledgement or result that gave you the seq, or "
+            }
+            false => "",
+        }
+    }
+
+    /// The exchange compares the time, the symbol and the old values with the trade, so it finds a cut in one of those.
     fn is_whole(&self, header: &Header, last: usize, word: &str, is_quoted: bool) -> bool {
         let holds = |part: usize| header.columns[part] == Some(last);
         let may_go_on = holds(ID) || holds(TIME) && word.is_empty();
@@ -120,8 +129,8 @@ pub fn too_many() -> anyhow::Error {
 
 fn next_row(table: &mut Table, format: &Format) -> Result<Option<(u64, Amendment)>> {
     let (Some(line), flags) = (table.next_record(format)?, &format.text) else { return Ok(None) };
-    let [has_price, has_qty, has_time] = [NOW[0], NOW[1], TIME]
-        .map(|part| !table.text(line, part).is_ok_and(|text| unpadded(text).is_empty()));
+    let [has_price, has_qty] =
+        NOW.map(|part| !table.text(line, part).is_ok_and(|text| unpadded(text).is_empty()));
     // All are read before any fails, since each may show how the file writes numbers.
     let (seq, was) = (
         read_whole(table, line, SEQ, "sequence number").map(Seq),
@@ -129,7 +138,7 @@ fn next_row(table: &mut Table, format: &Format) -> Result<Option<(u64, Amendment
     );
     let price = has_price.then(|| table.price(line, NOW[0], flags)).transpose();
     let qty = has_qty.then(|| table.qty(line, NOW[1], flags)).transpose();
-    let time = has_time.then(|| read_whole(table, line, TIME, "time in nanoseconds")).transpose();
+    let time = read_whole(table, line, TIME, "time in nanoseconds");
     let text = |part| table.text(line, part).map(unpadded);
     let row = Amendment::from_row(
         text(ACTION)?,
@@ -159,18 +168,14 @@ fn read_whole(table: &mut Table, line: u64, part: usize, meaning: &str) -> Resul
 /// Writes standard CSV.
 pub fn write(out: impl Write, rows: &[Amendment]) -> io::Result<()> {
     let out = &mut BufWriter::new(out);
-    let has_times = rows.iter().any(|row| row.was_time_ns.is_some());
-    writeln!(out, "{}", PARTS[..TIME + usize::from(has_times)].join(","))?;
+    writeln!(out, "{}", PARTS.join(","))?;
     for row in rows {
         write!(out, "{},{},", row.action(), row.seq.0)?;
         write_text(out, &row.symbol)?;
         let now = row.now.map_or(",".into(), |(price, qty)| format!("{price},{qty}"));
         write!(out, ",{},{},{now},", row.was.0, row.was.1)?;
         write_text(out, &row.id)?;
-        if has_times {
-            write!(out, ",{}", row.was_time_ns.map(|time| time.to_string()).unwrap_or_default())?;
-        }
-        writeln!(out)?;
+        writeln!(out, ",{}", row.was_time_ns)?;
     }
     out.flush()
 }
@@ -179,8 +184,8 @@ pub fn write(out: impl Write, rows: &[Amendment]) -> io::Result<()> {
 mod tests {
     use super::*;
 
-    const CLEAN: &str = "action,seq,symbol,was_price,was_qty,price,qty,id\n\
-                         bust,1017,COPPER,91015,2,,,\ncorrect,1018,COPPER,9001.5,1500,9101.5,3,Zürich\n";
+    const CLEAN: &str = "action,seq,symbol,was_price,was_qty,price,qty,id,was_time_ns\n\
+                         bust,1017,COPPER,91015,2,,,,7\ncorrect,1018,COPPER,9001.5,1500,9101.5,3,Zürich,7\n";
 
     fn understood(file: &str, format: &Format) -> String {
         let mut out = Vec::new();
@@ -226,7 +231,10 @@ mod tests {
             ("correct,1,A,1,1,9101,5,3\n", "line 2: expected 7 fields, found 8"),
             ("correct,1,A,1,1,2,25", "line 2: it has no line end"),
         ] {
-            let said = understood(&format!("{}\n{rows}", Format::USUAL_HEADER), &Format::default());
+            let timed = |line: &str| if line == "\n" { line.into() } else { format!("7,{line}") };
+            let rows = String::from_iter(rows.split_inclusive('\n').map(timed));
+            let said =
+                understood(&format!("was_time_ns,{}\n{rows}", PARTS[..ID].join(",")), &Format::default());
             assert!(said.starts_with(error), "{said}");
         }
         for (file, error) in [
@@ -234,7 +242,7 @@ mod tests {
             ("bust,1,A,1,1,,\n", "line 1: this looks like an amendment, so the file has no header"),
             ("symbol,price,qty\nA,1,1\n", "line 1: no column is named \"action\" or \"seq\""),
             (
-                &format!("{}\ncorrect,1,A,1,1,9101,5,3,\n", PARTS[..TIME].join(",")),
+                &format!("was_time_ns,{}\n7,correct,1,A,1,1,9101,5,3,\n", PARTS[..TIME].join(",")),
                 "line 2: expected 8 fields, found 9, so",
             ),
         ] {
@@ -245,19 +253,20 @@ mod tests {
 
     #[test]
     fn a_trade_s_time_is_read_exactly_or_not_at_all() {
-        let file = |time| format!("{}\nbust,1,A,2,3,,,,{time}\nbust,2,A,2,3,,,,\n", PARTS.join(","));
+        let file = |time| format!("{}\nbust,1,A,2,3,,,,{time}\n", PARTS.join(","));
         let whole = file("1799150470123456789");
         assert_eq!(understood(&whole, &Format::default()), whole);
         assert!(understood(&file("1.79915E+18"), &Format::default()).contains("has an exponent"));
+        assert!(understood(&file(""), &Format::default()).starts_with("line 2: was_time_ns"));
     }
 
     #[test]
     fn busts_need_no_columns_for_new_values_and_no_last_line_end() {
         for file in [
-            "action,seq,symbol,was_price,was_qty\nbust,1,A,2,3",
-            "action,seq,symbol,was_price,was_qty,price,qty\nbust,1,A,2,3,,",
+            "was_time_ns,action,seq,symbol,was_price,was_qty\n7,bust,1,A,2,3",
+            "was_time_ns,action,seq,symbol,was_price,was_qty,price,qty\n7,bust,1,A,2,3,,",
         ] {
-            assert!(understood(file, &Format::default()).ends_with("id\nbust,1,A,2,3,,,\n"));
+            assert!(understood(file, &Format::default()).ends_with("\nbust,1,A,2,3,,,,7\n"));
         }
     }
 }

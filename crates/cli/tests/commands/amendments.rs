@@ -3,25 +3,41 @@
 use std::fs;
 
 use serde_json::{Value, json};
+use tickproof_disk::copy_folder;
 use tickproof_lab::cluster::Node;
 
+use crate::rollbacks::{restart, roll_back};
 use crate::support::{Network, Run};
 
 const TAPE: &str = "symbol,price,qty\nCOPPER,9100,1\nCOPPER,91015,2\nCOPPER,9001.5,3\nTIN,5,1\n";
-const BREAKS: &str = "action;seq;symbol;was_price;was_qty;price;qty\r\n\r\n\
-                      bust;2;COPPER;91015;2;;\r\ncorrect;3;COPPER;9001,5;3;9101,5;4\r\n";
+const BREAKS: &str = "action;seq;was_time_ns;symbol;was_price;was_qty;price;qty\r\n\r\n\
+                      bust;2;@2;COPPER;91015;2;;\r\ncorrect;3;@3;COPPER;9001,5;3;9101,5;4\r\n";
 const BAR: &str = "SELECT high, low, volume FROM amended_trades WHERE symbol = 'COPPER'";
 const LIST: &str = "SELECT * FROM amended_trades WHERE price > 9050 WINDOW 1h EVERY 100ms";
 
 fn with_tape() -> Network {
     let network = Network::brisk(1);
     fs::write(network.dir().join("tape.csv"), TAPE).unwrap();
-    network.run(&["publish", "--to", "publisher.toml", "--stream", "tape", "tape.csv"]).succeeds();
+    network
+        .run(&["publish", "--to", "publisher.toml", "--stream", "tape", "--acks", "acks", "tape.csv"])
+        .succeeds();
     network.operate(&["publishers", "add", "control", "--may-amend", "--out", "control.toml"]).succeeds();
     network
 }
 
+/// A trade's time, from the file `acks`.
+pub fn time_ns(network: &Network, seq: usize) -> String {
+    let acks = fs::read_to_string(network.dir().join("acks")).unwrap();
+    serde_json::from_str::<Value>(acks.lines().nth(seq - 1).unwrap()).unwrap()["time_ns"]
+        .as_str()
+        .unwrap()
+        .into()
+}
+
+/// `@2` stands for the time of trade 2.
 fn amend(network: &Network, rows: &str, flags: &[&str]) -> Run {
+    let rows =
+        (1..=4).fold(rows.to_owned(), |rows, seq| rows.replace(&format!("@{seq}"), &time_ns(network, seq)));
     fs::write(network.dir().join("breaks.csv"), rows).unwrap();
     network.run(&[&["amend", "breaks.csv", "--to"], flags].concat())
 }
@@ -73,19 +89,26 @@ fn subscribers_are_told_of_amendments_and_a_receipt_proves_the_restated_bar() {
 #[test]
 fn a_file_is_applied_whole_or_not_at_all_and_only_by_a_publisher_that_may() {
     let network = with_tape();
-    let wrong = format!("{BREAKS}bust;4;ZINC;5;1;;\n");
+    let wrong = format!("{BREAKS}bust;4;@4;ZINC;5;1;;\n");
     let cause = "breaks.csv: line 5: trade 4 is in \"TIN\", not \"ZINC\"\nno row was applied";
     amend(&network, &wrong, &["control.toml"]).refuses(cause);
     amend(&network, &wrong, &["control.toml", "--dry-run"]).refuses(cause);
     assert!(amend(&network, BREAKS, &["publisher.toml"]).ends_with(1).stderr().contains("--may-amend"));
     let checked = amend(&network, BREAKS, &["control.toml", "--dry-run"]).succeeds();
-    assert!(checked.stdout().ends_with("\ncorrect,3,COPPER,9001.5,3,9101.5,4,\n"));
+    assert!(
+        checked
+            .stdout()
+            .ends_with(&format!("\ncorrect,3,COPPER,9001.5,3,9101.5,4,,{}\n", time_ns(&network, 3)))
+    );
     // A new feed has amendments already, and the step can be repeated.
     network.operate(&["amendments", "enable"]).succeeds();
     assert!(amend(&network, BREAKS, &["control.toml"]).succeeds().stderr().contains("2 new, and 0"));
 
     let mut piped = network.run(&["amend", "--to", "control.toml", "-"]);
-    piped.write("action,seq,symbol,was_price,was_qty\nbust,3,COPPER,9101.5,4\n");
+    piped.write(&format!(
+        "action,seq,symbol,was_price,was_qty,was_time_ns\nbust,3,COPPER,9101.5,4,{}\n",
+        time_ns(&network, 3)
+    ));
     piped.succeeds();
     let said = amend(&network, BREAKS, &["control.toml"]).succeeds().stderr();
     assert!(said.contains("0 new, and 2") && said.contains("line 4 was applied before"), "{said}");
@@ -137,4 +160,37 @@ fn a_backup_alone_restores_an_acknowledged_amendment() {
     assert_eq!(second, first.replace("\"repeat\": false", "\"repeat\": true"));
     let result = network.run(&["query", "--feed", "feed.toml", "--json", &format!("{BAR} WINDOW 1h")]);
     assert_eq!(result.succeeds().events()[0]["rows"], bar(true));
+}
+
+#[test]
+#[ignore = "long"]
+fn a_row_that_was_written_before_a_rollback_never_hits_the_trade_that_got_its_number() {
+    let network = Network::brisk(1);
+    network.operate(&["publishers", "add", "control", "--may-amend", "--out", "control.toml"]).succeeds();
+    fs::write(network.dir().join("tape.csv"), TAPE).unwrap();
+    let publish = |acks| {
+        network.run(&["publish", "--to", "publisher.toml", "--stream", acks, "--acks", acks, "tape.csv"])
+    };
+    restart(&network, |data, image| copy_folder(data, image).unwrap());
+    publish("acks").succeeds();
+    restart(&network, roll_back);
+    publish("later").succeeds();
+    let untimed = "action,seq,symbol,was_price,was_qty\nbust,4,TIN,5,1\n";
+    amend(&network, untimed, &["control.toml"]).refuses("add was_time_ns");
+    amend(&network, BREAKS, &["control.toml"]).refuses("line 3: trade 2 has time_ns");
+}
+
+#[test]
+fn a_correction_that_was_undone_is_neither_dropped_nor_made_again_unasked() {
+    let network = with_tape();
+    let correct = |was, now, id| {
+        let rows = format!(
+            "action,seq,was_time_ns,symbol,was_price,was_qty,price,qty,id\ncorrect,4,@4,TIN,{was},1,{now},1,{id}\n"
+        );
+        amend(&network, &rows, &["control.toml"])
+    };
+    correct(5, 6, "").succeeds();
+    correct(6, 5, "").succeeds();
+    correct(5, 6, "").refuses("has been undone since");
+    assert!(correct(5, 6, "again").succeeds().stderr().contains("1 new"));
 }

@@ -4,6 +4,7 @@ use std::fs;
 
 use serde_json::Value;
 
+use crate::amendments::time_ns;
 use crate::support::Network;
 
 const QUERIES: [&str; 4] = [
@@ -17,9 +18,14 @@ const QUERIES: [&str; 4] = [
 fn live_queries_and_a_waiting_receipt_pass_a_bust_without_a_gap_or_blame() {
     let network = Network::brisk(2);
     fs::write(network.dir().join("tape.csv"), "symbol,price,qty\nTIN,5,1\nTIN,900,1\n").unwrap();
-    fs::write(network.dir().join("bust.csv"), "action,seq,symbol,was_price,was_qty\nbust,2,TIN,900,1\n")
-        .unwrap();
-    network.run(&["publish", "--to", "publisher.toml", "--stream", "tape", "tape.csv"]).succeeds();
+    network
+        .run(&["publish", "--to", "publisher.toml", "--stream", "tape", "--acks", "acks", "tape.csv"])
+        .succeeds();
+    let rows = format!(
+        "action,seq,symbol,was_price,was_qty,was_time_ns\nbust,2,TIN,900,1,{}\n",
+        time_ns(&network, 2)
+    );
+    fs::write(network.dir().join("bust.csv"), rows).unwrap();
     network.operate(&["publishers", "add", "control", "--may-amend", "--out", "control.toml"]).succeeds();
     // No period is to end during the test.
     let since =

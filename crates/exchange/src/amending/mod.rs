@@ -3,6 +3,7 @@
 //! Signed history is the only lasting record of amendments. So a repeat is recognised by any leader, after any restore that
 //! has kept the amendment, and the replicated state holds only those that wait for the end of the open page.
 
+mod gaps;
 mod round;
 mod verdicts;
 
@@ -21,6 +22,7 @@ use tokio::sync::{OwnedMutexGuard, watch};
 use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
 
+use self::gaps::Awaited;
 use self::round::{Basis, Round};
 use crate::command::{Command, Outcome};
 use crate::conversation::{End, keep_told};
@@ -73,7 +75,7 @@ async fn settle(
     rows: Arc<[Amendment]>,
     outgoing: &mut Outgoing,
 ) -> Result<Result<Vec<AmendAck>, Unmatched>, End> {
-    let (mut are_repeats, mut most_read) = (vec![true; rows.len()], 0);
+    let (mut are_repeats, mut most_read, mut awaited) = (vec![true; rows.len()], 0, Awaited::default());
     loop {
         // 1. Judge the rows by the signed history and the open page's amendments, and make a record of each new one.
         //    The records are checked here, where a failure is only a refusal.
@@ -83,10 +85,13 @@ async fn settle(
             Ok(round) => round,
             Err(missing) => {
                 drop(turn);
-                let reason = format!(
-                    "it leads, and its {missing}; if `tickproof status` shows that in a gap, these rows cannot be applied \
-                     until `tickproof salvage` has filled it"
-                );
+                let reason = format!("it leads, and its {missing}");
+                if keep_told(outgoing, &reason, awaited.is_in_gap(shared, missing)).await? {
+                    return Err(End::Refused(format!(
+                        "{missing} at every member, and may hold a trade of these rows or an amendment of one. They cannot be \
+                         applied until `tickproof salvage` has filled that gap"
+                    )));
+                }
                 keep_told(outgoing, &reason, sleep(MENDING_TIME)).await?;
                 continue;
             }

@@ -3,11 +3,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use tickproof_core::{Amendment as Record, Epoch, Format, Seq, Timeline, TradeKind};
+use tickproof_core::{Amendment as Record, Epoch, Format, Seq, TradeKind};
 use tickproof_forest::{Restater, Unavailable, View};
 use tickproof_publisher::{AmendAck, Amendment, Unmatched};
 
-use super::verdicts::{Reported, Verdict, judge};
+use super::verdicts::{Verdict, judge};
 use crate::replica::page_end;
 use crate::shared::Shared;
 
@@ -76,7 +76,6 @@ struct Earlier {
 struct Opened {
     restater: Restater,
     last: Seq,
-    follows_recovery: bool,
 }
 
 pub(super) struct Round {
@@ -109,9 +108,7 @@ impl Round {
                     }
                     on_epoch();
                 }
-                let found =
-                    opened.as_ref().and_then(|it| Some((it.restater.reported(seq)?, it.follows_recovery)));
-                let Some((trade, follows_recovery)) = found else {
+                let Some(trade) = opened.as_ref().and_then(|it| it.restater.reported(seq)) else {
                     return Ok(Err(format!("the leader's history files lack trade {}", seq.0)));
                 };
                 if !TradeKind::of_lane(&trade.symbol).0.is_regular() {
@@ -120,7 +117,7 @@ impl Round {
                         seq.0
                     )));
                 }
-                Ok(Ok(Reported { trade: trade.clone(), follows_recovery }))
+                Ok(Ok(trade.clone()))
             };
             let given = Vec::from_iter(indices.iter().map(|index| &rows[*index]));
             let verdicts = judge(&given, &Vec::from_iter(own.iter().map(|(_, row)| row)), read)?;
@@ -188,5 +185,5 @@ fn open(
     for (_, amendment) in earlier.by_trade.range(near).flat_map(|(_, own)| own) {
         restater.amend(amendment.seq, amendment.now, "");
     }
-    Ok(Ok(Opened { restater, last, follows_recovery: Timeline::of(signed.delegation.serial) > Timeline(0) }))
+    Ok(Ok(Opened { restater, last }))
 }

@@ -5,13 +5,6 @@ use std::collections::{HashMap, HashSet};
 use tickproof_core::Trade;
 use tickproof_publisher::{Amendment, quoted};
 
-/// A trade as it was reported.
-pub(super) struct Reported {
-    pub(super) trade: Trade,
-    /// Whether it was signed after a recovery, so that a trade which was given up may have had its number.
-    pub(super) follows_recovery: bool,
-}
-
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(super) enum Verdict {
     /// It equals the trade's amendment with this index, which is an earlier one or a new row before it.
@@ -26,14 +19,14 @@ pub(super) enum Verdict {
 pub(super) fn judge<E>(
     rows: &[&Amendment],
     earlier: &[&Amendment],
-    mut read: impl FnMut() -> Result<Result<Reported, String>, E>,
+    mut read: impl FnMut() -> Result<Result<Trade, String>, E>,
 ) -> Result<Vec<Verdict>, E> {
     // A time says which trade a row is for, and is no part of the change.
-    let change = |row: &Amendment| Amendment { was_time_ns: None, ..row.clone() };
+    let change = |row: &Amendment| Amendment { was_time_ns: 0, ..row.clone() };
     let mut places: HashMap<_, _> = earlier.iter().copied().map(change).zip(0..).collect();
     let time_ns = match earlier.first() {
-        Some(amended) => amended.was_time_ns,
-        None => read()?.ok().map(|reported| reported.trade.time_ns),
+        Some(amended) => Some(amended.was_time_ns),
+        None => read()?.ok().map(|reported| reported.time_ns),
     };
     let (mut newest, mut count) = (earlier.last().copied(), earlier.len());
     let (mut verdicts, mut given) = (Vec::new(), HashSet::new());
@@ -60,30 +53,39 @@ pub(super) fn judge<E>(
             },
         });
     }
+    if let Some(last @ Verdict::Repeat(_)) = verdicts.last_mut()
+        && newest.is_some_and(|newest| is_undone(rows, newest))
+    {
+        *last = Verdict::Unmatched(
+            "this change was made before, and has been undone since; remove the row if you are repeating an earlier run, or \
+             give it a new id to make the change again"
+                .into(),
+        );
+    }
     Ok(verdicts)
+}
+
+/// Whether the `newest` amendment has put the trade back where these rows could change it again, and no id says if they are to.
+fn is_undone(rows: &[&Amendment], newest: &Amendment) -> bool {
+    rows.last().is_some_and(|last| last.id.is_empty() && last.now != newest.now)
+        && rows.iter().any(|row| Some(row.was) == newest.now)
 }
 
 /// Why a row is for another trade than the one that has its number and this time.
 fn other_time(row: &Amendment, time_ns: u64) -> Option<String> {
-    let given = row.was_time_ns.filter(|given| *given != time_ns)?;
+    let given = Some(row.was_time_ns).filter(|given| *given != time_ns)?;
     Some(format!(
-        "trade {} has time_ns {time_ns}, not {given}; if a recovery gave the row's trade up, remove the row",
+        "trade {} has time_ns {time_ns}, not {given}; if a recovery or a rollback gave the row's trade up, remove the row",
         row.seq.0
     ))
 }
 
-fn compare(row: &Amendment, reported: Reported, newest: Option<&Amendment>) -> Result<(), String> {
-    let (seq, Trade { symbol, price, qty, reference, .. }) = (row.seq.0, reported.trade);
+fn compare(row: &Amendment, reported: Trade, newest: Option<&Amendment>) -> Result<(), String> {
+    let (seq, Trade { symbol, price, qty, reference, .. }) = (row.seq.0, reported);
     match newest.map_or(Some((price, qty)), |newest| newest.now) {
         _ if *symbol != *row.symbol => {
             Err(format!("trade {seq} is in {}, not {}", quoted(&symbol), quoted(&row.symbol)))
         }
-        _ if reported.follows_recovery && row.was_time_ns.is_none() => Err(format!(
-            "trade {seq}, with the ref {}, was signed after a recovery, so a trade that was given up may have had the \
-             same number; add a column was_time_ns, with the time_ns from the acknowledgement or result that gave you \
-             this seq. Release 0.4.0 ignores that column, so upgrade it first",
-            quoted(&reference)
-        )),
         None => Err(format!("trade {seq} has been busted, and a bust is final")),
         Some((price, qty)) if (price, qty) != row.was => {
             let has = if newest.is_some() { "has been corrected to" } else { "has" };
@@ -108,34 +110,28 @@ mod tests {
             was: (Price(was), Qty(1)),
             now,
             id: id.into(),
-            was_time_ns: None,
+            was_time_ns: 5,
         }
     }
 
     fn verdicts(rows: &[&Amendment], earlier: &[&Amendment]) -> Vec<Verdict> {
-        judge(rows, earlier, || reported(false)).unwrap()
+        judge(rows, earlier, reported).unwrap()
     }
 
-    fn reported(follows_recovery: bool) -> Result<Result<Reported, String>, ()> {
+    fn reported() -> Result<Result<Trade, String>, ()> {
         let (symbol, reference, side, kind) = ("TIN".into(), "".into(), Side::Buy, TradeKind::REGULAR);
         let trade =
             Trade { seq: Seq(7), time_ns: 5, symbol, price: Price(1), qty: Qty(1), side, reference, kind };
-        Ok(Ok(Reported { trade, follows_recovery }))
+        Ok(Ok(trade))
     }
 
     #[test]
-    fn a_number_that_may_have_been_used_twice_needs_its_trade_s_time() {
-        let [untimed, own, lost] =
-            &[None, Some(5), Some(4)].map(|was_time_ns| Amendment { was_time_ns, ..row(1, 0, "") });
-        let after_recovery =
-            |row, earlier: &[_]| judge(&[row], earlier, || reported(true)).unwrap().remove(0);
-        let says = |verdict, part| matches!(verdict, Verdict::Unmatched(reason) if reason.contains(part));
-        assert!(says(after_recovery(untimed, &[]), "add a column was_time_ns"));
-        assert!(says(after_recovery(lost, &[]), "has time_ns 5, not 4"));
-        assert!(says(after_recovery(lost, &[own]), "has time_ns 5, not 4"));
-        assert!(says(verdicts(&[lost], &[]).remove(0), "has time_ns 5, not 4"));
-        assert_eq!(after_recovery(own, &[]), Verdict::New);
-        assert_eq!([own, untimed].map(|row| after_recovery(row, &[own])), [0, 0].map(Verdict::Repeat));
+    fn a_row_for_a_lost_trade_is_neither_applied_to_its_successor_nor_taken_for_a_repeat() {
+        let [own, lost] = &[5, 4].map(|was_time_ns| Amendment { was_time_ns, ..row(1, 0, "") });
+        for earlier in [&[][..], &[own]] {
+            let verdict = verdicts(&[lost], earlier).remove(0);
+            assert!(matches!(verdict, Verdict::Unmatched(reason) if reason.contains("has time_ns 5, not 4")));
+        }
     }
 
     /// The new ones, unless any row is refused.
@@ -167,6 +163,9 @@ mod tests {
         assert_eq!(verdicts(&[up, again], &[up, down]), [Verdict::Repeat(0), Verdict::New]);
         assert_eq!(verdicts(&[up, up], &[]), [Verdict::New, Verdict::Repeat(0)]);
         assert_eq!(accepted(&[up, down, up], &[]), None);
+        assert_eq!(accepted(&[up], &[up, down]), None);
+        assert_eq!(accepted(&[down, up], &[up]), None);
+        assert_eq!(accepted(&[up, down], &[up, down]), Some(Vec::new()));
     }
 
     #[test]

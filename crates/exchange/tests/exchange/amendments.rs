@@ -2,6 +2,7 @@
 
 use std::thread;
 
+use parking_lot::Mutex;
 use tickproof_core::{MAX_EDGE_AMENDMENTS, Price, Qty, Seq};
 use tickproof_forest::{FileId, Kind, PAGE_EPOCHS};
 use tickproof_publisher::{AmendAck, AmendError, Amendment, PublisherFile, Start, amend, check_amendments};
@@ -10,16 +11,23 @@ use tokio::task::JoinHandle;
 use crate::cluster::{Cluster, eventually};
 use crate::machine::names;
 use crate::scene::{ALL, Scene};
+use crate::witness::Witness;
 
-/// The first stream's trades have their numbers for prices. A new price of 0 stands for a bust.
+/// The first stream's trades have their numbers for prices. A new price of 0 stands for a bust. [`timed`] adds the time.
 fn change(seq: u64, was: i64, now: i64) -> Amendment {
     let (symbol, now) =
         (["COPPER", "GOLD", "TIN"][seq as usize % 3].into(), (now != 0).then_some((Price(now), Qty(1))));
-    Amendment { seq: Seq(seq), symbol, was: (Price(was), Qty(1)), now, id: String::new(), was_time_ns: None }
+    Amendment { seq: Seq(seq), symbol, was: (Price(was), Qty(1)), now, id: String::new(), was_time_ns: 0 }
 }
 
 pub fn bust(seq: u64) -> Amendment {
     change(seq, seq as i64, 0)
+}
+
+fn timed(witness: &Mutex<Witness>, rows: &[Amendment]) -> Vec<Amendment> {
+    let time_ns =
+        |row: &Amendment| witness.lock().trades.get(&row.seq.0).map_or(0, |(_, trade)| trade.time_ns);
+    rows.iter().map(|row| Amendment { was_time_ns: time_ns(row), ..row.clone() }).collect()
 }
 
 type Running = JoinHandle<Result<Vec<AmendAck>, AmendError>>;
@@ -33,7 +41,7 @@ impl Cluster {
 
     /// Checks that the rows are signed already when they are acknowledged.
     fn start_amending(&self, file: &PublisherFile, rows: &[Amendment]) -> Running {
-        let (file, rows, witness) = (file.clone(), rows.to_vec(), self.witness.clone());
+        let (file, rows, witness) = (file.clone(), timed(&self.witness, rows), self.witness.clone());
         self.runtime.spawn(async move {
             amend(&file, &rows).await.inspect(|acks| witness.lock().amendments_acknowledged(&rows, acks))
         })
@@ -84,13 +92,19 @@ fn rows_are_applied_all_or_none_and_a_repeat_changes_nothing() {
         "row 5: the feed has no trade 10\nrow 6: trade 2 has price 2 and qty 1, not 3 and 1\n\
          row 7: the feed has no trade 0\nno row was applied"
     );
-    assert_eq!(cluster.runtime.block_on(check_amendments(&file, &[bust(5)])).unwrap(), 0);
+    assert_eq!(
+        cluster.runtime.block_on(check_amendments(&file, &timed(&cluster.witness, &[bust(5)]))).unwrap(),
+        0
+    );
 
     let acks = cluster.amend(&file, &rows).unwrap();
     let flags = Vec::from_iter(acks.iter().map(|ack| (ack.is_repeat, ack.is_superseded)));
     assert_eq!(flags, [(false, true), (false, false), (false, false), (true, false)]);
     let stream = cluster.open(&file, "own", Start::New);
-    assert_eq!(cluster.runtime.block_on(stream.publisher.amend(&rows)).unwrap(), repeated(&acks));
+    assert_eq!(
+        cluster.runtime.block_on(stream.publisher.amend(&timed(&cluster.witness, &rows))).unwrap(),
+        repeated(&acks)
+    );
     assert_eq!(cluster.amend(&file, &[]), Ok(Vec::new()));
     let refusal = cluster.amend(&file, &[bust(1), change(1, 1, 2), bust(2)]).unwrap_err();
     assert!(
@@ -170,7 +184,7 @@ fn chains_of_corrections_from_several_publishers_outlast_every_way_of_losing_a_l
         let mut price = seq as i64;
         while stop.get().is_none() {
             let rows = [change(seq, price, price + 10), change(seq, price + 10, price + 20)];
-            let acks = runtime.block_on(amend(&file, &rows)).unwrap();
+            let acks = runtime.block_on(amend(&file, &timed(&witness, &rows))).unwrap();
             witness.lock().amendments_acknowledged(&rows, &acks);
             price += 20;
             thread::sleep(std::time::Duration::from_millis(150 * seq));
@@ -222,21 +236,16 @@ fn a_restore_keeps_the_amendments_of_the_backup_and_those_that_only_a_relay_held
 
 #[test]
 #[ignore = "long"]
-fn a_row_without_a_time_never_hits_a_trade_that_was_signed_after_a_recovery() {
-    let mut scene = Scene::start(&[]);
-    scene.cluster.runtime.block_on(scene.cluster.operator().backup(&scene.backup)).unwrap();
-    scene.lose(&ALL);
-    scene.restore(&ALL);
-    let cluster = scene.cluster;
-    cluster.recovered().unwrap();
-    let file = cluster.amender("control");
-    cluster.open(&file, "later", Start::New).publish(1);
-
-    let row = Amendment::bust(&cluster.witness.lock().trades[&6].1);
-    let untimed = Amendment { was_time_ns: None, ..row.clone() };
-    assert!(cluster.amend(&file, &[untimed]).unwrap_err().contains("was signed after a recovery"));
-    cluster.amend(&file, &[row, bust(5)]).unwrap();
-    cluster.finish_amended(6, 2);
+fn an_amendment_that_needs_a_file_which_no_member_has_is_refused() {
+    let (mut cluster, file) = with_trades(3, 5);
+    cluster.wait_for_compaction();
+    cluster.kill(&ALL);
+    ALL.into_iter().for_each(|id| cluster.restart(id));
+    cluster.wait_until_all_serve();
+    let page = cluster.witness.lock().trades[&1].0 / PAGE_EPOCHS;
+    ALL.into_iter().for_each(|id| _ = cluster.damage(id, FileId { kind: Kind::Trades, page }));
+    let refusal = cluster.amend(&file, &[bust(1)]).unwrap_err();
+    assert!(refusal.contains("is missing at every member"), "{refusal}");
 }
 
 #[test]
@@ -268,7 +277,7 @@ fn an_expired_trade_is_refused_and_its_earlier_amendment_is_still_a_repeat() {
     std::fs::write(&path, format!("retention_s = 2\n{}", std::fs::read_to_string(&path).unwrap())).unwrap();
     cluster.restart(0);
     let refusal = eventually("the trade expires", || {
-        cluster.runtime.block_on(check_amendments(&file, &[bust(2)])).err()
+        cluster.runtime.block_on(check_amendments(&file, &timed(&cluster.witness, &[bust(2)]))).err()
     });
     assert!(refusal.to_string().contains("row 1: trade 2 is older than the exchange keeps"), "{refusal}");
     cluster.stream("second").publish(3);

@@ -10,6 +10,7 @@ use tickproof_lab::cluster::Node;
 use tickproof_lab::liar::Mode;
 
 use super::rig::{Reply, Server, target};
+use crate::amendments::time_ns;
 use crate::rollbacks::{publish, restart, roll_back};
 use crate::support::{Ledger, Network, QUERIES, Run, results, skip, wait_until};
 
@@ -164,7 +165,11 @@ fn a_new_reader_is_told_of_a_whole_step_after_another_has_resumed_within_it() {
     let network = Network::brisk(1);
     publish(&network, "tin", 2);
     network.operate(&["publishers", "add", "control", "--may-amend", "--out", "control.toml"]).succeeds();
-    let rows = "action,seq,symbol,was_price,was_qty\nbust,1,TIN,1,1\n";
+    network
+        .run(&["publish", "--to=publisher.toml", "--stream=tin", "--resume", "--acks=acks", "trades.csv"])
+        .succeeds();
+    let rows =
+        format!("action,seq,symbol,was_price,was_qty,was_time_ns\nbust,1,TIN,1,1,{}\n", time_ns(&network, 1));
     std::fs::write(network.dir().join("bust.csv"), rows).unwrap();
     let bust = epoch(&network.run(&["amend", "--to", "control.toml", "bust.csv"]).succeeds().events()[0]);
     let with_next_result = |minute| {
