@@ -48,7 +48,7 @@ def _signed_rows(history: History) -> Iterator[tuple[int, Json]]:
 
 
 def _was_undone(history: History, run: Json) -> bool:
-    """Whether another file had put a trade back where this one's rows with no id could change it."""
+    """Whether a trade had been put back where this file's rows with no id could change it."""
     rows = _rows(history, run)
     unmarked = {seq for seq, row in {row["seq"]: row for row in rows}.items() if not row["id"]}
     starts = {(row["seq"], row["was_price"], row["was_qty"]) for row in rows}

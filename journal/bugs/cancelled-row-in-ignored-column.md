@@ -11,3 +11,9 @@ The manual admitted it. An independent model tester of publishing added that `--
 **Test.** `publish::misread::a_cancelled_row_is_not_signed_because_its_column_was_not_named`.
 
 **Cost.** A file in which such a word belongs to a trade needs flags. A venue's own code, or a total with an unknown label, is still signed: the same bytes are a trade at another venue. `publish::known_issues` shows that.
+
+**Second fix.** A column with a heading such as `Status`, `Flag` or `Correction` is now checked like `action`, so any code in it is refused until the user lists it. A total is also known by its numbers, in any language.
+`a_venue_s_own_code_in_a_column_of_statuses_is_refused_until_it_is_explained` and `a_total_with_an_unknown_label_is_known_by_its_numbers` fail without those. Such files now need `--actions`, and a trade that sums the rows above it by chance needs `--no-totals`.
+
+**What is left.** A code under any other heading, and an unknown label on a row that sums nothing above it, are still signed. `X` under `type` is a cancel at one venue and a cross at another, and `RAZEM` may be a ticker.
+Only refusing every unread column and every unlisted symbol would end that. The first would be answered by pasting the names that the command prints today, and the cancel would be signed all the same.

@@ -9,3 +9,5 @@ An independent model tester of publishing found it. 4 KiB of zeros dropped 89 ro
 **Test.** `publish::misread::zeros_in_the_place_of_rows_are_refused_wherever_they_start`.
 
 **Cost.** One more search of each row's bytes. A file that pads wider fields with NULs is refused.
+
+**The message.** For such a file it blamed only a power cut. Wide padding and a hole are the same bytes, so the refusal stays, and it now says how to remove padding. The same test checks that.

@@ -146,11 +146,11 @@ impl Outbox {
     /// Queues all of the rows or, with an error, none.
     fn send(&self, py: Python<'_>, rows: &Bound<'_, PyAny>) -> PyResult<Vec<Acked>> {
         self.wait(py, |_| true)?;
-        let (mut checked, mut fields) = (TradeBatch::default(), Vec::new());
+        let (mut checked, mut sums, mut fields) = (TradeBatch::default(), Default::default(), Vec::new());
         for (index, row) in rows.try_iter()?.enumerate() {
             fields.clear();
             fields.extend(row?.cast::<PyTuple>()?);
-            submission::push(&mut checked, &self.rules, &fields).map_err(|fault| match fault {
+            submission::push(&mut checked, &self.rules, &mut sums, &fields).map_err(|fault| match fault {
                 Fault::Bad(cause) => PyValueError::new_err(format!(
                     "row {} of these: {cause}; none of them was sent",
                     index + 1

@@ -6,15 +6,12 @@ use std::str::FromStr;
 
 use pyo3::exceptions::PyArithmeticError;
 use pyo3::prelude::*;
-use pyo3::types::{PyBool, PyFloat, PyInt, PyString};
+use pyo3::types::{PyBool, PyFloat, PyInt, PyString, PyTuple};
 use tickproof_core::{NumberError, Price, Qty, Side, Submission};
-use tickproof_publisher::{RowError, RowRules, TradeBatch};
+use tickproof_publisher::{RowError, RowRules, Status, Sums, TradeBatch};
 
 /// The significant digits that a float is sure to keep. Any beyond them come from its arithmetic.
 const FLOAT_DIGITS: usize = 15;
-
-/// A float is taken for a widened `float32` if that shows this many digits fewer.
-const WIDENED_DIGITS: usize = 4;
 
 /// Every number of up to this many digits is the shortest form of its `float32`, if it equals that.
 const NARROW_DIGITS: u32 = 7;
@@ -35,7 +32,9 @@ impl From<String> for Fault {
 impl From<RowError> for Fault {
     fn from(error: RowError) -> Self {
         let remedy = match error {
-            RowError::Total(_) => "; drop the row, or give Publisher no_totals=True if every row is a trade",
+            RowError::Total(_) | RowError::Sum => {
+                "; drop the row, or give Publisher no_totals=True if every row is a trade"
+            }
             RowError::Unlisted(_) => "; drop the row, or add the symbol to the Publisher's symbols",
             RowError::Kind(_) => {
                 "; say what the values mean, as in Publisher's kinds={'odd': ['I', 'X'], 'regular': '*'}"
@@ -45,6 +44,10 @@ impl From<RowError> for Fault {
             }
             RowError::Cancel(_) => {
                 "; drop the row, and give a bust to amend(). If it is a trade, drop that column"
+            }
+            RowError::Status(..) => {
+                "; drop the row, and give a bust or correction to amend(). If it is a trade, give Publisher \
+                 actions={'new': 'T'} with that value, or drop that column"
             }
             RowError::Action(_) => {
                 "; drop the row, and give a bust or correction to amend(). If it is a trade, \
@@ -58,13 +61,25 @@ impl From<RowError> for Fault {
 }
 
 /// Appends a row, or says what is wrong with it. The row has its symbol, price, quantity, side, ref, action and kind, and then
-/// its ignored fields. It may stop after the quantity.
-pub fn push(batch: &mut TradeBatch, rules: &RowRules, row: &[Bound<'_, PyAny>]) -> Result<(), Fault> {
+/// its ignored fields. It may stop after the quantity. In the place of an action it may have pairs of a [`Status`] and its value.
+pub fn push(
+    batch: &mut TradeBatch,
+    rules: &RowRules,
+    sums: &mut Sums,
+    row: &[Bound<'_, PyAny>],
+) -> Result<(), Fault> {
     let [symbol, price, qty, rest @ ..] = row else { return Err(Fault::Bad("it is short".into())) };
     let none = symbol.py().None().into_bound(symbol.py());
     let [side, reference, action, kind] =
         [0, 1, 2, 3].map(|at| rest.get(at).filter(|value| is_given(value)).unwrap_or(&none));
-    if !action.is_none() {
+    if let Ok(statuses) = action.cast::<PyTuple>() {
+        for pair in statuses {
+            let (heading, value): (String, Bound<'_, PyAny>) = pair.extract().map_err(Fault::Raised)?;
+            if let Some(column) = Status::of(&heading).filter(|_| is_given(&value) && !value.is_none()) {
+                rules.check_status(&column, &value.str().map_err(Fault::Raised)?.to_string_lossy())?;
+            }
+        }
+    } else if !action.is_none() {
         rules.check_action(&action.str().map_err(Fault::Raised)?.to_string_lossy())?;
     }
     let symbol = symbol_of(symbol)?;
@@ -78,9 +93,16 @@ pub fn push(batch: &mut TradeBatch, rules: &RowRules, row: &[Bound<'_, PyAny>]) 
     let (price, qty) = (price_of("price", price)?, qty_of("qty", qty)?);
     let others = rest.iter().skip(3).filter_map(text).map(str::as_bytes);
     let kind = rules.kind(&code("kind", kind)?)?;
-    batch
-        .push_as(kind, &rules.admit(Submission { symbol, price, qty, side, reference: &reference }, others)?);
+    let trade = rules.admit(Submission { symbol, price, qty, side, reference: &reference }, others)?;
+    rules.check_sums(sums, &trade)?;
+    batch.push_as(kind, &trade);
     Ok(())
+}
+
+/// Whether a column with this heading may say that a row is no new trade.
+#[pyfunction]
+pub fn is_status(heading: &str) -> bool {
+    Status::of(heading).is_some()
 }
 
 /// A frame has NaN for a missing value.
@@ -142,8 +164,8 @@ fn number<T: FromStr<Err = NumberError> + PartialEq + Display>(
         as_shown(value).map_err(Fault::Raised)?.map_err(|error| format!("{part} {value:?} {error}"))?;
     if let Some(narrow) = before_widening(value) {
         return Err(Fault::Bad(format!(
-            "{part} {value:?} may be {narrow}, widened from a float32; send the frame itself, or give the number that you \
-             mean as text"
+            "{part} {value:?} may be {narrow}, widened from a float32; send the frame of float32 itself, or give the number that you \
+             mean as text or as a Decimal"
         )));
     }
     // A narrow float stands both for its shortest digits and for the number that it equals.
@@ -156,7 +178,7 @@ fn number<T: FromStr<Err = NumberError> + PartialEq + Display>(
     }
 }
 
-/// The `float32` that a float, or a scalar of Arrow's, has most likely been made from.
+/// The `float32` that a float, or a scalar of Arrow's, may have been made from, if that shows another number.
 fn before_widening(value: &Bound<'_, PyAny>) -> Option<f32> {
     let wide: f64 = match value.cast::<PyFloat>() {
         Ok(float) => float.value(),
@@ -165,16 +187,7 @@ fn before_widening(value: &Bound<'_, PyAny>) -> Option<f32> {
         }
         Err(_) => value.call_method0("as_py").ok()?.extract().ok()?,
     };
-    // Bonds are priced in 256ths.
-    if wide.abs() < 1024.0 && (wide * 256.0).fract() == 0.0 {
-        return None;
-    }
-    let digits =
-        |text: String| text.bytes().take_while(|byte| *byte != b'e').filter(u8::is_ascii_digit).count();
-    Some(wide as f32).filter(|narrow| {
-        f64::from(*narrow) == wide
-            && digits(format!("{wide:e}")) >= digits(format!("{narrow:e}")) + WIDENED_DIGITS
-    })
+    Some(wide as f32).filter(|narrow| f64::from(*narrow) == wide && narrow.to_string().parse() != Ok(wide))
 }
 
 /// The value of a NumPy float that has fewer bits than Python's.

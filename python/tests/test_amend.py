@@ -1,7 +1,9 @@
 """Busts and corrections from Python, and what its subscribers then see."""
 
 import pickle
+import sqlite3
 import subprocess
+from contextlib import closing
 from decimal import Decimal
 from pathlib import Path
 
@@ -84,3 +86,12 @@ def test_a_bad_row_applies_none(network: Network, control: Path) -> None:
     with pytest.raises(PublishError, match="--may-amend"):
         tickproof.amend(network.folder / "publisher.toml", [good])
     assert not tickproof.amend(control, [good])[0].repeat
+
+
+def test_a_cursor_s_columns_are_not_swapped(network: Network, control: Path) -> None:
+    (trade,) = network.publish([("AM3", "1", "1", None, None)])
+    query = (
+        "SELECT 'correct' action, ? seq, 'AM3' symbol, 1 old_price, 1 old_qty, 2 qty, 9 price, '' id, ? time"
+    )
+    with closing(sqlite3.connect(":memory:")) as database, pytest.raises(ValueError, match="was_price and"):
+        tickproof.amend(control, database.execute(query, (trade.seq, trade.time_ns)))

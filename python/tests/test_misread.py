@@ -4,6 +4,7 @@ import csv
 import sqlite3
 from collections.abc import Iterator
 from contextlib import closing
+from decimal import Decimal
 from typing import Any
 
 import pandas
@@ -43,13 +44,13 @@ def test_a_boolean_is_no_kind_and_no_ref(network: Network) -> None:
             publisher.send([("MR2", 1, 1, None, True)])
 
 
-def test_a_widened_float32_is_refused_and_a_price_in_256ths_is_not(publisher: Publisher) -> None:
-    for price in (9101.1, 65432.12, 100000.12, 500000.1):
+def test_a_widened_float32_is_refused_and_a_decimal_in_256ths_is_not(publisher: Publisher) -> None:
+    for price in (9101.1, 65432.12, 100000.12, 500000.1, 999999.1, 110.50391):
         frame = pandas.DataFrame({"symbol": ["MR3"], "price": price, "qty": 2}).astype({"price": "float32"})
         rows: Any = frame.to_dict("records")
         with pytest.raises(ValueError, match=f"may be {price}, widened"):
             publisher.send(rows)
-    acks = publisher.send(("MR3", ticks / 256, 1) for ticks in range(200 * 256)) + publisher.flush()
+    acks = publisher.send(("MR3", Decimal(ticks / 256), 1) for ticks in range(200 * 256)) + publisher.flush()
     assert sum(ack.rows for ack in acks) == 200 * 256
 
 
@@ -74,7 +75,16 @@ def test_a_column_of_actions_is_not_missed(network: Network, publisher: Publishe
         checking.send([{"symbol": "MR5", "price": 1, "qty": 1, "status": "X"}])
 
 
-@pytest.mark.xfail(raises=pytest.fail.Exception, strict=True, reason="999999.125 is also a price in eighths")
-def test_a_widened_float32_with_a_short_tail_is_refused(publisher: Publisher) -> None:
-    with pytest.raises(ValueError, match="widened"):
-        publisher.send([("MR6", pandas.Series([999999.1], dtype="float32").tolist()[0], 1)])
+def test_a_venue_s_own_code_for_a_cancel_and_an_unknown_total_are_refused(network: Network) -> None:
+    frame = pandas.DataFrame(
+        {"symbol": "MR6", "price": [1, 2], "qty": 1, "status": ["F", "X"], "cancelled": False}
+    )
+    records: Any = frame.to_dict("records")
+    with Publisher(network.folder / "publisher.toml", "codes", actions={"new": "F"}) as publisher:
+        for rows in (frame, records):
+            with pytest.raises(ValueError, match='row 2 of these: "X" under "status"'):
+                publisher.send(rows)
+        with pytest.raises(ValueError, match="row 3 of these: it may be a row of totals"):
+            publisher.send([("MR6", 10, 1), ("MR6", 11, 2), ("Razem", 21, 3)])
+        publisher.send(frame.iloc[:1])
+    assert published(network, "MR6") == [("1", "1", None, None)]

@@ -43,14 +43,14 @@ def test_rows_and_frames_become_exact_trades(network: Network) -> None:
             "qty": pandas.Series([0.1, 1e-5], dtype="float32"),
             "side": ["Sell", None],
             "ref": [17, 18],
-            "cancelled": False,
+            "settled": False,
         }
     )
     with Publisher(network.folder / "publisher.toml", "exact") as publisher:
         acks = publisher.send(
             [("PY1", Decimal("1E+3"), 2), {"symbol": "PY1", "price": "-1.5", "qty": 0.1 + 0.2}]
         )
-        with pytest.warns(UserWarning, match="cancelled"):
+        with pytest.warns(UserWarning, match="settled"):
             acks += publisher.send(frame)
         acks += publisher.flush()
     assert (acks[0].first_row, sum(ack.rows for ack in acks)) == (1, 4)

@@ -56,9 +56,7 @@ def _fields(rows: Any) -> Iterator[tuple[Any, ...]]:
         yield from zip(*(column_values(frame, key) for key in _keys(tuple(frame.columns))), strict=True)
         return
     known, keys = None, tuple[Any, ...]()
-    # A query of a table of trades calls the old values `price` and `qty`.
-    names_old = "was_price" in str(getattr(rows, "description", "")).lower()
-    for row in described(rows, _PARTS) if names_old else rows:
+    for row in described(rows, _PARTS):
         names = None if type(row) in (tuple, list) else names_of(row)
         if names is None:
             if not isinstance(row, tuple | list) or len(row) != len(_PARTS):

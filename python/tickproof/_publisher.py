@@ -5,11 +5,13 @@ from __future__ import annotations
 import os
 import warnings
 from collections.abc import Iterable, Iterator, Mapping, Set
+from functools import lru_cache
+from itertools import repeat
 from os import PathLike
 from typing import TYPE_CHECKING, Any, NamedTuple
 
 from ._amend import AmendAck, amend
-from ._native import Outbox, PublishError
+from ._native import Outbox, PublishError, is_status
 from ._tables import by_name, column_values, described, find, is_frame, names_of, warn_of, with_columns
 
 if TYPE_CHECKING:
@@ -18,6 +20,7 @@ if TYPE_CHECKING:
 _REQUIRED = ("symbol", "price", "qty")
 _OPTIONAL = ("side", "ref")
 _PARTS = (*_REQUIRED, *_OPTIONAL, "action")
+_ACTION = _PARTS.index("action")
 _PLAIN_LENGTHS = range(len(_REQUIRED), len(_PARTS))
 
 
@@ -37,7 +40,7 @@ class Publisher:
     With `resume`, send the stream's rows again from the first: those that the exchange has are compared
     and skipped, and their acknowledgements come again as far as the exchange keeps them. Without it, a stream
     that has rows is refused. Leaving a `with` block waits for every acknowledgement, unless an error ends it.
-    `new_trades`, without `resume`, starts a stream that was refused because a restored feed may have its rows.
+    `new_trades`, without `resume`, starts a stream that was refused because the feed may have its rows.
 
     A row that may be no trade is refused. `no_totals` says that a field such as "Total" or "SUM" labels no
     row of totals. `actions`, as in `{"new": "T"}`, says which values of a column named `action` mean a new
@@ -167,7 +170,7 @@ def _words(given: str | Iterable[str]) -> list[str]:
 
 def _rows(rows: Any, kind: str | None, needed: tuple[str, ...]) -> Iterator[tuple[Any, ...]]:
     """Each row's parts, and then its ignored fields."""
-    known, keys = None, tuple[Any, ...]()
+    known, keys, statuses = None, tuple[Any, ...](), list[Any]()
     for row in described(rows, (*_REQUIRED, *_OPTIONAL, kind or "action", "action")):
         if type(row) in (tuple, list) and len(row) in _PLAIN_LENGTHS:
             yield tuple(row)
@@ -184,28 +187,46 @@ def _rows(rows: Any, kind: str | None, needed: tuple[str, ...]) -> Iterator[tupl
             yield tuple(row)
             continue
         if names != known:
-            ignored = [name for name in names if name not in _find(names, kind, needed)]
+            parts, statuses = _find(names, kind, needed)
+            ignored = [name for name in names if name not in (*parts, *statuses)]
             warn_of(ignored)
-            known, keys = names, (*_find(names, kind, needed), *ignored)
+            known, keys = names, (*parts, *ignored)
         named = row if type(row) is dict else by_name(row, names)
-        yield tuple([None if key is None else named[key] for key in keys])
+        fields = [None if key is None else named[key] for key in keys]
+        if statuses:
+            fields[_ACTION] = tuple((name, named[name]) for name in statuses)
+        yield tuple(fields)
 
 
 def _columns(frame: Any, kind: str | None, needed: tuple[str, ...]) -> Iterator[tuple[Any, ...]]:
     """Like `_rows`, for a frame."""
     frame = with_columns(frame, (*_PARTS, kind) if kind else _PARTS)
-    keys = _find(tuple(frame.columns), kind, needed)
-    warn_of([name for name in frame.columns if name not in keys])
+    keys, statuses = _find(tuple(frame.columns), kind, needed)
+    warn_of([name for name in frame.columns if name not in (*keys, *statuses)])
+    columns = [column_values(frame, key) for key in keys]
+    if statuses:
+        columns[_ACTION] = zip(
+            *(zip(repeat(name), column_values(frame, name)) for name in statuses), strict=True
+        )
 
     # A total's label may be in any other text.
     others = [column for name, column in frame.items() if name not in keys]
     others += map(frame.index.get_level_values, range(frame.index.nlevels))
     labels = [other.tolist() for other in others if other.dtype.kind in "OU"]
-    return zip(*(column_values(frame, key) for key in keys), *labels, strict=True)
+    return zip(*columns, *labels, strict=True)
 
 
-def _find(names: tuple[Any, ...], kind: str | None, needed: tuple[str, ...]) -> tuple[Any, ...]:
-    """Each part's name among `names`, or None, and last that of the column `kind`."""
-    if kind is None:
-        return (*find(names, _PARTS, needed), None)
-    return find(names, (*_PARTS, kind), needed)
+@lru_cache(maxsize=64)
+def _find(
+    names: tuple[Any, ...], kind: str | None, needed: tuple[str, ...]
+) -> tuple[tuple[Any, ...], list[Any]]:
+    """Each part's name among `names`, or None, and last that of the column `kind`.
+
+    Also returns the columns that may stand in for a missing action.
+    """
+    sought = _PARTS if kind is None else (*_PARTS, kind)
+    parts = find(names, sought, ())
+    unread = [name for name in names if isinstance(name, str) and name not in parts]
+    statuses = list(filter(is_status, unread)) if parts[_ACTION] is None else []
+    find(names, (*sought, *statuses), tuple(part for part in needed if part != "action" or not statuses))
+    return (*parts, None) if kind is None else parts, statuses

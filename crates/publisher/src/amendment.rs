@@ -192,7 +192,7 @@ mod tests {
         assert_eq!(read("CORRECT", Some(-1), Some(0)), Ok(correction.clone()));
         assert_eq!(read("bust", None, Some(1)), Err(AmendmentError::BustWithValues));
         assert_eq!(read("correct", Some(1), None), Err(AmendmentError::CorrectionWithoutValues));
-        assert_eq!(read("correct", Some(i64::MIN), u64::MAX), Err(AmendmentError::NoChange));
+        assert_eq!(read("correct", Some(i64::MIN), Some(u64::MAX)), Err(AmendmentError::NoChange));
         assert_eq!(read("", None, None), Err(AmendmentError::Action(String::new())));
         for amendment in [bust, correction] {
             let mut untimed = Vec::new();
@@ -205,7 +205,7 @@ mod tests {
     #[test]
     fn a_symbol_and_an_id_are_short_and_undamaged() {
         let read = |symbol: &str, id: &str| {
-            Amendment::from_row("bust", (Seq(1), None), symbol, WAS, (None, None), id).err()
+            Amendment::from_row("bust", (Seq(1), 5), symbol, WAS, (None, None), id).err()
         };
         assert_eq!(read(&"s".repeat(64), &"i".repeat(64)), None);
         assert_eq!(read(&"s".repeat(65), ""), Some(AmendmentError::SymbolLength));

@@ -1,14 +1,17 @@
-//! Which rows of another program's table are trades. Each row is judged alone, whatever stands around it.
+//! Which rows of another program's table are trades.
 
 use std::collections::HashSet;
 
 use tickproof_core::{KindError, Submission, TradeKind};
 
 use crate::totals::is_label;
-use crate::{Invisible, KindCodes, TradeError, Undecodable, check_reference, check_trade, clean_symbol};
+use crate::{
+    Invisible, KindCodes, Status, Sums, TradeError, Undecodable, check_reference, check_trade, clean_symbol,
+};
 
 /// What venues write in a column of statuses for a trade that does not stand. No list of them is complete.
-const CANCELS: [&str; 7] = ["cancel", "cancelled", "canceled", "cancelado", "storniert", "bust", "busted"];
+const CANCELS: [&str; 9] =
+    ["cancel", "cancelled", "canceled", "cancelado", "storniert", "bust", "busted", "void", "voided"];
 
 /// Why a row is not taken for a trade.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -16,6 +19,14 @@ pub enum RowError {
     /// It has this label. See [`RowRules::no_totals`].
     #[error("{} may label a row of totals", quoted(.0))]
     Total(String),
+    /// Its numbers are those of a total. See [`RowRules::no_totals`].
+    #[error(
+        "it may be a row of totals, since its qty is the sum of those above it, and its price their sum or average"
+    )]
+    Sum,
+    /// It has this value under this heading. See [`RowRules::new_actions`].
+    #[error("{} under {} may mark a trade that was cancelled or corrected", quoted(.0), quoted(.1))]
+    Status(String, String),
     /// It has this action. See [`RowRules::new_actions`].
     #[error("the action {} may not be a new trade, and publishing a row never cancels or corrects another", quoted(.0))]
     Action(String),
@@ -76,6 +87,23 @@ impl RowRules {
             true => Ok(()),
             false => Err(RowError::Action(action.into())),
         }
+    }
+
+    /// The same for a value in another column that may say so. A table that has a column headed `action` needs no such check.
+    pub fn check_status(&self, column: &Status, value: &str) -> Result<(), RowError> {
+        match column.is_unmarked(value) || self.check_action(value).is_ok() {
+            true => Ok(()),
+            false => Err(RowError::Status(value.into(), column.heading.clone())),
+        }
+    }
+
+    /// Refuses a trade that may be the total of the rows `above` it, and otherwise adds it to them.
+    pub fn check_sums(&self, above: &mut Sums, trade: &Submission<'_>) -> Result<(), RowError> {
+        if !self.no_totals && above.are_in(trade) {
+            return Err(RowError::Sum);
+        }
+        above.add(trade);
+        Ok(())
     }
 
     /// Reads a value in the column of kinds.

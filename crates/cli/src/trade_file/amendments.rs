@@ -228,7 +228,7 @@ mod tests {
             ("bust,1,A,,1,,\n", "line 2: was_price \"\" is not a decimal"),
             ("correct,1,A,1,1,\"1,500\",1\n", "line 2: price \"1,500\" may have decimals or thousands"),
             ("correct,1,A,1,1,110'165,1\n", "line 2: price \"110'165\" may be in 32nds"),
-            ("correct,1,A,1,1,9101,5,3\n", "line 2: expected 7 fields, found 8"),
+            ("correct,1,A,1,1,9101,5,3\n", "line 2: expected 8 fields, found 9"),
             ("correct,1,A,1,1,2,25", "line 2: it has no line end"),
         ] {
             let timed = |line: &str| if line == "\n" { line.into() } else { format!("7,{line}") };
@@ -243,7 +243,7 @@ mod tests {
             ("symbol,price,qty\nA,1,1\n", "line 1: no column is named \"action\" or \"seq\""),
             (
                 &format!("was_time_ns,{}\n7,correct,1,A,1,1,9101,5,3,\n", PARTS[..TIME].join(",")),
-                "line 2: expected 8 fields, found 9, so",
+                "line 2: expected 9 fields, found 10, so",
             ),
         ] {
             let said = understood(file, &Format::default());

@@ -6,7 +6,7 @@ use super::numbers::is_number;
 use super::records::Record;
 
 pub const HOLE: &str = "it has NUL bytes in the place of text, as a power cut or a write over NFS can leave, so rows may be \
-    missing here; get a whole copy of the file";
+    missing here; get a whole copy of the file. If you know that the NULs only pad its fields, remove them with tr -d '\\0'";
 
 pub const UNKNOWN_ENDS: &str =
     "this line seems to hold more rows, with line ends other than LF, CRLF or CR; convert those to LF";

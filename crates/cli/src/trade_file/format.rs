@@ -8,7 +8,7 @@ use std::str::FromStr;
 use encoding_rs::Encoding;
 use encoding_rs_io::DecodeReaderBytesBuilder;
 use tickproof_core::Side;
-use tickproof_publisher::{KindCodes, RowRules, clean_symbol};
+use tickproof_publisher::{KindCodes, RowRules, Status, clean_symbol};
 
 use super::header::Header;
 use super::layout::{Columns, Layout};
@@ -150,12 +150,23 @@ impl Layout for Format {
                 || self.is_needed(ACTION) && columns[ACTION] == Some(*at)
         };
         let actions = Vec::from_iter((0..headings.len()).filter(is_action));
-        if actions.is_empty() && !self.actions.0.is_empty() {
+        if actions.is_empty() && !self.actions.0.is_empty() && self.statuses(headings, columns).is_empty() {
             return Err(
                 "it has no action column for --actions to check; name one, as in --columns action=Status",
             );
         }
         Ok(actions)
+    }
+
+    fn statuses(&self, headings: &[String], columns: &Columns) -> Vec<(usize, Status)> {
+        let has_actions = headings.iter().enumerate().any(|(at, heading)| {
+            heading.eq_ignore_ascii_case(PARTS[ACTION]) && !columns[..ACTION].contains(&Some(at))
+        });
+        if self.no_header || has_actions || self.given_name(ACTION) == Some("") {
+            return Vec::new();
+        }
+        let unread = headings.iter().enumerate().filter(|(at, _)| !columns.contains(&Some(*at)));
+        unread.filter_map(|(at, heading)| Some((at, Status::of(heading)?))).collect()
     }
 
     fn is_whole(&self, header: &Header, last: usize, word: &str, is_quoted: bool) -> bool {
@@ -164,7 +175,8 @@ impl Layout for Format {
         let is_text = holds(SYMBOL) || holds(REF) || holds(KIND);
         let may_go_on = NUMBERS.into_iter().any(holds)
             || holds(SIDE) && !self.sides.is_whole(word)
-            || header.actions.contains(&last) && !word.eq_ignore_ascii_case("new");
+            || header.actions.contains(&last) && !word.eq_ignore_ascii_case("new")
+            || header.statuses.iter().any(|(at, _)| *at == last);
         !is_text && (is_quoted || !may_go_on)
     }
 

@@ -1,6 +1,7 @@
 //! Finds the header below any title, and with it the separator and the columns.
 
 use anyhow::{Result, bail};
+use tickproof_publisher::Status;
 
 use super::layout::{Columns, Layout};
 use super::numbers::is_number;
@@ -23,6 +24,8 @@ pub struct Header {
     pub columns: Columns,
     /// The fields that say whether a row is a new trade.
     pub actions: Vec<usize>,
+    /// Those that may say so too, by their headings.
+    pub statuses: Vec<(usize, Status)>,
     /// The other fields, as they are to be shown.
     pub ignored: Vec<String>,
     /// The fields up to the last one that has a name.
@@ -210,7 +213,12 @@ impl Header {
             bail!(bad_line(line.line, damage::UNKNOWN_ENDS));
         }
         let actions = layout.actions(fields, &columns).map_err(|cause| bad_line(line.line, cause))?;
-        let is_ignored = |at: &usize| !columns.contains(&Some(*at)) && !actions.contains(at);
+        let statuses = layout.statuses(fields, &columns);
+        let is_ignored = |at: &usize| {
+            !columns.contains(&Some(*at))
+                && !actions.contains(at)
+                && statuses.iter().all(|(other, _)| other != at)
+        };
         let ignored = (0..named_width).filter(is_ignored).map(show).collect();
         Ok(Self {
             line: line.line,
@@ -221,6 +229,7 @@ impl Header {
             parts: L::PARTS,
             columns,
             actions,
+            statuses,
             ignored,
             named_width,
             width: fields.len(),

@@ -1,5 +1,7 @@
 //! What differs between a file of trades and one of amendments.
 
+use tickproof_publisher::Status;
+
 use super::format::Text;
 use super::header::Header;
 
@@ -26,6 +28,11 @@ pub trait Layout {
 
     /// Whether the part needs a column even if none is named for it.
     fn is_required(&self, part: usize) -> bool;
+
+    /// The fields that would be ignored, but whose headings say that they may mark a cancel.
+    fn statuses(&self, _headings: &[String], _columns: &Columns) -> Vec<(usize, Status)> {
+        Vec::new()
+    }
 
     /// Whether no longer line could give another row than one that ends with `word` in the field `last`.
     fn is_whole(&self, header: &Header, last: usize, word: &str, is_quoted: bool) -> bool;

@@ -22,7 +22,7 @@ use std::io::Read;
 
 use anyhow::{Result, bail};
 use tickproof_core::{Submission, TradeKind};
-use tickproof_publisher::{RowError, RowRules, quoted};
+use tickproof_publisher::{RowError, RowRules, Sums, quoted};
 
 use self::format::{ACTION, KIND, PARTS, REF, SIDE, SYMBOL};
 pub use self::format::{Compression, Format};
@@ -83,6 +83,7 @@ pub struct Reader {
     format: Format,
     table: Table,
     rules: RowRules,
+    sums: Sums,
 }
 
 impl Reader {
@@ -97,7 +98,12 @@ impl Reader {
                 format.may_grow && lines.is_unended && lines.number == 1 && !format.text.finished;
             if may_be_cut { UnendedLine(1).into() } else { error }
         })?;
-        Ok(Self { table: Table::new(lines, header, format), format: format.clone(), rules: format.rules() })
+        Ok(Self {
+            table: Table::new(lines, header, format),
+            format: format.clone(),
+            rules: format.rules(),
+            sums: Sums::default(),
+        })
     }
 
     /// Checks every row of a source that can be opened again, and folds them with `add`. Returns that and a
@@ -158,6 +164,10 @@ impl Reader {
             let action = String::from_utf8_lossy(self.table.record.field(*at));
             self.rules.check_action(unpadded(&action)).map_err(|error| bad_row(line, &error))?;
         }
+        for (at, column) in &self.table.header.statuses {
+            let value = String::from_utf8_lossy(self.table.record.field(*at));
+            self.rules.check_status(column, unpadded(&value)).map_err(|error| bad_row(line, &error))?;
+        }
         let (price, qty) =
             (self.table.price(line, 1, &self.format.text), self.table.qty(line, 2, &self.format.text));
         let (price, qty) = (price?, qty?);
@@ -181,6 +191,7 @@ impl Reader {
             written,
         };
         let trade = self.rules.admit(trade, row.others()).map_err(|error| bad_row(line, &error))?;
+        self.rules.check_sums(&mut self.sums, &trade).map_err(|error| bad_row(line, &error))?;
         Ok(Some(Row { trade, ..row }))
     }
 }
@@ -198,7 +209,7 @@ fn is_blank(field: &[u8]) -> bool {
 
 fn bad_row(line: u64, error: &RowError) -> anyhow::Error {
     let remedy = match error {
-        RowError::Total(_) => "; remove the row, or give --no-totals if every row is a trade",
+        RowError::Total(_) | RowError::Sum => "; remove the row, or give --no-totals if every row is a trade",
         RowError::Unlisted(_) => "; remove the row, or add the symbol to the --symbols file",
         RowError::Kind(_) => "; say what the column's values mean, as in --kinds 'odd=I|X,regular=*'",
         RowError::Code(_) => {
@@ -207,6 +218,10 @@ fn bad_row(line: u64, error: &RowError) -> anyhow::Error {
         RowError::Cancel(_) => {
             "; remove the row, and give a bust to `tickproof amend`. If it is a trade, name that column and all the values \
              that mean a trade, as in --columns action=Status --actions new=Filled,new=Cancelled"
+        }
+        RowError::Status(..) => {
+            "; remove the row, and give a bust or correction to `tickproof amend`. If it is a trade, list the values that mean \
+             one, as in --actions new=Filled,new=T, or give --columns action= if no such column ever marks a cancel"
         }
         RowError::Action(_) => {
             "; remove the row, and give a bust or correction to `tickproof amend`. If it is a trade, say so as in --actions new=T, or give \

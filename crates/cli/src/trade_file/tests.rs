@@ -297,15 +297,15 @@ fn a_list_of_symbols_admits_its_own_and_no_other() {
 
 #[test]
 fn a_column_of_actions_is_never_ignored() {
-    let file = |action| format!("symbol,price,qty, Action,state\nTIN,1,1,,ok\nTIN,2,1,{action},late\n");
+    let file = |action| format!("symbol,price,qty, Action,stage\nTIN,1,1,,ok\nTIN,2,1,{action},late\n");
     for (action, flags) in [
         ("cancel", ""),
         ("T", ""),
         ("buy", ""),
         ("C", "--actions new=T"),
         ("cancel", "--columns action="),
-        ("new", "--columns action=state --actions new=ok"),
-        ("cancel", "--columns action=state --actions new=ok,new=late"),
+        ("new", "--columns action=stage --actions new=ok"),
+        ("cancel", "--columns action=stage --actions new=ok,new=late"),
     ] {
         let message = read_with(file(action), flags);
         assert!(message.starts_with("line 3: the action") && message.contains("--actions"), "{message}");

@@ -49,7 +49,8 @@ impl Ageing {
 
     fn publish(&self, rows: &str) {
         fs::write(self.network.dir().join("trades.csv"), format!("symbol,price,qty\n{rows}")).unwrap();
-        self.run(&["publish", "--to", "publisher.toml", "--stream", "day", "trades.csv"]).succeeds();
+        self.run(&["publish", "--to", "publisher.toml", "--stream", &rows.len().to_string(), "trades.csv"])
+            .succeeds();
     }
 }
 

@@ -218,11 +218,11 @@ fn a_pipe_that_does_not_block_is_waited_for() {
     let mut command = crate::support::command(dir.path(), &["publish", "--dry-run", "-"]);
     let piped = std::process::Stdio::piped;
     let mut child = command.stdin(reader).stdout(piped()).stderr(piped()).spawn().unwrap();
-    writer.write_all(b"symbol,price,qty,cancelled\n").unwrap();
+    writer.write_all(b"symbol,price,qty,settled\n").unwrap();
     let mut notice = String::new();
     std::io::BufRead::read_line(&mut std::io::BufReader::new(child.stderr.take().unwrap()), &mut notice)
         .unwrap();
-    assert_eq!(notice, "standard input: ignoring the columns \"cancelled\"\n");
+    assert_eq!(notice, "standard input: ignoring the columns \"settled\"\n");
     writer.write_all(b"TIN,1,2,no\n").unwrap();
     drop(writer);
     assert_eq!(child.wait_with_output().unwrap().stdout, b"symbol,price,qty,side,ref\nTIN,1,2,,\n");

@@ -81,7 +81,7 @@ fn other_time(row: &Amendment, time_ns: u64) -> Option<String> {
 }
 
 fn compare(row: &Amendment, reported: Trade, newest: Option<&Amendment>) -> Result<(), String> {
-    let (seq, Trade { symbol, price, qty, reference, .. }) = (row.seq.0, reported);
+    let (seq, Trade { symbol, price, qty, .. }) = (row.seq.0, reported);
     match newest.map_or(Some((price, qty)), |newest| newest.now) {
         _ if *symbol != *row.symbol => {
             Err(format!("trade {seq} is in {}, not {}", quoted(&symbol), quoted(&row.symbol)))

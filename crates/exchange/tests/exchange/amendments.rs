@@ -243,7 +243,7 @@ fn an_amendment_that_needs_a_file_which_no_member_has_is_refused() {
     ALL.into_iter().for_each(|id| cluster.restart(id));
     cluster.wait_until_all_serve();
     let page = cluster.witness.lock().trades[&1].0 / PAGE_EPOCHS;
-    ALL.into_iter().for_each(|id| _ = cluster.damage(id, FileId { kind: Kind::Trades, page }));
+    ALL.into_iter().for_each(|id| cluster.damage(id, FileId { kind: Kind::Trades, page }));
     let refusal = cluster.amend(&file, &[bust(1)]).unwrap_err();
     assert!(refusal.contains("is missing at every member"), "{refusal}");
 }

@@ -17,12 +17,22 @@ fn utf_16_without_a_mark_needs_no_flag() {
     );
 }
 
-/// At another venue, `X` in such a column marks a cross, which is a trade.
+/// At another venue, `X` under that heading marks a cross, which is a trade.
 #[test]
 #[should_panic(expected = "it needs --columns action=")]
-fn a_cancel_with_a_venue_s_own_code_is_left_out() {
+fn a_cancel_with_a_venue_s_own_code_under_an_unknown_heading_is_left_out() {
     let dir = tempfile::tempdir().unwrap();
-    fs::write(dir.path().join("day.csv"), "symbol,price,qty,flag\nTIN,1,2,X\n").unwrap();
+    fs::write(dir.path().join("day.csv"), "symbol,price,qty,type\nTIN,1,2,X\n").unwrap();
     let mut run = tickproof(dir.path(), &["publish", "--dry-run", "day.csv"]);
     assert!(run.exit_code() != Some(0) || !run.stdout().contains("TIN,1,2"), "it needs --columns action=");
+}
+
+/// A ticker `RAZEM` that trades first has the same bytes.
+#[test]
+#[should_panic(expected = "it needs --symbols")]
+fn a_total_with_an_unknown_label_above_its_rows_is_left_out() {
+    let dir = tempfile::tempdir().unwrap();
+    fs::write(dir.path().join("day.csv"), "symbol,price,qty\nRAZEM,11,5\nTIN,10,2\nTIN,12,3\n").unwrap();
+    let mut run = tickproof(dir.path(), &["publish", "--dry-run", "day.csv"]);
+    assert!(run.exit_code() != Some(0) || !run.stdout().contains("RAZEM"), "it needs --symbols");
 }

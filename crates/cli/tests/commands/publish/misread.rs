@@ -29,6 +29,11 @@ fn zeros_in_the_place_of_rows_are_refused_wherever_they_start() {
         assert_refused(holed, &[], "line 2: it has NUL bytes");
     }
     assert_refused(format!("{}\0\0\0", whole.trim_end()), &[], "line 10: it has NUL bytes");
+    assert_refused(
+        format!("{header}1,TIN,a{},1,2,\n", "\0".repeat(99)),
+        &[],
+        "only pad its fields, remove them",
+    );
     assert_eq!(read(format!("{header}1,TIN\0\0,a\0,1,2,\0\0\n"), &[]).unwrap(), "TIN,1,2,,\n");
 }
 
@@ -61,10 +66,11 @@ fn a_flag_can_name_a_value_that_has_its_separators() {
 
 #[test]
 fn a_cancelled_row_is_not_signed_because_its_column_was_not_named() {
-    let file = |status| format!("symbol,price,qty,Status\nTIN,1,2,Confirmed\nTIN,3,4,{status}\n");
+    let file = |status| format!("symbol,price,qty,Stage\nTIN,1,2,Confirmed\nTIN,3,4,{status}\n");
     assert_refused(file("X"), &["--actions", "new=Confirmed"], "no action column");
     assert_refused(file("Cancelled"), &[], "line 3: \"Cancelled\" may mark");
-    let flags = ["--columns", "action=Status", "--actions", "new=Confirmed,new=Cancelled"];
+    assert_refused(file("VOID"), &[], "line 3");
+    let flags = ["--columns", "action=Stage", "--actions", "new=Confirmed,new=Cancelled"];
     assert_eq!(read(file("Cancelled"), &flags).unwrap().lines().count(), 2);
 }
 
@@ -73,4 +79,34 @@ fn a_quote_that_a_backslash_escapes_is_not_moved() {
     let file = |reference| format!("symbol,price,qty,ref\nTIN,1,2,{reference}\n");
     assert_refused(file(r#""12\" bar""#), &[], "the ref has a quote after a backslash");
     assert_eq!(read(file(r#""12\"" bar""""#), &[]).unwrap(), "TIN,1,2,,\"12\\\"\" bar\"\"\"\n");
+}
+
+#[test]
+fn a_venue_s_own_code_in_a_column_of_statuses_is_refused_until_it_is_explained() {
+    let file = |heading, code| format!("symbol,price,qty,{heading}\nTIN,1,2,\nTIN,3,4,{code}\n");
+    for heading in ["flag", "Trade Status", "ExecType", "Trade Correction Indicator", "isCancelled"] {
+        assert_refused(file(heading, "X"), &[], &format!("line 3: \"X\" under {heading:?} may mark"));
+        assert_refused(file(heading, "X"), &["--actions", "new=T"], "line 3");
+        for flags in [["--actions", "new=X"], ["--columns", "action="]] {
+            assert_eq!(read(file(heading, "X"), &flags).unwrap().lines().count(), 2);
+        }
+    }
+    assert_refused(file("status", "0"), &[], "line 3");
+    for (heading, code) in
+        [("cancelled", "False"), ("CORR", "00"), ("correlation_id", "X"), ("aggressor_flag", "B")]
+    {
+        read(file(heading, code), &[]).unwrap();
+    }
+}
+
+#[test]
+fn a_total_with_an_unknown_label_is_known_by_its_numbers() {
+    let file = |last| format!("symbol,price,qty\nTIN,10,1\nTIN,11,2\n{last}\n");
+    for total in ["Итого,21,3", "Razem,10.5,3", "合計,10.67,3", "TIN,32,3"] {
+        assert_refused(file(total), &[], "line 4: it may be a row of totals");
+        read(file(total), &["--no-totals"]).unwrap();
+    }
+    for trade in ["TIN,11,3", "LEAD,7,3", "LEAD,21,4"] {
+        read(file(trade), &[]).unwrap();
+    }
 }

@@ -1,0 +1,45 @@
+//! The headings under which venues say whether a trade stands. No list of them is complete.
+
+/// A heading has one of these in it, if its column marks only the trades that do not stand.
+const MARKS: [&str; 9] =
+    ["cancel", "correction", "corrected", "amended", "deleted", "reversal", "reversed", "storn", "atualiza"];
+
+/// The same, for those that must be whole words.
+const SHORT_MARKS: [&str; 6] = ["bust", "busted", "corr", "cxl", "void", "voided"];
+
+/// A heading has one of these in it, if any value in its column may be the one for a cancel.
+const CODES: [&str; 5] = ["status", "exectype", "eventtype", "transtype", "reporttype"];
+
+/// The same, for those that must be the whole heading, or follow one of [`SUBJECTS`].
+const SHORT_CODES: [&str; 5] = ["action", "event", "flag", "flags", "state"];
+const SUBJECTS: [&str; 6] = ["", "trade", "exec", "deal", "update", "mdupdate"];
+
+/// A column that may say that a row cancels or corrects a trade. See [`RowRules::check_status`](crate::RowRules::check_status).
+#[derive(Clone, Debug)]
+pub struct Status {
+    pub(crate) heading: String,
+    is_mark: bool,
+}
+
+impl Status {
+    /// `None` for any other heading.
+    pub fn of(heading: &str) -> Option<Self> {
+        let lower = heading.to_lowercase();
+        let words = || lower.split(|c: char| !c.is_alphanumeric());
+        let joined = String::from_iter(words());
+        let has = |parts: &[&str]| parts.iter().any(|part| joined.contains(part));
+        let is_code = has(&CODES)
+            || SUBJECTS
+                .iter()
+                .filter_map(|subject| joined.strip_prefix(subject))
+                .any(|rest| SHORT_CODES.contains(&rest));
+        let is_mark = has(&MARKS) || words().any(|word| SHORT_MARKS.contains(&word));
+        (is_mark || is_code).then(|| Self { heading: heading.into(), is_mark })
+    }
+
+    /// Whether the value plainly says that the mark is absent.
+    pub(crate) fn is_unmarked(&self, value: &str) -> bool {
+        self.is_mark
+            && ["no", "n", "false", "0", "00", "0.0"].iter().any(|no| no.eq_ignore_ascii_case(value.trim()))
+    }
+}
