@@ -6,6 +6,7 @@ use crate::proof::ahead::Form;
 use crate::proof::pass::Pass;
 use crate::proof::plan::Plan;
 use crate::proof::schedule::Schedule;
+use crate::verify::HeldLogs;
 use crate::{Feed, Format, Rejection};
 
 /// An update whose place has been checked, and whose proof has not.
@@ -22,6 +23,8 @@ pub(crate) struct Advance<'a> {
     /// The end of the result before its next one, whether or not this subscriber has had that.
     pub told: u64,
     pub proof: &'a [u8],
+    /// The notices that it builds on, and does not show.
+    pub held_logs: Option<&'a HeldLogs>,
     pub form: Form,
     /// What its lanes show, once they have verified.
     pub naming: Naming,

@@ -60,6 +60,13 @@ pub struct Update<'a> {
     pub proof: &'a [u8],
 }
 
+impl Update<'_> {
+    /// Whether it brings no epoch, but a [piece](crate::proof::stretch) of long logs of amendments.
+    pub fn is_piece(&self) -> bool {
+        self.from == self.to
+    }
+}
+
 /// What updates are proven against.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Anchor {

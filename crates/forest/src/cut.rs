@@ -75,6 +75,15 @@ impl Cut {
         )
     }
 
+    /// Whether a cut that has been [checked](Self::check) signs the directory of `state`, which `head` signs. Its seal names
+    /// only an epoch and a key, and after a rollback two histories share those. But each node bears its stint's stamp.
+    pub(crate) fn is_of(&self, head: &Head, state: &State, keyring: &mut Keyring) -> bool {
+        self.signatures.len() == (node_above(self.fineness, head.lanes - 1).1 + 1) * SIGNATURE_BYTES
+            && keyring
+                .verify_node(&self.above(head, 0).1, &state.stint().stamped(state.directory.node(0, 0)))
+                .is_ok()
+    }
+
     /// The height of the signed node above `place`, and its signature.
     #[inline]
     pub(crate) fn above(&self, head: &Head, place: u32) -> (u32, SignedNode) {

@@ -217,6 +217,13 @@ impl View {
         if draft.head != head {
             return Err(Rejection::WrongRoot.into());
         }
+        // The upstream may only have passed it on, and every proof can do without a cut.
+        let signed = match &signed.cut {
+            Some(cut) if !cut.is_of(&head, &draft.state, keyring) => {
+                Arc::new(SignedEpoch { cut: None, ..(*signed).clone() })
+            }
+            _ => signed,
+        };
         Ok(self.with(draft.state, draft.finished, signed))
     }
 

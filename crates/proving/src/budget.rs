@@ -135,8 +135,9 @@ impl Budget {
             let mut sample = plan.clone();
             sample.symbols = Some([Symbol::from(name)].into());
             let schedule = sample.schedule(first);
-            let mut stream =
-                Stream::new(sample, schedule.cursor(schedule.start_of(schedule.first), false)).ok()?;
+            let mut stream = Stream::new(sample, schedule.cursor(schedule.start_of(schedule.first), false))
+                .ok()?
+                .without_notices_after(schedule.first, view);
             // Its first piece, but for the path: a proof of every lane has next to none.
             prover
                 .advance_to(view, &mut stream, 0, first.next(), &mut Vec::new())

@@ -193,7 +193,9 @@ impl Source for Proving {
         let stream = Stream::new(plan.map_err(Declined::invalid)?, cursor).map_err(Declined::invalid)?;
         let edge =
             |time_ns: u64| time_ns.saturating_sub(self.config.feed.genesis_ns) / self.config.feed.epoch_ns;
-        let mut stream = stream.until(query.interval.as_ref().map_or(Epoch::MAX, |it| Epoch(edge(it.end))));
+        let mut stream = stream
+            .with_old_limits(revision < Revision::LONG_LOGS)
+            .until(query.interval.as_ref().map_or(Epoch::MAX, |it| Epoch(edge(it.end))));
         self.newest.iter().for_each(|(view, _)| stream.look_up_prefix(view));
         let declined = self.tamper.as_mut().and_then(|tamper| tamper.declines(stream.plan()));
         let has_old_client = revision < Revision::TIMELINES;

@@ -86,12 +86,15 @@ impl Task {
                 return Ok(self.decline(Declined(Refusal::OverLimit, format!("{lack}; name the symbols"))));
             }
             Some((_, limit @ Unproven::TooManyLanes)) => {
-                return Ok(
-                    self.decline(Declined(Refusal::OverLimit, format!("{limit}; lengthen the prefix")))
-                );
+                return Ok(self.decline(Declined(
+                    Refusal::OverLimit,
+                    format!("{limit}; upgrade your client, or lengthen the prefix"),
+                )));
             }
             Some((_, limit @ Unproven::TooManyAmendments)) => {
-                let reason = format!("{limit}, counting all since its window began; name fewer symbols");
+                let reason = format!(
+                    "{limit}, counting all since its window began; name fewer symbols, or upgrade a client of 0.4.0"
+                );
                 return Ok(self.decline(Declined(Refusal::OverLimit, reason)));
             }
             Some((_, end @ Unproven::Abandoned)) => return Ok(self.decline(Declined::busy(end))),

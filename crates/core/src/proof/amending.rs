@@ -21,16 +21,31 @@ pub struct Amending<'a> {
     pub(super) reads_trades: bool,
     /// See [`Self::recalling`].
     pub(super) is_recalled: bool,
+    /// Whether it is a [piece](super::stretch), which shows the notices after `from` for the results up to `to`.
+    pub is_piece: bool,
 }
 
 impl Amending<'_> {
     /// The update shows every notice after this edge.
     pub fn since(&self) -> u64 {
-        if self.plan.nets { self.told().start.min(self.netted().start) } else { self.told().start }
+        if self.is_piece {
+            self.from
+        } else if self.plan.nets {
+            self.told().start.min(self.netted().start)
+        } else {
+            self.told().start
+        }
     }
 
     /// Which parts it opens of a notice at `edge` that amends these `epochs`.
     pub fn opens(&self, edge: u64, epochs: &Range<u64>) -> Parts<bool> {
+        if self.is_piece {
+            // These are all the parts that the cases below can open.
+            let Plan { lists_trades, uses_bars, nets, .. } = *self.plan;
+            let parts =
+                [self.is_market && !lists_trades, uses_bars && nets, lists_trades || !uses_bars && nets];
+            return parts.map(|part| part && self.keeps(edge, epochs));
+        }
         let (plan, tells, nets) = (self.plan, self.tells(edge), self.may_net(edge, epochs));
         if plan.lists_trades {
             return [false, false, tells || nets];
@@ -40,6 +55,12 @@ impl Amending<'_> {
             plan.uses_bars && nets && self.reads_trades,
             !plan.uses_bars && (nets || self.may_disturb(edge, epochs)),
         ]
+    }
+
+    /// Whether its subscriber keeps the notice at `edge` that amends these `epochs`. Of a piece it keeps only those that
+    /// some result up to its end may tell of or net.
+    pub fn keeps(&self, edge: u64, epochs: &Range<u64>) -> bool {
+        !self.is_piece || edge <= self.to || edge <= self.plan.as_of && epochs.start < self.to
     }
 
     /// Whether a result may tell of the notice at `edge` because of this update.

@@ -17,6 +17,7 @@ pub mod plan;
 pub mod record;
 pub mod schedule;
 pub mod stats;
+pub mod stretch;
 pub mod summary;
 pub mod table;
 pub mod tile;

@@ -9,6 +9,7 @@ use super::node::PAGE_EPOCHS;
 use super::plan::{Plan, Scope};
 use super::schedule::Schedule;
 use super::stats::Stats;
+use super::stretch::Stretch;
 use super::summary::Summary;
 use crate::Epoch;
 use crate::codec::Malformed;
@@ -67,6 +68,8 @@ pub struct Pass<'a> {
     horizon: u64,
     /// Whether it also finds each lane's last trade before `from`.
     looks_back: bool,
+    /// See [`Amending::is_piece`].
+    is_piece: bool,
 }
 
 impl<'a> Pass<'a> {
@@ -78,6 +81,7 @@ impl<'a> Pass<'a> {
             columns: plan.columns,
             reads_trades: true,
             is_over_hole: false,
+            is_piece: false,
             schedule,
             from,
             to,
@@ -99,6 +103,7 @@ impl<'a> Pass<'a> {
             columns: if plan.uses_totals() && !plan.reads_prev_close { 1 } else { plan.columns },
             reads_trades: true,
             is_over_hole: false,
+            is_piece: false,
             schedule,
             // This is `next`, unless the update's first windows still reach back to the genesis.
             // `prev_close` lies in what leaves, so then none of that stays closed.
@@ -124,6 +129,25 @@ impl<'a> Pass<'a> {
         Self { scope: Scope::Market(&self.plan.markets), reads_trades: false, ..self }
     }
 
+    /// The walks of the piece that leaves its subscriber with `stretch`. They open every log that an update can show: the
+    /// markets' unless the query names symbols, and the symbols' unless it needs only markets or tables.
+    pub fn of_piece(
+        plan: &'a Plan,
+        schedule: Schedule,
+        stretch: &Stretch,
+    ) -> impl Iterator<Item = Self> + use<'a> {
+        let pass = Self::entering(plan, schedule, stretch.from, stretch.until);
+        let markets = plan.symbols.is_none().then_some(Scope::Market(&plan.markets));
+        let symbols =
+            Some(plan.scope(true)).filter(|it| !it.is_market() && (plan.nets || !plan.needs_table()));
+        markets.into_iter().chain(symbols).map(move |scope| Self {
+            scope,
+            reads_trades: false,
+            is_piece: true,
+            ..pass
+        })
+    }
+
     /// The amendments that matter to it.
     pub fn amending(&self) -> Amending<'a> {
         Amending {
@@ -134,6 +158,7 @@ impl<'a> Pass<'a> {
             is_market: self.scope.is_market(),
             reads_trades: self.reads_trades,
             is_recalled: false,
+            is_piece: self.is_piece,
         }
     }
 

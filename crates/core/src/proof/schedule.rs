@@ -3,6 +3,7 @@
 //! A plain `u64` here is an *edge*: edge `n` lies between epochs `n − 1` and `n`. The result for epoch
 //! `e` covers the epochs from edge `e + 1 − window` to edge `e + 1`.
 
+use super::stretch::Stretch;
 use crate::Epoch;
 use crate::codec::{Encoded, Malformed, Put, Reader};
 
@@ -11,6 +12,8 @@ const MAX_KEPT_CHANGES: u64 = 600;
 
 /// In an encoded cursor, says that [`Cursor::stints_since`] follows.
 const ASKS_STINTS: u64 = 1 << 32;
+/// The same for [`Cursor::stretch`].
+const HAS_STRETCH: u64 = 1 << 33;
 /// These say that [`Cursor::by_board`] is false, and that it is true. A relay of 0.3.0 takes them for siblings, and so
 /// gets as far as refusing the query's text.
 const ROUTES: [u64; 2] = [1 << 30, 1 << 31];
@@ -32,6 +35,8 @@ pub struct Cursor {
     /// For a prefix that has a [board](super::plan::Plan::board), whether its window is proven by that. The window's first
     /// update chooses.
     pub by_board: Option<bool>,
+    /// The notices of amendments that it holds, and that an update need not show.
+    pub stretch: Option<Stretch>,
 }
 
 impl Cursor {
@@ -45,14 +50,16 @@ impl Encoded for Cursor {
         self.known.encode(out);
         let held = if self.held { 1 + u64::from(self.siblings) } else { 0 };
         let route = self.by_board.map_or(0, |by_board| ROUTES[usize::from(by_board)]);
-        out.put_varint(held + route + self.stints_since.map_or(0, |_| ASKS_STINTS));
+        let stretch = self.stretch.map_or(0, |_| HAS_STRETCH);
+        out.put_varint(held + route + stretch + self.stints_since.map_or(0, |_| ASKS_STINTS));
         self.stints_since.iter().for_each(|since| since.encode(out));
+        self.stretch.iter().for_each(|stretch| stretch.encode(out));
     }
 
     fn decode(reader: &mut Reader<'_>) -> Result<Self, Malformed> {
         let (first, known, code) = (Epoch::decode(reader)?, Epoch::decode(reader)?, reader.varint()?);
         let held = code % ROUTES[0];
-        let by_board = match (code - held) & !ASKS_STINTS {
+        let by_board = match (code - held) & !(ASKS_STINTS | HAS_STRETCH) {
             0 => None,
             route if ROUTES.contains(&route) => Some(route == ROUTES[1]),
             _ => return Err(Malformed("too many siblings")),
@@ -65,6 +72,7 @@ impl Encoded for Cursor {
             siblings: held.saturating_sub(1) as u32,
             stints_since,
             by_board,
+            stretch: (code & HAS_STRETCH > 0).then(|| Stretch::decode(reader)).transpose()?,
         })
     }
 }
@@ -137,6 +145,7 @@ impl Schedule {
             siblings: 0,
             stints_since: None,
             by_board: None,
+            stretch: None,
         }
     }
 

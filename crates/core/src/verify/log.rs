@@ -1,7 +1,8 @@
 //! Recomputes a lane's log of amendments from the notices that a proof shows.
 
-use std::ops::Range;
+use std::ops::{Bound, Range};
 
+use super::stretch::{HeldLogs, Kept};
 use super::work::Work;
 use super::{Finding, Found, Walk};
 use crate::codec::{Encoded, Malformed, Reader};
@@ -12,6 +13,7 @@ use crate::proof::work::{BAR_NODES, NOTICE_NODES, RECORD_NODES};
 use crate::query::Filter;
 use crate::{Amendment, Digest, Epoch, Hasher, Rejection, Tag};
 
+const LEFT_OUT: Rejection = Rejection::Shape("a notice of amendments is left out");
 /// The place of the records among a notice's parts.
 const RECORDS: usize = 2;
 /// Restored records are hashed in runs of so many bytes, which is quicker than one by one.
@@ -96,30 +98,83 @@ pub(super) fn read_closed(reader: &mut Reader<'_>) -> Result<Log, Malformed> {
 
 /// Reads the log of a lane that the query wants, notes its notices, and gives the walk the lane's holes.
 pub(super) fn read_opened<'a>(walk: &mut Walk<'a, '_>, lane: &'a str) -> Result<Log, Rejection> {
-    let (amending, mut log, mut holes) = (walk.pass.amending(), read_closed(walk.reader)?, Vec::new());
-    if log.edge > amending.since() {
-        return Err(Rejection::Shape("a notice of amendments is left out"));
+    let (amending, before, mut holes) = (walk.pass.amending(), read_closed(walk.reader)?, Vec::new());
+    if before.edge > amending.since() {
+        return Err(LEFT_OUT);
     }
+    let mut log = read_notices(walk, lane, before, &mut holes)?;
+    let held = match walk.held_logs {
+        Some(held) if !walk.reader.skip(0) => Some(held),
+        _ => None,
+    };
+    if let Some(HeldLogs { stretch, by_lane }) = held {
+        let run = by_lane.get(lane).filter(|_| walk.reader.skip(1)).ok_or(LEFT_OUT)?;
+        // Nothing is shown before a run that reaches back far enough.
+        if log != if amending.since() < stretch.from { run.before } else { Log::default() } {
+            return Err(LEFT_OUT);
+        }
+        let needed = if amending.is_piece { u64::MAX } else { amending.since() };
+        for (&edge, Kept { epochs, parts }) in run.notices.range((Bound::Excluded(needed), Bound::Unbounded))
+        {
+            let opened = amending.opens(edge, epochs);
+            let parts = std::array::from_fn(|part| if opened[part] { &*parts[part] } else { &[] });
+            note(walk, lane, (edge, epochs.clone(), parts), &mut holes)?;
+        }
+        log = read_notices(walk, lane, run.after, &mut holes)?;
+    }
+    if amending.is_piece && log != before {
+        let found = Found::Run { before, after: log, spans_held: held.is_some() };
+        walk.note(Finding { symbol: lane, epochs: 0..0, found });
+    }
+    walk.holes = holes.into();
+    Ok(log)
+}
+
+/// Reads and notes the notices that follow `log`, and returns the log with them.
+fn read_notices<'a>(
+    walk: &mut Walk<'a, '_>,
+    lane: &'a str,
+    mut log: Log,
+    holes: &mut Vec<u64>,
+) -> Result<Log, Rejection> {
+    let amending = walk.pass.amending();
     for _ in 0..walk.reader.length()? {
         walk.work.spend(NOTICE_NODES)?;
         let (Epoch(edge), epochs) = (Epoch::decode(walk.reader)?, read_epochs(walk.reader)?);
         if edge <= log.edge.max(amending.since()) {
             return Err(Rejection::Shape("a notice of amendments is out of place"));
         }
-        let (parts @ [_, bars, records], digest) = read_parts(amending.opens(edge, &epochs), walk)?;
+        let (parts @ [_, bars, _], digest) = read_parts(amending.opens(edge, &epochs), walk)?;
         for row in read_bars(bars) {
             walk.work.spend(BAR_NODES)?;
-            holes.extend(Some(row?.0).filter(|epoch| amending.may_net(edge, &(*epoch..epoch + 1))));
-        }
-        let plan = walk.pass.plan;
-        for amendment in read_amendments(if plan.has_holes() { records } else { &[] }, &plan.filter) {
-            holes.extend(amending.nets(edge, &[amendment?]).map(|netted| netted.epoch.0));
+            row?;
         }
         log = log.then(edge, &epochs, &digest);
-        walk.note(Finding { symbol: lane, epochs, found: Found::Notice(edge, parts) });
+        if amending.keeps(edge, &epochs) {
+            note(walk, lane, (edge, epochs, parts), holes)?;
+        }
     }
-    walk.holes = holes.into();
     Ok(log)
+}
+
+/// Notes a notice, and adds the `holes` that it makes.
+fn note<'a>(
+    walk: &mut Walk<'a, '_>,
+    lane: &'a str,
+    (edge, epochs, parts @ [_, bars, records]): (u64, Range<u64>, Parts<&'a [u8]>),
+    holes: &mut Vec<u64>,
+) -> Result<(), Malformed> {
+    let (amending, plan) = (walk.pass.amending(), walk.pass.plan);
+    if plan.has_holes() && !amending.is_piece {
+        for row in read_bars(bars) {
+            holes.extend(Some(row?.0).filter(|epoch| amending.may_net(edge, &(*epoch..epoch + 1))));
+        }
+        for amendment in read_amendments(records, &plan.filter) {
+            holes.extend(amending.nets(edge, &[amendment?]).map(|netted| netted.epoch.0));
+        }
+    }
+    walk.note(Finding { symbol: lane, epochs, found: Found::Notice(edge, parts) });
+    Ok(())
 }
 
 /// The digest of the records that a proof shows as `part`.

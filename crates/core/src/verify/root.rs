@@ -65,8 +65,10 @@ impl<'a> Root<'a> {
     pub fn most_lanes(&self, scope: Scope<'_>) -> usize {
         match scope {
             Scope::Named(names) => names.len() + MAX_QUERY_KINDS,
-            // Each kind may add its market, and the lane before its first.
-            Scope::Prefixed(prefixes) => MAX_NAMED_LANES + 2 * prefixes.len(),
+            // Each kind may add its market, and the lane before its first. Any more lanes come under a head.
+            Scope::Prefixed(prefixes) => {
+                (MAX_NAMED_LANES + 2 * prefixes.len()).max(self.head().map_or(0, |head| head.lanes as usize))
+            }
             Scope::Market(names) => names.len().max(1),
             Scope::Every(_) => self.head().map_or(1, |head| head.lanes as usize),
         }

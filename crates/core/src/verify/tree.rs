@@ -3,6 +3,7 @@
 use std::ops::Range;
 
 use super::ladder::climb_ladders;
+use super::stretch::HeldLogs;
 use super::work::Work;
 use crate::codec::{Encoded, Reader, utf8};
 use crate::kind::Naming;
@@ -11,7 +12,7 @@ use crate::proof::amending::Holes;
 use crate::proof::bars::{COLUMNS, read_bar};
 use crate::proof::ladder::Axis;
 use crate::proof::leaf::read_leaf;
-use crate::proof::log::Parts;
+use crate::proof::log::{Log, Parts};
 use crate::proof::node::{EpochLabel, NEAR_LINK, Node, OPENED_SUM, SpanLabel, read_short};
 use crate::proof::pass::{Pass, Use, Verdict};
 use crate::proof::stats::Stats;
@@ -44,6 +45,13 @@ pub(crate) enum Found<'a> {
     Columns([&'a [u8]; COLUMNS]),
     /// The edge of a notice that amends the finding's epochs, and those of its parts that are opened.
     Notice(u64, Parts<&'a [u8]>),
+    /// In a piece of logs, this follows each lane's notices. They lead from one log to the other, together with those that
+    /// are held if it spans them.
+    Run {
+        before: Log,
+        after: Log,
+        spans_held: bool,
+    },
 }
 
 /// A walk in progress.
@@ -51,6 +59,8 @@ pub(crate) struct Walk<'a, 'r> {
     pub pass: Pass<'a>,
     pub reader: &'r mut Reader<'a>,
     pub naming: Naming,
+    /// Those that its update builds on.
+    pub held_logs: Option<&'a HeldLogs>,
     /// In the order of the proof, which for one symbol is the order of time.
     findings: Vec<Finding<'a>>,
     /// The most findings to keep.
@@ -80,6 +90,7 @@ impl<'a, 'r> Walk<'a, 'r> {
             pass,
             reader,
             naming: Naming::default(),
+            held_logs: None,
             findings: Vec::new(),
             work,
             holes: Holes::default(),

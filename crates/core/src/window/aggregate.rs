@@ -260,7 +260,7 @@ fn read_pieces<'a>(
         let (name, is_restated) =
             (kept_under(pass, naming, symbol), |epoch| netted.bars.contains_key(&(symbol, epoch)));
         match found {
-            Found::Notice(..) => {}
+            Found::Notice(..) | Found::Run { .. } => {}
             // Nothing but a bar is counted over a hole.
             Found::Stats(..) if is_restated(epochs.start) => {}
             Found::Stats(stats, held) => each(name, Piece { epochs, stats, held: held.map(Box::new) }),

@@ -20,15 +20,17 @@ pub use table_cache::TableCache;
 use self::history::History;
 use crate::advance::Advance;
 use crate::answer::{Answer, Content, Groups, Rows};
+use crate::codec::{Encoded, Reader};
 use crate::evidence::{Anchor, Method, Update};
 use crate::periods::Periods;
 use crate::proof::ahead::Form;
 use crate::proof::lane::{BY_BOARD, RESTATES};
 use crate::proof::plan::Plan;
 use crate::proof::schedule::Schedule;
-use crate::query::Projection;
+use crate::proof::stretch::{ON_STRETCH, Stretch};
+use crate::query::{MAX_NAMED_LANES, Projection};
 use crate::stint::Branch;
-use crate::verify::{Lanes, Notice, Root, Walk, open_lanes};
+use crate::verify::{HeldLogs, Lanes, Notice, Root, Walk, open_lanes};
 use crate::{
     Column, Cursor, Delegation, Epoch, Feed, Fetch, Format, Keyring, Query, QueryError, Rejection, Restated,
     Stint, Symbol, Timeline, Timetable, VerifiedHead, format1,
@@ -56,6 +58,8 @@ pub struct Subscription {
     format: Option<Format>,
     /// The lanes as they were at `known`, if the last update was signed for just that edge.
     held: Option<Lanes>,
+    /// What pieces have brought of its logs of amendments.
+    logs: Option<Box<HeldLogs>>,
     never_traded: Box<[Symbol]>,
     window: Window,
     history: History,
@@ -110,6 +114,7 @@ impl Subscription {
             known,
             format: None,
             held: None,
+            logs: None,
             never_traded: [].into(),
             window,
             history: History::default(),
@@ -194,7 +199,7 @@ impl Subscription {
         self.schedule = self.plan.schedule(first);
         let start = self.periods.as_mut().map(|periods| periods.begin(&self.schedule));
         self.known = start.unwrap_or(self.schedule.start_of(self.schedule.first));
-        (self.window, self.held, self.by_board) = (Window::new(&self.plan), None, None);
+        (self.window, self.held, self.by_board, self.logs) = (Window::new(&self.plan), None, None, None);
     }
 
     /// Asks for an update that states its lanes or tables in full. Only that tells another history from a lie.
@@ -227,7 +232,8 @@ impl Subscription {
         let is_whole = self.asks_whole && self.known >= self.schedule.first;
         let cursor = if is_whole { self.schedule.cursor(self.known, false) } else { self.holdings() };
         let ours = self.asks_stints.then(|| self.history.stint()).flatten();
-        Cursor { stints_since: ours.map(|ours| ours.resumed()), by_board: self.by_board, ..cursor }
+        let stretch = self.logs.as_ref().map(|logs| logs.stretch);
+        Cursor { stints_since: ours.map(|ours| ours.resumed()), by_board: self.by_board, stretch, ..cursor }
     }
 
     fn holdings(&self) -> Cursor {
@@ -300,8 +306,10 @@ impl Subscription {
         let (serial, as_of, mut parted) = (root.serial(), self.plan.as_of, None);
         let checked = if self.takes_padding { &[] } else { between };
         let padded = Rejection::Shape("it has stamps that nothing signed leads to");
-        // A query that allows no symbol is shown no stint.
-        if !checked.is_empty() && self.plan.symbols.as_ref().is_some_and(|symbols| symbols.is_empty()) {
+        // Neither a piece of logs nor a query that allows no symbol is shown earlier stints.
+        if !checked.is_empty()
+            && (update.is_piece() || self.plan.symbols.as_ref().is_some_and(|symbols| symbols.is_empty()))
+        {
             return Err(padded);
         }
         // An update is taken only if its stint shares all that the query has had.
@@ -351,16 +359,30 @@ impl Subscription {
             || self.by_board.or(by_board) != by_board
         {
             return Err(Rejection::OutOfPlace { expected: Epoch(self.known), got: update.from });
-        } else if board.is_some() && update.method == Method::Trees {
+        } else if board.is_some() && update.method == Method::Trees && !update.is_piece() {
             return Err(Rejection::Shape("the method is another query's"));
         }
         if root.head().is_some() {
             self.history.check_timeline(root.serial())?;
         }
         let Update { method, proof, from: Epoch(from), to: Epoch(to), .. } = *update;
-        let Self { feed, plan, schedule, periods, columns, held, never_traded, window, history, .. } = self;
+        let Self {
+            feed, plan, schedule, periods, columns, held, logs, never_traded, window, history, ..
+        } = self;
         let (plan, proof) = board.map_or((&*plan, proof), |(board, _)| (board, &proof[1..]));
-        let mut stint = None;
+        let on_stretch = proof.strip_prefix(&ON_STRETCH);
+        let (builds, mut reader) = (on_stretch.is_some(), Reader::new(on_stretch.unwrap_or(proof)));
+        if builds && Some(Stretch::decode(&mut reader)?) != logs.as_ref().map(|logs| logs.stretch) {
+            return Err(Rejection::OutOfPlace { expected: update.from, got: update.from });
+        } else if update.is_piece() {
+            HeldLogs::take_piece(logs, builds, (plan, *schedule, from), root, reader.rest())?;
+            self.by_board = by_board;
+            return Ok(Vec::new());
+        }
+        let (held_logs, proof, mut stint) = (logs.as_deref().filter(|_| builds), reader.rest(), None);
+        if held_logs.is_some_and(|logs| to > logs.stretch.until) {
+            return Err(Rejection::Shape("it ends after the amendments that are held"));
+        }
         let starts = periods.as_mut().map_or(&[][..], |periods| periods.between(schedule, from, to));
         // Other zone rules may have chosen the last result, so its end counts, unless the place was moved away from it.
         let before_first = self.timetable.as_ref().filter(|_| to == schedule.first).map(|timetable| {
@@ -379,6 +401,7 @@ impl Subscription {
             from,
             to,
             proof,
+            held_logs,
             form: Form::default(),
             naming: Default::default(),
         };
@@ -443,9 +466,16 @@ impl Subscription {
                 let (lanes, findings) =
                     Walk::proven(pass, root.most_lanes(pass.scope), &mut reader, |walk| match old_head {
                         Some(head) => format1::open_lanes(walk, head, method, before),
-                        None => open_lanes(walk, root, before.unwrap_or(&none)),
+                        None => {
+                            walk.held_logs = held_logs;
+                            open_lanes(walk, root, before.unwrap_or(&none))
+                        }
                     })?;
                 advance.naming = lanes.naming();
+                // `Plan::max_results` allows for only as many rows of a prefix as a query may name.
+                if plan.is_prefix && lanes.lanes.len() > 2 * MAX_NAMED_LANES && advance.ends().count() > 1 {
+                    return Err(Rejection::Shape("it covers too many epochs"));
+                }
                 // Only now has the signature of a node been checked.
                 history.check_timeline(root.serial())?;
                 // A query that allows no symbol has the same results in every history.
@@ -486,6 +516,7 @@ impl Subscription {
         let answers = history.answers(&advance, contents);
         (self.schedule, self.known, self.format) = (advance.schedule, to, Some(format));
         (self.asks_whole, self.asks_stints, self.by_board) = (false, false, by_board);
+        self.logs.take_if(|logs| !logs.stretch.serves(&self.schedule, to));
         Ok(answers)
     }
 
@@ -515,7 +546,11 @@ impl Subscription {
         let results = self.plan.max_results(root.head().map_or(u32::MAX, |head| head.lanes));
         if from != self.known {
             Err(Rejection::OutOfPlace { expected: Epoch(self.known), got: update.from })
-        } else if to <= from {
+        } else if to < from
+            || update.is_piece()
+                && (update.method != Method::Trees
+                    || root.head().is_none_or(|head| head.format == Format::One))
+        {
             Err(Rejection::Shape("it covers no epoch"))
         } else if to.max(first).max(self.plan.as_of) > root.epoch().0 + 1 {
             // Also for a piece of the first window: a head from before its end may lack nodes that are to be held.

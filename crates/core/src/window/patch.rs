@@ -6,7 +6,6 @@ use super::aggregate::AggregateWindow;
 use super::netted::{Untold, check_undisturbed};
 use crate::advance::Advance;
 use crate::codec::Reader;
-use crate::kind::Naming;
 use crate::proof::pass::Pass;
 use crate::proof::schedule::Schedule;
 use crate::proof::stats::Stats;
@@ -52,7 +51,7 @@ impl Patch {
         let (pass, mut reader) = (advance.entering().of_market_logs(), Reader::new(proof));
         let amending = pass.amending();
         let logs = if amended_at > amending.since() {
-            open(pass, &mut advance.naming, root, &mut reader)?
+            open(pass, &mut advance, root, &mut reader)?
         } else {
             Vec::new()
         };
@@ -77,7 +76,7 @@ impl Patch {
         let findings = if lanes.is_empty() {
             Vec::new()
         } else {
-            open(by_lanes.entering(), &mut by_lanes.naming, root, &mut reader)?
+            open(by_lanes.entering(), &mut by_lanes, root, &mut reader)?
         };
         let results =
             self.window.apply(&by_lanes, &Notice::among(&findings, &plan.filter)?, findings, reader)?;
@@ -90,16 +89,18 @@ impl Patch {
     }
 }
 
-/// Checks lanes that build on nothing, with their own paths, and learns their `naming`.
+/// Checks lanes that build on nothing, with their own paths, and tells `advance` their naming.
 fn open<'a>(
     pass: Pass<'a>,
-    naming: &mut Naming,
+    advance: &mut Advance<'a>,
     root: &mut Root<'_>,
     reader: &mut Reader<'a>,
 ) -> Result<Vec<Finding<'a>>, Rejection> {
     static NONE: Lanes = Lanes { lanes: Vec::new(), siblings: Vec::new() };
-    let (lanes, findings) =
-        Walk::proven(pass, root.most_lanes(pass.scope), reader, |walk| open_lanes(walk, root, &NONE))?;
-    *naming = lanes.naming();
+    let (lanes, findings) = Walk::proven(pass, root.most_lanes(pass.scope), reader, |walk| {
+        walk.held_logs = advance.held_logs;
+        open_lanes(walk, root, &NONE)
+    })?;
+    advance.naming = lanes.naming();
     Ok(findings)
 }

@@ -171,3 +171,17 @@ fn the_updates_of_a_bundle_account_for_each_of_its_bytes_once() {
     assert_eq!(Bundle::new(&bundle).count(), 3);
     assert_eq!(Bundle::new(&bundle).map(bytes).sum::<usize>(), bundle.len());
 }
+
+#[test]
+fn a_relay_that_is_given_the_cut_of_a_lost_history_does_not_use_it() {
+    let (lost, kept) = (World::new(&busy_history(), FIRST + 1), World::stamped(&busy_history(), FIRST + 1));
+    let [own, other] = [&kept, &lost].map(|world| world.views[FIRST as usize].latest().unwrap());
+    for (cut, is_used) in [(&own.cut, true), (&other.cut, false)] {
+        let given = tickproof_forest::SignedEpoch { cut: cut.clone(), ..(**own).clone() };
+        let view = kept.views[FIRST as usize - 1].follow(given.into(), &mut kept.keyring()).unwrap();
+        let mut client = [kept.subscribe("SELECT count FROM trades WHERE symbol = 'B' WINDOW 100ms", FIRST)];
+        let proven = bundle(&view, &mut client, 0);
+        assert_eq!(offer_bundle(&proven, &mut client, &mut kept.keyring()), Ok(()));
+        assert_eq!(matches!(anchors(&proven)[0], Anchor::Node(_)), is_used);
+    }
+}

@@ -13,7 +13,8 @@ use crate::world::{Amend, Client, World, update};
 
 const EPOCHS: u64 = 400;
 /// One era's table fits, with the tiles of a window, and four do not.
-const ROOM: Room = Room { frame_bytes: 700_000, piece_bytes: 1, lane_bytes: 0, update_bytes: 0 };
+const ROOM: Room =
+    Room { frame_bytes: 700_000, log_bytes: 700_000, piece_bytes: 1, lane_bytes: 0, update_bytes: 0 };
 const EARLY: Rejection = Rejection::Shape("it must end at the next result");
 
 /// A crowd trades in every other page, whose era ends with the next. Two symbols trade all the time.

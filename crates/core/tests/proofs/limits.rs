@@ -35,6 +35,7 @@ fn a_frame_a_path_and_an_epoch_have_a_limit() {
     }
     for (epoch, is_allowed) in [(Epoch::MAX, true), (Epoch::MAX.next(), false), (Epoch(1 << 55), false)] {
         let cursor = Cursor {
+            stretch: None,
             first: Epoch(3),
             known: epoch,
             held: true,
@@ -45,6 +46,7 @@ fn a_frame_a_path_and_an_epoch_have_a_limit() {
         assert_eq!(Cursor::from_bytes(&cursor.to_bytes()).ok(), Some(cursor).filter(|_| is_allowed));
     }
     let bare = Cursor {
+        stretch: None,
         first: Epoch(3),
         known: Epoch(4),
         held: false,

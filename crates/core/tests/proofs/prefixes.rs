@@ -1,5 +1,7 @@
 //! `LIKE`: a result has every symbol with the prefix, also one that is listed later, and no other.
 
+use std::sync::LazyLock;
+
 use rand::prelude::*;
 use tickproof_core::proof::plan::Plan;
 use tickproof_core::query::MAX_NAMED_LANES;
@@ -80,7 +82,7 @@ fn a_prefix_costs_what_the_list_of_its_symbols_does() {
 }
 
 #[test]
-fn a_prefix_is_refused_once_it_has_too_many_symbols() {
+fn only_an_older_subscribers_prefix_is_refused_once_it_has_more_symbols_than_a_query_may_name() {
     let [early, late] = trades(&["0 A 1 1", "1 A 1 1"]).try_into().unwrap();
     let listed = |at: usize| {
         let trade = if at < MAX_NAMED_LANES { &early } else { &late };
@@ -89,8 +91,51 @@ fn a_prefix_is_refused_once_it_has_too_many_symbols() {
     let world = World::new(&Vec::from_iter((0..=MAX_NAMED_LANES).map(listed)), 2);
     let mut client = world.subscribe("SELECT count FROM trades WHERE symbol LIKE 'CU%' WINDOW 1s", 0);
     client.follow(0).assert_exact();
-    let refusal = Prover::default().advance(&world.views[1], &mut client.stream, 0, &mut Vec::new());
+    let mut older = client.stream.clone().with_old_limits(true);
+    let refusal = Prover::default().advance(&world.views[1], &mut older, 0, &mut Vec::new());
     assert_eq!(refusal, Err(Unproven::TooManyLanes));
+    client.follow(1).assert_exact();
+}
+
+/// Each of 45 epochs lists 200 symbols with the prefix `CU`, in two kinds, and two without it. The last name is busted.
+static EXPIRIES: LazyLock<World> = LazyLock::new(|| {
+    let line = |at: usize| {
+        let prefix = ["CT", "CV"].get(at % 202).unwrap_or(&"CU");
+        format!("{} {prefix}{} {} 1", at / 202, 9999 - at, 1 + at % 5)
+    };
+    let mut all = trades(&Vec::from_iter((0..45 * 202).map(line)));
+    all.iter_mut().step_by(7).for_each(|trade| trade.kind = "odd".parse().unwrap());
+    World::amended(&all, 70, &[(64, Seq(3), None)])
+});
+
+#[test]
+fn a_prefix_is_served_live_and_for_the_past_however_many_symbols_have_had_it() {
+    for (columns, rest) in [
+        ("count FROM trades", "WINDOW 1s EVERY 500ms"),
+        ("count FROM trades", "AND price > 9 WINDOW 1s EVERY 200ms ON CHANGE"),
+        ("count FROM amended_trades", "WINDOW 1m EVERY 1s"),
+        ("* FROM trades", "AND kind = 'odd' WINDOW 1s EVERY 1s"),
+        (
+            "symbol, vwap FROM trades",
+            "AND price > 2 AND kind IN ('odd', 'regular') GROUP BY symbol WINDOW 3s EVERY 2s",
+        ),
+    ] {
+        let query = format!("SELECT {columns} WHERE symbol LIKE 'CU%' {rest}");
+        let [mut live, mut late] = [(); 2].map(|()| [EXPIRIES.subscribe(&query, 9)]);
+        EXPIRIES.views.iter().for_each(|view| _ = take_bundles(view, &mut live, usize::MAX));
+        take_bundles(EXPIRIES.views.last().unwrap(), &mut late, 1000);
+        live[0].assert_exact();
+        assert!(live[0].answers == late[0].answers && live[0].answers.len() > 3, "{query}");
+    }
+}
+
+#[test]
+fn a_proof_of_a_wide_prefix_cannot_leave_out_some_of_its_symbols() {
+    let text = |prefix| format!("SELECT count FROM trades WHERE symbol LIKE '{prefix}%' WINDOW 1m");
+    let (all, most) = (text("C"), text("CU"));
+    let frame = EXPIRIES.subscribe(&most, 69).peek(&EXPIRIES.views[69]).unwrap();
+    assert!(EXPIRIES.subscribe(&all, 69).offer(69, &update(&frame)).is_err());
+    EXPIRIES.subscribe(&most, 69).offer(69, &update(&frame)).unwrap();
 }
 
 /// The same client, with a relay that has made this choice for it.

@@ -156,7 +156,7 @@ impl User {
         bundle
     }
 
-    fn stream(&self, query: QueryId) -> Option<Stream> {
+    pub fn stream(&self, query: QueryId) -> Option<Stream> {
         let plan = Plan::new(self.verifier.keyring().feed(), self.verifier.query(query)?).unwrap();
         Some(Stream::new(plan, self.verifier.progress(query)?.cursor).unwrap())
     }

@@ -82,16 +82,16 @@ fn a_prefix_with_too_many_symbols_for_lanes_takes_the_board() {
         19,
     );
     user.receive(&user.bundle_from(&world.views[19], query, usize::MAX)).unwrap();
-    assert!(
-        user.bundle_from(&world.views[21], query, usize::MAX).is_empty() && user.verifier.start_over(query)
-    );
+    // So a relay of release 0.4.0 refuses it.
+    let mut stream = user.stream(query).unwrap().with_old_limits(true);
+    let refusal =
+        tickproof_forest::Prover::default().advance(&world.views[21], &mut stream, 0, &mut Vec::new());
+    assert!(refusal.is_err() && user.verifier.start_over(query));
     user.receive(&user.bundle_from(&world.views[21], query, usize::MAX)).unwrap();
     assert_eq!(user.told(), "19! 20! 21!");
 }
 
-/// See `docs/known-issues.md`.
 #[test]
-#[should_panic(expected = "TooManyLanes")]
 fn an_earlier_result_of_a_prefix_is_served_however_many_symbols_gain_it_later() {
     let world = outgrown_prefix();
     let query = "SELECT count FROM trades WHERE symbol LIKE 'CU%' WINDOW 1s EVERY 1h";

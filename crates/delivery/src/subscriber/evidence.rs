@@ -118,7 +118,9 @@ impl Subscriber {
                     if place.from > known {
                         self.keep_early(origin, advice, bytes);
                     }
-                    let more = advice.more || (may_be_cut && reach(place).to > known);
+                    // A piece of logs at the cursor has lost a race, and its relay goes on from there.
+                    let is_piece = (place.from, place.to) == (known, known);
+                    let more = advice.more || is_piece || (may_be_cut && reach(place).to > known);
                     self.note_misfit(origin, Advice { more, ..advice }, &reach(place), known, now)
                 }
                 (Outcome::Ignored, Some(_)) if origin.transport == Transport::Datagrams => {
@@ -271,6 +273,11 @@ impl Subscriber {
         let Some(progress) = self.verifier.progress(place.query) else { return self.forget(place.query) };
         let (timetable, clock, query) =
             (self.timetable(now), self.verifier.clock(), &mut self.queries[index]);
+        if place.from == place.to {
+            query.take_piece_of_logs(now);
+            query.has_gap = advice.more;
+            return;
+        }
         // A change comes before it is owed, and so says nothing of how late home is.
         let due = query.due.filter(|due| progress.stride == progress.step || *due < place.to);
         let was_joining = query.is_joining;

@@ -22,7 +22,7 @@ impl Stream {
     /// been resolved.
     pub(super) fn logs_after<'a>(&'a self, view: &'a View, since: u64) -> impl Iterator<Item = (u32, Log)> {
         self.lanes
-            .wanted()
+            .wanted(&view.state, &self.plan)
             .filter_map(move |lane| Some((lane, view.state.directory.logs.after(since, lane)?)))
     }
 
@@ -103,6 +103,7 @@ impl Prover {
         let plan = (!names.is_empty()).then(|| stream.plan.of_lanes(names.into_iter().collect()));
 
         let mut walk = Walk::new(view, pass, &mut self.proofs, &mut self.buffer, self.waiter.as_ref());
+        walk.stretch = stream.stretch_under(view, view.state.end);
         // The rest of the frame is for the last paths.
         walk.full_at = start + self.room.frame_bytes / 32 * 31;
         if view.state.directory.logs.edge > pass.amending().since() {
@@ -121,9 +122,9 @@ impl Prover {
 }
 
 /// Writes lanes that build on nothing, and their paths to the newest head.
-fn open_with_paths(lanes: &Lanes, walk: &mut Walk<'_>, room: &Room) -> Walked {
+pub(super) fn open_with_paths(lanes: &Lanes, walk: &mut Walk<'_>, room: &Room) -> Walked {
     let (view, mut places) = (walk.view, Vec::new());
-    let newest = view.moments.newest().expect("tables have been proven against it");
+    let newest = view.moments.newest().expect("something is due");
     let full_at = walk.full_at;
     walk.prepare(lanes, newest, room, false)?;
     lanes.open(walk, newest, false, &mut places)?;

@@ -5,6 +5,7 @@ use std::ops::Range;
 use smallvec::SmallVec;
 use tickproof_core::codec::{Encoded, Put};
 use tickproof_core::evidence::{Anchor, Evidence, Method, SharedPaths, put_frame};
+use tickproof_core::query::MAX_NAMED_LANES;
 use tickproof_core::{Cursor, Epoch, SignedNode};
 
 use super::{Proven, Prover, Stream, TARGET_BYTES};
@@ -85,9 +86,10 @@ impl Prover {
                 }
                 match self.next(view, stream, id, packing.budget_bytes.min(TARGET_BYTES)) {
                     Ok(true) => {
-                        self.updates.last_mut().expect("one was proven").stream = index;
+                        let update = self.updates.last_mut().expect("one was proven");
+                        update.stream = index;
                         // The next part of a step may cost a hundred times as much, and so is estimated anew.
-                        if !stream.goes_ahead() {
+                        if !stream.goes_ahead() && !update.epochs.is_empty() {
                             continue;
                         }
                     }
@@ -137,8 +139,8 @@ impl Prover {
     ) -> Result<bool, Unproven> {
         self.clear();
         stream.choose_route(view);
-        let proven =
-            self.after_stints(view, stream, |it, stream| it.prove(view, stream, id, limit.0, TARGET_BYTES))?;
+        let proven = self
+            .after_pieces(view, stream, id, |it, stream| it.prove(view, stream, id, limit.0, TARGET_BYTES))?;
         if let Some((update, newest)) = self.updates.pop().zip(view.moments.newest()) {
             self.put_alone(view, newest, None, &update, &mut stream.siblings, out);
         }
@@ -175,13 +177,13 @@ impl Prover {
             () if stream.plan.is_board() => last_result,
             () => view.state.end,
         });
-        self.after_stints(view, stream, |it, stream| {
+        self.after_pieces(view, stream, id, |it, stream| {
             Ok(it.replay(view, stream, id)? || it.prove(view, stream, id, limit, target_bytes)?)
         })
     }
 
     /// Has the update that `prove` makes start with the stamps of the earlier stints that its subscriber asks for.
-    fn after_stints(
+    pub(super) fn after_stints(
         &mut self,
         view: &View,
         stream: &mut Stream,
@@ -210,7 +212,7 @@ impl Prover {
         let at = view.moments.at(group[0].edge).expect("it was proven at that moment");
         let (mut rest, is_few) = (SmallVec::<[&Proven; FEW_STREAMS]>::new(), group.len() <= MAX_SIGNATURES);
         for update in group {
-            let may = is_few && !update.is_alone;
+            let may = is_few && !update.is_alone && self.places_of(update).len() <= MAX_NAMED_LANES;
             match may.then(|| signed_node(at, self.places_of(update).iter().copied())).flatten() {
                 Some((node, signed)) => {
                     Anchor::Node(signed).encode(out);

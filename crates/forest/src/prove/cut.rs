@@ -19,7 +19,10 @@ pub struct Room {
     pub update_bytes: usize,
     /// What no update may pass.
     pub frame_bytes: usize,
-    /// Where a first window by tables passes that, each piece ends with the era in which it has this much.
+    /// What the notices of amendments in one walk may take. More come ahead of it, in pieces.
+    pub log_bytes: usize,
+    /// About what such a piece takes.
+    /// Where a first window by tables passes a frame, each piece ends with the era in which it has this much.
     /// A window that an amendment has disturbed comes in pieces too, if it takes more.
     pub piece_bytes: usize,
 }
@@ -30,6 +33,7 @@ impl Default for Room {
             lane_bytes: 32 << 10,
             update_bytes: 24 << 20,
             frame_bytes: MAX_FRAME_BYTES,
+            log_bytes: MAX_FRAME_BYTES / 4 * 3,
             piece_bytes: 2 << 20,
         }
     }

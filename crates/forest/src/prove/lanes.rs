@@ -32,6 +32,8 @@ pub(super) type Opened = (u32, bool);
 pub(super) struct Lanes {
     /// How many lanes the feed had when these were looked up, or 0 if they are not to be used.
     resolved_at: u32,
+    /// Whether a prefix matches more than a query may name. `opened` then lacks some, and each walk finds them anew.
+    pub is_wide: bool,
     /// In the order of names.
     opened: SmallVec<[Opened; 2]>,
 }
@@ -66,12 +68,8 @@ impl Lanes {
         }
         // A symbol comes before the absent ones that its lane also covers, so it is the one that stays.
         self.opened.dedup_by_key(|(lane, _)| *lane);
-        self.resolved_at = if matches > MAX_NAMED_LANES { 0 } else { state.lanes() as u32 };
-    }
-
-    /// Call after [`Self::resolve`].
-    pub fn check_count(&self) -> Result<(), Unproven> {
-        if self.resolved_at == 0 { Err(Unproven::TooManyLanes) } else { Ok(()) }
+        self.is_wide = matches > MAX_NAMED_LANES;
+        self.resolved_at = if self.is_wide { 0 } else { state.lanes() as u32 };
     }
 
     /// About how many lanes the query names, if it names any. A prefix that has not been looked up counts as the most.
@@ -99,8 +97,9 @@ impl Lanes {
     }
 
     /// Those of the named symbols, or else of the markets, that exist.
-    pub fn wanted(&self) -> impl Iterator<Item = u32> {
-        self.opened.iter().filter(|(_, is_wanted)| *is_wanted).map(|(lane, _)| *lane)
+    pub fn wanted<'a>(&'a self, state: &'a State, plan: &'a Plan) -> impl Iterator<Item = u32> + use<'a> {
+        let scope = if plan.symbols.is_some() { plan.scope(true) } else { Scope::Market(&plan.markets) };
+        self.each(state, scope).filter(|(_, is_wanted)| *is_wanted).map(|(lane, _)| lane)
     }
 
     /// Those of the named symbols, if they have been looked up in this state.
@@ -116,13 +115,14 @@ impl Lanes {
     }
 
     pub fn count(&self, state: &State, scope: Scope<'_>) -> usize {
-        if scope.is_every() { state.lanes() } else { self.opened.len() }
+        if scope.is_every() || self.is_wide { state.lanes() } else { self.opened.len() }
     }
 
     /// The lanes of `scope`, in the order of names.
     #[inline]
     pub fn each<'a>(&'a self, state: &'a State, scope: Scope<'a>) -> impl Iterator<Item = Opened> + use<'a> {
-        let (names, listed) = (&*state.names, if scope.is_every() { &[][..] } else { &self.opened });
+        let is_unlisted = scope.is_every() || self.is_wide;
+        let (names, listed) = (&*state.names, if is_unlisted { &[][..] } else { &self.opened });
         let mut naming = Naming::default();
         let opened = move |(lane, next): (u32, u32)| {
             let name = &**names.get(lane);
@@ -133,9 +133,8 @@ impl Lanes {
                 (lane, is_asked && scope.wants(name, naming))
             })
         };
-        let every = scope
-            .is_every()
-            .then(|| names.sorted().zip(names.sorted().skip(1).chain([0])).filter_map(opened));
+        let every =
+            is_unlisted.then(|| names.sorted().zip(names.sorted().skip(1).chain([0])).filter_map(opened));
         listed.iter().copied().chain(every.into_iter().flatten())
     }
 

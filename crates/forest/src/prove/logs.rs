@@ -16,6 +16,9 @@ use crate::moment::Moment;
 use crate::notice::Notice;
 use crate::notices::Listed;
 
+/// About what a lane takes in a piece of logs, without its notices.
+const PIECE_LANE_BYTES: usize = 128;
+
 /// The logs that a walk is to show.
 #[derive(Default)]
 pub(super) struct ShownLogs {
@@ -33,9 +36,25 @@ struct ShownLog {
     bytes: Vec<u8>,
     starts: Vec<u32>,
     holes: Vec<u64>,
+    /// If the subscriber holds some of its notices, how many of those shown are newer.
+    newer_than_held: Option<usize>,
 }
 
 impl ShownLogs {
+    /// The same as [`Self::add`] for a notice that the subscriber holds in a stretch that starts at edge `from`.
+    fn pass_over(&mut self, listed: &Listed<'_>, amending: Amending<'_>, has_holes: bool, from: u64) {
+        let log = self.by_lane.entry(listed.lane).or_default();
+        log.newer_than_held = Some(log.starts.len());
+        log.before = if amending.since() < from { listed.before } else { Log::default() };
+        // The first test spares decoding the notices that come too late to be netted.
+        if has_holes
+            && amending.may_net(listed.edge, &(0..u64::MAX))
+            && amending.may_net(listed.edge, &listed.closed().0)
+        {
+            log.holes.extend(holes_in(&listed.open(), listed.closed().0.clone(), amending));
+        }
+    }
+
     /// Adds a notice that is older than the others of its lane.
     fn add(&mut self, listed: &Listed<'_>, amending: Amending<'_>, has_holes: bool) {
         let (log, (epochs, digest)) = (self.by_lane.entry(listed.lane).or_default(), listed.closed());
@@ -94,7 +113,9 @@ impl Walk<'_> {
         self.logs = ShownLogs::default();
         if at.directory.logs.edge > 0 && at.directory.logs.edge > self.pass.amending().since() {
             // The last quarter is for the trees, without which no piece would get anywhere.
-            self.read_logs(lanes, at, [room.frame_bytes, most_nodes].map(|most| most / 4 * 3))?;
+            let [bytes, nodes] = [room.frame_bytes, most_nodes].map(|most| most / 4 * 3);
+            let bytes = if self.pass.amending().is_piece { bytes } else { bytes.min(room.log_bytes) };
+            self.read_logs(lanes, at, [bytes, nodes])?;
         }
         let is_crowded = self.logs.nodes > work::most_nodes(0) / 2;
         if is_crowded || can_be_cut && work::most_bytes(count).is_some() {
@@ -111,7 +132,11 @@ impl Walk<'_> {
         view.each_notice(
             wanted.map(|(lane, _)| (lane, at.directory.logs.of(lane), amending.since())),
             |listed| {
-                self.logs.add(&listed, amending, self.pass.plan.has_holes());
+                let has_holes = self.pass.plan.has_holes() && !amending.is_piece;
+                match self.stretch.filter(|held| held.has(listed.edge)) {
+                    Some(held) => self.logs.pass_over(&listed, amending, has_holes, held.from),
+                    None => self.logs.add(&listed, amending, has_holes),
+                }
                 if self.logs.bytes > most_bytes || self.logs.nodes > most_nodes {
                     Err(Unproven::TooManyAmendments)
                 } else if self.out.len() + self.logs.bytes > self.full_at {
@@ -123,16 +148,50 @@ impl Walk<'_> {
         )
     }
 
+    /// For the walk of a piece, the edge after which the notices are about enough. They go back at least one page further
+    /// than those that are held.
+    pub fn start_of_piece(&self, lanes: &Lanes, room: &Room) -> Result<u64, Unproven> {
+        let (state, amending, mut logs) = (&self.view.state, self.pass.amending(), ShownLogs::default());
+        // Each piece repeats the lanes, so it brings as much again.
+        let lane_bytes = lanes.count(state, self.pass.scope) * PIECE_LANE_BYTES;
+        let most_bytes = room.piece_bytes.max(lane_bytes).min(room.frame_bytes / 8);
+        let wanted = lanes.each(state, self.pass.scope).filter(|(_, is_wanted)| *is_wanted);
+        let wanted = wanted.map(|(lane, _)| (lane, state.directory.logs.of(lane), amending.since()));
+        let mut oldest = None;
+        let read = self.view.each_notice(wanted, |listed| {
+            if self.stretch.is_none_or(|held| listed.edge <= held.from) {
+                let is_full = logs.bytes > most_bytes || logs.nodes > work::most_nodes(0) / 4;
+                if oldest.replace(listed.edge) != Some(listed.edge) && is_full {
+                    return Err(Unproven::TooManyAmendments);
+                }
+                logs.add(&listed, amending, false);
+            }
+            self.check_size()
+        });
+        match (read, oldest) {
+            (Err(Unproven::TooManyAmendments), Some(edge)) => Ok(edge),
+            (read, _) => read.map(|()| amending.since()),
+        }
+    }
+
     /// Writes the log of a lane that the query wants, and takes on the lane's holes.
     #[cold]
     pub fn open_log(&mut self, lane: u32, log: Log) {
         let shown =
             self.logs.by_lane.remove(&lane).unwrap_or(ShownLog { before: log, ..ShownLog::default() });
         put_closed(shown.before, self.out);
-        self.out.put_varint(shown.starts.len() as u64);
         let mut end = shown.bytes.len();
-        for start in shown.starts.into_iter().rev().map(|start| start as usize) {
-            self.out.extend_from_slice(&shown.bytes[start..std::mem::replace(&mut end, start)]);
+        let mut put_notices = |starts: &[u32], out: &mut Vec<u8>| {
+            out.put_varint(starts.len() as u64);
+            for start in starts.iter().rev().map(|start| *start as usize) {
+                out.extend_from_slice(&shown.bytes[start..std::mem::replace(&mut end, start)]);
+            }
+        };
+        let (newer, older) = shown.starts.split_at(shown.newer_than_held.unwrap_or(0));
+        put_notices(older, self.out);
+        self.out.extend(self.stretch.map(|_| u8::from(shown.newer_than_held.is_some())));
+        if shown.newer_than_held.is_some() {
+            put_notices(newer, self.out);
         }
         // Each piece of a first window repeats the log, so it brings as much again.
         self.lane_bytes = self.lane_bytes.saturating_add(shown.bytes.len());

@@ -20,6 +20,7 @@ mod segment;
 mod single;
 mod steps;
 mod stream;
+mod stretch;
 mod table;
 mod tree;
 
@@ -36,7 +37,7 @@ pub use stream::{Estimate, Stream, StreamKey};
 use tickproof_core::Cursor;
 use tickproof_core::evidence::Method;
 use tickproof_core::proof::ahead::Leaving;
-use tickproof_core::proof::lane::{BY_BOARD, RESTATES};
+use tickproof_core::proof::lane::RESTATES;
 use tickproof_core::proof::pass::Pass;
 use tickproof_core::proof::schedule::Schedule;
 
@@ -98,6 +99,25 @@ struct Proven {
     places: Option<Range<usize>>,
 }
 
+impl Proven {
+    /// One whose `proof` has its paths already.
+    fn with_paths(id: u32, method: Method, epochs: Range<u64>, edge: u64, proof: Range<usize>) -> Self {
+        let proof = [proof, 0..0];
+        Self {
+            id,
+            stream: 0,
+            holds: false,
+            is_quiet: false,
+            method,
+            epochs,
+            edge,
+            is_alone: true,
+            proof,
+            places: None,
+        }
+    }
+}
+
 /// What an update by lanes is to be.
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Aim {
@@ -129,7 +149,13 @@ impl Prover {
             last.min(stream.furthest(view))
         };
         let is_worth = !plan.uses_bars || schedule.step >= REPLAYED_STEP || last == schedule.next_end(from);
-        if !stream.holds || plan.is_board() || to >= view.state.end || !is_worth || stream.renews() {
+        if !stream.holds
+            || plan.is_board()
+            || to >= view.state.end
+            || !is_worth
+            || stream.renews()
+            || stream.held_stretch().is_some()
+        {
             return Ok(false);
         }
         stream.lanes.resolve(&view.state, &stream.plan);
@@ -167,6 +193,7 @@ impl Prover {
         let disturbance = stream.disturbance(view)?;
         let limit =
             disturbance.and_then(|edge| schedule.last_end(edge - 1)).map_or(limit, |last| last.min(limit));
+        let limit = stream.stretch_under(view, end).map_or(limit, |stretch| stretch.until.min(limit));
         let disturbance = disturbance.filter(|edge| *edge <= next);
         let (is_one, restates) =
             (by_table || stream.renews() || disturbance.is_some(), disturbance.is_some() && !schedule.grows);
@@ -189,7 +216,7 @@ impl Prover {
         }
         let mut prove = |anew| {
             self.proofs.truncate(start);
-            self.proofs.extend(stream.route.by_board().map(|_| BY_BOARD));
+            stream.put_basis(stream.stretch_under(view, end), &mut self.proofs);
             let to = self.tables.prove(view, stream, anew, &mut self.proofs, &self.room)?;
             let is_whole = anew && !schedule.grows;
             let (own, from) =
@@ -217,19 +244,7 @@ impl Prover {
         if method == Method::Table {
             (stream.schedule.first, stream.siblings) = (next, Cursor::RENEWABLE);
         }
-        let proof = [start..self.proofs.len(), 0..0];
-        self.updates.push(Proven {
-            id,
-            stream: 0,
-            holds: false,
-            is_quiet: false,
-            method,
-            epochs: from..to,
-            edge: end,
-            is_alone: true,
-            proof,
-            places: None,
-        });
+        self.updates.push(Proven::with_paths(id, method, from..to, end, start..self.proofs.len()));
         (stream.known, stream.holds, stream.held) = (to, true, Held::default());
         stream.is_left = disturbance.is_some() && !restates;
         Ok(true)
@@ -251,6 +266,13 @@ impl Prover {
         } else {
             Default::default()
         };
+        stream.lanes.resolve(&view.state, &stream.plan);
+        if stream.lanes.is_wide && stream.has_old_limits {
+            return Err(Unproven::TooManyLanes);
+        }
+        let (stretch, mut basis) =
+            (stream.stretch_under(view, at.end()).filter(|it| to <= it.until), Vec::new());
+        stream.put_basis(stretch, &mut basis);
         let Stream { plan, schedule, known, holds, is_left, lanes, held, ahead, .. } = stream;
         let next = schedule.next_end(*known);
         let (own, from) = if renews {
@@ -258,8 +280,6 @@ impl Prover {
         } else {
             (*schedule, *known)
         };
-        lanes.resolve(&view.state, plan);
-        lanes.check_count()?;
         let (pass, start, places) =
             (Pass::entering(plan, own, from, to), self.proofs.len(), self.places.len());
         let (count, is_held) =
@@ -273,6 +293,7 @@ impl Prover {
         let (mut excess, mut surplus) = (Unproven::TooManyBytes, sample::Surplus::default());
         let fitted = room.fit(from..to, lane_bytes, |Attempt { to, lane_bytes, most_bytes }| {
             self.proofs.truncate(start);
+            self.proofs.extend_from_slice(&basis);
             let form = chosen.form(to - from, to >= next, owes_edge);
             self.proofs.extend((aim == Aim::Restatement).then_some(RESTATES).or(form.byte()));
             self.places.truncate(places);
@@ -286,7 +307,7 @@ impl Prover {
                 &mut self.buffer,
                 self.waiter.as_ref(),
             );
-            (walk.lane_bytes, walk.full_at) = (lane_bytes, start + most_bytes);
+            (walk.lane_bytes, walk.full_at, walk.stretch) = (lane_bytes, start + most_bytes, stretch);
             let mut write = || {
                 walk.prepare(lanes, at, &self.room, !renews && to > from + 1)?;
                 let opened = lanes.open(&mut walk, at, is_held, &mut self.places)?;
@@ -309,6 +330,10 @@ impl Prover {
                     Ok(Tried::Cut(walk.pass.to()))
                 }
                 Ok(true) => Ok(Tried::Proven(walk.out.len() - start)),
+                // However a first window is cut, some piece of it shows them all.
+                Err(Unproven::TooManyAmendments) if from < own.first && !plan.lists_trades => {
+                    Err(Unproven::TooManyAmendments)
+                }
                 Err(unproven @ (Unproven::TooManyBytes | Unproven::TooManyAmendments)) => {
                     excess = unproven;
                     Ok(Tried::Full)

@@ -38,7 +38,7 @@ impl Quiet {
             return false;
         }
         stream.lanes.resolve(&view.state, &stream.plan);
-        if stream.logs_after(view, from).next().is_some() {
+        if stream.lanes.is_wide || stream.logs_after(view, from).next().is_some() {
             return false;
         }
         let search = Search { view, stream, filter: &stream.plan.filter };

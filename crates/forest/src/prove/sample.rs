@@ -55,7 +55,8 @@ impl Prover {
         let first = end.checked_sub(epochs / plan.step * plan.step + 1)?;
         let mut cursor = plan.schedule(Epoch(first)).cursor(first + 1, plan.uses_table() || !plan.is_board());
         cursor.by_board = chosen.route.by_board();
-        let mut sample = Stream { ahead: stream.ahead, ..Stream::new(plan, cursor).ok()?.until(Epoch(end)) };
+        let mut sample = Stream { ahead: stream.ahead, ..Stream::new(plan, cursor).ok()?.until(Epoch(end)) }
+            .without_notices_after(end, view);
         let (mut out, mut surplus_bytes) = (Vec::new(), 0);
         loop {
             let start = out.len();

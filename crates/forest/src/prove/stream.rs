@@ -3,6 +3,7 @@
 use tickproof_core::codec::Malformed;
 use tickproof_core::proof::plan::Plan;
 use tickproof_core::proof::schedule::Schedule;
+use tickproof_core::proof::stretch::Stretch;
 use tickproof_core::query::MAX_NAMED_LANES;
 use tickproof_core::{Cursor, Epoch};
 
@@ -24,6 +25,8 @@ pub struct StreamKey {
     siblings: u32,
     stints_since: Option<Epoch>,
     by_board: Option<bool>,
+    stretch: Option<Stretch>,
+    has_old_limits: bool,
     stop: u64,
     ahead: Ahead,
 }
@@ -53,6 +56,10 @@ pub struct Stream {
     pub(super) siblings: u32,
     /// See [`Cursor::stints_since`].
     pub(super) stints_since: Option<Epoch>,
+    /// See [`Self::held_stretch`].
+    pub(super) stretch: Option<Box<Stretch>>,
+    /// See [`Self::with_old_limits`].
+    pub(super) has_old_limits: bool,
     /// Whether its subscriber [begins anew](Plan::begins_anew) here, or has been shown a disturbing amendment.
     /// Nothing more is due until it has said so.
     pub(super) is_left: bool,
@@ -76,6 +83,8 @@ impl Stream {
             holds,
             siblings,
             stints_since,
+            stretch: cursor.stretch.map(Box::new),
+            has_old_limits: false,
             is_left: false,
             stop: u64::MAX,
             ahead: Ahead::Never,
@@ -89,7 +98,11 @@ impl Stream {
         let has_tables = schedule.last_end(known).map_or(known % PAGE_EPOCHS == 0, |last| last == known);
         let may_hold =
             if plan.is_board() { plan.uses_table() && has_tables } else { known >= schedule.first };
-        if known < schedule.start_of(schedule.first) || (cursor.held && !may_hold) {
+        let is_odd = |it: Stretch| it.from >= it.to || it.until > it.to || !it.serves(&schedule, known);
+        if known < schedule.start_of(schedule.first)
+            || (cursor.held && !may_hold)
+            || cursor.stretch.is_some_and(is_odd)
+        {
             return Err(Malformed("the cursor does not fit the query"));
         }
         Ok(stream)
@@ -98,6 +111,12 @@ impl Stream {
     /// The same, but ending before the epoch `stop`. It then reads none of the history from there to the present.
     pub fn until(self, stop: Epoch) -> Self {
         Self { stop: stop.0, ..self }
+    }
+
+    /// The same for a subscriber who, if it `has_old_limits`, rejects logs in pieces and a prefix of more lanes than a
+    /// query may name.
+    pub fn with_old_limits(self, has_old_limits: bool) -> Self {
+        Self { has_old_limits, ..self }
     }
 
     /// Goes back or ahead to where the subscriber says that it is. On an error nothing changes.
@@ -116,7 +135,9 @@ impl Stream {
 
     /// The same subscription at `cursor`, without anything that has been worked out.
     pub fn anew_at(&self, cursor: Cursor) -> Result<Self, Malformed> {
-        let mut new = Self::new(self.plan().clone(), cursor)?.until(Epoch(self.stop));
+        let mut new = Self::new(self.plan().clone(), cursor)?
+            .until(Epoch(self.stop))
+            .with_old_limits(self.has_old_limits);
         if self.ahead != Ahead::Never {
             new.send_ahead();
         }
@@ -137,6 +158,8 @@ impl Stream {
             siblings,
             stints_since,
             by_board: self.route.by_board(),
+            stretch: self.held_stretch(),
+            has_old_limits: self.has_old_limits,
             stop,
             ahead,
         }
@@ -155,6 +178,7 @@ impl Stream {
         }
         (self.known, self.holds, self.siblings) = (proven.known, proven.holds, proven.siblings);
         (self.is_left, self.stints_since) = (proven.is_left, proven.stints_since);
+        self.stretch.clone_from(&proven.stretch);
         (self.ahead, self.held) = (proven.ahead, proven.held.without_spans());
     }
 
@@ -174,7 +198,8 @@ impl Stream {
             () if self.goes_ahead() && epochs < PAGE_EPOCHS => 50 * epochs,
             () => 200 + 100 * epochs,
         };
-        let (bytes, reads_history) = (100 + lanes * lane_bytes, joins || epochs > PAGE_EPOCHS);
+        let (bytes, reads_history) =
+            (100 + lanes * lane_bytes, joins || epochs > PAGE_EPOCHS || self.held_stretch().is_some());
         if reads_history || view.state.directory.logs.edge <= self.known {
             return Estimate { bytes, reads_history };
         }
@@ -247,15 +272,15 @@ impl Stream {
         self.lanes.first()
     }
 
-    /// The epoch of the next result or of the next part that is [sent ahead](Self::send_ahead), or that of `AS OF`.
-    /// A view that holds it has something to send.
+    /// The epoch of the next result or of the next part that is [sent ahead](Self::send_ahead), or that of `AS OF`
+    /// or of the last piece of its logs. A view that holds it has something to send.
     pub fn due(&self) -> Epoch {
         if self.is_left || self.known >= self.stop {
             return Epoch::MAX;
         }
         let due =
             if self.goes_ahead() { Epoch(self.nearest_cut() - 1) } else { self.schedule.due(self.known) };
-        due.max(Epoch(self.plan.as_of.saturating_sub(1)))
+        due.max(Epoch(self.plan.as_of.max(self.held_stretch().map_or(0, |it| it.to)).saturating_sub(1)))
     }
 
     /// Where the subscriber will be once it has all that was sent.
@@ -265,6 +290,7 @@ impl Stream {
             siblings,
             stints_since,
             by_board: self.route.by_board(),
+            stretch: self.held_stretch(),
             ..self.schedule.cursor(self.known, self.holds)
         }
     }

@@ -24,6 +24,7 @@ use crate::span::{EMPTY, Peak, Span, last_page, split};
 use crate::store::{PageFile, Record};
 use crate::{GENUINE, Unavailable, Unproven, View};
 use tickproof_core::proof::ladder::Axis;
+use tickproof_core::proof::stretch::Stretch;
 use tickproof_core::proof::summary::Summary;
 
 /// What a proof that opens a segment nearly always reads of it: its root and the first tier beneath.
@@ -52,6 +53,8 @@ pub(super) struct Walk<'a> {
     pub met: Met,
     pub surplus: Surplus,
     pub logs: ShownLogs,
+    /// The notices that its update builds on, and does not show.
+    pub stretch: Option<Stretch>,
     /// See [`Prover::work_for`](super::Prover::work_for).
     waiter: Option<&'a Weak<()>>,
 }
@@ -107,6 +110,7 @@ impl<'a> Walk<'a> {
             met: Met::default(),
             surplus: Surplus::default(),
             logs: ShownLogs::default(),
+            stretch: None,
             waiter,
         }
     }

@@ -8,14 +8,17 @@ use tickproof_forest::{Checkpoint, Forest, PAGE_EPOCHS, Prover, Retention, Room,
 
 use super::{steady, to};
 use crate::history::trades;
-use crate::world::{Amend, World};
+use crate::world::{Amend, Client, World, update};
 
 /// So many full pages have more than 262,144 amendments.
 const PAGES: u64 = 66;
-const EPOCHS: u64 = (PAGES + 2) * PAGE_EPOCHS;
 
 /// Each of so many `symbols` trades in epoch 1. The trades of the second page are then corrected at the end of every page.
 fn corrected(symbols: usize, each_page: usize) -> World {
+    corrected_over(PAGES, symbols, each_page)
+}
+
+fn corrected_over(pages: u64, symbols: usize, each_page: usize) -> World {
     let early = (0..symbols).map(|n| format!("1 S{n} 5 1"));
     let tape = Vec::from_iter(
         early.chain((0..each_page).map(|n| format!("{} S{} 5 1", 32 + 32 * n / each_page, n % symbols))),
@@ -24,7 +27,11 @@ fn corrected(symbols: usize, each_page: usize) -> World {
         let now = to(&(6 + page).to_string(), "1");
         (1..=each_page).map(move |n| ((page + 2) * PAGE_EPOCHS, Seq((symbols + n) as u64), now))
     };
-    World::amended(&trades(&tape), EPOCHS, &Vec::<Amend>::from_iter((0..PAGES).flat_map(page)))
+    World::amended(
+        &trades(&tape),
+        (pages + 2) * PAGE_EPOCHS,
+        &Vec::<Amend>::from_iter((0..pages).flat_map(page)),
+    )
 }
 
 static NARROW: LazyLock<World> = LazyLock::new(|| corrected(20, 20));
@@ -116,16 +123,33 @@ fn a_proof_stops_once_nobody_waits_for_it() {
     assert_eq!(prove(), Err(Unproven::Abandoned));
 }
 
-/// See `docs/known-issues.md`. A small frame stands for 64 MiB.
+/// Takes updates from the last view until the client has its first result, and returns how many were pieces of logs.
+fn first_result(client: &mut Client<'_>, room: Room) -> usize {
+    let (world, mut prover, mut pieces) = (client.world, Prover::with_room(room), 0);
+    while client.answers.is_empty() {
+        let mut frame = Vec::new();
+        assert_eq!(prover.advance(world.views.last().unwrap(), &mut client.stream, 0, &mut frame), Ok(true));
+        assert!(frame.len() <= room.frame_bytes);
+        client.offer(world.last(), &update(&frame)).unwrap();
+        pieces += usize::from(update(&frame).is_piece());
+    }
+    client.assert_exact();
+    pieces
+}
+
+/// A small frame stands for 64 MiB.
 #[test]
-#[should_panic(expected = "TooManyAmendments")]
 fn an_old_result_is_served_however_many_amendments_came_later() {
-    let mut prover = Prover::with_room(Room { frame_bytes: 40_000, ..Room::default() });
-    let [before, after] = [50, NARROW.last() as usize].map(|head| {
-        let mut stream = NARROW.subscribe(EARLY_BOARD, 9).stream;
-        while prover.advance(&NARROW.views[head], &mut stream, 0, &mut Vec::new())? {}
-        Ok::<_, Unproven>(())
-    });
-    assert!(before.is_ok(), "it does not fit even without amendments");
-    after.unwrap();
+    assert!(
+        first_result(&mut NARROW.subscribe(EARLY_BOARD, 9), Room { frame_bytes: 40_000, ..Room::default() })
+            > 1
+    );
+}
+
+#[test]
+#[ignore = "long"]
+fn a_filtered_window_nets_more_amendments_than_one_update_may_show() {
+    let world = corrected_over(210, 1, MAX_EDGE_AMENDMENTS);
+    let query = "SELECT vwap FROM amended_trades WHERE symbol = 'S0' AND price > 1 WINDOW 1h EVERY 1s";
+    assert!(first_result(&mut world.subscribe(query, world.last()), Room::default()) > 1);
 }

@@ -5,6 +5,7 @@ mod cousins;
 mod lies;
 mod masses;
 mod netting;
+mod pieces;
 mod properties;
 mod restarts;
 mod sizes;
