@@ -15,12 +15,14 @@ use tokio::time::timeout;
 
 use crate::command::{Command, Outcome};
 use crate::consensus::NOT_LEADING;
+use crate::custody;
 use crate::features::Feature;
 use crate::holding::{Holding, own_holding};
 use crate::inventory::Inventory;
 use crate::member::{Member, Members, NodeId};
 use crate::peer::if_sent;
 use crate::recovery::branch::{self, RECOVERING};
+use crate::recovery::checklist::has_enough_witnesses;
 use crate::recovery::own_relays::OwnRelays;
 use crate::recovery::plan::{Opening, Plan, Progress};
 use crate::recovery::publishers::{is_spent, revoke};
@@ -194,9 +196,17 @@ pub struct NodeStatus {
     /// The publishers that may amend, unless the feed takes no amendments yet.
     #[serde(deserialize_with = "if_sent")]
     pub amenders: Option<Vec<String>>,
+    /// The operator's relays that are established as witnesses, unless this node is of 0.4.0 and waits for none.
+    #[serde(deserialize_with = "if_sent")]
+    pub witnesses: Option<Vec<String>>,
 }
 
 impl NodeStatus {
+    /// What could take an acknowledged trade, unless acknowledgements wait for the operator's own witnesses.
+    pub fn risk(&self) -> Option<&'static str> {
+        (!has_enough_witnesses(self.witnesses.as_deref().unwrap_or_default())).then_some(custody::RISK)
+    }
+
     /// Whether it knows that this node has left for good. After a restore, a number that the members' numbers skip may
     /// belong to a node that has yet to join again.
     pub(crate) fn has_retired(&self, id: NodeId) -> bool {
@@ -229,6 +239,7 @@ impl NodeStatus {
         let settled = consensus.is_settled();
         let shown_serial =
             shared.recovery.relays.ever_shown().values().map(|head| head.serial).max().unwrap_or(0);
+        let (stall, witnesses) = (custody::warning(shared), Some(shared.recovery.relays.established()));
         let ledger = shared.ledger.lock();
         let key_serial = ledger.delegation.map_or(0, |key| key.serial);
         Self {
@@ -250,7 +261,8 @@ impl NodeStatus {
             unused_node_id: ledger.unused_node_id(),
             publishers: ledger.streams.publishers(),
             last_trades_ns: ledger.streams.last_trades_ns(),
-            warnings: shared.warnings.lock().clone(),
+            warnings: shared.warnings.lock().iter().cloned().chain(stall).collect(),
+            witnesses,
             retired: Some((0..ledger.unused_node_id()).filter(|id| ledger.is_retired(*id)).collect()),
             amenders: ledger.has_amendments.then(|| ledger.streams.amenders()),
         }

@@ -2,9 +2,13 @@
 
 use std::io;
 
+use tickproof_core::Epoch;
 use tickproof_publisher::link::Outgoing;
 use tickproof_publisher::protocol::{KEEPALIVE, Reply};
 use tokio::time::timeout;
+
+use crate::custody;
+use crate::shared::Shared;
 
 /// Why a connection ends.
 pub(crate) enum End {
@@ -32,4 +36,14 @@ pub(crate) async fn keep_told<T>(
         }
         outgoing.send(&Reply::Waiting { reason: reason.into(), members: Vec::new() }).await?;
     }
+}
+
+/// Waits until what these epochs hold may be acknowledged.
+pub(crate) async fn until_safe(shared: &Shared, outgoing: &mut Outgoing, epochs: Vec<u64>) -> io::Result<()> {
+    let all = async {
+        for epoch in epochs {
+            shared.custody.until_safe(Epoch(epoch)).await;
+        }
+    };
+    keep_told(outgoing, &custody::reason(shared), all).await
 }

@@ -146,6 +146,9 @@ pub(crate) struct OperatorFile {
     /// Changes to the operator's own relays. Those that `feed.toml` names count too.
     #[serde(default)]
     pub(crate) own_relays: OwnRelays,
+    /// Those that have been given credentials. The members count one only once it has linked, but a restore may forget that.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub(crate) expected_relays: BTreeSet<String>,
     pub(crate) authority: Authority,
     pub(crate) feed: Feed,
     pub(crate) members: BTreeMap<NodeId, Member>,

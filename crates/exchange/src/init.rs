@@ -16,6 +16,7 @@ use crate::consensus::{Consensus, Folder};
 use crate::files::{self, FEED_FILE, NodeFile, NodeFiles, OperatorFile};
 use crate::host::{Host, RealHost};
 use crate::ledger::{Ledger, OpenEpoch};
+use crate::recovery::own_relays::{ESTABLISHED_FILE, OwnRelays};
 use crate::sealer::FOREST_DIR;
 use crate::topology::Topology;
 use crate::vault::{Secret, Vault, WrappedKey};
@@ -88,6 +89,7 @@ pub fn init_with_history(
         changing_relays: Default::default(),
         issued_ms: Default::default(),
         own_relays: Default::default(),
+        expected_relays: Default::default(),
         authority: Authority::generate()?,
         feed,
         members: (0..).zip(topology.exchange.iter().map(|node| node.member())).collect(),
@@ -137,6 +139,9 @@ pub fn init_with_history(
     for node in &nodes {
         let folder = Folder::open(&node.data_dir, &feed.id.0, Arc::new(RealHost))?;
         Consensus::create(folder, &operator.members, image.clone())?;
+        // No disk is older than these witnesses.
+        let witnesses = OwnRelays::default().with(NodeFile::load(&node.config)?.own_relays());
+        witnesses.store_file(&node.data_dir.join(ESTABLISHED_FILE))?;
     }
 
     relays.iter().try_for_each(|(address, holder, path)| operator.write_relay(address, *holder, path))?;

@@ -18,6 +18,7 @@ mod command;
 mod consensus;
 mod conversation;
 mod credentials;
+mod custody;
 mod features;
 mod file_set;
 mod files;

@@ -34,7 +34,7 @@ use crate::replica::Replica;
 use crate::sealer::{FOREST_DIR, Sealer, Surroundings};
 use crate::shared::Shared;
 use crate::vault::Vault;
-use crate::{metrics, nonce_roots, sequencer, server, warnings};
+use crate::{custody, metrics, nonce_roots, sequencer, server, warnings};
 
 /// How a node is started.
 pub struct Options {
@@ -126,6 +126,7 @@ impl Node {
             ledger,
             listings: Arc::default(),
             outlet,
+            custody: Default::default(),
             door: watch::Sender::new(Err("starting".into())),
             recovery,
             warnings: Mutex::default(),
@@ -186,6 +187,7 @@ impl Node {
             node.outlet.listen(&feed_listen)?;
             tokio::join!(
                 sequencer::run(&node),
+                custody::run(&node),
                 history_guard::guard(&node.recovery, &node.clock, &node.door),
                 resume::forget_finished_plans(&node.recovery),
                 warnings::watch(&node, &data_dir, retention),

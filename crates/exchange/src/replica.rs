@@ -392,6 +392,7 @@ impl Replica {
         self.resume_at(&view);
         ledger.recorded = Recorded { end: view.end(), head: view.head(), taken_back_at: 0 };
         ledger.resumed = view.tip().stint().resumed();
+        ledger.initial_end = if index == 0 { view.end() } else { Epoch(0) };
         self.agreement.doubt.note_taking_back(0);
         self.agreement.doubt.set_recovery_id(None);
         self.signer = Some(Arc::new(signer));

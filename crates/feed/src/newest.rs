@@ -46,6 +46,11 @@ impl<T: Notice> Newest<T> {
         self.known.lock().clone()
     }
 
+    /// The one on disk.
+    pub async fn stored(&self) -> Option<T> {
+        self.stored.lock().await.clone()
+    }
+
     /// Takes and stores one that is genuine and newer.
     pub async fn offer(&self, offered: Option<T>) {
         if let Some(offered) = offered {

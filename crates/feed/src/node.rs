@@ -19,7 +19,7 @@ use crate::nonces::Batcher;
 use crate::roster::Roster;
 use crate::sender::Line;
 use crate::wire::credentials::Credentials;
-use crate::wire::{self, ArchiveState, CallError, Fork, KeyedHead, Report};
+use crate::wire::{self, ArchiveState, CallError, Fork, KeyedHead, Report, Stored, Synced};
 
 pub(crate) struct Node {
     pub feed: Feed,
@@ -45,6 +45,10 @@ pub(crate) struct Node {
     pub signer: Mutex<Option<Signer>>,
     /// At an exchange node, the newest head that the relays at each address have shown it unasked.
     pub held_by_callers: Mutex<BTreeMap<String, Head>>,
+    /// At an exchange node, what each relay of the operator's last said that it has synced.
+    pub synced_by_callers: watch::Sender<BTreeMap<String, Synced>>,
+    /// At a relay, what it has stored.
+    pub stored: watch::Sender<Option<Stored>>,
     pub standing: Mutex<Standing>,
 }
 
@@ -60,7 +64,10 @@ pub(crate) struct Standing {
     pub floor: Option<KeyedHead>,
     /// Whether it expects more history from an upstream that no list names.
     pub is_catching_up: bool,
-    /// At the archive, the first epoch that is not synced.
+    /// Whether its folder began empty, and has yet to see the feed move.
+    pub is_new: bool,
+    pub is_archive: bool,
+    /// At a relay of the operator's, the first epoch that is not synced.
     pub synced_end: Option<Epoch>,
 }
 
@@ -83,6 +90,8 @@ impl Node {
             filling: Mutex::default(),
             signer: Mutex::default(),
             held_by_callers: Mutex::default(),
+            synced_by_callers: Default::default(),
+            stored: Default::default(),
             standing: Mutex::default(),
         }
     }
@@ -93,7 +102,7 @@ impl Node {
     }
 
     pub fn is_archive(&self) -> bool {
-        self.standing.lock().synced_end.is_some()
+        self.standing.lock().is_archive
     }
 
     pub fn epoch_time(&self) -> Duration {
@@ -145,7 +154,7 @@ impl Node {
         latest.into_iter().chain(self.standing.lock().floor).max_by_key(KeyedHead::epoch)
     }
 
-    /// At the archive, notes that a loss of power would take no epoch before `end`.
+    /// At a relay of the operator's, notes that a loss of power would take no epoch before `end`.
     pub fn note_synced(&self, end: Epoch) {
         self.standing.lock().synced_end.iter_mut().for_each(|synced| *synced = end.max(*synced));
     }
@@ -153,7 +162,7 @@ impl Node {
     pub fn archive_state(&self) -> Option<ArchiveState> {
         let synced_end = self.standing.lock().synced_end?;
         let filling = self.filling.lock().upgrade();
-        Some(ArchiveState {
+        self.is_archive().then(|| ArchiveState {
             synced_end,
             has_all_that_is_left: filling.is_some_and(|it| it.lacks_only_what_is_gone()),
         })

@@ -19,7 +19,7 @@ use crate::pace::{now, sleep_until};
 use crate::scrub;
 use crate::serve::Door;
 use crate::wire::credentials::{Credentials, Revocation};
-use crate::wire::{Parcel, SignedLineup, SignedWitnesses};
+use crate::wire::{Parcel, SignedLineup, SignedWitnesses, Synced};
 
 /// The least time between an exchange node's nonce roots.
 const ROOT_GAP: Nanos = 5 * MS;
@@ -209,6 +209,11 @@ impl Server {
     /// The newest genuine head that the relays at each address have shown unasked since the last call.
     pub fn take_shown_heads(&self) -> BTreeMap<String, Head> {
         std::mem::take(&mut self.node.held_by_callers.lock())
+    }
+
+    /// What each relay that has the operator's present credentials last said that it has synced.
+    pub fn synced(&self) -> watch::Receiver<BTreeMap<String, Synced>> {
+        self.node.synced_by_callers.subscribe()
     }
 
     /// The signed list's serial, and the contents of [`RELAYS_FILE`](crate::RELAYS_FILE) for it.

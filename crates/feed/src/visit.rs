@@ -12,7 +12,7 @@ use tokio::time::{sleep, timeout};
 use crate::caller::{MAX_DATA_BYTES, ask, report};
 use crate::wire::credentials::Revocation;
 use crate::wire::web::{self, Socket};
-use crate::wire::{self, CallError, Lack, Reply, Report, Request, SignedLineup, SignedWitnesses};
+use crate::wire::{self, CallError, Lack, Reply, Report, Request, SignedLineup, SignedWitnesses, Stored};
 
 /// Files that are asked for before the first answer is read.
 const FILES_AT_ONCE: usize = 64;
@@ -61,6 +61,17 @@ impl Visit {
     ) -> Result<Option<SignedWitnesses>, CallError> {
         let reply = ask(&mut self.socket, &Request::Witnesses(known.map(Box::new))).await?;
         Ok(if let Reply::Witnesses(own) = reply { own.map(|it| *it) } else { None })
+    }
+
+    /// What it has stored, once that reaches `epoch` or a second has passed. A relay of release 0.4.0 hangs up.
+    pub async fn stored(&mut self, epoch: Epoch) -> Result<Option<Stored>, CallError> {
+        let reply = ask(&mut self.socket, &Request::Stored(epoch)).await?;
+        Ok(if let Reply::Stored(stored) = reply { stored } else { None })
+    }
+
+    /// Whether its folder began empty, and has yet to see the feed move. A relay of release 0.4.0 hangs up.
+    pub async fn is_new(&mut self) -> Result<bool, CallError> {
+        Ok(ask(&mut self.socket, &Request::IsNew).await? != Reply::IsNew(false))
     }
 
     /// Renews its [`report`](Self::report), unless it expects more history from an upstream that the exchange does not hear.

@@ -155,7 +155,7 @@ impl Driver {
             tokio::select! {
                 biased;
                 reply = incoming.receive() => match reply {
-                    Ok(Update { reply: Reply::Acks(acks), awaited, .. }) => {
+                    Ok(Update { reply: Reply::Acks(acks), awaited, held, .. }) => {
                         if self.open.first_unseen_row < self.end_row {
                             // A longer silence was this process's own pause.
                             self.unanswered += heard.elapsed().min(self.silence());
@@ -163,7 +163,7 @@ impl Driver {
                         heard = Instant::now();
                         acks.into_iter().try_for_each(|ack| self.deliver(ack))?;
                         if self.unanswered > self.search.patience.max(LEAST_PATIENCE) {
-                            self.search.note(&self.leader.0, UNANSWERED.into());
+                            self.search.note(&self.leader.0, held.unwrap_or(UNANSWERED.into()));
                             return Err(self.search.give_up());
                         }
                         while sent.pop_front_if(|(row, _)| *row < self.open.first_unseen_row).is_some() {}

@@ -276,6 +276,9 @@ pub struct Update {
     /// After [`Reply::Waiting`], the numbers of the nodes that have left for good. The publisher believes them no more.
     #[serde(deserialize_with = "if_sent")]
     pub replaced: BTreeSet<u64>,
+    /// After [`Reply::Acks`], why the next row is not acknowledged although it is signed.
+    #[serde(deserialize_with = "if_sent")]
+    pub held: Option<String>,
 }
 
 /// Asks a publisher that is behind to send padding to another member. The leader hands over to that member if its line

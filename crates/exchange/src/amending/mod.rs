@@ -25,7 +25,7 @@ use tokio::time::{sleep, timeout};
 use self::gaps::Awaited;
 use self::round::{Basis, Round};
 use crate::command::{Command, Outcome};
-use crate::conversation::{End, keep_told};
+use crate::conversation::{End, keep_told, until_safe};
 use crate::replica::page_end;
 use crate::shared::Shared;
 
@@ -114,13 +114,14 @@ async fn settle(
         }
 
         // 3. Every node adds them to the body of the page's last epoch, which is signed as any other (`sealer`). Only what is
-        //    read back from an epoch that has left for the relays is acknowledged.
+        //    read back from an epoch that is safe at a relay (`custody`) is acknowledged.
         let newest = acks.iter().flatten().map(|ack| Epoch(ack.epoch)).max();
         match newest.filter(|newest| *newest >= basis.open) {
             _ if is_last_word => return Ok(Ok(acks.into_iter().flatten().collect())),
             _ if !records.is_empty() => {}
             Some(unsigned) => keep_told(outgoing, SIGNING, shared.outlet.until_announced(unsigned)).await?,
             None => {
+                until_safe(shared, outgoing, acks.iter().flatten().map(|ack| ack.epoch).collect()).await?;
                 let acks = acks.into_iter().flatten().zip(are_repeats);
                 return Ok(Ok(acks.map(|(ack, is_repeat)| AmendAck { is_repeat, ..ack }).collect()));
             }

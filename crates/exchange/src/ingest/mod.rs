@@ -20,12 +20,12 @@ use tokio::time::{sleep, timeout};
 
 use self::other_nodes::{LEADS, OtherNodes};
 use crate::command::{Command, Outcome};
-use crate::conversation::{End, keep_told};
+use crate::conversation::{End, keep_told, until_safe};
 use crate::ledger::{MAX_LIVE_STREAMS, to_log};
 use crate::listings::pacer::Pacer;
 use crate::peer::GREETING_TIME;
 use crate::shared::{Door, Shared};
-use crate::{amending, kinds};
+use crate::{amending, custody, kinds};
 
 /// A survey looks for each name among all streams, with the ledger locked.
 const MAX_SURVEYED_NAMES: usize = 16;
@@ -210,7 +210,7 @@ async fn open_stream(
     if let Outcome::Refused(reason) = outcome.map_err(|_| End::Dropped)? {
         return Err(if writer() == replaces { End::Refused(reason) } else { End::Dropped });
     }
-    let (summary, last_seen_seq, last_epoch) = {
+    let (summary, last_seen_seq, epochs, last_epoch) = {
         let ledger = shared.ledger.lock();
         let stream = ledger.streams.get(publisher, open.writer).map_err(End::Refused)?;
         stream.admits(open.mode).map_err(End::Refused)?;
@@ -230,12 +230,14 @@ async fn open_stream(
         (
             ledger.streams.summary(open.writer),
             stream.seq_of(open.first_unseen_row.saturating_sub(1)),
+            Vec::from_iter(stream.acks.iter().map(|ack| ack.epoch)),
             last_epoch,
         )
     };
-    // A new writer takes the stream's rows as acknowledged, so they must be signed first.
+    // A new writer takes the stream's rows as acknowledged, so they must be signed and safe first.
     if open.mode == Mode::Resume && summary.rows > 0 {
         keep_told(&mut link.outgoing, SLOW, shared.outlet.until_announced(Epoch(last_epoch))).await?;
+        until_safe(shared, &mut link.outgoing, [epochs, vec![last_epoch]].concat()).await?;
     }
     Ok((summary, last_seen_seq))
 }
@@ -331,7 +333,7 @@ impl Session<'_> {
         }
     }
 
-    /// Acknowledges from `row` on, as epochs are signed and announced to relays. A refusal comes only
+    /// Acknowledges from `row` on, as epochs become [safe](custody). A refusal comes only
     /// after the acknowledgement of every row before it.
     async fn acknowledge(
         &self,
@@ -345,8 +347,9 @@ impl Session<'_> {
                 members.tell(outgoing, LEADS).await?;
                 told = members;
             }
-            let end = self.shared.outlet.announced();
-            let acks: Vec<_> = {
+            let (safe, end) = (&self.shared.custody, self.shared.outlet.announced());
+            let changed = safe.changed();
+            let (acks, is_held) = {
                 let ledger = self.shared.ledger.lock();
                 let stream = ledger.streams.get(self.publisher, self.writer).map_err(End::Refused)?;
                 let invalid = self.invalid.lock().clone();
@@ -363,14 +366,18 @@ impl Session<'_> {
                     self.door.rows.try_send((self.writer, 0, TradeBatch::default().into_rows(0))).ok();
                 }
                 let unsent = stream.acks.range(stream.acks.partition_point(|ack| ack.end_row() <= row)..);
-                unsent.take_while(|ack| ack.epoch < end.0).copied().collect()
+                let acks =
+                    Vec::from_iter(unsent.clone().take_while(|ack| safe.is_safe(Epoch(ack.epoch))).copied());
+                let is_held = unsent.map(|ack| ack.epoch).nth(acks.len()).is_some_and(|epoch| epoch < end.0);
+                (acks, is_held)
             };
             row = acks.last().map_or(row, |ack| ack.end_row());
             let awaited = self.reading.lock().waits_for_line().zip(self.shared.consensus.trial());
+            let held = is_held.then(|| custody::reason(self.shared));
             outgoing
-                .send(&Update { reply: Reply::Acks(acks), awaited, replaced: Default::default() })
+                .send(&Update { reply: Reply::Acks(acks), awaited, held, replaced: Default::default() })
                 .await?;
-            timeout(KEEPALIVE, self.shared.outlet.until_announced(end)).await.ok();
+            timeout(KEEPALIVE, changed).await.ok();
         }
     }
 }

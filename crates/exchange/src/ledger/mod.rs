@@ -89,6 +89,9 @@ pub(crate) struct Ledger {
     /// Where the newest stint has resumed, even if it has signed nothing yet.
     #[serde(skip)]
     pub(crate) resumed: Epoch,
+    /// Where any history ends that `init` has written, for as long as the log starts from there.
+    #[serde(skip)]
+    pub(crate) initial_end: Epoch,
     /// The key under which a relay holds another history, and what to tell the operator. No epoch is closed
     /// meanwhile, so no snapshot holds it.
     #[serde(skip)]

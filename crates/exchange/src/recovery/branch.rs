@@ -34,6 +34,9 @@ fn stage(node: &Recovery) -> Stage {
         let ledger = node.ledger.lock();
         (ledger.is_recovering, ledger.fork.is_some())
     };
+    let is_hopeless = |relay: &String| {
+        node.relays.is_given_up(relay) || (node.relays.plan().is_some() && node.relays.is_new(relay))
+    };
     if !node.outlet.is_serving() {
         Stage::Starting
     } else if doubt.is_own() {
@@ -42,7 +45,7 @@ fn stage(node: &Recovery) -> Stage {
         Stage::Halted
     } else if doubt.blocks() {
         Stage::Outnumbered
-    } else if is_forked || node.missing_witnesses.lock().iter().any(|relay| node.relays.is_given_up(relay)) {
+    } else if is_forked || node.missing_witnesses.lock().iter().any(is_hopeless) {
         Stage::Stuck
     } else if node.is_signing() {
         Stage::Signing

@@ -21,7 +21,7 @@ use crate::clock::Clock;
 use crate::command::Command;
 use crate::consensus::Term;
 use crate::peer::Service;
-use crate::recovery::checklist::missing_witnesses;
+use crate::recovery::checklist::{ColdStart, Heard};
 use crate::recovery::newest_page::{self, FETCH_TIME};
 use crate::recovery::own_relays::OwnRelays;
 use crate::recovery::questions::Question;
@@ -40,10 +40,7 @@ const HEAR_EVERY: Duration = Duration::from_secs(5);
 /// The least time between two heads in the log.
 const RECORD_GAP: Duration = Duration::from_millis(2);
 
-/// A feed that is younger than this, and whose log has signed nothing, starts without witnesses.
-const DEPLOYING_TIME: Duration = Duration::from_secs(60);
-
-/// How long a member has to say whether the start needs witnesses, and to say that they have proven its run.
+/// How long a member has to say whether it is vouched for, and to say that they have proven its run.
 const MEMBER_TIME: Duration = Duration::from_secs(2);
 
 /// How long a running relay takes to link to a member that has started, and show its head: twice its longest pause.
@@ -120,15 +117,15 @@ async fn start_from_cold<T>(
             heard.clear();
         }
         // `None` if the relays were not heard out.
-        let needs_witnesses = tokio::select! {
+        let is_vouched = tokio::select! {
             biased;
             () = agreement.until_runs(Runs::is_warm), if may_be_warm => None,
-            (needed, answers) = join(needs_witnesses(node, clock, linked_by), hear_relays(node, true)) => {
+            (is_vouched, answers) = join(is_vouched(node, linked_by), hear_relays(node, true)) => {
                 heard.extend(answers.keys().map(|relay| endpoint(relay).to_owned()));
-                Some(needed?)
+                Some(is_vouched?)
             }
         };
-        may_be_warm &= needs_witnesses.is_some() && !doubt.blocks();
+        may_be_warm &= is_vouched.is_some() && !doubt.blocks();
         // No publisher may be waiting for epochs that are about to be dropped.
         door.subscribe().wait_for(Result::is_err).await.map(drop)?;
         if !take_back(node, term, &heard).await? {
@@ -146,10 +143,21 @@ async fn start_from_cold<T>(
         }
         let (own, listed) =
             (Vec::from_iter(node.relays.own().present().cloned()), node.outlet.server.relays());
-        let silent = missing_witnesses(&own, &listed, |relay| heard.contains(endpoint(relay)));
         let is_cold = !agreement.runs(Runs::has_proven_majority);
-        let Some(needs_witnesses) = (if is_cold { needs_witnesses } else { Some(false) }) else { continue };
-        let mut missing = Vec::from_iter(silent.into_iter().filter(|_| needs_witnesses).cloned());
+        let answer_of = |relay: &String| match heard.contains(endpoint(relay)) {
+            true if node.relays.is_new(relay) => Heard::New,
+            true => Heard::Knowing,
+            false => Heard::Nothing,
+        };
+        let mut missing = Vec::new();
+        if is_cold {
+            let Some(is_vouched) = is_vouched else { continue };
+            let (established, ledger) = (node.relays.established(), node.ledger.lock());
+            let has_signed = ledger.recorded.end > ledger.initial_end;
+            let start =
+                ColdStart { own: &own, established: &established, listed: &listed, is_vouched, has_signed };
+            missing.extend(start.missing(answer_of).into_iter().cloned());
+        }
         // What is given up may be signed anew only in a new timeline.
         for (relay, head) in node.relays.ever_shown() {
             if matches!(compare(node, &head).await, Finding::Lacking | Finding::Contradicted) {
@@ -179,25 +187,35 @@ async fn start_from_cold<T>(
             }
             return Ok(());
         }
-        *node.cold_start.lock() = format!(
-            "no answer from {}. After most members were down, they sign nothing until each of your own relays and most \
-             listed ones have confirmed that their disks are not old copies. Start those relays, and any unlisted relay \
-             that feeds them; or, if the disks are certainly the newest, restart one member with --vouch",
-            missing.join(", ")
-        );
-        sleep(REDIAL).await;
+        *node.cold_start.lock() = of_missing(&missing, answer_of);
+        sleep(if missing.iter().any(|relay| answer_of(relay) == Heard::Nothing) {
+            REDIAL
+        } else {
+            HEAR_AGAIN
+        })
+        .await;
     }
 }
 
-/// Whether a start from cold would need witnesses. If so, this node also learns every own relay that the members know of,
-/// and waits until the relays have `linked_by` themselves.
-async fn needs_witnesses(node: &Recovery, clock: &Clock, linked_by: Instant) -> Result<bool> {
-    let age_ns = clock.agreed().await.saturating_sub(node.feed.genesis_ns);
-    let is_new =
-        Duration::from_nanos(age_ns) <= DEPLOYING_TIME && node.ledger.lock().recorded.end == Epoch(0);
-    if node.needs_no_witness() || is_new {
-        return Ok(false);
-    }
+/// What to tell the operator while a cold start waits for these relays.
+fn of_missing(missing: &[String], answer_of: impl Fn(&String) -> Heard) -> String {
+    let (new, silent): (Vec<_>, Vec<_>) =
+        missing.iter().cloned().partition(|relay| answer_of(relay) == Heard::New);
+    let causes = [("no answer from", silent), ("only a new folder at", new)];
+    let causes = causes.iter().filter(|(_, relays)| !relays.is_empty());
+    format!(
+        "{}. At a first start, and after most members were down, they sign nothing until each of your own relays and most \
+         listed ones have confirmed that their disks are not old copies. Start those relays, and any unlisted relay that feeds \
+         them. If your own all answer and the disks are certainly the newest, restart one member with --vouch. Otherwise run \
+         `tickproof recover`, with --without ADDRESS for each relay that is gone",
+        Vec::from_iter(causes.map(|(cause, relays)| format!("{cause} {}", relays.join(", ")))).join(", and ")
+    )
+}
+
+/// Whether any member has been vouched for. This node also learns every own relay that the members know of, and waits until
+/// the relays have `linked_by` themselves.
+async fn is_vouched(node: &Recovery, linked_by: Instant) -> Result<bool> {
+    let mut is_vouched = node.has_unspent_vouch();
     let mut others = node.consensus.members().borrow().addresses.clone();
     others.remove(&node.dialer.id);
     let mut answers = FuturesUnordered::from_iter(others.into_iter().map(|(id, member)| async move {
@@ -205,14 +223,13 @@ async fn needs_witnesses(node: &Recovery, clock: &Clock, linked_by: Instant) -> 
         peer.call::<(bool, OwnRelays)>(&Question::Witnesses, MEMBER_TIME).await
     }));
     while let Some(answer) = answers.next().await {
-        match answer {
-            Ok((true, _)) => return Ok(false),
-            Ok((false, own_relays)) => node.relays.learn_own(&own_relays).await?,
-            Err(_) => {}
+        if let Ok((has_vouch, own_relays)) = answer {
+            is_vouched |= has_vouch;
+            node.relays.learn_own(&own_relays).await?;
         }
     }
     sleep_until(linked_by).await;
-    Ok(true)
+    Ok(is_vouched)
 }
 
 /// Commits each head that a majority builds, upon which the nodes sign it.

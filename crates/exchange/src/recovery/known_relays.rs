@@ -14,7 +14,7 @@ use tokio::sync::watch;
 use tokio::task::spawn_blocking;
 
 use crate::outlet::Outlet;
-use crate::recovery::own_relays::OwnRelays;
+use crate::recovery::own_relays::{ESTABLISHED_FILE, OWN_RELAYS_FILE, OwnRelays};
 use crate::recovery::plan::Plan;
 
 /// Orders heads, across keys too.
@@ -29,19 +29,23 @@ pub(crate) struct KnownRelays {
     /// The endpoints of the operator's own relays that `node.toml` names.
     pub(crate) configured: Vec<String>,
     own: watch::Sender<OwnRelays>,
+    established: watch::Sender<OwnRelays>,
     plan: watch::Sender<Option<Arc<Plan>>>,
     /// A relay that leaves the list, or is erased, cannot take its head back.
     shown: Mutex<BTreeMap<String, Head>>,
     /// The last head that each relay has proven to be of another history than this node's.
     parted: Mutex<BTreeMap<String, Head>>,
+    /// The endpoints of those whose folders were new when they were last heard out.
+    new: Mutex<BTreeSet<String>>,
 }
 
 impl KnownRelays {
     pub(crate) fn open(outlet: Arc<Outlet>, dir: PathBuf, configured: Vec<String>) -> Result<Self> {
         let own = watch::Sender::new(OwnRelays::read(&dir)?.with(configured.clone()));
+        let established = watch::Sender::new(OwnRelays::read_file(&dir.join(ESTABLISHED_FILE))?);
         let configured = configured.iter().map(|address| endpoint(address).into()).collect();
-        let (plan, shown, parted) = Default::default();
-        Ok(Self { outlet, dir: Arc::new(dir.into()), configured, own, plan, shown, parted })
+        let (plan, shown, parted, new) = Default::default();
+        Ok(Self { outlet, dir: Arc::new(dir.into()), configured, own, established, plan, shown, parted, new })
     }
 
     /// The operator's own: those on record, in `node.toml`, or that have followed this node.
@@ -51,13 +55,46 @@ impl KnownRelays {
 
     /// Merges another copy of that record into this node's, and stores it.
     pub(crate) async fn learn_own(&self, other: &OwnRelays) -> Result<()> {
-        self.own.send_if_modified(|own| {
-            let before = own.clone();
-            own.merge(other);
-            *own != before
+        self.learn(&self.own, OWN_RELAYS_FILE, other).await?;
+        let (own, mut established) = (self.own(), self.established_record());
+        for (address, removed_ms) in own.removals() {
+            // This node may have been down when the operator voided its credentials.
+            self.outlet.server.note_issue(address, removed_ms);
+            if established.contains(address) {
+                established.change(address, true, 0);
+                self.learn_established(&established).await?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Those of the operator's own that are [established](crate::recovery::witnesses).
+    pub(crate) fn established(&self) -> Vec<String> {
+        let record = self.established_record();
+        self.own().present().filter(|relay| record.contains(relay)).cloned().collect()
+    }
+
+    pub(crate) fn established_record(&self) -> OwnRelays {
+        self.established.borrow().clone()
+    }
+
+    pub(crate) async fn learn_established(&self, other: &OwnRelays) -> Result<()> {
+        self.learn(&self.established, ESTABLISHED_FILE, other).await
+    }
+
+    async fn learn(
+        &self,
+        record: &watch::Sender<OwnRelays>,
+        file: &'static str,
+        other: &OwnRelays,
+    ) -> Result<()> {
+        record.send_if_modified(|record| {
+            let before = record.clone();
+            record.merge(other);
+            *record != before
         });
-        let (own, dir) = (self.own.borrow().clone(), self.dir.clone());
-        spawn_blocking(move || own.store(&dir.lock())).await?
+        let (record, dir) = (record.borrow().clone(), self.dir.clone());
+        spawn_blocking(move || record.store_file(&dir.lock().join(file))).await?
     }
 
     /// The listed relays, the plan's and the operator's own, whether or not they are given up.
@@ -77,8 +114,10 @@ impl KnownRelays {
     pub(crate) fn changed(&self) -> impl Future<Output = ()> + use<> {
         let (listed, mut own, plan) =
             (self.outlet.server.relays_changed(), self.own.subscribe(), self.plan_changed());
+        let mut established = self.established.subscribe();
         async move {
             tokio::select! {
+                _ = established.changed() => {}
                 () = listed => {}
                 _ = own.changed() => {}
                 () = plan => {}
@@ -115,6 +154,17 @@ impl KnownRelays {
     pub(crate) fn plan_changed(&self) -> impl Future<Output = ()> + use<> {
         let mut plan = self.plan.subscribe();
         async move { _ = plan.changed().await }
+    }
+
+    pub(crate) fn note_folder(&self, relay: &str, is_new: bool) {
+        match is_new {
+            true => self.new.lock().insert(endpoint(relay).into()),
+            false => self.new.lock().remove(endpoint(relay)),
+        };
+    }
+
+    pub(crate) fn is_new(&self, relay: &str) -> bool {
+        self.new.lock().contains(endpoint(relay))
     }
 
     /// Notes a genuine head.

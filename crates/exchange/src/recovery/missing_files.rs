@@ -47,6 +47,7 @@ pub(crate) enum Answer {
     Retention(Option<u64>),
     Keeping(Bytes),
     Witnesses((bool, OwnRelays)),
+    Established(OwnRelays),
 }
 
 pub(crate) async fn answer(node: &Recovery, question: Question) -> Result<Answer> {
@@ -59,7 +60,8 @@ pub(crate) async fn answer(node: &Recovery, question: Question) -> Result<Answer
         }
         Question::File(id) => own_holding(outlet, FileId::from_bytes(&id)?).await.map(Answer::File),
         Question::Withdrawn => bail!("only `tickproof recover` ends a restore"),
-        Question::Witnesses => Ok(Answer::Witnesses((node.needs_no_witness(), node.relays.own()))),
+        Question::Witnesses => Ok(Answer::Witnesses((node.has_unspent_vouch(), node.relays.own()))),
+        Question::Established => Ok(Answer::Established(node.relays.established_record())),
         Question::Keeping => {
             Ok(Answer::Keeping(outlet.view().context("starting")?.archive().keeping().into()))
         }

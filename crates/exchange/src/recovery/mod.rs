@@ -6,7 +6,7 @@
 pub(crate) mod backup;
 pub(crate) mod backup_folder;
 pub(crate) mod branch;
-mod checklist;
+pub(crate) mod checklist;
 mod checks;
 pub(crate) mod doubt;
 pub(crate) mod history_guard;

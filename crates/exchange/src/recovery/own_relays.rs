@@ -16,6 +16,9 @@ use tickproof_feed::wire::endpoint;
 /// no CRC, and 0.3.0 only the address.
 pub(crate) const OWN_RELAYS_FILE: &str = "own-relays.txt";
 
+/// The same at a member, for those that are [established](crate::recovery::witnesses).
+pub(crate) const ESTABLISHED_FILE: &str = "established-witnesses.txt";
+
 const REMOVED: &str = "removed";
 const CHECKSUM: &str = " crc=";
 
@@ -50,6 +53,12 @@ impl OwnRelays {
     /// Whether `address` leads to one of those.
     pub(crate) fn contains(&self, address: &str) -> bool {
         self.present().any(|own| endpoint(own) == endpoint(address))
+    }
+
+    /// The endpoints of those that have been removed, and when.
+    pub(crate) fn removals(&self) -> BTreeMap<&str, u64> {
+        let last = self.0.keys().filter_map(|address| Some((endpoint(address), self.last_change(address)?)));
+        last.filter(|(_, entry)| entry.removed).map(|(address, entry)| (address, entry.changed_ms)).collect()
     }
 
     /// Adds relays that are known from elsewhere, such as a feed file, unless they have been removed.
@@ -89,8 +98,11 @@ impl OwnRelays {
     }
 
     pub(crate) fn read(dir: &Path) -> Result<Self> {
-        let path = dir.join(OWN_RELAYS_FILE);
-        let bytes = match fs::read(&path) {
+        Self::read_file(&dir.join(OWN_RELAYS_FILE))
+    }
+
+    pub(crate) fn read_file(path: &Path) -> Result<Self> {
+        let bytes = match fs::read(path) {
             Err(error) if error.kind() == ErrorKind::NotFound => Vec::new(),
             read => read.with_context(|| format!("cannot read {}", path.display()))?,
         };
@@ -117,13 +129,17 @@ impl OwnRelays {
 
     /// Merges this into the file in `dir`. A feed that has never had an own relay gets no file.
     pub(crate) fn store(&self, dir: &Path) -> Result<()> {
-        let (mut merged, path) = (Self::read(dir)?, dir.join(OWN_RELAYS_FILE));
+        self.store_file(&dir.join(OWN_RELAYS_FILE))
+    }
+
+    pub(crate) fn store_file(&self, path: &Path) -> Result<()> {
+        let mut merged = Self::read_file(path)?;
         merged.merge(self);
         let lines = merged.to_string();
-        if fs::read(&path).unwrap_or_default() == lines.as_bytes() {
+        if fs::read(path).unwrap_or_default() == lines.as_bytes() {
             return Ok(());
         }
-        let stored = tickproof_disk::replace(&RealDisk, &path, lines.as_bytes(), Readers::All);
+        let stored = tickproof_disk::replace(&RealDisk, path, lines.as_bytes(), Readers::All);
         stored.map(drop).with_context(|| format!("cannot write {}", path.display()))
     }
 }

@@ -13,8 +13,10 @@ pub(crate) enum Question {
     Retention,
     /// Refused. Members of 0.3.0 need the answer to end a restore without the operator.
     Withdrawn,
-    /// Answered by whether it spares a start its witnesses, and by its record of the operator's own relays.
+    /// Answered by whether it is vouched for, and by its record of the operator's own relays.
     Witnesses,
     /// Answered by why it keeps more than its retention, as `Archive::keeping` gives that.
     Keeping,
+    /// Answered by its record of the witnesses that are established.
+    Established,
 }

@@ -72,7 +72,13 @@ async fn hear(
             answer_by(soon(), visit.final_report()).await?;
             head = note_report(node, relay, &visit.report);
         }
-        witnesses::swap(node, &mut visit).await;
+        let has_swapped = witnesses::swap(node, &mut visit).await;
+        if insist {
+            // A relay of release 0.4.0 has hung up, but none of those is established.
+            let knows_the_question = has_swapped || node.relays.established_record().contains(relay);
+            let is_new = knows_the_question && answer_by(soon(), visit.is_new()).await?;
+            node.relays.note_folder(relay, is_new || head.is_none());
+        }
         Ok(())
     };
     finished.await.err().filter(|_| insist).map_or(Ok(head), Err)

@@ -2,6 +2,7 @@
 
 use anyhow::{Result, ensure};
 use tickproof_core::codec::Encoded;
+use tickproof_feed::wire::endpoint;
 use tickproof_protocol::RelayList;
 use tokio::time::{Instant, sleep};
 
@@ -22,7 +23,22 @@ impl Operator {
     pub async fn own_relays(&self) -> Result<Vec<String>> {
         let mut all = self.plan()?.own_relays;
         self.swap_own_relays().await?.iter().for_each(|record| all.merge(record));
-        Ok(all.present().cloned().collect())
+        let file: OperatorFile = files::read_toml(&self.path)?;
+        let expected = file.expected_relays.into_iter().filter(|relay| !all.contains(relay));
+        Ok(all.present().cloned().chain(expected).collect())
+    }
+
+    /// Those that the running members would wait for at a cold start.
+    pub async fn witnesses(&self) -> Vec<String> {
+        let mut all = OwnRelays::default();
+        let records = self.ask_each(&Order::SwapOwnRelays(all.clone()), |_| true).await;
+        records.iter().for_each(|record| all.merge(record));
+        all.present().cloned().collect()
+    }
+
+    /// Makes every restore wait for this relay of the operator's. Cold starts do so once it has linked to a member.
+    pub fn expect_own_relay(&self, address: &str) -> Result<()> {
+        self.edit_operator_file(|file| _ = file.expected_relays.insert(endpoint(address).into()))
     }
 
     /// Makes every restore and cold start wait for this relay of the operator's.
@@ -34,6 +50,7 @@ impl Operator {
     pub async fn remove_own_relay(&self, address: &str) -> Result<()> {
         self.check_may_remove_relays().await?;
         self.void_credentials(address).await?;
+        self.edit_operator_file(|file| _ = file.expected_relays.remove(endpoint(address)))?;
         self.change_own_relay(address, true).await
     }
 
@@ -92,7 +109,13 @@ impl Operator {
         let is_relay = |address: &&String| !file.members.values().any(|member| member.feed == **address);
         let named = feed.upstreams.iter().filter(is_relay).chain(&feed.archive).cloned();
         Ok(Plan {
-            relays: feed.relays.iter().cloned().chain(file.changing_relays).collect(),
+            relays: feed
+                .relays
+                .iter()
+                .cloned()
+                .chain(file.changing_relays)
+                .chain(file.expected_relays)
+                .collect(),
             list: RelayList::of_file(&feed).map(|list| list.to_bytes()),
             own_relays: file.own_relays.with(named),
             issued_ms: file.issued_ms,

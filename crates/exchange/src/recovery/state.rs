@@ -51,8 +51,8 @@ impl Recovery {
         self.agreement.is_current() && !self.agreement.doubt.is_own() && !self.ledger.lock().is_halted()
     }
 
-    /// Whether this node has the operator's word that a start needs no witness. That word is good for one start.
-    pub(crate) fn needs_no_witness(&self) -> bool {
+    /// Whether this node has the operator's word that the disks are the newest. That word is good for one start.
+    pub(crate) fn has_unspent_vouch(&self) -> bool {
         self.is_vouched && !self.agreement.runs(|runs, _| runs.is_proven(self.dialer.id))
     }
 

@@ -1,15 +1,20 @@
 //! Spreads the [record](OwnRelays) of the operator's own relays, so that no new disk, new member or rollback forgets one.
+//!
+//! One of them is *established* once it has synced the present epochs, and each of the others has stored a record that names
+//! it. It stays so until it is removed. Only then may [acknowledgements](crate::custody) rest on it alone.
 
 use std::time::Duration;
 
 use anyhow::{Context, Result};
 use futures_util::future::join_all;
 use tickproof_feed::Visit;
-use tickproof_feed::wire::SignedWitnesses;
+use tickproof_feed::wire::{SignedWitnesses, endpoint};
+use tickproof_forest::PAGE_EPOCHS;
 use tokio::time::{sleep, timeout};
 
 use crate::host::{Host, RealHost};
 use crate::peer::{GREETING_TIME, Peer, Service};
+use crate::recovery::checklist::may_establish;
 use crate::recovery::own_relays::OwnRelays;
 use crate::recovery::questions::Question;
 use crate::recovery::relay_heads::HEARING_TIME;
@@ -44,10 +49,18 @@ pub(crate) async fn keep_alike(node: &Recovery) {
     };
     let learn = &learn;
     let ask = |mut peer: Peer| async move {
+        let mut last = OwnRelays::default();
         loop {
             let answer = peer.call::<(bool, OwnRelays)>(&Question::Witnesses, GREETING_TIME).await;
             if let Ok((_, record)) = answer {
-                learn(record).await;
+                learn(record.clone()).await;
+                // A member of release 0.4.0 hangs up at this question.
+                let has_changed = std::mem::replace(&mut last, record) != last;
+                if (has_changed || last.present().count() > node.relays.established().len())
+                    && let Ok(record) = peer.call(&Question::Established, GREETING_TIME).await
+                {
+                    learn_established(node, &record).await;
+                }
             }
             sleep(ASK_EVERY).await;
         }
@@ -59,7 +72,36 @@ pub(crate) async fn keep_alike(node: &Recovery) {
             changed.await;
         }
     };
-    tokio::join!(node.dialer.with_each(node.consensus.members(), Service::Gaps, ask), store);
+    tokio::join!(node.dialer.with_each(node.consensus.members(), Service::Gaps, ask), store, establish(node));
+}
+
+async fn learn_established(node: &Recovery, record: &OwnRelays) {
+    if let Err(error) = node.relays.learn_established(record).await {
+        tracing::warn!("{error:#}");
+    }
+}
+
+/// Establishes each own relay as soon as it may be.
+async fn establish(node: &Recovery) {
+    let mut reports = node.outlet.server.synced();
+    while reports.changed().await.is_ok() {
+        let (synced, mut record) = (reports.borrow().clone(), node.relays.established_record());
+        let own = Vec::from_iter(node.relays.own().present().map(|relay| endpoint(relay).to_owned()));
+        for (relay, its) in &synced {
+            let has_stored_it = |other: &String| {
+                synced.get(other).is_some_and(|it| OwnRelays::parse(&it.witnesses).contains(relay))
+            };
+            if !record.contains(relay)
+                && may_establish(&own, relay, has_stored_it)
+                && its.epochs.last.0 >= node.outlet.announced().0.saturating_sub(PAGE_EPOCHS)
+                && node.outlet.signed_head(its.epochs.last).await == Some(its.epochs.head)
+            {
+                tracing::info!(relay, "a witness is established");
+                record.change(relay, false, now_ms());
+                learn_established(node, &record).await;
+            }
+        }
+    }
 }
 
 /// Signs the leader's record whenever it changes. Relays that are silent then get it when they are next heard.
@@ -80,8 +122,9 @@ pub(crate) async fn publish(node: &Recovery) -> Result<()> {
                 .await;
             signed = Some((record, key));
             let tell = async |relay: String| {
-                swap(node, &mut timeout(HEARING_TIME, Visit::start(&node.feed, &relay)).await.ok()?.ok()?)
-                    .await
+                if let Ok(Ok(mut visit)) = timeout(HEARING_TIME, Visit::start(&node.feed, &relay)).await {
+                    swap(node, &mut visit).await;
+                }
             };
             join_all(node.relays.awaited().into_iter().map(tell)).await;
         }
@@ -90,13 +133,16 @@ pub(crate) async fn publish(node: &Recovery) -> Result<()> {
 }
 
 /// Hands the signed record to a relay and takes its own. A key that this log has not yet replaced may have leaked, so a
-/// relay's copy can only add witnesses.
-pub(crate) async fn swap(node: &Recovery, visit: &mut Visit) -> Option<()> {
+/// relay's copy can only add witnesses. Says whether the relay has answered.
+pub(crate) async fn swap(node: &Recovery, visit: &mut Visit) -> bool {
     let server = &node.outlet.server;
-    server
-        .offer_witnesses(timeout(HEARING_TIME, visit.swap_witnesses(server.witnesses())).await.ok()?.ok()?)
-        .await;
-    let serial = node.ledger.lock().delegation?.serial;
-    let newest = server.witnesses().filter(|it| it.serial() >= serial)?;
-    node.relays.learn_own(&OwnRelays::parse(&newest.record).additions(now_ms() + SKEW_MS)).await.ok()
+    let Ok(Ok(its)) = timeout(HEARING_TIME, visit.swap_witnesses(server.witnesses())).await else {
+        return false;
+    };
+    server.offer_witnesses(its).await;
+    let key = node.ledger.lock().delegation;
+    if let Some(newest) = server.witnesses().filter(|it| key.is_some_and(|key| it.serial() >= key.serial)) {
+        node.relays.learn_own(&OwnRelays::parse(&newest.record).additions(now_ms() + SKEW_MS)).await.ok();
+    }
+    true
 }

@@ -358,6 +358,16 @@ impl Cluster {
         opened.find(|it| !matches!(it, Err(PublishError::StreamExists(_)))).unwrap().unwrap()
     }
 
+    /// Has a new stream's trades signed, where no relay can store them.
+    pub fn sign_unacknowledged(&self, name: &str, count: u64) -> Stream {
+        let (mut stream, before) = (self.stream(name), self.witness.lock().trades.len() as u64);
+        stream.send(count);
+        eventually("they are signed", || {
+            (self.witness.lock().trades.len() as u64 >= before + count).then_some(())
+        });
+        stream
+    }
+
     pub fn open(&self, file: &PublisherFile, name: &str, start: Start) -> Stream {
         self.try_open(file, name, start).unwrap()
     }

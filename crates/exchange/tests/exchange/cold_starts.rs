@@ -20,6 +20,7 @@ fn running() -> (Cluster, [Relay; 2]) {
     let relays = [0, 1].map(|index| Relay::start(&cluster, index));
     relays.iter().for_each(Relay::listen);
     start_all(&mut cluster);
+    relays.iter().for_each(Relay::wait_until_ready);
     cluster.wait_until_all_serve();
     (cluster, relays)
 }
@@ -158,7 +159,7 @@ fn members_that_restart_in_turn_as_soon_as_each_is_ready_need_no_witness() {
         cluster.restart(id);
         wait_until_ready(&cluster, id);
     }
-    cluster.stream("later").publish(5);
+    cluster.sign_unacknowledged("later", 5);
     cluster.finish(5);
 }
 
@@ -175,7 +176,7 @@ fn nor_do_members_that_stop_cleanly_in_turn_while_another_is_down() {
         cluster.restart(id);
         wait_until_ready(&cluster, id);
     }
-    cluster.stream("later").publish(5);
+    cluster.sign_unacknowledged("later", 5);
     cluster.finish(5);
 }
 
@@ -206,7 +207,7 @@ fn nor_of_a_disk_that_is_rolled_back_afterwards() {
     wait_until_ready(&cluster, follower);
     drop(relays);
     cluster.kill(&[dead]);
-    cluster.stream("later").publish(5);
+    cluster.sign_unacknowledged("later", 5);
     cluster.stop(follower);
     put_back(&cluster, follower);
     cluster.restart(follower);

@@ -14,7 +14,7 @@ use tokio::task::JoinHandle;
 use tokio::time::timeout;
 
 use crate::cluster::{Cluster, PATIENCE, eventually, fresh_addresses};
-use crate::relay::{Relay, empty_relay};
+use crate::relay::{Relay, stale_relay, stand_in};
 use crate::restores::{copy, made_over_a_minute_ago, put_back, put_copies_back, start_all};
 use crate::scene::{ALL, Scene};
 
@@ -322,7 +322,7 @@ fn an_interrupted_recovery_lets_no_old_key_sign_after_a_restart() {
 fn a_relay_that_is_slow_to_answer_is_heard_at_a_cold_start_and_in_a_recovery() {
     let others = [(); 2].map(|()| fresh_addresses().address);
     let mut scene = Scene::start(&others);
-    let _others = others.map(|address| empty_relay(&scene.cluster, &address));
+    let _others = others.map(|address| stale_relay(&scene.cluster, &address));
     scene.cluster.kill(&ALL);
     ALL.into_iter().for_each(|id| copy(&scene.cluster, id));
     start_all(&mut scene.cluster);
@@ -393,17 +393,21 @@ fn a_cold_start_waits_for_own_relays_and_for_no_minority_of_the_listed() {
     };
     start_from_cold(&mut cluster);
     let follower = ALL.into_iter().find(|id| !cluster.status(*id).leading).unwrap();
-    cluster.kill(&[follower]);
-    cluster.launch(follower, true);
-    cluster.wait_until_all_serve();
+    let vouch = |cluster: &mut Cluster| {
+        cluster.kill(&[follower]);
+        cluster.launch(follower, true);
+        (0..3).for_each(|_| cluster.assert_halted());
+        cluster.wait_until_any_says(&format!("no answer from {own}."));
+        let _with_a_new_folder = stand_in(cluster, &own);
+        cluster.wait_until_all_serve();
+    };
+    vouch(&mut cluster);
 
     start_from_cold(&mut cluster);
     let remove = |cluster: &Cluster| cluster.runtime.block_on(cluster.operator().remove_own_relay(&own));
     assert!(remove(&cluster).unwrap_err().to_string().contains("nothing was changed"));
     cluster.wait_until_any_says(&format!("no answer from {own}."));
-    cluster.kill(&[follower]);
-    cluster.launch(follower, true);
-    cluster.wait_until_all_serve();
+    vouch(&mut cluster);
 
     remove(&cluster).unwrap();
     cluster.kill(&ALL);

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use parking_lot::Mutex;
-use tickproof_core::FeedFile;
+use tempfile::TempDir;
 use tickproof_feed::wire::{
     Lack, MAX_REQUEST_BYTES, PREAMBLE, Reply, Request, pack, read_frame, write_frame,
 };
@@ -39,6 +39,11 @@ impl Relay {
         self.follower.listen(TcpListener::bind(&self.address).unwrap()).unwrap();
     }
 
+    /// Waits until it follows the feed, and so is no longer new.
+    pub fn wait_until_ready(&self) {
+        eventually("the relay is ready", || self.follower.ready().ok());
+    }
+
     /// Waits until it holds every epoch that has been signed, and the files of all before.
     pub fn catch_up(&self, cluster: &Cluster) {
         let end = cluster.witness.lock().heads.last_key_value().map_or(0, |(epoch, _)| epoch + 1);
@@ -59,12 +64,31 @@ pub fn has_let_go(cluster: &Cluster, relay: &str, page: u64) -> bool {
     cluster.runtime.block_on(ask) == Some(true)
 }
 
-/// A relay that answers, and never gets an epoch.
-pub fn empty_relay(cluster: &Cluster, address: &str) -> Follower {
-    let file = FeedFile { lowest_serial: u32::MAX, ..cluster.feed_file() };
-    let relay = Follower::start(Config::new(file, cluster.dir.path().join(address)), |_| {}).unwrap();
-    relay.listen(TcpListener::bind(address).unwrap()).unwrap();
-    relay
+/// A relay that got no further than the present.
+pub fn stale_relay(cluster: &Cluster, address: &str) -> tickproof_feed::Server {
+    let next = cluster.witness.lock().heads.len() as u64 + 10;
+    cluster.witness.lock().wanted = Some((next, None));
+    stuck_relay(
+        cluster,
+        address,
+        eventually("it is signed", || cluster.witness.lock().wanted.as_mut()?.1.take()),
+    )
+}
+
+/// Starts a new exchange. Until it signs, relays that hold nothing answer for the `absent` ones.
+pub fn first_start(cluster: &mut Cluster, members: &[u64], absent: &[String]) {
+    let _stand_ins = Vec::from_iter(absent.iter().map(|address| stand_in(cluster, address)));
+    members.iter().for_each(|id| cluster.restart(*id));
+    cluster.wait_until_all_serve();
+}
+
+/// A relay that answers, and holds nothing.
+pub fn stand_in(cluster: &Cluster, address: &str) -> (Server, TempDir) {
+    let (dir, credentials) = (TempDir::new().unwrap(), Credentials::of_member(address, &[0; 32]));
+    let server =
+        Server::start(&cluster.feed_file(), dir.path(), Limits::EXCHANGE, credentials, |_| {}).unwrap();
+    server.listen(TcpListener::bind(address).unwrap()).unwrap();
+    (server, dir)
 }
 
 /// A relay that got as far as `view`, and follows no more.

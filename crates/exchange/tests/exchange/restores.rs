@@ -15,7 +15,7 @@ use tickproof_publisher::{Publisher, Start};
 
 use crate::cluster::{Cluster, PATIENCE, copy_folder, eventually, fresh_addresses};
 use crate::machine::names;
-use crate::relay::{Relay, empty_relay, relay_with_checkpoint, stalling_relay, stuck_relay};
+use crate::relay::{Relay, first_start, relay_with_checkpoint, stale_relay, stalling_relay, stuck_relay};
 
 const ALL: [u64; 3] = [0, 1, 2];
 
@@ -34,14 +34,14 @@ pub fn put_back(cluster: &Cluster, id: u64) {
 
 /// An exchange with five trades, a relay that follows it, and copies of its stopped nodes' folders.
 fn copied() -> (Cluster, Relay) {
-    let cluster = Cluster::init(3, vec![fresh_addresses().address]);
+    let mut cluster = Cluster::init(3, vec![fresh_addresses().address]);
     let relay = Relay::start(&cluster, 0);
     relay.listen();
+    start_all(&mut cluster);
     (run_and_copy(cluster), relay)
 }
 
 fn run_and_copy(mut cluster: Cluster) -> Cluster {
-    start_all(&mut cluster);
     cluster.stream("before").publish(5);
     cluster.kill(&ALL);
     ALL.into_iter().for_each(|id| copy(&cluster, id));
@@ -73,7 +73,16 @@ pub fn made_over_a_minute_ago(relays: usize) -> Cluster {
 #[test]
 #[ignore = "long"]
 fn the_folders_of_init_sign_nothing_before_a_relay_answers_if_they_are_deployed_again() {
-    let mut cluster = made_over_a_minute_ago(1);
+    deploy_twice(made_over_a_minute_ago(1));
+}
+
+#[test]
+#[ignore = "long"]
+fn nor_do_they_in_the_feeds_first_minute() {
+    deploy_twice(Cluster::init(3, vec![fresh_addresses().address]));
+}
+
+fn deploy_twice(mut cluster: Cluster) {
     ALL.into_iter().for_each(|id| copy(&cluster, id));
     let relay = Relay::start(&cluster, 0);
     relay.listen();
@@ -174,13 +183,16 @@ fn a_key_that_was_lost_in_a_restore_is_replaced_by_a_later_one() {
 #[ignore = "long"]
 fn a_silent_minority_only_delays_a_start_and_another_history_that_is_shown_later_halts_the_feed() {
     let listed = [(); 3].map(|()| fresh_addresses().address);
-    let cluster = Cluster::init(3, listed.to_vec());
-    let (relay, _others) =
-        (Relay::start(&cluster, 0), [1, 2].map(|index| empty_relay(&cluster, &listed[index])));
+    let mut cluster = Cluster::init(3, listed.to_vec());
+    let relay = Relay::start(&cluster, 0);
+    relay.listen();
+    first_start(&mut cluster, &ALL, &listed[1..]);
+    let _others = [1, 2].map(|index| stale_relay(&cluster, &listed[index]));
     let mut cluster = run_and_copy(cluster);
     cluster.stream("after").publish(5);
     put_copies_back(&mut cluster, &relay);
-    let started = Instant::now();
+    drop(relay);
+    let (relay, started) = (Relay::start(&cluster, 0), Instant::now());
     start_all(&mut cluster);
     cluster.wait_until_all_serve();
     assert!(started.elapsed() >= Duration::from_secs(3));
@@ -217,9 +229,9 @@ pub fn stop_and_keep_only_the_wanted(cluster: &mut Cluster, running: &[u64]) -> 
 #[test]
 #[ignore = "long"]
 fn a_head_that_only_a_relay_shows_is_kept_although_a_majority_builds_another() {
-    let mut cluster = Cluster::init(3, vec![fresh_addresses().address]);
-    start_all(&mut cluster);
-    cluster.wait_until_all_serve();
+    let listed = [fresh_addresses().address];
+    let mut cluster = Cluster::init(3, listed.to_vec());
+    first_start(&mut cluster, &ALL, &listed);
     let (mut stream, [leader, b, c]) = (cluster.stream("a"), cluster.roles());
     let miscompute = |cluster: &Cluster, from| {
         [b, c].iter().for_each(|id| *cluster.machines[id].miscomputes_from.lock() = from);
@@ -258,9 +270,9 @@ fn a_head_that_only_a_relay_shows_is_kept_although_a_majority_builds_another() {
 #[ignore = "long"]
 fn a_node_that_is_the_last_to_take_history_back_is_not_taken_for_faulty() {
     let all = [0, 1, 2, 3, 4];
-    let mut cluster = Cluster::init(5, vec![fresh_addresses().address]);
-    all.into_iter().for_each(|id| cluster.restart(id));
-    cluster.wait_until_all_serve();
+    let listed = [fresh_addresses().address];
+    let mut cluster = Cluster::init(5, listed.to_vec());
+    first_start(&mut cluster, &all, &listed);
     let (mut stream, [leader, late, c, d, e]) = (cluster.stream("a"), cluster.roles());
     let (feed, (logging, logged)) = (cluster.feed_file().feed, channel());
     *cluster.machines[&leader].on_write.lock() = Some(Box::new(move |bytes| {
@@ -299,10 +311,9 @@ fn a_node_that_is_the_last_to_take_history_back_is_not_taken_for_faulty() {
 fn older_than_a_key(relays: &[String]) -> (Cluster, Arc<View>) {
     let mut cluster = Cluster::init(3, relays.to_vec());
     ALL.into_iter().for_each(|id| copy(&cluster, id));
-    start_all(&mut cluster);
-    cluster.wait_until_all_serve();
+    first_start(&mut cluster, &ALL, relays);
     assert_eq!(cluster.runtime.block_on(cluster.operator().rotate_key(DEFAULT_KEY_LIFE)).unwrap(), 2);
-    cluster.stream("a").publish(5);
+    cluster.sign_unacknowledged("a", 5);
     let mut witness = cluster.witness.lock();
     // Late in its page, so that there is much to hand over.
     witness.wanted =

@@ -10,6 +10,7 @@ use tickproof_protocol::RelayList;
 
 use crate::cluster::{Cluster, eventually, fresh_addresses};
 use crate::fronted::{Fronted, follow};
+use crate::relay::first_start;
 
 pub const ALL: [NodeId; 3] = [0, 1, 2];
 
@@ -26,7 +27,7 @@ impl Scene {
         let listed = fresh_addresses().address;
         let mut cluster = Cluster::init(3, [others, std::slice::from_ref(&listed)].concat());
         let (relay, backup) = (Fronted::start(&cluster, &listed), cluster.dir.path().join("backup"));
-        ALL.into_iter().for_each(|id| cluster.restart(id));
+        first_start(&mut cluster, &ALL, others);
         cluster.stream("before").publish(5);
         cluster.runtime.block_on(cluster.operator().backup(&backup)).unwrap();
         Self { cluster, relay, backup }
@@ -97,7 +98,10 @@ impl Scene {
     pub fn leave_one_behind(&mut self) -> [NodeId; 3] {
         let roles @ [_, _, behind] = self.cluster.roles();
         self.cluster.isolate(&[behind]);
-        self.cluster.stream("after").publish(5);
+        match self.relay.follower {
+            Some(_) => _ = self.cluster.stream("after").publish(5),
+            None => _ = self.cluster.sign_unacknowledged("after", 5),
+        }
         roles
     }
 }

@@ -8,6 +8,7 @@ use tickproof_feed::wire::{self, Reply, Request};
 use tickproof_feed::{Config, Follower};
 
 use crate::cluster::{Cluster, EPOCH_MS, QUIET, eventually, fresh_addresses};
+use crate::relay::first_start;
 
 /// Replaces a member, and waits until each names the members as they then are.
 fn replace_and_ask(mut cluster: Cluster) -> Vec<String> {
@@ -41,13 +42,12 @@ fn members_tell_the_feed_who_they_are_after_a_replacement() {
 
 fn start(upstreams: Vec<String>, archive: Option<String>) -> Cluster {
     let (dir, exchange) = (TempDir::new().unwrap(), (0..3).map(|_| fresh_addresses()).collect());
-    let relays = Vec::new();
+    let (relays, own) = (Vec::new(), Vec::from_iter(upstreams.iter().chain(&archive).cloned()));
     let topology =
         Topology { epoch_ms: EPOCH_MS, exchange, relays, upstreams, archive, ..Topology::default() };
     tickproof_exchange::init(dir.path(), &topology).unwrap();
     let mut cluster = Cluster::of(dir);
-    (0..3).for_each(|id| cluster.restart(id));
-    cluster.wait_until_all_serve();
+    first_start(&mut cluster, &[0, 1, 2], &own);
     cluster
 }
 

@@ -1,8 +1,8 @@
 //! The epochs of a relay's newest two pages, written as they come, so that a kill loses none.
 //!
 //! The exchange may lose its disks at that same moment. An ordinary relay syncs nothing here, and deletes each file within
-//! seconds, so little of it ever reaches the disk: its [tail](super::tail) is for a loss of power. The archive syncs each
-//! epoch, and deletes a file only once the forest has synced its page.
+//! seconds, so little of it ever reaches the disk: its [tail](super::tail) is for a loss of power. A relay of the
+//! operator's syncs each epoch, and deletes a file only once the forest has synced its page.
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
@@ -38,7 +38,7 @@ pub(super) fn load(dir: &Path) -> BTreeMap<Epoch, Arc<SignedEpoch>> {
 
 pub(super) struct Journal {
     location: Location,
-    /// The forest's, at the archive.
+    /// The forest's, at a relay of the operator's.
     flusher: Option<Flusher>,
     /// The first epoch that it lacks.
     pub next: Epoch,
@@ -72,6 +72,11 @@ impl Journal {
         follows_on
     }
 
+    /// Whether the newest page's epochs are all written.
+    pub fn is_written(&self) -> bool {
+        self.file.is_some()
+    }
+
     /// Makes its epochs survive a loss of power, and says whether that has worked. Blocks.
     pub fn sync(&mut self) -> bool {
         // After a failure, another sync of the same file would prove nothing.
@@ -93,8 +98,9 @@ impl Journal {
                 None => old + 1 == page,
                 Some(_) => {
                     let trades = FileId { kind: Kind::Trades, page: old };
-                    let is_stored = old + 1 < page && is_synced && view.archive().has_durably(trades);
-                    !is_stored && path.metadata().is_ok_and(|file| file.len() > 0)
+                    let is_stored = is_synced && view.archive().has_durably(trades);
+                    let is_spare = old + 1 < page && (is_stored || old < view.archive().oldest(Kind::Trades));
+                    !is_spare && path.metadata().is_ok_and(|file| file.len() > 0)
                 }
             };
             self.files

@@ -12,6 +12,7 @@ mod motion;
 mod rebuild;
 mod successors;
 mod tail;
+mod witness;
 
 use std::io;
 use std::net::{Ipv4Addr, SocketAddr};
@@ -39,7 +40,7 @@ use crate::pace::now;
 use crate::receiver::Receiver;
 use crate::serve::Arrival;
 use crate::server::Server;
-use crate::wire::credentials::Credentials;
+use crate::wire::credentials::{Credentials, Holder};
 use crate::wire::{KeyedHead, Parcel};
 
 /// A relay is ready while it trails the newest announced epoch by at most this much feed time, and took an
@@ -55,7 +56,7 @@ pub struct Config {
     pub dir: PathBuf,
     /// The disk under the history.
     pub disk: Arc<dyn Disk>,
-    /// How upstreams know the relay. Without them it is a stranger.
+    /// How upstreams know the relay. Without them it is a stranger. With the operator's it syncs each epoch.
     pub credentials: Option<Credentials>,
     /// The nodes to follow, in place of the feed file's.
     pub upstreams: Vec<String>,
@@ -157,21 +158,25 @@ impl Follower {
         forest.archive().defer_deleting(at_first != retention);
         forest.archive().set_retention(retention);
         is_archive.then(|| forest.archive().keep_milestones());
-        let tail = Tail::open(location, &mut forest, is_archive);
+        let is_own =
+            is_archive || credentials.as_ref().is_some_and(|it| it.certificate.holder == Holder::Operator);
+        let tail = Tail::open(location, &mut forest, is_own);
         let (latest, floor) = (forest.view().latest().cloned(), floor::load(&dir, file.feed));
 
         let server = Server::new(Node::new(&file, &dir, limits, credentials))?;
         let (node, history, followers) = (&server.node, server.history.handle(), server.door.links.clone());
         node.standing.lock().floor =
             floor.into_iter().chain(latest.as_deref().map(KeyedHead::of)).max_by_key(|head| head.epoch());
-        node.standing.lock().synced_end = is_archive.then(|| tail.end());
+        node.standing.lock().synced_end = is_own.then(|| tail.end());
+        node.standing.lock().is_archive = is_archive;
         if at_first != retention {
             motion::delete_once_moving(node, forest.archive().clone());
         }
         server.bind(datagrams);
         latest.iter().for_each(|latest| followers.publish(Parcel::new(latest.clone())));
         history.spawn(tail.clone().keep(node.clone()));
-        history.spawn(tail.clone().record(node.clone(), forest.view().end()));
+        // Acknowledgements wait for this, so its threads must not have the history's low priority.
+        server.live.handle().spawn(tail.clone().record(node.clone(), forest.view().end()));
 
         let ((done, inbox), progress) = (mpsc::unbounded_channel(), Arc::new(Progress::new()));
         let sources: Arc<[Source]> =
@@ -192,6 +197,10 @@ impl Follower {
             unshown_since: Default::default(),
             signed_live: Default::default(),
         });
+        history.spawn(witness::watch_new_folder(context.clone(), &dir)?);
+        for index in (0..context.sources.len()).filter(|_| is_own) {
+            server.live.handle().spawn(witness::tell_synced(context.clone(), index));
+        }
         history.spawn(successors::keep(context.clone(), dir, members));
         archive_of.map(|members| history.spawn(lacks::tell(context.clone(), members)));
         if !follows_file {
@@ -241,7 +250,7 @@ impl Follower {
     pub fn ready(&self) -> Result<(), String> {
         let (node, behind) = (&self.server.node, self.progress.behind());
         let quiet = self.progress.quiet();
-        let Standing { fork, ref stuck, .. } = *node.standing.lock();
+        let Standing { fork, ref stuck, is_new, .. } = *node.standing.lock();
         match quiet {
             _ if let Some(stuck) = stuck => Err(stuck.clone()),
             _ if let Some(fork) = fork.filter(|_| quiet.is_none_or(|quiet| quiet > READY_WITHIN)) => {
@@ -254,6 +263,7 @@ impl Follower {
             Some(quiet) if quiet > node.epoch_time() + READY_WITHIN => {
                 Err(format!("no epoch has come for {:.1} s", quiet.as_secs_f64()))
             }
+            _ if is_new => Err("its folder is new, and it has yet to see the feed move".into()),
             _ => Ok(()),
         }
     }

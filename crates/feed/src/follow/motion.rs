@@ -52,6 +52,6 @@ pub(super) fn delete_once_moving(node: &Node, archive: Arc<Archive>) {
 }
 
 /// Calls `done` with an epoch that is signed after now.
-fn once_moving(node: &Node, done: impl FnOnce(Epoch) + Send + 'static) {
+pub(super) fn once_moving(node: &Node, done: impl FnOnce(Epoch) + Send + 'static) {
     node.nonces.offer_counted(&[Digest(rand::random())], move |proofs| done(proofs.epoch()));
 }

@@ -21,6 +21,7 @@ use tokio::time::timeout;
 use super::floor;
 use super::journal::{self, Journal};
 use crate::node::Node;
+use crate::wire;
 
 const FILE: &str = "tail.bin";
 /// The first bytes of that file, which end in its version. Then come the checkpoint, or none, and the epochs.
@@ -73,7 +74,7 @@ fn follow(bytes: &[u8], forest: &mut Forest) -> Result<(), ForestError> {
 /// Stores a node's tail.
 pub(super) struct Tail {
     location: Location,
-    /// The forest's, at the archive.
+    /// The forest's, at a relay of the operator's.
     flusher: Option<Flusher>,
     stored: Mutex<Stored>,
 }
@@ -109,9 +110,13 @@ impl Tail {
             let (tail, node) = (self.clone(), node.clone());
             let write = move || {
                 let mut journal = journal.unwrap_or_else(|| tail.start_journal(&node, end));
-                tail.extend(&mut journal, &node, &view);
+                let follows_on = tail.extend(&mut journal, &node, &view);
                 // The forest reports a disk that fails.
                 floor::store(&tail.location.dir, &newest).ok();
+                let is_stored = (follows_on && journal.is_written()) || tail.end() >= view.end();
+                if is_stored && !node.standing.lock().is_new {
+                    note_stored(&node, &view, follows_on);
+                }
                 journal
             };
             let Ok(written) = spawn_blocking(write).await else { return };
@@ -119,7 +124,7 @@ impl Tail {
         }
     }
 
-    /// A new journal overwrites the last run's, so the archive first stores what that held.
+    /// A new journal overwrites the last run's, so a relay that syncs first stores what that held.
     fn start_journal(&self, node: &Node, end: Epoch) -> Journal {
         if self.flusher.is_some() {
             self.store(node);
@@ -128,13 +133,18 @@ impl Tail {
     }
 
     /// The journal is of use only while it follows on from what is stored. Otherwise the tail makes a new beginning.
-    fn extend(&self, journal: &mut Journal, node: &Node, view: &View) {
+    /// Says whether it did follow on.
+    fn extend(&self, journal: &mut Journal, node: &Node, view: &View) -> bool {
         let (from, synced_end) = (journal.next, node.standing.lock().synced_end);
         match (journal.extend(view), synced_end) {
             (true, None) => {}
             (true, Some(synced_end)) if synced_end >= from && journal.sync() => node.note_synced(view.end()),
-            _ => self.store(node),
+            _ => {
+                self.store(node);
+                return false;
+            }
         }
+        true
     }
 
     /// Stores it each time that the feed stops.
@@ -164,6 +174,20 @@ impl Tail {
             Err(error) => tracing::warn!(%error, "cannot store the open page"),
         }
     }
+}
+
+/// Tells the exchange that `view` is stored, back to the newest file that is still to come.
+fn note_stored(node: &Node, view: &View, follows_on: bool) {
+    let (Some(latest), filling) = (view.latest(), node.filling.lock().upgrade()) else { return };
+    let missing = view.archive().missing_runs(view).into_iter();
+    let awaited = missing.filter(|run| !filling.as_ref().is_some_and(|it| it.are_gone(run)));
+    let mut first = Epoch(awaited.map(|run| run.end.page * PAGE_EPOCHS).max().unwrap_or(0));
+    if view.archive().has_unsynced_imports() {
+        let earlier = node.stored.borrow().filter(|_| follows_on);
+        first = first.max(earlier.map_or(journal::page_start(view.end()), |it| it.first));
+    }
+    let (last, head) = (latest.epoch(), latest.head.head.digest(&node.feed));
+    node.stored.send_replace(Some(wire::Stored { first, last, head }));
 }
 
 fn encoded(view: &View) -> Vec<u8> {

@@ -125,6 +125,13 @@ pub(super) async fn serve(
                 note_held(node, caller, &head);
                 call.report().await?;
             }
+            request @ (Request::Synced(_) | Request::Stored(_)) => {
+                return gate.receipts.serve(request, caller.clone(), call.share, call.socket).await;
+            }
+            Request::IsNew => {
+                let is_new = node.standing.lock().is_new;
+                call.reply(Reply::IsNew(is_new)).await?;
+            }
             Request::Archive => call.reply(Reply::Archive(node.archive_state())).await?,
             Request::Edge(run) => {
                 let signer = node.signer.lock().clone().filter(|_| caller.is_own());

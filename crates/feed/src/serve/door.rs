@@ -48,7 +48,7 @@ pub(crate) struct Door {
 impl Door {
     /// Starts the task that serves links on `live`. Calls are served on `history`.
     pub fn new(node: Arc<Node>, live: &Handle, history: &Handle) -> Arc<Self> {
-        let (gate, storing) = (Arc::new(Gate::new(node.clone())), node.clone());
+        let (gate, storing) = (Arc::new(Gate::new(node.clone(), live)), node.clone());
         history.spawn(async move { storing.issues.store().await });
         let (links, waiting) =
             (Links::start(node.clone(), gate.clone(), live), Room::new(node.limits.connections / 2));

@@ -11,9 +11,11 @@ use std::sync::atomic::AtomicU64;
 use parking_lot::Mutex;
 use tickproof_core::{Digest, Nanos};
 use tickproof_protocol::TokenBucket;
+use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
 
 use super::queue::Queue;
+use super::receipts::Receipts;
 use super::room::Room;
 use crate::node::Node;
 use crate::pace::Pace;
@@ -41,6 +43,7 @@ pub(super) struct Gate {
     /// The queues in which anyone else's files, epochs and checkpoints are read and packed. Each holds
     /// when the next may be.
     pub reading: [Arc<Queue<Nanos>>; 3],
+    pub receipts: Receipts,
 }
 
 /// A caller that has said who it is.
@@ -88,11 +91,12 @@ impl Share {
 }
 
 impl Gate {
-    pub fn new(node: Arc<Node>) -> Self {
+    pub fn new(node: Arc<Node>, live: &Handle) -> Self {
         let [kin, strangers] = [SEVERAL * CONNECTIONS, node.limits.connections / 2]
             .map(|connections| Share::new(SEVERAL, connections));
         let (certified, turns, reading) = Default::default();
-        Self { node, kin, strangers, certified, turns, reading }
+        let receipts = Receipts { node: node.clone(), live: live.clone() };
+        Self { node, kin, strangers, certified, turns, reading, receipts }
     }
 
     /// Who made `answer` to `challenge`, on a connection to the socket address `local`.

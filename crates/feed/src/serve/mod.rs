@@ -5,6 +5,7 @@ mod door;
 mod gate;
 mod links;
 mod queue;
+mod receipts;
 mod room;
 mod stream;
 mod yielding;

@@ -12,6 +12,7 @@ mod messages;
 mod parcel;
 mod report;
 mod socket;
+mod stored;
 mod udp;
 pub(crate) mod web;
 mod witnesses;
@@ -34,6 +35,7 @@ pub(crate) use socket::while_working;
 pub use socket::{
     CallError, PREAMBLE, PREFIX, SILENCE, connect, endpoint, invalid, read_frame, read_reply, write_frame,
 };
+pub use stored::{Stored, Synced};
 pub(crate) use udp::{Route, Udp};
 pub use web::UPGRADE;
 pub use witnesses::SignedWitnesses;

@@ -139,7 +139,7 @@ async fn issue(Issue { operator, out, own, relay }: Issue) -> Result<()> {
         bail!(BadInput(format!("{} exists already", out.display())));
     }
     if own {
-        operator.add_own_relay(address).await?;
+        operator.expect_own_relay(address)?;
     } else {
         check_holder(&operator, &relay).await?;
     }
@@ -168,8 +168,8 @@ async fn remove(Change { operator: path, relays }: Change) -> Result<()> {
     let operator = Operator::load(&path)?;
     let (file, own) = (operator.feed_file()?, operator.own_relays().await?);
     let is_own = |relay: &String| place(&own, relay).is_some() && place(&file.relays, relay).is_none();
-    let (own, listed): (Vec<_>, Vec<_>) = relays.into_iter().partition(is_own);
-    for relay in &own {
+    let (unlisted, listed): (Vec<_>, Vec<_>) = relays.iter().cloned().partition(is_own);
+    for relay in &unlisted {
         if place(&file.upstreams, relay).is_some() {
             bail!(BadInput(format!(
                 "{relay:?} feeds other relays; take it out of `upstreams` in feed.toml first"
@@ -182,9 +182,15 @@ async fn remove(Change { operator: path, relays }: Change) -> Result<()> {
     if !listed.is_empty() {
         apply(&Change { operator: path, relays: listed }, None).await?;
     }
-    for relay in own {
-        operator.remove_own_relay(&relay).await?;
-        outln!("{relay} no longer counts as a relay of your own")?;
+    for relay in relays.iter().filter(|relay| place(&own, relay).is_some()) {
+        if place(&file.upstreams, relay).or(place(file.archive.as_slice(), relay)).is_some() {
+            outln!(
+                "{relay} stays a relay of your own, since feed.toml names it as an upstream or the archive"
+            )?;
+        } else {
+            operator.remove_own_relay(relay).await?;
+            outln!("{relay} no longer counts as a relay of your own")?;
+        }
     }
     Ok(())
 }

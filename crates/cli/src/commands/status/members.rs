@@ -14,6 +14,9 @@ pub struct Members {
     pub rows: Vec<Member>,
     /// The history that none of them has.
     pub gap: Option<String>,
+    /// The operator's relays that acknowledgements wait for, and what is at risk if they are too few.
+    pub witnesses: Vec<String>,
+    pub risk: Option<&'static str>,
     /// Those that concern no one member.
     pub warnings: Vec<String>,
 }
@@ -42,7 +45,12 @@ impl Members {
             gaps.max_by_key(|gap| gap.len()).filter(|gap| !gap.is_empty() && known.len() == statuses.len());
 
         let (mut warnings, answers) = (Vec::new(), statuses.iter().filter_map(|(_, it)| it.as_ref().ok()));
-        if let Some(newest) = answers.max_by_key(|status| (status.next_epoch, status.leading)) {
+        let newest = answers.max_by_key(|status| (status.next_epoch, status.leading));
+        let (witnesses, risk) = (
+            newest.and_then(|it| it.witnesses.clone()).unwrap_or_default(),
+            newest.and_then(NodeStatus::risk),
+        );
+        if let Some(newest) = newest {
             let now_ns = u64::try_from(jiff::Timestamp::now().as_nanosecond()).unwrap_or(0);
             warnings.extend(silent_publishers(&newest.last_trades_ns, now_ns, warn_silence));
             warnings.extend(unfinished_change(newest, &operator.members().keys().copied().collect()));
@@ -72,7 +80,7 @@ impl Members {
                 }
             };
         let rows = statuses.iter().zip(&inventories).map(row).collect();
-        Self { rows, gap: gap.map(|gap| gap.describe(feed)), warnings }
+        Self { rows, gap: gap.map(|gap| gap.describe(feed)), witnesses, risk, warnings }
     }
 }
 

@@ -9,10 +9,12 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
+use futures_util::future::OptionFuture;
 use futures_util::{StreamExt, stream};
 use serde::Serialize;
 use tickproof_core::{Delegation, Epoch, FeedFile, Keyring, SignedHead};
 use tickproof_exchange::Operator;
+use tickproof_feed::wire::endpoint;
 use tickproof_feed::{CallError, Fork, Report};
 
 use self::members::{Member, Members};
@@ -63,6 +65,12 @@ struct Status {
     /// How many files the archive lacks that the members no longer have. That is no warning either.
     #[serde(skip_serializing_if = "Option::is_none")]
     archive_lacks: Option<u64>,
+    /// The operator's relays that are established as witnesses.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    witnesses: Vec<String>,
+    /// What could take an acknowledged trade. It follows from the operator's choice of relays, so it is no warning.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    risk: Option<&'static str>,
     warnings: Vec<String>,
     /// Whether the feed itself is late, so that no relay is to blame.
     #[serde(skip)]
@@ -97,11 +105,20 @@ pub async fn run(args: Args) -> Result<()> {
             None => Members::default(),
         }
     };
-    let (members, first) = tokio::join!(members, survey(file.feed, &file.upstreams, None));
+    let own = OptionFuture::from(operator.as_ref().map(Operator::witnesses));
+    let (members, own, first) = tokio::join!(members, own, survey(file.feed, &file.upstreams, None));
     let relays = with_newest_list(&file, &first).relays;
+    let mut own = own.unwrap_or_default();
+    let named = || file.upstreams.iter().chain(&relays).chain(&file.archive);
+    own.retain(|relay| !named().any(|it| endpoint(it) == endpoint(relay)));
 
     // All are asked at one moment, so that their epochs compare.
-    let roles = [("exchange", &file.upstreams[..]), ("relay", &relays), ("archive", file.archive.as_slice())];
+    let roles = [
+        ("exchange", &file.upstreams[..]),
+        ("relay", &relays),
+        ("archive", file.archive.as_slice()),
+        ("witness", &own),
+    ];
     let (roles, addresses): (Vec<_>, Vec<_>) =
         roles.into_iter().flat_map(|(role, all)| all.iter().map(move |it| (role, it.clone()))).unzip();
     let (now_ns, reports) = survey_under_present_key(&file, &addresses).await;
@@ -109,6 +126,8 @@ pub async fn run(args: Args) -> Result<()> {
     let mut status = Status {
         warnings: members.warnings,
         gap: members.gap,
+        witnesses: members.witnesses,
+        risk: members.risk,
         nodes: roles.into_iter().zip(addresses).zip(reports).map(node).collect(),
         members: members.rows,
         ..Status::default()
@@ -285,6 +304,11 @@ impl Status {
         self.archive_lacks.iter().try_for_each(|files| {
             outln!("the archive lacks {files} history files that the members no longer have")
         })?;
+        match self.risk {
+            Some(risk) => outln!("{risk}")?,
+            None if self.witnesses.is_empty() => {}
+            None => outln!("acknowledgements wait for one of the witnesses {}", self.witnesses.join(", "))?,
+        }
         self.warnings.iter().try_for_each(|warning| outln!("warning: {}", harmless(warning)))
     }
 }

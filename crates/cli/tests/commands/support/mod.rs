@@ -14,6 +14,7 @@ use std::time::{Duration, Instant};
 
 use tempfile::TempDir;
 use tickproof_exchange::Topology;
+use tickproof_feed::{Credentials, Limits, Server};
 use tickproof_lab::cluster::{Cluster, Node, Spec};
 
 pub use self::ledger::{Ledger, QUERIES, results};
@@ -54,9 +55,19 @@ impl Network {
         let dir = tempfile::tempdir().unwrap();
         let mut spec = Spec::new(PROGRAM, dir.path());
         change(&mut spec);
+        // A first start hears the archive, which is the test's to run. Until then, something that holds nothing answers.
+        let (stand_in_dir, mut _stand_in) = (tempfile::tempdir().unwrap(), None);
         let init = |dir: &Path, mut topology| {
             arrange(&mut topology);
-            tickproof_exchange::init(dir, &topology)
+            let nodes = tickproof_exchange::init(dir, &topology)?;
+            if let Some(address) = topology.archive_address() {
+                let file = std::fs::read_to_string(dir.join("feed.toml"))?.parse()?;
+                let credentials = Credentials::of_member(address, &[0; 32]);
+                let server =
+                    Server::start(&file, stand_in_dir.path(), Limits::EXCHANGE, credentials, |_| {})?;
+                _stand_in.insert(server).listen(std::net::TcpListener::bind(address)?)?;
+            }
+            Ok(nodes)
         };
         Self { cluster: Cluster::start_with(&spec, init).unwrap(), dir }
     }

@@ -10,7 +10,7 @@ use tickproof_feed::wire::Lack;
 use super::witnesses::take_images;
 use crate::cluster::{Cluster, QUIET, eventually, fresh_addresses};
 use crate::fronted::Fronted;
-use crate::relay::Relay;
+use crate::relay::{Relay, first_start, stale_relay};
 use crate::restores::{put_back, start_all};
 use crate::scene::{ALL, Scene};
 
@@ -142,18 +142,15 @@ fn a_second_history_halts_the_feed_after_its_epochs_have_expired() {
         std::fs::write(&path, "retention_s = 2\n".to_owned() + &std::fs::read_to_string(&path).unwrap())
             .unwrap();
     }
-    let [keeper, other] = [0, 1].map(|index| listening(&cluster, index));
-    start_all(&mut cluster);
-    cluster.wait_until_all_serve();
+    let (keeper, listed) = (listening(&cluster, 0), cluster.feed_file().relays);
+    first_start(&mut cluster, &ALL, &listed[1..]);
+    let _others = [1, 2].map(|index| stale_relay(&cluster, &listed[index]));
     take_images(&mut cluster);
-    drop(other);
-    std::fs::remove_dir_all(cluster.dir.path().join("relay-1")).unwrap();
     cluster.stream("lost").publish(5);
     cluster.wait_for_compaction();
     drop(keeper);
     cluster.kill(&ALL);
     ALL.into_iter().for_each(|id| put_back(&cluster, id));
-    let _others = [1, 2].map(|index| listening(&cluster, index));
     start_all(&mut cluster);
     // Members remember 512 heads.
     (0..7).for_each(|_| cluster.wait_for_compaction());

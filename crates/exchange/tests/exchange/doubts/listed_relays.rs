@@ -6,21 +6,10 @@ use std::thread;
 use tickproof_feed::offer_relays;
 use tickproof_protocol::RelayList;
 
-use crate::cluster::{Cluster, QUIET, eventually, fresh_addresses};
+use crate::cluster::{QUIET, eventually, fresh_addresses};
 use crate::fronted::Fronted;
-use crate::relay::stuck_relay;
+use crate::relay::stale_relay;
 use crate::scene::{ALL, Scene};
-
-/// A relay that got no further than the present.
-fn stale_relay(cluster: &Cluster, address: &str) -> tickproof_feed::Server {
-    let next = cluster.witness.lock().heads.len() as u64 + 10;
-    cluster.witness.lock().wanted = Some((next, None));
-    stuck_relay(
-        cluster,
-        address,
-        eventually("it is signed", || cluster.witness.lock().wanted.as_mut()?.1.take()),
-    )
-}
 
 #[test]
 #[ignore = "long"]
@@ -77,7 +66,7 @@ fn a_relay_that_only_a_newer_list_names_is_heard_although_all_on_the_old_one_hav
     scene.cluster.operator().edit_feed_file(|file| file.relays = vec![stale.clone()]).unwrap();
     let _stale = stale_relay(&scene.cluster, &stale);
     scene.cluster.runtime.block_on(scene.cluster.operator().backup(&scene.backup)).unwrap();
-    scene.cluster.stream("after").publish(5);
+    scene.cluster.sign_unacknowledged("after", 5);
     scene.relay = later;
     scene.lose(&ALL);
     scene.restore(&ALL);

@@ -1,5 +1,6 @@
 //! Members that were restored or vouched for sign nothing before they hold what the relays hold.
 
+mod custody;
 mod files;
 mod histories;
 mod listed_relays;

@@ -3,7 +3,7 @@
 use tickproof_feed::{Config, Credentials, Follower};
 
 use crate::cluster::{Cluster, eventually, fresh_addresses};
-use crate::relay::{Relay, stuck_relay};
+use crate::relay::{Relay, first_start, stuck_relay};
 use crate::restores::{copy, made_over_a_minute_ago, put_back, start_all};
 use crate::scene::ALL;
 
@@ -13,6 +13,7 @@ fn running() -> (Cluster, Relay) {
     relay.listen();
     cluster.witness.lock().wanted = Some((1, None));
     start_all(&mut cluster);
+    relay.wait_until_ready();
     cluster.wait_until_all_serve();
     (cluster, relay)
 }
@@ -25,7 +26,7 @@ pub fn take_images(cluster: &mut Cluster) {
 }
 
 /// The members must come to give this reason, and until then none may be ready.
-fn assert_held(cluster: &Cluster, reason: &str) {
+pub fn assert_held(cluster: &Cluster, reason: &str) {
     eventually("they wait", || {
         let statuses = ALL.map(|id| cluster.status(id));
         assert!(statuses.iter().all(|it| !it.leading || it.waiting.is_some()), "they sign");
@@ -38,7 +39,7 @@ fn assert_held(cluster: &Cluster, reason: &str) {
 fn a_feed_that_has_signed_needs_its_witnesses_in_its_first_minute() {
     let listed = fresh_addresses().address;
     let mut cluster = Cluster::init(3, vec![listed.clone()]);
-    start_all(&mut cluster);
+    first_start(&mut cluster, &ALL, std::slice::from_ref(&listed));
     cluster.wait_for_compaction();
     cluster.kill(&ALL);
     start_all(&mut cluster);

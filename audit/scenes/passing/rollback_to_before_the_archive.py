@@ -20,7 +20,8 @@ def scene():
         need(rig.trades(ack["epoch"], ack["epoch"], "--relay", archive.address), "the trade at the archive")
         archive.kill()
         roll_back(rig, member, [relay])
-        if not waits_for(member, archive.address) and rig.publish(["later"])[0]["seq"] == ack["seq"]:
+        witness = archive if CONTROL else relay
+        if not waits_for(member, witness.address) and rig.publish(["later"])[0]["seq"] == ack["seq"]:
             return "the member signed over a trade that the archive holds"
 
 

@@ -2,7 +2,7 @@
 
 import shutil
 
-from audit.scenes.images import roll_back, take_image
+from audit.scenes.images import roll_back, take_image, waits_for
 from audit.scenes.rig import CONTROL, Rig, main, need, until
 
 
@@ -17,6 +17,8 @@ def scene():
         rig.publish(["lost"])
         need(until(lambda: any(it["rows"][0]["count"] for it in watch.results()), 40), "the trade at the subscriber")
         roll_back(rig, member, [relay])
+        if waits_for(member, relay.address):
+            rig.recover()
         (ack,) = rig.publish(["new"])
         if not until(lambda: watch.results()[-1]["epoch"] > ack["epoch"], 60 if CONTROL else 15):
             return "the subscriber gets no result"

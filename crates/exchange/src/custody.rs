@@ -1,0 +1,235 @@
+//! Which epochs are safe outside the members, so that their trades and amendments may be acknowledged.
+//!
+//! The operator's own relays tell every member what they have synced. Once two are
+//! [established](crate::recovery::witnesses), only an established one's word counts. A cold start hears them all, so no loss
+//! or rollback of the members' disks can take an acknowledged trade. With fewer, one machine could stop trading, so the
+//! leader also asks the listed relays, and takes the word of any. Nothing ends the wait but such a word.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::future::pending;
+use std::ops::Range;
+use std::time::Duration;
+
+use futures_util::future::join_all;
+use parking_lot::Mutex;
+use rangemap::RangeSet;
+use tickproof_core::Epoch;
+use tickproof_feed::Visit;
+use tickproof_feed::wire::{Stored, endpoint};
+use tokio::sync::watch;
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::recovery::checklist::{has_enough_witnesses, may_confirm};
+use crate::recovery::relay_heads::HEARING_TIME;
+use crate::shared::Shared;
+
+/// The pause before a relay that has not answered is called again, while acknowledgements wait and otherwise.
+const REDIAL: [Duration; 2] = [Duration::from_millis(100), Duration::from_secs(5)];
+
+/// A longer wait is a stall.
+const STALL_TIME: Duration = Duration::from_secs(2);
+
+pub(crate) const RISK: &str = "fewer than two relays of your own are established as witnesses, so an acknowledgement waits \
+    for at most one relay, on its own word. If most members' disks are lost or rolled back, trades that only that relay held can \
+    be lost. `tickproof relays issue --own` adds a witness";
+
+#[derive(Default)]
+pub(crate) struct Custody {
+    safe: watch::Sender<RangeSet<Epoch>>,
+    /// Since when this node has taken trades.
+    led_at: Mutex<Option<Instant>>,
+    /// When more epochs were last safe.
+    moved_at: Mutex<Option<Instant>>,
+}
+
+impl Custody {
+    pub(crate) fn is_safe(&self, epoch: Epoch) -> bool {
+        self.safe.borrow().contains(&epoch)
+    }
+
+    pub(crate) async fn until_safe(&self, epoch: Epoch) {
+        self.safe.subscribe().wait_for(|safe| safe.contains(&epoch)).await.ok();
+    }
+
+    /// Waits until more epochs are safe than at this call.
+    pub(crate) fn changed(&self) -> impl Future<Output = ()> + use<> {
+        let mut safe = self.safe.subscribe();
+        async move { _ = safe.changed().await }
+    }
+
+    fn end(&self) -> Epoch {
+        self.safe.borrow().last().map_or(Epoch(0), |run| run.end)
+    }
+
+    fn lacks_any(&self, epochs: &Range<Epoch>) -> bool {
+        !epochs.is_empty() && self.safe.borrow().gaps(epochs).next().is_some()
+    }
+
+    fn add(&self, epochs: Range<Epoch>) {
+        if self.lacks_any(&epochs) {
+            *self.moved_at.lock() = Some(Instant::now());
+            self.safe.send_modify(|safe| safe.insert(epochs));
+        }
+    }
+}
+
+/// What acknowledgements wait for.
+pub(crate) fn reason(shared: &Shared) -> String {
+    let witnesses = shared.recovery.relays.established();
+    match has_enough_witnesses(&witnesses) {
+        true => format!(
+            "it leads and signs, but acknowledges nothing until one of the witnesses {} has synced it. The operator must \
+             start one of them, with its credentials",
+            witnesses.join(", ")
+        ),
+        false => "it leads and signs, but acknowledges nothing until a relay has stored it. The operator must start a listed \
+                  relay or the archive, where the members can reach it"
+            .into(),
+    }
+}
+
+/// The same, if this node takes trades and they have waited for long. Otherwise it names any witness that would not help.
+pub(crate) fn warning(shared: &Shared) -> Option<String> {
+    let (led_at, moved_at) = (*shared.custody.led_at.lock(), *shared.custody.moved_at.lock());
+    led_at.filter(|at| at.elapsed() > STALL_TIME)?;
+    if moved_at.is_none_or(|at| at.elapsed() > STALL_TIME) && is_behind(shared) {
+        return Some(reason(shared));
+    }
+    let witnesses = Some(shared.recovery.relays.established()).filter(|all| has_enough_witnesses(all))?;
+    let (synced, safe_ns) = (shared.outlet.server.synced(), shared.feed.start_ns(shared.custody.end()));
+    let idle = Vec::from_iter(witnesses.into_iter().filter(|relay| {
+        let synced_ns =
+            synced.borrow().get(endpoint(relay)).map_or(0, |it| shared.feed.end_ns(it.epochs.last));
+        Duration::from_nanos(safe_ns.saturating_sub(synced_ns)) > STALL_TIME
+    }));
+    (!idle.is_empty()).then(|| {
+        format!(
+            "it has no recent word of a sync from {}. A witness must run with its newest credentials, and follow every member",
+            idle.join(", ")
+        )
+    })
+}
+
+/// Whether more than the newest epoch is not yet safe.
+fn is_behind(shared: &Shared) -> bool {
+    shared.custody.end().next() < shared.outlet.announced()
+}
+
+/// Keeps [`Shared::custody`] up to date.
+pub(crate) async fn run(shared: &Shared) {
+    let while_leading = async {
+        let mut door = shared.door.subscribe();
+        while door.wait_for(Result::is_ok).await.is_ok() {
+            *shared.custody.led_at.lock() = Some(Instant::now());
+            tokio::select! {
+                () = ask_relays(shared) => {}
+                _ = door.wait_for(Result::is_err) => {}
+            }
+            *shared.custody.led_at.lock() = None;
+        }
+    };
+    tokio::join!(hear_witnesses(shared), while_leading);
+}
+
+async fn hear_witnesses(shared: &Shared) {
+    // A witness may be ahead of this node for good, so its word is kept until this node can compare it.
+    let (mut synced, mut early) = (shared.outlet.server.synced(), BTreeMap::new());
+    loop {
+        let end = shared.outlet.announced();
+        let newest =
+            Vec::from_iter(synced.borrow_and_update().iter().map(|(relay, it)| (relay.clone(), it.epochs)));
+        for (relay, stored) in std::mem::take(&mut early).into_iter().chain(newest) {
+            match stored.last < end {
+                true => take_word(shared, &relay, stored).await,
+                false => _ = early.entry(relay).or_insert(stored),
+            }
+        }
+        tokio::select! {
+            _ = synced.changed() => {}
+            () = shared.outlet.until_announced(end), if !early.is_empty() => {}
+        }
+    }
+}
+
+/// Takes it if it counts, and is of this node's history.
+async fn take_word(shared: &Shared, relay: &str, Stored { first, last, head }: Stored) {
+    let established = shared.recovery.relays.established();
+    if may_confirm(&Vec::from_iter(established.iter().map(|it| endpoint(it))), &endpoint(relay))
+        && last < shared.outlet.announced()
+        && shared.custody.lacks_any(&(first..last.next()))
+        && shared.outlet.signed_head(last).await == Some(head)
+    {
+        shared.custody.add(first..last.next());
+    }
+}
+
+/// The relays that the leader must ask, unless there are enough witnesses.
+fn to_ask(shared: &Shared) -> Option<BTreeSet<String>> {
+    let relays = &shared.recovery.relays;
+    (!has_enough_witnesses(&relays.established())).then(|| relays.all())
+}
+
+async fn ask_relays(shared: &Shared) {
+    loop {
+        let asked = to_ask(shared);
+        let changed = async {
+            loop {
+                let changed = shared.recovery.relays.changed();
+                if to_ask(shared) != asked {
+                    break;
+                }
+                changed.await;
+            }
+        };
+        let ask = async {
+            match &asked {
+                None => pending().await,
+                // A feed that has no relay at all has nobody to wait for.
+                Some(relays) if relays.is_empty() => loop {
+                    let end = shared.outlet.announced();
+                    shared.custody.add(Epoch(0)..end);
+                    shared.outlet.until_announced(end).await;
+                },
+                Some(relays) => drop(join_all(relays.iter().map(|relay| keep_asking(shared, relay))).await),
+            }
+        };
+        tokio::select! {
+            biased;
+            () = changed => {}
+            () = ask => {}
+        }
+    }
+}
+
+async fn keep_asking(shared: &Shared, relay: &str) {
+    loop {
+        if let Ok(Ok(visit)) = timeout(HEARING_TIME, Visit::start(&shared.feed, relay)).await {
+            ask_for_each_epoch(shared, relay, visit).await;
+        }
+        let failed_at = Instant::now();
+        sleep(REDIAL[0]).await;
+        while !is_behind(shared) && failed_at.elapsed() < REDIAL[1] {
+            sleep(REDIAL[0]).await;
+        }
+    }
+}
+
+async fn ask_for_each_epoch(shared: &Shared, relay: &str, mut visit: Visit) {
+    let (mut epoch, mut has_answered) = (Epoch(0), false);
+    while let Ok(Ok(stored)) = timeout(HEARING_TIME, visit.stored(epoch)).await {
+        has_answered = true;
+        // This also paces a relay that answers too soon.
+        shared.outlet.until_announced(epoch).await;
+        let announced = shared.outlet.announced();
+        if let Some(stored) = stored {
+            timeout(HEARING_TIME, shared.outlet.until_announced(stored.last)).await.ok();
+            take_word(shared, relay, stored).await;
+        }
+        epoch = epoch.next().max(Epoch(announced.0.saturating_sub(1)));
+    }
+    // A relay of release 0.4.0 says only what it has received.
+    if let Some((_, signed)) = visit.report.newest.filter(|_| !has_answered) {
+        let (last, head) = (signed.head.epoch, signed.head.digest(&shared.feed));
+        take_word(shared, relay, Stored { first: Epoch(0), last, head }).await;
+    }
+}

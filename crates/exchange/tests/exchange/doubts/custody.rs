@@ -1,0 +1,217 @@
+//! Only what a relay has stored is acknowledged, and a cold start hears every witness that may be the one.
+
+use std::net::TcpListener;
+
+use tempfile::TempDir;
+use tickproof_exchange::Topology;
+use tickproof_feed::wire::{MAX_REQUEST_BYTES, Reply, connect, read_reply};
+use tickproof_feed::{Config, Credentials, Follower, Holder};
+use tickproof_publisher::{Publisher, PublisherFile, Start};
+
+use super::witnesses::{assert_held, take_images};
+use crate::amendments::bust;
+use crate::cluster::{Cluster, EPOCH_MS, PATIENCE, eventually, fresh_addresses};
+use crate::relay::Relay;
+use crate::restores::{put_back, start_all};
+use crate::scene::ALL;
+
+/// A running exchange with one listed relay.
+fn running() -> (Cluster, Relay) {
+    let mut cluster = Cluster::init(3, vec![fresh_addresses().address]);
+    let relay = listed_relay(&cluster);
+    start_all(&mut cluster);
+    cluster.stream("first").publish(5);
+    (cluster, relay)
+}
+
+fn listed_relay(cluster: &Cluster) -> Relay {
+    let relay = Relay::start(cluster, 0);
+    relay.listen();
+    relay
+}
+
+/// Starts a relay of the operator's, with the credentials and the folder of any earlier start.
+fn own_relay(cluster: &Cluster, address: &str) -> Follower {
+    let (file, path) = (cluster.feed_file(), cluster.dir.path().join(format!("{address}.toml")));
+    if !path.exists() {
+        cluster.operator().issue_credentials(address, Holder::Operator, &path).unwrap();
+    }
+    let credentials = Some(Credentials::load(&path, &file.feed).unwrap());
+    let upstreams = ALL.map(|id| cluster.node_file(id).addresses.feed).into();
+    let config = Config { credentials, upstreams, ..Config::new(file, cluster.dir.path().join(address)) };
+    let relay = Follower::start(config, |_| {}).unwrap();
+    relay.listen(TcpListener::bind(address).unwrap()).unwrap();
+    relay
+}
+
+fn wait_for_witnesses(cluster: &Cluster, count: usize) {
+    let knows = |id| cluster.status(id).witnesses.unwrap().len() == count;
+    eventually("the witnesses are established", || ALL.into_iter().all(knows).then_some(()));
+}
+
+fn add_two_witnesses(cluster: &Cluster) -> ([String; 2], [Follower; 2]) {
+    let addresses = [(); 2].map(|()| fresh_addresses().address);
+    let witnesses = addresses.each_ref().map(|address| own_relay(cluster, address));
+    wait_for_witnesses(cluster, 2);
+    (addresses, witnesses)
+}
+
+#[test]
+fn a_trade_that_no_relay_has_stored_is_signed_and_not_acknowledged() {
+    let (cluster, relay) = running();
+    drop(relay);
+    let mut stream = cluster.sign_unacknowledged("held", 5);
+    stream.assert_unacknowledged();
+    let _relay = listed_relay(&cluster);
+    stream.ack();
+    cluster.finish(10);
+}
+
+#[test]
+#[ignore = "long"]
+fn with_two_witnesses_either_is_enough_and_a_listed_relay_is_not() {
+    let (cluster, _listed) = running();
+    assert!(cluster.status(0).risk().is_some());
+    let ([first, second], [a, b]) = add_two_witnesses(&cluster);
+    assert_eq!(cluster.status(0).risk(), None);
+    let warns = |part: &str| {
+        let warnings = || ALL.into_iter().flat_map(|id| cluster.status(id).warnings);
+        eventually("the leader warns", || warnings().find(|it| it.contains(part)))
+    };
+    drop(a);
+    cluster.stream("second").publish(5);
+    warns(&format!("no recent word of a sync from {first}."));
+    drop(b);
+    warns("acknowledges nothing");
+
+    let file = PublisherFile { patience_s: 3, ..cluster.amender("control") };
+    let mut stream = cluster.open(&file, "held", Start::New);
+    stream.send(5);
+    let resume =
+        || cluster.runtime.block_on(Publisher::open(&file, "held", Start::Resume { first_unseen_row: 1 }));
+    let errors = [
+        stream.next(PATIENCE).unwrap().unwrap_err(),
+        resume().err().expect("a resume takes the rows as acknowledged").to_string(),
+        cluster.amend(&file, &[bust(2)]).unwrap_err(),
+    ];
+    assert!(errors.iter().all(|it| it.contains(&first) && it.contains(&second)), "{errors:?}");
+
+    let _a = own_relay(&cluster, &first);
+    assert_eq!(eventually("it resumes", || resume().ok()).0.next_row(), 6);
+    assert!(eventually("it amends", || cluster.amend(&file, &[bust(2)]).ok())[0].is_repeat);
+    cluster.finish(15);
+}
+
+#[test]
+#[ignore = "long"]
+fn members_that_are_rolled_back_and_vouched_for_wait_for_the_witness_that_has_the_trades() {
+    let (mut cluster, listed) = running();
+    let (first, second) = (fresh_addresses().address, fresh_addresses().address);
+    let a = own_relay(&cluster, &first);
+    wait_for_witnesses(&cluster, 1);
+    // Only the first can tell these images of the second.
+    take_images(&mut cluster);
+    drop(listed);
+    let b = own_relay(&cluster, &second);
+    wait_for_witnesses(&cluster, 2);
+    drop(a);
+    cluster.stream("second").publish(5);
+    cluster.join_only(&[]);
+    cluster.assert_halted();
+    cluster.kill(&ALL);
+    cluster.heal();
+    drop(b);
+
+    let _others = (own_relay(&cluster, &first), listed_relay(&cluster));
+    for id in ALL {
+        put_back(&cluster, id);
+        cluster.launch(id, true);
+    }
+    cluster.recover(&[]);
+    assert_held(&cluster, &format!("no answer from relay {second},"));
+    let _b = own_relay(&cluster, &second);
+    cluster.finish(10);
+}
+
+#[test]
+#[ignore = "long"]
+fn a_new_witness_counts_only_once_the_others_know_of_it() {
+    let (cluster, _listed) = running();
+    let (addresses, witnesses) = add_two_witnesses(&cluster);
+    drop(witnesses);
+    let third = own_relay(&cluster, &fresh_addresses().address);
+    eventually("it has the feed", || third.ready().ok());
+    let mut stream = cluster.sign_unacknowledged("held", 5);
+    stream.assert_unacknowledged();
+    let witnesses = addresses.map(|address| own_relay(&cluster, &address));
+    stream.ack();
+    wait_for_witnesses(&cluster, 3);
+    drop(witnesses);
+    stream.publish(5);
+    cluster.finish(15);
+}
+
+#[test]
+#[ignore = "long"]
+fn members_that_each_get_a_new_disk_go_on_waiting_for_the_witnesses() {
+    let (mut cluster, _listed) = running();
+    drop(add_two_witnesses(&cluster));
+    for id in ALL {
+        cluster.stop(id);
+        cluster.wipe(id);
+        cluster.restart(id);
+        cluster.wait_until_all_serve();
+        cluster.wait_for_compaction();
+    }
+    cluster.sign_unacknowledged("held", 5).assert_unacknowledged();
+}
+
+#[test]
+#[ignore = "long"]
+fn a_member_that_was_down_voids_the_credentials_of_a_removed_witness() {
+    let (mut cluster, _listed) = running();
+    let ([removed, _], _witnesses) = add_two_witnesses(&cluster);
+    let [.., absent] = cluster.roles::<3>();
+    let (feed, member) = (cluster.feed_file().feed, cluster.node_file(absent).addresses.feed);
+    cluster.stop(absent);
+    cluster.runtime.block_on(cluster.operator().remove_own_relay(&removed)).unwrap();
+    cluster.restart(absent);
+    cluster.wait_until_all_serve();
+    wait_for_witnesses(&cluster, 1);
+    let credentials = Credentials::load(&cluster.dir.path().join(format!("{removed}.toml")), &feed).unwrap();
+    let link = async || {
+        let mut socket = connect(&member, (feed.id, 1), true, Some(&credentials)).await?;
+        read_reply(&mut socket, MAX_REQUEST_BYTES).await
+    };
+    let is_stranger = || matches!(cluster.runtime.block_on(link()), Ok(Reply::Welcome(it)) if it.stranger);
+    eventually("it is a stranger there", || is_stranger().then_some(()));
+}
+
+#[test]
+fn the_witnesses_that_init_names_count_from_the_start() {
+    let (dir, exchange) = (TempDir::new().unwrap(), vec![fresh_addresses()]);
+    let (upstreams, archive) = (vec![fresh_addresses().feed], Some(fresh_addresses().feed));
+    let topology = Topology { epoch_ms: EPOCH_MS, exchange, upstreams, archive, ..Topology::default() };
+    tickproof_exchange::init(dir.path(), &topology).unwrap();
+    let mut cluster = Cluster::of(dir);
+    cluster.restart(0);
+    assert_eq!(cluster.status(0).witnesses.unwrap().len(), 2);
+}
+
+#[test]
+#[ignore = "long"]
+fn a_relay_with_a_new_folder_confirms_no_cold_start_and_a_recovery_goes_on_from_there() {
+    let (mut cluster, relay) = running();
+    cluster.kill(&ALL);
+    drop(relay);
+    std::fs::remove_dir_all(cluster.dir.path().join("relay-0")).unwrap();
+    // It has the members' history by the time that it answers.
+    let relay = Relay::start(&cluster, 0);
+    start_all(&mut cluster);
+    relay.catch_up(&cluster);
+    drop(relay);
+    let _relay = listed_relay(&cluster);
+    assert_held(&cluster, &format!("only a new folder at {}.", cluster.feed_file().relays[0]));
+    cluster.recover(&[]);
+    cluster.finish(5);
+}

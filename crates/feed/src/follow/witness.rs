@@ -1,0 +1,88 @@
+//! What makes a relay a witness: it says what it has synced, and whether its folder is too new to know of anything lost.
+
+use std::fs;
+use std::io;
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures_util::future::join_all;
+use tickproof_disk::{Readers, RealDisk, replace};
+use tokio::sync::oneshot;
+use tokio::task::spawn_blocking;
+use tokio::time::{sleep, timeout};
+
+use super::context::Context;
+use super::motion::once_moving;
+use crate::caller::{Source, ask};
+use crate::node::Node;
+use crate::wire::web::Socket;
+use crate::wire::{CallError, Reply, Request, Synced};
+
+/// An empty file that marks a folder as new.
+const NEW_FILE: &str = "new-folder";
+
+/// How often the last word is repeated while the feed stands still, so that the connection stays open.
+const REPEAT_EVERY: Duration = Duration::from_secs(1);
+const REDIAL: Duration = Duration::from_millis(50);
+
+/// Tells the upstream with this number of each sync, for ever. It has its own connection, since an earlier release hangs up.
+pub(super) async fn tell_synced(context: Arc<Context>, index: usize) {
+    loop {
+        if let Some(address) = context.sources[index].link() {
+            keep_telling(&context.node, &context.sources[index], &address).await.ok();
+        }
+        sleep(REDIAL).await;
+    }
+}
+
+async fn keep_telling(node: &Node, source: &Source, address: &str) -> Result<(), CallError> {
+    let (mut socket, mut stored) =
+        (Socket::Left(node.connect(address, false).await?), node.stored.subscribe());
+    while source.link().as_deref() == Some(address) {
+        let epochs = *stored.borrow_and_update();
+        if let Some(epochs) = epochs {
+            let witnesses = node.roster.witnesses.stored().await.map(|it| it.record).unwrap_or_default();
+            ask(&mut socket, &Request::Synced(Synced { epochs, witnesses }.into())).await?;
+        }
+        timeout(REPEAT_EVERY, stored.changed()).await.ok();
+    }
+    Ok(())
+}
+
+/// Marks a folder that holds no head as new, and gives the task that removes any mark once the feed has moved.
+///
+/// Until then its history may all have come from members that were rolled back, and so confirms nothing to them.
+pub(super) fn watch_new_folder(
+    context: Arc<Context>,
+    dir: &Path,
+) -> io::Result<impl Future<Output = ()> + use<>> {
+    let path = dir.join(NEW_FILE);
+    if context.node.newest().is_none() {
+        replace(&RealDisk, &path, &[], Readers::All)?;
+    }
+    let is_new = path.exists();
+    context.node.standing.lock().is_new = is_new;
+    Ok(async move {
+        if is_new && catch_up(&context).await.is_some() {
+            spawn_blocking(move || fs::remove_file(path)).await.ok();
+            context.node.standing.lock().is_new = false;
+        }
+    })
+}
+
+/// Waits until an epoch that was signed after this call has come, and with it the upstreams' record of witnesses.
+async fn catch_up(Context { node, sources, .. }: &Context) -> Option<()> {
+    let (done, signed) = oneshot::channel();
+    once_moving(node, move |epoch| _ = done.send(epoch));
+    let epoch = signed.await.ok()?;
+    node.views.subscribe().wait_for(|view| view.as_ref().is_some_and(|it| it.end() > epoch)).await.ok()?;
+    let fetch = async |address: String| {
+        let call = Source::new(address, false);
+        if let Ok(Reply::Witnesses(record)) = call.call(node, &Request::Witnesses(None)).await {
+            node.roster.witnesses.offer(record.map(|it| *it)).await;
+        }
+    };
+    join_all(sources.iter().filter_map(Source::link).map(fetch)).await;
+    Some(())
+}
