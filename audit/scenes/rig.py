@@ -181,6 +181,7 @@ class Rig:
         settings: str = "",
         relay_flags: Sequence[object] = (),
         archive: bool = False,
+        witnesses: int = 0,
     ) -> None:
         self._folder = tempfile.TemporaryDirectory(prefix="tickproof-", ignore_cleanup_errors=True)
         self._children, self._port, self.relay_flags = Children(), BASE_PORT, relay_flags
@@ -195,6 +196,10 @@ class Rig:
         if archive:
             self.relays.append(self.relay("archive"))
             text += f'archive = "{self.relays[-1].address}"\n'
+        self.witnesses = [self.relay(f"witness-{n}") for n in range(witnesses)]
+        if witnesses:
+            self.relays += self.witnesses
+            text += f"witnesses = {json.dumps([relay.address for relay in self.witnesses])}\n"
         for node in self.members:
             text += f'[[exchange]]\naddress = "{node.address}"\n'
             text += f'feed = "{node.feed}"\nmetrics = "{node.metrics}"\n'

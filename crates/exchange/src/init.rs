@@ -8,7 +8,6 @@ use std::{fs, io};
 use anyhow::{Context, Result, ensure};
 use tickproof_core::{Digest, Epoch, Feed, FeedFile, PublicKey, RootKey, Signer};
 use tickproof_disk::{Readers, RealDisk};
-use tickproof_feed::Holder;
 use tickproof_forest::{Forest, PAGE_EPOCHS, Retention};
 
 use crate::authority::Authority;
@@ -46,14 +45,9 @@ pub fn init_with_history(
     topology.check()?;
     let [operator_path, publisher_path] = ["operator.toml", "publisher.toml"].map(|name| dir.join(name));
     let node_dirs = (0..topology.exchange.len() as u64).map(|id| files::node_dir(dir, id));
-    let relays =
-        [("relay", Holder::Company, &topology.relays), ("upstream", Holder::Operator, &topology.upstreams)];
-    let relays = Vec::from_iter(relays.into_iter().flat_map(|(stem, holder, addresses)| {
-        addresses
-            .iter()
-            .enumerate()
-            .map(move |(number, address)| (address, holder, dir.join(format!("{stem}-{number}.toml"))))
-    }));
+    let relays = Vec::from_iter(
+        topology.credentials().map(|(address, holder, name)| (address, holder, dir.join(name))),
+    );
     let archive = topology.archive_address().map(|address| (address, dir.join(ARCHIVE_FILE)));
     let paths =
         [dir.join(FEED_FILE), operator_path.clone(), publisher_path.clone()].into_iter().chain(node_dirs);
@@ -88,7 +82,7 @@ pub fn init_with_history(
         own_keys: Default::default(),
         changing_relays: Default::default(),
         issued_ms: Default::default(),
-        own_relays: Default::default(),
+        own_relays: OwnRelays::default().with(topology.witnesses().to_vec()),
         expected_relays: Default::default(),
         authority: Authority::generate()?,
         feed,
@@ -140,7 +134,8 @@ pub fn init_with_history(
         let folder = Folder::open(&node.data_dir, &feed.id.0, Arc::new(RealHost))?;
         Consensus::create(folder, &operator.members, image.clone())?;
         // No disk is older than these witnesses.
-        let witnesses = OwnRelays::default().with(NodeFile::load(&node.config)?.own_relays());
+        let witnesses = operator.own_relays.clone().with(NodeFile::load(&node.config)?.own_relays());
+        operator.own_relays.store(&node.data_dir)?;
         witnesses.store_file(&node.data_dir.join(ESTABLISHED_FILE))?;
     }
 

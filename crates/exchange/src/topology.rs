@@ -7,6 +7,7 @@ use std::path::Path;
 use anyhow::{Result, ensure};
 use serde::{Deserialize, Serialize};
 use tickproof_core::Sites;
+use tickproof_feed::Holder;
 use tickproof_feed::wire::endpoint;
 
 use crate::addresses::{NodeAddresses, check_address, check_relay_address};
@@ -41,6 +42,10 @@ pub struct Topology {
     /// The operator's relay that keeps all history, as `host:port`, or `none`. A file may leave it out only if every
     /// exchange node is on a loopback address.
     pub archive: Option<String>,
+    /// More relays of the operator's, which only store each epoch. A file that names an archive and no upstream must
+    /// have this list, even if it is empty, unless every exchange node is on a loopback address.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub witnesses: Option<Vec<String>>,
     /// The exchange nodes, which are numbered from 0.
     pub exchange: Vec<NodeAddresses>,
 }
@@ -55,6 +60,7 @@ impl Default for Topology {
             sites: Sites::new(),
             upstreams: Vec::new(),
             archive: None,
+            witnesses: None,
             exchange: Vec::new(),
         }
     }
@@ -65,8 +71,19 @@ impl Topology {
     pub fn load(path: &Path) -> Result<Self> {
         let topology: Self = files::read_toml(path)?;
         topology.check()?;
+        if topology.exchange.iter().all(|node| is_loopback(&node.feed)) {
+            return Ok(topology);
+        }
         ensure!(
-            topology.archive.is_some() || topology.exchange.iter().all(|node| is_loopback(&node.feed)),
+            topology.archive_address().is_none()
+                || !topology.upstreams.is_empty()
+                || topology.witnesses.is_some(),
+            "{} names no relay of yours besides the archive. With two, a trade is acknowledged only once one of them has \
+             synced it. Add witnesses = [\"HOST:PORT\"] above the first [[exchange]], or witnesses = [] to do without",
+            path.display()
+        );
+        ensure!(
+            topology.archive.is_some(),
             "{} names no archive, which is a relay of yours that keeps all history so that a restore loses none. Add \
              archive = \"HOST:PORT\" above the first [[exchange]], or archive = \"{NO_ARCHIVE}\" to do without",
             path.display()
@@ -77,6 +94,26 @@ impl Topology {
     /// Where the archive is, if there is one.
     pub fn archive_address(&self) -> Option<&str> {
         self.archive.as_deref().filter(|archive| *archive != NO_ARCHIVE)
+    }
+
+    /// The operator's relays that are neither upstreams nor the archive.
+    pub fn witnesses(&self) -> &[String] {
+        self.witnesses.as_deref().unwrap_or_default()
+    }
+
+    /// The address and holder of each relay but the archive, and the name of its file of credentials.
+    pub fn credentials(&self) -> impl Iterator<Item = (&String, Holder, String)> {
+        let kinds = [
+            ("upstream", Holder::Operator, &self.upstreams[..]),
+            ("witness", Holder::Operator, self.witnesses()),
+            ("relay", Holder::Company, &self.relays),
+        ];
+        kinds.into_iter().flat_map(|(stem, holder, addresses)| {
+            addresses
+                .iter()
+                .enumerate()
+                .map(move |(number, address)| (address, holder, format!("{stem}-{number}.toml")))
+        })
     }
 
     pub(crate) fn check(&self) -> Result<()> {
@@ -97,13 +134,14 @@ impl Topology {
         for address in self.sites.keys() {
             ensure!(self.relays.contains(address), "[sites] has {address:?}, which is not one of `relays`");
         }
-        self.upstreams.iter().try_for_each(|address| check_address(address))?;
+        self.upstreams.iter().chain(self.witnesses()).try_for_each(|address| check_address(address))?;
         let mut seen = BTreeSet::new();
         for address in self
             .exchange
             .iter()
             .flat_map(|node| [&node.address, &node.feed])
             .chain(&self.upstreams)
+            .chain(self.witnesses())
             .map(String::as_str)
             .chain(relays)
         {

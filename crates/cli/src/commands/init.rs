@@ -13,6 +13,7 @@ use crate::exit::bad_input;
 ///
 ///   relays = ["relay-a.example.com:7100"]
 ///   archive = "archive.example.com:7100"      # your relay that keeps all history, or "none"
+///   witnesses = ["witness.example.com:7100"]  # more relays of yours; acknowledgements wait for one
 ///   upstreams = ["edge-0.example.com:7100"]   # optional: the operator's own relays, which feed the others
 ///
 ///   [sites]                                   # optional: helps subscribers choose a relay and a standby
@@ -49,14 +50,11 @@ pub fn run(Args { topology, dir }: Args) -> Result<()> {
             folder.display()
         )?;
     }
-    for (stem, addresses) in [("upstream", &topology.upstreams), ("relay", &topology.relays)] {
-        for (number, address) in addresses.iter().enumerate() {
-            let path = dir.join(format!("{stem}-{number}.toml"));
-            outln!(
-                "{}\n    secret: move it to {address}, for `tickproof relay --credentials`",
-                path.display()
-            )?;
-        }
+    for (address, _, name) in topology.credentials() {
+        outln!(
+            "{}\n    secret: move it to {address}, for `tickproof relay --credentials`",
+            dir.join(name).display()
+        )?;
     }
     topology
         .archive_address()

@@ -174,7 +174,11 @@ fn off_loopback_a_topology_names_an_archive_or_declines_one() {
     init("bad", "archive = \"no\"").refuses("not an address");
     init("bad", "archive = \"tls://a.invalid:2\"").refuses("twice");
     init("without", "archive = \"none\"").succeeds();
-    assert!(init("with", "archive = \"b.invalid:3\"").succeeds().stdout().contains("archive.toml"));
+    let archive = "archive = \"b.invalid:3\"";
+    init("bad", archive).refuses("no relay of yours besides the archive");
+    init("alone", &format!("{archive}\nwitnesses = []")).succeeds();
+    let said = init("with", &format!("{archive}\nwitnesses = [\"c.invalid:3\"]")).succeeds().stdout();
+    assert!(said.contains("archive.toml") && said.contains("witness-0.toml"));
     assert_eq!(
         ["without", "with"].map(|name| dir.path().join(name).join("archive.toml").exists()),
         [false, true]

@@ -20,7 +20,7 @@ use tokio::time::sleep;
 use crate::consensus::Mark;
 use crate::recovery::checklist::{Case, Check};
 use crate::recovery::checks::{Checks, Verdict, keeping_more};
-use crate::recovery::relay_heads::hear_relays;
+use crate::recovery::relay_heads::{hear_relays, of_silence};
 use crate::recovery::state::Recovery;
 
 /// The pause between two looks at what is still to be done.
@@ -77,7 +77,13 @@ async fn pass_checks(node: &Recovery) -> Result<u64> {
     loop {
         match checks.run(|| if doubt.knows_of_loss() { Case::Restore } else { Case::Vouch }).await? {
             Verdict::Passed { taken_back_at } => return Ok(taken_back_at),
-            Verdict::Failed(check, reason) => {
+            Verdict::Failed(check, mut reason) => {
+                // A vouch has no check of the answers, but history is taken back only once all have come.
+                if !doubt.knows_of_loss() && node.relays.plan().is_some() {
+                    let heard = hear_relays(node, true).await;
+                    let silent = node.relays.awaited().into_iter().filter(|relay| !heard.contains_key(relay));
+                    reason = of_silence(&Vec::from_iter(silent)).unwrap_or(reason);
+                }
                 node.set_ready(check == Check::Halt);
                 if doubt.set_reason(&reason) {
                     tracing::warn!(reason, "signing nothing yet");

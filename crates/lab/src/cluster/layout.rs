@@ -61,6 +61,7 @@ impl Layout {
             (spec.regions > 1).then(|| (relay.clone(), Site { region, ..Site::default() }))
         };
         let topology = Topology {
+            witnesses: None,
             epoch_ms: spec.epoch_ms,
             genesis_ns: None,
             retention_s: spec.retention_s,

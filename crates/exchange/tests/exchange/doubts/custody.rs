@@ -190,8 +190,8 @@ fn a_member_that_was_down_voids_the_credentials_of_a_removed_witness() {
 #[test]
 fn the_witnesses_that_init_names_count_from_the_start() {
     let (dir, exchange) = (TempDir::new().unwrap(), vec![fresh_addresses()]);
-    let (upstreams, archive) = (vec![fresh_addresses().feed], Some(fresh_addresses().feed));
-    let topology = Topology { epoch_ms: EPOCH_MS, exchange, upstreams, archive, ..Topology::default() };
+    let (witnesses, archive) = (Some(vec![fresh_addresses().feed]), Some(fresh_addresses().feed));
+    let topology = Topology { epoch_ms: EPOCH_MS, exchange, witnesses, archive, ..Topology::default() };
     tickproof_exchange::init(dir.path(), &topology).unwrap();
     let mut cluster = Cluster::of(dir);
     cluster.restart(0);

@@ -79,6 +79,16 @@ fn a_member_stays_in_doubt_while_it_has_the_floor_and_not_the_log() {
 #[test]
 #[ignore = "long"]
 fn no_relay_halts_a_true_vouch_or_the_swap_of_one_disk_after_it() {
+    swap_a_disk_after_a_true_vouch(true);
+}
+
+#[test]
+#[ignore = "long"]
+fn nor_that_swap_while_the_member_that_was_down_is_only_just_returning() {
+    swap_a_disk_after_a_true_vouch(false);
+}
+
+fn swap_a_disk_after_a_true_vouch(has_returned: bool) {
     let Scene { mut cluster, relay, .. } = Scene::start(&[]);
     let [erased, crashed, down] = cluster.roles();
     relay.is_silent.store(true, Ordering::SeqCst);
@@ -87,10 +97,15 @@ fn no_relay_halts_a_true_vouch_or_the_swap_of_one_disk_after_it() {
     cluster.launch(crashed, true);
     cluster.wait_until_all_serve();
     (0..2).for_each(|_| cluster.wait_for_compaction());
-    cluster.restart(down);
-    cluster.wait_until_all_serve();
+    if has_returned {
+        cluster.restart(down);
+        cluster.wait_until_all_serve();
+    }
     cluster.kill(&[erased]);
     cluster.wipe(erased);
+    if !has_returned {
+        cluster.restart(down);
+    }
     cluster.restart(erased);
     cluster.finish(5);
 }
