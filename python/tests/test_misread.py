@@ -72,7 +72,7 @@ def test_a_column_of_actions_is_not_missed(network: Network, publisher: Publishe
         Publisher(network.folder / "publisher.toml", "statuses", actions={"new": "T"}) as checking,
         pytest.raises(ValueError, match="action missing"),
     ):
-        checking.send([{"symbol": "MR5", "price": 1, "qty": 1, "status": "X"}])
+        checking.send([{"symbol": "MR5", "price": 1, "qty": 1, "stage": "X"}])
 
 
 def test_a_venue_s_own_code_for_a_cancel_and_an_unknown_total_are_refused(network: Network) -> None:
