@@ -17,3 +17,5 @@ The manual admitted it. An independent model tester of publishing added that `--
 
 **What is left.** A code under any other heading, and an unknown label on a row that sums nothing above it, are still signed. `X` under `type` is a cancel at one venue and a cross at another, and `RAZEM` may be a ticker.
 Only refusing every unread column and every unlisted symbol would end that. The first would be answered by pasting the names that the command prints today, and the cancel would be signed all the same.
+
+An independent model tester of the clients also found that `Voided` in an ignored field was signed, since a change had dropped that word. It is back.
