@@ -191,7 +191,7 @@ fn lose_all_but_the_new_member() -> (Scene, [NodeId; 3]) {
     let first @ [a, b, _] = replace_a_follower(&mut scene.cluster);
     scene.wait_for_lineup(NEW);
     scene.stop_relay();
-    scene.cluster.stream("after").publish(5);
+    scene.cluster.sign_unacknowledged("after", 5);
     lose_all_but_the_disk_of_the_new_member(&mut scene.cluster, [a, b]);
     (scene, first)
 }
