@@ -4,7 +4,7 @@
 
 **Fixed in part.** A vouched node is in doubt (restore-while-relays-silent.md), so it hears the relays, also beside a running survivor. With an empty or damaged disk it waits for all of them, and otherwise for 3 s. The member that was left out can rejoin (newer-backup-breaks-member.md).
 
-**Still open, and beyond a fix** where no relay has the trade (`known-issues/false_vouch.py`). To the nodes, a silent member with more is the same as a silent member without. Waiting for it is the default, and `--vouch` exists only to end that wait.
+**Fixed for a feed with two witnesses** by [acknowledging-what-is-stored.md](../acknowledging-what-is-stored.md). A trade that no relay has is not acknowledged, and a vouch spares no own relay. The tests are the scene `false_vouch` and the control of `rollback_without_witnesses`. Without witnesses, a trade that only silent relays hold can still be lost: a silent relay with more looks the same as one without, and `--vouch` exists to end that wait.
 
 **Tests.** `doubts::nor_with_one_that_was_falsely_vouched_for` and `a_vouch_for_an_old_copy_beside_a_survivor_asks_the_relays`.
 

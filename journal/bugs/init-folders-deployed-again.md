@@ -6,5 +6,5 @@
 - **Not chosen.** Waiting for every relay. No first start could then go on before every relay company had deployed.
 - **Its advice misled.** It said to start a listed relay when one ran already, but gave no final answer since the unlisted relay that feeds it was down. It now names that one too, as a restore's does.
 - **Test.** `restores::the_folders_of_init_sign_nothing_before_a_relay_answers_if_they_are_deployed_again`, and the one after it.
-- **Left.** A feed of under a minute, as in the tester's script, and a first answer from an empty relay. Both are the known issue of [disks that are rolled back](folders-put-back-by-hand.md).
-- **Cost.** A first start after that minute takes no trades before a listed relay runs.
+- **The first minute** is no longer excepted, so a first start needs the same witnesses as any cold start. The test is `restores::nor_do_they_in_the_feeds_first_minute`.
+- **Cost.** A first start signs nothing before the operator's own relays and most listed ones run.
