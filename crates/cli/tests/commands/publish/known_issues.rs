@@ -2,7 +2,10 @@
 
 use std::fs;
 
-use crate::support::tickproof;
+use super::repeats::csv;
+use super::resuming::pipe;
+use super::unnamed::PIPE;
+use crate::support::{Network, tickproof};
 
 #[test]
 #[should_panic(expected = "it needs --encoding")]
@@ -35,4 +38,14 @@ fn a_total_with_an_unknown_label_above_its_rows_is_left_out() {
     fs::write(dir.path().join("day.csv"), "symbol,price,qty\nRAZEM,11,5\nTIN,10,2\nTIN,12,3\n").unwrap();
     let mut run = tickproof(dir.path(), &["publish", "--dry-run", "day.csv"]);
     assert!(run.exit_code() != Some(0) || !run.stdout().contains("RAZEM"), "it needs --symbols");
+}
+
+/// Those releases recorded only how an input began.
+#[test]
+#[should_panic(expected = "its rows are signed twice")]
+fn an_unnamed_input_of_an_earlier_release_is_known_after_an_edit_of_its_first_row() {
+    let (network, whole) = (Network::start(0), csv(0..100));
+    pipe(&network, &["--stream", PIPE], &whole).succeeds();
+    let mut edited = pipe(&network, &["--stream", "monday"], &whole.replace("TIN,0,", "TIN,9,"));
+    assert!(edited.exit_code() != Some(0), "its rows are signed twice");
 }
