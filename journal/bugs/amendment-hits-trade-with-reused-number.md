@@ -17,3 +17,4 @@ Asking for it only in a later stint was not built, because every restart begins 
 `amendments::a_row_that_was_written_before_a_rollback_never_hits_the_trade_that_got_its_number` fails without it. With `a_row_for_a_lost_trade_is_neither_applied_to_its_successor_nor_taken_for_a_repeat`, it replaces the tests above.
 
 Every file needs the column, and an upgraded leader refuses `amend` of 0.4.0. So that an upgrade need not stop, the new `amend` leaves the time out for a leader of 0.4.0, which is as safe as that release was.
+The tester's script wrote no time, so it was rerun with that column added.

@@ -15,3 +15,4 @@ The manual admitted it, and an independent model tester of known issues showed i
 **Second fix.** The samples are gone, and `publish` [needs a name](../telling-repeated-runs.md) for every stream. An edited file has its name, and is refused. New input has a new name, and is no longer refused for being like earlier input.
 `publish::repeats::no_input_is_published_without_a_name` fails without it. `an_edited_input_is_refused_wherever_the_edit_is` and `batches_of_different_names_are_new_however_alike_they_are` replace the two tests above.
 The cost is that every command needs `--stream`. An input that an earlier release published with no name, and whose first rows are edited before it gets one, still counts as new.
+The tester's script gave no name, so it was rerun with one.
