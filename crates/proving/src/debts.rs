@@ -9,6 +9,7 @@ use tickproof_delivery::relay::Declined;
 use tickproof_protocol::TokenBucket;
 
 use crate::OpenQuery;
+use crate::budget::Budget;
 
 /// How long a paid debt is remembered. A query that returns within it is still charged for what it has missed.
 const MEMORY_NS: u64 = 60 * SECOND as u64;
@@ -16,25 +17,28 @@ const MEMORY_NS: u64 = 60 * SECOND as u64;
 /// The debts at one relay, which all its threads share. Only a query that has spent its savings has one.
 ///
 /// A subscription is known by its address, its plan and its first result, so that nobody can run up a debt for another address.
+/// Others at its address may look the same, so what it has asked for twice is charged to its lease alone.
 #[derive(Debug, Default)]
 pub struct Debts(Mutex<HashMap<u64, Debt>>);
 
 #[derive(Clone, Copy, Debug)]
 struct Debt {
-    spent: TokenBucket,
+    owed: TokenBucket,
+    reached: Epoch,
     not_before: Epoch,
     charged_from: Epoch,
 }
 
 impl Debts {
     /// Takes in a query that a task has moved on, when the feed has reached `end`.
-    pub(crate) fn note(&self, query: &OpenQuery, feed: &Feed, end: Epoch) {
-        let (mut debts, &OpenQuery { spent, not_before, charged_from, .. }) = (self.lock(), query);
+    pub(crate) fn note(&self, query: &OpenQuery, budget: &Budget, feed: &Feed, end: Epoch) {
+        let (mut debts, &OpenQuery { mut owed, reached, charged_from, .. }) = (self.lock(), query);
+        let not_before = budget.charge(&mut owed, 0, end);
         // A query that lingers waits too, but is not costly.
-        let is_delayed = query.is_costly && not_before >= end;
+        let is_delayed = query.is_costly && query.not_before >= end;
         if is_delayed || !debts.is_empty() && debts.contains_key(&key(&debts, query)) {
             let key = key(&debts, query);
-            if debts.insert(key, Debt { spent, not_before, charged_from }).is_none() {
+            if debts.insert(key, Debt { owed, reached, not_before, charged_from }).is_none() {
                 debts.retain(|_, debt| debt.is_remembered(feed, end));
             }
         }
@@ -48,9 +52,13 @@ impl Debts {
             && !query.is_unweighed
             && let Some(debt) = debts.get(&key(&debts, query)).filter(|debt| debt.is_remembered(feed, end))
         {
-            Debt { spent: query.spent, not_before: query.not_before, charged_from: query.charged_from } =
-                *debt;
-            query.is_costly = true;
+            Debt {
+                owed: query.owed,
+                reached: query.reached,
+                not_before: query.not_before,
+                charged_from: query.charged_from,
+            } = *debt;
+            (query.spent, query.is_costly) = (debt.owed, true);
             if debt.not_before >= end {
                 return Err(Declined::busy(
                     "this query has outgrown this relay's byte budget, so its results are delayed",

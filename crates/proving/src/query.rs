@@ -30,6 +30,10 @@ pub struct OpenQuery {
     /// [That](View::histories_left) of the view on which it was opened.
     pub(crate) histories_left: usize,
     pub(crate) spent: TokenBucket,
+    /// The same without what was sent again, so any subscriber would have spent it. It outlives the lease.
+    pub(crate) owed: TokenBucket,
+    /// The furthest that it has been proven.
+    pub(crate) reached: Epoch,
     /// Whether its next update is proven by itself as a task, where it is also charged for.
     pub(crate) is_costly: bool,
     /// Whether it has had no result, and has yet to be tried against the budget.
@@ -60,6 +64,8 @@ impl OpenQuery {
             charged_from: opened,
             histories_left: 0,
             spent: TokenBucket::default(),
+            owed: TokenBucket::default(),
+            reached: Epoch(0),
             is_costly: false,
             is_unweighed,
             is_fixed,
@@ -106,6 +112,7 @@ impl OpenQuery {
     #[inline]
     pub(crate) fn note_bundle(&mut self, before: Cursor, bytes: usize, budget: &Budget) {
         let epochs = self.stream.cursor().known.0 - before.known.0;
+        self.reached = self.reached.max(self.stream.cursor().known);
         let was_live = before.known > before.first;
         self.is_costly = was_live && (bytes > QUICK_BYTES || !budget.covers(bytes, epochs));
     }

@@ -139,7 +139,7 @@ impl Proving {
                 return source.errands.push_back(Errand::Prove(Box::new(task)));
             }
             source.delayed += u64::from(query.not_before >= source.end);
-            source.debts.note(query, &source.config.feed, source.end);
+            source.debts.note(query, &source.budget, &source.config.feed, source.end);
             source
                 .tamper
                 .iter_mut()

@@ -104,9 +104,13 @@ impl Task {
             }
             None => {}
         }
+        let is_new = before.known >= query.reached && query.stream.cursor().known > before.known;
         query.note_bundle(before, bundle.len(), &self.budget);
         if before.known > before.first && before.known >= query.charged_from {
             query.not_before = self.budget.charge(&mut query.spent, bundle.len(), view.end());
+            if is_new {
+                self.budget.charge(&mut query.owed, bundle.len(), view.end());
+            }
         }
         let key_serial = view.latest().map_or(0, |latest| latest.delegation.serial);
         Ok(Proved { task: self.clone(), outcome: Ok((query, bundle)), key_serial, has_panicked: false })

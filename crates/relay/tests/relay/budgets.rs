@@ -3,6 +3,7 @@
 use std::net::Ipv4Addr;
 
 use tickproof_core::{Epoch, Price, Qty, Query, Refusal, Side, Submission};
+use tickproof_protocol::Entry;
 
 use crate::peer::{Note, Peer, dial_from};
 use crate::source::{Source, TestRelay, wait_until};
@@ -121,6 +122,36 @@ fn a_new_lease_does_not_cancel_a_querys_debt() {
 fn a_debt_does_not_keep_out_the_same_subscription_from_another_address() {
     let (source, relay, peer) = indebted();
     let mut other = peer.resume(&source, &relay);
+    other.follow(&source);
+    other.assert_exact(&source);
+}
+
+#[test]
+fn results_that_one_asks_for_again_keep_no_other_at_its_address_out() {
+    const QUERY: &str = "SELECT * FROM trades WINDOW 1s";
+    let mut source = Source::new(1);
+    let relay = frugal_relay(&source);
+    let [mut greedy, mut other] = [(); 2].map(|()| {
+        let mut peer = Peer::over(&source, dial_from(DEBTOR, &relay));
+        peer.subscribe(QUERY, source.newest());
+        peer.follow(&source);
+        peer
+    });
+    let again = Entry { id: 0, lacking: true, cursor: greedy.cursor(0), text: QUERY };
+    source.trades_per_epoch = 40_000;
+    source.step(1);
+    source.trades_per_epoch = 1;
+    greedy.follow(&source);
+    other.follow(&source);
+    assert_eq!(relay.metric("delayed_total"), 0.0, "that epoch alone holds nobody back");
+    wait_until("it was held back", || {
+        greedy.want(vec![again], None);
+        relay.metric("delayed_total") > 0.0
+    });
+    let mut other = other.resume_over(&source, dial_from(DEBTOR, &relay));
+    other.settle();
+    assert!(other.notes.is_empty(), "{:?}", other.notes);
+    source.step(1);
     other.follow(&source);
     other.assert_exact(&source);
 }
