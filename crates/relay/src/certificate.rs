@@ -1,7 +1,7 @@
 //! A relay's own TLS certificate. It hides queries from the network; no promise depends on it.
 
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result};
@@ -11,9 +11,9 @@ use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use rustls::{NamedGroup, ServerConfig};
 use x509_parser::certificate::X509Certificate;
 
-/// Every subscriber needs this many of a chain: the relay's own certificate and its issuer's. One further up may only
-/// lead from a new root to an old one, for old systems.
-pub(crate) const NEEDED: usize = 2;
+/// The roots that this machine trusts, as subscribers most likely do.
+static ROOTS: LazyLock<Vec<CertificateDer<'static>>> =
+    LazyLock::new(|| rustls_native_certs::load_native_certs().certs);
 
 /// A certificate chain and its key, as their PEM files held them when they were last read.
 #[derive(Debug)]
@@ -35,6 +35,8 @@ struct Loaded {
 pub(crate) struct Validity {
     pub from: SystemTime,
     pub until: SystemTime,
+    /// If not, it only leads from a trusted root to an older one, for old systems.
+    pub is_needed: bool,
 }
 
 impl Certificate {
@@ -64,7 +66,7 @@ impl Certificate {
 
     /// From when subscribers refuse it.
     pub(crate) fn end(&self) -> SystemTime {
-        let ends = self.validities().into_iter().take(NEEDED).map(|validity| validity.until);
+        let ends = self.validities().into_iter().filter(|it| it.is_needed).map(|it| it.until);
         ends.min().expect("a chain is not empty")
     }
 }
@@ -103,13 +105,25 @@ fn validities(chain: &[CertificateDer<'_>]) -> Result<Vec<Validity>> {
         let issuers = others.iter().filter(|it| it.subject == last.issuer && it.subject != it.issuer);
         issuers.max_by_key(|it| it.validity.not_after)
     });
-    Ok(path.take(chain.len()).map(Validity::of).collect())
+    let mut is_needed = true;
+    let validities = path.take(chain.len()).enumerate().map(|(depth, certificate)| {
+        is_needed &= depth < 2 || !is_trusted(certificate);
+        Validity::of(certificate, is_needed)
+    });
+    Ok(validities.collect())
+}
+
+fn is_trusted(certificate: &X509Certificate<'_>) -> bool {
+    let mut roots = ROOTS.iter().filter_map(|der| x509_parser::parse_x509_certificate(der).ok());
+    roots.any(|(_, root)| {
+        root.subject == certificate.subject && root.subject_pki.raw == certificate.subject_pki.raw
+    })
 }
 
 impl Validity {
-    fn of(certificate: &X509Certificate<'_>) -> Self {
+    fn of(certificate: &X509Certificate<'_>, is_needed: bool) -> Self {
         let [from, until] = [certificate.validity.not_before, certificate.validity.not_after]
             .map(|time| SystemTime::UNIX_EPOCH + Duration::from_secs(time.timestamp().max(0) as u64));
-        Self { from, until }
+        Self { from, until, is_needed }
     }
 }

@@ -6,7 +6,7 @@ use bytesize::ByteSize;
 use tickproof_forest::{PAGE_EPOCHS, View};
 
 use crate::Config;
-use crate::certificate::{NEEDED, Validity};
+use crate::certificate::Validity;
 use crate::disk::EpochBytes;
 
 /// How far ahead a full disk is foreseen.
@@ -41,11 +41,16 @@ impl Health {
     }
 
     /// Judges the certificate that is `depth` issuers above the relay's own.
-    fn judge_certificate(&mut self, depth: usize, Validity { from, until }: Validity, now: SystemTime) {
+    fn judge_certificate(
+        &mut self,
+        depth: usize,
+        Validity { from, until, is_needed }: Validity,
+        now: SystemTime,
+    ) {
         let notice = CERTIFICATE_NOTICE.min(until.duration_since(from).unwrap_or_default() / 6);
         let which =
             if depth == 0 { "its TLS certificate" } else { "an intermediate certificate of its TLS chain" };
-        let lapsed = if depth < NEEDED { &mut self.faults } else { &mut self.warnings };
+        let lapsed = if is_needed { &mut self.faults } else { &mut self.warnings };
         match until.duration_since(now) {
             Err(_) => lapsed.push(format!("{which} has expired")),
             Ok(_) if now < from => lapsed.push(format!("{which} is not valid yet")),
@@ -92,7 +97,11 @@ mod tests {
         let day = |days: f64| SystemTime::UNIX_EPOCH + Duration::from_secs_f64(days * 86_400.0);
         let judge = |life: f64, age: f64| {
             let mut health = Health::default();
-            health.judge_certificate(0, Validity { from: day(1.0), until: day(1.0 + life) }, day(1.0 + age));
+            health.judge_certificate(
+                0,
+                Validity { from: day(1.0), until: day(1.0 + life), is_needed: true },
+                day(1.0 + age),
+            );
             (health.warnings.len(), health.faults.len())
         };
         assert_eq!([-0.5, 70.0, 80.0, 91.0].map(|age| judge(90.0, age)), [(0, 1), (0, 0), (1, 0), (0, 1)]);

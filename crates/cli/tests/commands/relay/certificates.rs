@@ -1,11 +1,12 @@
 //! Chains of certificates, and certificates that sign themselves.
 
 use std::fs;
+use std::process::Command;
 
 use rcgen::{BasicConstraints, CertificateParams, DnType, IsCa, Issuer, KeyPair};
 
 use super::{COUNT, OwnRelay, watch};
-use crate::support::{Network, wait_until};
+use crate::support::{Network, PROGRAM, wait_until};
 
 const FLAGS: [&str; 4] = ["--tls-cert", "chain.pem", "--tls-key", "key.pem"];
 
@@ -58,7 +59,11 @@ fn an_expired_intermediate_is_a_fault_if_every_subscriber_needs_it() {
         "chain.pem",
         own.clone() + &lapsed + &issue("middle", "root", 4000) + &issue("root", "old root", 2001),
     );
-    let relay = OwnRelay::start(&network, &FLAGS);
+    // The system trusts the root itself, so nobody needs the old root's word for it.
+    write("roots.pem", authority("root", 4000).self_signed(&key).unwrap().pem());
+    let mut command = Command::new(PROGRAM);
+    command.env("SSL_CERT_FILE", "roots.pem");
+    let relay = OwnRelay::start_by(command, &network, "127.0.0.1", &FLAGS);
     relay.wait_for_log("needs attention: an intermediate certificate of its TLS chain has expired");
     write("chain.pem", own + &lapsed);
     relay.wait_for_page("/readyz", "an intermediate certificate of its TLS chain has expired");
@@ -66,8 +71,7 @@ fn an_expired_intermediate_is_a_fault_if_every_subscriber_needs_it() {
 }
 
 #[test]
-#[should_panic(expected = "it counts the chain as valid")]
-fn known_issue_so_is_an_expired_certificate_above_the_issuers() {
+fn so_is_an_expired_certificate_above_the_issuers() {
     let (network, key) = (Network::start(1), KeyPair::generate().unwrap());
     let write_chain = |last_year| {
         let chain = [("own", "lower", 4000), ("lower", "upper", 4000), ("upper", "root", last_year)];
