@@ -4,6 +4,7 @@ use std::io;
 use std::net::{IpAddr, UdpSocket};
 use std::ops::Range;
 use std::os::fd::AsRawFd;
+use std::time::{Duration, Instant};
 
 use rustix::net::SocketAddrAny;
 use rustix::net::addr::SocketAddrArg;
@@ -14,6 +15,8 @@ use crate::queue::{Queue, Train};
 /// The most that the kernel cuts up for one message, in datagrams and in bytes.
 const MAX_SEGMENTS: usize = 64;
 const MAX_MESSAGE_BYTES: usize = 65_000;
+/// How long an interface counts as narrow. It may have been widened since, or a route's passing fault taken for that.
+const NARROW_MEMORY: Duration = Duration::from_secs(600);
 
 #[derive(Default)]
 pub(crate) struct Batch {
@@ -22,8 +25,8 @@ pub(crate) struct Batch {
     messages: Vec<Message>,
     /// Whether the kernel has said that it cannot cut up trains on their way out.
     cannot_segment: bool,
-    /// Whether it has refused a datagram as too long for its interface.
-    pub is_narrow: bool,
+    /// When it last refused a datagram as too long for its interface, unless that is forgotten.
+    pub narrow_at: Option<Instant>,
 }
 
 struct Message {
@@ -34,7 +37,8 @@ struct Message {
 
 impl Batch {
     /// Sends the queue's trains. What the kernel refuses is lost, as it could have been on its way.
-    pub fn send(&mut self, queue: &Queue, socket: &UdpSocket, sent: &mut Sent) {
+    pub fn send(&mut self, queue: &Queue, socket: &UdpSocket, sent: &mut Sent, now: impl Fn() -> Instant) {
+        self.narrow_at.take_if(|at| now() - *at > NARROW_MEMORY);
         queue.trains.iter().for_each(|train| self.push(train));
         let mut done = 0;
         while done < self.messages.len() {
@@ -51,8 +55,11 @@ impl Batch {
                 }
                 Err(error) => {
                     // Older kernels call a train invalid if its segments are too long.
-                    self.is_narrow |= error.raw_os_error() == Some(libc::EMSGSIZE)
-                        || (datagrams > 1 && error.raw_os_error() == Some(libc::EINVAL));
+                    if error.raw_os_error() == Some(libc::EMSGSIZE)
+                        || (datagrams > 1 && error.raw_os_error() == Some(libc::EINVAL))
+                    {
+                        self.narrow_at = Some(now());
+                    }
                     sent.refused += datagrams;
                 }
             }
@@ -122,5 +129,27 @@ impl Batch {
         // `IoSlice` is an `iovec`.
         let sent = unsafe { libc::sendmmsg(socket.as_raw_fd(), headers.as_mut_ptr(), headers.len() as _, 0) };
         usize::try_from(sent).map_err(|_| io::Error::last_os_error())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Ends;
+
+    #[test]
+    fn one_refused_train_does_not_make_an_interface_narrow_for_good() {
+        let (socket, start) = (UdpSocket::bind("127.0.0.1:0").unwrap(), Instant::now());
+        // The kernel calls port 0 invalid, and sends nothing.
+        let ends = Ends { remote: "127.0.0.1:0".parse().unwrap(), local: None };
+        let refused =
+            Queue { bytes: vec![0; 200], trains: vec![Train { ends, bytes: 0..200, segment: 100 }] };
+        let mut batch = Batch::default();
+        let is_narrow =
+            [(refused, 0), (Queue::default(), 60), (Queue::default(), 3600)].map(|(queue, seconds)| {
+                batch.send(&queue, &socket, &mut Sent::default(), || start + Duration::from_secs(seconds));
+                batch.narrow_at.is_some()
+            });
+        assert_eq!(is_narrow, [true, true, false]);
     }
 }

@@ -108,17 +108,17 @@ impl Port {
     /// Sends all that is queued. After a false, raw frames still wait for the card: call it again in a millisecond.
     pub fn flush(&mut self) -> bool {
         let is_flushed = self.framer.as_mut().is_none_or(Framer::flush);
-        self.batch.send(&self.queue, &self.socket, &mut self.sent);
+        self.batch.send(&self.queue, &self.socket, &mut self.sent, std::time::Instant::now);
         self.queue.bytes.clear();
         self.queue.trains.clear();
         is_flushed
     }
 
-    /// Whether the kernel has refused a datagram as longer than its own interface takes. The whole train is lost then, so
+    /// Whether the kernel has lately refused a datagram as longer than its own interface takes. The whole train is lost then, so
     /// no peer can tell what was wrong.
     #[inline]
     pub fn is_narrow(&self) -> bool {
-        self.batch.is_narrow
+        self.batch.narrow_at.is_some()
     }
 
     /// The counts so far.
