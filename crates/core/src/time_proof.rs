@@ -51,12 +51,16 @@ impl TimeProof {
         Digest(marker)
     }
 
+    /// The epoch that `node` names, if it is a [marker](Self::marker).
+    pub fn read_marker(node: &Digest) -> Option<Epoch> {
+        Some(Epoch(u64::from_le_bytes(*node.0.strip_prefix(&MARKER)?.first_chunk()?)))
+    }
+
     /// By its markers, the epoch before which a signature may be of a history that has just been lost. A relay can only
     /// make that later.
     pub fn resumed(&self) -> Epoch {
-        let marked = self.path.0.iter().filter_map(|(Step::Left(sibling) | Step::Right(sibling))| {
-            Some(Epoch(u64::from_le_bytes(*sibling.0.strip_prefix(&MARKER)?.first_chunk()?)))
-        });
+        let marked =
+            self.path.0.iter().filter_map(|(Step::Left(node) | Step::Right(node))| Self::read_marker(node));
         marked.max().unwrap_or_default().min(self.head.head.epoch)
     }
 

@@ -128,6 +128,8 @@ pub(crate) struct Agreement {
     changed: Notify,
     /// The epoch that was open when this node had caught up.
     caught_up: OnceLock<Epoch>,
+    /// The epoch that was open when the log first recorded that one.
+    moved_on: OnceLock<Epoch>,
     current: AtomicBool,
     /// Locked after `members` and `others`.
     runs: watch::Sender<Runs>,
@@ -147,6 +149,7 @@ impl Agreement {
             round,
             changed,
             caught_up,
+            moved_on: OnceLock::new(),
             current,
             runs: watch::Sender::new(Runs::new(id)),
         }
@@ -238,12 +241,14 @@ impl Agreement {
         self.change_runs(|runs| runs.note_caught_up(rand::random(), continues_proven));
     }
 
-    /// The log has recorded the head of `epoch`. Only a current leader closes epochs, so one that was closed since this
-    /// start proves this run. An earlier one may be recorded on a single relay's word.
-    pub(crate) fn note_record(&self, epoch: Epoch) {
+    /// The log has recorded the head of `epoch`, while `open` was open. A cold start may do that on a single relay's word,
+    /// but closes no epoch afterwards. So only the record of an epoch that was closed later proves this run.
+    pub(crate) fn note_record(&self, epoch: Epoch, open: Epoch) {
         self.doubt.note_taking_back(0);
         if self.caught_up.get().is_some_and(|open| *open <= epoch) && !self.doubt.blocks() {
-            self.change_runs(Runs::note_later_record);
+            if *self.moved_on.get_or_init(|| open) <= epoch {
+                self.change_runs(Runs::note_later_record);
+            }
             self.set_current(true);
         }
     }
@@ -438,6 +443,18 @@ mod tests {
         let mut known = heads(6, &[0]);
         known.merge(Heads { follows_another: true, ..heads(7, &[1]) });
         assert_eq!(agreed(&[&[0, 1, 2]], RECORDED, vec![heads(6, &[0]), heads(6, &[0, 1]), known]), None);
+    }
+
+    /// A deposed leader may have closed epochs 7 and 8 after this node found its floor.
+    #[test]
+    fn records_that_a_cold_start_may_have_made_prove_no_run() {
+        let agreement = among(&[&[0, 1, 2]]);
+        agreement.declare_caught_up(Epoch(7), false);
+        let is_proven_by = |(epoch, open)| {
+            agreement.note_record(Epoch(epoch), Epoch(open));
+            agreement.runs(|runs, _| runs.is_proven(0))
+        };
+        assert_eq!([(7, 9), (8, 9), (9, 10)].map(is_proven_by), [false, false, true]);
     }
 
     #[test]

@@ -109,7 +109,9 @@ impl Batcher {
             self.stirred.notify_one();
         }
         waiting.waiters.push((waiting.nonces.len(), Box::new(done)));
-        waiting.nonces.extend_from_slice(nonces);
+        // No random nonce is a marker. One that was would be in its neighbour's path, as if the exchange had stopped.
+        let harmless = |nonce: &Nonce| TimeProof::read_marker(nonce).map_or(*nonce, |_| Nonce::default());
+        waiting.nonces.extend(nonces.iter().map(harmless));
     }
 
     /// What must leave at `now`, when the epochs before `end` are known to be signed. New roots leave at
@@ -189,5 +191,13 @@ mod tests {
         assert!(batcher.depart(now, Epoch(9), GAP, &meters).lost.is_empty());
         assert_eq!(batcher.depart(now, Epoch(10), GAP, &meters).lost.len(), MAX_ROOTS);
         assert!(batcher.depart(now, Epoch(99), GAP, &meters).lost.is_empty());
+    }
+
+    #[test]
+    fn no_caller_can_put_a_marker_into_the_paths_of_others() {
+        let batcher = Batcher::default();
+        batcher.offer(&[TimeProof::marker(Epoch::MAX)], drop).unwrap();
+        let nonces = &batcher.state.lock().waiting.nonces;
+        assert_eq!(Vec::from_iter(nonces.iter().map(TimeProof::read_marker)), [None]);
     }
 }

@@ -257,6 +257,27 @@ fn nor_from_one_that_was_lost_a_moment_ago() {
 }
 
 #[test]
+fn so_a_relay_uses_no_proof_again_from_within_a_stop() {
+    let mut exchange = Exchange::new(19);
+    exchange.resumed = Some(Epoch(24));
+    exchange.run(1);
+    let text = during(&exchange, 5..15, "");
+    let interval =
+        format!("SELECT symbol, count FROM trades GROUP BY symbol {}", &text[text.find("DURING").unwrap()..]);
+    for _ in 0..2 {
+        let mut user = confirming(&exchange);
+        user.renew(&mut exchange, 100 * MS);
+        let (query, mut bundle) = (user.subscribe(&interval, Start::Now), Vec::new());
+        let (view, mut stream) = (exchange.views.last().unwrap(), user.stream(query).unwrap());
+        let packing = tickproof_forest::Packing { budget_bytes: usize::MAX, delegation: true };
+        tickproof_forest::Prover::default().bundle_once(view, (query.0, &mut stream), packing, &mut bundle);
+        user.receive(&bundle).unwrap();
+        assert!(user.told().starts_with("14"));
+        exchange.run(5);
+    }
+}
+
+#[test]
 fn the_newest_result_of_an_interval_in_parts_is_the_last_that_has_ended() {
     for (epochs, newest) in [(0..100, 29), (0..10, 9), (50..100, 59)] {
         let mut exchange = Exchange::new(34);

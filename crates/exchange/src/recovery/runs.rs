@@ -4,7 +4,7 @@
 //! is *proven* once nothing that was signed can be missing because of such a rollback:
 //!
 //! - It has caught up, and a majority of proven runs has reported to it since.
-//! - Or it has caught up, and the log has recorded an epoch that was still open then. Such a majority has built that.
+//! - Or it has caught up, and the log has since recorded an epoch, and closed and recorded another. Such a majority has built that.
 //! - Or it has caught up, and a leader has heard the witnesses since.
 //! - Or it has caught up, and continues a proven run as if that had only paused. See `consensus/stop_positions.rs`.
 //!
@@ -69,7 +69,7 @@ impl Runs {
         }
     }
 
-    /// The log has recorded an epoch that was open when this run had caught up.
+    /// The log has recorded an epoch that a majority of proven runs built after this run had caught up.
     pub(crate) fn note_later_record(&mut self) {
         self.phases.insert(self.id, Phase::Proven);
     }

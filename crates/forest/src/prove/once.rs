@@ -29,7 +29,10 @@ struct Costly {
 /// Whether what was proven against `head` still serves as well as a proof from `view`.
 fn serves(head: &SignedHead, view: &View) -> bool {
     let edge = head.head.epoch.0 + 1;
+    // Once the exchange has caught up with a stop, new queries take no earlier signature.
+    let resumed = view.lineage().stints.last().map_or(0, |stint| stint.resumed().0);
     view.state.end < edge + PAGE_EPOCHS
+        && !(edge..view.state.end).contains(&resumed)
         && view.moments.current_at(edge).is_some_and(|moment| moment.signed == *head)
 }
 
