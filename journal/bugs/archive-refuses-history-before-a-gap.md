@@ -9,3 +9,6 @@
 **Test.** `archive::members_keep_what_the_archive_lacks_until_it_has_that` in the feed's suite. The command's `a_gap_in_the_archive_does_not_hide_the_history_before_it` now declines the archive to make its gap.
 
 **Still open** where a gap exists all the same. A path from the present head needs the digests of spans within the gap, which are hashes of trades that no node has. The only other anchor is a head from before the gap, and a subscriber must refuse that, since a history that was given up has such heads too. `the_pages_before_a_gap_can_be_proven` in the forest's `histories.rs` is expected to fail.
+
+Having the present key vouch for a head from before the gap would not end it either. Members that have deleted those epochs have only the archive's word for that head, and a history that was given up, or that a stolen key has signed, looks the same to them.
+Members that keep all history could vouch. That needs a new kind of proof in every client, and an archive that serves from two heads, and it was not built.

@@ -9,3 +9,6 @@
 **Test.** `doubts::salvage::so_is_the_open_page_of_a_member_that_has_kept_its_disk`.
 
 **Cost.** One new order, so a recovery across a gap needs members as new as the command. Each member holds such a page in memory until it restarts.
+
+**Still open.** Those trades are outside the members' history, and `known_issue_that_page_stays_in_the_members_history` is expected to fail. `backup` now copies `salvage`, so they no longer depend on one folder.
+Where the page's summaries are gone too, no hash leads to them. Where only its later trades are gone, a file for part of a page could keep them provable. That would be a new format at every node, and it was not built.

@@ -12,4 +12,5 @@
 
 **Cost.** One more field at the end of a reply, which earlier publishers ignore.
 
-**What remains.** A publisher that starts anew, with a file that leads only to replaced members, sees exactly what it would see if they had never been replaced. Its file needs the present addresses.
+**A publisher that starts anew**, with a file that leads only to replaced members, sees exactly what it would see if they had never been replaced. But acknowledgements now wait for a relay, and a relay on the true history confirms none of theirs.
+`repeated_replacements::a_replaced_member_acknowledges_nothing_to_a_publisher_that_knows_no_other` checks that. A feed with no relay, or a relay that follows the replaced members or lies, still lets them acknowledge.

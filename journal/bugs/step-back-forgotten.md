@@ -5,4 +5,4 @@
 - **Cause.** [The step back](dying-relay-cuts-off-archive.md) needed the memory of who had shown the head. And only the leader knew of the step, so the members' checks could pass before it.
 - **Fix.** The step is due if nothing has been signed since the take-back, some relay is given up, and no other shows as much. The check of heads fails for as long as it is due.
 - **Test.** `doubts::histories::nor_does_it_if_the_members_restart_first` and `nor_if_the_other_relay_fails_for_a_while_to_hand_over_its_own` failed without the fix. The model `taking_back` rejects both earlier rules.
-- **Cost.** If the relay that showed the head returns erased, the members restart, and the operator gives another relay up, the members step back too. That drops the erased relay's last page instead of leaving a gap.
+- **Cost.** If the relay that showed the head returns erased, the members restart, and the operator gives another relay up, the members step back too. We first thought that this dropped only that relay's last page, [which was wrong](step-back-drops-fetched-trades.md).

@@ -60,8 +60,10 @@ impl Operator {
     /// never return. It fails while `old` is silent and may hold history that no other member does. Updates
     /// `operator.toml` and `feed.toml`. If interrupted, it can be repeated.
     pub async fn replace_member(&mut self, old: NodeId, new: NodeId) -> Result<()> {
+        // A restore has brought it back after it had handed its history over.
+        let is_repeated = self.file.replaced.contains(&old) && !self.file.members.contains_key(&old);
         self.admit(old, new).await?;
-        self.wait_for_history(new, Some(old)).await?;
+        self.wait_for_history(new, Some(old).filter(|_| !is_repeated)).await?;
         self.hand_over(old, new).await
     }
 

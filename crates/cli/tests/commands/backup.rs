@@ -326,5 +326,5 @@ fn a_folder_whose_record_lacks_a_cold_start_is_extended() {
     });
     fs::write(&record, outdated).unwrap();
     network.pass_pages(8);
-    backup(&network);
+    assert!(!network.operate(&["backup", "--to", "backup"]).succeeds().stderr().contains("given up"));
 }

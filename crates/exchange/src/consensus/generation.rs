@@ -96,7 +96,15 @@ impl Consensus {
             floor = self.floor_to_enter_by(survey, doubt).await;
         }
         let own = self.standing();
-        if let Some(newest) = survey.newest().filter(|newest| may_conflict(&own, newest)) {
+        // A node that neither log names is sent no entries, so the members' next snapshot would put its log in conflict.
+        let is_outside = |newest: &Standing| {
+            own.last.is_some()
+                && generation(newest.last) > generation(own.last)
+                && [&own, newest].iter().all(|it| !it.members.addresses.contains_key(&self.id))
+        };
+        if let Some(newest) =
+            survey.newest().filter(|newest| may_conflict(&own, newest) || is_outside(newest))
+        {
             tracing::warn!(
                 "the other members have gone on from a restore or a --vouch without this node, so it keeps its log in \
                  raft/damaged and copies theirs"

@@ -24,7 +24,7 @@ use crate::operator::Operator;
 use crate::orders::OrderLink;
 use crate::recovery::backup_folder::{
     GONE_FILE, Gone, LOG_FILE, LOST_AND_FOUND, filed_until, is_intact, keep_for_archive, lock, open_forest,
-    read_log, signing_keys, store, write_log,
+    read_log, signing_keys, store, unread_forest, write_log,
 };
 use crate::recovery::own_relays::{OWN_RELAYS_FILE, OwnRelays};
 use crate::recovery::salvage::SALVAGE_DIR;
@@ -229,12 +229,9 @@ fn open_to_extend(
     earlier: Option<&LogCopy>,
     later: &LogCopy,
 ) -> Result<Option<Forest>> {
-    let forest = open_forest(dir, feed, later)?;
-    let is_doubted =
-        forest.as_ref().is_some_and(|it| it.archive().has_met_foreign() && it.archive().has_lineage());
-    let Some(earlier) = earlier.filter(|_| is_doubted) else { return Ok(forest) };
-    drop(forest);
-    if let Some(own) = open_forest(dir, feed, earlier)?.filter(|it| !it.archive().has_met_foreign()) {
+    let is_own = |it: &Forest| it.archive().has_lineage() && !it.archive().has_met_foreign();
+    if let Some(own) = earlier.map(|log| unread_forest(dir, feed, log)).transpose()?.flatten().filter(is_own)
+    {
         own.archive().sync_imported().with_context(|| format!("cannot write in {}", dir.display()))?;
     }
     open_forest(dir, feed, later)

@@ -132,10 +132,15 @@ pub(crate) fn filed_until(log: &LogCopy) -> Result<Option<Checkpoint>> {
 }
 
 /// The forest under `dir` as of that place, unless no page has ended by then.
-pub(crate) fn open_forest(dir: &Path, feed: &Feed, log: &LogCopy) -> Result<Option<Forest>> {
+pub(crate) fn unread_forest(dir: &Path, feed: &Feed, log: &LogCopy) -> Result<Option<Forest>> {
     let open =
         |at| Forest::restore(dir.join(FOREST_DIR), Retention::FOR_EVER, &at, &mut Keyring::new(*feed, 0));
-    let forest = filed_until(log)?.map(open).transpose()?;
+    Ok(filed_until(log)?.map(open).transpose()?)
+}
+
+/// The same, once every file has been read.
+pub(crate) fn open_forest(dir: &Path, feed: &Feed, log: &LogCopy) -> Result<Option<Forest>> {
+    let forest = unread_forest(dir, feed, log)?;
     if let Some((view, archive)) = forest.as_ref().map(|forest| (forest.view(), forest.archive())) {
         // A file that cannot be read counts as missing from then on.
         archive.files().for_each(|id| drop(archive.export(id)));

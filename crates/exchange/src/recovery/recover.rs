@@ -244,9 +244,10 @@ impl Run<'_> {
         }
         let gap =
             inventories.iter().map(|it| it.gap(&inventories)).max_by_key(FileSet::len).unwrap_or_default();
-        for answer in answers.values().filter(|_| !gap.is_empty()) {
+        for answer in answers.values() {
             let pages = self.operator.link(&answer.address).ask(&Order::LeftPages).await;
-            let pages = pages.context(
+            // Release 0.4.0 hangs up, and never steps back.
+            let pages = if gap.is_empty() { Ok(pages.unwrap_or_default()) } else { pages }.context(
                 "a member does not hand over its open page, which needs a release as new as this command",
             )?;
             self.salvage.keep_left(&answer.address, pages)?;

@@ -182,14 +182,17 @@ impl Salvage {
     }
 }
 
-/// The encoded epochs of each open page that this member has left, and whose file has not come.
+/// The encoded epochs of each open page that this member has left, and whose file has not come. That includes
+/// one from which it has stepped back.
 pub(crate) fn left_pages(node: &Recovery) -> Vec<Vec<Bytes>> {
-    let is_lost = |first: &Arc<SignedEpoch>| {
-        let id = FileId { kind: Kind::Trades, page: first.epoch().0 / PAGE_EPOCHS };
-        node.outlet.view().is_some_and(|view| view.archive().is_missing(&view, id))
+    let is_lost = |last: &Arc<SignedEpoch>| {
+        let id = FileId { kind: Kind::Trades, page: last.epoch().0 / PAGE_EPOCHS };
+        node.outlet
+            .view()
+            .is_some_and(|view| last.epoch() >= view.end() || view.archive().is_missing(&view, id))
     };
     let mut pages = node.left_pages.lock().clone();
-    pages.retain(|page| page.first().is_some_and(is_lost));
+    pages.retain(|page| page.last().is_some_and(is_lost));
     pages.iter().map(|page| page.iter().map(|epoch| epoch.to_bytes().into()).collect()).collect()
 }
 

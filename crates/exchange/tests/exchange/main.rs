@@ -26,6 +26,7 @@ mod publishing;
 mod pulse;
 mod recoveries;
 mod relay;
+mod repeated_replacements;
 mod replacement;
 mod reports;
 mod restores;

@@ -11,6 +11,7 @@ const FRAIL_PAGES: u8 = 3;
 const SIGNED_OVER: &str = "history that the operator was told to take back is signed over";
 const CUT_OFF: &str = "the steady relay's history is cut off";
 const DROPPED: &str = "history that was taken back is dropped, although nothing was given up";
+const FILES_DROPPED: &str = "files that have been fetched are dropped";
 
 /// All but the first are earlier designs, or tempting simplifications.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -21,6 +22,7 @@ enum Rule {
     /// It steps back only from a head that it remembers being shown.
     StepBackFromMemory,
     StepBackUnasked,
+    StepBackOverFiles,
     /// The checks do not wait for a step back that is due.
     ChecksRaceTheStep,
 }
@@ -59,7 +61,10 @@ fn step(rule: Rule, state: State, next: &mut Vec<State>) -> Result<bool, &'stati
         Rule::StepBackUnasked => true,
         _ => is_given_up,
     };
-    let is_step_due = may_step_back && shown < log && missing > shown;
+    let is_step_due = may_step_back
+        && shown < log
+        && missing > shown
+        && (missing == log || rule == Rule::StepBackOverFiles);
     // A dead relay may also answer, with a new disk.
     let has_all_answers = plan.is_some() && (is_given_up || has_heard_frail || is_frail_dead);
     if shown > log || is_step_due {
@@ -69,6 +74,8 @@ fn step(rule: Rule, state: State, next: &mut Vec<State>) -> Result<bool, &'stati
             next.push(State { was_operator_told: true, ..state });
         } else if shown < log && !is_given_up {
             return Err(DROPPED);
+        } else if shown < log && missing < log {
+            return Err(FILES_DROPPED);
         } else {
             next.push(State { log: shown, missing: shown, is_halted: true, ..state });
         }
@@ -78,7 +85,8 @@ fn step(rule: Rule, state: State, next: &mut Vec<State>) -> Result<bool, &'stati
 
     let has_heads = shown <= log && (!is_step_due || rule == Rule::ChecksRaceTheStep);
     let branches = is_halted && has_all_answers && has_heads && !is_fetching;
-    if branches && is_given_up && missing > 0 { Err(CUT_OFF) } else { Ok(branches) }
+    // Once a later file has come, one of the two parts must stay outside the history.
+    if branches && is_given_up && missing > 0 && missing == log { Err(CUT_OFF) } else { Ok(branches) }
 }
 
 fn explore(rule: Rule) -> Result<(), &'static str> {
@@ -98,6 +106,7 @@ fn no_restart_signs_over_a_later_head_or_lets_a_relay_that_is_given_up_cut_the_o
     explore(Rule::AsBuilt).unwrap();
     assert_eq!(explore(Rule::HaltOnlyInRecover), Err(SIGNED_OVER));
     assert_eq!(explore(Rule::StepBackUnasked), Err(DROPPED));
+    assert_eq!(explore(Rule::StepBackOverFiles), Err(FILES_DROPPED));
     for rule in [Rule::NeverStepBack, Rule::StepBackFromMemory, Rule::ChecksRaceTheStep] {
         assert_eq!(explore(rule), Err(CUT_OFF), "{rule:?}");
     }

@@ -88,14 +88,7 @@ fn members_that_keep_less_wait_until_one_that_keeps_more_has_its_files() {
     // Pages without trades would pass for an outage, and then every member would want that file.
     let later =
         scene.cluster.stream("later").during(|| (0..3).for_each(|_| scene.cluster.wait_for_compaction()));
-    scene.lose(&ALL);
-    for id in [0, 1] {
-        let path = scene.cluster.dir.path().join(format!("exchange-{id}/node.toml"));
-        std::fs::write(&path, format!("retention_s = 1\n{}", std::fs::read_to_string(&path).unwrap()))
-            .unwrap();
-    }
-    scene.relay.withheld.lock().insert(trades, Lack::Busy);
-    scene.restore(&ALL);
+    restore_with_two_keeping_less(&mut scene, trades);
     let Scene { mut cluster, relay, .. } = scene;
     let signed = cluster.witness.lock().heads.len();
     let assert_waits = |cluster: &Cluster| {
@@ -177,4 +170,38 @@ fn a_relay_that_restarts_during_the_outage_still_hands_over_its_open_page() {
     scene.restart_relay();
     scene.restore(&ALL);
     scene.cluster.finish(10);
+}
+
+/// All members then take those pages for an outage, and so want the file.
+#[test]
+#[ignore = "long"]
+fn a_file_before_idle_pages_is_awaited_although_most_members_keep_less() {
+    let mut scene = Scene::start(&[]);
+    scene.cluster.wait_for_compaction();
+    let page = scene.cluster.stream("after").publish(5).epoch / PAGE_EPOCHS;
+    (0..2).for_each(|_| scene.cluster.wait_for_compaction());
+    let trades = FileId { kind: Kind::Trades, page };
+    restore_with_two_keeping_less(&mut scene, trades);
+    let signed = scene.last_signed();
+    scene.cluster.wait_for_reason(2, "neither handed over nor denied");
+    scene.cluster.kill(&[2]);
+    scene.cluster.assert_halted();
+    assert_eq!(scene.last_signed(), signed, "relays may now delete the trades");
+    scene.relay.withheld.lock().clear();
+    scene.cluster.restart(2);
+    scene.cluster.recovered();
+    eventually("it has the file", || scene.cluster.history(2).remove(&trades));
+    scene.cluster.finish(10);
+}
+
+/// The relay withholds `trades`.
+fn restore_with_two_keeping_less(scene: &mut Scene, trades: FileId) {
+    scene.lose(&ALL);
+    for id in [0, 1] {
+        let path = scene.cluster.dir.path().join(format!("exchange-{id}/node.toml"));
+        std::fs::write(&path, format!("retention_s = 1\n{}", std::fs::read_to_string(&path).unwrap()))
+            .unwrap();
+    }
+    scene.relay.withheld.lock().insert(trades, Lack::Busy);
+    scene.restore(&ALL);
 }

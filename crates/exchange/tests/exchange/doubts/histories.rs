@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use tickproof_feed::inspect;
 use tickproof_feed::wire::Lack;
+use tickproof_forest::{FileId, Kind, PAGE_EPOCHS};
 
 use super::witnesses::take_images;
 use crate::cluster::{Cluster, QUIET, eventually, fresh_addresses};
@@ -22,6 +23,11 @@ fn listening(cluster: &Cluster, index: usize) -> Relay {
 
 /// The backup has five trades, the first relay ten, and the scene's own fifteen. All members are erased.
 fn with_a_relay_behind(is_own: bool) -> (Scene, Relay) {
+    with_a_relay_behind_until(is_own, Cluster::wait_for_compaction)
+}
+
+/// The members run until `after_last_trades` returns.
+fn with_a_relay_behind_until(is_own: bool, after_last_trades: impl Fn(&Cluster)) -> (Scene, Relay) {
     let address = fresh_addresses().address;
     let mut scene = Scene::start(std::slice::from_ref(&address));
     let (cluster, behind) = (&scene.cluster, listening(&scene.cluster, 0));
@@ -32,7 +38,7 @@ fn with_a_relay_behind(is_own: bool) -> (Scene, Relay) {
     drop(behind);
     cluster.wait_for_compaction();
     cluster.stream("last").publish(5);
-    cluster.wait_for_compaction();
+    after_last_trades(cluster);
     scene.lose(&ALL);
     let behind = listening(&scene.cluster, 0);
     (scene, behind)
@@ -73,7 +79,36 @@ fn nor_if_the_other_relay_fails_for_a_while_to_hand_over_its_own() {
     });
 }
 
+#[test]
+#[ignore = "long"]
+fn the_trades_of_that_page_are_salvaged() {
+    let (scene, _behind) = with_a_relay_behind_until(false, |_| {});
+    give_up_after_the_newest_page(scene, |_| {});
+}
+
+#[test]
+#[ignore = "long"]
+fn files_that_it_has_handed_over_stay_although_that_leaves_a_gap() {
+    let (mut scene, _behind) = with_a_relay_behind(false);
+    let page = scene.cluster.witness.lock().trades[&15].0 / PAGE_EPOCHS;
+    let [trades, before] =
+        [(Kind::Trades, page), (Kind::Page, page - 1)].map(|(kind, page)| FileId { kind, page });
+    scene
+        .relay
+        .withheld
+        .lock()
+        .extend([before, FileId { kind: Kind::Trades, ..before }].map(|id| (id, Lack::Busy)));
+    scene.restore(&ALL);
+    let has_them = |id| scene.cluster.history(id).contains_key(&trades);
+    eventually("its last trades have come", || ALL.into_iter().all(has_them).then_some(()));
+    scene.stop_relay();
+    scene.cluster.recover(&[&scene.relay.listed]);
+    assert_eq!(scene.cluster.recovered().unwrap().trades, 15);
+}
+
 fn give_up_after_the_newest_page(mut scene: Scene, meanwhile: impl FnOnce(&mut Cluster)) {
+    let last_trade = scene.cluster.witness.lock().trades.last_key_value().unwrap().1.0;
+    let has_open_trades = last_trade / PAGE_EPOCHS == scene.last_signed().next().0 / PAGE_EPOCHS;
     scene.relay.withholds_files.store(true, Ordering::SeqCst);
     scene.restore(&ALL);
     eventually("its page is taken back", || (scene.cluster.status(0).trades == 15).then_some(()));
@@ -83,6 +118,7 @@ fn give_up_after_the_newest_page(mut scene: Scene, meanwhile: impl FnOnce(&mut C
     scene.cluster.recover(&[&scene.relay.listed]);
     let recovered = scene.cluster.recovered().unwrap();
     assert_eq!((recovered.trades, recovered.gap.len()), (10, 0));
+    assert_eq!(recovered.salvaged.len(), usize::from(has_open_trades), "its newest page is dropped");
     scene.cluster.kill(&ALL);
     scene.restart_relay();
     start_all(&mut scene.cluster);
@@ -95,7 +131,7 @@ fn what_an_own_relay_holds_is_fetched_before_a_later_head_can_cut_it_off() {
     let (mut scene, _behind) = with_a_relay_behind(true);
     let file = scene.cluster.feed_file();
     let report = scene.cluster.runtime.block_on(inspect(&file.feed, &file.relays[0])).unwrap();
-    let last = report.newest.unwrap().1.head.epoch.0 / tickproof_forest::PAGE_EPOCHS - 1;
+    let last = report.newest.unwrap().1.head.epoch.0 / PAGE_EPOCHS - 1;
     scene.relay.withholds_files.store(true, Ordering::SeqCst);
     scene.restore(&ALL);
     eventually("its page is taken back", || (scene.cluster.status(0).trades == 15).then_some(()));

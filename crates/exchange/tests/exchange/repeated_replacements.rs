@@ -1,0 +1,97 @@
+//! A replaced member comes back, in a restored log or from its old disk.
+
+use std::fs;
+
+use tempfile::TempDir;
+use tickproof_exchange::NodeId;
+
+use crate::cluster::{Cluster, copy_folder, fresh_addresses};
+use crate::relay::Relay;
+
+fn replace(cluster: &mut Cluster, old: NodeId, new: NodeId) {
+    cluster.runtime.block_on(cluster.operator().prepare_member(&fresh_addresses())).unwrap();
+    cluster.restart(new);
+    cluster.runtime.block_on(cluster.operator().replace_member(old, new)).unwrap();
+    cluster.stop(old);
+}
+
+/// Restores the present members from before node 3 replaced node 2, and starts nodes 0 and 1.
+fn restored_from_before(settings: &str) -> Cluster {
+    let mut cluster = Cluster::init(3, Vec::new());
+    for id in 0..3 {
+        let path = cluster.dir.path().join(format!("exchange-{id}/node.toml"));
+        fs::write(&path, format!("{settings}\n{}", fs::read_to_string(&path).unwrap())).unwrap();
+        cluster.restart(id);
+    }
+    cluster.stream("before").during(|| (0..3).for_each(|_| cluster.wait_for_compaction()));
+    let backup = cluster.dir.path().join("backup");
+    cluster.runtime.block_on(cluster.operator().backup(&backup)).unwrap();
+    replace(&mut cluster, 2, 3);
+    cluster.kill(&[0, 1, 3]);
+    cluster.witness.lock().may_branch = true;
+    for id in [0, 1, 3] {
+        cluster.wipe(id);
+        cluster.runtime.block_on(tickproof_exchange::restore(&cluster.node_file(id), &backup)).unwrap();
+    }
+    (0..2).for_each(|id| cluster.launch(id, true));
+    cluster
+}
+
+fn recover_and_repeat_the_replacement(cluster: &Cluster) {
+    cluster.recover(&[]);
+    cluster.recovered();
+    cluster.wait_for_compaction();
+    cluster.runtime.block_on(cluster.operator().replace_member(2, 3)).unwrap();
+    cluster.wait_until_all_serve();
+    cluster.witness.lock().check();
+}
+
+#[test]
+#[ignore = "long"]
+fn the_successor_may_start_before_the_members_have_their_next_snapshot() {
+    let mut cluster = restored_from_before("");
+    cluster.wait_until_any_says("run `tickproof recover`");
+    cluster.launch(3, true);
+    recover_and_repeat_the_replacement(&cluster);
+}
+
+#[test]
+#[ignore = "long"]
+fn the_replaced_member_is_not_asked_again_for_history_that_has_expired() {
+    let mut cluster = restored_from_before("retention_s = 1");
+    cluster.wipe(3);
+    cluster.restart(3);
+    recover_and_repeat_the_replacement(&cluster);
+}
+
+#[test]
+#[ignore = "long"]
+fn a_replaced_member_acknowledges_nothing_to_a_publisher_that_knows_no_other() {
+    let (mut cluster, image) = (Cluster::init(1, vec![fresh_addresses().address]), TempDir::new().unwrap());
+    let relay = Relay::start(&cluster, 0);
+    relay.listen();
+    cluster.restart(0);
+    cluster.stream("before").publish(5);
+    cluster.stop(0);
+    copy_folder(&cluster.dir.path().join("exchange-0"), &image.path().join("exchange-0"));
+    for name in ["feed.toml", "operator.toml", "publisher.toml"] {
+        fs::copy(cluster.dir.path().join(name), image.path().join(name)).unwrap();
+    }
+    cluster.restart(0);
+    let mut running = cluster.stream("running");
+    replace(&mut cluster, 0, 1);
+    running.publish(5);
+    // It would not even sign if it heard the relay at its start.
+    drop(relay);
+    let mut revived = Cluster::of(image);
+    revived.launch(0, true);
+    revived.wait_until_all_serve();
+    let mut stream = revived.stream("misled");
+    stream.send(5);
+    stream.assert_unacknowledged();
+    let relay = Relay::start(&cluster, 0);
+    relay.listen();
+    running.publish(5);
+    stream.assert_unacknowledged();
+    cluster.finish(15);
+}
