@@ -35,6 +35,7 @@ class Disasters:
         self._recorder = recorder
         self._changes = changes
         self._rng = rng
+        self._spare_witnesses = [node for node in nodes if node.role == "feeder"][1:]
         self._amending = random.Random(repr(rng.getstate()))
 
     def play(self) -> None:
@@ -81,6 +82,7 @@ class Disasters:
         It is listed twice: behind a web server, and behind a forger.
         """
         recorder, hosts = self._recorder, [relay.host for relay in self._relays]
+        self._let_any_relay_confirm()
         with (
             self._private_relay() as relay,
             fronts.front(fronts.web_server, relay) as web_server,
@@ -101,6 +103,11 @@ class Disasters:
             recorder.wait_for(lambda: recorder.prober.members_work(since), "the members to work")
             self._changes.list_relays("remove", [web_server, forger])
 
+    def _let_any_relay_confirm(self) -> None:
+        """With two witnesses, nothing is acknowledged that both lack."""
+        while self._spare_witnesses:
+            self._changes.list_relays("remove", [self._spare_witnesses.pop().feed_address])
+
     @contextmanager
     def _private_relay(self) -> Iterator[str]:
         """Yields the address of a relay that no subscriber knows."""
@@ -116,19 +123,24 @@ class Disasters:
     def _restore_what_no_relay_has(self) -> None:
         """A backup holds every trade that was acknowledged before it, even just before.
 
+        The one relay that has stored the last of them is destroyed.
         The epochs after it have no trades, and only the members had them. A new key signs them.
         """
         recorder, started, what = self._recorder, time.time_ns(), "restore what no relay has"
-        recorder.wait_for(self._changes.back_up, "a backup")  # so that the next is quick
-        for member in self._members:
-            sandbox.cut(
-                f"cut{member.host.group}", member.host, [it.host for it in self._relays], "both"
-            )
-        recorder.publisher("amended", RATE, 1).wait(SECONDS)
-        recorder.amender.amend("amended", self._amending)
-        publisher = recorder.publisher("backed-up", RATE, 1)
-        publisher.wait(SECONDS)
-        recorder.wait_for(self._changes.back_up, "a backup")
+        self._let_any_relay_confirm()
+        with self._private_relay() as relay:
+            self._changes.list_relays("add", [relay])
+            recorder.wait_for(self._changes.back_up, "a backup")  # so that the next is quick
+            for member in self._members:
+                sandbox.cut(
+                    f"cut{member.host.group}", member.host, [it.host for it in self._relays], "both"
+                )
+            recorder.publisher("amended", RATE, 1).wait(SECONDS)
+            recorder.amender.amend("amended", self._amending)
+            publisher = recorder.publisher("backed-up", RATE, 1)
+            publisher.wait(SECONDS)
+            recorder.wait_for(self._changes.back_up, "a backup")
+        self._changes.list_relays("remove", [relay])
         for member in self._members:
             member.kill()
         dropped = sum(sandbox.mend(f"cut{member.host.group}") for member in self._members)

@@ -1,7 +1,7 @@
 """A rollback goes unnoticed, a relay then shows the first history, and the operator gives that relay up.
 
 The histories parted long before the recovery, so a reader whose place is in the first must be told.
-Most relays have lost their disks, so they witness the start.
+Most relays have lost their disks, and the operator vouches for the start.
 """
 
 import shutil
@@ -27,8 +27,9 @@ def scene():
             other.wipe()
         shutil.rmtree(member.data)
         image.rename(member.data)
-        for node in member, *others:
-            node.start()
+        member.start("--vouch")
+        for other in others:
+            other.start()
         need(rig.publish(["new"])[0]["seq"] == lost["seq"], "a second history")
         knowing.start()
         need(until(lambda: "the feed is halted" in member.log.read_text(), 40), "a halt")

@@ -16,6 +16,7 @@ use rangemap::RangeSet;
 use tickproof_core::Epoch;
 use tickproof_feed::Visit;
 use tickproof_feed::wire::{Stored, endpoint};
+use tickproof_forest::PAGE_EPOCHS;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -215,9 +216,13 @@ async fn keep_asking(shared: &Shared, relay: &str) {
 }
 
 async fn ask_for_each_epoch(shared: &Shared, relay: &str, mut visit: Visit) {
-    let (mut epoch, mut has_answered) = (Epoch(0), false);
-    while let Ok(Ok(stored)) = timeout(HEARING_TIME, visit.stored(epoch)).await {
-        has_answered = true;
+    let mut epoch = Epoch(0);
+    loop {
+        let stored = match timeout(HEARING_TIME, visit.stored(epoch)).await {
+            Ok(Ok(stored)) => stored,
+            Ok(Err(error)) if error.is_hang_up() && epoch == Epoch(0) => break,
+            _ => return,
+        };
         // This also paces a relay that answers too soon.
         shared.outlet.until_announced(epoch).await;
         let announced = shared.outlet.announced();
@@ -228,8 +233,9 @@ async fn ask_for_each_epoch(shared: &Shared, relay: &str, mut visit: Visit) {
         epoch = epoch.next().max(Epoch(announced.0.saturating_sub(1)));
     }
     // A relay of release 0.4.0 says only what it has received.
-    if let Some((_, signed)) = visit.report.newest.filter(|_| !has_answered) {
+    if let Some((_, signed)) = visit.report.newest {
         let (last, head) = (signed.head.epoch, signed.head.digest(&shared.feed));
-        take_word(shared, relay, Stored { first: Epoch(0), last, head }).await;
+        let first = if visit.report.missing_files == 0 { 0 } else { last.0.saturating_sub(PAGE_EPOCHS) };
+        take_word(shared, relay, Stored { first: Epoch(first), last, head }).await;
     }
 }

@@ -149,6 +149,8 @@ fn commands_find_a_leader_that_the_operators_file_lacks() {
 fn changes_of_the_relay_list_that_are_made_at_once_all_hold() {
     let (network, mut ports) = (Network::start(0), Ports::new(None));
     let [a, b, c] = [(); 3].map(|()| ports.take().unwrap());
+    // A first start would wait for them.
+    network.pass_pages(1);
     network.operate(&["relays", "add", &a, &b]).succeeds();
     let lock = lock_folder(&network);
     let changes =
@@ -171,6 +173,7 @@ fn changes_of_the_relay_list_that_are_made_at_once_all_hold() {
 fn a_removal_holds_whether_the_file_or_the_members_have_missed_it() {
     let (network, mut ports) = (Network::start(0), Ports::new(None));
     let [a, b, c, d] = [(); 4].map(|()| ports.take().unwrap());
+    network.pass_pages(1);
     network.operate(&["relays", "add", &a, &b, &c]).succeeds();
     let before = fs::read(network.feed_path()).unwrap();
     network.operate(&["relays", "remove", &a]).succeeds();

@@ -74,14 +74,20 @@ async fn hear(
         }
         let has_swapped = witnesses::swap(node, &mut visit).await;
         if insist {
-            // A relay of release 0.4.0 has hung up, but none of those is established.
-            let knows_the_question = has_swapped || node.relays.established_record().contains(relay);
-            let is_new = knows_the_question && answer_by(soon(), visit.is_new()).await?;
+            let is_of_earlier_release = !has_swapped
+                && !node.relays.established_record().contains(relay)
+                && answer_by(soon(), hangs_up_again(node, relay)).await?;
+            let is_new = !is_of_earlier_release && answer_by(soon(), visit.is_new()).await?;
             node.relays.note_folder(relay, is_new || head.is_none());
         }
         Ok(())
     };
     finished.await.err().filter(|_| insist).map_or(Ok(head), Err)
+}
+
+/// Tells a relay of release 0.4.0 from one that has just stopped.
+async fn hangs_up_again(node: &Recovery, relay: &str) -> Result<bool, CallError> {
+    Ok(Visit::start(&node.feed, relay).await?.is_new().await.is_err_and(|error| error.is_hang_up()))
 }
 
 async fn answer_by<T>(

@@ -44,6 +44,13 @@ pub enum CallError {
     Refused(#[from] Refusal),
 }
 
+impl CallError {
+    /// Whether the node closed the connection, as an earlier release does at a request that it does not know.
+    pub fn is_hang_up(&self) -> bool {
+        matches!(self, Self::Io(error) if matches!(error.kind(), io::ErrorKind::UnexpectedEof | io::ErrorKind::ConnectionReset))
+    }
+}
+
 /// What names the relay at a listed address: its `host:port`, or the whole URL if that has a path or no port. A relay that
 /// offers subscribers TLS serves the feed, which is public and signed, in the clear on the same port.
 pub fn endpoint(address: &str) -> &str {

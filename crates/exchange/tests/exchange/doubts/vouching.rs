@@ -82,9 +82,10 @@ fn no_relay_halts_a_true_vouch_or_the_swap_of_one_disk_after_it() {
     swap_a_disk_after_a_true_vouch(true);
 }
 
+/// Two members then start together, and may as well have gone on without the third and been rolled back.
 #[test]
 #[ignore = "long"]
-fn nor_that_swap_while_the_member_that_was_down_is_only_just_returning() {
+fn that_swap_needs_only_the_relays_answer_while_the_member_that_was_down_is_just_returning() {
     swap_a_disk_after_a_true_vouch(false);
 }
 
@@ -107,6 +108,10 @@ fn swap_a_disk_after_a_true_vouch(has_returned: bool) {
         cluster.restart(down);
     }
     cluster.restart(erased);
+    if !has_returned {
+        cluster.wait_until_any_says(&format!("no answer from {}.", relay.listed));
+        relay.is_silent.store(false, Ordering::SeqCst);
+    }
     cluster.finish(5);
 }
 
