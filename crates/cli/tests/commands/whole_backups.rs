@@ -136,16 +136,23 @@ fn a_backup_of_a_forked_exchange_leaves_the_earlier_one_as_it_is() {
         // A disk's image has no sign of being a copy.
         fs::remove_file(network.dir().join(data(member)).join("raft/birth")).ok();
     }
+    for relay in [1, 2] {
+        network.kill(Node::Relay(relay)).unwrap();
+        copy(&network, format!("relay-{relay}/data"), format!("behind-{relay}"));
+        network.restart(Node::Relay(relay)).unwrap();
+    }
     MEMBERS.into_iter().for_each(|node| network.restart(node).unwrap());
     let ledger = Ledger::new(network.dir(), 100);
     ledger.publish(&["trades.csv"]).succeeds();
     ledger.wait_for_end(&mut network.watch(&[0], &[]));
 
-    // Old disks that are put back look like any restart, if only relays with new disks witness it.
+    // Old disks that are put back look like any restart, if only relays that are behind witness it.
     network.pause(Node::Relay(0)).unwrap();
     network.kill_together(&MEMBERS).unwrap();
-    for relay in [1, 2].map(Node::Relay) {
-        network.wipe(relay).and_then(|()| network.restart(relay)).unwrap();
+    for relay in [1, 2] {
+        network.wipe(Node::Relay(relay)).unwrap();
+        rename(format!("behind-{relay}"), format!("relay-{relay}/data"));
+        network.restart(Node::Relay(relay)).unwrap();
     }
     for member in 0..3 {
         fs::remove_dir_all(network.dir().join(data(member))).unwrap();
