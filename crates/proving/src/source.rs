@@ -99,12 +99,29 @@ impl Proving {
         if let Some(delegation) = delegation.filter(|delegation| delegation.serial >= self.key_serial()) {
             self.tamper.iter_mut().for_each(|tamper| tamper.observe(&view));
             self.shared.clear();
-            if delegation.starts_timeline() && self.branches.first() != Some(&delegation) {
-                self.branches.insert(0, delegation);
-                self.branches.truncate(Timeline::BRANCHES_SHOWN);
+            if self.newest.as_ref().is_none_or(|(_, known)| *known != delegation) {
+                self.note_branches(&view, delegation);
             }
             (self.end, self.newest) = (view.end(), Some((view, delegation)));
         }
+    }
+
+    /// Takes a new key. The relay may have missed earlier ones or restarted since, so this also looks in its history,
+    /// where each recovery has begun a stint.
+    fn note_branches(&mut self, view: &View, newest: Delegation) {
+        /// Each costs a read of one epoch, during which no subscriber is served.
+        const MOST_STINTS: usize = 16;
+        let stints = if view.timeline() == Timeline(0) { &[] } else { view.lineage().stints };
+        let earlier = stints
+            .iter()
+            .rev()
+            .take(MOST_STINTS)
+            .filter_map(|stint| Some(view.epoch(stint.first()).ok()?.delegation));
+        let found = std::iter::once(newest).chain(earlier).filter(|key| key.starts_timeline());
+        self.branches.splice(..0, found);
+        self.branches.sort_by_key(|key| std::cmp::Reverse(key.serial));
+        self.branches.dedup_by_key(|key| key.serial);
+        self.branches.truncate(Timeline::BRANCHES_SHOWN);
     }
 
     /// Moves on to a later list of relays.

@@ -51,6 +51,18 @@ fn a_running_publisher_gives_a_replaced_member_no_trade() {
     cluster.finish(10);
 }
 
+/// With no relay, nothing tells it or the member of the replacement.
+#[test]
+#[ignore = "long"]
+#[should_panic(expected = "the feed does not have them")]
+fn known_issue_nor_does_a_new_publisher_of_a_feed_with_no_relay() {
+    let mut cluster = Cluster::start(1);
+    let revived = replace_and_revive(&mut cluster);
+    let mut stream = revived.stream("a");
+    stream.send(5);
+    assert!(stream.next(PATIENCE).is_none_or(|ack| ack.is_err()), "the feed does not have them");
+}
+
 #[test]
 #[ignore = "long"]
 fn a_starting_member_does_not_believe_the_one_that_it_replaced() {

@@ -1,0 +1,9 @@
+# A restarted relay caused a false `rewritten`
+
+- **Found by** the developers, who listed it as a known issue of release 0.4.0.
+- **How it showed.** A cursor rested through a recovery that lost nothing, a change of key and its relay's restart. It got `rewritten` with no epoch.
+- **Cause.** Only the recovery's own key names the branch, and a relay remembered that key only if it had seen it in use.
+- **Fix.** At its start and at each new key, a relay also reads the keys of the first epochs of its last 16 stints.
+- **Test.** The scene `restarted_relay_shows_the_branch` failed without the fix.
+- **Cost.** Up to 16 reads of one epoch for each serving thread at those moments, once a feed has had a recovery.
+- **Left.** A relay that does not hold that epoch's trades at those moments, or that withholds the key, still causes the alarm.
