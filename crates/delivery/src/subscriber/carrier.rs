@@ -27,7 +27,9 @@ impl Subscriber {
     /// large, since a train from another relay would move the cursor from under their piece.
     pub(super) fn note_part(&mut self, contact: usize, bytes: usize, now: Nanos) {
         let place = match self.contacts[contact].role {
-            Role::Home if self.was_served() => AtHome::Asked(Transport::Stream),
+            Role::Home if self.was_served() || self.contacts[contact].has_lease => {
+                AtHome::Asked(Transport::Stream)
+            }
             Role::Carrier => AtHome::Carried,
             _ => return,
         };

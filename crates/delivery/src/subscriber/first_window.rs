@@ -6,7 +6,9 @@ use tickproof_core::query::Filter;
 use tickproof_core::{Nanos, QueryId};
 
 use super::Subscriber;
-use crate::tuning::{ANSWER_TIME, FIRST_WINDOW_TRAINS, PIECE_TIME, TRAIN_BYTES};
+use super::contact::Transport;
+use super::query::AtHome;
+use crate::tuning::{ANSWER_TIME, FIRST_WINDOW_TRAINS, HEARING, LONGEST_WAIT, PIECE_TIME, TRAIN_BYTES};
 
 impl Subscriber {
     /// Call after home's train with this `bundle`, if more is to come. Each query is weighed once.
@@ -27,6 +29,29 @@ impl Subscriber {
                 }
             }
         }
+    }
+
+    /// Call when home must be asked for more of a train, or for the next. Beside other queries, a slow link's trains may
+    /// never add up: they are lost in part, and each move starts the count again. The path may pass no stream, so the tries grow rarer.
+    /// Says whether home must be told of a change.
+    pub(super) fn stream_slow_windows(&mut self, now: Nanos) -> bool {
+        if self.queries.len() == 1 {
+            return false;
+        }
+        let mut has_moved = false;
+        for query in &mut self.queries {
+            let began_at = query.added_at.max(query.changed_at);
+            if query.is_joining
+                && query.at_home == AtHome::Asked(Transport::Datagrams)
+                && now > query.stays_on_trains_until.max(began_at + LONGEST_WAIT)
+            {
+                (query.streamed_until, query.was_weighed) = (Some(now), true);
+                (self.home.is_outdated, self.home.trains_again_at) = (true, Some(now + HEARING));
+                query.stays_on_trains_until = now + HEARING + (now - began_at);
+                has_moved = true;
+            }
+        }
+        has_moved
     }
 
     /// Call when the stream has had its time to open. The path may pass only datagrams.

@@ -213,6 +213,7 @@ impl Subscriber {
     pub(super) fn pull(&mut self, home: usize, now: Nanos) {
         self.home.pulls = self.home.pulls.saturating_add(1);
         self.home.repairs = 0;
+        self.stream_slow_windows(now);
         // On a slow link a first window needs a stream's congestion control.
         let is_slow =
             now - self.home.asked_at > PIECE_TIME && self.queries.iter().all(|query| query.is_joining);

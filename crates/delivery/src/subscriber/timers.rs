@@ -101,6 +101,9 @@ impl Subscriber {
                 }
                 Timer::Fetch(contact) => self.fetch(contact, now),
                 Timer::Place(contact) => self.keep_place(contact, now),
+                Timer::Holes(home) if self.home() == Some(home) && self.stream_slow_windows(now) => {
+                    self.update_home(now)
+                }
                 Timer::Holes(contact) => self.ask_for_holes(contact, now),
                 Timer::Gap(home) => self.repair_old_gap(home, now),
                 Timer::Remind => self.remind_standby(),

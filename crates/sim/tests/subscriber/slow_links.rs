@@ -95,3 +95,31 @@ fn a_window_that_is_withdrawn_is_carried_no_further() {
     assert_current(&world, 0, 1);
     assert!(bytes(&world) - before < 50_000);
 }
+
+#[test]
+fn a_window_whose_trains_overflow_the_queue_takes_a_stream() {
+    let mut world = after_a_burst(4);
+    world.options.choice = Choice::Spread;
+    for queue_ms in (25..=150).step_by(25) {
+        join_slowly(&mut world, true, queue_ms);
+        world.run(7);
+    }
+    world.run(40_000);
+    assert_safe(&world);
+    let waits = Vec::from_iter(world.users.iter().map(|it| (it.queries[0].first_wait(), it.longest_wait(1))));
+    assert!(waits.iter().all(|(window, live)| *window < ms(20_000) && *live < ms(5000)), "{waits:?}");
+}
+
+#[test]
+#[should_panic(expected = "its trains are fetched many times")]
+fn known_issue_it_is_fetched_once_where_no_connection_passes() {
+    let mut world = after_a_burst(4);
+    for (user, queue_ms) in [600, 150].into_iter().enumerate() {
+        join_slowly(&mut world, true, queue_ms);
+        world.net.accesses[user].blocks_connections = true;
+    }
+    world.run(45_000);
+    assert_safe(&world);
+    assert!(!world.users[0].results(0).is_empty(), "the control, whose queue holds a train, is slow");
+    assert!(!world.users[1].results(0).is_empty(), "its trains are fetched many times");
+}
