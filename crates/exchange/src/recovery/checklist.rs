@@ -87,15 +87,15 @@ pub(crate) struct ColdStart<'a, R> {
     pub(crate) has_signed: bool,
 }
 
-impl<'a, R> ColdStart<'a, R> {
+impl<'a, R: PartialEq> ColdStart<'a, R> {
     /// The relays that it waits for: each of the operator's own, and unless it is vouched for, the listed ones until more
     /// than half have answered. Waiting for all would give each company a veto.
     ///
     /// A new one counts as silent, unless waiting could show nothing more or the operator answers for it.
     pub(crate) fn missing(&self, heard: impl Fn(&R) -> Heard) -> Vec<&'a R> {
         let all_answer = self.own.iter().chain(self.listed).all(|relay| heard(relay) != Heard::Nothing);
-        // Only an own relay is sure to know of every later witness.
-        let tellers = if self.own.is_empty() { self.listed } else { self.own };
+        // Only an established witness is sure to know of every later one.
+        let tellers = if self.established.is_empty() { self.listed } else { self.established };
         let is_told = tellers.iter().any(|relay| heard(relay) == Heard::Knowing);
         let new_count = self.is_vouched || !self.has_signed || (all_answer && is_told);
         let silent = |relays: &'a [R], new_count: bool| {
@@ -106,6 +106,8 @@ impl<'a, R> ColdStart<'a, R> {
             }))
         };
         let mut missing = silent(self.own, new_count);
+        // One that is only now joining has lost nothing.
+        missing.retain(|relay| heard(relay) == Heard::Nothing || self.established.contains(relay));
         let listed = silent(self.listed, new_count || has_enough_witnesses(self.established));
         if !self.is_vouched && 2 * listed.len() >= self.listed.len() {
             missing.extend(listed);
@@ -154,6 +156,7 @@ fn a_cold_start_needs_every_own_relay_and_more_than_half_of_the_listed() {
     assert_eq!(missing(start(&[], &[1, 2, 3]), &[1], &[2, 3]), [0; 0]);
     assert_eq!(missing(start(&[8, 9], &[1, 2, 3]), &[8, 9], &[1, 2]), [0; 0]);
     assert_eq!(missing(start(&[8, 9], &[1, 2, 3]), &[1, 2, 8], &[9]), [9]);
+    assert_eq!(missing(ColdStart { established: &[], ..start(&[8, 9], &[1]) }, &[1], &[8]), [9]);
     assert_eq!(missing(ColdStart { has_signed: false, ..start(&[8, 9], &[1]) }, &[], &[1, 8]), [9]);
     assert_eq!(missing(ColdStart { is_vouched: true, ..start(&[8, 9], &[1]) }, &[], &[8]), [9]);
 }
