@@ -96,16 +96,29 @@ fn a_window_that_is_withdrawn_is_carried_no_further() {
     assert!(bytes(&world) - before < 50_000);
 }
 
-#[test]
-fn a_window_whose_trains_overflow_the_queue_takes_a_stream() {
+fn behind_short_queues(queues_ms: impl Iterator<Item = u64>) -> World {
     let mut world = after_a_burst(4);
     world.options.choice = Choice::Spread;
-    for queue_ms in (25..=150).step_by(25) {
+    for queue_ms in queues_ms {
         join_slowly(&mut world, true, queue_ms);
         world.run(7);
     }
     world.run(40_000);
     assert_safe(&world);
+    world
+}
+
+/// Whether a train gets through in parts is a matter of luck, so this takes many subscribers.
+#[test]
+fn a_window_whose_trains_overflow_the_queue_takes_a_stream() {
+    let world = behind_short_queues((20..=130).step_by(10));
+    let waits = Vec::from_iter(world.users.iter().map(|user| user.queries[0].first_wait()));
+    assert!(waits.iter().all(|wait| *wait < ms(20_000)), "{waits:?}");
+}
+
+#[test]
+fn the_live_query_does_not_wait_for_such_a_window() {
+    let world = behind_short_queues((25..=150).step_by(25));
     let waits = Vec::from_iter(world.users.iter().map(|it| (it.queries[0].first_wait(), it.longest_wait(1))));
     assert!(waits.iter().all(|(window, live)| *window < ms(20_000) && *live < ms(5000)), "{waits:?}");
 }
