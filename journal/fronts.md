@@ -38,7 +38,7 @@ imports. The price is that a fix in `ws` reaches users only with a release of ou
 
 The earliest end of any certificate in the file is the simple rule, but chains often carry an expired cross-signature for old systems, and a
 healthy relay would be taken out of service. The relay cannot know its subscribers' roots. It therefore fails `/readyz` for its own certificate and
-its issuer's, and only warns of those further up.
+its issuer's, and at first only warned of those further up. Now [its own system's roots decide](bugs/expired-upper-certificate-stays-ready.md).
 
 ## An alert that could not fire
 

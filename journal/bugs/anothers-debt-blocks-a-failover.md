@@ -6,4 +6,4 @@
 - **Fix.** The address is part of what names a debt, as it is of a relay's other limits.
 - **Test.** `a_debt_does_not_keep_out_the_same_subscription_from_another_address` in relay/tests/relay/budgets.rs. The two other tests of debts now return from the address that ran the debt up. Before, each of their connections had a new one.
 - **Cost.** A subscriber with many addresses gets a budget for each.
-- **Left.** Subscribers at one address still share a debt. The tester's script puts both at one address, so only a copy with two addresses can pass. In one run each, that copy was refused for 3.1 s before the fix, and served in 0.1 s after it.
+- **Left.** Subscribers at one address still shared a debt, until [a later fix](repeats-keep-a-neighbour-out.md). The tester's script puts both at one address, so only a copy with two addresses can pass. In one run each, that copy was refused for 3.1 s before the fix, and served in 0.1 s after it.

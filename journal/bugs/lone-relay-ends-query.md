@@ -5,5 +5,16 @@
 - **Cause.** A relay cannot prove that it lacks history or room, so a false refusal has the same bytes as a true one.
 - **Fix.** None. A client that never believed its only relay would wait for ever on every true refusal, where 0.2.0 promises an error. One that asked again for a while would still end for a relay that goes on lying. Ending is loud and loses nothing: a cursor keeps the place, and the same relay could as well stay silent.
 - **Why no wait helps.** Take any rule that ends a query after true refusals for some time. A liar sends the same bytes for that time, and the rule ends it too. So a rule either lets a liar end a query or ends none. The client could overrule `invalid`, having parsed the query itself, but the liar would say `over_limit`, which depends on a setting that only the relay knows.
-- **Test.** known-issues/lone_relay_ends_query.py.
+- **Test.** audit/scenes/failing/lone_relay_ends_query.py.
 - **Cost.** None.
+
+Having just been served does not show a refusal to be false. For each reason that ends a query, an honest relay can give it straight after a result. A liar sends the same bytes at the same times.
+
+| Reason | The honest run |
+|---|---|
+| `history_gone` | The relay has restarted with a shorter retention or an empty disk, and lacks the start of the window |
+| `invalid` | The feed has had its first amendment, and the client is too old to verify it. Or the relay was put back to a release that lacks the query's syntax |
+| `over_limit` | One step has outgrown a frame, or the relay has restarted with a lower limit |
+| `unauthorized` | The subscriber's token was withdrawn |
+
+In the honest run the application must be told that waiting will not help, and in the other it should wait. Overruling only some of the four would hang those honest runs, and the liar would pick another.
