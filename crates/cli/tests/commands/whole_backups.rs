@@ -169,6 +169,10 @@ fn a_backup_of_a_forked_exchange_leaves_the_earlier_one_as_it_is() {
     network.resume(Node::Relay(0)).unwrap();
     let fork = "is not in this exchange's history";
     wait_until("the feed halts", || network.report()["members"].to_string().contains(fork));
+    wait_until("status shows both heads", || {
+        let mut status = network.operate(&["status", "--quick"]);
+        status.exit_code() == Some(1) && status.stdout().contains("has signed two histories")
+    });
 
     let log = || fs::read(network.dir().join("backup/log")).unwrap();
     let earlier = log();
