@@ -1,6 +1,6 @@
 //! Each lane's log of amendments: its newest digest in the directory, and its notices in the files of their pages.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use tickproof_core::codec::{Encoded, Malformed, Put, Reader};
@@ -13,18 +13,12 @@ use crate::names::Names;
 use crate::notice::{Notice, split};
 use crate::{Unavailable, View};
 
-/// The most pages whose notices stay in memory, and their most bytes: about a full file of amendments.
-const REMEMBERED_PAGES: usize = 4096;
-const REMEMBERED_BYTES: usize = 32 << 20;
-
 /// The logs that have a notice, as of one epoch.
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Logs {
     /// The edge of the newest notice of all, or 0.
     pub edge: u64,
     by_lane: Arc<BTreeMap<u32, Log>>,
-    /// What the newest files hold of notices, by edge. A result tells of its whole step, which may outlast those files.
-    remembered: Arc<VecDeque<(u64, Arc<[u8]>)>>,
 }
 
 impl Logs {
@@ -74,25 +68,7 @@ impl Logs {
             let Notice { epochs, digest, .. } = Notice::new(*log, edge, is_market, &records)?;
             (*log, self.edge) = (log.then(edge, &epochs, &digest), edge);
         }
-        if !stored.is_empty() {
-            self.remember(edge, &stored);
-        }
         Ok(stored)
-    }
-
-    fn remember(&mut self, edge: u64, stored: &[u8]) {
-        let pages = Arc::make_mut(&mut self.remembered);
-        pages.push_back((edge, stored.into()));
-        let mut bytes: usize = pages.iter().map(|(_, stored)| stored.len()).sum();
-        while bytes > REMEMBERED_BYTES || pages.len() > REMEMBERED_PAGES {
-            bytes -= pages.pop_front().map_or(0, |(_, oldest)| oldest.len());
-        }
-    }
-
-    /// What was stored at `edge`, if that is still in memory.
-    pub fn remembered(&self, edge: u64) -> Option<Arc<[u8]>> {
-        let at = self.remembered.binary_search_by_key(&edge, |(edge, _)| *edge).ok()?;
-        Some(self.remembered[at].1.clone())
     }
 }
 
@@ -108,7 +84,7 @@ impl Encoded for Logs {
         // No leaf would hash these, so nothing could prove them.
         by_lane.retain(|_, log| log.edge > 0);
         let edge = by_lane.values().map(|log| log.edge).max().unwrap_or(0);
-        Ok(Self { edge, by_lane: Arc::new(by_lane), remembered: Arc::default() })
+        Ok(Self { edge, by_lane: Arc::new(by_lane) })
     }
 }
 

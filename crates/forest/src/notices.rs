@@ -97,24 +97,36 @@ impl View {
         mut visit: impl FnMut(Listed<'_>) -> Result<(), Error>,
     ) -> Result<(), Error> {
         let logs = logs.into_iter().filter(|(_, log, since)| log.edge > *since);
-        let mut unread = BinaryHeap::from_iter(logs.map(|(lane, log, since)| (log.edge, lane, since)));
+        let mut unread =
+            BinaryHeap::from_iter(logs.map(|(lane, log, since)| (log.edge, lane, since, log.digest.0)));
         while let Some(&(edge, ..)) = unread.peek() {
-            let (page, remembered) = (self.page(edge / PAGE_EPOCHS - 1), OnceLock::new());
+            let (page, outliving) = (self.page(edge / PAGE_EPOCHS - 1), OnceLock::new());
             let (notices, lack) = match &page {
                 Ok(file) => (file.notices(&self.archive)?, Unavailable::Missing(file.id())),
                 Err(Unavailable::Expired) => {
-                    let stored = self.state.directory.logs.remembered(edge).ok_or(Unavailable::Expired)?;
-                    (remembered.get_or_init(|| Notices::read(stored).expect(GENUINE).1), Unavailable::Expired)
+                    let stored =
+                        self.archive.old_notices(edge / PAGE_EPOCHS - 1).ok_or(Unavailable::Expired)?;
+                    (
+                        outliving.get_or_init(|| Notices::read(stored.into()).expect(GENUINE).1),
+                        Unavailable::Expired,
+                    )
                 }
                 Err(missing) => return Err((*missing).into()),
             };
-            while let Some(&(_, lane, since)) = unread.peek().filter(|(next, ..)| *next == edge) {
+            while let Some(&(_, lane, since, digest)) = unread.peek().filter(|(next, ..)| *next == edge) {
                 unread.pop();
                 let at = notices.entries.binary_search_by_key(&lane, |entry| entry.lane).map_err(|_| lack)?;
                 let entry @ Entry { before, records, .. } = &notices.entries[at];
                 let (records, file) = (&notices.stored[records.clone()], page.as_deref().ok());
-                visit(Listed { lane, edge, before: *before, entry, records, file, archive: &self.archive })?;
-                unread.extend((before.edge > since).then_some((before.edge, lane, since)));
+                let listed =
+                    Listed { lane, edge, before: *before, entry, records, file, archive: &self.archive };
+                if file.is_none()
+                    && before.then(edge, &listed.closed().0, &listed.closed().1).digest.0 != digest
+                {
+                    return Err(lack.into());
+                }
+                visit(listed)?;
+                unread.extend((before.edge > since).then_some((before.edge, lane, since, before.digest.0)));
             }
         }
         Ok(())

@@ -32,6 +32,10 @@ const MANY_LANES: usize = 4;
 const LONG_WINDOW: u64 = 8 * PAGE_EPOCHS;
 /// The most lanes whose whole window is sure to fit a frame: a busy one takes about 4 kB for an hour, and 6 kB for a day.
 const MAX_RENEWED_LANES: usize = MAX_FRAME_BYTES / (8 << 10);
+/// So many lanes take about the bytes of a board's paths alone.
+const FEW_LANES: usize = 8;
+/// How many rows of a board take the bytes of one lane: without `open`, `high` and `low`, and with any of them.
+const ROWS_PER_LANE: [usize; 2] = [50, 10];
 
 /// The lanes that a proof opens.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -318,6 +322,11 @@ impl Plan {
         self.symbols.as_ref().filter(|prefixes| self.is_prefix && !prefixes.is_empty())?;
         Some(Self { symbols: None, is_prefix: false, is_long_list: false, ..self.clone() })
             .filter(Self::uses_table)
+    }
+
+    /// How many lanes of a prefix take about the bytes of its board, in a feed of so many `lanes`.
+    pub fn lanes_worth_board(&self, lanes: usize) -> usize {
+        FEW_LANES + lanes / ROWS_PER_LANE[usize::from(self.reads_range)]
     }
 
     /// Whether many subscribers are likely to ask for the same. Lists of symbols are cheap, and seldom equal.

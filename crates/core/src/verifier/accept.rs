@@ -113,6 +113,9 @@ impl Verifier {
             // It ended the first window of a running start. No rewrite can undo what the application never had.
             series.subscription_mut().into_iter().for_each(|it| it.follow_mark(unseen.mark().back_at(None)));
         }
+        let under_head = series.subscription_mut().zip(anchor.head());
+        let has_left_board =
+            under_head.is_some_and(|(it, signed)| it.leave_needless_board(signed.head.lanes));
         if let Some(recorder) = self.recorder.as_mut().filter(|_| !query.is_check()) {
             let grant = self.keyring.grant(anchor.serial(), anchor.epoch()).expect("it has just verified");
             recorder.update(*grant, anchor, *update);
@@ -129,6 +132,8 @@ impl Verifier {
         }));
         if slot.progress().is_none() {
             self.queries.remove(query);
+        } else if has_left_board {
+            self.note_restart(query, None);
         }
         self.saw_signed(anchor.epoch(), now);
         self.queries.set_timer(query, &self.clock, now);

@@ -267,6 +267,21 @@ impl Subscription {
         }
     }
 
+    /// Goes on by its own lanes if the first window of a prefix has just come by the board, under a head with so many
+    /// `lanes`, and shows that no honest relay would have chosen that. Says whether it has dropped its window for that.
+    pub(crate) fn leave_needless_board(&mut self, lanes: u32) -> bool {
+        let (Window::Table(table), Some(prefixes)) = (&self.window, &self.plan.symbols) else { return false };
+        let others =
+            table.names().iter().filter(|name| !prefixes.iter().any(|prefix| name.starts_with(&**prefix)));
+        let most = || self.plan.lanes_worth_board(lanes as usize).min(MAX_NAMED_LANES);
+        let is_needless = self.known == self.schedule.first && lanes as usize <= others.count() + most();
+        if is_needless {
+            self.begin_anew(self.due());
+            self.by_board = Some(false);
+        }
+        is_needless
+    }
+
     /// Verifies the next update against `head`, and returns the results that it completes, in order.
     pub fn apply(&mut self, head: &VerifiedHead, update: &Update<'_>) -> Result<Vec<Answer>, Rejection> {
         self.advance(*head.feed(), &mut Root::Head(head.head()), update, None)

@@ -221,6 +221,11 @@ impl TableWindow {
         Ok(Verified { opening, end: end.hops, digest, stint, start, tiles, amended_at, patch })
     }
 
+    /// The names of the lanes that it has met.
+    pub fn names(&self) -> &[Symbol] {
+        &self.symbols.names
+    }
+
     /// What tells it from another window of the same plan and schedule, at the same edge.
     pub fn identity(&self) -> (Digest, bool) {
         (self.digest, self.is_renewed)

@@ -8,8 +8,8 @@ use tickproof_forest::{Forest, PAGE_EPOCHS, Prover, Retention, Room, Unavailable
 
 use crate::frames::serve;
 use crate::history::trades;
-use crate::random;
 use crate::world::{Amend, Client, World, update};
+use crate::{attended, random};
 
 const EPOCHS: u64 = 400;
 /// One era's table fits, with the tiles of a window, and four do not.
@@ -191,16 +191,36 @@ fn a_piece_ends_only_with_a_page_and_a_large_table_and_once_its_result_is_due() 
     assert_eq!([outcome(382), outcome(383)], [Err(EARLY), Ok(())]);
 }
 
-/// A known issue, at a smaller scale: a cursor cannot go back, so the first piece must reach past the last result.
+/// A cursor cannot go back, so the relay refuses the step, and the subscriber asks for its window from nothing.
 #[test]
 #[ignore = "long"]
-#[should_panic(expected = "the step is refused")]
 fn a_step_that_passes_a_frame_is_served_if_the_windows_overlap_by_as_much() {
     let (query, room) = (board("count", "1h EVERY 19s"), Room { frame_bytes: 400_000, ..ROOM });
-    let mut client = WORLD.subscribe(&query, 200);
-    let outcome = serve(&mut client, room);
-    assert!(outcome != Err(Unproven::TooManyBytes) || client.answers.is_empty(), "the step is refused");
-    outcome.unwrap();
+    assert_eq!(serve(&mut WORLD.subscribe(&query, 200), room), Err(Unproven::TooManyBytes));
+    let answers = attended::results(&query, 200, 2, room, |_| WORLD.views.last().unwrap());
+    assert!(answers.iter().map(|answer| answer.epoch().0).eq([200, 390]));
+    WORLD.oracle.assert_exact(&query, &answers);
+}
+
+#[test]
+#[ignore = "long"]
+fn a_rollback_between_the_pieces_of_a_first_window_blames_no_relay() {
+    let crowd = (0..17_000).map(|n| format!("10 X{} {} 2", n + 10, 1 + (n + 10) % 7));
+    let tape = Vec::from_iter(crowd.chain(["360 A 1 1".to_owned()]));
+    let kept = World::signed_by(
+        random::feed(),
+        &trades(&tape),
+        EPOCHS,
+        0,
+        &[(1, 0)],
+        std::slice::from_ref(&(0..355)),
+    );
+    for (query, pieces) in
+        [board("count", "1h"), board("high", "33s")].iter().flat_map(|it| [(it, 1), (it, 3)])
+    {
+        let view = |bundles| &**if bundles < pieces { &WORLD.views[350] } else { kept.views.last().unwrap() };
+        kept.oracle.assert_exact(query, &attended::results(query, 350, 1, ROOM, view));
+    }
 }
 
 /// A known issue, at a smaller scale: no piece is shorter than an era, and a feed may have four million long names.

@@ -3,7 +3,6 @@
 use tickproof_core::{Timetable, Trade};
 
 use crate::history::{EPOCHS, FIRST, busy_history};
-use crate::prefixes::{family, routed, three_families};
 use crate::world::{World, take_bundles};
 use crate::{kinds, random};
 
@@ -60,17 +59,4 @@ fn a_symbols_odd_lots_take_about_the_bytes_of_its_regular_trades() {
         world.views.iter().map(|view| take_bundles(view, &mut clients, usize::MAX)).sum::<usize>()
     });
     assert!(odd <= regular + regular / 10, "it pays for its market: {odd} B for {regular} B");
-}
-
-#[test]
-#[should_panic = "the whole board"]
-fn a_narrow_prefix_is_cheap_again_after_a_relay_that_chose_the_board() {
-    let (world, query) = (three_families(), family("C"));
-    let mut client = routed(&world.subscribe(&query, 5), true);
-    client.follow(5).fail_over();
-    assert_eq!(
-        client.follow(19).subscription.cursor().by_board,
-        Some(false),
-        "it still takes the whole board"
-    );
 }

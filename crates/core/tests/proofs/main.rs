@@ -3,6 +3,7 @@
 mod ahead;
 mod amendments;
 mod answers;
+mod attended;
 mod backlogs;
 mod bundles;
 mod caches;

@@ -11,6 +11,7 @@ use tickproof_forest::{Packing, Prover, Stream, Unproven};
 use crate::history::trades;
 use crate::properties::{Seed, for_drawn, serve_and_cut};
 use crate::random;
+use crate::rig::User;
 use crate::world::{Client, World, take_bundles, update};
 
 pub fn query(rng: &mut StdRng, trades: &[Trade], epochs: u64) -> String {
@@ -227,5 +228,29 @@ fn no_cursor_that_a_subscriber_makes_up_crashes_the_prover() {
                 }
             }
         }
+    }
+}
+
+#[test]
+fn a_narrow_prefix_is_cheap_again_after_a_relay_that_chose_the_board() {
+    let world = three_families();
+    for (query, stays) in [(family("C"), false), (family("A"), true)] {
+        let (mut user, mut bundle) = (User::of(world.feed), Vec::new());
+        let (id, mut stream) =
+            (user.subscribe_at(&query, 5), routed(&world.subscribe(&query, 5), true).stream);
+        Prover::default().bundle(
+            &world.views[5],
+            [(id.0, &mut stream)],
+            Packing { budget_bytes: 1, delegation: true },
+            &mut bundle,
+        );
+        user.receive(&bundle).unwrap();
+        for view in &world.views[6..9] {
+            assert_eq!(user.verifier.progress(id).unwrap().cursor.by_board, Some(stays));
+            user.receive(&user.bundle_from(view, id, usize::MAX)).unwrap();
+        }
+        assert_eq!(user.told(), "5! 6! 7! 8!");
+        let (entries, outcome) = crate::recordings::replay(world.feed, 0, &user.verifier.take_recording());
+        assert!(outcome.is_ok() && entries.len() == 5);
     }
 }

@@ -38,6 +38,8 @@ struct ShownLog {
     holes: Vec<u64>,
     /// If the subscriber holds some of its notices, how many of those shown are newer.
     newer_than_held: Option<usize>,
+    /// The bytes of those that it must read again, to net them.
+    held_bytes: usize,
 }
 
 impl ShownLogs {
@@ -51,7 +53,9 @@ impl ShownLogs {
             && amending.may_net(listed.edge, &(0..u64::MAX))
             && amending.may_net(listed.edge, &listed.closed().0)
         {
-            log.holes.extend(holes_in(&listed.open(), listed.closed().0.clone(), amending));
+            let notice = listed.open();
+            log.held_bytes += notice.parts.iter().map(|part| part.bytes.len()).sum::<usize>();
+            log.holes.extend(holes_in(&notice, notice.epochs.clone(), amending));
         }
     }
 
@@ -193,8 +197,8 @@ impl Walk<'_> {
         if shown.newer_than_held.is_some() {
             put_notices(newer, self.out);
         }
-        // Each piece of a first window repeats the log, so it brings as much again.
-        self.lane_bytes = self.lane_bytes.saturating_add(shown.bytes.len());
+        // Each piece of a first window repeats or rereads the log, so it brings as much again.
+        self.lane_bytes = self.lane_bytes.saturating_add(shown.bytes.len() + shown.held_bytes);
         self.holes = shown.holes.into();
     }
 }

@@ -10,11 +10,6 @@ use super::Stream;
 use super::quiet::MAX_LANES;
 use crate::View;
 
-/// So many lanes take about the bytes of a board's paths alone.
-const FEW_LANES: usize = 8;
-/// How many rows of a board take the bytes of one lane: without `open`, `high` and `low`, and with any of them.
-const ROWS_PER_LANE: [usize; 2] = [50, 10];
-
 /// How a stream is proven. See [`Cursor::by_board`](tickproof_core::Cursor::by_board).
 #[derive(Clone, Debug)]
 pub(super) enum Route {
@@ -63,7 +58,7 @@ impl Stream {
     #[cold]
     fn prefers_board(&self, view: &View) -> bool {
         let (plan, state) = (&self.plan, &view.state);
-        let break_even = FEW_LANES + state.lanes() / ROWS_PER_LANE[usize::from(plan.reads_range)];
+        let break_even = plan.lanes_worth_board(state.lanes());
         // Only a search of its own lanes can find that a result is unchanged.
         let most = if plan.stride > plan.step { break_even.max(MAX_LANES) } else { break_even };
         let prefixes = plan.symbols.as_deref().unwrap_or_default();

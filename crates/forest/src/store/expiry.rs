@@ -137,6 +137,7 @@ impl Archive {
     pub(crate) fn expire(&self, view: &View) {
         self.loaded.age();
         let (pages, expiry) = (view.pages(), &mut *self.expiry.lock());
+        self.keep_notices(view, || !self.is_short(expiry));
         self.expire_at(expiry, pages, self.find_base(view, pages));
         let outages = self.shelf.lock().uncounted.stored(pages);
         // A failure costs only what would have been spared after a restart, so it must not stop the node.
@@ -168,21 +169,22 @@ impl Archive {
     /// Deletes what has expired, and gives up what is spared until the rest fits: the oldest first, and trades before
     /// summaries.
     fn make_room(&self, expiry: &Expiry) {
-        let Location { dir, disk } = &self.location;
-        let is_short = || {
-            expiry.limit_bytes.is_some_and(|limit| self.bytes_on_disk() > limit)
-                || disk.free_bytes(dir).is_ok_and(|free| free < LEAST_FREE_BYTES)
-        };
         let is_deferred = self.shelf.lock().defers_deleting;
-        if !is_deferred || is_short() {
+        if !is_deferred || self.is_short(expiry) {
             self.delete_expired();
         }
         for kind in [Kind::Trades, Kind::Page] {
-            while self.spares_outage(kind) && is_short() {
+            while self.spares_outage(kind) && self.is_short(expiry) {
                 self.shelf.lock().trim_spared(kind);
                 self.delete_expired();
             }
         }
+    }
+
+    fn is_short(&self, expiry: &Expiry) -> bool {
+        let Location { dir, disk } = &self.location;
+        expiry.limit_bytes.is_some_and(|limit| self.bytes_on_disk() > limit)
+            || disk.free_bytes(dir).is_ok_and(|free| free < LEAST_FREE_BYTES)
     }
 
     fn delete_expired(&self) {

@@ -10,6 +10,7 @@ mod lineage;
 mod loaded;
 mod location;
 mod milestones;
+mod old_notices;
 mod pack;
 mod page_file;
 mod record;

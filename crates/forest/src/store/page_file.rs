@@ -295,6 +295,11 @@ impl PageFile {
         self.keep(archive, loaded, || Ok(Notices::read(self.read(archive, *entry)?.into()).expect(GENUINE)))
     }
 
+    /// The same as they are stored.
+    pub fn stored_notices(&self, archive: &Archive) -> Result<Vec<u8>, Unavailable> {
+        self.read(archive, self.notices.as_ref().ok_or(Unavailable::Missing(self.id()))?.0)
+    }
+
     pub fn id(&self) -> FileId {
         FileId { kind: Kind::Page, page: self.header.page }
     }

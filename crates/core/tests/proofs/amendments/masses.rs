@@ -4,21 +4,19 @@ use std::sync::{Arc, LazyLock};
 
 use tickproof_core::codec::Encoded;
 use tickproof_core::{MAX_EDGE_AMENDMENTS, Seq};
-use tickproof_forest::{Checkpoint, Forest, PAGE_EPOCHS, Prover, Retention, Room, Unproven};
+use tickproof_forest::{
+    Checkpoint, Forest, PAGE_EPOCHS, Packing, Prover, Retention, Room, Unavailable, Unproven,
+};
 
 use super::{steady, to};
 use crate::history::trades;
-use crate::world::{Amend, Client, World, update};
+use crate::world::{Amend, Client, World, offer_bundle, update};
 
 /// So many full pages have more than 262,144 amendments.
 const PAGES: u64 = 66;
 
 /// Each of so many `symbols` trades in epoch 1. The trades of the second page are then corrected at the end of every page.
 fn corrected(symbols: usize, each_page: usize) -> World {
-    corrected_over(PAGES, symbols, each_page)
-}
-
-fn corrected_over(pages: u64, symbols: usize, each_page: usize) -> World {
     let early = (0..symbols).map(|n| format!("1 S{n} 5 1"));
     let tape = Vec::from_iter(
         early.chain((0..each_page).map(|n| format!("{} S{} 5 1", 32 + 32 * n / each_page, n % symbols))),
@@ -29,8 +27,8 @@ fn corrected_over(pages: u64, symbols: usize, each_page: usize) -> World {
     };
     World::amended(
         &trades(&tape),
-        (pages + 2) * PAGE_EPOCHS,
-        &Vec::<Amend>::from_iter((0..pages).flat_map(page)),
+        (PAGES + 2) * PAGE_EPOCHS,
+        &Vec::<Amend>::from_iter((0..PAGES).flat_map(page)),
     )
 }
 
@@ -78,9 +76,7 @@ fn a_result_tells_of_an_amendment_whose_page_has_expired() {
     serve_a_step_past_the_retention(false);
 }
 
-/// See `docs/known-issues.md`.
 #[test]
-#[should_panic(expected = "History(Expired)")]
 fn a_restarted_relay_tells_of_an_amendment_whose_page_has_expired() {
     serve_a_step_past_the_retention(true);
 }
@@ -146,10 +142,43 @@ fn an_old_result_is_served_however_many_amendments_came_later() {
     );
 }
 
+/// Both sides read all of the window's amendments again for each piece.
 #[test]
-#[ignore = "long"]
-fn a_filtered_window_nets_more_amendments_than_one_update_may_show() {
-    let world = corrected_over(210, 1, MAX_EDGE_AMENDMENTS);
-    let query = "SELECT vwap FROM amended_trades WHERE symbol = 'S0' AND price > 1 WINDOW 1h EVERY 1s";
-    assert!(first_result(&mut world.subscribe(query, world.last()), Room::default()) > 1);
+fn a_first_window_is_cut_no_finer_because_its_amendments_came_ahead() {
+    let (world, room) = (corrected(1, 300), Room { log_bytes: 0, ..Room::default() });
+    let query = "SELECT vwap FROM amended_trades WHERE symbol = 'S0' AND price > 1 WINDOW 1h";
+    let (mut client, packing) =
+        ([world.subscribe(query, world.last())], Packing { budget_bytes: 100, delegation: false });
+    while client[0].answers.is_empty() {
+        let mut bundle = Vec::new();
+        Prover::with_room(room).bundle(
+            world.views.last().unwrap(),
+            [(0, &mut client[0].stream)],
+            packing,
+            &mut bundle,
+        );
+        assert!(!bundle.is_empty() && offer_bundle(&bundle, &mut client, &mut world.keyring()).is_ok());
+    }
+    assert_eq!(client[0].updates.len(), 2);
+}
+
+#[test]
+fn the_expired_amendments_of_another_history_are_not_shown() {
+    let [lost, kept] = [9, 10].map(|seq| World::amended(&steady(400), 400, &[(64, Seq(seq), None)]));
+    let (dir, retention) = (tempfile::tempdir().unwrap(), Retention { trades_epochs: 32, pages_epochs: 32 });
+    let follow = |mut forest: Forest, world: &World| {
+        for view in &world.views[forest.view().end().0 as usize..] {
+            forest.follow(view.latest().unwrap().clone(), &mut world.keyring()).unwrap();
+            forest.flush().unwrap();
+        }
+        forest.view()
+    };
+    drop(follow(Forest::create(dir.path(), lost.feed, retention).unwrap(), &lost));
+    assert!(dir.path().join("notices-1").exists());
+    let checkpoint = kept.views[399].checkpoint().unwrap();
+    let view =
+        follow(Forest::restore(dir.path(), retention, &checkpoint, &mut kept.keyring()).unwrap(), &kept);
+    let mut client = kept.subscribe("SELECT count FROM trades WHERE symbol = 'A' WINDOW 1s EVERY 38s", 19);
+    let outcome = Prover::default().advance(&view, &mut client.catch_up(19).stream, 0, &mut Vec::new());
+    assert_eq!(outcome, Err(Unavailable::Expired.into()));
 }
