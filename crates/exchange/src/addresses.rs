@@ -42,7 +42,10 @@ impl NodeAddresses {
 /// Checks that `address` is one that subscribers can dial: `host:port`, or a URL.
 pub fn check_relay_address(address: &str) -> Result<()> {
     let parsed = address.parse::<Address>().ok().with_context(|| {
-        format!("{address:?} is not an address such as HOST:PORT, tls://HOST:PORT or wss://HOST/PATH")
+        format!(
+            "{:?} is not an address such as HOST:PORT, tls://HOST:PORT or wss://HOST/PATH",
+            hide_address(address)
+        )
     })?;
     check_address(&parsed.endpoint())
 }

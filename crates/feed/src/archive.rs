@@ -7,8 +7,7 @@ use std::path::Path;
 use serde::{Deserialize, Serialize};
 use tickproof_core::Feed;
 
-use crate::caller::ask;
-use crate::wire::web::{self, Socket};
+use crate::caller::ask_as_stranger;
 use crate::wire::{self, ArchiveState, CallError, Reply, Request};
 use crate::{Credentials, CredentialsError};
 
@@ -35,10 +34,8 @@ impl ArchiveFile {
 
 /// Asks the relay at `address` how it is doing as the archive, if it is one. A relay of an earlier release hangs up.
 pub async fn inspect_archive(feed: &Feed, address: &str) -> Result<Option<ArchiveState>, CallError> {
-    let call = async |mut socket: Socket| match ask(&mut socket, &Request::Archive).await? {
+    match ask_as_stranger(feed, address, &Request::Archive).await? {
         Reply::Archive(state) => Ok(state),
         _ => Err(wire::invalid("the answer is not about the archive").into()),
-    };
-    let direct = async { call(Socket::Left(wire::connect(address, (feed.id, 0), false, None).await?)).await };
-    web::either_way(direct, async { call(web::connect(address, feed).await?).await }).await
+    }
 }

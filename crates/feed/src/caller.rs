@@ -234,18 +234,26 @@ pub async fn read_epochs(
     Ok(true)
 }
 
-async fn as_stranger(feed: &Feed, address: &str) -> Result<Socket, CallError> {
-    wire::connect(address, (feed.id, 0), false, None).await.map(Socket::Left)
+/// Makes one call, directly or through a web server in front of the node.
+pub(crate) async fn ask_as_stranger(
+    feed: &Feed,
+    address: &str,
+    request: &Request,
+) -> Result<Reply, CallError> {
+    let direct = async {
+        ask(&mut Socket::Left(wire::connect(address, (feed.id, 0), false, None).await?), request).await
+    };
+    web::either_way(direct, async { ask(&mut web::connect(address, feed).await?, request).await }).await
 }
 
 /// Asks the exchange node or relay at `address` about itself. Nothing in the answer is checked.
 pub async fn inspect(feed: &Feed, address: &str) -> Result<Report, CallError> {
-    report(&mut as_stranger(feed, address).await?, &Request::Report).await
+    into_report(ask_as_stranger(feed, address, &Request::Report).await?)
 }
 
 /// Hands a signed list to the node at `address`, and returns its report from after that.
 pub async fn offer_relays(feed: &Feed, address: &str, list: &RelayList) -> Result<Report, CallError> {
-    report(&mut as_stranger(feed, address).await?, &Request::Relays(list.clone())).await
+    into_report(ask_as_stranger(feed, address, &Request::Relays(list.clone())).await?)
 }
 
 /// Shows new credentials to the node at `address`, which from then on takes those that they replace for a stranger's.
@@ -266,7 +274,11 @@ pub fn decode<T: Encoded>(packed: &[u8], limit: usize) -> Result<T, Malformed> {
 }
 
 pub(crate) async fn report(socket: &mut Socket, request: &Request) -> Result<Report, CallError> {
-    match ask(socket, request).await? {
+    into_report(ask(socket, request).await?)
+}
+
+fn into_report(reply: Reply) -> Result<Report, CallError> {
+    match reply {
         Reply::Report(report) => Ok(*report),
         _ => Err(invalid("the answer is no report").into()),
     }

@@ -5,8 +5,8 @@ use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use tickproof_exchange::{Operator, RecoverOptions, Recovered, UnknownAddress, check_address};
-use tickproof_feed::wire::endpoint;
+use tickproof_core::secret::hide_address;
+use tickproof_exchange::{Operator, RecoverOptions, Recovered, UnknownAddress, check_relay_address};
 
 use crate::exit::bad_input;
 
@@ -24,7 +24,7 @@ pub struct Args {
     #[arg(long, value_name = "FILE")]
     operator: PathBuf,
     /// Go on without the relay or member at this address. Trades that only it holds are lost. Can be given several times
-    #[arg(long, value_name = "HOST:PORT")]
+    #[arg(long, value_name = "ADDRESS")]
     without: Vec<String>,
     /// The most that one relay may put into the folder `salvage`, which is beside operator.toml
     #[arg(long, value_name = "GIB", default_value_t = (RecoverOptions::default().salvage_bytes >> 30) as u32)]
@@ -33,8 +33,10 @@ pub struct Args {
 
 #[tokio::main(flavor = "current_thread")]
 pub async fn run(Args { operator, without, salvage_gib }: Args) -> Result<()> {
-    without.iter().try_for_each(|address| check_address(endpoint(address))).map_err(bad_input)?;
     let (operator, mut seen) = (Operator::load(operator)?, BTreeMap::<String, (Instant, bool)>::new());
+    let listed = operator.feed_file()?.relays;
+    let without = Vec::from_iter(without.into_iter().map(|address| in_full(address, &listed)));
+    without.iter().try_for_each(|address| check_relay_address(address)).map_err(bad_input)?;
     for address in &without {
         errln!(
             "warning: acknowledged trades that only {address} holds will be lost, if the exchange needs a recovery"
@@ -55,6 +57,14 @@ pub async fn run(Args { operator, without, salvage_gib }: Args) -> Result<()> {
         Ok(None) => Ok(outln!("the exchange signs, so there is nothing to recover")?),
         Err(error) if error.is::<UnknownAddress>() => Err(bad_input(error)),
         Err(error) => Err(error),
+    }
+}
+
+/// Messages hide a URL's path, so that form names a relay too, unless it fits several.
+fn in_full(address: String, listed: &[String]) -> String {
+    match Vec::from_iter(listed.iter().filter(|relay| hide_address(relay) == address))[..] {
+        [relay] => relay.clone(),
+        _ => address,
     }
 }
 

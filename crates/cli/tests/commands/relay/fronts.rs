@@ -59,3 +59,14 @@ fn a_relay_counts_as_full_when_one_address_can_have_no_more_connections() {
     let _held = Vec::from_iter((0..140).map(|_| TcpStream::connect(&relay.address).unwrap()));
     wait_until("it is full", || (0.99..1.02).contains(&relay.metric("seats_used")));
 }
+
+#[test]
+fn status_reaches_a_listed_relay_behind_nginx() {
+    let network = Network::start(1);
+    let relay = OwnRelay::start(&network, &[]);
+    let Some((_nginx, front)) = nginx(&network, "relay.md", &[&relay.address]) else { return };
+    network.run(&["relays", "add", "--operator=operator.toml", &format!("ws://{front}")]).succeeds();
+    wait_until("status passes", || {
+        network.run(&["status", "--feed=feed.toml", "--quick"]).exit_code() == Some(0)
+    });
+}
