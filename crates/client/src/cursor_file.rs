@@ -195,8 +195,13 @@ impl CursorFile {
     }
 
     fn sync(&mut self) -> io::Result<()> {
-        if self.recording.is_some() {
-            return self.save(self.cursor.output.clone());
+        if let Some((_, recording)) = &self.recording {
+            // The note of what the recording holds takes a whole save, and only shortens the way back.
+            if self.has_started || self.synced_at.elapsed() >= SYNC_EVERY {
+                return self.save(self.cursor.output.clone());
+            }
+            let synced = recording.sync_data().and_then(|()| self.file.file().sync_data());
+            return synced.inspect_err(|_| self.is_behind = true);
         }
         self.file.file().sync_data().inspect_err(|_| self.is_behind = true)?;
         (self.synced_at, self.has_moved) = (Instant::now(), false);

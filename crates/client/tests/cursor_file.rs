@@ -233,22 +233,3 @@ fn a_time_in_the_place_of_an_epoch_is_refused() {
     stored["queries"][0]["next_epoch"] = feed().genesis_ns.into();
     assert!(matches!(Cursor::read(stored.to_string().as_bytes(), &feed()), Err(CursorError::Epoch(_))));
 }
-
-#[test]
-fn results_that_come_faster_than_syncs_are_each_synced() {
-    let dir = tempfile::tempdir().unwrap();
-    let mut file = CursorFile::open(dir.path().join("place"), &feed(), &[TRADES]).unwrap();
-    // With a recording, a sync shows in the file.
-    let _recording = file.open_recording(&dir.path().join("proofs"), &feed(), false).unwrap();
-    for last in (2..60).step_by(3) {
-        for epoch in last - 2..=last {
-            if last < 30 {
-                file.hand_out(0, file.cursor().place(0)).unwrap();
-            }
-            file.advance(0, file.cursor().place_after_epoch(0, Epoch(epoch), 0), 0).unwrap();
-        }
-        let stored: serde_json::Value = serde_json::from_slice(&fs::read(file.path()).unwrap()).unwrap();
-        let synced = stored["proven"]["places"][0]["next_epoch"].as_u64();
-        assert!(synced >= Some(last), "a power cut would repeat several results");
-    }
-}

@@ -67,7 +67,7 @@ impl Driver {
     async fn fill(&mut self) -> End {
         let (subscription, mut ticks) = (self.subscription.clone(), interval_at(Instant::now() + TICK, TICK));
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
-        loop {
+        while subscription.seat.lock().is_some() {
             let len = subscription.log().len();
             if !subscription.has_readers() && self.replay.is_none() {
                 subscription.taken.fetch_max(len, Relaxed);
@@ -84,6 +84,7 @@ impl Driver {
             // A replay always has another event, and must not keep the thread.
             tokio::task::yield_now().await;
         }
+        End::Closed
     }
 
     async fn next_event(&mut self) -> Result<Event, End> {
@@ -168,7 +169,7 @@ impl Driver {
             (&self.subscription, if self.replay.is_some() { 0 } else { LINGER_TICKS });
         let is_idle =
             || !subscription.has_readers() && subscription.idle_ticks.fetch_add(1, Relaxed) >= linger;
-        if self.hub.forget_if(subscription, |_| is_idle()) || subscription.seat.lock().is_none() {
+        if self.hub.forget_if(subscription, |_| is_idle()) {
             return Err(End::Closed);
         }
         self.merge()?;

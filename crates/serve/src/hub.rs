@@ -171,7 +171,9 @@ impl Hub {
         self.subscriptions.take().map(Arc::new).or_else(|full| {
             let idle = topics.values().flatten().find(|it| !it.has_readers()).cloned().ok_or(full)?;
             forget(topics, &idle);
-            Ok(idle.seat.lock().take().expect("only a forgotten subscription has no seat"))
+            let seat = idle.seat.lock().take().expect("only a forgotten subscription has no seat");
+            idle.moved.notify_one();
+            Ok(seat)
         })
     }
 

@@ -155,7 +155,8 @@ fn failure(path: &Path, error: RecordingError, place: u64, results: u64) -> anyh
     match error {
         RecordingError::Retired(serial) => {
             anyhow!(
-                "{name}: {reason}. If you have had this file since before then, pass --lowest-serial {serial}"
+                "{name}: {reason}. If you have had this file since before then, pass --lowest-serial {serial}. \
+                 If a recovery retired that key, it may have given these results up"
             )
         }
         RecordingError::NotRecording => BadInput(format!("{name}: {reason}")).into(),

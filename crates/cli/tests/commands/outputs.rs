@@ -1,10 +1,10 @@
 //! What `watch --cursor` makes of files that a crash or another program has had a hand in.
 
 use std::fs::{self, File};
-use std::io::Write;
+use std::io::{BufRead, BufReader, Write};
 use std::os::unix::fs::PermissionsExt;
 use std::path::PathBuf;
-use std::process::Stdio;
+use std::process::{Command, Stdio};
 use std::time::{Duration, UNIX_EPOCH};
 
 use rustix::fs::XattrFlags;
@@ -14,7 +14,7 @@ use sha2::{Digest, Sha256};
 use tickproof_core::{Epoch, Query};
 use tickproof_lab::cluster::Node;
 
-use crate::support::{Network, command, results, wait_until};
+use crate::support::{Network, PROGRAM, command, results, skip, wait_until};
 
 const COUNT: &str = "SELECT count FROM trades WINDOW 1s";
 const VOLUME: &str = "SELECT volume FROM trades WINDOW 1s";
@@ -70,19 +70,6 @@ impl<'a> Desk<'a> {
                 return place;
             }
         }
-    }
-
-    /// Leaves a terminal's cursor four results past its last sync, as a run of 0.4.0 could, and returns it.
-    fn outrun_syncs(&self, args: &[&str]) -> Value {
-        let [synced, mut place] = ["2", "4"].map(|count| {
-            assert!(
-                self.watch(&[args, &["--count", count]].concat(), Stdio::null()).wait().unwrap().success()
-            );
-            serde_json::from_str::<Value>(&self.text("place")).unwrap()
-        });
-        place["proven"] = synced["proven"].clone();
-        fs::write(self.path("place"), place.to_string()).unwrap();
-        place
     }
 
     /// The epochs of the lines that have `column`, which must all be whole.
@@ -417,7 +404,7 @@ fn a_recording_has_no_gap_after_losing_what_was_not_synced() {
     for (is_file, leaves_zeros) in [(true, false), (false, false), (false, true)] {
         let (desk, args) = (Desk::new(&network), with(&["--record", "proofs"]));
         let output = || if is_file { desk.append("out").into() } else { Stdio::null() };
-        let place = if is_file { desk.kill(&args, output) } else { desk.outrun_syncs(&args) };
+        let place = desk.kill(&args, output);
         let (proofs, synced) = (desk.append("proofs"), place["proven"]["length"].as_u64().unwrap_or(36));
         let length = proofs.metadata().unwrap().len();
         proofs.set_len(synced).unwrap();
@@ -588,4 +575,49 @@ fn a_reader_that_leaves_results_in_the_pipe_is_told_that_it_has_fallen_behind() 
     let events = Vec::from_iter(events.map(Result::unwrap));
     assert_eq!(results(&events, 0).last().unwrap()["fresh"], false);
     assert!(events.iter().any(|event| event["event"] == "stale"));
+}
+
+#[test]
+#[ignore = "long"]
+fn but_not_one_that_has_left_only_another_programs_line_there() {
+    let network = Network::start(1);
+    let (desk, (reader, mut writer)) = (Desk::new(&network), std::io::pipe().unwrap());
+    let query = format!("{COUNT} EVERY 4s");
+    let mut watch = desk.watch(&["--json", "--count", "2", &query], writer.try_clone().unwrap());
+    let mut lines = BufReader::new(reader).lines().map(Result::unwrap).filter(|it| it.contains("rows"));
+    lines.next().unwrap();
+    desk.finish(&["--count", "15", COUNT]);
+    writer.write_all(b"another program\n").unwrap();
+    assert!(watch.wait().unwrap().success());
+    assert!(lines.next().unwrap().contains(r#""fresh":true"#));
+}
+
+#[test]
+fn a_terminals_cursor_is_synced_before_each_result_however_fast_they_come() {
+    let network = Network::start(1);
+    for more in [&[][..], &["--record", "proofs"]] {
+        let desk = Desk::new(&network);
+        desk.finish(&["--from", "20", "--count", "1", COUNT]);
+        let traced = Command::new("strace")
+            .args([
+                "-y",
+                "-o",
+                "calls",
+                "-e",
+                "trace=write,fsync,fdatasync",
+                PROGRAM,
+                "watch",
+                "--feed=feed.toml",
+            ])
+            .args(with(&[more, &["--count", "20"]].concat()))
+            .current_dir(desk.dir.path())
+            .stdout(Stdio::null())
+            .status();
+        let Ok(status) = traced else { return skip("strace is not installed") };
+        assert!(status.success());
+        let calls = desk.text("calls");
+        let gaps = Vec::from_iter(calls.split("write(1</dev/null>"));
+        let syncs = |gap: &&str| gap.lines().any(|call| call.contains("sync(") && call.contains("place"));
+        assert!(gaps.len() == 21 && gaps.iter().all(syncs), "{calls}");
+    }
 }

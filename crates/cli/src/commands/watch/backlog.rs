@@ -26,10 +26,16 @@ impl Backlog {
         self.results.extend(recent.filter(|_| bytes > 0).map(|epoch| (self.printed_bytes, epoch)));
     }
 
-    /// Whether the reader's next result has grown old in the pipe.
-    pub fn is_old(&mut self, client: &Client) -> io::Result<bool> {
+    /// Call now and then, since what another program writes later would pass for results that are still unread.
+    pub fn forget_read(&mut self) -> io::Result<()> {
         let read_bytes = self.printed_bytes.saturating_sub(ioctl_fionread(io::stdout())?);
         self.results.drain(..self.results.partition_point(|(end, _)| *end <= read_bytes));
+        Ok(())
+    }
+
+    /// Whether the reader's next result has grown old in the pipe.
+    pub fn is_old(&mut self, client: &Client) -> io::Result<bool> {
+        self.forget_read()?;
         Ok(self.results.front().is_some_and(|(_, epoch)| !client.is_fresh(*epoch)))
     }
 }

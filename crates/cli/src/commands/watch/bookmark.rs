@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail};
 use rustix::fs::{FileType, fstat};
-use tickproof_client::{Cursor, CursorError, CursorFile, Epoch, Event, Feed, History, Place, RecordFile};
+use tickproof_client::{Cursor, CursorError, CursorFile, Epoch, Event, Feed, Place, RecordFile};
 
 use super::printed::{Mark, OutputFile};
 use super::{Args, Taken};
@@ -133,7 +133,7 @@ impl Bookmark {
         self.mark().context(UNSAVED)
     }
 
-    /// Only the output knows which results are whole in it, so the saved places are no more than a hint.
+    /// Only the output knows which results are whole in it, so a saved place could skip or repeat some.
     fn require_after(&self, output: &Path, args: &Args) -> Result<()> {
         let cursor = self.cursor().follow(&args.queries)?;
         let noted =
@@ -141,18 +141,12 @@ impl Bookmark {
         if !args.after.is_empty() && noted.iter().all(|query| is_named(args, *query)) {
             return Ok(());
         }
-        let flags = String::from_iter(noted.iter().map(|query| match cursor.place(*query) {
-            Place { last_epoch: Some(epoch), mark: Some(mark), .. } => {
-                format!(" --after {query}={epoch}@{}", History::of_mark(mark, epoch))
-            }
-            Place { last_epoch: Some(epoch), .. } => format!(" --after {query}={epoch}"),
-            _ => format!(" --after {query}=EPOCH"),
-        }));
+        let flags = String::from_iter(noted.iter().map(|query| format!(" --after {query}=EPOCH@HISTORY")));
         let remedy = match cursor.next_epochs().flatten().min().filter(|_| noted.is_empty()) {
             Some(next) => {
                 format!("remove the cursor and give --from {next}, the first result that it has not noted")
             }
-            None => format!("name the last result that you have of each query. The cursor suggests{flags}"),
+            None => format!("name the last result that you have of each query, as{flags}"),
         };
         bail!(BadInput(format!(
             "the last run was cut short, and its output {} has been moved, removed or rewritten. Put it back, or {remedy}",

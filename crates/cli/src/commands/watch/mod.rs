@@ -146,11 +146,16 @@ pub async fn run(args: Args) -> Result<()> {
     if interrupted && args.count.is_some() { Err(Interrupted.into()) } else { Ok(()) }
 }
 
-/// The next event. The client wakes at least twice a second meanwhile, and the cursor keeps up each time.
-async fn next(client: &mut Client, bookmark: &mut Option<Bookmark>) -> Result<Option<Event>> {
+/// The next event. The client wakes at least twice a second meanwhile, and the cursor and the backlog keep up each time.
+async fn next(
+    client: &mut Client,
+    bookmark: &mut Option<Bookmark>,
+    backlog: &mut Option<Backlog>,
+) -> Result<Option<Event>> {
     poll_fn(|context| {
         let event = client.poll_next_unpin(context);
         bookmark.iter_mut().try_for_each(|bookmark| bookmark.keep_up(client.lowest_serial()))?;
+        backlog.iter_mut().try_for_each(Backlog::forget_read)?;
         Poll::map(event, Ok)
     })
     .await
@@ -243,7 +248,7 @@ impl Watch {
                 biased;
                 () = &mut stopped => return Ok(true),
                 () = self.display.wants_refresh() => self.display.refresh()?,
-                event = next(&mut self.client, &mut self.bookmark) => match event? {
+                event = next(&mut self.client, &mut self.bookmark, &mut self.backlog) => match event? {
                     Some(event) => self.take(event)?.map_or(Ok(()), |taken| self.print(taken))?,
                     None => return Ok(false),
                 },
@@ -265,7 +270,7 @@ impl Watch {
                 biased;
                 () = &mut stopped => return self.await_last(exec).await.map(|()| true),
                 steps = exec.finish(), if is_running => self.acknowledge(steps?)?,
-                event = next(&mut self.client, &mut self.bookmark), if takes => match event? {
+                event = next(&mut self.client, &mut self.bookmark, &mut self.backlog), if takes => match event? {
                     Some(event) => self.take(event)?.into_iter().for_each(|taken| exec.push(taken)),
                     None => has_more = false,
                 },
