@@ -9,17 +9,24 @@ In one run, a machine is paused for 10 s with all its clocks, and its relay is 1
 Only the length of that time can change, and it is up to four minutes. **A nonce on every renewal, with a bound that lasts 45 s, was tried.** It failed 13 of the simulator's 315 short tests.
 Some only count nonces or packets. In others, results were still not fresh after an outage of the exchange had ended, a held nonce spoilt a good bound, and a failover took 3.5 s. That is a common harm in exchange for a rare one that it only shortens, so it was dropped.
 
-Left to try: keep the long bound for deadlines, but let only a recent nonce make a result fresh, and ask for one at the first update after an outage.
+**A second try kept every unlapsed bound,** each for 45 s, and went by the lowest. That deletes both rules by which a bound yields. Timers must be set again as of the instant before a bound lapses, or queries turn stale at each lapse.
+A nonce rode on every renewal, or went alone after 30 s. False freshness then ended within 45 s, and all the subscriber's tests passed except three: two count nonces, and one is the paused run itself.
+
+But 25 of the 74 long tests of crowds failed, and one quick one. Most missed by a little, and no control shows how many any change of timing would move. Some costs look real:
+
+- Where 59 of 60 relays hold nonces, up to 14 subscribers turned stale, against 2.
+- After a halt of 20 s, subscribers sent up to 28.7 packets in the busiest second, against 22.8.
+- The longest wait when a region is lost was 2.58 s at p99, against a limit of 2.
+
+So it is not merged. Left to try: let lapsed bounds still set the deadlines of delivery, so that only the verdict and the search for an answer depend on a recent nonce.
 
 ## Time passes after the verdict
 
-A process can be stopped between its last reading of the clock and its write, and a pipe can hold a line for any time. A further check only moves that gap.
+A process can be stopped between its last reading of the clock and its write, and a pipe can hold a line for any time. A further check only moves that gap. A backlog in a pipe is [noticed](bugs/slow-pipe-reader-is-not-told.md), and one in a socket could be.
 
 ## A kill comes between an effect and the cursor's write
 
 A kill just before the application's effect and one just after it leave the same cursor. The next run must repeat the result or skip it, and it repeats it. A place that is stored with the effect has no such gap.
-
-A power cut can repeat more: the results that came faster than the cursor was synced. A sync for each would end that, but a client could then take only as many results a second as its disk takes syncs. That was not tried.
 
 ## A cursor of 0.1.0
 
@@ -28,3 +35,11 @@ It is the same before a query's first result as after an earlier one. Holding ba
 ## A JavaScript function loses a race
 
 A function that awaits `next()` and reads the event looks the same whether or not anyone still waits for that function. Code that is compiled for ES2016 calls `then` just as `Promise.race` does, so a step that it has not read yet looks like one that lost a race.
+
+## A second opinion
+
+An independent model tester tried to tell each pair of runs apart, mostly by reading. It could not for a kill before the cursor's write, a removed output, a lost race, a cursor of 0.1.0, a recorder's zoned instants, a place with only an epoch, or the silence of `ON CHANGE`. It could for these, which therefore have a fix left to try:
+
+- A recording of 0.3.0 across two restarts lacks two epochs that a hash in the file covers. It found them in 2,894 tries.
+- Two heads of one epoch have different stints, so `verify` could go on past them and still fail at the end.
+- A native `Promise.race` gives `then` other callbacks than compiled code does.

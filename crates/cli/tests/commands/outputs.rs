@@ -321,7 +321,14 @@ fn a_run_stops_when_its_file_is_truncated() {
         wait_until("it prints", || desk.text("out").matches("count").count() > 1);
         desk.append("out").set_len(0).unwrap();
         assert_eq!(run.wait().unwrap().code(), Some(1));
-        assert_eq!(desk.watch(&with(&["--count", "1"]), desk.append("out")).wait().unwrap().code(), Some(2));
+        let args = [&["watch", "--feed=feed.toml", "--count=1"], &RESUMING[..]].concat();
+        let next = command(desk.dir.path(), &args)
+            .stdout(desk.append("out"))
+            .stderr(Stdio::piped())
+            .output()
+            .unwrap();
+        assert_eq!(next.status.code(), Some(2));
+        assert!(String::from_utf8(next.stderr).unwrap().contains("--after 0=EPOCH"), "it guesses a place");
     }
 }
 
