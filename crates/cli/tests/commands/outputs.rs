@@ -623,7 +623,8 @@ fn a_terminals_cursor_is_synced_before_each_result_however_fast_they_come() {
         let Ok(status) = traced else { return skip("strace is not installed") };
         assert!(status.success());
         let calls = desk.text("calls");
-        let gaps = Vec::from_iter(calls.split("write(1</dev/null>"));
+        // A result's line starts with its year.
+        let gaps = Vec::from_iter(calls.split(r#"write(1</dev/null>, "2"#));
         let syncs = |gap: &&str| gap.lines().any(|call| call.contains("sync(") && call.contains("place"));
         assert!(gaps.len() == 21 && gaps.iter().all(syncs), "{calls}");
     }
