@@ -17,11 +17,11 @@ The prover now counts bytes and work as the verifier does, and refuses only past
 
 One run checked the third row: a first window with 790,528 records took 5.6 MB and verified, and one with 811,008 was refused. 0.4.0's `watch` followed a board through 96,000 busts.
 
-**That is still a limit.** The refusal now names it, and `an_old_result_is_served_however_many_amendments_came_later` is expected to fail.
+**That is still the limit for a subscriber of 0.4.0.** Later ones get longer [logs in pieces](logs-in-pieces.md).
 
 ## What was weighed
 
-None of these was built.
+Only the last was built, and later.
 
 | Design | Why not |
 |---|---|
