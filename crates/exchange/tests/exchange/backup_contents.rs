@@ -6,6 +6,7 @@ use std::path::{Path, PathBuf};
 use tickproof_forest::{FileId, Kind, PAGE_EPOCHS};
 
 use crate::cluster::{Cluster, eventually, fresh_addresses};
+use crate::relay::Relay;
 
 fn back_up(cluster: &Cluster) -> PathBuf {
     let backup = cluster.dir.path().join("backup");
@@ -52,7 +53,11 @@ fn a_backup_keeps_the_salvaged_trades() {
 
 /// The archive never runs, and the member keeps three seconds of trades.
 fn restore_while_the_archive_is_down(is_set_before_backup: bool) {
-    let (mut cluster, archive) = (Cluster::init(1, Vec::new()), fresh_addresses().address);
+    let (mut cluster, archive) =
+        (Cluster::init(1, vec![fresh_addresses().address]), fresh_addresses().address);
+    // Acknowledgements need some relay that runs.
+    let relay = Relay::start(&cluster, 0);
+    relay.listen();
     let config = cluster.dir.path().join("exchange-0/node.toml");
     cluster.restart(0);
     let page = cluster.stream("before").publish(5).epoch / PAGE_EPOCHS;
