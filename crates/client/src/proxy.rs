@@ -3,10 +3,12 @@
 use std::net::SocketAddr;
 use std::{env, fmt, io};
 
+use fast_socks5::client::{Config, Socks5Stream};
+use fast_socks5::util::target_addr::{TargetAddr, ToTargetAddr};
+use fast_socks5::{AuthenticationMethod, Socks5Command};
 use hyper_util::client::proxy::matcher::{Intercept, Matcher};
 use tickproof_dial::Request;
 use tickproof_session::Address;
-use tokio_socks::tcp::Socks5Stream;
 
 use crate::pipe::Pipe;
 
@@ -90,12 +92,14 @@ impl Proxy {
         let target = relay.endpoint();
         match self.found.uri().scheme_str() {
             // The proxy looks the name up.
-            Some("socks5h") => self.by_socks(pipe, target).await,
+            Some("socks5h") => {
+                self.by_socks(pipe, (relay.host.trim_matches(['[', ']']), relay.port).to_target_addr()?).await
+            }
             Some("socks5") => {
                 // Which family works from here says nothing of the proxy's network, and nearly every one has IPv4.
                 let address =
                     tickproof_dial::resolve(&target).await?.into_iter().min_by_key(SocketAddr::is_ipv6);
-                self.by_socks(pipe, address.ok_or(io::ErrorKind::NotFound)?.to_string()).await
+                self.by_socks(pipe, TargetAddr::Ip(address.ok_or(io::ErrorKind::NotFound)?)).await
             }
             _ => self.by_http(pipe, target).await,
         }
@@ -109,14 +113,15 @@ impl Proxy {
         Ok(tickproof_dial::upgrade(pipe, request).await?.connection)
     }
 
-    async fn by_socks(&self, pipe: Box<dyn Pipe>, target: String) -> io::Result<Box<dyn Pipe>> {
-        let opened = match self.found.raw_auth() {
-            Some((user, password)) => {
-                Socks5Stream::connect_with_password_and_socket(pipe, target, user, password).await
-            }
-            None => Socks5Stream::connect_with_socket(pipe, target).await,
-        };
-        opened.map(Socks5Stream::into_inner).map_err(io::Error::other)
+    async fn by_socks(&self, pipe: Box<dyn Pipe>, target: TargetAddr) -> io::Result<Box<dyn Pipe>> {
+        let login = self.found.raw_auth().map(|(user, password)| AuthenticationMethod::Password {
+            username: user.into(),
+            password: password.into(),
+        });
+        let opened = Socks5Stream::use_stream(pipe, login, Config::default()).await;
+        let mut stream = opened.map_err(io::Error::other)?;
+        stream.request(Socks5Command::TCPConnect, target).await.map_err(io::Error::other)?;
+        Ok(stream.get_socket())
     }
 }
 

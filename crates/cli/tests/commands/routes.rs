@@ -219,7 +219,6 @@ fn all_proxy_names_an_http_or_socks_proxy_unless_https_proxy_does() {
 }
 
 #[test]
-#[should_panic(expected = "a password is required")]
 fn a_socks_user_needs_no_password() {
     let network = Network::start(1);
     let (socks, _asked) = socks_proxy(network.relay(0));
