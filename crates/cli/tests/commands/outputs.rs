@@ -629,3 +629,20 @@ fn a_terminals_cursor_is_synced_before_each_result_however_fast_they_come() {
         assert!(gaps.len() == 21 && gaps.iter().all(syncs), "{calls}");
     }
 }
+
+#[test]
+#[should_panic = "the rotation has lost results"]
+fn known_issue_a_run_goes_on_from_the_copy_that_copytruncate_made() {
+    let network = Network::start(1);
+    let desk = Desk::new(&network);
+    let mut run = desk.watch(&RESUMING, desk.append("out"));
+    wait_until("it prints", || desk.text("out").contains("count"));
+    let copy = desk.text("out");
+    fs::write(desk.path("out.1"), &copy).unwrap();
+    let next = format!(" epoch={} ", copy.matches("count").count());
+    wait_until("it prints more", || desk.text("out").contains(&next));
+    desk.append("out").set_len(0).unwrap();
+    run.wait().unwrap();
+    desk.watch(&with(&["--count", "1"]), desk.append("out")).wait().unwrap();
+    assert!(desk.text("out").contains(&next), "the rotation has lost results");
+}
