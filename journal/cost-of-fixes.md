@@ -75,3 +75,12 @@ The same ran on a later day. No run had a wrong, skipped or repeated result.
 
 The wait's p99 is 16 to 32 ms longer in each pair. Three earlier pairs that day were worse in both releases: the host withheld about 200 CPU-seconds or more in four of the six runs, all six
 left some subscribers not held, and their figures were not kept.
+
+## The first fixes after 0.4.0, on a relay's hot path
+
+`audience.toml` ran with 8,000 subscribers on a quiet machine, on 60a449b4 and 810f3af7 alternately. Every result was on time. This light load says nothing of capacity, or of the time to an acknowledgement.
+
+| | Relay cores in three runs | Relay memory |
+|---|---|---|
+| 60a449b4 | 0.708, 0.664, 0.680 | 1,256 to 1,276 MB |
+| 810f3af7 | 0.668, 0.687, 0.684 | 1,289 to 1,291 MB |
