@@ -119,6 +119,7 @@ class Disasters:
         yield address
         process.kill()
         process.wait()
+        disks.wipe(home)
 
     def _restore_what_no_relay_has(self) -> None:
         """A backup holds every trade that was acknowledged before it, even just before.
@@ -128,8 +129,8 @@ class Disasters:
         """
         recorder, started, what = self._recorder, time.time_ns(), "restore what no relay has"
         self._let_any_relay_confirm()
-        with self._private_relay() as relay:
-            self._changes.list_relays("add", [relay])
+        with self._private_relay() as relay, fronts.front(fronts.web_server, relay) as front:
+            self._changes.list_relays("add", [front])
             recorder.wait_for(self._changes.back_up, "a backup")  # so that the next is quick
             for member in self._members:
                 sandbox.cut(
@@ -140,7 +141,7 @@ class Disasters:
             publisher = recorder.publisher("backed-up", RATE, 1)
             publisher.wait(SECONDS)
             recorder.wait_for(self._changes.back_up, "a backup")
-        self._changes.list_relays("remove", [relay])
+        self._changes.list_relays("remove", [front])
         for member in self._members:
             member.kill()
         dropped = sum(sandbox.mend(f"cut{member.host.group}") for member in self._members)
