@@ -8,7 +8,7 @@
 The first attempt used the existing `Resume`, which begins a stint at the open epoch. The bug still showed: the leader closes epochs as soon as it wakes, before it knows of the cold start.
 The second used `Restart` at every cold start, and a fault test caught it. The former leader's log may end with an uncommitted record of such a head. After a rollback that record was committed, and the epoch had two heads.
 
-**Still open.** If a deposed leader's image holds epochs that only it had closed, and it restarts and leads after a rollback, the stint begins after those epochs.
+**What it missed.** If a deposed leader's image holds epochs that only it had closed, and it restarts and leads after a rollback, the stint began after those epochs. [A later fix](deposed-leaders-image-hides-a-branch.md) deals with that.
 
 **Test.** `doubts::histories::a_quick_cold_start_begins_a_stint_under_a_leader_that_has_kept_running`, and the model `stints`.
 
