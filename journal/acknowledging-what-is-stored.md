@@ -18,7 +18,22 @@ The model `custody` runs the rules of `checklist.rs` over 50,212 states. It find
 - Waiting for every listed relay, or for half of them, lets companies that are not trusted stop trading.
 - Waiting for the archive alone lets one machine stop trading.
 - A fallback after a timeout is unsafe, since a rollback erases the record that it was taken.
+- At first every own relay with a new folder counted as silent. The audit then halted, because its two own relays first linked during a cold start. Now only an established one does.
 - Receipts were first served on the history's thread. That has a low priority, and on overloaded cores many tests ran out of time, so receipts and the relay's journal moved to the live runtime.
+
+## The time to an acknowledgement
+
+This is from a row's entry into `publish` to its line in `--acks`, for 900 rows at 77 a second. Each line is one run of a debug build with three members and two listed relays, on a busy machine.
+The folders were in memory and all nodes on loopback, so a real feed adds a round trip and a sync. The full rate has not been measured.
+
+| Feed | Median, ms | p99, ms | Worst, ms |
+|---|---|---|---|
+| Before the rule | 58 | 106 | 109 |
+| No witness | 60 | 109 | 111 |
+| No witness, and only relays of 0.4.0 | 157 | 287 | 308 |
+| Two witnesses | 64 | 114 | 122 |
+| One of them is killed halfway | 63 | 112 | 117 |
+| One of them is frozen halfway | 63 | 113 | 117 |
 
 ## The halts that it adds
 
@@ -32,3 +47,5 @@ The model `custody` runs the rules of `checklist.rs` over 50,212 states. It find
 ## Limits
 
 A cold start trusts the network to lead its call to the witness, and trusts that witness's disk not to be rolled back too.
+
+Without two witnesses, a rollback that only a silent minority could show still loses trades. Waiting for half of the listed relays would end that for honest relays. It has not been tried.
