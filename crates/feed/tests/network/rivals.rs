@@ -73,11 +73,14 @@ async fn checkpoints_and_epochs_do_not_wait_in_one_queue() {
     // A page leaves memory only at the end of a later page, once its file has been written.
     exchange.advance(2 * PAGE_EPOCHS);
     upstream.passes(&exchange, 0);
+    // Later pages share that file, and whoever wrote one would open the pipe below.
+    eventually("it has written all", || archive.place(FileId { page: 5, ..id }).is_some());
     // Nobody can open a pipe until it has a writer, so the call for an epoch in it keeps its turn.
     let (pack, _) = archive.place(id).unwrap();
-    let aside = pack.with_extension("aside");
-    fs::rename(&pack, &aside).unwrap();
-    assert!(Command::new("mkfifo").arg(&pack).status().unwrap().success());
+    let [aside, pipe] = ["aside", "pipe"].map(|extension| pack.with_extension(extension));
+    assert!(Command::new("mkfifo").arg(&pipe).status().unwrap().success());
+    // The relay must never find the file missing.
+    fs::hard_link(&pack, &aside).and_then(|()| fs::rename(&pipe, &pack)).unwrap();
     let call = async |request: Request| {
         let feed = (exchange.file.feed.id, 1);
         let mut socket = wire::connect(&upstream.address, feed, false, None).await.unwrap();
