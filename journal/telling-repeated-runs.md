@@ -27,11 +27,11 @@ Content only ever refuses, and only where a name cannot speak.
 | Case | Why the name says nothing | Who compares |
 |---|---|---|
 | Another publisher has a stream of this name | Two desks may both use the date, and one job may get another desk's file | The leader, at the first batch |
-| An earlier release began a stream with no name | The user never chose that name | The command, which also has the text |
+| An earlier release began a stream with no name | The user never chose that name | The leader, and the command, which also has the text |
 | A restore lost the names that were used after the backup | The record is gone | The leader, among the trades that were taken back |
 
 The first is settled by another name. The other two are settled by `--new-trades`. Leaving out `--resume` used to mean that, but it is also what a plain retry looks like.
 The flag does nothing beside `--resume`, so it cannot weaken the command that the manual gives to jobs.
 
-The second check is not in the leader, because a named job of 0.4.0 would then start to fail when the members are upgraded, with no flag to go on. The leader still answers the surveys of that release's unnamed runs.
+The leader spares a named job of 0.4.0 the second check, because it would otherwise start to fail when the members are upgraded, with no flag to go on. The leader still answers the surveys of that release's unnamed runs.
 None of this decides anything when the log is applied, so stored logs replay as they ran.

@@ -19,3 +19,6 @@ The manual admitted it. An independent model tester of publishing added that `--
 Only refusing every unread column and every unlisted symbol would end that. The first would be answered by pasting the names that the command prints today, and the cancel would be signed all the same.
 
 An independent model tester of the clients also found that `Voided` in an ignored field was signed, since a change had dropped that word. It is back.
+
+**A wrong guess.** One list of actions at first explained every such column. An independent model tester of the fix listed `1` for `status`, as the message advised, and so signed a row with `1` under `is_cancelled`.
+The list now explains one column, and naming that column leaves other codes ignored, as in 0.4.0 (`a_value_that_means_a_trade_in_one_column_explains_no_other`).

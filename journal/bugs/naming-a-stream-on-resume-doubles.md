@@ -16,5 +16,6 @@ The manual admitted it, and an independent model tester of known issues showed i
 
 **Second fix.** That exception signed fewer than eight rows twice, and a name without `--resume` did so for any number. No run is unnamed any more. The command compares a new stream with the unnamed ones of earlier releases, however short they are and with or without `--resume`,
 and only `--new-trades` overrules it. The tests are now in `publish::unnamed`, where `a_short_unnamed_input_with_no_refs_is_known_when_it_gets_a_name` was an expected failure.
-Python and Rust are no longer compared with unnamed streams, since they never had any.
+At first only the command compared, and only with its own publisher's streams. An independent model tester of the fix then doubled an input through Python, and through another publisher.
+The leader now compares for every upgraded client (`neither_a_library_nor_another_publisher_repeats_an_unnamed_input`). A chance likeness can therefore refuse any publisher's new batch, which then needs the flag.
 The tester's script was rerun with release 0.4.0 making its unnamed run, and with the job following the refusal's advice.

@@ -47,7 +47,7 @@ impl From<RowError> for Fault {
             }
             RowError::Status(..) => {
                 "; drop the row, and give a bust or correction to amend(). If it is a trade, give Publisher \
-                 actions={'new': 'T'} with that value, or drop that column"
+                 actions={'new': 'T'} with that value, which covers only one column, and drop any that marks no cancel"
             }
             RowError::Action(_) => {
                 "; drop the row, and give a bust or correction to amend(). If it is a trade, \
@@ -73,9 +73,9 @@ pub fn push(
     let [side, reference, action, kind] =
         [0, 1, 2, 3].map(|at| rest.get(at).filter(|value| is_given(value)).unwrap_or(&none));
     if let Ok(statuses) = action.cast::<PyTuple>() {
-        for pair in statuses {
-            let (heading, value): (String, Bound<'_, PyAny>) = pair.extract().map_err(Fault::Raised)?;
-            if let Some(column) = Status::of(&heading).filter(|_| is_given(&value) && !value.is_none()) {
+        let pairs: Vec<(String, Bound<'_, PyAny>)> = statuses.extract().map_err(Fault::Raised)?;
+        for (value, column) in Status::among(pairs.iter().map(|(heading, value)| (value, heading)), false) {
+            if is_given(value) && !value.is_none() {
                 rules.check_status(&column, &value.str().map_err(Fault::Raised)?.to_string_lossy())?;
             }
         }

@@ -87,7 +87,8 @@ impl Driver {
 
     /// Opens the stream. Returns the leader's link and the rows that it has.
     pub(crate) async fn find_leader(&mut self) -> Result<(Link, Published), PublishError> {
-        let greeting = Greeting { has_new_trades: self.has_new_trades, ..Greeting::new(self.open.clone()) };
+        let greeting =
+            Greeting { has_new_trades: Some(self.has_new_trades), ..Greeting::new(self.open.clone()) };
         let since = self.stuck_since.unwrap_or_else(Instant::now);
         let Answer { address, handshake, link, reply, .. } = self.search.ask(&greeting, since).await?;
         if address != self.leader.0 {

@@ -73,9 +73,9 @@ pub struct Greeting {
     /// What [`Survey::objection`] is to be about.
     #[serde(deserialize_with = "if_sent")]
     pub proposal: Option<Proposal>,
-    /// Says that the stream starts with [`Start::NewTrades`](crate::Start::NewTrades).
+    /// Whether the stream starts with [`Start::NewTrades`](crate::Start::NewTrades). A publisher of release 0.4.0 cannot say.
     #[serde(deserialize_with = "if_sent")]
-    pub has_new_trades: bool,
+    pub has_new_trades: Option<bool>,
 }
 
 impl Greeting {
@@ -88,7 +88,7 @@ impl Greeting {
             source: Source::default(),
             amending: None,
             proposal: None,
-            has_new_trades: false,
+            has_new_trades: None,
         }
     }
 

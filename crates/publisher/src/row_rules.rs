@@ -91,7 +91,8 @@ impl RowRules {
 
     /// The same for a value in another column that may say so. A table that has a column headed `action` needs no such check.
     pub fn check_status(&self, column: &Status, value: &str) -> Result<(), RowError> {
-        match column.is_unmarked(value) || self.check_action(value).is_ok() {
+        let rules = if column.is_explained { self } else { &Self::default() };
+        match column.is_unmarked(value) || rules.check_action(value).is_ok() {
             true => Ok(()),
             false => Err(RowError::Status(value.into(), column.heading.clone())),
         }

@@ -19,6 +19,8 @@ const SUBJECTS: [&str; 6] = ["", "trade", "exec", "deal", "update", "mdupdate"];
 pub struct Status {
     pub(crate) heading: String,
     is_mark: bool,
+    /// Whether the user's list of new actions is about this column.
+    pub(crate) is_explained: bool,
 }
 
 impl Status {
@@ -34,7 +36,22 @@ impl Status {
                 .filter_map(|subject| joined.strip_prefix(subject))
                 .any(|rest| SHORT_CODES.contains(&rest));
         let is_mark = has(&MARKS) || words().any(|word| SHORT_MARKS.contains(&word));
-        (is_mark || is_code).then(|| Self { heading: heading.into(), is_mark })
+        (is_mark || is_code).then(|| Self { heading: heading.into(), is_mark, is_explained: true })
+    }
+
+    /// Those among a table's unread columns, each with its key. A value means other things in other columns, so the list of new
+    /// actions explains only one: the column that the user `has_named`, or else the only one of codes, or the only one at all.
+    pub fn among<K, H: AsRef<str>>(
+        columns: impl IntoIterator<Item = (K, H)>,
+        has_named: bool,
+    ) -> Vec<(K, Self)> {
+        let found = columns.into_iter().filter_map(|(key, heading)| Some((key, Self::of(heading.as_ref())?)));
+        let mut found = Vec::from_iter(found.filter(|(_, column)| column.is_mark || !has_named));
+        let (all, codes) = (found.len(), found.iter().filter(|(_, column)| !column.is_mark).count());
+        for (_, column) in &mut found {
+            column.is_explained = !has_named && (all == 1 || codes == 1 && !column.is_mark);
+        }
+        found
     }
 
     /// Whether the value plainly says that the mark is absent.

@@ -166,7 +166,7 @@ impl Layout for Format {
             return Vec::new();
         }
         let unread = headings.iter().enumerate().filter(|(at, _)| !columns.contains(&Some(*at)));
-        unread.filter_map(|(at, heading)| Some((at, Status::of(heading)?))).collect()
+        Status::among(unread, self.given_name(ACTION).is_some())
     }
 
     fn is_whole(&self, header: &Header, last: usize, word: &str, is_quoted: bool) -> bool {

@@ -10,7 +10,7 @@ use tickproof_publisher::protocol::{Proposal, Rows};
 use tokio::task::spawn_blocking;
 use tokio::time::sleep;
 
-use crate::ledger::{Starting, Unrecorded};
+use crate::ledger::{IF_NEW, Starting, Unrecorded};
 use crate::replica::page_end;
 use crate::shared::Shared;
 
@@ -22,9 +22,6 @@ const OTHERS_SEARCH_TIME: Duration = Duration::from_secs(3);
 
 /// The pause before a history file that is being fetched is tried again.
 const MENDING_TIME: Duration = Duration::from_millis(250);
-
-const IF_NEW: &str = "If you have made sure that the feed has none of these rows, start the stream with --new-trades and \
-    without --resume (in Python new_trades=True, and in Rust Start::NewTrades)";
 
 enum Search {
     Found(Seq),
@@ -41,7 +38,7 @@ pub(super) async fn consider(
 ) -> Result<(), String> {
     first.check()?;
     let beginning = Beginning::of(first);
-    shared.ledger.lock().streams.may_begin(publisher, stream, beginning, &Starting::new())?;
+    shared.ledger.lock().streams.may_begin(publisher, stream, beginning, true, &Starting::new())?;
     if shared.ledger.lock().streams.forgot_unnamed(publisher, hashes, beginning) {
         return Err(format!(
             "these rows begin like an unnamed stream of an earlier release, which can no longer be resumed, so they may have \

@@ -293,7 +293,7 @@ impl Session<'_> {
         &self,
         incoming: &mut Incoming,
         stream: &str,
-        are_new: bool,
+        are_new: Option<bool>,
     ) -> Result<Infallible, End> {
         let Self { shared, door, publisher, writer, invalid, reading } = *self;
         let mut pacer = Pacer::new(shared, publisher);
@@ -307,7 +307,7 @@ impl Session<'_> {
             } else {
                 rows.check().and_then(|irregular| kinds::admit(shared, &rows, irregular))
             };
-            if first_row == 1 && checked.is_ok() && !are_new {
+            if first_row == 1 && checked.is_ok() && are_new != Some(true) {
                 checked = first_rows::check_unrecorded(shared, publisher, stream, &rows).await.and(checked);
             }
             if checked.is_ok() {
@@ -318,7 +318,7 @@ impl Session<'_> {
                     let (first, ledger) = (Beginning::of(&rows), shared.ledger.lock());
                     checked = ledger
                         .streams
-                        .begin(publisher, writer, first, &mut door.starting.lock())
+                        .begin(publisher, writer, first, are_new == Some(false), &mut door.starting.lock())
                         .and(checked);
                 }
                 if let Ok(lanes) = checked {

@@ -17,7 +17,7 @@ use tickproof_publisher::protocol::Rows;
 
 pub(crate) use self::beginnings::to_log;
 pub(crate) use self::pending::Pending;
-pub(crate) use self::repeats::{Starting, Unrecorded};
+pub(crate) use self::repeats::{IF_NEW, Starting, Unrecorded};
 pub(crate) use self::streams::{MAX_LIVE_STREAMS, Streams};
 use crate::agreement::Recorded;
 use crate::command::Stamped;

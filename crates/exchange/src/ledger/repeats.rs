@@ -13,6 +13,9 @@ use super::streams::{MAX_LIVE_STREAMS, Streams, checksum};
 /// Beyond this many restores, the last range of epochs grows to cover the next.
 const MAX_UNRECORDED: usize = 64;
 
+pub(crate) const IF_NEW: &str = "If you have made sure that the feed has none of these rows, start the stream with --new-trades and \
+    without --resume (in Python new_trades=True, and in Rust Start::NewTrades)";
+
 /// Two fields that some stored snapshots have filled.
 type Unused = (BTreeMap<String, Vec<(u32, Vec<u64>)>>, BTreeSet<String>);
 
@@ -69,48 +72,58 @@ impl Streams {
         publisher: u64,
         writer: u64,
         first: Beginning,
+        can_overrule: bool,
         starting: &mut Starting,
     ) -> Result<(), String> {
         starting.retain(|writer, _| {
             self.by_writer.get(writer).is_some_and(|stream| stream.next_row == 1 && stream.refusal.is_none())
         });
-        self.may_begin(publisher, &self.get(publisher, writer)?.name, first, starting)?;
+        self.may_begin(publisher, &self.get(publisher, writer)?.name, first, can_overrule, starting)?;
         starting.insert(writer, first);
         Ok(())
     }
 
     /// Refuses to start a stream that begins like one of any publisher, unless their names say that they differ. Equal names do
-    /// not say so, nor do two that a command made up.
+    /// not say so, nor does one that a command made up. A named run is refused for that only if it `can_overrule` the refusal.
     pub(crate) fn may_begin(
         &self,
         publisher: u64,
         name: &str,
         first: Beginning,
+        can_overrule: bool,
         starting: &Starting,
     ) -> Result<(), String> {
-        let (own, is_made_up) = (&self.account(publisher)?.name, is_unnamed(name));
-        let refuse = |stream: String, owner: &str| {
+        let (own, meets_unnamed) = (&self.account(publisher)?.name, can_overrule || is_unnamed(name));
+        let refuse = |stream: String, owner: &str, is_made_up: bool| {
+            let if_new = if is_made_up && !is_unnamed(name) {
+                IF_NEW
+            } else {
+                "If all are new trades, give the stream another name"
+            };
             Err(format!(
                 "these rows begin like {stream} of the publisher {owner:?}, so they may have been published already. \
-                 Resume that stream with that publisher's file, or give only the rows that the feed lacks. If all are new \
-                 trades, give the stream another name"
+                 Resume that stream with that publisher's file, or give only the rows that the feed lacks. {if_new}"
             ))
         };
         for (writer, other) in &self.by_writer {
             let applied = || self.records.trails.get(writer).map(Trail::beginning);
-            if (other.name == name || is_made_up && is_unnamed(&other.name))
+            if (other.name == name || meets_unnamed && is_unnamed(&other.name))
                 && (other.publisher, &*other.name) != (publisher, name)
                 && starting.get(writer).copied().or_else(applied).is_some_and(|other| other.is_like(first))
             {
-                return refuse(format!("the stream {:?}", other.name), self.publisher_name(other.publisher));
+                return refuse(
+                    format!("the stream {:?}", other.name),
+                    self.publisher_name(other.publisher),
+                    is_unnamed(&other.name),
+                );
             }
         }
         for (owner, kept) in &self.beginnings {
             for stream in kept.like(first) {
-                if stream == UNNAMED && is_made_up {
-                    return refuse("an unnamed stream".into(), owner);
+                if stream == UNNAMED && meets_unnamed {
+                    return refuse("an unnamed stream".into(), owner, true);
                 } else if stream == checksum(name) && owner != own && !self.is_empty_stream(owner, name) {
-                    return refuse(format!("the stream {name:?}"), owner);
+                    return refuse(format!("the stream {name:?}"), owner, false);
                 }
             }
         }

@@ -110,3 +110,14 @@ fn a_total_with_an_unknown_label_is_known_by_its_numbers() {
         read(file(trade), &[]).unwrap();
     }
 }
+
+#[test]
+fn a_value_that_means_a_trade_in_one_column_explains_no_other() {
+    let marked = "symbol,price,qty,status,is_cancelled\nTIN,1,2,1,0\nTIN,3,4,1,1\n";
+    for flags in [&["--actions", "new=1"][..], &["--actions", "new=1", "--columns", "action=status"]] {
+        assert_refused(marked, flags, "line 3: \"1\" under \"is_cancelled\"");
+    }
+    let coded = "symbol,price,qty,OrdStatus,ExecTransType\nTIN,1,2,1,0\nTIN,3,4,1,1\n";
+    assert_refused(coded, &["--actions", "new=0,new=1"], "name the column");
+    assert_refused(coded, &["--actions", "new=0", "--columns", "action=ExecTransType"], "line 3: the action");
+}

@@ -151,3 +151,18 @@ fn streams_that_earlier_versions_named_are_resumed() {
         assert!(resumed.stderr().contains("published 1 trade in"));
     }
 }
+
+#[test]
+fn neither_a_library_nor_another_publisher_repeats_an_unnamed_input() {
+    let network = Network::start(0);
+    write(&network, "day.csv", &csv(0..10));
+    publish(&network, &["--stream", PIPE, "day.csv"]).succeeds();
+    network.operate(&["publishers", "add", "second", "--out", "second.toml"]).succeeds();
+    network.run(&["publish", "--to", "second.toml", "--stream", "day", "--resume", "day.csv"]).refuses(PIPE);
+    let send = |start| send_first_row(&network, "publisher.toml", "engine", start);
+    for start in [Start::New, Start::Resume { first_unseen_row: 1 }] {
+        assert!(send(start).unwrap_err().to_string().contains(PIPE));
+    }
+    send(Start::NewTrades).unwrap();
+    check_count(&network, 11);
+}
