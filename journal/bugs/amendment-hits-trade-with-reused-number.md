@@ -16,5 +16,5 @@ The manual admitted it, and an independent model tester of known issues showed i
 Asking for it only in a later stint was not built, because every restart begins one, and files would then start to fail on some later day.
 `amendments::a_row_that_was_written_before_a_rollback_never_hits_the_trade_that_got_its_number` fails without it. With `a_row_for_a_lost_trade_is_neither_applied_to_its_successor_nor_taken_for_a_repeat`, it replaces the tests above.
 
-Every file needs the column, and an upgraded leader refuses `amend` of 0.4.0. So that an upgrade need not stop, the new `amend` leaves the time out for a leader of 0.4.0, which is as safe as that release was.
+Every file needs the column, and an upgraded leader refuses `amend` of 0.4.0. So that amending need not pause in an upgrade, the new `amend` at first left the time out for a leader of 0.4.0. An independent model tester of the fix busted the wrong trade that way, so such a leader is refused again.
 The tester's script wrote no time, so it was rerun with that column added.

@@ -1,9 +1,9 @@
 //! Has the exchange sign a list of amendments. The exchange recognises a row that it has, so this simply asks each new
 //! leader for all of them.
 
+use tickproof_core::codec::Encoded;
 use tokio::time::Instant;
 
-use crate::amendment::{UNKNOWN, UNTIMED};
 use crate::protocol::{AmendAck, Amending, Greeting, MAX_AMENDMENTS, Reply, Unmatched};
 use crate::search::Search;
 use crate::{Amendment, PublishError, PublisherFile};
@@ -38,25 +38,19 @@ async fn ask(file: &PublisherFile, rows: &[Amendment], how: Amending) -> Result<
             PublishError::Invalid(format!("at most {MAX_AMENDMENTS} rows can be amended at once")).into()
         );
     }
+    let (mut search, mut encoded) = (Search::new(file)?, Vec::new());
     for (number, row) in (1..).zip(rows) {
         row.check().map_err(|error| PublishError::Invalid(format!("row {number}: {error}")))?;
+        row.encode(&mut encoded);
     }
+    search.amendments = encoded.into();
     // A leader that knows no amendments takes this for a survey.
     let greeting = Greeting { amending: Some(how), ..Greeting::of_survey(Vec::new()) };
-    let (mut search, mut has_times) = (Search::new(file)?, true);
-    let reply = loop {
-        let mut encoded = Vec::new();
-        rows.iter().for_each(|row| row.put(has_times, &mut encoded));
-        search.amendments = encoded.into();
-        // During an upgrade the lead can pass between releases, each of which refuses the other's form.
-        let other_release = if has_times { UNKNOWN } else { UNTIMED };
-        match search.ask(&greeting, Instant::now()).await?.reply {
-            Reply::Refused(reason) if reason.ends_with(other_release) => has_times = !has_times,
-            reply => break reply,
-        }
-    };
-    let refusal = match reply {
+    let refusal = match search.ask(&greeting, Instant::now()).await?.reply {
         Reply::Amended(outcome) => return outcome.map_err(AmendError::Unmatched),
+        Reply::Refused(reason) if reason.ends_with("an unknown amendment") => {
+            "its leader knows no was_time_ns; upgrade the exchange's nodes first".into()
+        }
         Reply::Refused(reason) => reason,
         _ => "its leader knows no amendments; upgrade the exchange's nodes first".into(),
     };

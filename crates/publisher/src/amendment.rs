@@ -116,37 +116,26 @@ impl Amendment {
 const CORRECTS: u8 = 1;
 const HAS_TIME: u8 = 2;
 
-/// Release 0.4.0 says this of an amendment that has a time.
-pub(crate) const UNKNOWN: &str = "an unknown amendment";
-pub(crate) const UNTIMED: &str = "an amendment has no was_time_ns; upgrade this program, and add that column";
-
-impl Amendment {
-    /// A leader of release 0.4.0 reads it only without its time.
-    pub(crate) fn put(&self, has_time: bool, out: &mut Vec<u8>) {
+impl Encoded for Amendment {
+    fn encode(&self, out: &mut Vec<u8>) {
         out.put_varint(self.seq.0);
         out.put_blob(self.symbol.as_bytes());
         out.put_blob(self.id.as_bytes());
-        out.push(self.now.map_or(0, |_| CORRECTS) | if has_time { HAS_TIME } else { 0 });
-        if has_time {
-            out.put_varint(self.was_time_ns);
-        }
+        out.push(self.now.map_or(0, |_| CORRECTS) | HAS_TIME);
+        out.put_varint(self.was_time_ns);
         for (price, qty) in [self.was].into_iter().chain(self.now) {
             out.put_signed(price.0);
             out.put_varint(qty.0);
         }
     }
-}
-
-impl Encoded for Amendment {
-    fn encode(&self, out: &mut Vec<u8>) {
-        self.put(true, out);
-    }
 
     fn decode(reader: &mut Reader<'_>) -> Result<Self, Malformed> {
         let (seq, symbol, id) = (Seq(reader.varint()?), reader.text()?.into(), reader.text()?.into());
-        let parts @ ..=3 = reader.byte()? else { return Err(Malformed(UNKNOWN)) };
+        let parts @ ..=3 = reader.byte()? else { return Err(Malformed("an unknown amendment")) };
         if parts & HAS_TIME == 0 {
-            return Err(Malformed(UNTIMED));
+            return Err(Malformed(
+                "an amendment has no was_time_ns; upgrade this program, and add that column",
+            ));
         }
         let was_time_ns = reader.varint()?;
         let mut values = || Ok::<_, Malformed>((Price(reader.signed()?), Qty(reader.varint()?)));
@@ -194,10 +183,9 @@ mod tests {
         assert_eq!(read("correct", Some(1), None), Err(AmendmentError::CorrectionWithoutValues));
         assert_eq!(read("correct", Some(i64::MIN), Some(u64::MAX)), Err(AmendmentError::NoChange));
         assert_eq!(read("", None, None), Err(AmendmentError::Action(String::new())));
+        let untimed = Amendment::from_bytes(b"\x07\x03TIN\0\0\x02\x01");
+        assert!(untimed.unwrap_err().to_string().contains("was_time_ns"));
         for amendment in [bust, correction] {
-            let mut untimed = Vec::new();
-            amendment.put(false, &mut untimed);
-            assert!(Amendment::from_bytes(&untimed).unwrap_err().to_string().contains("was_time_ns"));
             assert_eq!(Amendment::from_bytes(&amendment.to_bytes()), Ok(amendment));
         }
     }

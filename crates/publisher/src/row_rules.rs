@@ -100,7 +100,7 @@ impl RowRules {
 
     /// Refuses a trade that may be the total of the rows `above` it, and otherwise adds it to them.
     pub fn check_sums(&self, above: &mut Sums, trade: &Submission<'_>) -> Result<(), RowError> {
-        if !self.no_totals && above.are_in(trade) {
+        if !self.no_totals && self.symbols.is_none() && above.are_in(trade) {
             return Err(RowError::Sum);
         }
         above.add(trade);

@@ -38,13 +38,13 @@ pub(super) async fn consider(
 ) -> Result<(), String> {
     first.check()?;
     let beginning = Beginning::of(first);
-    shared.ledger.lock().streams.may_begin(publisher, stream, beginning, true, &Starting::new())?;
     if shared.ledger.lock().streams.forgot_unnamed(publisher, hashes, beginning) {
         return Err(format!(
             "these rows begin like an unnamed stream of an earlier release, which can no longer be resumed, so they may have \
              been published already. Give only the rows that the feed lacks. {IF_NEW}"
         ));
     }
+    shared.ledger.lock().streams.may_begin(publisher, stream, beginning, true, &Starting::new())?;
     check_unrecorded(shared, publisher, stream, first).await
 }
 
