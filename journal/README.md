@@ -28,6 +28,7 @@ were measured at the time; [the manual](../docs/performance.md) has the current 
 | [prefixes-and-parts](prefixes-and-parts.md) | Every symbol with a prefix, and the parts of an interval |
 | [netting-amendments](netting-amendments.md) | Busts and corrections are netted by holes, and a disturbed result is proven anew |
 | [amendments-without-a-new-format](amendments-without-a-new-format.md) | Many amendments are served with no change to what is signed |
+| [logs-in-pieces](logs-in-pieces.md) | A long log of amendments is proven in pieces |
 | [starting-over](starting-over.md) | A refused query starts over before it ends |
 | **Exchange** | |
 | [recording-heads](recording-heads.md) | A head is signed only once the log has recorded it, and what that costs |
@@ -44,6 +45,7 @@ were measured at the time; [the manual](../docs/performance.md) has the current 
 | [publishing-exactly-once](publishing-exactly-once.md) | A run is named by its trades, and an ambiguous file is refused |
 | [publishing-by-name](publishing-by-name.md) | A name or a hash identifies a run, and rows with two readings are refused |
 | [recovering-by-command](recovering-by-command.md) | A command ends a restore, in a new timeline |
+| [acknowledging-what-is-stored](acknowledging-what-is-stored.md) | An acknowledgement waits until a witness has stored its epoch
 | [archive](archive.md) | What makes a relay the archive, and a week of history |
 | [own-keys](own-keys.md) | New keys are kept from replaced members |
 | [narrow-leader](narrow-leader.md) | The lead moves to a line that proves wider |
@@ -108,6 +110,7 @@ were measured at the time; [the manual](../docs/performance.md) has the current 
 | [probe](probe.md) | Judging every relay, without blaming any for a halt or for the probe's own network |
 | [serve](serve.md) | Verifying once for a whole firm, and what an event's id holds |
 | [queries-aside](queries-aside.md) | A query that no relay serves has a search of its own |
+| [carrier](carrier.md) | A first window finishes at its relay when the live queries move
 | [queries-first-learn-the-present](queries-first-learn-the-present.md) | A query meets the present history before it gives a result |
 | [what-a-subscriber-cannot-know](what-a-subscriber-cannot-know.md) | The faults that a subscriber has no means to notice |
 | **Checking and measuring** | |

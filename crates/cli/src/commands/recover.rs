@@ -92,9 +92,7 @@ fn report(operator: &Operator, without: &[String], recovered: Recovered) -> Resu
     }
     if let Some(dir) = salvaged.first().and_then(|file| file.path.parent()) {
         let dir = dir.display();
-        outln!(
-            "{dir} has signed trades from the gap, which nothing proves. `tickproof salvage` prints them."
-        )?;
+        outln!("{dir} has signed trades that nothing proves. `tickproof salvage` prints them.")?;
     }
     if !revoked.is_empty() {
         outln!(

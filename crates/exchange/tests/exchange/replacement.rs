@@ -230,8 +230,11 @@ fn the_only_member_is_replaced_while_a_listed_relay_is_down() {
         Topology { epoch_ms: 1000, exchange: vec![fresh_addresses()], relays, ..Default::default() };
     tickproof_exchange::init(dir.path(), &topology).unwrap();
     let mut cluster = Cluster::of(dir);
+    let relay = crate::relay::Relay::start(&cluster, 0);
+    relay.listen();
     cluster.restart(0);
     cluster.stream("before").publish(5);
+    drop(relay);
     let mut operator = cluster.operator();
     cluster.runtime.block_on(operator.prepare_member(&fresh_addresses())).unwrap();
     cluster.restart(1);
