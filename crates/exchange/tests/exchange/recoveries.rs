@@ -10,6 +10,7 @@ use parking_lot::Mutex;
 use tickproof_core::Epoch;
 use tickproof_exchange::{DEFAULT_KEY_LIFE, RecoverOptions, Recovered, UnknownAddress};
 use tickproof_feed::Holder;
+use tokio::runtime::{Builder, Runtime};
 use tokio::task::JoinHandle;
 use tokio::time::timeout;
 
@@ -21,6 +22,8 @@ use crate::scene::{ALL, Scene};
 pub struct RunningRecovery {
     task: JoinHandle<anyhow::Result<Option<Recovered>>>,
     waiting: Arc<Mutex<String>>,
+    /// Like the command's own process, it holds up no other command while it waits for the folder's lock.
+    _runtime: Runtime,
 }
 
 impl Drop for RunningRecovery {
@@ -39,10 +42,10 @@ impl Cluster {
         let (operator, options) = (self.operator(), RecoverOptions { without, ..RecoverOptions::default() });
         let waiting = Arc::<Mutex<String>>::default();
         let said = waiting.clone();
-        let task = self
-            .runtime
-            .spawn(async move { operator.recover(&options, |why| *said.lock() = why.into()).await });
-        *self.recovery.lock() = Some(RunningRecovery { task, waiting });
+        let runtime = Builder::new_multi_thread().worker_threads(1).enable_all().build().unwrap();
+        let task =
+            runtime.spawn(async move { operator.recover(&options, |why| *said.lock() = why.into()).await });
+        *self.recovery.lock() = Some(RunningRecovery { task, waiting, _runtime: runtime });
     }
 
     /// Waits for it to end, and then gives the first publisher a new file if it needs one.
