@@ -14,6 +14,7 @@ libfuzzer_sys::fuzz_target!(|input: Input| {
         epochs.map(|(far, epoch)| Epoch(if far { Epoch::MAX.0 - u64::from(epoch) } else { epoch.into() }));
     let plan = world.subscribe(&queries[usize::from(query)], 0).stream.plan().clone();
     let cursor = Cursor {
+        stretch: None,
         first,
         known,
         held: held.is_some(),

@@ -11,7 +11,8 @@ use tickproof_forest::{Packing, Prover, Room, Stream, View};
 use tickproof_protocol::{Advice, PREAMBLE, Reply, Request};
 
 /// The first `count` results from the epoch `first` on. The relay proves each bundle from the view that `view_after` gives
-/// for the number of bundles before it. Panics if the relay is blamed or the query ends.
+/// for the number of bundles before it. The connection breaks after the first piece of logs.
+/// Panics if the relay is blamed or the query ends.
 pub fn results<'a>(
     query: &str,
     first: u64,
@@ -26,6 +27,7 @@ pub fn results<'a>(
     let mut subscriber = Subscriber::new(Options { unconfirmed: true, ..options }, [0; 32]);
     let id = subscriber.subscribe(query, Start::At(Epoch(first)), Duration::ZERO).unwrap().0;
     let (mut served, mut bundles, mut answers) = (None, 0, Vec::new());
+    let (mut pieced, mut has_cut) = (None, false);
     for now in (1..6000).map(|tick| Duration::from_millis(10 * tick)) {
         subscriber.handle_timeout(now);
         while let Some(action) = subscriber.poll_action() {
@@ -35,6 +37,10 @@ pub fn results<'a>(
                 if let Ok(Request::Want(want)) = Request::decode(frame)
                     && let [entry] = want.entries[..]
                 {
+                    assert!(
+                        entry.cursor.stretch.is_none() || pieced == Some(link),
+                        "it may be a relay of 0.4.0"
+                    );
                     served = Some((link, Stream::new(plan.clone(), entry.cursor).unwrap()));
                 }
                 rest = &rest[length..];
@@ -49,6 +55,7 @@ pub fn results<'a>(
                 packing,
                 &mut bundle,
             );
+            pieced = stream.cursor().stretch.map(|_| link).or(pieced);
             if packed.updates > 0 {
                 Reply::Evidence(Advice::default(), &bundle).encode(&mut frame);
                 (served, bundles) = (Some((link, stream)), bundles + 1);
@@ -56,6 +63,10 @@ pub fn results<'a>(
                 Reply::Refused { id: Some(id), refusal: Refusal::OverLimit, reason: "" }.encode(&mut frame);
             }
             subscriber.handle_bytes(link, &frame, now);
+            if pieced.is_some() && !std::mem::replace(&mut has_cut, true) {
+                subscriber.handle_closed(link, "it was cut", now);
+                served = None;
+            }
         }
         while let Some(event) = subscriber.poll_event(now) {
             match event {

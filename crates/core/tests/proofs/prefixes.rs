@@ -254,3 +254,16 @@ fn a_narrow_prefix_is_cheap_again_after_a_relay_that_chose_the_board() {
         assert!(outcome.is_ok() && entries.len() == 5);
     }
 }
+
+/// See `docs/known-issues.md`.
+#[test]
+#[should_panic = "it still takes its lanes"]
+fn a_wide_prefix_is_cheap_again_after_a_relay_that_chose_its_lanes() {
+    let (world, query, mut bundle) = (three_families(), family("A"), Vec::new());
+    let (mut user, packing) = (User::of(world.feed), Packing { budget_bytes: 1, delegation: true });
+    let (id, mut stream) = (user.subscribe_at(&query, 5), routed(&world.subscribe(&query, 5), false).stream);
+    Prover::default().bundle(&world.views[5], [(id.0, &mut stream)], packing, &mut bundle);
+    user.receive(&bundle).unwrap();
+    user.receive(&user.bundle_from(&world.views[9], id, usize::MAX)).unwrap();
+    assert!(user.verifier.progress(id).unwrap().cursor.by_board == Some(true), "it still takes its lanes");
+}

@@ -35,6 +35,8 @@ impl Subscriber {
         for (count, claim) in Bundle::new(bytes).enumerate() {
             let claim = claim?;
             let place = claim.place();
+            self.contacts[origin.contact].reads_stretches |=
+                place.is_some_and(|place| place.from == place.to);
             let reach = |place: Place| {
                 let furthest = reaches.iter().find(|(query, _)| *query == place.query);
                 Place { to: furthest.map_or(place.to, |(_, to)| *to), ..place }

@@ -112,10 +112,12 @@ impl Tracked {
         self.forget_refusals();
     }
 
-    /// Takes in a piece of its logs of amendments. Like those of a first window, such pieces earn grace only for so long.
+    /// Takes in a piece of its logs of amendments. Those earn grace only for a first window, and only for so long.
     pub fn take_piece_of_logs(&mut self, now: Nanos) {
         let last = *self.first_piece_at.get_or_insert(now) + FIRST_WINDOW_TIME;
-        self.grace = self.grace.max(last.min(now + PIECE_TIME));
+        if self.is_joining {
+            self.grace = self.grace.max(last.min(now + PIECE_TIME));
+        }
         (self.advanced_at, self.rewound_to, self.failures) = (now, None, 0);
     }
 

@@ -250,12 +250,9 @@ impl Subscriber {
         let entry = |id: &QueryId| {
             let query = &self.queries[self.find(*id)?];
             let lacking = is_candidate || holes.is_some() || query.has_gap || query.late_at(timetable) <= now;
-            Some(Entry {
-                id: id.0,
-                lacking,
-                cursor: self.verifier.progress(*id)?.cursor,
-                text: self.verifier.query(*id)?.sent_text(),
-            })
+            let mut cursor = self.verifier.progress(*id)?.cursor;
+            cursor.stretch.take_if(|_| !self.contacts[contact].reads_stretches);
+            Some(Entry { id: id.0, lacking, cursor, text: self.verifier.query(*id)?.sent_text() })
         };
         ids.iter().filter_map(entry).collect()
     }

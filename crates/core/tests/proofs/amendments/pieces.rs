@@ -278,3 +278,10 @@ fn an_older_subscriber_is_refused_and_gets_no_piece() {
     let outcome = cramped(0).advance(&WORLD.views[LAST as usize], &mut stream, 0, &mut Vec::new());
     assert_eq!(outcome, Err(Unproven::TooManyAmendments));
 }
+
+#[test]
+fn a_cursor_names_its_stretch_only_to_a_relay_that_has_sent_a_piece() {
+    let room = Room { log_bytes: 0, piece_bytes: 100, ..Room::default() };
+    let answers = crate::attended::results(QUERIES[1], 199, 1, room, |_| &WORLD.views[LAST as usize]);
+    WORLD.oracle.assert_exact(QUERIES[1], &answers);
+}
