@@ -14,7 +14,7 @@ The cursor names the *stretch* of edges that is held, so any relay can carry on.
 | A run is used only where the chain reaches its first digest, and the chain goes on from its last | A run of another history cannot lead to the signed root, so soundness needs no rule about histories |
 | A piece opens every part that its query could need up to a stated edge, and later notices are dropped | One stretch serves a first window, a renewal and the following parts of an interval. A million later notices take no memory |
 | A piece that builds on nothing replaces a stretch only after a stop of the exchange, or after 512 epochs | A rollback, or a long rest, needs a new start. Two racing relays, or a liar, cannot keep undoing each other |
-| Pieces earn grace for 5 s in all, as those of a first window do | A relay that trickles them cannot hold a subscriber |
+| Pieces earn grace only in a first window, and for 5 s in all | A relay that trickles them cannot hold a subscriber |
 | A relay sends pieces only where it would have refused | No other proof changes by a byte |
 
 ## How a subscriber says that it takes them
@@ -31,4 +31,4 @@ That adds 4 bytes to a Want. A first datagram keeps its bare counter, because a 
 ## Costs
 
 A subscriber keeps the records of its window until its result has come. Each disturbing amendment drops them, as it drops the window.
-A relay of 0.4.0 cannot read a cursor that names a stretch, so while pieces are under way a subscriber can fail over only to upgraded relays.
+A relay of 0.4.0 cannot read a cursor that names a stretch, so a subscriber names one only to a relay that has sent it a piece.
