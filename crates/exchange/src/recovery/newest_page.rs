@@ -84,7 +84,7 @@ pub(crate) async fn fetch(node: &Recovery, own: &Arc<View>, relay: &str, shown: 
 }
 
 /// Unpacks and checks what one relay has sent, while no other's is. A few false bytes can unpack to gigabytes.
-async fn in_turn<T: Send + 'static>(
+pub(crate) async fn in_turn<T: Send + 'static>(
     node: &Recovery,
     check: impl FnOnce() -> Result<T> + Send + 'static,
 ) -> Result<T> {

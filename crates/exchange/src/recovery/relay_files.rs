@@ -12,7 +12,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::recovery::relay_heads::how_to_give_up;
 use crate::recovery::state::Recovery;
-use crate::recovery::{linked_trades, rebuild_pages};
+use crate::recovery::{linked_trades, rebuild_pages, stale_relays};
 
 /// The pause between two counts of the missing files.
 const POLL: Duration = Duration::from_millis(50);
@@ -44,6 +44,9 @@ pub(crate) async fn lacking(node: &Recovery, relays: &BTreeSet<String>) -> Resul
         }
         if holder.is_none() && missing().await? == lacked {
             rebuild_pages::run(node, &view, &lacked).await?;
+        }
+        if holder.is_none() && missing().await? == lacked {
+            holder = stale_relays::run(node, relays, &view, &lacked).await?;
         }
         if let Some(relay) = holder {
             return Ok(Some(format!(

@@ -104,6 +104,9 @@ fn files_that_it_has_handed_over_stay_although_that_leaves_a_gap() {
     scene.stop_relay();
     scene.cluster.recover(&[&scene.relay.listed]);
     assert_eq!(scene.cluster.recovered().unwrap().trades, 15);
+    let earlier = FileId { page: scene.cluster.witness.lock().trades[&10].0 / PAGE_EPOCHS, ..trades };
+    let has_them = |id| scene.cluster.history(id).contains_key(&earlier);
+    assert!(ALL.into_iter().any(has_them), "the gap has cut off what the other relay holds");
 }
 
 fn give_up_after_the_newest_page(mut scene: Scene, meanwhile: impl FnOnce(&mut Cluster)) {

@@ -1,8 +1,9 @@
-//! Signed files that nothing links to the present history go to the operator, and to no member.
+//! Signed files from within a gap. The members take those under the newest key or from an own relay, and the rest go to the
+//! operator.
 
 use std::net::TcpListener;
 
-use tickproof_exchange::{DEFAULT_KEY_LIFE, NodeId};
+use tickproof_exchange::{DEFAULT_KEY_LIFE, FileSet, NodeId, Recovered};
 use tickproof_feed::{Config, Follower, inspect};
 use tickproof_forest::{FileId, Forest, Kind, PAGE_EPOCHS, Retention};
 
@@ -11,6 +12,18 @@ use crate::cluster::{eventually, fresh_addresses};
 use crate::fronted::follow;
 use crate::relay::has_let_go;
 use crate::scene::{ALL, Scene};
+
+#[test]
+#[ignore = "long"]
+fn the_members_take_what_a_relay_which_stopped_long_ago_holds_under_the_newest_key() {
+    salvage_from_within_a_gap(Trouble::SameKey);
+}
+
+#[test]
+#[ignore = "long"]
+fn and_under_any_key_if_that_is_the_older_of_two_own_relays() {
+    salvage_from_within_a_gap(Trouble::OwnRelays);
+}
 
 #[test]
 #[ignore = "long"]
@@ -96,13 +109,16 @@ fn salvage_a_survivors_open_page() -> (Scene, u64) {
 #[derive(PartialEq)]
 enum Trouble {
     None,
+    SameKey,
+    OwnRelays,
     Chained,
     RetiredKey,
     Bust,
     LaterBust,
 }
 
-/// Five trades have only the signature of the backup's key for their proof. They must reach `salvage/`, and no member.
+/// Five trades have only the signature of the backup's key for their proof. If that key was replaced, and their relay is
+/// another company's, they must reach `salvage/`, and no member.
 fn salvage_from_within_a_gap(trouble: Trouble) {
     let stopped = fresh_addresses().address;
     let mut scene = Scene::start(std::slice::from_ref(&stopped));
@@ -131,14 +147,19 @@ fn salvage_from_within_a_gap(trouble: Trouble) {
     // It may have gone on since that report.
     let stored = Forest::open(cluster.dir.path().join(&stopped), feed, Retention::FOR_EVER);
     let end = stored.unwrap().unwrap().view().end().0 / PAGE_EPOCHS;
-    let serial = cluster.runtime.block_on(cluster.operator().rotate_key(DEFAULT_KEY_LIFE)).unwrap();
-    (trouble == Trouble::RetiredKey).then(|| cluster.operator().retire_keys_below(serial).unwrap());
+    if trouble != Trouble::SameKey {
+        let serial = cluster.runtime.block_on(cluster.operator().rotate_key(DEFAULT_KEY_LIFE)).unwrap();
+        (trouble == Trouble::RetiredKey).then(|| cluster.operator().retire_keys_below(serial).unwrap());
+    }
     cluster.wait_for_compaction();
     eventually("the other has let a later page go", || {
         stream.publish(1);
         crate::relay::has_let_go(cluster, &inner, end + 2).then_some(())
     });
     drop(stream);
+    for relay in [&stopped, &listed].into_iter().filter(|_| trouble == Trouble::OwnRelays) {
+        cluster.runtime.block_on(cluster.operator().add_own_relay(relay)).unwrap();
+    }
     // A relay that is behind when the feed halts stays there, since catching up would make its files expire.
     eventually("the feed halts while the relay is level", || {
         cluster.heal();
@@ -159,7 +180,15 @@ fn salvage_from_within_a_gap(trouble: Trouble) {
     let early = Follower::start(Config { upstreams, ..config }, |_| {}).unwrap();
     early.listen(TcpListener::bind(&stopped).unwrap()).unwrap();
     scene.restore(&ALL);
-    let salvaged = scene.cluster.recovered().unwrap().salvaged;
+    let Recovered { salvaged, gap, .. } = scene.cluster.recovered().unwrap();
+    let has_them =
+        |id: &NodeId| scene.cluster.history(*id).contains_key(&FileId { kind: Kind::Trades, page });
+    if matches!(trouble, Trouble::SameKey | Trouble::OwnRelays) {
+        let is_in_gap =
+            |page| !gap.within(&FileSet::from_iter([FileId { kind: Kind::Page, page }])).is_empty();
+        assert!(!is_in_gap(end - 1) && is_in_gap(end), "the gap must begin where that relay's files end");
+        return eventually("every member has them", || ALL.iter().all(has_them).then_some(()));
+    }
     let file = salvaged.iter().find(|file| file.page == page).expect("the trades are given up");
     let trades = tickproof_exchange::salvaged_trades(&feed, &std::fs::read(&file.path).unwrap())
         .unwrap()
@@ -172,7 +201,5 @@ fn salvage_from_within_a_gap(trouble: Trouble) {
             tickproof_exchange::salvaged_trades(&feed, &std::fs::read(&file.path).unwrap()).unwrap();
         assert_eq!(amendments[0].was.seq.0, 2);
     }
-    let has_them =
-        |id: &NodeId| scene.cluster.history(*id).contains_key(&FileId { kind: Kind::Trades, page });
     assert_eq!(ALL.into_iter().filter(has_them).count(), 0, "a signature alone vouches for history");
 }
