@@ -16,3 +16,16 @@ The manual admitted it, and an independent model tester of known issues showed i
 `publish::repeats::no_input_is_published_without_a_name` fails without it. `an_edited_input_is_refused_wherever_the_edit_is` and `batches_of_different_names_are_new_however_alike_they_are` replace the two tests above.
 The cost is that every command needs `--stream`. An input that an earlier release published with no name, and whose first rows are edited before it gets one, still counts as new.
 The tester's script gave no name, so it was rerun with one.
+
+**Third fix.** The command now refuses a publisher's first named stream while it has only unnamed ones. That is the run in which an edited file gets its name, and no working job of 0.4.0 is in that state, since each has just been made to add `--stream`.
+`an_unnamed_input_whose_first_row_was_edited_is_not_published_under_its_publisher_s_first_name` was the expected failure. The cost is one run with `--new-trades` for each such publisher.
+
+**What is left.** An edited file that comes after that first name, or whose publisher had named streams too. Its stream has a row count, a CRC of all rows, chained hashes at rows 1, 2, 4… and its last few bytes, and an early edit changes all the hashes.
+
+| Option, none of them built | Why not |
+|---|---|
+| Refuse every new name while an unnamed stream is listed | No job of that publisher could run unattended for its next 1,024 streams |
+| Refuse an equal count of rows, with an equal first row or last bytes | Batches of a fixed size meet that by chance, which is how the samples failed |
+| Take the first rows out of the CRC, and compare the rest | It is exact, but the old rows' own CRC is known only within their first 64 bytes, which is about two rows |
+
+For a pipe the runs look alike whatever is recorded, because its first row is sent before the others exist.

@@ -21,3 +21,7 @@ The cost is that a publisher whose record was lost needs that flag, or a new nam
 **What is left.** A job from before the restore can be given a publisher of a new name, against the manual, while its trades have expired, lie in a gap or take over 3 s to search, or after that publisher's first 64 streams. It then signs them again.
 Where the trades are gone, that run and a new job look alike to the exchange, which has neither the name nor the rows. Refusing both would stop every unattended job for ever.
 Keeping names in signed history would end this, but it changes what relays rebuild. The roots of nonces were considered as a place for them, but history does not store those.
+
+**Third fix.** A search that cannot finish now refuses a new publisher's first stream, which is where a retried job lands when it is handed a new file. Later streams start, so jobs still run unattended. Publishers of 0.4.0 are spared, since they have no flag to go on with.
+The first half of `backup::nor_does_a_publisher_of_a_new_name_repeat_it_then_as_its_first_stream_or_a_later_one` fails without it, and the second half is the expected failure for a later stream.
+The cost is one run with `--new-trades` for each publisher that is added after a restore whose trades cannot be searched.

@@ -11,3 +11,7 @@ An independent model tester of publishing found it. 4 KiB of zeros dropped 89 ro
 **Cost.** One more search of each row's bytes. A file that pads wider fields with NULs is refused.
 
 **The message.** For such a file it blamed only a power cut. Wide padding and a hole are the same bytes, so the refusal stays, and it now says how to remove padding. The same test checks that.
+
+**Second fix.** That refusal stopped exports that 0.4.0 read, as an independent model tester found: wide fields, an empty first field and a padded heading. I had been wrong that they are the same bytes as a hole, because a hole that swallows a line end makes its field longer than its column.
+Padding now passes in a field that is as wide as in the first row, which is itself compared with the second. `nuls_that_fill_a_column_of_fixed_width_are_padding` fails without it.
+A pipe whose first row has such padding waits for its second, a file of one such row is still refused, and a hole in the second row is reported at the first.

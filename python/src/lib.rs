@@ -5,6 +5,7 @@ mod bell;
 mod bookmark;
 mod content;
 mod errors;
+mod floats;
 mod fork;
 mod offer;
 mod publish;

@@ -19,7 +19,7 @@ use tickproof_publisher::{
 use tokio::runtime::{Builder, Runtime};
 use tokio::sync::Notify;
 
-use crate::submission::{self, Fault};
+use crate::submission::{self, Fault, Known};
 
 create_exception!(
     tickproof,
@@ -46,6 +46,7 @@ pub struct Outbox {
     runtime: Mutex<Option<Runtime>>,
     process: u32,
     rules: RowRules,
+    known: Mutex<Known>,
 }
 
 #[derive(Default)]
@@ -124,7 +125,8 @@ impl Outbox {
             };
             own.change(|state| state.failure = Some(format!("{error}{remedy}")));
         });
-        let outbox = Self { shared, runtime: Mutex::new(Some(runtime)), process: process::id(), rules };
+        let (runtime, known) = (Mutex::new(Some(runtime)), Mutex::default());
+        let outbox = Self { shared, runtime, process: process::id(), rules, known };
         outbox.wait(py, |state| state.published.is_some())?;
         outbox.shared.change(|state| {
             state.notes = RowNotes::open(&to, &stream, state.published.as_ref().expect("the stream is open"));
@@ -146,18 +148,20 @@ impl Outbox {
     /// Queues all of the rows or, with an error, none.
     fn send(&self, py: Python<'_>, rows: &Bound<'_, PyAny>) -> PyResult<Vec<Acked>> {
         self.wait(py, |_| true)?;
-        let (mut checked, mut sums, mut fields) = (TradeBatch::default(), Default::default(), Vec::new());
-        for (index, row) in rows.try_iter()?.enumerate() {
+        let (mut checked, mut columns, mut fields) = (TradeBatch::default(), Default::default(), Vec::new());
+        let refusal = |(row, fault)| match fault {
+            Fault::Bad(cause) => {
+                PyValueError::new_err(format!("row {row} of these: {cause}; none of them was sent"))
+            }
+            Fault::Raised(error) => error,
+        };
+        for (number, row) in (1_u64..).zip(rows.try_iter()?) {
             fields.clear();
             fields.extend(row?.cast::<PyTuple>()?);
-            submission::push(&mut checked, &self.rules, &mut sums, &fields).map_err(|fault| match fault {
-                Fault::Bad(cause) => PyValueError::new_err(format!(
-                    "row {} of these: {cause}; none of them was sent",
-                    index + 1
-                )),
-                Fault::Raised(error) => error,
-            })?;
+            submission::push(&mut checked, &self.rules, &mut columns, &fields)
+                .map_err(|fault| refusal((number, fault)))?;
         }
+        self.known.lock().admit(columns).map_err(refusal)?;
         self.wait(py, |state| state.queue.len() < QUEUED_BATCHES)?;
         // Reading a frame of floats runs no handler.
         py.check_signals()?;

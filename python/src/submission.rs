@@ -1,6 +1,7 @@
 //! Python's values as the fields of a trade.
 
 use std::borrow::Cow;
+use std::collections::HashSet;
 use std::fmt::Display;
 use std::str::FromStr;
 
@@ -10,11 +11,10 @@ use pyo3::types::{PyBool, PyFloat, PyInt, PyString, PyTuple};
 use tickproof_core::{NumberError, Price, Qty, Side, Submission};
 use tickproof_publisher::{RowError, RowRules, Status, Sums, TradeBatch};
 
+use crate::floats::Floats;
+
 /// The significant digits that a float is sure to keep. Any beyond them come from its arithmetic.
 const FLOAT_DIGITS: usize = 15;
-
-/// Every number of up to this many digits is the shortest form of its `float32`, if it equals that.
-const NARROW_DIGITS: u32 = 7;
 
 /// Why a row is not taken.
 pub enum Fault {
@@ -60,12 +60,42 @@ impl From<RowError> for Fault {
     }
 }
 
+/// What only the rows of one send together can show.
+#[derive(Default)]
+pub struct Columns {
+    sums: Sums,
+    /// The prices and the quantities.
+    floats: [Floats; 2],
+}
+
+/// What a publisher's earlier sends have shown.
+#[derive(Default)]
+pub struct Known {
+    traded: HashSet<String>,
+    floats: [Floats; 2],
+}
+
+impl Known {
+    /// Learns from a send, or says which of its rows is refused.
+    pub fn admit(&mut self, Columns { sums, floats }: Columns) -> Result<(), (u64, Fault)> {
+        for ((part, own), earlier) in ["price", "qty"].into_iter().zip(&floats).zip(&self.floats) {
+            own.check(part, earlier).map_err(|(row, cause)| (row, cause.into()))?;
+        }
+        if let Some(row) = sums.total(|symbol| self.traded.contains(symbol)) {
+            return Err((row, RowError::Sum.into()));
+        }
+        self.floats.iter_mut().zip(&floats).for_each(|(earlier, own)| earlier.learn(own));
+        self.traded.extend(sums.into_traded());
+        Ok(())
+    }
+}
+
 /// Appends a row, or says what is wrong with it. The row has its symbol, price, quantity, side, ref, action and kind, and then
 /// its ignored fields. It may stop after the quantity. In the place of an action it may have pairs of a [`Status`] and its value.
 pub fn push(
     batch: &mut TradeBatch,
     rules: &RowRules,
-    sums: &mut Sums,
+    columns: &mut Columns,
     row: &[Bound<'_, PyAny>],
 ) -> Result<(), Fault> {
     let [symbol, price, qty, rest @ ..] = row else { return Err(Fault::Bad("it is short".into())) };
@@ -90,11 +120,14 @@ pub fn push(
         .find(is_side)
         .ok_or_else(|| format!("side {side:?} is not 'buy', 'sell' or None"))?;
     let reference = code("ref", reference)?;
-    let (price, qty) = (price_of("price", price)?, qty_of("qty", qty)?);
+    let (number, [prices, quantities]) = (batch.len() as u64 + 1, &mut columns.floats);
+    let (given, price, qty) = ([price, qty], price_of("price", price)?, qty_of("qty", qty)?);
+    prices.add(number, given[0], price.0.unsigned_abs());
+    quantities.add(number, given[1], qty.0);
     let others = rest.iter().skip(3).filter_map(text).map(str::as_bytes);
     let kind = rules.kind(&code("kind", kind)?)?;
     let trade = rules.admit(Submission { symbol, price, qty, side, reference: &reference }, others)?;
-    rules.check_sums(sums, &trade)?;
+    rules.add_to_sums(&mut columns.sums, number, &trade);
     batch.push_as(kind, &trade);
     Ok(())
 }
@@ -130,11 +163,7 @@ fn billionths(value: &Bound<'_, PyAny>) -> Option<i64> {
     let float = value.cast::<PyFloat>().ok()?.value();
     let units = (float * 1e9).round();
     // No two numbers of so few digits have the same float, so these are its shortest digits.
-    let units =
-        (units.abs() < 10_f64.powi(FLOAT_DIGITS as i32) && units / 1e9 == float).then_some(units as i64)?;
-    let surplus_digits =
-        || (units.unsigned_abs().checked_ilog10().unwrap_or(0) + 1).saturating_sub(NARROW_DIGITS);
-    (f64::from(float as f32) != float || units % 10_i64.pow(surplus_digits()) == 0).then_some(units)
+    (units.abs() < 10_f64.powi(FLOAT_DIGITS as i32) && units / 1e9 == float).then_some(units as i64)
 }
 
 /// `None` is the empty text.
@@ -162,12 +191,6 @@ fn number<T: FromStr<Err = NumberError> + PartialEq + Display>(
 ) -> Result<T, Fault> {
     let shown =
         as_shown(value).map_err(Fault::Raised)?.map_err(|error| format!("{part} {value:?} {error}"))?;
-    if let Some(narrow) = before_widening(value) {
-        return Err(Fault::Bad(format!(
-            "{part} {value:?} may be {narrow}, widened from a float32; send the frame of float32 itself, or give the number that you \
-             mean as text or as a Decimal"
-        )));
-    }
     // A narrow float stands both for its shortest digits and for the number that it equals.
     match narrow_float(value).and_then(|exact| exact.to_string().parse::<T>().ok()) {
         Some(exact) if exact != shown => Err(Fault::Bad(format!(
@@ -176,18 +199,6 @@ fn number<T: FromStr<Err = NumberError> + PartialEq + Display>(
         ))),
         _ => Ok(shown),
     }
-}
-
-/// The `float32` that a float, or a scalar of Arrow's, may have been made from, if that shows another number.
-fn before_widening(value: &Bound<'_, PyAny>) -> Option<f32> {
-    let wide: f64 = match value.cast::<PyFloat>() {
-        Ok(float) => float.value(),
-        Err(_) if value.is_instance_of::<PyString>() || value.get_type().name().ok()? != "FloatScalar" => {
-            return None;
-        }
-        Err(_) => value.call_method0("as_py").ok()?.extract().ok()?,
-    };
-    Some(wide as f32).filter(|narrow| f64::from(*narrow) == wide && narrow.to_string().parse() != Ok(wide))
 }
 
 /// The value of a NumPy float that has fewer bits than Python's.

@@ -44,14 +44,62 @@ def test_a_boolean_is_no_kind_and_no_ref(network: Network) -> None:
             publisher.send([("MR2", 1, 1, None, True)])
 
 
-def test_a_widened_float32_is_refused_and_a_decimal_in_256ths_is_not(publisher: Publisher) -> None:
-    for price in (9101.1, 65432.12, 100000.12, 500000.1, 999999.1, 110.50391):
-        frame = pandas.DataFrame({"symbol": ["MR3"], "price": price, "qty": 2}).astype({"price": "float32"})
-        rows: Any = frame.to_dict("records")
-        with pytest.raises(ValueError, match=f"may be {price}, widened"):
+def test_a_widened_float32_is_refused_even_among_other_floats(publisher: Publisher) -> None:
+    for price in (9101.1, 65432.12, 100000.12, 500000.1, 999999.1, 200.5039):
+        wide = pandas.DataFrame({"symbol": ["MR3"], "price": price, "qty": 2})
+        frame = wide.astype({"price": "float32"})
+        sources: list[Any] = [frame.to_dict("records"), pandas.concat([wide, frame])]
+        for rows in sources:
+            with pytest.raises(ValueError, match=f"may be {price}, widened"):
+                publisher.send(rows)
+    row = ("correct", 1, "MR3", 1, 1, 9101.099609375, 1, None, 1)
+    with pytest.raises(ValueError, match=r"row 1: price 9101\.099609375 may be 9101\.1, widened"):
+        publisher.amend([row])
+
+
+def test_a_price_in_256ths_is_signed_as_it_is(network: Network, publisher: Publisher) -> None:
+    prices = [ticks / 256 for ticks in range(90 * 256, 128 * 256, 7)]
+    publisher.send([("MR7", 110.50390625, 1)])
+    publisher.send(pandas.DataFrame({"symbol": "MR7", "price": prices, "qty": 1}))
+    publisher.flush()
+    signed = [Decimal(price) for price, *_ in published(network, "MR7")]
+    assert signed == [Decimal(price) for price in (110.50390625, *prices)]
+
+
+def test_a_float_that_equals_a_float32_by_chance_is_known_by_its_column(
+    network: Network, publisher: Publisher
+) -> None:
+    rows = [("MR8", 999999.125, 123456792.0), ("MR8", 999999.123, 123456789.0)]
+    with pytest.raises(ValueError, match="row 3 of these: side"):
+        publisher.send([*rows, ("MR8", 1, 1, "no side")])
+    with pytest.raises(ValueError, match="widened"):
+        publisher.send(rows[:1])
+    publisher.send(rows)
+    publisher.send(rows[:1])
+    publisher.flush()
+    assert published(network, "MR8")[::2] == [("999999.125", "123456792", None, None)] * 2
+
+
+@pytest.mark.xfail(strict=True, raises=ValueError, reason="a widened 999999.1 is the same float")
+def test_it_needs_no_other_float(publisher: Publisher) -> None:
+    publisher.send([("MR9", 999999.125, 1)])
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a price in 256ths is the same float")
+def test_a_widened_float32_of_five_decimals_is_never_taken_for_256ths(publisher: Publisher) -> None:
+    frame = pandas.DataFrame({"symbol": ["MR9"], "price": 99.50391, "qty": 1}).astype({"price": "float32"})
+    rows: Any = frame.to_dict("records")
+    with pytest.raises(ValueError, match="widened"):
+        publisher.send(rows)
+
+
+def test_a_trade_that_sums_the_rows_above_it_is_known_by_its_symbol(publisher: Publisher) -> None:
+    rows = [("MR10", 10, 100), ("MR10", 11, 100), ("MR11", 10.5, 200)]
+    for _ in range(2):
+        with pytest.raises(ValueError, match="row 3 of these: it may be a row of totals"):
             publisher.send(rows)
-    acks = publisher.send(("MR3", Decimal(ticks / 256), 1) for ticks in range(200 * 256)) + publisher.flush()
-    assert sum(ack.rows for ack in acks) == 200 * 256
+    acks = publisher.send([*rows, ("MR11", 10.6, 50)]) + publisher.send(rows) + publisher.flush()
+    assert sum(ack.rows for ack in acks) == 7
 
 
 def test_a_cursor_s_columns_are_not_swapped(network: Network, publisher: Publisher) -> None:

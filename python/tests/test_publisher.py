@@ -138,9 +138,7 @@ def test_a_narrow_float_with_two_readings_is_refused(network: Network) -> None:
             with pytest.raises(ValueError, match=r"may be 110\.50781 or 110\.5078125"):
                 publisher.send(rows)
         publisher.send(frame.astype({"price": str}))
-        with pytest.raises(ValueError, match="widened"):
-            publisher.send(frame.astype({"price": "float64"}))
-        publisher.send(frame.astype({"price": "float64"}).astype({"price": str}))
+        publisher.send(frame.astype({"price": "float64"}))
     assert [price for price, *_ in published(network, "PY6")] == ["110.50781", "110.5078125"]
 
 
@@ -165,14 +163,7 @@ def test_a_float_or_an_integer_is_signed_as_it_shows(network: Network) -> None:
     prices = [round(rng.uniform(-1, 1) * 10 ** rng.randrange(10), rng.randrange(10)) for _ in range(20_000)]
     prices += [-0.0, 1e-9, 999999.999999999, 1000000.000000001, 9223372036, -9223372036]
     with Publisher(network.folder / "publisher.toml", "numbers") as publisher:
-        for given in prices:
-            narrow = numpy.float32(given)
-            if float(narrow) == given != float(str(narrow)):
-                with pytest.raises(ValueError, match="widened"):
-                    publisher.send([("PY18", given, 1)])
-                publisher.send([("PY18", repr(given), 1)])
-            else:
-                publisher.send([("PY18", given, 18446744073)])
+        publisher.send(("PY18", price, 18446744073) for price in prices)
         for price, qty in [(9223372037, 1), (1, -1), (1, -0.5), (1e-10, 1), (1.0000000001, 1), (10**30, 1)]:
             with pytest.raises(ValueError, match=r"outside|decimals"):
                 publisher.send([("PY18", price, qty)])

@@ -21,7 +21,7 @@ pub enum RowError {
     Total(String),
     /// Its numbers are those of a total. See [`RowRules::no_totals`].
     #[error(
-        "it may be a row of totals, since its qty is the sum of those above it, and its price their sum or average"
+        "it may be a row of totals, since its qty is the sum of other rows', and its price their sum or average"
     )]
     Sum,
     /// It has this value under this heading. See [`RowRules::new_actions`].
@@ -98,13 +98,11 @@ impl RowRules {
         }
     }
 
-    /// Refuses a trade that may be the total of the rows `above` it, and otherwise adds it to them.
-    pub fn check_sums(&self, above: &mut Sums, trade: &Submission<'_>) -> Result<(), RowError> {
-        if !self.no_totals && self.symbols.is_none() && above.are_in(trade) {
-            return Err(RowError::Sum);
+    /// Adds the trade at a `place`, such as its line. Refuse with [`RowError::Sum`] the row that [`Sums::total`] then finds.
+    pub fn add_to_sums(&self, sums: &mut Sums, place: u64, trade: &Submission<'_>) {
+        if !self.no_totals && self.symbols.is_none() {
+            sums.add(place, trade);
         }
-        above.add(trade);
-        Ok(())
     }
 
     /// Reads a value in the column of kinds.

@@ -20,6 +20,12 @@ const CALL_TIMEOUT: Duration = Duration::from_secs(2);
 /// The pause before calling a node again.
 const REDIAL: Duration = Duration::from_millis(50);
 
+/// How the refusal ends that a leader of release 0.4.0 gives to rows with a time, before it has applied any.
+const TIME_UNKNOWN: &str = "an unknown amendment";
+
+/// The pause before such a leader is given the rows again.
+const UPGRADE_PAUSE: Duration = Duration::from_millis(500);
+
 pub(crate) struct Search {
     pub(crate) caller: Caller,
     pub(crate) patience: Duration,
@@ -192,6 +198,17 @@ async fn call(
             Reply::SendAmendments => {
                 link.incoming.allow(MAX_AMENDMENTS_BYTES);
                 link.outgoing.send(amendments).await?;
+            }
+            // Without their times the rows could hit other trades, so they wait for the next leader.
+            Reply::Refused(reason) if reason.ends_with(TIME_UNKNOWN) => {
+                let reason = "it leads, and knows no was_time_ns; upgrade it".into();
+                *gave_reason = true;
+                report
+                    .send(Progress::Waiting { address: address.into(), reason, members: Vec::new() })
+                    .await
+                    .ok();
+                sleep(UPGRADE_PAUSE).await;
+                return Err(io::ErrorKind::Unsupported.into());
             }
             Reply::Advanced => drop(report.send(Progress::Advanced).await),
             Reply::Acks(_) => {}

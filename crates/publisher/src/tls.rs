@@ -216,13 +216,13 @@ async fn turn_away(identity: Identity, mut link: Link) -> io::Result<()> {
 }
 
 #[cfg(test)]
-mod tests {
+pub(crate) mod tests {
     use rcgen::{CertificateParams, KeyPair};
 
     use super::*;
 
     /// Those of a node that is its own authority, and also publisher 1.
-    fn credentials_until(year: i32) -> Credentials {
+    pub(crate) fn credentials_until(year: i32) -> Credentials {
         let (key, names) =
             (KeyPair::generate().unwrap(), [ANY_NODE.into(), Identity::Publisher(1).certificate_name()]);
         let mut params = CertificateParams::new(names).unwrap();

@@ -15,15 +15,26 @@ pub const UNKNOWN_ENDS: &str =
 const FOREIGN_ENDS: [&str; 9] =
     ["\u{85}", "\u{2028}", "\u{2029}", "\u{1e}", "\u{b}", "\u{c}", "\0", "\\n", "\\r"];
 
-/// Whether a row has NULs other than those that fill a short field of fixed width.
-pub fn has_hole(record: &Record, is_ended: bool) -> bool {
-    let is_hole = |(at, field): (usize, &[u8])| {
-        memchr::memchr(0, field).is_some_and(|first| {
-            let is_padding = field.len() <= MAX_SYMBOL_BYTES && field[first..].iter().all(|byte| *byte == 0);
-            !is_padding || (at, first) == (0, 0) || !is_ended && at + 1 == record.width()
-        })
-    };
-    record.contains(0) && record.fields().enumerate().any(is_hole)
+/// Whether any NULs in a field fill its end.
+pub fn is_padded(field: &[u8]) -> bool {
+    memchr::memchr(0, field).is_none_or(|first| field[first..].iter().all(|byte| *byte == 0))
+}
+
+/// Whether a field has no NULs, or is short and padded with them.
+pub fn is_plain(field: &[u8]) -> bool {
+    !field.contains(&0) || field.len() <= MAX_SYMBOL_BYTES && is_padded(field)
+}
+
+/// The fields whose NULs may stand for lost text. Only padding to a column's fixed width explains them, since a hole that
+/// swallows a line end makes its field longer.
+pub fn doubtful_fields(record: &Record, is_ended: bool) -> impl Iterator<Item = usize> {
+    let width = if record.contains(0) { record.width() } else { 0 };
+    (0..width).filter(move |at| {
+        let field = record.field(*at);
+        !is_plain(field)
+            || *at == 0 && field.starts_with(&[0])
+            || !is_ended && at + 1 == width && field.ends_with(&[0])
+    })
 }
 
 /// Whether a first line goes on, after a foreign line end, with a row of `width` fields.

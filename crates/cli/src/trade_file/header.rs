@@ -160,7 +160,7 @@ impl Header {
             }
             *column = places.first().copied();
         }
-        if header.text.contains(&0) {
+        if !header.fields.iter().all(|field| damage::is_plain(field.as_bytes())) {
             bail!(bad_line(header.line, damage::HOLE));
         }
         if header.is_row::<L>(&columns) {

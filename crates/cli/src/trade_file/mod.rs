@@ -84,6 +84,8 @@ pub struct Reader {
     table: Table,
     rules: RowRules,
     sums: Sums,
+    /// Whether the rows are judged together, before any is published. Otherwise each is judged by those above it.
+    is_whole: bool,
 }
 
 impl Reader {
@@ -103,6 +105,7 @@ impl Reader {
             format: format.clone(),
             rules: format.rules(),
             sums: Sums::default(),
+            is_whole: false,
         })
     }
 
@@ -113,7 +116,7 @@ impl Reader {
         format: &Format,
         mut add: impl FnMut(&mut T, &Row<'_>),
     ) -> Result<(T, Self)> {
-        let mut reader = Self::new(open()?, format)?;
+        let mut reader = Self { is_whole: true, ..Self::new(open()?, format)? };
         let mut last_pass = false;
         loop {
             let (mut sum, mut passed_over) = (T::default(), false);
@@ -126,6 +129,9 @@ impl Reader {
                     Err(_) => passed_over = true,
                 }
             }
+            if let Some(line) = reader.sums.total(|_| false).filter(|_| !passed_over) {
+                return Err(bad_row(line, &RowError::Sum));
+            }
             reader = reader.restart(open()?)?;
             if !passed_over {
                 return Ok((sum, reader));
@@ -136,7 +142,7 @@ impl Reader {
 
     /// A reader at the first row of the same text, which knows what this one has learnt.
     pub fn restart(&self, source: impl Read + Send + 'static) -> Result<Self> {
-        let mut reader = Self::new(source, &self.format)?;
+        let mut reader = Self { is_whole: self.is_whole, ..Self::new(source, &self.format)? };
         reader.table.learnt = self.table.learnt;
         Ok(reader)
     }
@@ -185,13 +191,16 @@ impl Reader {
         let row = Row {
             trade,
             kind: self.rules.kind(unpadded(text(KIND)?)).map_err(|error| bad_row(line, &error))?,
-            is_ended: !self.table.is_unended(),
+            is_ended: !self.table.is_unended,
             record: &self.table.record,
             header: &self.table.header,
             written,
         };
         let trade = self.rules.admit(trade, row.others()).map_err(|error| bad_row(line, &error))?;
-        self.rules.check_sums(&mut self.sums, &trade).map_err(|error| bad_row(line, &error))?;
+        self.rules.add_to_sums(&mut self.sums, line, &trade);
+        if !self.is_whole && self.sums.total_so_far(|_| false).is_some() {
+            return Err(bad_row(line, &RowError::Sum));
+        }
         Ok(Some(Row { trade, ..row }))
     }
 }

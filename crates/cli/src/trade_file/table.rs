@@ -21,6 +21,10 @@ pub struct Table {
     pub record: Record,
     /// The width of the first row, which all must have.
     width: Option<usize>,
+    /// The lengths of the fields in the first row, or in the second while the first is being judged.
+    lengths: Vec<usize>,
+    /// Whether the text ended within the last row.
+    pub is_unended: bool,
     pub learnt: Learnt,
     /// Whether the last error was a doubt that a later row may settle.
     pub undecided: bool,
@@ -49,6 +53,8 @@ impl Table {
             record: Record::new(header.separator),
             header,
             width: None,
+            lengths: Vec::new(),
+            is_unended: false,
             learnt: Learnt { notation, has_own_surplus: !layout.has_header(), unended: None },
             undecided: false,
             marked: false,
@@ -56,24 +62,23 @@ impl Table {
         }
     }
 
-    /// Whether the text ended within the last row.
-    pub fn is_unended(&self) -> bool {
-        self.lines.is_unended
-    }
-
     /// Fills `record` with the next row that is not blank, and returns its line.
     pub fn next_record(&mut self, layout: &impl Layout) -> Result<Option<u64>> {
         while self.lines.next(&mut self.line)? {
-            let (line, Header { separator, named_width, width, .. }) = (self.lines.number, &self.header);
+            let line = self.lines.number;
             // Files that were joined have a mark each, and it would hide a quote behind it.
             self.marked = self.line.starts_with(BYTE_ORDER_MARK);
             if self.marked {
                 self.line.drain(..BYTE_ORDER_MARK.len());
             }
             let closed = self.record.split(&mut self.line, Some(&mut self.lines))?;
-            if damage::has_hole(&self.record, !self.lines.is_unended || layout.text().finished) {
+            self.is_unended = self.lines.is_unended;
+            let (has_lines, may_be_cut) =
+                (self.lines.number > line, self.is_unended && !layout.text().finished);
+            if self.has_hole(!may_be_cut)? {
                 return Err(bad_line(line, damage::HOLE));
             }
+            let Header { separator, named_width, width, .. } = &self.header;
             // Two stray quotes would otherwise hide the rows between them inside one field.
             let hides_rows = |field: &[u8]| {
                 let parts = field.split(|byte| [*separator, b'\n'].contains(byte));
@@ -82,8 +87,7 @@ impl Table {
                     && memchr::memchr_iter(*separator, field).count() + 1 >= *named_width
                     && numbers.count() >= 2
             };
-            let hides_rows = self.lines.number > line && self.record.fields().any(hides_rows);
-            let may_be_cut = self.lines.is_unended && !layout.text().finished;
+            let hides_rows = has_lines && self.record.fields().any(hides_rows);
             if may_be_cut && !hides_rows && !(closed && self.is_whole(layout)) {
                 self.learnt.unended = Some(line);
                 return Ok(None);
@@ -96,6 +100,9 @@ impl Table {
             }
             let found = self.record.width();
             let fits = found >= *named_width && self.record.fields().skip(*width).all(is_blank);
+            if fits && self.width.is_none() {
+                self.lengths = self.record.fields().map(<[u8]>::len).collect();
+            }
             if fits && found == *self.width.get_or_insert(found) {
                 return self.check_shift(line, layout).map(|()| Some(line));
             }
@@ -110,6 +117,22 @@ impl Table {
             return Err(bad_line(self.header.line, damage::UNKNOWN_ENDS));
         }
         Ok(None)
+    }
+
+    /// Whether the record has NULs that the width of their column does not explain. The first row is held against the next.
+    fn has_hole(&mut self, is_ended: bool) -> Result<bool> {
+        let doubtful = Vec::from_iter(damage::doubtful_fields(&self.record, is_ended));
+        let mut line = Vec::new();
+        if !doubtful.is_empty() && self.width.is_none() && self.lines.next(&mut line)? {
+            let mut next = Record::new(self.header.separator);
+            next.split(&mut line, None)?;
+            (self.lengths, self.lines.again) = (next.fields().map(<[u8]>::len).collect(), Some(line));
+        }
+        let fills_column = |at: usize| {
+            let field = self.record.field(at);
+            damage::is_padded(field) && self.lengths.get(at) == Some(&field.len())
+        };
+        Ok(!doubtful.into_iter().all(fills_column))
     }
 
     /// Whether no longer line could give another row than this record, which has no line end.

@@ -168,8 +168,9 @@ fn nor_does_a_publisher_of_a_new_name_repeat_a_lost_stream() {
     network.run(&["publish", "--to", "new", "--stream", "day", "--new-trades", "trades.csv"]).succeeds();
 }
 
-/// Runs a job, loses its stream in a restore, lets its trades expire, and runs it again with a publisher of this name.
-fn retry_after_expiry(name: &str) -> (Option<i32>, String) {
+/// Runs a job, loses its stream in a restore, lets its trades expire, and runs it again with a publisher of this name. That must
+/// be refused.
+fn retry_after_expiry(name: &str) -> Network {
     let network = Network::with(|spec| (spec.relays, spec.epoch_ms) = (1, 20));
     let ledger = Ledger::new(network.dir(), 10);
     let start = |file: &str| network.run(&["publish", "--to", file, "--stream", "day", "trades.csv"]);
@@ -186,28 +187,31 @@ fn retry_after_expiry(name: &str) -> (Option<i32>, String) {
     start_exchange(&network);
     network.recover(&[]);
     network.operate(&["publishers", "add", name, "--out", "after"]).succeeds();
-    let mut outcome = Default::default();
     wait_until("the trades expire", || {
-        let mut retry = start("after");
-        outcome = (retry.exit_code(), retry.stderr());
-        !retry.stderr().contains("the first row equals")
+        let said = start("after").ends_with(2).stderr();
+        assert!(said.contains("cannot be searched") || said.contains("the first row equals"), "{said}");
+        said.contains("cannot be searched")
     });
-    outcome
+    network
 }
 
 #[test]
 #[ignore = "long"]
 fn nor_is_a_lost_stream_repeated_once_its_trades_have_expired() {
-    let (code, said) = retry_after_expiry("desk");
-    assert!(code == Some(2) && said.contains("cannot be searched"), "{said}");
+    retry_after_expiry("desk");
 }
 
-/// The exchange has neither the name nor the rows, so this looks like any new job.
+/// Once that publisher has a stream, the exchange has neither the name nor the rows, so this looks like any new job.
 #[test]
 #[ignore = "long"]
 #[should_panic(expected = "its rows are signed twice")]
-fn nor_does_a_publisher_of_a_new_name_repeat_it_then() {
-    assert!(retry_after_expiry("new").0 != Some(0), "its rows are signed twice");
+fn nor_does_a_publisher_of_a_new_name_repeat_it_then_as_its_first_stream_or_a_later_one() {
+    let network = retry_after_expiry("new");
+    let publish = |args: &[&str]| network.run(&[&["publish", "--to", "after", "--stream"], args].concat());
+    fs::write(network.dir().join("new.csv"), "symbol,price,qty,ref\nTIN,1,1,new\n").unwrap();
+    publish(&["monday", "--new-trades", "new.csv"]).succeeds();
+    publish(&["tuesday", "--resume", "new.csv"]).succeeds();
+    assert!(publish(&["day", "trades.csv"]).exit_code() != Some(0), "its rows are signed twice");
 }
 
 #[test]

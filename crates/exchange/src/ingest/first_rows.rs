@@ -45,17 +45,19 @@ pub(super) async fn consider(
         ));
     }
     shared.ledger.lock().streams.may_begin(publisher, stream, beginning, true, &Starting::new())?;
-    check_unrecorded(shared, publisher, stream, first).await
+    check_unrecorded(shared, publisher, stream, first, true).await
 }
 
 /// Refuses rows that may be among the trades whose streams a restore has lost. They have passed [`Rows::check`].
+/// A publisher of release 0.4.0 cannot overrule a refusal.
 pub(super) async fn check_unrecorded(
     shared: &Shared,
     publisher: u64,
     stream: &str,
     first: &Rows,
+    can_overrule: bool,
 ) -> Result<(), String> {
-    let Unrecorded { epochs, is_own } = shared.ledger.lock().streams.unrecorded(publisher, stream);
+    let Unrecorded { epochs, is_own, is_first } = shared.ledger.lock().streams.unrecorded(publisher, stream);
     let Some(end) = epochs.iter().map(|epochs| epochs.end).max() else { return Ok(()) };
     shared.outlet.until_announced(Epoch(end.saturating_sub(1))).await;
     let deadline = Instant::now() + if is_own { SEARCH_TIME } else { OTHERS_SEARCH_TIME };
@@ -81,6 +83,11 @@ pub(super) async fn check_unrecorded(
             "this publisher's record of streams was lost in a restore, and the trades that were signed after the backup \
              cannot be searched for these rows ({obstacle}). {IF_NEW}. For jobs that began after the restore, \
              the operator can make a publisher of a new name with `tickproof publishers add`"
+        )),
+        false if is_first && can_overrule => Err(format!(
+            "this is the publisher's first stream, and a job that ran before a restore could repeat its rows with it. The \
+             trades whose streams were lost in that restore cannot be searched for these rows ({obstacle}). {IF_NEW}. \
+             Later streams do not need that"
         )),
         false => Ok(()),
     }

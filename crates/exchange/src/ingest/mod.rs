@@ -308,7 +308,9 @@ impl Session<'_> {
                 rows.check().and_then(|irregular| kinds::admit(shared, &rows, irregular))
             };
             if first_row == 1 && checked.is_ok() && are_new != Some(true) {
-                checked = first_rows::check_unrecorded(shared, publisher, stream, &rows).await.and(checked);
+                let checking =
+                    first_rows::check_unrecorded(shared, publisher, stream, &rows, are_new.is_some());
+                checked = checking.await.and(checked);
             }
             if checked.is_ok() {
                 pacer.admit(&rows).await;

@@ -33,9 +33,11 @@ pub(super) struct Repeats {
 /// The epochs to search for a new stream's first row.
 pub(crate) struct Unrecorded {
     pub(crate) epochs: Vec<Range<u64>>,
-    /// Whether this publisher's own streams may be among them. Otherwise a search that fails refuses nothing, since no job could
-    /// then ever run unattended again.
+    /// Whether this publisher's own streams may be among them.
     pub(crate) is_own: bool,
+    /// Whether it has yet to publish a row. For a later stream that is not its own, a search that fails refuses nothing, since no
+    /// job could then ever run unattended again.
+    pub(crate) is_first: bool,
 }
 
 impl Repeats {
@@ -139,12 +141,11 @@ impl Streams {
     pub(crate) fn unrecorded(&self, publisher: u64, name: &str) -> Unrecorded {
         let is_own = self.past(publisher, name).is_some();
         // A job that is retried with a new publisher's file is among that publisher's first.
-        let may_be_retried = || {
-            let mut own = self.by_writer.values().filter(|stream| stream.publisher == publisher);
-            own.nth(MAX_LIVE_STREAMS).is_none()
-        };
+        let own = || self.by_writer.values().filter(|stream| stream.publisher == publisher);
+        let may_be_retried = || own().nth(MAX_LIVE_STREAMS).is_none();
+        let is_first = own().all(|stream| stream.next_row == 1);
         let epochs =
             Some(&self.repeats.unrecorded).filter(|all| !all.is_empty() && (is_own || may_be_retried()));
-        Unrecorded { epochs: epochs.cloned().unwrap_or_default(), is_own }
+        Unrecorded { epochs: epochs.cloned().unwrap_or_default(), is_own, is_first }
     }
 }

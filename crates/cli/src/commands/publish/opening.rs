@@ -4,7 +4,9 @@ use std::time::Duration;
 
 use anyhow::{Result, anyhow, bail};
 use tickproof_publisher::protocol::{ACKS_GONE, Survey};
-use tickproof_publisher::{Acks, PublishError, Published, Publisher, PublisherFile, Start, propose, survey};
+use tickproof_publisher::{
+    Acks, PublishError, Published, Publisher, PublisherFile, Start, is_unnamed, propose, survey,
+};
 
 use super::ack_file::AckFile;
 use super::input::Input;
@@ -65,6 +67,9 @@ pub async fn start(
         unnamed::check_beginning(&survey)?;
         if let Some(reason) = survey.objection {
             bail!(BadInput(format!("{reason}. This run published nothing.")));
+        }
+        if !is_unnamed(name) {
+            unnamed::check_first_name(&survey.streams)?;
         }
     }
 

@@ -23,6 +23,22 @@ pub fn check_beginning(Survey { streams, alike, .. }: &Survey) -> Result<()> {
     refuse(among(streams).find(|stream| alike.iter().any(|alike| alike.names.contains(&stream.name))))
 }
 
+/// Refuses the first named stream of a publisher that has only such streams, which keep no record that an edited input would
+/// match. Any job of that publisher has just been changed, to give the name.
+pub fn check_first_name(streams: &[Listed]) -> Result<()> {
+    let has_named = streams.iter().any(|stream| stream.summary.rows > 0 && !is_unnamed(&stream.name));
+    let Some(Listed { name, summary, .. }) = among(streams).next().filter(|_| !has_named) else {
+        return Ok(());
+    };
+    bail!(BadInput(format!(
+        "an earlier release began all this publisher's streams with no --stream, so an edited copy of their rows cannot be told \
+         from new trades. The last is the stream {name:?}, with {} rows. This run published nothing.\n\
+         To change a row that is published, use `tickproof amend`.\n\
+         If all the rows are new trades, add --new-trades and leave out --resume. Only this first named stream needs that.",
+        summary.rows
+    )))
+}
+
 fn among(streams: &[Listed]) -> impl Iterator<Item = &Listed> {
     streams.iter().filter(|stream| stream.summary.rows > 0 && is_unnamed(&stream.name))
 }

@@ -30,22 +30,34 @@ fn a_cancel_with_a_venue_s_own_code_under_an_unknown_heading_is_left_out() {
     assert!(run.exit_code() != Some(0) || !run.stdout().contains("TIN,1,2"), "it needs --columns action=");
 }
 
-/// A ticker `RAZEM` that trades first has the same bytes.
+/// A ticker `RAZEM` that trades once has the same bytes. This one nets a buy and a sale.
 #[test]
 #[should_panic(expected = "it needs --symbols")]
-fn a_total_with_an_unknown_label_above_its_rows_is_left_out() {
+fn a_total_with_an_unknown_label_that_sums_no_rows_is_left_out() {
     let dir = tempfile::tempdir().unwrap();
-    fs::write(dir.path().join("day.csv"), "symbol,price,qty\nRAZEM,11,5\nTIN,10,2\nTIN,12,3\n").unwrap();
+    let file = "symbol,price,qty,side\nTIN,10,2,sell\nTIN,12,3,buy\nRAZEM,11,1,\n";
+    fs::write(dir.path().join("day.csv"), file).unwrap();
     let mut run = tickproof(dir.path(), &["publish", "--dry-run", "day.csv"]);
     assert!(run.exit_code() != Some(0) || !run.stdout().contains("RAZEM"), "it needs --symbols");
 }
 
-/// Those releases recorded only how an input began.
+/// A total with the label `LEAD` has the same bytes.
+#[test]
+#[should_panic(expected = "it needs --no-totals")]
+fn a_symbol_s_only_trade_is_read_although_it_sums_the_rows_above_it() {
+    let dir = tempfile::tempdir().unwrap();
+    fs::write(dir.path().join("day.csv"), "symbol,price,qty\nTIN,10,1\nTIN,11,1\nLEAD,21,2\n").unwrap();
+    let mut run = tickproof(dir.path(), &["publish", "--dry-run", "day.csv"]);
+    assert!(run.exit_code() == Some(0) || !run.stderr().contains("row of totals"), "it needs --no-totals");
+}
+
+/// Those releases recorded only how an input began, and refusing more than the first name would stop every later job.
 #[test]
 #[should_panic(expected = "its rows are signed twice")]
-fn an_unnamed_input_of_an_earlier_release_is_known_after_an_edit_of_its_first_row() {
+fn an_edited_unnamed_input_of_an_earlier_release_is_known_after_another_has_got_a_name() {
     let (network, whole) = (Network::start(0), csv(0..100));
     pipe(&network, &["--stream", PIPE], &whole).succeeds();
+    pipe(&network, &["--stream", "tuesday", "--new-trades"], &csv(100..101)).succeeds();
     let mut edited = pipe(&network, &["--stream", "monday"], &whole.replace("TIN,0,", "TIN,9,"));
     assert!(edited.exit_code() != Some(0), "its rows are signed twice");
 }

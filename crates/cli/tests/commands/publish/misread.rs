@@ -13,6 +13,14 @@ fn read(file: impl AsRef<[u8]>, flags: &[&str]) -> Result<String, String> {
     }
 }
 
+/// How many rows are read from a pipe, unless it is refused.
+fn piped(text: &str) -> Option<usize> {
+    let dir = tempfile::tempdir().unwrap();
+    let mut run = tickproof(dir.path(), &["publish", "--dry-run", "-"]);
+    run.write(text);
+    (run.exit_code() == Some(0)).then(|| run.stdout().lines().count() - 1)
+}
+
 #[track_caller]
 fn assert_refused(file: impl AsRef<[u8]>, flags: &[&str], cause: &str) {
     let outcome = read(file, flags);
@@ -35,6 +43,24 @@ fn zeros_in_the_place_of_rows_are_refused_wherever_they_start() {
         "only pad its fields, remove them",
     );
     assert_eq!(read(format!("{header}1,TIN\0\0,a\0,1,2,\0\0\n"), &[]).unwrap(), "TIN,1,2,,\n");
+}
+
+#[test]
+fn nuls_that_fill_a_column_of_fixed_width_are_padding() {
+    let row = |desk: &str, note: &str| format!("{desk:\0<8},TIN,1,2,{note:\0<100}\n");
+    let header = "desk,symbol,price,qty,note\0\0\n";
+    let whole = format!("{header}{}{}{}", row("", "a"), row("metals", ""), row("", "ccc"));
+    for file in [&whole, whole.trim_end()] {
+        assert_eq!(read(file, &[]).unwrap(), "TIN,1,2,,\n".repeat(3));
+        assert_eq!(piped(file), Some(3));
+    }
+    // From a row's padding to the end of the next row.
+    let (length, four) = (row("", "").len(), whole.clone() + &row("", "d"));
+    for (line, start) in [(2, header.len()), (4, header.len() + 2 * length)] {
+        let mut holed = four.clone().into_bytes();
+        holed[start + length - 1..][..length].fill(0);
+        assert_refused(holed, &[], &format!("line {line}: it has NUL bytes"));
+    }
 }
 
 #[test]
@@ -102,13 +128,42 @@ fn a_venue_s_own_code_in_a_column_of_statuses_is_refused_until_it_is_explained()
 #[test]
 fn a_total_with_an_unknown_label_is_known_by_its_numbers() {
     let file = |last| format!("symbol,price,qty\nTIN,10,1\nTIN,11,2\n{last}\n");
-    for total in ["Итого,21,3", "Razem,10.5,3", "合計,10.67,3", "TIN,32,3"] {
+    for total in ["Итого,21,3", "Razem,10.5,3", "合計,10.67,3", "Obrót,32,3"] {
         assert_refused(file(total), &[], "line 4: it may be a row of totals");
+        assert_eq!(piped(&file(total)), None);
         read(file(total), &["--no-totals"]).unwrap();
     }
     for trade in ["TIN,11,3", "LEAD,7,3", "LEAD,21,4"] {
         read(file(trade), &[]).unwrap();
     }
+    // Its label may come again, or stand in another field.
+    assert_refused(
+        file("Razem,21,3\nLEAD,5,4\nRazem,5,4\nRazem,26,7"),
+        &[],
+        "line 4: it may be a row of totals",
+    );
+    assert_refused(file("TIN,12,2\nTIN,33,5"), &[], "line 5: it may be a row of totals");
+}
+
+#[test]
+fn a_total_with_an_unknown_label_above_its_rows_is_refused() {
+    let file = "symbol,price,qty\nRAZEM,11,5\nTIN,10,2\nTIN,12,3\n";
+    assert_refused(file, &[], "line 2: it may be a row of totals");
+    read(format!("{file}LEAD,7,1\n"), &[]).unwrap();
+    read(file.replace("RAZEM", "TIN"), &[]).unwrap();
+}
+
+#[test]
+fn a_trade_that_sums_the_rows_above_it_is_known_by_its_symbol_s_other_trades() {
+    let file = |rows: &str| format!("symbol,price,qty\n{}\n", rows.replace(' ', "\n"));
+    for rows in ["TIN,1,1 TIN,2,2 TIN,3,3", "TIN,10,100 LEAD,11,100 TIN,10.5,200"] {
+        assert_eq!(read(file(rows), &[]).unwrap().lines().count(), 3);
+        assert_eq!(piped(&file(rows)), Some(3));
+    }
+    assert_eq!(
+        read(file("TIN,10,100 TIN,11,100 LEAD,10.5,200 LEAD,10.6,50"), &[]).unwrap().lines().count(),
+        4
+    );
 }
 
 #[test]

@@ -30,7 +30,8 @@ pub fn send_first_row(network: &Network, file: &str, stream: &str, start: Start)
 
 #[track_caller]
 pub fn check_count(network: &Network, trades: u64) {
-    pipe(network, &["--stream", "count", "--acks", "count"], "symbol,price,qty\nLEAD,1,1\n").succeeds();
+    pipe(network, &["--stream", "count", "--new-trades", "--acks", "count"], "symbol,price,qty\nLEAD,1,1\n")
+        .succeeds();
     assert_eq!(seqs(network, "count"), [trades + 1]);
 }
 

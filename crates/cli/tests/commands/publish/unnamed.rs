@@ -66,11 +66,23 @@ fn a_short_unnamed_input_with_no_refs_is_known_when_it_gets_a_name() {
 }
 
 #[test]
+fn an_unnamed_input_whose_first_row_was_edited_is_not_published_under_its_publisher_s_first_name() {
+    let (network, whole) = (Network::start(0), csv(0..100));
+    pipe(&network, &["--stream", PIPE], &whole).succeeds();
+    for flags in [&["--stream", "monday"][..], &["--stream", "monday", "--resume"]] {
+        assert_eq!(offered(pipe(&network, flags, &whole.replace("TIN,0,", "TIN,9,"))), PIPE);
+    }
+    pipe(&network, &["--stream", "tuesday", "--new-trades"], &csv(100..101)).succeeds();
+    pipe(&network, &["--stream", "wednesday", "--resume"], &csv(101..102)).succeeds();
+    check_count(&network, 102);
+}
+
+#[test]
 #[ignore = "long"]
 fn an_unnamed_input_is_known_once_its_stream_is_forgotten() {
     let network = Network::start(0);
     pipe(&network, &["--stream", PIPE], &csv(0..3)).succeeds();
-    pipe(&network, &["--stream", "sunday"], &csv(3..6)).succeeds();
+    pipe(&network, &["--stream", "sunday", "--new-trades"], &csv(3..6)).succeeds();
     let file = PublisherFile::load(&network.publisher_path()).unwrap();
     let open = async |number: u32| Publisher::open(&file, &number.to_string(), Start::New).await.map(drop);
     tokio::runtime::Runtime::new().unwrap().block_on(async {

@@ -1,0 +1,83 @@
+//! Tells a column of floats from one that was widened from `float32`, in which 9101.1 has become 9101.099609375.
+
+use pyo3::prelude::*;
+use pyo3::types::{PyFloat, PyInt, PyString};
+
+/// A `float32` that needs more decimals than this to be shown, and yet equals a number that the feed can carry, is a price in
+/// fractions such as 256ths. No decimal of the six digits that a `float32` keeps becomes one of those.
+const SHOWN_DECIMALS: usize = 4;
+
+/// The decimals that the feed can carry.
+const DECIMALS: usize = 9;
+
+/// The floats of one column.
+#[derive(Default)]
+pub struct Floats {
+    /// The most decimals of any that no `float32` equals. The column needs no widening to have that many.
+    own_decimals: Option<usize>,
+    /// The first with the most decimals, among those that may have been widened.
+    doubt: Option<Doubt>,
+}
+
+struct Doubt {
+    row: u64,
+    decimals: usize,
+    narrow: f32,
+}
+
+impl Floats {
+    /// Takes in a value of any type, which was read as so many `billionths`.
+    pub fn add(&mut self, row: u64, value: &Bound<'_, PyAny>, billionths: u64) {
+        let Some(wide) = wide_float(value) else { return };
+        let decimals =
+            (0..DECIMALS).find(|kept| billionths.is_multiple_of(10_u64.pow((DECIMALS - kept) as u32)));
+        let (narrow, decimals) = (wide as f32, decimals.unwrap_or(DECIMALS));
+        if f64::from(narrow) != wide {
+            self.own_decimals = self.own_decimals.max(Some(decimals));
+        } else if Some(decimals) > self.own_decimals.max(self.doubt.as_ref().map(|doubt| doubt.decimals))
+            && shows_otherwise(narrow, billionths)
+        {
+            self.doubt = Some(Doubt { row, decimals, narrow });
+        }
+    }
+
+    /// The row that may have been widened and what to say of it, given the column's `earlier` floats.
+    pub fn check(&self, part: &str, earlier: &Self) -> Result<(), (u64, String)> {
+        let own_decimals = self.own_decimals.max(earlier.own_decimals);
+        let doubt = self.doubt.as_ref().filter(|doubt| Some(doubt.decimals) > own_decimals);
+        let Some(&Doubt { row, narrow, .. }) = doubt else { return Ok(()) };
+        let cause = format!(
+            "{part} {} may be {narrow}, widened from a float32; send the frame of float32 itself, or give the number that you \
+             mean as text or as a Decimal",
+            f64::from(narrow)
+        );
+        Err((row, cause))
+    }
+
+    /// Keeps what `later` floats have shown, which have passed their check.
+    pub fn learn(&mut self, later: &Self) {
+        self.own_decimals = self.own_decimals.max(later.own_decimals);
+    }
+}
+
+/// Whether a `float32` that equals so many `billionths` shows as another number, of few decimals.
+fn shows_otherwise(narrow: f32, billionths: u64) -> bool {
+    // A number of up to seven digits is the shortest form of the `float32` that it equals.
+    let surplus_digits = billionths.checked_ilog10().unwrap_or(0).saturating_sub(6);
+    if billionths.is_multiple_of(10_u64.pow(surplus_digits)) {
+        return false;
+    }
+    let shown = narrow.to_string();
+    shown.parse() != Ok(f64::from(narrow))
+        && shown.split_once('.').is_none_or(|(_, decimals)| decimals.len() <= SHOWN_DECIMALS)
+}
+
+/// The value of a float, or of Arrow's `float32` scalar, which shows its widened digits.
+fn wide_float(value: &Bound<'_, PyAny>) -> Option<f64> {
+    match value.cast::<PyFloat>() {
+        Ok(float) => Some(float.value()),
+        Err(_) if value.is_instance_of::<PyString>() || value.is_instance_of::<PyInt>() => None,
+        Err(_) if value.get_type().name().ok()? != "FloatScalar" => None,
+        Err(_) => value.call_method0("as_py").ok()?.extract().ok(),
+    }
+}
