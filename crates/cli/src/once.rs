@@ -32,16 +32,26 @@ pub fn unanswered(error: NoReply) -> anyhow::Error {
     }
 }
 
-/// Waits for `text` and for standard output to take it, until a signal comes or `timeout` has passed.
-pub async fn print(text: impl Future<Output = Result<Vec<u8>>>, timeout: Option<Duration>) -> Result<()> {
+/// Writes to standard output, and can be cancelled meanwhile.
+pub async fn write(text: Vec<u8>) -> Result<()> {
+    let (done, outcome) = oneshot::channel();
+    // The runtime would wait for a blocking task of its own.
+    thread::spawn(move || done.send(Stdout.write_all(&text)));
+    Ok(outcome.await??)
+}
+
+/// Waits for a `result` and then for `show` to [`write()`] it, until a signal comes or `timeout` has passed.
+pub async fn print<T>(
+    result: impl Future<Output = Result<T>>,
+    show: impl AsyncFnOnce(T) -> Result<()>,
+    timeout: Option<Duration>,
+) -> Result<()> {
     let (stop, timeout, has_come) =
         (signals::stop_or_exit()?, timeout.unwrap_or(Duration::MAX), Cell::new(false));
     let printing = async {
-        let (text, (done, outcome)) = (text.await?, oneshot::channel());
+        let result = result.await?;
         has_come.set(true);
-        // The runtime would wait for a blocking task of its own.
-        thread::spawn(move || done.send(Stdout.write_all(&text)));
-        Ok(outcome.await??)
+        show(result).await
     };
     tokio::select! {
         biased;

@@ -28,6 +28,11 @@ impl Ages {
 
     /// Whether `epoch` provably ended at most 2 s ago.
     pub fn is_fresh(&self, epoch: Epoch) -> bool {
-        self.of(epoch).is_some_and(|age| age <= FRESH)
+        self.stays_fresh(epoch, Duration::ZERO)
+    }
+
+    /// Whether that will still hold after `wait`.
+    pub fn stays_fresh(&self, epoch: Epoch, wait: Duration) -> bool {
+        self.of(epoch).is_some_and(|age| age + wait <= FRESH)
     }
 }

@@ -1,13 +1,16 @@
 //! Metrics and health checks for long-running nodes.
 
 mod background;
+mod backlog;
 mod endpoint;
 mod label;
 mod memory;
 mod open_files;
 mod readings;
+mod unread;
 
 pub use background::Background;
+pub use backlog::Backlog;
 pub use endpoint::{Endpoint, Pages};
 pub use label::LabelText;
 pub use memory::memory_limit_bytes;

@@ -7,6 +7,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tickproof_client::{Event, QueryId};
+use tickproof_ops::Backlog;
+use tokio::net::TcpStream;
 use tokio::sync::OwnedSemaphorePermit;
 
 use crate::entry::{Entry, Kind};
@@ -23,12 +25,14 @@ const RETRY: &str = "retry: 1000\n";
 const LOST_GROUND: Duration = Duration::from_secs(1);
 const QUERY: QueryId = QueryId(0);
 
-/// It holds no backlog, and takes an event only when its connection has room, so that is when freshness is judged.
+/// It holds no backlog, and takes an event only when the program at the other end can, so that is when freshness is judged.
 pub(crate) struct Reader {
     hub: Arc<Hub>,
     topic: Arc<Topic>,
     place: Place,
     tap: Tap,
+    /// An entry that waits for the program to read on.
+    held: Option<Arc<Entry>>,
     /// The texts for the last entry.
     waiting: VecDeque<Bytes>,
     told: Told,
@@ -62,6 +66,7 @@ impl Reader {
         Ok(Self {
             _seat: hub.readers.take()?,
             tap: hub.tap(&topic, place, Asker::Stream)?,
+            held: None,
             waiting: [opening(place).into()].into(),
             told: Told::Nothing,
             youngest: Duration::MAX,
@@ -75,14 +80,27 @@ impl Reader {
 
     /// The next server-sent event, or `None` at the stream's end. It fails if the server has no room for the rest of
     /// the stream. Cancelling this loses nothing.
-    pub async fn next(&mut self) -> Result<Option<Bytes>, Failure> {
+    pub async fn next(
+        &mut self,
+        socket: &TcpStream,
+        backlog: &mut Backlog,
+    ) -> Result<Option<Bytes>, Failure> {
         loop {
             if let Some(text) = self.waiting.pop_front() {
                 self.hub.counts.sent_bytes.fetch_add(text.len() as u64, Relaxed);
                 return Ok(Some(text));
             }
+            if let Some(entry) = self.held.clone() {
+                let ages = || self.tap.log.borrow().ages;
+                backlog
+                    .wait(socket, |lag| entry.kind.id().is_some_and(|id| ages().stays_fresh(id.epoch, lag)))
+                    .await;
+                self.held = None;
+                self.take(&entry, backlog.lag());
+                continue;
+            }
             match self.tap.next().await {
-                Ok(entry) => self.take(&entry),
+                Ok(entry) => self.held = Some(entry),
                 Err(End::Closed) => self.tap = self.hub.tap(&self.topic, self.place, Asker::Stream)?,
                 Err(End::Full) => return Err(End::Full.into()),
                 Err(End::Complete | End::Refused(_)) => return Ok(None),
@@ -92,12 +110,12 @@ impl Reader {
 
     /// Whether [`Self::next`] may have another event at once.
     pub fn has_more(&self) -> bool {
-        !self.waiting.is_empty() || self.tap.is_behind()
+        !self.waiting.is_empty() || self.held.is_some() || self.tap.is_behind()
     }
 
-    fn take(&mut self, entry: &Entry) {
+    fn take(&mut self, entry: &Entry, lag: Duration) {
         let ages = self.tap.log.borrow().ages;
-        let fresh = entry.kind.id().is_some_and(|id| ages.is_fresh(id.epoch));
+        let fresh = entry.kind.id().is_some_and(|id| ages.stays_fresh(id.epoch, lag));
         self.place = entry.kind.id().map_or(self.place, Place::After);
         let age = entry.kind.id().and_then(|id| ages.of(id.epoch));
         self.youngest = age.map_or(self.youngest, |age| age.min(self.youngest));

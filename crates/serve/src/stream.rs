@@ -15,6 +15,7 @@ use http_body_util::StreamBody;
 use hyper::Version;
 use hyper::body::Body;
 use socket2::SockRef;
+use tickproof_ops::Backlog;
 use tokio::io::{AsyncReadExt, AsyncWrite, Interest};
 use tokio::net::TcpStream;
 use tokio::net::tcp::WriteHalf;
@@ -70,31 +71,35 @@ impl Stream {
     async fn send_events(&mut self, socket: &TcpStream) -> io::Result<()> {
         // With no chunks, only a reset tells of a cut. The kernel sends it even if this process is killed.
         SockRef::from(socket).set_linger((!self.is_chunked).then_some(Duration::ZERO))?;
-        let mut texts = Vec::new();
-        while let Some(text) =
-            self.reader.next().await.map_err(|Failure(_, reason)| io::Error::other(reason))?
+        let (mut texts, mut backlog) = (Vec::new(), Backlog::new(socket).ok_or(io::ErrorKind::NotConnected)?);
+        while let Some(text) = self
+            .reader
+            .next(socket, &mut backlog)
+            .await
+            .map_err(|Failure(_, reason)| io::Error::other(reason))?
         {
             texts.push(text);
             while self.reader.has_more()
                 && texts.len() < BATCH_EVENTS
                 && length(&texts) < BATCH_BYTES
-                && let Some(Ok(Some(text))) = self.reader.next().now_or_never()
+                && let Some(Ok(Some(text))) = self.reader.next(socket, &mut backlog).now_or_never()
             {
                 texts.push(text);
             }
-            self.send(socket, &texts).await?;
+            self.send(socket, &texts, &mut backlog).await?;
             texts.clear();
         }
         // An empty chunk tells a stream that has ended from one that was cut.
-        self.send(socket, &[]).await?;
+        self.send(socket, &[], &mut backlog).await?;
         SockRef::from(socket).set_linger(None)
     }
 
-    async fn send(&self, socket: &TcpStream, texts: &[Bytes]) -> io::Result<()> {
+    async fn send(&self, socket: &TcpStream, texts: &[Bytes], backlog: &mut Backlog) -> io::Result<()> {
         let size = format!("{:x}\r\n", length(texts));
         let [before, after] = [size.as_bytes(), b"\r\n"].map(|part| self.is_chunked.then_some(part));
         let parts = before.into_iter().chain(texts.iter().map(|text| &text[..])).chain(after);
         let mut parts = &mut Vec::from_iter(parts.map(IoSlice::new))[..];
+        backlog.note_write(parts.iter().map(|part| part.len()).sum());
         while !parts.is_empty() {
             let sent =
                 socket.async_io(Interest::WRITABLE, || SockRef::from(socket).send_vectored(parts)).await?;

@@ -1,14 +1,16 @@
 //! `tickproof query`: one verified result.
 
+use std::io;
 use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use tickproof_client::{Cursor, RecordFile, Reply, query_over};
+use tickproof_client::{Client, Cursor, RecordFile, Reply, query_over};
+use tickproof_ops::Backlog;
 
 use crate::connect::{self, UNRECORDED, start_recording};
 use crate::exit::bad_input;
-use crate::once::{print, tell, unanswered};
+use crate::once::{print, tell, unanswered, write};
 use crate::show::lines;
 
 /// Print one verified result: over a fixed interval, or the newest
@@ -51,23 +53,37 @@ pub async fn run(args: Args) -> Result<()> {
     let open = |path| start_recording(path, RecordFile::open(path, &file.feed, false), &mut client);
     let record = args.record.as_deref().map(open).transpose()?;
 
-    let text = async {
+    let replies = async {
         let replies = client.query_parts(&query.text, tell).await.map_err(unanswered)?;
         if let Some(mut record) = record {
             record.append(&client.take_recording()).and_then(|()| record.sync()).context(UNRECORDED)?;
         }
-        let mut out = Vec::new();
-        for Reply { answer, relay, .. } in replies {
-            let fresh = client.is_fresh(answer.epoch());
-            if args.json {
-                tickproof_json::write_result(&mut out, 0, &answer, fresh, Some(&relay));
-                tickproof_json::add_query(&mut out, &query, &answer);
-                out.push(b'\n');
-            } else {
-                lines::write_result(&mut out, 0, &answer, if fresh { "fresh" } else { "past" });
-            }
-        }
-        Ok(out)
+        Ok((replies, client))
     };
-    print(text, args.timeout).await
+    let show = async |(replies, client): (Vec<Reply>, Client)| {
+        let mut backlog = Backlog::new(io::stdout());
+        // Fresh results are judged once there is room for them, after any older parts.
+        let is_fresh = |reply: &Reply, lag| client.ages().stays_fresh(reply.answer.epoch(), lag);
+        let (past, recent) = replies.split_at(replies.partition_point(|it| !is_fresh(it, Duration::ZERO)));
+        for replies in [past, recent] {
+            if let Some((backlog, last)) = backlog.as_mut().zip(replies.last()) {
+                backlog.wait(io::stdout(), |lag| is_fresh(last, lag)).await;
+            }
+            let mut out = Vec::new();
+            for reply @ Reply { answer, relay, .. } in replies {
+                let fresh = is_fresh(reply, backlog.as_ref().map_or(Duration::ZERO, Backlog::lag));
+                if args.json {
+                    tickproof_json::write_result(&mut out, 0, answer, fresh, Some(relay));
+                    tickproof_json::add_query(&mut out, &query, answer);
+                    out.push(b'\n');
+                } else {
+                    lines::write_result(&mut out, 0, answer, if fresh { "fresh" } else { "past" });
+                }
+            }
+            backlog.iter_mut().for_each(|backlog| backlog.note_write(out.len()));
+            write(out).await?;
+        }
+        Ok(())
+    };
+    print(replies, show, args.timeout).await
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use anyhow::Result;
 
 use crate::connect;
-use crate::once::{print, tell, unanswered};
+use crate::once::{print, tell, unanswered, write};
 use crate::show::harmless;
 
 /// List the symbols that have traded in the last 24 hours
@@ -25,5 +25,5 @@ pub async fn run(args: Args) -> Result<()> {
         let symbols = client.symbols(tell).await.map_err(unanswered)?;
         Ok(String::from_iter(symbols.iter().map(|name| harmless(name) + "\n")).into_bytes())
     };
-    print(text, args.timeout).await
+    print(text, write, args.timeout).await
 }

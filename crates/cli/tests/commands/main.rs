@@ -17,6 +17,7 @@ mod generate;
 mod keys;
 mod kinds;
 mod known_issues;
+mod lagging;
 mod lies;
 mod machines;
 mod members;

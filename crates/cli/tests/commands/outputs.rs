@@ -8,6 +8,7 @@ use std::process::{Command, Stdio};
 use std::time::{Duration, UNIX_EPOCH};
 
 use rustix::fs::XattrFlags;
+use rustix::process::{Pid, Signal, kill_process};
 use rustix::thread::{CapabilitySet, remove_capability_from_bounding_set};
 use serde_json::{Value, json};
 use sha2::{Digest, Sha256};
@@ -630,19 +631,56 @@ fn a_terminals_cursor_is_synced_before_each_result_however_fast_they_come() {
     }
 }
 
+/// Copies the output as logrotate does, lets the run print `lost` more results, and truncates it.
+fn copy_and_truncate(desk: &Desk<'_>, copy: &str, lost: usize, before_truncating: impl FnOnce()) {
+    let printed = || desk.text("out").matches("count").count();
+    wait_until("it prints", || printed() > 2);
+    let text = desk.text("out");
+    // The copy may end within a result.
+    fs::write(desk.path(copy), &text[..text.len() - 5]).unwrap();
+    wait_until("it prints more", || printed() >= text.matches("count").count() + lost);
+    before_truncating();
+    desk.append("out").set_len(0).unwrap();
+}
+
+fn assert_each_once_in(desk: &Desk<'_>, files: &[&str]) {
+    fs::write(desk.path("out"), String::from_iter(files.iter().map(|name| desk.text(name)))).unwrap();
+    desk.assert_each_once("count");
+}
+
 #[test]
-#[should_panic = "the rotation has lost results"]
-fn known_issue_a_run_goes_on_from_the_copy_that_copytruncate_made() {
+fn a_run_goes_on_from_the_copy_that_copytruncate_made() {
+    let network = Network::start(1);
+    for appends in [true, false] {
+        let desk = Desk::new(&network);
+        let output = File::options().create(true).write(true).append(appends).open(desk.path("out")).unwrap();
+        let mut run = desk.watch(&with(&["--record=proofs"]), output);
+        // With 12 lost, the cursor's last mark lies beyond the copy.
+        for (copy, lost) in [("out.2", 1), ("out.1", if appends { 12 } else { 0 })] {
+            copy_and_truncate(&desk, copy, lost, || {});
+            wait_until("it goes on", || {
+                assert!(run.try_wait().unwrap().is_none(), "the rotation has stopped it");
+                desk.text("out").matches("count").count() > 2
+            });
+        }
+        kill_process(Pid::from_child(&run), Signal::TERM).unwrap();
+        assert!(run.wait().unwrap().success());
+        assert_each_once_in(&desk, &["out.2", "out.1", "out"]);
+        desk.proven();
+    }
+}
+
+#[test]
+fn so_does_the_next_run_and_from_no_older_copy() {
     let network = Network::start(1);
     let desk = Desk::new(&network);
     let mut run = desk.watch(&RESUMING, desk.append("out"));
     wait_until("it prints", || desk.text("out").contains("count"));
-    let copy = desk.text("out");
-    fs::write(desk.path("out.1"), &copy).unwrap();
-    let next = format!(" epoch={} ", copy.matches("count").count());
-    wait_until("it prints more", || desk.text("out").contains(&next));
-    desk.append("out").set_len(0).unwrap();
-    run.wait().unwrap();
-    desk.watch(&with(&["--count", "1"]), desk.append("out")).wait().unwrap();
-    assert!(desk.text("out").contains(&next), "the rotation has lost results");
+    let older = desk.text("out");
+    ["a.bak", "z.bak"].iter().for_each(|name| fs::write(desk.path(name), &older).unwrap());
+    let printed = older.matches("count").count();
+    wait_until("it prints more", || desk.text("out").matches("count").count() > printed + 2);
+    copy_and_truncate(&desk, "out.1", 3, || _ = run.kill().and_then(|()| run.wait()).unwrap());
+    desk.finish(&with(&["--count", "5"]));
+    assert_each_once_in(&desk, &["out.1", "out"]);
 }

@@ -117,21 +117,15 @@ fn a_reader_that_does_not_read_holds_up_neither_a_signal_nor_the_timeout() {
     }
 }
 
-/// No check can be the same step as the write that follows it.
 #[test]
 #[ignore = "long"]
-#[should_panic = "marked fresh"]
-fn known_issue_a_result_that_is_held_up_after_its_verdict_is_still_marked_fresh() {
+fn a_result_that_waits_for_room_in_a_pipe_is_judged_after_that() {
     let network = Network::start(1);
-    for _ in 0..20 {
-        let (mut child, mut reader) = stuck(&network, &["query", "--json", "--record", "receipt"]);
-        wait_for_receipt(&network);
-        // Over 2 s of results.
-        run(&network, "watch", &["--count", "25", "SELECT count FROM trades WINDOW 1s"]).succeeds();
-        let text = io::read_to_string(&mut reader).unwrap();
-        assert!(child.wait().unwrap().success());
-        assert!(!text.contains(r#""fresh":true"#), "marked fresh");
-        // On a busy machine it can be late before its verdict.
-        fs::remove_file(network.dir().join("receipt")).unwrap();
-    }
+    let (mut child, mut reader) = stuck(&network, &["query", "--json", "--record", "receipt"]);
+    wait_for_receipt(&network);
+    // Over 2 s of results.
+    run(&network, "watch", &["--count", "25", "SELECT count FROM trades WINDOW 1s"]).succeeds();
+    let text = io::read_to_string(&mut reader).unwrap();
+    assert!(child.wait().unwrap().success());
+    assert!(text.contains(r#""fresh":false"#), "marked fresh");
 }

@@ -149,7 +149,7 @@ impl Bookmark {
             None => format!("name the last result that you have of each query, as{flags}"),
         };
         bail!(BadInput(format!(
-            "the last run was cut short, and its output {} has been moved, removed or rewritten. Put it back, or {remedy}",
+            "the last run was cut short, and its output {} has been moved, removed or rewritten. Put it or its copy back in its folder, or {remedy}",
             harmless(&output.to_string_lossy())
         )))
     }

@@ -1,6 +1,5 @@
 //! `tickproof watch`: subscribes, and prints verified results.
 
-mod backlog;
 mod bookmark;
 mod display;
 mod exec;
@@ -11,22 +10,25 @@ mod unproven;
 mod upgrade;
 
 use std::future::{poll_fn, ready};
+use std::io;
 use std::num::NonZeroU64;
 use std::path::PathBuf;
 use std::pin::pin;
 use std::task::Poll;
 
 use anyhow::{Context, Result, bail};
+use futures_util::future::FusedFuture;
 use futures_util::{FutureExt, StreamExt};
 use tickproof_client::{
     Client, Cursor, Epoch, Event, First, History, Overlap, QueryId, RecordFile, Start, start_of,
 };
+use tickproof_ops::Backlog;
 
-use self::backlog::Backlog;
 use self::bookmark::{Bookmark, Step};
 use self::display::Display;
 use self::exec::Exec;
 use self::pipe::Opening;
+use self::printed::Truncated;
 use crate::connect::{self, UNRECORDED, start_recording};
 use crate::exit::{BadInput, Interrupted, bad_input};
 use crate::{output, signals};
@@ -118,16 +120,31 @@ struct Watch {
 }
 
 #[tokio::main(flavor = "current_thread")]
-pub async fn run(args: Args) -> Result<()> {
-    let mut stopped = pin!(match args.exec {
+pub async fn run(mut args: Args) -> Result<()> {
+    let stop = match args.exec {
         Some(_) => signals::stop_or_hang_up()?.left_future(),
         None => signals::or_exit(signals::stop_or_hang_up)?.right_future(),
-    });
-    let mut watch = tokio::select! {
-        biased;
-        watch = Watch::new(&args) => watch?,
-        () = &mut stopped => bail!(Interrupted),
     };
+    let mut stopped = pin!(stop.fuse());
+    loop {
+        let watch = tokio::select! {
+            biased;
+            watch = Watch::new(&args) => watch?,
+            () = &mut stopped => bail!(Interrupted),
+        };
+        match follow(watch, &args, &mut stopped).await {
+            // The cursor now holds the places. A count cannot go on, since some of what it counted may be lost.
+            Err(error)
+                if Truncated::has_caused(&error) && args.count.is_none() && !stopped.is_terminated() =>
+            {
+                args.after.clear()
+            }
+            outcome => return outcome,
+        }
+    }
+}
+
+async fn follow(mut watch: Watch, args: &Args, stopped: impl Future<Output = ()> + Unpin) -> Result<()> {
     let interrupted = match &args.exec {
         Some(command) => {
             watch.feed(Exec::new(command, watch.bookmark.as_ref().map(Bookmark::batch_path)), stopped).await?
@@ -155,10 +172,21 @@ async fn next(
     poll_fn(|context| {
         let event = client.poll_next_unpin(context);
         bookmark.iter_mut().try_for_each(|bookmark| bookmark.keep_up(client.lowest_serial()))?;
-        backlog.iter_mut().try_for_each(Backlog::forget_read)?;
+        // A copy of the output may soon be compressed, so a truncation must not wait for the next result.
+        bookmark.iter().filter(|_| event.is_pending()).try_for_each(|bookmark| bookmark.check_output(0))?;
+        backlog.iter_mut().for_each(|backlog| backlog.look(io::stdout()));
         Poll::map(event, Ok)
     })
     .await
+}
+
+fn fresh_epoch(event: &Event) -> Option<Epoch> {
+    match event {
+        Event::Result { answer, fresh: true, .. } | Event::Unchanged { answer, fresh: true, .. } => {
+            Some(answer.epoch())
+        }
+        _ => None,
+    }
 }
 
 impl Watch {
@@ -230,7 +258,7 @@ impl Watch {
         Ok(Self {
             client,
             display,
-            backlog: Backlog::new(),
+            backlog: Backlog::new(io::stdout()),
             opening,
             cursor,
             bookmark,
@@ -249,10 +277,28 @@ impl Watch {
                 () = &mut stopped => return Ok(true),
                 () = self.display.wants_refresh() => self.display.refresh()?,
                 event = next(&mut self.client, &mut self.bookmark, &mut self.backlog) => match event? {
-                    Some(event) => self.take(event)?.map_or(Ok(()), |taken| self.print(taken))?,
+                    Some(event) => {
+                        let Some(taken) = self.take(event)? else { continue };
+                        let is_stopped = tokio::select! {
+                            biased;
+                            () = self.await_reader(&taken.event) => false,
+                            () = &mut stopped => true,
+                        };
+                        self.print(taken, is_stopped)?;
+                        if is_stopped {
+                            return Ok(true);
+                        }
+                    }
                     None => return Ok(false),
                 },
             }
+        }
+    }
+
+    /// Holds a fresh result back while its reader has stopped, so that it is judged when that reader can take it.
+    async fn await_reader(&mut self, event: &Event) {
+        if let Some((backlog, epoch)) = self.backlog.as_mut().zip(fresh_epoch(event)) {
+            backlog.wait(io::stdout(), |lag| self.client.ages().stays_fresh(epoch, lag)).await;
         }
     }
 
@@ -323,14 +369,12 @@ impl Watch {
         }
     }
 
-    fn print(&mut self, Taken { event, overlap, after }: Taken) -> Result<()> {
+    fn print(&mut self, Taken { event, overlap, after }: Taken, is_unread: bool) -> Result<()> {
         self.bookmark.iter_mut().try_for_each(|bookmark| bookmark.prepare(&event))?;
         let must_last = matches!(event, Event::Rewritten { .. });
-        let recent = match &event {
-            Event::Result { answer, fresh: true, .. } => Some(answer.epoch()),
-            _ => None,
-        };
-        let text = match self.backlog.as_mut().map_or(Ok(false), |backlog| backlog.is_old(&self.client))? {
+        let will_age =
+            |(backlog, epoch): (&Backlog, _)| !self.client.ages().stays_fresh(epoch, backlog.lag());
+        let text = match is_unread || self.backlog.as_ref().zip(fresh_epoch(&event)).is_some_and(will_age) {
             true => self.display.show_late(event, overlap, &self.client),
             false => self.display.show(event, overlap, &self.client),
         };
@@ -339,8 +383,8 @@ impl Watch {
         {
             output::print(&self.display.show(started, None, &self.client))?;
         }
+        self.backlog.iter_mut().for_each(|backlog| backlog.note_write(text.len()));
         output::print(&text)?;
-        self.backlog.iter_mut().for_each(|backlog| backlog.note_printed(text.len(), recent));
         self.display.aged().for_each(|query| self.client.note_aged(query));
         self.bookmark.iter().try_for_each(|bookmark| bookmark.check_output(text.len()))?;
         self.bookmark.iter_mut().filter(|_| must_last).for_each(Bookmark::sync_before_next);

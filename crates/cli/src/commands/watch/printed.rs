@@ -7,7 +7,7 @@ use std::ops::Range;
 use std::os::fd::AsFd;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
-use std::time::SystemTime;
+use std::time::{Duration, Instant, SystemTime};
 
 use rustix::fs::{OFlags, fcntl_getfl, fcntl_setfl};
 use serde::{Deserialize, Serialize};
@@ -17,6 +17,7 @@ use tickproof_disk::Lock;
 
 use super::tail::{self, Piece};
 use super::upgrade::{OldPlaces, OldRun};
+use crate::show::harmless;
 use crate::show::lines::Printed;
 
 /// Leads to standard output's file, under whatever name it has by now.
@@ -27,11 +28,28 @@ const FINGERPRINT_BYTES: u64 = 4096;
 /// The bytes at its end by which a running `watch` knows that its file has only grown.
 const END_BYTES: u64 = 256;
 
+/// A copy of the output is recognised if it was made at most this long before the output was truncated.
+const COPY_TIME: Duration = Duration::from_secs(120);
+
+/// The cause of an error of [`OutputFile::length`], after which a new run may find a copy to go on from.
+#[derive(Debug, thiserror::Error)]
+#[error("standard output's file has been truncated or overwritten")]
+pub struct Truncated;
+
+impl Truncated {
+    pub fn has_caused(error: &anyhow::Error) -> bool {
+        error
+            .chain()
+            .filter_map(|cause| cause.downcast_ref::<io::Error>()?.get_ref())
+            .any(|it| it.is::<Self>())
+    }
+}
+
 /// What a file keeps when it is renamed: its inode, and its time of birth, since inodes are used again.
 type Identity = (u64, SystemTime);
 
 /// A durable length of the output, and the places that it stands for.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct Mark {
     pub path: PathBuf,
     identity: Option<Identity>,
@@ -40,6 +58,8 @@ pub struct Mark {
     /// The id that the run's results carry. Releases up to 0.3.0 printed none.
     run: Option<String>,
     places: Option<Vec<Place>>,
+    /// An earlier mark of the same run, for a copy of the file that ends before this one.
+    earlier: Option<Box<Mark>>,
     #[serde(flatten, skip_serializing)]
     old_places: OldPlaces,
 }
@@ -52,13 +72,21 @@ pub struct OutputFile {
     had_name: bool,
     /// Its length and its last bytes, when it was last looked at.
     end: RefCell<(u64, Vec<u8>)>,
+    /// The mark that new ones have as their earlier one, and the next to be that. Each with when it was made.
+    kept: RefCell<Vec<(Instant, Mark)>>,
 }
 
 impl OutputFile {
     pub fn open() -> io::Result<Self> {
         let lock = Lock::file(File::open(STDOUT)?)?;
         let had_name = lock.held().metadata()?.nlink() > 0;
-        Ok(Self { lock, run: hex::encode(rand::random::<[u8; 6]>()), had_name, end: RefCell::default() })
+        Ok(Self {
+            lock,
+            run: hex::encode(rand::random::<[u8; 6]>()),
+            had_name,
+            end: RefCell::default(),
+            kept: RefCell::default(),
+        })
     }
 
     /// Fails once the file has been removed, or has lost any of what it had or of the bytes `written` since the last call.
@@ -70,12 +98,11 @@ impl OutputFile {
             return Err(io::Error::other("standard output's file has been removed"));
         }
         let last_bytes = |length: u64| read_range(file, length.saturating_sub(END_BYTES)..length);
-        let (before, expected) = self.end.replace((metadata.len(), last_bytes(metadata.len())?));
-        if metadata.len() < before + written as u64 || last_bytes(before)? != expected {
-            return Err(io::Error::other(
-                "standard output's file has been truncated or overwritten, which can lose results; rotate it by renaming",
-            ));
+        let (end, mut known) = (last_bytes(metadata.len())?, self.end.borrow_mut());
+        if metadata.len() < known.0 + written as u64 || last_bytes(known.0)? != known.1 {
+            return Err(io::Error::other(Truncated));
         }
+        *known = (metadata.len(), end);
         Ok(metadata.len())
     }
 
@@ -96,15 +123,36 @@ impl OutputFile {
         let file = self.lock.held();
         let length = self.length(0)?;
         file.sync_data()?;
-        Ok(Mark {
+        let mut mark = Mark {
             path: fs::read_link(STDOUT)?,
             identity: identity(STDOUT.as_ref()),
             length,
             fingerprint: fingerprint(file, length)?.unwrap_or_default(),
             run: Some(self.run.clone()),
             places: Some((0..cursor.next_epochs().count()).map(|query| cursor.place(query)).collect()),
+            earlier: None,
             old_places: OldPlaces::default(),
-        })
+        };
+        // The sync can take long, and the fingerprint must not be of a file that was truncated meanwhile.
+        self.length(0)?;
+        mark.earlier = self.exchange_for_earlier(&mark).map(Box::new);
+        Ok(mark)
+    }
+
+    fn exchange_for_earlier(&self, mark: &Mark) -> Option<Mark> {
+        let mut kept = self.kept.borrow_mut();
+        // A query that has started since has printed nothing before this mark.
+        for places in kept.iter_mut().flat_map(|(_, earlier)| &mut earlier.places) {
+            let pairs = places.iter_mut().zip(mark.places.iter().flatten());
+            pairs.filter(|(place, _)| place.next_epoch.is_none()).for_each(|(place, first)| *place = *first);
+        }
+        if !mark.is_at_start() && kept.last().is_none_or(|(made, _)| made.elapsed() >= COPY_TIME) {
+            kept.push((Instant::now(), mark.clone()));
+        }
+        if kept.len() > 2 {
+            kept.remove(0);
+        }
+        kept.first().map(|(_, earlier)| earlier.clone())
     }
 }
 
@@ -113,17 +161,69 @@ impl Mark {
         self.length == 0
     }
 
-    /// Sets the cursor to just after the last result that the marked run has left whole in its file, and removes what a
-    /// crash has spoilt. Returns false, and changes nothing, if the file cannot be found.
+    /// Sets the cursor to just after the last result that the marked run has left whole in its file, or in a copy if the file
+    /// has been truncated, and removes what a crash has spoilt. Returns false, and changes nothing, if neither can be found.
     pub fn reconcile(&self, saved: &mut CursorFile) -> io::Result<bool> {
-        let places = self.places.clone().unwrap_or_else(|| self.old_places.places());
-        let Some(path) = self.find().filter(|_| places.len() <= saved.cursor().next_epochs().count()) else {
+        let Some(path) = self.find().filter(|_| self.places().len() <= saved.cursor().next_epochs().count())
+        else {
             return Ok(false);
         };
-        let mut file = File::open(&path)?;
-        if fingerprint(&file, self.length)?.as_ref() != Some(&self.fingerprint) {
+        if self.is_in(&File::open(&path)?)? {
+            self.settle(&path, saved)?;
+        } else if identity(&path) == self.identity
+            && let Some((copy, mark)) = self.find_copy()
+            && self.remove_stray(&path)?
+        {
+            errln!(
+                "the output has been truncated, so it goes on from the end of {}",
+                harmless(&copy.to_string_lossy())
+            );
+            mark.settle(&copy, saved)?;
+        } else {
             return Ok(false);
         }
+        // A shell's loop hands every run the same descriptor, whose position may no longer be the end.
+        let mut stdout = stdout()?;
+        if stdout.metadata()?.is_file() && stdout.stream_position()? > stdout.metadata()?.len() {
+            stdout.seek(SeekFrom::End(0))?;
+        }
+        Ok(true)
+    }
+
+    fn places(&self) -> Vec<Place> {
+        self.places.clone().unwrap_or_else(|| self.old_places.places())
+    }
+
+    fn is_in(&self, file: &File) -> io::Result<bool> {
+        Ok(fingerprint(file, self.length)?.as_ref() == Some(&self.fingerprint))
+    }
+
+    /// The longest file in the folder that has this mark or the earlier one, and the later of those that it has.
+    fn find_copy(&self) -> Option<(PathBuf, &Self)> {
+        let marks = [Some(self), self.earlier.as_deref()];
+        let copy = |path: PathBuf| {
+            let file = File::open(&path).ok()?;
+            let mark = marks.into_iter().flatten().find(|mark| mark.is_in(&file).unwrap_or(false))?;
+            Some((file.metadata().ok()?.len(), path, mark))
+        };
+        let copies = self.folder().filter(|path| path.is_file()).filter_map(copy);
+        copies.max_by_key(|(length, ..)| *length).map(|(_, path, mark)| (path, mark))
+    }
+
+    /// Removes the result that the run may have printed before it saw the truncation, which would be out of order.
+    /// Returns false if the file has more of its results, since it has then been edited.
+    fn remove_stray(&self, path: &Path) -> io::Result<bool> {
+        let file = File::open(path)?;
+        let pieces = tail::read(BufReader::new(&file), 0, self.run.as_deref())?;
+        if pieces.iter().filter(|piece| piece.result.is_some()).count() > 1 {
+            return Ok(false);
+        }
+        Self::remove(path, &file, &Vec::from_iter(pieces.into_iter().map(|piece| piece.bytes))).map(|()| true)
+    }
+
+    /// Does the work of [`Self::reconcile`] on a file that has this mark.
+    fn settle(&self, path: &Path, saved: &mut CursorFile) -> io::Result<()> {
+        let (mut file, places) = (File::open(path)?, self.places());
         // A power cut can leave the saved places behind the file or ahead of it, so only the mark's count. A query that
         // had not started has printed nothing since, and keeps any place that it was given.
         let mut cursor = saved.cursor().clone();
@@ -165,23 +265,20 @@ impl Mark {
             }
         }
         *saved.cursor_mut() = cursor;
-        Self::remove(&path, &file, &spoilt)?;
+        Self::remove(path, &file, &spoilt)?;
         // The results just found may be in the page cache alone.
-        file.sync_data()?;
-        // A shell's loop hands every run the same descriptor, whose position may no longer be the end.
-        let mut stdout = stdout()?;
-        if stdout.metadata()?.is_file() && stdout.stream_position()? > stdout.metadata()?.len() {
-            stdout.seek(SeekFrom::End(0))?;
-        }
-        Ok(true)
+        file.sync_data()
+    }
+
+    fn folder(&self) -> impl Iterator<Item = PathBuf> {
+        self.path.parent().into_iter().flat_map(fs::read_dir).flatten().flatten().map(|entry| entry.path())
     }
 
     /// The file itself, under any name in its folder, or else what may be a copy of it: the file of the old name, or this
     /// run's output.
     fn find(&self) -> Option<PathBuf> {
-        let folder = fs::read_dir(self.path.parent()?).into_iter().flatten().flatten();
         let likely = [self.path.clone(), STDOUT.into()];
-        let mut paths = likely.clone().into_iter().chain(folder.map(|entry| entry.path()));
+        let mut paths = likely.clone().into_iter().chain(self.folder());
         // Without a byte to compare, nothing shows that another file is a copy.
         let may_be_copy =
             |path: &PathBuf| !self.is_at_start() || self.identity.is_none() && *path == self.path;

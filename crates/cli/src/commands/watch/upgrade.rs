@@ -11,7 +11,7 @@ use tickproof_client::{Cursor, CursorFile, Epoch, Place};
 use crate::show::lines::Printed;
 
 /// A mark's places, as those releases stored them.
-#[derive(Default, Deserialize)]
+#[derive(Clone, Default, Deserialize)]
 #[serde(default)]
 pub struct OldPlaces {
     next_epochs: Vec<Option<Epoch>>,

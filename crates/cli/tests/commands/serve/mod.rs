@@ -2,6 +2,6 @@
 
 mod cuts;
 mod requests;
-mod rig;
+pub mod rig;
 mod sharing;
 mod streams;
