@@ -117,8 +117,7 @@ fn joined_receipts_show_each_result_under_its_own_query_and_none_may_lack_its_re
 
 /// A subscriber of 0.3.0 recorded one result before two restarts of an exchange of 0.4.0, and one after them.
 #[test]
-#[should_panic = "the proof is of another history"]
-fn known_issue_an_old_recording_across_two_restarts_verifies() {
+fn an_old_recording_across_two_restarts_verifies() {
     let dir = std::path::Path::new(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/commands/two-restarts"));
     let verified = crate::support::command(dir, &["verify", "--feed=feed.toml", "proofs"])
         .stderr(std::process::Stdio::piped())

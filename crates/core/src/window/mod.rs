@@ -65,8 +65,8 @@ pub struct Subscription {
     history: History,
     /// Whether the next update is to build on nothing that is held.
     asks_whole: bool,
-    /// Whether it is to show the stints since that of `history`.
-    asks_stints: bool,
+    /// A stint that has signed an update. The next is to show those between it and that of `history`.
+    unshown: Option<Box<Stint>>,
     /// Whether stamps that nothing signed leads to are passed over.
     pub(crate) takes_padding: bool,
     /// What the last update has undone, until the application is told.
@@ -119,7 +119,7 @@ impl Subscription {
             window,
             history: History::default(),
             asks_whole: false,
-            asks_stints: false,
+            unshown: None,
             takes_padding: false,
             notice: None,
         })
@@ -227,11 +227,21 @@ impl Subscription {
         &self.plan
     }
 
+    /// The newest stint that has signed for it, if that is known.
+    pub fn stint(&self) -> Option<Stint> {
+        self.history.stint()
+    }
+
+    /// After [`Rejection::OtherHistory`]: the update's stint, if it lacked only the stamps that lead back from there.
+    pub fn unshown_stint(&self) -> Option<Stint> {
+        self.unshown.as_deref().copied()
+    }
+
     /// What a relay needs to carry on from here.
     pub fn cursor(&self) -> Cursor {
         let is_whole = self.asks_whole && self.known >= self.schedule.first;
         let cursor = if is_whole { self.schedule.cursor(self.known, false) } else { self.holdings() };
-        let ours = self.asks_stints.then(|| self.history.stint()).flatten();
+        let ours = self.unshown.as_ref().and(self.history.stint());
         let stretch = self.logs.as_ref().map(|logs| logs.stretch);
         Cursor { stints_since: ours.map(|ours| ours.resumed()), by_board: self.by_board, stretch, ..cursor }
     }
@@ -343,7 +353,7 @@ impl Subscription {
         match parted {
             Some((stint, Branch::At(branch))) => self.notice = self.part(Some(branch), Some(stint)),
             Some((stint, Branch::Unknown)) => self.notice = self.part(None, Some(stint)),
-            Some((_, Branch::Unshown)) => self.asks_stints = true,
+            Some((stint, Branch::Unshown)) => self.unshown = Some(Box::new(stint)),
             None if matches!(answers, Err(Rejection::Disturbed)) => self.begin_anew(self.due()),
             None => {}
         }
@@ -530,7 +540,7 @@ impl Subscription {
         history.follow(root.serial(), stint);
         let answers = history.answers(&advance, contents);
         (self.schedule, self.known, self.format) = (advance.schedule, to, Some(format));
-        (self.asks_whole, self.asks_stints, self.by_board) = (false, false, by_board);
+        (self.asks_whole, self.unshown, self.by_board) = (false, None, by_board);
         self.logs.take_if(|logs| !logs.stretch.serves(&self.schedule, to));
         Ok(answers)
     }

@@ -164,13 +164,6 @@ impl<'a> Follower<'a> {
         let (entries, outcome) = replay(random::feed(), 0, &self.recording);
         let result = |entry| if let Entry::Result(_, answer) = entry { Some(answer) } else { None };
         let proven = Vec::from_iter(entries.into_iter().filter_map(result));
-        if let Err(RecordingError::Fork(Epoch(epoch))) = outcome {
-            // A lost head that was ahead of the results has been signed again, and the recording proves that.
-            let [lost, kept] = [&fork.lost, &fork.kept].map(|world| *world.head(epoch).head());
-            let is_ahead = self.answers[..old].iter().all(|answer| answer.epoch().0 < epoch);
-            assert!(is_ahead && lost != kept && lost.serial == kept.serial, "{query}");
-            return assert!(self.answers.starts_with(&proven), "{query}");
-        }
         assert!(outcome.is_ok() || self.answers.is_empty(), "{outcome:?}: {query}");
         assert!(proven == self.answers, "{query}");
         let told =
@@ -301,6 +294,29 @@ fn a_rollback_is_told_before_any_result_of_a_long_catch_up() {
     follower.follow(&fork.kept, 399, || 399);
     assert_eq!(follower.told, [(21, Some(Epoch(40)))]);
     follower.assert_exact(&fork, 21);
+}
+
+#[test]
+fn a_recording_goes_on_past_an_epoch_that_was_signed_twice_and_fails_only_if_it_hides_the_rollback() {
+    let fork = Fork::simple(&[]);
+    let record = |world: &World, first, last| {
+        let mut follower = Follower::new(COUNT, first);
+        follower.follow(world, last, || 0);
+        follower
+    };
+    let results = |parts: &[&[u8]]| {
+        let (entries, outcome) = replay(random::feed(), 0, &parts.concat());
+        (entries.iter().filter(|entry| matches!(entry, Entry::Result(..))).count(), outcome.map(drop))
+    };
+    let mut told = record(&fork.lost, 30, 45);
+    let lost = told.user.verifier.take_recording();
+    told.follow(&fork.kept, 46, || 0);
+    let rewritten = told.user.verifier.take_recording();
+    // As the manual says, the subscriber starts again after the last result that it has kept.
+    let again = record(&fork.kept, 40, 60).user.verifier.take_recording();
+    assert_eq!(results(&[&lost, &rewritten, &again]), (16 + 1 + 21, Ok(())));
+    assert_eq!(results(&[&lost, &again]), (16 + 21, Err(RecordingError::Fork(Epoch(40)))));
+    assert_eq!(results(&[&again, &lost]), (16 + 21, Err(RecordingError::Fork(Epoch(40)))));
 }
 
 #[test]

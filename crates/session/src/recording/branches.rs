@@ -2,7 +2,10 @@
 
 use std::collections::{BTreeMap, HashMap};
 
-use tickproof_core::{Delegation, Epoch, HistoryMark, Stint, Timeline};
+use tickproof_core::{Delegation, Digest, Epoch, HistoryMark, Stint, Timeline};
+
+use super::RecordingError;
+use super::search::{self, follows};
 
 /// More stops of the exchange than one recording spans. Anyone can make stamps up, and each takes a hash to try.
 const MAX_STINTS: usize = 1024;
@@ -14,11 +17,20 @@ pub(super) struct Branches {
     stints: HashMap<Stint, Option<Stint>>,
     /// The first epoch that each need not share with the timeline before.
     timelines: BTreeMap<Timeline, Epoch>,
+    /// The heads that proofs rest on, each with the epoch at which its stint resumed.
+    heads: BTreeMap<(Timeline, Epoch, Epoch), Digest>,
+    /// The first epoch that two stints of one timeline have been found to sign differently, as they do in a rollback.
+    pub fork: Option<Epoch>,
 }
 
 impl Default for Branches {
     fn default() -> Self {
-        Self { stints: [(Stint::default(), None)].into(), timelines: BTreeMap::new() }
+        Self {
+            stints: [(Stint::default(), None)].into(),
+            timelines: BTreeMap::new(),
+            heads: BTreeMap::new(),
+            fork: None,
+        }
     }
 }
 
@@ -27,13 +39,48 @@ impl Branches {
         if self.stints.contains_key(&stint) || self.stints.len() == MAX_STINTS {
             return;
         }
-        let follows =
-            |later: &Stint, earlier: &Stint| earlier.next(later.first(), later.resumed()) == Ok(*later);
         let before = self.stints.keys().find(|earlier| follows(&stint, earlier)).copied();
         for (_, link) in self.stints.iter_mut().filter(|(later, _)| follows(later, &stint)) {
             *link = Some(stint);
         }
         self.stints.insert(stint, before);
+    }
+
+    /// The stints before `later`, newest first, as far as they are known. If they do not lead back to `earlier`, it first
+    /// searches for the rest from `edge` on.
+    pub fn stints_before(&mut self, later: Stint, earlier: Stint, edge: Epoch) -> Vec<Stint> {
+        [earlier, later].into_iter().for_each(|stint| self.note_stint(stint));
+        if let Some(oldest) = self.lineage(later).pop().filter(|it| it.resumed() > earlier.resumed()) {
+            let descendants = self.stints.keys().filter(|stint| self.lineage(**stint).contains(&earlier));
+            let newest =
+                descendants.filter(|it| it.resumed() < oldest.resumed()).max_by_key(|it| it.resumed());
+            let newest = newest.copied().unwrap_or(earlier);
+            let found = search::between(newest, oldest, edge.max(newest.first()));
+            found.into_iter().flatten().for_each(|stint| self.note_stint(stint));
+        }
+        self.lineage(later).split_off(1)
+    }
+
+    /// A stint and the known ones before it, newest first.
+    fn lineage(&self, stint: Stint) -> Vec<Stint> {
+        std::iter::successors(Some(stint), |stint| self.stints.get(stint).copied().flatten()).collect()
+    }
+
+    /// Takes a head that a proof has verified against. It fails if that stint has signed another for the epoch, since
+    /// nothing then tells the two histories apart.
+    pub fn note_head(
+        &mut self,
+        timeline: Timeline,
+        epoch: Epoch,
+        stint: Stint,
+        digest: Digest,
+    ) -> Result<(), RecordingError> {
+        if *self.heads.entry((timeline, epoch, stint.resumed())).or_insert(digest) != digest {
+            return Err(RecordingError::Fork(epoch));
+        }
+        let mut all = self.heads.range((timeline, epoch, Epoch(0))..=(timeline, epoch, Epoch::MAX));
+        self.fork = self.fork.or(all.any(|(_, other)| *other != digest).then_some(epoch));
+        Ok(())
     }
 
     /// Takes a delegation that has verified.
@@ -46,10 +93,7 @@ impl Branches {
 
     /// The first epoch that the histories of an `earlier` and a `later` result are not shown to share.
     pub fn shared(&self, earlier: HistoryMark, later: HistoryMark) -> Epoch {
-        let [ours, theirs] = [earlier, later].map(|mark| {
-            let before = |stint: &Stint| self.stints.get(stint).copied().flatten();
-            Vec::from_iter(std::iter::successors(Some(mark.stint().unwrap_or_default()), before))
-        });
+        let [ours, theirs] = [earlier, later].map(|mark| self.lineage(mark.stint().unwrap_or_default()));
         let Some(common) = ours.iter().find(|stint| theirs.contains(stint)) else { return Epoch(0) };
         let stops = ours.iter().chain(&theirs).filter(|stint| stint.resumed() > common.resumed());
         let recoveries = (earlier.timeline().0..later.timeline().0)

@@ -5,7 +5,7 @@ use std::hash::{BuildHasher, Hash, Hasher, RandomState};
 
 use tickproof_core::codec::Malformed;
 use tickproof_core::proof::plan::Plan;
-use tickproof_core::{Answer, Content, Epoch, Feed, Query, QueryError, Timeline, Timetable};
+use tickproof_core::{Answer, Content, Epoch, Feed, HistoryMark, Query, QueryError, Timeline, Timetable};
 
 use super::RecordingError;
 use super::branches::Branches;
@@ -47,8 +47,15 @@ pub(super) struct Extents {
 struct Results {
     query: Query,
     timetable: Timetable,
-    /// The last part of a key is the window's start, which depends on the recorder's zone rules.
-    fingerprints: BTreeMap<(Epoch, Timeline, u64), u64>,
+    /// The edge of its `AS OF`.
+    as_of: Epoch,
+    /// The last part of a key is the window's start, which depends on the recorder's zone rules. With each fingerprint is
+    /// the epoch at which its stint resumed.
+    fingerprints: BTreeMap<(Epoch, Timeline, u64), (Epoch, u64)>,
+    /// The last result of each [era](HistoryMark::era), if it shows its stint.
+    lasts: BTreeMap<(u32, Epoch), (Epoch, HistoryMark)>,
+    /// The latest era in which a result has followed a rewrite.
+    told_in: Option<(u32, Epoch)>,
     /// The epochs of those that this release's zone rules do not give.
     strays: BTreeSet<Epoch>,
     /// For an interval in parts, until those have been released.
@@ -64,7 +71,10 @@ impl Extents {
             self.queries.push(Results {
                 query: query.clone(),
                 timetable,
+                as_of,
                 fingerprints: BTreeMap::new(),
+                lasts: BTreeMap::new(),
+                told_in: None,
                 strays: BTreeSet::new(),
                 parts,
             });
@@ -76,13 +86,14 @@ impl Extents {
         &self.queries[place].timetable
     }
 
-    /// Fails if the query has had another result for that epoch and timeline, or can have none.
+    /// Fails if the query has had another result for that epoch from the same stint, or can have none.
     pub fn add(
         &mut self,
         place: usize,
         answer: &Answer,
         strays: bool,
         feed: &Feed,
+        branches: &mut Branches,
     ) -> Result<(), RecordingError> {
         let (results, hasher) = (&mut self.queries[place], &mut self.hasher.build_hasher());
         if !results.timetable.fits_some_rules(answer.epoch()) {
@@ -109,11 +120,20 @@ impl Extents {
                     .for_each(|trade| trade.hash(hasher));
             }
         }
-        let fingerprint = hasher.finish();
-        let window = (answer.epoch(), answer.mark().timeline(), answer.start_ns());
-        if *results.fingerprints.entry(window).or_insert(fingerprint) != fingerprint {
-            return Err(RecordingError::Fork(answer.epoch()));
+        let (epoch, mark) = (answer.epoch(), answer.mark());
+        let (window, stint, fingerprint) =
+            ((epoch, mark.timeline(), answer.start_ns()), mark.generation().1, hasher.finish());
+        match results.fingerprints.insert(window, (stint, fingerprint)).filter(|other| other.1 != fingerprint)
+        {
+            Some((its_stint, _)) if its_stint == stint => return Err(RecordingError::Fork(epoch)),
+            Some(_) => _ = branches.fork.get_or_insert(epoch),
+            None => {}
         }
+        if mark.stint().is_some() {
+            let last = results.lasts.entry(mark.era()).or_insert((epoch, mark));
+            *last = std::cmp::max_by_key(*last, (epoch, mark), |(epoch, _)| *epoch);
+        }
+        results.told_in = results.told_in.max(answer.follows_rewrite().map(|_| mark.era()));
         Ok(())
     }
 
@@ -138,8 +158,26 @@ impl Extents {
         }
     }
 
+    /// Whether a result is not shown to hold in the latest history of its timeline, and no rewrite has told of that.
+    fn mixes_histories(&self, branches: &Branches) -> bool {
+        let mut latest = BTreeMap::new();
+        for (_, mark) in self.queries.iter().flat_map(|results| results.lasts.values()) {
+            let known = latest.entry(mark.timeline()).or_insert(*mark);
+            *known = std::cmp::max_by_key(*known, *mark, HistoryMark::era);
+        }
+        self.queries.iter().any(|Results { as_of, lasts, told_in, .. }| {
+            let mut untold = lasts.range(told_in.unwrap_or_default()..);
+            untold.any(|(_, (epoch, mark))| {
+                branches.shared(*mark, latest[&mark.timeline()]) < epoch.next().max(*as_of)
+            })
+        })
+    }
+
     /// Fails on the first gap, and if a result that is owed is missing or there is none at all.
-    pub fn finish(self) -> Result<Vec<Extent>, RecordingError> {
+    pub fn finish(self, branches: &Branches) -> Result<Vec<Extent>, RecordingError> {
+        if let Some(fork) = branches.fork.filter(|_| self.mixes_histories(branches)) {
+            return Err(RecordingError::Fork(fork));
+        }
         if !self.has_runs
             && let Some(mixed) = self.queries.iter().find(|it| it.parts.as_ref().is_some_and(Parts::has_all))
         {
@@ -162,7 +200,7 @@ impl Extents {
 
 impl Results {
     fn finish(self) -> Result<Extent, RecordingError> {
-        let Self { query, timetable, mut fingerprints, strays, parts } = self;
+        let Self { query, timetable, mut fingerprints, strays, parts, .. } = self;
         if parts.is_some() {
             fingerprints.clear();
         }

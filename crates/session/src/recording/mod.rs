@@ -8,6 +8,7 @@ mod outline;
 mod parts;
 mod replay;
 mod replayed;
+mod search;
 
 pub use error::RecordingError;
 pub use extents::Extent;

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use tickproof_core::codec::{Encoded, Malformed, Reader};
 use tickproof_core::evidence::{Anchor, Evidence, MAX_FRAME_BYTES, split_frame};
 use tickproof_core::recording::{ANEW, CROSSED, DELIVERED, MAGIC, QUERY, ZONE, ZoneRules, checksum};
-use tickproof_core::{Answer, Delegation, Digest, Epoch, Feed, Keyring, Query, Stint, Timeline};
+use tickproof_core::{Answer, Delegation, Digest, Epoch, Feed, Keyring, Query, Stint};
 
 use super::branches::Branches;
 use super::extents::{Extent, Extents};
@@ -36,7 +36,6 @@ pub struct Replay {
     lowest_serial: u32,
     /// The first retired key that a proof rests on. No entry is given from then on.
     retired: Option<u32>,
-    heads: BTreeMap<(Timeline, Epoch), Digest>,
     queries: BTreeMap<u32, Replayed>,
     /// The rules that the present part's subscriber had, by the zone's name.
     zones: BTreeMap<String, ZoneRules>,
@@ -54,7 +53,6 @@ impl Replay {
             trust: no_trust(feed),
             lowest_serial,
             retired: None,
-            heads: BTreeMap::new(),
             queries: BTreeMap::new(),
             zones: BTreeMap::new(),
             extents: Extents::default(),
@@ -84,7 +82,7 @@ impl Replay {
     }
 
     /// What it proves of each query. Fails unless it ended with a whole frame, has a result, and every receipt's,
-    /// and has no gap and no retired key.
+    /// and has no gap, no retired key, and no result that it shows to have been rolled back untold.
     pub fn finish(mut self) -> Result<Vec<Extent>, RecordingError> {
         if self.checked_bytes == 0 {
             return Err(RecordingError::NotRecording);
@@ -92,7 +90,7 @@ impl Replay {
             return Err(RecordingError::CutShort);
         }
         self.end_part();
-        let extents = self.extents.finish()?;
+        let extents = self.extents.finish(&self.branches)?;
         self.retired.map_or(Ok(extents), |serial| Err(RecordingError::Retired(serial)))
     }
 
@@ -165,10 +163,10 @@ impl Replay {
         let (id, epoch) = (reader.varint32()?, Epoch::from_bytes(reader.rest())?);
         let query = self.queries.get_mut(&id).ok_or(Malformed("no such query"))?;
         let (feed, timetable) = (&self.feed, self.extents.timetable(query.place));
-        let answer = query.deliver(feed, timetable, epoch)?;
+        let answer = query.deliver(feed, timetable, epoch, &mut self.branches)?;
         self.branches.note_stint(answer.mark().stint().unwrap_or_default());
         let renamed = query.rename(feed, timetable, &answer)?;
-        self.extents.add(query.place, &answer, query.strays, &self.feed)?;
+        self.extents.add(query.place, &answer, query.strays, &self.feed, &mut self.branches)?;
         let is_new = query.last_change.as_mut().is_none_or(|last| last.is_new(&answer)) || query.strays;
         entries.extend(renamed.map(|query| Entry::Query(id, query)));
         if is_new {
@@ -184,7 +182,7 @@ impl Replay {
 
     fn read_step(&mut self, id: u32, frame: &[u8]) -> Result<(), RecordingError> {
         let query = self.queries.get_mut(&id).ok_or(Malformed("no such query"))?;
-        query.step(&mut self.trust, frame)
+        query.step(&mut self.trust, frame, &mut self.branches)
     }
 
     fn read_evidence(&mut self, frame: &[u8]) -> Result<(), RecordingError> {
@@ -208,10 +206,7 @@ impl Replay {
     fn read_anchor(&mut self, anchor: Anchor) -> Result<(), RecordingError> {
         let (trust, serial) = (Arc::make_mut(&mut self.trust), anchor.serial());
         if let Some(signed) = anchor.head() {
-            let (epoch, digest) = (trust.keyring.verify(signed)?.epoch(), signed.head.digest(&self.feed));
-            if *self.heads.entry((Timeline::of(serial), epoch)).or_insert(digest) != digest {
-                return Err(RecordingError::Fork(epoch));
-            }
+            trust.keyring.verify(signed)?;
         }
         self.retired = self.retired.or((serial < self.lowest_serial).then_some(serial));
         trust.keyring.retire(serial);

@@ -4,13 +4,15 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use tickproof_core::codec::{Encoded, Malformed, Reader};
-use tickproof_core::evidence::{Anchor, Evidence};
+use tickproof_core::evidence::{Anchor, Evidence, Update};
 use tickproof_core::recording::{ANEW, CROSSED};
 use tickproof_core::{
-    Answer, Delegation, Epoch, Feed, HistoryMark, Keyring, Query, Rewrite, Series, Timetable,
+    Answer, Delegation, Epoch, Feed, HistoryMark, Keyring, Query, Rejection, Rewrite, Series, Stint,
+    Timeline, Timetable,
 };
 
 use super::RecordingError;
+use super::branches::Branches;
 use crate::LastChange;
 
 /// Results that may be proven ahead of their delivery: more than a subscriber ever holds.
@@ -108,9 +110,14 @@ impl Replayed {
     }
 
     /// Takes the frame of an update, a new window or a change of timeline whose delegation has verified.
-    pub fn step(&mut self, trust: &mut Arc<Trust>, frame: &[u8]) -> Result<(), RecordingError> {
+    pub fn step(
+        &mut self,
+        trust: &mut Arc<Trust>,
+        frame: &[u8],
+        branches: &mut Branches,
+    ) -> Result<(), RecordingError> {
         if self.sliding.is_none() {
-            return self.check(Arc::make_mut(trust), frame);
+            return self.check(Arc::make_mut(trust), frame, branches);
         } else if self.waiting.len() == MAX_WAITING {
             return Err(Malformed("too many proofs with no result").into());
         }
@@ -124,6 +131,7 @@ impl Replayed {
         feed: &Feed,
         timetable: &Timetable,
         epoch: Epoch,
+        branches: &mut Branches,
     ) -> Result<Answer, RecordingError> {
         if self.last >= Some(epoch) {
             return Err(Malformed("a result that does not follow its query's last").into());
@@ -137,14 +145,19 @@ impl Replayed {
         while self.undelivered.is_empty()
             && let Some((trust, frame)) = self.waiting.pop_front()
         {
-            self.check(&mut Arc::unwrap_or_clone(trust), &frame)?;
+            self.check(&mut Arc::unwrap_or_clone(trust), &frame, branches)?;
         }
         let answer = self.undelivered.pop_front().filter(|answer| answer.epoch() == epoch);
         self.mark = answer.as_ref().map(Answer::mark);
         Ok(answer.ok_or(Malformed("a result without proof"))?)
     }
 
-    fn check(&mut self, Trust { keyring, anchor }: &mut Trust, frame: &[u8]) -> Result<(), RecordingError> {
+    fn check(
+        &mut self,
+        Trust { keyring, anchor }: &mut Trust,
+        frame: &[u8],
+        branches: &mut Branches,
+    ) -> Result<(), RecordingError> {
         let reader = &mut Reader::new(frame);
         match (reader.byte()?, reader.varint32()?) {
             (ANEW, _) => self.series.begin_anew(Option::<Rewrite>::from_bytes(reader.rest())?),
@@ -153,13 +166,45 @@ impl Replayed {
                 let (Evidence::Update(update), Some(anchor)) = (Evidence::decode(frame)?, anchor) else {
                     return Err(Malformed("an update before any head").into());
                 };
-                self.series.allow_padding();
-                self.undelivered.extend(self.series.accept(keyring, anchor, &update)?.0);
+                let answers = self.accept(keyring, anchor, &update, branches)?;
+                let stint = answers.last().map_or(self.stint(), |last| last.mark().stint());
+                // The proof of a query that allows no symbol shows no stint, and holds in every history.
+                if let Some((head, stint)) = anchor.head().map(|signed| &signed.head).zip(stint) {
+                    let (timeline, digest) = (Timeline::of(head.serial), head.digest(keyring.feed()));
+                    branches.note_head(timeline, head.epoch, stint, digest)?;
+                }
+                self.undelivered.extend(answers);
             }
         }
         if self.undelivered.len() > MAX_UNDELIVERED {
             return Err(Malformed("too many results that were never delivered").into());
         }
         Ok(())
+    }
+
+    fn stint(&self) -> Option<Stint> {
+        self.series.subscription()?.stint()
+    }
+
+    /// An update that release 0.3.0 has recorded lacks the stamps that link it to the last. They are supplied here, and
+    /// checked as a relay's are.
+    fn accept(
+        &mut self,
+        keyring: &mut Keyring,
+        anchor: &Anchor,
+        update: &Update<'_>,
+        branches: &mut Branches,
+    ) -> Result<Vec<Answer>, Rejection> {
+        self.series.allow_padding();
+        let outcome = self.series.accept(keyring, anchor, update).map(|(answers, _)| answers);
+        let unshown = self.series.subscription().and_then(|it| it.unshown_stint());
+        let (Err(Rejection::OtherHistory), Some(ours), Some(theirs)) = (&outcome, self.stint(), unshown)
+        else {
+            return outcome;
+        };
+        let stints = branches.stints_before(theirs, ours, update.from);
+        let stamps = stints.iter().filter_map(Stint::stamp).flat_map(|stamp| stamp.0);
+        let proof = Vec::from_iter(stamps.chain(update.proof.iter().copied()));
+        Ok(self.series.accept(keyring, anchor, &Update { proof: &proof, ..*update })?.0)
     }
 }

@@ -115,7 +115,6 @@ fn the_parts_of_an_interval_count_only_if_they_are_shown_to_be_of_one_history() 
 }
 
 #[test]
-#[should_panic(expected = "the later results are not given")]
 fn results_after_an_epoch_that_a_rollback_signed_again_are_still_given() {
     let (lost, mut kept) = (Exchange::new(12), Exchange::new(10));
     kept.resumed = Some(Epoch(13));
