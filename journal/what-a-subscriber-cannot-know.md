@@ -22,7 +22,7 @@ So it is not merged. Left to try: let lapsed bounds still set the deadlines of d
 
 ## Time passes after the verdict
 
-A process can be stopped between its last reading of the clock and its write, and a pipe can hold a line for any time. A further check only moves that gap. A backlog in a pipe is [noticed](bugs/slow-pipe-reader-is-not-told.md), and one in a socket could be.
+A process can be stopped between its last reading of the clock and its write, and a pipe can hold a line for any time. A further check only moves that gap. A backlog in a pipe or a socket is [noticed](bugs/results-age-in-a-pipe-or-socket.md), but not the first result that a reader leaves there.
 
 ## A kill comes between an effect and the cursor's write
 
@@ -38,7 +38,7 @@ A function that awaits `next()` and reads the event looks the same whether or no
 
 ## A second opinion
 
-An independent model tester tried to tell each pair of runs apart, mostly by reading. It could not for a kill before the cursor's write, a removed output, a lost race, a cursor of 0.1.0, a recorder's zoned instants, a place with only an epoch, or the silence of `ON CHANGE`. It could for these, which therefore have a fix left to try:
+An independent model tester tried to tell each pair of runs apart, mostly by reading. It could not for a kill before the cursor's write, a removed output, a lost race, a cursor of 0.1.0, a recorder's zoned instants, a place with only an epoch, or the silence of `ON CHANGE`. It could for these, which have been fixed since:
 
 - A recording of 0.3.0 across two restarts lacks two epochs that a hash in the file covers. It found them in 2,894 tries.
 - Two heads of one epoch have different stints, so `verify` could go on past them and still fail at the end.

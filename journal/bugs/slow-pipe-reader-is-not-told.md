@@ -7,3 +7,4 @@
 - **Test.** `a_reader_that_leaves_results_in_the_pipe_is_told_that_it_has_fallen_behind`, and `but_not_one_that_has_left_only_another_programs_line_there`.
 - **What failed.** One system call for each wake.
 - **Cost.** The first fix looked only before printing, and took another writer's bytes for its own, so three commands on one pipe made a quick reader stale. It now looks twice a second. A pipe of one page was rejected, since a program that waits for the exit before it reads would hang.
+- **Since then** [results are held back](results-age-in-a-pipe-or-socket.md), which replaces this fix.
