@@ -13,6 +13,7 @@ use tickproof_forest::FileId;
 use tokio::task::spawn_blocking;
 use tokio::time::timeout;
 
+use crate::archive::keep_all_for;
 use crate::command::{Command, Outcome};
 use crate::consensus::NOT_LEADING;
 use crate::custody;
@@ -124,6 +125,8 @@ pub(crate) enum Order {
     CommitPlace,
     /// Answered by all that the node and its relays have been given.
     Revocations,
+    /// Has the node keep all its files until the archive at this address says what it lacks. Answered by the status.
+    AwaitArchive(String),
 }
 
 /// Sent as the value inside, since the asker knows its type.
@@ -298,6 +301,7 @@ pub(crate) async fn obey(shared: &Shared, order: Order) -> Result<Answer> {
         }
         Order::LeftPages => return Ok(Answer::LeftPages(salvage::left_pages(recovery))),
         Order::Remind(reminder) => reminder.apply(recovery),
+        Order::AwaitArchive(address) => keep_all_for(&shared.outlet, address).await?,
         Order::CommitPlace => return Ok(Answer::Place(shared.consensus.commit_place().await?.into())),
         Order::Revocations => return Ok(Answer::Revocations(shared.outlet.server.revocations())),
         Order::RelaysAgree => return Ok(Answer::RelaysAgree(all_agree(recovery).await)),

@@ -2,12 +2,16 @@
 
 use std::path::Path;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use tickproof_feed::wire::endpoint;
 use tickproof_feed::{ArchiveFile, Holder};
+use tickproof_forest::Kind;
+use tokio::task::spawn_blocking;
 
+use crate::admin::{NodeStatus, Order};
 use crate::files::{self, OperatorFile};
 use crate::operator::Operator;
+use crate::outlet::Outlet;
 
 impl OperatorFile {
     /// Writes the file that makes the relay at `address` the archive.
@@ -21,6 +25,13 @@ impl OperatorFile {
     }
 }
 
+/// At a member, takes the archive at `address` to lack every file.
+pub(crate) async fn keep_all_for(outlet: &Outlet, address: String) -> Result<()> {
+    let (view, all) = (outlet.view().context("starting")?, [Kind::Page, Kind::Trades]);
+    let lacked = all.map(|kind| kind.run(0..u64::MAX)).into();
+    Ok(spawn_blocking(move || view.archive().keep_for(&address, &lacked)).await??)
+}
+
 impl Operator {
     /// Names the relay at `address` as the archive in `feed.toml`, in place of any other, and writes its file to `path`.
     pub async fn set_archive(&self, address: &str, path: &Path) -> Result<()> {
@@ -28,8 +39,16 @@ impl Operator {
         let members = self.members().values().flat_map(|member| [&member.address, &member.feed]);
         ensure!(!members.into_iter().any(is_taken), "{address} is an exchange node's address");
         files::check_creatable(path)?;
-        self.name_archive(Some(address)).await?;
+        if self.former_archive(Some(address))?.is_some() {
+            self.check_may_remove_relays().await?;
+        }
+        // Members keep nothing for an archive that is removed, so they hear of its successor first.
         self.add_own_relay(address).await?;
+        let awaiting = &Order::AwaitArchive(endpoint(address).into());
+        self.ask_each::<NodeStatus>(awaiting, |_| true).await;
+        self.name_archive(Some(address)).await?;
+        // The former one may have called in between.
+        self.ask_each::<NodeStatus>(awaiting, |_| true).await;
         self.edit_operator_file(|file| file.archive_declined = false)?;
         self.record_issue(address)?;
         self.announce_credentials(&self.file.write_archive(address, path)?.credentials).await
@@ -43,12 +62,15 @@ impl Operator {
 
     /// Changes `feed.toml`, and has the members forget an archive at another address.
     async fn name_archive(&self, address: Option<&str>) -> Result<()> {
-        if let Some(former) =
-            self.feed_file()?.archive.filter(|it| Some(endpoint(it)) != address.map(endpoint))
-        {
+        if let Some(former) = self.former_archive(address)? {
             self.remove_own_relay(&former).await?;
         }
         self.edit_feed_file(|feed| feed.archive = address.map(String::from))
+    }
+
+    /// The one that `feed.toml` names, unless that is at `address`.
+    fn former_archive(&self, address: Option<&str>) -> Result<Option<String>> {
+        Ok(self.feed_file()?.archive.filter(|it| Some(endpoint(it)) != address.map(endpoint)))
     }
 
     /// Whether the operator has chosen to do without an archive.

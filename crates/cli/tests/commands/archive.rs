@@ -148,6 +148,26 @@ fn a_gap_in_the_archive_does_not_hide_the_history_before_it() {
 
 #[test]
 #[ignore = "long"]
+fn members_keep_what_the_archive_lacks_while_it_moves() {
+    let mut ports = Ports::new(None);
+    let network = Network::with(|spec| (spec.relays, spec.epoch_ms, spec.retention_s) = (1, 20, Some(1)));
+    let [former, address] = [(); 2].map(|()| ports.take().unwrap());
+    network.operate(&["archive", "set", &former, "--out", "archive.toml"]).succeeds();
+    archive(&network, &former).killed();
+    Ledger::new(network.dir(), 100).publish(&["trades.csv"]).succeeds();
+    let query = network.trades_until_now();
+    network.pass_pages(4);
+    fs::remove_file(network.dir().join("archive.toml")).unwrap();
+    network.operate(&["archive", "set", &address, "--out", "archive.toml"]).succeeds();
+    network.pass_pages(4);
+    let _moved = archive(&network, &address);
+    assert_eq!(network.report()["nodes"][4]["missing_files"], 0);
+    network.kill(Node::Relay(0)).unwrap();
+    network.run(&["query", "--feed", "feed.toml", "--relay", &address, &query]).succeeds();
+}
+
+#[test]
+#[ignore = "long"]
 fn no_slip_on_the_command_line_makes_the_archive_delete_history() {
     let mut ports = Ports::new(None);
     let (network, address) = forgetful(&mut ports, true);
