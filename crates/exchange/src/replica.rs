@@ -281,7 +281,7 @@ impl Replica {
         self.agreement.doubt.note_taking_back(index);
         let checkpoint = checkpoint.as_deref().map(Checkpoint::from_bytes).transpose()?;
         let epochs = epochs.iter().map(|epoch| SignedEpoch::from_bytes(epoch).map(Arc::new));
-        let view = self
+        let (view, has_parted) = self
             .sealer
             .restore(SignedPlace {
                 index,
@@ -296,7 +296,8 @@ impl Replica {
         self.resume_at(&view);
         let mut ledger = self.ledger.lock();
         // The streams stand only if no trade is new to the log, and none of the log's is dropped.
-        if latest.details.trade_count != ledger.trades || had_open_trades || view.end() < ledger.open.epoch {
+        let drops_any = has_parted || had_open_trades || view.end() < ledger.open.epoch;
+        if latest.details.trade_count != ledger.trades || drops_any {
             ledger.forget_streams(view.end());
         }
         // Earlier releases count no versions, and a snapshot of theirs must lead to the same state as the log before it.
@@ -388,7 +389,7 @@ impl Replica {
         let (mut ledger, checkpoint) = (ledger_in(image)?, checkpoint_in(image)?);
         let signer = ledger.key.as_ref().context("the snapshot has no signing key")?.signer(&self.vault)?;
         ledger.delegation = Some(*signer.delegation());
-        let view = self.sealer.restore(SignedPlace { index, checkpoint, epochs: Vec::new(), origin }).await?;
+        let (view, _) = self.sealer.restore(SignedPlace { index, checkpoint, epochs: Vec::new(), origin }).await?;
         self.resume_at(&view);
         ledger.recorded = Recorded { end: view.end(), head: view.head(), taken_back_at: 0 };
         ledger.resumed = view.tip().stint().resumed();

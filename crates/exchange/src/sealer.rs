@@ -71,7 +71,7 @@ pub(crate) enum Origin {
 
 enum Job {
     Commit(Step),
-    Restore(Box<SignedPlace>, oneshot::Sender<Arc<View>>),
+    Restore(Box<SignedPlace>, oneshot::Sender<(Arc<View>, bool)>),
     /// With its index in the log.
     Rebuild(u64, Anew, oneshot::Sender<()>),
 }
@@ -130,8 +130,8 @@ impl Sealer {
         self.queue(Job::Commit(Step::Recorded(epoch, head))).await
     }
 
-    /// Moves the forest to `place`, and drops the epochs that are not signed.
-    pub(crate) async fn restore(&self, place: SignedPlace) -> Result<Arc<View>> {
+    /// Moves the forest to `place`, and drops the epochs that are not signed. Also says whether it has left its history.
+    pub(crate) async fn restore(&self, place: SignedPlace) -> Result<(Arc<View>, bool)> {
         self.finish(|done| Job::Restore(place.into(), done)).await
     }
 
@@ -173,9 +173,12 @@ fn work(around: &Surroundings, halt: &Halt, queue: &mut mpsc::Receiver<Job>) -> 
                 done.send(()).ok();
             }
             Job::Restore(place, done) => {
+                let left = worker.as_ref().map(|worker| worker.forest.view());
                 let restored =
                     Worker::restore(around, halt, worker.take().map(|worker| worker.forest), *place)?;
-                done.send(worker.insert(restored).forest.view()).ok();
+                let view = worker.insert(restored).forest.view();
+                let has_parted = left.is_some_and(|left| left.parts_from(&view).is_some());
+                done.send((view, has_parted)).ok();
             }
         }
     }

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use tickproof_core::codec::Encoded;
-use tickproof_core::{Epoch, Head, Keyring, Relation};
+use tickproof_core::{Epoch, Head, Keyring, Relation, Timeline};
 use tickproof_feed::wire::Signed;
 use tickproof_feed::{MAX_DATA_BYTES, Visit, decode};
 use tickproof_forest::{Checkpoint, PAGE_EPOCHS, SignedEpoch, View};
@@ -30,7 +30,13 @@ pub(crate) struct NewestPage {
     pub(crate) command: Command,
 }
 
-/// That of a relay which has `shown` a head. If its history parts from `own`, this notes that and fails.
+/// Whether the operator has started a timeline after `own`'s, and so given up whatever of `own` that does not share.
+pub(crate) fn is_of_later_timeline(own: &View, head: &Head) -> bool {
+    own.latest().is_some_and(|own| Timeline::of(own.head.head.serial) < Timeline::of(head.serial))
+}
+
+/// That of a relay which has `shown` a head. If its history parts from `own` with no later timeline, this notes that and
+/// fails.
 pub(crate) async fn fetch(node: &Recovery, own: &Arc<View>, relay: &str, shown: &Head) -> Result<NewestPage> {
     let (feed, signed, base) = (node.feed, own.latest().map(|latest| latest.head), own.clone());
     let limit = FETCH_TIME + SYMBOL_TIME * shown.lanes;
@@ -74,6 +80,9 @@ pub(crate) async fn fetch(node: &Recovery, own: &Arc<View>, relay: &str, shown: 
     })
     .await?;
     let head = view.latest().context("it has no epoch")?.head.head;
+    if is_of_later_timeline(own, &head) {
+        return Ok(NewestPage { head, view, command });
+    }
     if differs || matches!(own.lineage().relation(&view.lineage()), Relation::Parted(_)) {
         node.relays.note_parted(relay, head);
         bail!(OTHER_HISTORY);

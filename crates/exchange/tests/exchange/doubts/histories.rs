@@ -9,7 +9,7 @@ use tickproof_feed::wire::Lack;
 use tickproof_forest::{FileId, Kind, PAGE_EPOCHS};
 
 use super::witnesses::take_images;
-use crate::cluster::{Cluster, QUIET, eventually, fresh_addresses};
+use crate::cluster::{Cluster, PATIENCE, QUIET, eventually, fresh_addresses};
 use crate::fronted::Fronted;
 use crate::relay::{Relay, first_start, stale_relay};
 use crate::restores::{put_back, start_all};
@@ -172,6 +172,45 @@ fn a_history_that_was_given_up_is_not_taken_back_for_answering_first() {
     assert_eq!(scene.cluster.recovered().unwrap().trades, 10);
 }
 
+/// Both histories have eight trades, so the count does not show that the log's streams are of the other.
+#[test]
+#[ignore = "long"]
+fn nor_does_a_member_that_was_given_up_bring_it_back() {
+    let stale_address = fresh_addresses().address;
+    let mut scene = Scene::start(std::slice::from_ref(&stale_address));
+    let stale = listening(&scene.cluster, 0);
+    scene.stop_relay();
+    scene.cluster.stream("given up").publish(3);
+    scene.cluster.wait_for_compaction();
+    drop(stale);
+    scene.cluster.kill(&ALL);
+    scene.restart_relay();
+    scene.cluster.witness.lock().may_branch = true;
+    let Scene { cluster, backup, .. } = &mut scene;
+    for id in [0, 1] {
+        cluster.wipe(id);
+        cluster.runtime.block_on(tickproof_exchange::restore(&cluster.node_file(id), backup)).unwrap();
+        cluster.launch(id, true);
+    }
+    cluster.recover(&[&stale_address, &cluster.operator().members()[&2].address]);
+    assert_eq!(cluster.recovered().unwrap().trades, 5);
+    let page = cluster.stream("kept").publish(3).epoch / PAGE_EPOCHS;
+    cluster.wait_for_compaction();
+
+    scene.lose(&[0, 1]);
+    let _stale = listening(&scene.cluster, 0);
+    scene.cluster.restart(2);
+    scene.restore(&[0, 1]);
+    let cluster = scene.cluster;
+    let recovered = cluster.recovered().unwrap();
+    assert_eq!((recovered.serial, recovered.trades, recovered.gap.len()), (2048, 8, 0));
+    assert!(ALL.iter().any(|id| cluster.history(*id).contains_key(&FileId { kind: Kind::Trades, page })));
+    let mut again = cluster.stream("kept");
+    again.send(3);
+    assert!(again.next(PATIENCE).unwrap().unwrap_err().contains("the first row equals trade 6"));
+    cluster.finish(8);
+}
+
 #[test]
 #[ignore = "long"]
 fn a_second_history_halts_the_feed_after_its_epochs_have_expired() {
@@ -185,7 +224,7 @@ fn a_second_history_halts_the_feed_after_its_epochs_have_expired() {
     first_start(&mut cluster, &ALL, &listed[1..]);
     let _others = [1, 2].map(|index| stale_relay(&cluster, &listed[index]));
     take_images(&mut cluster);
-    cluster.stream("lost").publish(5);
+    drop(cluster.sign_unacknowledged("lost", 5));
     cluster.wait_for_compaction();
     drop(keeper);
     cluster.kill(&ALL);
