@@ -7,7 +7,7 @@ twice or signed without an acknowledgement.
 import csv
 import json
 from bisect import bisect_left
-from collections.abc import Iterator
+from itertools import zip_longest
 from typing import NamedTuple
 
 from audit import decimals
@@ -37,35 +37,42 @@ def _rows(history: History, run: Json) -> list[Json]:
         return list(csv.DictReader(file))
 
 
-def _signed_rows(history: History) -> Iterator[tuple[int, Json]]:
-    """Each file's rows with their epochs, as they were first acknowledged."""
-    seen = set()
+def _signed_rows(history: History) -> list[tuple[int, int, Json]]:
+    """Each row with its epoch and the time of its first acknowledgement."""
+    seen, rows = set(), list[tuple[int, int, Json]]()
     for run in history.events["amended"]:
         if run["exit_code"] == 0 and run["name"] not in seen:
             seen.add(run["name"])
-            epochs = [ack["epoch"] for ack in _acks(history, run)]
-            yield from zip(epochs, _rows(history, run), strict=True)
+            acked = zip(_acks(history, run), _rows(history, run), strict=True)
+            rows += [(ack["epoch"], run["at"], row) for ack, row in acked]
+    return rows
 
 
 def _was_undone(history: History, run: Json) -> bool:
-    """Whether a trade had been put back where this file's rows with no id could change it."""
-    rows = _rows(history, run)
-    unmarked = {seq for seq, row in {row["seq"]: row for row in rows}.items() if not row["id"]}
-    starts = {(row["seq"], row["was_price"], row["was_qty"]) for row in rows}
-    return any(
-        other["seq"] in unmarked
-        and (other["seq"], other["price"], other["qty"]) in starts
-        # An amendment is committed during the page that it ends.
-        and history.settings.end_ns(epoch - PAGE_EPOCHS)
-        <= run["at"] + history.settings.clock_error_ns
-        for epoch, other in _signed_rows(history)
-    )
+    """Whether, during the run, a trade was back where its rows with no id could change it."""
+    settings, rows, signed = history.settings, _rows(history, run), _signed_rows(history)
+    for seq, last in {row["seq"]: row for row in rows}.items():
+        starts = {(row["was_price"], row["was_qty"]) for row in rows if row["seq"] == seq}
+        starts.discard((last["price"], last["qty"]))
+        versions = [version for version in signed if version[2]["seq"] == seq]
+        for (epoch, _, row), later in zip_longest(versions, versions[1:]):
+            # An amendment is committed during the page that it ends.
+            has_come = settings.end_ns(epoch - PAGE_EPOCHS) <= run["at"] + settings.clock_error_ns
+            has_gone = later is not None and later[1] < run["began"]
+            if (
+                not last["id"]
+                and (row["price"], row["qty"]) in starts
+                and has_come
+                and not has_gone
+            ):
+                return True
+    return False
 
 
 def read(history: History, trades: list[Trade]) -> list[Amendment]:
     """In the order of their epochs, and for one trade in the order in which they were made."""
     present, amendments = {trade.seq: trade for trade in trades}, []
-    for epoch, row in _signed_rows(history):
+    for epoch, _, row in _signed_rows(history):
         was, now = present[int(row["seq"])], None
         if row["action"] == "correct":
             price, qty = decimals.parse(row["price"]), decimals.parse(row["qty"])

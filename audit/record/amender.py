@@ -5,6 +5,7 @@ import itertools
 import json
 import random
 import threading
+import time
 from collections.abc import Callable
 from pathlib import Path
 
@@ -129,12 +130,14 @@ class Amender:
             client, out = desk.clients[rng.choice(kinds)], f"{name}.{next(self._numbers)}.acks"
             argv = [*client.argv, "amend", "--to", str(self._file), f"{desk.folder}/{name}.csv"]
             argv += ["--decimal", "point"] * (not client.library)
+            began = time.time_ns()
             process = desk.children.start(argv, desk.folder / f"{name}.err", desk.folder / out)
             codes.append(
                 processes.wait(process, rng.uniform(0, 3) if rng.random() < 0.2 else ATTEMPT_S)
             )
             if codes[-1] is not None:
-                desk.log.add("amended", name=name, exit_code=codes[-1], spoilt=spoilt, acks=out)
+                run = {"name": name, "began": began, "spoilt": spoilt, "acks": out}
+                desk.log.add("amended", exit_code=codes[-1], **run)
             return codes[-1] is not None
 
         return self._wait_for(attempt, f"an answer to {name}") and codes[-1] == 0

@@ -8,7 +8,8 @@ from pathlib import Path
 from unittest import mock
 
 from audit.check.verdict import Promise
-from audit.tests.story import QUERIES, Story, amended
+from audit.folder import MILLISECOND, SECOND
+from audit.tests.story import QUERIES, SETTINGS, Story, amended
 
 NETTING = [replace(query, amended=True) for query in QUERIES["desk"]]
 
@@ -30,6 +31,26 @@ def told_in_epoch_4(story: Story, again: bool) -> None:
     story.census[9][1]["amended"] = fields["amended"] if again else fields.pop("amended")
 
 
+def excuses_refusal(*files: tuple[str, int]) -> bool:
+    """Whether a repeat of the first file may be refused, in a run from 5 s to 6 s.
+
+    Each file has one correction of trade 2, as `was_price,price,id`, and the epoch that holds it.
+    """
+    story = Story()
+    for number, (row, epoch) in enumerate(files):
+        name, at = f"file-{number}", SETTINGS.end_ns(epoch) + MILLISECOND
+        story.files[f"{name}.csv"] = (
+            f"was_price,price,id,action,seq,was_qty,qty\n{row},correct,2,1,1\n"
+        )
+        story.files[f"{name}.acks"] = f'{{"epoch": {epoch}, "repeat": false}}\n'
+        run = {"name": name, "exit_code": 0, "spoilt": False, "acks": f"{name}.acks"}
+        story.events.append({"kind": "amended", "at": at} | run)
+    refused = {"began": 5 * SECOND, "at": 6 * SECOND, "exit_code": 2}
+    story.events.append(story.event("amended") | refused)
+    with tempfile.TemporaryDirectory() as folder:
+        return Promise.AMENDED not in story.judge(Path(folder)).violations
+
+
 class Amendments(unittest.TestCase):
     def test_trades_stay_as_reported(self) -> None:
         self.assertEqual(broken(lambda _: None), set())
@@ -40,6 +61,18 @@ class Amendments(unittest.TestCase):
         self.assertEqual(broken(net), set())
         self.assertEqual(broken(lambda _: None), {Promise.EXACT})
         self.assertEqual(broken(lambda s: [net(s, index) for index in (1, 2)]), {Promise.EXACT})  # type: ignore[func-returns-value]
+
+    def test_a_repeat_is_refused_only_while_its_change_is_undone(self) -> None:
+        up, down = ("1,2,", 10), ("2,1,x", 20)
+        self.assertTrue(excuses_refusal(up, down))
+        self.assertTrue(
+            excuses_refusal(up, down, ("1,3,y", 55)), "it was undone when the run began"
+        )
+        self.assertFalse(excuses_refusal(up), "nothing has undone it")
+        self.assertFalse(excuses_refusal(up, ("2,3,x", 20)), "the trade has another price")
+        self.assertFalse(excuses_refusal(("1,2,z", 10), down), "the row has an id")
+        self.assertFalse(excuses_refusal(up, down, ("1,3,y", 30)), "the trade has moved on since")
+        self.assertFalse(excuses_refusal(up, ("2,1,x", 95)), "it was undone only after the run")
 
     def test_an_amendment_is_told_once_and_in_its_place(self) -> None:
         plants: dict[str, Callable[[Story], object]] = {

@@ -17,11 +17,14 @@ def scene():
         rig.publish(["lost"])
         need(until(lambda: any(it["rows"][0]["count"] for it in watch.results()), 40), "the trade at the subscriber")
         roll_back(rig, member, [relay])
-        if waits_for(member, relay.address):
-            rig.recover()
+        if not waits_for(member, relay.address):
+            return "the member signs, although no relay knows its history"
+        rig.recover()
         (ack,) = rig.publish(["new"])
         if not until(lambda: watch.results()[-1]["epoch"] > ack["epoch"], 60 if CONTROL else 15):
             return "the subscriber gets no result"
+        if len(watch.of("rewritten")) != 1 or watch.results()[-1]["rows"][0]["count"] != 1:
+            return f"the subscriber was told {watch.of('rewritten')}, and has {watch.results()[-1]}"
 
 
 main(scene)

@@ -4,7 +4,7 @@ In the control the image is from after that command.
 """
 
 from audit.scenes.images import roll_back, take_image, waits_for
-from audit.scenes.rig import CONTROL, Rig, main, need, until
+from audit.scenes.rig import CONTROL, OVERSTAYED, Rig, main, need, until
 
 
 def scene():
@@ -20,9 +20,16 @@ def scene():
         need(rig.trades(ack["epoch"], ack["epoch"], "--relay", archive.address), "the trade at the archive")
         archive.kill()
         roll_back(rig, member, [relay])
-        witness = archive if CONTROL else relay
-        if not waits_for(member, witness.address) and rig.publish(["later"])[0]["seq"] == ack["seq"]:
-            return "the member signed over a trade that the archive holds"
+        if not waits_for(member, (archive if CONTROL else relay).address):
+            return "the member signs without the archive"
+        if rig.run("recover", "--operator", rig.operator, timeout=8).returncode != OVERSTAYED:
+            return "the recovery did not wait for the archive"
+        archive.start()
+        rig.recover()
+        (later,) = rig.publish(["later"])
+        refs = [trade["ref"] for trade in need(rig.trades(ack["epoch"], later["epoch"]), "the trades")]
+        if refs != ["acknowledged", "later"]:
+            return f"the member signed over a trade that the archive holds: the feed has {refs}"
 
 
 main(scene)
