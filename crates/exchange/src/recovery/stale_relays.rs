@@ -31,7 +31,9 @@ pub(crate) async fn run(
     for (relay, head) in shown.into_iter().rev() {
         let wanted = |head: &Head| {
             let counts = Some(head.serial) == serial || own.contains(&relay);
-            last_page(head.epoch.next()).filter(|id| counts && lacked.contains(id))
+            // Every relay has denied having the files that can be proven already.
+            let is_in_gap = |id: &FileId| lacked.contains(id) && lacked.contains(&id.prover());
+            last_page(head.epoch.next()).filter(|id| counts && is_in_gap(id))
         };
         if wanted(&head).is_none() {
             continue;
