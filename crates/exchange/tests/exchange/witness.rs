@@ -31,6 +31,8 @@ pub struct Witness {
     pub wanted: Option<(u64, Option<Arc<View>>)>,
     /// Whether the test loses signed epochs for good, so that a later timeline may sign them anew.
     pub may_branch: bool,
+    /// Whether a member's own log has one of the heads that such a timeline has replaced, and so passes it when it is applied.
+    pub may_replay_lost: bool,
     /// The heads that such a timeline has replaced.
     lost: BTreeMap<u64, SignedHead>,
     broken: Vec<String>,
@@ -46,8 +48,9 @@ impl Witness {
             self.broken.push(format!("epoch {epoch} was signed in the future"));
         }
         let timeline = |signed: &SignedHead| Timeline::of(signed.head.serial);
-        // A member that lags, or replays its log, passes a head that was given up. None may return to one.
-        if self.lost.get(&epoch.0) == Some(&latest.head) && reached <= timeline(&latest.head) {
+        // None may return to one.
+        let is_replayed = self.may_replay_lost && reached <= timeline(&latest.head);
+        if is_replayed && self.lost.get(&epoch.0) == Some(&latest.head) {
             return;
         }
         if self.may_branch && self.heads.get(&epoch.0).is_some_and(|it| timeline(it) < timeline(&latest.head))

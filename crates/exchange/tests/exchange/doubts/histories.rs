@@ -117,6 +117,7 @@ fn give_up_after_the_newest_page(mut scene: Scene, meanwhile: impl FnOnce(&mut C
     eventually("its page is taken back", || (scene.cluster.status(0).trades == 15).then_some(()));
     scene.stop_relay();
     scene.cluster.witness.lock().may_branch = true;
+    scene.cluster.witness.lock().may_replay_lost = true;
     meanwhile(&mut scene.cluster);
     scene.cluster.recover(&[&scene.relay.listed]);
     let recovered = scene.cluster.recovered().unwrap();
@@ -199,6 +200,7 @@ fn nor_does_a_member_that_was_given_up_bring_it_back() {
 
     scene.lose(&[0, 1]);
     let _stale = listening(&scene.cluster, 0);
+    scene.cluster.witness.lock().may_replay_lost = true;
     scene.cluster.restart(2);
     scene.restore(&[0, 1]);
     let cluster = scene.cluster;
