@@ -50,7 +50,8 @@ impl Operator {
         let _lock = FolderLock::take(&self.path)?;
         let mut file: OperatorFile = files::read_toml(&self.path)?;
         // A restored exchange has forgotten the members since its backup.
-        let first = file.members.keys().map(|id| id + 1).fold(status.unused_node_id, NodeId::max);
+        let used = file.members.keys().chain(&file.replaced);
+        let first = used.map(|id| id + 1).fold(status.unused_node_id, NodeId::max);
         let id = (first..).find(|id| !files::node_dir(&dir, *id).exists()).context("no number is free")?;
         file.retention_s = retention_s;
         file.write_node(&dir, id, addresses, self.feed_file()?)

@@ -20,10 +20,11 @@ impl Operator {
         Revocation::sign(self.feed(), &self.root_key(), u64::MAX - id)
     }
 
-    /// Has the members tell the relays of every node that has left for good, by this status.
+    /// Has the members tell the relays of every node that has left for good, by this status or `operator.toml`. That cannot
+    /// be undone, so a number that the members only skip does not count.
     pub(crate) async fn announce_replacements(&self, leader: &NodeStatus) {
-        let replaced = (0..leader.unused_node_id).filter(|id| leader.has_retired(*id));
-        let order = Order::Revoke(replaced.map(|id| self.revocation_of(id)).collect());
+        let replaced = &self.file.replaced | &leader.retired.clone().unwrap_or_default();
+        let order = Order::Revoke(replaced.into_iter().map(|id| self.revocation_of(id)).collect());
         self.ask_each::<NodeStatus>(&order, |_| true).await;
     }
 

@@ -95,3 +95,13 @@ fn a_replaced_member_acknowledges_nothing_to_a_publisher_that_knows_no_other() {
     stream.assert_unacknowledged();
     cluster.finish(15);
 }
+
+/// A recovery writes there what the relays know, before the members do.
+#[test]
+fn a_new_node_gets_no_number_that_only_the_operators_file_has_as_replaced() {
+    let cluster = Cluster::start(1);
+    let path = cluster.dir.path().join("operator.toml");
+    fs::write(&path, fs::read_to_string(&path).unwrap().replace("replaced = []", "replaced = [1]")).unwrap();
+    cluster.runtime.block_on(cluster.operator().prepare_member(&fresh_addresses())).unwrap();
+    assert_eq!([1, 2].map(|id| cluster.dir.path().join(format!("exchange-{id}")).exists()), [false, true]);
+}
