@@ -389,7 +389,8 @@ impl Replica {
         let (mut ledger, checkpoint) = (ledger_in(image)?, checkpoint_in(image)?);
         let signer = ledger.key.as_ref().context("the snapshot has no signing key")?.signer(&self.vault)?;
         ledger.delegation = Some(*signer.delegation());
-        let (view, _) = self.sealer.restore(SignedPlace { index, checkpoint, epochs: Vec::new(), origin }).await?;
+        let (view, _) =
+            self.sealer.restore(SignedPlace { index, checkpoint, epochs: Vec::new(), origin }).await?;
         self.resume_at(&view);
         ledger.recorded = Recorded { end: view.end(), head: view.head(), taken_back_at: 0 };
         ledger.resumed = view.tip().stint().resumed();

@@ -21,6 +21,7 @@ use super::reach::Reach;
 use super::replication::Brakes;
 use super::snapshots::Snapshots;
 use super::stop_positions::Keeper;
+use super::successors::LineupSource;
 use super::timing::Timing;
 use super::trials::Trials;
 use super::types::{Ballot, LogId, Membership, SnapshotMeta, StoredMembership};
@@ -60,8 +61,8 @@ pub(crate) struct Consensus {
     waiting: Mutex<Option<String>>,
     /// The members, as others have named them. It says whom to ask, and is no evidence.
     pub(super) introduced: Mutex<BTreeMap<NodeId, Member>>,
-    /// The members as of a committed entry, by the newest lineup, if this node has lost its log.
-    pub(super) lineup: Mutex<Option<(LogId, Members)>>,
+    /// The members as of a committed entry, by each source's newest lineup, if this node has lost its log.
+    pub(super) lineups: Mutex<BTreeMap<LineupSource, (LogId, Members)>>,
     /// Whether each node that has answered then had a log in which it is a member. One without may have made room since
     /// for the old member, at the same address.
     pub(super) own_logs: Mutex<BTreeMap<NodeId, bool>>,
@@ -119,7 +120,7 @@ impl Consensus {
             began_with,
             waiting: Mutex::new(Some("starting".into())),
             introduced: Mutex::default(),
-            lineup: Mutex::default(),
+            lineups: Mutex::default(),
             own_logs: Mutex::default(),
             members: watch::Sender::new(members),
             leader: watch::Sender::default(),

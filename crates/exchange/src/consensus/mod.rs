@@ -33,4 +33,4 @@ pub(crate) use self::generation::ELECTION_BITS;
 pub(crate) use self::local::{Consensus, MAX_LOG_BYTES, NOT_LEADING, Term};
 pub(crate) use self::mark::Mark;
 pub(crate) use self::membership::UNFINISHED;
-pub(crate) use self::successors::REPLACED;
+pub(crate) use self::successors::{LineupSource, REPLACED};

@@ -19,6 +19,12 @@ use crate::peer::Service;
 /// Ends the refusal that a replaced member gets for any request. It shows a later log, and so is no silence.
 pub(crate) const REPLACED: &str = "has been replaced";
 
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum LineupSource {
+    Relays,
+    Operator,
+}
+
 fn entry_at(place: Place) -> LogId {
     LogId::new(Ballot { term: place.term, node_id: place.leader }, place.index)
 }
@@ -34,17 +40,22 @@ impl Consensus {
         Ok(Place { term: leader_id.term, leader: leader_id.node_id, index })
     }
 
-    /// Notes who voted as of a committed entry, unless a later one is known.
-    pub(crate) fn note_lineup(&self, place: Place, addresses: BTreeMap<NodeId, Member>) {
-        let (voters, known) = (BTreeSet::from_iter(addresses.keys().copied()), &mut *self.lineup.lock());
-        if known.as_ref().is_none_or(|(entry, _)| *entry <= entry_at(place)) {
-            *known = Some((entry_at(place), Members { addresses, sets: vec![voters.clone()], voters }));
-        }
+    /// Notes who voted as of a committed entry. That replaces the source's last word, which a stolen key may have signed.
+    pub(crate) fn note_lineup(
+        &self,
+        source: LineupSource,
+        place: Place,
+        addresses: BTreeMap<NodeId, Member>,
+    ) {
+        let voters = BTreeSet::from_iter(addresses.keys().copied());
+        let members = Members { addresses, sets: vec![voters.clone()], voters };
+        self.lineups.lock().insert(source, (entry_at(place), members));
     }
 
     /// A committed entry and the members there, if that is later than `last`.
     pub(super) fn members_after(&self, last: Option<LogId>) -> Option<(LogId, Members)> {
-        self.lineup.lock().clone().filter(|(entry, _)| Some(*entry) > last)
+        let lineups = self.lineups.lock();
+        lineups.values().max_by_key(|(entry, _)| *entry).filter(|(entry, _)| Some(*entry) > last).cloned()
     }
 
     /// Whether the backup that this node was restored from is later than that entry, even if its history is another.

@@ -13,6 +13,7 @@ use tickproof_feed::Visit;
 use tickproof_feed::wire::{Lineup, Place, Seat};
 use tokio::time::{sleep, timeout};
 
+use crate::consensus::LineupSource;
 use crate::member::{Member, NodeId};
 use crate::recovery::backup_folder::signing_keys;
 use crate::recovery::relay_heads::{HEARING_TIME, REDIAL, how_to_give_up};
@@ -71,7 +72,7 @@ pub(crate) async fn learn(node: &Recovery) {
     let serial = key.and_then(|key| key.delegation().ok()).map_or(0, |key| key.serial);
     let tell = || {
         if let Some((place, members)) = signed_since(node, serial) {
-            node.consensus.note_lineup(place, members);
+            node.consensus.note_lineup(LineupSource::Relays, place, members);
         }
     };
     let ask = async |relay: String| {

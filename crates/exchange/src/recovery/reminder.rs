@@ -6,6 +6,7 @@ use anyhow::Result;
 use serde::{Deserialize, Serialize};
 use tickproof_feed::wire::Place;
 
+use crate::consensus::LineupSource;
 use crate::files::{self, OperatorFile};
 use crate::member::{Member, NodeId};
 use crate::operator::Operator;
@@ -44,7 +45,7 @@ impl Reminder {
             && doubt.knows_of_loss()
             && doubt.is_vouched()
         {
-            node.consensus.note_lineup(Place { term, leader, index }, members);
+            node.consensus.note_lineup(LineupSource::Operator, Place { term, leader, index }, members);
         }
         if let Some((address, view)) = self.archive.zip(node.outlet.view()).filter(|_| !node.is_signing()) {
             view.archive().presume_lacked_by(&address);

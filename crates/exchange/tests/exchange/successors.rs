@@ -11,6 +11,7 @@ use tickproof_feed::Visit;
 use tickproof_feed::wire::{Lineup, Place, Seat};
 
 use crate::cluster::{Cluster, copy_folder, eventually, fresh_addresses};
+use crate::relay::stand_in;
 use crate::replacement::{call_as, send_roots};
 use crate::scene::{ALL, Scene};
 
@@ -358,24 +359,47 @@ fn known_issue_nor_does_one_under_the_backups_own_key() {
     restore_beside_a_false_lineup(2);
 }
 
+#[test]
+#[ignore = "long"]
+fn one_under_that_key_is_dropped_once_another_relay_shows_a_later_key() {
+    let liar = fresh_addresses().address;
+    let mut scene = Scene::start(std::slice::from_ref(&liar));
+    scene.cluster.runtime.block_on(scene.cluster.operator().rotate_key(DEFAULT_KEY_LIFE)).unwrap();
+    scene.cluster.wait_for_compaction();
+    scene.lose(&ALL);
+    let _liar = stand_in(&scene.cluster, &liar);
+    offer_false_lineup(&scene.cluster, &liar, 1);
+    scene.relay.is_silent.store(true, Ordering::SeqCst);
+    scene.restore(&ALL);
+    ALL.into_iter().for_each(|id| scene.cluster.wait_for_reason(id, "exchange-3"));
+    scene.relay.is_silent.store(false, Ordering::SeqCst);
+    scene.cluster.finish(5);
+}
+
+/// It names only a member that never was.
+fn offer_false_lineup(cluster: &Cluster, relay: &str, serial: u32) {
+    let (root, feed) = (cluster.operator().root_key(), cluster.feed_file().feed);
+    let first = root.delegate(&feed, serial, PublicKey::of(&[3; 32]), Epoch(0), Epoch::MAX);
+    let NodeAddresses { address, feed: its_feed, .. } = fresh_addresses();
+    let (place, members) =
+        (Place { term: 999, ..Place::default() }, vec![Seat { id: NEW, address, feed: its_feed }]);
+    let forged =
+        Lineup { place, members, upstreams: Vec::new() }.sign(&feed, &Signer::new(&[3; 32], first).unwrap());
+    let offer = async { Visit::start(&feed, relay).await?.swap_lineups(Some(forged)).await };
+    cluster.runtime.block_on(offer).unwrap();
+}
+
 /// The backup's key has serial 2.
 fn restore_beside_a_false_lineup(serial: u32) {
     let mut scene = Scene::start(&[]);
-    let (operator, feed) = (scene.cluster.operator(), scene.cluster.feed_file().feed);
+    let operator = scene.cluster.operator();
     scene.cluster.runtime.block_on(operator.rotate_key(DEFAULT_KEY_LIFE)).unwrap();
     scene.cluster.runtime.block_on(operator.backup(&scene.backup)).unwrap();
     scene.lose(&ALL);
     scene.stop_relay();
     std::fs::remove_file(scene.cluster.dir.path().join(&scene.relay.listed).join("lineup.bin")).ok();
     scene.restart_relay();
-    let first = operator.root_key().delegate(&feed, serial, PublicKey::of(&[3; 32]), Epoch(0), Epoch::MAX);
-    let NodeAddresses { address, feed: its_feed, .. } = fresh_addresses();
-    let (place, members) =
-        (Place { term: 999, ..Place::default() }, vec![Seat { id: NEW, address, feed: its_feed }]);
-    let forged =
-        Lineup { place, members, upstreams: Vec::new() }.sign(&feed, &Signer::new(&[3; 32], first).unwrap());
-    let offer = async { Visit::start(&feed, &scene.relay.listed).await?.swap_lineups(Some(forged)).await };
-    scene.cluster.runtime.block_on(offer).unwrap();
+    offer_false_lineup(&scene.cluster, &scene.relay.listed, serial);
     scene.restore(&ALL);
     eventually("they go on", || {
         let waiting = scene.cluster.status(0).waiting;
