@@ -3,7 +3,10 @@
 //! The operator's own relays tell every member what they have synced. Once two are
 //! [established](crate::recovery::witnesses), only an established one's word counts. A cold start hears them all, so no loss
 //! or rollback of the members' disks can take an acknowledged trade. With fewer, one machine could stop trading, so the
-//! leader also asks the listed relays, and takes the word of any. Nothing ends the wait but such a word.
+//! leader also asks the listed relays, and takes the word of half. Nothing ends the wait but such words.
+//!
+//! A relay cannot confirm what it has let expire, and a stream may resume long after that. So members tell each other what
+//! has been confirmed. If none remembers, such an epoch waits until no witness can still come to store it.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::future::pending;
@@ -13,30 +16,38 @@ use std::time::Duration;
 use futures_util::future::join_all;
 use parking_lot::Mutex;
 use rangemap::RangeSet;
-use tickproof_core::Epoch;
+use serde::{Deserialize, Serialize};
+use tickproof_core::{Digest, Epoch};
 use tickproof_feed::Visit;
 use tickproof_feed::wire::{Stored, endpoint};
 use tickproof_forest::PAGE_EPOCHS;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::recovery::checklist::{has_enough_witnesses, may_confirm};
+use crate::peer::{GREETING_TIME, Peer, Service};
+use crate::recovery::checklist::has_enough_witnesses;
+use crate::recovery::questions::Question;
 use crate::recovery::relay_heads::HEARING_TIME;
 use crate::shared::Shared;
 
 /// The pause before a relay that has not answered is called again, while acknowledgements wait and otherwise.
 const REDIAL: [Duration; 2] = [Duration::from_millis(100), Duration::from_secs(5)];
 
+/// How often a member asks each other one what has been confirmed.
+const ASK_EVERY: Duration = Duration::from_secs(1);
+
 /// A longer wait is a stall.
 const STALL_TIME: Duration = Duration::from_secs(2);
 
-pub(crate) const RISK: &str = "fewer than two relays of your own are established as witnesses, so an acknowledgement waits \
-    for at most one relay, on its own word. If most members' disks are lost or rolled back, trades that only that relay held can \
-    be lost. `tickproof relays issue --own` adds a witness";
+pub(crate) const RISK: &str = "fewer than two relays of your own are established as witnesses, so an acknowledgement may \
+    rest on the word of half of the listed relays. If most members' disks are lost or rolled back, trades can be lost if those \
+    relays have lied or lost power. `tickproof relays issue --own` adds a witness";
 
 #[derive(Default)]
 pub(crate) struct Custody {
     safe: watch::Sender<RangeSet<Epoch>>,
+    /// By endpoint, the last word of each relay that was of this node's history and could add anything.
+    words: Mutex<BTreeMap<String, Stored>>,
     /// Since when this node has taken trades.
     led_at: Mutex<Option<Instant>>,
     /// When more epochs were last safe.
@@ -74,17 +85,33 @@ impl Custody {
     }
 }
 
+/// The epochs that one member knows to be safe.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Confirmed {
+    runs: Vec<Range<Epoch>>,
+    /// A head that is as new as any of them, which says what history they are of.
+    head: Option<(Epoch, [u8; 32])>,
+}
+
+impl Confirmed {
+    pub(crate) fn at(shared: &Shared) -> Self {
+        let runs = shared.custody.safe.borrow().iter().cloned().collect();
+        let head = shared.outlet.view().and_then(|view| Some((view.latest()?.epoch(), view.head().0)));
+        Self { runs, head }
+    }
+}
+
 /// What acknowledgements wait for.
 pub(crate) fn reason(shared: &Shared) -> String {
     let witnesses = shared.recovery.relays.established();
     match has_enough_witnesses(&witnesses) {
         true => format!(
             "it leads and signs, but acknowledges nothing until one of the witnesses {} has synced it. The operator must \
-             start one of them, with its credentials",
+             start one of them, with its credentials, or each of them if the trades are older than the others keep",
             witnesses.join(", ")
         ),
-        false => "it leads and signs, but acknowledges nothing until a relay has stored it. The operator must start a listed \
-                  relay or the archive, where the members can reach it"
+        false => "it leads and signs, but acknowledges nothing until a relay has stored it that is a witness, or half of the \
+                  listed relays have. The operator must start those or the archive, where the members can reach them"
             .into(),
     }
 }
@@ -129,7 +156,24 @@ pub(crate) async fn run(shared: &Shared) {
             *shared.custody.led_at.lock() = None;
         }
     };
-    tokio::join!(hear_witnesses(shared), while_leading);
+    let members =
+        shared.dialer.with_each(shared.consensus.members(), Service::Gaps, |it| hear_member(shared, it));
+    tokio::join!(hear_witnesses(shared), members, while_leading);
+}
+
+async fn hear_member(shared: &Shared, mut peer: Peer) {
+    loop {
+        // A member of release 0.4.0 hangs up at this question.
+        if let Ok(Confirmed { runs, head: Some((last, head)) }) =
+            peer.call(&Question::Confirmed, GREETING_TIME).await
+            && runs.iter().any(|run| shared.custody.lacks_any(run))
+            && timeout(HEARING_TIME, shared.outlet.until_announced(last)).await.is_ok()
+            && shared.outlet.signed_head(last).await == Some(Digest(head))
+        {
+            runs.into_iter().for_each(|run| shared.custody.add(run.start..run.end.min(last.next())));
+        }
+        sleep(ASK_EVERY).await;
+    }
 }
 
 async fn hear_witnesses(shared: &Shared) {
@@ -152,46 +196,64 @@ async fn hear_witnesses(shared: &Shared) {
     }
 }
 
-/// Takes it if it counts, and is of this node's history.
-async fn take_word(shared: &Shared, relay: &str, Stored { first, last, head }: Stored) {
-    let established = shared.recovery.relays.established();
-    if may_confirm(&Vec::from_iter(established.iter().map(|it| endpoint(it))), &endpoint(relay))
-        && last < shared.outlet.announced()
-        && shared.custody.lacks_any(&(first..last.next()))
-        && shared.outlet.signed_head(last).await == Some(head)
+/// Takes it if it is of this node's history.
+async fn take_word(shared: &Shared, relay: &str, word: Stored) {
+    let Shared { custody, outlet, .. } = shared;
+    if word.last >= outlet.announced()
+        || !custody.lacks_any(&(word.settled..word.last.next()))
+        || outlet.signed_head(word.last).await != Some(word.head)
     {
-        shared.custody.add(first..last.next());
+        return;
+    }
+    let (relays, mut words) = (shared.recovery.relays.custodians(), custody.words.lock());
+    words.insert(endpoint(relay).into(), word);
+    // Every relay says the same of all epochs between two of these.
+    let edges = BTreeSet::from_iter(words.values().flat_map(|it| [it.settled, it.first, it.last.next()]));
+    for epochs in edges.iter().zip(edges.iter().skip(1)).map(|(start, end)| *start..*end) {
+        let reaches = |relay: &String, from: fn(&Stored) -> Epoch| {
+            words.get(endpoint(relay)).is_some_and(|it| (from(it)..=it.last).contains(&epochs.start))
+        };
+        if epochs.end <= word.last.next()
+            && custody.lacks_any(&epochs)
+            && (relays.confirm(|relay| reaches(relay, |it| it.first))
+                || relays.release(|relay| reaches(relay, |it| it.settled)))
+        {
+            custody.add(epochs);
+        }
     }
 }
 
-/// The relays that the leader must ask, unless there are enough witnesses.
+/// The relays that the leader must ask, unless there are enough witnesses. A witness's word counts only when it calls with
+/// its credentials.
 fn to_ask(shared: &Shared) -> Option<BTreeSet<String>> {
-    let relays = &shared.recovery.relays;
-    (!has_enough_witnesses(&relays.established())).then(|| relays.all())
+    let (relays, established) = (&shared.recovery.relays, shared.recovery.relays.established());
+    let is_established = |relay: &String| established.iter().any(|it| endpoint(it) == endpoint(relay));
+    let others = || relays.all().into_iter().filter(|relay| !is_established(relay)).collect();
+    (!has_enough_witnesses(&established)).then(others)
 }
 
 async fn ask_relays(shared: &Shared) {
     loop {
-        let asked = to_ask(shared);
+        let (asked, has_relays) = (to_ask(shared), !shared.recovery.relays.all().is_empty());
         let changed = async {
             loop {
                 let changed = shared.recovery.relays.changed();
-                if to_ask(shared) != asked {
+                if to_ask(shared) != asked || shared.recovery.relays.all().is_empty() == has_relays {
                     break;
                 }
                 changed.await;
             }
         };
         let ask = async {
-            match &asked {
-                None => pending().await,
-                // A feed that has no relay at all has nobody to wait for.
-                Some(relays) if relays.is_empty() => loop {
-                    let end = shared.outlet.announced();
-                    shared.custody.add(Epoch(0)..end);
-                    shared.outlet.until_announced(end).await;
-                },
-                Some(relays) => drop(join_all(relays.iter().map(|relay| keep_asking(shared, relay))).await),
+            if has_relays {
+                join_all(asked.iter().flatten().map(|relay| keep_asking(shared, relay))).await;
+                pending().await
+            }
+            // A feed that has no relay at all has nobody to wait for.
+            loop {
+                let end = shared.outlet.announced();
+                shared.custody.add(Epoch(0)..end);
+                shared.outlet.until_announced(end).await;
             }
         };
         tokio::select! {
@@ -235,7 +297,8 @@ async fn ask_for_each_epoch(shared: &Shared, relay: &str, mut visit: Visit) {
     // A relay of release 0.4.0 says only what it has received.
     if let Some((_, signed)) = visit.report.newest {
         let (last, head) = (signed.head.epoch, signed.head.digest(&shared.feed));
-        let first = if visit.report.missing_files == 0 { 0 } else { last.0.saturating_sub(PAGE_EPOCHS) };
-        take_word(shared, relay, Stored { first: Epoch(first), last, head }).await;
+        let first = Epoch(last.0.saturating_sub(PAGE_EPOCHS));
+        let settled = if visit.report.missing_files == 0 { Epoch(0) } else { first };
+        take_word(shared, relay, Stored { settled, first, last, head }).await;
     }
 }

@@ -151,8 +151,7 @@ async fn serve_member(shared: &Shared, from: NodeId, mut link: Link) -> io::Resu
             answer_each(shared, from, link, |roots| ready(nonce_roots::take(shared, roots))).await
         }
         Service::Gaps => {
-            answer_each(shared, from, link, |question| missing_files::answer(&shared.recovery, question))
-                .await
+            answer_each(shared, from, link, |question| missing_files::answer(shared, question)).await
         }
         Service::Heads => {
             shared.agreement.report(&mut link.outgoing, || shared.consensus.votes_for(from)).await

@@ -5,14 +5,17 @@ use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
-use tickproof_core::{Epoch, Feed};
+use tickproof_core::{Digest, Epoch, Feed};
 use tickproof_forest::FileId;
 use tokio::time::{sleep, timeout};
 
 use crate::caller::{MAX_DATA_BYTES, ask, report};
-use crate::wire::credentials::Revocation;
+use crate::server::Server;
+use crate::wire::credentials::{Holder, Revocation};
 use crate::wire::web::{self, Socket};
-use crate::wire::{self, CallError, Lack, Reply, Report, Request, SignedLineup, SignedWitnesses, Stored};
+use crate::wire::{
+    self, CallError, Knowledge, Lack, Reply, Report, Request, SignedLineup, SignedWitnesses, Stored,
+};
 
 /// Files that are asked for before the first answer is read.
 const FILES_AT_ONCE: usize = 64;
@@ -20,8 +23,8 @@ const FILES_AT_ONCE: usize = 64;
 /// The pause before a relay that is busy is asked again.
 const BUSY_PAUSE: Duration = Duration::from_millis(100);
 
-/// A connection to a relay, as a stranger. The relay closes one that is idle for [`wire::SILENCE`]. Nothing that it
-/// says is checked.
+/// A connection to a relay, as a stranger. The relay closes one that is idle for [`wire::SILENCE`]. Only its
+/// [knowledge](Self::knowledge) is checked.
 pub struct Visit {
     socket: Socket,
     /// What it says about itself.
@@ -69,9 +72,23 @@ impl Visit {
         Ok(if let Reply::Stored(stored) = reply { stored } else { None })
     }
 
-    /// Whether its folder began empty, and has yet to see the feed move. A relay of release 0.4.0 hangs up.
-    pub async fn is_new(&mut self) -> Result<bool, CallError> {
-        Ok(ask(&mut self.socket, &Request::IsNew).await? != Reply::IsNew(false))
+    /// What it knows, and whether it has proven to hold the newest credentials of the operator's that `member` knows of for
+    /// `address`. A relay of release 0.4.0 hangs up.
+    pub async fn knowledge(
+        &mut self,
+        member: &Server,
+        address: &str,
+    ) -> Result<(Knowledge, bool), CallError> {
+        let (node, challenge) = (&member.node, Digest(rand::random()));
+        let Reply::Testimony(testimony) = ask(&mut self.socket, &Request::Testify(challenge)).await? else {
+            return Err(wire::invalid("the answer is no testimony").into());
+        };
+        let is_witness = testimony
+            .author(&node.feed, &challenge)
+            .filter(|it| it.holder == Holder::Operator && it.address == wire::endpoint(address))
+            .inspect(|it| node.issues.note(it))
+            .is_some_and(|it| node.issues.is_newest(it));
+        Ok((testimony.knowledge, is_witness))
     }
 
     /// Renews its [`report`](Self::report), unless it expects more history from an upstream that the exchange does not hear.

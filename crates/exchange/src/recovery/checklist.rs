@@ -77,42 +77,64 @@ pub(crate) enum Heard {
     Knowing,
 }
 
-/// What a cold start knows before it hears the relays.
-pub(crate) struct ColdStart<'a, R> {
-    pub(crate) own: &'a [R],
-    pub(crate) established: &'a [R],
-    pub(crate) listed: &'a [R],
-    pub(crate) is_vouched: bool,
-    /// Whether the log has any head. Until it has, every relay is new.
-    pub(crate) has_signed: bool,
+/// The relays that acknowledgements and cold starts rest on.
+///
+/// One rule joins the two: a cold start ends only once the relays of which it knows nothing could not together have
+/// [confirmed](Self::confirm) a trade.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub(crate) struct Custodians<R> {
+    pub(crate) own: Vec<R>,
+    /// Those of the operator's own that are witnesses.
+    pub(crate) established: Vec<R>,
+    pub(crate) listed: Vec<R>,
 }
 
-impl<'a, R: PartialEq> ColdStart<'a, R> {
-    /// The relays that it waits for: each of the operator's own, and unless it is vouched for, the listed ones until more
-    /// than half have answered. Waiting for all would give each company a veto.
-    ///
-    /// A new one counts as silent, unless waiting could show nothing more or the operator answers for it.
-    pub(crate) fn missing(&self, heard: impl Fn(&R) -> Heard) -> Vec<&'a R> {
-        let all_answer = self.own.iter().chain(self.listed).all(|relay| heard(relay) != Heard::Nothing);
-        // Only an established witness is sure to know of every later one.
-        let tellers = if self.established.is_empty() { self.listed } else { self.established };
-        let is_told = tellers.iter().any(|relay| heard(relay) == Heard::Knowing);
-        let new_count = self.is_vouched || !self.has_signed || (all_answer && is_told);
-        let silent = |relays: &'a [R], new_count: bool| {
-            Vec::from_iter(relays.iter().filter(|relay| match heard(relay) {
-                Heard::Nothing => true,
-                Heard::New => !new_count,
-                Heard::Knowing => false,
-            }))
+impl<R: PartialEq> Custodians<R> {
+    /// Whether an epoch may be acknowledged, given which relays have stored it.
+    pub(crate) fn confirm(&self, has_stored: impl Fn(&R) -> bool) -> bool {
+        let others_confirm = || match self.listed.is_empty() {
+            true => self.own.is_empty() || self.own.iter().any(&has_stored),
+            false => self.half_of_listed(&has_stored),
         };
-        let mut missing = silent(self.own, new_count);
-        // One that is only now joining has lost nothing.
-        missing.retain(|relay| heard(relay) == Heard::Nothing || self.established.contains(relay));
-        let listed = silent(self.listed, new_count || has_enough_witnesses(self.established));
-        if !self.is_vouched && 2 * listed.len() >= self.listed.len() {
-            missing.extend(listed);
-        }
-        missing
+        self.established.iter().any(&has_stored)
+            || (!has_enough_witnesses(&self.established) && others_confirm())
+    }
+
+    /// The same for an epoch that is too old for that, given which relays either have it or will never keep it. Waiting
+    /// could add no witness's copy.
+    pub(crate) fn release(&self, is_settled: impl Fn(&R) -> bool) -> bool {
+        self.established.iter().all(&is_settled) && self.confirm(&is_settled)
+    }
+
+    /// Any half shares a relay with the majority that a cold start hears.
+    fn half_of_listed(&self, counts: impl Fn(&R) -> bool) -> bool {
+        2 * self.listed.iter().filter(|relay| counts(relay)).count() >= self.listed.len()
+    }
+
+    /// Whether one of the operator's own may be established, given which relays have stored a record that names it. Members
+    /// that are rolled back to before it was added must learn of it from whichever other one they know. If they know none,
+    /// the listed relays must lead them to the first.
+    pub(crate) fn may_establish(&self, relay: &R, has_stored_it: impl Fn(&R) -> bool) -> bool {
+        self.own.contains(relay)
+            && self.own.iter().all(|other| other == relay || has_stored_it(other))
+            && (!self.established.is_empty() || self.half_of_listed(has_stored_it))
+    }
+
+    /// The relays that a cold start waits for: each of the operator's own, and unless it is vouched for, the listed ones
+    /// until more than half have answered. Waiting for all would give each company a veto.
+    ///
+    /// A new one counts as silent if its former folder may have confirmed a trade. It counts as heard if the operator
+    /// answers for that, and until the log `has_signed` anything, since every relay is new then.
+    pub(crate) fn missing(&self, is_vouched: bool, has_signed: bool, heard: impl Fn(&R) -> Heard) -> Vec<&R> {
+        let is_unknown = |relay: &R, may_have_confirmed: bool| match heard(relay) {
+            Heard::Nothing => true,
+            Heard::New => may_have_confirmed && has_signed && !is_vouched,
+            Heard::Knowing => false,
+        };
+        let own = self.own.iter().filter(|relay| is_unknown(relay, self.confirm(|it| it == *relay)));
+        let is_unknown = |relay: &R| is_unknown(relay, !has_enough_witnesses(&self.established));
+        let needs_listed = !is_vouched && self.half_of_listed(is_unknown);
+        own.chain(self.listed.iter().filter(|relay| needs_listed && is_unknown(relay))).collect()
     }
 }
 
@@ -121,42 +143,51 @@ pub(crate) fn has_enough_witnesses<R>(established: &[R]) -> bool {
     established.len() >= 2
 }
 
-/// Whether what `relay` has stored may be acknowledged.
-pub(crate) fn may_confirm<R: PartialEq>(established: &[R], relay: &R) -> bool {
-    !has_enough_witnesses(established) || established.contains(relay)
-}
+#[cfg(test)]
+mod tests {
+    use super::*;
 
-/// Whether one of the operator's `own` relays may be established. Members that are rolled back to before it was added must
-/// learn of it from whichever other one they know.
-pub(crate) fn may_establish<R: PartialEq>(own: &[R], relay: &R, has_stored_it: impl Fn(&R) -> bool) -> bool {
-    own.contains(relay) && own.iter().all(|other| other == relay || has_stored_it(other))
-}
+    fn relays(own: &[u8], listed: &[u8]) -> Custodians<u8> {
+        Custodians { own: own.into(), established: own.into(), listed: listed.into() }
+    }
 
-#[test]
-fn a_cold_start_needs_every_own_relay_and_more_than_half_of_the_listed() {
-    let start =
-        |own, listed| ColdStart { own, established: own, listed, is_vouched: false, has_signed: true };
-    let missing = |start: ColdStart<'_, u8>, knowing: &[u8], new: &[u8]| {
-        let heard = |relay: &u8| match (knowing.contains(relay), new.contains(relay)) {
+    fn heard(knowing: &[u8], new: &[u8]) -> impl Fn(&u8) -> Heard {
+        |relay| match (knowing.contains(relay), new.contains(relay)) {
             (true, _) => Heard::Knowing,
             (_, true) => Heard::New,
             _ => Heard::Nothing,
-        };
-        Vec::from_iter(start.missing(heard).into_iter().copied())
-    };
-    assert_eq!(missing(start(&[], &[]), &[], &[]), [0; 0]);
-    assert_eq!(missing(start(&[], &[1]), &[], &[]), [1]);
-    assert_eq!(missing(start(&[], &[1, 2]), &[1], &[]), [2]);
-    assert_eq!(missing(start(&[], &[1, 2, 3]), &[1, 3], &[]), [0; 0]);
-    assert_eq!(missing(start(&[9], &[1, 2, 3]), &[1, 3], &[]), [9]);
-    assert_eq!(missing(start(&[9], &[1, 2, 3]), &[1, 9], &[]), [2, 3]);
+        }
+    }
 
-    assert_eq!(missing(start(&[], &[1]), &[], &[1]), [1]);
-    assert_eq!(missing(start(&[], &[1, 2, 3]), &[1], &[2]), [2, 3]);
-    assert_eq!(missing(start(&[], &[1, 2, 3]), &[1], &[2, 3]), [0; 0]);
-    assert_eq!(missing(start(&[8, 9], &[1, 2, 3]), &[8, 9], &[1, 2]), [0; 0]);
-    assert_eq!(missing(start(&[8, 9], &[1, 2, 3]), &[1, 2, 8], &[9]), [9]);
-    assert_eq!(missing(ColdStart { established: &[], ..start(&[8, 9], &[1]) }, &[1], &[8]), [9]);
-    assert_eq!(missing(ColdStart { has_signed: false, ..start(&[8, 9], &[1]) }, &[], &[1, 8]), [9]);
-    assert_eq!(missing(ColdStart { is_vouched: true, ..start(&[8, 9], &[1]) }, &[], &[8]), [9]);
+    #[test]
+    fn a_cold_start_needs_every_own_relay_and_more_than_half_of_the_listed() {
+        let missing = |relays: Custodians<u8>, knowing: &[u8], new: &[u8]| {
+            Vec::from_iter(relays.missing(false, true, heard(knowing, new)).into_iter().copied())
+        };
+        assert_eq!(missing(relays(&[], &[]), &[], &[]), [0; 0]);
+        assert_eq!(missing(relays(&[], &[1]), &[], &[]), [1]);
+        assert_eq!(missing(relays(&[], &[1, 2]), &[1], &[]), [2]);
+        assert_eq!(missing(relays(&[], &[1, 2, 3]), &[1, 3], &[]), [0; 0]);
+        assert_eq!(missing(relays(&[9], &[1, 2, 3]), &[1, 3], &[]), [9]);
+        assert_eq!(missing(relays(&[9], &[1, 2, 3]), &[1, 9], &[]), [2, 3]);
+
+        assert_eq!(missing(relays(&[], &[1]), &[], &[1]), [1]);
+        assert_eq!(missing(relays(&[], &[1, 2, 3]), &[1], &[2]), [2, 3]);
+        assert_eq!(missing(relays(&[], &[1, 2, 3]), &[1], &[2, 3]), [2, 3]);
+        assert_eq!(missing(relays(&[], &[1, 2, 3]), &[1, 2], &[3]), [0; 0]);
+        assert_eq!(missing(relays(&[8, 9], &[1, 2, 3]), &[8, 9], &[1, 2]), [0; 0]);
+        assert_eq!(missing(relays(&[8, 9], &[1, 2, 3]), &[1, 2, 8], &[9]), [9]);
+        assert_eq!(missing(relays(&[8, 9], &[1, 2, 3]), &[1, 2, 3, 8], &[9]), [9]);
+        assert_eq!(missing(Custodians { established: vec![], ..relays(&[8, 9], &[1]) }, &[1], &[8]), [9]);
+        assert_eq!(relays(&[8, 9], &[1]).missing(false, false, heard(&[], &[1, 8])), [&9]);
+        assert_eq!(relays(&[8, 9], &[1]).missing(true, true, heard(&[], &[8])), [&9]);
+    }
+
+    #[test]
+    fn an_epoch_that_has_expired_somewhere_waits_for_every_witness() {
+        let release = |relays: Custodians<u8>, settled: &[u8]| relays.release(|it| settled.contains(it));
+        assert!(!release(relays(&[8, 9], &[1]), &[1, 8]) && release(relays(&[8, 9], &[1]), &[8, 9]));
+        assert!(!release(relays(&[9], &[1]), &[1]) && release(relays(&[9], &[1]), &[9]));
+        assert!(!release(relays(&[], &[1, 2, 3]), &[1]) && release(relays(&[], &[1, 2, 3]), &[1, 2]));
+    }
 }

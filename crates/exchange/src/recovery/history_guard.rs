@@ -21,7 +21,7 @@ use crate::clock::Clock;
 use crate::command::Command;
 use crate::consensus::Term;
 use crate::peer::Service;
-use crate::recovery::checklist::{ColdStart, Heard};
+use crate::recovery::checklist::Heard;
 use crate::recovery::newest_page::{self, FETCH_TIME};
 use crate::recovery::own_relays::OwnRelays;
 use crate::recovery::questions::Question;
@@ -125,6 +125,8 @@ async fn start_from_cold<T>(
                 Some(is_vouched?)
             }
         };
+        // A later answer may have shown that an earlier one had to come from a witness.
+        heard.retain(|relay| node.relays.is_believed(relay));
         may_be_warm &= is_vouched.is_some() && !doubt.blocks();
         // No publisher may be waiting for epochs that are about to be dropped.
         door.subscribe().wait_for(Result::is_err).await.map(drop)?;
@@ -141,8 +143,6 @@ async fn start_from_cold<T>(
             );
             continue;
         }
-        let (own, listed) =
-            (Vec::from_iter(node.relays.own().present().cloned()), node.outlet.server.relays());
         let is_cold = !agreement.runs(Runs::has_proven_majority);
         let answer_of = |relay: &String| match heard.contains(endpoint(relay)) {
             true if node.relays.is_new(relay) => Heard::New,
@@ -152,11 +152,9 @@ async fn start_from_cold<T>(
         let mut missing = Vec::new();
         if is_cold {
             let Some(is_vouched) = is_vouched else { continue };
-            let (established, ledger) = (node.relays.established(), node.ledger.lock());
+            let (relays, ledger) = (node.relays.custodians(), node.ledger.lock());
             let has_signed = ledger.recorded.end > ledger.initial_end;
-            let start =
-                ColdStart { own: &own, established: &established, listed: &listed, is_vouched, has_signed };
-            missing.extend(start.missing(answer_of).into_iter().cloned());
+            missing.extend(relays.missing(is_vouched, has_signed, answer_of).into_iter().cloned());
         }
         // What is given up may be signed anew only in a new timeline.
         for (relay, head) in node.relays.ever_shown() {
@@ -205,9 +203,9 @@ fn of_missing(missing: &[String], answer_of: impl Fn(&String) -> Heard) -> Strin
     let causes = causes.iter().filter(|(_, relays)| !relays.is_empty());
     format!(
         "{}. At a first start, and after most members were down, they sign nothing until each of your own relays and most \
-         listed ones have confirmed that their disks are not old copies. Start those relays, and any unlisted relay that feeds \
-         them. If your own all answer and the disks are certainly the newest, restart one member with --vouch. Otherwise run \
-         `tickproof recover`, with --without ADDRESS for each relay that is gone",
+         listed ones have confirmed that their disks are not old copies. Start those relays, with their newest credentials, and \
+         any unlisted relay that feeds them. If your own all answer and the disks are certainly the newest, restart one \
+         member with --vouch. Otherwise run `tickproof recover`, with --without ADDRESS for each relay that is gone",
         Vec::from_iter(causes.map(|(cause, relays)| format!("{cause} {}", relays.join(", ")))).join(", and ")
     )
 }

@@ -14,6 +14,7 @@ use tokio::sync::watch;
 use tokio::task::spawn_blocking;
 
 use crate::outlet::Outlet;
+use crate::recovery::checklist::Custodians;
 use crate::recovery::own_relays::{ESTABLISHED_FILE, OWN_RELAYS_FILE, OwnRelays};
 use crate::recovery::plan::Plan;
 
@@ -37,6 +38,10 @@ pub(crate) struct KnownRelays {
     parted: Mutex<BTreeMap<String, Head>>,
     /// The endpoints of those whose folders were new when they were last heard out.
     new: Mutex<BTreeSet<String>>,
+    /// The endpoints of those that then proved to be the operator's.
+    proven: Mutex<BTreeSet<String>>,
+    /// By endpoint, the record of own relays that each has last shown to a call.
+    records: Mutex<BTreeMap<String, OwnRelays>>,
 }
 
 impl KnownRelays {
@@ -44,8 +49,20 @@ impl KnownRelays {
         let own = watch::Sender::new(OwnRelays::read(&dir)?.with(configured.clone()));
         let established = watch::Sender::new(OwnRelays::read_file(&dir.join(ESTABLISHED_FILE))?);
         let configured = configured.iter().map(|address| endpoint(address).into()).collect();
-        let (plan, shown, parted, new) = Default::default();
-        Ok(Self { outlet, dir: Arc::new(dir.into()), configured, own, established, plan, shown, parted, new })
+        let (plan, shown, parted, new, proven, records) = Default::default();
+        Ok(Self {
+            outlet,
+            dir: Arc::new(dir.into()),
+            configured,
+            own,
+            established,
+            plan,
+            shown,
+            parted,
+            new,
+            proven,
+            records,
+        })
     }
 
     /// The operator's own: those on record, in `node.toml`, or that have followed this node.
@@ -72,6 +89,11 @@ impl KnownRelays {
     pub(crate) fn established(&self) -> Vec<String> {
         let record = self.established_record();
         self.own().present().filter(|relay| record.contains(relay)).cloned().collect()
+    }
+
+    pub(crate) fn custodians(&self) -> Custodians<String> {
+        let own = self.own().present().cloned().collect();
+        Custodians { own, established: self.established(), listed: self.outlet.server.relays() }
     }
 
     pub(crate) fn established_record(&self) -> OwnRelays {
@@ -156,11 +178,28 @@ impl KnownRelays {
         async move { _ = plan.changed().await }
     }
 
-    pub(crate) fn note_folder(&self, relay: &str, is_new: bool) {
-        match is_new {
-            true => self.new.lock().insert(endpoint(relay).into()),
-            false => self.new.lock().remove(endpoint(relay)),
-        };
+    /// Notes that a relay was heard out.
+    pub(crate) fn note_answer(&self, relay: &str, is_new: bool, is_proven: bool) {
+        for (relays, is_among) in [(&self.new, is_new), (&self.proven, is_proven)] {
+            match is_among {
+                true => relays.lock().insert(endpoint(relay).into()),
+                false => relays.lock().remove(endpoint(relay)),
+            };
+        }
+    }
+
+    /// Whether the last answer from a relay's address counts. Only an established witness has to prove who it is.
+    pub(crate) fn is_believed(&self, relay: &str) -> bool {
+        self.proven.lock().contains(endpoint(relay)) || !self.established_record().contains(relay)
+    }
+
+    pub(crate) fn note_record(&self, relay: &str, record: OwnRelays) {
+        self.records.lock().insert(endpoint(relay).into(), record);
+    }
+
+    /// Whether `relay` has shown a record that names the operator's relay `own`.
+    pub(crate) fn knows_of(&self, relay: &str, own: &str) -> bool {
+        self.records.lock().get(endpoint(relay)).is_some_and(|record| record.contains(own))
     }
 
     pub(crate) fn is_new(&self, relay: &str) -> bool {

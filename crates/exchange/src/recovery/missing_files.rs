@@ -21,12 +21,14 @@ use tickproof_protocol::Backoff;
 use tokio::task::spawn_blocking;
 use tokio::time::sleep;
 
+use crate::custody::Confirmed;
 use crate::holding::{Holder, Holding, own_holding, seek};
 use crate::member::{Member, Members, NodeId};
 use crate::peer::{GREETING_TIME, Peer, Service};
 use crate::recovery::own_relays::OwnRelays;
 use crate::recovery::questions::Question;
 use crate::recovery::state::Recovery;
+use crate::shared::Shared;
 
 /// The pause between two looks while files are missing. A gap may last for ever, and finding its edges takes time in
 /// proportion to its length. The longest is well within the time for which `members replace` waits.
@@ -48,10 +50,11 @@ pub(crate) enum Answer {
     Keeping(Bytes),
     Witnesses((bool, OwnRelays)),
     Established(OwnRelays),
+    Confirmed(Confirmed),
 }
 
-pub(crate) async fn answer(node: &Recovery, question: Question) -> Result<Answer> {
-    let outlet = &node.outlet;
+pub(crate) async fn answer(shared: &Shared, question: Question) -> Result<Answer> {
+    let (node, outlet) = (&shared.recovery, &shared.outlet);
     match question {
         Question::Stranded => {
             let view = outlet.view().context("starting")?;
@@ -62,6 +65,7 @@ pub(crate) async fn answer(node: &Recovery, question: Question) -> Result<Answer
         Question::Withdrawn => bail!("only `tickproof recover` ends a restore"),
         Question::Witnesses => Ok(Answer::Witnesses((node.has_unspent_vouch(), node.relays.own()))),
         Question::Established => Ok(Answer::Established(node.relays.established_record())),
+        Question::Confirmed => Ok(Answer::Confirmed(Confirmed::at(shared))),
         Question::Keeping => {
             Ok(Answer::Keeping(outlet.view().context("starting")?.archive().keeping().into()))
         }

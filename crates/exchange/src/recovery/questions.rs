@@ -19,4 +19,6 @@ pub(crate) enum Question {
     Keeping,
     /// Answered by its record of the witnesses that are established.
     Established,
+    /// Answered by the epochs that it knows to be [confirmed](crate::custody::Confirmed).
+    Confirmed,
 }

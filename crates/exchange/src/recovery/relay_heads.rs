@@ -6,7 +6,8 @@ use std::time::Duration;
 
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
-use tickproof_core::{Head, Keyring, Timeline};
+use tickproof_core::{Delegation, Head, Keyring, SignedHead, Timeline};
+use tickproof_feed::wire::invalid;
 use tickproof_feed::{CallError, Report, Visit};
 use tickproof_forest::View;
 use tokio::time::{Instant, sleep, sleep_until, timeout_at};
@@ -72,13 +73,20 @@ async fn hear(
             answer_by(soon(), visit.final_report()).await?;
             head = note_report(node, relay, &visit.report);
         }
-        let has_swapped = witnesses::swap(node, &mut visit).await;
+        let has_swapped = witnesses::swap(node, relay, &mut visit).await;
         if insist {
-            let is_of_earlier_release = !has_swapped
-                && !node.relays.established_record().contains(relay)
-                && answer_by(soon(), hangs_up_again(node, relay)).await?;
-            let is_new = !is_of_earlier_release && answer_by(soon(), visit.is_new()).await?;
-            node.relays.note_folder(relay, is_new || head.is_none());
+            let (mut is_new, mut is_proven) = (false, false);
+            if has_swapped || !answer_by(soon(), hangs_up_again(node, relay)).await? {
+                let knowledge;
+                (knowledge, is_proven) = answer_by(soon(), visit.knowledge(server, relay)).await?;
+                head = note_head(node, relay, knowledge.newest.map(|it| (it.0, it.1))).or(head);
+                witnesses::take(node, knowledge.witnesses).await;
+                is_new = knowledge.is_new;
+            }
+            node.relays.note_answer(relay, is_new || head.is_none(), is_proven);
+            if !node.relays.is_believed(relay) {
+                return Err(invalid("it lacks the witness's credentials").into());
+            }
         }
         Ok(())
     };
@@ -87,7 +95,8 @@ async fn hear(
 
 /// Tells a relay of release 0.4.0 from one that has just stopped.
 async fn hangs_up_again(node: &Recovery, relay: &str) -> Result<bool, CallError> {
-    Ok(Visit::start(&node.feed, relay).await?.is_new().await.is_err_and(|error| error.is_hang_up()))
+    let mut visit = Visit::start(&node.feed, relay).await?;
+    Ok(visit.knowledge(&node.outlet.server, relay).await.is_err_and(|error| error.is_hang_up()))
 }
 
 async fn answer_by<T>(
@@ -100,7 +109,11 @@ async fn answer_by<T>(
 /// Takes a relay's list of relays, and gives its head if that is genuine.
 fn note_report(node: &Recovery, relay: &str, report: &Report) -> Option<Head> {
     report.relays.iter().for_each(|list| node.outlet.server.offer_relays(list.clone()));
-    let ((key, head), mut keyring) = (report.newest?, Keyring::new(node.feed, 0));
+    note_head(node, relay, report.newest)
+}
+
+fn note_head(node: &Recovery, relay: &str, newest: Option<(Delegation, SignedHead)>) -> Option<Head> {
+    let ((key, head), mut keyring) = (newest?, Keyring::new(node.feed, 0));
     let head = *keyring.admit(&key).and_then(|()| keyring.verify(&head)).ok()?.head();
     node.relays.note_shown(relay, head);
     Some(head)

@@ -1,7 +1,8 @@
 //! Spreads the [record](OwnRelays) of the operator's own relays, so that no new disk, new member or rollback forgets one.
 //!
 //! One of them is *established* once it has synced the present epochs, and each of the others has stored a record that names
-//! it. It stays so until it is removed. Only then may [acknowledgements](crate::custody) rest on it alone.
+//! it, as half of the listed relays must have for the first. It stays so until it is removed. Only then may
+//! [acknowledgements](crate::custody) rest on it alone.
 
 use std::time::Duration;
 
@@ -14,7 +15,6 @@ use tokio::time::{sleep, timeout};
 
 use crate::host::{Host, RealHost};
 use crate::peer::{GREETING_TIME, Peer, Service};
-use crate::recovery::checklist::may_establish;
 use crate::recovery::own_relays::OwnRelays;
 use crate::recovery::questions::Question;
 use crate::recovery::relay_heads::HEARING_TIME;
@@ -28,6 +28,13 @@ const LOOK_EVERY: Duration = Duration::from_millis(50);
 
 /// How far ahead the clock of the operator's machine may be.
 const SKEW_MS: u64 = 24 * 3600 * 1000;
+
+/// In a signed record, the own relays come before this line and the established ones after it.
+const ESTABLISHED: &str = "established:\n";
+
+fn parse(signed: &str) -> [OwnRelays; 2] {
+    <[_; 2]>::from(signed.split_once(ESTABLISHED).unwrap_or((signed, ""))).map(OwnRelays::parse)
+}
 
 fn now_ms() -> u64 {
     RealHost.wall_ns() / 1_000_000
@@ -86,18 +93,20 @@ async fn establish(node: &Recovery) {
     let mut reports = node.outlet.server.synced();
     while reports.changed().await.is_ok() {
         let (synced, mut record) = (reports.borrow().clone(), node.relays.established_record());
-        let own = Vec::from_iter(node.relays.own().present().map(|relay| endpoint(relay).to_owned()));
-        for (relay, its) in &synced {
-            let has_stored_it = |other: &String| {
-                synced.get(other).is_some_and(|it| OwnRelays::parse(&it.witnesses).contains(relay))
+        let relays = node.relays.custodians();
+        for relay in &relays.own {
+            let has_stored_it = |other: &String| match relays.own.contains(other) {
+                true => synced.get(endpoint(other)).is_some_and(|it| parse(&it.witnesses)[0].contains(relay)),
+                false => node.relays.knows_of(other, relay),
             };
             if !record.contains(relay)
-                && may_establish(&own, relay, has_stored_it)
+                && let Some(its) = synced.get(endpoint(relay))
+                && relays.may_establish(relay, has_stored_it)
                 && its.epochs.last.0 >= node.outlet.announced().0.saturating_sub(PAGE_EPOCHS)
                 && node.outlet.signed_head(its.epochs.last).await == Some(its.epochs.head)
             {
                 tracing::info!(relay, "a witness is established");
-                record.change(relay, false, now_ms());
+                record.change(endpoint(relay), false, now_ms());
                 learn_established(node, &record).await;
             }
         }
@@ -108,22 +117,18 @@ async fn establish(node: &Recovery) {
 pub(crate) async fn publish(node: &Recovery) -> Result<()> {
     let (server, mut signed) = (&node.outlet.server, None);
     loop {
-        let (record, key) = (node.relays.own(), node.ledger.lock().key.clone().context("there is no key")?);
-        if record != OwnRelays::default() && signed != Some((record.clone(), key.clone())) {
+        let (own, key) = (node.relays.own(), node.ledger.lock().key.clone().context("there is no key")?);
+        let record = format!("{own}{ESTABLISHED}{}", node.relays.established_record());
+        if own != OwnRelays::default() && signed != Some((record.clone(), key.clone())) {
             let signed_ms = server.witnesses().map_or(0, |it| it.signed_ms.saturating_add(1)).max(now_ms());
             let signer = key.signer(&node.vault)?;
             server
-                .offer_witnesses(Some(SignedWitnesses::sign(
-                    &node.feed,
-                    &signer,
-                    record.to_string(),
-                    signed_ms,
-                )))
+                .offer_witnesses(Some(SignedWitnesses::sign(&node.feed, &signer, record.clone(), signed_ms)))
                 .await;
             signed = Some((record, key));
             let tell = async |relay: String| {
                 if let Ok(Ok(mut visit)) = timeout(HEARING_TIME, Visit::start(&node.feed, &relay)).await {
-                    swap(node, &mut visit).await;
+                    swap(node, &relay, &mut visit).await;
                 }
             };
             join_all(node.relays.awaited().into_iter().map(tell)).await;
@@ -132,17 +137,27 @@ pub(crate) async fn publish(node: &Recovery) -> Result<()> {
     }
 }
 
-/// Hands the signed record to a relay and takes its own. A key that this log has not yet replaced may have leaked, so a
-/// relay's copy can only add witnesses. Says whether the relay has answered.
-pub(crate) async fn swap(node: &Recovery, visit: &mut Visit) -> bool {
+/// Hands the signed record to a relay and takes its own. Says whether the relay has answered.
+pub(crate) async fn swap(node: &Recovery, relay: &str, visit: &mut Visit) -> bool {
+    let swapped = visit.swap_witnesses(node.outlet.server.witnesses());
+    let Ok(Ok(its)) = timeout(HEARING_TIME, swapped).await else { return false };
+    take(node, its.clone()).await;
+    if let Some(genuine) = node.outlet.server.witnesses().filter(|known| Some(known) == its.as_ref()) {
+        let [own, _] = parse(&genuine.record);
+        node.relays.note_record(relay, own);
+    }
+    true
+}
+
+/// Takes a relay's copy of the signed record. A key that this log has not yet replaced may have leaked, so it can only add
+/// witnesses.
+pub(crate) async fn take(node: &Recovery, its: Option<SignedWitnesses>) {
     let server = &node.outlet.server;
-    let Ok(Ok(its)) = timeout(HEARING_TIME, visit.swap_witnesses(server.witnesses())).await else {
-        return false;
-    };
     server.offer_witnesses(its).await;
     let key = node.ledger.lock().delegation;
     if let Some(newest) = server.witnesses().filter(|it| key.is_some_and(|key| it.serial() >= key.serial)) {
-        node.relays.learn_own(&OwnRelays::parse(&newest.record).additions(now_ms() + SKEW_MS)).await.ok();
+        let [own, established] = parse(&newest.record).map(|it| it.additions(now_ms() + SKEW_MS));
+        node.relays.learn_own(&own).await.ok();
+        learn_established(node, &established).await;
     }
-    true
 }

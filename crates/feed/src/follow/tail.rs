@@ -13,7 +13,7 @@ use tickproof_core::codec::{Encoded, Put, Reader};
 use tickproof_core::{Epoch, Feed, Keyring};
 use tickproof_disk::{Readers, replace};
 use tickproof_forest::{
-    Checkpoint, Flusher, Forest, ForestError, Location, PAGE_EPOCHS, Retention, SignedEpoch, View,
+    Checkpoint, Flusher, Forest, ForestError, Kind, Location, PAGE_EPOCHS, Retention, SignedEpoch, View,
 };
 use tokio::task::spawn_blocking;
 use tokio::time::timeout;
@@ -176,18 +176,24 @@ impl Tail {
     }
 }
 
-/// Tells the exchange that `view` is stored, back to the newest file that is still to come.
+/// Tells the exchange that `view` is stored, back to the newest file that is absent.
 fn note_stored(node: &Node, view: &View, follows_on: bool) {
     let (Some(latest), filling) = (view.latest(), node.filling.lock().upgrade()) else { return };
-    let missing = view.archive().missing_runs(view).into_iter();
-    let awaited = missing.filter(|run| !filling.as_ref().is_some_and(|it| it.are_gone(run)));
-    let mut first = Epoch(awaited.map(|run| run.end.page * PAGE_EPOCHS).max().unwrap_or(0));
+    let (mut settled, mut first) = (Epoch(0), Epoch(0));
+    for run in view.archive().missing_runs(view) {
+        first = first.max(Epoch(run.end.page * PAGE_EPOCHS));
+        if !filling.as_ref().is_some_and(|it| it.are_gone(&run)) {
+            settled = settled.max(Epoch(run.end.page * PAGE_EPOCHS));
+        }
+    }
+    first = first.max(Epoch(view.archive().oldest(Kind::Trades) * PAGE_EPOCHS));
     if view.archive().has_unsynced_imports() {
-        let earlier = node.stored.borrow().filter(|_| follows_on);
-        first = first.max(earlier.map_or(journal::page_start(view.end()), |it| it.first));
+        let (earlier, open) = (node.stored.borrow().filter(|_| follows_on), journal::page_start(view.end()));
+        settled = settled.max(earlier.map_or(open, |it| it.settled));
+        first = first.max(earlier.map_or(open, |it| it.first));
     }
     let (last, head) = (latest.epoch(), latest.head.head.digest(&node.feed));
-    node.stored.send_replace(Some(wire::Stored { first, last, head }));
+    node.stored.send_replace(Some(wire::Stored { settled, first, last, head }));
 }
 
 fn encoded(view: &View) -> Vec<u8> {

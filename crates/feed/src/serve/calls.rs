@@ -24,7 +24,7 @@ use crate::fill::Work;
 use crate::node::Node;
 use crate::pace::{now, sleep_until};
 use crate::sender::{Class, OWED_COPIES, Rank};
-use crate::wire::{self, Edge, KeyedHead, Lack, Reply, Request, Signed, invalid, pack};
+use crate::wire::{self, Edge, KeyedHead, Knowledge, Lack, Reply, Request, Signed, Testimony, invalid, pack};
 
 /// How long a call waits for the caller's earlier ones. After that another source is the better bet.
 const MAX_QUEUE_TIME: Duration = Duration::from_secs(2);
@@ -128,9 +128,12 @@ pub(super) async fn serve(
             request @ (Request::Synced(_) | Request::Stored(_)) => {
                 return gate.receipts.serve(request, caller.clone(), call.share, call.socket).await;
             }
-            Request::IsNew => {
+            Request::Testify(challenge) => {
                 let is_new = node.standing.lock().is_new;
-                call.reply(Reply::IsNew(is_new)).await?;
+                let knowledge =
+                    Knowledge { is_new, newest: node.newest(), witnesses: node.roster.witnesses.get() };
+                let testimony = Testimony::give(knowledge, &challenge, node.credentials.as_ref());
+                call.reply(Reply::Testimony(testimony.into())).await?;
             }
             Request::Archive => call.reply(Reply::Archive(node.archive_state())).await?,
             Request::Edge(run) => {

@@ -13,6 +13,7 @@ use super::codec::{Field, fields, variants};
 /// The start of each signed message. No tag of the proof format is a letter, so neither can pass for a head.
 const CERTIFICATE: &[u8] = b"tickproof relay certificate 1\0";
 const ANSWER: &[u8] = b"tickproof relay answer 1\0";
+const ATTESTATION: &[u8] = b"tickproof relay attestation 1\0";
 const REVOCATION: &[u8] = b"tickproof publisher revocation 1\0";
 
 /// Whose relay holds some credentials.
@@ -54,6 +55,13 @@ pub struct Credentials {
 pub struct Answer {
     pub(crate) certificate: Certificate,
     pub(crate) server: [String; 2],
+    signature: [u8; 64],
+}
+
+/// A relay's signature under a statement.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(super) struct Attestation {
+    certificate: Certificate,
     signature: [u8; 64],
 }
 
@@ -138,6 +146,11 @@ impl Credentials {
         let signature = SigningKey::from_bytes(&self.secret).sign(&Answer::message(challenge, &server));
         Answer { certificate: self.certificate.clone(), server, signature: signature.to_bytes() }
     }
+
+    pub(super) fn attest(&self, statement: &[u8]) -> Attestation {
+        let signature = SigningKey::from_bytes(&self.secret).sign(&[ATTESTATION, statement].concat());
+        Attestation { certificate: self.certificate.clone(), signature: signature.to_bytes() }
+    }
 }
 
 impl fmt::Debug for Credentials {
@@ -168,7 +181,16 @@ impl Answer {
     }
 }
 
+impl Attestation {
+    /// Its certificate, if that is genuine and its holder has signed this statement.
+    pub(super) fn author(&self, feed: &Feed, statement: &[u8]) -> Option<&Certificate> {
+        let signed = self.certificate.key.verify(&[ATTESTATION, statement].concat(), &self.signature);
+        signed.and_then(|()| self.certificate.verify(feed)).is_ok().then_some(&self.certificate)
+    }
+}
+
 variants!(Holder: 0 Company, 1 Operator);
 fields!(Certificate: address, holder, issued_ms, key, signature);
 fields!(Answer: certificate, server, signature);
+fields!(Attestation: certificate, signature);
 fields!(Revocation: publisher, signature);

@@ -16,6 +16,7 @@ use super::lineup::SignedLineup;
 use super::parcel::Label;
 use super::report::Report;
 use super::stored::{Stored, Synced};
+use super::testimony::Testimony;
 use super::witnesses::SignedWitnesses;
 
 /// The longest request but for a relay list.
@@ -66,8 +67,8 @@ pub enum Request {
     Synced(Box<Synced>),
     /// Calls for what a relay has stored, once that reaches this epoch or a second has passed.
     Stored(Epoch),
-    /// Asks whether a relay's folder is so new that it has yet to see the feed move.
-    IsNew,
+    /// Calls for what a relay knows, signed together with this challenge.
+    Testify(Digest),
     /// Calls for the server's state as the archive.
     Archive,
     /// Tells a member which runs of files the archive lacks, and calls for a [`Report`].
@@ -128,8 +129,8 @@ pub enum Reply {
     Noted,
     /// Answers [`Request::Stored`].
     Stored(Option<Stored>),
-    /// Answers [`Request::IsNew`].
-    IsNew(bool),
+    /// Answers [`Request::Testify`].
+    Testimony(Box<Testimony>),
     /// Answers [`Request::Archive`], with nothing from any node but the archive.
     Archive(Option<ArchiveState>),
     /// Answers [`Request::Edge`].
@@ -212,11 +213,11 @@ pub struct Time {
 variants!(Request: 0 Hello(hello), 1 Answer(answer), 2 Receipt(receipt), 3 Follow(range), 4 Repair(label, pieces),
     5 Nonces(roots), 6 Relays(list), 7 Checkpoint, 8 File(id), 9 Report, 10 Epochs(range),
     11 Revocations(revocations), 12 Upstreams, 13 FinalReport, 14 Lineup(lineup), 20 Archive, 21 Lacks(runs), 22 Edge(run),
-    25 Witnesses(record), 26 Holds(head), 40 Synced(synced), 41 Stored(epoch), 42 IsNew);
+    25 Witnesses(record), 26 Holds(head), 40 Synced(synced), 41 Stored(epoch), 43 Testify(challenge));
 variants!(Reply: 0 Refused(refusal), 1 Challenge(challenge), 2 Welcome(welcome), 3 Beat(beat), 4 Sent(label),
     5 Epoch(label, packed), 6 Time(time), 7 NoSlot, 8 Data(packed), 9 Lacking(lack), 10 Report(report), 11 Part(packed),
     12 Revocations(revocations), 13 Upstreams(addresses), 14 Lineup(lineup), 20 Archive(state), 22 Edge(edge),
-    25 Witnesses(record), 40 Noted, 41 Stored(stored), 42 IsNew(is_new));
+    25 Witnesses(record), 40 Noted, 41 Stored(stored), 43 Testimony(testimony));
 variants!(Refusal: 0 OtherFeed, 1 Full, 2 Itself, 3 Version, 4 Replaced);
 variants!(Lack: 0 Expired, 1 Missing, 2 Busy);
 fields!(ArchiveState: synced_end, has_all_that_is_left);

@@ -13,6 +13,7 @@ mod parcel;
 mod report;
 mod socket;
 mod stored;
+mod testimony;
 mod udp;
 pub(crate) mod web;
 mod witnesses;
@@ -36,6 +37,7 @@ pub use socket::{
     CallError, PREAMBLE, PREFIX, SILENCE, connect, endpoint, invalid, read_frame, read_reply, write_frame,
 };
 pub use stored::{Stored, Synced};
+pub use testimony::{Knowledge, Testimony};
 pub(crate) use udp::{Route, Udp};
 pub use web::UPGRADE;
 pub use witnesses::SignedWitnesses;

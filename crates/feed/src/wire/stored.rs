@@ -7,7 +7,10 @@ use super::codec::fields;
 /// A run of epochs that a relay has written. A relay of the operator's has synced them too.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Stored {
-    /// The epoch after the last that it has yet to fetch.
+    /// The epoch after the last that it has yet to fetch. Any from here to `first` that it lacks are past its retention, or
+    /// gone from its upstreams.
+    pub settled: Epoch,
+    /// The epoch after the last that it lacks.
     pub first: Epoch,
     /// The newest.
     pub last: Epoch,
@@ -24,5 +27,5 @@ pub struct Synced {
     pub witnesses: String,
 }
 
-fields!(Stored: first, last, head);
+fields!(Stored: settled, first, last, head);
 fields!(Synced: epochs, witnesses);

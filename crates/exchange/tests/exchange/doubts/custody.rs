@@ -1,17 +1,19 @@
 //! Only what a relay has stored is acknowledged, and a cold start hears every witness that may be the one.
 
+use std::fs;
 use std::net::TcpListener;
 
 use tempfile::TempDir;
 use tickproof_exchange::Topology;
 use tickproof_feed::wire::{MAX_REQUEST_BYTES, Reply, connect, read_reply};
 use tickproof_feed::{Config, Credentials, Follower, Holder};
+use tickproof_forest::Retention;
 use tickproof_publisher::{Publisher, PublisherFile, Start};
 
 use super::witnesses::{assert_held, take_images};
 use crate::amendments::bust;
 use crate::cluster::{Cluster, EPOCH_MS, PATIENCE, eventually, fresh_addresses};
-use crate::relay::Relay;
+use crate::relay::{Relay, stale_relay};
 use crate::restores::{put_back, start_all};
 use crate::scene::ALL;
 
@@ -24,21 +26,39 @@ fn running() -> (Cluster, Relay) {
     (cluster, relay)
 }
 
+/// The same with three, all of which have seen the feed move.
+fn running_with_three() -> (Cluster, [Relay; 3]) {
+    let mut cluster = Cluster::init(3, ALL.map(|_| fresh_addresses().address).into());
+    let relays = [0, 1, 2].map(|index| nth_listed_relay(&cluster, index));
+    start_all(&mut cluster);
+    relays.iter().for_each(Relay::wait_until_ready);
+    (cluster, relays)
+}
+
 fn listed_relay(cluster: &Cluster) -> Relay {
-    let relay = Relay::start(cluster, 0);
+    nth_listed_relay(cluster, 0)
+}
+
+fn nth_listed_relay(cluster: &Cluster, index: usize) -> Relay {
+    let relay = Relay::start(cluster, index);
     relay.listen();
     relay
 }
 
 /// Starts a relay of the operator's, with the credentials and the folder of any earlier start.
 fn own_relay(cluster: &Cluster, address: &str) -> Follower {
+    own_relay_keeping(cluster, address, Retention::FOR_EVER)
+}
+
+fn own_relay_keeping(cluster: &Cluster, address: &str, retention: Retention) -> Follower {
     let (file, path) = (cluster.feed_file(), cluster.dir.path().join(format!("{address}.toml")));
     if !path.exists() {
         cluster.operator().issue_credentials(address, Holder::Operator, &path).unwrap();
     }
     let credentials = Some(Credentials::load(&path, &file.feed).unwrap());
     let upstreams = ALL.map(|id| cluster.node_file(id).addresses.feed).into();
-    let config = Config { credentials, upstreams, ..Config::new(file, cluster.dir.path().join(address)) };
+    let config =
+        Config { credentials, upstreams, retention, ..Config::new(file, cluster.dir.path().join(address)) };
     let relay = Follower::start(config, |_| {}).unwrap();
     relay.listen(TcpListener::bind(address).unwrap()).unwrap();
     relay
@@ -204,7 +224,7 @@ fn a_relay_with_a_new_folder_confirms_no_cold_start_and_a_recovery_goes_on_from_
     let (mut cluster, relay) = running();
     cluster.kill(&ALL);
     drop(relay);
-    std::fs::remove_dir_all(cluster.dir.path().join("relay-0")).unwrap();
+    fs::remove_dir_all(cluster.dir.path().join("relay-0")).unwrap();
     // It has the members' history by the time that it answers.
     let relay = Relay::start(&cluster, 0);
     start_all(&mut cluster);
@@ -214,4 +234,137 @@ fn a_relay_with_a_new_folder_confirms_no_cold_start_and_a_recovery_goes_on_from_
     assert_held(&cluster, &format!("only a new folder at {}.", cluster.feed_file().relays[0]));
     cluster.recover(&[]);
     cluster.finish(5);
+}
+
+const ONE_PAGE: Retention = Retention { trades_epochs: 1, pages_epochs: 1 };
+
+fn resumed_row(cluster: &Cluster, name: &str) -> u64 {
+    cluster.open(&cluster.publisher_file(), name, Start::Resume { first_unseen_row: 1 }).publisher.next_row()
+}
+
+#[test]
+#[ignore = "long"]
+fn a_witness_confirms_nothing_from_before_its_retention() {
+    let (mut cluster, _listed) = running();
+    let ([short, long], witnesses) = add_two_witnesses(&cluster);
+    drop(witnesses);
+    let mut stream = cluster.sign_unacknowledged("held", 5);
+    (0..2).for_each(|_| cluster.wait_for_compaction());
+    fs::remove_dir_all(cluster.dir.path().join(&short)).unwrap();
+    let _short = own_relay_keeping(&cluster, &short, ONE_PAGE);
+    cluster.stream("later").publish(5);
+    stream.assert_unacknowledged();
+    let keeper = own_relay(&cluster, &long);
+    stream.ack();
+
+    // No member that has heard that word is left, and neither is its witness.
+    drop((keeper, stream));
+    for id in ALL {
+        cluster.stop(id);
+        cluster.restart(id);
+        cluster.wait_until_all_serve();
+    }
+    assert_eq!(resumed_row(&cluster, "held"), 6);
+    cluster.finish(15);
+}
+
+#[test]
+#[ignore = "long"]
+fn a_stream_that_has_expired_at_every_witness_resumes_after_a_cold_start() {
+    let (mut cluster, _listed) = running();
+    let addresses = [(); 2].map(|()| fresh_addresses().address);
+    let _witnesses = addresses.each_ref().map(|address| own_relay_keeping(&cluster, address, ONE_PAGE));
+    wait_for_witnesses(&cluster, 2);
+    cluster.wait_for_compaction();
+    cluster.kill(&ALL);
+    start_all(&mut cluster);
+    assert_eq!(resumed_row(&cluster, "first"), 6);
+}
+
+#[test]
+#[ignore = "long"]
+fn a_witness_with_a_new_folder_confirms_no_cold_start_until_the_operator_vouches() {
+    let (mut cluster, _listed) = running();
+    let ([erased, _], [witness, _other]) = add_two_witnesses(&cluster);
+    cluster.kill(&ALL);
+    drop(witness);
+    fs::remove_dir_all(cluster.dir.path().join(&erased)).unwrap();
+    let _witness = own_relay(&cluster, &erased);
+    start_all(&mut cluster);
+    assert_held(&cluster, &format!("only a new folder at {erased}."));
+    cluster.stop(0);
+    cluster.launch(0, true);
+    cluster.finish(5);
+}
+
+#[test]
+#[ignore = "long"]
+fn no_other_relay_at_its_address_answers_for_a_witness() {
+    let (mut cluster, _listed) = running();
+    let ([address, _], [witness, _other]) = add_two_witnesses(&cluster);
+    drop(witness);
+    let stranger = stale_relay(&cluster, &address);
+    cluster.kill(&ALL);
+    start_all(&mut cluster);
+    assert_held(&cluster, &format!("no answer from {address}."));
+    drop(stranger);
+    let _witness = own_relay(&cluster, &address);
+    cluster.finish(5);
+}
+
+#[test]
+#[ignore = "long"]
+fn members_that_have_all_lost_their_record_learn_again_which_witnesses_are_established() {
+    let (mut cluster, _listed) = running();
+    let ([silent, _], [first, second]) = add_two_witnesses(&cluster);
+    cluster.wait_for_compaction();
+    cluster.kill(&ALL);
+    drop(first);
+    ALL.into_iter()
+        .for_each(|id| fs::remove_file(cluster.data_dir(id).join("established-witnesses.txt")).unwrap());
+    start_all(&mut cluster);
+    cluster.recover(&[&silent]);
+    cluster.stream("second").publish(5);
+    drop(second);
+    cluster.sign_unacknowledged("held", 5).assert_unacknowledged();
+}
+
+#[test]
+#[ignore = "long"]
+fn without_witnesses_a_trade_waits_for_half_of_the_listed_relays() {
+    let (mut cluster, [_a, b, c]) = running_with_three();
+    drop(c);
+    cluster.stream("first").publish(5);
+    drop(b);
+    let mut stream = cluster.sign_unacknowledged("held", 5);
+    stream.assert_unacknowledged();
+    let b = nth_listed_relay(&cluster, 1);
+    stream.ack();
+
+    // One of any two that answer has the trades, unless its folder is new.
+    cluster.kill(&ALL);
+    drop(b);
+    for index in [1, 2] {
+        fs::remove_dir_all(cluster.dir.path().join(format!("relay-{index}"))).unwrap();
+    }
+    let _erased = [1, 2].map(|index| nth_listed_relay(&cluster, index));
+    start_all(&mut cluster);
+    assert_held(&cluster, "only a new folder at");
+}
+
+#[test]
+#[ignore = "long"]
+fn the_first_witness_counts_only_once_half_of_the_listed_relays_know_of_it() {
+    let (cluster, [_a, b, c]) = running_with_three();
+    drop((b, c));
+    let own = own_relay(&cluster, &fresh_addresses().address);
+    eventually("it has the feed", || own.ready().ok());
+    let mut stream = cluster.sign_unacknowledged("held", 5);
+    stream.assert_unacknowledged();
+    let b = nth_listed_relay(&cluster, 1);
+    stream.ack();
+    wait_for_witnesses(&cluster, 1);
+    drop(b);
+    stream.publish(5);
+    cluster.finish(10);
 }
