@@ -4,17 +4,18 @@ A recovery revokes the publishers, and the generator cannot resume. So these com
 each with a publisher of its own. Subscribers run through them all.
 """
 
+import math
 import random
 import signal
 import subprocess
 import time
 from collections.abc import Callable, Iterator
-from contextlib import contextmanager
+from contextlib import ExitStack, contextmanager
 from functools import partial
 
 from audit.faults import disks, fronts, sandbox
 from audit.faults.changes import Changes
-from audit.faults.cluster import Node
+from audit.faults.cluster import RELAYS, Node
 from audit.record.recorder import Recorder
 
 RATE, SECONDS = 1000, 30
@@ -79,17 +80,16 @@ class Disasters:
     def _restore_by_fronts(self) -> None:
         """One relay alone has the last trades, and the outage is longer than it keeps them.
 
-        It is listed twice: behind a web server, and behind a forger.
+        It is listed behind web servers, and behind as many forgers.
         """
         recorder, hosts = self._recorder, [relay.host for relay in self._relays]
-        self._let_any_relay_confirm()
+        self._let_listed_relays_confirm()
         with (
             self._private_relay() as relay,
-            fronts.front(fronts.web_server, relay) as web_server,
-            fronts.front(fronts.forger, relay) as forger,
+            self._fronts([fronts.web_server, fronts.forger], relay) as addresses,
             self._disaster("restore through a web server") as strike,
         ):
-            self._changes.list_relays("add", [web_server, forger])
+            self._changes.list_relays("add", addresses)
             recorder.wait_for(self._changes.back_up, "a backup")
             for member in self._members:
                 sandbox.cut(f"relays{member.host.group}", member.host, hosts, "both")
@@ -101,12 +101,19 @@ class Disasters:
             self._changes.recover()
             since = time.time_ns()
             recorder.wait_for(lambda: recorder.prober.members_work(since), "the members to work")
-            self._changes.list_relays("remove", [web_server, forger])
+            self._changes.list_relays("remove", addresses)
 
-    def _let_any_relay_confirm(self) -> None:
+    def _let_listed_relays_confirm(self) -> None:
         """With two witnesses, nothing is acknowledged that both lack."""
         while self._spare_witnesses:
             self._changes.list_relays("remove", [self._spare_witnesses.pop().feed_address])
+
+    @contextmanager
+    def _fronts(self, kinds: list[fronts.Serve], relay: str) -> Iterator[list[str]]:
+        """Yields enough addresses to make half of the list, which an acknowledgement waits for."""
+        each = math.ceil(RELAYS / len(kinds))
+        with ExitStack() as stack:
+            yield [stack.enter_context(fronts.front(kind, relay)) for kind in kinds * each]
 
     @contextmanager
     def _private_relay(self) -> Iterator[str]:
@@ -128,9 +135,9 @@ class Disasters:
         The epochs after it have no trades, and only the members had them. A new key signs them.
         """
         recorder, started, what = self._recorder, time.time_ns(), "restore what no relay has"
-        self._let_any_relay_confirm()
-        with self._private_relay() as relay, fronts.front(fronts.web_server, relay) as front:
-            self._changes.list_relays("add", [front])
+        self._let_listed_relays_confirm()
+        with self._private_relay() as relay, self._fronts([fronts.web_server], relay) as addresses:
+            self._changes.list_relays("add", addresses)
             recorder.wait_for(self._changes.back_up, "a backup")  # so that the next is quick
             for member in self._members:
                 sandbox.cut(
@@ -141,7 +148,7 @@ class Disasters:
             publisher = recorder.publisher("backed-up", RATE, 1)
             publisher.wait(SECONDS)
             recorder.wait_for(self._changes.back_up, "a backup")
-        self._changes.list_relays("remove", [front])
+        self._changes.list_relays("remove", addresses)
         for member in self._members:
             member.kill()
         dropped = sum(sandbox.mend(f"cut{member.host.group}") for member in self._members)

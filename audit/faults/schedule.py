@@ -132,6 +132,8 @@ class Schedule:
             with self._holding([node, *spared]):
                 started = time.time_ns()
                 outcome = kind(Blow(node, peers, own_rng, own_rng.uniform(0.1, 3.5), spared))
+                if node.role == "feeder" and kind in kinds.LOSING_DATA:
+                    self._answer_for_a_new_folder(node)
             what = kind.__name__.replace("_", " ")
             recorder.log.add(
                 "fault", what=what, role=role, name=node.name, started=started, **outcome
@@ -153,6 +155,24 @@ class Schedule:
                 held.enter_context(node.busy)
                 self._note_crash(node)
             yield
+
+    def _answer_for_a_new_folder(self, witness: Node) -> None:
+        """Does what the manual asks if a witness's new folder meets a start from cold."""
+        prober, mark, since = self._recorder.prober, witness.data / "new-folder", time.time_ns()
+
+        def is_settled() -> bool:
+            probe = prober.latest
+            rows = [row for row in probe["nodes"] if row["address"] == witness.feed_address]
+            if probe["started"] < since or all(row["epoch"] is None for row in rows):
+                return False
+            reason = f"only a new folder at {witness.feed_address}"
+            if mark.exists() and any(reason in (it["problem"] or "") for it in probe["members"]):
+                witness.kill()
+                mark.unlink(missing_ok=True)
+                witness.start()
+            return not mark.exists()
+
+        self._recorder.wait_for(is_settled, f"{witness.name} to count as a witness")
 
     def _recovers(self, node: Node) -> bool:
         return self._recorder.wait_until_whole(f"{node.name} to recover", node.feed_address)

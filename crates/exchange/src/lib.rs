@@ -57,6 +57,7 @@ mod symbols;
 mod topology;
 mod vault;
 mod warnings;
+mod witness_checks;
 
 pub use addresses::{NodeAddresses, check_address, check_relay_address};
 pub use admin::NodeStatus;

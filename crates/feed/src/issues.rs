@@ -61,7 +61,11 @@ impl Issues {
     }
 
     pub fn is_newest(&self, certificate: &Certificate) -> bool {
-        self.newest.lock().get(&certificate.address) == Some(&certificate.issued_ms)
+        self.is_newest_issue(&certificate.address, certificate.issued_ms)
+    }
+
+    pub fn is_newest_issue(&self, address: &str, issued_ms: u64) -> bool {
+        self.newest.lock().get(address) == Some(&issued_ms)
     }
 
     /// Stores each change.

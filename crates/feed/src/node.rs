@@ -1,12 +1,12 @@
 //! What all the tasks of one exchange node or relay share.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tickproof_core::{Epoch, Feed, FeedFile, Head, Signer};
+use tickproof_core::{Epoch, Feed, FeedFile, Head, Nanos, Signer};
 use tickproof_forest::{View, count_files};
 use tokio::net::TcpStream;
 use tokio::sync::{Notify, watch};
@@ -19,7 +19,7 @@ use crate::nonces::Batcher;
 use crate::roster::Roster;
 use crate::sender::Line;
 use crate::wire::credentials::Credentials;
-use crate::wire::{self, ArchiveState, CallError, Fork, KeyedHead, Report, Stored, Synced};
+use crate::wire::{self, ArchiveState, CallError, Fork, Keeping, KeyedHead, Report, Stored, Synced};
 
 pub(crate) struct Node {
     pub feed: Feed,
@@ -47,6 +47,10 @@ pub(crate) struct Node {
     pub held_by_callers: Mutex<BTreeMap<String, Head>>,
     /// At an exchange node, what each relay of the operator's last said that it has synced.
     pub synced_by_callers: watch::Sender<BTreeMap<String, Synced>>,
+    /// At an exchange node, the archive's last word on what it lacks, and when that came.
+    pub archive_lacks: Mutex<Option<(Nanos, Keeping)>>,
+    /// At an exchange node, the endpoints of the relays of the operator's that have been removed.
+    pub removed_relays: Mutex<BTreeSet<String>>,
     /// At a relay, what it has stored.
     pub stored: watch::Sender<Option<Stored>>,
     pub standing: Mutex<Standing>,
@@ -91,6 +95,8 @@ impl Node {
             signer: Mutex::default(),
             held_by_callers: Mutex::default(),
             synced_by_callers: Default::default(),
+            archive_lacks: Mutex::default(),
+            removed_relays: Mutex::default(),
             stored: Default::default(),
             standing: Mutex::default(),
         }

@@ -1,6 +1,6 @@
 //! The feed as a node serves it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::net::{SocketAddr, TcpListener};
 use std::path::Path;
@@ -169,6 +169,17 @@ impl Server {
     /// Refuses from now on the credentials for `address` that were issued before this time.
     pub fn note_issue(&self, address: &str, issued_ms: u64) {
         self.node.issues.note_issue(address, issued_ms);
+    }
+
+    /// The same, and says whether the credentials from this time are the newest.
+    pub fn is_newest_issue(&self, address: &str, issued_ms: u64) -> bool {
+        self.note_issue(address, issued_ms);
+        self.node.issues.is_newest_issue(address, issued_ms)
+    }
+
+    /// The endpoints of the operator's relays that have been removed. No relay keeps files for such an archive.
+    pub fn set_removed_relays(&self, removed: BTreeSet<String>) {
+        *self.node.removed_relays.lock() = removed;
     }
 
     /// Takes a list that verifies and is newer than its own.

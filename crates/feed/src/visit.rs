@@ -10,7 +10,6 @@ use tickproof_forest::FileId;
 use tokio::time::{sleep, timeout};
 
 use crate::caller::{MAX_DATA_BYTES, ask, report};
-use crate::server::Server;
 use crate::wire::credentials::{Holder, Revocation};
 use crate::wire::web::{self, Socket};
 use crate::wire::{
@@ -72,23 +71,22 @@ impl Visit {
         Ok(if let Reply::Stored(stored) = reply { stored } else { None })
     }
 
-    /// What it knows, and whether it has proven to hold the newest credentials of the operator's that `member` knows of for
-    /// `address`. A relay of release 0.4.0 hangs up.
+    /// What it knows. If it proves to hold credentials of the operator's for `address`, this also gives when those were
+    /// issued. A relay of release 0.4.0 hangs up.
     pub async fn knowledge(
         &mut self,
-        member: &Server,
+        feed: &Feed,
         address: &str,
-    ) -> Result<(Knowledge, bool), CallError> {
-        let (node, challenge) = (&member.node, Digest(rand::random()));
+    ) -> Result<(Knowledge, Option<u64>), CallError> {
+        let challenge = Digest(rand::random());
         let Reply::Testimony(testimony) = ask(&mut self.socket, &Request::Testify(challenge)).await? else {
             return Err(wire::invalid("the answer is no testimony").into());
         };
-        let is_witness = testimony
-            .author(&node.feed, &challenge)
+        let issued_ms = testimony
+            .author(feed, &challenge)
             .filter(|it| it.holder == Holder::Operator && it.address == wire::endpoint(address))
-            .inspect(|it| node.issues.note(it))
-            .is_some_and(|it| node.issues.is_newest(it));
-        Ok((testimony.knowledge, is_witness))
+            .map(|it| it.issued_ms);
+        Ok((testimony.knowledge, issued_ms))
     }
 
     /// Renews its [`report`](Self::report), unless it expects more history from an upstream that the exchange does not hear.

@@ -150,7 +150,7 @@ impl Driver {
             sent.push_back((rows.first_row, Instant::now()));
             queue.send(rows.clone()).ok();
         }
-        let (mut more, mut heard) = (true, Instant::now());
+        let (mut more, mut heard, mut has_warned) = (true, Instant::now(), false);
         while more || self.open.first_unseen_row < self.end_row {
             let overdue = heard + self.silence();
             tokio::select! {
@@ -163,6 +163,11 @@ impl Driver {
                         }
                         heard = Instant::now();
                         acks.into_iter().try_for_each(|ack| self.deliver(ack))?;
+                        let is_long = self.unanswered > LEAST_PATIENCE;
+                        if let Some(reason) = held.as_ref().filter(|_| is_long && !has_warned) {
+                            tracing::warn!("waiting for the exchange at {}: {reason}", self.leader.0);
+                        }
+                        has_warned = is_long && (has_warned || held.is_some());
                         if self.unanswered > self.search.patience.max(LEAST_PATIENCE) {
                             self.search.note(&self.leader.0, held.unwrap_or(UNANSWERED.into()));
                             return Err(self.search.give_up());

@@ -74,6 +74,7 @@ impl KnownRelays {
     pub(crate) async fn learn_own(&self, other: &OwnRelays) -> Result<()> {
         self.learn(&self.own, OWN_RELAYS_FILE, other).await?;
         let (own, mut established) = (self.own(), self.established_record());
+        self.outlet.server.set_removed_relays(own.removals().into_keys().map(String::from).collect());
         for (address, removed_ms) in own.removals() {
             // This node may have been down when the operator voided its credentials.
             self.outlet.server.note_issue(address, removed_ms);

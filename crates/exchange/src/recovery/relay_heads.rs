@@ -7,7 +7,7 @@ use std::time::Duration;
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use tickproof_core::{Delegation, Head, Keyring, SignedHead, Timeline};
-use tickproof_feed::wire::invalid;
+use tickproof_feed::wire::{endpoint, invalid};
 use tickproof_feed::{CallError, Report, Visit};
 use tickproof_forest::View;
 use tokio::time::{Instant, sleep, sleep_until, timeout_at};
@@ -77,8 +77,9 @@ async fn hear(
         if insist {
             let (mut is_new, mut is_proven) = (false, false);
             if has_swapped || !answer_by(soon(), hangs_up_again(node, relay)).await? {
-                let knowledge;
-                (knowledge, is_proven) = answer_by(soon(), visit.knowledge(server, relay)).await?;
+                let (knowledge, issued_ms) = answer_by(soon(), visit.knowledge(&node.feed, relay)).await?;
+                is_proven =
+                    issued_ms.is_some_and(|issued_ms| server.is_newest_issue(endpoint(relay), issued_ms));
                 head = note_head(node, relay, knowledge.newest.map(|it| (it.0, it.1))).or(head);
                 witnesses::take(node, knowledge.witnesses).await;
                 is_new = knowledge.is_new;
@@ -96,7 +97,7 @@ async fn hear(
 /// Tells a relay of release 0.4.0 from one that has just stopped.
 async fn hangs_up_again(node: &Recovery, relay: &str) -> Result<bool, CallError> {
     let mut visit = Visit::start(&node.feed, relay).await?;
-    Ok(visit.knowledge(&node.outlet.server, relay).await.is_err_and(|error| error.is_hang_up()))
+    Ok(visit.knowledge(&node.feed, relay).await.is_err_and(|error| error.is_hang_up()))
 }
 
 async fn answer_by<T>(

@@ -6,6 +6,7 @@ mod driver;
 mod errands;
 mod floor;
 mod journal;
+mod keeps;
 mod lacks;
 mod link;
 mod motion;
@@ -202,6 +203,7 @@ impl Follower {
             server.live.handle().spawn(witness::tell_synced(context.clone(), index));
         }
         history.spawn(successors::keep(context.clone(), dir, members));
+        (is_own && !is_archive).then(|| history.spawn(keeps::follow(context.clone())));
         archive_of.map(|members| history.spawn(lacks::tell(context.clone(), members)));
         if !follows_file {
             history.spawn(chained::watch(context.clone()));

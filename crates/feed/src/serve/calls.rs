@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use rustix::time::{ClockId, clock_gettime};
 use tickproof_core::codec::Encoded;
-use tickproof_core::{Epoch, Keyring, Nanos, Signer, nanos};
+use tickproof_core::{Epoch, Keyring, Nanos, SECOND, Signer, nanos};
 use tickproof_dial::TcpInfo;
 use tickproof_forest::{FileId, Kind, Unavailable, View};
 use tickproof_protocol::Allowance;
@@ -24,12 +24,16 @@ use crate::fill::Work;
 use crate::node::Node;
 use crate::pace::{now, sleep_until};
 use crate::sender::{Class, OWED_COPIES, Rank};
-use crate::wire::{self, Edge, KeyedHead, Knowledge, Lack, Reply, Request, Signed, Testimony, invalid, pack};
+use crate::wire::{
+    self, Edge, Keeping, KeyedHead, Knowledge, Lack, Reply, Request, Signed, Testimony, invalid, pack,
+};
 
 /// How long a call waits for the caller's earlier ones. After that another source is the better bet.
 const MAX_QUEUE_TIME: Duration = Duration::from_secs(2);
 /// How long a call waits for an epoch that was announced and is still being rebuilt.
 const REBUILD_TIME: Duration = Duration::from_millis(200);
+/// How long the archive's word on what it lacks is passed on. It calls every second.
+const LACKS_TIME: Nanos = 2 * SECOND;
 /// What is sent in one turn, which is the most that history delays an epoch by.
 const CHUNK_BYTES: usize = 32 << 10;
 /// The share of the machine's cores that each queue for reading may take. Low priority is not enough, since a host slows
@@ -144,6 +148,7 @@ pub(super) async fn serve(
                 keep_for_archive(node, caller, runs).await;
                 call.report().await?;
             }
+            Request::Keeping(kept_for) => call.reply(Reply::Keeping(keeping(node, caller, kept_for))).await?,
             _ => return Err(invalid("a request that only a link carries")),
         }
     }
@@ -153,11 +158,28 @@ pub(super) async fn serve(
 async fn keep_for_archive(node: &Node, caller: &Caller, runs: Vec<Range<FileId>>) {
     let (Caller::Certified(certificate), Some(view)) = (caller, node.view()) else { return };
     if node.is_member() && caller.is_own() && node.issues.is_newest(certificate) {
+        *node.archive_lacks.lock() = Some((now(), Keeping::Lacks(certificate.address.clone(), runs.clone())));
         let (address, lacked) =
             (certificate.address.clone(), runs.into_iter().filter(|run| !run.is_empty()).collect());
         if let Ok(Err(error)) = spawn_blocking(move || view.archive().keep_for(&address, &lacked)).await {
             tracing::warn!(%error, "cannot store that history is kept for the archive");
         }
+    }
+}
+
+/// What a relay of the operator's is to keep, which does so for the archive at `kept_for`. Only a member knows.
+fn keeping(node: &Node, caller: &Caller, kept_for: Option<String>) -> Keeping {
+    let Some(view) = node.view().filter(|_| node.is_member() && caller.is_own()) else {
+        return Keeping::Unknown;
+    };
+    let fresh = node.archive_lacks.lock().clone().filter(|(at, _)| now() < at + LACKS_TIME);
+    match (view.archive().awaited_archive(), fresh) {
+        (Some(_), Some((_, lacks))) => lacks,
+        (Some(address), None) => Keeping::Silent(address),
+        (None, _) if kept_for.is_some_and(|it| node.removed_relays.lock().contains(wire::endpoint(&it))) => {
+            Keeping::Declined
+        }
+        (None, _) => Keeping::Unknown,
     }
 }
 

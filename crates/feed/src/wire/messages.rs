@@ -12,6 +12,7 @@ use super::codec::{KeyedHead, fields, frame, unframe, variants};
 use super::credentials::{Answer, Revocation};
 use super::datagram::Receipt;
 use super::edge::Edge;
+use super::keeping::Keeping;
 use super::lineup::SignedLineup;
 use super::parcel::Label;
 use super::report::Report;
@@ -75,6 +76,8 @@ pub enum Request {
     Lacks(Vec<Range<FileId>>),
     /// Calls on a member for the last page before the gap with which this run of pages ends.
     Edge(Range<FileId>),
+    /// Asks a member what to keep for the archive. The caller keeps files for the one at this address, if any.
+    Keeping(Option<String>),
 }
 
 /// Who is connecting, and what for.
@@ -135,6 +138,8 @@ pub enum Reply {
     Archive(Option<ArchiveState>),
     /// Answers [`Request::Edge`].
     Edge(Box<Edge>),
+    /// Answers [`Request::Keeping`].
+    Keeping(Keeping),
 }
 
 /// How the archive is doing, beyond what its [`Report`] says.
@@ -213,11 +218,11 @@ pub struct Time {
 variants!(Request: 0 Hello(hello), 1 Answer(answer), 2 Receipt(receipt), 3 Follow(range), 4 Repair(label, pieces),
     5 Nonces(roots), 6 Relays(list), 7 Checkpoint, 8 File(id), 9 Report, 10 Epochs(range),
     11 Revocations(revocations), 12 Upstreams, 13 FinalReport, 14 Lineup(lineup), 20 Archive, 21 Lacks(runs), 22 Edge(run),
-    25 Witnesses(record), 26 Holds(head), 40 Synced(synced), 41 Stored(epoch), 43 Testify(challenge));
+    25 Witnesses(record), 26 Holds(head), 40 Synced(synced), 41 Stored(epoch), 43 Testify(challenge), 44 Keeping(archive));
 variants!(Reply: 0 Refused(refusal), 1 Challenge(challenge), 2 Welcome(welcome), 3 Beat(beat), 4 Sent(label),
     5 Epoch(label, packed), 6 Time(time), 7 NoSlot, 8 Data(packed), 9 Lacking(lack), 10 Report(report), 11 Part(packed),
     12 Revocations(revocations), 13 Upstreams(addresses), 14 Lineup(lineup), 20 Archive(state), 22 Edge(edge),
-    25 Witnesses(record), 40 Noted, 41 Stored(stored), 43 Testimony(testimony));
+    25 Witnesses(record), 40 Noted, 41 Stored(stored), 43 Testimony(testimony), 44 Keeping(keeping));
 variants!(Refusal: 0 OtherFeed, 1 Full, 2 Itself, 3 Version, 4 Replaced);
 variants!(Lack: 0 Expired, 1 Missing, 2 Busy);
 fields!(ArchiveState: synced_end, has_all_that_is_left);

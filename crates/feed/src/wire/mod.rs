@@ -7,6 +7,7 @@ mod codec;
 pub(crate) mod credentials;
 mod datagram;
 mod edge;
+mod keeping;
 mod lineup;
 mod messages;
 mod parcel;
@@ -22,6 +23,7 @@ pub use self::edge::Edge;
 pub use codec::KeyedHead;
 pub(crate) use codec::{Field, field};
 pub use datagram::{Channel, Datagram, MAX_DATAGRAM_BYTES, Receipt, key_of};
+pub use keeping::Keeping;
 pub use lineup::{Lineup, Place, Seat, SignedLineup};
 pub use messages::{
     ArchiveState, Beat, Hello, Lack, MAX_LIST_BYTES, MAX_REQUEST_BYTES, MAX_ROOTS, Refusal, Reply, Request,

@@ -1,4 +1,4 @@
-//! What a member keeps beyond its retention for others: the files that the feed's archive lacks, and what other members
+//! What a member or a witness keeps beyond its retention for others: the files that the feed's archive lacks, and what other members
 //! keep. Like the files that an outage spares, they go when there is no room.
 
 use std::{fs, io};
@@ -87,6 +87,12 @@ impl Archive {
             *stored = Some(address.into());
         }
         Ok(())
+    }
+
+    /// The address of the feed's archive, if files are kept for it.
+    pub fn awaited_archive(&self) -> Option<String> {
+        let awaited = &self.shelf.lock().awaited;
+        awaited.own.as_ref().or(awaited.inherited.as_ref()).map(|(_, address)| address.clone())
     }
 
     /// Keeps no more files for an archive whose address `is_removed`, and records any other that members have told of. Blocks.

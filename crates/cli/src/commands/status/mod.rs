@@ -133,6 +133,9 @@ pub async fn run(args: Args) -> Result<()> {
         ..Status::default()
     };
     status.judge(&file, u64::try_from(now_ns)?, DAY * args.warn_days);
+    if let Some(operator) = &operator {
+        status.check_witnesses(operator).await;
+    }
     if !args.quick {
         let read = |path: PathBuf| std::fs::read(&path).with_context(|| path.display().to_string());
         status.try_relays(&file, args.tls_ca.map(read).transpose()?.as_deref()).await;
@@ -231,6 +234,19 @@ impl Status {
         }
         if !self.members.is_empty() && !self.members.iter().any(|member| member.leading) {
             self.warnings.push("the exchange has no leader".into());
+        }
+    }
+
+    async fn check_witnesses(&mut self, operator: &Operator) {
+        let answers = |witness: &&String| {
+            self.nodes.iter().any(|it| it.followers.is_some() && endpoint(&it.address) == endpoint(witness))
+        };
+        let answering = Vec::from_iter(self.witnesses.iter().filter(answers).cloned());
+        let problems = operator.witness_problems(&answering).await;
+        for node in &mut self.nodes {
+            let own = problems.get(endpoint(&node.address)).map(ToString::to_string);
+            node.problem =
+                own.into_iter().chain(node.problem.take()).reduce(|all, next| format!("{all}; {next}"));
         }
     }
 
