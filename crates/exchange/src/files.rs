@@ -77,9 +77,7 @@ impl NodeFile {
 
     /// Those, and its archive.
     pub(crate) fn own_relays(&self) -> Vec<String> {
-        let archive =
-            self.feed.archive.as_deref().map(|address| tickproof_feed::wire::endpoint(address).into());
-        self.own_upstreams().into_iter().chain(archive).collect()
+        self.own_upstreams().into_iter().chain(self.feed.archive.clone()).collect()
     }
 
     pub(crate) fn retention(&self) -> Retention {

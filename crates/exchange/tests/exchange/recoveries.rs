@@ -329,7 +329,7 @@ fn a_relay_that_is_slow_to_answer_is_heard_at_a_cold_start_and_in_a_recovery() {
     scene.cluster.kill(&ALL);
     ALL.into_iter().for_each(|id| copy(&scene.cluster, id));
     start_all(&mut scene.cluster);
-    scene.cluster.stream("after").publish(5);
+    scene.cluster.sign_unacknowledged("after", 5);
     scene.cluster.join_only(&[]);
     scene.kill_as_cut(&ALL);
     let Scene { mut cluster, relay, .. } = scene;

@@ -38,11 +38,11 @@ fn copied() -> (Cluster, Relay) {
     let relay = Relay::start(&cluster, 0);
     relay.listen();
     start_all(&mut cluster);
-    (run_and_copy(cluster), relay)
+    cluster.stream("before").publish(5);
+    (restart_with_copies(cluster), relay)
 }
 
-fn run_and_copy(mut cluster: Cluster) -> Cluster {
-    cluster.stream("before").publish(5);
+fn restart_with_copies(mut cluster: Cluster) -> Cluster {
     cluster.kill(&ALL);
     ALL.into_iter().for_each(|id| copy(&cluster, id));
     start_all(&mut cluster);
@@ -188,8 +188,9 @@ fn a_silent_minority_only_delays_a_start_and_another_history_that_is_shown_later
     relay.listen();
     first_start(&mut cluster, &ALL, &listed[1..]);
     let _others = [1, 2].map(|index| stale_relay(&cluster, &listed[index]));
-    let mut cluster = run_and_copy(cluster);
-    cluster.stream("after").publish(5);
+    cluster.sign_unacknowledged("before", 5);
+    let mut cluster = restart_with_copies(cluster);
+    cluster.sign_unacknowledged("after", 5);
     put_copies_back(&mut cluster, &relay);
     drop(relay);
     let (relay, started) = (Relay::start(&cluster, 0), Instant::now());

@@ -28,7 +28,10 @@ impl Scene {
         let mut cluster = Cluster::init(3, [others, std::slice::from_ref(&listed)].concat());
         let (relay, backup) = (Fronted::start(&cluster, &listed), cluster.dir.path().join("backup"));
         first_start(&mut cluster, &ALL, others);
-        cluster.stream("before").publish(5);
+        match others.len() {
+            ..2 => _ = cluster.stream("before").publish(5),
+            _ => _ = cluster.sign_unacknowledged("before", 5),
+        }
         cluster.runtime.block_on(cluster.operator().backup(&backup)).unwrap();
         Self { cluster, relay, backup }
     }

@@ -138,7 +138,10 @@ async fn issue(Issue { operator, out, own, relay }: Issue) -> Result<()> {
     if out.exists() {
         bail!(BadInput(format!("{} exists already", out.display())));
     }
-    if own {
+    if own && address != relay && place(&operator.feed_file()?.relays, &relay).is_none() {
+        // Credentials name only the endpoint, so its link cannot tell the members how to call it.
+        operator.add_own_relay(&relay).await?;
+    } else if own {
         operator.expect_own_relay(address)?;
     } else {
         check_holder(&operator, &relay).await?;

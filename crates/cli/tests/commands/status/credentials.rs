@@ -2,9 +2,9 @@
 
 use std::fs;
 
-use tickproof_lab::cluster::Ports;
+use tickproof_lab::cluster::{Node, Ports};
 
-use crate::support::{Network, Run, wait_until};
+use crate::support::{Ledger, Network, Run, wait_until};
 
 const STRANGER: &str = "linked as a stranger";
 
@@ -32,7 +32,16 @@ fn replaced_credentials_lose_their_open_link() {
     wait_until("it follows", || !network.report()["warnings"].to_string().contains("archive"));
     assert!(!archive.stderr().contains(STRANGER));
     network.operate(&["archive", "set", &address, "--out", "new.toml"]).succeeds();
+    let report = network.report();
+    let row = report["nodes"].as_array().unwrap().iter().find(|row| row["role"] == "archive").unwrap();
+    assert!(row["problem"].to_string().contains("without its newest credentials"), "{row}");
     wait_until("it is a stranger", || archive.stderr().contains(STRANGER));
+
+    // Its word is void, so nothing is acknowledged once the listed relay is down.
+    network.kill(Node::Relay(0)).unwrap();
+    let mut publish = Ledger::new(network.dir(), 1).publish(&["trades.csv"]);
+    wait_until("the publisher says why it waits", || publish.stderr().contains("acknowledges nothing until"));
+    assert!(publish.is_running());
 }
 
 #[test]
@@ -64,4 +73,13 @@ fn the_archive_gets_no_other_relays_credentials() {
     network.operate(&["relays", "add", "--out", "new.toml", &address]).refuses("is the archive");
     network.operate(&["relays", "add", &address]).succeeds();
     network.operate(&["relays", "issue", "--out", "new.toml", &address]).refuses("is the archive");
+}
+
+#[test]
+#[ignore = "long"]
+fn members_learn_the_scheme_by_which_to_call_an_own_relay() {
+    let mut ports = Ports::new(None);
+    let (network, address) = (Network::brisk(1), format!("tls://{}", ports.take().unwrap()));
+    network.operate(&["relays", "issue", "--own", "--out", "own.toml", &address]).succeeds();
+    assert!(network.report()["nodes"].as_array().unwrap().iter().any(|row| row["address"] == address));
 }

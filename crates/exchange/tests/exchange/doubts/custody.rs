@@ -6,14 +6,14 @@ use std::net::TcpListener;
 use tempfile::TempDir;
 use tickproof_exchange::Topology;
 use tickproof_feed::wire::{MAX_REQUEST_BYTES, Reply, connect, read_reply};
-use tickproof_feed::{Config, Credentials, Follower, Holder};
-use tickproof_forest::Retention;
+use tickproof_feed::{ArchiveFile, Config, Credentials, Follower, Holder};
+use tickproof_forest::{PAGE_EPOCHS, Retention};
 use tickproof_publisher::{Publisher, PublisherFile, Start};
 
 use super::witnesses::{assert_held, take_images};
 use crate::amendments::bust;
 use crate::cluster::{Cluster, EPOCH_MS, PATIENCE, eventually, fresh_addresses};
-use crate::relay::{Relay, stale_relay};
+use crate::relay::{Relay, has_let_go, stale_relay};
 use crate::restores::{put_back, start_all};
 use crate::scene::ALL;
 
@@ -367,4 +367,53 @@ fn the_first_witness_counts_only_once_half_of_the_listed_relays_know_of_it() {
     drop(b);
     stream.publish(5);
     cluster.finish(10);
+}
+
+#[test]
+#[ignore = "long"]
+fn a_witness_keeps_what_the_archive_lacks_until_that_has_it_or_is_declined() {
+    let (cluster, _listed) = running();
+    let ([address, witness], path) =
+        ([(); 2].map(|()| fresh_addresses().address), cluster.dir.path().join("archive.toml"));
+    cluster.runtime.block_on(cluster.operator().set_archive(&address, &path)).unwrap();
+    let start_archive = || {
+        let ArchiveFile { members, credentials } =
+            ArchiveFile::load(&path, &cluster.feed_file().feed).unwrap().unwrap();
+        let config = Config::new(cluster.feed_file(), cluster.dir.path().join("archive"));
+        let archive = Follower::start(
+            Config { credentials: Some(credentials), archive_of: Some(members), ..config },
+            |_| {},
+        )
+        .unwrap();
+        archive.listen(TcpListener::bind(&address).unwrap()).unwrap();
+        archive
+    };
+    let (archive, _witness) = (start_archive(), own_relay_keeping(&cluster, &witness, ONE_PAGE));
+    wait_for_witnesses(&cluster, 2);
+    let until_let_go = |page| eventually("it lets go", || has_let_go(&cluster, &witness, page).then_some(()));
+    until_let_go(cluster.stream("second").publish(5).epoch / PAGE_EPOCHS);
+    let kept_without = |archive: Follower| {
+        drop(archive);
+        let page = cluster.stream("later").publish(5).epoch / PAGE_EPOCHS + 1;
+        (0..2).for_each(|_| cluster.wait_for_compaction());
+        assert!(!has_let_go(&cluster, &witness, page), "only the members have that page");
+        page
+    };
+    let (page, archive) = (kept_without(archive), start_archive());
+    until_let_go(page);
+    let page = kept_without(archive);
+    cluster.runtime.block_on(cluster.operator().decline_archive()).unwrap();
+    until_let_go(page);
+}
+
+#[test]
+fn an_archive_that_init_names_is_called_as_it_is_spelt() {
+    let (dir, exchange) = (TempDir::new().unwrap(), vec![fresh_addresses()]);
+    let archive = format!("tls://{}", fresh_addresses().feed);
+    let topology =
+        Topology { epoch_ms: EPOCH_MS, exchange, archive: Some(archive.clone()), ..Topology::default() };
+    tickproof_exchange::init(dir.path(), &topology).unwrap();
+    let mut cluster = Cluster::of(dir);
+    cluster.restart(0);
+    assert_eq!(cluster.status(0).witnesses.unwrap(), [archive]);
 }

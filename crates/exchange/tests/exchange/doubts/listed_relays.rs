@@ -18,7 +18,7 @@ fn a_silent_relay_is_waited_for_through_restarts_although_stale_ones_answer() {
     let stale = [(); 2].map(|()| fresh_addresses().address);
     let mut scene = Scene::start(&stale);
     let _stale = stale.map(|address| stale_relay(&scene.cluster, &address));
-    scene.cluster.stream("after").publish(5);
+    scene.cluster.sign_unacknowledged("after", 5);
     scene.lose(&ALL);
     scene.relay.is_silent.store(true, Ordering::SeqCst);
     scene.restore(&ALL);

@@ -2,8 +2,8 @@
 
 import shutil
 
-from audit.scenes.images import roll_back, take_image
-from audit.scenes.rig import CONTROL, Rig, main, until
+from audit.scenes.images import roll_back, take_image, waits_for
+from audit.scenes.rig import CONTROL, Rig, main
 
 
 def scene():
@@ -21,7 +21,7 @@ def scene():
         if not CONTROL:
             holder.wipe()
         behind.start(), holder.start()
-        if until(member.ready, 10 if CONTROL else 60):
+        if not waits_for(member, holder.address):
             return "the member signs over an acknowledged trade, and nobody has vouched or recovered"
 
 
