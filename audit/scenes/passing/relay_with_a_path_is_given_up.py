@@ -5,10 +5,9 @@ from audit.scenes.rig import Rig, main
 
 def scene():
     with Rig(members=1, relays=1) as rig:
-        rig.up()
+        rig.up().publish(["kept"])
         for port in 9, 10:
             rig.must("relays", "add", "--operator", rig.operator, f"ws://127.0.0.1:{port}/feed")
-        rig.publish(["kept"])
         rig.must("backup", "--operator", rig.operator, "--to", rig.dir / "backup")
         rig.restore(rig.dir / "backup")
         without = ["--without=ws://127.0.0.1:9/feed", "--without=ws://127.0.0.1:10/…"]

@@ -9,7 +9,7 @@ use tempfile::TempDir;
 use tickproof_feed::wire::{
     Lack, MAX_REQUEST_BYTES, PREAMBLE, Reply, Request, pack, read_frame, write_frame,
 };
-use tickproof_feed::{Config, Credentials, Event, Follower, Limits, Server, Visit, inspect};
+use tickproof_feed::{ArchiveFile, Config, Credentials, Event, Follower, Limits, Server, Visit, inspect};
 use tickproof_forest::{FileId, Kind, PAGE_EPOCHS, View};
 use tokio::io::{AsyncReadExt, copy};
 
@@ -82,11 +82,17 @@ pub fn first_start(cluster: &mut Cluster, members: &[u64], absent: &[String]) {
     cluster.wait_until_all_serve();
 }
 
-/// A relay that answers, and holds nothing.
+/// A relay that answers, and holds nothing. It has the credentials of an archive or first upstream that `init` has named.
 pub fn stand_in(cluster: &Cluster, address: &str) -> (Server, TempDir) {
-    let (dir, credentials) = (TempDir::new().unwrap(), Credentials::of_member(address, &[0; 32]));
-    let server =
-        Server::start(&cluster.feed_file(), dir.path(), Limits::EXCHANGE, credentials, |_| {}).unwrap();
+    let (dir, file, home) = (TempDir::new().unwrap(), cluster.feed_file(), cluster.dir.path());
+    let credentials = if file.archive.as_deref() == Some(address) {
+        ArchiveFile::load(&home.join("archive.toml"), &file.feed).unwrap().unwrap().credentials
+    } else if file.upstreams[0] == address {
+        Credentials::load(&home.join("upstream-0.toml"), &file.feed).unwrap()
+    } else {
+        Credentials::of_member(address, &[0; 32])
+    };
+    let server = Server::start(&file, dir.path(), Limits::EXCHANGE, credentials, |_| {}).unwrap();
     server.listen(TcpListener::bind(address).unwrap()).unwrap();
     (server, dir)
 }

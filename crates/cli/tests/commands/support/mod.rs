@@ -13,8 +13,9 @@ use std::path::Path;
 use std::time::{Duration, Instant};
 
 use tempfile::TempDir;
+use tickproof_core::FeedFile;
 use tickproof_exchange::Topology;
-use tickproof_feed::{Credentials, Limits, Server};
+use tickproof_feed::{ArchiveFile, Limits, Server};
 use tickproof_lab::cluster::{Cluster, Node, Spec};
 
 pub use self::ledger::{Ledger, QUERIES, results};
@@ -61,8 +62,9 @@ impl Network {
             arrange(&mut topology);
             let nodes = tickproof_exchange::init(dir, &topology)?;
             if let Some(address) = topology.archive_address() {
-                let file = std::fs::read_to_string(dir.join("feed.toml"))?.parse()?;
-                let credentials = Credentials::of_member(address, &[0; 32]);
+                let file: FeedFile = std::fs::read_to_string(dir.join("feed.toml"))?.parse()?;
+                let credentials =
+                    ArchiveFile::load(&dir.join("archive.toml"), &file.feed)?.unwrap().credentials;
                 let server =
                     Server::start(&file, stand_in_dir.path(), Limits::EXCHANGE, credentials, |_| {})?;
                 _stand_in.insert(server).listen(std::net::TcpListener::bind(address)?)?;
