@@ -207,8 +207,8 @@ fn silent_name_servers_do_not_stop_the_feed() {
     let members = Members::start(1, 20, Duration::ZERO);
     let operator = Operator::load(members.network.dir().join("operator.toml")).unwrap();
     let names = (0..NAMES).map(|number| format!("relay-{number}.invalid:7100"));
-    // An acknowledgement needs one relay that answers.
-    let names = names.chain([members.network.relay(0)]).collect();
+    // An acknowledgement needs half of the list to answer.
+    let names = names.chain(vec![members.network.relay(0); NAMES]).collect();
     let list = RelayList::sign(operator.feed(), &operator.root_key(), 1, names);
     members.runtime.block_on(offer_relays(operator.feed(), &operator.members()[&0].feed, &list)).unwrap();
     let threads = format!("/proc/{}/task", members.network.node(Node::Exchange(0)).pid);

@@ -297,8 +297,8 @@ fn readers_get_only_exact_results_past_a_lying_relay_and_a_dead_one() {
     let ledger = Ledger::new(network.dir(), 20_000);
     let publisher = ledger.publish(&["--rate", "200", "trades.csv"]);
     let relays = [0, 1, 2].map(|relay| format!("--relay={}", network.relay(relay)));
-    [1, 2].into_iter().for_each(|relay| network.pause(Node::Relay(relay)).unwrap());
     ledger.wait_for_more();
+    [1, 2].into_iter().for_each(|relay| network.pause(Node::Relay(relay)).unwrap());
     let server = Server::start(&network, &[&relays[0], &relays[1], &relays[2]]);
     let mut desk = QUERIES.map(|query| server.watch(query));
     network.lie(0, Some(Mode::Alter)).unwrap();
