@@ -95,10 +95,18 @@ impl Bookmark {
         }
     }
 
-    pub fn advance(&mut self, query: usize, place: Place, lowest_serial: u32) -> io::Result<()> {
+    /// A move past no result, as for `Unchanged`, need not wait for the disk.
+    pub fn advance(
+        &mut self,
+        query: usize,
+        place: Place,
+        is_result: bool,
+        lowest_serial: u32,
+    ) -> io::Result<()> {
         match self {
             Self::Memory(cursor) => cursor.seek(query, place),
-            Self::File(file) => file.advance(query, place, lowest_serial)?,
+            Self::File(file) if is_result => file.advance(query, place, lowest_serial)?,
+            Self::File(file) => file.advance_unsynced(query, place, lowest_serial)?,
         }
         Ok(())
     }

@@ -76,6 +76,8 @@ struct Offer {
     in_hand: Option<Place>,
     /// For a result, the place after it.
     after: Option<Place>,
+    /// False for `Unchanged` and the notices.
+    is_result: bool,
     /// Of the Python object that was last made of it.
     testimony: Testimony,
 }
@@ -92,10 +94,7 @@ impl Session {
         let mut file = load_feed(feed).map_err(load_error)?;
         let (feed, first) = (file.feed, parse_start(start.as_deref(), &file.feed)?);
         if record.is_some() {
-            tickproof_client::Cursor::new(&feed, &queries)
-                .map_err(query_error)?
-                .check_recordable(first)
-                .map_err(value_error)?;
+            check_recordable(&feed, &queries, first)?;
         }
         let mut bookmark = Bookmark::read(cursor.as_deref(), place.as_deref(), &feed, &queries)?;
         file.lowest_serial = file.lowest_serial.max(bookmark.cursor().lowest_serial());
@@ -148,7 +147,11 @@ impl Session {
     fn subscribe(&self, py: Python<'_>, query: &str, start: Option<&str>) -> PyResult<u32> {
         let mut state = self.lock(py)?;
         let state = state.as_mut().ok_or_else(closed)?;
-        let start = state.bookmark.add(query, parse_start(start, &state.feed)?)?;
+        let wanted = parse_start(start, &state.feed)?;
+        if state.record.is_some() {
+            check_recordable(&state.feed, &[query], wanted)?;
+        }
+        let start = state.bookmark.add(query, wanted)?;
         let id = state.client.subscribe_from(query, start).expect("it takes what the cursor has taken");
         self.waker().wake();
         Ok(id.0)
@@ -306,10 +309,10 @@ impl State {
 
     /// Moves the place past the event in hand.
     fn settle(&mut self, py: Python<'_>, taken: u64) -> PyResult<()> {
-        let Some(&Offer { query, after, .. }) = self.in_hand(taken) else { return Ok(()) };
+        let Some(&Offer { query, after, is_result, .. }) = self.in_hand(taken) else { return Ok(()) };
         if let Some((query, after)) = query.zip(after) {
             let lowest_serial = self.client.lowest_serial();
-            py.detach(|| self.bookmark.advance(query.0 as usize, after, lowest_serial))?;
+            py.detach(|| self.bookmark.advance(query.0 as usize, after, is_result, lowest_serial))?;
         }
         self.offer = None;
         Ok(())
@@ -365,6 +368,7 @@ impl State {
             Event::Ended { query, .. } => self.windows.remove(query.0),
             _ => {}
         }
+        let is_result = matches!(event, Event::Result { .. });
         let parts = match event {
             Event::Result { query: QueryId(query), answer, fresh, relay, .. } => {
                 let cursor = self.bookmark.cursor();
@@ -376,7 +380,7 @@ impl State {
             }
             event => Parts::notice(&event),
         };
-        Offer { parts, query, first, in_hand, after, testimony: Testimony::default() }
+        Offer { parts, query, first, in_hand, after, is_result, testimony: Testimony::default() }
     }
 
     /// For a forked child, whose copies of the files would keep them locked after its parent had died. Dropping the
@@ -410,6 +414,13 @@ pub fn query_over(
 fn parse_start(start: Option<&str>, feed: &Feed) -> PyResult<Start> {
     let first = start.map_or(Ok(Start::Now), |text| start_of(text.parse::<First>()?, feed));
     first.map_err(|error| value_error(format!("start: {error}")))
+}
+
+fn check_recordable(feed: &Feed, queries: &[impl AsRef<str>], first: Start) -> PyResult<()> {
+    tickproof_client::Cursor::new(feed, queries)
+        .map_err(query_error)?
+        .check_recordable(first)
+        .map_err(value_error)
 }
 
 fn closed() -> PyErr {

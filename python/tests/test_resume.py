@@ -6,6 +6,7 @@ import os
 import signal
 from collections.abc import Callable
 from contextlib import suppress
+from datetime import timedelta
 from itertools import islice
 from pathlib import Path
 from typing import Any
@@ -99,30 +100,37 @@ def test_each_trade_is_added_once_through_restarts(network: Network, every: str)
     assert stored == trades
 
 
-def resume_as_the_first_release_did(network: Network, symbol: str) -> Trades:
-    """The first result from a place with no size, which follows one with five trades."""
-    query = f"SELECT * FROM trades WHERE symbol = '{symbol}' WINDOW 1h"
+def test_a_place_of_the_first_release_is_refused_until_it_says_whether_a_result_came_before(
+    network: Network,
+) -> None:
+    before = network.publish_many("UPGRADED", 5)
+    query = "SELECT * FROM trades WHERE symbol = 'UPGRADED' WINDOW 1h"
     with subscribe(network, query, start="newest") as results:
         next(result for result in results if isinstance(result, Trades) and result.size == 5)
         place = json.loads(results.place())
     for later in ("size", "last_epoch", "mark"):
         del place["queries"][0][later]
-    with subscribe(network, query, place=json.dumps(place)) as results:
-        first = next(results)
-    assert isinstance(first, Trades)
-    return first
+    with pytest.raises(ValueError, match='"size"'):
+        subscribe(network, query, place=json.dumps(place))
+    for size, added in [(None, before), (5, [])]:
+        place["queries"][0]["size"] = size
+        with subscribe(network, query, place=json.dumps(place)) as results:
+            first = next(results)
+        assert isinstance(first, Trades)
+        assert (first.added, first.window) == (added, before)
 
 
-def test_a_place_of_the_first_release_skips_no_trade(network: Network) -> None:
-    before = network.publish_many("UPGRADED", 5)
-    first = resume_as_the_first_release_did(network, "UPGRADED")
-    assert (first.reset, first.added, first.window) == (True, before, before)
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it does not say whether a result came before")
-def test_nor_does_it_repeat_any(network: Network) -> None:
-    network.publish_many("REPEATED", 5)
-    assert resume_as_the_first_release_did(network, "REPEATED").added == []
+def test_a_recording_client_takes_no_interval_without_its_first_parts(
+    network: Network, tmp_path: Path
+) -> None:
+    with subscribe(network, start=0) as results:
+        start = next(results).end
+    end = start + timedelta(seconds=1)
+    parts = f"SELECT count FROM trades DURING '{start.isoformat()}' TO '{end.isoformat()}' EVERY 200ms"
+    with Client(network.feed, TICK, record=tmp_path / "proofs") as client:
+        with pytest.raises(ValueError, match="all together"):
+            client.subscribe(parts, start=6)
+        assert client.subscribe(parts, start=0) == 1
 
 
 def test_the_place_is_kept_before_the_first_result_is_due(network: Network, tmp_path: Path) -> None:

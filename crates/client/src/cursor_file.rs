@@ -17,8 +17,9 @@ use crate::RecordFile;
 /// How long the last move may wait for a sync, if no result follows it.
 const SYNC_EVERY: Duration = Duration::from_secs(1);
 
-/// A cursor whose every move outlives the process at once, and a loss of power before the next result is acted on. So
-/// each result waits for the disk once. While it is open, no other can be opened on the same file.
+/// A cursor whose every move outlives the process at once, and a loss of power before that query's next result is acted
+/// on. So queries whose results come together wait for the disk once. While it is open, no other can be opened on the
+/// same file.
 ///
 /// A crash between acting on a result and [`Self::advance`] repeats that one result. No file can prevent that: store
 /// a [`Cursor`] in the same transaction as the result's effect instead.
@@ -31,6 +32,8 @@ pub struct CursorFile {
     synced_at: Instant,
     /// Whether a result has been handed out, and not passed.
     is_in_hand: bool,
+    /// The places that are in hand on the disk already, since their results were due at a sync for another query.
+    foreseen: BTreeMap<usize, Place>,
     /// Whether a place has been written since the last sync.
     has_moved: bool,
     /// Whether the last write failed.
@@ -71,6 +74,7 @@ impl CursorFile {
             offsets: BTreeMap::new(),
             synced_at: Instant::now(),
             is_in_hand: false,
+            foreseen: BTreeMap::new(),
             has_moved: false,
             is_behind: false,
             has_started: false,
@@ -92,6 +96,7 @@ impl CursorFile {
     /// The place, for changes that the next write stores.
     pub fn cursor_mut(&mut self) -> &mut Cursor {
         self.offsets.clear();
+        self.foreseen.clear();
         &mut self.cursor
     }
 
@@ -134,10 +139,21 @@ impl CursorFile {
         self.write(query, is_last)
     }
 
-    /// Call before acting on a result, with its [`Cursor::place_in_hand`]. It syncs that, and the last move.
+    /// Call before acting on a result, with its [`Cursor::place_in_hand`]. That is on the disk when this returns.
     pub fn hand_out(&mut self, query: usize, place: Place) -> io::Result<()> {
         self.cursor.seek(query, place);
         self.is_in_hand = true;
+        if self.foreseen.remove(&query) == Some(place) && !self.is_behind {
+            return Ok(());
+        }
+        let due = Vec::from_iter(place.mark.into_iter().flat_map(|mark| self.cursor.places_in_hand_by(mark)));
+        for (other, place) in due {
+            if let Some(&offset) = self.offsets.get(&other).filter(|_| !self.is_behind)
+                && self.foreseen.insert(other, place) != Some(place)
+            {
+                self.overwrite(offset, &place.field())?;
+            }
+        }
         self.write(query, true)
     }
 
@@ -189,6 +205,7 @@ impl CursorFile {
     fn write(&mut self, query: usize, sync: bool) -> io::Result<()> {
         let offset = self.offsets.get(&query).filter(|_| !self.is_behind);
         let Some(&offset) = offset else { return self.save(self.cursor.output.clone()) };
+        self.foreseen.remove(&query);
         self.overwrite(offset, &self.cursor.place(query).field())?;
         self.has_moved = true;
         if sync || self.synced_at.elapsed() >= SYNC_EVERY { self.sync() } else { Ok(()) }

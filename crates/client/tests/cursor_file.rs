@@ -4,8 +4,8 @@ use std::path::{Path, PathBuf};
 use std::{fs, io};
 
 use tickproof_client::{
-    Cursor, CursorError, CursorFile, Epoch, Feed, First, FirstError, History, HistoryMark, Start, Timeline,
-    load_feed,
+    Cursor, CursorError, CursorFile, Epoch, Feed, First, FirstError, History, HistoryMark, Place, Start,
+    Timeline, load_feed,
 };
 
 const TRADES: &str = "SELECT * FROM trades WHERE symbol = 'COPPER' WINDOW 5m";
@@ -42,6 +42,11 @@ fn a_query_that_had_not_started_yet_makes_it_the_right_cursor() {
 #[test]
 fn a_place_of_the_first_release_claims_no_earlier_result() {
     assert_eq!(stored_again(&released(&[TRADES]).unwrap(), &[TRADES]).place(0).size, None);
+    // Its other queries keep their places only together with that one.
+    for query in [TRADES, VWAP] {
+        let checked = released(&[query]).unwrap().check_stated();
+        assert!(matches!(checked, Err(CursorError::Unstated { last: Epoch(4), .. })));
+    }
 }
 
 #[test]
@@ -127,6 +132,28 @@ fn a_file_of_the_first_release_opens_and_carries_on() {
     drop(file);
     let cursor = open().unwrap().cursor().clone();
     assert_eq!((epochs(&cursor), cursor.place(0).size), (vec![Some(6), Some(23)], Some(412)));
+}
+
+#[test]
+fn a_result_that_shares_another_querys_sync_is_in_hand_on_the_disk_and_only_if_it_is_due() {
+    let dir = tempfile::tempdir().unwrap();
+    let (path, queries) = (dir.path().join("place"), [VWAP, COUNT, TRADES, VWAP]);
+    let mut file = CursorFile::open(&path, &feed(), &queries).unwrap();
+    let mark = |epoch, timeline| Some(HistoryMark::new(Epoch(epoch), Timeline(timeline)));
+    let lasts = [(9, 1), (9, 1), (19, 1), (9, 0)];
+    for (query, (last, timeline)) in lasts.into_iter().enumerate() {
+        let place =
+            Place { mark: mark(last, timeline), ..file.cursor().place_after_epoch(query, Epoch(last), 0) };
+        file.advance(query, place, 0).unwrap();
+    }
+    let stored = || {
+        let cursor = Cursor::resume(&fs::read(&path).unwrap(), &feed(), &queries).unwrap();
+        [0, 1, 2, 3].map(|query| cursor.place(query).mark)
+    };
+    file.hand_out(0, Place { mark: mark(19, 1), ..file.cursor().place(0) }).unwrap();
+    assert_eq!(stored(), [mark(19, 1), mark(19, 1), mark(19, 1), mark(9, 0)]);
+    file.save(None).unwrap();
+    assert_eq!(stored(), [mark(19, 1), mark(9, 1), mark(19, 1), mark(9, 0)]);
 }
 
 #[test]

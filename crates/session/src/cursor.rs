@@ -76,6 +76,8 @@ struct Entry {
     meaning: Meaning,
     timetable: Timetable,
     place: Place,
+    /// Whether the first release stored its place, and so did not say whether a result came before.
+    is_unstated: bool,
     /// The number that it had, if this run has ended it. Adding it again then starts afresh.
     ended: Option<usize>,
     /// Where it is stored among the others. Equal queries take their places in that order.
@@ -100,7 +102,7 @@ struct Stored {
 struct StoredQuery {
     query: String,
     next_epoch: Option<Epoch>,
-    /// The first release stored none, and a place of its may come before any result. So its window comes whole again.
+    /// The first release stored none, and a place of its may come before any result. See [`Cursor::check_stated`].
     #[serde(default, deserialize_with = "stated")]
     size: Option<Option<u64>>,
     #[serde(default)]
@@ -141,6 +143,18 @@ pub enum CursorError {
          pass a result of it first, or give a start in place of the cursor: {0:?}"
     )]
     UnknownSize(String),
+    /// See [`Cursor::check_stated`].
+    #[error(
+        "release 0.1.0 saved it, and did not note whether this query has had a result: {query:?}. Beside its \
+         \"next_epoch\", add \"size\": null if it has had none, or else \"size\" and the number of trades in the window of \
+         its result for epoch {last}"
+    )]
+    Unstated {
+        /// The query's text.
+        query: String,
+        /// The epoch of the result before its place.
+        last: Epoch,
+    },
     /// See [`Cursor::check_recordable`].
     #[error(
         "a recording proves an interval's parts only all together; give no start, or a shorter interval: {0:?}"
@@ -164,6 +178,7 @@ impl Entry {
             meaning,
             timetable,
             place: Place::default(),
+            is_unstated: false,
             ended: None,
             rank: usize::MAX,
         })
@@ -218,7 +233,7 @@ impl Cursor {
         for StoredQuery { query, next_epoch, size, last_epoch, mark } in queries {
             next_epoch.into_iter().chain(last_epoch).try_for_each(|epoch| check_epoch(feed, epoch))?;
             let place = Place { next_epoch, size: next_epoch.and(size.flatten()), last_epoch, mark };
-            let mut entry = Entry { place, ..Entry::new(feed, &query)? };
+            let mut entry = Entry { place, is_unstated: size.is_none(), ..Entry::new(feed, &query)? };
             entry.place.mark = next_epoch.and_then(|next| match mark {
                 Some(mark)
                     if mark.is_before(next) || last_epoch.map_or(size == Some(None), |last| last < next) =>
@@ -270,7 +285,7 @@ impl Cursor {
         match twin.and_then(|at| self.resting.remove(at)) {
             Some(twin) if twin.ended.is_some() => entry.rank = twin.rank,
             Some(twin) => {
-                entry.place = twin.place;
+                (entry.place, entry.is_unstated) = (twin.place, twin.is_unstated);
                 self.respelt.extend((twin.text != entry.text).then_some((twin.text, twin.place)));
             }
             None => {}
@@ -293,8 +308,20 @@ impl Cursor {
         self.numbered().map(|(number, _)| number)
     }
 
-    /// Fails if some query's [`Overlap::expired`] would not be known.
+    /// Fails if the first release has stored the place of a `SELECT *`, whose first window may be all new or mostly repeated.
+    pub fn check_stated(&self) -> Result<(), CursorError> {
+        let is_doubtful =
+            |it: &&Entry| it.is_unstated && it.meaning.plan.lists_trades && !it.place.has_passed_result();
+        let unstated = |entry: &Entry| {
+            let last = entry.result_before(entry.place.next_epoch?)?;
+            Some(CursorError::Unstated { query: entry.text.clone(), last })
+        };
+        self.entries().filter(is_doubtful).find_map(unstated).map_or(Ok(()), Err)
+    }
+
+    /// Fails as [`Self::check_stated`] does, and if some query's [`Overlap::expired`] would not be known.
     pub fn check_sizes(&self) -> Result<(), CursorError> {
+        self.check_stated()?;
         let unknown =
             self.entries().find(|entry| entry.place.has_passed_result() && entry.place.size.is_none());
         unknown.map_or(Ok(()), |entry| Err(CursorError::UnknownSize(entry.text.clone())))
@@ -418,6 +445,15 @@ impl Cursor {
     /// After a rewrite the place must stay as it is until it is passed, so that the rewrite is told again.
     pub fn place_in_hand(&self, query: usize, answer: &Answer) -> Option<Place> {
         answer.follows_rewrite().is_none().then(|| Place { mark: Some(answer.mark()), ..self.place(query) })
+    }
+
+    /// The same for each query whose next result is due by that of `mark`, and is of the history that it is in already.
+    pub fn places_in_hand_by(&self, mark: HistoryMark) -> impl Iterator<Item = (usize, Place)> {
+        self.queries.iter().filter_map(move |(query, Entry { place, .. })| {
+            let (next, own) = (place.next_epoch?, place.mark?);
+            let is_due = own.is_before(next) && !mark.is_before(next) && own.at(next) == mark.at(next);
+            is_due.then(|| (*query, Place { mark: Some(own.at(next)), ..*place }))
+        })
     }
 
     /// A query's place for a reader that has kept its results up to `epoch`, which need not have one itself.

@@ -32,6 +32,7 @@ thread_local! {
 struct Client {
     subscriber: Subscriber,
     feed: Feed,
+    records: bool,
     replays: Replays,
     /// The place after the last event that was polled.
     cursor: Cursor,
@@ -97,6 +98,7 @@ pub extern "C" fn open(client: u32, now_ms: f64, wall_ms: f64) -> bool {
         let mut opened = Client {
             subscriber,
             feed: file.feed,
+            records: record,
             replays: Replays::default(),
             cursor,
             before: BTreeMap::new(),
@@ -123,6 +125,11 @@ pub extern "C" fn subscribe(client: u32, now_ms: f64, wall_ms: f64) -> bool {
             serde_json::from_slice(input).map_err(|error| throw("TypeError", error))?;
         with(client, |client| {
             let first = read_start(from.as_deref(), &client.feed, wall_ms)?;
+            if client.records {
+                let alone =
+                    Cursor::new(&client.feed, &[&query]).map_err(|error| throw("QueryError", error))?;
+                alone.check_recordable(first).map_err(|error| throw("RangeError", error))?;
+            }
             let id = client.cursor.add(&query).map_err(|error| throw("QueryError", error))?;
             Ok(output.write_all(client.start(id, &query, first, now_ms)?.as_bytes())?)
         })

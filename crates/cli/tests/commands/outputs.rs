@@ -1,5 +1,6 @@
 //! What `watch --cursor` makes of files that a crash or another program has had a hand in.
 
+use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::io::{BufRead, BufReader, Write};
 use std::os::unix::fs::PermissionsExt;
@@ -600,35 +601,61 @@ fn but_not_one_that_has_left_only_another_programs_line_there() {
     assert!(lines.next().unwrap().contains(r#""fresh":true"#));
 }
 
+/// The query of each result that a run shows on a terminal, and `None` for each sync of the cursor.
+fn shown_and_synced(desk: &Desk<'_>, args: &[&str]) -> Option<Vec<Option<usize>>> {
+    let traced = Command::new("strace")
+        .args([
+            "-y",
+            "-s",
+            "60",
+            "-o",
+            "calls",
+            "-e",
+            "trace=write,fsync,fdatasync",
+            PROGRAM,
+            "watch",
+            "--feed=feed.toml",
+        ])
+        .args(args)
+        .current_dir(desk.dir.path())
+        .stdout(Stdio::null())
+        .status();
+    assert!(traced.inspect_err(|_| skip("strace is not installed")).ok()?.success());
+    let step = |call: &str| match call.split_once(r#"write(1</dev/null>, "2"#) {
+        // A result's line starts with its year.
+        Some((_, line)) => Some(line.split_once("query=")?.1.split(' ').next()?.parse().ok()),
+        None => (call.contains("sync(") && call.contains("place")).then_some(None),
+    };
+    Some(desk.text("calls").lines().filter_map(step).collect())
+}
+
 #[test]
 fn a_terminals_cursor_is_synced_before_each_result_however_fast_they_come() {
     let network = Network::start(1);
     for more in [&[][..], &["--record", "proofs"]] {
         let desk = Desk::new(&network);
         desk.finish(&["--from", "20", "--count", "1", COUNT]);
-        let traced = Command::new("strace")
-            .args([
-                "-y",
-                "-o",
-                "calls",
-                "-e",
-                "trace=write,fsync,fdatasync",
-                PROGRAM,
-                "watch",
-                "--feed=feed.toml",
-            ])
-            .args(with(&[more, &["--count", "20"]].concat()))
-            .current_dir(desk.dir.path())
-            .stdout(Stdio::null())
-            .status();
-        let Ok(status) = traced else { return skip("strace is not installed") };
-        assert!(status.success());
-        let calls = desk.text("calls");
-        // A result's line starts with its year.
-        let gaps = Vec::from_iter(calls.split(r#"write(1</dev/null>, "2"#));
-        let syncs = |gap: &&str| gap.lines().any(|call| call.contains("sync(") && call.contains("place"));
-        assert!(gaps.len() == 21 && gaps.iter().all(syncs), "{calls}");
+        let Some(steps) = shown_and_synced(&desk, &with(&[more, &["--count", "20"]].concat())) else {
+            return;
+        };
+        let gaps = Vec::from_iter(steps.split(Option::is_some));
+        assert!(gaps.len() == 21 && gaps.iter().all(|gap| !gap.is_empty()), "{steps:?}");
     }
+}
+
+#[test]
+fn but_queries_share_a_sync_until_one_of_them_has_another_result() {
+    let network = Network::start(1);
+    let queries = Vec::from_iter(
+        (1..=10).map(|seconds| format!("SELECT count FROM trades WINDOW {seconds}s EVERY 500ms ALIGNED")),
+    );
+    let args =
+        Vec::from_iter(["--cursor=place", "--count=4"].into_iter().chain(queries.iter().map(String::as_str)));
+    let Some(steps) = shown_and_synced(&Desk::new(&network), &args) else { return };
+    let batches = Vec::from_iter(steps.split(Option::is_none));
+    let is_once_each = |batch: &[Option<usize>]| BTreeSet::from_iter(batch).len() == batch.len();
+    assert!(batches.iter().all(|batch| is_once_each(batch)), "{steps:?}");
+    assert!(batches.iter().any(|batch| batch.len() > 1), "each result has waited for the disk");
 }
 
 /// Copies the output as logrotate does, lets the run print `lost` more results, and truncates it.

@@ -301,3 +301,26 @@ fn a_new_cursor_is_whole_from_its_first_moment() {
     let place: Value = serde_json::from_slice(&fs::read(network.dir().join("place")).unwrap()).unwrap();
     assert_eq!(place["queries"][0]["query"], QUERIES[0]);
 }
+
+#[test]
+fn a_place_of_the_first_release_in_a_list_of_trades_needs_the_readers_word() {
+    let (network, query) = (traded(), "SELECT * FROM trades WINDOW 1h");
+    let watch = |flags: &[&str]| {
+        network.run(
+            &[
+                &["watch", "--feed=feed.toml", "--json", "--count=1", "--cursor=place", "--exec=cat", query],
+                flags,
+            ]
+            .concat(),
+        )
+    };
+    let events = watch(&[]).succeeds().events();
+    let (last, path) = (results(&events, 0)[0], network.dir().join("place"));
+    let mut place: Value = serde_json::from_slice(&fs::read(&path).unwrap()).unwrap();
+    place["queries"][0].as_object_mut().unwrap().retain(|field, _| field == "query" || field == "next_epoch");
+    fs::write(&path, place.to_string()).unwrap();
+    watch(&[]).refuses(&format!("--after 0={}", last["epoch"]));
+    assert_eq!(fs::read_to_string(&path).unwrap(), place.to_string());
+    let events = watch(&[&format!("--after=0={}", last["epoch"])]).succeeds().events();
+    assert_eq!(results(&events, 0)[0]["repeated"], last["size"]);
+}

@@ -129,6 +129,12 @@ impl Bookmark {
         }
         cursor.resting().for_each(|query| errln!("the cursor also keeps the place of: {}", harmless(query)));
         overrule(cursor);
+        if let Err(ref error @ CursorError::Unstated { ref query, last }) = cursor.check_stated() {
+            let number = args.queries.iter().position(|text| text == query);
+            let flag = number
+                .map(|number| format!(". If it has had that result, --after {number}={last} will do too"));
+            bail!(BadInput(format!("--cursor: {error}{}", flag.unwrap_or_default())));
+        }
         // This stores the run's id before anything is printed with it.
         self.mark().context(UNSAVED)
     }
