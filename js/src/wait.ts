@@ -11,6 +11,12 @@ export type Step = IteratorResult<ClientEvent, undefined>;
 
 export const TAKEN_OVER = "a later call of next() has taken over this wait";
 
+/**
+ * Compiled for ES2016, `await` calls `then` too. TypeScript, Babel, SWC and esbuild all give it a callback that throws
+ * into a generator, and no minifier can rename that method.
+ */
+const isCompiledAwait = (onError: unknown): boolean => /\.throw\(|["'`]throw["'`]/.test(String(onError));
+
 export class Wait {
   readonly promise: Promise<Step>;
   resolve!: (step: Step) => void;
@@ -31,7 +37,7 @@ export class Wait {
   #follow<T>(promise: Promise<T>): Promise<T> {
     const then = promise.then.bind(promise);
     const noting: typeof then = (onValue, onError) => {
-      this.#mayBeRaced ||= Boolean(onValue && onError);
+      this.#mayBeRaced ||= Boolean(onValue && onError) && !isCompiledAwait(onError);
       return then(onValue, onError);
     };
     // In a box, no promise looks at it.

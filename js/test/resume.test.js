@@ -1,6 +1,8 @@
 import assert from "node:assert/strict";
 import { after, test } from "node:test";
 
+import ts from "typescript";
+
 import { Client, query, QueryError, RecordingError, verify } from "../dist/index.js";
 import { startCluster } from "./support/cluster.js";
 import { takeResults } from "./support/events.js";
@@ -150,9 +152,37 @@ test(
   },
 );
 
+test("code that is compiled for ES2016 takes an event just as `await` does", async (t) => {
+  await cluster.watch(40, "--from", "0", COUNT);
+  const client = await Client.open(feed, [COUNT], { from: 0 });
+  t.after(() => client.close());
+  await takeResults(client, 1);
+  const source = `export const take = async (client) => {
+    await client.next();
+    const steps = [await client.next(), await client.next().catch(String), await client.next()];
+    return steps.map((step) => step.value.epoch);
+  }`;
+  const compilerOptions = { target: ts.ScriptTarget.ES2016, module: ts.ModuleKind.ES2015 };
+  const compiled = encodeURIComponent(ts.transpileModule(source, { compilerOptions }).outputText);
+  /** @type {unknown} */
+  const module = await import(`data:text/javascript,${compiled}`);
+  const { take } = /** @type {{ take: (client: Client) => Promise<number[]> }} */ (module);
+  assert.deepEqual(await take(client), [2, 3, 4]);
+});
+
+test("a recording client takes no interval without its first parts", async (t) => {
+  const client = await Client.open(feed, [COUNT], { from: 0, record: true });
+  t.after(() => client.close());
+  const startMs = Number((await takeResults(client, 1))[0]?.end_ns.slice(0, -6));
+  const [start, end] = [startMs, startMs + 1000].map((ms) => new Date(ms).toISOString());
+  const parts = `SELECT count FROM trades DURING '${start}' TO '${end}' EVERY 200ms`;
+  assert.throws(() => client.subscribe(parts, 6), RangeError);
+  assert.equal(client.subscribe(parts, 0).id, 1);
+});
+
 test(
-  "steps that were awaited as compiled code does can be read later",
-  { todo: "such a wait looks like a race" },
+  "steps that a program's own callbacks have kept can be read later",
+  { todo: "such a callback looks like that of a time limit which has passed" },
   async (t) => {
     const client = await Client.open(feed, [COUNT], { from: 0 });
     t.after(() => client.close());
