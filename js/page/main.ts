@@ -23,6 +23,8 @@ const EXAMPLES = {
   "Starting with CO":
     "SELECT symbol, last, turnover FROM trades WHERE symbol LIKE 'CO%' GROUP BY symbol WINDOW 10s",
 };
+/** A client learns of a rewrite only from a later result, so this runs beside an interval, which has none. */
+const LOOKOUT = "SELECT count FROM trades WINDOW 1s EVERY 1s";
 const FRAME_MS = 100;
 const FRESH_S = 2;
 /** A relay whose results come within this time of each other is in use, however old they are. */
@@ -34,6 +36,7 @@ class App {
   readonly #points = new Paced<Point>();
   #results: Results | undefined;
   #symbol: string | undefined;
+  #lookout: number | undefined;
 
   constructor(
     private readonly client: Client,
@@ -52,6 +55,8 @@ class App {
       showError(error.message);
     }
     if (this.#results) this.client.unsubscribe(this.#results.query.id);
+    if (this.#lookout !== undefined) this.client.unsubscribe(this.#lookout);
+    this.#lookout = results?.isFixed ? this.client.subscribe(LOOKOUT).id : undefined;
     [this.#results, this.#symbol] = [results, undefined];
     const columns = results?.query.columns.filter((column) => column !== "symbol" && column !== "kind") ?? [];
     byId("column").replaceChildren(...columns.map((column) => make("option", "", column)));
@@ -114,6 +119,7 @@ class App {
 
   async listen(): Promise<void> {
     for await (const event of this.client) {
+      if (this.#lookout !== undefined && "query" in event && event.query === this.#lookout) continue;
       const results = this.#results;
       if (event.event === "result") {
         results?.add(event);

@@ -1,14 +1,12 @@
 // Every disk of a network is put back to an earlier state, under a client that has seen later trades.
 
 import assert from "node:assert/strict";
-import { once } from "node:events";
-import { cpSync, readFileSync, renameSync, rmSync, writeFileSync } from "node:fs";
-import { createServer } from "node:http";
-import { extname, join } from "node:path";
+import { cpSync, renameSync, rmSync, writeFileSync } from "node:fs";
+import { join } from "node:path";
 import { after, test } from "node:test";
 
 import { Client, TradeWindow, verify } from "../dist/index.js";
-import { launchBrowser } from "./support/browser.js";
+import { servePage } from "./support/browser.js";
 import { PROGRAM, resultsOf, run, startCluster } from "./support/cluster.js";
 import { takeUntil } from "./support/events.js";
 
@@ -20,38 +18,41 @@ after(cluster.stop);
 
 async function publish(/** @type {string[]} */ ...refs) {
   const csv = join(cluster.dir, "trades.csv");
-  writeFileSync(csv, `symbol,price,qty,ref\n${refs.map((ref) => `TIN,1,1,${ref}\n`).join("")}`);
+  writeFileSync(
+    csv,
+    `symbol,price,qty,ref\n${refs.map((ref) => `COPPER,${ref.length},1,${ref}\n`).join("")}`,
+  );
   await run(PROGRAM, ["publish", "--to", cluster.publisher, "--stream", crypto.randomUUID(), csv]);
 }
 
 const takeUntilRef = (/** @type {Client} */ client, /** @type {string} */ ref) =>
   takeUntil(client, (event) => "added" in event && event.added.some((trade) => trade.ref === ref));
 
-/** The demo's page, on this network. */
-async function openPage(/** @type {import("node:test").TestContext} */ t) {
-  const built = new URL("../../crates/cli/src/commands/demo/page/built/", import.meta.url);
-  const relays = JSON.stringify([{ name: "relay-0", address: cluster.addresses(0)[0], conduct: "honest" }]);
-  /** @type {Record<string, string | Buffer>} */
-  const files = { "/feed.toml": cluster.feed, "/relays": relays };
-  for (const name of ["index.html", "page.js", "tickproof.wasm"])
-    files[`/${name}`] = readFileSync(new URL(name, built));
-  const server = createServer(({ url = "" }, reply) => {
-    const type = { ".js": "text/javascript", ".wasm": "application/wasm" }[extname(url)] ?? "text/html";
-    reply.setHeader("content-type", type).end(files[url.replace(/\?.*/, "")]);
-  }).listen(0, "127.0.0.1");
-  const [browser] = await Promise.all([launchBrowser(), once(server, "listening")]);
-  t.after(() => browser.close().then(() => server.close()));
-  const [page, { port }] = [await browser.newPage(), /** @type {{ port: number }} */ (server.address())];
-  await page.goto(`http://127.0.0.1:${port}/index.html?q=${encodeURIComponent(QUERY)}`);
-  return page;
-}
-
 test("a client, a cursor from before, a recording and the page are told", async (t) => {
   const image = `${cluster.dir}-image`;
   await publish("kept");
   await cluster.restart(() => cpSync(cluster.dir, image, { recursive: true }));
   await publish("lost", "also lost");
-  const page = await openPage(t);
+  const open = await servePage(t, cluster);
+  const [start, end] = [-600, 1].map((s) =>
+    new Date((Math.floor(Date.now() / 1000) + s) * 1000).toISOString(),
+  );
+  const [page, interval, broker] = await Promise.all([
+    open({ q: QUERY }),
+    open({ q: `SELECT count FROM trades DURING '${start}' TO '${end}'` }),
+    open({ view: "broker" }),
+  ]);
+  /** @type {(count: number, last: number) => Promise<unknown>} */
+  const show = (count, last) =>
+    Promise.all([
+      interval.locator("td", { hasText: new RegExp(`^${count}$`) }).waitFor(),
+      interval.locator("#freshness", { hasText: "Final" }).waitFor(),
+      broker
+        .locator("#watchlist tbody tr:first-child td", { hasText: new RegExp(`^${last}(\\.0+)?$`) })
+        .first()
+        .waitFor(),
+    ]);
+  await show(3, "also lost".length);
   await page.getByText("also lost").waitFor();
   const running = await Client.open(cluster.feed, [QUERY], { record: true, signal: t.signal });
   const before = resultsOf(await takeUntilRef(running, "also lost"));
@@ -90,6 +91,7 @@ test("a client, a cursor from before, a recording and the page are told", async 
   await page.getByText("new", { exact: true }).waitFor();
   assert.deepEqual(await page.locator("td:last-child").allTextContents(), ["new", "kept"]);
   assert.match(await page.innerText("#log"), /Rewritten/);
+  await show(1, "new".length);
   const quiet = await Client.open(cluster.feed, [`${QUERY} ON CHANGE`], { signal: t.signal });
   const unchanged = (await takeUntil(quiet, ({ event }) => event === "unchanged")).at(-1);
   assert.equal(unchanged?.event === "unchanged" && unchanged.timeline, 1);

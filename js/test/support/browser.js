@@ -1,6 +1,8 @@
 import assert from "node:assert/strict";
-import { existsSync } from "node:fs";
-import { delimiter, join } from "node:path";
+import { once } from "node:events";
+import { existsSync, readFileSync } from "node:fs";
+import { createServer } from "node:http";
+import { delimiter, extname, join } from "node:path";
 import { setTimeout as sleep } from "node:timers/promises";
 
 import { chromium } from "playwright-core";
@@ -37,4 +39,30 @@ export async function freeze(page, ms) {
   );
   assert.equal(outcome, "it stood still");
   await answered;
+}
+
+/**
+ * Serves the demo's page for a network of one relay, and gives a way to open it with any parameters.
+ * @param {import("node:test").TestContext} t
+ * @param {Awaited<ReturnType<typeof import("./cluster.js").startCluster>>} cluster
+ */
+export async function servePage(t, cluster) {
+  const built = new URL("../../../crates/cli/src/commands/demo/page/built/", import.meta.url);
+  const relays = JSON.stringify([{ name: "relay-0", address: cluster.addresses(0)[0], conduct: "honest" }]);
+  /** @type {Record<string, string | Buffer>} */
+  const files = { "/feed.toml": cluster.feed, "/relays": relays };
+  for (const name of ["index.html", "page.js", "tickproof.wasm"])
+    files[`/${name}`] = readFileSync(new URL(name, built));
+  const server = createServer(({ url = "" }, reply) => {
+    const type = { ".js": "text/javascript", ".wasm": "application/wasm" }[extname(url)] ?? "text/html";
+    reply.setHeader("content-type", type).end(files[url.replace(/\?.*/, "")]);
+  }).listen(0, "127.0.0.1");
+  const [browser] = await Promise.all([launchBrowser(), once(server, "listening")]);
+  t.after(() => browser.close().then(() => server.close()));
+  const { port } = /** @type {{ port: number }} */ (server.address());
+  return async (/** @type {Record<string, string>} */ parameters) => {
+    const page = await browser.newPage();
+    await page.goto(`http://127.0.0.1:${port}/index.html?${String(new URLSearchParams(parameters))}`);
+    return page;
+  };
 }
