@@ -59,7 +59,7 @@ impl Task {
                     "this feed has amended trades, which your client cannot verify; upgrade it to 0.4.0 or later"
                 }
                 None if may_have_branched(view) => {
-                    "this exchange has been stopped or recovered, after which your client could mix two histories; \
+                    "your client could mix two histories across any start of this exchange, including its first; \
                      upgrade it to 0.4.0 or later"
                 }
                 None => {
