@@ -1,18 +1,23 @@
 """Every shape of query, by every way to resume, through outages, a bust and a rewrite.
 
 Each reader stops after every result, and what it gets is compared with counts of the acknowledged trades.
+The tests of Rust and JavaScript take the same shapes through the same story.
 """
 
 import json
 import shutil
 import subprocess
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack, contextmanager
 from dataclasses import dataclass, field
 from datetime import datetime, timezone
+from functools import partial
 from itertools import pairwise, product
 from pathlib import Path
 from typing import Any
+from urllib.parse import urlencode
+from urllib.request import urlopen
 
 import pytest
 from network import PROGRAM, Network
@@ -21,15 +26,7 @@ import tickproof
 
 EPOCH_NS = 100_000_000
 STEP = 10
-SHAPES = [
-    "SELECT count FROM amended_trades WINDOW 1h EVERY 1s",
-    "SELECT count FROM amended_trades WHERE qty > 0.1 WINDOW 1h EVERY 1s ALIGNED",
-    "SELECT symbol, count FROM amended_trades GROUP BY symbol WINDOW 1h EVERY 1s",
-    "SELECT * FROM amended_trades WINDOW 1h EVERY 1s ALIGNED TO '09:30 America/New_York'",
-    "SELECT * FROM amended_trades WINDOW 1h EVERY 1s ON CHANGE",
-    "SELECT count FROM amended_trades SINCE '{start:%H:%M} UTC' EVERY 1s",
-    "SELECT count FROM amended_trades DURING '{start:%FT%TZ}' TO '{end:%FT%TZ}' EVERY 1s",
-]
+SHAPES = Path(__file__).with_name("shapes.txt").read_text().splitlines()
 Json = dict[str, Any]
 
 
@@ -39,13 +36,21 @@ class Reader:
     run: Callable[["Reader", Network], list[Json]]
     cursor: Path
     results: list[Json] = field(default_factory=list)
+    last_id: str | None = None
+
+    @property
+    def proofs(self) -> Path:
+        return self.cursor.with_suffix(".proofs")
 
     def follow(self, network: Network, until_ns: int) -> tuple[list[Json], list[Json]]:
         """Its new results up to that time, and the rewrites that it is told of."""
         events: list[Json] = []
         before = len(self.results)
         while not self.results or int(self.results[-1]["end_ns"]) <= until_ns:
-            events += self.run(self, network)
+            events += (taken := self.run(self, network))
+            # Like any running client, `serve` hands out what it has verified until it learns of the rewrite.
+            if self.last_id and any(event["event"] == "rewritten" for event in taken):
+                before = len(self.results)
             self.results.append(next(event for event in reversed(events) if event["event"] == "result"))
         return self.results[before:], [event for event in events if event["event"] == "rewritten"]
 
@@ -65,7 +70,7 @@ def watch(reader: Reader, network: Network, *flags: str) -> list[Json]:
 
 
 def by_exec(reader: Reader, network: Network) -> list[Json]:
-    return watch(reader, network, f"--cursor={reader.cursor}", "--exec=cat")
+    return watch(reader, network, f"--cursor={reader.cursor}", f"--record={reader.proofs}", "--exec=cat")
 
 
 def by_after(reader: Reader, network: Network) -> list[Json]:
@@ -74,22 +79,114 @@ def by_after(reader: Reader, network: Network) -> list[Json]:
 
 
 def by_python(reader: Reader, network: Network) -> list[Json]:
-    with tickproof.subscribe(network.feed, reader.query, start=0, cursor=reader.cursor) as results:
+    cursor, record = reader.cursor, reader.proofs
+    with tickproof.subscribe(network.feed, reader.query, start=0, cursor=cursor, record=record) as results:
         result = results.get(120)
     content: Json = {"size": result.size} if isinstance(result, tickproof.Trades) else {"rows": result.rows}
     told: list[Json] = [{"event": "rewritten", "epoch": result.rewritten.epoch}] if result.rewritten else []
     return [*told, {"event": "result", "epoch": result.epoch, "end_ns": result.end_ns, **content}]
 
 
-@pytest.mark.parametrize("is_noticed", [True, False])
-def test_every_shape_resumes_exactly(tmp_path: Path, is_noticed: bool) -> None:
-    home, image = tmp_path / "network", tmp_path / "image"
+@contextmanager
+def serve(network: Network) -> Iterator[str]:
+    argv = [PROGRAM, "serve", f"--feed={network.feed}", "--listen=127.0.0.1:0"]
+    with subprocess.Popen(argv, stderr=subprocess.PIPE, text=True) as process, ThreadPoolExecutor() as pool:
+        try:
+            assert process.stderr is not None
+            address = next(line for line in process.stderr if "serving address=" in line).split("=")[-1]
+            pool.submit(process.stderr.read)
+            yield f"http://{address.strip()}/watch?"
+        finally:
+            process.kill()
+
+
+def stream(url: str, reader: Reader) -> Iterator[Json]:
+    """Its next events. An id with no data gives an empty one."""
+    place = {"after": reader.last_id} if reader.last_id else {"from": "0"}
+    with urlopen(url + urlencode({"q": reader.query, **place}), timeout=120) as lines:
+        fields: dict[str, str] = {}
+        for line in lines:
+            name, _, value = line.decode().strip().partition(": ")
+            fields[name] = value
+            if line == b"\n":
+                reader.last_id = fields.get("id", reader.last_id)
+                yield json.loads(fields.get("data", "{}"))
+                fields = {}
+
+
+def by_serve(url: str, reader: Reader, _: Network) -> list[Json]:
+    events: list[Json] = []
+    for event in stream(url, reader):
+        events += [event] if event else []
+        if event.get("event") == "result":
+            # This is the longer id, which the epochs from before the exchange's first start lack.
+            reader.last_id = f"{event['epoch']}@{event['history']}" if "history" in event else reader.last_id
+            break
+    return events
+
+
+def count_in(result: Json) -> int:
+    return int(result.get("size", sum(row["count"] for row in result.get("rows", []))))
+
+
+def check_recording(reader: Reader, network: Network) -> None:
+    argv = [PROGRAM, "verify", f"--feed={network.feed}", "--lowest-serial=0", "--json", str(reader.proofs)]
+    verified = subprocess.run(argv, capture_output=True, check=False)
+    if "DURING" in reader.query:
+        assert (verified.returncode, verified.stdout) == (1, b""), "the interval lacks its last parts"
+        return
+    events = [json.loads(line) for line in verified.stdout.splitlines()]
+    proven = {it["epoch"]: count_in(it) for it in events if it["event"] == "result"}
+    assert verified.returncode == 0, verified.stderr
+    assert proven.items() >= {it["epoch"]: count_in(it) for it in reader.results}.items(), reader
+    assert sum(it["event"] == "rewritten" for it in events) == 1, reader
+
+
+@pytest.fixture
+def stack() -> Iterator[ExitStack]:
+    with ExitStack() as stack:
+        yield stack
+
+
+def shapes() -> list[str]:
     now = datetime.now(timezone.utc).timestamp()
     start, end = (datetime.fromtimestamp(now + seconds, timezone.utc) for seconds in (-120, 3000))
-    readers = [
-        Reader(shape.format(start=start, end=end), run, tmp_path / f"place-{number}")
-        for number, (shape, run) in enumerate(product(SHAPES, [by_exec, by_after, by_python]))
-    ]
+    return [it.format(clock=f"{start:%H:%M}", start=f"{start:%FT%TZ}", end=f"{end:%FT%TZ}") for it in SHAPES]
+
+
+def test_every_shape_turns_stale_in_an_outage(tmp_path: Path, stack: ExitStack) -> None:
+    queries = shapes()
+
+    def take_until(wanted: Callable[[Json], bool], client: tuple[Iterator[Json], range]) -> None:
+        events, awaited = client[0], set(client[1])
+        while awaited:
+            awaited -= {event["query"]} if wanted(event := next(events)) else set()
+
+    def printed(network: Network) -> Iterator[Json]:
+        argv = [PROGRAM, "watch", f"--feed={network.feed}", "--json", *queries]
+        process = stack.enter_context(subprocess.Popen(argv, stdout=subprocess.PIPE))
+        stack.callback(process.kill)
+        return map(json.loads, process.stdout or [])
+
+    def taken(network: Network) -> Iterator[Json]:
+        client = stack.enter_context(tickproof.Client(network.feed, *queries))
+        while event := client.get(120):
+            fields = {name: getattr(event, name, None) for name in ("query", "fresh")}
+            yield {"event": type(event).__name__.lower(), **fields}
+
+    with Network.up(tmp_path, "--relays", "1") as network:
+        url = stack.enter_context(serve(network))
+        clients = [(events(network), range(len(queries))) for events in (printed, taken)]
+        clients += [(stream(url, Reader(query, by_after, tmp_path)), range(1)) for query in queries]
+        with ThreadPoolExecutor(len(clients)) as pool:
+            list(pool.map(partial(take_until, lambda it: bool(it.get("fresh"))), clients))
+    for client in clients:
+        take_until(lambda event: event.get("event") == "stale", client)
+
+
+@pytest.mark.parametrize("is_noticed", [True, False])
+def test_every_shape_resumes_exactly(tmp_path: Path, is_noticed: bool, stack: ExitStack) -> None:
+    home, image = tmp_path / "network", tmp_path / "image"
 
     def check(network: Network, lives: list[tuple[int, float]], lost_ns: int | None = None) -> None:
         """`lives` has when each trade was made and busted. The last trade is the feed's last change."""
@@ -99,9 +196,13 @@ def test_every_shape_resumes_exactly(tmp_path: Path, is_noticed: bool) -> None:
             for result in results:
                 end_ns = int(result["end_ns"])
                 start_ns = end_ns - STEP * EPOCH_NS if "DURING" in reader.query else 0
-                count = result.get("size", sum(row["count"] for row in result.get("rows", [])))
-                assert count == sum(start_ns <= made < end_ns <= busted for made, busted in lives), reader
-            assert all(b["epoch"] == a["epoch"] + STEP for a, b in pairwise(reader.results)), reader
+                assert count_in(result) == sum(
+                    start_ns <= made < end_ns <= busted for made, busted in lives
+                ), reader
+            steps = {(b["epoch"] - a["epoch"]) / STEP for a, b in pairwise(reader.results)}
+            # A reader that resumes within what `serve` remembers gets no result that has not changed.
+            may_skip = "ON CHANGE" in reader.query and reader.last_id
+            assert all(step == 1 or (may_skip and step >= 1 and step.is_integer()) for step in steps), reader
             assert len(rewrites) == (lost_ns is not None), reader
             if lost_ns is not None:
                 assert end_ns - (result["epoch"] + 1 - rewrites[0]["epoch"]) * EPOCH_NS <= lost_ns, reader
@@ -113,6 +214,16 @@ def test_every_shape_resumes_exactly(tmp_path: Path, is_noticed: bool) -> None:
         return [(trade.time_ns, float("inf")) for trade in network.publish_many("TIN", count)]
 
     with Network.up(home, "--relays", "1") as network:
+        ways: list[Callable[[Reader, Network], list[Json]]] = [
+            by_exec,
+            by_after,
+            by_python,
+            partial(by_serve, stack.enter_context(serve(network))),
+        ]
+        readers = [
+            Reader(query, run, tmp_path / f"place-{number}")
+            for number, (query, run) in enumerate(product(shapes(), ways))
+        ]
         add = "publishers add control --may-amend --operator operator.toml --out control.toml"
         subprocess.run([PROGRAM, *add.split()], cwd=home, check=True)
         kept = publish(network, 3)
@@ -132,3 +243,6 @@ def test_every_shape_resumes_exactly(tmp_path: Path, is_noticed: bool) -> None:
             birth.write_bytes(b"")
     with Network.up(home) as network:
         check(network, kept + publish(network, 4), lost_ns=busted_ns)
+    for reader in readers:
+        if reader.run in (by_exec, by_python):
+            check_recording(reader, network)

@@ -37,6 +37,7 @@ mod rollbacks;
 mod routes;
 mod secrets;
 mod serve;
+mod shapes;
 mod sites;
 mod status;
 mod swarm;

@@ -149,3 +149,12 @@ fn no_rules_that_a_recorder_makes_up_give_a_false_result() {
     }
     assert!(results > 5000, "{results}");
 }
+
+/// The same bytes are an honest recording of a release with other rules, which must go on verifying.
+#[test]
+#[should_panic = "it passes"]
+fn known_issue_a_recorder_cannot_pick_other_instants() {
+    let exchange = exchange();
+    let (recording, _) = recorded_as(&exchange, ["America/Denver", CHANGING, "2h"], 610..MINUTES, |_| {});
+    assert!(replay(exchange.feed, 0, &recording).1.is_err(), "it passes");
+}

@@ -1,5 +1,7 @@
 //! A reader gets what a subscription of its own would give, whatever other readers do.
 
+use std::fs;
+
 use rustix::process::Signal;
 use serde_json::Value;
 use tickproof_core::Query;
@@ -42,13 +44,27 @@ fn an_id_of_a_timeline_that_the_feed_never_had_blames_no_relay() {
 }
 
 #[test]
-fn a_subscription_that_nobody_reads_yields_its_seat() {
+fn a_subscription_that_nobody_reads_yields_its_seat_and_ends() {
     let network = Network::start(1);
     let server = Server::start(&network, &["--max-subscriptions=1"]);
-    for column in ["count", "volume", "low"] {
-        let mut reader = server.watch(&format!("SELECT {column} FROM trades WINDOW 1s"));
+    // Each subscription's client has one.
+    let datagram_sockets = || {
+        let process = format!("/proc/{}", server.run.pid());
+        let tables = ["udp", "udp6"]
+            .map(|name| fs::read_to_string(format!("{process}/net/{name}")).unwrap_or_default());
+        let sockets =
+            tables.iter().flat_map(|table| table.lines()).filter_map(|line| line.split_whitespace().nth(9));
+        let links =
+            fs::read_dir(format!("{process}/fd")).unwrap().flatten().flat_map(|it| fs::read_link(it.path()));
+        let links = Vec::from_iter(links);
+        sockets.filter(|inode| links.contains(&format!("socket:[{inode}]").into())).count()
+    };
+    for seconds in 1..8 {
+        let mut reader = server.watch(&format!("SELECT count FROM trades WINDOW {seconds}s EVERY 1h"));
         assert_eq!(reader.status, 200);
         reader.result();
+        // Beside this one and the server's own, the last may be just ending.
+        assert!((1..=3).contains(&datagram_sockets()), "evicted subscriptions run on");
         drop(reader);
         server.wait_for("readers", 0);
     }

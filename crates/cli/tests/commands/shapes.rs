@@ -1,0 +1,106 @@
+//! Every shape of query through the Rust client, in the story that `python/tests/test_shapes.py` has for other clients.
+
+use std::fs;
+
+use futures_util::future::join_all;
+use jiff::{Timestamp, ToSpan};
+use serde_json::Value;
+use tickproof_client::{Client, Cursor, Epoch, Event, FeedFile, Start, load_feed, write_event_json};
+use tickproof_disk::copy_folder;
+
+use crate::rollbacks::{restart, roll_back};
+use crate::support::Network;
+
+const SHAPES: &str = include_str!("../../../../python/tests/shapes.txt");
+const STEP: u64 = 10;
+
+/// When a trade was made, and when it was busted.
+type Life = (u64, u64);
+
+struct Reader {
+    query: String,
+    stored: String,
+    last: Option<Epoch>,
+    rewrites: usize,
+}
+
+impl Reader {
+    /// Starts again after every result, until it has passed the last of the `lives`.
+    async fn check(&mut self, file: &FeedFile, lives: &[Life]) {
+        while self.last.is_none_or(|last| file.feed.end_ns(last) <= lives.last().unwrap().0) {
+            let mut cursor = Cursor::resume(self.stored.as_bytes(), &file.feed, &[&self.query]).unwrap();
+            let mut client = Client::new(file);
+            client.subscribe_from(&self.query, cursor.start(0, Start::At(Epoch(0)))).unwrap();
+            let (answer, text) = loop {
+                let (event, mut text) = (client.next().await.unwrap(), Vec::new());
+                write_event_json(&mut text, &event, None);
+                match event {
+                    Event::Result { answer, .. } => break (answer, text),
+                    Event::Rewritten { .. } => self.rewrites += 1,
+                    _ => {}
+                }
+            };
+            let result: Value = serde_json::from_slice(&text).unwrap();
+            let rows = result["rows"].as_array().into_iter().flatten();
+            let count = result["size"].as_u64().unwrap_or(rows.flat_map(|row| row["count"].as_u64()).sum());
+            let window = answer.start_ns()..answer.end_ns();
+            let counted =
+                lives.iter().filter(|(made, busted)| window.contains(made) && window.end <= *busted);
+            assert_eq!(count, counted.count() as u64, "{}: {result}", self.query);
+            assert!(
+                self.last.is_none_or(|last| last.0 + STEP == answer.epoch().0),
+                "{}: {result}",
+                self.query
+            );
+            cursor.pass(0, &answer);
+            (self.stored, self.last) = (cursor.to_string(), Some(answer.epoch()));
+        }
+    }
+}
+
+fn publish(network: &Network, trades: usize) -> Vec<Life> {
+    let (stream, acks) = (trades.to_string(), format!("acks-{trades}"));
+    fs::write(network.dir().join("trades.csv"), format!("symbol,price,qty\n{}", "TIN,1,1\n".repeat(trades)))
+        .unwrap();
+    network
+        .run(&["publish", "--to=publisher.toml", "--stream", &stream, "--acks", &acks, "trades.csv"])
+        .succeeds();
+    let made =
+        |ack| serde_json::from_str::<Value>(ack).unwrap()["time_ns"].as_str().unwrap().parse().unwrap();
+    let acks = fs::read_to_string(network.dir().join(acks)).unwrap();
+    acks.lines().map(|ack| (made(ack), u64::MAX)).collect()
+}
+
+#[test]
+#[ignore = "long"]
+fn every_shape_resumes_exactly_through_outages_a_bust_and_a_rewrite() {
+    let (network, runtime) = (Network::start(1), tokio::runtime::Runtime::new().unwrap());
+    let file = load_feed(network.dir().join("feed.toml")).unwrap();
+    let [start, end] =
+        [-120, 3000].map(|it| (Timestamp::now() + it.seconds()).strftime("%FT%TZ").to_string());
+    let shapes = SHAPES.replace("{clock}", &start[11..16]).replace("{start}", &start).replace("{end}", &end);
+    let mut readers = Vec::from_iter(shapes.lines().map(|query| {
+        let stored = Cursor::new(&file.feed, &[query]).unwrap().to_string();
+        Reader { query: query.into(), stored, last: None, rewrites: 0 }
+    }));
+    let mut check = |lives: &[Life], rewrites| {
+        let all = join_all(readers.iter_mut().map(|reader| reader.check(&file, lives)));
+        runtime
+            .block_on(async { tokio::time::timeout(std::time::Duration::from_secs(120), all).await })
+            .unwrap();
+        readers.iter().for_each(|reader| assert_eq!(reader.rewrites, rewrites, "{}", reader.query));
+    };
+    network.operate(&["publishers", "add", "control", "--may-amend", "--out", "control.toml"]).succeeds();
+    let kept = publish(&network, 3);
+    check(&kept, 0);
+
+    restart(&network, |data, image| copy_folder(data, image).unwrap());
+    let bust = format!("action,seq,symbol,was_price,was_qty,was_time_ns\nbust,1,TIN,1,1,{}\n", kept[0].0);
+    fs::write(network.dir().join("bust.csv"), bust).unwrap();
+    let acks = network.run(&["amend", "bust.csv", "--to=control.toml"]).succeeds().events();
+    let busted = file.feed.start_ns(Epoch(acks[0]["epoch"].as_u64().unwrap()));
+    check(&[&[(kept[0].0, busted)], &kept[1..], &publish(&network, 2)].concat(), 0);
+
+    restart(&network, roll_back);
+    check(&[kept, publish(&network, 4)].concat(), 1);
+}

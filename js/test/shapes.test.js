@@ -1,0 +1,120 @@
+// Every shape of query through outages, a bust and a rewrite, as python/tests/test_shapes.py has it for other clients.
+
+import assert from "node:assert/strict";
+import { cpSync, readFileSync, renameSync, rmSync, writeFileSync } from "node:fs";
+import { join } from "node:path";
+import { after, test } from "node:test";
+
+import { Client, verify } from "../dist/index.js";
+import { parse, PROGRAM, resultsOf, run, startCluster } from "./support/cluster.js";
+import { takeUntil } from "./support/events.js";
+
+/** @import { ClientEvent, Cursor, Result } from "../dist/index.js" */
+/** @typedef {{ query: string, cursor?: Cursor, events: ClientEvent[], proofs: Uint8Array[] }} Reader */
+/** @typedef {{ made: bigint, busted?: bigint }} Life */
+
+const [EPOCH_NS, STEP] = [100_000_000n, 10];
+const [start = "", end = ""] = [-120, 3000].map(
+  (s) => `${new Date(Date.now() + 1000 * s).toISOString().slice(0, 19)}Z`,
+);
+const SHAPES = readFileSync(new URL("../../python/tests/shapes.txt", import.meta.url), "utf8")
+  .replace("{clock}", start.slice(11, 16))
+  .replace("{start}", start)
+  .replace("{end}", end)
+  .trim()
+  .split("\n");
+
+const cluster = await startCluster(["--relays", "1"]);
+after(cluster.stop);
+
+/** @type {(command: string, to: string, rows: string, ...flags: string[]) => Promise<{ epoch: number, time_ns: string }[]>} */
+async function submit(command, to, rows, ...flags) {
+  writeFileSync(join(cluster.dir, "rows.csv"), rows);
+  const printed = await run(PROGRAM, [command, "--to", to, ...flags, "rows.csv"], cluster.dir);
+  const acks = command === "amend" ? printed : readFileSync(join(cluster.dir, "acks"), "utf8");
+  rmSync(join(cluster.dir, "acks"), { force: true });
+  return parse(`[${acks.trim().replaceAll("\n", ",")}]`);
+}
+
+/** @type {(count: number) => Promise<Life[]>} */
+const publish = async (count) =>
+  (
+    await submit(
+      "publish",
+      "publisher.toml",
+      `symbol,price,qty\n${"TIN,1,1\n".repeat(count)}`,
+      "--acks=acks",
+      "--stream",
+      String(count),
+    )
+  ).map((ack) => ({ made: BigInt(ack.time_ns) }));
+
+/** @type {(result: Pick<Result, "epoch"> & ({ size: number } | { rows: Record<string, unknown>[] })) => number} */
+const countIn = (result) =>
+  "size" in result ? result.size : result.rows.reduce((sum, row) => sum + Number(row.count), 0);
+
+/** @type {(reader: Reader, lives: Life[], rewrites: number) => Promise<void>} It starts again after every result. */
+async function check(reader, lives, rewrites) {
+  const { query, events } = reader;
+  for (let endNs = 0n; endNs <= (lives.at(-1)?.made ?? 0n);) {
+    const client = await Client.open(cluster.feed, [query], { from: 0, cursor: reader.cursor, record: true });
+    const taken = await takeUntil(client, ({ event }) => event === "result").finally(() => client.close());
+    const [[result], last] = [resultsOf(taken), resultsOf(events).at(-1)];
+    assert.ok(result && (!last || result.epoch === last.epoch + STEP), query);
+    events.push(...taken);
+    reader.cursor = client.cursor();
+    reader.proofs.push(client.takeRecording());
+    endNs = BigInt(result.end_ns);
+    const startNs = query.includes("DURING") ? endNs - BigInt(STEP) * EPOCH_NS : 0n;
+    const counted = lives.filter(
+      ({ made, busted }) => startNs <= made && made < endNs && endNs <= (busted ?? endNs),
+    );
+    assert.equal(countIn(result), counted.length, query);
+  }
+  assert.equal(events.filter(({ event }) => event === "rewritten").length, rewrites, query);
+}
+
+test("every shape turns stale in an outage", async (t) => {
+  const client = await Client.open(cluster.feed, SHAPES, { signal: t.signal });
+  /** @type {(wanted: (event: ClientEvent) => boolean) => Promise<unknown>} */
+  const takeOfEach = (wanted) => {
+    const had = new Set();
+    return takeUntil(client, (it) => wanted(it) && "query" in it && had.add(it.query).size === SHAPES.length);
+  };
+  await takeOfEach((event) => "fresh" in event && event.fresh);
+  cluster.signal(0, "SIGSTOP");
+  await takeOfEach(({ event }) => event === "stale").finally(() => cluster.signal(0, "SIGCONT"));
+});
+
+test("every shape resumes exactly, and its recording proves that", async () => {
+  /** @type {Reader[]} */
+  const readers = SHAPES.map((query) => ({ query, events: [], proofs: [] }));
+  /** @type {(lives: Life[], rewrites?: number) => Promise<unknown>} */
+  const checkAll = (lives, rewrites = 0) => Promise.all(readers.map((it) => check(it, lives, rewrites)));
+  const image = `${cluster.dir}-image`;
+  await run(
+    PROGRAM,
+    "publishers add control --may-amend --operator operator.toml --out control.toml".split(" "),
+    cluster.dir,
+  );
+  const kept = await publish(3);
+  await checkAll(kept);
+
+  await cluster.restart(() => cpSync(cluster.dir, image, { recursive: true }));
+  const bust = `action,seq,symbol,was_price,was_qty,was_time_ns\nbust,1,TIN,1,1,${kept[0]?.made}\n`;
+  const [[ack], [first]] = [await submit("amend", "control.toml", bust), resultsOf(readers[0]?.events ?? [])];
+  assert.ok(ack && first && kept[0]);
+  const busted = BigInt(first.end_ns) + BigInt(ack.epoch - first.epoch - 1) * EPOCH_NS;
+  await checkAll([{ ...kept[0], busted }, ...kept.slice(1), ...(await publish(2))]);
+
+  await cluster.restart(() => {
+    rmSync(cluster.dir, { recursive: true });
+    renameSync(image, cluster.dir);
+  });
+  await checkAll([...kept, ...(await publish(4))], 1);
+  for (const { query, events, proofs } of readers) {
+    const proving = verify(cluster.feed, Buffer.concat(proofs));
+    if (query.includes("DURING")) await assert.rejects(proving, /before the result/);
+    else assert.deepEqual((await proving).map(countIn), resultsOf(events).map(countIn), query);
+  }
+});
