@@ -28,13 +28,19 @@ A process can be stopped between its last reading of the clock and its write, an
 
 A kill just before the application's effect and one just after it leave the same cursor. The next run must repeat the result or skip it, and it repeats it. A place that is stored with the effect has no such gap.
 
-## A cursor of 0.1.0
-
-It is the same before a query's first result as after an earlier one. Holding back the first window's older trades would lose them in the first case.
-
 ## A JavaScript function loses a race
 
-A function that awaits `next()` and reads the event looks the same whether or not anyone still waits for that function. Code that is compiled for ES2016 calls `then` just as `Promise.race` does, so a step that it has not read yet looks like one that lost a race.
+Take `async function f() { return (await client.next()).value }`. In one run its caller awaits it and uses the event. In the other the caller has raced it against a timer, and the timer has won. In both the client sees one `await`, one read of `value`, and then another `next()`.
+That call must give the following event in the first run, and the same one in the second. Only an acknowledgement by the program could tell them apart, and released programs give none. A `signal` is that word, for those that race.
+
+## A receipt outlives its history
+
+In one run a recovery later gives the receipt's result up, and in the other none does. With the `feed.toml` from before, `verify` reads the same two files and has no network. With the file that `recover` writes, the receipt fails, since its key is retired.
+
+## A recorder picks the instants
+
+In one run an honest subscriber has zone rules that have since changed. In the other a recorder subscribes at those same instants by choice. The two files are equal, byte for byte, and the first must go on verifying.
+So both pass, and each such result is given only under a query that it truly answers.
 
 ## A second opinion
 

@@ -9,3 +9,4 @@
 - **Rejected.** Counting every event only once it is read would repeat those that a program skips with a bare `await`.
 - **Left.** A program's own function that awaits `next()` has taken the event, whether or not that function then loses. The last test in that file is expected to fail.
 - **Cost.** Reading such a step after a later call has taken its event throws. An independent model tester of subscribers met that with no race: `await`, compiled for ES2016, calls `then` as a race does. Counting only the engine's own callbacks as a race would cure it, and was not built: a timeout that wraps `resolve` in a function of its own would then lose events silently, where this is loud and loses nothing. It is an expected failure in the same file.
+- **Since then** [a compiled `await` is recognised](compiled-await-looks-like-a-race.md).
