@@ -9,3 +9,8 @@ An independent model tester of publishing found it. After the upgrade, four old 
 **Test.** `publish::repeats::unnamed_runs_of_release_0_3_and_of_this_one_do_not_repeat_each_other`.
 
 **Cost.** Such publishers need `--stream` for new input. Their old streams can still be resumed.
+
+**Second fix.** Every stream needs a name now, so I reran the script with new names, and with 0.4.0 as the earlier release. Its unnamed inputs were doubled once it had forgotten their streams, because it kept their beginnings under a checksum of the name, which does not show that the name was made up.
+The command now refuses an input whose first eight rows equal those of any stream that 0.4.0 forgot. Shorter ones are not compared, since small named batches recur by chance. `a_stream_that_release_0_4_forgot_is_known_by_its_first_eight_rows` fails without it.
+
+**What is left.** Release 0.3.0 kept nothing of a pipe that the next one with the same `--acks` replaced. That input and a new one look alike, as do inputs of under eight rows that 0.4.0 forgot, so they are published under a new name.

@@ -91,7 +91,8 @@ impl Known {
 }
 
 /// Appends a row, or says what is wrong with it. The row has its symbol, price, quantity, side, ref, action and kind, and then
-/// its ignored fields. It may stop after the quantity. In the place of an action it may have pairs of a [`Status`] and its value.
+/// its ignored fields. It may stop after the quantity. In the place of an action it may have a tuple of the action, whether
+/// the table has that column, and pairs of a [`Status`] and its value.
 pub fn push(
     batch: &mut TradeBatch,
     rules: &RowRules,
@@ -102,15 +103,20 @@ pub fn push(
     let none = symbol.py().None().into_bound(symbol.py());
     let [side, reference, action, kind] =
         [0, 1, 2, 3].map(|at| rest.get(at).filter(|value| is_given(value)).unwrap_or(&none));
-    if let Ok(statuses) = action.cast::<PyTuple>() {
-        let pairs: Vec<(String, Bound<'_, PyAny>)> = statuses.extract().map_err(Fault::Raised)?;
-        for (value, column) in Status::among(pairs.iter().map(|(heading, value)| (value, heading)), false) {
-            if is_given(value) && !value.is_none() {
-                rules.check_status(&column, &value.str().map_err(Fault::Raised)?.to_string_lossy())?;
-            }
-        }
-    } else if !action.is_none() {
+    let (action, has_column, statuses): (_, _, Vec<(String, Bound<'_, PyAny>)>) =
+        match action.cast::<PyTuple>() {
+            Ok(all) => all.extract().map_err(Fault::Raised)?,
+            Err(_) => (action.clone(), true, Vec::new()),
+        };
+    let is_filled = |value: &Bound<'_, PyAny>| is_given(value) && !value.is_none();
+    if is_filled(&action) {
         rules.check_action(&action.str().map_err(Fault::Raised)?.to_string_lossy())?;
+    }
+    for (value, column) in Status::among(statuses.iter().map(|(heading, value)| (value, heading)), has_column)
+    {
+        if is_filled(value) {
+            rules.check_status(&column, &value.str().map_err(Fault::Raised)?.to_string_lossy())?;
+        }
     }
     let symbol = symbol_of(symbol)?;
     let is_side =
@@ -132,10 +138,10 @@ pub fn push(
     Ok(())
 }
 
-/// Whether a column with this heading may say that a row is no new trade.
+/// Whether a column with this heading may say that a row is no new trade, in a table that `has_actions` or not.
 #[pyfunction]
-pub fn is_status(heading: &str) -> bool {
-    Status::of(heading).is_some()
+pub fn is_status(heading: &str, has_actions: bool) -> bool {
+    !Status::among([((), heading)], has_actions).is_empty()
 }
 
 /// A frame has NaN for a missing value.

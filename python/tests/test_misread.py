@@ -136,3 +136,17 @@ def test_a_venue_s_own_code_for_a_cancel_and_an_unknown_total_are_refused(networ
             publisher.send([("MR6", 10, 1), ("MR6", 11, 2), ("Razem", 21, 3)])
         publisher.send(frame.iloc[:1])
     assert published(network, "MR6") == [("1", "1", None, None)]
+
+
+def test_a_column_of_cancels_is_checked_beside_one_of_actions(network: Network, publisher: Publisher) -> None:
+    frame = pandas.DataFrame({"symbol": "MR12", "price": 1, "qty": 1, "cancelled": [False, True]})
+    frame = frame.assign(action="new", status="F")
+    sources: list[Any] = [frame, frame.to_dict("records")]
+    for rows in sources:
+        with pytest.raises(ValueError, match='row 2 of these: "True" under "cancelled"'):
+            publisher.send(rows)
+    with pytest.raises(ValueError, match='row 1 of these: the action "X"'):
+        publisher.send(frame.assign(action="X"))
+    publisher.send(frame.iloc[:1])
+    publisher.flush()
+    assert len(published(network, "MR12")) == 1

@@ -195,7 +195,8 @@ def _rows(rows: Any, kind: str | None, needed: tuple[str, ...]) -> Iterator[tupl
         named = row if type(row) is dict else by_name(row, names)
         fields = [None if key is None else named[key] for key in keys]
         if statuses:
-            fields[_ACTION] = tuple((name, named[name]) for name in statuses)
+            pairs = [(name, named[name]) for name in statuses]
+            fields[_ACTION] = (fields[_ACTION], keys[_ACTION] is not None, pairs)
         yield tuple(fields)
 
 
@@ -206,9 +207,8 @@ def _columns(frame: Any, kind: str | None, needed: tuple[str, ...]) -> Iterator[
     warn_of([name for name in frame.columns if name not in (*keys, *statuses)])
     columns = [column_values(frame, key) for key in keys]
     if statuses:
-        columns[_ACTION] = zip(
-            *(zip(repeat(name), column_values(frame, name)) for name in statuses), strict=True
-        )
+        pairs = zip(*(zip(repeat(name), column_values(frame, name)) for name in statuses), strict=True)
+        columns[_ACTION] = zip(columns[_ACTION], repeat(keys[_ACTION] is not None), pairs)
 
     # A total's label may be in any other text.
     others = [column for name, column in frame.items() if name not in keys]
@@ -223,11 +223,11 @@ def _find(
 ) -> tuple[tuple[Any, ...], list[Any]]:
     """Each part's name among `names`, or None, and last that of the column `kind`.
 
-    Also returns the columns that may stand in for a missing action.
+    Also returns the other columns that may say that a row is no new trade.
     """
     sought = _PARTS if kind is None else (*_PARTS, kind)
     parts = find(names, sought, ())
     unread = [name for name in names if isinstance(name, str) and name not in parts]
-    statuses = list(filter(is_status, unread)) if parts[_ACTION] is None else []
+    statuses = [name for name in unread if is_status(name, parts[_ACTION] is not None)]
     find(names, (*sought, *statuses), tuple(part for part in needed if part != "action" or not statuses))
     return (*parts, None) if kind is None else parts, statuses

@@ -89,7 +89,7 @@ impl RowRules {
         }
     }
 
-    /// The same for a value in another column that may say so. A table that has a column headed `action` needs no such check.
+    /// The same for a value in another column that may say so.
     pub fn check_status(&self, column: &Status, value: &str) -> Result<(), RowError> {
         let rules = if column.is_explained { self } else { &Self::default() };
         match column.is_unmarked(value) || rules.check_action(value).is_ok() {

@@ -21,6 +21,7 @@ pub struct Status {
     is_mark: bool,
     /// Whether the user's list of new actions is about this column.
     pub(crate) is_explained: bool,
+    is_waived: bool,
 }
 
 impl Status {
@@ -36,7 +37,12 @@ impl Status {
                 .filter_map(|subject| joined.strip_prefix(subject))
                 .any(|rest| SHORT_CODES.contains(&rest));
         let is_mark = has(&MARKS) || words().any(|word| SHORT_MARKS.contains(&word));
-        (is_mark || is_code).then(|| Self { heading: heading.into(), is_mark, is_explained: true })
+        (is_mark || is_code).then(|| Self {
+            heading: heading.into(),
+            is_mark,
+            is_explained: true,
+            is_waived: false,
+        })
     }
 
     /// Those among a table's unread columns, each with its key. A value means other things in other columns, so the list of new
@@ -54,9 +60,17 @@ impl Status {
         found
     }
 
-    /// Whether the value plainly says that the mark is absent.
+    /// The same column, once the user has said that none marks a cancel. Only a mark's plain yes then counts.
+    pub fn waived(self) -> Self {
+        Self { is_waived: true, ..self }
+    }
+
+    /// Whether the value says that the mark is absent.
     pub(crate) fn is_unmarked(&self, value: &str) -> bool {
-        self.is_mark
-            && ["no", "n", "false", "0", "00", "0.0"].iter().any(|no| no.eq_ignore_ascii_case(value.trim()))
+        let is_among = |words: &[&str]| words.iter().any(|word| word.eq_ignore_ascii_case(value.trim()));
+        match self.is_waived {
+            true => !is_among(&["yes", "y", "true", "1"]),
+            false => self.is_mark && is_among(&["no", "n", "false", "0", "00", "0.0"]),
+        }
     }
 }

@@ -150,7 +150,9 @@ impl Layout for Format {
                 || self.is_needed(ACTION) && columns[ACTION] == Some(*at)
         };
         let actions = Vec::from_iter((0..headings.len()).filter(is_action));
-        if actions.is_empty() && !self.actions.0.is_empty() && self.statuses(headings, columns).is_empty() {
+        let has_statuses =
+            self.given_name(ACTION) != Some("") && !self.statuses(headings, columns).is_empty();
+        if actions.is_empty() && !self.actions.0.is_empty() && !has_statuses {
             return Err(
                 "it has no action column for --actions to check; name one, as in --columns action=Status",
             );
@@ -162,11 +164,14 @@ impl Layout for Format {
         let has_actions = headings.iter().enumerate().any(|(at, heading)| {
             heading.eq_ignore_ascii_case(PARTS[ACTION]) && !columns[..ACTION].contains(&Some(at))
         });
-        if self.no_header || has_actions || self.given_name(ACTION) == Some("") {
-            return Vec::new();
-        }
-        let unread = headings.iter().enumerate().filter(|(at, _)| !columns.contains(&Some(*at)));
-        Status::among(unread, self.given_name(ACTION).is_some())
+        let is_unread = |(at, _): &(usize, &String)| !self.no_header && !columns.contains(&Some(*at));
+        let named = self.given_name(ACTION);
+        let found =
+            Status::among(headings.iter().enumerate().filter(is_unread), has_actions || named.is_some());
+        found
+            .into_iter()
+            .map(|(at, column)| (at, if named == Some("") { column.waived() } else { column }))
+            .collect()
     }
 
     fn is_whole(&self, header: &Header, last: usize, word: &str, is_quoted: bool) -> bool {

@@ -40,7 +40,7 @@ pub(super) async fn consider(
     let beginning = Beginning::of(first);
     if shared.ledger.lock().streams.forgot_unnamed(publisher, hashes, beginning) {
         return Err(format!(
-            "these rows begin like an unnamed stream of an earlier release, which can no longer be resumed, so they may have \
+            "these rows begin like a stream of an earlier release, which can no longer be resumed, so they may have \
              been published already. Give only the rows that the feed lacks. {IF_NEW}"
         ));
     }

@@ -42,6 +42,12 @@ impl Beginnings {
         Alike { names, has_forgotten: self.is_full() || !recorded.is_subset(&remembered) }
     }
 
+    /// The streams whose first eight rows were these.
+    pub(super) fn equal(&self, beginning: Beginning) -> impl Iterator<Item = u32> {
+        let equal = self.0.range((beginning, 0)..=(beginning, u32::MAX));
+        equal.filter(move |_| beginning.is_whole()).map(|(_, stream)| *stream)
+    }
+
     pub(super) fn like(&self, beginning: Beginning) -> impl Iterator<Item = u32> {
         let first = beginning.first_row();
         let near = self.0.range((first, 0)..).take_while(move |(other, _)| other.first_row() == first);

@@ -59,12 +59,15 @@ impl Streams {
         self.beginnings.get(name).unwrap_or(&none).alike(source, streams)
     }
 
-    /// Whether a publisher of this name had an unnamed stream like this input, which is no longer listed. `hashes` are the names
+    /// Whether a publisher of this name may have had an unnamed stream like this input, which is no longer listed. `hashes` are the names
     /// that the input would have had.
     pub(crate) fn forgot_unnamed(&self, publisher: u64, hashes: &[String], first: Beginning) -> bool {
         let kept = self.account(publisher).ok().and_then(|account| self.beginnings.get(&account.name));
         let was_used = |name: &String| self.past(publisher, name).is_some_and(|past| past.is_certain);
         kept.is_some_and(|kept| kept.like(first).any(|stream| stream == UNNAMED))
+            || kept.is_some_and(|kept| {
+                kept.equal(first).any(|stream| self.may_have_been_unnamed(publisher, stream))
+            })
             || hashes.iter().chain(&first.as_forgotten_name()).any(was_used)
     }
 

@@ -271,6 +271,12 @@ impl Streams {
         }
     }
 
+    /// Whether release 0.4.0 or an earlier one forgot the stream with this checksum, and with it whether it had a name.
+    pub(super) fn may_have_been_unnamed(&self, publisher: u64, stream: u32) -> bool {
+        self.hints.forgotten.get(&publisher).is_some_and(|names| names.contains(&stream))
+            && !self.twins.get(&publisher).is_some_and(|twins| twins.knows(stream))
+    }
+
     fn forgotten_count(&self, publisher: u64) -> usize {
         self.hints.forgotten.get(&publisher).map_or(0, BTreeSet::len)
             + self.revoked_before(publisher).map_or(0, Revoked::forgotten_count)
@@ -627,6 +633,20 @@ mod tests {
 
     fn crowd_out(streams: &mut Streams) {
         (0..MAX_STREAMS as u64).for_each(|writer| _ = open(streams, &writer.to_string(), writer, Mode::New));
+    }
+
+    #[test]
+    fn a_stream_that_release_0_4_forgot_is_known_by_its_first_eight_rows() {
+        let (mut streams, [whole, short]) =
+            (with_rows_in("monday"), [&[1, 2, 3, 4][..], &[5]].map(Beginning::new));
+        streams.keep_beginnings(1, checksum("monday"), [whole, short]);
+        crowd_out(&mut streams);
+        assert!(!streams.forgot_unnamed(1, &[], whole));
+        // That release's snapshots have no such field.
+        streams.twins.clear();
+        let others = [short, Beginning::new(&[1]), Beginning::new(&[1, 2, 3, 5])];
+        assert!(streams.forgot_unnamed(1, &[], whole));
+        assert!(others.into_iter().all(|first| !streams.forgot_unnamed(1, &[], first)));
     }
 
     #[test]

@@ -24,7 +24,12 @@ impl Twins {
     }
 
     fn knows_all_like(&self, name: &str) -> bool {
-        self.0.range((checksum(name), 0)..=(checksum(name), u32::MAX)).next().is_some()
+        self.knows(checksum(name))
+    }
+
+    /// Whether the names with this checksum were forgotten after release 0.4.0.
+    pub(super) fn knows(&self, checksum: u32) -> bool {
+        self.0.range((checksum, 0)..=(checksum, u32::MAX)).next().is_some()
     }
 }
 

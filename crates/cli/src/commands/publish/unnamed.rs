@@ -4,7 +4,7 @@
 
 use anyhow::{Result, bail};
 use tickproof_publisher::protocol::{Listed, Survey};
-use tickproof_publisher::{Overlap, is_unnamed};
+use tickproof_publisher::{FileName, Overlap, is_unnamed};
 
 use super::input::Input;
 use crate::exit::BadInput;
@@ -26,7 +26,12 @@ pub fn check_beginning(Survey { streams, alike, .. }: &Survey) -> Result<()> {
 /// Refuses the first named stream of a publisher that has only such streams, which keep no record that an edited input would
 /// match. Any job of that publisher has just been changed, to give the name.
 pub fn check_first_name(streams: &[Listed]) -> Result<()> {
-    let has_named = streams.iter().any(|stream| stream.summary.rows > 0 && !is_unnamed(&stream.name));
+    // No release that kept trails made up a name of just a hash.
+    let is_chosen = |Listed { name, summary, .. }: &Listed| {
+        !is_unnamed(name)
+            || summary.trail.is_some() && FileName::parse(name).is_some_and(|file| file.others.is_none())
+    };
+    let has_named = streams.iter().any(|stream| stream.summary.rows > 0 && is_chosen(stream));
     let Some(Listed { name, summary, .. }) = among(streams).next().filter(|_| !has_named) else {
         return Ok(());
     };

@@ -167,6 +167,20 @@ fn a_trade_that_sums_the_rows_above_it_is_known_by_its_symbol_s_other_trades() {
 }
 
 #[test]
+fn a_column_of_cancels_is_checked_whatever_is_said_of_another() {
+    let file =
+        |other, mark| format!("symbol,price,qty,Cancelled,{other}\nTIN,1,2,N,new\nTIN,3,4,{mark},new\n");
+    let (none, named) = (["--columns", "action="], ["--columns", "action=action", "--actions", "new=T"]);
+    for (other, flags) in [("Status", &none[..]), ("action", &[]), ("action", &none), ("action", &named)] {
+        assert_refused(file(other, "Y"), flags, "line 3: \"Y\" under \"Cancelled\"");
+        read(file(other, ""), flags).unwrap();
+    }
+    assert_refused(file("action", "X"), &[], "line 3");
+    read(file("Status", "Y"), &["--columns", "action=Cancelled", "--actions", "new=N,new=Y"]).unwrap();
+    read("symbol,price,qty,action,last_amended\nTIN,1,2,new,09:30\n", &none).unwrap();
+}
+
+#[test]
 fn a_value_that_means_a_trade_in_one_column_explains_no_other() {
     let marked = "symbol,price,qty,status,is_cancelled\nTIN,1,2,1,0\nTIN,3,4,1,1\n";
     for flags in [&["--actions", "new=1"][..], &["--actions", "new=1", "--columns", "action=status"]] {

@@ -25,10 +25,17 @@ pub fn offered(run: Run) -> String {
     message.split_once("the stream").unwrap().1.split('"').nth(1).unwrap().into()
 }
 
+/// Its publisher has a named stream of one row, so a new name is not refused merely for being the first.
+fn with_a_named_stream() -> Network {
+    let network = Network::start(0);
+    pipe(&network, &["--stream", "named"], "symbol,price,qty\nZINC,1,1\n").succeeds();
+    network
+}
+
 #[test]
 #[ignore = "long"]
 fn no_form_of_an_unnamed_input_is_published_again_under_a_name() {
-    let (network, text) = (Network::start(0), csv(0..11));
+    let (network, text) = (with_a_named_stream(), csv(0..11));
     for (file, rows) in [("same.csv", 11), ("grown.csv", 20), ("cut.csv", 9), ("one.csv", 1)] {
         write(&network, file, &csv(0..rows));
     }
@@ -51,18 +58,18 @@ fn no_form_of_an_unnamed_input_is_published_again_under_a_name() {
         assert_eq!(offered(pipe(&network, &flags, &text)), PIPE);
     }
     publish(&network, &["--stream", PIPE, "--resume", "grown.csv"]).succeeds();
-    check_count(&network, 20);
+    check_count(&network, 21);
 }
 
 #[test]
 fn a_short_unnamed_input_with_no_refs_is_known_when_it_gets_a_name() {
-    let (network, rows) = (Network::start(0), "symbol,price,qty\nTIN,10,1\nTIN,11,2\nTIN,12,3\n");
+    let (network, rows) = (with_a_named_stream(), "symbol,price,qty\nTIN,10,1\nTIN,11,2\nTIN,12,3\n");
     pipe(&network, &["--stream", PIPE], rows).succeeds();
     offered(pipe(&network, &["--stream", "monday"], rows));
     offered(pipe(&network, &["--stream", "monday", "--resume"], rows));
     pipe(&network, &["--stream", "tuesday", "--new-trades"], rows).succeeds();
     pipe(&network, &["--stream", "tuesday", "--resume"], rows).succeeds();
-    check_count(&network, 6);
+    check_count(&network, 7);
 }
 
 #[test]
@@ -75,6 +82,12 @@ fn an_unnamed_input_whose_first_row_was_edited_is_not_published_under_its_publis
     pipe(&network, &["--stream", "tuesday", "--new-trades"], &csv(100..101)).succeeds();
     pipe(&network, &["--stream", "wednesday", "--resume"], &csv(101..102)).succeeds();
     check_count(&network, 102);
+
+    network.operate(&["publishers", "add", "hashing", "--out", "hashing.toml"]).succeeds();
+    for (name, rows) in [(format!("file-{:032}", 7), 200..201), ("friday".into(), 201..202)] {
+        write(&network, "day.csv", &csv(rows));
+        network.run(&["publish", "--to", "hashing.toml", "--stream", &name, "day.csv"]).succeeds();
+    }
 }
 
 #[test]
@@ -108,7 +121,7 @@ fn the_commands_of_earlier_releases_do_not_repeat_their_unnamed_runs() {
 #[test]
 #[ignore = "long"]
 fn a_file_that_release_0_3_published_is_known_by_its_text() {
-    let network = Network::start(0);
+    let network = with_a_named_stream();
     let name = "file-8cc3258fc48d0abbb671e8e3bfc53ad8~e3b0c44298fc1c14.ede5a144+6e955043";
     pipe(&network, &["--stream", name], "symbol,price,qty,ref\nTIN,1,1,é1\n").succeeds();
     for rows in [1, 70] {
@@ -121,7 +134,7 @@ fn a_file_that_release_0_3_published_is_known_by_its_text() {
 #[test]
 #[ignore = "long"]
 fn streams_that_earlier_versions_named_are_resumed() {
-    let network = Network::start(0);
+    let network = with_a_named_stream();
     let third = format!("~{}.0a1b2c3d+0102030403", hex::encode(&Sha256::digest("a\nb\nc\n")[..8]));
     // One version kept a symbol's mark, and the next did not. Only the third took other columns into the name.
     for (published, price, rest) in [("\u{feff}TIN", 1, ""), ("TIN", 2, ""), ("TIN", 3, &third)] {
@@ -166,7 +179,7 @@ fn streams_that_earlier_versions_named_are_resumed() {
 
 #[test]
 fn neither_a_library_nor_another_publisher_repeats_an_unnamed_input() {
-    let network = Network::start(0);
+    let network = with_a_named_stream();
     write(&network, "day.csv", &csv(0..10));
     publish(&network, &["--stream", PIPE, "day.csv"]).succeeds();
     network.operate(&["publishers", "add", "second", "--out", "second.toml"]).succeeds();
@@ -176,5 +189,5 @@ fn neither_a_library_nor_another_publisher_repeats_an_unnamed_input() {
         assert!(send(start).unwrap_err().to_string().contains(PIPE));
     }
     send(Start::NewTrades).unwrap();
-    check_count(&network, 11);
+    check_count(&network, 12);
 }
