@@ -138,6 +138,7 @@ def test_a_venue_s_own_code_for_a_cancel_and_an_unknown_total_are_refused(networ
     assert published(network, "MR6") == [("1", "1", None, None)]
 
 
+@pytest.mark.filterwarnings("ignore:ignoring the columns")
 def test_a_column_of_cancels_is_checked_beside_one_of_actions(network: Network, publisher: Publisher) -> None:
     frame = pandas.DataFrame({"symbol": "MR12", "price": 1, "qty": 1, "cancelled": [False, True]})
     frame = frame.assign(action="new", status="F")

@@ -649,6 +649,18 @@ mod tests {
         assert!(others.into_iter().all(|first| !streams.forgot_unnamed(1, &[], first)));
     }
 
+    /// Small named batches of that release left the same record, and recur by chance.
+    #[test]
+    #[should_panic(expected = "its rows are signed twice")]
+    fn known_issue_so_is_a_shorter_unnamed_one() {
+        let (name, first) = ("pipe-00000000000000aa", Beginning::new(&[5]));
+        let mut streams = with_rows_in(name);
+        streams.keep_beginnings(1, checksum(name), [first]);
+        crowd_out(&mut streams);
+        streams.twins.clear();
+        assert!(streams.forgot_unnamed(1, &[], first), "its rows are signed twice");
+    }
+
     #[test]
     fn a_name_with_rows_is_never_started_again_whatever_befalls_its_record() {
         let events: [fn(&mut Streams); 4] = [|_| {}, readmit, crowd_out, Streams::forget_all];
