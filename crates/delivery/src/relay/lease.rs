@@ -76,7 +76,7 @@ pub(super) struct ByDatagram {
     pub counter: u32,
     /// The number of the last train.
     pub train: u8,
-    /// The last train of several fragments.
+    /// The last train of several fragments, whatever short ones have followed it.
     pub kept: Option<Kept>,
     /// What to send again of that.
     pub holes: Option<Holes>,

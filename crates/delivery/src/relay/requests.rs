@@ -124,7 +124,6 @@ impl<S: Source> Relay<S> {
         }
         (route.counter, route.path) = (want.counter, path);
         let is_chosen = std::mem::replace(&mut route.is_trial, want.is_trial) && !want.is_trial;
-        route.is_paused &= !is_chosen && !lacking.contains(&true);
         if is_loss {
             if want.holes.is_none() && want.entries.len() > 1 {
                 let lacked = want.entries.iter().zip(&lacking).filter(|(_, lacks)| **lacks);
@@ -136,9 +135,7 @@ impl<S: Source> Relay<S> {
             }
             route.note_loss(want.holes);
             let kept = route.kept.filter(|kept| {
-                kept.number == route.train
-                    && usize::from(kept.datagram_bytes) == route.datagram_bytes(now)
-                    && self.recent.has(*kept)
+                usize::from(kept.datagram_bytes) == route.datagram_bytes(now) && self.recent.has(*kept)
             });
             route.holes = want.holes.filter(|holes| kept.is_some_and(|kept| kept.number == holes.train));
             if route.holes.is_some() {
@@ -151,6 +148,8 @@ impl<S: Source> Relay<S> {
                 lease.filing = Filing::default();
             }
         }
+        // Holes do not ask for the next train, after which they could no longer be filled.
+        route.is_paused &= !is_chosen && !lacking.contains(&true);
         self.renew(slot, want, now);
         for (entry, lacks) in want.entries.iter().zip(lacking) {
             self.read_entry(slot, &Entry { lacking: lacks, ..*entry });

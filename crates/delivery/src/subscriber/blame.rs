@@ -63,8 +63,9 @@ impl Subscriber {
             self.queries.iter().map(|query| query.due).min().flatten(),
             contact.failed_under != contact.counter,
         );
-        // The train with a new key can be lost any number of times. And a loss that has been mended is over.
-        if is_repair && (lacks_key || due > contact.failed_before) {
+        // The train with a new key can be lost any number of times, and any number under the old one can come late.
+        // And a loss that has been mended is over.
+        if is_repair && (is_excused || due > contact.failed_before) {
             contact.failed_at = -NEVER;
         }
         if now - contact.failed_at >= LEASE {
@@ -94,7 +95,7 @@ impl Subscriber {
         if !matches!(contact.role, Role::Home | Role::Candidate) {
             return self.dismiss(index, now);
         }
-        let has_spoken = contact.link.as_ref().is_some_and(|link| link.has_spoken);
+        let has_spoken = contact.has_spoken();
         (contact.transport, contact.suspicion) = (Transport::Stream, (!has_spoken).then(|| rejection.into()));
         if contact.role == Role::Home {
             self.update_home(now);

@@ -1,7 +1,7 @@
 //! Lets a first window finish on a slow link, beside queries that have results.
 //!
 //! There a large piece makes the other results late, so another relay wins them. The old home then becomes the *carrier*:
-//! it keeps its stream for the first windows alone. The search goes on as if it were home, so it can hold nothing up.
+//! it keeps its stream, or its trains where no stream opens, for the first windows alone. The search goes on as if it were home, so it can hold nothing up.
 
 use tickproof_core::{NEVER, Nanos, SECOND};
 use tickproof_protocol::Request;
@@ -14,7 +14,7 @@ use crate::tuning::{HEARING, SLOWEST_PIECE_BYTES_PER_SECOND};
 impl Tracked {
     /// Until when a piece of its first window counts as under way on a stream.
     pub fn piece_comes_until(&self) -> Nanos {
-        if self.is_joining { self.large_until } else { -NEVER }
+        if self.is_joining { self.large_until.max(self.trains_until) } else { -NEVER }
     }
 }
 
@@ -23,28 +23,34 @@ impl Subscriber {
         self.contacts.iter().position(|contact| contact.role == Role::Carrier)
     }
 
-    /// Call when a stream has brought so many bytes, and is in the middle of a frame. Its first windows then count as
-    /// large, since a train from another relay would move the cursor from under their piece.
-    pub(super) fn note_part(&mut self, contact: usize, bytes: usize, now: Nanos) {
+    /// Call when a contact has brought so many bytes of a frame or a train that is not whole. On a stream, its first windows
+    /// then count as large, since a train from another relay would move the cursor from under their piece.
+    pub(super) fn note_part(&mut self, contact: usize, transport: Transport, bytes: usize, now: Nanos) {
         let place = match self.contacts[contact].role {
-            Role::Home if self.was_served() || self.contacts[contact].has_lease => {
-                AtHome::Asked(Transport::Stream)
-            }
+            Role::Home if self.was_served() || self.contacts[contact].has_lease => AtHome::Asked(transport),
             Role::Carrier => AtHome::Carried,
             _ => return,
         };
         let earned = bytes as Nanos * SECOND / SLOWEST_PIECE_BYTES_PER_SECOND;
         for query in self.queries.iter_mut().filter(|query| query.is_joining && query.at_home == place) {
-            query.large_until = (query.large_until.max(now) + earned).min(now + HEARING);
+            let until = match transport {
+                Transport::Stream => &mut query.large_until,
+                Transport::Datagrams if self.lacks_streams.is_some() => &mut query.trains_until,
+                Transport::Datagrams => continue,
+            };
+            *until = ((*until).max(now) + earned).min(now + HEARING);
         }
     }
 
     /// Lets go of home, whose place `winner` takes. It stays as the carrier of the pieces that it is sending.
     pub(super) fn relieve_home(&mut self, home: usize, winner: usize, now: Nanos) {
-        let winner = &self.contacts[winner];
-        let streamed = self.queries.iter_mut().filter(|it| it.at_home == AtHome::Asked(Transport::Stream));
+        let has_stream = self.contacts[home].has_spoken();
+        self.end_try(has_stream, now);
+        let place = AtHome::Asked(if has_stream { Transport::Stream } else { Transport::Datagrams });
+        let (winner, served) =
+            (&self.contacts[winner], self.queries.iter_mut().filter(|it| it.at_home == place));
         let (kept, dropped): (Vec<_>, Vec<_>) =
-            streamed.partition(|it| now < it.piece_comes_until() && !winner.asked.contains(&it.id));
+            served.partition(|it| now < it.piece_comes_until() && !winner.asked.contains(&it.id));
         if kept.is_empty() || self.has_carrier || self.home.is_leaving {
             return self.dismiss(home, now);
         }
@@ -53,6 +59,10 @@ impl Subscriber {
         self.contacts[home].asked = kept.iter().map(|query| query.id).collect();
         kept.into_iter().for_each(|query| query.at_home = AtHome::Carried);
         (self.contacts[home].role, self.has_carrier) = (Role::Carrier, true);
+        if !has_stream {
+            // Its next Want drops the other queries. One that left now would have the train start again.
+            return self.close_link(home);
+        }
         self.say_bye(home);
         if !frames.is_empty() {
             self.write(home, frames);
@@ -73,7 +83,8 @@ impl Subscriber {
             self.dismiss(carrier, now);
         }
         for query in self.queries.iter_mut().filter(|query| query.at_home == AtHome::Carried) {
-            (query.at_home, query.streamed_until) = (AtHome::Unasked, Some(now));
+            (query.at_home, query.streamed_until) =
+                (AtHome::Unasked, self.lacks_streams.is_none().then_some(now));
         }
         (self.has_carrier, self.home.is_outdated) = (false, true);
     }

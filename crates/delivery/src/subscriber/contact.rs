@@ -199,6 +199,11 @@ impl Contact {
         if self.link.is_some() { self.timeout() } else { (self.round_trip + MARGIN).max(ANSWER_TIME) }
     }
 
+    /// Whether it has a connection that has brought something.
+    pub fn has_spoken(&self) -> bool {
+        self.link.as_ref().is_some_and(|link| link.has_spoken)
+    }
+
     /// Whether it has a connection that has brought nothing yet, and still may.
     pub fn is_dialling(&self, now: Nanos) -> bool {
         self.link.as_ref().is_some_and(|link| !link.has_spoken && now - link.opened_at < OPENING)

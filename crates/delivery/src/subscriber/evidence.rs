@@ -149,6 +149,12 @@ impl Subscriber {
                 self.weigh_first_windows(origin.contact, bytes, now);
                 self.pull(origin.contact, now);
             }
+        } else if self.carrier() == Some(origin.contact)
+            && advice.more
+            && effect == Effect::Useful
+            && origin.transport == Transport::Datagrams
+        {
+            self.send_want(origin.contact, None, now);
         }
         Ok(effect)
     }
@@ -407,6 +413,8 @@ impl Subscriber {
                     self.pass_over(origin.contact, now);
                 }
             }
+            // A train can come twice.
+            Role::Carrier if origin.transport == Transport::Datagrams && !is_ahead => {}
             Role::Rival | Role::Carrier => self.dismiss(origin.contact, now),
             _ => {}
         }

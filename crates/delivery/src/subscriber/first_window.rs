@@ -4,11 +4,14 @@
 use tickproof_core::evidence::{Bundle, Claim};
 use tickproof_core::query::Filter;
 use tickproof_core::{Nanos, QueryId};
+use tickproof_protocol::Request;
 
 use super::Subscriber;
 use super::contact::Transport;
 use super::query::AtHome;
-use crate::tuning::{ANSWER_TIME, FIRST_WINDOW_TRAINS, HEARING, LONGEST_WAIT, PIECE_TIME, TRAIN_BYTES};
+use crate::tuning::{
+    ANSWER_TIME, FIRST_WINDOW_TRAINS, HEARING, LONGEST_WAIT, PATIENT, PIECE_TIME, TRAIN_BYTES,
+};
 
 impl Subscriber {
     /// Call after home's train with this `bundle`, if more is to come. Each query is weighed once.
@@ -24,51 +27,62 @@ impl Subscriber {
                 self.queries[index].was_weighed = true;
                 let is_long = trains > FIRST_WINDOW_TRAINS && trains * round_trip > ANSWER_TIME as f64;
                 if is_long && !self.home.deadline.is_full {
-                    self.queries[index].streamed_until.get_or_insert(now);
-                    (self.home.is_outdated, self.home.trains_again_at) = (true, Some(now + PIECE_TIME));
+                    self.try_stream(home, index, PIECE_TIME, now);
                 }
             }
         }
     }
 
     /// Call when home must be asked for more of a train, or for the next. Beside other queries, a slow link's trains may
-    /// never add up: they are lost in part, and each move starts the count again. The path may pass no stream, so the tries grow rarer.
-    /// Says whether home must be told of a change.
-    pub(super) fn stream_slow_windows(&mut self, now: Nanos) -> bool {
-        if self.queries.len() == 1 {
-            return false;
-        }
+    /// never add up: they are lost in part, and each move starts the count again. Says whether home must be told of a change.
+    pub(super) fn stream_slow_windows(&mut self, home: usize, now: Nanos) -> bool {
         let mut has_moved = false;
-        for query in &mut self.queries {
-            let began_at = query.added_at.max(query.changed_at);
-            if query.is_joining
+        for index in 0..self.queries.len() {
+            let query = &self.queries[index];
+            if self.queries.len() > 1
+                && query.is_joining
                 && query.at_home == AtHome::Asked(Transport::Datagrams)
-                && now > query.stays_on_trains_until.max(began_at + LONGEST_WAIT)
+                && now > query.added_at.max(query.changed_at) + LONGEST_WAIT
             {
-                (query.streamed_until, query.was_weighed) = (Some(now), true);
-                (self.home.is_outdated, self.home.trains_again_at) = (true, Some(now + HEARING));
-                query.stays_on_trains_until = now + HEARING + (now - began_at);
-                has_moved = true;
+                has_moved |= self.try_stream(home, index, HEARING, now);
             }
         }
         has_moved
     }
 
-    /// Call when the stream has had its time to open. The path may pass only datagrams.
-    pub(super) fn check_first_windows(&mut self, home: usize, now: Nanos) {
-        if self.contacts[home].link.as_ref().is_some_and(|link| link.has_spoken) {
-            self.home.trains_again_at = None;
+    /// Moves a query to home's stream, and says so. It returns unless that opens within `patience`.
+    /// Once one has not, queries stay on their trains, and a connection is only tried beside those now and then.
+    pub(super) fn try_stream(&mut self, home: usize, index: usize, patience: Nanos, now: Nanos) -> bool {
+        let Some(try_at) = self.lacks_streams else {
+            let query = &mut self.queries[index];
+            query.streamed_until.get_or_insert(now);
+            (query.was_weighed, query.tries_stream) = (true, true);
+            (self.home.is_outdated, self.home.trains_again_at) = (true, Some(now + patience));
+            return true;
+        };
+        if now >= try_at && self.contacts[home].link.is_none() {
+            let mut frames = self.open_link(home, now);
+            Request::Ping(0).encode_frame(&mut frames);
+            self.write(home, frames);
+            (self.lacks_streams, self.home.trains_again_at) =
+                (Some(now + PATIENT.longest), Some(now + HEARING));
         }
-        self.return_first_windows(now);
+        false
     }
 
-    /// Has the first windows that were just moved to a stream carry on by datagram.
-    pub(super) fn return_first_windows(&mut self, now: Nanos) {
-        if self.home.trains_again_at.take().is_some() {
-            for query in self.queries.iter_mut().filter(|query| query.is_joining && query.was_weighed) {
-                query.streamed_until = None;
-            }
-            self.update_home(now);
+    /// Call when the stream has had its time to open, or has closed. The path may pass only datagrams, so the queries
+    /// that were just moved to it carry on by datagram unless it `has_spoken`.
+    pub(super) fn end_try(&mut self, has_spoken: bool, now: Nanos) {
+        if self.home.trains_again_at.take().is_none() {
+            return;
+        }
+        self.home.is_outdated = true;
+        if !has_spoken {
+            self.lacks_streams.get_or_insert(now);
+        }
+        for query in &mut self.queries {
+            let was_moved = std::mem::take(&mut query.tries_stream);
+            query.streamed_until.take_if(|_| was_moved && !has_spoken);
         }
     }
 

@@ -11,8 +11,8 @@ use super::query::{AtHome, Tracked};
 use super::send::Room;
 use super::timers::Survey;
 use crate::tuning::{
-    ANSWER_TIME, DRAIN_SPREAD, LONGEST_ROUND_TRIP, LONGEST_WAIT, MARGIN, MAX_PULLS, PATIENT, PIECE_TIME,
-    QUERY_TIME, RENEWAL,
+    ANSWER_TIME, DRAIN_SPREAD, HEARING, LONGEST_ROUND_TRIP, LONGEST_WAIT, MARGIN, MAX_PULLS, PATIENT,
+    PIECE_TIME, QUERY_TIME, RENEWAL,
 };
 
 /// Beside its contact, what is known of home.
@@ -40,7 +40,7 @@ pub(super) struct Home {
     offer_pause: Nanos,
     /// Trains in a row that had to be asked for.
     pub pulls: u8,
-    /// When first windows that were moved to its stream return, unless that has brought something.
+    /// When its stream is given up and the queries that were just moved there return, unless it has brought something.
     pub trains_again_at: Option<Nanos>,
     /// Whether anything from it has verified.
     pub has_served: bool,
@@ -140,7 +140,10 @@ impl Subscriber {
 
         let dropped = std::mem::take(&mut self.home.dropped);
         if transport == Transport::Datagrams && counts[Transport::Stream as usize] == 0 {
-            self.close_link(home);
+            // One that is only being tried has no query.
+            if self.lacks_streams.is_none() || self.home.trains_again_at.is_none() {
+                self.close_link(home);
+            }
         } else if !streamed.is_empty() || !dropped.is_empty() || self.contacts[home].link.is_none() {
             let mut frames = Vec::new();
             dropped.iter().for_each(|query| Request::Drop(query.0).encode_frame(&mut frames));
@@ -213,15 +216,17 @@ impl Subscriber {
     pub(super) fn pull(&mut self, home: usize, now: Nanos) {
         self.home.pulls = self.home.pulls.saturating_add(1);
         self.home.repairs = 0;
-        self.stream_slow_windows(now);
+        self.stream_slow_windows(home, now);
         // On a slow link a first window needs a stream's congestion control.
         let is_slow =
             now - self.home.asked_at > PIECE_TIME && self.queries.iter().all(|query| query.is_joining);
         if self.home.pulls > MAX_PULLS || is_slow {
-            for query in self.queries.iter_mut().filter(|query| query.has_gap) {
-                query.streamed_until.get_or_insert(now);
+            for index in 0..self.queries.len() {
+                if self.queries[index].has_gap {
+                    self.try_stream(home, index, HEARING, now);
+                }
             }
-            (self.home.pulls, self.home.is_outdated) = (0, true);
+            self.home.pulls = 0;
         }
         if self.home.is_outdated {
             self.home.is_owed_want = true;

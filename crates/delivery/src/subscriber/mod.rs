@@ -83,6 +83,8 @@ pub struct Subscriber {
     heard_at: Nanos,
     /// Whether a connection has ever brought anything.
     has_streamed: bool,
+    /// While no connection has opened since one that a query was moved to failed to, when to try the next.
+    lacks_streams: Option<Nanos>,
     /// Whether queries are left to a [carrier].
     has_carrier: bool,
     /// How long that of the last home took to do so. One that is turned away may have been kept waiting for the load's sake.
@@ -125,6 +127,7 @@ impl Subscriber {
             datagrams,
             heard_at: -NEVER,
             has_streamed: false,
+            lacks_streams: None,
             has_carrier: false,
             opening: 0,
             has_key: false,

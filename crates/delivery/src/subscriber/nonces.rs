@@ -31,6 +31,13 @@ impl Nonces {
         self.is_urgent = is_urgent;
     }
 
+    /// Call while a query waits for an answer in order to start. The pauses after slow answers are only for a better bound.
+    pub fn for_start(&mut self, now: Nanos) {
+        if self.asked_at.is_none() {
+            self.ask_at = self.ask_at.min(now);
+        }
+    }
+
     /// Whether lateness by the bound cannot be relied on.
     pub fn is_unsure(&self) -> bool {
         self.is_urgent || self.is_loose

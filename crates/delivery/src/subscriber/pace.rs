@@ -179,7 +179,8 @@ impl Subscriber {
         } else if !survey.is_urgent && !is_joiner && self.home().is_some() {
             self.queries.iter().map(Tracked::piece_comes_until).max().unwrap_or(-NEVER)
         } else {
-            self.contacts.iter().filter(|_| is_joiner).map(coming_until).max().unwrap_or(-NEVER)
+            let trains = self.queries.iter().map(|query| query.trains_until);
+            self.contacts.iter().map(coming_until).chain(trains).filter(|_| is_joiner).max().unwrap_or(-NEVER)
         }
     }
 

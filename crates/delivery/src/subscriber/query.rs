@@ -27,8 +27,10 @@ pub(super) struct Tracked {
     pub large_until: Nanos,
     /// Whether a train has shown how large its first window is.
     pub was_weighed: bool,
-    /// Before this, a slow first window is not moved to a stream again.
-    pub stays_on_trains_until: Nanos,
+    /// Whether it has just been moved to a stream, which may not open.
+    pub tries_stream: bool,
+    /// Until when the trains of its first window count as under way, if no stream opens for it.
+    pub trains_until: Nanos,
     /// Whether home is known to be past its cursor, or waits to be asked.
     pub has_gap: bool,
     /// The cursor that home's stream was last sent back to. A stream loses nothing, so once is enough.
@@ -77,7 +79,8 @@ impl Tracked {
             streamed_until: None,
             large_until: 0,
             was_weighed: false,
-            stays_on_trains_until: 0,
+            tries_stream: false,
+            trains_until: 0,
             has_gap: false,
             rewound_to: None,
             changed_at: -NEVER,

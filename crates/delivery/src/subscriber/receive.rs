@@ -74,7 +74,7 @@ impl Subscriber {
         self.counts.bytes += bytes.len() as u64;
         contact.bytes += bytes.len() as u64;
         if let Some(link) = contact.link.as_mut().filter(|link| !link.has_spoken) {
-            (link.has_spoken, self.has_streamed) = (true, true);
+            (link.has_spoken, self.has_streamed, self.lacks_streams) = (true, true, None);
             // The handshake and the request took a round trip each, and a nonce half an epoch more. A rival waited for
             // its epoch, and is no further than home if it wins.
             let for_nonce = if contact.has_nonce && contact.asked.is_empty() {
@@ -102,7 +102,7 @@ impl Subscriber {
         }
         self.read_stream(index, bytes, now);
         if self.contacts[index].unread_bytes() > 0 {
-            self.note_part(index, bytes.len(), now);
+            self.note_part(index, Transport::Stream, bytes.len(), now);
         }
         self.follow_up(now);
     }
@@ -148,8 +148,9 @@ impl Subscriber {
 
     /// A home that serves other queries by datagram stays home.
     fn end_stream(&mut self, contact: usize, reason: &str, now: Nanos) {
-        if self.contacts[contact].role == Role::Home {
-            self.return_first_windows(now);
+        if self.contacts[contact].role == Role::Home && self.home.trains_again_at.is_some() {
+            self.end_try(false, now);
+            self.update_home(now);
         }
         let has_datagrams =
             self.queries.iter().any(|query| query.at_home == AtHome::Asked(Transport::Datagrams));
@@ -215,8 +216,8 @@ impl Subscriber {
             self.tell(index, Transport::Datagrams, &Request::Echo(fragment.train));
         }
         let origin = Origin { contact: index, transport: Transport::Datagrams, was_repaired: false };
-        let epoch = self.verifier.clock().span(1);
-        self.contacts[index].partial.take_if(|partial| partial.is_spent(fragment, epoch, now));
+        let (timeout, epoch) = (self.contacts[index].timeout(), self.verifier.clock().span(1));
+        self.contacts[index].partial.take_if(|partial| partial.is_spent(fragment, timeout, epoch, now));
         if fragment.count == 1 {
             self.read_train(origin, fragment.bytes, now);
         } else if self.contacts[index].joined.is_some_and(|joined| joined.has(fragment, now)) {
@@ -228,6 +229,7 @@ impl Subscriber {
             self.read_train(Origin { was_repaired, ..origin }, &bytes, now);
         } else {
             self.note_life(index);
+            self.note_part(index, Transport::Datagrams, fragment.bytes.len(), now);
             return self.contacts[index]
                 .partial
                 .as_ref()
@@ -348,7 +350,7 @@ impl Subscriber {
                 self.home.is_outdated = true;
             }
             Role::Candidate if self.contacts[contact].link.is_none() => self.ask_by_stream(contact, now),
-            Role::Rival => self.dismiss(contact, now),
+            Role::Rival | Role::Carrier => self.dismiss(contact, now),
             _ => {}
         }
     }

@@ -267,7 +267,9 @@ impl Subscriber {
         let timetable = self.timetable(now).map(|timetable| timetable.for_candidates());
         let (active_at, timeout) = self.activity();
         let since = |query: &Tracked| query.overdue_at(timetable, active_at, timeout);
-        let fits = |room: &mut Room, query: &Tracked| now >= query.large_until && room.take(query);
+        let fits = |room: &mut Room, query: &Tracked| {
+            now >= query.large_until.max(query.piece_comes_until()) && room.take(query)
+        };
         let mut overdue = Vec::from_iter(self.queries.iter().filter(|query| since(query) <= now));
         overdue
             .sort_by_cached_key(|it| (it.is_aside, it.refusals, !fits(&mut Room::default(), it), since(it)));
@@ -288,7 +290,10 @@ impl Subscriber {
         let (steps, count) = (self.search.steps, self.relays.count().max(1) as u32);
         let datagrams_work = now - self.heard_at < LEASE;
         // A train from another relay would move the cursor from under a first window's large piece, however slow it is.
-        let is_streaming = self.home().is_some_and(|home| self.contacts[home].link.is_some())
+        let is_streaming = self
+            .home()
+            .map(|home| &self.contacts[home])
+            .is_some_and(|home| home.has_spoken() || home.is_dialling(now))
             && self
                 .queries
                 .iter()

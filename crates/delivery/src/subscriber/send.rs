@@ -59,23 +59,26 @@ impl Subscriber {
 
     /// Sends a Want by datagram, which lists all that the contact is to serve that way.
     pub(super) fn send_want(&mut self, index: usize, cookie: Option<Cookie>, now: Nanos) {
-        let (is_probe, contact) = (self.needs_stream(index, now), &mut self.contacts[index]);
-        // A kept cookie could open a new lease unnoticed, whose trains would have the numbers of the old one's.
-        let (repeats, cookie) =
-            (cookie.is_some(), cookie.or(contact.cookie.filter(|_| contact.partial.is_none())));
-        let holes =
-            contact.partial.as_mut().filter(|partial| partial.is_due(now)).map(|partial| partial.ask());
-        contact.cookies = if cookie.is_some() { contact.cookies + 1 } else { 0 };
-        (contact.counter, contact.cookie_since) =
-            (contact.counter + 1, (contact.cookies < MAX_COOKIES).then_some(now));
-        contact.has_lease |= cookie.is_some();
-        let is_home = contact.role == Role::Home;
+        let is_home = self.contacts[index].role == Role::Home;
         let by_datagram = |query: &&Tracked| query.at_home == AtHome::Asked(Transport::Datagrams);
         let ids = if is_home {
             self.queries.iter().filter(by_datagram).map(|query| query.id).collect()
         } else {
-            contact.asked.clone()
+            self.contacts[index].asked.clone()
         };
+        // Without the holes of a train that is still coming, the relay would start it again.
+        let names_holes = self.contacts[index].partial.as_ref().is_some_and(|partial| {
+            partial.is_due(now) || self.entries(index, &ids, None, now).iter().any(|entry| entry.lacking)
+        });
+        let (is_probe, contact) = (self.needs_stream(index, now), &mut self.contacts[index]);
+        // A kept cookie could open a new lease unnoticed, whose trains would have the numbers of the old one's.
+        let (repeats, cookie) =
+            (cookie.is_some(), cookie.or(contact.cookie.filter(|_| contact.partial.is_none())));
+        let holes = contact.partial.as_mut().filter(|_| names_holes).map(|partial| partial.ask(now));
+        contact.cookies = if cookie.is_some() { contact.cookies + 1 } else { 0 };
+        (contact.counter, contact.cookie_since) =
+            (contact.counter + 1, (contact.cookies < MAX_COOKIES).then_some(now));
+        contact.has_lease |= cookie.is_some();
         let header = Want { cookie, holes, ..self.header(index, &ids, repeats, now) };
         let entries = if is_probe { Vec::new() } else { self.entries(index, &ids, holes, now) };
         let is_lacking = entries.iter().any(|entry| entry.lacking);

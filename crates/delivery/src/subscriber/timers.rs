@@ -21,7 +21,7 @@ enum Timer {
     Edit,
     /// Offers home again what it has declined for a reason that may have passed.
     Offer,
-    /// Takes first windows back from a stream that has not opened.
+    /// Takes queries back from a stream that has not opened.
     Trains(usize),
     /// Starts to count how long something has been overdue.
     Notice,
@@ -91,7 +91,10 @@ impl Subscriber {
                 Timer::Report => self.report_wait(),
                 Timer::Edit => self.update_home(now),
                 Timer::Offer => self.offer_again(now),
-                Timer::Trains(home) => self.check_first_windows(home, now),
+                Timer::Trains(home) => {
+                    self.end_try(self.contacts[home].has_spoken(), now);
+                    self.update_home(now);
+                }
                 Timer::Notice => {
                     self.search.noticed_at = Some(now);
                     if self.search.pace.queued_until.is_none() {
@@ -101,7 +104,7 @@ impl Subscriber {
                 }
                 Timer::Fetch(contact) => self.fetch(contact, now),
                 Timer::Place(contact) => self.keep_place(contact, now),
-                Timer::Holes(home) if self.home() == Some(home) && self.stream_slow_windows(now) => {
+                Timer::Holes(home) if self.home() == Some(home) && self.stream_slow_windows(home, now) => {
                     self.update_home(now)
                 }
                 Timer::Holes(contact) => self.ask_for_holes(contact, now),
@@ -156,6 +159,9 @@ impl Subscriber {
         let is_doubtful = self.verifier.clock().is_doubtful(now)
             && !(self.home.deadline.was_late_once(now) && now < self.verifier.clock().expiry());
         self.nonces.review(survey.is_unstarted || is_doubtful, now);
+        if survey.is_unstarted {
+            self.nonces.for_start(now);
+        }
         survey.overdue_at = survey
             .overdue_at
             .min(self.nonces.overdue_at(!survey.is_unstarted && now < self.verifier.clock().expiry()));

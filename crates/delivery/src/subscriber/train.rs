@@ -22,7 +22,8 @@ pub(super) struct Partial {
     began_at: Nanos,
     /// When to ask for the rest, if that has not been done since the last fragment.
     pub ask_at: Nanos,
-    was_asked_for: bool,
+    /// When that was last done.
+    asked_at: Option<Nanos>,
 }
 
 /// A train that has just been repaired. If a fragment was only late, its second copy is still to come, and would look like
@@ -69,7 +70,7 @@ impl Partial {
                 lengths,
                 began_at: now,
                 ask_at: now,
-                was_asked_for: false,
+                asked_at: None,
             })
         });
         if held.missing >> index & 1 == 1 {
@@ -78,14 +79,14 @@ impl Partial {
             held.missing &= !(1 << index);
             held.ask_at = now + held.patience(index, now);
         }
-        let Self { mut bytes, lengths, was_asked_for, .. } = *partial.take_if(|held| held.missing == 0)?;
+        let Self { mut bytes, lengths, asked_at, .. } = *partial.take_if(|held| held.missing == 0)?;
         let mut end = 0;
         for (start, length) in (0..).step_by(MAX_DATAGRAM_BYTES).zip(lengths) {
             bytes.copy_within(start..start + usize::from(length), end);
             end += usize::from(length);
         }
         bytes.truncate(end);
-        Some((bytes, was_asked_for))
+        Some((bytes, asked_at.is_some()))
     }
 
     /// How long to wait for another fragment, now that the one at `index` has come.
@@ -105,18 +106,20 @@ impl Partial {
         self.ask_at <= now || self.ask_at == NEVER
     }
 
-    /// Whether it must be forgotten now that `next` has come, before another train has its number. A relay fills the holes
-    /// of its last train only. Trains may also have passed unheard, at about one in an `epoch`.
-    pub fn is_spent(&self, next: &Fragment<'_>, epoch: Nanos, now: Nanos) -> bool {
+    /// Whether it must be forgotten now that `next` has come, before another train has its number. A relay that has gone on
+    /// may no longer fill its holes, and has then let `timeout` pass. Trains may also have passed unheard, at about one in an `epoch`.
+    pub fn is_spent(&self, next: &Fragment<'_>, timeout: Nanos, epoch: Nanos, now: Nanos) -> bool {
         // Probes and pongs have no place among the trains.
         let ahead = if (next.train, next.count) == (0, 1) { 0 } else { next.train.wrapping_sub(self.number) };
-        ((1..HALF_OF_NUMBERS).contains(&ahead) && self.is_due(now))
+        let is_unanswered = self.ask_at == NEVER && self.asked_at < Some(now - timeout);
+        let least_ahead = if is_unanswered { 1 } else { HALF_OF_NUMBERS / 2 };
+        (least_ahead..HALF_OF_NUMBERS).contains(&ahead)
             || now - self.began_at > epoch * Nanos::from(HALF_OF_NUMBERS)
     }
 
     /// What to ask for.
-    pub fn ask(&mut self) -> Holes {
-        (self.ask_at, self.was_asked_for) = (NEVER, true);
+    pub fn ask(&mut self, now: Nanos) -> Holes {
+        (self.ask_at, self.asked_at) = (NEVER, Some(now));
         Holes { train: self.number, missing: self.missing }
     }
 }

@@ -5,7 +5,7 @@ use tickproof_delivery::Choice;
 use tickproof_liar::Mode;
 use tickproof_protocol::{KnownRelays, RelayList};
 use tickproof_sim::judge::{assert_current, assert_safe, assert_well};
-use tickproof_sim::net::{Impairment, Line};
+use tickproof_sim::net::{End, Impairment, Line};
 use tickproof_sim::{Trading, World, ms};
 
 use crate::support::*;
@@ -126,6 +126,32 @@ fn nor_without_connections_if_each_is_repaired() {
     }
     assert!(world.net.lines[0].damaged.values().any(|damaged| *damaged > 1));
     assert_eq!((blames(&world), never_stale(&world)), (0, true));
+}
+
+/// The answer to a running subscriber's nonce is held up until the key has changed, and then comes several times.
+#[test]
+fn nor_for_late_trains_under_a_key_that_has_since_been_retired() {
+    let mut world = started(true, 1);
+    world.join(&[EVERY_SECOND]);
+    world.net.accesses[0].blocks_connections = true;
+    world.run(3000);
+    let nonces = world.relays[0].nonces;
+    while world.relays[0].nonces == nonces {
+        world.run(1);
+    }
+    (world.net.tap, world.net.lines[0].impairment.loss) = (Some(Vec::new()), 1.0);
+    world.run(150);
+    let late = Vec::from_iter(world.net.tap.take().unwrap().into_iter().filter(|it| it.to == End::User));
+    world.net.lines[0].impairment.loss = 0.0;
+    world.exchange.rotate_key();
+    world.run(3000);
+    for _ in 0..5 {
+        late.iter().for_each(|datagram| world.net.send(datagram.clone()));
+        world.run(100);
+    }
+    world.run(5000);
+    assert_eq!((late.is_empty(), blames(&world)), (false, 0));
+    assert_well(&world);
 }
 
 /// A known issue: only a connection can tell that from a lie.

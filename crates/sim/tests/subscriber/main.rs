@@ -5,6 +5,7 @@ mod datagrams;
 mod exits;
 mod forgers;
 mod greed;
+mod honest;
 mod known_issues;
 mod large;
 mod paths;

@@ -108,3 +108,20 @@ fn a_browser_that_gets_no_connection_is_told() {
     world.run(10_000);
     assert!(matches!(world.users[0].events[..], [(_, Event::Unreachable { .. })]));
 }
+
+/// Every answer to a nonce is slow on this path, so the subscriber has come to ask for them seldom.
+#[test]
+fn a_query_that_is_added_on_a_far_path_starts_at_once() {
+    for datagrams in [true, false] {
+        let mut world = started(datagrams, 1);
+        delay(&mut world, 0, 300);
+        world.join(&[VWAP]);
+        for _ in 0..4 {
+            world.run(25_000);
+            world.subscribe(0, EVERY_SECOND, Start::Now);
+        }
+        world.run(5000);
+        let waits = Vec::from_iter(world.users[0].queries[1..].iter().map(|query| query.first_wait()));
+        assert!(waits.iter().all(|wait| *wait < ms(3000)), "datagrams: {datagrams}, {waits:?}");
+    }
+}

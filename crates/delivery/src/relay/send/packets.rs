@@ -28,7 +28,7 @@ impl<S: Source> Relay<S> {
                 self.frames.truncate(Train::capacity(datagram_bytes));
                 route.train = route.train.wrapping_add(1);
                 let train = Train { number: route.train, bytes: &self.frames, datagram_bytes };
-                route.kept = (train.count() > 1).then(|| self.recent.keep(&train));
+                route.kept = (train.count() > 1).then(|| self.recent.keep(&train)).or(route.kept);
                 self.packets.clear();
                 let whole = Holes { train: train.number, missing: (1 << train.count()) - 1 };
                 let slice = route.take_slice(whole, self.rate.slice_bytes());
