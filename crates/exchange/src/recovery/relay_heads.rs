@@ -12,6 +12,7 @@ use tickproof_feed::{CallError, Report, Visit};
 use tickproof_forest::View;
 use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
+use crate::recovery::newest_page::is_of_later_timeline;
 use crate::recovery::state::Recovery;
 use crate::recovery::witnesses;
 
@@ -126,7 +127,7 @@ pub(crate) enum Finding {
     Nothing,
     /// This node has built the same, and the log has not recorded it.
     Unrecorded,
-    /// It is past the log, or differs from an epoch that is not signed yet.
+    /// It is past the log or of a later timeline, or differs from an epoch that is not signed yet.
     Lacking,
     /// It differs from a signed epoch.
     Contradicted,
@@ -144,6 +145,9 @@ pub(crate) async fn compare(node: &Recovery, head: &Head) -> Finding {
         return Finding::Contradicted;
     }
     let is_signed = node.outlet.view().is_some_and(|view| head.epoch < view.end());
+    if is_signed && node.outlet.view().is_some_and(|view| is_of_later_timeline(&view, head)) {
+        return Finding::Lacking;
+    }
     let own = match node.agreement.own_head(head.epoch) {
         None if is_signed => node.outlet.signed_head(head.epoch).await,
         recent => recent,

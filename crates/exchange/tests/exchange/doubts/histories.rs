@@ -11,7 +11,7 @@ use tickproof_forest::{FileId, Kind, PAGE_EPOCHS};
 use super::witnesses::take_images;
 use crate::cluster::{Cluster, PATIENCE, QUIET, eventually, fresh_addresses};
 use crate::fronted::Fronted;
-use crate::relay::{Relay, first_start, stale_relay};
+use crate::relay::{Relay, first_start, stale_relay, stuck_relay};
 use crate::restores::{put_back, start_all};
 use crate::scene::{ALL, Scene};
 
@@ -173,18 +173,29 @@ fn a_history_that_was_given_up_is_not_taken_back_for_answering_first() {
     assert_eq!(scene.cluster.recovered().unwrap().trades, 10);
 }
 
-/// Both histories have eight trades, so the count does not show that the log's streams are of the other.
 #[test]
 #[ignore = "long"]
 fn nor_does_a_member_that_was_given_up_bring_it_back() {
+    restore_beside_a_member_that_was_given_up(false);
+}
+
+#[test]
+#[ignore = "long"]
+fn not_even_beside_a_relay_that_has_fewer_epochs_of_the_present_one() {
+    restore_beside_a_member_that_was_given_up(true);
+}
+
+/// Both histories have eight trades, so the count does not show that the log's streams are of the other.
+fn restore_beside_a_member_that_was_given_up(has_short_relay: bool) {
     let stale_address = fresh_addresses().address;
     let mut scene = Scene::start(std::slice::from_ref(&stale_address));
     let stale = listening(&scene.cluster, 0);
     scene.stop_relay();
-    scene.cluster.stream("given up").publish(3);
+    let lost = scene.cluster.stream("given up").publish(3).epoch;
     scene.cluster.wait_for_compaction();
     drop(stale);
     scene.cluster.kill(&ALL);
+    scene.cluster.witness.lock().wanted = Some((lost + 1, None));
     scene.restart_relay();
     scene.cluster.witness.lock().may_branch = true;
     let Scene { cluster, backup, .. } = &mut scene;
@@ -199,7 +210,9 @@ fn nor_does_a_member_that_was_given_up_bring_it_back() {
     cluster.wait_for_compaction();
 
     scene.lose(&[0, 1]);
-    let _stale = listening(&scene.cluster, 0);
+    let short = scene.cluster.witness.lock().wanted.take().unwrap().1.unwrap();
+    let _short = has_short_relay.then(|| stuck_relay(&scene.cluster, &stale_address, short));
+    let _stale = (!has_short_relay).then(|| listening(&scene.cluster, 0));
     scene.cluster.witness.lock().may_replay_lost = true;
     scene.cluster.restart(2);
     scene.restore(&[0, 1]);
