@@ -1,6 +1,7 @@
 """One relay stops soon after the backup, and the other deletes what comes next. So a restore leaves a gap.
 
-The stopped relay's trades must reach `salvage/`, even those of the page that it never finished.
+The key has changed since, so the stopped relay's trades must reach `salvage/`, even those of the page that it
+never finished.
 """
 
 import json
@@ -23,6 +24,7 @@ def scene():
             (ack,) = rig.publish([ref])
         need(rig.trades(ack["epoch"], ack["epoch"], "--relay", stopped.address), "the trade at the relay")
         stopped.kill(signal.SIGTERM)
+        rig.must("keys", "rotate", "--operator", rig.operator)
         for number in range(80):
             rig.publish([f"deleted {number}"])
             time.sleep(0.15)
@@ -31,7 +33,9 @@ def scene():
         capped = rig.run("recover", "--operator", rig.operator, "--salvage-gib", 0, timeout=25)
         if capped.returncode != OVERSTAYED or "--salvage-gib" not in capped.stderr:
             return f"the recovery does not wait at the limit: {capped.stdout} {capped.stderr}"
-        say(rig.recover().stdout)
+        say((done := rig.recover()).stdout)
+        if "earlier times may be refused" not in done.stderr:
+            return f"the gap's cost is not reported: {done.stderr}"
         printed = rig.must("salvage", "--operator", rig.operator, *sorted(rig.home.glob("salvage/*.trades")))
         refs = [json.loads(line)["ref"] for line in printed.stdout.splitlines()]
         if refs[:2] != ["in a file", "in the open page"]:

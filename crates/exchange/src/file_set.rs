@@ -59,6 +59,12 @@ impl FileSet {
         format!("{} history {files} from between {} and {}", self.len(), time(start), time(end))
     }
 
+    /// The same for a gap. The proofs of earlier epochs can pass through its summaries.
+    pub fn describe_gap(&self, feed: &Feed) -> String {
+        let cuts_off = self.summaries.last().is_some_and(|pages| pages.start > 0);
+        self.describe(feed) + if cuts_off { ", so queries of earlier times may be refused too" } else { "" }
+    }
+
     pub(crate) fn contains(&self, id: FileId) -> bool {
         [&self.summaries, &self.trades][id.kind as usize].contains(&id.page)
     }

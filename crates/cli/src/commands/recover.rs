@@ -88,7 +88,7 @@ fn report(operator: &Operator, without: &[String], recovered: Recovered) -> Resu
         outln!("{} still verifies the recordings that you have from before.", former.display())?;
     }
     if !gap.is_empty() {
-        errln!("warning: the history has a gap: no member has {}", gap.describe(operator.feed()));
+        errln!("warning: the history has a gap: no member has {}", gap.describe_gap(operator.feed()));
     }
     if let Some(dir) = salvaged.first().and_then(|file| file.path.parent()) {
         let dir = dir.display();

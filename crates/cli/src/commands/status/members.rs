@@ -80,7 +80,7 @@ impl Members {
                 }
             };
         let rows = statuses.iter().zip(&inventories).map(row).collect();
-        Self { rows, gap: gap.map(|gap| gap.describe(feed)), witnesses, risk, warnings }
+        Self { rows, gap: gap.map(|gap| gap.describe_gap(feed)), witnesses, risk, warnings }
     }
 }
 
