@@ -1,0 +1,67 @@
+"""One member is down and the feed halts, in each way that the manual lists. Each of its remedies must end that halt."""
+
+import signal
+
+from audit.scenes.rig import Rig, false_clock, main, need, say, until
+
+
+def scene():
+    with Rig(relays=1, settings="epoch_ms = 50") as rig:
+        (down, second, third), (relay,) = rig.members, rig.relays
+        clock, acked = rig.dir / "clock", []
+        second.env = false_clock(clock, monotonic=False)
+
+        def is_halted():
+            signed = relay.metric("feed_epochs")
+            return not until(lambda: relay.metric("feed_epochs") != signed, 2)
+
+        def crash():
+            second.kill()
+            second.start()
+
+        def stop_both():
+            for node in second, third:
+                node.kill(signal.SIGTERM)
+            second.start()
+            third.start()
+
+        def lose_disk():
+            second.kill()
+            second.wipe()
+            second.start()
+
+        def vouch():
+            for node in second, third:
+                node.kill()
+                node.start("--vouch")
+
+        def vouch_and_recover():
+            vouch()
+            rig.recover()
+
+        def skew():
+            clock.write_text("+1\n")
+
+        def set_right():
+            clock.write_text("+0\n")
+
+        plays = [(halt, remedy) for halt in (crash, stop_both) for remedy in (down.start, vouch)]
+        plays += [(lose_disk, down.start), (lose_disk, vouch_and_recover), (skew, set_right), (skew, down.start)]
+        rig.up()
+        for halt, remedy in plays:
+            name = f"{halt.__name__}-{remedy.__name__}"
+            say(name)
+            need(until(lambda: all(node.ready() for node in rig.members), 60), "three members that work")
+            down.kill()
+            acked += rig.publish([f"before-{name}"])
+            halt()
+            need(until(is_halted, 20), f"the halt of {name}")
+            remedy()
+            acked += rig.publish([f"after-{name}"], timeout=60)
+            down.alive() or down.start()
+        signed = [trade["seq"] for trade in need(rig.trades(), "the trades")]
+        if signed != [ack["seq"] for ack in acked]:
+            return f"{acked} were acknowledged, and the feed has {signed}"
+
+
+main(scene)
