@@ -8,6 +8,7 @@ mod archive;
 mod caller;
 mod fill;
 mod follow;
+mod gaps;
 mod issues;
 mod limits;
 mod meters;

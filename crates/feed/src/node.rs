@@ -1,7 +1,7 @@
 //! What all the tasks of one exchange node or relay share.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -23,6 +23,7 @@ use crate::wire::{self, ArchiveState, CallError, Fork, Keeping, KeyedHead, Repor
 
 pub(crate) struct Node {
     pub feed: Feed,
+    pub dir: PathBuf,
     /// The operator's machines, as the feed file names them until it is known that they have changed.
     upstreams: Mutex<Vec<String>>,
     /// The exchange's members, at one that is not among those.
@@ -79,6 +80,7 @@ impl Node {
     pub fn new(file: &FeedFile, dir: &Path, limits: Limits, credentials: Option<Credentials>) -> Self {
         Self {
             feed: file.feed,
+            dir: dir.into(),
             upstreams: Mutex::new(file.upstreams.clone()),
             members: Mutex::default(),
             id: rand::random(),

@@ -100,6 +100,12 @@ impl Visit {
         self.packed(&Request::Checkpoint).await
     }
 
+    /// The same for the newest from which it has jumped, of those with fewer than so many `pages`. A relay of release 0.4.0
+    /// hangs up.
+    pub async fn packed_checkpoint_before(&mut self, pages: u64) -> Result<Option<Bytes>, CallError> {
+        self.packed(&Request::CheckpointBefore(pages)).await
+    }
+
     /// The epochs of `range` that it holds, up to the first that it lacks, still [packed](wire::Signed::pack). Each must
     /// come within `limit`. All together may take minutes, since a relay rests after packing anything large.
     pub async fn packed_epochs(

@@ -65,7 +65,9 @@ impl Operator {
     /// Gives the folder's record to each running member, and returns theirs.
     pub(crate) async fn swap_own_relays(&self) -> Result<Vec<OwnRelays>> {
         let file: OperatorFile = files::read_toml(&self.path)?;
-        Ok(self.ask_each(&Order::SwapOwnRelays(file.own_relays), |_| true).await)
+        // Release 0.4.0 recorded the archive without its scheme.
+        let own = file.own_relays.with(self.feed_file()?.archive);
+        Ok(self.ask_each(&Order::SwapOwnRelays(own), |_| true).await)
     }
 
     /// Fails unless the exchange takes trades. Until then a relay may hold some that the members have lost, and removing it

@@ -1,4 +1,5 @@
-//! Fetches the history that a relay holds from within a gap, as one does that stopped long before the disaster.
+//! Fetches the history that a relay holds from within a gap, as one does that stopped long before the disaster, or a
+//! witness that had jumped to a checkpoint just before it.
 //!
 //! No hash leads there from the newest head. But that head itself came on a signature alone, so another head under the same
 //! key is worth as much, and its stints show that it is of the same history. An earlier key may have been stolen, so it counts
@@ -8,9 +9,9 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use anyhow::Result;
-use tickproof_core::{Epoch, Head, Relation};
+use tickproof_core::{Epoch, Head, Keyring, Relation};
 use tickproof_feed::wire::{unpack, unpacking};
-use tickproof_feed::{CallError, MAX_DATA_BYTES, Visit};
+use tickproof_feed::{CallError, MAX_DATA_BYTES, Visit, decode};
 use tickproof_forest::{FileId, ForestError, Kind, PAGE_EPOCHS, View};
 use tokio::time::error::Elapsed;
 
@@ -28,17 +29,31 @@ pub(crate) async fn run(
     let (serial, own) = (view.latest().map(|latest| latest.head.head.serial), node.relays.own());
     let mut shown = Vec::from_iter(node.relays.shown().into_iter().filter(|it| relays.contains(&it.0)));
     shown.sort_by_key(|(_, head)| head.epoch);
+    // Every relay has denied having the files that can be proven already.
+    let is_in_gap = |id: &FileId| lacked.contains(id) && lacked.contains(&id.prover());
     for (relay, head) in shown.into_iter().rev() {
         let wanted = |head: &Head| {
             let counts = Some(head.serial) == serial || own.contains(&relay);
-            // Every relay has denied having the files that can be proven already.
-            let is_in_gap = |id: &FileId| lacked.contains(id) && lacked.contains(&id.prover());
             last_page(head.epoch.next()).filter(|id| counts && is_in_gap(id))
         };
-        if wanted(&head).is_none() {
-            continue;
-        }
-        match take(node, view, (&relay, &head), wanted).await {
+        let taken = async {
+            if wanted(&head).is_some() {
+                let stale = newest_page::fetch(node, view, &relay, &head).await?.view;
+                if take(node, view, &relay, stale, wanted).await? {
+                    return Ok(true);
+                }
+            }
+            // It may have jumped over the gap, and never have got the files.
+            let mut pages = if own.contains(&relay) { u64::MAX } else { 0 };
+            while let Some(stale) = jumped_from(node, view, &relay, pages).await? {
+                pages = stale.end().0 / PAGE_EPOCHS;
+                if take(node, view, &relay, stale, wanted).await? {
+                    return Ok(true);
+                }
+            }
+            anyhow::Ok(false)
+        };
+        match taken.await {
             Ok(true) => {
                 node.files_came.notify_one();
                 return Ok(None);
@@ -52,27 +67,46 @@ pub(crate) async fn run(
     Ok(None)
 }
 
+/// The newest checkpoint from which a relay has jumped, of those with fewer than so many `pages`.
+async fn jumped_from(node: &Recovery, view: &Arc<View>, relay: &str, pages: u64) -> Result<Option<View>> {
+    if pages == 0 {
+        return Ok(None);
+    }
+    let packed = match Visit::start(&node.feed, relay).await?.packed_checkpoint_before(pages).await {
+        // Only an established witness is sure to be of a release that keeps them.
+        Err(error) if error.is_hang_up() && !node.relays.established_record().contains(relay) => None,
+        packed => packed?,
+    };
+    let (Some(packed), base, keyring) = (packed, view.clone(), Keyring::new(node.feed, 0)) else {
+        return Ok(None);
+    };
+    let open = move || Ok(base.at(Some(&decode(&packed, MAX_DATA_BYTES)?), &mut { keyring })?);
+    Ok(Some(in_turn(node, open).await?).filter(|stale: &View| stale.end().0 / PAGE_EPOCHS < pages))
+}
+
 /// The file of the last page that has ended by then.
 fn last_page(end: Epoch) -> Option<FileId> {
     Some(FileId { kind: Kind::Page, page: (end.0 / PAGE_EPOCHS).checked_sub(1)? })
 }
 
-/// Says whether it has stored the file that is `wanted` of the head which the relay hands over.
+/// Says whether it has stored the file that is `wanted` of the head of a relay's `stale` view.
 async fn take(
     node: &Recovery,
     view: &Arc<View>,
-    (relay, shown): (&str, &Head),
+    relay: &str,
+    stale: View,
     wanted: impl Fn(&Head) -> Option<FileId>,
 ) -> Result<bool> {
-    let stale = newest_page::fetch(node, view, relay, shown).await?;
-    let is_behind = stale.view.lineage().relation(&view.lineage()) == Relation::Behind;
-    let Some(id) = wanted(&stale.head).filter(|_| is_behind) else { return Ok(false) };
+    let is_behind = stale.lineage().relation(&view.lineage()) == Relation::Behind;
+    let Some(id) = stale.latest().and_then(|it| wanted(&it.head.head)).filter(|_| is_behind) else {
+        return Ok(false);
+    };
     let Some(packed) = Visit::start(&node.feed, relay).await?.packed_file(id).await? else {
         return Ok(false);
     };
     let view = view.clone();
     in_turn(node, move || {
-        view.archive().vet(&stale.view, id, unpacking(&packed)?)?;
+        view.archive().vet(&stale, id, unpacking(&packed)?)?;
         view.archive().import_from_member(&view, id, &unpack(&packed, MAX_DATA_BYTES)?)?;
         tracing::info!(%id, "copied a file from within a gap, on the proof of its relay's own head");
         Ok(true)

@@ -161,7 +161,7 @@ impl Follower {
         is_archive.then(|| forest.archive().keep_milestones());
         let is_own =
             is_archive || credentials.as_ref().is_some_and(|it| it.certificate.holder == Holder::Operator);
-        let tail = Tail::open(location, &mut forest, is_own);
+        let tail = Tail::open(location.clone(), &mut forest, is_own);
         let (latest, floor) = (forest.view().latest().cloned(), floor::load(&dir, file.feed));
 
         let server = Server::new(Node::new(&file, &dir, limits, credentials))?;
@@ -208,7 +208,8 @@ impl Follower {
         if !follows_file {
             history.spawn(chained::watch(context.clone()));
         }
-        let (rebuilder, jobs) = Rebuilder::start(forest, keyring, context.clone())?;
+        let (rebuilder, jobs) =
+            Rebuilder::start(forest, keyring, context.clone(), is_own.then_some(location))?;
         server
             .live
             .handle()

@@ -5,11 +5,12 @@ use std::sync::{Arc, mpsc};
 use std::{io, thread};
 
 use tickproof_core::{Epoch, Keyring};
-use tickproof_forest::{Checkpoint, Forest, ForestError, SignedBody, SignedEpoch, View};
+use tickproof_forest::{Checkpoint, Forest, ForestError, Location, SignedBody, SignedEpoch, View};
 use tokio::sync::oneshot;
 
 use super::context::{Context, Done, Event};
 use super::floor;
+use crate::gaps;
 use crate::wire::Fork;
 
 /// Work for the thread. The receiver's window bounds how much can wait.
@@ -21,6 +22,8 @@ pub(super) enum Job {
 
 pub(super) struct Jump {
     pub checkpoint: Checkpoint,
+    /// The epochs that finish the relay's open page, unchecked.
+    pub rest_of_page: Vec<Arc<SignedEpoch>>,
     /// Whether the relay knows that its last epoch, if it has any, is not of any later timeline.
     pub is_given_up: bool,
 }
@@ -42,6 +45,8 @@ struct Worker {
     /// The end of the last view handed out.
     shown: Epoch,
     disk_failed: bool,
+    /// Its folder, at a relay of the operator's.
+    own_folder: Option<Location>,
 }
 
 impl Rebuilder {
@@ -49,9 +54,10 @@ impl Rebuilder {
         forest: Forest,
         keyring: Keyring,
         context: Arc<Context>,
+        own_folder: Option<Location>,
     ) -> io::Result<(Self, mpsc::Sender<Job>)> {
         let (jobs, queued) = mpsc::channel();
-        let mut worker = Worker { forest, keyring, context, shown: Epoch(0), disk_failed: false };
+        let mut worker = Worker { forest, keyring, context, shown: Epoch(0), disk_failed: false, own_folder };
         // Until then the relay passes for an empty one: it would deny its files, and see none that catching up deletes.
         worker.show(worker.forest.view());
         let work = move || {
@@ -101,7 +107,11 @@ impl Worker {
         }
     }
 
-    fn jump(&mut self, Jump { checkpoint, is_given_up }: Jump, is_stuck: bool) -> Result<Arc<View>, Refused> {
+    fn jump(
+        &mut self,
+        Jump { checkpoint, rest_of_page, is_given_up }: Jump,
+        is_stuck: bool,
+    ) -> Result<Arc<View>, Refused> {
         // A checkpoint that fails must not retire a key.
         let (own, mut keyring) = (self.forest.view(), self.keyring.clone());
         if checkpoint.epoch() < own.end() && !is_stuck {
@@ -120,11 +130,25 @@ impl Worker {
             }
             self.keep_given_up(branch);
         }
+        if parted.is_none() {
+            self.leave_provable(rest_of_page, checkpoint.epoch());
+        }
         let view = self.forest.jump_to(view, parted);
         (self.keyring, self.context.node.standing.lock().stuck) = (keyring, None);
         self.context.node.meters.checkpoints.add(1);
         self.show(view.clone());
         Ok(view)
+    }
+
+    /// At a relay of the operator's, puts the epochs that it may have confirmed into whole pages, and [keeps](gaps) their proof.
+    fn leave_provable(&mut self, rest_of_page: Vec<Arc<SignedEpoch>>, until: Epoch) {
+        let Some(folder) = &self.own_folder else { return };
+        let (end, mut keyring) = (self.forest.view().end(), self.keyring.clone());
+        let mut rest = rest_of_page.into_iter().filter(|signed| (end..=until).contains(&signed.epoch()));
+        let followed = rest.try_for_each(|signed| self.forest.follow(signed, &mut keyring).map(drop));
+        if let Err(error) = gaps::keep(folder, &self.forest.view()).map_err(ForestError::from).and(followed) {
+            tracing::warn!(%error, "until the gap is filled, a restore may miss this relay's trades from before it");
+        }
     }
 
     fn keep_given_up(&self, Epoch(from): Epoch) {

@@ -21,6 +21,7 @@ use tokio::time::{Instant, timeout};
 use super::gate::{Caller, Gate, Share};
 use super::yielding::Yielding;
 use crate::fill::Work;
+use crate::gaps;
 use crate::node::Node;
 use crate::pace::{now, sleep_until};
 use crate::sender::{Class, OWED_COPIES, Rank};
@@ -93,6 +94,11 @@ pub(super) async fn serve(
                 _ = call
                     .give(Bulk::Checkpoint, |view| data(view.checkpoint().ok_or(Lack::Missing)?.to_bytes()))
                     .await?
+            }
+            Request::CheckpointBefore(pages) => {
+                let dir = node.dir.clone();
+                let read = move |_: &View| data(gaps::newest_before(&dir, pages).ok_or(Lack::Missing)?);
+                _ = call.give(Bulk::Checkpoint, read).await?
             }
             Request::Epochs(range) => {
                 for epoch in (range.start.0..range.end.0).map(Epoch) {

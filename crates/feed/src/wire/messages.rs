@@ -78,6 +78,8 @@ pub enum Request {
     Edge(Range<FileId>),
     /// Asks a member what to keep for the archive. The caller keeps files for the one at this address, if any.
     Keeping(Option<String>),
+    /// Calls for the newest checkpoint from which a relay has jumped, of those with fewer than so many pages.
+    CheckpointBefore(u64),
 }
 
 /// Who is connecting, and what for.
@@ -218,7 +220,7 @@ pub struct Time {
 variants!(Request: 0 Hello(hello), 1 Answer(answer), 2 Receipt(receipt), 3 Follow(range), 4 Repair(label, pieces),
     5 Nonces(roots), 6 Relays(list), 7 Checkpoint, 8 File(id), 9 Report, 10 Epochs(range),
     11 Revocations(revocations), 12 Upstreams, 13 FinalReport, 14 Lineup(lineup), 20 Archive, 21 Lacks(runs), 22 Edge(run),
-    25 Witnesses(record), 26 Holds(head), 40 Synced(synced), 41 Stored(epoch), 43 Testify(challenge), 44 Keeping(archive));
+    25 Witnesses(record), 26 Holds(head), 40 Synced(synced), 41 Stored(epoch), 43 Testify(challenge), 44 Keeping(archive), 45 CheckpointBefore(pages));
 variants!(Reply: 0 Refused(refusal), 1 Challenge(challenge), 2 Welcome(welcome), 3 Beat(beat), 4 Sent(label),
     5 Epoch(label, packed), 6 Time(time), 7 NoSlot, 8 Data(packed), 9 Lacking(lack), 10 Report(report), 11 Part(packed),
     12 Revocations(revocations), 13 Upstreams(addresses), 14 Lineup(lineup), 20 Archive(state), 22 Edge(edge),

@@ -5,15 +5,18 @@ use std::net::TcpListener;
 
 use tempfile::TempDir;
 use tickproof_exchange::Topology;
-use tickproof_feed::wire::{MAX_REQUEST_BYTES, Reply, connect, read_reply};
-use tickproof_feed::{ArchiveFile, Config, Credentials, Follower, Holder};
-use tickproof_forest::{PAGE_EPOCHS, Retention};
+use tickproof_feed::wire::{
+    MAX_LIST_BYTES, MAX_REQUEST_BYTES, PREAMBLE, Reply, Request, connect, read_frame, read_reply,
+};
+use tickproof_feed::{ArchiveFile, Config, Credentials, Follower, Holder, Visit, inspect};
+use tickproof_forest::{FileId, Kind, PAGE_EPOCHS, Retention};
 use tickproof_publisher::{Publisher, PublisherFile, Start};
+use tokio::io::{AsyncReadExt, AsyncWriteExt, copy};
 
 use super::witnesses::{assert_held, take_images};
 use crate::amendments::bust;
 use crate::cluster::{Cluster, EPOCH_MS, PATIENCE, eventually, fresh_addresses};
-use crate::relay::{Relay, has_let_go, stale_relay};
+use crate::relay::{Relay, stale_relay};
 use crate::restores::{put_back, start_all};
 use crate::scene::ALL;
 
@@ -51,12 +54,20 @@ fn own_relay(cluster: &Cluster, address: &str) -> Follower {
 }
 
 fn own_relay_keeping(cluster: &Cluster, address: &str, retention: Retention) -> Follower {
+    start_own_relay(cluster, address, retention, ALL.map(|id| cluster.node_file(id).addresses.feed).into())
+}
+
+fn start_own_relay(
+    cluster: &Cluster,
+    address: &str,
+    retention: Retention,
+    upstreams: Vec<String>,
+) -> Follower {
     let (file, path) = (cluster.feed_file(), cluster.dir.path().join(format!("{address}.toml")));
     if !path.exists() {
         cluster.operator().issue_credentials(address, Holder::Operator, &path).unwrap();
     }
     let credentials = Some(Credentials::load(&path, &file.feed).unwrap());
-    let upstreams = ALL.map(|id| cluster.node_file(id).addresses.feed).into();
     let config =
         Config { credentials, upstreams, retention, ..Config::new(file, cluster.dir.path().join(address)) };
     let relay = Follower::start(config, |_| {}).unwrap();
@@ -390,13 +401,20 @@ fn a_witness_keeps_what_the_archive_lacks_until_that_has_it_or_is_declined() {
     };
     let (archive, _witness) = (start_archive(), own_relay_keeping(&cluster, &witness, ONE_PAGE));
     wait_for_witnesses(&cluster, 2);
-    let until_let_go = |page| eventually("it lets go", || has_let_go(&cluster, &witness, page).then_some(()));
-    until_let_go(cluster.stream("second").publish(5).epoch / PAGE_EPOCHS);
+    let holds = |page| {
+        let (feed, id) = (cluster.feed_file().feed, FileId { kind: Kind::Trades, page });
+        let ask = async || Visit::start(&feed, &witness).await?.packed_file(id).await;
+        eventually("it answers", || cluster.runtime.block_on(ask()).ok()).is_some()
+    };
+    let until_let_go = |page| eventually("it lets go", || (!holds(page)).then_some(()));
+    let page = cluster.stream("second").publish(5).epoch / PAGE_EPOCHS;
+    cluster.wait_for_compaction();
+    until_let_go(page);
     let kept_without = |archive: Follower| {
         drop(archive);
         let page = cluster.stream("later").publish(5).epoch / PAGE_EPOCHS + 1;
         (0..2).for_each(|_| cluster.wait_for_compaction());
-        assert!(!has_let_go(&cluster, &witness, page), "only the members have that page");
+        assert!(holds(page), "only the members have that page");
         page
     };
     let (page, archive) = (kept_without(archive), start_archive());
@@ -416,4 +434,73 @@ fn an_archive_that_init_names_is_called_as_it_is_spelt() {
     let mut cluster = Cluster::of(dir);
     cluster.restart(0);
     assert_eq!(cluster.status(0).witnesses.unwrap(), [archive]);
+}
+
+/// The address of a line to the first member, which ends any connection that asks for a file.
+fn line_without_files(cluster: &Cluster) -> String {
+    let (address, member) = (fresh_addresses().address, cluster.node_file(0).addresses.feed);
+    let listener = cluster.runtime.block_on(tokio::net::TcpListener::bind(&address)).unwrap();
+    let carry = async move |mut caller: tokio::net::TcpStream| -> anyhow::Result<()> {
+        let mut member = tokio::net::TcpStream::connect(&member).await?;
+        let ((mut requests, mut to_caller), (mut answers, mut to_member)) = (caller.split(), member.split());
+        let ask = async {
+            copy(&mut (&mut requests).take(PREAMBLE.len() as u64), &mut to_member).await?;
+            loop {
+                let frame = read_frame(&mut requests, MAX_LIST_BYTES).await?;
+                anyhow::ensure!(!matches!(Request::decode(&frame)?, Request::File(_) | Request::Edge(_)));
+                to_member.write_all(&frame).await?;
+            }
+        };
+        tokio::select! {
+            ended = ask => ended,
+            _ = copy(&mut answers, &mut to_caller) => Ok(()),
+        }
+    };
+    cluster.runtime.spawn(async move {
+        while let Ok((caller, _)) = listener.accept().await {
+            let carry = carry.clone();
+            tokio::spawn(async move { carry(caller).await });
+        }
+    });
+    address
+}
+
+#[test]
+#[ignore = "long"]
+fn a_restore_gets_the_trades_that_a_witness_had_confirmed_before_it_jumped() {
+    let (mut cluster, address) = (Cluster::start(3), fresh_addresses().address);
+    let (witness, backup) = (own_relay(&cluster, &address), cluster.dir.path().join("backup"));
+    wait_for_witnesses(&cluster, 1);
+    cluster.runtime.block_on(cluster.operator().backup(&backup)).unwrap();
+    cluster.wait_for_compaction();
+    let mut stream = cluster.stream("first");
+    let in_a_file = stream.publish(5).epoch / PAGE_EPOCHS;
+    let in_the_open_page = eventually("a later page begins", || {
+        let epoch = stream.publish(1).epoch;
+        (epoch / PAGE_EPOCHS > in_a_file && epoch % PAGE_EPOCHS < 8).then_some(epoch / PAGE_EPOCHS)
+    });
+    drop((witness, stream));
+    // A relay jumps once it is 640 epochs behind.
+    (0..7).for_each(|_| cluster.wait_for_compaction());
+    let _witness =
+        start_own_relay(&cluster, &address, Retention::FOR_EVER, vec![line_without_files(&cluster)]);
+    eventually("it has jumped", || {
+        cluster
+            .runtime
+            .block_on(inspect(&cluster.feed_file().feed, &address))
+            .ok()
+            .filter(|it| it.missing_files > 0)
+    });
+    cluster.kill(&ALL);
+    for id in ALL {
+        cluster.wipe(id);
+        cluster.runtime.block_on(tickproof_exchange::restore(&cluster.node_file(id), &backup)).unwrap();
+        cluster.restart(id);
+    }
+    cluster.recover(&[]);
+    assert!(!cluster.recovered().unwrap().gap.is_empty());
+    let has = |page| {
+        ALL.into_iter().any(|id| cluster.history(id).contains_key(&FileId { kind: Kind::Trades, page }))
+    };
+    assert_eq!([in_a_file, in_the_open_page].map(has), [true; 2]);
 }
