@@ -18,3 +18,11 @@ Having just been served does not show a refusal to be false. For each reason tha
 | `unauthorized` | The subscriber's token was withdrawn |
 
 In the honest run the application must be told that waiting will not help, and in the other it should wait. Overruling only some of the four would hang those honest runs, and the liar would pick another.
+
+A second reader tried three ways round that argument.
+
+| Rule | Why it fails |
+|---|---|
+| A relay's word is only ever reported, and ends nothing | `watch` and `query` promise to exit with 1 when every relay refuses for good. With one relay, that promise and this bug describe the same bytes |
+| Only a query that has had no result ends | A lone liar then refuses from the start. And a running query whose history has truly expired would never end |
+| The refusal must be repeated for some seconds | Every true refusal comes that much later, and a liar only lies for longer |

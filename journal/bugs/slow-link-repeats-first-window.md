@@ -7,7 +7,7 @@
 - **Test.** `the_window_is_fetched_once` and `a_window_whose_trains_overflow_the_queue_takes_a_stream` in sim/tests/subscriber/slow_links.rs.
 - **Wrong guesses.** The carrier alone seemed enough in the simulator. Only real processes showed the third cause. Which earlier fix had made things worse than 0.4.0 was not isolated.
 - **Cost.** A subscriber can hold a second connection during a first window. Where TCP is blocked, each try of a stream holds the window up for at most 1.5 s, and the pauses between tries double.
-- **Left.** Where TCP is blocked, relays still race with trains. The window then takes two to three times as long as the link needs, and had not come after 70 s where the queue was shorter than a train. `known_issue_it_is_fetched_once_where_no_connection_passes` shows that. Behind a queue of under 100 ms, a result of the live query waited up to 6.2 s in the simulator.
+- **Left.** Where TCP was blocked, relays still raced with trains, until [a later fix](window-never-comes-without-tcp.md). Behind a queue of under 100 ms, a result of the live query waited up to 6.2 s in the simulator.
 
 These are the seconds for a window of 4 MB, with real processes, four relays and a `tbf` of 150 kB/s. The link alone needs 27 s. Each figure is one run, on a busy machine.
 

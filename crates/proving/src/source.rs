@@ -10,7 +10,7 @@ use tickproof_core::proof::plan::Plan;
 use tickproof_core::{Cursor, Delegation, Epoch, Feed, Nanos, Nonce, Query, Timeline};
 use tickproof_delivery::relay::{Asker, Declined, Job, JobId, Place, Relay, Source, User};
 use tickproof_forest::{Packing, Prover, Stream, View};
-use tickproof_protocol::{RelayList, Revision};
+use tickproof_protocol::{Entry, RelayList, Revision};
 
 use crate::budget::Budget;
 use crate::panics::contain;
@@ -198,16 +198,11 @@ impl Source for Proving {
         self.relays.as_deref()
     }
 
-    fn open(
-        &mut self,
-        user: User,
-        text: &str,
-        cursor: Cursor,
-        revision: Revision,
-    ) -> Result<OpenQuery, Declined> {
-        let query = text.parse::<Query>().map_err(Declined::invalid)?;
+    fn open(&mut self, user: User, entry: &Entry<'_>, revision: Revision) -> Result<OpenQuery, Declined> {
+        let query = entry.text.parse::<Query>().map_err(Declined::invalid)?;
         let plan = Plan::new(&self.config.feed, &query);
-        let stream = Stream::new(plan.map_err(Declined::invalid)?, cursor).map_err(Declined::invalid)?;
+        let stream =
+            Stream::new(plan.map_err(Declined::invalid)?, entry.cursor).map_err(Declined::invalid)?;
         let edge =
             |time_ns: u64| time_ns.saturating_sub(self.config.feed.genesis_ns) / self.config.feed.epoch_ns;
         let mut stream = stream

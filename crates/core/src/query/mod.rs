@@ -88,6 +88,14 @@ impl Query {
         self.base.as_ref().unwrap_or(&self.text)
     }
 
+    /// The same without `ON CHANGE`, for which a relay proves each result at once.
+    pub fn eager_text(&self) -> &str {
+        let text = self.sent_text();
+        // The clause comes last.
+        let clause = text.as_bytes().windows(2).rposition(|pair| pair.eq_ignore_ascii_case(b"ON"));
+        &text[..clause.filter(|_| self.on_change).unwrap_or(text.len())]
+    }
+
     /// The names of its results' columns, in order.
     pub fn names(&self) -> Vec<&str> {
         match &self.projection {

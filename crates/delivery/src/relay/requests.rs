@@ -283,7 +283,7 @@ impl<S: Source> Relay<S> {
         let take =
             |weight: u16| self.census.take_query(&self.limits, lease.user, lease.weight, weight.into());
         take(by_text)?;
-        let opened = self.source.open(lease.user, entry.text, entry.cursor, lease.revision);
+        let opened = self.source.open(lease.user, entry, lease.revision);
         let opened = opened.and_then(|stream| {
             let weight = by_text.max((1 + stream.most_heap_bytes() / HEAP_BYTES_PER_WEIGHT) as u16);
             if weight > by_text {

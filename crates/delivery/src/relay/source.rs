@@ -3,7 +3,7 @@
 use std::net::{IpAddr, SocketAddr};
 
 use tickproof_core::{Cursor, Epoch, Nonce, Refusal};
-use tickproof_protocol::{RelayList, Revision};
+use tickproof_protocol::{Entry, RelayList, Revision};
 
 use super::User;
 
@@ -24,14 +24,8 @@ pub trait Source {
     /// The operator's newest list of relays.
     fn relays(&self) -> Option<&RelayList>;
 
-    /// Starts a query at a cursor. Both come from `user`, a stranger who says which `revision` its client has.
-    fn open(
-        &mut self,
-        user: User,
-        text: &str,
-        cursor: Cursor,
-        revision: Revision,
-    ) -> Result<Self::Stream, Declined>;
+    /// Starts a query at its cursor. Both come from `user`, a stranger who says which `revision` its client has.
+    fn open(&mut self, user: User, entry: &Entry<'_>, revision: Revision) -> Result<Self::Stream, Declined>;
 
     /// Moves a stream back or ahead to another cursor.
     fn rewind(&mut self, stream: &mut Self::Stream, cursor: Cursor) -> Result<(), Declined>;

@@ -184,6 +184,11 @@ impl Contact {
         self.round_trip = round_trip.min(std::mem::replace(&mut self.last_round_trip, round_trip));
     }
 
+    /// Whether its results are so late anyway that a proof of no change cannot wait, and stay fresh through a failover.
+    pub fn is_far(&self) -> bool {
+        self.round_trip == LONGEST_ROUND_TRIP
+    }
+
     /// Whether it is to send no more than it is asked for.
     pub fn is_on_trial(&self) -> bool {
         self.role == Role::Candidate && !self.was_standby

@@ -112,6 +112,7 @@ impl Subscriber {
         for query in
             self.queries.iter_mut().filter(|it| matches!(it.at_home, AtHome::Unasked | AtHome::Asked(_)))
         {
+            query.is_eager |= query.at_home == AtHome::Unasked && self.contacts[home].is_far();
             // One that has started meanwhile.
             if query.due.is_none() {
                 let Some(progress) = self.verifier.progress(query.id) else { continue };

@@ -19,6 +19,8 @@ pub(super) struct Tracked {
     pub is_joining: bool,
     /// Whether it is new, and does not carry on from a place.
     pub starts_now: bool,
+    /// Whether relays are asked for it without `ON CHANGE`, since a home has been [far](super::contact::Contact::is_far).
+    pub is_eager: bool,
     pub added_at: Nanos,
     pub at_home: AtHome,
     /// Whether home serves it on a stream although datagrams work, and for how long at least.
@@ -74,6 +76,7 @@ impl Tracked {
             due: None,
             is_joining: true,
             starts_now,
+            is_eager: false,
             added_at: now,
             at_home: AtHome::Unasked,
             streamed_until: None,
@@ -96,7 +99,8 @@ impl Tracked {
     }
 
     pub fn follow(&mut self, progress: &Progress) {
-        (self.due, self.is_joining) = (Some(progress.proof_due), progress.is_joining());
+        let due = if self.is_eager { progress.proof_due.min(progress.due) } else { progress.proof_due };
+        (self.due, self.is_joining) = (Some(due), progress.is_joining());
     }
 
     /// Takes in an update that covered `span` of the feed. A relay that gains on the feed quickly earns grace faster

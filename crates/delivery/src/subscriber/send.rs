@@ -255,7 +255,10 @@ impl Subscriber {
             let lacking = is_candidate || holes.is_some() || query.has_gap || query.late_at(timetable) <= now;
             let mut cursor = self.verifier.progress(*id)?.cursor;
             cursor.stretch.take_if(|_| !self.contacts[contact].reads_stretches);
-            Some(Entry { id: id.0, lacking, cursor, text: self.verifier.query(*id)?.sent_text() })
+            let (parsed, is_eager) =
+                (self.verifier.query(*id)?, query.is_eager || self.contacts[contact].is_far());
+            let text = if is_eager { parsed.eager_text() } else { parsed.sent_text() };
+            Some(Entry { id: id.0, lacking, cursor, text })
         };
         ids.iter().filter_map(entry).collect()
     }

@@ -126,6 +126,22 @@ fn a_debt_does_not_keep_out_the_same_subscription_from_another_address() {
     other.assert_exact(&source);
 }
 
+/// A known issue: it sends just what the debtor would on a new lease.
+#[test]
+#[should_panic(expected = "its twin is kept out")]
+fn nor_its_twin_at_the_same_address() {
+    let (source, relay, debtor) = indebted();
+    let (cursor, text) = (debtor.cursor(0), "SELECT * FROM trades WINDOW 1s");
+    let [control, twin] = [Ipv4Addr::new(127, 3, 0, 2), DEBTOR].map(|address| {
+        let mut peer = Peer::over(&source, dial_from(address, &relay));
+        peer.want(vec![Entry { id: 0, lacking: false, cursor, text }], None);
+        peer.read_frame();
+        peer.notes.iter().any(|note| matches!(note, Note::Refused(..)))
+    });
+    assert!(!control, "one at another address is refused");
+    assert!(!twin, "its twin is kept out");
+}
+
 #[test]
 fn results_that_one_asks_for_again_keep_no_other_at_its_address_out() {
     const QUERY: &str = "SELECT * FROM trades WINDOW 1s";

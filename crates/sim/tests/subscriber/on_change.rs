@@ -157,8 +157,7 @@ fn a_queue_full_of_unchanged_results_gives_an_event_as_it_gains_room() {
 }
 
 #[test]
-#[should_panic = "only the query with ON CHANGE turns stale"]
-fn known_issue_a_far_path_turns_it_stale_where_a_plain_query_stays_fresh() {
+fn a_far_path_does_not_turn_it_stale_where_a_plain_query_stays_fresh() {
     // By stream alone, this path is too far for either.
     let mut world = started(true, 1);
     delay(&mut world, 0, 700);
@@ -169,4 +168,25 @@ fn known_issue_a_far_path_turns_it_stale_where_a_plain_query_stays_fresh() {
     let turns_stale = |user: usize| world.users[user].stales(0).last() > Some(&ms(30_000));
     assert!(!turns_stale(0));
     assert!(!turns_stale(1), "only the query with ON CHANGE turns stale");
+}
+
+#[test]
+fn on_a_far_path_a_dead_relay_is_noticed_as_soon_as_without_the_clause() {
+    let [plain, on_change] = ["", "on\nChange ; "].map(|clause| {
+        let mut world = started(DATAGRAMS, 2);
+        (0..2).for_each(|relay| delay(&mut world, relay, 200));
+        for _ in 0..10 {
+            world.join(&[format!("{SILENT} {clause}")]);
+            world.run(100);
+        }
+        world.run(30_000);
+        let failed_at = world.now();
+        world.switch_off(0);
+        world.run(8000);
+        assert_safe(&world);
+        assert!(world.users.iter().all(|user| user.relay() == Some(1)));
+        let results = world.users.iter().flat_map(|user| user.results(0));
+        results.filter(|taken| taken.at > failed_at).map(Taken::wait).max().unwrap()
+    });
+    assert!(on_change < plain + ms(50), "{on_change:?} against {plain:?}");
 }
