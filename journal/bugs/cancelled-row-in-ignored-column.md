@@ -23,10 +23,11 @@ An independent model tester of the clients also found that `Voided` in an ignore
 **A wrong guess.** One list of actions at first explained every such column. An independent model tester of the fix listed `1` for `status`, as the message advised, and so signed a row with `1` under `is_cancelled`.
 The list now explains one column, and naming that column leaves other codes ignored, as in 0.4.0 (`a_value_that_means_a_trade_in_one_column_explains_no_other`).
 
-**Third fix.** An independent model tester had honest rows refused for summing those above them, such as `TIN,1,1 / TIN,2,2 / TIN,3,3`. A total's label is on no trade, so a row now passes if its symbol is on another trade of the file or `send`.
+**Third fix.** An independent model tester had honest rows refused for summing those above them, such as `TIN,1,1 / TIN,2,2 / TIN,3,3`. A total's label is on no trade, so a row now passes if one of the rows that it would sum has its symbol.
 A price that is the sum of three rows or more is refused all the same, since the label may be in another column and no market has that by chance. Judging the table as a whole also finds a total in the first row.
 `a_trade_that_sums_the_rows_above_it_is_known_by_its_symbol_s_other_trades` and `a_total_with_an_unknown_label_above_its_rows_is_refused` fail without this. The second was an expected failure.
 It costs a set of the symbols, and a total of only two rows now passes if it carries their symbol. Refusing only a last row would have been simpler, but signs subtotals.
+At first a later row with that symbol excused it too. An independent model tester of the fix then signed a footer whose label came again for each side, and running totals. `a_total_with_an_unknown_label_is_known_by_its_numbers` has both now.
 
 **The runs that look alike.** Each pair is the same bytes and the same flags, and `publish::known_issues` has a test for each.
 
@@ -34,6 +35,6 @@ It costs a set of the symbols, and a total of only two rows now passes if it car
 |---|---|---|
 | `TIN,1,2,X` under `symbol,price,qty,type` | A cancel | A cross |
 | `RAZEM,11,1` below a sale of 2 and a buy of 3 | Their net | One trade in the ticker `RAZEM` |
-| `LEAD,21,2` below `TIN,10,1` and `TIN,11,1` | Their total | The day's only trade in lead |
+| `LEAD,21,2` below `TIN,10,1` and `TIN,11,1` | Their total | The day's first trade in lead |
 
 The only safe default for the first two is to refuse every unread column and every unlisted symbol. All six files of real trades that were tried have unread columns, and none comes with a list of symbols. So that would stop every job of 0.4.0, and be answered with a flag that checks nothing.

@@ -37,8 +37,8 @@ pub fn amend(py: Python<'_>, to: PathBuf, rows: &Bound<'_, PyAny>) -> PyResult<V
         })?;
         // The exchange compares the old numbers with the trade, and signs the new ones unchecked.
         if let (Some((price, qty)), [.., given_price, given_qty, _, _]) = (amendment.now, &fields) {
-            prices.add(number, given_price, price.0.unsigned_abs());
-            quantities.add(number, given_qty, qty.0);
+            prices.add(number, &amendment.symbol, given_price, price.0.unsigned_abs());
+            quantities.add(number, &amendment.symbol, given_qty, qty.0);
         }
         amendments.push(amendment);
     }

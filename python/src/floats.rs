@@ -2,6 +2,7 @@
 
 use pyo3::prelude::*;
 use pyo3::types::{PyFloat, PyInt, PyString};
+use rustc_hash::FxHashMap;
 
 /// A `float32` that needs more decimals than this to be shown, and yet equals a number that the feed can carry, is a price in
 /// fractions such as 256ths. No decimal of the six digits that a `float32` keeps becomes one of those.
@@ -10,10 +11,13 @@ const SHOWN_DECIMALS: usize = 4;
 /// The decimals that the feed can carry.
 const DECIMALS: usize = 9;
 
-/// The floats of one column.
+/// The floats of one column. Each symbol is judged by itself, since another may come from another source.
 #[derive(Default)]
-pub struct Floats {
-    /// The most decimals of any that no `float32` equals. The column needs no widening to have that many.
+pub struct Floats(FxHashMap<String, OfSymbol>);
+
+#[derive(Default)]
+struct OfSymbol {
+    /// The most decimals of any that no `float32` equals. The symbol needs no widening to have that many.
     own_decimals: Option<usize>,
     /// The first with the most decimals, among those that may have been widened.
     doubt: Option<Doubt>,
@@ -27,25 +31,33 @@ struct Doubt {
 
 impl Floats {
     /// Takes in a value of any type, which was read as so many `billionths`.
-    pub fn add(&mut self, row: u64, value: &Bound<'_, PyAny>, billionths: u64) {
+    pub fn add(&mut self, row: u64, symbol: &str, value: &Bound<'_, PyAny>, billionths: u64) {
         let Some(wide) = wide_float(value) else { return };
-        let decimals =
-            (0..DECIMALS).find(|kept| billionths.is_multiple_of(10_u64.pow((DECIMALS - kept) as u32)));
-        let (narrow, decimals) = (wide as f32, decimals.unwrap_or(DECIMALS));
-        if f64::from(narrow) != wide {
-            self.own_decimals = self.own_decimals.max(Some(decimals));
-        } else if Some(decimals) > self.own_decimals.max(self.doubt.as_ref().map(|doubt| doubt.decimals))
-            && shows_otherwise(narrow, billionths)
-        {
-            self.doubt = Some(Doubt { row, decimals, narrow });
+        let narrow = wide as f32;
+        let is_own = f64::from(narrow) != wide;
+        if !is_own && !shows_otherwise(narrow, billionths) {
+            return;
+        }
+        let fits = |kept: &usize| billionths.is_multiple_of(10_u64.pow((DECIMALS - kept) as u32));
+        let decimals = (0..DECIMALS).find(fits).unwrap_or(DECIMALS);
+        let known = match self.0.get_mut(symbol) {
+            Some(known) => known,
+            None => self.0.entry(symbol.into()).or_default(),
+        };
+        if is_own {
+            known.own_decimals = known.own_decimals.max(Some(decimals));
+        } else if known.doubt.as_ref().is_none_or(|doubt| doubt.decimals < decimals) {
+            known.doubt = Some(Doubt { row, decimals, narrow });
         }
     }
 
-    /// The row that may have been widened and what to say of it, given the column's `earlier` floats.
+    /// The first row that may have been widened and what to say of it, given the column's `earlier` floats.
     pub fn check(&self, part: &str, earlier: &Self) -> Result<(), (u64, String)> {
-        let own_decimals = self.own_decimals.max(earlier.own_decimals);
-        let doubt = self.doubt.as_ref().filter(|doubt| Some(doubt.decimals) > own_decimals);
-        let Some(&Doubt { row, narrow, .. }) = doubt else { return Ok(()) };
+        let doubts = self.0.iter().filter_map(|(symbol, OfSymbol { own_decimals, doubt })| {
+            let before = || earlier.0.get(symbol).and_then(|known| known.own_decimals);
+            doubt.as_ref().filter(|doubt| Some(doubt.decimals) > before().max(*own_decimals))
+        });
+        let Some(&Doubt { row, narrow, .. }) = doubts.min_by_key(|doubt| doubt.row) else { return Ok(()) };
         let cause = format!(
             "{part} {} may be {narrow}, widened from a float32; send the frame of float32 itself, or give the number that you \
              mean as text or as a Decimal",
@@ -55,8 +67,11 @@ impl Floats {
     }
 
     /// Keeps what `later` floats have shown, which have passed their check.
-    pub fn learn(&mut self, later: &Self) {
-        self.own_decimals = self.own_decimals.max(later.own_decimals);
+    pub fn learn(&mut self, later: Self) {
+        for (symbol, OfSymbol { own_decimals, .. }) in later.0 {
+            let known = self.0.entry(symbol).or_default();
+            known.own_decimals = known.own_decimals.max(own_decimals);
+        }
     }
 }
 

@@ -1,7 +1,6 @@
 //! Python's values as the fields of a trade.
 
 use std::borrow::Cow;
-use std::collections::HashSet;
 use std::fmt::Display;
 use std::str::FromStr;
 
@@ -71,7 +70,6 @@ pub struct Columns {
 /// What a publisher's earlier sends have shown.
 #[derive(Default)]
 pub struct Known {
-    traded: HashSet<String>,
     floats: [Floats; 2],
 }
 
@@ -81,11 +79,10 @@ impl Known {
         for ((part, own), earlier) in ["price", "qty"].into_iter().zip(&floats).zip(&self.floats) {
             own.check(part, earlier).map_err(|(row, cause)| (row, cause.into()))?;
         }
-        if let Some(row) = sums.total(|symbol| self.traded.contains(symbol)) {
-            return Err((row, RowError::Sum.into()));
+        if sums.are_in_first_row() {
+            return Err((1, RowError::Sum.into()));
         }
-        self.floats.iter_mut().zip(&floats).for_each(|(earlier, own)| earlier.learn(own));
-        self.traded.extend(sums.into_traded());
+        self.floats.iter_mut().zip(floats).for_each(|(earlier, own)| earlier.learn(own));
         Ok(())
     }
 }
@@ -126,14 +123,14 @@ pub fn push(
         .find(is_side)
         .ok_or_else(|| format!("side {side:?} is not 'buy', 'sell' or None"))?;
     let reference = code("ref", reference)?;
-    let (number, [prices, quantities]) = (batch.len() as u64 + 1, &mut columns.floats);
     let (given, price, qty) = ([price, qty], price_of("price", price)?, qty_of("qty", qty)?);
-    prices.add(number, given[0], price.0.unsigned_abs());
-    quantities.add(number, given[1], qty.0);
     let others = rest.iter().skip(3).filter_map(text).map(str::as_bytes);
     let kind = rules.kind(&code("kind", kind)?)?;
     let trade = rules.admit(Submission { symbol, price, qty, side, reference: &reference }, others)?;
-    rules.add_to_sums(&mut columns.sums, number, &trade);
+    rules.check_sums(&mut columns.sums, &trade)?;
+    let (number, [prices, quantities]) = (batch.len() as u64 + 1, &mut columns.floats);
+    prices.add(number, trade.symbol, given[0], price.0.unsigned_abs());
+    quantities.add(number, trade.symbol, given[1], qty.0);
     batch.push_as(kind, &trade);
     Ok(())
 }

@@ -94,12 +94,21 @@ def test_a_widened_float32_of_five_decimals_is_never_taken_for_256ths(publisher:
 
 
 def test_a_trade_that_sums_the_rows_above_it_is_known_by_its_symbol(publisher: Publisher) -> None:
-    rows = [("MR10", 10, 100), ("MR10", 11, 100), ("MR11", 10.5, 200)]
-    for _ in range(2):
-        with pytest.raises(ValueError, match="row 3 of these: it may be a row of totals"):
+    rows = [("MR10", 10, 100), ("MR11", 11, 100)]
+    with pytest.raises(ValueError, match="row 3 of these: it may be a row of totals"):
+        publisher.send([*rows, ("Razem", 10.5, 200), ("Razem", 10.6, 50)])
+    with pytest.raises(ValueError, match="row 1 of these: it may be a row of totals"):
+        publisher.send([("Razem", 10.5, 200), *rows])
+    acks = publisher.send([*rows, ("MR10", 10.5, 200)]) + publisher.flush()
+    assert sum(ack.rows for ack in acks) == 3
+
+
+def test_another_symbol_s_long_floats_excuse_no_widened_one(publisher: Publisher) -> None:
+    long, widened = ("MR13", 0.00001234, 1), ("MR14", 65432.12109375, 1)
+    publisher.send([long])
+    for rows in ([widened], [long, widened]):
+        with pytest.raises(ValueError, match=r"may be 65432\.12, widened"):
             publisher.send(rows)
-    acks = publisher.send([*rows, ("MR11", 10.6, 50)]) + publisher.send(rows) + publisher.flush()
-    assert sum(ack.rows for ack in acks) == 7
 
 
 def test_a_cursor_s_columns_are_not_swapped(network: Network, publisher: Publisher) -> None:

@@ -89,7 +89,7 @@ class Publisher:
         names, and otherwise in that order. A float that has more than 9 decimals is read at 15 significant
         digits, so 0.00031099999999999997 is 0.000311. A number that still has more is refused, never rounded.
         So is a float32 that shows one number and equals another, and a float that it may have been widened
-        to, unless other floats in its column have as many decimals. Send a frame itself, not its rows.
+        to, unless other floats of its symbol have as many decimals. Send a frame itself, not its rows.
 
         If Ctrl-C comes too late to hold the rows back, later sends are refused, lest they double them.
         """

@@ -98,11 +98,16 @@ impl RowRules {
         }
     }
 
-    /// Adds the trade at a `place`, such as its line. Refuse with [`RowError::Sum`] the row that [`Sums::total`] then finds.
-    pub fn add_to_sums(&self, sums: &mut Sums, place: u64, trade: &Submission<'_>) {
-        if !self.no_totals && self.symbols.is_none() {
-            sums.add(place, trade);
+    /// Refuses a trade that may be the total of the rows `above` it, and otherwise adds it to them. If the whole table is read
+    /// before any row is published, end with [`Sums::are_in_first_row`].
+    pub fn check_sums(&self, above: &mut Sums, trade: &Submission<'_>) -> Result<(), RowError> {
+        if self.no_totals || self.symbols.is_some() {
+            return Ok(());
+        } else if above.are_in(trade) {
+            return Err(RowError::Sum);
         }
+        above.add(trade);
+        Ok(())
     }
 
     /// Reads a value in the column of kinds.

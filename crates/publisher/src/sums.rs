@@ -1,9 +1,10 @@
 //! Knows a row of totals by its numbers, whatever its label is.
 //!
 //! A total has the quantity of all the rows above it, or as the first row that of all the rest, and the sum or an average of
-//! their prices. A trade can have those by chance, but its symbol then shows on other trades too, and a label does not.
+//! their prices. A trade can have those by chance, so a row passes if one of the rows that it would sum has its symbol. Later
+//! rows prove nothing, since a label may come again.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashSet;
 
 use tickproof_core::Submission;
 
@@ -13,83 +14,42 @@ const ONE: i64 = 1_000_000_000;
 /// No trade has the sum of this many prices by chance, so its symbol is then no excuse. The label may be in another field.
 const TELLING_ROWS: u64 = 3;
 
-/// The rows of one table so far. See [`RowRules::add_to_sums`](crate::RowRules::add_to_sums).
+/// The rows of one table so far. See [`RowRules::check_sums`](crate::RowRules::check_sums).
 #[derive(Clone, Debug, Default)]
 pub struct Sums {
     all: Tally,
     /// All but the first row.
     rest: Tally,
-    /// The first row, until its symbol comes again.
-    first: Option<First>,
-    traded: HashSet<String>,
-    /// By symbol, the rows that may be totals.
-    doubts: HashMap<String, Doubt>,
-    /// The place of the first row that no symbol excuses.
-    certain: Option<u64>,
-}
-
-#[derive(Clone, Debug)]
-struct First {
-    place: u64,
-    symbol: String,
-    price: i64,
-    qty: u64,
-}
-
-#[derive(Clone, Debug)]
-struct Doubt {
-    place: u64,
-    /// Of all the rows up to the last that had this symbol.
-    qty: u128,
+    /// The first row's symbol, price and quantity, until that symbol comes again.
+    first: Option<(String, i64, u64)>,
+    symbols: HashSet<String>,
 }
 
 impl Sums {
-    pub(crate) fn add(&mut self, place: u64, trade: &Submission<'_>) {
+    pub(crate) fn add(&mut self, trade: &Submission<'_>) {
         let (symbol, price, qty) = (trade.symbol, trade.price.0, trade.qty.0);
-        let is_sum = self.all.is_sum(price, qty);
-        if is_sum && self.all.rows >= TELLING_ROWS {
-            self.certain.get_or_insert(place);
-        }
-        if !self.traded.contains(symbol) {
-            let (own, above) = (u128::from(qty), self.all.qty);
-            match self.doubts.get_mut(symbol) {
-                // The next subtotal, or the total of them all, may have the same label.
-                Some(doubt) if own == above - doubt.qty || 2 * own == above => doubt.qty = above + own,
-                None if is_sum || self.all.is_average(price, qty) => {
-                    self.doubts.insert(symbol.into(), Doubt { place, qty: above + own });
-                }
-                _ => {
-                    self.doubts.remove(symbol);
-                    self.traded.insert(symbol.into());
-                }
-            }
+        if !self.symbols.contains(symbol) {
+            self.symbols.insert(symbol.into());
         }
         if self.all.rows == 0 {
-            self.first = Some(First { place, symbol: symbol.into(), price, qty });
+            self.first = Some((symbol.into(), price, qty));
         } else {
-            self.first.take_if(|first| first.symbol == symbol);
+            self.first.take_if(|(first, ..)| first == symbol);
             self.rest.add(price, qty);
         }
         self.all.add(price, qty);
     }
 
-    /// The place of the first row that may be the total of those above it, unless its symbol is known to have `traded`.
-    pub fn total_so_far(&self, traded: impl Fn(&str) -> bool) -> Option<u64> {
-        let doubts = self.doubts.iter().filter(|(symbol, _)| !traded(symbol));
-        doubts.map(|(_, doubt)| doubt.place).chain(self.certain).min()
+    /// Whether the next row may be their total.
+    pub(crate) fn are_in(&self, row: &Submission<'_>) -> bool {
+        let (all, price, qty) = (&self.all, row.price.0, row.qty.0);
+        all.is_sum(price, qty) && all.rows >= TELLING_ROWS
+            || all.is_total(price, qty) && !self.symbols.contains(row.symbol)
     }
 
-    /// The same once the table has ended, when its first row can be judged too.
-    pub fn total(&self, traded: impl Fn(&str) -> bool) -> Option<u64> {
-        let is_total = |First { symbol, price, qty, .. }: &&First| {
-            (self.rest.is_sum(*price, *qty) || self.rest.is_average(*price, *qty)) && !traded(symbol)
-        };
-        self.first.as_ref().filter(is_total).map(|first| first.place).or_else(|| self.total_so_far(&traded))
-    }
-
-    /// The symbols of the rows that are not in doubt.
-    pub fn into_traded(self) -> HashSet<String> {
-        self.traded
+    /// Whether the first row may be the total of the rest. Ask once the table has ended.
+    pub fn are_in_first_row(&self) -> bool {
+        self.first.as_ref().is_some_and(|(_, price, qty)| self.rest.is_total(*price, *qty))
     }
 }
 
@@ -112,6 +72,10 @@ impl Tally {
         self.prices += i128::from(price);
         self.qty += u128::from(qty);
         self.turnover += price as f64 * qty as f64;
+    }
+
+    fn is_total(&self, price: i64, qty: u64) -> bool {
+        self.is_sum(price, qty) || self.is_average(price, qty)
     }
 
     fn has_qty(&self, qty: u64) -> bool {

@@ -84,8 +84,8 @@ pub struct Reader {
     table: Table,
     rules: RowRules,
     sums: Sums,
-    /// Whether the rows are judged together, before any is published. Otherwise each is judged by those above it.
-    is_whole: bool,
+    /// The line of the first trade.
+    first_line: Option<u64>,
 }
 
 impl Reader {
@@ -105,7 +105,7 @@ impl Reader {
             format: format.clone(),
             rules: format.rules(),
             sums: Sums::default(),
-            is_whole: false,
+            first_line: None,
         })
     }
 
@@ -116,7 +116,7 @@ impl Reader {
         format: &Format,
         mut add: impl FnMut(&mut T, &Row<'_>),
     ) -> Result<(T, Self)> {
-        let mut reader = Self { is_whole: true, ..Self::new(open()?, format)? };
+        let mut reader = Self::new(open()?, format)?;
         let mut last_pass = false;
         loop {
             let (mut sum, mut passed_over) = (T::default(), false);
@@ -129,7 +129,7 @@ impl Reader {
                     Err(_) => passed_over = true,
                 }
             }
-            if let Some(line) = reader.sums.total(|_| false).filter(|_| !passed_over) {
+            if let Some(line) = reader.first_line.filter(|_| !passed_over && reader.sums.are_in_first_row()) {
                 return Err(bad_row(line, &RowError::Sum));
             }
             reader = reader.restart(open()?)?;
@@ -142,7 +142,7 @@ impl Reader {
 
     /// A reader at the first row of the same text, which knows what this one has learnt.
     pub fn restart(&self, source: impl Read + Send + 'static) -> Result<Self> {
-        let mut reader = Self { is_whole: self.is_whole, ..Self::new(source, &self.format)? };
+        let mut reader = Self::new(source, &self.format)?;
         reader.table.learnt = self.table.learnt;
         Ok(reader)
     }
@@ -197,10 +197,8 @@ impl Reader {
             written,
         };
         let trade = self.rules.admit(trade, row.others()).map_err(|error| bad_row(line, &error))?;
-        self.rules.add_to_sums(&mut self.sums, line, &trade);
-        if !self.is_whole && self.sums.total_so_far(|_| false).is_some() {
-            return Err(bad_row(line, &RowError::Sum));
-        }
+        self.rules.check_sums(&mut self.sums, &trade).map_err(|error| bad_row(line, &error))?;
+        self.first_line.get_or_insert(line);
         Ok(Some(Row { trade, ..row }))
     }
 }

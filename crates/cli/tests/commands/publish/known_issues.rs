@@ -44,7 +44,7 @@ fn a_total_with_an_unknown_label_that_sums_no_rows_is_left_out() {
 /// A total with the label `LEAD` has the same bytes.
 #[test]
 #[should_panic(expected = "it needs --no-totals")]
-fn a_symbol_s_only_trade_is_read_although_it_sums_the_rows_above_it() {
+fn a_symbol_s_first_trade_is_read_although_it_sums_the_rows_above_it() {
     let dir = tempfile::tempdir().unwrap();
     fs::write(dir.path().join("day.csv"), "symbol,price,qty\nTIN,10,1\nTIN,11,1\nLEAD,21,2\n").unwrap();
     let mut run = tickproof(dir.path(), &["publish", "--dry-run", "day.csv"]);

@@ -127,7 +127,7 @@ fn a_venue_s_own_code_in_a_column_of_statuses_is_refused_until_it_is_explained()
 
 #[test]
 fn a_total_with_an_unknown_label_is_known_by_its_numbers() {
-    let file = |last| format!("symbol,price,qty\nTIN,10,1\nTIN,11,2\n{last}\n");
+    let file = |last: &str| format!("symbol,price,qty\nTIN,10,1\nTIN,11,2\n{last}\n");
     for total in ["Итого,21,3", "Razem,10.5,3", "合計,10.67,3", "Obrót,32,3"] {
         assert_refused(file(total), &[], "line 4: it may be a row of totals");
         assert_eq!(piped(&file(total)), None);
@@ -137,11 +137,9 @@ fn a_total_with_an_unknown_label_is_known_by_its_numbers() {
         read(file(trade), &[]).unwrap();
     }
     // Its label may come again, or stand in another field.
-    assert_refused(
-        file("Razem,21,3\nLEAD,5,4\nRazem,5,4\nRazem,26,7"),
-        &[],
-        "line 4: it may be a row of totals",
-    );
+    for again in ["LEAD,5,4\nRazem,5,4\nRazem,26,7", "Razem,10,1\nRazem,11,2", "LEAD,5,4\nRazem,26,7"] {
+        assert_refused(file(&format!("Razem,21,3\n{again}")), &[], "line 4: it may be a row of totals");
+    }
     assert_refused(file("TIN,12,2\nTIN,33,5"), &[], "line 5: it may be a row of totals");
 }
 
@@ -160,10 +158,6 @@ fn a_trade_that_sums_the_rows_above_it_is_known_by_its_symbol_s_other_trades() {
         assert_eq!(read(file(rows), &[]).unwrap().lines().count(), 3);
         assert_eq!(piped(&file(rows)), Some(3));
     }
-    assert_eq!(
-        read(file("TIN,10,100 TIN,11,100 LEAD,10.5,200 LEAD,10.6,50"), &[]).unwrap().lines().count(),
-        4
-    );
 }
 
 #[test]
