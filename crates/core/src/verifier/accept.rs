@@ -56,11 +56,10 @@ impl Verifier {
 
     /// Learns how late it is from an epoch whose signature has verified.
     fn saw_signed(&mut self, epoch: Epoch, now: Nanos) {
-        let bound = self.clock.bound();
-        self.clock.saw_head(epoch);
+        let has_raised = self.clock.saw_head(epoch);
         if self.clock.has_stood_still() {
             self.handle_clock_jump(now);
-        } else if self.clock.bound() != bound {
+        } else if has_raised {
             self.set_timers(now);
         }
     }

@@ -4,6 +4,9 @@
 //! at `t0`, and so is before `T + (now − t0)` now. That *bound* alone decides freshness, and a relay can only
 //! make it too high. Each verified head shows that exchange time is at least its end. That *floor* tells where the
 //! present is. Both are kept as offsets: exchange time less local time.
+//!
+//! Every clock of a machine can pause unnoticed, so only a recent nonce's bound proves anything. An older one still
+//! says when to expect a result, where a mistake only costs time.
 
 use std::time::Duration;
 
@@ -23,14 +26,12 @@ pub const FRESH_FOR: Nanos = 2 * SECOND;
 
 /// How far a stopwatch lets a clock lag before it catches it up. It keeps the clocks' coarse ticks from adding up.
 pub(super) const SLACK: Nanos = 20 * MS;
-/// How long a nonce's bound holds.
-const BOUND_LASTS: Nanos = 240 * SECOND;
+/// How long a nonce's bound holds, and so how long a pause of every clock can go unnoticed.
+const BOUND_LASTS: Nanos = 55 * SECOND;
+/// How long it says when to expect results.
+const BOUND_GUIDES: Nanos = 240 * SECOND;
 /// How far two clocks may drift apart in that time: 250 parts in a million, and what a stopwatch may miss.
-const DRIFT: Nanos = BOUND_LASTS / 4000 + SLACK;
-/// The age at which a bound gives way to a higher one from a prompt answer.
-const BOUND_YIELDS: Nanos = 100 * SECOND;
-/// The age at which it gives way to any, so that a slow link is never left without.
-const BOUND_YIELDS_TO_ANY: Nanos = 170 * SECOND;
+const DRIFT: Nanos = BOUND_GUIDES / 4000 + SLACK;
 /// Beyond two epochs, the round trip of a nonce that still counts as prompt.
 const PROMPT: Nanos = 300 * MS;
 /// How far heads may pass a bound before it counts as disproven, and not as a little low.
@@ -49,15 +50,16 @@ pub struct Clock {
     epoch: Nanos,
     /// The latest local time that has been seen. An earlier reading counts as this one.
     now: Nanos,
-    bound: Option<Bound>,
+    /// The oldest first. Each is lower than all later ones, or it would be of no use.
+    bounds: Vec<Bound>,
     has_had_bound: bool,
     floor: Option<Nanos>,
     /// The newest verified head, and when it or the last nonce's answer came.
     newest: Option<(Epoch, Nanos)>,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) struct Bound {
+#[derive(Clone, Copy, Debug)]
+struct Bound {
     /// When its nonce was made.
     made: Nanos,
     offset: Nanos,
@@ -70,7 +72,7 @@ impl Clock {
         Self {
             epoch: feed.epoch_ns.min(NEVER as u64 >> 2).cast_signed(),
             now: 0,
-            bound: None,
+            bounds: Vec::new(),
             has_had_bound: false,
             floor: None,
             newest: None,
@@ -87,14 +89,20 @@ impl Clock {
         PROMPT + 2 * self.epoch
     }
 
-    /// When the bound stops holding, unless another nonce is answered first.
+    /// When the last bound stops holding, unless another nonce is answered first.
     pub fn expiry(&self) -> Nanos {
-        self.bound.map_or(0, |bound| bound.made + BOUND_LASTS)
+        self.bounds.last().map_or(0, |bound| bound.made + BOUND_LASTS)
     }
 
-    /// The earliest local time at which `epoch` can have ended, if a bound holds.
+    /// The earliest local time at which `epoch` is to be expected. A bound that has lapsed may say so, and proves nothing.
     pub fn earliest_end(&self, epoch: Epoch, now: Nanos) -> Option<Nanos> {
-        Some(self.end(epoch) - self.offset(now)?)
+        Some(self.end(epoch) - self.lowest(BOUND_GUIDES, now)?)
+    }
+
+    /// Until when some bound shows that `epoch` has been over for at most `age`.
+    pub(super) fn young_until(&self, epoch: Epoch, age: Nanos) -> Nanos {
+        let until = |bound: &Bound| (self.end(epoch) - bound.offset + age).min(bound.made + BOUND_LASTS);
+        self.bounds.iter().map(until).max().unwrap_or(0)
     }
 
     /// The latest local time at which `epoch` can end, by the head that came soonest after its own end.
@@ -104,7 +112,7 @@ impl Clock {
 
     /// The longest that `epoch` can have been over, if a bound holds.
     pub fn age(&self, epoch: Epoch, now: Nanos) -> Option<Nanos> {
-        Some(self.latest(now) - self.earliest_end(epoch, now)?)
+        Some(self.latest(now) + self.lowest(BOUND_LASTS, now)? - self.end(epoch))
     }
 
     /// Whether `epoch` provably ended at most [`FRESH_FOR`] ago.
@@ -114,13 +122,13 @@ impl Clock {
 
     /// Whether a new nonce is worth asking for: no bound holds, or the newest head came too early or late for it.
     pub fn is_doubtful(&self, now: Nanos) -> bool {
-        let age = self.newest.and_then(|(epoch, came)| Some(came - self.earliest_end(epoch, now)?));
-        age.is_none_or(|age| age > DOUBTFUL_AGE) || self.bound.is_some_and(|bound| bound.overrun > 0)
+        let age = self.newest.and_then(|(epoch, came)| Some(self.age(epoch, now)? - self.latest(now) + came));
+        age.is_none_or(|age| age > DOUBTFUL_AGE) || self.overrun() > 0
     }
 
     /// The epoch in progress, if bound and floor are close enough to tell.
     pub fn present(&self, now: Nanos) -> Option<Epoch> {
-        let (bound, floor) = (self.offset(now)?, self.floor?);
+        let (bound, floor) = (self.lowest(BOUND_LASTS, now)?, self.floor?);
         (bound - floor <= self.prompt() + DRIFT)
             .then(|| Epoch(((self.latest(now) + floor) / self.epoch).cast_unsigned()))
     }
@@ -131,38 +139,41 @@ impl Clock {
         self.now
     }
 
-    pub(super) fn bound(&self) -> Option<Bound> {
-        self.bound
-    }
-
     /// Whether no nonce has been answered yet, so that no result has been fresh.
     pub(super) fn is_new(&self) -> bool {
         !self.has_had_bound
     }
 
-    /// Takes in a verified head.
-    pub(super) fn saw_head(&mut self, epoch: Epoch) {
+    /// Takes in a verified head, and returns whether it has raised a bound.
+    pub(super) fn saw_head(&mut self, epoch: Epoch) -> bool {
         let offset = self.end(epoch) - self.now;
         self.floor = self.floor.max(Some(offset));
-        if let Some(bound) = &mut self.bound {
-            let overrun = (offset - bound.offset).max(0);
-            (bound.offset, bound.overrun) = (bound.offset + overrun, bound.overrun + overrun);
+        let mut has_raised = false;
+        for bound in self.bounds.iter_mut().take_while(|bound| bound.offset < offset) {
+            (bound.offset, bound.overrun, has_raised) = (offset, bound.overrun + offset - bound.offset, true);
         }
         if self.newest.is_none_or(|(newest, _)| newest < epoch) {
             self.newest = Some((epoch, self.now));
         }
+        has_raised
     }
 
     /// Takes in a verified proof that `epoch` committed the nonce that was `made` then.
     pub(super) fn saw_nonce(&mut self, epoch: Epoch, made: Nanos) {
         let new = Bound { made, offset: self.end(epoch) - made + DRIFT, overrun: 0 };
-        let yields_at = if self.now - made <= self.prompt() { BOUND_YIELDS } else { BOUND_YIELDS_TO_ANY };
-        if self
-            .bound
-            .is_none_or(|old| new.offset <= old.offset || old.overrun > 0 || made - old.made >= yields_at)
-        {
+        if self.overrun() > 0 {
+            self.bounds.clear();
+        }
+        let (now, lowest) = (self.now, self.bounds.first().map(|bound| bound.made));
+        let is_outdone = |one: &Bound, by: &Bound| by.made >= one.made && by.offset <= one.offset;
+        self.bounds.retain(|old| now < old.made + BOUND_GUIDES && !is_outdone(old, &new));
+        if !self.bounds.iter().any(|old| is_outdone(&new, old)) {
+            self.bounds.reserve_exact(1);
+            self.bounds.insert(self.bounds.partition_point(|old| old.made < made), new);
+        }
+        if lowest != self.bounds.first().map(|bound| bound.made) {
             // The floor starts afresh too, or drift would build up in it.
-            (self.bound, self.floor, self.has_had_bound) = (Some(new), None, true);
+            (self.floor, self.has_had_bound) = (None, true);
         }
         let newest = self.newest.take().map_or(epoch, |(newest, _)| newest.max(epoch));
         self.saw_head(newest);
@@ -170,7 +181,7 @@ impl Clock {
 
     /// Whether heads have shown that local time stood still since the bound's nonce, for nobody knows how long.
     pub(super) fn has_stood_still(&self) -> bool {
-        self.bound.is_some_and(|bound| bound.overrun > MAX_OVERRUN)
+        self.overrun() > MAX_OVERRUN
     }
 
     /// Whether a verified head bears `epoch` out as the present, which a jump of local time would otherwise move.
@@ -180,7 +191,7 @@ impl Clock {
 
     /// Starts over, after local time has jumped.
     pub(super) fn forget(&mut self) {
-        (self.bound, self.floor) = (None, None);
+        (self.bounds, self.floor) = (Vec::new(), None);
     }
 
     fn latest(&self, now: Nanos) -> Nanos {
@@ -191,7 +202,13 @@ impl Clock {
         self.span(epoch.0.saturating_add(1))
     }
 
-    fn offset(&self, now: Nanos) -> Option<Nanos> {
-        self.bound.filter(|_| self.latest(now) < self.expiry()).map(|bound| bound.offset)
+    /// The lowest offset of the bounds whose nonces are younger than `lasts`.
+    fn lowest(&self, lasts: Nanos, now: Nanos) -> Option<Nanos> {
+        self.bounds.iter().find(|bound| self.latest(now) < bound.made + lasts).map(|bound| bound.offset)
+    }
+
+    /// The lowest bound has the most.
+    fn overrun(&self) -> Nanos {
+        self.bounds.first().map_or(0, |bound| bound.overrun)
     }
 }

@@ -122,14 +122,14 @@ impl Slot {
     }
 
     /// When it is stale for want of the result for `due`.
-    fn overdue_at(&self, due: Epoch, clock: &Clock, now: Nanos) -> Nanos {
+    fn overdue_at(&self, due: Epoch, clock: &Clock) -> Nanos {
         let allowed = (FRESH_FOR - clock.span(self.step)).max(STALE_PAST_STEP);
-        clock.earliest_end(due, now).map_or(0, |end| (end + allowed).min(clock.expiry()))
+        clock.young_until(due, allowed)
     }
 
     fn turns_stale(&self, clock: &Clock, now: Nanos) -> Nanos {
         let progress = self.progress();
-        let at = progress.map_or(0, |progress| self.overdue_at(progress.due, clock, now));
+        let at = progress.map_or(0, |progress| self.overdue_at(progress.due, clock));
         let at = at.max(self.replay.as_ref().filter(|_| at < now).map_or(0, |replay| replay.excused_until()));
         let is_joining = progress.is_none_or(|progress| progress.is_joining());
         // A replayed result can come before the first nonce's answer, which alone tells its age.
@@ -211,7 +211,7 @@ impl Queries {
         }
         if let Known::FreshUntil(until, due) = slot.known
             && now < until
-            && let moved = slot.overdue_at(due, clock, now)
+            && let moved = slot.overdue_at(due, clock)
             && moved != until
         {
             self.learn(id, Known::FreshUntil(moved, due));
@@ -245,7 +245,7 @@ impl Queries {
         }
         let life = |slot: &Slot| {
             let due = slot.series.as_ref()?.after(fresh?)?;
-            Some(Known::FreshUntil(slot.overdue_at(due, clock, now), due))
+            Some(Known::FreshUntil(slot.overdue_at(due, clock), due))
         };
         self.learn(id, self.get(id).and_then(life).unwrap_or(Known::Neither));
     }

@@ -34,10 +34,12 @@ fn nothing_is_fresh_before_a_nonce_is_answered_or_after_its_bound_has_lapsed() {
     assert_eq!(user.told(), "9!");
     assert!(user.verifier.clock().is_doubtful(user.now));
     assert_eq!(user.renew(&mut exchange, 100 * MS), Outcome::Time { epoch: Epoch(10), made: end(9) });
-    let (clock, expiry) = (user.verifier.clock(), end(9) + 240 * SECOND);
+    let (clock, expiry) = (user.verifier.clock(), end(9) + 55 * SECOND);
     assert_eq!(clock.expiry(), expiry);
-    assert!(clock.is_fresh(Epoch(2410), expiry - 1) && !clock.is_fresh(Epoch(2410), expiry));
+    assert!(clock.is_fresh(Epoch(560), expiry - 1) && !clock.is_fresh(Epoch(560), expiry));
     assert!(!clock.is_doubtful(expiry - 1) && clock.is_doubtful(expiry));
+    assert_eq!(clock.present(expiry), None);
+    assert!(clock.earliest_end(Epoch(560), expiry).is_some(), "results are still expected on time");
 }
 
 #[test]
@@ -109,23 +111,17 @@ fn a_forged_answer_leaves_the_nonce_outstanding() {
 }
 
 #[test]
-fn a_higher_bound_replaces_a_lower_one_only_once_that_is_old() {
-    // When the second nonce is made, how long its answer takes, and whether it replaces the first.
-    for (after, round_trip, replaces) in [
-        (100 * SECOND - 1, 500 * MS, false),
-        (100 * SECOND, 500 * MS, true),
-        (100 * SECOND, 500 * MS + 1, false),
-        (170 * SECOND - 1, SECOND, false),
-        (170 * SECOND, SECOND, true),
-    ] {
-        let mut exchange = Exchange::new(10);
-        let mut user = User::timed(&mut exchange);
-        user.now = end(9) + after;
-        exchange.run((after / (100 * MS)) as u64 + 1);
-        let made = user.now;
-        user.renew(&mut exchange, round_trip);
-        assert_eq!(user.verifier.clock().expiry() == made + 240 * SECOND, replaces, "{after} {round_trip}");
-    }
+fn a_higher_bound_replaces_a_lower_one_only_once_that_has_lapsed() {
+    let mut exchange = Exchange::new(10);
+    let mut user = User::timed(&mut exchange);
+    let lapse = user.verifier.clock().expiry();
+    user.now = end(299);
+    exchange.run(294);
+    user.renew(&mut exchange, SECOND);
+    let clock = user.verifier.clock();
+    assert_eq!(clock.expiry(), end(299) + 55 * SECOND);
+    assert_eq!(clock.age(Epoch(559), lapse - 1), Some(lapse - 1 - end(559) + MARGIN));
+    assert!(clock.age(Epoch(559), lapse) > Some(lapse - end(559) + MARGIN + 300 * MS));
 }
 
 #[test]
@@ -269,10 +265,12 @@ fn a_step_that_outlasts_the_bound_turns_stale_only_when_its_result_is_overdue() 
     let query = user.subscribe_at(&format!("{COUNT} EVERY 5m"), 10);
     user.hear(&exchange, query, 10);
     assert_eq!(user.told(), "10");
-    exchange.run(1200);
-    user.now = end(1210);
-    user.renew(&mut exchange, 100 * MS);
     for (epoch, told) in [(2500, "unreachable"), (3015, "unreachable"), (3025, "stale unreachable")] {
+        while user.now < end(epoch - 300) {
+            exchange.run(299);
+            user.now = end(exchange.views.len() as u64 - 1);
+            user.renew(&mut exchange, 100 * MS);
+        }
         user.now = end(epoch);
         user.verifier.notify(Event::Unreachable { relay: user.relay.clone(), reason: String::new() });
         assert_eq!(user.told(), told, "at epoch {epoch}");

@@ -3,15 +3,17 @@
 use tickproof_core::{Clock, NEVER, Nanos};
 use tickproof_protocol::Backoff;
 
-use crate::tuning::{LEASE, PATIENT, RENEWAL, TIGHT_NONCE};
+use crate::tuning::{PATIENT, RENEWAL, TIGHT_NONCE};
 
-/// Between nonces, at most. They ride on every third renewal, and a bound outlives two that are lost.
-pub(super) const NONCE_EVERY: Nanos = LEASE;
+/// How long after an answer the next is insisted on. That leaves time to find another relay before the bound lapses.
+pub(super) const NONCE_EVERY: Nanos = RENEWAL + RENEWAL / 2;
 
 #[derive(Debug, Default)]
 pub(super) struct Nonces {
-    /// When to ask home, if no Want has carried one by then.
+    /// When to ask home, if none has been answered by then.
     ask_at: Nanos,
+    /// Whether a Want has carried one ahead of that time. Nothing is done if that one goes unanswered.
+    has_ridden: bool,
     /// Whether nothing can be fresh or start without an answer.
     is_urgent: bool,
     /// Since when one has been unanswered.
@@ -46,7 +48,7 @@ impl Nonces {
     /// Whether a Want should carry one. Home's carry one that would otherwise need a packet before the next renewal.
     pub fn is_wanted(&self, by_home: bool, now: Nanos) -> bool {
         match by_home {
-            true => now + if self.tries == 0 { RENEWAL } else { 0 } >= self.ask_at,
+            true => now + if self.tries == 0 && !self.has_ridden { RENEWAL } else { 0 } >= self.ask_at,
             false => self.is_unsure() || self.asked_at.is_some(),
         }
     }
@@ -64,6 +66,10 @@ impl Nonces {
 
     /// Notes that home was sent one.
     pub fn note_asked(&mut self, random: u32, now: Nanos) {
+        if now < self.ask_at {
+            self.has_ridden = true;
+            return;
+        }
         self.asked_at.get_or_insert(now);
         self.ask_at = now + PATIENT.pause(self.tries, random);
         self.tries = self.tries.saturating_add(1);
@@ -77,7 +83,7 @@ impl Nonces {
     /// Takes in the answer to a nonce that was `made` then.
     pub fn note_answered(&mut self, clock: &Clock, made: Nanos, random: u32, now: Nanos) {
         let was_loose = std::mem::replace(&mut self.is_loose, now - made > clock.span(2) + TIGHT_NONCE);
-        self.asked_at = None;
+        (self.asked_at, self.has_ridden) = (None, false);
         if self.is_loose && !was_loose {
             // The first nonce on a connection has waited for its handshakes, and the next will not.
             (self.ask_at, self.tries) = (now, self.tries.max(1));

@@ -125,7 +125,8 @@ impl Relay {
         self.shared.lock().expect("one thread uses it").clone_from(&self.conduct);
         self.wake();
         self.orders.set(self.conduct.lie);
-        self.has_lied |= self.conduct.swaps_nonces || self.conduct.rewrites.is_some();
+        self.has_lied |=
+            self.conduct.swaps_nonces || self.conduct.backdates_time || self.conduct.rewrites.is_some();
         if let Some((process, list)) = self.process.as_mut().zip(self.conduct.list.clone()) {
             process.machine.source_mut().set_relays(Arc::new(list));
         }

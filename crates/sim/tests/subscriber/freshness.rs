@@ -29,14 +29,14 @@ fn fall_behind(world: &mut World) {
 }
 
 #[test]
-fn a_quiet_market_stays_fresh_at_one_relay_with_about_a_nonce_a_minute() {
+fn a_quiet_market_stays_fresh_at_one_relay_with_a_nonce_for_each_renewal() {
     let mut world = served(3, &QUERIES);
     world.exchange.trading = Trading::Few(0);
     world.run(300_000);
     assert_well(&world);
     assert!(never_stale(&world));
     assert_eq!((world.users[0].switches(), admitted(&world)), (vec![], 1));
-    assert!((5..=9).contains(&world.relays[0].nonces), "{}", world.relays[0].nonces);
+    assert!((14..=18).contains(&world.relays[0].nonces), "{}", world.relays[0].nonces);
 }
 
 #[test]
@@ -260,9 +260,26 @@ fn a_farther_relay_is_heard_out_when_home_holds_nonces() {
 fn a_held_nonce_does_not_spoil_a_good_bound() {
     let mut world = served(1, &[VWAP]);
     world.conduct(0).holds_nonces = ms(10_000);
-    world.run(120_000);
+    world.run(52_000);
     assert_well(&world);
     assert!(never_stale(&world) && world.relays[0].nonces > 2);
+}
+
+/// The relay is as late as the pause was long, so nothing but a new nonce can show it.
+#[test]
+fn a_pause_of_every_clock_goes_unnoticed_for_under_a_minute() {
+    let mut world = served(1, &[VWAP]);
+    world.set_activity(0, Activity::Stopped);
+    world.conduct(0).lag = ms(10_000);
+    world.run(10_000);
+    world.users[0].origin -= ms(10_000);
+    world.set_activity(0, Activity::Reading);
+    let resumed = world.now();
+    world.run(120_000);
+    let last_fresh = world.users[0].results(0).iter().rfind(|taken| taken.fresh).unwrap();
+    assert!(last_fresh.wait() > ms(9000), "the pause was noticed at once: {last_fresh:?}");
+    assert!(last_fresh.at < resumed + ms(55_000), "{last_fresh:?}");
+    assert!(world.users[0].stales(0).iter().any(|at| (resumed..resumed + ms(55_000)).contains(at)));
 }
 
 #[test]
