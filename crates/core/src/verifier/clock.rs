@@ -99,10 +99,12 @@ impl Clock {
         Some(self.end(epoch) - self.lowest(BOUND_GUIDES, now)?)
     }
 
-    /// Until when some bound shows that `epoch` has been over for at most `age`.
+    /// Until when some bound shows that `epoch` has been over for at most `age`. A lapse does not count before the epoch is
+    /// to end, since there is nothing to judge until then.
     pub(super) fn young_until(&self, epoch: Epoch, age: Nanos) -> Nanos {
-        let until = |bound: &Bound| (self.end(epoch) - bound.offset + age).min(bound.made + BOUND_LASTS);
-        self.bounds.iter().map(until).max().unwrap_or(0)
+        let until = |bound: &Bound, age, lasts| (self.end(epoch) - bound.offset + age).min(bound.made + lasts);
+        let proven = self.bounds.iter().map(|bound| until(bound, age, BOUND_LASTS));
+        proven.chain(self.bounds.last().map(|bound| until(bound, 0, BOUND_GUIDES))).max().unwrap_or(0)
     }
 
     /// The latest local time at which `epoch` can end, by the head that came soonest after its own end.

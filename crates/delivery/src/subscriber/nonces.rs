@@ -12,12 +12,16 @@ pub(super) const NONCE_EVERY: Nanos = RENEWAL + RENEWAL / 2;
 pub(super) struct Nonces {
     /// When to ask home, if none has been answered by then.
     ask_at: Nanos,
-    /// Whether a Want has carried one ahead of that time. Nothing is done if that one goes unanswered.
+    /// Whether a Want has carried one ahead of that time. Only a prompt answer to that one counts.
     has_ridden: bool,
     /// Whether nothing can be fresh or start without an answer.
     is_urgent: bool,
     /// Since when one has been unanswered.
     asked_at: Option<Nanos>,
+    /// When the last of those was sent to home.
+    sent_at: Nanos,
+    /// Whether results were overdue at the last review.
+    are_overdue: bool,
     /// Tries since the last good answer.
     tries: u32,
     /// Whether the last answer was slow. Honest relays may then look late, and only a better answer can show it.
@@ -37,6 +41,20 @@ impl Nonces {
     pub fn for_start(&mut self, now: Nanos) {
         if self.asked_at.is_none() {
             self.ask_at = self.ask_at.min(now);
+        }
+    }
+
+    /// A nonce fares no better than results. While they are overdue it waits for as long as the bound allows, and if it could
+    /// not, it is sent again as soon as they flow.
+    pub fn heed_results(&mut self, are_overdue: bool, expiry: Nanos, now: Nanos) {
+        let (were_overdue, last_call) = (std::mem::replace(&mut self.are_overdue, are_overdue), expiry - PATIENT.longest);
+        if are_overdue && self.tries == 0 && !self.is_urgent {
+            self.has_ridden = true;
+            if self.ask_at <= now {
+                self.ask_at = (now + PATIENT.longest / 2).min(last_call).max(self.ask_at);
+            }
+        } else if were_overdue && !are_overdue && self.asked_at.is_some() && last_call <= now {
+            self.ask_at = self.ask_at.min(self.sent_at + PATIENT.first);
         }
     }
 
@@ -71,6 +89,7 @@ impl Nonces {
             return;
         }
         self.asked_at.get_or_insert(now);
+        self.sent_at = now;
         self.ask_at = now + PATIENT.pause(self.tries, random);
         self.tries = self.tries.saturating_add(1);
     }
@@ -82,7 +101,11 @@ impl Nonces {
 
     /// Takes in the answer to a nonce that was `made` then.
     pub fn note_answered(&mut self, clock: &Clock, made: Nanos, random: u32, now: Nanos) {
-        let was_loose = std::mem::replace(&mut self.is_loose, now - made > clock.span(2) + TIGHT_NONCE);
+        let is_slow = now - made > clock.span(2) + TIGHT_NONCE;
+        if is_slow && self.has_ridden && self.tries == 0 {
+            return;
+        }
+        let was_loose = std::mem::replace(&mut self.is_loose, is_slow);
         (self.asked_at, self.has_ridden) = (None, false);
         if self.is_loose && !was_loose {
             // The first nonce on a connection has waited for its handshakes, and the next will not.

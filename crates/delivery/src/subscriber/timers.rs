@@ -159,6 +159,7 @@ impl Subscriber {
         let is_doubtful = self.verifier.clock().is_doubtful(now)
             && !(self.home.deadline.was_late_once(now) && now < self.verifier.clock().expiry());
         self.nonces.review(survey.is_unstarted || is_doubtful, now);
+        self.nonces.heed_results(survey.overdue_at <= now, self.verifier.clock().expiry(), now);
         if survey.is_unstarted {
             self.nonces.for_start(now);
         }
