@@ -6,7 +6,7 @@ These faults stay open. Each has a test that is expected to fail.
 
 In one run, a machine is paused for 10 s with all its clocks, and its relay is 10 s late from then on. In the other, nothing happens. Until the next nonce is answered, the subscriber reads the same bytes at the same clock readings, so it must give the same verdicts.
 
-Only the length of that time can change, and it is up to four minutes. **A nonce on every renewal, with a bound that lasts 45 s, was tried.** It failed 13 of the simulator's 315 short tests.
+Only the length of that time can change. It was four minutes, and is now 55 s. **A nonce on every renewal, with a bound that lasts 45 s, was tried.** It failed 13 of the simulator's 315 short tests.
 Some only count nonces or packets. In others, results were still not fresh after an outage of the exchange had ended, a held nonce spoilt a good bound, and a failover took 3.5 s. That is a common harm in exchange for a rare one that it only shortens, so it was dropped.
 
 **A second try kept every unlapsed bound,** each for 45 s, and went by the lowest. That deletes both rules by which a bound yields. Timers must be set again as of the instant before a bound lapses, or queries turn stale at each lapse.
@@ -18,7 +18,15 @@ But 25 of the 74 long tests of crowds failed, and one quick one. Most missed by 
 - After a halt of 20 s, subscribers sent up to 28.7 packets in the busiest second, against 22.8.
 - The longest wait when a region is lost was 2.58 s at p99, against a limit of 2.
 
-So it is not merged. Left to try: let lapsed bounds still set the deadlines of delivery, so that only the verdict and the search for an answer depend on a recent nonce.
+**The third try is what runs.** It keeps the list of bounds, and has four more rules. Each keeps the extra nonces from disturbing delivery.
+
+- A bound proves freshness for 55 s, but says when to expect results for 240 s.
+- A query turns stale when the last bound that shows it young lapses. That is a maximum over the list, so no timer is set again at a lapse.
+- A nonce rides on each renewal, and nothing is done if it is lost or slow. Only 30 s after the last answer is one insisted on.
+- While results are overdue, that nonce waits until 8 s before the lapse, since it would fare no better than they do.
+
+Without the last rule, and with slow answers to riding nonces heeded, 15 of the 74 long tests failed, and a halt of 20 s drew 21.3 packets in the busiest second, against 14.3.
+As a control, the unchanged code played 14 of those tests on six other seeds, and failed 6. So most small misses are the luck of the seeds.
 
 ## Time passes after the verdict
 

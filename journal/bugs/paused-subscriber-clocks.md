@@ -1,14 +1,16 @@
-# Open: with every clock paused, old results can be fresh
+# Open, but shorter: with every clock paused, old results can be fresh
 
 - **Found by** an independent tester of the whole system, a model.
 - **How it showed.** After a pause of 10 s that no clock counted, and behind a relay as late, results were fresh at 10 s old.
 - **Cause.** The subscriber gets exactly the same bytes at the same readings as with no pause, so no rule can tell the two apart. Only a new nonce can, and the
   relay may withhold its answer until the bound lapses.
-- **Fix.** None. The manual states the four minutes, and advises a restart after a pause.
-- **Test.** `known_issue_an_old_result_is_fresh_if_every_clock_paused_and_the_relay_is_as_late` in `crates/core/tests/proofs/freshness.rs`, which is expected to
-  fail.
-- **What did not work.** A shorter bound was weighed, and not built. It only shortens the exposure: 30 s would take some 200,000 proofs of time a second from 2
-  million subscribers, and a few lost ones would suspend freshness. At today's one nonce a minute the bound could last little under two minutes, where one
-  late answer would suspend it. That halves a time in which every promise is still broken, and only against a relay that withholds on purpose and knows of
-  the pause: any other gives it away with its first present epoch or proof of time.
-- **Cost.** None.
+- **Fix.** It cannot be removed, so it is shortened from 240 s to 55 s. Only a nonce of the last 55 s proves freshness, and one rides on every renewal.
+  [The design](../what-a-subscriber-cannot-know.md#all-of-its-clocks-pause) has the two attempts that failed first.
+- **Test.** `a_pause_of_every_clock_goes_unnoticed_for_under_a_minute` in the simulator. For what remains,
+  `known_issue_an_old_result_is_fresh_if_every_clock_paused_and_the_relay_is_as_late` in `crates/core/tests/proofs/freshness.rs` and the scene
+  `paused_subscriber_clocks` are expected to fail.
+- **Tests that changed.** A relay that holds every nonce for 10 s looks exactly like this fault, so `a_held_nonce_does_not_spoil_a_good_bound` can hold for
+  only 52 s, where it ran for 120. Two tests that count nonces allow the new rate. Three tests of the verifier have the new lifetime. The simulator now
+  counts a backdated answer as a lie, since the subscriber meets a second one before it leaves, and blames the relay.
+- **Cost.** Three times as many proofs of time. After an outage of over 30 s, results are not fresh until a nonce is answered. The design lists the figures
+  of crowds that moved.

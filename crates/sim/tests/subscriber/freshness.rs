@@ -265,6 +265,22 @@ fn a_held_nonce_does_not_spoil_a_good_bound() {
     assert!(never_stale(&world) && world.relays[0].nonces > 2);
 }
 
+#[test]
+fn an_outage_that_outlasts_the_bound_leaves_results_fresh_soon_after_and_a_long_step_alone() {
+    for seconds in [56, 59, 62, 65] {
+        let mut world = served(1, &[VWAP, &format!("{VWAP} EVERY 1h")]);
+        world.exchange.down = true;
+        world.run(seconds * 1000);
+        world.exchange.down = false;
+        let resumed = world.now();
+        world.run(12_000);
+        assert_safe(&world);
+        let last_doubted = world.users[0].results(0).iter().rfind(|taken| !taken.fresh).unwrap();
+        assert!(last_doubted.at < resumed + ms(1500), "after {seconds} s: {last_doubted:?}");
+        assert_eq!(world.users[0].stales(1), []);
+    }
+}
+
 /// The relay is as late as the pause was long, so nothing but a new nonce can show it.
 #[test]
 fn a_pause_of_every_clock_goes_unnoticed_for_under_a_minute() {
