@@ -102,7 +102,9 @@ impl Clock {
     /// Until when some bound shows that `epoch` has been over for at most `age`. A lapse does not count before the epoch is
     /// to end, since there is nothing to judge until then.
     pub(super) fn young_until(&self, epoch: Epoch, age: Nanos) -> Nanos {
-        let until = |bound: &Bound, age, lasts| (self.end(epoch) - bound.offset + age).min(bound.made + lasts);
+        let until = |bound: &Bound, age: Nanos, lasts: Nanos| {
+            (self.end(epoch) - bound.offset + age).min(bound.made + lasts)
+        };
         let proven = self.bounds.iter().map(|bound| until(bound, age, BOUND_LASTS));
         proven.chain(self.bounds.last().map(|bound| until(bound, 0, BOUND_GUIDES))).max().unwrap_or(0)
     }

@@ -47,7 +47,8 @@ impl Nonces {
     /// A nonce fares no better than results. While they are overdue it waits for as long as the bound allows, and if it could
     /// not, it is sent again as soon as they flow.
     pub fn heed_results(&mut self, are_overdue: bool, expiry: Nanos, now: Nanos) {
-        let (were_overdue, last_call) = (std::mem::replace(&mut self.are_overdue, are_overdue), expiry - PATIENT.longest);
+        let (were_overdue, last_call) =
+            (std::mem::replace(&mut self.are_overdue, are_overdue), expiry - PATIENT.longest);
         if are_overdue && self.tries == 0 && !self.is_urgent {
             self.has_ridden = true;
             if self.ask_at <= now {
