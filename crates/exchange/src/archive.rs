@@ -42,7 +42,6 @@ impl Operator {
         if self.former_archive(Some(address))?.is_some() {
             self.check_may_remove_relays().await?;
         }
-        // Members keep nothing for an archive that is removed, so they hear of its successor first.
         self.add_own_relay(address).await?;
         let awaiting = &Order::AwaitArchive(endpoint(address).into());
         self.ask_each::<NodeStatus>(awaiting, |_| true).await;
@@ -57,6 +56,7 @@ impl Operator {
     /// Records that the feed is to have no archive.
     pub async fn decline_archive(&self) -> Result<()> {
         self.name_archive(None).await?;
+        self.release_kept_files().await?;
         self.edit_operator_file(|file| file.archive_declined = true)
     }
 

@@ -41,7 +41,8 @@ const STALL_TIME: Duration = Duration::from_secs(2);
 
 pub(crate) const RISK: &str = "fewer than two relays of your own are established as witnesses, so an acknowledgement may \
     rest on the word of half of the listed relays. If most members' disks are lost or rolled back, trades can be lost if those \
-    relays have lied or lost power. `tickproof relays issue --own` adds a witness";
+    relays have lied or lost power. `tickproof relays issue --own` adds a witness, which counts once your other \
+    relays and half of the listed ones have answered";
 
 #[derive(Default)]
 pub(crate) struct Custody {

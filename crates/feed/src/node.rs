@@ -48,10 +48,10 @@ pub(crate) struct Node {
     pub held_by_callers: Mutex<BTreeMap<String, Head>>,
     /// At an exchange node, what each relay of the operator's last said that it has synced.
     pub synced_by_callers: watch::Sender<BTreeMap<String, Synced>>,
-    /// At an exchange node, the archive's last word on what it lacks, and when that came.
+    /// The archive's last word on what it lacks, and when that came.
     pub archive_lacks: Mutex<Option<(Nanos, Keeping)>>,
-    /// At an exchange node, the endpoints of the relays of the operator's that have been removed.
-    pub removed_relays: Mutex<BTreeSet<String>>,
+    /// At an exchange node, the endpoints of any archives that the operator has declined.
+    pub declined_archives: Mutex<BTreeSet<String>>,
     /// At a relay, what it has stored.
     pub stored: watch::Sender<Option<Stored>>,
     pub standing: Mutex<Standing>,
@@ -98,7 +98,7 @@ impl Node {
             held_by_callers: Mutex::default(),
             synced_by_callers: Default::default(),
             archive_lacks: Mutex::default(),
-            removed_relays: Mutex::default(),
+            declined_archives: Mutex::default(),
             stored: Default::default(),
             standing: Mutex::default(),
         }

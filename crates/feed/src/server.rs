@@ -177,9 +177,9 @@ impl Server {
         self.node.issues.is_newest_issue(address, issued_ms)
     }
 
-    /// The endpoints of the operator's relays that have been removed. No relay keeps files for such an archive.
-    pub fn set_removed_relays(&self, removed: BTreeSet<String>) {
-        *self.node.removed_relays.lock() = removed;
+    /// The endpoints at which the operator wants no archive, and has named none in its place. No relay keeps files for them.
+    pub fn set_declined_archives(&self, declined: BTreeSet<String>) {
+        *self.node.declined_archives.lock() = declined;
     }
 
     /// Takes a list that verifies and is newer than its own.

@@ -40,7 +40,7 @@ pub(crate) struct KnownRelays {
     new: Mutex<BTreeSet<String>>,
     /// The endpoints of those that then proved to be the operator's.
     proven: Mutex<BTreeSet<String>>,
-    /// By endpoint, the record of own relays that each has last shown to a call.
+    /// By endpoint, the record of own relays that each was last handed.
     records: Mutex<BTreeMap<String, OwnRelays>>,
 }
 
@@ -74,7 +74,7 @@ impl KnownRelays {
     pub(crate) async fn learn_own(&self, other: &OwnRelays) -> Result<()> {
         self.learn(&self.own, OWN_RELAYS_FILE, other).await?;
         let (own, mut established) = (self.own(), self.established_record());
-        self.outlet.server.set_removed_relays(own.removals().into_keys().map(String::from).collect());
+        self.outlet.server.set_declined_archives(own.declined());
         for (address, removed_ms) in own.removals() {
             // This node may have been down when the operator voided its credentials.
             self.outlet.server.note_issue(address, removed_ms);
@@ -198,7 +198,7 @@ impl KnownRelays {
         self.records.lock().insert(endpoint(relay).into(), record);
     }
 
-    /// Whether `relay` has shown a record that names the operator's relay `own`.
+    /// Whether `relay` was handed a record that names the operator's relay `own`.
     pub(crate) fn knows_of(&self, relay: &str, own: &str) -> bool {
         self.records.lock().get(endpoint(relay)).is_some_and(|record| record.contains(own))
     }

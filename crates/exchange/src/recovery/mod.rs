@@ -35,4 +35,5 @@ mod stale_relays;
 pub(crate) mod state;
 mod take_back;
 pub(crate) mod unproven_files;
+mod unused_relays;
 pub(crate) mod witnesses;

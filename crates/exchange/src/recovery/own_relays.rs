@@ -2,7 +2,7 @@
 //!
 //! Any copy may be old. So each entry has the time of its last change, a removal is an entry too, and copies are merged.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::ErrorKind;
 use std::path::Path;
 use std::{fmt, fs};
@@ -18,6 +18,9 @@ pub(crate) const OWN_RELAYS_FILE: &str = "own-relays.txt";
 
 /// The same at a member, for those that are [established](crate::recovery::witnesses).
 pub(crate) const ESTABLISHED_FILE: &str = "established-witnesses.txt";
+
+/// Stands in place of an address. Its removal records when the operator last declined to have an archive.
+pub(crate) const ANY_ARCHIVE: &str = "any-archive";
 
 const REMOVED: &str = "removed";
 const CHECKSUM: &str = " crc=";
@@ -59,6 +62,15 @@ impl OwnRelays {
     pub(crate) fn removals(&self) -> BTreeMap<&str, u64> {
         let last = self.0.keys().filter_map(|address| Some((endpoint(address), self.last_change(address)?)));
         last.filter(|(_, entry)| entry.removed).map(|(address, entry)| (address, entry.changed_ms)).collect()
+    }
+
+    /// Those that were removed by the time that the operator declined an archive. An archive that is removed and not among
+    /// them has moved, and its successor needs what it lacked.
+    pub(crate) fn declined(&self) -> BTreeSet<String> {
+        let removals = self.removals();
+        let declined =
+            removals.iter().filter(|(_, removed_ms)| Some(*removed_ms) <= removals.get(ANY_ARCHIVE));
+        declined.map(|(address, _)| address.to_string()).collect()
     }
 
     /// Adds relays that are known from elsewhere, such as a feed file, unless they have been removed.

@@ -21,6 +21,7 @@ use crate::recovery::own_relays::OwnRelays;
 use crate::recovery::plan::{Opening, Plan, Progress, Stage};
 use crate::recovery::relay_heads::HEARING_TIME;
 use crate::recovery::salvage::{SALVAGE_DIR, Salvage, Salvaged};
+use crate::recovery::unused_relays::UnusedRelays;
 
 /// Beside `operator.toml`, and locked while a recovery runs.
 const LOCK_FILE: &str = "recover.lock";
@@ -104,10 +105,12 @@ impl Operator {
             signing_at: None,
             proposed: BTreeMap::new(),
         };
+        let mut unused = UnusedRelays::default();
         loop {
             // Other commands may change the folder meanwhile.
             let mut plan = Plan { without: run.without.clone(), ..self.plan()? };
             plan.own_relays.merge(&run.own_relays);
+            unused.spare(self, &mut plan).await?;
             let copying = run.salvage.doing.clone();
             let tell = async {
                 loop {

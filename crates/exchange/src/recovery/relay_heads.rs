@@ -74,10 +74,10 @@ async fn hear(
             answer_by(soon(), visit.final_report()).await?;
             head = note_report(node, relay, &visit.report);
         }
-        let has_swapped = witnesses::swap(node, relay, &mut visit).await;
+        let has_swapped = witnesses::swap(node, relay, &mut visit).await?;
         if insist {
             let (mut is_new, mut is_proven) = (false, false);
-            if has_swapped || !answer_by(soon(), hangs_up_again(node, relay)).await? {
+            if has_swapped {
                 let (knowledge, issued_ms) = answer_by(soon(), visit.knowledge(&node.feed, relay)).await?;
                 is_proven =
                     issued_ms.is_some_and(|issued_ms| server.is_newest_issue(endpoint(relay), issued_ms));
@@ -93,12 +93,6 @@ async fn hear(
         Ok(())
     };
     finished.await.err().filter(|_| insist).map_or(Ok(head), Err)
-}
-
-/// Tells a relay of release 0.4.0 from one that has just stopped.
-async fn hangs_up_again(node: &Recovery, relay: &str) -> Result<bool, CallError> {
-    let mut visit = Visit::start(&node.feed, relay).await?;
-    Ok(visit.knowledge(&node.feed, relay).await.is_err_and(|error| error.is_hang_up()))
 }
 
 async fn answer_by<T>(

@@ -11,7 +11,7 @@ use crate::files::{self, OperatorFile};
 use crate::host::{Host, RealHost};
 use crate::operator::Operator;
 use crate::orders::{LEADER_TIME, POLL};
-use crate::recovery::own_relays::OwnRelays;
+use crate::recovery::own_relays::{ANY_ARCHIVE, OwnRelays};
 use crate::recovery::plan::Plan;
 
 fn now_ms() -> u64 {
@@ -54,8 +54,22 @@ impl Operator {
         self.change_own_relay(address, true).await
     }
 
+    /// Lets the members and witnesses stop keeping files for any archive that has been removed.
+    pub(crate) async fn release_kept_files(&self) -> Result<()> {
+        let file: OperatorFile = files::read_toml(&self.path)?;
+        if file.own_relays.removals().is_empty() {
+            return Ok(());
+        }
+        self.change_own_relay(ANY_ARCHIVE, true).await
+    }
+
     async fn change_own_relay(&self, address: &str, removed: bool) -> Result<()> {
-        self.edit_operator_file(|file| file.own_relays.change(address, removed, now_ms()))?;
+        // The members have the archive from `node.toml`, and that spelling must be replaced too.
+        let archive = self.feed_file()?.archive.filter(|it| endpoint(it) == endpoint(address));
+        self.edit_operator_file(|file| {
+            file.own_relays = std::mem::take(&mut file.own_relays).with(archive);
+            file.own_relays.change(address, removed, now_ms());
+        })?;
         if self.swap_own_relays().await?.is_empty() {
             tracing::warn!("no member has taken note of {address}; the next `tickproof backup` tells them");
         }

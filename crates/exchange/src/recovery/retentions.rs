@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
+use tickproof_feed::wire::endpoint;
 use tickproof_forest::Archive;
 use tokio::sync::watch;
 use tokio::task::spawn_blocking;
@@ -79,16 +80,15 @@ impl Retentions {
     }
 }
 
-/// Keeps this node's history as long as the other members', and none for an archive that the operator has removed.
+/// Keeps this node's history as long as the other members', and none for an archive that the operator has declined.
 pub(crate) async fn keep_alike(node: &Recovery) {
     loop {
         if let Some(view) = node.outlet.view() {
             let (members, own) = (node.consensus.members(), node.relays.own());
             node.retentions.keeping.lock().retain(|id, _| members.borrow().addresses.contains_key(id));
             node.retentions.apply(view.archive());
-            let release = move || {
-                view.archive().stop_keeping_for(|address| !own.with([address.into()]).contains(address))
-            };
+            let release =
+                move || view.archive().stop_keeping_for(|address| own.declined().contains(endpoint(address)));
             if let Ok(Err(error)) = spawn_blocking(release).await {
                 tracing::warn!(%error, "cannot store that the archive is removed");
             }

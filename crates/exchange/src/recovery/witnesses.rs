@@ -1,15 +1,16 @@
 //! Spreads the [record](OwnRelays) of the operator's own relays, so that no new disk, new member or rollback forgets one.
 //!
 //! One of them is *established* once it has synced the present epochs, and each of the others has stored a record that names
-//! it, as half of the listed relays must have for the first. It stays so until it is removed. Only then may
+//! it, and for the first, half of the listed relays have been handed one. It stays so until it is removed. Only then may
 //! [acknowledgements](crate::custody) rest on it alone.
 
+use std::io;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
 use futures_util::future::join_all;
-use tickproof_feed::Visit;
 use tickproof_feed::wire::{SignedWitnesses, endpoint};
+use tickproof_feed::{CallError, Visit};
 use tickproof_forest::PAGE_EPOCHS;
 use tokio::time::{sleep, timeout};
 
@@ -128,7 +129,7 @@ pub(crate) async fn publish(node: &Recovery) -> Result<()> {
             signed = Some((record, key));
             let tell = async |relay: String| {
                 if let Ok(Ok(mut visit)) = timeout(HEARING_TIME, Visit::start(&node.feed, &relay)).await {
-                    swap(node, &relay, &mut visit).await;
+                    swap(node, &relay, &mut visit).await.ok();
                 }
             };
             join_all(node.relays.awaited().into_iter().map(tell)).await;
@@ -137,16 +138,30 @@ pub(crate) async fn publish(node: &Recovery) -> Result<()> {
     }
 }
 
-/// Hands the signed record to a relay and takes its own. Says whether the relay has answered.
-pub(crate) async fn swap(node: &Recovery, relay: &str, visit: &mut Visit) -> bool {
-    let swapped = visit.swap_witnesses(node.outlet.server.witnesses());
-    let Ok(Ok(its)) = timeout(HEARING_TIME, swapped).await else { return false };
-    take(node, its.clone()).await;
-    if let Some(genuine) = node.outlet.server.witnesses().filter(|known| Some(known) == its.as_ref()) {
-        let [own, _] = parse(&genuine.record);
+/// Hands the signed record to a relay and takes its own. Says whether the relay is of a release that keeps one.
+///
+/// A relay that refuses the record counts as told, since no wait would make it tell of a witness.
+pub(crate) async fn swap(node: &Recovery, relay: &str, visit: &mut Visit) -> Result<bool, CallError> {
+    let offered = node.outlet.server.witnesses();
+    let swapped = async {
+        match visit.swap_witnesses(offered.clone()).await {
+            Ok(its) => Ok(Some(its)),
+            Err(error) if error.is_hang_up() && hangs_up_again(node, relay).await? => Ok(None),
+            Err(error) => Err(error),
+        }
+    };
+    let its = timeout(HEARING_TIME, swapped).await.map_err(io::Error::from)??;
+    if let Some([own, _]) = offered.map(|it| parse(&it.record)) {
         node.relays.note_record(relay, own);
     }
-    true
+    let keeps_one = its.is_some();
+    take(node, its.flatten()).await;
+    Ok(keeps_one)
+}
+
+/// Tells a relay of release 0.4.0 from one that has just stopped.
+async fn hangs_up_again(node: &Recovery, relay: &str) -> Result<bool, CallError> {
+    Ok(Visit::start(&node.feed, relay).await?.swap_witnesses(None).await.is_err_and(|it| it.is_hang_up()))
 }
 
 /// Takes a relay's copy of the signed record. A key that this log has not yet replaced may have leaked, so it can only add

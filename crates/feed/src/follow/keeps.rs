@@ -12,6 +12,7 @@ use tokio::time::{sleep, timeout};
 use super::context::Context;
 use crate::caller::{Source, ask};
 use crate::node::Node;
+use crate::pace::now;
 use crate::wire::web::Socket;
 use crate::wire::{CallError, Keeping, Reply, Request};
 
@@ -35,9 +36,13 @@ async fn ask_once(node: &Node, address: String) -> Result<(), CallError> {
     let Some(view) = node.view().filter(|_| node.roster.place(&address).is_none()) else { return Ok(()) };
     let files = view.archive().clone();
     let mut socket = Socket::Left(node.connect(&address, false).await?);
-    if let Reply::Keeping(word) = ask(&mut socket, &Request::Keeping(files.awaited_archive())).await?
-        && let Ok(Err(error)) = spawn_blocking(move || obey(&files, word)).await
-    {
+    let Reply::Keeping(word) = ask(&mut socket, &Request::Keeping(files.awaited_archive())).await? else {
+        return Ok(());
+    };
+    if matches!(word, Keeping::Lacks(..)) {
+        *node.archive_lacks.lock() = Some((now(), word.clone()));
+    }
+    if let Ok(Err(error)) = spawn_blocking(move || obey(&files, word)).await {
         tracing::warn!(%error, "cannot store that history is kept for the archive");
     }
     Ok(())
@@ -48,7 +53,7 @@ fn obey(files: &Archive, word: Keeping) -> std::io::Result<()> {
         Keeping::Lacks(address, runs) => {
             files.keep_for(&address, &runs.into_iter().filter(|run| !run.is_empty()).collect())
         }
-        Keeping::Silent(address) if files.awaited_archive().is_none() => files
+        Keeping::Silent(address) if files.awaited_archive().as_ref() != Some(&address) => files
             .keep_for(&address, &RangeSet::from([Kind::Page, Kind::Trades].map(|it| it.run(0..u64::MAX)))),
         Keeping::Declined => files.stop_keeping_for(|_| true),
         Keeping::Silent(_) | Keeping::Unknown => Ok(()),

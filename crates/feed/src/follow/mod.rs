@@ -161,6 +161,8 @@ impl Follower {
         is_archive.then(|| forest.archive().keep_milestones());
         let is_own =
             is_archive || credentials.as_ref().is_some_and(|it| it.certificate.holder == Holder::Operator);
+        // A folder that was a witness's would otherwise keep files for ever.
+        let keeps_for_archive = !is_archive && (is_own || forest.archive().awaited_archive().is_some());
         let tail = Tail::open(location.clone(), &mut forest, is_own);
         let (latest, floor) = (forest.view().latest().cloned(), floor::load(&dir, file.feed));
 
@@ -203,7 +205,7 @@ impl Follower {
             server.live.handle().spawn(witness::tell_synced(context.clone(), index));
         }
         history.spawn(successors::keep(context.clone(), dir, members));
-        (is_own && !is_archive).then(|| history.spawn(keeps::follow(context.clone())));
+        keeps_for_archive.then(|| history.spawn(keeps::follow(context.clone())));
         archive_of.map(|members| history.spawn(lacks::tell(context.clone(), members)));
         if !follows_file {
             history.spawn(chained::watch(context.clone()));

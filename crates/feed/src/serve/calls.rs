@@ -154,7 +154,7 @@ pub(super) async fn serve(
                 keep_for_archive(node, caller, runs).await;
                 call.report().await?;
             }
-            Request::Keeping(kept_for) => call.reply(Reply::Keeping(keeping(node, caller, kept_for))).await?,
+            Request::Keeping(kept_for) => call.reply(Reply::Keeping(keeping(node, kept_for))).await?,
             _ => return Err(invalid("a request that only a link carries")),
         }
     }
@@ -173,19 +173,15 @@ async fn keep_for_archive(node: &Node, caller: &Caller, runs: Vec<Range<FileId>>
     }
 }
 
-/// What a relay of the operator's is to keep, which does so for the archive at `kept_for`. Only a member knows.
-fn keeping(node: &Node, caller: &Caller, kept_for: Option<String>) -> Keeping {
-    let Some(view) = node.view().filter(|_| node.is_member() && caller.is_own()) else {
-        return Keeping::Unknown;
-    };
+/// What a relay is to keep, which does so for the archive at `kept_for`.
+fn keeping(node: &Node, kept_for: Option<String>) -> Keeping {
     let fresh = node.archive_lacks.lock().clone().filter(|(at, _)| now() < at + LACKS_TIME);
-    match (view.archive().awaited_archive(), fresh) {
+    let is_declined = |address: String| node.declined_archives.lock().contains(wire::endpoint(&address));
+    match (node.view().and_then(|view| view.archive().awaited_archive()), fresh) {
         (Some(_), Some((_, lacks))) => lacks,
-        (Some(address), None) => Keeping::Silent(address),
-        (None, _) if kept_for.is_some_and(|it| node.removed_relays.lock().contains(wire::endpoint(&it))) => {
-            Keeping::Declined
-        }
-        (None, _) => Keeping::Unknown,
+        (Some(address), None) if node.is_member() => Keeping::Silent(address),
+        (None, _) if kept_for.is_some_and(is_declined) => Keeping::Declined,
+        _ => Keeping::Unknown,
     }
 }
 

@@ -6,7 +6,7 @@ use std::net::TcpListener;
 use tempfile::TempDir;
 use tickproof_exchange::Topology;
 use tickproof_feed::wire::{
-    MAX_LIST_BYTES, MAX_REQUEST_BYTES, PREAMBLE, Reply, Request, connect, read_frame, read_reply,
+    MAX_LIST_BYTES, MAX_REQUEST_BYTES, PREAMBLE, Reply, Request, connect, endpoint, read_frame, read_reply,
 };
 use tickproof_feed::{ArchiveFile, Config, Credentials, Follower, Holder, Visit, inspect};
 use tickproof_forest::{FileId, Kind, PAGE_EPOCHS, Retention};
@@ -16,9 +16,9 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt, copy};
 use super::witnesses::{assert_held, take_images};
 use crate::amendments::bust;
 use crate::cluster::{Cluster, EPOCH_MS, PATIENCE, eventually, fresh_addresses};
-use crate::relay::{Relay, stale_relay};
+use crate::relay::{Relay, relay_with_checkpoint, stale_relay};
 use crate::restores::{put_back, start_all};
-use crate::scene::ALL;
+use crate::scene::{ALL, Scene};
 
 /// A running exchange with one listed relay.
 fn running() -> (Cluster, Relay) {
@@ -383,7 +383,7 @@ fn the_first_witness_counts_only_once_half_of_the_listed_relays_know_of_it() {
 #[test]
 #[ignore = "long"]
 fn a_witness_keeps_what_the_archive_lacks_until_that_has_it_or_is_declined() {
-    let (cluster, _listed) = running();
+    let (mut cluster, _listed) = running();
     let ([address, witness], path) =
         ([(); 2].map(|()| fresh_addresses().address), cluster.dir.path().join("archive.toml"));
     cluster.runtime.block_on(cluster.operator().set_archive(&address, &path)).unwrap();
@@ -399,28 +399,47 @@ fn a_witness_keeps_what_the_archive_lacks_until_that_has_it_or_is_declined() {
         archive.listen(TcpListener::bind(&address).unwrap()).unwrap();
         archive
     };
-    let (archive, _witness) = (start_archive(), own_relay_keeping(&cluster, &witness, ONE_PAGE));
+    let (archive, keeper) = (start_archive(), own_relay_keeping(&cluster, &witness, ONE_PAGE));
     wait_for_witnesses(&cluster, 2);
+    let (runtime, file, operator) = (cluster.runtime.clone(), cluster.feed_file(), cluster.operator());
     let holds = |page| {
-        let (feed, id) = (cluster.feed_file().feed, FileId { kind: Kind::Trades, page });
-        let ask = async || Visit::start(&feed, &witness).await?.packed_file(id).await;
-        eventually("it answers", || cluster.runtime.block_on(ask()).ok()).is_some()
+        let id = FileId { kind: Kind::Trades, page };
+        let ask = async || Visit::start(&file.feed, &witness).await?.packed_file(id).await;
+        eventually("it answers", || runtime.block_on(ask()).ok()).is_some()
     };
     let until_let_go = |page| eventually("it lets go", || (!holds(page)).then_some(()));
-    let page = cluster.stream("second").publish(5).epoch / PAGE_EPOCHS;
-    cluster.wait_for_compaction();
-    until_let_go(page);
-    let kept_without = |archive: Follower| {
-        drop(archive);
+    let old_page = |cluster: &Cluster| {
         let page = cluster.stream("later").publish(5).epoch / PAGE_EPOCHS + 1;
         (0..2).for_each(|_| cluster.wait_for_compaction());
-        assert!(holds(page), "only the members have that page");
         page
     };
-    let (page, archive) = (kept_without(archive), start_archive());
+    until_let_go(old_page(&cluster));
+    drop(archive);
+    let page = old_page(&cluster);
+    assert!(holds(page), "only the members have that page");
+
+    // It goes on as a relay without credentials.
+    drop(keeper);
+    let config =
+        Config { retention: ONE_PAGE, ..Config::new(file.clone(), cluster.dir.path().join(&witness)) };
+    let (former, archive) = (Follower::start(config, |_| {}).unwrap(), start_archive());
+    former.listen(TcpListener::bind(&witness).unwrap()).unwrap();
     until_let_go(page);
-    let page = kept_without(archive);
-    cluster.runtime.block_on(cluster.operator().decline_archive()).unwrap();
+    drop(former);
+
+    let _keeper = own_relay_keeping(&cluster, &witness, ONE_PAGE);
+    drop(archive);
+    let page = old_page(&cluster);
+    let [.., absent] = cluster.roles::<3>();
+    cluster.stop(absent);
+    runtime
+        .block_on(operator.set_archive(&fresh_addresses().address, &path.with_extension("moved")))
+        .unwrap();
+    cluster.restart(absent);
+    cluster.wait_until_all_serve();
+    (0..2).for_each(|_| cluster.wait_for_compaction());
+    assert!(holds(page), "a member that missed the move takes it for a decline");
+    runtime.block_on(operator.decline_archive()).unwrap();
     until_let_go(page);
 }
 
@@ -433,7 +452,13 @@ fn an_archive_that_init_names_is_called_as_it_is_spelt() {
     tickproof_exchange::init(dir.path(), &topology).unwrap();
     let mut cluster = Cluster::of(dir);
     cluster.restart(0);
-    assert_eq!(cluster.status(0).witnesses.unwrap(), [archive]);
+    assert_eq!(cluster.status(0).witnesses.unwrap(), [archive.as_str()]);
+    let plain = endpoint(&archive);
+    cluster
+        .runtime
+        .block_on(cluster.operator().set_archive(plain, &cluster.dir.path().join("plain.toml")))
+        .unwrap();
+    assert_eq!(cluster.status(0).witnesses.unwrap(), [plain]);
 }
 
 /// The address of a line to the first member, which ends any connection that asks for a file.
@@ -503,4 +528,34 @@ fn a_restore_gets_the_trades_that_a_witness_had_confirmed_before_it_jumped() {
         ALL.into_iter().any(|id| cluster.history(id).contains_key(&FileId { kind: Kind::Trades, page }))
     };
     assert_eq!([in_a_file, in_the_open_page].map(has), [true; 2]);
+}
+
+#[test]
+#[ignore = "long"]
+fn a_listed_relay_that_refuses_the_record_keeps_no_witness_from_counting() {
+    let (cluster, listed) = running();
+    drop(listed);
+    // It hangs up where a relay of release 0.4.0 does.
+    relay_with_checkpoint(
+        &cluster,
+        &cluster.feed_file().relays[0],
+        &cluster.node_file(0).addresses.feed,
+        &[],
+    );
+    add_two_witnesses(&cluster);
+}
+
+#[test]
+#[ignore = "long"]
+fn a_restore_waits_for_a_witness_that_came_after_the_backup_and_not_for_unused_credentials() {
+    let (mut scene, [used, unused]) = (Scene::start(&[]), [(); 2].map(|()| fresh_addresses().address));
+    [&used, &unused].into_iter().for_each(|it| scene.cluster.operator().expect_own_relay(it).unwrap());
+    let witness = own_relay(&scene.cluster, &used);
+    wait_for_witnesses(&scene.cluster, 1);
+    drop(witness);
+    scene.lose(&ALL);
+    scene.restore(&ALL);
+    scene.cluster.wait_until_any_says(&format!("no answer from relay {used},"));
+    let _witness = own_relay(&scene.cluster, &used);
+    scene.cluster.finish(5);
 }
