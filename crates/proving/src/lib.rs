@@ -4,6 +4,7 @@
 //! driver as [`Errand`]s, among them the [`Task`]s that may take long.
 #![forbid(unsafe_code)]
 
+mod branches;
 mod budget;
 mod debts;
 mod panics;

@@ -7,11 +7,12 @@ use std::sync::Arc;
 use smallvec::SmallVec;
 use tickproof_core::evidence::Evidence;
 use tickproof_core::proof::plan::Plan;
-use tickproof_core::{Cursor, Delegation, Epoch, Feed, Nanos, Nonce, Query, Timeline};
+use tickproof_core::{Cursor, Delegation, Epoch, Feed, Nanos, Nonce, Query};
 use tickproof_delivery::relay::{Asker, Declined, Job, JobId, Place, Relay, Source, User};
 use tickproof_forest::{Packing, Prover, Stream, View};
 use tickproof_protocol::{Entry, RelayList, Revision};
 
+use crate::branches::Branches;
 use crate::budget::Budget;
 use crate::panics::contain;
 use crate::query::QUICK_BYTES;
@@ -50,8 +51,7 @@ pub struct Proving {
     config: Config,
     budget: Budget,
     newest: Option<(Arc<View>, Delegation)>,
-    /// The last delegations that started a timeline, newest first. They tell the branches to a subscriber who missed them.
-    branches: Vec<Delegation>,
+    branches: Branches,
     end: Epoch,
     relays: Option<Arc<RelayList>>,
     prover: Prover,
@@ -70,7 +70,7 @@ impl Proving {
             budget: Budget::new(&config.feed, config.query_bytes_per_second),
             config,
             newest: None,
-            branches: Vec::new(),
+            branches: Branches::default(),
             end: Epoch(0),
             relays: None,
             prover: Prover::default(),
@@ -100,28 +100,11 @@ impl Proving {
             self.tamper.iter_mut().for_each(|tamper| tamper.observe(&view));
             self.shared.clear();
             if self.newest.as_ref().is_none_or(|(_, known)| *known != delegation) {
-                self.note_branches(&view, delegation);
+                self.branches.note_key(&view, delegation);
             }
+            self.branches.read_history(&view);
             (self.end, self.newest) = (view.end(), Some((view, delegation)));
         }
-    }
-
-    /// Takes a new key. The relay may have missed earlier ones or restarted since, so this also looks in its history,
-    /// where each recovery has begun a stint.
-    fn note_branches(&mut self, view: &View, newest: Delegation) {
-        /// Each costs a read of one epoch, during which no subscriber is served.
-        const MOST_STINTS: usize = 16;
-        let stints = if view.timeline() == Timeline(0) { &[] } else { view.lineage().stints };
-        let earlier = stints
-            .iter()
-            .rev()
-            .take(MOST_STINTS)
-            .filter_map(|stint| Some(view.epoch(stint.first()).ok()?.delegation));
-        let found = std::iter::once(newest).chain(earlier).filter(|key| key.starts_timeline());
-        self.branches.splice(..0, found);
-        self.branches.sort_by_key(|key| std::cmp::Reverse(key.serial));
-        self.branches.dedup_by_key(|key| key.serial);
-        self.branches.truncate(Timeline::BRANCHES_SHOWN);
     }
 
     /// Moves on to a later list of relays.
@@ -188,7 +171,7 @@ impl Source for Proving {
     }
 
     fn put_key(&self, out: &mut Vec<u8>) {
-        let branches = self.branches.iter().copied().filter(|branch| branch.serial < self.key_serial());
+        let branches = self.branches.keys.iter().copied().filter(|branch| branch.serial < self.key_serial());
         let delegations = self.newest.iter().map(|(_, delegation)| *delegation).chain(branches);
         delegations.for_each(|delegation| Evidence::Delegation(delegation).encode(out));
     }
