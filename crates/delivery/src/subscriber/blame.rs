@@ -4,7 +4,7 @@
 //! stream, and judged by that. The trains count against it only if it takes no connection.
 
 use tickproof_core::evidence::{Claim, Method};
-use tickproof_core::{Event, NEVER, Nanos, QueryId, Rejection};
+use tickproof_core::{Event, NEVER, Nanos, QueryId, Rejection, Timeline};
 
 use super::Subscriber;
 use super::contact::{Role, Transport};
@@ -43,9 +43,11 @@ impl Subscriber {
     }
 
     pub(super) fn reject(&mut self, origin: Origin, rejection: Rejection, now: Nanos) {
-        let contact = &mut self.contacts[origin.contact];
         let lacks_key = is_for_want_of_key(rejection);
-        self.has_key &= !lacks_key;
+        // A recovery that knows nothing of the one before gives its own key the same serial.
+        let may_have_twin = rejection == Rejection::BadSignature && self.lowest_serial() >= Timeline::SERIALS;
+        self.has_key &= !lacks_key && !may_have_twin;
+        let contact = &mut self.contacts[origin.contact];
         let is_excused = lacks_key || matches!(rejection, Rejection::RetiredKey(_));
         self.counts.unverified += u64::from(!is_excused);
         if matches!(rejection, Rejection::RetiredKey(serial) if serial >= contact.key_serial) {
