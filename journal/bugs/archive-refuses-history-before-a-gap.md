@@ -12,3 +12,6 @@
 
 Having the present key vouch for a head from before the gap would not end it either. Members that have deleted those epochs have only the archive's word for that head, and a history that was given up, or that a stolen key has signed, looks the same to them.
 Members that keep all history could vouch. That needs a new kind of proof in every client, and an archive that serves from two heads, and it was not built.
+
+**A later attempt** asked whether relays could keep enough to prevent it. The spans that a proof needs are those that contain the backup's last page, which a relay does not know, so it would have to keep nearly every page.
+`recover` and `status` now say that a gap in the summaries may cost queries of earlier times. The script that first showed [the archive's lack of those files](new-archive-lacks-history-before-a-gap.md) still fails at its query, although the archive now lacks only the gap's own files.

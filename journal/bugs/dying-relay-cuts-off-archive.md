@@ -10,4 +10,5 @@ Replaying every page through the log would need neither step, but an hour of the
 **Test.** `doubts::histories::a_relay_that_is_given_up_after_its_newest_page_cuts_off_nothing` and `what_an_own_relay_holds_is_fetched_before_a_later_head_can_cut_it_off`.
 
 **Cost.** A recovery with an archive that is behind takes history back twice.
+If a gap stays, the members still [take the other relays' files](stale-relays-files-only-salvaged.md).
 - **A failure under load.** Its test once reported an epoch as signed two ways, and then passed 8 of 8 runs. A member that has yet to reach the new timeline can pass the very head that was given up, which happened in one of 24 further runs. The tests' witness allows that same head from such a member, and nothing else. Its first form allowed it from any member, which a reader found too weak.

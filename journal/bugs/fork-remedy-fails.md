@@ -4,4 +4,4 @@
 
 **Fix.** The halt's message and the manual say to erase the relays that followed since. The nodes cannot know which of two signed histories the operator wants.
 
-**Test.** None in the suites. The tester's control takes those steps, and passes.
+**Test.** The scene `given_up_nodes_return` takes a history back by the manual's steps.

@@ -14,3 +14,6 @@
 
 **A publisher that starts anew**, with a file that leads only to replaced members, sees exactly what it would see if they had never been replaced. But acknowledgements now wait for a relay, and a relay on the true history confirms none of theirs.
 `repeated_replacements::a_replaced_member_acknowledges_nothing_to_a_publisher_that_knows_no_other` checks that. A feed with no relay, or a relay that follows the replaced members or lies, still lets them acknowledge.
+
+**A second attempt** looked for anything that such members or the publisher could still learn. Relays hold the root key's revocation of each replaced member, but a relay that has it also has a later head than their disks, which halts them already.
+So what remains is a feed with no relay, or one in which they reach only relays that never heard of the replacement or that lie. Every message that they and the publisher get is then the same as with no replacement.

@@ -6,4 +6,5 @@
 - **Fix.** At its start and at each new key, a relay also reads the keys of the first epochs of its last 16 stints.
 - **Test.** The scene `restarted_relay_shows_the_branch` failed without the fix.
 - **Cost.** Up to 16 reads of one epoch for each serving thread at those moments, once a feed has had a recovery.
-- **Left.** A relay that does not hold that epoch's trades at those moments, or that withholds the key, still causes the alarm.
+- **A relay with a new folder** looked once, before it had fetched that epoch's file. It now looks again at each epoch until the file has come or has expired. The second part of that scene failed without this.
+- **Left.** A relay at which that epoch's trades had expired when it started, or that withholds the key, still causes the alarm.
