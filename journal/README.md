@@ -131,6 +131,7 @@ were measured at the time; [the manual](../docs/performance.md) has the current 
 | [format-2-review](format-2-review.md) | What attempts to break format 2 found |
 | [consensus-review](consensus-review.md) | What two readings of the exchange found, and how each finding ended |
 | [gaps-and-backups](gaps-and-backups.md) | History is copied across a gap on a member's word, and a backup drops no trade |
+| [alerts-in-prometheus](alerts-in-prometheus.md) | Each shipped alert fired for a real fault |
 | [mutation-testing](mutation-testing.md), [mutation-feed](mutation-feed.md) | Mutants of the trusted crate, and of a relay's checks on its upstream |
 | [benchmark-lines](benchmark-lines.md) | A wire and a far line under the benchmark |
 | [oracle](oracle.md) | Results are checked by code that shares nothing with the product |
