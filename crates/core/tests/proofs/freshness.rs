@@ -265,10 +265,14 @@ fn a_step_that_outlasts_the_bound_turns_stale_only_when_its_result_is_overdue() 
     let query = user.subscribe_at(&format!("{COUNT} EVERY 5m"), 10);
     user.hear(&exchange, query, 10);
     assert_eq!(user.told(), "10");
+    exchange.run(1200);
+    user.now = end(1210);
+    user.renew(&mut exchange, 100 * MS);
     for (epoch, told) in [(2500, "unreachable"), (3015, "unreachable"), (3025, "stale unreachable")] {
-        while user.now < end(epoch - 300) {
-            exchange.run(299);
-            user.now = end(exchange.views.len() as u64 - 1);
+        // Only a result that is due needs a bound that still holds.
+        if epoch == 3015 {
+            exchange.run(1599);
+            user.now = end(2810);
             user.renew(&mut exchange, 100 * MS);
         }
         user.now = end(epoch);

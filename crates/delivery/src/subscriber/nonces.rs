@@ -1,6 +1,6 @@
 //! When a subscriber asks for the time.
 
-use tickproof_core::{Clock, NEVER, Nanos};
+use tickproof_core::{Clock, FRESH_FOR, NEVER, Nanos};
 use tickproof_protocol::Backoff;
 
 use crate::tuning::{PATIENT, RENEWAL, TIGHT_NONCE};
@@ -26,6 +26,8 @@ pub(super) struct Nonces {
     tries: u32,
     /// Whether the last answer was slow. Honest relays may then look late, and only a better answer can show it.
     is_loose: bool,
+    /// How long it took.
+    took: Nanos,
 }
 
 impl Nonces {
@@ -108,8 +110,9 @@ impl Nonces {
         }
         let was_loose = std::mem::replace(&mut self.is_loose, is_slow);
         (self.asked_at, self.has_ridden) = (None, false);
-        if self.is_loose && !was_loose {
-            // The first nonce on a connection has waited for its handshakes, and the next will not.
+        let took_before = std::mem::replace(&mut self.took, now - made);
+        if self.is_loose && (!was_loose || self.took > took_before + FRESH_FOR / 2 || self.ask_at <= now) {
+            // This nonce has waited for a connection's handshakes or for the exchange, and the next will not.
             (self.ask_at, self.tries) = (now, self.tries.max(1));
         } else if self.is_loose || clock.is_doubtful(now) {
             // A far subscriber's answers are all slow, and its bound is good enough all the same.

@@ -281,6 +281,27 @@ fn an_outage_that_outlasts_the_bound_leaves_results_fresh_soon_after_and_a_long_
     }
 }
 
+#[test]
+fn a_far_subscriber_whose_nonce_waited_out_a_halt_asks_again_before_its_bound_lapses() {
+    let mut world = started(DATAGRAMS, 1);
+    delay(&mut world, 0, 250);
+    for _ in 0..10 {
+        world.join(&[VWAP]);
+        world.run(3000);
+    }
+    world.run(70_000);
+    world.exchange.down = true;
+    world.run(20_000);
+    world.exchange.down = false;
+    let resumed = world.now();
+    world.run(40_000);
+    assert_safe(&world);
+    for user in &world.users {
+        let last_doubted = user.results(0).iter().rfind(|taken| !taken.fresh).unwrap();
+        assert!(last_doubted.at < resumed + ms(3000), "{last_doubted:?}");
+    }
+}
+
 /// The relay is as late as the pause was long, so nothing but a new nonce can show it.
 #[test]
 fn a_pause_of_every_clock_goes_unnoticed_for_under_a_minute() {

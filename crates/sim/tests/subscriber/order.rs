@@ -255,7 +255,11 @@ fn queries_come_and_go_in_one_lease() {
     assert_current(&world, 0, 0);
     assert_eq!(world.relays[0].stats().admitted, 1);
     // No query waits for a nonce of its own, but one in ten seconds may ride on a request.
-    assert!(world.relays[0].nonces <= 1 + world.now().as_secs() as usize / 10, "{}", world.relays[0].nonces);
+    assert!(
+        (1..=1 + world.now().as_secs() as usize / 10).contains(&world.relays[0].nonces),
+        "{}",
+        world.relays[0].nonces
+    );
 
     [0, 30].into_iter().for_each(|id| world.unsubscribe(0, QueryId(id)));
     world.run(100);
