@@ -316,6 +316,20 @@ fn a_recording_goes_on_past_an_epoch_that_was_signed_twice_and_fails_only_if_it_
     let again = record(&fork.kept, 40, 60).user.verifier.take_recording();
     assert_eq!(results(&[&lost, &rewritten, &again]), (16 + 1 + 21, Ok(())));
     assert_eq!(results(&[&lost, &again]), (16 + 21, Err(RecordingError::Fork(Epoch(40)))));
+    // A rewrite tells only of the results before it in the file, and from its own epoch on.
+    assert_eq!(results(&[&lost, &rewritten, &again, &lost]).1, Err(RecordingError::Fork(Epoch(40))));
+    let mut later = record(&fork.kept, 40, 100);
+    let trades = (0..40).chain(70..90).map(|epoch| crate::rig::trade(&random::feed(), Epoch(epoch), 1));
+    let trades = Vec::from_iter(trades.zip(1..).map(|(trade, seq)| Trade { seq: Seq(seq), ..trade }));
+    later.follow(
+        &World::signed_by(random::feed(), &trades, 130, 0, &[(1, 0)], &[40..70, 90..110]),
+        101,
+        || 0,
+    );
+    assert_eq!(later.told, [(61, Some(Epoch(90)))]);
+    let later = later.user.verifier.take_recording();
+    assert_eq!(results(&[&later]).1, Ok(()));
+    assert_eq!(results(&[&lost, &later]).1, Err(RecordingError::Fork(Epoch(40))));
     assert_eq!(results(&[&again, &lost]), (16 + 21, Err(RecordingError::Fork(Epoch(40)))));
 }
 

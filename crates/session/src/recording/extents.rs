@@ -52,10 +52,8 @@ struct Results {
     /// The last part of a key is the window's start, which depends on the recorder's zone rules. With each fingerprint is
     /// the epoch at which its stint resumed.
     fingerprints: BTreeMap<(Epoch, Timeline, u64), (Epoch, u64)>,
-    /// The last result of each [era](HistoryMark::era), if it shows its stint.
+    /// The last result of each [era](HistoryMark::era), if it shows its stint, and short of those that a later rewrite has told of.
     lasts: BTreeMap<(u32, Epoch), (Epoch, HistoryMark)>,
-    /// The latest era in which a result has followed a rewrite.
-    told_in: Option<(u32, Epoch)>,
     /// The epochs of those that this release's zone rules do not give.
     strays: BTreeSet<Epoch>,
     /// For an interval in parts, until those have been released.
@@ -74,7 +72,6 @@ impl Extents {
                 as_of,
                 fingerprints: BTreeMap::new(),
                 lasts: BTreeMap::new(),
-                told_in: None,
                 strays: BTreeSet::new(),
                 parts,
             });
@@ -129,11 +126,16 @@ impl Extents {
             Some(_) => _ = branches.fork.get_or_insert(epoch),
             None => {}
         }
+        if let Some(rewrite) = answer.follows_rewrite() {
+            let kept = rewrite.from.and_then(|from| from.0.checked_sub(1)).map(Epoch);
+            results.lasts.retain(|era, (last, _)| {
+                *era >= mark.era() || kept.inspect(|kept| *last = *kept.min(last)).is_some()
+            });
+        }
         if mark.stint().is_some() {
             let last = results.lasts.entry(mark.era()).or_insert((epoch, mark));
             *last = std::cmp::max_by_key(*last, (epoch, mark), |(epoch, _)| *epoch);
         }
-        results.told_in = results.told_in.max(answer.follows_rewrite().map(|_| mark.era()));
         Ok(())
     }
 
@@ -165,9 +167,8 @@ impl Extents {
             let known = latest.entry(mark.timeline()).or_insert(*mark);
             *known = std::cmp::max_by_key(*known, *mark, HistoryMark::era);
         }
-        self.queries.iter().any(|Results { as_of, lasts, told_in, .. }| {
-            let mut untold = lasts.range(told_in.unwrap_or_default()..);
-            untold.any(|(_, (epoch, mark))| {
+        self.queries.iter().any(|Results { as_of, lasts, .. }| {
+            lasts.values().any(|(epoch, mark)| {
                 branches.shared(*mark, latest[&mark.timeline()]) < epoch.next().max(*as_of)
             })
         })
