@@ -711,3 +711,54 @@ fn so_does_the_next_run_and_from_no_older_copy() {
     desk.finish(&with(&["--count", "5"]));
     assert_each_once_in(&desk, &["out.1", "out"]);
 }
+
+#[test]
+fn an_earlier_rotations_copy_is_not_taken_for_it_although_both_start_alike() {
+    let network = Network::start(1);
+    let (desk, start) = (Desk::new(&network), "# the same in every file\n");
+    fs::write(desk.path("out.2"), start.repeat(1000)).unwrap();
+    fs::write(desk.path("out"), start).unwrap();
+    let mut run = desk.watch(&RESUMING, desk.append("out"));
+    copy_and_truncate(&desk, "out.1", 3, || _ = run.kill().and_then(|()| run.wait()).unwrap());
+    fs::rename(desk.path("out.1"), desk.network.dir().join("away")).unwrap();
+    assert_eq!(desk.watch(&with(&["--count", "1"]), desk.append("out")).wait().unwrap().code(), Some(2));
+    fs::rename(desk.network.dir().join("away"), desk.path("out.1")).unwrap();
+    desk.finish(&with(&["--count", "5"]));
+    assert_each_once_in(&desk, &["out.1", "out"]);
+}
+
+#[test]
+fn but_any_copy_will_do_for_a_run_that_has_had_no_result() {
+    let network = Network::start(1);
+    let (desk, query) = (Desk::new(&network), format!("{COUNT} EVERY 1h"));
+    let args = ["--cursor=place", "--from=0", &query];
+    desk.finish(&[&args[..], &["--count=1"]].concat());
+    let run_id =
+        || serde_json::from_str::<Value>(&desk.text("place")).ok().map(|it| it["output"]["run"].clone());
+    let (mut run, mut first) = (desk.watch(&args, desk.append("out")), None);
+    wait_until("it has begun", || first.insert(run_id().unwrap_or_default()).is_string());
+    fs::copy(desk.path("out"), desk.path("out.1")).unwrap();
+    desk.append("out").set_len(0).unwrap();
+    wait_until("it goes on", || {
+        assert!(run.try_wait().unwrap().is_none(), "the rotation has stopped it");
+        run_id().is_some_and(|id| Some(id) != first)
+    });
+    run.kill().and_then(|()| run.wait()).unwrap();
+}
+
+/// Such a copy looks like any empty file, beside a real copy that has been compressed.
+#[test]
+#[should_panic = "the rotation has stopped it"]
+fn known_issue_a_copy_from_before_a_runs_first_result_will_do_too() {
+    let network = Network::start(1);
+    let desk = Desk::new(&network);
+    let mut run = desk.watch(&RESUMING, desk.append("out"));
+    desk.append("out.1");
+    wait_until("it prints", || desk.text("out").matches("count").count() > 1);
+    desk.append("out").set_len(0).unwrap();
+    wait_until("it starts over", || {
+        assert!(run.try_wait().unwrap().is_none(), "the rotation has stopped it");
+        desk.text("out").contains(" epoch=0 ")
+    });
+    run.kill().and_then(|()| run.wait()).unwrap();
+}

@@ -243,8 +243,8 @@ impl Bookmark {
 
     fn mark(&mut self) -> io::Result<()> {
         let mark = self.sync_output()?;
-        // Any file begins with no bytes, so such a mark is replaced after the first result.
-        let lasts = if mark.as_ref().is_some_and(Mark::is_at_start) { Duration::ZERO } else { MARK_EVERY };
+        // Another file may have the same bytes, so such a mark is replaced after the first result.
+        let lasts = if mark.as_ref().is_some_and(Mark::is_provisional) { Duration::ZERO } else { MARK_EVERY };
         // JSON cannot hold a path that is not UTF-8. That output is then not read back.
         self.file.save(mark.and_then(|mark| serde_json::to_value(mark).ok()))?;
         (self.mark_at, self.unmarked) = (Instant::now() + lasts, false);

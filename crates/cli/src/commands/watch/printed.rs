@@ -58,7 +58,10 @@ pub struct Mark {
     /// The id that the run's results carry. Releases up to 0.3.0 printed none.
     run: Option<String>,
     places: Option<Vec<Place>>,
-    /// An earlier mark of the same run, for a copy of the file that ends before this one.
+    /// Whether the fingerprint covers that id, so that only a copy of this very file can match it.
+    #[serde(default)]
+    is_unique: bool,
+    /// An earlier unique mark of the same run, for a copy of the file that ends before this one.
     earlier: Option<Box<Mark>>,
     #[serde(flatten, skip_serializing)]
     old_places: OldPlaces,
@@ -123,6 +126,7 @@ impl OutputFile {
         let file = self.lock.held();
         let length = self.length(0)?;
         file.sync_data()?;
+        let end = read_range(file, length.saturating_sub(FINGERPRINT_BYTES)..length)?;
         let mut mark = Mark {
             path: fs::read_link(STDOUT)?,
             identity: identity(STDOUT.as_ref()),
@@ -130,6 +134,7 @@ impl OutputFile {
             fingerprint: fingerprint(file, length)?.unwrap_or_default(),
             run: Some(self.run.clone()),
             places: Some((0..cursor.next_epochs().count()).map(|query| cursor.place(query)).collect()),
+            is_unique: end.windows(self.run.len()).any(|bytes| bytes == self.run.as_bytes()),
             earlier: None,
             old_places: OldPlaces::default(),
         };
@@ -146,7 +151,7 @@ impl OutputFile {
             let pairs = places.iter_mut().zip(mark.places.iter().flatten());
             pairs.filter(|(place, _)| place.next_epoch.is_none()).for_each(|(place, first)| *place = *first);
         }
-        if !mark.is_at_start() && kept.last().is_none_or(|(made, _)| made.elapsed() >= COPY_TIME) {
+        if mark.is_unique && kept.last().is_none_or(|(made, _)| made.elapsed() >= COPY_TIME) {
             kept.push((Instant::now(), mark.clone()));
         }
         if kept.len() > 2 {
@@ -157,7 +162,12 @@ impl OutputFile {
 }
 
 impl Mark {
-    pub fn is_at_start(&self) -> bool {
+    /// Whether the run has yet to mark a result of its own.
+    pub fn is_provisional(&self) -> bool {
+        self.earlier.is_none()
+    }
+
+    fn is_at_start(&self) -> bool {
         self.length == 0
     }
 
@@ -171,7 +181,7 @@ impl Mark {
         if self.is_in(&File::open(&path)?)? {
             self.settle(&path, saved)?;
         } else if identity(&path) == self.identity
-            && let Some((copy, mark)) = self.find_copy()
+            && let Some((copy, mark)) = self.find_copy(saved.cursor())
             && self.remove_stray(&path)?
         {
             errln!(
@@ -198,16 +208,22 @@ impl Mark {
         Ok(fingerprint(file, self.length)?.as_ref() == Some(&self.fingerprint))
     }
 
-    /// The longest file in the folder that has this mark or the earlier one, and the later of those that it has.
-    fn find_copy(&self) -> Option<(PathBuf, &Self)> {
-        let marks = [Some(self), self.earlier.as_deref()];
+    /// The file in the folder that reaches furthest, and the later of the two marks that it has.
+    fn find_copy(&self, saved: &Cursor) -> Option<(PathBuf, &Self)> {
+        // An earlier rotation's copy may have a mark that is not unique, and would hide what has been printed since.
+        let has_moved = !saved.next_epochs().zip(self.places()).all(|(next, place)| next == place.next_epoch);
+        let marks = [
+            Some(self).filter(|_| self.is_unique || self.is_provisional() && !has_moved),
+            self.earlier.as_deref(),
+        ];
         let copy = |path: PathBuf| {
             let file = File::open(&path).ok()?;
             let mark = marks.into_iter().flatten().find(|mark| mark.is_in(&file).unwrap_or(false))?;
-            Some((file.metadata().ok()?.len(), path, mark))
+            let metadata = file.metadata().ok()?;
+            Some(((mark.is_unique.then_some(metadata.len()), metadata.modified().ok()), path, mark))
         };
         let copies = self.folder().filter(|path| path.is_file()).filter_map(copy);
-        copies.max_by_key(|(length, ..)| *length).map(|(_, path, mark)| (path, mark))
+        copies.max_by_key(|(reach, ..)| *reach).map(|(_, path, mark)| (path, mark))
     }
 
     /// Removes the result that the run may have printed before it saw the truncation, which would be out of order.
