@@ -24,12 +24,17 @@ const LONGEST_PAUSE: Duration = Duration::from_millis(50);
 pub struct Backlog {
     gauge: Gauge,
     written_bytes: u64,
+    last_write_bytes: u64,
+    /// How many bytes had been written at the ends of the last two reads.
+    read_ends: [u64; 2],
     /// The unread writes, each with how many bytes had been written at its end, and when it began.
     writes: VecDeque<(u64, Instant)>,
     /// How long the first of them had waited at the last look.
     waiting: Duration,
     /// The same, just before the reader last read.
     waited: Duration,
+    /// When a write was last seen unread.
+    unread_at: Instant,
 }
 
 impl Backlog {
@@ -38,17 +43,22 @@ impl Backlog {
         Some(Self {
             gauge: Gauge::of(line.as_fd())?,
             written_bytes: 0,
+            last_write_bytes: 0,
+            read_ends: [0; 2],
             writes: VecDeque::new(),
             waiting: Duration::ZERO,
             waited: Duration::ZERO,
+            unread_at: Instant::now(),
         })
     }
 
     /// Call just before writing so many bytes.
     pub fn note_write(&mut self, bytes: usize) {
-        self.written_bytes += bytes as u64;
+        if bytes == 0 {
+            return;
+        }
+        (self.written_bytes, self.last_write_bytes) = (self.written_bytes + bytes as u64, bytes as u64);
         match self.writes.back_mut() {
-            _ if bytes == 0 => {}
             Some((end, began)) if began.elapsed() < BURST => *end = self.written_bytes,
             _ => self.writes.push_back((self.written_bytes, Instant::now())),
         }
@@ -57,16 +67,28 @@ impl Backlog {
     /// Notes what has been read. Call it now and then, since what another program writes later would pass for unread.
     pub fn look(&mut self, line: impl AsFd) {
         let now = Instant::now();
-        if self.writes.front().is_none_or(|(_, began)| now - *began < BURST) {
-            return;
+        if self.writes.front().is_some_and(|(_, began)| now - *began >= BURST) {
+            // A line that has failed says so at the next write.
+            let unread_bytes = self.gauge.unread_bytes(line.as_fd()).unwrap_or(0);
+            let read = self.writes.partition_point(|(end, _)| end + unread_bytes <= self.written_bytes);
+            if let Some((end, _)) = self.writes.drain(..read).next_back() {
+                (self.waited, self.read_ends) = (self.waiting, [self.read_ends[1], end]);
+            }
+            self.waiting = self.writes.front().map_or(Duration::ZERO, |(_, began)| now - *began);
+            self.unread_at = if self.writes.is_empty() { self.unread_at } else { now };
         }
-        // A line that has failed says so at the next write.
-        let read_bytes =
-            self.written_bytes.saturating_sub(self.gauge.unread_bytes(line.as_fd()).unwrap_or(0));
-        if self.writes.drain(..self.writes.partition_point(|(end, _)| *end <= read_bytes)).len() > 0 {
-            self.waited = self.waiting;
+        // The reader has had as long again to deal with what it took.
+        if self.writes.is_empty() && now - self.unread_at >= self.waited {
+            self.waited = Duration::ZERO;
         }
-        self.waiting = self.writes.front().map_or(Duration::ZERO, |(_, began)| now - *began);
+    }
+
+    /// How long one more write would wait behind the unread ones, if the reader kept to the pace of its last read.
+    fn queue_time(&self) -> Duration {
+        let [before, read] = self.read_ends;
+        let bytes = self.written_bytes - read + self.last_write_bytes;
+        let seconds = self.waited.as_secs_f64() * bytes as f64 / (read - before).max(1) as f64;
+        Duration::from_secs_f64(if self.writes.is_empty() { 0.0 } else { seconds.min(1e6) })
     }
 
     /// How long a write would wait now, going by the last ones. It is zero for a reader that has never been seen late.
@@ -74,13 +96,15 @@ impl Backlog {
         self.waited.max(self.waiting)
     }
 
-    /// Waits until the reader is as far as it usually is, or no longer `is_worth` waiting for. That is given the lag.
+    /// Waits until the reader is as far as it usually is, or no longer `is_worth` waiting for. That is given how long
+    /// the write may then wait.
     /// Cancelling this loses nothing.
     pub async fn wait(&mut self, line: impl AsFd, is_worth: impl Fn(Duration) -> bool) {
         let mut pause = SHORTEST_PAUSE;
         loop {
             self.look(&line);
-            if !is_worth(self.lag()) || self.waiting <= self.waited + GRACE && has_room(line.as_fd()) {
+            let keeps_up = self.waiting <= self.waited + GRACE && is_worth(self.queue_time());
+            if !is_worth(self.lag()) || keeps_up && has_room(line.as_fd()) {
                 return;
             }
             tokio::time::sleep(pause).await;

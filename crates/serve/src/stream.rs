@@ -79,7 +79,9 @@ impl Stream {
             .map_err(|Failure(_, reason)| io::Error::other(reason))?
         {
             texts.push(text);
+            // A reader that lags must have each result judged behind the one before.
             while self.reader.has_more()
+                && backlog.lag().is_zero()
                 && texts.len() < BATCH_EVENTS
                 && length(&texts) < BATCH_BYTES
                 && let Some(Ok(Some(text))) = self.reader.next(socket, &mut backlog).now_or_never()

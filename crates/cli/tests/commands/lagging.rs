@@ -92,6 +92,35 @@ fn no_result_is_fresh_behind_one_that_the_reader_has_left_or_until_it_reads_prom
     });
 }
 
+#[test]
+#[ignore = "long"]
+fn a_reader_that_takes_one_result_at_a_time_has_no_fresh_ones_queued_up() {
+    with_each_reader(|kind, reader| {
+        let mut lines = BufReader::with_capacity(1, reader).lines().map(Result::unwrap);
+        let mut next_is_fresh = || {
+            sleep(Duration::from_millis(700));
+            lines.find(|line| line.contains("rows")).unwrap().contains(FRESH)
+        };
+        // Each is read 0.6 s later in its life than the one before.
+        let marks = [(); 8].map(|()| next_is_fresh());
+        assert!(!marks[6..].contains(&true), "{kind}: {marks:?}");
+    });
+}
+
+#[test]
+#[ignore = "long"]
+fn a_reader_that_was_late_long_ago_gets_a_fresh_result() {
+    let network = Network::start(1);
+    let (mut reader, writer) = std::io::pipe().unwrap();
+    let args = ["watch", "--feed=feed.toml", "--json", &format!("{COUNT} EVERY 7s")];
+    let _watch = Watch(command(network.dir(), &args).stdout(writer).spawn().unwrap());
+    wait_until("a result comes", || ioctl_fionread(&reader).unwrap() > 0);
+    sleep(Duration::from_millis(2700));
+    take(&mut reader);
+    let text = take(&mut reader);
+    assert!(text.contains(FRESH), "{text}");
+}
+
 /// An empty pipe or socket does not show whether anyone waits at its other end.
 #[test]
 #[ignore = "long"]
