@@ -11,7 +11,7 @@ use tickproof_forest::{Packing, Prover, Room, Stream, View};
 use tickproof_protocol::{Advice, PREAMBLE, Reply, Request};
 
 /// The first `count` results from the epoch `first` on. The relay proves each bundle from the view that `view_after` gives
-/// for the number of bundles before it. The connection breaks after the first piece of logs.
+/// for the number of bundles before it. The connection breaks after the first piece of logs, and after the sixth.
 /// Panics if the relay is blamed or the query ends.
 pub fn results<'a>(
     query: &str,
@@ -27,7 +27,7 @@ pub fn results<'a>(
     let mut subscriber = Subscriber::new(Options { unconfirmed: true, ..options }, [0; 32]);
     let id = subscriber.subscribe(query, Start::At(Epoch(first)), Duration::ZERO).unwrap().0;
     let (mut served, mut bundles, mut answers) = (None, 0, Vec::new());
-    let (mut pieced, mut has_cut) = (None, false);
+    let (mut pieced, mut pieces) = (None, 0);
     for now in (1..6000).map(|tick| Duration::from_millis(10 * tick)) {
         subscriber.handle_timeout(now);
         while let Some(action) = subscriber.poll_action() {
@@ -49,6 +49,7 @@ pub fn results<'a>(
         if let Some((link, mut stream)) = served.take() {
             let (mut bundle, mut frame, packing) =
                 (Vec::new(), Vec::new(), Packing { budget_bytes: 1, delegation: true });
+            let before = stream.cursor().stretch;
             let packed = Prover::with_room(room).bundle(
                 view_after(bundles),
                 [(id, &mut stream)],
@@ -56,6 +57,8 @@ pub fn results<'a>(
                 &mut bundle,
             );
             pieced = stream.cursor().stretch.map(|_| link).or(pieced);
+            let is_piece = stream.cursor().stretch.is_some_and(|stretch| Some(stretch) != before);
+            pieces += usize::from(is_piece);
             if packed.updates > 0 {
                 Reply::Evidence(Advice::default(), &bundle).encode(&mut frame);
                 (served, bundles) = (Some((link, stream)), bundles + 1);
@@ -63,7 +66,7 @@ pub fn results<'a>(
                 Reply::Refused { id: Some(id), refusal: Refusal::OverLimit, reason: "" }.encode(&mut frame);
             }
             subscriber.handle_bytes(link, &frame, now);
-            if pieced.is_some() && !std::mem::replace(&mut has_cut, true) {
+            if is_piece && [1, 6].contains(&pieces) {
                 subscriber.handle_closed(link, "it was cut", now);
                 served = None;
             }

@@ -1,5 +1,6 @@
 //! Logs that no update holds come ahead in pieces. A few bytes of room stand for 48 MiB here.
 
+use std::cell::Cell;
 use std::sync::LazyLock;
 
 use rand::prelude::*;
@@ -284,4 +285,23 @@ fn a_cursor_names_its_stretch_only_to_a_relay_that_has_sent_a_piece() {
     let room = Room { log_bytes: 0, piece_bytes: 100, ..Room::default() };
     let answers = crate::attended::results(QUERIES[1], 199, 1, room, |_| &WORLD.views[LAST as usize]);
     WORLD.oracle.assert_exact(QUERIES[1], &answers);
+}
+
+/// The new connection is not told of the stretch at first, and its first piece could replace one that is old.
+#[test]
+fn a_new_connection_costs_none_of_the_pieces_that_are_held() {
+    let tape = Vec::from_iter((0..200).map(|at| format!("{} A 5 1", at / 2)));
+    let amends = Vec::<Amend>::from_iter((0..10).map(|at| (32 * (at + 1), Seq(at + 1), to("6", "1"))));
+    let world = World::with_amendments(random::feed(), &trades(&tape), LAST + 1, 0, &[(1, 0)], &[], &amends);
+    let room = Room { log_bytes: 0, piece_bytes: 1, ..Room::default() };
+    let [soon, long_after] = [330, LAST as usize].map(|later| {
+        let last = Cell::new(0);
+        let answers = crate::attended::results(QUERIES[1], 199, 1, room, |bundles| {
+            last.set(bundles);
+            &world.views[if bundles < 6 { 330 } else { later }]
+        });
+        world.oracle.assert_exact(QUERIES[1], &answers);
+        last.get()
+    });
+    assert!(soon > 8 && long_after <= soon, "{long_after} bundles, against {soon}");
 }
