@@ -121,11 +121,16 @@ fn a_reader_that_does_not_read_holds_up_neither_a_signal_nor_the_timeout() {
 #[ignore = "long"]
 fn a_result_that_waits_for_room_in_a_pipe_is_judged_after_that() {
     let network = Network::start(1);
-    let (mut child, mut reader) = stuck(&network, &["query", "--json", "--record", "receipt"]);
-    wait_for_receipt(&network);
-    // Over 2 s of results.
-    run(&network, "watch", &["--count", "25", "SELECT count FROM trades WINDOW 1s"]).succeeds();
-    let text = io::read_to_string(&mut reader).unwrap();
-    assert!(child.wait().unwrap().success());
-    assert!(text.contains(r#""fresh":false"#), "marked fresh");
+    wait_until("its result came while it was fresh", || {
+        let (mut child, mut reader) = stuck(&network, &["query", "--json", "--record", "receipt"]);
+        wait_for_receipt(&network);
+        let came_ns = jiff::Timestamp::now().as_nanosecond();
+        // Over 2 s of results.
+        run(&network, "watch", &["--count", "25", "SELECT count FROM trades WINDOW 1s"]).succeeds();
+        let result: serde_json::Value = serde_json::from_reader(&mut reader).unwrap();
+        assert!(child.wait().unwrap().success());
+        assert_eq!(result["fresh"], false);
+        fs::remove_file(network.dir().join("receipt")).unwrap();
+        came_ns - result["end_ns"].as_str().unwrap().parse::<i128>().unwrap() < 1_000_000_000
+    });
 }
