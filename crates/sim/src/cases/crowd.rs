@@ -30,6 +30,8 @@ pub struct Crowd {
     pub mix: Mix,
     /// When the trouble starts.
     pub settled_at: Duration,
+    /// How many refusals each relay had sent by then.
+    earlier_refusals: Vec<u64>,
 }
 
 /// What all relays take together.
@@ -59,7 +61,8 @@ impl Crowd {
         (setup.prepare)(&mut world);
         world.run(history_ms);
         let mix = Mix::new(market, ms(history_ms));
-        let mut crowd = Self { world, setup, demand: Usage::default(), mix, settled_at };
+        let mut crowd =
+            Self { world, setup, demand: Usage::default(), mix, settled_at, earlier_refusals: Vec::new() };
         crowd.join(setup.subscribers, joining_ms);
         crowd.world.run(STAGE_MS);
         for step in 1..=setup.steps {
@@ -74,6 +77,7 @@ impl Crowd {
             }
         }
         crowd.world.run(LIMITED_MS);
+        crowd.earlier_refusals = crowd.world.relays.iter().map(|relay| relay.stats().refused).collect();
         crowd
     }
 
@@ -93,6 +97,13 @@ impl Crowd {
         self.settled()
             .filter(|user| self.world.users[*user].relay().is_some_and(|relay| relays.contains(&relay)))
             .collect()
+    }
+
+    /// The refusals that relays have sent since the trouble began, if none has restarted. They include those that no
+    /// application hears of, because its home serves it.
+    pub fn refusals(&self) -> usize {
+        let counts = self.world.relays.iter().map(|relay| relay.stats().refused).zip(&self.earlier_refusals);
+        counts.map(|(now, earlier)| (now - earlier) as usize).sum()
     }
 
     /// How many of these have been refused since the trouble began.

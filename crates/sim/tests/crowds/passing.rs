@@ -20,6 +20,7 @@ fn after_a_cut(crowd: &Crowd) -> u64 {
 
 pub fn short_cut(crowd: &mut Crowd, score: &mut Score, milliseconds: u64, ways: Ways) {
     passing::cut(crowd, milliseconds, ways).score(score, after_a_cut(crowd));
+    score.none("refusals at relays", crowd.refusals());
 }
 
 /// Shares out two variants of a case so that each meets both networks and both transports.
@@ -57,7 +58,8 @@ fn everyone_is_cut_off_for_five_seconds() {
 #[ignore = "sweep"]
 fn everyone_is_cut_off_for_half_a_minute() {
     judge(&each(USUAL, [Packets, ShortQueue, Bytes, Policer]), |crowd, score| {
-        passing::cut(crowd, 30_000, Ways::Both).score(score, 15_000)
+        passing::cut(crowd, 30_000, Ways::Both).score(score, 15_000);
+        score.none("refusals at relays", crowd.refusals());
     });
 }
 

@@ -254,6 +254,18 @@ fn a_relay_that_ends_a_silence_does_not_slow_the_search() {
     }
 }
 
+/// That silence needs blocked connections, since this is what happens with open ones.
+#[test]
+fn a_silence_of_every_relay_s_datagrams_is_ended_by_a_stream() {
+    let mut world = started(true, 60);
+    world.join(&[VWAP]);
+    world.run(1500);
+    world.net.lines.iter_mut().for_each(|line| line.impairment.loss = 1.0);
+    world.run(9000);
+    assert_well(&world);
+    assert!(longest_wait(&world) < ms(7000), "{:?}", longest_wait(&world));
+}
+
 /// Whoever opens a lease elsewhere may be sent the same catch-up twice.
 #[test]
 fn after_a_cut_relays_of_hundreds_leave_most_catch_ups_to_home() {

@@ -189,8 +189,9 @@ fn a_huge_false_log_takes_little_memory_and_is_soon_rejected() {
         let update = Update { id: 0, method: Method::Trees, from, to: Epoch(FIRST + 1), proof: &proof };
         let memory = allocation_counter::measure(|| outcome = client.offer(FIRST, &update));
         assert!(outcome.unwrap_err().to_string().contains(expected), "{outcome:?}");
-        // It keeps an epoch for each row, in a list that doubles.
-        assert!(memory.bytes_max < 24 * count as u64, "{} for {}", memory.bytes_max, proof.len());
+        // It keeps an epoch for each bar, in a list that doubles, and nothing for a record.
+        let most_bytes = if row == bar { 16 * count } else { proof.len() / 2 };
+        assert!(memory.bytes_max < most_bytes as u64, "{} for {}", memory.bytes_max, proof.len());
         client.follow(EPOCHS - 1).assert_exact();
     }
 }
