@@ -15,3 +15,4 @@
 **Cost.** A field at the end of one message. A node that is waiting for its floor beside running members takes 3 s to stop.
 
 **What stays.** A member that is copying a long log may need more than 3 s. If it or the only other stops meanwhile, the feed waits as when [both stop together](halts-with-a-majority-up.md).
+A longer wait would only move that limit, since a stop must end. Once it has, no running member that has reached its floor remembers either position, which is the case that the second row there shows to be unsafe. This was argued, and nothing was built.

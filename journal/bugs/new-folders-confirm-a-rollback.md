@@ -10,4 +10,4 @@
 
 **Cost.** If every relay loses its folder while the members restart, the operator must vouch or recover. A new relay is ready an epoch or two later.
 
-**Left.** Without two witnesses, most relays may be behind and not new (the scene `rollback_without_witnesses`, expected to fail). The members then see what they see after a power cut with one relay down. Going on is wrong in one case, and waiting gives every company a veto in the other.
+**Later.** A new folder still counted if every relay answered, which was [another bug](erased-witness-hides-a-rollback.md). So was [a majority that is merely behind](minority-of-relays-confirms.md).

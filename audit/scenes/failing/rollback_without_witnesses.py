@@ -1,4 +1,4 @@
-"""A feed with no relay of the operator's is rolled back, and only a silent listed relay has the last trade.
+"""A feed with no relay of the operator's is rolled back, and so are two of its three relays. The third is silent.
 
 In the control the feed has two witnesses, of which one is behind and the other is silent too.
 """

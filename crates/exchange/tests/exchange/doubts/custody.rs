@@ -427,10 +427,12 @@ fn a_witness_keeps_what_the_archive_lacks_until_that_has_it_or_is_declined() {
     until_let_go(page);
     drop(former);
 
-    let _keeper = own_relay_keeping(&cluster, &witness, ONE_PAGE);
+    // It hears only from the member that misses the move.
+    let [.., absent] = cluster.roles::<3>();
+    let _keeper =
+        start_own_relay(&cluster, &witness, ONE_PAGE, vec![cluster.node_file(absent).addresses.feed]);
     drop(archive);
     let page = old_page(&cluster);
-    let [.., absent] = cluster.roles::<3>();
     cluster.stop(absent);
     runtime
         .block_on(operator.set_archive(&fresh_addresses().address, &path.with_extension("moved")))

@@ -1,0 +1,16 @@
+# A witness's jump stranded the trades that it had confirmed
+
+**Found by** an independent model tester of the whole system. The witnesses were cut off for over 640 epochs, jumped to a checkpoint, and had not yet fetched the files in between when the members lost their disks.
+The trades of their last open page were in no query and not in `salvage`, and the earlier ones reached no member.
+
+**Cause.** Files hold only whole pages, and are proven backwards from a head. After the jump the witness showed only the head beyond the gap.
+
+**Fix.** Before it jumps, an own relay fetches the rest of its open page, and stores the checkpoint that it leaves. A restore asks own relays for such checkpoints, and takes their files as it does a stale relay's.
+
+**Not chosen.** Never jumping keeps a witness whole, but a day's outage would take over half an hour to replay at 400 requests a second, with no acknowledgement meanwhile.
+
+**Test.** `doubts::custody::a_restore_gets_the_trades_that_a_witness_had_confirmed_before_it_jumped`, which fails if the restore does not ask. The tester's script passes.
+
+**Cost.** One new call, one checkpoint on disk until the next jump, and up to 31 epochs more to fetch before a jump.
+
+**What stays.** The open page is not finished if no upstream has its rest any more. Listed relays jump as before.
