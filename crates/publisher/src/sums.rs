@@ -1,18 +1,15 @@
 //! Knows a row of totals by its numbers, whatever its label is.
 //!
 //! A total has the quantity of all the rows above it, or as the first row that of all the rest, and the sum or an average of
-//! their prices. A trade can have those by chance, so a row passes if one of the rows that it would sum has its symbol. Later
-//! rows prove nothing, since a label may come again.
+//! their prices. A trade can have those by chance, so a row passes if its symbol last traded near its price. Later rows prove
+//! nothing, since a label may come again.
 
-use std::collections::HashSet;
+use std::collections::HashMap;
 
 use tickproof_core::Submission;
 
 /// One unit of a price or a quantity.
 const ONE: i64 = 1_000_000_000;
-
-/// No trade has the sum of this many prices by chance, so its symbol is then no excuse. The label may be in another field.
-const TELLING_ROWS: u64 = 3;
 
 /// The rows of one table so far. See [`RowRules::check_sums`](crate::RowRules::check_sums).
 #[derive(Clone, Debug, Default)]
@@ -22,14 +19,15 @@ pub struct Sums {
     rest: Tally,
     /// The first row's symbol, price and quantity, until that symbol comes again.
     first: Option<(String, i64, u64)>,
-    symbols: HashSet<String>,
+    last_prices: HashMap<String, i64>,
 }
 
 impl Sums {
     pub(crate) fn add(&mut self, trade: &Submission<'_>) {
         let (symbol, price, qty) = (trade.symbol, trade.price.0, trade.qty.0);
-        if !self.symbols.contains(symbol) {
-            self.symbols.insert(symbol.into());
+        match self.last_prices.get_mut(symbol) {
+            Some(last) => *last = price,
+            None => self.last_prices.extend([(symbol.into(), price)]),
         }
         if self.all.rows == 0 {
             self.first = Some((symbol.into(), price, qty));
@@ -42,9 +40,8 @@ impl Sums {
 
     /// Whether the next row may be their total.
     pub(crate) fn are_in(&self, row: &Submission<'_>) -> bool {
-        let (all, price, qty) = (&self.all, row.price.0, row.qty.0);
-        all.is_sum(price, qty) && all.rows >= TELLING_ROWS
-            || all.is_total(price, qty) && !self.symbols.contains(row.symbol)
+        let is_near = |last: &i64| last.abs_diff(row.price.0) <= last.unsigned_abs() / 2;
+        self.all.is_total(row.price.0, row.qty.0) && !self.last_prices.get(row.symbol).is_some_and(is_near)
     }
 
     /// Whether the first row may be the total of the rest. Ask once the table has ended.

@@ -128,7 +128,7 @@ fn a_venue_s_own_code_in_a_column_of_statuses_is_refused_until_it_is_explained()
 #[test]
 fn a_total_with_an_unknown_label_is_known_by_its_numbers() {
     let file = |last: &str| format!("symbol,price,qty\nTIN,10,1\nTIN,11,2\n{last}\n");
-    for total in ["Итого,21,3", "Razem,10.5,3", "合計,10.67,3", "Obrót,32,3"] {
+    for total in ["Итого,21,3", "Razem,10.5,3", "合計,10.67,3", "TIN,32,3", "TIN,21,3"] {
         assert_refused(file(total), &[], "line 4: it may be a row of totals");
         assert_eq!(piped(&file(total)), None);
         read(file(total), &["--no-totals"]).unwrap();
@@ -154,7 +154,9 @@ fn a_total_with_an_unknown_label_above_its_rows_is_refused() {
 #[test]
 fn a_trade_that_sums_the_rows_above_it_is_known_by_its_symbol_s_other_trades() {
     let file = |rows: &str| format!("symbol,price,qty\n{}\n", rows.replace(' ', "\n"));
-    for rows in ["TIN,1,1 TIN,2,2 TIN,3,3", "TIN,10,100 LEAD,11,100 TIN,10.5,200"] {
+    for rows in
+        ["TIN,1,1 TIN,2,2 TIN,3,3", "TIN,10,100 LEAD,11,100 TIN,10.5,200", "GOLD,2000,1 CORN,4,1 GOLD,2004,2"]
+    {
         assert_eq!(read(file(rows), &[]).unwrap().lines().count(), 3);
         assert_eq!(piped(&file(rows)), Some(3));
     }
