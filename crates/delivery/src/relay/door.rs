@@ -74,8 +74,15 @@ impl<S: Source> Relay<S> {
                 seat.map(|()| None).map_err(|full| told(&want, full))
             }),
             (None, Some(_)) => self.take_seat(&want, user, false, now).map(|wait| {
-                slot.inspect(|closed| self.remove(*closed));
-                let slot = self.insert(Route::Datagrams(ByDatagram::new(tag, path)), user, round_trip, now);
+                let mut route = ByDatagram::new(tag, path);
+                if let Some(closed) = slot {
+                    // A fragment of the closed lease may still be on its way, and must not join a train of this one.
+                    if let Route::Datagrams(old) = &self.leases[closed as usize].route {
+                        route.train = old.train;
+                    }
+                    self.remove(closed);
+                }
+                let slot = self.insert(Route::Datagrams(route), user, round_trip, now);
                 self.by_tag.insert(tag, slot);
                 self.open(slot, wait);
                 Some(slot)

@@ -1,6 +1,7 @@
 //! The README's known issues of delivery. Each test says what should hold, and is expected to fail.
 
 use tickproof_sim::ms;
+use tickproof_sim::net::End;
 
 use crate::support::*;
 
@@ -20,4 +21,23 @@ fn nobody_is_refused_after_a_cut_by_a_relay_that_held_them_all() {
     }
     let refused = world.users.iter().filter(|user| user.was_refused_since(ms(8000))).count();
     assert_eq!(refused, 0, "they were refused");
+}
+
+/// The honest relay is frozen too until it has had its turn, and a round of connections takes 135 s.
+#[test]
+#[should_panic(expected = "it took over two minutes")]
+fn the_one_honest_relay_of_sixty_is_found_within_two_minutes() {
+    let mut world = started(false, 60);
+    world.join(&[EVERY_SECOND]);
+    world.run(3000);
+    freeze(&mut world, 0..60);
+    while world.net.lines[30].packets[End::Relay as usize] == 0 {
+        world.run(100);
+    }
+    world.run(6000);
+    world.conduct(30).frozen = false;
+    let honest_at = world.now();
+    world.run(240_000);
+    let found = world.users[0].results(0).iter().find(|taken| taken.relay == 30).expect("it is never found");
+    assert!(found.at - honest_at < ms(120_000), "it took over two minutes");
 }

@@ -196,6 +196,30 @@ fn nothing_honest_fails_verification_while_paths_repeat_and_reorder_and_queries_
     assert_eq!(unverified(&world), 0);
 }
 
+/// No stream opens, so each first window returns to trains on a new lease. A fragment of the old one then comes again.
+#[test]
+fn nor_a_train_of_the_next_lease() {
+    let mut world = busy_symbol(Paths::Near, 1);
+    delay(&mut world, 0, 19);
+    for _ in 0..20 {
+        let user = world.join(&[LONG_TAPE]);
+        (world.net.accesses[user].blocks_connections, world.net.tap) = (true, Some(Vec::new()));
+        let (address, before) = (world.net.accesses[user].address(), admitted(&world));
+        while admitted(&world) < before + 2 {
+            world.run(1);
+        }
+        let is_long =
+            |bytes| matches!(Datagram::decode(bytes), Ok((_, Datagram::Fragment(it))) if it.count > 10);
+        let sent = world.net.tap.take().unwrap();
+        let old = sent.iter().find(|it| (it.address, it.to) == (address, End::User) && is_long(&it.bytes));
+        world.run(20);
+        world.net.send(old.unwrap().clone());
+        world.run(800);
+    }
+    assert_safe(&world);
+    assert_eq!(unverified(&world), 0);
+}
+
 fn unverified(world: &World) -> u64 {
     world.users.iter().map(|it| it.subscriber.stats(it.clock(world.now())).counts.unverified).sum()
 }

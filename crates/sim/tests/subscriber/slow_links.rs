@@ -226,3 +226,19 @@ fn a_long_catch_up_needs_no_connection_either() {
     assert_safe(&world);
     assert!(world.users.iter().all(|user| user.results(0).iter().any(|taken| taken.fresh)));
 }
+
+/// The query needs 18 kB a second, and each request for holes brings only the three datagrams that the queue holds.
+#[test]
+#[should_panic(expected = "it has fallen behind")]
+fn known_issue_a_tiny_queue_is_no_limit_where_no_connection_passes() {
+    let mut world = steadily_busy(4);
+    world.run(3000);
+    for queue_ms in [100, 20] {
+        let user = join_behind(&mut world, &["SELECT * FROM trades WINDOW 1s EVERY 1s"], queue_ms);
+        world.net.accesses[user].blocks_connections = true;
+    }
+    world.run(60_000);
+    assert_safe(&world);
+    assert!(world.users[0].results(0).len() >= 58, "the control is slow");
+    assert!(world.users[1].results(0).len() >= 58, "it has fallen behind");
+}
