@@ -39,7 +39,7 @@ pub fn hide_urls(text: &str) -> Cow<'_, str> {
     let hide = |word: &str| {
         let before = word.split_once("://")?.0.to_ascii_lowercase();
         let start = SCHEMES.iter().find_map(|scheme| before.strip_suffix(scheme))?.len();
-        let end = word.trim_end().trim_end_matches(['"', '\'', ')', ']', ',', ';', ':', '.']).len();
+        let end = word.trim_end().trim_end_matches(['"', '\'', '`', ')', ']', ',', ';', ':', '.']).len();
         Some([&word[..start], &hide_address(&word[start..end]), &word[end..]].concat())
     };
     text.split_inclusive(char::is_whitespace).map(|word| hide(word).unwrap_or_else(|| word.into())).collect()
@@ -128,6 +128,7 @@ mod tests {
             (r#"["WS://a?KEY", "ws://b#KEY"]"#, r#"["WS://a/…", "ws://b/…"]"#),
             ("--relay=https://me:K@EY@a/\n", "--relay=https://…@a/\n"),
             ("wss://me:K/EY@a", "wss://…"),
+            ("run `x ws://a/KEY`.", "run `x ws://a/…`."),
             ("a ws:// or wss:// URL, in é://", "a ws:// or wss:// URL, in é://"),
         ] {
             assert_eq!([hide_urls(text), hide_urls(shown)], [shown; 2]);
