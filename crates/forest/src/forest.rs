@@ -66,6 +66,7 @@ impl Forest {
     /// The same for one that [`View::at`] has verified. `parted` is where its history leaves this forest's, if it does.
     pub fn jump_to(&mut self, mut view: View, parted: Option<Epoch>) -> Arc<View> {
         self.writer.flush();
+        self.archive().note_jump(true);
         Self::leap(&mut view, parted);
         self.view = Arc::new(view);
         self.note_outage(true);
@@ -187,6 +188,7 @@ impl Forest {
         let ends_page = view.end().0.is_multiple_of(PAGE_EPOCHS);
         if ends_page {
             self.archive().follow_lineage(&mut view, None);
+            self.archive().note_jump(false);
         }
         self.view = Arc::new(view);
         if ends_page {

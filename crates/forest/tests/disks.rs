@@ -350,6 +350,23 @@ fn what_the_archive_lacks_outlasts_a_restart_and_is_shared_and_goes_only_for_roo
 }
 
 #[test]
+fn what_the_archive_lacks_is_wanted_after_a_jump_until_the_feed_has_moved() {
+    let dirs = [(); 2].map(|()| TempDir::new().unwrap());
+    let [mut restored, mut relay] = dirs.each_ref().map(|dir| Forest::create(dir, feed(), SHORT).unwrap());
+    grow(&mut restored, 3, 1);
+    grow(&mut relay, 12, 1);
+    let tell = |forest: &Forest| {
+        forest.archive().keep_for("archive:1", &[Kind::Trades.run(4..1000)].into()).unwrap();
+        forest.archive().oldest(Kind::Trades)
+    };
+    tell(&restored);
+    restored.jump(&relay.view().checkpoint().unwrap(), &mut Keyring::new(feed(), 0)).unwrap();
+    assert_eq!(tell(&restored), 4);
+    grow(&mut restored, 1, 1);
+    assert_eq!(tell(&restored), 10, "a gap stops expiry");
+}
+
+#[test]
 fn what_the_archive_lacks_outlasts_the_members_that_it_told_until_it_calls_or_is_removed() {
     for is_removed in [false, true] {
         let dirs = [(); 3].map(|()| TempDir::new().unwrap());

@@ -26,6 +26,9 @@ pub(super) struct Awaited {
     inherited: Option<([u64; 2], String)>,
     /// That address, as the folder records it.
     recorded: Option<String>,
+    /// Whether the forest has ended no page since it jumped. The files that it lacks then need not be a gap: a recovery
+    /// fetches them, and signs nothing before it has.
+    has_jumped: bool,
 }
 
 impl Awaited {
@@ -50,6 +53,10 @@ impl Archive {
             let (firsts, awaited) = (self.first_held(), &mut self.shelf.lock().awaited);
             (awaited.inherited, awaited.recorded) = (Some((firsts, address.clone())), Some(address));
         }
+    }
+
+    pub(crate) fn note_jump(&self, has_jumped: bool) {
+        self.shelf.lock().awaited.has_jumped = has_jumped;
     }
 
     fn first_held(&self) -> [u64; 2] {
@@ -78,7 +85,8 @@ impl Archive {
                 let mut runs = lacked.overlapping(&kept).map(|run| run.start.max(kept.start)..run.end);
                 let first =
                     runs.find_map(|run| absent.gaps(&run).next()).map_or(u64::MAX, |run| run.start.page);
-                first.max(shelf.edge(kind, shelf.pages))
+                let most = if shelf.awaited.has_jumped { shelf.awaited.first(kind) } else { u64::MAX };
+                first.min(most).max(shelf.edge(kind, shelf.pages))
             };
             shelf.awaited.own = Some((KINDS.map(first), address.into()));
         }
