@@ -149,12 +149,7 @@ impl Visit {
         }
     }
 
-    /// Whether it denies having each of these files. Being busy is no denial.
-    pub async fn lacks_all(self, files: &[FileId]) -> Result<bool, CallError> {
-        Ok(self.denied(files).await? == files.len())
-    }
-
-    /// How many of them it denies having, before the first that it does not.
+    /// How many of these files it denies having, before the first that it does not. Being busy is no denial.
     pub async fn denied(mut self, files: &[FileId]) -> Result<usize, CallError> {
         let mut denied = 0;
         for files in files.chunks(FILES_AT_ONCE) {

@@ -1,15 +1,18 @@
 //! Finds out whether any relay holds a provable history file that this node lacks.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
 use futures_util::{StreamExt, stream};
-use tickproof_feed::Visit;
-use tickproof_forest::FileId;
+use tickproof_feed::wire::{unpack, unpacking};
+use tickproof_feed::{MAX_DATA_BYTES, Visit};
+use tickproof_forest::{FileId, ForestError, View};
 use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep};
 
+use crate::recovery::newest_page::{FETCH_TIME, in_turn};
 use crate::recovery::relay_heads::how_to_give_up;
 use crate::recovery::state::Recovery;
 use crate::recovery::{linked_trades, rebuild_pages, stale_relays};
@@ -38,7 +41,7 @@ pub(crate) async fn lacking(node: &Recovery, relays: &BTreeSet<String>) -> Resul
             return Ok(Some(FETCHING.into()));
         }
         let provable = Vec::from_iter(lacked.iter().copied().filter(|id| !lacked.contains(&id.prover())));
-        let mut holder = holder(node, relays, &provable).await;
+        let mut holder = holder(node, relays, &view, &provable).await;
         if holder.is_none() {
             holder = linked_trades::run(node, relays, &view, &lacked).await?;
         }
@@ -76,10 +79,14 @@ async fn is_stalled(node: &Recovery) -> bool {
 }
 
 /// A relay that has not denied having each of these files.
-async fn holder(node: &Recovery, relays: &BTreeSet<String>, files: &[FileId]) -> Option<String> {
+async fn holder(
+    node: &Recovery,
+    relays: &BTreeSet<String>,
+    view: &Arc<View>,
+    files: &[FileId],
+) -> Option<String> {
     let ask = |relay: String| async move {
-        let lacks_all = async { Visit::start(&node.feed, &relay).await?.lacks_all(files).await };
-        (!lacks_all.await.unwrap_or(false)).then_some(relay)
+        (!has_none(node, &relay, view, files).await.unwrap_or(false)).then_some(relay)
     };
     let mut answers = stream::iter(relays.clone()).map(ask).buffered(ASKED_AT_ONCE);
     while let Some(answer) = answers.next().await {
@@ -88,4 +95,27 @@ async fn holder(node: &Recovery, relays: &BTreeSet<String>, files: &[FileId]) ->
         }
     }
     None
+}
+
+/// Whether a relay denies each file or has only a false one, as a relay that was given up does of the lost history.
+async fn has_none(node: &Recovery, relay: &str, view: &Arc<View>, mut files: &[FileId]) -> Result<bool> {
+    let mut checking_until = None;
+    loop {
+        let denied = Visit::start(&node.feed, relay).await?.denied(files).await?;
+        let Some((&id, later)) = files[denied..].split_first() else { return Ok(true) };
+        if Instant::now() > *checking_until.get_or_insert(Instant::now() + FETCH_TIME) {
+            return Ok(false);
+        }
+        if let Some(packed) = Visit::start(&node.feed, relay).await?.packed_file(id).await? {
+            let view = view.clone();
+            let check = move || {
+                view.archive().vet(&view, id, unpacking(&packed)?)?;
+                view.archive().check(&view, id, &unpack(&packed, MAX_DATA_BYTES)?).map(drop)
+            };
+            if !matches!(in_turn(node, move || Ok(check())).await?, Err(ForestError::Rejected(_))) {
+                return Ok(false);
+            }
+        }
+        files = later;
+    }
 }

@@ -59,7 +59,7 @@ pub fn has_let_go(cluster: &Cluster, relay: &str, page: u64) -> bool {
         // A page is written by the time that the next has ended.
         let is_past = visit.report.newest?.1.head.epoch.0 / PAGE_EPOCHS > page + 2;
         let is_whole = is_past && visit.report.missing_files == 0;
-        Some(is_whole && visit.lacks_all(&[FileId { kind: Kind::Page, page }]).await.ok()?)
+        Some(is_whole && visit.denied(&[FileId { kind: Kind::Page, page }]).await.ok()? == 1)
     };
     cluster.runtime.block_on(ask) == Some(true)
 }

@@ -228,6 +228,34 @@ fn restore_beside_a_member_that_was_given_up(has_short_relay: bool) {
 
 #[test]
 #[ignore = "long"]
+fn a_relay_that_was_given_up_holds_no_restore_with_its_own_files_of_a_gap() {
+    let stale_address = fresh_addresses().address;
+    let mut scene = Scene::start(std::slice::from_ref(&stale_address));
+    let stale = listening(&scene.cluster, 0);
+    scene.stop_relay();
+    let page = scene.cluster.stream("given up").publish(3).epoch / PAGE_EPOCHS;
+    scene.cluster.wait_for_compaction();
+    stale.catch_up(&scene.cluster);
+    drop(stale);
+    scene.cluster.kill(&ALL);
+    ALL.into_iter().for_each(|id| scene.cluster.wipe(id));
+    scene.restart_relay();
+    scene.cluster.witness.lock().may_branch = true;
+    scene.restore(&ALL);
+    scene.cluster.recover(&[&stale_address]);
+    scene.cluster.recovered();
+    scene.cluster.stream("kept").publish(5);
+
+    scene.lose(&ALL);
+    let _stale = listening(&scene.cluster, 0);
+    scene.relay.withheld.lock().insert(FileId { kind: Kind::Trades, page }, Lack::Expired);
+    scene.restore(&ALL);
+    let recovered = scene.cluster.recovered().unwrap();
+    assert_eq!((recovered.trades, recovered.gap.len()), (10, 1));
+}
+
+#[test]
+#[ignore = "long"]
 fn a_second_history_halts_the_feed_after_its_epochs_have_expired() {
     let mut cluster = Cluster::init(3, Vec::from([(); 3].map(|()| fresh_addresses().address)));
     for id in ALL {
