@@ -84,3 +84,19 @@ left some subscribers not held, and their figures were not kept.
 |---|---|---|
 | 60a449b4 | 0.708, 0.664, 0.680 | 1,256 to 1,276 MB |
 | 810f3af7 | 0.668, 0.687, 0.684 | 1,289 to 1,291 MB |
+
+## A relay dies at the full rate, with witnesses and the shorter bound
+
+`fault-crash.toml --subscribers 160000 --relays 4 --ramp 30s` ran on a quiet machine of 32 cores, on 60a449b4 and 9729656d alternately. Every run held all 160,000, displaced about 40,000, and lost, skipped and repeated nothing.
+
+| | 60a449b4 | 9729656d |
+|---|---|---|
+| Acknowledgement at 400,000 trades/s, median, ms | 74, 74, 72 | 80, 81, 81 |
+| The same at p99 | 126, 127, 123 | 132, 133, 133 |
+| The displaced's longest wait p99, ms | 244, 251, 252 | 256, 254, 256 |
+| Wait p99, ms | 97, 100, 91 | 96, 99, 98 |
+| Share on time | 0.99998, 0.99991, 0.99988 | 0.99980, 0.99981, 0.99982 |
+| Relays' cores | 5.18, 5.15, 4.81 | 5.31, 5.39, 5.38 |
+| Members' cores | 2.17, 2.20, 2.02 | 2.27, 2.33, 2.29 |
+
+An acknowledgement takes about 7 ms longer, and relays and members use 4 to 5% more by the medians. These runs do not say which fix costs what.

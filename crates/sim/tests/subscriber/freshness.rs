@@ -263,6 +263,16 @@ fn a_held_nonce_does_not_spoil_a_good_bound() {
     world.run(52_000);
     assert_well(&world);
     assert!(never_stale(&world) && world.relays[0].nonces > 2);
+
+    // From the lapse on, the relay cannot be told from one that hides a pause of the clocks.
+    world.run(68_000);
+    assert_safe(&world);
+    assert!(!last(&world, 0).fresh && last(&world, 0).wait() < ms(100));
+    assert_eq!(world.users[0].stales(0).len(), 1);
+    world.conduct(0).holds_nonces = ms(0);
+    // Tries are up to 10 s apart.
+    world.run(11_000);
+    assert_well(&world);
 }
 
 #[test]
