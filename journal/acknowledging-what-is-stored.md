@@ -45,8 +45,13 @@ The folders were in memory and all nodes on loopback, so a real feed adds a roun
 |---|---|---|
 | Every established witness is down, and with fewer than two, so are over half of the listed relays | Acknowledgements | One returns, or is removed |
 | An own relay is down at a cold start, even with `--vouch` | The feed | It returns, or `recover --without` gives it up |
+| An established witness runs without its newest credentials at a cold start | The feed | It is restarted with them |
+| Trades have waited for longer than one witness's retention, or an old stream resumes and no member remembers that it was confirmed | Those acknowledgements | Every other witness has given its word |
+| An own relay that was issued with a scheme has not yet run at a cold start | The feed | It runs, or is given up |
 | A first start lacks an own relay or most listed ones | The feed | They run |
 | An established witness has a new folder at a cold start, or without two, half of the listed relays are new or silent | The feed | The operator deletes its `new-folder`, vouches or recovers |
+
+How often these occur has not been measured. The audit counts each time that it answers for a new folder among its faults. The demo met the first, since its page can kill two of its three relays.
 
 ## Limits
 

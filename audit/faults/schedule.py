@@ -170,6 +170,10 @@ class Schedule:
                 witness.kill()
                 mark.unlink(missing_ok=True)
                 witness.start()
+                what = "answer for a new folder"
+                self._recorder.log.add(
+                    "fault", what=what, role="feeder", name=witness.name, started=since, hit=True
+                )
             return not mark.exists()
 
         self._recorder.wait_for(is_settled, f"{witness.name} to count as a witness")

@@ -94,7 +94,9 @@ impl KnownRelays {
 
     pub(crate) fn custodians(&self) -> Custodians<String> {
         let own = self.own().present().cloned().collect();
-        Custodians { own, established: self.established(), listed: self.outlet.server.relays() }
+        let (mut listed, mut seen) = (self.outlet.server.relays(), BTreeSet::new());
+        listed.retain(|relay| seen.insert(endpoint(relay).to_owned()));
+        Custodians { own, established: self.established(), listed }
     }
 
     pub(crate) fn established_record(&self) -> OwnRelays {

@@ -561,3 +561,11 @@ fn a_restore_waits_for_a_witness_that_came_after_the_backup_and_not_for_unused_c
     let _witness = own_relay(&scene.cluster, &used);
     scene.cluster.finish(5);
 }
+
+#[test]
+#[ignore = "long"]
+fn an_address_that_is_listed_twice_counts_once() {
+    let (scene, [b, c]) = (Scene::start(&[]), [(); 2].map(|()| fresh_addresses().address));
+    scene.list(&[&scene.relay.listed, &scene.relay.listed, &b, &c], &scene.cluster.feed_file().upstreams);
+    scene.cluster.sign_unacknowledged("held", 5).assert_unacknowledged();
+}
