@@ -55,13 +55,14 @@ impl Layout {
         );
         let relays: Vec<String> =
             (0..spec.relays).map(|_| ports.take_on(spec.relay_host)).collect::<Result<_>>()?;
+        let witness = spec.has_witness.then(|| ports.take()).transpose()?;
         let exchange = (0..spec.exchange).map(|_| Ok(NodeAddresses::new(ports.take()?, ports.take()?)));
         let site = |(place, relay): (usize, &String)| {
             let region = format!("region-{}", region_of(place, spec.relays, spec.regions)).parse().ok();
             (spec.regions > 1).then(|| (relay.clone(), Site { region, ..Site::default() }))
         };
         let topology = Topology {
-            witnesses: None,
+            witnesses: witness.map(|address| vec![address]),
             epoch_ms: spec.epoch_ms,
             genesis_ns: None,
             retention_s: spec.retention_s,

@@ -21,6 +21,8 @@ pub enum Role {
     Exchange,
     /// Serves subscribers.
     Relay,
+    /// An unlisted relay of the exchange's own.
+    Witness,
 }
 
 /// One entry of `nodes.json`.

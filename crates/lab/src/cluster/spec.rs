@@ -23,6 +23,8 @@ pub struct Spec {
     pub exchange: usize,
     /// How many relays.
     pub relays: usize,
+    /// Whether an unlisted relay runs as a witness, so that trades are acknowledged however many relays are down.
+    pub has_witness: bool,
     /// How many regions the list puts them in, as equal runs. With one, it names none.
     pub regions: usize,
     /// The relays that can lie, with how each starts. `None` is honest for now.
@@ -51,6 +53,7 @@ impl Spec {
             dir: dir.into(),
             exchange: 3,
             relays: 4,
+            has_witness: false,
             regions: 1,
             liars: BTreeMap::new(),
             base_port: None,
@@ -63,7 +66,7 @@ impl Spec {
         }
     }
 
-    /// The nodes, not yet started: the exchange's, then the relays. `dir` is absolute.
+    /// The nodes, not yet started: the exchange's, the relays, and any witness. `dir` is absolute.
     pub(super) fn processes(&self, dir: &Path, layout: &Layout) -> Result<Vec<Process>> {
         let relays = &layout.topology.relays;
         if let Some(liar) = self.liars.keys().find(|liar| **liar >= relays.len()) {
@@ -72,7 +75,7 @@ impl Spec {
         let program = text(&std::path::absolute(&self.program)?)?;
         let mut launchers = self.exchange_launchers.iter().cloned();
         let mut process = |name: &str, role, address: &str, data_dir, args: Vec<String>| {
-            let launcher = if role == Role::Relay {
+            let launcher = if role != Role::Exchange {
                 self.relay_launcher.clone()
             } else {
                 launchers.next().unwrap_or_default()
@@ -92,20 +95,25 @@ impl Spec {
                 args,
             ));
         }
-        for (number, address) in relays.iter().enumerate() {
-            let name = format!("relay-{number}");
+        let listed =
+            relays.iter().enumerate().map(|(number, address)| (Role::Relay, "relay", number, address));
+        let witnesses = layout.topology.witnesses().iter().enumerate().filter(|_| self.has_witness);
+        for (role, stem, number, address) in
+            listed.chain(witnesses.map(|(number, address)| (Role::Witness, "witness", number, address)))
+        {
+            let name = format!("{stem}-{number}");
             let data_dir = dir.join(&name).join("data");
             fs::create_dir_all(&data_dir)?;
             let mut args = vec!["relay".into()];
-            if let Some(mode) = self.liars.get(&number) {
+            if let Some(mode) = self.liars.get(&number).filter(|_| role == Role::Relay) {
                 write_orders(dir, number, *mode)?;
                 args = vec!["liar".into(), "--orders".into(), text(&orders_path(dir, number))?];
             }
             let (feed, data) = (text(&dir.join("feed.toml"))?, text(&data_dir)?);
             args.extend(["--feed", &feed, "--dir", &data, "--listen", address].map(String::from));
-            args.extend(["--credentials".into(), text(&credentials_path(dir, number))?]);
+            args.extend(["--credentials".into(), text(&dir.join(format!("{name}.toml")))?]);
             args.extend_from_slice(&self.relay_args);
-            processes.push(process(&name, Role::Relay, address, data_dir, args));
+            processes.push(process(&name, role, address, data_dir, args));
         }
         Ok(processes)
     }

@@ -24,7 +24,7 @@ use self::page::Page;
 use self::show::{QUERIES, Show};
 use crate::{output, signals};
 
-/// Leaves most of two cores free, with seven nodes each handling every trade.
+/// Leaves most of two cores free, with eight nodes each handling every trade.
 const RATE: u64 = 20_000;
 const SYMBOLS: u32 = 1000;
 /// A market in which COPPER trades on both sides of 9,100 from the start.
@@ -64,6 +64,8 @@ async fn perform(args: &Args, dir: &Path) -> Result<()> {
     let mut spec = Spec::new(std::env::current_exe()?, dir);
     // Each is honest until the script or the page says otherwise.
     spec.liars = (0..spec.relays).map(|relay| (relay, None)).collect();
+    // The page can kill every listed relay, and the market would then wait for its acknowledgements.
+    spec.has_witness = true;
     spec.retention_s = Some(RETENTION_S);
     spec.relay_args =
         ["--threads", "1", "--keep-trades", &format!("{RETENTION_S}s")].map(String::from).into();
