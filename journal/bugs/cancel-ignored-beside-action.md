@@ -9,3 +9,5 @@ An independent model tester of the clients found it. The manual gives that flag 
 **Test.** `publish::misread::a_column_of_cancels_is_checked_whatever_is_said_of_another` and `test_a_column_of_cancels_is_checked_beside_one_of_actions`.
 
 **Cost.** A file with `action` and such a column of other values needs the flag, as one without `action` did.
+
+**After review.** A second independent model tester found no flags that would publish two harmless columns of `Y`, and that `t` and `1.0` were not taken for a yes. `--actions` now covers every mark under that flag. The first test has both.

@@ -60,17 +60,18 @@ impl Status {
         found
     }
 
-    /// The same column, once the user has said that none marks a cancel. Only a mark's plain yes then counts.
+    /// The same column, once the user has said that none marks a cancel. Only a mark's plain yes then counts, unless it is
+    /// among the new actions.
     pub fn waived(self) -> Self {
-        Self { is_waived: true, ..self }
+        Self { is_waived: true, is_explained: true, ..self }
     }
 
     /// Whether the value says that the mark is absent.
     pub(crate) fn is_unmarked(&self, value: &str) -> bool {
         let is_among = |words: &[&str]| words.iter().any(|word| word.eq_ignore_ascii_case(value.trim()));
         match self.is_waived {
-            true => !is_among(&["yes", "y", "true", "1"]),
-            false => self.is_mark && is_among(&["no", "n", "false", "0", "00", "0.0"]),
+            true => !is_among(&["yes", "y", "true", "t", "1", "1.0"]),
+            false => self.is_mark && is_among(&["no", "n", "false", "f", "0", "00", "0.0"]),
         }
     }
 }

@@ -150,9 +150,7 @@ impl Layout for Format {
                 || self.is_needed(ACTION) && columns[ACTION] == Some(*at)
         };
         let actions = Vec::from_iter((0..headings.len()).filter(is_action));
-        let has_statuses =
-            self.given_name(ACTION) != Some("") && !self.statuses(headings, columns).is_empty();
-        if actions.is_empty() && !self.actions.0.is_empty() && !has_statuses {
+        if actions.is_empty() && !self.actions.0.is_empty() && self.statuses(headings, columns).is_empty() {
             return Err(
                 "it has no action column for --actions to check; name one, as in --columns action=Status",
             );

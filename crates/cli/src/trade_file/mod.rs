@@ -229,7 +229,7 @@ fn bad_row(line: u64, error: &RowError) -> anyhow::Error {
         RowError::Status(..) => {
             "; remove the row, and give a bust or correction to `tickproof amend`. If it is a trade, name the column that \
              marks cancels and its values for a trade, as in --columns action=Status --actions new=Filled,new=T, \
-             or give --columns action= if no such column ever marks a cancel"
+             or give --columns action= if no such column ever marks a cancel, with --actions new=Y if even a yes is a trade"
         }
         RowError::Action(_) => {
             "; remove the row, and give a bust or correction to `tickproof amend`. If it is a trade, say so as in --actions new=T, or give \

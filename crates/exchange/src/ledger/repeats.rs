@@ -59,16 +59,22 @@ impl Streams {
         self.beginnings.get(name).unwrap_or(&none).alike(source, streams)
     }
 
-    /// Whether a publisher of this name may have had an unnamed stream like this input, which is no longer listed. `hashes` are the names
+    /// Whether any publisher may have had an unnamed stream like this input, which is no longer listed. `hashes` are the names
     /// that the input would have had.
     pub(crate) fn forgot_unnamed(&self, publisher: u64, hashes: &[String], first: Beginning) -> bool {
         let kept = self.account(publisher).ok().and_then(|account| self.beginnings.get(&account.name));
-        let was_used = |name: &String| self.past(publisher, name).is_some_and(|past| past.is_certain);
+        let names = Vec::from_iter(hashes.iter().cloned().chain(first.as_forgotten_name()));
+        let has_forgotten = |(owner, id): (String, u64)| {
+            let mut equal = self.beginnings.get(&owner).into_iter().flat_map(|kept| kept.equal(first));
+            equal.any(|stream| self.may_have_been_unnamed(id, stream))
+                || names.iter().any(|name| self.past(id, name).is_some_and(|past| past.is_certain))
+        };
+        let is_like = |Listed { name, summary, .. }: &Listed| {
+            is_unnamed(name) && summary.trail.as_ref().is_some_and(|trail| trail.beginning().is_like(first))
+        };
         kept.is_some_and(|kept| kept.like(first).any(|stream| stream == UNNAMED))
-            || kept.is_some_and(|kept| {
-                kept.equal(first).any(|stream| self.may_have_been_unnamed(publisher, stream))
-            })
-            || hashes.iter().chain(&first.as_forgotten_name()).any(was_used)
+            || self.numbers().into_iter().any(has_forgotten)
+            || self.records.revoked.values().flat_map(|revoked| &revoked.streams).any(is_like)
     }
 
     /// Checks the `first` rows of a writer's stream, and counts them among those that are `starting`. They must then be logged.

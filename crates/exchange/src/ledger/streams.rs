@@ -114,7 +114,7 @@ pub(super) struct Records {
     /// By publisher, and for those that were revoked by [`name_key`].
     last_trades_ns: BTreeMap<u64, u64>,
     /// By the publisher's name.
-    revoked: BTreeMap<String, Revoked>,
+    pub(super) revoked: BTreeMap<String, Revoked>,
 }
 
 /// What stands for a forgotten stream's name.
@@ -647,6 +647,30 @@ mod tests {
         let others = [short, Beginning::new(&[1]), Beginning::new(&[1, 2, 3, 5])];
         assert!(streams.forgot_unnamed(1, &[], whole));
         assert!(others.into_iter().all(|first| !streams.forgot_unnamed(1, &[], first)));
+        streams.add_publisher("other".into(), 2).unwrap();
+        assert!(streams.forgot_unnamed(2, &[], whole));
+    }
+
+    #[test]
+    fn so_is_an_unnamed_one_whose_publisher_that_release_revoked() {
+        let mut batch = TradeBatch::default();
+        batch.push(&Submission {
+            symbol: "TIN",
+            price: Price(1),
+            qty: Qty(1),
+            side: Side::Buy,
+            reference: "",
+        });
+        let rows = batch.into_rows(1);
+        for (name, is_known) in [("pipe-00000000000000aa", true), ("monday", false)] {
+            let mut streams = with_rows_in(name);
+            streams.took(5000, &rows, 0);
+            streams.revoke_publisher("desk").unwrap();
+            // That release marked no beginning as an unnamed stream's.
+            streams.beginnings.clear();
+            streams.add_publisher("other".into(), 2).unwrap();
+            assert_eq!(streams.forgot_unnamed(2, &[], Beginning::of(&rows)), is_known);
+        }
     }
 
     /// Small named batches of that release left the same record, and recur by chance.

@@ -172,6 +172,13 @@ fn a_column_of_cancels_is_checked_whatever_is_said_of_another() {
         read(file(other, ""), flags).unwrap();
     }
     assert_refused(file("action", "X"), &[], "line 3");
+    for (no, yes) in [("f", "t"), ("0.0", "1.0")] {
+        read(file("action", no), &[]).unwrap();
+        assert_refused(file("action", yes), &none, "line 3");
+    }
+    let harmless = "symbol,price,qty,Cancellable,cancel_on_disconnect\nTIN,1,2,Y,Y\n";
+    assert_refused(harmless, &none, "with --actions new=Y");
+    read(harmless, &["--columns", "action=", "--actions", "new=Y"]).unwrap();
     read(file("Status", "Y"), &["--columns", "action=Cancelled", "--actions", "new=N,new=Y"]).unwrap();
     read("symbol,price,qty,action,last_amended\nTIN,1,2,new,09:30\n", &none).unwrap();
 }
