@@ -13,6 +13,21 @@ No figure was measured for one fix alone, so the causes below are guesses. Nor w
 | Downloads share the links, mixed, by datagram | Wait p99 | Within 1 s | Up to 1.21 s | 1 | Chance |
 | Twice a policer's capacity, mixed, by datagram | Burst of packets | Within 8 | Up to 8.18 | 1 | Chance |
 
+Later, the suspects for the first three rows were switched off one at a time, on seeds 0 to 3.
+
+| Run | Switched off | Packets each in the busiest second |
+|---|---|---|
+| The link carries a third | Nothing | 13.7 to 14.9 |
+| | The rate's floor, its bound in a silence, or live jobs counting as need | The same |
+| | Merging after a cut | 13.5 to 15.3 |
+| | The rate's return while marks are too few | 11.9 to 12.6 |
+| The exchange halts for 20 s | Nothing | 21.2 to 21.9 |
+| | Silence ending the belief in a halt | 21.1 to 21.8 |
+| Relays fail during a halt | Nothing | 20.4 to 21.1 |
+| | Silence ending the belief in a halt | 20.1 to 21.0 |
+
+So most of the first row is the price of the rate's return, and the guess for the next two was wrong. Their cause was not found.
+
 The new test of a cut on a nearly full link adds a line too. Every seed recovers within its 20 s, but 0.75 to 1.43% of the next 40 s are late, against a limit of 1%.
 
 One more figure had been just within its limit, and passed it after later changes. While half of the relays say that their history is gone, the busiest second has 10.5 to just over 11 packets each, against 11.

@@ -6,4 +6,5 @@
 - **Fix.** The subscriber drops unchanged results by itself, so the clause only saves packets. It now leaves the clause out for a relay that is 300 ms or more away. If that relay is its home when the query is added, it also expects each proof as soon as a plain query's.
 - **Test.** The last two tests of sim/tests/subscriber/on_change.rs. With round trips of 400 ms, the longest wait in a failover was 400 ms more than a plain query's, and is now within 50 ms.
 - **Cost.** Such a query takes as many packets as a plain one. A browser's handshakes count, so for it that begins at about 150 ms.
+  By stream at 700 ms, a tester saw it change relays about every 5 s, as plain queries do there. Before, that began at 800 ms.
 - **Left.** A query that began near, and fails over to a far relay by stream, keeps the clause there.

@@ -19,3 +19,12 @@
 
   Applying the last rule to all congestion, and not only after a cut, made more results late in lasting overloads: up to 21% behind a policer, against 10%.
 - **Cost.** After a cut and seconds of congestion, some subscribers get one update for two epochs for up to 20 s longer.
+
+**What is left.** Some results are late at this load with no cut at all. These are the shares of late results over 80 s, once the crowd has recovered, and in the same run without the cut.
+
+| Seed | 0 | 1 | 2 | 3 |
+|---|---|---|---|---|
+| No cut | 0.4% | 0.6% | 0.5% | 2.6% |
+| After the cut | 1.3% | 1.4% | 0.9% | 0.8% |
+
+The difference did not fade in those 80 s. Its cause was not found.

@@ -332,7 +332,8 @@ impl Subscriber {
         deadline.lags_since = lags.then(|| deadline.lags_since.unwrap_or(now));
         let is_small =
             query.streamed_until.is_some_and(|until| !was_joining && now >= query.large_until.max(until));
-        if is_small && now < query.late_at(timetable) {
+        // A return to trains takes two round trips, and a far relay's trains may never make up for those.
+        if is_small && now < query.late_at(timetable) && !self.contacts[origin.contact].is_far() {
             (query.streamed_until, self.home.is_outdated) = (None, true);
         }
         self.home.has_earned |= !is_late;

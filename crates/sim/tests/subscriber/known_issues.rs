@@ -1,7 +1,7 @@
 //! The README's known issues of delivery. Each test says what should hold, and is expected to fail.
 
-use tickproof_sim::ms;
 use tickproof_sim::net::End;
+use tickproof_sim::{Trading, ms};
 
 use crate::support::*;
 
@@ -40,4 +40,21 @@ fn the_one_honest_relay_of_sixty_is_found_within_two_minutes() {
     world.run(240_000);
     let found = world.users[0].results(0).iter().find(|taken| taken.relay == 30).expect("it is never found");
     assert!(found.at - honest_at < ms(120_000), "it took over two minutes");
+}
+
+/// No train holds one epoch of the burst, and no update is shorter than an epoch.
+#[test]
+#[should_panic(expected = "the burst has stopped it")]
+fn a_burst_stops_no_list_of_trades_where_no_connection_passes() {
+    let mut world = started(true, 1);
+    join(&mut world, 2, &["SELECT * FROM trades WINDOW 1s"]);
+    world.net.accesses[1].blocks_connections = true;
+    for (most, milliseconds) in [(8, 2000), (40_000, 500), (8, 20_000)] {
+        world.exchange.trading = Trading::Few(most);
+        world.run(milliseconds);
+    }
+    let is_fresh =
+        |user: usize| world.users[user].results(0).last().is_some_and(|it| it.at + ms(200) > world.now());
+    assert!(is_fresh(0), "the control has stopped");
+    assert!(is_fresh(1), "the burst has stopped it");
 }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use tickproof_core::{Epoch, Event, Start};
 use tickproof_market::{Market, MarketSpec};
-use tickproof_sim::judge::assert_well;
+use tickproof_sim::judge::{assert_safe, assert_well};
 use tickproof_sim::{Trading, Transport, ms};
 
 use crate::support::*;
@@ -124,4 +124,24 @@ fn a_query_that_is_added_on_a_far_path_starts_at_once() {
         let waits = Vec::from_iter(world.users[0].queries[1..].iter().map(|query| query.first_wait()));
         assert!(waits.iter().all(|wait| *wait < ms(3000)), "datagrams: {datagrams}, {waits:?}");
     }
+}
+
+/// Each live update takes 3 kB. But a return to trains takes two round trips, and no train holds the catch-up for those.
+#[test]
+fn a_far_query_that_has_needed_a_stream_stays_fresh() {
+    let spec = MarketSpec { rate: 30_000, symbols: 7500, zipf: 0.0, ..MarketSpec::default() };
+    let mut world = genesis(true, 1);
+    world.exchange.trading = Trading::Market(Arc::new(Market::new(&spec, 0).unwrap()));
+    world.run(2000);
+    world.exchange.trading = Trading::Few(4);
+    delay(&mut world, 0, 180);
+    world.run(8000);
+    world.join(&["SELECT count FROM trades WHERE symbol LIKE 'A%' WINDOW 1s"]);
+    world.run(40_000);
+    let stales = world.users[0].stales(0);
+    assert!(stales.iter().all(|at| *at < ms(20_000)) && world.users[0].connections > 1, "{stales:?}");
+    assert_safe(&world);
+    assert!(
+        world.users[0].results(0).last().is_some_and(|last| last.fresh && last.at + ms(200) > world.now())
+    );
 }
