@@ -76,3 +76,12 @@ Another model, which wrote none of these, traced each to its commit.
 | The scan damages the newest 8 files of trades, where it took 200 | One that expires before it is mended | The test was wrong. It keeps 17 pages from then on, so it waited for ever for expired files ([the audit](audit.md), run 18444f1). Summaries still get 200 |
 | The audit keeps subscribers with one relay away from a liar that refuses | A lone relay's false refusal | An open bug, with its own expected failure in `known-issues/lone_relay_ends_query.py` |
 | The workloads for scale, overload and cuts are smaller or kinder than 0.1.0's | Three times a relay's capacity, where it is twice; 7 relays of 10 dying at the burst's peak, where it is 1 of 4; two machines lost at once, where it is one | **Not restored.** They are benchmarks with no verdict in CI, and the old ones need 55,000 to 2 million subscribers on cores of their own. [Performance](../docs/performance.md) states what ran |
+
+## Four more, which an independent model reader of the history listed
+
+| Change | What I ran | Outcome |
+|---|---|---|
+| An application is not told that another relay is full while its home serves it | The relays' own counts of refusals, in 96 runs of cuts of 5 and 30 s and of narrow links | All were 0, so the rule hides nothing there. The tests of short cuts and of a cut of 30 s now require that count to be 0 too |
+| `a_relay_that_ends_a_silence_does_not_slow_the_search` blocks connections | Its old scene | It cannot run, since its silence drops only datagrams, and home serves the subscriber again after 6.4 s. `a_silence_of_every_relay_s_datagrams_is_ended_by_a_stream` now has that scene. The wait of 1.5 s only checks that the speaker was heard |
+| A flooded relay gets 0.034 or 0.04 cores, where it had 0.02 | Both transports at 0.02, 0.025, 0.03 and 0.036 | It fails up to 0.03 and passes at 0.036, so little slack came with the measured costs |
+| A false log may take 24 bytes a row, where it had half its size | The four cases | Records take 6 kB, and have their old limit again. Bars take 12.6 bytes a row, which is four times their size, and may now take 16 |
