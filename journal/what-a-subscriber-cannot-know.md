@@ -28,6 +28,20 @@ But 25 of the 74 long tests of crowds failed, and one quick one. Most missed by 
 Without the last rule, and with slow answers to riding nonces heeded, 15 of the 74 long tests failed, and a halt of 20 s drew 21.3 packets in the busiest second, against 14.3.
 As a control, the unchanged code played 14 of those tests on six other seeds, and failed 6. So most small misses are the luck of the seeds.
 
+With all four rules, 6 of the 74 failed. The fix added eight lines to `known-misses.txt`, and raised three.
+
+| Figure | Before | With the fix | Reading |
+|---|---|---|---|
+| Stale subscribers where 59 of 60 relays hold nonces, in two runs | At most 1, and 2 | 8 and 7 | A real cost. The search for the one honest relay takes minutes, and results are now not fresh after 55 s of it |
+| Packets in the busiest second there, in four runs | Within 11 and 21 | 14 and 12.5; 23.5 and 21.6 | A real cost, probably because all begin to search within a shorter time |
+| Seconds to recover after a link carried a third of the demand | 12.1 | 15.6 | Partly luck: the control took 14 |
+| Seconds to recover after swamped machines | Within 5 | 7 | Partly luck: the control took 6 |
+| Subscribers not at the one relay that does not slip | Within 1 | 2 | Luck: the control had 2 |
+| Seconds to recover after a halt of 20 s | Within 9 | 9.3 | Probably luck: it was 10.7 until a recent fix to trains |
+| Share late while stopped readers catch up | 0.183 | 0.275 | Probably luck: on other seeds its far twin reaches 0.39 with no such change |
+
+No row was played on 20 seeds, so these readings are judgements.
+
 ## Time passes after the verdict
 
 A process can be stopped between its last reading of the clock and its write, and a pipe can hold a line for any time. A further check only moves that gap. A backlog in a pipe or a socket is [noticed](bugs/results-age-in-a-pipe-or-socket.md), but not the first result that a reader leaves there.
