@@ -5,7 +5,7 @@ use std::sync::Arc;
 use tickproof_core::{Epoch, Event, Start};
 use tickproof_market::{Market, MarketSpec};
 use tickproof_sim::judge::{assert_safe, assert_well};
-use tickproof_sim::{Trading, Transport, ms};
+use tickproof_sim::{Trading, Transport, World, ms};
 
 use crate::support::*;
 
@@ -126,22 +126,40 @@ fn a_query_that_is_added_on_a_far_path_starts_at_once() {
     }
 }
 
-/// Each live update takes 3 kB. But a return to trains takes two round trips, and no train holds the catch-up for those.
-#[test]
-fn a_far_query_that_has_needed_a_stream_stays_fresh() {
-    let spec = MarketSpec { rate: 30_000, symbols: 7500, zipf: 0.0, ..MarketSpec::default() };
+/// After 40 s of a query whose prefix covers hundreds of these idle symbols, at a relay so many milliseconds away.
+fn far_prefix(symbols: u32, one_way_ms: u64) -> World {
+    let spec = MarketSpec { rate: 30_000, symbols, zipf: 0.0, ..MarketSpec::default() };
     let mut world = genesis(true, 1);
     world.exchange.trading = Trading::Market(Arc::new(Market::new(&spec, 0).unwrap()));
     world.run(2000);
     world.exchange.trading = Trading::Few(4);
-    delay(&mut world, 0, 180);
+    delay(&mut world, 0, one_way_ms);
     world.run(8000);
     world.join(&["SELECT count FROM trades WHERE symbol LIKE 'A%' WINDOW 1s"]);
     world.run(40_000);
+    world
+}
+
+/// Each live update takes 3 kB. But a return to trains takes two round trips, and no train holds the catch-up for those.
+#[test]
+fn a_far_query_that_has_needed_a_stream_stays_fresh() {
+    let world = far_prefix(7500, 180);
     let stales = world.users[0].stales(0);
     assert!(stales.iter().all(|at| *at < ms(20_000)) && world.users[0].connections > 1, "{stales:?}");
     assert_safe(&world);
     assert!(
         world.users[0].results(0).last().is_some_and(|last| last.fresh && last.at + ms(200) > world.now())
     );
+}
+
+/// A train holds five epochs of this catch-up, and the query takes a stream only once it has fallen behind.
+#[test]
+#[should_panic(expected = "it turned stale")]
+fn known_issue_far_trains_that_lose_ground_are_left_in_time() {
+    let turns_stale = |one_way_ms| {
+        let world = far_prefix(4500, one_way_ms);
+        world.users[0].stales(0).last() > world.users[0].results(0).first().map(|first| &first.at)
+    };
+    assert!(!turns_stale(180), "the control is stale");
+    assert!(!turns_stale(280), "it turned stale");
 }
