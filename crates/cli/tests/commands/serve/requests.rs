@@ -210,3 +210,22 @@ fn a_full_server_takes_a_new_reader_of_a_query_that_it_follows() {
     second.result();
     server.watch(COUNT).expect(503, "--max-subscriptions");
 }
+
+#[test]
+#[should_panic(expected = "one address has every subscription")]
+fn known_issue_one_program_leaves_a_subscription_for_another_machine() {
+    let network = Network::start(1);
+    let server = Server::start(&network, &["--max-subscriptions=4"]);
+    let _streams = [1, 2, 3, 4].map(|hours| server.watch(&format!("SELECT low FROM trades WINDOW {hours}h")));
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_io().build().unwrap();
+    let connect = async {
+        let socket = tokio::net::TcpSocket::new_v4()?;
+        socket.bind("127.0.0.2:0".parse().unwrap())?;
+        socket.connect(server.address.parse().unwrap()).await?.into_std()
+    };
+    let (mut other, mut status) = (runtime.block_on(connect).unwrap(), [0; 12]);
+    other.set_nonblocking(false).unwrap();
+    write!(other, "GET {} HTTP/1.1\r\nHost: localhost\r\n\r\n", target("/watch", COUNT)).unwrap();
+    other.read_exact(&mut status).unwrap();
+    assert_ne!(&status, b"HTTP/1.1 503", "one address has every subscription");
+}
