@@ -79,8 +79,8 @@ impl Operator {
     /// Gives the folder's record to each running member, and returns theirs.
     pub(crate) async fn swap_own_relays(&self) -> Result<Vec<OwnRelays>> {
         let file: OperatorFile = files::read_toml(&self.path)?;
-        // Release 0.4.0 recorded the archive without its scheme.
-        let own = file.own_relays.with(self.feed_file()?.archive);
+        // Release 0.4.0 recorded the archive without its scheme. A backup needs no `feed.toml`.
+        let own = file.own_relays.with(self.feed_file().ok().and_then(|feed| feed.archive));
         Ok(self.ask_each(&Order::SwapOwnRelays(own), |_| true).await)
     }
 
