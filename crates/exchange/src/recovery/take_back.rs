@@ -109,7 +109,7 @@ fn cut_off_from(node: &Recovery, own: &View) -> Option<Arc<View>> {
 /// Whether the log has to step back to `head`, since a missing page keeps its files from being proven. It never drops
 /// a file of trades that has come, so then the gap stays.
 pub(crate) fn is_cut_off(node: &Recovery, head: &Head) -> bool {
-    let is_later = |id: &FileId, kind| id.kind == kind && id.page >= head.epoch.0 / PAGE_EPOCHS;
+    let is_later = |id: &FileId, kind| id.kind == kind && id.page >= head.epoch.next().0 / PAGE_EPOCHS;
     node.outlet.view().is_some_and(|own| {
         let archive = own.archive();
         cut_off_from(node, &own).is_some_and(|left| head.epoch >= left.end())

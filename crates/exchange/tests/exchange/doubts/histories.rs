@@ -63,6 +63,21 @@ fn nor_does_it_if_the_members_restart_first() {
 
 #[test]
 #[ignore = "long"]
+fn nor_if_the_other_relay_ends_with_a_page() {
+    let (scene, behind) = with_a_relay_behind(false);
+    drop(behind);
+    for entry in std::fs::read_dir(scene.cluster.dir.path().join("relay-0")).unwrap().flatten() {
+        let name = entry.file_name().into_string().unwrap();
+        if name.starts_with("open-") || ["tail.bin", "head.bin"].contains(&&*name) {
+            std::fs::remove_file(entry.path()).unwrap();
+        }
+    }
+    let _behind = listening(&scene.cluster, 0);
+    give_up_after_the_newest_page(scene, |_| {});
+}
+
+#[test]
+#[ignore = "long"]
 fn nor_if_the_other_relay_fails_for_a_while_to_hand_over_its_own() {
     let (scene, behind) = with_a_relay_behind(false);
     drop(behind);
