@@ -6,3 +6,4 @@
 - **Fix.** `archive set` has each running member keep all its files for the new address, before it removes the former one and again afterwards. A member that is down takes the others' word when it returns.
 - **Test.** The command's `archive::members_keep_what_the_archive_lacks_while_it_moves` failed without the fix. The tester's script passes.
 - **Cost.** One new order. Members delete nothing from `archive set` until that archive has called.
+- **Its test was wrong on a busy machine.** It expected the archive to lack nothing, but a page could expire before there was any archive. It now always lets some expire first, and requires that the move adds none.

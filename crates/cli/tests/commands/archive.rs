@@ -152,8 +152,13 @@ fn members_keep_what_the_archive_lacks_while_it_moves() {
     let mut ports = Ports::new(None);
     let network = Network::with(|spec| (spec.relays, spec.epoch_ms, spec.retention_s) = (1, 20, Some(1)));
     let [former, address] = [(); 2].map(|()| ports.take().unwrap());
+    // What expires before there is an archive never reaches one.
+    network.pass_pages(4);
     network.operate(&["archive", "set", &former, "--out", "archive.toml"]).succeeds();
-    archive(&network, &former).killed();
+    let (first, lacked) =
+        (archive(&network, &former), || network.report()["nodes"][4]["missing_files"].clone());
+    let expired = lacked();
+    first.killed();
     Ledger::new(network.dir(), 100).publish(&["trades.csv"]).succeeds();
     let query = network.trades_until_now();
     network.pass_pages(4);
@@ -161,7 +166,7 @@ fn members_keep_what_the_archive_lacks_while_it_moves() {
     network.operate(&["archive", "set", &address, "--out", "archive.toml"]).succeeds();
     network.pass_pages(4);
     let _moved = archive(&network, &address);
-    assert_eq!(network.report()["nodes"][4]["missing_files"], 0);
+    assert_eq!(lacked(), expired);
     network.kill(Node::Relay(0)).unwrap();
     network.run(&["query", "--feed", "feed.toml", "--relay", &address, &query]).succeeds();
 }
