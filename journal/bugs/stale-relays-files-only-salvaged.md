@@ -13,3 +13,7 @@
 - **Cost.** A recovery across a gap fetches one more checkpoint for each such relay, and waits for it as for a file. A stale relay whose stints show a second history under the newest key now stops the recovery until the operator chooses.
 - **Left.** Another company's files under an earlier key. An honest relay that stopped before a rotation, and a thief of the old key, hand over files that differ only in trades which nothing else records.
   An [open page](open-page-dropped-at-a-gap.md) also stays in `salvage`.
+- **It broke the step back.** The leader takes a stale relay's files before it steps back to that relay. If the relay's head ended a page, that page's trades then passed for later ones, and the gap stayed.
+  A test failed once under load for this. `doubts::histories::nor_if_the_other_relay_ends_with_a_page` failed without the fix, which counts only the pages after that head.
+- **It emptied `salvage`.** An independent model tester found trades that the members had taken, and that no query could prove across the gap. They were thus harder to read than before. `recover` now copies them to `salvage` too, by one new order.
+  The first test above failed without that. Members remember those pages only until they restart.

@@ -18,6 +18,7 @@ use crate::command::{Command, Outcome};
 use crate::consensus::NOT_LEADING;
 use crate::custody;
 use crate::features::Feature;
+use crate::file_set::FileSet;
 use crate::holding::{Holding, own_holding};
 use crate::inventory::Inventory;
 use crate::member::{Member, Members, NodeId};
@@ -127,6 +128,8 @@ pub(crate) enum Order {
     Revocations,
     /// Has the node keep all its files until the archive at this address says what it lacks. Answered by the status.
     AwaitArchive(String),
+    /// Answered by the node's [`salvage::from_gaps`].
+    FromGaps,
 }
 
 /// Sent as the value inside, since the asker knows its type.
@@ -148,6 +151,7 @@ pub(crate) enum Answer {
     OwnRelaysRecord(OwnRelays),
     RelaysAgree(bool),
     LeftPages(Vec<Vec<Bytes>>),
+    FromGaps(FileSet),
     Place(EntryId),
     Revocations(Vec<Revocation>),
 }
@@ -300,6 +304,7 @@ pub(crate) async fn obey(shared: &Shared, order: Order) -> Result<Answer> {
             return Ok(Answer::OwnRelaysRecord(recovery.relays.own()));
         }
         Order::LeftPages => return Ok(Answer::LeftPages(salvage::left_pages(recovery))),
+        Order::FromGaps => return Ok(Answer::FromGaps(salvage::from_gaps(recovery))),
         Order::Remind(reminder) => reminder.apply(recovery),
         Order::AwaitArchive(address) => keep_all_for(&shared.outlet, address).await?,
         Order::CommitPlace => return Ok(Answer::Place(shared.consensus.commit_place().await?.into())),

@@ -108,6 +108,7 @@ impl Node {
             retentions: Retentions::new(file.retention_s),
             left: Arc::default(),
             left_pages: Arc::default(),
+            from_gaps: Default::default(),
             files_came: Default::default(),
             cold_start: Mutex::new(history_guard::HEARING.into()),
             missing_witnesses: Mutex::default(),

@@ -255,8 +255,10 @@ impl Run<'_> {
             )?;
             self.salvage.keep_left(&answer.address, pages)?;
         }
+        let taken = self.operator.ask_each::<FileSet>(&Order::FromGaps, |_| !gap.is_empty()).await;
+        let wanted = taken.iter().fold(gap.clone(), |all, more| all.with(more));
         let relays = answers.values().flat_map(|it| it.progress.relays.clone()).collect();
-        self.salvage.copy(&gap, &relays).await.map(|()| gap)
+        self.salvage.copy(&wanted, &relays).await.map(|()| gap)
     }
 
     async fn start_timeline(&mut self, leader: &Answer, answers: &BTreeMap<NodeId, Answer>) -> Result<()> {

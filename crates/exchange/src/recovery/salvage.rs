@@ -1,7 +1,7 @@
 //! Copies the trades that relays hold from within a gap into the operator's folder.
 //!
 //! No head of the present history proves them. They bear a signature, but so would those of a history that was given up,
-//! or of a stolen key. So no member takes them, and every distinct version is kept for a person to judge.
+//! or of a stolen key. So members take [only some](super::stale_relays), and every distinct version is kept for a person to judge.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
@@ -194,6 +194,14 @@ pub(crate) fn left_pages(node: &Recovery) -> Vec<Vec<Bytes>> {
     let mut pages = node.left_pages.lock().clone();
     pages.retain(|page| page.last().is_some_and(is_lost));
     pages.iter().map(|page| page.iter().map(|epoch| epoch.to_bytes().into()).collect()).collect()
+}
+
+/// The trades that this member has taken from within a gap, and that still lie before one. No query may be able to prove
+/// them, so the operator gets a copy too.
+pub(crate) fn from_gaps(node: &Recovery) -> FileSet {
+    let missing = node.outlet.view().map(|view| view.archive().missing_runs(&view)).unwrap_or_default();
+    let end = missing.iter().rfind(|run| run.start.kind == Kind::Page).map_or(0, |run| run.end.page);
+    node.from_gaps.lock().newest_first().filter(|id| id.page < end).collect()
 }
 
 fn write(dir: &Path, path: &Path, bytes: &[u8]) -> std::io::Result<()> {

@@ -104,6 +104,8 @@ async fn take(
     let Some(packed) = Visit::start(&node.feed, relay).await?.packed_file(id).await? else {
         return Ok(false);
     };
+    let first = view.archive().missing_runs(view).get(&id).map_or(id.page, |run| run.start.page);
+    node.from_gaps.lock().insert_pages(Kind::Trades, first..id.page + 1);
     let view = view.clone();
     in_turn(node, move || {
         view.archive().vet(&stale, id, unpacking(&packed)?)?;

@@ -9,6 +9,7 @@ use tokio::sync::Notify;
 
 use crate::agreement::Agreement;
 use crate::consensus::Consensus;
+use crate::file_set::FileSet;
 use crate::ledger::Ledger;
 use crate::outlet::Outlet;
 use crate::peer::Dialer;
@@ -31,6 +32,8 @@ pub(crate) struct Recovery {
     pub(crate) retentions: Retentions,
     pub(crate) left: Arc<Left>,
     pub(crate) left_pages: Arc<LeftPages>,
+    /// The trades that it has [taken](crate::recovery::stale_relays) from within a gap.
+    pub(crate) from_gaps: Mutex<FileSet>,
     /// Signals a file of history that has come or gone without the feed's filler.
     pub(crate) files_came: Notify,
     /// What a leader that started from cold is waiting for, until it is current.

@@ -187,6 +187,7 @@ fn salvage_from_within_a_gap(trouble: Trouble) {
         let is_in_gap =
             |page| !gap.within(&FileSet::from_iter([FileId { kind: Kind::Page, page }])).is_empty();
         assert!(!is_in_gap(end - 1) && is_in_gap(end), "the gap must begin where that relay's files end");
+        assert!(salvaged.iter().any(|file| file.page == page), "the gap may keep queries from proving them");
         return eventually("every member has them", || ALL.iter().all(has_them).then_some(()));
     }
     let file = salvaged.iter().find(|file| file.page == page).expect("the trades are given up");
