@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tickproof_core::Start;
+use tickproof_core::{QueryId, Start};
 use tickproof_market::{Market, MarketSpec};
 use tickproof_protocol::Datagram;
 use tickproof_sim::judge::{assert_safe, assert_well, quantile};
@@ -197,15 +197,21 @@ fn nothing_honest_fails_verification_while_paths_repeat_and_reorder_and_queries_
 }
 
 /// No stream opens, so each first window returns to trains on a new lease. A fragment of the old one then comes again.
-#[test]
-fn nor_a_train_of_the_next_lease() {
+fn unverified_after_new_leases(restarts: bool) -> u64 {
     let mut world = busy_symbol(Paths::Near, 1);
     delay(&mut world, 0, 19);
     for _ in 0..20 {
         let user = world.join(&[LONG_TAPE]);
         (world.net.accesses[user].blocks_connections, world.net.tap) = (true, Some(Vec::new()));
+        while world.users[user].connections == 0 {
+            world.run(1);
+        }
+        if restarts {
+            world.kill(0);
+            world.restart(0);
+        }
         let (address, before) = (world.net.accesses[user].address(), admitted(&world));
-        while admitted(&world) < before + 2 {
+        while admitted(&world) == before {
             world.run(1);
         }
         let is_long =
@@ -215,9 +221,21 @@ fn nor_a_train_of_the_next_lease() {
         world.run(20);
         world.net.send(old.unwrap().clone());
         world.run(800);
+        world.unsubscribe(user, QueryId(0));
     }
     assert_safe(&world);
-    assert_eq!(unverified(&world), 0);
+    unverified(&world)
+}
+
+#[test]
+fn a_late_fragment_joins_no_train_of_the_next_lease() {
+    assert_eq!(unverified_after_new_leases(false), 0);
+}
+
+#[test]
+#[should_panic(expected = "it has joined one")]
+fn known_issue_nor_one_of_a_relay_that_has_restarted() {
+    assert_eq!(unverified_after_new_leases(true), 0, "it has joined one");
 }
 
 fn unverified(world: &World) -> u64 {
