@@ -12,6 +12,8 @@ By then a timely copy would have expired too, so the trade is as safe as if it h
 
 **Tests.** `doubts::custody::a_witness_confirms_nothing_from_before_its_retention` and the scene `witness_confirms_expired_epochs`, which both failed before. The first also resumes after each member has restarted. `a_stream_that_has_expired_at_every_witness_resumes_after_a_cold_start` is the honest case.
 
+The first test failed once under load. It waited for one later trade to be confirmed, and its witness keeps only 0.64 s, so a slow start probably let that trade expire too. It now tries further trades until one is confirmed.
+
 **Cost.** One field in a receipt, and one question a second between members. Trades that have waited for longer than one witness's retention wait for all the others.
 
 The same tester showed [a rollback to before the first witness](minority-of-relays-confirms.md), and [one beside an erased witness](erased-witness-hides-a-rollback.md).

@@ -14,3 +14,6 @@
 **Test.** `doubts::custody::a_witness_keeps_what_the_archive_lacks_until_that_has_it_or_is_declined`. The testers' scripts for the first bug and for the move pass.
 
 **Cost.** One call a second to each upstream. Own relays need room for the archive's longest absence, and give those files up when their disks are nearly full.
+
+**What stays.** A witness with a new folder keeps what the archive lacks only from its own retention on, and the members alone hold the rest. A tester suspected this, and `known_issue_a_witness_with_a_new_folder_fetches_what_the_archive_lacks` shows it.
+No fix was built. It needs the members to store where the archive's lack begins: one that has restarted takes it to lack everything, and a witness would then fetch the whole history.

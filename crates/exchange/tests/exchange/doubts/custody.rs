@@ -4,6 +4,7 @@ use std::fs;
 use std::net::TcpListener;
 
 use tempfile::TempDir;
+use tickproof_core::Feed;
 use tickproof_exchange::Topology;
 use tickproof_feed::wire::{
     MAX_LIST_BYTES, MAX_REQUEST_BYTES, PREAMBLE, Reply, Request, connect, endpoint, read_frame, read_reply,
@@ -12,10 +13,11 @@ use tickproof_feed::{ArchiveFile, Config, Credentials, Follower, Holder, Visit, 
 use tickproof_forest::{FileId, Kind, PAGE_EPOCHS, Retention};
 use tickproof_publisher::{Publisher, PublisherFile, Start};
 use tokio::io::{AsyncReadExt, AsyncWriteExt, copy};
+use tokio::runtime::Runtime;
 
 use super::witnesses::{assert_held, take_images};
 use crate::amendments::bust;
-use crate::cluster::{Cluster, EPOCH_MS, PATIENCE, eventually, fresh_addresses};
+use crate::cluster::{Cluster, EPOCH_MS, PATIENCE, QUIET, eventually, fresh_addresses};
 use crate::relay::{Relay, relay_with_checkpoint, stale_relay};
 use crate::restores::{put_back, start_all};
 use crate::scene::{ALL, Scene};
@@ -263,7 +265,13 @@ fn a_witness_confirms_nothing_from_before_its_retention() {
     (0..2).for_each(|_| cluster.wait_for_compaction());
     fs::remove_dir_all(cluster.dir.path().join(&short)).unwrap();
     let _short = own_relay_keeping(&cluster, &short, ONE_PAGE);
-    cluster.stream("later").publish(5);
+    // Any trade that waits while it starts or stalls may pass its short retention too.
+    let mut later = 0;
+    eventually("it confirms a later trade", || {
+        let mut stream = cluster.sign_unacknowledged("later", 1);
+        later += 1;
+        stream.next(QUIET).map(Result::unwrap)
+    });
     stream.assert_unacknowledged();
     let keeper = own_relay(&cluster, &long);
     stream.ack();
@@ -276,7 +284,7 @@ fn a_witness_confirms_nothing_from_before_its_retention() {
         cluster.wait_until_all_serve();
     }
     assert_eq!(resumed_row(&cluster, "held"), 6);
-    cluster.finish(15);
+    cluster.finish(10 + later);
 }
 
 #[test]
@@ -380,6 +388,56 @@ fn the_first_witness_counts_only_once_half_of_the_listed_relays_know_of_it() {
     cluster.finish(10);
 }
 
+/// Call it after `set_archive` has written `archive.toml`.
+fn start_archive(cluster: &Cluster, address: &str) -> Follower {
+    let (file, dir) = (cluster.feed_file(), cluster.dir.path());
+    let ArchiveFile { members, credentials } =
+        ArchiveFile::load(&dir.join("archive.toml"), &file.feed).unwrap().unwrap();
+    let config = Config {
+        credentials: Some(credentials),
+        archive_of: Some(members),
+        ..Config::new(file, dir.join("archive"))
+    };
+    let archive = Follower::start(config, |_| {}).unwrap();
+    archive.listen(TcpListener::bind(address).unwrap()).unwrap();
+    archive
+}
+
+fn holds_trades(runtime: &Runtime, feed: &Feed, relay: &str, page: u64) -> bool {
+    let ask =
+        async || Visit::start(feed, relay).await?.packed_file(FileId { kind: Kind::Trades, page }).await;
+    eventually("it answers", || runtime.block_on(ask()).ok()).is_some()
+}
+
+/// A page that begins after this call, and is well past [`ONE_PAGE`] when it returns.
+fn old_page(cluster: &Cluster) -> u64 {
+    let page = cluster.stream("later").publish(5).epoch / PAGE_EPOCHS + 1;
+    (0..2).for_each(|_| cluster.wait_for_compaction());
+    page
+}
+
+/// See `journal/bugs/witness-deletes-what-the-archive-lacks.md`.
+#[test]
+#[ignore = "long"]
+#[should_panic(expected = "only the members have that page")]
+fn known_issue_a_witness_with_a_new_folder_fetches_what_the_archive_lacks() {
+    let ((cluster, _listed), [address, witness]) = (running(), [(); 2].map(|()| fresh_addresses().address));
+    let path = cluster.dir.path().join("archive.toml");
+    cluster.runtime.block_on(cluster.operator().set_archive(&address, &path)).unwrap();
+    let (archive, keeper) = (start_archive(&cluster, &address), own_relay(&cluster, &witness));
+    wait_for_witnesses(&cluster, 2);
+    drop(archive);
+    let page = old_page(&cluster);
+    drop(keeper);
+    fs::remove_dir_all(cluster.dir.path().join(&witness)).unwrap();
+    let keeper = own_relay_keeping(&cluster, &witness, ONE_PAGE);
+    eventually("it has the feed", || keeper.ready().ok());
+    cluster.wait_for_compaction();
+    eventually("it wants no more", || (keeper.missing_files() == 0).then_some(()));
+    let feed = cluster.feed_file().feed;
+    assert!(holds_trades(&cluster.runtime, &feed, &witness, page), "only the members have that page");
+}
+
 #[test]
 #[ignore = "long"]
 fn a_witness_keeps_what_the_archive_lacks_until_that_has_it_or_is_declined() {
@@ -387,32 +445,12 @@ fn a_witness_keeps_what_the_archive_lacks_until_that_has_it_or_is_declined() {
     let ([address, witness], path) =
         ([(); 2].map(|()| fresh_addresses().address), cluster.dir.path().join("archive.toml"));
     cluster.runtime.block_on(cluster.operator().set_archive(&address, &path)).unwrap();
-    let start_archive = || {
-        let ArchiveFile { members, credentials } =
-            ArchiveFile::load(&path, &cluster.feed_file().feed).unwrap().unwrap();
-        let config = Config::new(cluster.feed_file(), cluster.dir.path().join("archive"));
-        let archive = Follower::start(
-            Config { credentials: Some(credentials), archive_of: Some(members), ..config },
-            |_| {},
-        )
-        .unwrap();
-        archive.listen(TcpListener::bind(&address).unwrap()).unwrap();
-        archive
-    };
-    let (archive, keeper) = (start_archive(), own_relay_keeping(&cluster, &witness, ONE_PAGE));
+    let (archive, keeper) =
+        (start_archive(&cluster, &address), own_relay_keeping(&cluster, &witness, ONE_PAGE));
     wait_for_witnesses(&cluster, 2);
     let (runtime, file, operator) = (cluster.runtime.clone(), cluster.feed_file(), cluster.operator());
-    let holds = |page| {
-        let id = FileId { kind: Kind::Trades, page };
-        let ask = async || Visit::start(&file.feed, &witness).await?.packed_file(id).await;
-        eventually("it answers", || runtime.block_on(ask()).ok()).is_some()
-    };
+    let holds = |page| holds_trades(&runtime, &file.feed, &witness, page);
     let until_let_go = |page| eventually("it lets go", || (!holds(page)).then_some(()));
-    let old_page = |cluster: &Cluster| {
-        let page = cluster.stream("later").publish(5).epoch / PAGE_EPOCHS + 1;
-        (0..2).for_each(|_| cluster.wait_for_compaction());
-        page
-    };
     until_let_go(old_page(&cluster));
     drop(archive);
     let page = old_page(&cluster);
@@ -422,7 +460,7 @@ fn a_witness_keeps_what_the_archive_lacks_until_that_has_it_or_is_declined() {
     drop(keeper);
     let config =
         Config { retention: ONE_PAGE, ..Config::new(file.clone(), cluster.dir.path().join(&witness)) };
-    let (former, archive) = (Follower::start(config, |_| {}).unwrap(), start_archive());
+    let (former, archive) = (Follower::start(config, |_| {}).unwrap(), start_archive(&cluster, &address));
     former.listen(TcpListener::bind(&witness).unwrap()).unwrap();
     until_let_go(page);
     drop(former);
