@@ -11,6 +11,9 @@ use tickproof_core::Submission;
 /// One unit of a price or a quantity.
 const ONE: i64 = 1_000_000_000;
 
+/// No trade has the sum of this many rows by chance, so its symbol's last price is then no excuse.
+const TELLING_ROWS: u64 = 3;
+
 /// The rows of one table so far. See [`RowRules::check_sums`](crate::RowRules::check_sums).
 #[derive(Clone, Debug, Default)]
 pub struct Sums {
@@ -41,7 +44,9 @@ impl Sums {
     /// Whether the next row may be their total.
     pub(crate) fn are_in(&self, row: &Submission<'_>) -> bool {
         let is_near = |last: &i64| last.abs_diff(row.price.0) <= last.unsigned_abs() / 2;
-        self.all.is_total(row.price.0, row.qty.0) && !self.last_prices.get(row.symbol).is_some_and(is_near)
+        let (all, price, qty) = (&self.all, row.price.0, row.qty.0);
+        all.is_sum(price, qty) && all.rows >= TELLING_ROWS
+            || all.is_total(price, qty) && !self.last_prices.get(row.symbol).is_some_and(is_near)
     }
 
     /// Whether the first row may be the total of the rest. Ask once the table has ended.

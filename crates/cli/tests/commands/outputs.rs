@@ -746,6 +746,32 @@ fn but_any_copy_will_do_for_a_run_that_has_had_no_result() {
     run.kill().and_then(|()| run.wait()).unwrap();
 }
 
+#[test]
+fn a_copy_is_found_although_the_last_mark_is_of_the_empty_file() {
+    let network = Network::start(1);
+    for is_truncated in [true, false] {
+        let desk = Desk::new(&network);
+        network.pause(Node::Relay(0)).unwrap();
+        let mut run = desk.watch(&RESUMING, desk.append("out"));
+        wait_until("it has begun", || {
+            fs::read_to_string(desk.path("place")).is_ok_and(|it| it.contains("fingerprint"))
+        });
+        let cursor = || serde_json::from_str::<Value>(&desk.text("place")).unwrap();
+        let first_mark = cursor()["output"].take();
+        network.resume(Node::Relay(0)).unwrap();
+        wait_until("it prints", || desk.text("out").contains("count"));
+        fs::copy(desk.path("out"), desk.path("out.1")).unwrap();
+        wait_until("it prints more", || desk.text("out").len() > desk.text("out.1").len());
+        run.kill().and_then(|()| run.wait()).unwrap();
+        let mut unmarked = cursor();
+        unmarked["output"] = first_mark;
+        fs::write(desk.path("place"), unmarked.to_string()).unwrap();
+        is_truncated.then(|| desk.append("out").set_len(0).unwrap());
+        desk.finish(&with(&["--count", "5"]));
+        assert_each_once_in(&desk, if is_truncated { &["out.1", "out"] } else { &["out"] });
+    }
+}
+
 /// Such a copy looks like any empty file, beside a real copy that has been compressed.
 #[test]
 #[should_panic = "the rotation has stopped it"]

@@ -331,6 +331,16 @@ fn a_recording_goes_on_past_an_epoch_that_was_signed_twice_and_fails_only_if_it_
     assert_eq!(results(&[&later]).1, Ok(()));
     assert_eq!(results(&[&lost, &later]).1, Err(RecordingError::Fork(Epoch(40))));
     assert_eq!(results(&[&again, &lost]), (16 + 21, Err(RecordingError::Fork(Epoch(40)))));
+
+    // The lost results are all of a later stint than the branch, so nothing in the file links theirs to the one that holds.
+    let [lost, kept] = [45..50, 40..70]
+        .map(|stop| World::signed_by(random::feed(), &[], 130, 0, &[(1, 0)], &[10..12, stop]));
+    let mut told = record(&lost, 52, 60);
+    told.follow(&kept, 61, || 0);
+    assert_eq!(told.told, [(9, Some(Epoch(40)))]);
+    let (told, again) =
+        (told.user.verifier.take_recording(), record(&kept, 52, 70).user.verifier.take_recording());
+    assert_eq!(results(&[&told, &again]).1, Ok(()));
 }
 
 #[test]

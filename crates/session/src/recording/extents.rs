@@ -52,8 +52,9 @@ struct Results {
     /// The last part of a key is the window's start, which depends on the recorder's zone rules. With each fingerprint is
     /// the epoch at which its stint resumed.
     fingerprints: BTreeMap<(Epoch, Timeline, u64), (Epoch, u64)>,
-    /// The last result of each [era](HistoryMark::era), if it shows its stint, and short of those that a later rewrite has told of.
-    lasts: BTreeMap<(u32, Epoch), (Epoch, HistoryMark)>,
+    /// The first and the last result of each [era](HistoryMark::era), if it shows its stint, and short of those that a later
+    /// rewrite has told of. The mark is the last one's.
+    eras: BTreeMap<(u32, Epoch), (Epoch, Epoch, HistoryMark)>,
     /// The epochs of those that this release's zone rules do not give.
     strays: BTreeSet<Epoch>,
     /// For an interval in parts, until those have been released.
@@ -71,7 +72,7 @@ impl Extents {
                 timetable,
                 as_of,
                 fingerprints: BTreeMap::new(),
-                lasts: BTreeMap::new(),
+                eras: BTreeMap::new(),
                 strays: BTreeSet::new(),
                 parts,
             });
@@ -128,13 +129,17 @@ impl Extents {
         }
         if let Some(rewrite) = answer.follows_rewrite() {
             let kept = rewrite.from.and_then(|from| from.0.checked_sub(1)).map(Epoch);
-            results.lasts.retain(|era, (last, _)| {
+            results.eras.retain(|era, (first, last, _)| {
+                let kept = kept.filter(|kept| kept >= first);
                 *era >= mark.era() || kept.inspect(|kept| *last = *kept.min(last)).is_some()
             });
         }
         if mark.stint().is_some() {
-            let last = results.lasts.entry(mark.era()).or_insert((epoch, mark));
-            *last = std::cmp::max_by_key(*last, (epoch, mark), |(epoch, _)| *epoch);
+            let (first, last, last_mark) = results.eras.entry(mark.era()).or_insert((epoch, epoch, mark));
+            *first = epoch.min(*first);
+            if epoch >= *last {
+                (*last, *last_mark) = (epoch, mark);
+            }
         }
         Ok(())
     }
@@ -163,12 +168,12 @@ impl Extents {
     /// Whether a result is not shown to hold in the latest history of its timeline, and no rewrite has told of that.
     fn mixes_histories(&self, branches: &Branches) -> bool {
         let mut latest = BTreeMap::new();
-        for (_, mark) in self.queries.iter().flat_map(|results| results.lasts.values()) {
+        for (.., mark) in self.queries.iter().flat_map(|results| results.eras.values()) {
             let known = latest.entry(mark.timeline()).or_insert(*mark);
             *known = std::cmp::max_by_key(*known, *mark, HistoryMark::era);
         }
-        self.queries.iter().any(|Results { as_of, lasts, .. }| {
-            lasts.values().any(|(epoch, mark)| {
+        self.queries.iter().any(|Results { as_of, eras, .. }| {
+            eras.values().any(|(_, epoch, mark)| {
                 branches.shared(*mark, latest[&mark.timeline()]) < epoch.next().max(*as_of)
             })
         })

@@ -9,6 +9,7 @@ use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant, SystemTime};
 
+use memchr::memmem;
 use rustix::fs::{OFlags, fcntl_getfl, fcntl_setfl};
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
@@ -178,10 +179,12 @@ impl Mark {
         else {
             return Ok(false);
         };
-        if self.is_in(&File::open(&path)?)? {
+        let whole_copy = self.find_whole_copy(&path)?;
+        if whole_copy.is_none() && self.is_in(&File::open(&path)?)? {
             self.settle(&path, saved)?;
         } else if identity(&path) == self.identity
-            && let Some((copy, mark)) = self.find_copy(saved.cursor())
+            && let Some((copy, mark)) =
+                whole_copy.map(|copy| (copy, self)).or_else(|| self.find_copy(saved.cursor()))
             && self.remove_stray(&path)?
         {
             errln!(
@@ -206,6 +209,31 @@ impl Mark {
 
     fn is_in(&self, file: &File) -> io::Result<bool> {
         Ok(fingerprint(file, self.length)?.as_ref() == Some(&self.fingerprint))
+    }
+
+    /// Every file has a mark of no bytes, so only a copy with the run's id shows that the file at `path` has lost its start.
+    fn find_whole_copy(&self, path: &Path) -> io::Result<Option<PathBuf>> {
+        let Some(run) = self.run.as_ref().filter(|_| self.is_at_start() && identity(path) == self.identity)
+        else {
+            return Ok(None);
+        };
+        let start = read_range(&File::open(path)?, 0..FINGERPRINT_BYTES)?;
+        let reach = |copy: &Path| {
+            let file = File::open(copy).ok()?;
+            let length = file.metadata().ok()?.len();
+            let its_start = read_range(&file, 0..FINGERPRINT_BYTES).ok()?;
+            let its_end = read_range(&file, length.saturating_sub(FINGERPRINT_BYTES)..length).ok()?;
+            // A cursor has the id too.
+            let has_id = |bytes: &[u8]| {
+                [format!(" run={run}\n"), format!(",\"run\":\"{run}\"}}\n")]
+                    .iter()
+                    .any(|id| memmem::find(bytes, id.as_bytes()).is_some())
+            };
+            (!start.starts_with(&its_start) && (has_id(&its_start) || has_id(&its_end))).then_some(length)
+        };
+        let copies =
+            self.folder().filter(|copy| copy.is_file()).filter_map(|copy| Some((reach(&copy)?, copy)));
+        Ok(copies.max().map(|(_, copy)| copy))
     }
 
     /// The file in the folder that reaches furthest, and the later of the two marks that it has.

@@ -140,6 +140,8 @@ fn a_total_with_an_unknown_label_is_known_by_its_numbers() {
     for again in ["LEAD,5,4\nRazem,5,4\nRazem,26,7", "Razem,10,1\nRazem,11,2", "LEAD,5,4\nRazem,26,7"] {
         assert_refused(file(&format!("Razem,21,3\n{again}")), &[], "line 4: it may be a row of totals");
     }
+    let turnover = "symbol,price,qty\nBTC,65000,0.5\nBTC,65100,0.3\nBTC,65200,0.4\nBTC,78110,1.2\n";
+    assert_refused(turnover, &[], "line 5: it may be a row of totals");
     assert_refused(file("TIN,12,2\nTIN,33,5"), &[], "line 5: it may be a row of totals");
 }
 
