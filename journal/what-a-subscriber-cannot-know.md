@@ -38,9 +38,9 @@ With all four rules, 6 of the 74 failed. The fix added eight lines to `known-mis
 | Seconds to recover after swamped machines | Within 5 | 7 | Partly luck: the control took 6 |
 | Subscribers not at the one relay that does not slip | Within 1 | 2 | Luck: the control had 2 |
 | Seconds to recover after a halt of 20 s | Within 9 | 9.3 | Probably luck: it was 10.7 until a recent fix to trains |
-| Share late while stopped readers catch up | 0.183 | 0.275 | Probably luck: on other seeds its far twin reaches 0.39 with no such change |
+| Share late while stopped readers catch up | 0.183 | 0.275 | Unproven. The control reached only 0.148, although the same figure on far paths reached 0.39 in 20 seeds with no such change |
 
-No row was played on 20 seeds, so these readings are judgements.
+No row was played on 20 seeds, so these readings are judgements. An independent model tester checked the lines against the logs and found them fair, the last one least so.
 
 ## Time passes after the verdict
 

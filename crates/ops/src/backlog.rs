@@ -25,8 +25,8 @@ pub struct Backlog {
     gauge: Gauge,
     written_bytes: u64,
     last_write_bytes: u64,
-    /// How many bytes had been written at the ends of the last two reads.
-    read_ends: [u64; 2],
+    /// How many bytes had been written at the ends of the last two reads, and when each was seen.
+    reads: [(u64, Instant); 2],
     /// The unread writes, each with how many bytes had been written at its end, and when it began.
     writes: VecDeque<(u64, Instant)>,
     /// How long the first of them had waited at the last look.
@@ -44,7 +44,7 @@ impl Backlog {
             gauge: Gauge::of(line.as_fd())?,
             written_bytes: 0,
             last_write_bytes: 0,
-            read_ends: [0; 2],
+            reads: [(0, Instant::now()); 2],
             writes: VecDeque::new(),
             waiting: Duration::ZERO,
             waited: Duration::ZERO,
@@ -72,7 +72,7 @@ impl Backlog {
             let unread_bytes = self.gauge.unread_bytes(line.as_fd()).unwrap_or(0);
             let read = self.writes.partition_point(|(end, _)| end + unread_bytes <= self.written_bytes);
             if let Some((end, _)) = self.writes.drain(..read).next_back() {
-                (self.waited, self.read_ends) = (self.waiting, [self.read_ends[1], end]);
+                (self.waited, self.reads) = (self.waiting, [self.reads[1], (end, now)]);
             }
             self.waiting = self.writes.front().map_or(Duration::ZERO, |(_, began)| now - *began);
             self.unread_at = if self.writes.is_empty() { self.unread_at } else { now };
@@ -85,9 +85,11 @@ impl Backlog {
 
     /// How long one more write would wait behind the unread ones, if the reader kept to the pace of its last read.
     fn queue_time(&self) -> Duration {
-        let [before, read] = self.read_ends;
+        let [(before, before_at), (read, read_at)] = self.reads;
+        // On a far path each write waits for a round trip, but many are on their way at once.
+        let pace = self.waited.min(read_at - before_at + LONGEST_PAUSE);
         let bytes = self.written_bytes - read + self.last_write_bytes;
-        let seconds = self.waited.as_secs_f64() * bytes as f64 / (read - before).max(1) as f64;
+        let seconds = pace.as_secs_f64() * bytes as f64 / (read - before).max(1) as f64;
         Duration::from_secs_f64(if self.writes.is_empty() { 0.0 } else { seconds.min(1e6) })
     }
 
@@ -116,4 +118,24 @@ impl Backlog {
 /// Whether a write would begin at once, or fail.
 fn has_room(line: BorrowedFd<'_>) -> bool {
     poll(&mut [PollFd::new(&line, PollFlags::OUT)], Some(&Timespec::default())) != Ok(0)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_far_reader_is_not_taken_for_a_slow_one() {
+        // Six writes are unread, and the last that was read had waited 600 ms.
+        let queue_ms = |ms_between_reads| {
+            let ((_reader, writer), now) = (std::io::pipe().unwrap(), Instant::now());
+            let mut backlog = Backlog::new(&writer).unwrap();
+            (0..8).for_each(|_| backlog.note_write(100));
+            backlog.reads = [(100, now), (200, now + Duration::from_millis(ms_between_reads))];
+            backlog.waited = Duration::from_millis(600);
+            backlog.queue_time().as_millis()
+        };
+        assert!((600..1200).contains(&queue_ms(100)), "{}", queue_ms(100));
+        assert!(queue_ms(600) >= 4000);
+    }
 }

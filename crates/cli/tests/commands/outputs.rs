@@ -765,7 +765,8 @@ fn a_copy_is_found_although_the_last_mark_is_of_the_empty_file() {
         run.kill().and_then(|()| run.wait()).unwrap();
         let mut unmarked = cursor();
         unmarked["output"] = first_mark;
-        fs::write(desk.path("place"), unmarked.to_string()).unwrap();
+        // The cursor has the run's id too, and here it is the longer file.
+        fs::write(desk.path("place"), format!("{unmarked}{}", " ".repeat(10_000))).unwrap();
         is_truncated.then(|| desk.append("out").set_len(0).unwrap());
         desk.finish(&with(&["--count", "5"]));
         assert_each_once_in(&desk, if is_truncated { &["out.1", "out"] } else { &["out"] });

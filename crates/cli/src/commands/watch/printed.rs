@@ -223,13 +223,14 @@ impl Mark {
             let length = file.metadata().ok()?.len();
             let its_start = read_range(&file, 0..FINGERPRINT_BYTES).ok()?;
             let its_end = read_range(&file, length.saturating_sub(FINGERPRINT_BYTES)..length).ok()?;
-            // A cursor has the id too.
-            let has_id = |bytes: &[u8]| {
-                [format!(" run={run}\n"), format!(",\"run\":\"{run}\"}}\n")]
-                    .iter()
-                    .any(|id| memmem::find(bytes, id.as_bytes()).is_some())
-            };
-            (!start.starts_with(&its_start) && (has_id(&its_start) || has_id(&its_end))).then_some(length)
+            let has_id =
+                [&its_start, &its_end].iter().any(|bytes| memmem::find(bytes, run.as_bytes()).is_some());
+            if !has_id || start.starts_with(&its_start) {
+                return None;
+            }
+            // The cursor has the id too, and no result.
+            let pieces = tail::read(BufReader::new(File::open(copy).ok()?), 0, Some(run)).ok()?;
+            pieces.iter().any(|piece| piece.result.is_some()).then_some(length)
         };
         let copies =
             self.folder().filter(|copy| copy.is_file()).filter_map(|copy| Some((reach(&copy)?, copy)));
