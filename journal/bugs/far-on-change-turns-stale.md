@@ -7,4 +7,5 @@
 - **Test.** The last two tests of sim/tests/subscriber/on_change.rs. With round trips of 400 ms, the longest wait in a failover was 400 ms more than a plain query's, and is now within 50 ms.
 - **Cost.** Such a query takes as many packets as a plain one. A browser's handshakes count, so for it that begins at about 150 ms.
   By stream at 700 ms, a tester saw it change relays about every 5 s, as plain queries do there. Before, that began at 800 ms.
+  The simulator did not show that. Its subscribers moved at most three times in 45 s at 700 to 1,200 ms, so no test expects it.
 - **Left.** A query that began near, and fails over to a far relay by stream, keeps the clause there.
