@@ -109,6 +109,7 @@ impl Node {
             left: Arc::default(),
             left_pages: Arc::default(),
             from_gaps: Default::default(),
+            false_files: Default::default(),
             files_came: Default::default(),
             cold_start: Mutex::new(history_guard::HEARING.into()),
             missing_witnesses: Mutex::default(),

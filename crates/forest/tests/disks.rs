@@ -367,6 +367,22 @@ fn what_the_archive_lacks_is_wanted_after_a_jump_until_the_feed_has_moved() {
 }
 
 #[test]
+fn and_after_a_restart_that_repeats_the_jump() {
+    let dirs = [(); 2].map(|()| TempDir::new().unwrap());
+    let [mut restored, mut relay] = dirs.each_ref().map(|dir| Forest::create(dir, feed(), SHORT).unwrap());
+    grow(&mut restored, 3, 1);
+    grow(&mut relay, 12, 1);
+    let [snapshot, newest] = [&restored, &relay].map(|it| it.view().checkpoint().unwrap());
+    let keyring = &mut Keyring::new(feed(), 0);
+    restored.archive().keep_for("archive:1", &[Kind::Trades.run(4..1000)].into()).unwrap();
+    restored.jump(&newest, keyring).unwrap();
+    drop(restored);
+    let mut restored = Forest::restore(&dirs[0], SHORT, &snapshot, keyring).unwrap();
+    restored.jump(&newest, keyring).unwrap();
+    assert!(restored.archive().oldest(Kind::Trades) <= 4);
+}
+
+#[test]
 fn what_the_archive_lacks_outlasts_the_members_that_it_told_until_it_calls_or_is_removed() {
     for is_removed in [false, true] {
         let dirs = [(); 3].map(|()| TempDir::new().unwrap());

@@ -98,8 +98,11 @@ async fn holder(
 }
 
 /// Whether a relay denies each file or has only a false one, as a relay that was given up does of the lost history.
-async fn has_none(node: &Recovery, relay: &str, view: &Arc<View>, mut files: &[FileId]) -> Result<bool> {
-    let mut checking_until = None;
+async fn has_none(node: &Recovery, relay: &str, view: &Arc<View>, files: &[FileId]) -> Result<bool> {
+    let key = (relay.to_owned(), view.head().0);
+    let known = node.false_files.lock().get(&key).cloned().unwrap_or_default();
+    let files = Vec::from_iter(files.iter().copied().filter(|id| !known.contains(*id)));
+    let (mut files, mut checking_until) = (&files[..], None);
     loop {
         let denied = Visit::start(&node.feed, relay).await?.denied(files).await?;
         let Some((&id, later)) = files[denied..].split_first() else { return Ok(true) };
@@ -115,6 +118,7 @@ async fn has_none(node: &Recovery, relay: &str, view: &Arc<View>, mut files: &[F
             if !matches!(in_turn(node, move || Ok(check())).await?, Err(ForestError::Rejected(_))) {
                 return Ok(false);
             }
+            node.false_files.lock().entry(key.clone()).or_default().insert(id);
         }
         files = later;
     }

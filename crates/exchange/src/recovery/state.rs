@@ -1,5 +1,6 @@
 //! What recovery works with on one node.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
@@ -34,6 +35,8 @@ pub(crate) struct Recovery {
     pub(crate) left_pages: Arc<LeftPages>,
     /// The trades that it has [taken](crate::recovery::stale_relays) from within a gap.
     pub(crate) from_gaps: Mutex<FileSet>,
+    /// The files of which each relay has a copy that this head contradicts.
+    pub(crate) false_files: Mutex<BTreeMap<(String, [u8; 32]), FileSet>>,
     /// Signals a file of history that has come or gone without the feed's filler.
     pub(crate) files_came: Notify,
     /// What a leader that started from cold is waiting for, until it is current.

@@ -318,6 +318,10 @@ fn data(bytes: Vec<u8>) -> Result<Reply, Lack> {
 /// prove a copy of its own.
 fn file(view: &View, id: FileId, filling: Option<&Work>, is_member: bool) -> Result<Reply, Lack> {
     let is_being_proven = filling.is_some_and(|it| it.is_unhindered(id)) && view.archive().is_set_aside(id);
+    // A recovery may be waiting for a relay that has it.
+    if is_member && view.archive().has_jumped() && view.archive().is_missing(view, id) {
+        return Err(Lack::Busy);
+    }
     let denial = |unavailable| match filling
         .filter(|_| view.archive().is_missing(view, id))
         .map(|it| it.is_gone(id))

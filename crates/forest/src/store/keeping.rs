@@ -29,6 +29,8 @@ pub(super) struct Awaited {
     /// Whether the forest has ended no page since it jumped. The files that it lacks then need not be a gap: a recovery
     /// fetches them, and signs nothing before it has.
     has_jumped: bool,
+    /// Whether the archive has said what it lacks since the folder was opened. Until then that is judged by the files.
+    is_told: bool,
 }
 
 impl Awaited {
@@ -55,8 +57,20 @@ impl Archive {
         }
     }
 
+    /// Call it before a jump, and after a page has ended.
     pub(crate) fn note_jump(&self, has_jumped: bool) {
-        self.shelf.lock().awaited.has_jumped = has_jumped;
+        let shelf = &mut *self.shelf.lock();
+        let Awaited { own, inherited, is_told, .. } = &mut shelf.awaited;
+        // An earlier run may have made this jump too, and have left only the newest of the files that it was fetching.
+        for (firsts, _) in own.iter_mut().chain(inherited).filter(|_| has_jumped && !*is_told) {
+            *firsts = earliest(*firsts, [shelf.pages; 2]);
+        }
+        shelf.awaited.has_jumped = has_jumped;
+    }
+
+    /// Whether its forest has ended no page since it jumped.
+    pub fn has_jumped(&self) -> bool {
+        self.shelf.lock().awaited.has_jumped
     }
 
     fn first_held(&self) -> [u64; 2] {
@@ -89,6 +103,7 @@ impl Archive {
                 first.min(most).max(shelf.edge(kind, shelf.pages))
             };
             shelf.awaited.own = Some((KINDS.map(first), address.into()));
+            shelf.awaited.is_told = true;
         }
         if stored.as_deref() != Some(address) {
             self.write_whole(AWAITED, blocks::whole(address.as_bytes()))?;

@@ -13,6 +13,24 @@ use crate::cluster::{Cluster, QUIET, eventually, fresh_addresses};
 use crate::fronted::follow;
 use crate::scene::{ALL, Scene};
 
+/// The archive would take a denial for final, and then let members and witnesses delete that file.
+#[test]
+#[ignore = "long"]
+fn members_deny_no_file_while_the_recovery_waits_for_its_relay() {
+    let mut scene = Scene::start(&[]);
+    let page = scene.cluster.stream("after").publish(5).epoch / PAGE_EPOCHS;
+    (0..4).for_each(|_| scene.cluster.wait_for_compaction());
+    scene.lose(&ALL);
+    scene.relay.withheld.lock().insert(FileId { kind: Kind::Page, page }, Lack::Busy);
+    scene.restore(&ALL);
+    scene.cluster.wait_until_any_says("has neither handed over nor denied");
+    let file = scene.cluster.feed_file();
+    let ask = async |member: &String| {
+        Visit::start(&file.feed, member).await.unwrap().denied(&[FileId { kind: Kind::Page, page }]).await
+    };
+    assert!(file.upstreams.iter().all(|member| scene.cluster.runtime.block_on(ask(member)).unwrap() == 0));
+}
+
 #[test]
 #[ignore = "long"]
 fn nothing_is_signed_before_the_members_have_the_files_that_a_relay_holds() {
