@@ -13,4 +13,8 @@ The trades of their last open page were in no query and not in `salvage`, and th
 
 **Cost.** One new call, one checkpoint on disk until the next jump, and up to 31 epochs more to fetch before a jump.
 
-**What stays.** The open page is not finished if no upstream has its rest any more. Listed relays jump as before.
+**What stays.** The fix is incomplete. A later independent model tester showed, in 6 of 6 runs, that no relay can prove those trades if the market traded during the gap. The members and the archive hold their files, but the proofs need summaries from within the gap.
+`salvage` lacked them too, since it copied only what the members lack. It now also copies what they take from within a gap, which the test checks.
+The refusal stays, since every copy of those summaries is gone. The forest's expected failure "a lost page hides earlier ones" shows it for one lost page.
+
+The open page is not finished if no upstream has its rest any more. Listed relays jump as before.

@@ -36,11 +36,19 @@ async fn ask_once(node: &Node, address: String) -> Result<(), CallError> {
     let Some(view) = node.view().filter(|_| node.roster.place(&address).is_none()) else { return Ok(()) };
     let files = view.archive().clone();
     let mut socket = Socket::Left(node.connect(&address, false).await?);
-    let Reply::Keeping(word) = ask(&mut socket, &Request::Keeping(files.awaited_archive())).await? else {
+    let kept_for = files.awaited_archive();
+    let Reply::Keeping(word) = ask(&mut socket, &Request::Keeping(kept_for.clone())).await? else {
         return Ok(());
     };
-    if matches!(word, Keeping::Lacks(..)) {
-        *node.archive_lacks.lock() = Some((now(), word.clone()));
+    // Relays that follow this one hear both from it.
+    match word {
+        Keeping::Lacks(..) => {
+            *node.archive_lacks.lock() = Some((now(), word.clone()));
+            node.declined_archives.lock().clear();
+        }
+        Keeping::Declined => node.declined_archives.lock().extend(kept_for),
+        Keeping::Silent(_) => node.declined_archives.lock().clear(),
+        Keeping::Unknown => {}
     }
     if let Ok(Err(error)) = spawn_blocking(move || obey(&files, word)).await {
         tracing::warn!(%error, "cannot store that history is kept for the archive");

@@ -5,7 +5,7 @@ use std::net::TcpListener;
 
 use tempfile::TempDir;
 use tickproof_core::Feed;
-use tickproof_exchange::Topology;
+use tickproof_exchange::{Recovered, Topology};
 use tickproof_feed::wire::{
     MAX_LIST_BYTES, MAX_REQUEST_BYTES, PREAMBLE, Reply, Request, connect, endpoint, read_frame, read_reply,
 };
@@ -563,11 +563,15 @@ fn a_restore_gets_the_trades_that_a_witness_had_confirmed_before_it_jumped() {
         cluster.restart(id);
     }
     cluster.recover(&[]);
-    assert!(!cluster.recovered().unwrap().gap.is_empty());
+    let Recovered { gap, salvaged, .. } = cluster.recovered().unwrap();
+    assert!(!gap.is_empty());
     let has = |page| {
         ALL.into_iter().any(|id| cluster.history(id).contains_key(&FileId { kind: Kind::Trades, page }))
     };
     assert_eq!([in_a_file, in_the_open_page].map(has), [true; 2]);
+    // If the gap has trades, no query can prove these.
+    let is_salvaged = |page| salvaged.iter().any(|file| file.page == page);
+    assert_eq!([in_a_file, in_the_open_page].map(is_salvaged), [true; 2]);
 }
 
 #[test]
@@ -606,4 +610,19 @@ fn an_address_that_is_listed_twice_counts_once() {
     let (scene, [b, c]) = (Scene::start(&[]), [(); 2].map(|()| fresh_addresses().address));
     scene.list(&[&scene.relay.listed, &scene.relay.listed, &b, &c], &scene.cluster.feed_file().upstreams);
     scene.cluster.sign_unacknowledged("held", 5).assert_unacknowledged();
+}
+
+#[test]
+#[ignore = "long"]
+fn a_relay_that_follows_a_witness_learns_from_it_that_the_archive_is_declined() {
+    let ((cluster, _listed), [address, witness, chained]) =
+        (running(), [(); 3].map(|()| fresh_addresses().address));
+    let (operator, dir) = (cluster.operator(), cluster.dir.path());
+    cluster.runtime.block_on(operator.set_archive(&address, &dir.join("archive.toml"))).unwrap();
+    let (_archive, _witness) = (start_archive(&cluster, &address), own_relay(&cluster, &witness));
+    let _chained = start_own_relay(&cluster, &chained, ONE_PAGE, vec![witness]);
+    let keeps_files = || dir.join(&chained).join("awaited").exists();
+    eventually("it keeps files for the archive", || keeps_files().then_some(()));
+    cluster.runtime.block_on(operator.decline_archive()).unwrap();
+    eventually("it keeps none", || (!keeps_files()).then_some(()));
 }
