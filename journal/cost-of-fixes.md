@@ -100,3 +100,13 @@ left some subscribers not held, and their figures were not kept.
 | Members' cores | 2.17, 2.20, 2.02 | 2.27, 2.33, 2.29 |
 
 An acknowledgement takes about 7 ms longer, and relays and members use 4 to 5% more by the medians. These runs do not say which fix costs what.
+
+## A pause of the exchange, on a full core
+
+`tipping.toml` ran with the command in its file, on 60a449b4 and 6adb75b6 alternately. On that machine 23,000 subscribers already took 0.95 to 0.99 of the relays' core before any pause, where the workload asks for 0.8. So both releases were late in all 40 seconds, and these runs show an overload, not a recovery. No result was wrong.
+
+| | 60a449b4 | 6adb75b6 |
+|---|---|---|
+| Share on time | 0.85, 0.79, 0.73 | 0.75, 0.74, 0.73 |
+| Held | 19,734; 12,062; 13,692 | 0; 0; 13,374 |
+| Packets to relays a second, steady | 3,986; 4,637; 4,361 | 5,297; 4,697; 6,338 |
