@@ -156,7 +156,7 @@ fn members_keep_what_the_archive_lacks_while_it_moves() {
     network.pass_pages(4);
     network.operate(&["archive", "set", &former, "--out", "archive.toml"]).succeeds();
     let (first, lacked) =
-        (archive(&network, &former), || network.report()["nodes"][4]["missing_files"].clone());
+        (archive(&network, &former), || network.report()["nodes"][4]["missing_files"].as_u64().unwrap());
     let expired = lacked();
     first.killed();
     Ledger::new(network.dir(), 100).publish(&["trades.csv"]).succeeds();

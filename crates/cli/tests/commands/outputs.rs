@@ -767,7 +767,11 @@ fn a_copy_is_found_although_the_last_mark_is_of_the_empty_file() {
         unmarked["output"] = first_mark;
         // The cursor has the run's id too, and here it is the longer file.
         fs::write(desk.path("place"), format!("{unmarked}{}", " ".repeat(10_000))).unwrap();
-        is_truncated.then(|| desk.append("out").set_len(0).unwrap());
+        match is_truncated {
+            true => desk.append("out").set_len(0).unwrap(),
+            // As a log that follows the output has it.
+            false => fs::write(desk.path("all"), format!("# earlier lines\n{}", desk.text("out"))).unwrap(),
+        }
         desk.finish(&with(&["--count", "5"]));
         assert_each_once_in(&desk, if is_truncated { &["out.1", "out"] } else { &["out"] });
     }

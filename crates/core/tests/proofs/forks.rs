@@ -341,6 +341,17 @@ fn a_recording_goes_on_past_an_epoch_that_was_signed_twice_and_fails_only_if_it_
     let (told, again) =
         (told.user.verifier.take_recording(), record(&kept, 52, 70).user.verifier.take_recording());
     assert_eq!(results(&[&told, &again]).1, Ok(()));
+
+    // A recovery that withdraws all of the second history says nothing for the first, which was lost untold.
+    let signed = |keys: &[(u32, u64)], stops: &[Range<u64>]| {
+        World::signed_by(random::feed(), &[], 130, 0, keys, stops)
+    };
+    let untold = record(&fork.lost, 30, 49).user.verifier.take_recording();
+    let mut second = record(&signed(&[(1, 0)], std::slice::from_ref(&(35..37))), 45, 60);
+    second.follow(&signed(&[(1, 0), (1024, 44)], &[35..37, 44..70]), 61, || 0);
+    assert_eq!(second.told, [(16, Some(Epoch(44)))]);
+    let second = second.user.verifier.take_recording();
+    assert_eq!(results(&[&untold, &second]).1, Err(RecordingError::Fork(Epoch(45))));
 }
 
 #[test]

@@ -35,6 +35,8 @@ pub struct Extent {
 pub(super) struct Extents {
     places: HashMap<Meaning, usize>,
     queries: Vec<Results>,
+    /// The latest history of each timeline that has had a result, even if all of those were withdrawn.
+    latest: BTreeMap<Timeline, HistoryMark>,
     /// The places of the receipts' queries.
     owed: BTreeSet<usize>,
     /// Whether some part is no receipt.
@@ -135,6 +137,8 @@ impl Extents {
             });
         }
         if mark.stint().is_some() {
+            let latest = self.latest.entry(mark.timeline()).or_insert(mark);
+            *latest = std::cmp::max_by_key(*latest, mark, HistoryMark::era);
             let (first, last, last_mark) = results.eras.entry(mark.era()).or_insert((epoch, epoch, mark));
             *first = epoch.min(*first);
             if epoch >= *last {
@@ -167,14 +171,9 @@ impl Extents {
 
     /// Whether a result is not shown to hold in the latest history of its timeline, and no rewrite has told of that.
     fn mixes_histories(&self, branches: &Branches) -> bool {
-        let mut latest = BTreeMap::new();
-        for (.., mark) in self.queries.iter().flat_map(|results| results.eras.values()) {
-            let known = latest.entry(mark.timeline()).or_insert(*mark);
-            *known = std::cmp::max_by_key(*known, *mark, HistoryMark::era);
-        }
         self.queries.iter().any(|Results { as_of, eras, .. }| {
             eras.values().any(|(_, epoch, mark)| {
-                branches.shared(*mark, latest[&mark.timeline()]) < epoch.next().max(*as_of)
+                branches.shared(*mark, self.latest[&mark.timeline()]) < epoch.next().max(*as_of)
             })
         })
     }

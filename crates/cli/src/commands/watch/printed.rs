@@ -211,30 +211,34 @@ impl Mark {
         Ok(fingerprint(file, self.length)?.as_ref() == Some(&self.fingerprint))
     }
 
-    /// Every file has a mark of no bytes, so only a copy with the run's id shows that the file at `path` has lost its start.
+    /// Every file has a mark of no bytes, so only a copy with the run's first result shows that the file at `path` has lost it.
     fn find_whole_copy(&self, path: &Path) -> io::Result<Option<PathBuf>> {
         let Some(run) = self.run.as_ref().filter(|_| self.is_at_start() && identity(path) == self.identity)
         else {
             return Ok(None);
         };
-        let start = read_range(&File::open(path)?, 0..FINGERPRINT_BYTES)?;
-        let reach = |copy: &Path| {
+        let first_result = |file: File| {
+            let pieces = tail::read(BufReader::new(file), 0, Some(run))?;
+            io::Result::Ok(pieces.iter().find_map(|piece| piece.result).map(|it| (it.query, it.epoch)))
+        };
+        let own_first = first_result(File::open(path)?)?;
+        let length_if_copy = |copy: &Path| {
             let file = File::open(copy).ok()?;
             let length = file.metadata().ok()?.len();
-            let its_start = read_range(&file, 0..FINGERPRINT_BYTES).ok()?;
-            let its_end = read_range(&file, length.saturating_sub(FINGERPRINT_BYTES)..length).ok()?;
-            let has_id =
-                [&its_start, &its_end].iter().any(|bytes| memmem::find(bytes, run.as_bytes()).is_some());
-            if !has_id || start.starts_with(&its_start) {
-                return None;
-            }
-            // The cursor has the id too, and no result.
-            let pieces = tail::read(BufReader::new(File::open(copy).ok()?), 0, Some(run)).ok()?;
-            pieces.iter().any(|piece| piece.result.is_some()).then_some(length)
+            let has_id = |at: u64| {
+                read_range(&file, at..at + FINGERPRINT_BYTES)
+                    .is_ok_and(|bytes| memmem::find(&bytes, run.as_bytes()).is_some())
+            };
+            // Only such a file is worth reading. The cursor is one, and has no result.
+            [0, length.saturating_sub(FINGERPRINT_BYTES)].into_iter().find(|at| has_id(*at))?;
+            (Some(first_result(File::open(copy).ok()?).ok()??) != own_first).then_some(length)
         };
-        let copies =
-            self.folder().filter(|copy| copy.is_file()).filter_map(|copy| Some((reach(&copy)?, copy)));
-        Ok(copies.max().map(|(_, copy)| copy))
+        let copies = self
+            .folder()
+            .filter(|copy| copy.is_file())
+            .filter_map(|copy| Some((length_if_copy(&copy)?, copy)));
+        // A longer one may be a log that follows the output, and has results that the copy lacks.
+        Ok(copies.min().map(|(_, copy)| copy))
     }
 
     /// The file in the folder that reaches furthest, and the later of the two marks that it has.
