@@ -9,3 +9,5 @@
   By stream at 700 ms, a tester saw it change relays about every 5 s, as plain queries do there. Before, that began at 800 ms.
   The simulator did not show that. Its subscribers moved at most three times in 45 s at 700 to 1,200 ms, so no test expects it.
 - **Left.** A query that began near, and fails over to a far relay by stream, keeps the clause there.
+
+A simulated subscriber by stream changed relays at most three times in 45 s, at round trips of 700 to 1,400 ms. So the hopping has no expected failure yet.
