@@ -110,3 +110,12 @@ An acknowledgement takes about 7 ms longer, and relays and members use 4 to 5% m
 | Share on time | 0.85, 0.79, 0.73 | 0.75, 0.74, 0.73 |
 | Held | 19,734; 12,062; 13,692 | 0; 0; 13,374 |
 | Packets to relays a second, steady | 3,986; 4,637; 4,361 | 5,297; 4,697; 6,338 |
+
+With 15,000 subscribers, on another machine of that kind, the core was still 0.84 to 1.0 busy before the pauses. The newer commit was worse in two of the three pairs, and the cause is not traced. No result was wrong.
+
+| | 60a449b4 | 1d61d651 |
+|---|---|---|
+| Late seconds | 6, 5, 2 | 4, 13, 13 |
+| Share on time | 0.947, 0.980, 0.985 | 0.991, 0.962, 0.932 |
+| Held | 12,000; 13,200; 15,000 | 14,998; 0; 0 |
+| Wait p99, ms | 555, 238, 216 | 221, 299, 576 |
