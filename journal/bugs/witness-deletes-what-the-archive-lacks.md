@@ -17,5 +17,9 @@ A later tester showed that they did not pass a decline on, so a relay that follo
 
 **Cost.** One call a second to each upstream. Own relays need room for the archive's longest absence, and give those files up when their disks are nearly full.
 
-**What stays.** A witness with a new folder keeps what the archive lacks only from its own retention on, and the members alone hold the rest. A tester suspected this, and `known_issue_a_witness_with_a_new_folder_fetches_what_the_archive_lacks` shows it.
-No fix was built. It needs the members to store where the archive's lack begins: one that has restarted takes it to lack everything, and a witness would then fetch the whole history.
+**A new folder.** A witness with a new folder kept what the archive lacks only from its own retention on, and the members alone held the rest. A tester suspected this, and an expected failure showed it.
+Taking the member's own first kept page was the obvious fix, and is wrong: a member that has restarted, or has just been told of a new archive, takes it to lack everything, and a witness would fetch the whole history.
+Each node now stores the page at which the archive last called, to within 16 pages, in the file `heard`. A member gives it with the word that the archive is silent, and a witness that missed that call wants what its retention held then and all since. The latest of several members' pages counts, so a member that was away causes no long fetch.
+The tests are `a_witness_with_a_new_folder_fetches_what_the_archive_lacks`, which was the expected failure, and `a_new_witness_wants_what_it_would_have_kept_since_the_archives_last_word`. It costs one small synced write in 51 s at members and witnesses, and one more field in a reply.
+
+**What stays.** A member with a new disk does not know that page, so the witness needs one member that heard the archive itself. What the archive already lacked from before the witness's retention at its last call is held by the members alone, as it is with a witness that kept running.

@@ -383,6 +383,30 @@ fn and_after_a_restart_that_repeats_the_jump() {
 }
 
 #[test]
+fn a_new_witness_wants_what_it_would_have_kept_since_the_archives_last_word() {
+    let dirs = [(); 2].map(|()| TempDir::new().unwrap());
+    let mut member = Forest::create(&dirs[0], feed(), Retention::FOR_EVER).unwrap();
+    grow(&mut member, 17, 1);
+    member.archive().keep_for("archive:1", &[Kind::Trades.run(15..1000)].into()).unwrap();
+    grow(&mut member, 20, 1);
+    drop(member);
+    let member = Forest::open(&dirs[0], feed(), Retention::FOR_EVER).unwrap().unwrap();
+    let (checkpoint, keyring) = (member.view().checkpoint().unwrap(), &mut Keyring::new(feed(), 0));
+    let mut witness = Forest::restore(&dirs[1], SHORT, &checkpoint, keyring).unwrap();
+    grow(&mut witness, 1, 1);
+    let (files, heard) = (witness.archive(), member.archive().archive_heard());
+    let oldest_after = |heard| {
+        files.keep_for_silent("archive:1", heard).unwrap();
+        files.oldest(Kind::Trades)
+    };
+    assert_eq!(oldest_after(None), 35);
+    assert_eq!(oldest_after(heard), 13);
+    assert_eq!(oldest_after(Some(0)), 13, "a member that was away makes it fetch more");
+    files.keep_for("archive:1", &[Kind::Trades.run(36..1000)].into()).unwrap();
+    assert_eq!(oldest_after(heard), 35, "the archive has those files by now");
+}
+
+#[test]
 fn what_the_archive_lacks_outlasts_the_members_that_it_told_until_it_calls_or_is_removed() {
     for is_removed in [false, true] {
         let dirs = [(); 3].map(|()| TempDir::new().unwrap());

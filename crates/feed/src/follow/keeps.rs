@@ -4,8 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::future::join_all;
-use rangemap::RangeSet;
-use tickproof_forest::{Archive, Kind};
+use tickproof_forest::Archive;
 use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
 
@@ -47,7 +46,7 @@ async fn ask_once(node: &Node, address: String) -> Result<(), CallError> {
             node.declined_archives.lock().clear();
         }
         Keeping::Declined => node.declined_archives.lock().extend(kept_for),
-        Keeping::Silent(_) => node.declined_archives.lock().clear(),
+        Keeping::Silent(..) => node.declined_archives.lock().clear(),
         Keeping::Unknown => {}
     }
     if let Ok(Err(error)) = spawn_blocking(move || obey(&files, word)).await {
@@ -61,9 +60,8 @@ fn obey(files: &Archive, word: Keeping) -> std::io::Result<()> {
         Keeping::Lacks(address, runs) => {
             files.keep_for(&address, &runs.into_iter().filter(|run| !run.is_empty()).collect())
         }
-        Keeping::Silent(address) if files.awaited_archive().as_ref() != Some(&address) => files
-            .keep_for(&address, &RangeSet::from([Kind::Page, Kind::Trades].map(|it| it.run(0..u64::MAX)))),
+        Keeping::Silent(address, heard) => files.keep_for_silent(&address, heard),
         Keeping::Declined => files.stop_keeping_for(|_| true),
-        Keeping::Silent(_) | Keeping::Unknown => Ok(()),
+        Keeping::Unknown => Ok(()),
     }
 }

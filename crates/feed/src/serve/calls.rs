@@ -179,7 +179,9 @@ fn keeping(node: &Node, kept_for: Option<String>) -> Keeping {
     let is_declined = |address: String| node.declined_archives.lock().contains(wire::endpoint(&address));
     match (node.view().and_then(|view| view.archive().awaited_archive()), fresh) {
         (Some(_), Some((_, lacks))) => lacks,
-        (Some(address), None) if node.is_member() => Keeping::Silent(address),
+        (Some(address), None) if node.is_member() => {
+            Keeping::Silent(address, node.view().and_then(|view| view.archive().archive_heard()))
+        }
         (None, _) if kept_for.is_some_and(is_declined) => Keeping::Declined,
         _ => Keeping::Unknown,
     }

@@ -13,6 +13,10 @@ use super::{Archive, FileId, Kind, blocks};
 const AWAITED: &str = "awaited";
 /// The same, at a member that knows of the archive only from others.
 const INHERITED: &str = "inherited";
+/// It holds the page at which the feed's archive was last heard.
+const HEARD: &str = "heard";
+/// That page is rounded down to a multiple of this, so that the file is seldom written.
+const HEARD_STEP: u64 = 16;
 const KINDS: [Kind; 2] = [Kind::Page, Kind::Trades];
 
 /// For each kind, the first page that the feed's archive has yet to get.
@@ -31,12 +35,20 @@ pub(super) struct Awaited {
     has_jumped: bool,
     /// Whether the archive has said what it lacks since the folder was opened. Until then that is judged by the files.
     is_told: bool,
+    /// The page at which it last said so.
+    heard: Option<u64>,
+    /// At a witness that missed its last word: where the retention began at that time.
+    missed: Option<[u64; 2]>,
 }
 
 impl Awaited {
     pub fn first(&self, kind: Kind) -> u64 {
         let held = self.own.iter().chain(&self.inherited).map(|(firsts, _)| firsts);
-        held.chain(&self.others).map(|firsts| firsts[kind as usize]).min().unwrap_or(u64::MAX)
+        held.chain(&self.others)
+            .chain(&self.missed)
+            .map(|firsts| firsts[kind as usize])
+            .min()
+            .unwrap_or(u64::MAX)
     }
 }
 
@@ -48,7 +60,9 @@ impl Archive {
         };
         if self.location.dir.join(AWAITED).exists() {
             let (firsts, address) = (self.first_held(), address(AWAITED));
+            let heard = self.read_whole(HEARD, |bytes| Ok(Reader::new(&bytes).varint().ok()));
             self.shelf.lock().awaited.own = Some((firsts, address.clone().unwrap_or_default()));
+            self.shelf.lock().awaited.heard = heard.ok().flatten().flatten();
             *self.awaited_address.lock() = address;
         }
         if let Some(address) = address(INHERITED) {
@@ -90,6 +104,41 @@ impl Archive {
 
     /// Lets none of these files expire, since the feed's archive at `address` lacks them. Blocks.
     pub fn keep_for(&self, address: &str, lacked: &RangeSet<FileId>) -> io::Result<()> {
+        let noted = self.note_lacks(address, lacked);
+        let mut shelf = self.shelf.lock();
+        let page = shelf.pages - shelf.pages % HEARD_STEP;
+        shelf.awaited.missed = None;
+        let is_new = shelf.awaited.heard.replace(page) != Some(page);
+        drop(shelf);
+        if is_new {
+            let mut bytes = Vec::new();
+            bytes.put_varint(page);
+            self.write_whole(HEARD, blocks::whole(&bytes))?;
+        }
+        noted
+    }
+
+    /// The page at which the feed's archive last said what it lacks.
+    pub fn archive_heard(&self) -> Option<u64> {
+        self.shelf.lock().awaited.heard
+    }
+
+    /// Keeps and wants what it would hold if it had run since a member `heard` the feed's archive at `address`. Blocks.
+    pub fn keep_for_silent(&self, address: &str, heard: Option<u64>) -> io::Result<()> {
+        if self.awaited_archive().as_deref() != Some(address) {
+            self.note_lacks(address, &KINDS.map(|kind| kind.run(0..u64::MAX)).into())?;
+        }
+        let shelf = &mut *self.shelf.lock();
+        let oldest = KINDS.map(|kind| shelf.oldest(kind));
+        // A member that was away has only an earlier word.
+        let missed = heard.filter(|page| Some(*page) > shelf.awaited.heard);
+        let firsts = missed.map(|page| KINDS.map(|kind| shelf.edges(kind, page)[0]));
+        shelf.awaited.missed = shelf.awaited.missed.max(firsts);
+        shelf.losses += u64::from(KINDS.map(|kind| shelf.oldest(kind)) != oldest);
+        Ok(())
+    }
+
+    fn note_lacks(&self, address: &str, lacked: &RangeSet<FileId>) -> io::Result<()> {
         let stored = &mut *self.awaited_address.lock();
         {
             let shelf = &mut *self.shelf.lock();
@@ -125,7 +174,7 @@ impl Archive {
         if stored.clone().or_else(inherited).is_some_and(|address| is_removed(&address)) {
             {
                 let awaited = &mut self.shelf.lock().awaited;
-                (awaited.own, awaited.inherited) = (None, None);
+                (awaited.own, awaited.inherited, awaited.missed) = (None, None, None);
             }
             if stored.take().is_some() {
                 fs::remove_file(self.location.dir.join(AWAITED))?;

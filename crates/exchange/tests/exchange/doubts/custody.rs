@@ -416,11 +416,9 @@ fn old_page(cluster: &Cluster) -> u64 {
     page
 }
 
-/// See `journal/bugs/witness-deletes-what-the-archive-lacks.md`.
 #[test]
 #[ignore = "long"]
-#[should_panic(expected = "only the members have that page")]
-fn known_issue_a_witness_with_a_new_folder_fetches_what_the_archive_lacks() {
+fn a_witness_with_a_new_folder_fetches_what_the_archive_lacks() {
     let ((cluster, _listed), [address, witness]) = (running(), [(); 2].map(|()| fresh_addresses().address));
     let path = cluster.dir.path().join("archive.toml");
     cluster.runtime.block_on(cluster.operator().set_archive(&address, &path)).unwrap();
@@ -433,9 +431,9 @@ fn known_issue_a_witness_with_a_new_folder_fetches_what_the_archive_lacks() {
     let keeper = own_relay_keeping(&cluster, &witness, ONE_PAGE);
     eventually("it has the feed", || keeper.ready().ok());
     cluster.wait_for_compaction();
-    eventually("it wants no more", || (keeper.missing_files() == 0).then_some(()));
     let feed = cluster.feed_file().feed;
-    assert!(holds_trades(&cluster.runtime, &feed, &witness, page), "only the members have that page");
+    eventually("it has that page", || holds_trades(&cluster.runtime, &feed, &witness, page).then_some(()));
+    eventually("it wants no more", || (keeper.missing_files() == 0).then_some(()));
 }
 
 #[test]
