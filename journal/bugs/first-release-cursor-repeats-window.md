@@ -5,5 +5,5 @@
 - **Cause.** Such a cursor is the same before a query's first result as after an earlier one, and the client guessed the first.
 - **Fix.** It guesses neither. `watch`, Python and JavaScript refuse the cursor, change nothing, and say what to add. Aggregates and a place with no earlier result are not in doubt, and go on.
 - **Test.** `a_place_of_the_first_release_in_a_list_of_trades_needs_the_readers_word` in cli/tests/commands/resume.rs, and the like in python/tests/test_resume.py.
-- **Not taken.** Refusing in `Cursor::resume`, which must go on opening every stored cursor. A Rust program calls `check_stated`, as the example does.
+- **What failed.** At first a Rust program had to call `check_stated` itself, which [was not enough](rust-cursor-file-settles-a-doubt.md).
 - **Cost.** One edit of the cursor in such an upgrade.

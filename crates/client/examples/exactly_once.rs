@@ -28,7 +28,6 @@ pub async fn count(feed: &Path, state: &Path) -> Result<(), Box<dyn Error>> {
         let stored: Value = serde_json::from_slice(stored)?;
         trades = stored["trades"].as_u64().ok_or("the state is damaged")?;
         cursor = Cursor::resume(stored["cursor"].to_string().as_bytes(), &file.feed, &[QUERY])?;
-        cursor.check_stated()?;
     }
     file.lowest_serial = file.lowest_serial.max(cursor.lowest_serial());
     let mut client = Client::new(&file);

@@ -47,7 +47,7 @@ pub struct CursorFile {
 }
 
 impl CursorFile {
-    /// Opens or creates the file for these queries. See [`Cursor::follow`].
+    /// Opens or creates the file for these queries. See [`Cursor::follow`] and [`Cursor::check_stated`].
     pub fn open(
         path: impl AsRef<Path>,
         feed: &Feed,
@@ -56,6 +56,7 @@ impl CursorFile {
         Cursor::new(feed, queries)?;
         let mut file = Self::read(path.as_ref(), feed)?;
         file.cursor = file.cursor.follow(queries)?;
+        file.cursor.check_stated()?;
         // A folder that cannot be written shows now, and not after the first result.
         file.save(None)?;
         Ok(file)

@@ -20,8 +20,14 @@ fn feed() -> Feed {
     load_feed(vector("feed.toml")).unwrap().feed
 }
 
+/// The first release's cursor, with its owner's word on the size of the last list of trades.
+fn stated(size: &str) -> String {
+    let place = "\"next_epoch\": 5";
+    fs::read_to_string(vector("cursor.json")).unwrap().replace(place, &format!("{place}, \"size\": {size}"))
+}
+
 fn released(queries: &[&str]) -> Result<Cursor, CursorError> {
-    Cursor::resume(&fs::read(vector("cursor.json")).unwrap(), &feed(), queries)
+    Cursor::read(&fs::read(vector("cursor.json")).unwrap(), &feed())?.follow(queries)
 }
 
 fn epochs(cursor: &Cursor) -> Vec<Option<u64>> {
@@ -41,12 +47,30 @@ fn a_query_that_had_not_started_yet_makes_it_the_right_cursor() {
 
 #[test]
 fn a_place_of_the_first_release_claims_no_earlier_result() {
+    let stored = fs::read(vector("cursor.json")).unwrap();
     assert_eq!(stored_again(&released(&[TRADES]).unwrap(), &[TRADES]).place(0).size, None);
     // Its other queries keep their places only together with that one.
     for query in [TRADES, VWAP] {
-        let checked = released(&[query]).unwrap().check_stated();
-        assert!(matches!(checked, Err(CursorError::Unstated { last: Epoch(4), .. })));
+        let resumed = Cursor::resume(&stored, &feed(), &[query]);
+        assert!(matches!(resumed, Err(CursorError::Unstated { last: Epoch(4), .. })));
     }
+}
+
+#[test]
+fn a_file_of_the_first_release_is_left_as_it_is_until_its_owner_says_what_came_before() {
+    let dir = tempfile::tempdir().unwrap();
+    let (path, stored) = (dir.path().join("place"), fs::read_to_string(vector("cursor.json")).unwrap());
+    fs::write(&path, &stored).unwrap();
+    let open = |query| CursorFile::open(&path, &feed(), &[query]);
+    for query in [TRADES, VWAP] {
+        assert!(matches!(open(query), Err(CursorError::Unstated { last: Epoch(4), .. })));
+        assert_eq!(fs::read_to_string(&path).unwrap(), stored);
+    }
+    fs::write(&path, stated("7")).unwrap();
+    assert_eq!(open(TRADES).unwrap().cursor().place(0).size, Some(7));
+    // Aggregates are never in doubt.
+    fs::write(&path, stored.replace(TRADES, COUNT)).unwrap();
+    assert_eq!(epochs(open(COUNT).unwrap().cursor()), [Some(5)]);
 }
 
 #[test]
@@ -103,7 +127,7 @@ fn trades_that_would_fall_between_windows_only_at_a_change_of_clocks_are_refused
     Cursor::new(&feed(), &others.map(|(select, window, step, zone)| text(select, window, step, zone)))
         .unwrap();
     // A cursor that holds one still opens.
-    let stored = fs::read_to_string(vector("cursor.json")).unwrap().replace(TRADES, &lossy);
+    let stored = stated("null").replace(TRADES, &lossy);
     assert_eq!(epochs(&Cursor::resume(stored.as_bytes(), &feed(), &[VWAP]).unwrap()), [Some(23)]);
 }
 
@@ -121,7 +145,7 @@ fn a_query_that_is_stored_twice_resumes_from_its_last_run() {
 fn a_file_of_the_first_release_opens_and_carries_on() {
     let dir = tempfile::tempdir().unwrap();
     let path = dir.path().join("place");
-    fs::copy(vector("cursor.json"), &path).unwrap();
+    fs::write(&path, stated("null")).unwrap();
     let open = || CursorFile::open(&path, &feed(), &[TRADES, VWAP]);
     let mut file = open().unwrap();
     assert_eq!((epochs(file.cursor()), file.cursor().lowest_serial()), (vec![Some(5), Some(23)], 1));

@@ -213,9 +213,10 @@ impl Cursor {
         queries.iter().try_for_each(|query| cursor.add(query.as_ref()).map(drop)).map(|()| cursor)
     }
 
-    /// Reads a cursor that was stored, for these queries. See [`Self::follow`].
+    /// Reads a cursor that was stored, for these queries. See [`Self::follow`] and [`Self::check_stated`].
     pub fn resume(stored: &[u8], feed: &Feed, queries: &[impl AsRef<str>]) -> Result<Self, CursorError> {
-        Self::read(stored, feed)?.follow(queries)
+        let cursor = Self::read(stored, feed)?.follow(queries)?;
+        cursor.check_stated().map(|()| cursor)
     }
 
     /// Reads a cursor that was stored, with its queries numbered as they were then.
@@ -309,6 +310,8 @@ impl Cursor {
     }
 
     /// Fails if the first release has stored the place of a `SELECT *`, whose first window may be all new or mostly repeated.
+    ///
+    /// After [`Self::read`], call it before the cursor is stored again, which settles that doubt for good.
     pub fn check_stated(&self) -> Result<(), CursorError> {
         let is_doubtful =
             |it: &&Entry| it.is_unstated && it.meaning.plan.lists_trades && !it.place.has_passed_result();

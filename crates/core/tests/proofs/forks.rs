@@ -96,7 +96,8 @@ impl<'a> Follower<'a> {
 
     fn resume(&mut self, stored: &str) {
         self.recording.extend(self.user.verifier.take_recording());
-        self.cursor = Cursor::resume(stored.as_bytes(), &random::feed(), &[self.query]).unwrap();
+        self.cursor =
+            Cursor::read(stored.as_bytes(), &random::feed()).unwrap().follow(&[self.query]).unwrap();
         self.user = User::of(random::feed());
         self.user.subscribe(self.query, self.cursor.start(0, Start::Now));
     }
