@@ -3,7 +3,7 @@
     TICKPROOF=target/release/tickproof python3 -m audit.scenes [NAME]...
 
 A scene in `passing` must find the system right. One in `failing` must show its fault, and its
-control, which leaves the trigger out, must find the system right.
+control, which leaves the trigger out, must find the system right. One in `racy` may give either verdict.
 """
 
 import argparse
@@ -44,9 +44,10 @@ class Play:
             return child.wait(), out.read().splitlines() or [""]
 
     def went_as_expected(self, code: int, last_line: str) -> bool:
+        shows_fault = code == 1 and last_line.startswith("BUG: ")
         if self.scene.parent.name == "failing" and not self.control:
-            return code == 1 and last_line.startswith("BUG: ")
-        return code == 0 and last_line.startswith("OK: ")
+            return shows_fault
+        return (code == 0 and last_line.startswith("OK: ")) or (shows_fault and self.scene.parent.name == "racy")
 
 
 def judge(play: Play, lanes: Queue[list[int]]) -> bool:

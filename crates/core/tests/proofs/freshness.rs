@@ -282,6 +282,20 @@ fn a_step_that_outlasts_the_bound_turns_stale_only_when_its_result_is_overdue() 
 }
 
 #[test]
+#[should_panic = "stale with no result due"]
+fn known_issue_a_long_step_is_not_stale_after_four_minutes_without_a_nonce() {
+    let mut exchange = Exchange::new(10);
+    let mut user = User::timed(&mut exchange);
+    let query = user.subscribe_at(&format!("{COUNT} EVERY 1h"), 10);
+    user.hear(&exchange, query, 10);
+    assert_eq!(user.told(), "10");
+    user.now = end(10) + 235 * SECOND;
+    assert_eq!(user.told(), "");
+    user.now = end(10) + 245 * SECOND;
+    assert!(user.told() != "stale", "stale with no result due");
+}
+
+#[test]
 #[should_panic = "marked fresh"]
 fn known_issue_an_old_result_is_fresh_if_every_clock_paused_and_the_relay_is_as_late() {
     let mut exchange = Exchange::new(10);
