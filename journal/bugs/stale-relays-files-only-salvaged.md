@@ -16,4 +16,4 @@
 - **It broke the step back.** The leader takes a stale relay's files before it steps back to that relay. If the relay's head ended a page, that page's trades then passed for later ones, and the gap stayed.
   A test failed once under load for this. `doubts::histories::nor_if_the_other_relay_ends_with_a_page` failed without the fix, which counts only the pages after that head.
 - **It emptied `salvage`.** An independent model tester found trades that the members had taken, and that no query could prove across the gap. They were thus harder to read than before. `recover` now copies them to `salvage` too, by one new order.
-  The first test above failed without that. Members remember those pages only until they restart.
+  The first test above failed without that. Members remembered those pages [only until they restarted](restart-empties-salvage.md).

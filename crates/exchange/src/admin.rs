@@ -128,8 +128,8 @@ pub(crate) enum Order {
     Revocations,
     /// Has the node keep all its files until the archive at this address says what it lacks. Answered by the status.
     AwaitArchive(String),
-    /// Answered by the node's [`salvage::from_gaps`].
-    FromGaps,
+    /// Answered by the node's [`Taken`](crate::sealer::Taken) files.
+    Taken,
 }
 
 /// Sent as the value inside, since the asker knows its type.
@@ -151,7 +151,7 @@ pub(crate) enum Answer {
     OwnRelaysRecord(OwnRelays),
     RelaysAgree(bool),
     LeftPages(Vec<Vec<Bytes>>),
-    FromGaps(FileSet),
+    Taken(FileSet),
     Place(EntryId),
     Revocations(Vec<Revocation>),
 }
@@ -304,7 +304,7 @@ pub(crate) async fn obey(shared: &Shared, order: Order) -> Result<Answer> {
             return Ok(Answer::OwnRelaysRecord(recovery.relays.own()));
         }
         Order::LeftPages => return Ok(Answer::LeftPages(salvage::left_pages(recovery))),
-        Order::FromGaps => return Ok(Answer::FromGaps(salvage::from_gaps(recovery))),
+        Order::Taken => return Ok(Answer::Taken(recovery.taken.lock().clone())),
         Order::Remind(reminder) => reminder.apply(recovery),
         Order::AwaitArchive(address) => keep_all_for(&shared.outlet, address).await?,
         Order::CommitPlace => return Ok(Answer::Place(shared.consensus.commit_place().await?.into())),

@@ -65,6 +65,13 @@ impl FileSet {
         self.describe(feed) + if cuts_off { ", so queries of earlier times may be refused too" } else { "" }
     }
 
+    /// The trades files before the last of this gap's summaries, through which their proofs may pass.
+    pub(crate) fn trades_before(&self) -> Self {
+        let mut before = Self::default();
+        before.insert_pages(Kind::Trades, 0..self.summaries.last().map_or(0, |pages| pages.end));
+        before
+    }
+
     pub(crate) fn contains(&self, id: FileId) -> bool {
         [&self.summaries, &self.trades][id.kind as usize].contains(&id.page)
     }

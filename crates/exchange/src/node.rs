@@ -108,7 +108,7 @@ impl Node {
             retentions: Retentions::new(file.retention_s),
             left: Arc::default(),
             left_pages: Arc::default(),
-            from_gaps: Default::default(),
+            taken: Arc::default(),
             false_files: Default::default(),
             files_came: Default::default(),
             cold_start: Mutex::new(history_guard::HEARING.into()),
@@ -146,6 +146,7 @@ impl Node {
             outlet: shared.outlet.clone(),
             left: shared.recovery.left.clone(),
             left_pages: shared.recovery.left_pages.clone(),
+            taken: shared.recovery.taken.clone(),
             host: options.host,
             on_view: options.on_view,
         };

@@ -9,12 +9,13 @@ use parking_lot::Mutex;
 use rayon::ThreadPoolBuilder;
 use tickproof_core::{Amendment, Digest, Epoch, Feed, Format, Keyring, Nonce, Signer};
 use tickproof_forest::{
-    Batch, Body, Checkpoint, Forest, Location, PAGE_EPOCHS, Retention, SignedEpoch, View,
+    Batch, Body, Checkpoint, Forest, Kind, Location, PAGE_EPOCHS, Retention, SignedEpoch, View,
 };
 use tokio::sync::{mpsc, oneshot, watch};
 
 use crate::agreement::Agreement;
 use crate::builder::{Builder, Built, Contents};
+use crate::file_set::FileSet;
 use crate::halt::Halt;
 use crate::host::{Host, RealHost};
 use crate::outlet::Outlet;
@@ -35,6 +36,10 @@ pub(crate) type Left = Mutex<Option<Arc<View>>>;
 
 /// The signed epochs of each open page from which it has leapt so. No file holds them, so they may have no other copy.
 pub(crate) type LeftPages = Mutex<Vec<Vec<Arc<SignedEpoch>>>>;
+
+/// The trades files that a recovery has set out to take from relays. A restart finds those of each leap again, since it
+/// applies the same entries of the log.
+pub(crate) type Taken = Mutex<FileSet>;
 
 /// A committed epoch that takes no more trades.
 pub(crate) struct ClosedEpoch {
@@ -101,6 +106,7 @@ pub(crate) struct Surroundings {
     pub(crate) outlet: Arc<Outlet>,
     pub(crate) left: Arc<Left>,
     pub(crate) left_pages: Arc<LeftPages>,
+    pub(crate) taken: Arc<Taken>,
     pub(crate) host: Arc<dyn Host>,
     pub(crate) on_view: Box<dyn Fn(&View) + Send>,
 }
@@ -372,8 +378,8 @@ impl<'a> Worker<'a> {
         let Surroundings { feed, location, retention, .. } = around;
         let keyring = &mut Keyring::new(*feed, 0);
         forest.as_ref().map(Forest::flush).transpose()?;
-        if let Some(forest) = forest.as_ref().filter(|_| place.origin == Origin::Relay) {
-            let view = forest.view();
+        let left = forest.as_ref().filter(|_| place.origin == Origin::Relay).map(Forest::view);
+        if let Some(view) = left.clone() {
             let open = view.end().0 / PAGE_EPOCHS * PAGE_EPOCHS..view.end().0;
             around.left_pages.lock().push(open.map_while(|epoch| view.epoch(Epoch(epoch)).ok()).collect());
             around.left.lock().get_or_insert(view);
@@ -399,6 +405,10 @@ impl<'a> Worker<'a> {
         unproven_files::take_over(&location.dir, forest.archive())?;
         place.epochs.into_iter().try_for_each(|epoch| forest.follow(epoch, keyring).map(drop))?;
         let view = forest.view();
+        if let Some(left) = left {
+            let first = left.parts_from(&view).unwrap_or(left.end());
+            around.taken.lock().insert_pages(Kind::Trades, first.0 / PAGE_EPOCHS..view.end().0 / PAGE_EPOCHS);
+        }
         let builder = Builder::start(&view, around.agreement.clone(), halt.clone())?;
         let ((unsigned, built, held_back), resumed) = (Default::default(), view.tip().stint().resumed());
         let worker = Self { around, halt, forest, builder, unsigned, built, resumed, held_back };

@@ -3,6 +3,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{File, TryLockError};
+use std::iter::zip;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
@@ -60,7 +61,7 @@ pub struct Recovered {
     pub revoked: Vec<String>,
     /// The history files that no member holds.
     pub gap: FileSet,
-    /// The signed trades from that gap which relays held, and which nothing proves.
+    /// The signed trades that relays held from that gap or before it, and that no query may be able to prove.
     pub salvaged: Vec<Salvaged>,
 }
 
@@ -237,13 +238,13 @@ impl Run<'_> {
         join_all(Vec::from_iter(running.map(ask))).await.into_iter().collect()
     }
 
-    /// Copies what relays hold of the files that no member has, and returns those files.
+    /// Copies what relays hold of the files that no member has, and returns those files. Also copies what the members have
+    /// taken from before them.
     async fn salvage(&mut self, answers: &BTreeMap<NodeId, Answer>) -> Result<FileSet> {
-        let mut inventories = Vec::new();
-        for answer in answers.values() {
-            if answer.progress.stage != Stage::Starting {
-                inventories.push(self.operator.inventory(&answer.address).await?);
-            }
+        let started = answers.values().filter(|it| it.progress.stage != Stage::Starting);
+        let (addresses, mut inventories) = (Vec::from_iter(started.map(|it| &it.address)), Vec::new());
+        for address in &addresses {
+            inventories.push(self.operator.inventory(address).await?);
         }
         let gap =
             inventories.iter().map(|it| it.gap(&inventories)).max_by_key(FileSet::len).unwrap_or_default();
@@ -255,10 +256,17 @@ impl Run<'_> {
             )?;
             self.salvage.keep_left(&answer.address, pages)?;
         }
-        let taken = self.operator.ask_each::<FileSet>(&Order::FromGaps, |_| !gap.is_empty()).await;
-        let wanted = taken.iter().fold(gap.clone(), |all, more| all.with(more));
         let relays = answers.values().flat_map(|it| it.progress.relays.clone()).collect();
-        self.salvage.copy(&wanted, &relays).await.map(|()| gap)
+        self.salvage.copy(&gap, &relays).await?;
+        let cut_off = gap.trades_before();
+        for (address, inventory) in zip(addresses, &inventories).filter(|_| !cut_off.is_empty()) {
+            let mut member = self.operator.link(address);
+            let taken: FileSet = member.ask(&Order::Taken).await?;
+            self.salvage
+                .copy_held(address, &mut member, &taken.within(&inventory.held).within(&cut_off))
+                .await?;
+        }
+        Ok(gap)
     }
 
     async fn start_timeline(&mut self, leader: &Answer, answers: &BTreeMap<NodeId, Answer>) -> Result<()> {

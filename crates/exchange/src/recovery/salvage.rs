@@ -2,6 +2,7 @@
 //!
 //! No head of the present history proves them. They bear a signature, but so would those of a history that was given up,
 //! or of a stolen key. So members take [only some](super::stale_relays), and every distinct version is kept for a person to judge.
+//! What the members have taken from before a gap is copied too, since no query may be able to prove it.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
@@ -9,7 +10,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
 use futures_util::{StreamExt, stream};
 use parking_lot::Mutex;
@@ -24,6 +25,7 @@ use tokio::task::spawn_blocking;
 
 use crate::consensus::{unwrap, wrap};
 use crate::file_set::FileSet;
+use crate::holding::{Holder, Holding};
 use crate::recovery::relay_files::ASKED_AT_ONCE;
 use crate::recovery::state::Recovery;
 
@@ -57,6 +59,8 @@ pub(crate) struct Salvage {
     dir: PathBuf,
     most_bytes: u64,
     accounts: BTreeMap<String, Account>,
+    /// The files that have been copied from the members.
+    from_members: FileSet,
     files: Mutex<BTreeMap<PathBuf, Salvaged>>,
     /// One line for each relay that is being asked.
     pub(crate) doing: Arc<Mutex<BTreeSet<String>>>,
@@ -69,6 +73,7 @@ impl Salvage {
             dir,
             most_bytes,
             accounts: BTreeMap::new(),
+            from_members: FileSet::default(),
             files: Mutex::default(),
             doing: Arc::default(),
         }
@@ -141,6 +146,30 @@ impl Salvage {
             .map(drop)
     }
 
+    /// Copies these trades files from the member at `address`, unless they have been copied. They count against no relay.
+    pub(crate) async fn copy_held(
+        &mut self,
+        address: &str,
+        member: &mut impl Holder,
+        files: &FileSet,
+    ) -> Result<()> {
+        let doing = format!("copying trades from the member at {address} into {}", self.dir.display());
+        let (feed, lines) = (self.feed, self.doing.clone());
+        let copy = async {
+            for id in files.without(&self.from_members).newest_first() {
+                lines.lock().insert(doing.clone());
+                let Holding::Has(file) = member.holding(id).await? else { bail!("it no longer has {id}") };
+                let epochs = spawn_blocking(move || SignedEpoch::in_trades_file(&feed, &file[..])).await??;
+                self.keep(address, id.page, &epochs)?;
+                self.from_members.insert(id);
+            }
+            Ok(())
+        };
+        let outcome = copy.await;
+        lines.lock().remove(&doing);
+        outcome.context(doing)
+    }
+
     /// Stores what [`left_pages`] has given at the member with this address.
     pub(crate) fn keep_left(&self, member: &str, pages: Vec<Vec<Bytes>>) -> Result<()> {
         for page in pages {
@@ -194,14 +223,6 @@ pub(crate) fn left_pages(node: &Recovery) -> Vec<Vec<Bytes>> {
     let mut pages = node.left_pages.lock().clone();
     pages.retain(|page| page.last().is_some_and(is_lost));
     pages.iter().map(|page| page.iter().map(|epoch| epoch.to_bytes().into()).collect()).collect()
-}
-
-/// The trades that this member has taken from within a gap, and that still lie before one. No query may be able to prove
-/// them, so the operator gets a copy too.
-pub(crate) fn from_gaps(node: &Recovery) -> FileSet {
-    let missing = node.outlet.view().map(|view| view.archive().missing_runs(&view)).unwrap_or_default();
-    let end = missing.iter().rfind(|run| run.start.kind == Kind::Page).map_or(0, |run| run.end.page);
-    node.from_gaps.lock().newest_first().filter(|id| id.page < end).collect()
 }
 
 fn write(dir: &Path, path: &Path, bytes: &[u8]) -> std::io::Result<()> {

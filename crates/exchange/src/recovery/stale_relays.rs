@@ -105,7 +105,8 @@ async fn take(
         return Ok(false);
     };
     let first = view.archive().missing_runs(view).get(&id).map_or(id.page, |run| run.start.page);
-    node.from_gaps.lock().insert_pages(Kind::Trades, first..id.page + 1);
+    // The gap may be older than this recovery's leaps.
+    node.taken.lock().insert_pages(Kind::Trades, first..id.page + 1);
     let view = view.clone();
     in_turn(node, move || {
         view.archive().vet(&stale, id, unpacking(&packed)?)?;

@@ -16,7 +16,7 @@ use crate::outlet::Outlet;
 use crate::peer::Dialer;
 use crate::recovery::known_relays::KnownRelays;
 use crate::recovery::retentions::Retentions;
-use crate::sealer::{Left, LeftPages};
+use crate::sealer::{Left, LeftPages, Taken};
 use crate::vault::Vault;
 
 pub(crate) struct Recovery {
@@ -33,8 +33,7 @@ pub(crate) struct Recovery {
     pub(crate) retentions: Retentions,
     pub(crate) left: Arc<Left>,
     pub(crate) left_pages: Arc<LeftPages>,
-    /// The trades that it has [taken](crate::recovery::stale_relays) from within a gap.
-    pub(crate) from_gaps: Mutex<FileSet>,
+    pub(crate) taken: Arc<Taken>,
     /// The files of which each relay has a copy that this head contradicts.
     pub(crate) false_files: Mutex<BTreeMap<(String, [u8; 32]), FileSet>>,
     /// Signals a file of history that has come or gone without the feed's filler.

@@ -4,6 +4,7 @@ use std::sync::atomic::Ordering;
 use std::thread;
 use std::time::Duration;
 
+use tickproof_exchange::{Recovered, Salvaged, salvaged_trades};
 use tickproof_feed::inspect;
 use tickproof_feed::wire::Lack;
 use tickproof_forest::{FileId, Kind, PAGE_EPOCHS};
@@ -105,6 +106,50 @@ fn the_trades_of_that_page_are_salvaged() {
 #[ignore = "long"]
 fn files_that_it_has_handed_over_stay_although_that_leaves_a_gap() {
     let (mut scene, _behind) = with_a_relay_behind(false);
+    let earlier = give_up_after_the_last_file(&mut scene);
+    assert_eq!(scene.cluster.recovered().unwrap().trades, 15);
+    let has_them = |id| scene.cluster.history(id).contains_key(&earlier);
+    assert!(ALL.into_iter().any(has_them), "the gap has cut off what the other relay holds");
+}
+
+#[test]
+#[ignore = "long"]
+fn the_trades_from_before_that_gap_are_salvaged_although_the_members_restart() {
+    salvage_after_a_restart(false);
+}
+
+/// The log takes those back by a step of their own.
+#[test]
+#[ignore = "long"]
+fn so_are_those_of_an_own_relay() {
+    salvage_after_a_restart(true);
+}
+
+/// By then only the members hold them.
+fn salvage_after_a_restart(is_own: bool) {
+    let (mut scene, behind) = with_a_relay_behind(is_own);
+    let (file, folder) = (scene.cluster.feed_file(), scene.cluster.dir.path().join("salvage"));
+    // A file in the folder's place keeps `recover` from ending.
+    std::fs::write(&folder, "").unwrap();
+    give_up_after_the_last_file(&mut scene);
+    let cluster = &mut scene.cluster;
+    ALL.into_iter().for_each(|id| cluster.wait_for_reason(id, "holds all that the relays hand over"));
+    cluster.recovery.lock().take();
+    drop(behind);
+    cluster.kill(&ALL);
+    start_all(cluster);
+    std::fs::remove_file(&folder).unwrap();
+    cluster.recover(&[&scene.relay.listed, &file.relays[0]]);
+    let Recovered { gap, salvaged, .. } = cluster.recovered().unwrap();
+    assert!(!gap.is_empty());
+    let read = |it: &Salvaged| salvaged_trades(&file.feed, &std::fs::read(&it.path).unwrap()).unwrap().0;
+    let numbers = Vec::from_iter(salvaged.iter().flat_map(read).map(|trade| trade.seq.0));
+    assert!(numbers.ends_with(&[6, 7, 8, 9, 10]), "`salvage` has {numbers:?}");
+}
+
+/// Restores the members, and gives the scene's relay up once they have its last trades and not the page before. Returns the
+/// file of the other relay's last trades.
+fn give_up_after_the_last_file(scene: &mut Scene) -> FileId {
     let page = scene.cluster.witness.lock().trades[&15].0 / PAGE_EPOCHS;
     let [trades, before] =
         [(Kind::Trades, page), (Kind::Page, page - 1)].map(|(kind, page)| FileId { kind, page });
@@ -118,10 +163,7 @@ fn files_that_it_has_handed_over_stay_although_that_leaves_a_gap() {
     eventually("its last trades have come", || ALL.into_iter().all(has_them).then_some(()));
     scene.stop_relay();
     scene.cluster.recover(&[&scene.relay.listed]);
-    assert_eq!(scene.cluster.recovered().unwrap().trades, 15);
-    let earlier = FileId { page: scene.cluster.witness.lock().trades[&10].0 / PAGE_EPOCHS, ..trades };
-    let has_them = |id| scene.cluster.history(id).contains_key(&earlier);
-    assert!(ALL.into_iter().any(has_them), "the gap has cut off what the other relay holds");
+    FileId { page: scene.cluster.witness.lock().trades[&10].0 / PAGE_EPOCHS, ..trades }
 }
 
 fn give_up_after_the_newest_page(mut scene: Scene, meanwhile: impl FnOnce(&mut Cluster)) {

@@ -80,6 +80,24 @@ fn a_listed_relay_tells_rolled_back_members_of_a_later_own_relay() {
     assert_held(&cluster, &format!("no answer from {own}."));
 }
 
+/// The relay that has confirmed the trades is down, and its address leads to one that is behind.
+#[test]
+#[ignore = "long"]
+#[should_panic(expected = "they sign")]
+fn known_issue_a_load_balancer_hides_no_relay_that_is_down() {
+    let (mut cluster, confirming) = running();
+    let view = cluster.witness.lock().wanted.take().unwrap().1.unwrap();
+    take_images(&mut cluster);
+    cluster.stream("acknowledged").publish(5);
+    cluster.kill(&ALL);
+    drop(confirming);
+    let listed = &cluster.feed_file().relays[0];
+    let _behind = stuck_relay(&cluster, listed, view);
+    ALL.into_iter().for_each(|id| put_back(&cluster, id));
+    start_all(&mut cluster);
+    assert_held(&cluster, &format!("no answer from {listed}."));
+}
+
 /// Every call to the listed address reaches the relay that is behind.
 #[test]
 #[ignore = "long"]
