@@ -324,16 +324,21 @@ fn rotate_after_two_replacements(down: Option<NodeId>) {
 fn a_backup_passes_over_a_member_whose_reads_hang() {
     let mut cluster = Cluster::start(3);
     cluster.stream("before").publish(5);
-    cluster.wait_for_compaction();
-    // It is asked first, and after a restart it writes to other packs.
+    // It is asked first.
     let [_, first, _] = cluster.roles();
-    cluster.kill(&[first]);
+    let snapshot = || std::fs::read(cluster.data_dir(first).join("raft/snapshot")).unwrap();
+    let earlier = snapshot();
+    cluster.wait_for_compaction();
+    eventually("its snapshot has the first page", || (snapshot() != earlier).then_some(()));
+    // A start moves the later pages to another pack. As none of them is torn, nothing writes to the first pack after that.
+    cluster.crash(first);
     cluster.restart(first);
     cluster.wait_until_all_serve();
-    let (pack, aside) =
-        (cluster.data_dir(first).join("forest/000000000000.trades-0.pack"), cluster.dir.path().join("aside"));
-    std::fs::rename(&pack, &aside).unwrap();
-    assert!(std::process::Command::new("mkfifo").arg(&pack).status().unwrap().success());
+    let pack = cluster.data_dir(first).join("forest/000000000000.trades-0.pack");
+    let [aside, pipe] = ["aside", "pipe"].map(|name| cluster.dir.path().join(name));
+    assert!(std::process::Command::new("mkfifo").arg(&pipe).status().unwrap().success());
+    // If it found the pack missing, it would fetch those files anew and delete the pipe.
+    std::fs::hard_link(&pack, &aside).and_then(|()| std::fs::rename(&pipe, &pack)).unwrap();
 
     let (operator, backup) = (cluster.operator(), cluster.dir.path().join("backup"));
     let copied = cluster.runtime.block_on(async { timeout(PATIENCE, operator.backup(&backup)).await });

@@ -167,8 +167,10 @@ async fn slow_answer<T>(takes: Duration, read: impl AsyncFnOnce(&mut TcpStream) 
     let id = FileId { kind: Kind::Trades, page: 0 };
     // Opening a pipe takes until it has a writer.
     let (pack, _) = exchange.view().archive().place(id).unwrap();
-    fs::remove_file(&pack).unwrap();
-    assert!(Command::new("mkfifo").arg(&pack).status().unwrap().success());
+    let pipe = pack.with_extension("pipe");
+    assert!(Command::new("mkfifo").arg(&pipe).status().unwrap().success());
+    // If the scrub found the pack missing, the call would be answered at once.
+    fs::rename(&pipe, &pack).unwrap();
     let mut socket =
         wire::connect(&exchange.file.upstreams[0], (exchange.file.feed.id, 0), false, None).await.unwrap();
     wire::write_frame(&mut socket, &Request::File(id).frame()).await.unwrap();
