@@ -4,10 +4,6 @@ use pyo3::prelude::*;
 use pyo3::types::{PyFloat, PyInt, PyString};
 use rustc_hash::FxHashMap;
 
-/// A `float32` that needs more decimals than this to be shown, and yet equals a number that the feed can carry, is a price in
-/// fractions such as 256ths. No decimal of the six digits that a `float32` keeps becomes one of those.
-const SHOWN_DECIMALS: usize = 4;
-
 /// The decimals that the feed can carry.
 const DECIMALS: usize = 9;
 
@@ -75,16 +71,14 @@ impl Floats {
     }
 }
 
-/// Whether a `float32` that equals so many `billionths` shows as another number, of few decimals.
+/// Whether a `float32` that equals so many `billionths` shows as another number.
 fn shows_otherwise(narrow: f32, billionths: u64) -> bool {
     // A number of up to seven digits is the shortest form of the `float32` that it equals.
     let surplus_digits = billionths.checked_ilog10().unwrap_or(0).saturating_sub(6);
     if billionths.is_multiple_of(10_u64.pow(surplus_digits)) {
         return false;
     }
-    let shown = narrow.to_string();
-    shown.parse() != Ok(f64::from(narrow))
-        && shown.split_once('.').is_none_or(|(_, decimals)| decimals.len() <= SHOWN_DECIMALS)
+    narrow.to_string().parse() != Ok(f64::from(narrow))
 }
 
 /// The value of a float, or of Arrow's `float32` scalar, which shows its widened digits.

@@ -45,7 +45,7 @@ def test_a_boolean_is_no_kind_and_no_ref(network: Network) -> None:
 
 
 def test_a_widened_float32_is_refused_even_among_other_floats(publisher: Publisher) -> None:
-    for price in (9101.1, 65432.12, 100000.12, 500000.1, 999999.1, 200.5039):
+    for price in (9101.1, 65432.12, 100000.12, 500000.1, 999999.1, 200.5039, 99.50391, 110.50781):
         wide = pandas.DataFrame({"symbol": ["MR3"], "price": price, "qty": 2})
         frame = wide.astype({"price": "float32"})
         sources: list[Any] = [frame.to_dict("records"), pandas.concat([wide, frame])]
@@ -57,13 +57,20 @@ def test_a_widened_float32_is_refused_even_among_other_floats(publisher: Publish
         publisher.amend([row])
 
 
-def test_a_price_in_256ths_is_signed_as_it_is(network: Network, publisher: Publisher) -> None:
-    prices = [ticks / 256 for ticks in range(90 * 256, 128 * 256, 7)]
-    publisher.send([("MR7", 110.50390625, 1)])
-    publisher.send(pandas.DataFrame({"symbol": "MR7", "price": prices, "qty": 1}))
+def test_a_price_in_fractions_passes_as_a_float_unless_it_has_two_readings(
+    network: Network, publisher: Publisher
+) -> None:
+    plain = [100.5, 101.25, 99.125, *(ticks / 64 for ticks in range(90 * 64, 128 * 64, 7))]
+    fine = [ticks / 256 for ticks in range(90 * 256, 128 * 256, 7)]
+    publisher.send(pandas.DataFrame({"symbol": "MR7", "price": plain, "qty": 1}))
+    frame = pandas.DataFrame({"symbol": "MR7", "price": fine, "qty": 1})
+    with pytest.raises(ValueError, match="as text or as a Decimal"):
+        publisher.send(frame)
+    publisher.send(frame.astype({"price": str}))
+    publisher.send([("MR7", Decimal("110.50390625"), 1)])
     publisher.flush()
     signed = [Decimal(price) for price, *_ in published(network, "MR7")]
-    assert signed == [Decimal(price) for price in (110.50390625, *prices)]
+    assert signed == [Decimal(price) for price in (*plain, *fine, 110.50390625)]
 
 
 def test_a_float_that_equals_a_float32_by_chance_is_known_by_its_column(
@@ -85,12 +92,18 @@ def test_it_needs_no_other_float(publisher: Publisher) -> None:
     publisher.send([("MR9", 999999.125, 1)])
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a price in 256ths is the same float")
 def test_a_widened_float32_of_five_decimals_is_never_taken_for_256ths(publisher: Publisher) -> None:
     frame = pandas.DataFrame({"symbol": ["MR9"], "price": 99.50391, "qty": 1}).astype({"price": "float32"})
     rows: Any = frame.to_dict("records")
     with pytest.raises(ValueError, match="widened"):
         publisher.send(rows)
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="it looks like the symbol's own floats")
+def test_nor_does_a_widened_float32_pass_beside_a_float_of_as_many_decimals(publisher: Publisher) -> None:
+    widened = pandas.Series([999999.1], dtype="float32").item()
+    with pytest.raises(ValueError, match="widened"):
+        publisher.send([("MR15", 999999.123, 1), ("MR15", widened, 1)])
 
 
 def test_a_trade_that_sums_the_rows_above_it_is_known_by_its_symbol(publisher: Publisher) -> None:

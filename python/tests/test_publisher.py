@@ -138,7 +138,9 @@ def test_a_narrow_float_with_two_readings_is_refused(network: Network) -> None:
             with pytest.raises(ValueError, match=r"may be 110\.50781 or 110\.5078125"):
                 publisher.send(rows)
         publisher.send(frame.astype({"price": str}))
-        publisher.send(frame.astype({"price": "float64"}))
+        with pytest.raises(ValueError, match=r"may be 110\.50781, widened"):
+            publisher.send(frame.astype({"price": "float64"}))
+        publisher.send(frame.astype({"price": "float64"}).astype({"price": str}))
     assert [price for price, *_ in published(network, "PY6")] == ["110.50781", "110.5078125"]
 
 
