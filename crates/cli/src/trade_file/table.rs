@@ -23,6 +23,8 @@ pub struct Table {
     width: Option<usize>,
     /// The lengths of the fields in the first row, or in the second while the first is being judged.
     lengths: Vec<usize>,
+    /// Whether a row so far has ended with a NUL and then a line end.
+    has_padded_ends: bool,
     /// Whether the text ended within the last row.
     pub is_unended: bool,
     pub learnt: Learnt,
@@ -54,6 +56,7 @@ impl Table {
             header,
             width: None,
             lengths: Vec::new(),
+            has_padded_ends: false,
             is_unended: false,
             learnt: Learnt { notation, has_own_surplus: !layout.has_header(), unended: None },
             undecided: false,
@@ -121,6 +124,13 @@ impl Table {
 
     /// Whether the record has NULs that the width of their column does not explain. The first row is held against the next.
     fn has_hole(&mut self, is_ended: bool) -> Result<bool> {
+        if self.record.fields().last().is_some_and(|field| field.ends_with(&[0])) {
+            // Zeros that run to the text's end can have any length, so an equal width alone may be chance.
+            if self.is_unended && !self.has_padded_ends {
+                return Ok(true);
+            }
+            self.has_padded_ends = true;
+        }
         let doubtful = Vec::from_iter(damage::doubtful_fields(&self.record, is_ended));
         let mut line = Vec::new();
         if !doubtful.is_empty() && self.width.is_none() && self.lines.next(&mut line)? {

@@ -63,6 +63,20 @@ fn nuls_that_fill_a_column_of_fixed_width_are_padding() {
     }
 }
 
+/// A power cut can leave a file at its full size, with zeros from any byte on.
+#[test]
+fn zeros_at_a_file_s_end_are_padding_only_in_a_column_that_has_had_some() {
+    let first = "symbol,price,qty,note\nTIN,1,2,late report\n";
+    for (kept, lost) in [("TIN,3,4,Bu", "sted now\n"), ("TIN,3,4,x", "\nTIN,5,6,\n")] {
+        for flags in [&[][..], &["--finished"]] {
+            assert_refused(format!("{first}{kept}{}", "\0".repeat(lost.len())), flags, "line 3: it has NUL");
+        }
+    }
+    assert_refused("price,qty,symbol\n1,2,GOLD\n1,2,GO\0\0", &["--finished"], "line 3: it has NUL");
+    let padded = read("price,qty,symbol\n1,2,GOLD\n1,2,TIN\0\n1,2,GO\0\0", &["--finished"]);
+    assert_eq!(padded.unwrap(), "GOLD,1,2,,\nTIN,1,2,,\nGO,1,2,,\n");
+}
+
 #[test]
 fn rows_behind_unknown_line_ends_are_not_taken_for_columns() {
     let rows = "TIN,1,2,a\nTIN,3,4,b\n";
