@@ -32,6 +32,14 @@ fn with_a_named_stream() -> Network {
     network
 }
 
+/// As release 0.4.0 recorded the text of [`PIPE`]. Exchanges store these checksums, so they must not change.
+fn record_text(network: &Network, checksums: &[u32]) {
+    let beginnings = [Beginning::new(checksums), Beginning::default()];
+    let file = PublisherFile::load(&network.publisher_path()).unwrap();
+    let recording = survey_source(&file, &[], Source { beginnings, stream: Some(PIPE.into()) });
+    tokio::runtime::Runtime::new().unwrap().block_on(recording).unwrap();
+}
+
 #[test]
 #[ignore = "long"]
 fn no_form_of_an_unnamed_input_is_published_again_under_a_name() {
@@ -44,11 +52,7 @@ fn no_form_of_an_unnamed_input_is_published_again_under_a_name() {
     packed.write_all(text.as_bytes()).unwrap();
     packed.finish().unwrap();
     pipe(&network, &["--stream", PIPE], &text).succeeds();
-    // As release 0.4.0 recorded the text. Exchanges store this checksum, so it must not change.
-    let beginnings = [Beginning::new(&[crc32fast::hash(b"TIN,0,1,A-0,")]), Beginning::default()];
-    let file = PublisherFile::load(&network.publisher_path()).unwrap();
-    let recording = survey_source(&file, &[], Source { beginnings, stream: Some(PIPE.into()) });
-    tokio::runtime::Runtime::new().unwrap().block_on(recording).unwrap();
+    record_text(&network, &[crc32fast::hash(b"TIN,0,1,A-0,")]);
 
     for flags in [&[][..], &["--resume"], &["--resume", "--new-trades"], &["--price-scale", "2"]] {
         let flags = [&["--stream", "day"], flags].concat();
@@ -59,6 +63,33 @@ fn no_form_of_an_unnamed_input_is_published_again_under_a_name() {
     }
     publish(&network, &["--stream", PIPE, "--resume", "grown.csv"]).succeeds();
     check_count(&network, 21);
+}
+
+#[test]
+fn an_unnamed_input_is_known_by_its_text_in_any_encoding_and_with_its_last_note_cut() {
+    let network = with_a_named_stream();
+    let text = "symbol,price,qty,ref,note\nTIN,1,1,é1,first\nTIN,2,1,é2,second\n";
+    pipe(&network, &["--stream", PIPE], text).succeeds();
+    let recorded = ["TIN,1,1,first,", "TIN,1,1,first,TIN,2,1,second,"];
+    record_text(&network, &recorded.map(|text| crc32fast::hash(text.as_bytes())));
+    for text in [text, text.strip_suffix("ond\n").unwrap()] {
+        write(&network, "day.csv", text);
+        for flags in [["--columns", "ref="], ["--encoding", "windows-1252"]] {
+            let args = [&["--stream", "day", "day.csv"][..], &flags].concat();
+            assert_eq!(offered(publish(&network, &args)), PIPE);
+        }
+    }
+    check_count(&network, 3);
+}
+
+#[test]
+fn a_day_that_has_only_its_first_trade_in_common_with_an_unnamed_one_is_new() {
+    let network = with_a_named_stream();
+    for (name, rows) in [(PIPE, "TIN,2,1\nTIN,3,1\n"), ("day", "TIN,5,1\n")] {
+        write(&network, "day.csv", &format!("symbol,price,qty\nTIN,1,1\n{rows}"));
+        publish(&network, &["--stream", name, "day.csv"]).succeeds();
+    }
+    check_count(&network, 6);
 }
 
 #[test]
