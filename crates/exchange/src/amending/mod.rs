@@ -140,10 +140,7 @@ async fn judge(
     let mut judging = pin!(async {
         let (turn, basis) = (shared.amending.clone().lock_owned().await, Basis::of(shared).await?);
         let on_epoch = move || count.send_modify(|count| *count += 1);
-        let judged = spawn_blocking(move || {
-            let round = Round::judge(&basis, &rows, on_epoch);
-            round.iter().try_for_each(|round| basis.check(&round.records)).map(|()| (round, basis, turn))
-        });
+        let judged = spawn_blocking(move || basis.round(&rows, on_epoch).map(|round| (round, basis, turn)));
         judged.await.ok()
     });
     loop {

@@ -40,11 +40,17 @@ impl Basis {
         }
     }
 
-    /// Why no node could build these records into an epoch, if that is so.
-    pub(super) fn check(&self, records: &[Record]) -> Result<(), String> {
-        self.view.check_amendments(records).map_err(|error| {
+    /// Judges the rows, and refuses them if no node could build their records into an epoch.
+    pub(super) fn round(
+        &self,
+        rows: &[Amendment],
+        on_epoch: impl Fn(),
+    ) -> Result<Result<Round, Unavailable>, String> {
+        let round = Round::judge(self, rows, on_epoch);
+        round.iter().try_for_each(|round| self.view.check_amendments(&round.records)).map_err(|error| {
             format!("its history files do not fit its signed history ({error}), so it applied no more rows")
-        })
+        })?;
+        Ok(round)
     }
 
     /// Every amendment that was signed with the epoch `since` or later, or waits to be.
@@ -90,7 +96,7 @@ pub(super) struct Round {
 
 impl Round {
     /// Reads each epoch that has a trade to amend, once, and then calls `on_epoch`.
-    pub(super) fn judge(basis: &Basis, rows: &[Amendment], on_epoch: impl Fn()) -> Result<Self, Unavailable> {
+    fn judge(basis: &Basis, rows: &[Amendment], on_epoch: impl Fn()) -> Result<Self, Unavailable> {
         let mut by_trade = BTreeMap::<_, Vec<_>>::new();
         rows.iter().enumerate().for_each(|(index, row)| by_trade.entry(row.seq).or_default().push(index));
         let first = by_trade.range(Seq(1)..).next().map_or(Seq(u64::MAX), |(seq, _)| *seq);
@@ -186,4 +192,52 @@ fn open(
         restater.amend(amendment.seq, amendment.now, "");
     }
     Ok(Ok(Opened { restater, last }))
+}
+
+#[cfg(test)]
+mod tests {
+    use std::path::Path;
+
+    use tickproof_core::{Digest, Feed, Keyring, Price, PublicKey, Qty, RootKey, Side, Signer, Submission};
+    use tickproof_forest::{Batch, Forest, PAGE_EPOCHS, Retention};
+
+    use super::*;
+
+    fn feed() -> Feed {
+        Feed { id: Digest([2; 32]), root_key: RootKey::new(&[1; 32]).public(), genesis_ns: 0, epoch_ns: 100 }
+    }
+
+    /// Two pages, in which each epoch has one trade.
+    fn history(dir: &Path, symbol: &str) -> Arc<View> {
+        let delegation =
+            RootKey::new(&[1; 32]).delegate(&feed(), 1, PublicKey::of(&[3; 32]), Epoch(0), Epoch::MAX);
+        let signer = Signer::new(&[3; 32], delegation).unwrap();
+        let mut forest = Forest::create(dir.join(symbol), feed(), Retention::FOR_EVER).unwrap();
+        let trade = Submission { symbol, price: Price(1), qty: Qty(1), side: Side::Buy, reference: "" };
+        for epoch in (0..2 * PAGE_EPOCHS).map(Epoch) {
+            let mut batch = Batch::new(Seq(epoch.0 + 1));
+            batch.push(feed().start_ns(epoch), &trade);
+            forest.extend(batch.index(&feed(), epoch), Vec::new(), &signer).unwrap();
+        }
+        forest.flush().unwrap();
+        forest.view()
+    }
+
+    /// Once committed, such a record would stop every member at every replay.
+    #[test]
+    fn files_of_another_history_give_a_refusal_and_no_record() {
+        let dir = tempfile::tempdir().unwrap();
+        let signed = history(dir.path(), "TIN").checkpoint().unwrap();
+        drop(history(dir.path(), "LEAD"));
+        let records_from_files_of = |symbol: &str| {
+            let (files, keyring) = (dir.path().join(symbol), &mut Keyring::new(feed(), 0));
+            let view = Forest::restore(files, Retention::FOR_EVER, &signed, keyring).unwrap().view();
+            let basis = Basis { version: 0, open: view.end(), pending: Vec::new(), view };
+            let (symbol, id, was) = (symbol.into(), String::new(), (Price(1), Qty(1)));
+            let bust = Amendment { seq: Seq(1), symbol, was, now: None, id, was_time_ns: 0 };
+            basis.round(&[bust], || {}).map(|round| round.unwrap().records.len())
+        };
+        assert_eq!(records_from_files_of("TIN"), Ok(1));
+        assert!(records_from_files_of("LEAD").unwrap_err().contains("do not fit its signed history"));
+    }
 }
