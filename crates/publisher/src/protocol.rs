@@ -276,7 +276,7 @@ pub struct Update {
     /// After [`Reply::Waiting`], the numbers of the nodes that have left for good. The publisher believes them no more.
     #[serde(deserialize_with = "if_sent")]
     pub replaced: BTreeSet<u64>,
-    /// After [`Reply::Acks`], why the next row is not acknowledged although it is signed.
+    /// After [`Reply::Acks`], why the next row is not acknowledged although the leader has it.
     #[serde(deserialize_with = "if_sent")]
     pub held: Option<String>,
 }

@@ -1,7 +1,8 @@
 //! The leader's check of the rows that start a stream, for the repeats that the stream's name cannot show.
 
 use std::ops::Range;
-use std::time::{Duration, Instant};
+use std::sync::Arc;
+use std::time::Duration;
 
 use tickproof_core::{Epoch, Seq};
 use tickproof_forest::{Unavailable, View};
@@ -10,24 +11,16 @@ use tickproof_publisher::protocol::{Proposal, Rows};
 use tokio::task::spawn_blocking;
 use tokio::time::sleep;
 
+use crate::amending::gaps::Awaited;
 use crate::ledger::{IF_NEW, Starting, Unrecorded};
 use crate::replica::page_end;
 use crate::shared::Shared;
 
-/// How long the trades that a restore has taken back are searched, or their files awaited.
-const SEARCH_TIME: Duration = Duration::from_secs(20);
-
-/// The same for a publisher that was added since.
-const OTHERS_SEARCH_TIME: Duration = Duration::from_secs(3);
+pub(super) const SEARCHING: &str = "it leads, and is comparing the rows with the trades that a restore took back. If that outlasts \
+    the publisher's patience, raise patience_s in its file";
 
 /// The pause before a history file that is being fetched is tried again.
 const MENDING_TIME: Duration = Duration::from_millis(250);
-
-enum Search {
-    Found(Seq),
-    Absent,
-    TooLong,
-}
 
 /// Says beforehand why a run should not start its stream. `hashes` are the names that its input would have had with no `--stream`.
 pub(super) async fn consider(
@@ -60,22 +53,23 @@ pub(super) async fn check_unrecorded(
     let Unrecorded { epochs, is_own, is_first } = shared.ledger.lock().streams.unrecorded(publisher, stream);
     let Some(end) = epochs.iter().map(|epochs| epochs.end).max() else { return Ok(()) };
     shared.outlet.until_announced(Epoch(end.saturating_sub(1))).await;
-    let deadline = Instant::now() + if is_own { SEARCH_TIME } else { OTHERS_SEARCH_TIME };
+    // The search has no limit of its own. It ends when the publisher hangs up, which drops `wanted`.
+    let (wanted, mut awaited) = (Arc::new(()), Awaited::default());
     let obstacle = loop {
         let (view, epochs, first) =
             (shared.outlet.view().ok_or("it is stopping")?, epochs.clone(), first.clone());
-        let searched = spawn_blocking(move || search(&view, &epochs, &first, deadline)).await;
-        match searched.map_err(|error| error.to_string())? {
-            Ok(Search::Absent) => return Ok(()),
-            Ok(Search::Found(Seq(seq))) => {
+        let wanted = Arc::downgrade(&wanted);
+        let searched = spawn_blocking(move || search(&view, &epochs, &first, || wanted.strong_count() > 0));
+        match searched.await.map_err(|error| error.to_string())? {
+            Ok(None) => return Ok(()),
+            Ok(Some(Seq(seq))) => {
                 return Err(format!(
                     "the first row equals trade {seq}, whose stream's record was lost in a restore. Look at the feed's last \
                      trades, and give only the rows that it lacks. {IF_NEW}"
                 ));
             }
-            Ok(Search::TooLong) => break "they are too many".into(),
-            Err(Unavailable::Missing(_)) if Instant::now() < deadline => sleep(MENDING_TIME).await,
-            Err(unavailable) => break unavailable.to_string(),
+            Err(gone) if gone == Unavailable::Expired || awaited.is_in_gap(shared, gone).await => break gone,
+            Err(_) => sleep(MENDING_TIME).await,
         }
     };
     match is_own {
@@ -98,27 +92,27 @@ fn search(
     view: &View,
     unrecorded: &[Range<u64>],
     rows: &Rows,
-    deadline: Instant,
-) -> Result<Search, Unavailable> {
-    let mut outcome = Ok(Search::Absent);
+    is_wanted: impl Fn() -> bool,
+) -> Result<Option<Seq>, Unavailable> {
+    let mut outcome = Ok(None);
     let Some(Ok((kind, row))) = rows.trades().next() else { return outcome };
     for epochs in unrecorded {
         let mut next = Some(Epoch(epochs.start));
-        while let Some(epoch) = next.filter(|epoch| epoch.0 < epochs.end) {
+        while let Some(epoch) = next.filter(|epoch| epoch.0 < epochs.end && is_wanted()) {
             next = match view.epoch(epoch) {
                 Ok(signed) => match signed.body.find(kind, &row) {
-                    Some(seq) => return Ok(Search::Found(seq)),
+                    Some(seq) => return Ok(Some(seq)),
                     // Empty epochs are passed over where the files allow it.
                     None => view.epoch_of(Seq(signed.details.trade_count + 1)).unwrap_or(Some(epoch.next())),
                 },
                 Err(unavailable) => {
-                    outcome = outcome.and(Err(unavailable));
+                    // A missing file may yet come, so it counts for more than an expired one.
+                    if !matches!(outcome, Err(Unavailable::Missing(_))) {
+                        outcome = Err(unavailable);
+                    }
                     Some(page_end(epoch))
                 }
             };
-            if Instant::now() >= deadline {
-                return outcome.and(Ok(Search::TooLong));
-            }
         }
     }
     outcome

@@ -18,6 +18,7 @@ use tickproof_publisher::protocol::{
 use tickproof_publisher::{Beginning, TradeBatch};
 use tokio::time::{sleep, timeout};
 
+use self::first_rows::SEARCHING;
 use self::other_nodes::{LEADS, OtherNodes};
 use crate::command::{Command, Outcome};
 use crate::conversation::{End, keep_told, until_safe};
@@ -90,7 +91,8 @@ async fn converse(shared: &Shared, publisher: u64, link: &mut Link) -> Result<In
         let (next_row, evidence) = (rows + 1, Evidence { trail, last_seen_seq });
         link.outgoing.send(&Reply::Opened { next_row, fingerprint, evidence }).await?;
         drop(unanswered);
-        let reading = Mutex::new(Reading { next_row, arrived: None, busy_until: Instant::now() });
+        let reading =
+            Mutex::new(Reading { next_row, arrived: None, is_searching: false, busy_until: Instant::now() });
         let session = Session {
             shared,
             door: &door,
@@ -165,8 +167,7 @@ async fn answer_survey(
     let mut objection = None;
     if let (Ok(_), Some(proposal)) = (&survey, &proposal) {
         let admit = first_rows::consider(shared, publisher, &names, proposal);
-        let reason = "it leads, and is comparing the rows with the trades that a restore took back";
-        objection = keep_told(&mut link.outgoing, reason, admit).await?.err();
+        objection = keep_told(&mut link.outgoing, SEARCHING, admit).await?.err();
     }
     for stream in survey.as_mut().map(|survey| std::mem::take(&mut survey.streams)).unwrap_or_default() {
         link.outgoing.send(&Reply::Listed(stream)).await?;
@@ -250,6 +251,8 @@ struct Reading {
     next_row: u64,
     /// When the batch arrived that is waiting to be taken.
     arrived: Option<Instant>,
+    /// Whether it waits for [`first_rows::check_unrecorded`].
+    is_searching: bool,
     /// Runs ahead of the clock if batches wait for more than one part in [`Self::PARTS`] of the time.
     busy_until: Instant,
 }
@@ -310,7 +313,9 @@ impl Session<'_> {
             if first_row == 1 && checked.is_ok() && are_new != Some(true) {
                 let checking =
                     first_rows::check_unrecorded(shared, publisher, stream, &rows, are_new.is_some());
+                reading.lock().is_searching = true;
                 checked = checking.await.and(checked);
+                reading.lock().is_searching = false;
             }
             if checked.is_ok() {
                 pacer.admit(&rows).await;
@@ -375,7 +380,8 @@ impl Session<'_> {
             };
             row = acks.last().map_or(row, |ack| ack.end_row());
             let awaited = self.reading.lock().waits_for_line().zip(self.shared.consensus.trial());
-            let held = is_held.then(|| custody::reason(self.shared));
+            let searching = self.reading.lock().is_searching.then(|| SEARCHING.into());
+            let held = is_held.then(|| custody::reason(self.shared)).or(searching);
             outgoing
                 .send(&Update { reply: Reply::Acks(acks), awaited, held, replaced: Default::default() })
                 .await?;

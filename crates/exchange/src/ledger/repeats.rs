@@ -35,7 +35,7 @@ pub(crate) struct Unrecorded {
     pub(crate) epochs: Vec<Range<u64>>,
     /// Whether this publisher's own streams may be among them.
     pub(crate) is_own: bool,
-    /// Whether it has yet to publish a row. For a later stream that is not its own, a search that fails refuses nothing, since no
+    /// Whether it has yet to publish a row. For a later stream that is not its own, trades that are gone refuse nothing, since no
     /// job could then ever run unattended again.
     pub(crate) is_first: bool,
 }

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use tickproof_forest::{FileId, Kind, PAGE_EPOCHS};
 use tickproof_publisher::link::{Link, connect_tcp};
 use tickproof_publisher::protocol::{Mode, Open, Reply};
 use tickproof_publisher::tls::{Caller, Identity};
@@ -11,6 +12,8 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::time::timeout;
 
 use crate::cluster::{Cluster, PATIENCE, eventually, fresh_addresses};
+use crate::scene::{ALL, Scene};
+use crate::witness::batch;
 
 const RESUME: Start = Start::Resume { first_unseen_row: 1 };
 
@@ -216,4 +219,49 @@ fn a_publisher_whose_rows_never_get_through_gives_up() {
     stream.send(3000);
     let error = stream.next(PATIENCE).expect("it gives up").unwrap_err();
     assert!(error.contains("no exchange node took trades for 5 s"), "{error}");
+}
+
+#[test]
+#[ignore = "long"]
+fn after_a_restore_no_stream_starts_before_the_trades_that_were_taken_back_are_searched() {
+    let mut scene = Scene::start(&[]);
+    let page = scene.cluster.stream("lost").publish(3).epoch / PAGE_EPOCHS;
+    scene.lose(&ALL);
+    scene.restore(&ALL);
+    let cluster = &mut scene.cluster;
+    cluster.recovered().unwrap();
+    let path = cluster.dir.path().join("new.toml");
+    cluster.runtime.block_on(cluster.operator().add_publisher("new", &path)).unwrap();
+    let file = PublisherFile::load(&path).unwrap();
+    cluster.open(&file, "first", Start::NewTrades).publish(1);
+    cluster.wait_for_compaction();
+    cluster.kill(&ALL);
+    ALL.into_iter().for_each(|id| cluster.restart(id));
+    cluster.wait_until_all_serve();
+
+    // Only a member that is down, and the relay, have the lost stream's trades.
+    let [leader, follower, holder] = cluster.roles();
+    cluster.kill(&[holder]);
+    scene.stop_relay();
+    let cluster = &mut scene.cluster;
+    [leader, follower].into_iter().for_each(|id| cluster.damage(id, FileId { kind: Kind::Trades, page }));
+    let retry = async || {
+        let impatient = PublisherFile { patience_s: 4, ..file.clone() };
+        let (mut publisher, mut acks) = Publisher::open(&impatient, "lost", Start::New).await?;
+        publisher.send(batch("lost", 1, 3)).await?;
+        acks.next().await
+    };
+    eventually("the retried job waits for the search", || {
+        let error = cluster.runtime.block_on(retry()).unwrap_err().to_string();
+        error.contains("the trades that a restore took back").then_some(())
+    });
+
+    cluster.restart(holder);
+    scene.restart_relay();
+    let cluster = scene.cluster;
+    let mut retried = cluster.open(&file, "lost", Start::New);
+    retried.send(3);
+    assert!(retried.next(PATIENCE).unwrap().unwrap_err().contains("the first row equals trade 6"));
+    cluster.open(&file, "honest", RESUME).publish(2);
+    cluster.finish(11);
 }
