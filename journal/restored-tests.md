@@ -58,3 +58,16 @@ Recovery on stalling machines had meant under 5% of results late, then under 10%
 in that second. So the test measured one bad stall, and not the recovery. It now takes off what a twin with the same stalls and no trouble makes late, and allows 5% again.
 
 **Open:** that stall. Its 13.9% is a cost of the product that no test limits. After the cut, the same second had 6.4% at f897395; with one seed, that may be chance.
+
+## The publishing tests of 0.4.0
+
+Ten went when [every stream got a name](telling-repeated-runs.md). A model that wrote none of their successors compared the bodies. The product passed every check that was put back.
+
+| Check | Now |
+|---|---|
+| A file that was saved in another way resumes its stream. A shorter one is refused, and so is redirected input. A refused run makes no `--acks` | Back, in `a_stream_s_rows_are_known_however_they_are_saved_or_given` |
+| An unnamed input is known under another encoding or other columns, and with its last ignored field cut | Back, in `an_unnamed_input_is_known_by_its_text_in_any_encoding_and_with_its_last_note_cut` |
+| A day that shares only its first trade with an unnamed one is new | Back, in `a_day_that_has_only_its_first_trade_in_common_with_an_unnamed_one_is_new` |
+| Grown, cut, edited and compressed copies are refused, and the checksum of text never changes | Kept in `no_form_of_an_unnamed_input_is_published_again_under_a_name` |
+| A cut pipe is resumed, and the command resumes a library's stream | Kept in `a_pipe_s_last_line_is_not_published_without_its_end` and `a_run_whose_acknowledgements_are_no_longer_kept_is_told_how_to_go_on` |
+| A run with no name is refused for its likeness, never starts under `--resume`, is told the names of pipes, and stops a rival | Gone, since `no_input_is_published_without_a_name` |

@@ -9,5 +9,6 @@ An independent model tester of amendments found it. A model reviewer of the desi
 **Not chosen.** Checking in `Replica::amend` would change how stored logs replay.
 
 **Test.** `restate::a_file_that_arrives_during_a_search_never_gives_a_later_epoch` in the forest, which searches while 150 files arrive, newest first.
+No test failed when the leader left the check before the commit out. `amending::round::tests::files_of_another_history_give_a_refusal_and_no_record` now does, and a round can be had only through that check.
 
 **Cost.** Each record is encoded and hashed once more on the leader.

@@ -25,3 +25,18 @@ Keeping names in signed history would end this, but it changes what relays rebui
 **Third fix.** A search that cannot finish now refuses a new publisher's first stream, which is where a retried job lands when it is handed a new file. Later streams start, so jobs still run unattended. Publishers of 0.4.0 are spared, since they have no flag to go on with.
 The first half of `backup::nor_does_a_publisher_of_a_new_name_repeat_it_then_as_its_first_stream_or_a_later_one` fails without it, and the second half is the expected failure for a later stream.
 The cost is one run with `--new-trades` for each publisher that is added after a restore whose trades cannot be searched.
+
+**Fourth fix.** An independent model tester pointed out that the limit of 3 s was a choice, and that a search which had not finished let a later stream pass. On real processes, with 3 million trades taken back to a disk that was slowed to 8 ms a read and 20 MB/s, a retried job was signed twice with exit 0.
+Both time limits are deleted. The search runs until it ends or the publisher hangs up, and a missing file is awaited by the rule that amendments use. Only trades that are gone at every member now count as unsearchable.
+`streams::after_a_restore_no_stream_starts_before_the_trades_that_were_taken_back_are_searched` fails without it, and the real run is now refused.
+
+The cost is the wait. An honest stream of one row took 0.2 s with those trades in memory, as before, and 65 s in place of 6.3 s on the slowed disk, since the command has the search made twice. A search that outlasts `patience_s` fails the run, with a message that says so.
+A gap costs each search 10 s in place of 3 s, and holds new streams up while a member is down.
+
+| Not built | Why not |
+|---|---|
+| Refuse when the time is up | After a large restore, a new publisher's first 64 streams would each need a person |
+| Refuse every stream once the trades are gone | Every publisher that is ever added would need a person for 64 streams, or for all |
+| Search beyond 64 streams | A first row with no ref equals some old trade by chance, so such jobs would be refused now and then for ever |
+
+So the expected failure stays. The limit of 64 streams has no test of its own.

@@ -21,7 +21,13 @@ Every price in 256ths equals a `float32`, so its column proves nothing. It passe
 `test_a_price_in_256ths_is_signed_as_it_is` and `test_a_float_that_equals_a_float32_by_chance_is_known_by_its_column` fail without this. Two tests of 0.4.0 that the second fix had changed have their old bodies again.
 At first any symbol's float was evidence. An independent model tester of the fix sent one price of 0.00001234, and then signed widened prices of another coin (`test_another_symbol_s_long_floats_excuse_no_widened_one`).
 
+**Fourth fix.** The exception for five decimals signed a widened 99.50391 as 99.50390625, which put availability before safety. It is deleted, so a plain float is now refused wherever the same `float32` would be.
+`test_a_widened_float32_of_five_decimals_is_never_taken_for_256ths` was the expected failure. `test_a_price_in_fractions_passes_as_a_float_unless_it_has_two_readings` replaces the test of 256ths, and has the honest cases.
+
+The cost is that a program of 0.4.0 which sends prices in 128ths or 256ths as floats, or in 64ths above 128, gets a `ValueError` with nothing signed, and must add `astype(str)`. The manual of 0.4.0 advised `astype("float64")` alone,
+so that line of `test_a_narrow_float_with_two_readings_is_refused` now expects the refusal, and then sends text. A lower limit on digits was considered, and would only move the wrong price from 99.50391 to 110.50391.
+
 **What is left.** Both readings of each of these are the same float, and each has an expected failure.
 
 - 999999.125 with no company is refused.
-- A `float32` of seven digits and five decimals, such as 99.50391, is signed as 99.50390625 once the caller has widened it, as 0.4.0 did. Nearly all its neighbours have over nine decimals and refuse the whole `send`. Refusing it would refuse every bond desk that sends floats.
+- A widened 999999.1 is signed as 999999.125 if its symbol has had a float such as 999999.123, which takes two sources for one symbol. Without that evidence, a large frame is refused whenever one long number equals a `float32` by chance.
