@@ -39,4 +39,4 @@ A gap costs each search 10 s in place of 3 s, and holds new streams up while a m
 | Refuse every stream once the trades are gone | Every publisher that is ever added would need a person for 64 streams, or for all |
 | Search beyond 64 streams | A first row with no ref equals some old trade by chance, so such jobs would be refused now and then for ever |
 
-So the expected failure stays. The limit of 64 streams has no test of its own.
+So the expected failure stays, and `backup::nor_does_it_after_its_first_64_streams` is another.

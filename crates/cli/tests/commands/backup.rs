@@ -4,6 +4,7 @@ use std::fs;
 
 use serde_json::Value;
 use tickproof_lab::cluster::Node;
+use tickproof_publisher::{Publisher, PublisherFile, Start};
 
 use crate::support::{Ledger, Network, wait_until};
 
@@ -147,9 +148,8 @@ fn nor_does_it_if_the_operators_file_is_as_old_as_the_backup() {
     assert!(refused.contains("lost in a restore"), "{refused}");
 }
 
-#[test]
-#[ignore = "long"]
-fn nor_does_a_publisher_of_a_new_name_repeat_a_lost_stream() {
+/// Runs a job, loses its stream in a restore, and runs it again with a publisher of a new name. That must be refused.
+fn retry_with_a_new_name() -> Network {
     let network = Network::with(|spec| (spec.relays, spec.epoch_ms) = (1, 20));
     let ledger = Ledger::new(network.dir(), 10);
     let add_and_start = |name: &str| {
@@ -165,7 +165,30 @@ fn nor_does_a_publisher_of_a_new_name_repeat_a_lost_stream() {
     network.recover(&[]);
     network.wait_ready().unwrap();
     add_and_start("new").refuses("--new-trades");
+    network
+}
+
+#[test]
+#[ignore = "long"]
+fn nor_does_a_publisher_of_a_new_name_repeat_a_lost_stream() {
+    let network = retry_with_a_new_name();
     network.run(&["publish", "--to", "new", "--stream", "day", "--new-trades", "trades.csv"]).succeeds();
+}
+
+/// A search for every later stream would now and then refuse an honest one whose first row has no ref, for ever.
+#[test]
+#[ignore = "long"]
+#[should_panic(expected = "its rows are signed twice")]
+fn nor_does_it_after_its_first_64_streams() {
+    let network = retry_with_a_new_name();
+    let file = PublisherFile::load(&network.dir().join("new")).unwrap();
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        for number in 0..65 {
+            Publisher::open(&file, &number.to_string(), Start::New).await.unwrap();
+        }
+    });
+    let mut retried = network.run(&["publish", "--to", "new", "--stream", "day", "trades.csv"]);
+    assert!(retried.exit_code() != Some(0), "its rows are signed twice");
 }
 
 /// Runs a job, loses its stream in a restore, lets its trades expire, and runs it again with a publisher of this name. That must
