@@ -356,6 +356,32 @@ fn a_recording_goes_on_past_an_epoch_that_was_signed_twice_and_fails_only_if_it_
 }
 
 #[test]
+fn a_rollback_that_was_told_does_not_count_against_results_that_missed_restarts() {
+    let trades = Vec::from_iter((0..200).map(|epoch| crate::rig::trade(&random::feed(), Epoch(epoch), 1)));
+    let stints = [vec![5..7, 10..12], vec![], vec![100..102, 120..122]];
+    let Fork { lost, kept, .. } = Fork::new(&trades, [40, 50, 70, 200], &[], &stints);
+    let record = |first, parts: &[(&World, u64)]| {
+        let mut follower = Follower::new(COUNT, first);
+        parts.iter().for_each(|(world, last)| follower.follow(world, *last, || *last));
+        (follower.user.verifier.take_recording(), follower.told)
+    };
+    let verify = |parts: &[&[u8]]| replay(random::feed(), 0, &parts.concat()).1.map(drop);
+    let (told, notices) = record(30, &[(&lost, 42), (&kept, 80)]);
+    assert_eq!(notices, [(13, Some(Epoch(40)))]);
+
+    // Two restarts later, nothing in the file links a replay's stint to the others.
+    let replayed = |first| record(first, &[(&kept, 130)]).0;
+    let (whole, rest) = (replayed(30), replayed(81));
+    let (again, untold) = (record(40, &[(&kept, 80)]).0, record(30, &[(&lost, 42)]).0);
+    for parts in [&[&told[..], &whole][..], &[&whole, &told], &[&told, &again, &rest]] {
+        assert_eq!(verify(parts), Ok(()));
+    }
+    for parts in [&[&untold[..], &whole][..], &[&told, &whole, &untold], &[&untold, &again, &rest]] {
+        assert_eq!(verify(parts), Err(RecordingError::Fork(Epoch(40))));
+    }
+}
+
+#[test]
 fn a_place_that_names_no_stint_is_told_just_if_it_lies_within_a_stop() {
     let trades = Vec::from_iter((0..200).map(|epoch| crate::rig::trade(&random::feed(), Epoch(epoch), 1)));
     let fork =

@@ -20,7 +20,8 @@ pub(super) struct Branches {
     /// The heads that proofs rest on, each with the epoch at which its stint resumed.
     heads: BTreeMap<(Timeline, Epoch, Epoch), Digest>,
     /// The first epoch that two stints of one timeline have been found to sign differently, as they do in a rollback.
-    pub fork: Option<Epoch>,
+    /// The stints are known by the epochs at which they resumed, the earlier first.
+    pub forks: BTreeMap<(Timeline, [Epoch; 2]), Epoch>,
 }
 
 impl Default for Branches {
@@ -29,7 +30,7 @@ impl Default for Branches {
             stints: [(Stint::default(), None)].into(),
             timelines: BTreeMap::new(),
             heads: BTreeMap::new(),
-            fork: None,
+            forks: BTreeMap::new(),
         }
     }
 }
@@ -78,9 +79,18 @@ impl Branches {
         if *self.heads.entry((timeline, epoch, stint.resumed())).or_insert(digest) != digest {
             return Err(RecordingError::Fork(epoch));
         }
-        let mut all = self.heads.range((timeline, epoch, Epoch(0))..=(timeline, epoch, Epoch::MAX));
-        self.fork = self.fork.or(all.any(|(_, other)| *other != digest).then_some(epoch));
+        let all = self.heads.range((timeline, epoch, Epoch(0))..=(timeline, epoch, Epoch::MAX));
+        let others =
+            Vec::from_iter(all.filter(|(_, other)| **other != digest).map(|((.., other), _)| *other));
+        others.into_iter().for_each(|other| self.note_fork(timeline, [other, stint.resumed()], epoch));
         Ok(())
+    }
+
+    /// Takes it that the stints which `resumed` at these two epochs have signed `epoch` differently.
+    pub fn note_fork(&mut self, timeline: Timeline, mut resumed: [Epoch; 2], epoch: Epoch) {
+        resumed.sort();
+        let first = self.forks.entry((timeline, resumed)).or_insert(epoch);
+        *first = epoch.min(*first);
     }
 
     /// Takes a delegation that has verified.
@@ -91,13 +101,13 @@ impl Branches {
         }
     }
 
-    /// The first epoch that the histories of an `earlier` and a `later` result are not shown to share.
-    pub fn shared(&self, earlier: HistoryMark, later: HistoryMark) -> Epoch {
+    /// The first epoch that the histories of an `earlier` and a `later` result are not shown to share, if anything links them.
+    pub fn shared(&self, earlier: HistoryMark, later: HistoryMark) -> Option<Epoch> {
         let [ours, theirs] = [earlier, later].map(|mark| self.lineage(mark.stint().unwrap_or_default()));
-        let Some(common) = ours.iter().find(|stint| theirs.contains(stint)) else { return Epoch(0) };
+        let common = ours.iter().find(|stint| theirs.contains(stint))?;
         let stops = ours.iter().chain(&theirs).filter(|stint| stint.resumed() > common.resumed());
         let recoveries = (earlier.timeline().0..later.timeline().0)
             .map(|before| self.timelines.get(&Timeline(before + 1)).copied().unwrap_or(Epoch(0)));
-        stops.map(Stint::first).chain(recoveries).min().unwrap_or(Epoch::MAX)
+        Some(stops.map(Stint::first).chain(recoveries).min().unwrap_or(Epoch::MAX))
     }
 }

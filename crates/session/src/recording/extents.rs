@@ -37,6 +37,8 @@ pub(super) struct Extents {
     queries: Vec<Results>,
     /// The latest history of each timeline that has had a result, even if all of those were withdrawn.
     latest: BTreeMap<Timeline, HistoryMark>,
+    /// The same for each [generation](HistoryMark::generation).
+    generations: BTreeMap<(Timeline, Epoch), HistoryMark>,
     /// The places of the receipts' queries.
     owed: BTreeSet<usize>,
     /// Whether some part is no receipt.
@@ -51,16 +53,26 @@ struct Results {
     timetable: Timetable,
     /// The edge of its `AS OF`.
     as_of: Epoch,
-    /// The last part of a key is the window's start, which depends on the recorder's zone rules. With each fingerprint is
-    /// the epoch at which its stint resumed.
-    fingerprints: BTreeMap<(Epoch, Timeline, u64), (Epoch, u64)>,
-    /// The first and the last result of each [era](HistoryMark::era), if it shows its stint, and short of those that a later
-    /// rewrite has told of. The mark is the last one's.
-    eras: BTreeMap<(u32, Epoch), (Epoch, Epoch, HistoryMark)>,
+    /// The last parts of a key are the window's start, which depends on the recorder's zone rules, and the epoch at which
+    /// the result's stint resumed.
+    fingerprints: BTreeMap<(Epoch, Timeline, u64, Epoch), u64>,
+    /// The results of each [era](HistoryMark::era) that shows its stint.
+    eras: BTreeMap<(u32, Epoch), Era>,
     /// The epochs of those that this release's zone rules do not give.
     strays: BTreeSet<Epoch>,
     /// For an interval in parts, until those have been released.
     parts: Option<Parts>,
+}
+
+/// Some results of one query, short of those that a later rewrite has told of.
+#[derive(Debug)]
+struct Era {
+    first: Epoch,
+    last: Epoch,
+    /// The last one's.
+    mark: HistoryMark,
+    /// The earliest epoch from which a later rewrite has said that history differs.
+    told: Epoch,
 }
 
 impl Extents {
@@ -121,28 +133,32 @@ impl Extents {
             }
         }
         let (epoch, mark) = (answer.epoch(), answer.mark());
-        let (window, stint, fingerprint) =
-            ((epoch, mark.timeline(), answer.start_ns()), mark.generation().1, hasher.finish());
-        match results.fingerprints.insert(window, (stint, fingerprint)).filter(|other| other.1 != fingerprint)
-        {
-            Some((its_stint, _)) if its_stint == stint => return Err(RecordingError::Fork(epoch)),
-            Some(_) => _ = branches.fork.get_or_insert(epoch),
-            None => {}
+        let ((timeline, stint), fingerprint) = (mark.generation(), hasher.finish());
+        let key = |stint| (epoch, timeline, answer.start_ns(), stint);
+        let versions = results.fingerprints.range(key(Epoch(0))..=key(Epoch::MAX));
+        for ((.., its_stint), _) in versions.filter(|(_, other)| **other != fingerprint) {
+            if *its_stint == stint {
+                return Err(RecordingError::Fork(epoch));
+            }
+            branches.note_fork(timeline, [*its_stint, stint], epoch);
         }
+        results.fingerprints.insert(key(stint), fingerprint);
         if let Some(rewrite) = answer.follows_rewrite() {
-            let kept = rewrite.from.and_then(|from| from.0.checked_sub(1)).map(Epoch);
-            results.eras.retain(|era, (first, last, _)| {
-                let kept = kept.filter(|kept| kept >= first);
-                *era >= mark.era() || kept.inspect(|kept| *last = *kept.min(last)).is_some()
-            });
+            let from = rewrite.from.unwrap_or(Epoch(0));
+            results.eras.retain(|era, it| *era >= mark.era() || it.first < from);
+            for (_, era) in results.eras.range_mut(..mark.era()) {
+                (era.last, era.told) = (era.last.min(Epoch(from.0 - 1)), era.told.min(from));
+            }
         }
         if mark.stint().is_some() {
-            let latest = self.latest.entry(mark.timeline()).or_insert(mark);
+            let latest = self.latest.entry(timeline).or_insert(mark);
             *latest = std::cmp::max_by_key(*latest, mark, HistoryMark::era);
-            let (first, last, last_mark) = results.eras.entry(mark.era()).or_insert((epoch, epoch, mark));
-            *first = epoch.min(*first);
-            if epoch >= *last {
-                (*last, *last_mark) = (epoch, mark);
+            self.generations.insert(mark.generation(), mark);
+            let new = Era { first: epoch, last: epoch, mark, told: Epoch::MAX };
+            let era = results.eras.entry(mark.era()).or_insert(new);
+            era.first = epoch.min(era.first);
+            if epoch >= era.last {
+                (era.last, era.mark) = (epoch, mark);
             }
         }
         Ok(())
@@ -169,19 +185,33 @@ impl Extents {
         }
     }
 
-    /// Whether a result is not shown to hold in the latest history of its timeline, and no rewrite has told of that.
+    /// Whether the file shows that a result was lost, or may have been, and no rewrite has told of that.
     fn mixes_histories(&self, branches: &Branches) -> bool {
-        self.queries.iter().any(|Results { as_of, eras, .. }| {
-            eras.values().any(|(_, epoch, mark)| {
-                branches.shared(*mark, self.latest[&mark.timeline()]) < epoch.next().max(*as_of)
+        let mut eras = self.queries.iter().flat_map(|it| it.eras.values().map(|era| (era, it.as_of)));
+        eras.any(|(era, as_of)| self.may_be_lost(era, era.last.next().max(as_of), branches))
+    }
+
+    /// Whether these results, which depend on the epochs before `end`, may not hold in a later history.
+    fn may_be_lost(&self, era: &Era, end: Epoch, branches: &Branches) -> bool {
+        let (timeline, resumed) = era.mark.generation();
+        let parts_from = |later: HistoryMark| branches.shared(era.mark, later).map(|shared| shared < end);
+        let forks = branches.forks.iter().filter(|((of, [_, later]), _)| *of == timeline && *later > resumed);
+        let mut forks = forks.filter_map(|((_, stints), fork)| {
+            let [lost, later] = stints.map(|stint| self.generations.get(&(timeline, stint)).copied());
+            Some((lost, later?, *fork))
+        });
+        parts_from(self.latest[&timeline]) == Some(true)
+            || forks.any(|(lost, later, fork)| {
+                // With no link, the fork says only that its earlier side was lost from there, or from before.
+                let has_lost_side = lost.is_none_or(|lost| branches.shared(era.mark, lost) > Some(fork));
+                parts_from(later).unwrap_or(has_lost_side && end.max(era.told) > fork)
             })
-        })
     }
 
     /// Fails on the first gap, and if a result that is owed is missing or there is none at all.
     pub fn finish(self, branches: &Branches) -> Result<Vec<Extent>, RecordingError> {
-        if let Some(fork) = branches.fork.filter(|_| self.mixes_histories(branches)) {
-            return Err(RecordingError::Fork(fork));
+        if let Some(fork) = branches.forks.values().min().filter(|_| self.mixes_histories(branches)) {
+            return Err(RecordingError::Fork(*fork));
         }
         if !self.has_runs
             && let Some(mixed) = self.queries.iter().find(|it| it.parts.as_ref().is_some_and(Parts::has_all))
@@ -225,8 +255,8 @@ impl Results {
             keeps_timetable: strays.is_empty(),
             query,
             results: all.len() as u64,
-            start_ns: fingerprints.keys().map(|(.., start_ns)| *start_ns).min(),
-            timelines: fingerprints.keys().map(|(epoch, timeline, _)| (*timeline, *epoch)).collect(),
+            start_ns: fingerprints.keys().map(|(_, _, start_ns, _)| *start_ns).min(),
+            timelines: fingerprints.keys().map(|(epoch, timeline, ..)| (*timeline, *epoch)).collect(),
             epochs: epochs.clone().next().zip(epochs.next_back()),
         })
     }

@@ -41,7 +41,7 @@ impl Parts {
     /// Whether all are there, and shown to hold in one history.
     pub fn is_whole(&mut self, branches: &Branches) -> bool {
         let is_stranger = |(epoch, answer): &(&Epoch, &Answer)| {
-            branches.shared(answer.mark(), self.latest) < epoch.next().max(self.as_of)
+            branches.shared(answer.mark(), self.latest) < Some(epoch.next().max(self.as_of))
         };
         let mut all = self.answers.range(self.stranger..).chain(self.answers.range(..self.stranger));
         self.has_all() && all.find(is_stranger).map(|(epoch, _)| self.stranger = *epoch).is_none()
