@@ -5,12 +5,13 @@ use std::path::Path;
 use std::sync::atomic::Ordering;
 
 use tickproof_exchange::{DEFAULT_KEY_LIFE, NodeId};
-use tickproof_feed::{Config, Follower, inspect, offer_relays};
+use tickproof_feed::{Config, Follower, offer_relays};
 use tickproof_forest::{FileId, Forest, Kind, PAGE_EPOCHS, Retention};
 use tickproof_protocol::RelayList;
 use tokio::time::timeout;
 
 use crate::cluster::{Cluster, PATIENCE, eventually, fresh_addresses};
+use crate::relay::halt_while_level;
 
 const ALL: [u64; 3] = [0, 1, 2];
 
@@ -36,24 +37,7 @@ fn relay(cluster: &Cluster, address: &str, retention: Retention) -> Follower {
 
 /// Stops the exchange once the relay has all that it signed.
 fn lose_the_exchange(cluster: &mut Cluster, relay: &str) {
-    let (feed, last) =
-        (cluster.feed_file().feed, || *cluster.witness.lock().heads.last_key_value().unwrap().0);
-    let reaches = |epoch: u64| {
-        let report = cluster.runtime.block_on(inspect(&feed, relay)).ok()?;
-        report.newest.filter(|(_, signed)| signed.head.epoch.0 >= epoch)
-    };
-    // A relay that is behind when the feed halts stays there, if catching up would make its files expire.
-    eventually("the feed halts while the relay is level", || {
-        cluster.join_only(&[]);
-        cluster.assert_halted();
-        reaches(last()).or_else(|| {
-            cluster.heal();
-            cluster.wait_until_all_serve();
-            let last = last();
-            eventually("the relay follows", || reaches(last));
-            None
-        })
-    });
+    halt_while_level(cluster, relay);
     cluster.kill(&ALL);
     cluster.heal();
 }

@@ -6,6 +6,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use parking_lot::Mutex;
 use tempfile::TempDir;
+use tickproof_exchange::{Host, RealHost};
 use tickproof_feed::wire::{
     Lack, MAX_REQUEST_BYTES, PREAMBLE, Reply, Request, pack, read_frame, write_frame,
 };
@@ -62,6 +63,27 @@ pub fn has_let_go(cluster: &Cluster, relay: &str, page: u64) -> bool {
         Some(is_whole && visit.denied(&[FileId { kind: Kind::Page, page }]).await.ok()? == 1)
     };
     cluster.runtime.block_on(ask) == Some(true)
+}
+
+/// Cuts all members apart at a moment when the relay has all that they have signed. One that is behind when the feed halts
+/// stays there, if catching up would make its files expire.
+pub fn halt_while_level(cluster: &Cluster, relay: &str) {
+    let feed = cluster.feed_file().feed;
+    let reaches = |epoch: u64| {
+        let report = cluster.runtime.block_on(inspect(&feed, relay)).ok()?;
+        report.newest.filter(|(_, signed)| signed.head.epoch.0 >= epoch)
+    };
+    eventually("the feed halts while the relay is level", || {
+        cluster.heal();
+        cluster.wait_until_all_serve();
+        // The epochs of an earlier halt are signed in a burst, within which the relay is behind.
+        let present = feed.epoch_at(RealHost.wall_ns()).unwrap().0;
+        eventually("the relay follows", || reaches(present));
+        cluster.join_only(&[]);
+        cluster.assert_halted();
+        let last = *cluster.witness.lock().heads.last_key_value().unwrap().0;
+        reaches(last)
+    });
 }
 
 /// A relay that got no further than the present.

@@ -50,7 +50,9 @@ impl Witness {
         let timeline = |signed: &SignedHead| Timeline::of(signed.head.serial);
         // None may return to one.
         let is_replayed = self.may_replay_lost && reached <= timeline(&latest.head);
-        if is_replayed && self.lost.get(&epoch.0) == Some(&latest.head) {
+        let is_replaced = self.heads.get(&epoch.0).is_some_and(|it| timeline(&latest.head) < timeline(it));
+        // The log may have a few heads more than were signed before the loss.
+        if is_replayed && is_replaced && *self.lost.entry(epoch.0).or_insert(latest.head) == latest.head {
             return;
         }
         if self.may_branch && self.heads.get(&epoch.0).is_some_and(|it| timeline(it) < timeline(&latest.head))

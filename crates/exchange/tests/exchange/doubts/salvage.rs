@@ -10,7 +10,7 @@ use tickproof_forest::{FileId, Forest, Kind, PAGE_EPOCHS, Retention};
 use crate::amendments::bust;
 use crate::cluster::{eventually, fresh_addresses};
 use crate::fronted::follow;
-use crate::relay::has_let_go;
+use crate::relay::{halt_while_level, has_let_go};
 use crate::scene::{ALL, Scene};
 
 #[test]
@@ -160,16 +160,7 @@ fn salvage_from_within_a_gap(trouble: Trouble) {
     for relay in [&stopped, &listed].into_iter().filter(|_| trouble == Trouble::OwnRelays) {
         cluster.runtime.block_on(cluster.operator().add_own_relay(relay)).unwrap();
     }
-    // A relay that is behind when the feed halts stays there, since catching up would make its files expire.
-    eventually("the feed halts while the relay is level", || {
-        cluster.heal();
-        cluster.wait_until_all_serve();
-        let last = scene.last_signed();
-        eventually("the relay follows", || scene.report_with(last));
-        cluster.join_only(&[]);
-        cluster.assert_halted();
-        scene.report_with(scene.last_signed())
-    });
+    halt_while_level(cluster, &inner);
     scene.lose_as_cut(&ALL);
 
     // Its trades no longer reach back to the backup, from which they could be followed.
