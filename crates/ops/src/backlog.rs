@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 
+use crate::effort::Effort;
 use crate::unread::Gauge;
 
 /// A reader counts as stopped once it is this much later than the last time. One epoch's results go out within it.
@@ -35,6 +36,7 @@ pub struct Backlog {
     waited: Duration,
     /// When a write was last seen unread.
     unread_at: Instant,
+    effort: Effort,
 }
 
 impl Backlog {
@@ -49,7 +51,15 @@ impl Backlog {
             waiting: Duration::ZERO,
             waited: Duration::ZERO,
             unread_at: Instant::now(),
+            effort: Effort::default(),
         })
+    }
+
+    /// Call for each result of so many bytes that has been judged fresh, before [`Self::note_write`].
+    pub fn note_fresh(&mut self, bytes: usize) {
+        if bytes > 0 && self.gauge.is_exact() {
+            self.effort.note_fresh(self.written_bytes, bytes as u64);
+        }
     }
 
     /// Call just before writing so many bytes.
@@ -70,6 +80,7 @@ impl Backlog {
         if self.writes.front().is_some_and(|(_, began)| now - *began >= BURST) {
             // A line that has failed says so at the next write.
             let unread_bytes = self.gauge.unread_bytes(line.as_fd()).unwrap_or(0);
+            self.effort.look(self.written_bytes.saturating_sub(unread_bytes), self.written_bytes, now);
             let read = self.writes.partition_point(|(end, _)| end + unread_bytes <= self.written_bytes);
             if let Some((end, _)) = self.writes.drain(..read).next_back() {
                 (self.waited, self.reads) = (self.waiting, [self.reads[1], (end, now)]);
@@ -98,6 +109,12 @@ impl Backlog {
         self.waited.max(self.waiting)
     }
 
+    fn keeps_up(&self, is_worth: impl Fn(Duration) -> bool) -> bool {
+        self.waiting <= self.waited + GRACE
+            && is_worth(self.queue_time().max(self.effort.queue_time()))
+            && !(self.waited > GRACE && self.effort.is_untried())
+    }
+
     /// Waits until the reader is as far as it usually is, or no longer `is_worth` waiting for. That is given how long
     /// the write may then wait.
     /// Cancelling this loses nothing.
@@ -105,8 +122,7 @@ impl Backlog {
         let mut pause = SHORTEST_PAUSE;
         loop {
             self.look(&line);
-            let keeps_up = self.waiting <= self.waited + GRACE && is_worth(self.queue_time());
-            if !is_worth(self.lag()) || keeps_up && has_room(line.as_fd()) {
+            if !is_worth(self.lag()) || self.keeps_up(&is_worth) && has_room(line.as_fd()) {
                 return;
             }
             tokio::time::sleep(pause).await;
@@ -122,7 +138,36 @@ fn has_room(line: BorrowedFd<'_>) -> bool {
 
 #[cfg(test)]
 mod tests {
+    use std::io::{Read, Write};
+    use std::thread::sleep;
+
     use super::*;
+
+    #[test]
+    fn a_reader_that_was_slow_over_a_fresh_result_is_still_so_after_it_has_skipped_others() {
+        let (mut reader, writer) = std::io::pipe().unwrap();
+        let mut backlog = Backlog::new(&writer).unwrap();
+        let write = |backlog: &mut Backlog, fresh: usize, others: usize| {
+            (0..fresh).for_each(|_| backlog.note_fresh(1));
+            backlog.note_write(fresh + others);
+            (&writer).write_all(&vec![0; fresh + others]).unwrap();
+        };
+        let mut take = |backlog: &mut Backlog, count, rest| {
+            reader.read_exact(&mut vec![0; count]).unwrap();
+            sleep(rest);
+            backlog.look(&writer);
+        };
+        write(&mut backlog, 1, 1);
+        take(&mut backlog, 1, BURST);
+        take(&mut backlog, 0, Duration::from_millis(300));
+        take(&mut backlog, 1, BURST);
+        write(&mut backlog, 0, 100);
+        take(&mut backlog, 100, BURST);
+        let is_worth = |lag| lag < Duration::from_secs(1);
+        assert!(backlog.keeps_up(is_worth));
+        write(&mut backlog, 3, 0);
+        assert!(!backlog.keeps_up(is_worth));
+    }
 
     #[test]
     fn a_far_reader_is_not_taken_for_a_slow_one() {

@@ -2,6 +2,7 @@
 
 mod background;
 mod backlog;
+mod effort;
 mod endpoint;
 mod label;
 mod memory;

@@ -38,6 +38,11 @@ impl Gauge {
         }
     }
 
+    /// Whether it shows just the bytes that the reader itself has left.
+    pub fn is_exact(&self) -> bool {
+        !matches!(self, Self::Sent)
+    }
+
     /// A Unix socket counts its overhead too.
     pub fn unread_bytes(&self, line: BorrowedFd<'_>) -> io::Result<u64> {
         match self {

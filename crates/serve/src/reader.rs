@@ -96,7 +96,9 @@ impl Reader {
                     .wait(socket, |lag| entry.kind.id().is_some_and(|id| ages().stays_fresh(id.epoch, lag)))
                     .await;
                 self.held = None;
-                self.take(&entry, backlog.lag());
+                if self.take(&entry, backlog.lag()) {
+                    backlog.note_fresh(self.waiting.iter().map(Bytes::len).sum());
+                }
                 continue;
             }
             match self.tap.next().await {
@@ -113,7 +115,8 @@ impl Reader {
         !self.waiting.is_empty() || self.held.is_some() || self.tap.is_behind()
     }
 
-    fn take(&mut self, entry: &Entry, lag: Duration) {
+    /// Returns whether it is fresh.
+    fn take(&mut self, entry: &Entry, lag: Duration) -> bool {
         let ages = self.tap.log.borrow().ages;
         let fresh = entry.kind.id().is_some_and(|id| ages.stays_fresh(id.epoch, lag));
         self.place = entry.kind.id().map_or(self.place, Place::After);
@@ -127,7 +130,10 @@ impl Reader {
         }
         match entry.kind {
             Kind::Result(_) => self.send(entry, fresh),
-            Kind::Rewritten | Kind::Notice => return self.send(entry, fresh),
+            Kind::Rewritten | Kind::Notice => {
+                self.send(entry, fresh);
+                return fresh;
+            }
             // It ends staleness, or keeps a quiet reader's id from growing old.
             Kind::Unchanged(_) if fresh && self.told != Told::Fresh || self.quiet_beats > 1 => {
                 self.send(entry, fresh)
@@ -142,6 +148,7 @@ impl Reader {
             self.is_behind = false;
             self.tell(Event::CaughtUp { query: QUERY });
         }
+        fresh
     }
 
     fn tell(&mut self, mut notice: Event) {

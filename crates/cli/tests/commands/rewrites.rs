@@ -2,6 +2,7 @@
 
 use std::fs::{self, File};
 
+use rustix::process::{Pid, Signal, kill_process};
 use tickproof_core::{Epoch, Query};
 use tickproof_disk::copy_folder;
 
@@ -85,6 +86,49 @@ fn a_reader_is_told_by_what_it_says_that_it_has_and_a_command_by_what_it_was_giv
     for after in [format!("--after=0={epoch}@0"), format!("--after=0={epoch}")] {
         assert_eq!([one(&[&after]), one(&[&after, "--cursor=new"])], ["rewritten 1"; 2]);
     }
+}
+
+fn verify(network: &Network, recording: &str) -> Run {
+    network.run(&["verify", "--feed=feed.toml", "--json", recording])
+}
+
+/// Its cursor knows nothing of them, so no later run would record that they are lost.
+#[test]
+fn results_that_still_wait_for_a_command_are_not_recorded() {
+    let network = Network::start(1);
+    let script = "cat >> given; while grep -q rows given && [ -e hold ]; do sleep 0.1; done";
+    let [hold, given] = ["hold", "given"].map(|name| network.dir().join(name));
+    fs::write(&hold, "").unwrap();
+    let flags = ["--json", "--cursor=place", "--record=proofs", "--exec", script, SLIDING];
+    let mut run =
+        command(network.dir(), &[&["watch", "--feed=feed.toml"][..], &flags].concat()).spawn().unwrap();
+    let given = || fs::read_to_string(&given).unwrap_or_default().matches("rows").count();
+    wait_until("the command has a result", || given() > 0);
+    watch(&network, &["--count=5", SLIDING]).succeeds();
+    kill_process(Pid::from_child(&run), Signal::TERM).unwrap();
+    fs::remove_file(hold).unwrap();
+    assert!(run.wait().unwrap().success());
+    assert_eq!(story(&verify(&network, "proofs").succeeds()), vec!["0"; given()].join(" "));
+}
+
+/// The recording's last result has no history that a run could ask about, until the whole file is verified.
+#[test]
+#[ignore = "long"]
+#[should_panic = "an honest recording fails"]
+fn known_issue_a_recording_holds_although_its_reader_resumes_from_before_a_rollback_that_it_had_passed() {
+    let (network, epoch) = doomed();
+    let record = |start: &str, count: u64| {
+        watch(&network, &["--record=proofs", start, &format!("--count={count}"), SLIDING]).succeeds().events()
+    };
+    let kept = record("--from=0", epoch + 1).into_iter().find(|it| it["rows"][0]["count"] == 1).unwrap();
+    restart(&network, roll_back);
+    let (last, history) = (kept["epoch"].as_u64().unwrap(), kept["history"].as_str().unwrap_or("0"));
+    record(&format!("--after=0={last}@{history}"), epoch - last);
+    let mut verified = verify(&network, "proofs");
+    assert!(
+        verified.exit_code() == Some(0) || !verified.stderr().contains("two histories"),
+        "an honest recording fails"
+    );
 }
 
 /// A power cut, or a result that `ON CHANGE` holds back, leaves the saved place at another result than the file's last.

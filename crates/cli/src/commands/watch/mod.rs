@@ -116,7 +116,8 @@ struct Watch {
     /// How many results each query still owes.
     owed: Vec<u64>,
     ended: usize,
-    has_results: bool,
+    /// Whether it has had a result, and has recorded all that it has had.
+    is_recorded: bool,
 }
 
 #[tokio::main(flavor = "current_thread")]
@@ -152,10 +153,11 @@ async fn follow(mut watch: Watch, args: &Args, stopped: impl Future<Output = ()>
         None => watch.print_all(stopped).await?,
     };
     watch.display.refresh()?;
-    if let Some(record) = watch.record.as_mut().filter(|_| watch.has_results) {
+    if let Some(record) = watch.record.as_mut().filter(|_| watch.is_recorded) {
         // `ON CHANGE` may have held back results since the last event.
-        record.append(&watch.client.take_recording()).and_then(|()| record.sync()).context(UNRECORDED)?;
+        record.append(&watch.client.take_recording()).context(UNRECORDED)?;
     }
+    watch.record.iter().try_for_each(RecordFile::sync).context(UNRECORDED)?;
     watch.bookmark.map(Bookmark::close).transpose()?;
     if watch.ended > 0 {
         bail!("no relay would serve {} of the {} queries", watch.ended, args.queries.len());
@@ -265,7 +267,7 @@ impl Watch {
             record,
             owed,
             ended: 0,
-            has_results: false,
+            is_recorded: false,
         })
     }
 
@@ -279,6 +281,7 @@ impl Watch {
                 event = next(&mut self.client, &mut self.bookmark, &mut self.backlog) => match event? {
                     Some(event) => {
                         let Some(taken) = self.take(event)? else { continue };
+                        self.record(std::slice::from_ref(&taken))?;
                         let is_stopped = tokio::select! {
                             biased;
                             () = self.await_reader(&taken.event) => false,
@@ -322,6 +325,7 @@ impl Watch {
                 },
                 () = ready(()), if has_waiting && !is_running => {
                     self.bookmark.iter_mut().try_for_each(|bookmark| bookmark.hand_out(exec.waiting()))?;
+                    self.record(exec.waiting())?;
                     let unshown = exec.start(|batch| self.display.show_batch(batch, &self.client))?;
                     self.display.aged().for_each(|query| self.client.note_aged(query));
                     self.acknowledge(unshown)?
@@ -345,7 +349,15 @@ impl Watch {
     }
 
     /// A result's proof is written before the reader gets it, and the cursor moves after that. So a kill at any line
-    /// skips nothing.
+    /// skips nothing. It is not written while the result waits for a command, or no later run would tell of its loss.
+    fn record(&mut self, batch: &[Taken]) -> Result<()> {
+        if let Some(record) = self.record.as_mut().filter(|_| batch.iter().any(|it| it.after.is_some())) {
+            record.append(&self.client.take_recording()).context(UNRECORDED)?;
+            self.is_recorded = true;
+        }
+        Ok(())
+    }
+
     fn take(&mut self, event: Event) -> Result<Option<Taken>> {
         self.account(&event);
         match &event {
@@ -356,9 +368,7 @@ impl Watch {
                 Ok(None)
             }
             Event::Result { query, answer, .. } | Event::Unchanged { query, answer, .. } => {
-                if let Some(record) = &mut self.record {
-                    record.append(&self.client.take_recording()).context(UNRECORDED)?;
-                }
+                self.is_recorded = false;
                 let query = query.0 as usize;
                 let (overlap, after) =
                     (self.cursor.overlap(query, answer), self.cursor.place_after(query, answer));
@@ -374,7 +384,9 @@ impl Watch {
         let must_last = matches!(event, Event::Rewritten { .. });
         let will_age =
             |(backlog, epoch): (&Backlog, _)| !self.client.ages().stays_fresh(epoch, backlog.lag());
-        let text = match is_unread || self.backlog.as_ref().zip(fresh_epoch(&event)).is_some_and(will_age) {
+        let is_late = is_unread || self.backlog.as_ref().zip(fresh_epoch(&event)).is_some_and(will_age);
+        let is_fresh = !is_late && fresh_epoch(&event).is_some();
+        let text = match is_late {
             true => self.display.show_late(event, overlap, &self.client),
             false => self.display.show(event, overlap, &self.client),
         };
@@ -383,6 +395,7 @@ impl Watch {
         {
             output::print(&self.display.show(started, None, &self.client))?;
         }
+        self.backlog.iter_mut().filter(|_| is_fresh).for_each(|backlog| backlog.note_fresh(text.len()));
         self.backlog.iter_mut().for_each(|backlog| backlog.note_write(text.len()));
         output::print(&text)?;
         self.display.aged().for_each(|query| self.client.note_aged(query));
@@ -403,7 +416,7 @@ impl Watch {
         match event {
             Event::Result { query, .. } => {
                 let owed = &mut self.owed[query.0 as usize];
-                (*owed, self.has_results) = (*owed - 1, true);
+                *owed -= 1;
                 if *owed == 0 {
                     self.client.unsubscribe(*query);
                 }
