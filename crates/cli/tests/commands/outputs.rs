@@ -713,6 +713,29 @@ fn so_does_the_next_run_and_from_no_older_copy() {
 }
 
 #[test]
+fn a_log_that_follows_the_output_is_not_taken_for_its_copy() {
+    let network = Network::start(1);
+    let desk = Desk::new(&network);
+    desk.append("all");
+    let mut run = desk.watch(&RESUMING, desk.append("out"));
+    // The copy must have a mark that the cursor keeps.
+    wait_until("a result is marked", || {
+        let cursor =
+            fs::read(desk.path("place")).ok().and_then(|it| serde_json::from_slice::<Value>(&it).ok());
+        let marked = cursor.and_then(|cursor| cursor["output"]["earlier"]["length"].as_u64());
+        marked.is_some_and(|marked| desk.text("out").len() as u64 > marked + 5)
+    });
+    copy_and_truncate(&desk, "out.1", 3, || {
+        run.kill().and_then(|()| run.wait()).unwrap();
+        fs::write(desk.path("all"), desk.text("out")).unwrap();
+    });
+    assert_eq!(desk.watch(&with(&["--count", "1"]), desk.append("out")).wait().unwrap().code(), Some(2));
+    fs::remove_file(desk.path("all")).unwrap();
+    desk.finish(&with(&["--count", "5"]));
+    assert_each_once_in(&desk, &["out.1", "out"]);
+}
+
+#[test]
 fn an_earlier_rotations_copy_is_not_taken_for_it_although_both_start_alike() {
     let network = Network::start(1);
     let (desk, start) = (Desk::new(&network), "# the same in every file\n");
@@ -747,10 +770,11 @@ fn but_any_copy_will_do_for_a_run_that_has_had_no_result() {
 }
 
 #[test]
-fn a_copy_is_found_although_the_last_mark_is_of_the_empty_file() {
+fn a_copy_is_found_although_the_last_mark_is_from_before_the_first_result() {
     let network = Network::start(1);
-    for is_truncated in [true, false] {
+    for (is_truncated, start) in [(true, ""), (false, ""), (true, "# of an earlier run\n")] {
         let desk = Desk::new(&network);
+        fs::write(desk.path("out"), start).unwrap();
         network.pause(Node::Relay(0)).unwrap();
         let mut run = desk.watch(&RESUMING, desk.append("out"));
         wait_until("it has begun", || {
@@ -775,6 +799,29 @@ fn a_copy_is_found_although_the_last_mark_is_of_the_empty_file() {
         desk.finish(&with(&["--count", "5"]));
         assert_each_once_in(&desk, if is_truncated { &["out.1", "out"] } else { &["out"] });
     }
+}
+
+#[test]
+fn a_quiet_query_keeps_its_place_in_a_rotation_although_other_lines_follow_its_last_result() {
+    let network = Network::start(1);
+    let (desk, alert) = (Desk::new(&network), format!("{COUNT} ON CHANGE"));
+    let mut run = desk.watch(&["--cursor=place", &alert], desk.append("out"));
+    let cursor = || serde_json::from_slice::<Value>(&fs::read(desk.path("place")).ok()?).ok();
+    let mark = || cursor().unwrap_or_default()["output"].take();
+    wait_until("its result is marked", || mark()["is_unique"] == true);
+    desk.append("out").write_all("# a notice\n".repeat(500).as_bytes()).unwrap();
+    wait_until("those lines are marked", || mark()["is_unique"] == false);
+    run.kill().and_then(|()| run.wait()).unwrap();
+    let (marked, id) = (mark()["places"][0]["next_epoch"].as_u64().unwrap(), mark()["run"].take());
+    fs::copy(desk.path("out"), desk.path("out.1")).unwrap();
+    desk.append("out").set_len(0).unwrap();
+
+    network.pause(Node::Relay(0)).unwrap();
+    let mut run = desk.watch(&["--cursor=place", &alert], desk.append("out"));
+    wait_until("it goes on", || mark()["run"].as_str().is_some_and(|run| id != run));
+    run.kill().and_then(|()| run.wait()).unwrap();
+    network.resume(Node::Relay(0)).unwrap();
+    assert!(cursor().unwrap()["queries"][0]["next_epoch"].as_u64() >= Some(marked));
 }
 
 /// Such a copy looks like any empty file, beside a real copy that has been compressed.

@@ -68,6 +68,16 @@ pub struct Mark {
     old_places: OldPlaces,
 }
 
+/// A file that has a mark of the output, and so may be its copy.
+struct Candidate<'a> {
+    /// Its length, if it is known to be of this run.
+    reach: Option<u64>,
+    born: Option<SystemTime>,
+    modified: Option<SystemTime>,
+    path: PathBuf,
+    mark: &'a Mark,
+}
+
 /// Standard output, opened again for reading. No other `watch` with a cursor can write to it meanwhile.
 pub struct OutputFile {
     lock: Lock,
@@ -211,6 +221,15 @@ impl Mark {
         Ok(fingerprint(file, self.length)?.as_ref() == Some(&self.fingerprint))
     }
 
+    /// Whether a file has a whole result of this run beyond the mark.
+    fn has_result_after(&self, mut file: &File) -> bool {
+        let Some(run) = &self.run else { return false };
+        let pieces = file
+            .seek(SeekFrom::Start(self.length))
+            .and_then(|_| tail::read(BufReader::new(file), self.length, Some(run)));
+        pieces.is_ok_and(|pieces| pieces.iter().any(|piece| piece.result.is_some()))
+    }
+
     /// Every file has a mark of no bytes, so only a copy with the run's first result shows that the file at `path` has lost it.
     fn find_whole_copy(&self, path: &Path) -> io::Result<Option<PathBuf>> {
         let Some(run) = self.run.as_ref().filter(|_| self.is_at_start() && identity(path) == self.identity)
@@ -241,22 +260,34 @@ impl Mark {
         Ok(copies.min().map(|(_, copy)| copy))
     }
 
-    /// The file in the folder that reaches furthest, and the later of the two marks that it has.
+    /// The file in the folder that reaches furthest, and the later of the two marks that it has. There is none if a younger
+    /// file ends sooner: that is a copy beside a log that follows the output, or a backup beside an overwritten copy.
     fn find_copy(&self, saved: &Cursor) -> Option<(PathBuf, &Self)> {
         // An earlier rotation's copy may have a mark that is not unique, and would hide what has been printed since.
         let has_moved = !saved.next_epochs().zip(self.places()).all(|(next, place)| next == place.next_epoch);
-        let marks = [
-            Some(self).filter(|_| self.is_unique || self.is_provisional() && !has_moved),
-            self.earlier.as_deref(),
-        ];
         let copy = |path: PathBuf| {
             let file = File::open(&path).ok()?;
-            let mark = marks.into_iter().flatten().find(|mark| mark.is_in(&file).unwrap_or(false))?;
+            let [latest, earlier] = [Some(self), self.earlier.as_deref()]
+                .map(|mark| mark.filter(|mark| mark.is_in(&file).unwrap_or(false)));
+            let mark = latest.or(earlier)?;
+            let is_known = mark.is_unique || earlier.is_some() || mark.has_result_after(&file);
+            if !is_known && (has_moved || !self.is_provisional()) {
+                return None;
+            }
             let metadata = file.metadata().ok()?;
-            Some(((mark.is_unique.then_some(metadata.len()), metadata.modified().ok()), path, mark))
+            let (reach, born) = (is_known.then_some(metadata.len()), metadata.created().ok());
+            Some(Candidate { reach, born, modified: metadata.modified().ok(), path, mark })
         };
-        let copies = self.folder().filter(|path| path.is_file()).filter_map(copy);
-        copies.max_by_key(|(reach, ..)| *reach).map(|(_, path, mark)| (path, mark))
+        let copies = Vec::from_iter(self.folder().filter(|path| path.is_file()).filter_map(copy));
+        let furthest = copies.iter().max_by_key(|it| (it.reach, it.modified))?;
+        let born = copies.iter().filter(|it| it.reach == furthest.reach).map(|it| it.born).max()?;
+        if let Some(younger) = copies.iter().find(|it| it.reach.is_some() && it.born > born) {
+            let [one, other] =
+                [furthest, younger].map(|it| harmless(&it.path.to_string_lossy()).into_owned());
+            errln!("either {one} or {other} may be the output's copy; move the other out of that folder");
+            return None;
+        }
+        Some((furthest.path.clone(), furthest.mark))
     }
 
     /// Removes the result that the run may have printed before it saw the truncation, which would be out of order.
