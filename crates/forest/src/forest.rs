@@ -65,6 +65,7 @@ impl Forest {
 
     /// The same for one that [`View::at`] has verified. `parted` is where its history leaves this forest's, if it does.
     pub fn jump_to(&mut self, mut view: View, parted: Option<Epoch>) -> Arc<View> {
+        parted.inspect(|epoch| self.writer.forget_from(epoch.0 / PAGE_EPOCHS));
         self.writer.flush();
         self.archive().note_jump(true);
         Self::leap(&mut view, parted);
@@ -88,7 +89,12 @@ impl Forest {
         Self::leap(&mut view, None);
         view.archive.expire(&view);
         view.archive.check_from(view.pages())?;
-        Ok(Self { writer: Writer::spawn(view.end())?, view: Arc::new(view), prepared: None, outages: None })
+        Ok(Self {
+            writer: Writer::spawn(view.archive.clone(), view.end())?,
+            view: Arc::new(view),
+            prepared: None,
+            outages: None,
+        })
     }
 
     /// From now on, pages in which the exchange seems to have been down do not count towards the retention. The
@@ -200,7 +206,7 @@ impl Forest {
 
     /// The epoch before which every page that this forest finished is synced to disk.
     ///
-    /// After a write has failed this is an error for good, although later pages are still written.
+    /// After a write has failed this is an error for good, although later pages are still written, and that one is tried again.
     pub fn durable(&self) -> io::Result<Epoch> {
         self.writer.durable()
     }

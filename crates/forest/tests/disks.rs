@@ -73,7 +73,7 @@ fn a_write_that_fails_keeps_no_room() {
     assert!(room_taken(dir.path()) <= before + (64 << 10), "{} B after {before} B", room_taken(dir.path()));
     disk.0.store(false, Relaxed);
     grow(&mut forest, 1, 300);
-    assert_eq!(forest.archive().files().filter(|id| forest.archive().export(*id).is_ok()).count(), 4);
+    assert_eq!(forest.archive().files().filter(|id| forest.archive().export(*id).is_ok()).count(), 16);
 }
 
 #[test]

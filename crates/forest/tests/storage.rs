@@ -461,3 +461,33 @@ fn with_milestones_a_damaged_checkpoint_costs_no_page() {
     forest.replay(Default::default());
     assert_eq!(forest.view().end(), Epoch(1040 * PAGE_EPOCHS));
 }
+
+/// Its checkpoint is so large that it is worth storing only every 15 pages.
+#[test]
+fn a_killed_node_of_a_wide_and_quiet_market_replays_to_its_end_whatever_has_expired() {
+    let (feed, dir) = (origin().feed, TempDir::new().unwrap());
+    let retention = Retention { trades_epochs: 4 * PAGE_EPOCHS, pages_epochs: 4 * PAGE_EPOCHS };
+    let (mut forest, signer) = (Forest::create(&dir, feed, retention).unwrap(), signer(&feed));
+    let mut batch = Batch::new(Seq(1));
+    for symbol in (0..20_000).map(|number| format!("S{number}")) {
+        let trade =
+            Submission { symbol: &symbol, price: Price(5), qty: Qty(1), side: Side::Buy, reference: "" };
+        batch.push(feed.start_ns(Epoch(0)), &trade);
+    }
+    forest.extend(batch.index(&feed, Epoch(0)), Vec::new(), &signer).unwrap();
+    idle_until(&mut forest, 1);
+    for pages in 2..10 {
+        while forest.view().end().0 < pages * PAGE_EPOCHS {
+            forest.extend(Body::default(), Vec::new(), &signer).unwrap();
+        }
+        // A flush would store the checkpoint.
+        forest.flusher().sync_until(forest.view().end());
+        let left = TempDir::new().unwrap();
+        for entry in fs::read_dir(&dir).unwrap().map(Result::unwrap) {
+            fs::copy(entry.path(), left.path().join(entry.file_name())).unwrap();
+        }
+        let mut restarted = Forest::open(&left, feed, retention).unwrap().unwrap();
+        restarted.replay(Default::default());
+        assert_eq!(restarted.view().end(), forest.view().end());
+    }
+}

@@ -88,17 +88,15 @@ impl Journal {
         let (Location { dir, disk }, mut bytes) = (&self.location, Vec::new());
         if signed.epoch() == page_start(signed.epoch()) {
             let page = signed.epoch().0 / PAGE_EPOCHS;
-            let mut is_synced = true;
             if let Some(flusher) = &self.flusher {
                 self.file.iter().try_for_each(|(path, file)| disk.sync(path, file))?;
                 flusher.sync_until(Epoch(signed.epoch().0.saturating_sub(PAGE_EPOCHS)));
-                is_synced = !flusher.has_last_sync_failed();
             }
-            let is_needed = |old: u64, path: &Path| match self.flusher {
+            let is_needed = |old: u64, path: &Path| match &self.flusher {
                 None => old + 1 == page,
-                Some(_) => {
+                Some(flusher) => {
                     let trades = FileId { kind: Kind::Trades, page: old };
-                    let is_stored = is_synced && view.archive().has_durably(trades);
+                    let is_stored = view.archive().has_durably(trades) && flusher.has_synced(old..old + 1);
                     let is_spare = old + 1 < page && (is_stored || old < view.archive().oldest(Kind::Trades));
                     !is_spare && path.metadata().is_ok_and(|file| file.len() > 0)
                 }

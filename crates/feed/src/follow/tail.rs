@@ -136,7 +136,7 @@ impl Tail {
     /// Says whether it did follow on.
     fn extend(&self, journal: &mut Journal, node: &Node, view: &View) -> bool {
         let (from, synced_end) = (journal.next, node.standing.lock().synced_end);
-        match (journal.extend(view), synced_end) {
+        match (journal.extend(view) && !view.archive().has_unwritten(0..u64::MAX), synced_end) {
             (true, None) => {}
             (true, Some(synced_end)) if synced_end >= from && journal.sync() => node.note_synced(view.end()),
             _ => {
@@ -163,7 +163,13 @@ impl Tail {
         let mut stored = self.stored.lock();
         let Some(view) = node.view().filter(|view| view.end() > stored.end) else { return };
         // A start jumps to the tail's checkpoint, and so would not rebuild the pages before it from the journal.
-        self.flusher.iter().for_each(|flusher| flusher.sync_until(journal::page_start(view.end())));
+        let pages = 0..view.end().0 / PAGE_EPOCHS;
+        self.flusher.iter().for_each(|flusher| flusher.sync_until(view.end()));
+        if view.archive().has_unwritten(pages.clone())
+            || self.flusher.as_ref().is_some_and(|flusher| !flusher.has_synced(pages))
+        {
+            return;
+        }
         let Location { dir, disk } = &self.location;
         match replace(&**disk, &dir.join(FILE), &encoded(&view), Readers::All) {
             Ok(_) => {

@@ -319,6 +319,9 @@ fn data(bytes: Vec<u8>) -> Result<Reply, Lack> {
 /// file. A relay says `Missing` for that long, since a restored exchange waits for its denial, unless it is about to
 /// prove a copy of its own.
 fn file(view: &View, id: FileId, filling: Option<&Work>, is_member: bool) -> Result<Reply, Lack> {
+    if let Some(contents) = view.archive().unwritten(id) {
+        return Ok(Reply::Data(pack(&contents)));
+    }
     let is_being_proven = filling.is_some_and(|it| it.is_unhindered(id)) && view.archive().is_set_aside(id);
     // A recovery may be waiting for a relay that has it.
     if is_member && view.archive().has_jumped() && view.archive().is_missing(view, id) {

@@ -3,12 +3,13 @@
 use std::fs::{self, DirEntry, File};
 use std::os::unix::fs::FileExt;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use tempfile::TempDir;
 use tickproof_core::Epoch;
-use tickproof_feed::{Holder, Limits, inspect_archive};
+use tickproof_feed::wire::unpack;
+use tickproof_feed::{Holder, Limits, Visit, inspect_archive};
 use tickproof_forest::{Archive, FileId, Kind, PAGE_EPOCHS, Retention};
 
 use crate::rig::{Exchange, Market, Relay, Synced, eventually, listener};
@@ -180,4 +181,64 @@ fn a_full_disk_takes_no_epoch_that_it_had_synced() {
         relay.passes(&exchange, 0);
     }
     check_holds(&exchange, relay.stop(), end);
+}
+
+/// An archive that has synced one page and a part of the next.
+fn within_its_second_page() -> (Exchange, Relay, Arc<Synced>) {
+    let exchange = Exchange::new(1, Limits::EXCHANGE, Market::SMALL, Vec::new());
+    let disk = Arc::<Synced>::default();
+    let relay = archive(&exchange, TempDir::new().unwrap(), &disk);
+    exchange.advance(PAGE_EPOCHS + 10);
+    eventually("it has synced all that it has", || synced_end(&exchange, &relay) >= exchange.view().end());
+    (exchange, relay, disk)
+}
+
+#[test]
+fn it_claims_no_page_that_has_not_fitted_although_smaller_files_do() {
+    claims_only_what_it_holds(|disk| &disk.is_nearly_full);
+}
+
+#[test]
+fn nor_one_whose_sync_has_failed() {
+    claims_only_what_it_holds(|disk| &disk.fails_packs);
+}
+
+fn claims_only_what_it_holds(lasting_fault: fn(&Synced) -> &AtomicBool) {
+    let (exchange, relay, disk) = within_its_second_page();
+    lasting_fault(&disk).store(true, Relaxed);
+    for is_full in [true, false, false] {
+        disk.is_full.store(is_full, Relaxed);
+        exchange.advance(PAGE_EPOCHS);
+        relay.passes(&exchange, 0);
+    }
+    let claimed = synced_end(&exchange, &relay);
+    // A stop stores all that it can.
+    let _dir = relay.stop();
+    check_holds(&exchange, disk.cut_power(), claimed);
+}
+
+#[test]
+fn it_hands_over_the_pages_that_have_not_fitted_and_stores_them_once_there_is_room() {
+    #[tokio::main(flavor = "current_thread")]
+    async fn fetch(exchange: &Exchange, relay: &Relay, id: FileId) -> Option<Vec<u8>> {
+        let packed = Visit::start(&exchange.file.feed, &relay.address).await.ok()?.packed_file(id).await;
+        Some(unpack(&packed.ok()??, 1 << 24).unwrap().to_vec())
+    }
+    let (exchange, relay, disk) = within_its_second_page();
+    disk.is_full.store(true, Relaxed);
+    for _ in 0..5 {
+        exchange.advance(PAGE_EPOCHS);
+        relay.passes(&exchange, 0);
+    }
+    exchange.kill(0);
+    let (view, own) = (exchange.view(), relay.view());
+    let files = || (0..6).flat_map(|page| [Kind::Page, Kind::Trades].map(|kind| FileId { kind, page }));
+    for id in files() {
+        let is_true = |file| view.archive().export(id).is_ok_and(|signed| signed == file);
+        eventually("it hands the file over", || fetch(&exchange, &relay, id).is_some_and(is_true));
+    }
+    disk.is_full.store(false, Relaxed);
+    eventually("it has stored them", || !own.archive().has_unwritten(0..6));
+    drop(own);
+    check_holds(&exchange, relay.stop(), view.end());
 }

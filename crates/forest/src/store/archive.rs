@@ -22,6 +22,7 @@ use super::loaded::LoadedPages;
 use super::pack;
 use super::shelf::{Retention, Shelf};
 use super::transfer::Heads;
+use super::unwritten::Unwritten;
 use super::writer::{MAX_UNSYNCED_BYTES, MAX_UNSYNCED_FILES};
 use super::{FileId, Kind, Location, PageFile, TradesFile, damaged};
 use crate::{Checkpoint, Sink, Unavailable, View};
@@ -56,6 +57,7 @@ pub struct Archive {
     pub(super) heads: Mutex<Heads>,
     /// Imported files that are not synced yet, with their sizes.
     imported: Mutex<Vec<(FileId, usize)>>,
+    pub(super) unwritten: Mutex<Unwritten>,
     /// When the forest began to sync its newest pages, until that ends.
     pub(super) syncing_since: Mutex<Option<Instant>>,
     /// Why the last file could not be written, if so.
@@ -83,6 +85,7 @@ impl Archive {
             cuts: AtomicUsize::new(0),
             heads: Mutex::default(),
             imported: Mutex::default(),
+            unwritten: Mutex::default(),
             syncing_since: Mutex::default(),
             write_failure: Mutex::default(),
             open_pages: Cache::new(MAX_OPEN_FILES / 2),

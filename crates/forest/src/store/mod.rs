@@ -18,6 +18,7 @@ mod shelf;
 mod trades_file;
 mod transfer;
 mod uncounted;
+mod unwritten;
 mod vetting;
 mod writer;
 

@@ -1,18 +1,19 @@
 //! Stores finished pages so that the disk delays no epoch: one thread writes them, and another syncs them.
 //!
 //! A page must be readable from its files before it leaves memory, which takes only the page cache. So a slow
-//! sync holds nothing up until much waits for it.
+//! sync holds nothing up until much waits for it. A file that cannot be written is [kept](super::unwritten) and tried again.
 
 use std::io;
+use std::ops::Range;
 use std::sync::Arc;
-use std::sync::mpsc::{self, Receiver, SyncSender};
+use std::sync::mpsc::{self, Receiver, RecvTimeoutError, SyncSender};
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
 use parking_lot::{Condvar, Mutex};
 use tickproof_core::Epoch;
 
-use super::FileId;
+use super::{FileId, Kind};
 use crate::{Archive, Checkpoint, PAGE_EPOCHS, View};
 
 /// Files are synced once no page has followed for this long, so that a catch-up is not synced page by page.
@@ -22,6 +23,8 @@ const MAX_STAGGER: Duration = Duration::from_millis(2400);
 /// The most files, and about the most bytes, that are not yet synced: half a minute of the busiest feed.
 pub(crate) const MAX_UNSYNCED_FILES: usize = 2048;
 pub(crate) const MAX_UNSYNCED_BYTES: usize = 256 << 20;
+/// The pause before a file that could not be written is tried again.
+const RETRY: Duration = Duration::from_millis(250);
 /// A sync that takes this long is worth a warning.
 const SLOW: Duration = Duration::from_secs(3);
 
@@ -33,11 +36,10 @@ const WRITING_NICENESS: i32 = 10;
 /// A file and its size.
 type Written = (FileId, usize);
 
-/// An archive, and the checkpoint at one of its pages' ends.
-type PageEnd = (Arc<Archive>, Checkpoint);
-
 enum Job {
     Write(Arc<View>),
+    /// Drops the unwritten files from this page on.
+    Forget(u64),
     /// Dropping the sender says that the sync is over.
     Flush(SyncSender<()>),
 }
@@ -54,9 +56,10 @@ pub(crate) struct Writer {
 pub struct Flusher(Arc<Shared>);
 
 impl Flusher {
-    /// Whether files that are written may not have reached the disk, although they were waited for.
-    pub fn has_last_sync_failed(&self) -> bool {
-        self.0.backlog.lock().has_failed
+    /// Whether it is sure that those of these pages which the forest has finished have reached the disk.
+    pub fn has_synced(&self, pages: Range<u64>) -> bool {
+        let backlog = self.0.backlog.lock();
+        !backlog.has_failed && !backlog.has_any(&pages) && !self.0.archive.has_unwritten(pages)
     }
 
     /// Waits until the pages that the forest has finished before `end` are synced, and hurries them. One that cannot be
@@ -65,17 +68,12 @@ impl Flusher {
         let (backlog, pages) = (&mut self.0.backlog.lock(), end.0 / PAGE_EPOCHS);
         backlog.hurried_pages = pages.max(backlog.hurried_pages);
         self.0.changed.notify_all();
-        self.0.changed.wait_while(backlog, |backlog| {
-            backlog
-                .unwritten
-                .iter()
-                .chain(backlog.files.iter().map(|(id, _)| &id.page))
-                .any(|page| *page < pages)
-        });
+        self.0.changed.wait_while(backlog, |backlog| backlog.has_any(&(0..pages)));
     }
 }
 
 struct Shared {
+    archive: Arc<Archive>,
     backlog: Mutex<Backlog>,
     changed: Condvar,
     progress: Mutex<io::Result<Epoch>>,
@@ -87,8 +85,9 @@ struct Backlog {
     unwritten: Vec<u64>,
     /// The files that are written and not yet synced, oldest first.
     files: Vec<Written>,
-    /// The checkpoint after the newest of them, unless its sync has begun. A view would keep seconds of directories.
-    newest: Option<PageEnd>,
+    /// The newest checkpoint that no unwritten file lies before, unless its sync has begun. A view would keep seconds of
+    /// directories.
+    newest: Option<Checkpoint>,
     /// Whether somebody waits for all of them to be synced.
     flushing: bool,
     /// Somebody has waited for the pages before this one.
@@ -99,6 +98,13 @@ struct Backlog {
 }
 
 impl Backlog {
+    fn has_any(&self, pages: &Range<u64>) -> bool {
+        self.unwritten
+            .iter()
+            .chain(self.files.iter().map(|(id, _)| &id.page))
+            .any(|page| pages.contains(page))
+    }
+
     /// Whether it has reached this part of a limit.
     fn fills(&self, part: usize) -> bool {
         let bytes: usize = self.files.iter().map(|(_, bytes)| bytes).sum();
@@ -126,9 +132,9 @@ fn stagger(epoch_ns: u64) -> Duration {
 }
 
 impl Writer {
-    pub fn spawn(durable: Epoch) -> io::Result<Self> {
+    pub fn spawn(archive: Arc<Archive>, durable: Epoch) -> io::Result<Self> {
         let ((jobs, queue), (backlog, changed)) = (mpsc::sync_channel(0), Default::default());
-        let shared = Arc::new(Shared { backlog, changed, progress: Mutex::new(Ok(durable)) });
+        let shared = Arc::new(Shared { archive, backlog, changed, progress: Mutex::new(Ok(durable)) });
         let mut writer = Self { jobs: Some(jobs), threads: Vec::new(), shared: shared.clone() };
         let syncing = shared.clone();
         writer
@@ -148,6 +154,11 @@ impl Writer {
 
     pub fn flusher(&self) -> Flusher {
         Flusher(self.shared.clone())
+    }
+
+    /// Never writes the files from `page` on that have failed so far. That holds once a flush has returned.
+    pub fn forget_from(&self, page: u64) {
+        self.send(Job::Forget(page));
     }
 
     pub fn flush(&self) {
@@ -181,7 +192,7 @@ impl Shared {
         // Elsewhere it would apply to the whole process.
         #[cfg(target_os = "linux")]
         let _ = rustix::process::nice(WRITING_NICENESS);
-        for job in queue {
+        while let Some(job) = self.next_job(queue) {
             match job {
                 Job::Write(view) => {
                     self.changed.wait_while(&mut self.backlog.lock(), |backlog| backlog.fills(1));
@@ -189,6 +200,7 @@ impl Shared {
                     self.backlog.lock().unwritten.remove(0);
                     self.changed.notify_all();
                 }
+                Job::Forget(page) => self.archive.unwritten.lock().retain(|id| id.page < page),
                 Job::Flush(_done) => {
                     let backlog = &mut self.backlog.lock();
                     backlog.flushing = true;
@@ -198,22 +210,62 @@ impl Shared {
                 }
             }
         }
+        self.write_again();
         self.backlog.lock().closed = true;
         self.changed.notify_all();
     }
 
+    /// Tries the unwritten files again while it waits.
+    fn next_job(&self, queue: &Receiver<Job>) -> Option<Job> {
+        while self.archive.has_unwritten(0..u64::MAX) {
+            match queue.recv_timeout(RETRY) {
+                Err(RecvTimeoutError::Timeout) => self.write_again(),
+                job => return job.ok(),
+            }
+        }
+        queue.recv().ok()
+    }
+
     fn write(&self, view: Arc<View>) -> io::Result<()> {
-        let page = view.pages() - 1;
+        let (page, archive) = (view.pages() - 1, &self.archive);
         let recent = view.recent_page(page).expect("the view has just finished a page");
-        view.archive.expire(&view);
-        let files = recent.files(page);
-        files.iter().try_for_each(|(id, contents)| view.archive.write_made(*id, contents))?;
-        let files = files.map(|(id, contents)| (id, contents.len()));
+        archive.expire(&view);
+        let (mut written, mut outcome) = (Vec::new(), Ok(()));
+        // The newest go first, since subscribers need them most.
+        for (id, contents) in recent.files(page) {
+            outcome = outcome.and_then(|()| archive.write_made(id, &contents));
+            match outcome {
+                Ok(()) => written.push((id, contents.len())),
+                Err(_) => archive.unwritten.lock().insert(id, contents),
+            }
+        }
+        self.write_again();
+        // A page that a view holds in memory never counts as missing, so it must go on counting as unwritten.
+        archive.unwritten.lock().trim(page.saturating_sub(1));
         let mut backlog = self.backlog.lock();
-        backlog.files.extend(files);
-        backlog.newest = view.checkpoint().map(|checkpoint| (view.archive.clone(), checkpoint));
+        backlog.files.extend(written);
+        // A start from a later checkpoint would not make the unwritten pages again.
+        if outcome.is_ok() && !archive.has_unwritten(0..u64::MAX) {
+            backlog.newest = view.checkpoint();
+        }
         self.changed.notify_all();
-        Ok(())
+        outcome
+    }
+
+    /// Writes the unwritten files that have not expired, until one fails.
+    fn write_again(&self) {
+        let (archive, oldest) = (&self.archive, || self.archive.unwritten.lock().oldest());
+        while let Some((id, contents)) = oldest() {
+            let is_due = id.page >= archive.oldest(id.kind);
+            if is_due && archive.write_made(id, &contents).is_err() {
+                return;
+            }
+            // Under this lock, so that the file is always seen in one of the two.
+            let mut backlog = self.backlog.lock();
+            backlog.files.extend(is_due.then_some((id, contents.len())));
+            archive.unwritten.lock().retain(|other| other != id);
+            self.changed.notify_all();
+        }
     }
 
     fn sync_all(&self) {
@@ -221,9 +273,13 @@ impl Shared {
         let mut doubtful = Vec::new();
         // The pages and bytes since the stored checkpoint.
         let mut since = (0, 0);
-        while let Some(((archive, checkpoint), files)) = self.next_sync() {
+        let archive = &self.archive;
+        while let Some((checkpoint, files)) = self.next_sync() {
             let (began, (ids, sizes)): (_, (Vec<_>, Vec<_>)) = (Instant::now(), files.into_iter().unzip());
-            since = (since.0 + ids.len() as u64 / 2, since.1 + sizes.iter().sum::<usize>());
+            since = (
+                since.0 + ids.iter().filter(|id| id.kind == Kind::Page).count() as u64,
+                since.1 + sizes.iter().sum::<usize>(),
+            );
             // The checkpoint goes last. A crash before it leaves the one before, and these pages are made again.
             let mut store = || {
                 archive.sync(&ids).inspect_err(|_| doubtful.extend(&ids))?;
@@ -231,19 +287,22 @@ impl Shared {
                     archive.rewrite(*id)?.map(|_| archive.sync(&[*id])).transpose()?;
                     doubtful.pop();
                 }
+                let Some(checkpoint) = &checkpoint else { return Ok(()) };
                 let is_awaited = self.backlog.lock().is_awaited();
-                if is_awaited || checkpoint.is_worth_storing(since.0, since.1) {
-                    archive.write_checkpoint(&checkpoint)?;
+                // A start replays the trades since the stored one, so it must be replaced well before they expire.
+                let is_old = 2 * since.0 * PAGE_EPOCHS >= archive.shelf.lock().retention.trades_epochs;
+                if is_awaited || is_old || checkpoint.is_worth_storing(since.0, since.1) {
+                    archive.write_checkpoint(checkpoint)?;
                     since = (0, 0);
                 }
-                archive.offer_milestone(&checkpoint)
+                archive.offer_milestone(checkpoint)
             };
             *archive.syncing_since.lock() = Some(began);
             let stored = store();
             self.backlog.lock().has_failed = stored.is_err();
             self.note(stored);
             *archive.syncing_since.lock() = None;
-            if let Ok(durable) = &mut *self.progress.lock() {
+            if let (Ok(durable), Some(checkpoint)) = (&mut *self.progress.lock(), checkpoint) {
                 *durable = checkpoint.epoch().next();
             }
             self.backlog.lock().files.drain(..ids.len());
@@ -257,14 +316,17 @@ impl Shared {
     }
 
     /// Waits for files to sync. `None` once there will be no more.
-    fn next_sync(&self) -> Option<(PageEnd, Vec<Written>)> {
+    fn next_sync(&self) -> Option<(Option<Checkpoint>, Vec<Written>)> {
         let backlog = &mut self.backlog.lock();
-        self.changed.wait_while(backlog, |backlog| backlog.newest.is_none() && !backlog.closed);
-        let delay = stagger(backlog.newest.as_ref()?.0.feed().epoch_ns);
+        self.changed.wait_while(backlog, |backlog| backlog.files.is_empty() && !backlog.closed);
+        if backlog.files.is_empty() {
+            return None;
+        }
+        let delay = stagger(self.archive.feed().epoch_ns);
         self.changed.wait_while_for(backlog, |backlog| backlog.may_wait(), delay);
         // Half, so that writing can go on meanwhile.
         while !backlog.closed && !backlog.fills(2) && !self.changed.wait_for(backlog, QUIET).timed_out() {}
-        Some((backlog.newest.take()?, backlog.files.clone()))
+        Some((backlog.newest.take(), backlog.files.clone()))
     }
 
     fn note(&self, result: io::Result<()>) {

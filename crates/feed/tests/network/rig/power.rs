@@ -19,6 +19,10 @@ pub struct Synced {
     pack_time: Duration,
     /// While this is set, every write fails.
     pub is_full: AtomicBool,
+    /// While this is set, no history file fits.
+    pub is_nearly_full: AtomicBool,
+    /// While this is set, every sync of a pack fails.
+    pub fails_packs: AtomicBool,
     state: Mutex<State>,
 }
 
@@ -54,6 +58,9 @@ impl Disk for Synced {
     }
 
     fn write_at(&self, file: &File, bytes: &[u8], offset: u64) -> io::Result<()> {
+        if self.is_nearly_full.load(Relaxed) {
+            return Err(io::ErrorKind::StorageFull.into());
+        }
         self.check_room().and_then(|()| RealDisk.write_at(file, bytes, offset))
     }
 
@@ -61,6 +68,9 @@ impl Disk for Synced {
         let bytes = fs::read(path)?;
         if path.extension().is_some_and(|it| it == "pack") {
             std::thread::sleep(self.pack_time);
+            if self.fails_packs.load(Relaxed) {
+                return Err(io::Error::other("the disk fails"));
+            }
         }
         self.state.lock().contents.insert(file.metadata()?.ino(), (file.try_clone()?, bytes));
         Ok(())

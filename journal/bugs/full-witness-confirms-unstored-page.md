@@ -1,0 +1,21 @@
+# A witness with a full disk confirmed a page that it had not stored, and dropped one that it had
+
+**Found by** an independent model tester of the whole system. One witness was down, the other's disk was full across a page's end, and the members then lost their disks. About 960 to 2,200 acknowledged trades were in no query and not in `salvage`. Failing syncs did the same.
+
+**Cause.** A page whose files could not be written was dropped, and the relay went on as if it were stored.
+
+- The tail and the forest's checkpoint moved past it, so a restart never replayed the journal's part of it.
+- The relay's word left out only missing files, and a page in memory does not count as missing.
+- With no restart, nothing could hand the journal's epochs to a recovery.
+
+**Fix.** Such files wait in memory, are handed to other nodes from there, and are written again. Until they are synced, no checkpoint or tail is stored past them, so the relay confirms nothing later.
+
+**Not chosen.** Stopping the relay at that page is simpler. But it would end the feed for the relays that follow it, and nothing would expire to make room.
+
+**Tests.** In the feed's suite, `archive::it_claims_no_page_that_has_not_fitted_although_smaller_files_do`, `nor_one_whose_sync_has_failed` and `it_hands_over_the_pages_that_have_not_fitted_and_stores_them_once_there_is_room`. All failed without the fix, and the tester's three scenes pass with it.
+The forest's `a_write_that_fails_keeps_no_room` expected the failed pages to stay absent, and now expects all of them.
+
+**Cost.** A relay with a full disk takes up to 256 MiB more memory, or five pages if that is more, and confirms nothing until all of those have fitted or expired.
+
+**What stays.** Beyond that limit the relay keeps the oldest pages, which hold all that it confirmed, and has a gap after them. If the members lose their disks before it has filled that gap, those trades go to `salvage`. That was not run.
+A relay that restarts while its disk is full shows a head beyond what it holds, so [`recover` waits](full-archive-deletes-synced-epochs.md) until the operator gives those later epochs up.
