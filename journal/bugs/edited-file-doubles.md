@@ -29,3 +29,9 @@ The tester's script gave no name, so it was rerun with one.
 | Take the first rows out of the CRC, and compare the rest | It is exact, but the old rows' own CRC is known only within their first 64 bytes, which is about two rows |
 
 For a pipe the runs look alike whatever is recorded, because its first row is sent before the others exist.
+
+**An attempt that failed.** An independent model tester proposed to search all retained history for every new stream's first row, as is done after a restore. That was built. The expected failure still failed, because the edited row is not in the history.
+Four of the other 19 tests that were run then failed too, among them `batches_of_different_names_are_new_however_alike_they_are`, since an honest first row can equal an old trade.
+
+Searching for later rows too was not built. With no refs it is the likeness that failed before. With refs it could find most edits, but each new stream would read the first epoch of up to 1,024 unnamed streams, until as many named ones had pushed those out.
+At the 30 million trades a second that the search was measured at, a year of large daily files would cost every honest run several seconds for years. It would still miss a pipe, an expired stream and a file with no refs.
