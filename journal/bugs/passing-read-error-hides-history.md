@@ -7,3 +7,9 @@
 **Fix.** A node rereads such files, and packs' tables, every few seconds. For a minute after an error of the disk, a query gets `busy` and not `history_gone`.
 
 **Test.** `waits::the_only_copy_of_a_file_is_read_again_after_a_passing_error` in the feed's suite.
+
+**It also made a gap.** Another independent model tester failed a witness's reads for 15 s during a recovery. The witness denied those files, `recover` reported a gap, and the witness then let the only copy of 2,527 acknowledged trades expire.
+For that same minute a node now answers other nodes with `Busy`. So it does if it could not read the pack's table at its start, or is out of descriptors, neither of which was run.
+The test is `waits::a_relay_denies_no_file_that_its_disk_may_yet_read`, which failed without the fix, and the tester's script passes.
+
+**Cost.** A lasting bad sector holds a recovery up for a minute. An error that outlasts the minute still counts as a denial, since the only alternative is to give up the whole relay.

@@ -317,7 +317,7 @@ fn data(bytes: Vec<u8>) -> Result<Reply, Lack> {
 
 /// A file, or whether to wait for it. An exchange node's `Missing` is final, so it is `Busy` while it hopes to fetch the
 /// file. A relay says `Missing` for that long, since a restored exchange waits for its denial, unless it is about to
-/// prove a copy of its own.
+/// prove a copy of its own. No node denies a file that its disk may yet read.
 fn file(view: &View, id: FileId, filling: Option<&Work>, is_member: bool) -> Result<Reply, Lack> {
     if let Some(contents) = view.archive().unwritten(id) {
         return Ok(Reply::Data(pack(&contents)));
@@ -331,6 +331,8 @@ fn file(view: &View, id: FileId, filling: Option<&Work>, is_member: bool) -> Res
         .filter(|_| view.archive().is_missing(view, id))
         .map(|it| it.is_gone(id))
     {
+        // It still has one that it could not open for want of descriptors.
+        _ if view.archive().has(id) || view.archive().may_read_soon(id) => Lack::Busy,
         Some(false) if is_member || is_being_proven => Lack::Busy,
         Some(true) if !is_member || id.page < view.archive().oldest_owed(view, id.kind) => Lack::Expired,
         _ => lack(unavailable),

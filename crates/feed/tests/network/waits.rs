@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use tempfile::TempDir;
 use tickproof_core::Keyring;
 use tickproof_feed::wire::{self, Reply, Request};
-use tickproof_feed::{Credentials, Limits, MAX_DATA_BYTES, Prospect, Server};
+use tickproof_feed::{Credentials, Limits, MAX_DATA_BYTES, Prospect, Server, Visit};
 use tickproof_forest::{FileId, Forest, Kind, PAGE_EPOCHS, Retention};
 use tokio::net::TcpStream;
 
@@ -67,6 +67,30 @@ fn the_only_copy_of_a_file_is_read_again_after_a_passing_error() {
     archive.export(id).unwrap_err();
     file.write_all_at(&sound, range.start).unwrap();
     eventually("it has the file", || archive.export(id).is_ok() && relay.follower.missing_files() == 0);
+}
+
+/// A recovery would take a denial for a gap. Damage that the disk does not report is there to stay.
+#[test]
+fn a_relay_denies_no_file_that_its_disk_may_yet_read() {
+    #[tokio::main(flavor = "current_thread")]
+    async fn denies(exchange: &Exchange, relay: &Relay, id: FileId) -> bool {
+        Visit::start(&exchange.file.feed, &relay.address).await.unwrap().denied(&[id]).await.unwrap() == 1
+    }
+    let exchange = Exchange::new(1, Limits::EXCHANGE, Market::SMALL, Vec::new());
+    exchange.advance(5 * PAGE_EPOCHS);
+    let relay = Relay::of(&exchange, &[]);
+    relay.passes(&exchange, 0);
+    let (archive, [unread, rotten]) =
+        (relay.view().archive().clone(), [Kind::Trades, Kind::Page].map(|kind| FileId { kind, page: 0 }));
+    eventually("it has synced them", || [unread, rotten].iter().all(|id| archive.has_durably(*id)));
+    exchange.kill(0);
+    let (pack, range) = archive.place(rotten).unwrap();
+    fs::File::options().write(true).open(pack).unwrap().write_all_at(b"rot", range.start).unwrap();
+    assert!(denies(&exchange, &relay, rotten));
+
+    let (pack, _) = archive.place(unread).unwrap();
+    fs::rename(&pack, pack.with_extension("away")).unwrap();
+    assert_eq!([(); 2].map(|()| denies(&exchange, &relay, unread)), [false; 2]);
 }
 
 #[test]

@@ -45,6 +45,7 @@ const REWRITE_BATCH_BYTES: usize = 64 << 20;
 pub struct Archive {
     pub(super) location: Location,
     feed: Feed,
+    pub(super) opened_at: Instant,
     pub(super) shelf: Mutex<Shelf>,
     pub(super) expiry: Mutex<Expiry>,
     /// The kernel tells only one of two syncs of a failure, so each is noted before the next begins.
@@ -78,6 +79,7 @@ impl Archive {
             shelf: Mutex::new(Shelf::read(dir, retention)?),
             location,
             feed,
+            opened_at: Instant::now(),
             expiry: Mutex::default(),
             syncing: Mutex::default(),
             storing_lineage: Mutex::default(),

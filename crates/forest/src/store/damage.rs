@@ -3,6 +3,7 @@
 use std::io;
 use std::time::{Duration, Instant};
 
+use super::pack::PackId;
 use super::{Archive, FileId, pack};
 use crate::Unavailable;
 
@@ -42,9 +43,12 @@ impl Archive {
             .collect()
     }
 
-    /// Whether the disk has failed to read a file so lately that it may yet succeed.
+    /// Whether the disk has failed to read a file, or its pack's table, so lately that it may yet succeed.
     pub fn may_read_soon(&self, id: FileId) -> bool {
-        self.shelf.lock().damaged.get(&id).copied().flatten().is_some_and(|at| at.elapsed() < PASSING_TIME)
+        let (shelf, first) = (self.shelf.lock(), PackId::first_for(id));
+        let is_unlisted = shelf.unread.iter().any(|pack| PackId { number: 0, ..*pack } == first);
+        let failed_at = shelf.damaged.get(&id).copied().flatten().or(is_unlisted.then_some(self.opened_at));
+        failed_at.is_some_and(|at| at.elapsed() < PASSING_TIME)
     }
 
     /// Reads a [damaged](Self::damaged) file again. If all of it passes, it is held as before, and this says so.
