@@ -4,6 +4,6 @@
 
 **Cause.** Such a relay rightly stays behind once the feed halts, so the test then lets the feed move and halts it again. It did that as soon as the relay had the first new epoch. That is within the burst in which the members sign the epochs of the halt, so one miss made the next likely.
 
-**Fix.** `halt_while_level` waits until the relay has reached the present. The tests of backups and of salvage share it, and no assertion has changed.
+**Fix.** `halt_while_level` waits until the relay has reached the present. The tests of backups and of salvage share it, as does that of a survivor's open page, which had no second try. No assertion has changed.
 
 **What is left.** With 34 clusters on eight cores, the members cannot keep up with the clock, and the scene still failed in 1 run of 8, as it did before, while others ran out of time elsewhere. So the gain is argued and not measured.

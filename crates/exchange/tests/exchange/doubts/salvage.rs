@@ -94,7 +94,8 @@ fn salvage_a_survivors_open_page() -> (Scene, u64) {
     };
     let page = ack.epoch / PAGE_EPOCHS;
     eventually("the relay has deleted them", || has_let_go(&scene.cluster, &inner, page).then_some(()));
-    scene.lose(&[a, b]);
+    halt_while_level(&scene.cluster, &inner);
+    scene.lose_as_cut(&[a, b]);
     scene.cluster.restart(survivor);
     scene.restore(&[a, b]);
     let salvaged = scene.cluster.recovered().unwrap().salvaged;
