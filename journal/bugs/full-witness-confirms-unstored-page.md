@@ -19,3 +19,5 @@ The forest's `a_write_that_fails_keeps_no_room` expected the failed pages to sta
 
 **What stays.** Beyond that limit the relay keeps the oldest pages, which hold all that it confirmed, and has a gap after them. If the members lose their disks before it has filled that gap, those trades go to `salvage`. That was not run.
 A relay that restarts while its disk is full shows a head beyond what it holds, so [`recover` waits](full-archive-deletes-synced-epochs.md) until the operator gives those later epochs up.
+
+**The archive** told the members by the same tail that it had pages whose syncs had failed, so they let those expire, and a power cut then took the last copy. The same tester's script for that passes with this fix.

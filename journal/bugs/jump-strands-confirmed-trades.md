@@ -18,3 +18,7 @@ The trades of their last open page were in no query and not in `salvage`, and th
 The refusal stays, since every copy of those summaries is gone. The forest's expected failure "a lost page hides earlier ones" shows it for one lost page.
 
 The open page is not finished if no upstream has its rest any more. Listed relays jump as before.
+
+**After a rotation.** Another independent model tester started the witness with the new `feed.toml`. It then refused the rest of its open page, whose key was retired, and jumped all the same.
+It now takes those epochs under the key of its own newest epoch. It shows them to nobody. A thief of that key who could also pose as its upstream could spoil that one page, which the gap's files then refute, and which no proof from a present head could use.
+The test is the feed's `history::a_witness_finishes_its_open_page_before_it_jumps_although_that_key_is_retired`, which failed without the fix.

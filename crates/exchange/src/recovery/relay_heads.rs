@@ -203,8 +203,9 @@ pub(crate) fn of_lacking(relay: &str, head: &Head) -> String {
 pub(crate) fn of_fork(relay: &str, head: &Head) -> String {
     format!(
         "relay {relay} holds a signed head for epoch {} that is not in this exchange's history, as when the members' \
-         disks were rolled back. To keep the relay's history, erase every relay that has followed the exchange since, \
-         and restore a backup from before the two parted. To keep the exchange's, {}",
+         disks were rolled back. To keep the relay's history, stop every relay that has followed the exchange since, \
+         keep their folders, and restore a backup from before the two parted, as the manual says under \"Two histories\". \
+         To keep the exchange's, {}",
         head.epoch,
         how_to_give_up(relay)
     )

@@ -143,7 +143,10 @@ impl Worker {
     /// At a relay of the operator's, puts the epochs that it may have confirmed into whole pages, and [keeps](gaps) their proof.
     fn leave_provable(&mut self, rest_of_page: Vec<Arc<SignedEpoch>>, until: Epoch) {
         let Some(folder) = &self.own_folder else { return };
-        let (end, mut keyring) = (self.forest.view().end(), self.keyring.clone());
+        // The page's key may be retired by now. These epochs are never shown, and the gap's files refute any that are false.
+        let own = self.forest.view();
+        let serial = own.latest().map_or(0, |latest| latest.delegation.serial);
+        let (end, mut keyring) = (own.end(), Keyring::new(*own.feed(), serial));
         let mut rest = rest_of_page.into_iter().filter(|signed| (end..=until).contains(&signed.epoch()));
         let followed = rest.try_for_each(|signed| self.forest.follow(signed, &mut keyring).map(drop));
         if let Err(error) = gaps::keep(folder, &self.forest.view()).map_err(ForestError::from).and(followed) {

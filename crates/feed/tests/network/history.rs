@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use tempfile::TempDir;
 use tickproof_core::{Digest, Epoch};
-use tickproof_feed::{Limits, Prospect, inspect, read_epochs, wire};
+use tickproof_feed::{Holder, Limits, Prospect, inspect, read_epochs, wire};
 use tickproof_forest::{FileId, Kind, PAGE_EPOCHS, Retention, Unavailable};
 
 use crate::rig::{Exchange, Fault, Market, Proxy, Relay, eventually, listener};
@@ -306,4 +306,24 @@ async fn a_call_for_epochs_takes_them_only_in_order_and_says_if_some_are_lacking
         let outcome = read_epochs(&mut socket, Epoch(0)..Epoch(end), |_, _| taken += 1).await;
         assert_eq!((outcome.ok(), taken), expected);
     }
+}
+
+#[test]
+fn a_witness_finishes_its_open_page_before_it_jumps_although_that_key_is_retired() {
+    let mut exchange = Exchange::new(1, Limits::EXCHANGE, Market::SMALL, Vec::new());
+    let start = |exchange: &Exchange, dir| {
+        let credentials = Some(exchange.credentials("witness:1", Holder::Operator, 1));
+        Relay::start(&exchange.file, listener().0, dir, |config| config.credentials = credentials)
+    };
+    exchange.advance(PAGE_EPOCHS + 3);
+    let witness = start(&exchange, TempDir::new().unwrap());
+    witness.passes(&exchange, 0);
+    let dir = witness.stop();
+    exchange.advance(5);
+    exchange.rotate_key();
+    exchange.advance(4 * PAGE_EPOCHS);
+    exchange.file.lowest_serial = exchange.view().latest().unwrap().delegation.serial;
+    let witness = start(&exchange, dir);
+    witness.passes(&exchange, 0);
+    assert!(witness.dir().join("before-gap-2.bin").exists(), "it has left its second page unfinished");
 }
