@@ -19,3 +19,6 @@ and only `--new-trades` overrules it. The tests are now in `publish::unnamed`, w
 At first only the command compared, and only with its own publisher's streams. An independent model tester of the fix then doubled an input through Python, and through another publisher.
 The leader now compares for every upgraded client (`neither_a_library_nor_another_publisher_repeats_an_unnamed_input`). A chance likeness can therefore refuse any publisher's new batch, which then needs the flag.
 The tester's script was rerun with release 0.4.0 making its unnamed run, and with the job following the refusal's advice.
+
+**The message.** An independent model tester of upgrades gave an unnamed pipe a name, with its own `--acks`. The run was refused for that file, before the check that gives the stream's old name. The file is now checked last.
+`an_unnamed_pipe_s_name_is_offered_to_a_run_with_its_acks` fails without it. A pipe with the wrong `--acks` is now refused only once its first row has come.

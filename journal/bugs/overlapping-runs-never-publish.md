@@ -9,3 +9,6 @@ An independent model tester of publishing found it. Once comparing the file took
 **Test.** `publish::rivals::a_resumed_run_takes_the_stream_over_only_once_it_has_shown_its_rows` and `rows_that_the_earlier_run_adds_during_the_comparison_are_compared_too`.
 
 **Cost.** None that was measured.
+
+**With `--acks`.** An independent model tester of clients found that a second run with the same `--acks` is refused, although the manual let runs overlap. The lock on that file is as old as the flag, and the refusal loses nothing, so the manual now says so.
+Taking the stream over first would stop the live run before the file could be checked, and a run that is frozen would keep the lock anyway. `a_resumed_run_takes_the_stream_over_only_once_it_has_shown_its_rows` has the case.

@@ -5,3 +5,5 @@
 - **Cause.** The excuse for a row near its symbol's last price had replaced the rule that no trade has the sum of three rows by chance.
 - **Fix.** Both rules hold.
 - **Test.** `a_total_with_an_unknown_label_is_known_by_its_numbers` in `crates/cli/tests/commands/publish/misread.rs`, which failed without the fix.
+
+**A further cost.** An independent model tester of clients showed that a spread, whose prices lie around zero, can sum three rows by chance at its last price. It is refused with the advice to give `--no-totals`. A total under that label has the same bytes, so the refusal stays, and `so_is_a_later_trade_of_a_spread` is expected to fail.

@@ -57,7 +57,6 @@ pub async fn start(
     let vouch = voucher(input.contents(), name);
     let (mut outbox, compared) = Outbox::after(input, vouch(summary.into()), args.rate).await?;
     if compared.rows() == 0 {
-        ack_file.iter().filter(|_| listed.is_none()).try_for_each(|file| check_recorded(file, &compared))?;
         outbox.wait().await?;
     }
     let proposal = first_rows.lock().proposal(name);
@@ -72,6 +71,8 @@ pub async fn start(
             unnamed::check_first_name(&survey.streams)?;
         }
     }
+    // This comes last, since `--acks` may be that of a stream which those checks name.
+    ack_file.iter().filter(|_| listed.is_none()).try_for_each(|file| check_recorded(file, &compared))?;
 
     // 3. Take the stream over. Its earlier writer may have added rows since step 1.
     let (publisher, acks) = open().await?;

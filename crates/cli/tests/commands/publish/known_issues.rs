@@ -51,6 +51,17 @@ fn a_symbol_s_first_trade_is_read_although_it_sums_the_rows_above_it() {
     assert!(run.exit_code() == Some(0) || !run.stderr().contains("row of totals"), "it needs --no-totals");
 }
 
+/// A total under the symbol's own label has the same bytes.
+#[test]
+#[should_panic(expected = "it needs --no-totals")]
+fn so_is_a_later_trade_of_a_spread() {
+    let dir = tempfile::tempdir().unwrap();
+    let file = "symbol,price,qty\nH-J,-0.05,1\nH-J,0.05,1\nH-J,0.05,1\nH-J,0.05,3\n";
+    fs::write(dir.path().join("day.csv"), file).unwrap();
+    let mut run = tickproof(dir.path(), &["publish", "--dry-run", "day.csv"]);
+    assert!(run.exit_code() == Some(0) || !run.stderr().contains("row of totals"), "it needs --no-totals");
+}
+
 /// Those releases recorded only how an input began, and refusing more than the first name would stop every later job.
 #[test]
 #[should_panic(expected = "its rows are signed twice")]

@@ -15,6 +15,9 @@ fn a_resumed_run_takes_the_stream_over_only_once_it_has_shown_its_rows() {
     wait_until("its rows are acknowledged", || seqs(&network, "acks").len() == 2);
     let _comparing = pipe(&network, &resume, &csv(0..1));
     pipe(&network, &resume, &csv(5..9)).refuses("not the ones");
+    write(&network, "day.csv", &csv(0..2));
+    let same_acks = publish(&network, &[&resume[..], &["--acks", "acks", "day.csv"]].concat());
+    assert!(same_acks.ends_with(1).stderr().contains("another run is writing it"));
     live.write("TIN,2,1,A-2\n");
     live.succeeds();
     assert_eq!(seqs(&network, "acks"), [1, 2, 3]);

@@ -12,7 +12,7 @@ use tickproof_publisher::{
 };
 
 use super::repeats::{check_count, csv, send_first_row};
-use super::resuming::{pipe, publish, write};
+use super::resuming::{pipe, publish, seqs, write};
 use crate::support::{Network, Run};
 
 /// A name that those releases made up.
@@ -90,6 +90,16 @@ fn a_day_that_has_only_its_first_trade_in_common_with_an_unnamed_one_is_new() {
         publish(&network, &["--stream", name, "day.csv"]).succeeds();
     }
     check_count(&network, 6);
+}
+
+#[test]
+fn an_unnamed_pipe_s_name_is_offered_to_a_run_with_its_acks() {
+    let network = Network::start(0);
+    let run = |name, rows| pipe(&network, &["--stream", name, "--resume", "--acks", "acks"], &csv(rows));
+    run(PIPE, 0..2).succeeds();
+    assert_eq!(offered(run("monday", 0..3)), PIPE);
+    run(PIPE, 0..3).succeeds();
+    assert_eq!(seqs(&network, "acks"), [1, 2, 3]);
 }
 
 #[test]
