@@ -698,6 +698,22 @@ fn a_run_goes_on_from_the_copy_that_copytruncate_made() {
 }
 
 #[test]
+fn its_note_of_that_leaves_no_hole_in_a_file_that_has_standard_error_too() {
+    let network = Network::start(1);
+    let desk = Desk::new(&network);
+    let output = File::create(desk.path("out")).unwrap();
+    let start = |args: &[&str]| {
+        let mut command = command(desk.dir.path(), &[&["watch", "--feed=feed.toml"], args].concat());
+        command.stdout(output.try_clone().unwrap()).stderr(output.try_clone().unwrap()).spawn().unwrap()
+    };
+    let mut run = start(&RESUMING);
+    copy_and_truncate(&desk, "out.1", 0, || _ = run.kill().and_then(|()| run.wait()).unwrap());
+    assert!(start(&with(&["--count=1"])).wait().unwrap().success());
+    let text = desk.text("out");
+    assert!(text.contains("truncated") && !text.contains('\0'), "{text:?}");
+}
+
+#[test]
 fn so_does_the_next_run_and_from_no_older_copy() {
     let network = Network::start(1);
     let desk = Desk::new(&network);

@@ -3,6 +3,7 @@
 use std::fs::{self, File};
 
 use rustix::process::{Pid, Signal, kill_process};
+use tickproof_client::{Cursor, RecordFile};
 use tickproof_core::{Epoch, Query};
 use tickproof_disk::copy_folder;
 
@@ -109,6 +110,21 @@ fn results_that_still_wait_for_a_command_are_not_recorded() {
     fs::remove_file(hold).unwrap();
     assert!(run.wait().unwrap().success());
     assert_eq!(story(&verify(&network, "proofs").succeeds()), vec!["0"; given()].join(" "));
+}
+
+#[test]
+fn nor_are_those_that_on_change_has_held_back_at_a_stop() {
+    let network = Network::start(1);
+    let alert = format!("{SLIDING} ON CHANGE");
+    let mut run = watch(&network, &["--cursor=place", "--record=proofs", &alert]);
+    run.wait_for_event("a result", |event| event["event"] == "result");
+    watch(&network, &["--count=15", SLIDING]).succeeds();
+    run.signal(Signal::TERM);
+    run.succeeds();
+    let feed = network.feed_file().feed;
+    let [place, proofs] = ["place", "proofs"].map(|name| network.dir().join(name));
+    let next = Cursor::read(&fs::read(place).unwrap(), &feed).unwrap().next_epoch(0);
+    assert!(RecordFile::open(&proofs, &feed, true).unwrap().last_result(&feed, &alert) < next);
 }
 
 /// The recording's last result has no history that a run could ask about, until the whole file is verified.

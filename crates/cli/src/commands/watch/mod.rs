@@ -113,11 +113,12 @@ struct Watch {
     cursor: Cursor,
     bookmark: Option<Bookmark>,
     record: Option<RecordFile>,
+    /// The proofs of the results that have been taken and not handed out.
+    unrecorded: Vec<u8>,
     /// How many results each query still owes.
     owed: Vec<u64>,
     ended: usize,
-    /// Whether it has had a result, and has recorded all that it has had.
-    is_recorded: bool,
+    has_results: bool,
 }
 
 #[tokio::main(flavor = "current_thread")]
@@ -153,7 +154,9 @@ async fn follow(mut watch: Watch, args: &Args, stopped: impl Future<Output = ()>
         None => watch.print_all(stopped).await?,
     };
     watch.display.refresh()?;
-    if let Some(record) = watch.record.as_mut().filter(|_| watch.is_recorded) {
+    // A recording that is to be resumed ends at the cursor, and none may leave out proofs and go on.
+    let is_done = interrupted && watch.bookmark.is_some() || !watch.unrecorded.is_empty();
+    if let Some(record) = watch.record.as_mut().filter(|_| watch.has_results && !is_done) {
         // `ON CHANGE` may have held back results since the last event.
         record.append(&watch.client.take_recording()).context(UNRECORDED)?;
     }
@@ -265,9 +268,10 @@ impl Watch {
             cursor,
             bookmark,
             record,
+            unrecorded: Vec::new(),
             owed,
             ended: 0,
-            is_recorded: false,
+            has_results: false,
         })
     }
 
@@ -281,7 +285,7 @@ impl Watch {
                 event = next(&mut self.client, &mut self.bookmark, &mut self.backlog) => match event? {
                     Some(event) => {
                         let Some(taken) = self.take(event)? else { continue };
-                        self.record(std::slice::from_ref(&taken))?;
+                        self.record()?;
                         let is_stopped = tokio::select! {
                             biased;
                             () = self.await_reader(&taken.event) => false,
@@ -325,7 +329,7 @@ impl Watch {
                 },
                 () = ready(()), if has_waiting && !is_running => {
                     self.bookmark.iter_mut().try_for_each(|bookmark| bookmark.hand_out(exec.waiting()))?;
-                    self.record(exec.waiting())?;
+                    self.record()?;
                     let unshown = exec.start(|batch| self.display.show_batch(batch, &self.client))?;
                     self.display.aged().for_each(|query| self.client.note_aged(query));
                     self.acknowledge(unshown)?
@@ -350,12 +354,9 @@ impl Watch {
 
     /// A result's proof is written before the reader gets it, and the cursor moves after that. So a kill at any line
     /// skips nothing. It is not written while the result waits for a command, or no later run would tell of its loss.
-    fn record(&mut self, batch: &[Taken]) -> Result<()> {
-        if let Some(record) = self.record.as_mut().filter(|_| batch.iter().any(|it| it.after.is_some())) {
-            record.append(&self.client.take_recording()).context(UNRECORDED)?;
-            self.is_recorded = true;
-        }
-        Ok(())
+    fn record(&mut self) -> Result<()> {
+        let proofs = std::mem::take(&mut self.unrecorded);
+        self.record.iter_mut().try_for_each(|record| record.append(&proofs)).context(UNRECORDED)
     }
 
     fn take(&mut self, event: Event) -> Result<Option<Taken>> {
@@ -368,7 +369,7 @@ impl Watch {
                 Ok(None)
             }
             Event::Result { query, answer, .. } | Event::Unchanged { query, answer, .. } => {
-                self.is_recorded = false;
+                self.unrecorded.extend(self.client.take_recording());
                 let query = query.0 as usize;
                 let (overlap, after) =
                     (self.cursor.overlap(query, answer), self.cursor.place_after(query, answer));
@@ -416,7 +417,7 @@ impl Watch {
         match event {
             Event::Result { query, .. } => {
                 let owed = &mut self.owed[query.0 as usize];
-                *owed -= 1;
+                (*owed, self.has_results) = (*owed - 1, true);
                 if *owed == 0 {
                     self.client.unsubscribe(*query);
                 }

@@ -190,25 +190,26 @@ impl Mark {
             return Ok(false);
         };
         let whole_copy = self.find_whole_copy(&path)?;
-        if whole_copy.is_none() && self.is_in(&File::open(&path)?)? {
-            self.settle(&path, saved)?;
+        let copy = if whole_copy.is_none() && self.is_in(&File::open(&path)?)? {
+            self.settle(&path, saved).map(|()| None)?
         } else if identity(&path) == self.identity
             && let Some((copy, mark)) =
                 whole_copy.map(|copy| (copy, self)).or_else(|| self.find_copy(saved.cursor()))
             && self.remove_stray(&path)?
         {
-            errln!(
-                "the output has been truncated, so it goes on from the end of {}",
-                harmless(&copy.to_string_lossy())
-            );
-            mark.settle(&copy, saved)?;
+            mark.settle(&copy, saved).map(|()| Some(copy))?
         } else {
             return Ok(false);
-        }
+        };
         // A shell's loop hands every run the same descriptor, whose position may no longer be the end.
         let mut stdout = stdout()?;
         if stdout.metadata()?.is_file() && stdout.stream_position()? > stdout.metadata()?.len() {
             stdout.seek(SeekFrom::End(0))?;
+        }
+        // Standard error may share that position.
+        if let Some(copy) = copy {
+            let name = copy.to_string_lossy();
+            errln!("the output has been truncated, so it goes on from the end of {}", harmless(&name));
         }
         Ok(true)
     }
