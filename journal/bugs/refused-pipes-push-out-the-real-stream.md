@@ -11,3 +11,5 @@ An independent model tester of publishing found it. After 1,024 refused restarts
 **Test.** `publish::rivals::a_refused_pipe_leaves_no_stream`.
 
 **Cost.** See [the advice for a stopped pipe](unstarted-pipe-advice-doubles.md).
+
+**The old command.** An independent model tester showed that the command of 0.4.0 still does this to upgraded members, since it opens its stream before its own check. The leader cannot tell that opening from an honest one, so the remedy is to upgrade the command.
