@@ -9,6 +9,7 @@ use anyhow::{Context, Result};
 use parking_lot::Mutex;
 use tickproof_core::FeedFile;
 use tickproof_disk::Lock;
+use tickproof_feed::wire::endpoint;
 use tickproof_forest::{Archive, Location, View};
 use tickproof_ops::Endpoint;
 use tickproof_publisher::tls::{Answerer, Caller, Identity};
@@ -27,6 +28,7 @@ use crate::open_files::Caps;
 use crate::outlet::Outlet;
 use crate::peer::Dialer;
 use crate::recovery::known_relays::KnownRelays;
+use crate::recovery::own_relays::OwnRelays;
 use crate::recovery::retentions::{self, Retentions};
 use crate::recovery::state::Recovery;
 use crate::recovery::{history_guard, lineup, missing_files, resume, witnesses};
@@ -83,6 +85,11 @@ impl Node {
         let location = Location { dir: data_dir.join(FOREST_DIR), disk: options.host.clone() };
         Archive::expire_stored(location.clone(), feed, file.retention())
             .with_context(|| format!("cannot use {}", location.dir.display()))?;
+        let own_relays = OwnRelays::read(data_dir)?.with(file.own_relays());
+        if let Some(archive) = file.feed.archive.as_deref().filter(|it| own_relays.contains(it)) {
+            Archive::presume_after_upgrade(location.clone(), feed, endpoint(archive))
+                .with_context(|| format!("cannot use {}", location.dir.display()))?;
+        }
         let folder = Folder::open(data_dir, &feed.id.0, options.host.clone())?;
 
         let (halt, mark) = (Halt::default(), Mark(folder.clone()));

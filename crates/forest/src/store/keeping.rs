@@ -4,10 +4,12 @@
 use std::{fs, io};
 
 use rangemap::RangeSet;
+use tickproof_core::Feed;
 use tickproof_core::codec::{Malformed, Put, Reader};
 
+use super::lineage::LINEAGE;
 use super::uncounted::Uncounted;
-use super::{Archive, FileId, Kind, blocks};
+use super::{Archive, FileId, Kind, Location, Retention, blocks};
 
 /// It holds the address of the feed's archive, while that is awaited.
 const AWAITED: &str = "awaited";
@@ -100,6 +102,19 @@ impl Archive {
         if own.is_none() && inherited.as_ref().is_none_or(|(_, known)| known != address) {
             *inherited = Some((firsts.map(|first| first.min(shelf.pages)), address.into()));
         }
+    }
+
+    /// Records the same in a folder that no forest has open, if release 0.4.0 or an earlier one has written it. Those never
+    /// recorded whether the archive had called.
+    pub fn presume_after_upgrade(location: Location, feed: Feed, address: &str) -> io::Result<()> {
+        if !location.dir.is_dir() || location.dir.join(LINEAGE).exists() {
+            return Ok(());
+        }
+        let archive = Self::open(location, feed, Retention::FOR_EVER)?;
+        if archive.files().next().is_some() {
+            archive.presume_lacked_by(address);
+        }
+        archive.stop_keeping_for(|_| false)
     }
 
     /// Lets none of these files expire, since the feed's archive at `address` lacks them. Blocks.

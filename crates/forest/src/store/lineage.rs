@@ -17,7 +17,7 @@ use tickproof_core::{Digest, Epoch, Keyring, Stint};
 use super::{Archive, FileId, Kind, PageFile, blocks, damaged};
 use crate::{PAGE_EPOCHS, View};
 
-const LINEAGE: &str = "lineage";
+pub(super) const LINEAGE: &str = "lineage";
 
 /// The folder's record.
 #[derive(Clone, PartialEq, Eq)]
