@@ -15,3 +15,7 @@ Members that keep all history could vouch. That needs a new kind of proof in eve
 
 **A later attempt** asked whether relays could keep enough to prevent it. The spans that a proof needs are those that contain the backup's last page, which a relay does not know, so it would have to keep nearly every page.
 `recover` and `status` now say that a gap in the summaries may cost queries of earlier times. The script that first showed [the archive's lack of those files](new-archive-lacks-history-before-a-gap.md) still fails at its query, although the archive now lacks only the gap's own files.
+
+**Why no fix fits the formats.** A subscriber accepts an old page only by a path of hashes from a present head. Each step of that path needs the digest of the sibling span, and one sibling lies in the gap.
+The backup's checkpoint has the spans that were open at its end, and the relay's has those that were open at its own. A span that began and merged in between is in neither, and its digest is a hash of trades that no node has. So only another anchor helps, and that is a new proof.
+`recover` now copies the trades [between the backup and the gap](restart-empties-salvage.md) to `salvage`. Earlier ones can be the whole history, and printing them from a backup would take a new command, which was not built.

@@ -12,3 +12,4 @@
 
 **Still open.** Those trades are outside the members' history, and `known_issue_that_page_stays_in_the_members_history` is expected to fail. `backup` now copies `salvage`, so they no longer depend on one folder.
 Where the page's summaries are gone too, no hash leads to them. Where only its later trades are gone, a file for part of a page could keep them provable. That would be a new format at every node, and it was not built.
+Padding the page does not avoid that: every release reads a `trades` file as exactly 32 signed epochs, and checks each against the page's digests.

@@ -13,3 +13,4 @@ For that same minute a node now answers other nodes with `Busy`. So it does if i
 The test is `waits::a_relay_denies_no_file_that_its_disk_may_yet_read`, which failed without the fix, and the tester's script passes.
 
 **Cost.** A lasting bad sector holds a recovery up for a minute. An error that outlasts the minute still counts as a denial, since the only alternative is to give up the whole relay.
+The forest's `known_issue_a_file_that_the_disk_has_failed_to_read_for_over_a_minute_may_yet_be_read` is expected to fail.
