@@ -440,3 +440,17 @@ fn what_the_archive_lacks_outlasts_the_members_that_it_told_until_it_calls_or_is
         assert_eq!(oldest_trades(&third), 6);
     }
 }
+
+#[test]
+#[should_panic(expected = "its files pass for ones that it never had")]
+fn known_issue_a_damaged_table_is_reported() {
+    let dir = TempDir::new().unwrap();
+    let mut forest = Forest::create(&dir, feed(), Retention::FOR_EVER).unwrap();
+    grow(&mut forest, 3, 1);
+    let (pack, _) = forest.archive().place(trades(0)).unwrap();
+    drop(forest);
+    File::options().write(true).open(pack).unwrap().write_all_at(&[0; 512], 0).unwrap();
+    let forest = Forest::open(&dir, feed(), Retention::FOR_EVER).unwrap().unwrap();
+    assert!(forest.archive().export(trades(0)).is_err());
+    assert!(!forest.archive().unreadable().is_empty(), "its files pass for ones that it never had");
+}

@@ -72,3 +72,20 @@ impl Archive {
         }
     }
 }
+
+/// A lasting fault looks the same until it ends, and would hold a recovery up for ever.
+#[test]
+#[should_panic(expected = "the node denies having it")]
+fn known_issue_a_file_that_the_disk_has_failed_to_read_for_over_a_minute_may_yet_be_read() {
+    use tickproof_core::{Digest, Feed, RootKey};
+
+    let (dir, root_key) = (tempfile::tempdir().unwrap(), RootKey::new(&[1; 32]).public());
+    let feed = Feed { id: Digest([2; 32]), root_key, genesis_ns: 0, epoch_ns: 100_000_000 };
+    let archive = Archive::open((&dir).into(), feed, super::Retention::FOR_EVER).unwrap();
+    let id = FileId { kind: super::Kind::Trades, page: 0 };
+    archive.write(id, b"sound").unwrap();
+    archive.checked::<()>(id, Err(io::Error::from_raw_os_error(5))).unwrap_err();
+    assert!(archive.may_read_soon(id));
+    archive.shelf.lock().damaged.values_mut().flatten().for_each(|failed_at| *failed_at -= PASSING_TIME);
+    assert!(archive.may_read_soon(id), "the node denies having it");
+}
