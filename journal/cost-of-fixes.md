@@ -119,3 +119,31 @@ With 15,000 subscribers, on another machine of that kind, the core was still 0.8
 | Share on time | 0.947, 0.980, 0.985 | 0.991, 0.962, 0.932 |
 | Held | 12,000; 13,200; 15,000 | 14,998; 0; 0 |
 | Wait p99, ms | 555, 238, 216 | 221, 299, 576 |
+
+## The same pause, on a core that is 80% busy
+
+With 11,000 subscribers the core was 0.7 to 0.9 busy before the pauses in most seconds, as the workload asks. 60a449b4 and 586cee04 ran alternately. The difference that the full core showed is gone, so those runs measured a few per cent more work on a core with none to spare. That is an inference, and was not traced.
+
+| | 60a449b4 | 586cee04 |
+|---|---|---|
+| Late seconds | 1, 3, 4 | 4, 1, 1 |
+| Most packets to relays in a second | 10,747; 10,902; 28,832 | 26,762; 5,585; 4,718 |
+
+Only these lines of the reports were kept, so the number held is not known.
+
+## A broker's audience
+
+Both commands of [Performance](../docs/performance.md) ran on 60a449b4 and 586cee04 alternately. No result was wrong, skipped, repeated or falsely fresh. The machine was slower than the one of the published figures: 0.4.0 itself held 8,700 to 10,700 browsers a core, against 13,600 to 14,000.
+The host withheld 11, 3 and 246 CPU-seconds from the three runs of 60a449b4, and 90, 17 and 74 from the others.
+
+| | 60a449b4 | 586cee04 |
+|---|---|---|
+| Browsers: relay cores | 1.782, 1.685, 2.075 | 1.851, 1.941, 1.822 |
+| Browsers: wait p99, ms | 104, 94, 115 | 100, 106, 103 |
+| Browsers: acknowledgement, median and p99, ms | 70/124, 69/121, 74/134 | 85/142, 86/146, 85/149 |
+| Datagrams: relay cores | 1.873, 1.829, 1.876 | 2.089, 1.962, 2.051 |
+| Datagrams: wait p99, ms | 118, 109, 105 | 116, 109, 117 |
+| Datagrams: acknowledgement, median and p99, ms | 70/123, 70/122, 71/122 | 88/153, 86/147, 88/148 |
+| Datagrams: held, of 30,000 | 29,700; 30,000; 30,000 | 30,000 in each |
+
+The browsers' difference lies within the older commit's range, and the datagrams' does not. No later fix was measured, among them the writer that keeps pages which a disk does not take.
