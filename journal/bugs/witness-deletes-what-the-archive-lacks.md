@@ -23,3 +23,5 @@ Each node now stores the page at which the archive last called, to within 16 pag
 The tests are `a_witness_with_a_new_folder_fetches_what_the_archive_lacks`, which was the expected failure, and `a_new_witness_wants_what_it_would_have_kept_since_the_archives_last_word`. It costs one small synced write in 51 s at members and witnesses, and one more field in a reply.
 
 **What stays.** A member with a new disk does not know that page, so the witness needs one member that heard the archive itself. What the archive already lacked from before the witness's retention at its last call is held by the members alone, as it is with a witness that kept running.
+
+**A weaker check.** The expected failure demanded the page as soon as the witness reported no missing file. The test now waits for the page, and then for that report. A new witness hears of the archive's silence only at its next call, within a second, and until then it truly knows of no missing file, so the old order was a race. An independent model reader noted the difference.
