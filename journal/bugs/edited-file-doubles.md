@@ -35,3 +35,6 @@ Four of the other 19 tests that were run then failed too, among them `batches_of
 
 Searching for later rows too was not built. With no refs it is the likeness that failed before. With refs it could find most edits, but each new stream would read the first epoch of up to 1,024 unnamed streams, until as many named ones had pushed those out.
 At the 30 million trades a second that the search was measured at, a year of large daily files would cost every honest run several seconds for years. It would still miss a pipe, an expired stream and a file with no refs.
+
+**A fix that is left to try.** An independent model reader pointed out that the runs look alike only for a pipe. For a file, the few unnamed streams that have its row count and its last bytes (`Trail::rest`) could be picked out, and only their trades read from history.
+The command has the file and the leader has the history, and no message carries a file's count or end, so that needs a change of protocol. The last bytes alone are too weak to refuse by, since they number from 0 to 63 and are often less than one row. The expected failure now uses a file.

@@ -31,3 +31,6 @@ so that line of `test_a_narrow_float_with_two_readings_is_refused` now expects t
 
 - 999999.125 with no company is refused.
 - A widened 999999.1 is signed as 999999.125 if its symbol has had a float such as 999999.123, which takes two sources for one symbol. Without that evidence, a large frame is refused whenever one long number equals a `float32` by chance.
+
+Dropping that exception would close the second case, and would refuse ordinary numbers. Of a million random floats each, it would refuse 784 prices of four decimals from 20,000 to 60,000, 20,010 of two decimals from 1.05 to 2 million, and 24,882 whole quantities of nine digits.
+One such row refuses its whole `send`, so nearly every frame of a few thousand would fail. None of two decimals below a million was refused.

@@ -3,7 +3,7 @@
 use std::fs;
 
 use super::repeats::csv;
-use super::resuming::pipe;
+use super::resuming::{pipe, publish, write};
 use super::unnamed::PIPE;
 use crate::support::{Network, tickproof};
 
@@ -69,6 +69,7 @@ fn an_edited_unnamed_input_of_an_earlier_release_is_known_after_another_has_got_
     let (network, whole) = (Network::start(0), csv(0..100));
     pipe(&network, &["--stream", PIPE], &whole).succeeds();
     pipe(&network, &["--stream", "tuesday", "--new-trades"], &csv(100..101)).succeeds();
-    let mut edited = pipe(&network, &["--stream", "monday"], &whole.replace("TIN,0,", "TIN,9,"));
+    write(&network, "day.csv", &whole.replace("TIN,0,", "TIN,9,"));
+    let mut edited = publish(&network, &["--stream", "monday", "day.csv"]);
     assert!(edited.exit_code() != Some(0), "its rows are signed twice");
 }
