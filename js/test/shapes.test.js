@@ -79,7 +79,11 @@ test("every shape turns stale in an outage", async (t) => {
   /** @type {(wanted: (event: ClientEvent) => boolean) => Promise<unknown>} */
   const takeOfEach = (wanted) => {
     const had = new Set();
-    return takeUntil(client, (it) => wanted(it) && "query" in it && had.add(it.query).size === SHAPES.length);
+    return takeUntil(client, (it) => {
+      // A query that is stale already would not be told a second time.
+      if (it.event === "stale" && !wanted(it)) had.delete(it.query);
+      return wanted(it) && "query" in it && had.add(it.query).size === SHAPES.length;
+    });
   };
   await takeOfEach((event) => "fresh" in event && event.fresh);
   cluster.signal(0, "SIGSTOP");

@@ -160,7 +160,11 @@ def test_every_shape_turns_stale_in_an_outage(tmp_path: Path, stack: ExitStack) 
     def take_until(wanted: Callable[[Json], bool], client: tuple[Iterator[Json], range]) -> None:
         events, awaited = client[0], set(client[1])
         while awaited:
-            awaited -= {event["query"]} if wanted(event := next(events)) else set()
+            if wanted(event := next(events)):
+                awaited.discard(event["query"])
+            elif event.get("event") == "stale":
+                # It would not be told a second time.
+                awaited.add(event["query"])
 
     def printed(network: Network) -> Iterator[Json]:
         argv = [PROGRAM, "watch", f"--feed={network.feed}", "--json", *queries]
