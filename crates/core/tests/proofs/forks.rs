@@ -95,9 +95,12 @@ impl<'a> Follower<'a> {
     }
 
     fn resume(&mut self, stored: &str) {
+        self.go_on_from(Cursor::resume(stored.as_bytes(), &random::feed(), &[self.query]).unwrap());
+    }
+
+    fn go_on_from(&mut self, cursor: Cursor) {
         self.recording.extend(self.user.verifier.take_recording());
-        self.cursor =
-            Cursor::read(stored.as_bytes(), &random::feed()).unwrap().follow(&[self.query]).unwrap();
+        self.cursor = cursor;
         self.user = User::of(random::feed());
         self.user.subscribe(self.query, self.cursor.start(0, Start::Now));
     }
@@ -655,7 +658,12 @@ fn a_cursor_of_an_earlier_release_is_told_if_it_had_a_result_past_the_branch() {
         let (mut follower, feed) =
             (Follower::new(query, 0), serde_json::to_string(&fork.kept.feed.id).unwrap());
         let queries = format!(r#"[{{"query":"{query}","next_epoch":{next}{size}}}]"#);
-        follower.resume(&format!(r#"{{"version":1,"feed":{feed},"lowest_serial":1,"queries":{queries}}}"#));
+        let stored = format!(r#"{{"version":1,"feed":{feed},"lowest_serial":1,"queries":{queries}}}"#);
+        match size {
+            // `Cursor::resume` refuses this one.
+            "" => follower.go_on_from(Cursor::read(stored.as_bytes(), &random::feed()).unwrap()),
+            _ => follower.resume(&stored),
+        }
         follower.follow(&fork.kept, 100, || 100);
         assert_eq!(follower.told, Vec::from_iter(is_told.then_some((0, Some(Epoch(40))))), "{queries}");
         assert_eq!(follower.answers[0].epoch(), Epoch(next));
