@@ -1,6 +1,7 @@
 //! Records all that any node signs and any publisher is told, and judges it.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 
@@ -33,6 +34,8 @@ pub struct Witness {
     pub may_branch: bool,
     /// Whether a member's own log has one of the heads that such a timeline has replaced, and so passes it when it is applied.
     pub may_replay_lost: bool,
+    /// The epochs that had ended at the loss and were not signed yet. That log may have their heads too.
+    pub unsigned_at_loss: Range<u64>,
     /// The heads that such a timeline has replaced.
     lost: BTreeMap<u64, SignedHead>,
     broken: Vec<String>,
@@ -51,8 +54,10 @@ impl Witness {
         // None may return to one.
         let is_replayed = self.may_replay_lost && reached <= timeline(&latest.head);
         let is_replaced = self.heads.get(&epoch.0).is_some_and(|it| timeline(&latest.head) < timeline(it));
-        // The log may have a few heads more than were signed before the loss.
-        if is_replayed && is_replaced && *self.lost.entry(epoch.0).or_insert(latest.head) == latest.head {
+        if is_replaced && self.unsigned_at_loss.contains(&epoch.0) {
+            self.lost.entry(epoch.0).or_insert(latest.head);
+        }
+        if is_replayed && self.lost.get(&epoch.0) == Some(&latest.head) {
             return;
         }
         if self.may_branch && self.heads.get(&epoch.0).is_some_and(|it| timeline(it) < timeline(&latest.head))

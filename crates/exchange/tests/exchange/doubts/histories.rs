@@ -4,7 +4,7 @@ use std::sync::atomic::Ordering;
 use std::thread;
 use std::time::Duration;
 
-use tickproof_exchange::{Recovered, Salvaged, salvaged_trades};
+use tickproof_exchange::{Host, RealHost, Recovered, Salvaged, salvaged_trades};
 use tickproof_feed::inspect;
 use tickproof_feed::wire::Lack;
 use tickproof_forest::{FileId, Kind, PAGE_EPOCHS};
@@ -252,6 +252,9 @@ fn restore_beside_a_member_that_was_given_up(has_short_relay: bool) {
     scene.cluster.wait_for_compaction();
     drop(stale);
     scene.cluster.kill(&ALL);
+    let open = scene.cluster.feed_file().feed.epoch_at(RealHost.wall_ns()).unwrap();
+    let unsigned = scene.last_signed().next().0..open.0;
+    scene.cluster.witness.lock().unsigned_at_loss = unsigned;
     scene.cluster.witness.lock().wanted = Some((lost + 1, None));
     scene.restart_relay();
     scene.cluster.witness.lock().may_branch = true;
