@@ -8,4 +8,4 @@
 
 **Test.** `archive::a_full_disk_takes_no_epoch_that_it_had_synced` in the feed's suite.
 
-**Not changed.** The archive still records a head whose epochs it could not store, so `recover` waits until the operator gives those up. That head is the only evidence that they were signed.
+**Changed later.** The archive went on recording a head whose epochs it could not store, as evidence that they were signed. That held `recover` until the operator gave the archive up, so it [no longer does](full-witness-confirms-unstored-page.md).

@@ -18,6 +18,18 @@ The forest's `a_write_that_fails_keeps_no_room` expected the failed pages to sta
 **Cost.** A relay with a full disk takes up to 256 MiB more memory, or five pages if that is more, and confirms nothing until all of those have fitted or expired.
 
 **What stays.** Beyond that limit the relay keeps the oldest pages, which hold all that it confirmed, and has a gap after them. If the members lose their disks before it has filled that gap, those trades go to `salvage`. That was not run.
-A relay that restarts while its disk is full shows a head beyond what it holds, so [`recover` waits](full-archive-deletes-synced-epochs.md) until the operator gives those later epochs up.
 
 **The archive** told the members by the same tail that it had pages whose syncs had failed, so they let those expire, and a power cut then took the last copy. The same tester's script for that passes with this fix.
+
+## What a tester of this fix found
+
+Another independent model tester restarted such relays, and found four more faults. The scene of each passes now.
+
+| Fault | Fix | Test, which failed without it |
+|---|---|---|
+| A relay stored its newest head although the epochs had not fitted, so after a restart `recover` waited for ever, and advised giving it up | The head is stored only with its epochs | `after_a_restart_it_shows_no_head_whose_epochs_have_not_fitted` |
+| A regression: after a failed sync no tail is stored until the next page's, which led to the same wait | The same | The same |
+| A listed relay deleted the journal of a confirmed page that was only in memory | It keeps that file. Keeping those of all unwritten pages would take the room that expiry frees | `nor_does_a_full_disk_take_what_an_ordinary_relay_has_confirmed` |
+| A start on a full disk set aside the files that it could not store again, and so could not replay past them | The replay reads them all the same | The forest's `but_it_replays_those_pages_and_holds_them_in_memory` |
+
+**Cost.** A relay that restarts after such a fault forgets the epochs that it had served and not confirmed. A recovery goes on without them, and subscribers who had them are told.

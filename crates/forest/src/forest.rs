@@ -179,8 +179,8 @@ impl Forest {
                 (pages.saturating_sub(MAX_UNSYNCED_FILES as u64 / 2), bytes - bytes.min(MAX_UNSYNCED_BYTES));
             let is_enough = !self.archive().has_milestones()
                 && self.view.checkpoint().is_some_and(|it| it.is_worth_storing(synced.0, synced.1));
-            let Some(signed) = more.remove(&end).or_else(|| self.view.epoch(end).ok().filter(|_| !is_enough))
-            else {
+            let stored = || self.view.epoch(end).ok().or_else(|| self.archive().crowded_out_epoch(end));
+            let Some(signed) = more.remove(&end).or_else(|| stored().filter(|_| !is_enough)) else {
                 return;
             };
             bytes += signed.body.bytes().len();

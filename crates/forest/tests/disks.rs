@@ -91,6 +91,23 @@ fn a_forest_starts_on_a_full_disk_and_lacks_what_it_cannot_store_again() {
 }
 
 #[test]
+fn but_it_replays_those_pages_and_holds_them_in_memory() {
+    let (dir, epochs) = (TempDir::new().unwrap(), 4 * PAGE_EPOCHS);
+    let mut forest = Forest::create(&dir, feed(), Retention::FOR_EVER).unwrap();
+    grow(&mut forest, 1, 0);
+    let checkpoint = fs::read(dir.path().join("checkpoint")).unwrap();
+    grow(&mut forest, 3, 0);
+    drop(forest);
+    fs::write(dir.path().join("checkpoint"), checkpoint).unwrap();
+    let location = Location { dir: dir.path().into(), disk: Arc::new(Filling(true.into())) };
+    let mut forest = Forest::open(location, feed(), Retention::FOR_EVER).unwrap().unwrap();
+    forest.replay(Default::default());
+    _ = forest.flush();
+    assert_eq!(forest.view().end(), Epoch(epochs));
+    assert!((1..4).all(|page| forest.archive().unwritten(trades(page)).is_some()));
+}
+
+#[test]
 fn history_expires_with_no_forest_open_and_nothing_written() {
     let dir = TempDir::new().unwrap();
     let mut forest = Forest::create(&dir, feed(), Retention::FOR_EVER).unwrap();

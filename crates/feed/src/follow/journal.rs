@@ -42,7 +42,9 @@ pub(super) struct Journal {
     flusher: Option<Flusher>,
     /// The first epoch that it lacks.
     pub next: Epoch,
-    /// The file of the epoch before that, unless that could not be written.
+    /// The end of the epochs that the relay may have confirmed.
+    pub confirmed_end: Epoch,
+    /// The file of the epoch before `next`, unless that could not be written.
     file: Option<(PathBuf, File)>,
     /// All that are in the folder, with their pages.
     files: Vec<(u64, PathBuf)>,
@@ -51,7 +53,14 @@ pub(super) struct Journal {
 impl Journal {
     /// It begins with the page in which the forest ends.
     pub fn new(location: Location, flusher: Option<Flusher>, end: Epoch) -> Self {
-        Self { files: files(&location.dir).collect(), location, flusher, next: page_start(end), file: None }
+        Self {
+            files: files(&location.dir).collect(),
+            location,
+            flusher,
+            next: page_start(end),
+            confirmed_end: end,
+            file: None,
+        }
     }
 
     /// Adds the epochs up to `view`'s. Says whether they follow on from the last, as they do not after a jump or a
@@ -93,7 +102,10 @@ impl Journal {
                 flusher.sync_until(Epoch(signed.epoch().0.saturating_sub(PAGE_EPOCHS)));
             }
             let is_needed = |old: u64, path: &Path| match &self.flusher {
-                None => old + 1 == page,
+                None => {
+                    let is_confirmed = old * PAGE_EPOCHS < self.confirmed_end.0;
+                    old + 1 == page || (is_confirmed && view.archive().has_unwritten(old..old + 1))
+                }
                 Some(flusher) => {
                     let trades = FileId { kind: Kind::Trades, page: old };
                     let is_stored = view.archive().has_durably(trades) && flusher.has_synced(old..old + 1);

@@ -111,11 +111,13 @@ impl Tail {
             let write = move || {
                 let mut journal = journal.unwrap_or_else(|| tail.start_journal(&node, end));
                 let follows_on = tail.extend(&mut journal, &node, &view);
-                // The forest reports a disk that fails.
-                floor::store(&tail.location.dir, &newest).ok();
-                let is_stored = (follows_on && journal.is_written()) || tail.end() >= view.end();
-                if is_stored && !node.standing.lock().is_new {
-                    note_stored(&node, &view, follows_on);
+                if (follows_on && journal.is_written()) || tail.end() >= view.end() {
+                    // The forest reports a disk that fails.
+                    floor::store(&tail.location.dir, &newest).ok();
+                    journal.confirmed_end = view.end();
+                    if !node.standing.lock().is_new {
+                        note_stored(&node, &view, follows_on);
+                    }
                 }
                 journal
             };

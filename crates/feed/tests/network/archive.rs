@@ -9,7 +9,7 @@ use std::time::Duration;
 use tempfile::TempDir;
 use tickproof_core::Epoch;
 use tickproof_feed::wire::unpack;
-use tickproof_feed::{Holder, Limits, Visit, inspect_archive};
+use tickproof_feed::{Holder, Limits, Visit, inspect, inspect_archive};
 use tickproof_forest::{Archive, FileId, Kind, PAGE_EPOCHS, Retention};
 
 use crate::rig::{Exchange, Market, Relay, Synced, eventually, listener};
@@ -241,4 +241,51 @@ fn it_hands_over_the_pages_that_have_not_fitted_and_stores_them_once_there_is_ro
     eventually("it has stored them", || !own.archive().has_unwritten(0..6));
     drop(own);
     check_holds(&exchange, relay.stop(), view.end());
+}
+
+/// The folder of a relay whose disk was full for three pages, and the end of what it had stored before.
+fn left_by_a_full_disk(is_archive: bool) -> (Exchange, TempDir, Epoch) {
+    #[tokio::main(flavor = "current_thread")]
+    async fn has_stored(exchange: &Exchange, relay: &Relay, end: Epoch) -> bool {
+        let mut visit = Visit::start(&exchange.file.feed, &relay.address).await.unwrap();
+        visit.stored(Epoch(0)).await.is_ok_and(|word| word.is_some_and(|it| it.last.next() >= end))
+    }
+    let exchange = Exchange::new(1, Limits::EXCHANGE, Market::SMALL, Vec::new());
+    let disk = Arc::<Synced>::default();
+    let relay = Relay::start(&exchange.file, listener().0, TempDir::new().unwrap(), |config| {
+        (config.archive_of, config.disk) =
+            (is_archive.then(|| exchange.file.upstreams.clone()), disk.clone());
+    });
+    exchange.run(true);
+    eventually("its folder is no longer new", || relay.follower.ready().is_ok());
+    exchange.run(false);
+    exchange.advance(PAGE_EPOCHS + 10);
+    let end = exchange.view().end();
+    eventually("it has stored all that it has", || has_stored(&exchange, &relay, end));
+    eventually("it has a checkpoint to start from", || relay.dir().join("checkpoint").exists());
+    disk.is_full.store(true, Relaxed);
+    for _ in 0..3 * PAGE_EPOCHS {
+        exchange.advance(1);
+        relay.passes(&exchange, 0);
+    }
+    (exchange, relay.stop(), end)
+}
+
+#[test]
+fn nor_does_a_full_disk_take_what_an_ordinary_relay_has_confirmed() {
+    let (exchange, dir, end) = left_by_a_full_disk(false);
+    let relay = Relay::in_folder(&exchange, &[&listener().1], dir);
+    assert!(relay.view().end() >= end);
+}
+
+/// A restore would wait for those epochs.
+#[test]
+fn after_a_restart_it_shows_no_head_whose_epochs_have_not_fitted() {
+    #[tokio::main(flavor = "current_thread")]
+    async fn shown_end(exchange: &Exchange, relay: &Relay) -> Epoch {
+        inspect(&exchange.file.feed, &relay.address).await.unwrap().newest.unwrap().1.head.epoch.next()
+    }
+    let (exchange, dir, _) = left_by_a_full_disk(true);
+    let relay = Relay::in_folder(&exchange, &[&listener().1], dir);
+    assert_eq!(shown_end(&exchange, &relay), relay.view().end());
 }

@@ -13,8 +13,8 @@ use std::{fs, io};
 use parking_lot::Mutex;
 use quick_cache::sync::Cache;
 use rangemap::RangeSet;
-use tickproof_core::Feed;
 use tickproof_core::codec::Encoded;
+use tickproof_core::{Epoch, Feed};
 
 use super::blocks::{self, Blocks};
 use super::expiry::Expiry;
@@ -25,7 +25,7 @@ use super::transfer::Heads;
 use super::unwritten::Unwritten;
 use super::writer::{MAX_UNSYNCED_BYTES, MAX_UNSYNCED_FILES};
 use super::{FileId, Kind, Location, PageFile, TradesFile, damaged};
-use crate::{Checkpoint, Sink, Unavailable, View};
+use crate::{Checkpoint, PAGE_EPOCHS, SignedEpoch, Sink, Unavailable, View};
 
 /// The history files that an archive keeps open: both files of about seven minutes of pages.
 pub const MAX_OPEN_FILES: usize = 256;
@@ -238,11 +238,20 @@ impl Archive {
                 Err(error) if matches!(error.kind(), StorageFull | QuotaExceeded) => {
                     tracing::warn!(file = %id, %error, "cannot store a history file again, so it counts as missing");
                     self.set_aside(id);
+                    self.shelf.lock().crowded_out.insert(id.alone());
                 }
                 Err(error) => return Err(error),
             }
         }
         if sound.is_empty() { Ok(()) } else { self.sync(&sound) }
+    }
+
+    /// An epoch from a file that [`check_from`](Self::check_from) has had no room for, so that a replay still gets past it.
+    pub(crate) fn crowded_out_epoch(&self, Epoch(epoch): Epoch) -> Option<Arc<SignedEpoch>> {
+        let id = FileId { kind: Kind::Trades, page: epoch / PAGE_EPOCHS };
+        let id = Some(id).filter(|id| self.shelf.lock().crowded_out.contains(id))?;
+        let file = self.open_blocks(id).and_then(|blocks| TradesFile::open(id.page, blocks));
+        file.and_then(|file| file.epoch(epoch)).ok().map(Arc::new)
     }
 
     /// Writes a file anew, since another sync proves nothing after one has failed. Returns its length, unless it has

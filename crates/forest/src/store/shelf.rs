@@ -88,7 +88,9 @@ pub(super) struct Shelf {
     pub stints: Option<Arc<Vec<Stint>>>,
     /// The files that need not be of that history.
     pub aside: RangeSet<FileId>,
-    /// Those of them that have been checked in vain.
+    /// Those of them that a start has only had no room to store again.
+    pub crowded_out: RangeSet<FileId>,
+    /// Those that have been checked in vain.
     pub refuted: RangeSet<FileId>,
     pub has_met_foreign: bool,
     /// The page from which files were set aside, for each change of history in this run.
