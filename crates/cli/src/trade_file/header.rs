@@ -129,6 +129,9 @@ impl Header {
             let joined: Vec<_> = open.drain(..).map(go_on).collect::<Result<_>>()?;
             let mut candidates = joined.iter().chain(&alone);
             if let Some(header) = candidates.find(|it| !it.is_open && it.missing(layout).is_empty()) {
+                if lines.is_unended && line.ends_with(b"\0\n") {
+                    bail!(bad_line(lines.number, damage::HOLE));
+                }
                 if header.line < lines.number {
                     above.extend(alone.iter().cloned());
                 }

@@ -78,7 +78,7 @@ impl Table {
             self.is_unended = self.lines.is_unended;
             let (has_lines, may_be_cut) =
                 (self.lines.number > line, self.is_unended && !layout.text().finished);
-            if self.has_hole(!may_be_cut)? {
+            if self.has_hole()? {
                 return Err(bad_line(line, damage::HOLE));
             }
             let Header { separator, named_width, width, .. } = &self.header;
@@ -123,7 +123,7 @@ impl Table {
     }
 
     /// Whether the record has NULs that the width of their column does not explain. The first row is held against the next.
-    fn has_hole(&mut self, is_ended: bool) -> Result<bool> {
+    fn has_hole(&mut self) -> Result<bool> {
         if self.record.fields().last().is_some_and(|field| field.ends_with(&[0])) {
             // Zeros that run to the text's end can have any length, so an equal width alone may be chance.
             if self.is_unended && !self.has_padded_ends {
@@ -131,7 +131,7 @@ impl Table {
             }
             self.has_padded_ends = true;
         }
-        let doubtful = Vec::from_iter(damage::doubtful_fields(&self.record, is_ended));
+        let doubtful = Vec::from_iter(damage::doubtful_fields(&self.record, !self.is_unended));
         let mut line = Vec::new();
         if !doubtful.is_empty() && self.width.is_none() && self.lines.next(&mut line)? {
             let mut next = Record::new(self.header.separator);

@@ -73,6 +73,9 @@ fn zeros_at_a_file_s_end_are_padding_only_in_a_column_that_has_had_some() {
         }
     }
     assert_refused("price,qty,symbol\n1,2,GOLD\n1,2,GO\0\0", &["--finished"], "line 3: it has NUL");
+    let wider = "price,qty,symbol\n1,2,TIN\0\0\n1,2,GOOG".to_owned() + &"\0".repeat(12);
+    assert_refused(wider, &["--finished"], "line 3: it has NUL");
+    assert_refused("symbol,price,qty,side".to_owned() + &"\0".repeat(13), &[], "line 1: it has NUL");
     let padded = read("price,qty,symbol\n1,2,GOLD\n1,2,TIN\0\n1,2,GO\0\0", &["--finished"]);
     assert_eq!(padded.unwrap(), "GOLD,1,2,,\nTIN,1,2,,\nGO,1,2,,\n");
 }
