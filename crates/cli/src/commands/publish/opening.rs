@@ -56,6 +56,12 @@ pub async fn start(
         (input.first_rows(), input.contents().map(Contents::hashes).unwrap_or_default());
     let vouch = voucher(input.contents(), name);
     let (mut outbox, compared) = Outbox::after(input, vouch(summary.into()), args.rate).await?;
+    let check_acks =
+        || ack_file.iter().filter(|_| listed.is_none()).try_for_each(|file| check_recorded(file, &compared));
+    // `--acks` may be that of an unnamed stream, whose name the checks of the first rows give.
+    if !streams.iter().any(|stream| is_unnamed(&stream.name)) {
+        check_acks()?;
+    }
     if compared.rows() == 0 {
         outbox.wait().await?;
     }
@@ -71,8 +77,7 @@ pub async fn start(
             unnamed::check_first_name(&survey.streams)?;
         }
     }
-    // This comes last, since `--acks` may be that of a stream which those checks name.
-    ack_file.iter().filter(|_| listed.is_none()).try_for_each(|file| check_recorded(file, &compared))?;
+    check_acks()?;
 
     // 3. Take the stream over. Its earlier writer may have added rows since step 1.
     let (publisher, acks) = open().await?;

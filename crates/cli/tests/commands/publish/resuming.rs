@@ -108,6 +108,9 @@ fn acknowledgements_of_another_run_are_neither_continued_nor_erased_by_a_refusal
     run("long.csv", &["--resume"]).refuses("not the interrupted run's");
     write(&network, "new.csv", "symbol,price,qty\nZINC,1,1\n");
     run("new.csv", &["--resume"]).refuses("not the interrupted run's");
+    let mut idle = pipe(&network, &["--acks", "acks", "--stream", "idle", "--resume"], "symbol,price,qty\n");
+    wait_until("it is refused before its first row", || !idle.is_running());
+    idle.refuses("not the interrupted run's");
     run("bad.csv", &[]).refuses("line 2");
     pipe(&network, &["--acks", "acks", "--stream", "piped"], "symbol,price,qty\nLEAD,x,1\n")
         .refuses("line 2");
