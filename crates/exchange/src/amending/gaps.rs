@@ -18,10 +18,10 @@ const MEMBERS_TIME: Duration = Duration::from_secs(2);
 
 /// How many files this node lacks, and since when.
 #[derive(Default)]
-pub(crate) struct Awaited(Option<(u64, Instant)>);
+pub(super) struct Awaited(Option<(u64, Instant)>);
 
 impl Awaited {
-    pub(crate) async fn is_in_gap(&mut self, shared: &Shared, missing: Unavailable) -> bool {
+    pub(super) async fn is_in_gap(&mut self, shared: &Shared, missing: Unavailable) -> bool {
         let Unavailable::Missing(id) = missing else { return false };
         let lacked = shared.outlet.missing_files();
         self.0.take_if(|(earlier, _)| *earlier != lacked);

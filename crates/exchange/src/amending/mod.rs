@@ -3,7 +3,7 @@
 //! Signed history is the only lasting record of amendments. So a repeat is recognised by any leader, after any restore that
 //! has kept the amendment, and the replicated state holds only those that wait for the end of the open page.
 
-pub(crate) mod gaps;
+mod gaps;
 mod round;
 mod verdicts;
 

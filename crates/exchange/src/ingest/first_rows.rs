@@ -1,26 +1,29 @@
 //! The leader's check of the rows that start a stream, for the repeats that the stream's name cannot show.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
-use std::time::Duration;
 
 use tickproof_core::{Epoch, Seq};
-use tickproof_forest::{Unavailable, View};
+use tickproof_forest::{FileId, Unavailable, View};
 use tickproof_publisher::Beginning;
 use tickproof_publisher::protocol::{Proposal, Rows};
 use tokio::task::spawn_blocking;
-use tokio::time::sleep;
 
-use crate::amending::gaps::Awaited;
+use super::gone_files::are_gone;
 use crate::ledger::{IF_NEW, Starting, Unrecorded};
 use crate::replica::page_end;
 use crate::shared::Shared;
 
 pub(super) const SEARCHING: &str = "it leads, and is comparing the rows with the trades that a restore took back. If that outlasts \
-    the publisher's patience, raise patience_s in its file";
+    the publisher's patience, raise patience_s in its file, and start any member that is down";
 
-/// The pause before a history file that is being fetched is tried again.
-const MENDING_TIME: Duration = Duration::from_millis(250);
+/// What a search that found nothing could not read.
+#[derive(Default)]
+struct Unread {
+    missing: BTreeSet<FileId>,
+    has_expired: bool,
+}
 
 /// Says beforehand why a run should not start its stream. `hashes` are the names that its input would have had with no `--stream`.
 pub(super) async fn consider(
@@ -54,22 +57,26 @@ pub(super) async fn check_unrecorded(
     let Some(end) = epochs.iter().map(|epochs| epochs.end).max() else { return Ok(()) };
     shared.outlet.until_announced(Epoch(end.saturating_sub(1))).await;
     // The search has no limit of its own. It ends when the publisher hangs up, which drops `wanted`.
-    let (wanted, mut awaited) = (Arc::new(()), Awaited::default());
+    let wanted = Arc::new(());
     let obstacle = loop {
-        let (view, epochs, first) =
-            (shared.outlet.view().ok_or("it is stopping")?, epochs.clone(), first.clone());
-        let wanted = Arc::downgrade(&wanted);
-        let searched = spawn_blocking(move || search(&view, &epochs, &first, || wanted.strong_count() > 0));
-        match searched.await.map_err(|error| error.to_string())? {
-            Ok(None) => return Ok(()),
-            Ok(Some(Seq(seq))) => {
+        let view = shared.outlet.view().ok_or("it is stopping")?;
+        let (own, epochs, first, wanted) =
+            (view.clone(), epochs.clone(), first.clone(), Arc::downgrade(&wanted));
+        let searched = spawn_blocking(move || search(&own, &epochs, &first, || wanted.strong_count() > 0));
+        let Unread { missing, has_expired } = match searched.await.map_err(|error| error.to_string())? {
+            Ok(Seq(seq)) => {
                 return Err(format!(
                     "the first row equals trade {seq}, whose stream's record was lost in a restore. Look at the feed's last \
                      trades, and give only the rows that it lacks. {IF_NEW}"
                 ));
             }
-            Err(gone) if gone == Unavailable::Expired || awaited.is_in_gap(shared, gone).await => break gone,
-            Err(_) => sleep(MENDING_TIME).await,
+            Err(unread) => unread,
+        };
+        match missing.first() {
+            Some(id) if are_gone(shared, &view, &missing).await => break Unavailable::Missing(*id),
+            Some(_) => {}
+            None if has_expired => break Unavailable::Expired,
+            None => return Ok(()),
         }
     };
     match is_own {
@@ -93,27 +100,27 @@ fn search(
     unrecorded: &[Range<u64>],
     rows: &Rows,
     is_wanted: impl Fn() -> bool,
-) -> Result<Option<Seq>, Unavailable> {
-    let mut outcome = Ok(None);
-    let Some(Ok((kind, row))) = rows.trades().next() else { return outcome };
+) -> Result<Seq, Unread> {
+    let mut unread = Unread::default();
+    let Some(Ok((kind, row))) = rows.trades().next() else { return Err(unread) };
     for epochs in unrecorded {
         let mut next = Some(Epoch(epochs.start));
         while let Some(epoch) = next.filter(|epoch| epoch.0 < epochs.end && is_wanted()) {
             next = match view.epoch(epoch) {
                 Ok(signed) => match signed.body.find(kind, &row) {
-                    Some(seq) => return Ok(Some(seq)),
+                    Some(seq) => return Ok(seq),
                     // Empty epochs are passed over where the files allow it.
                     None => view.epoch_of(Seq(signed.details.trade_count + 1)).unwrap_or(Some(epoch.next())),
                 },
                 Err(unavailable) => {
-                    // A missing file may yet come, so it counts for more than an expired one.
-                    if !matches!(outcome, Err(Unavailable::Missing(_))) {
-                        outcome = Err(unavailable);
+                    match unavailable {
+                        Unavailable::Missing(id) => _ = unread.missing.insert(id),
+                        Unavailable::Expired => unread.has_expired = true,
                     }
                     Some(page_end(epoch))
                 }
             };
         }
     }
-    outcome
+    Err(unread)
 }

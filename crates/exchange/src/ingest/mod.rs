@@ -1,6 +1,7 @@
 //! One publisher's connection to this node.
 
 mod first_rows;
+mod gone_files;
 mod other_nodes;
 
 use std::convert::Infallible;
