@@ -21,4 +21,4 @@ The leader now compares for every upgraded client (`neither_a_library_nor_anothe
 The tester's script was rerun with release 0.4.0 making its unnamed run, and with the job following the refusal's advice.
 
 **The message.** An independent model tester of upgrades gave an unnamed pipe a name, with its own `--acks`. The run was refused for that file, before the check that gives the stream's old name. The file is now checked last.
-`an_unnamed_pipe_s_name_is_offered_to_a_run_with_its_acks` fails without it. A pipe with the wrong `--acks` is now refused only once its first row has come.
+`an_unnamed_pipe_s_name_is_offered_to_a_run_with_its_acks` fails without it. At first that made every idle pipe with the wrong `--acks` wait for its first row, as another tester found. Only a publisher that has unnamed streams waits for that now.

@@ -31,7 +31,11 @@ Both time limits are deleted. The search runs until it ends or the publisher han
 `streams::after_a_restore_no_stream_starts_before_the_trades_that_were_taken_back_are_searched` fails without it, and the real run is now refused.
 
 The cost is the wait. An honest stream of one row took 0.2 s with those trades in memory, as before, and 65 s in place of 6.3 s on the slowed disk, since the command has the search made twice. A search that outlasts `patience_s` fails the run, with a message that says so.
-A gap costs each search 10 s in place of 3 s, and holds new streams up while a member is down.
+
+**Three faults in that fix.** An independent model tester found them, and all came from borrowing the amendments' rule for a gap. Its 10 s began again whenever a file of the gap expired, and it needed every member's word, so new streams stopped while a gap expired or a member was down.
+It also asked only about the first missing file, so a gap hid a later file that both followers held, and a job was signed twice. `ingest/gone_files.rs` now waits 3 s for a file to come, and asks about both ends of every run of missing pages.
+Most members' word settles a gap, and damage at the leader needs the word of all. Its two unit tests have these cases, and the tester's three runs on real processes now pass. A gap costs each search 3 s, as it did before.
+A file that only a silent member holds, and of which the leader has no copy, counts as a gap. Amendments keep their own rule, so they can wait in vain while a gap expires. That was found by reading.
 
 | Not built | Why not |
 |---|---|

@@ -19,3 +19,4 @@ A pipe whose first row has such padding waits for its second, a file of one such
 **Third fix.** Zeros that run to a file's end can have any length, so they can match the first row's width by chance. A lead from reading the code proved right: a last note `Busted now` that was zeroed after `Bu` was signed as a trade, and a whole zeroed row was dropped, both with exit 0.
 Under `--finished`, a symbol `GOLD` became `GO`. Such zeros now pass only if an earlier row ended with NULs too. `zeros_at_a_file_s_end_are_padding_only_in_a_column_that_has_had_some` fails without it.
 The cost is that a file with no last line end is refused if only its last row is padded.
+An independent model tester of that fix found two more. Under `--finished`, zeros far wider than a padded column signed `GOOGL` as `GOOG`, and a file that was zeroed from its header's end published nothing with exit 0. Both are refused now, and the same test has them.
