@@ -14,3 +14,8 @@ The test is `waits::a_relay_denies_no_file_that_its_disk_may_yet_read`, which fa
 
 **Cost.** A lasting bad sector holds a recovery up for a minute. An error that outlasts the minute still counts as a denial, since the only alternative is to give up the whole relay.
 The forest's `known_issue_a_file_that_the_disk_has_failed_to_read_for_over_a_minute_may_yet_be_read` is expected to fail.
+
+**A tester of that fix found two more faults.** Both scripts pass now.
+
+- The minute ran for each file, and members ask for three at a time, so a dead pack would have held a recovery for hours. Errors that follow each other now share one minute. The test is `errors_that_follow_each_other_share_one_minute`.
+- A read error during a start ended the replay for good, short of epochs that the witness had confirmed. The replay now waits for that minute too, so a lasting error in those files delays a start by as much. The test is `a_replay_waits_for_a_passing_read_error`, which failed without the fix.

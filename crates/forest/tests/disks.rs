@@ -108,6 +108,29 @@ fn but_it_replays_those_pages_and_holds_them_in_memory() {
 }
 
 #[test]
+fn a_replay_waits_for_a_passing_read_error() {
+    let dir = TempDir::new().unwrap();
+    let mut forest = Forest::create(&dir, feed(), Retention::FOR_EVER).unwrap();
+    grow(&mut forest, 1, 0);
+    let checkpoint = fs::read(dir.path().join("checkpoint")).unwrap();
+    grow(&mut forest, 3, 0);
+    drop(forest);
+    fs::write(dir.path().join("checkpoint"), checkpoint).unwrap();
+    let mut forest = Forest::open(&dir, feed(), Retention::FOR_EVER).unwrap().unwrap();
+    let archive = forest.archive().clone();
+    let (pack, _) = archive.place(trades(1)).unwrap();
+    fs::rename(&pack, pack.with_extension("away")).unwrap();
+    std::thread::scope(|scope| {
+        let replay = scope.spawn(|| forest.replay(Default::default()));
+        while archive.damaged().is_empty() && !replay.is_finished() {
+            std::thread::yield_now();
+        }
+        fs::rename(pack.with_extension("away"), &pack).unwrap();
+    });
+    assert_eq!(forest.view().end(), Epoch(4 * PAGE_EPOCHS));
+}
+
+#[test]
 fn history_expires_with_no_forest_open_and_nothing_written() {
     let dir = TempDir::new().unwrap();
     let mut forest = Forest::create(&dir, feed(), Retention::FOR_EVER).unwrap();

@@ -82,7 +82,9 @@ pub(super) struct Shelf {
     loose: BTreeMap<FileId, u64>,
     /// The packs whose tables the disk has failed to read.
     pub unread: BTreeSet<PackId>,
-    /// The files that failed a read, and when, if the disk reported the error.
+    /// When the disk's newest spell of errors began, and when it last failed on a file.
+    pub errors: Option<[Instant; 2]>,
+    /// The files that failed a read, and when that spell began, if the disk reported the error.
     pub damaged: BTreeMap<FileId, Option<Instant>>,
     /// Those of the [history](super::lineage) that its files are of, once that is known.
     pub stints: Option<Arc<Vec<Stint>>>,
