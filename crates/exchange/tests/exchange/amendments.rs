@@ -243,7 +243,7 @@ fn an_amendment_that_needs_a_file_which_no_member_has_is_refused() {
     ALL.into_iter().for_each(|id| cluster.restart(id));
     cluster.wait_until_all_serve();
     let page = cluster.witness.lock().trades[&1].0 / PAGE_EPOCHS;
-    ALL.into_iter().for_each(|id| cluster.damage(id, FileId { kind: Kind::Trades, page }));
+    cluster.damage(&ALL, FileId { kind: Kind::Trades, page });
     let refusal = cluster.amend(&file, &[bust(1)]).unwrap_err();
     assert!(refusal.contains("is missing at every member"), "{refusal}");
 }
@@ -258,8 +258,8 @@ fn a_leader_mends_the_files_that_an_amendment_needs() {
     ALL.into_iter().for_each(|id| cluster.restart(id));
     cluster.wait_until_all_serve();
     let ([leader, _, _], traded) = (cluster.roles(), cluster.witness.lock().trades[&1].0);
-    cluster.damage(leader, FileId { kind: Kind::Trades, page: traded / PAGE_EPOCHS });
-    cluster.damage(leader, FileId { kind: Kind::Page, page: acks[0].epoch / PAGE_EPOCHS });
+    cluster.damage(&[leader], FileId { kind: Kind::Trades, page: traded / PAGE_EPOCHS });
+    cluster.damage(&[leader], FileId { kind: Kind::Page, page: acks[0].epoch / PAGE_EPOCHS });
     assert_eq!(cluster.amend(&file, &[bust(1), bust(4)]).unwrap()[..1], repeated(&acks));
     cluster.finish_amended(5, 2);
 }

@@ -141,8 +141,16 @@ impl Cluster {
         })
     }
 
-    /// Overwrites one of them with zeros, which the node finds when it next reads that file.
-    pub fn damage(&self, id: NodeId, file: FileId) {
+    /// Overwrites one of them with zeros, which a node finds when it next reads that file. All copies go at one moment, since
+    /// a node would mend its own from another.
+    pub fn damage(&self, ids: &[NodeId], file: FileId) {
+        for (pack, at, zeros) in Vec::from_iter(ids.iter().map(|id| self.locate(*id, file))) {
+            pack.write_all_at(&zeros, at).unwrap();
+        }
+    }
+
+    /// A file's pack, its place there, and as many zeros as it has bytes.
+    fn locate(&self, id: NodeId, file: FileId) -> (fs::File, u64, Vec<u8>) {
         // Opening the copy moves its files to new packs, so the original is found by its bytes.
         let stored = self.read_archive(id, |archive| {
             let (path, range) = archive.place(file).unwrap();
@@ -154,7 +162,7 @@ impl Cluster {
         };
         let (pack, at) =
             fs::read_dir(self.data_dir(id).join("forest")).unwrap().flatten().find_map(find).unwrap();
-        fs::File::options().write(true).open(pack).unwrap().write_all_at(&vec![0; stored.len()], at).unwrap();
+        (fs::File::options().write(true).open(pack).unwrap(), at, vec![0; stored.len()])
     }
 
     pub fn feed_file(&self) -> FeedFile {

@@ -25,7 +25,7 @@ fn with_a_proof_at_one_member() -> (Cluster, [NodeId; 3]) {
     wait_for_old_pages(&cluster);
     let roles @ [leader, other, keeper] = cluster.roles();
     cluster.kill(&[keeper]);
-    [leader, other].into_iter().for_each(|id| cluster.damage(id, FIRST_PAGE.prover()));
+    cluster.damage(&[leader, other], FIRST_PAGE.prover());
     (cluster, roles)
 }
 
@@ -163,7 +163,7 @@ fn a_backup_does_not_wait_for_a_successor_that_was_given_up() {
 fn a_file_that_one_member_lacks_and_the_others_have_let_expire_hides_no_older_one() {
     let cluster = with_a_retention_at(&[0, 1]);
     let [older, lost] = [0, 1].map(|page| FileId { kind: Kind::Trades, page });
-    cluster.damage(2, lost);
+    cluster.damage(&[2], lost);
     let (missing, files) = back_up(&cluster);
     assert_eq!((missing, files.contains(&older)), ([0, 1], true));
 }

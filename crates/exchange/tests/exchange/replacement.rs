@@ -211,7 +211,7 @@ fn a_backup_does_not_take_a_new_node_for_the_member_whose_address_it_has() {
     cluster.wait_for_compaction();
     let ([a, b, old], mut operator, new) = (cluster.roles(), cluster.operator(), 3);
     cluster.kill(&[old]);
-    [a, b].into_iter().for_each(|id| cluster.damage(id, trades));
+    cluster.damage(&[a, b], trades);
     cluster.runtime.block_on(operator.prepare_member(&cluster.node_file(old).addresses)).unwrap();
     cluster.restart(new);
     cluster.runtime.spawn(async move { operator.replace_member(old, new).await });

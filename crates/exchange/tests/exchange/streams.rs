@@ -244,7 +244,7 @@ fn after_a_restore_no_stream_starts_before_the_trades_that_were_taken_back_are_s
     cluster.kill(&[holder]);
     scene.stop_relay();
     let cluster = &mut scene.cluster;
-    [leader, follower].into_iter().for_each(|id| cluster.damage(id, FileId { kind: Kind::Trades, page }));
+    cluster.damage(&[leader, follower], FileId { kind: Kind::Trades, page });
     let retry = async || {
         let impatient = PublisherFile { patience_s: 4, ..file.clone() };
         let (mut publisher, mut acks) = Publisher::open(&impatient, "lost", Start::New).await?;
