@@ -13,6 +13,7 @@ use rustix::process::{Pid, Signal, kill_process};
 use rustix::thread::{CapabilitySet, remove_capability_from_bounding_set};
 use serde_json::{Value, json};
 use sha2::{Digest, Sha256};
+use tickproof_client::{Cursor, RecordFile};
 use tickproof_core::{Epoch, Query};
 use tickproof_lab::cluster::Node;
 
@@ -670,6 +671,16 @@ fn copy_and_truncate(desk: &Desk<'_>, copy: &str, lost: usize, before_truncating
     desk.append("out").set_len(0).unwrap();
 }
 
+/// Waits until any copy of the output has a mark that the cursor keeps, even if it lacks its last few bytes.
+fn await_marked_result(desk: &Desk<'_>) {
+    wait_until("a result is marked", || {
+        let cursor =
+            fs::read(desk.path("place")).ok().and_then(|it| serde_json::from_slice::<Value>(&it).ok());
+        let marked = cursor.and_then(|cursor| cursor["output"]["earlier"]["length"].as_u64());
+        marked.is_some_and(|marked| desk.text("out").len() as u64 > marked + 5)
+    });
+}
+
 fn assert_each_once_in(desk: &Desk<'_>, files: &[&str]) {
     fs::write(desk.path("out"), String::from_iter(files.iter().map(|name| desk.text(name)))).unwrap();
     desk.assert_each_once("count");
@@ -718,12 +729,19 @@ fn so_does_the_next_run_and_from_no_older_copy() {
     let network = Network::start(1);
     let desk = Desk::new(&network);
     let mut run = desk.watch(&RESUMING, desk.append("out"));
-    wait_until("it prints", || desk.text("out").contains("count"));
+    await_marked_result(&desk);
     let older = desk.text("out");
     ["a.bak", "z.bak"].iter().for_each(|name| fs::write(desk.path(name), &older).unwrap());
     let printed = older.matches("count").count();
     wait_until("it prints more", || desk.text("out").matches("count").count() > printed + 2);
     copy_and_truncate(&desk, "out.1", 3, || _ = run.kill().and_then(|()| run.wait()).unwrap());
+    // Each looks like the copy, with `out.1` as a log that follows the output.
+    for name in ["a.bak", "z.bak"] {
+        assert_eq!(desk.watch(&with(&["--count", "1"]), desk.append("out")).wait().unwrap().code(), Some(2));
+        fs::remove_file(desk.path(name)).unwrap();
+    }
+    // One that ends at the same place leaves no doubt.
+    fs::copy(desk.path("out.1"), desk.path("a.bak")).unwrap();
     desk.finish(&with(&["--count", "5"]));
     assert_each_once_in(&desk, &["out.1", "out"]);
 }
@@ -732,15 +750,10 @@ fn so_does_the_next_run_and_from_no_older_copy() {
 fn a_log_that_follows_the_output_is_not_taken_for_its_copy() {
     let network = Network::start(1);
     let desk = Desk::new(&network);
-    desk.append("all");
+    // The copy's file is the older, as when `cp` overwrites it.
+    desk.append("out.1");
     let mut run = desk.watch(&RESUMING, desk.append("out"));
-    // The copy must have a mark that the cursor keeps.
-    wait_until("a result is marked", || {
-        let cursor =
-            fs::read(desk.path("place")).ok().and_then(|it| serde_json::from_slice::<Value>(&it).ok());
-        let marked = cursor.and_then(|cursor| cursor["output"]["earlier"]["length"].as_u64());
-        marked.is_some_and(|marked| desk.text("out").len() as u64 > marked + 5)
-    });
+    await_marked_result(&desk);
     copy_and_truncate(&desk, "out.1", 3, || {
         run.kill().and_then(|()| run.wait()).unwrap();
         fs::write(desk.path("all"), desk.text("out")).unwrap();
@@ -817,8 +830,8 @@ fn a_copy_is_found_although_the_last_mark_is_from_before_the_first_result() {
     }
 }
 
-#[test]
-fn a_quiet_query_keeps_its_place_in_a_rotation_although_other_lines_follow_its_last_result() {
+/// The copy `lacks` so many of the bytes that follow the query's last result.
+fn assert_a_rotation_keeps_a_quiet_querys_place(lacks: usize) {
     let network = Network::start(1);
     let (desk, alert) = (Desk::new(&network), format!("{COUNT} ON CHANGE"));
     let mut run = desk.watch(&["--cursor=place", &alert], desk.append("out"));
@@ -829,7 +842,8 @@ fn a_quiet_query_keeps_its_place_in_a_rotation_although_other_lines_follow_its_l
     wait_until("those lines are marked", || mark()["is_unique"] == false);
     run.kill().and_then(|()| run.wait()).unwrap();
     let (marked, id) = (mark()["places"][0]["next_epoch"].as_u64().unwrap(), mark()["run"].take());
-    fs::copy(desk.path("out"), desk.path("out.1")).unwrap();
+    let text = desk.text("out");
+    fs::write(desk.path("out.1"), &text[..text.len() - lacks]).unwrap();
     desk.append("out").set_len(0).unwrap();
 
     network.pause(Node::Relay(0)).unwrap();
@@ -837,7 +851,34 @@ fn a_quiet_query_keeps_its_place_in_a_rotation_although_other_lines_follow_its_l
     wait_until("it goes on", || mark()["run"].as_str().is_some_and(|run| id != run));
     run.kill().and_then(|()| run.wait()).unwrap();
     network.resume(Node::Relay(0)).unwrap();
-    assert!(cursor().unwrap()["queries"][0]["next_epoch"].as_u64() >= Some(marked));
+    assert!(cursor().unwrap()["queries"][0]["next_epoch"].as_u64() >= Some(marked), "it has gone back");
+}
+
+#[test]
+fn a_quiet_query_keeps_its_place_in_a_rotation_although_other_lines_follow_its_last_result() {
+    assert_a_rotation_keeps_a_quiet_querys_place(0);
+}
+
+#[test]
+#[ignore = "long"]
+#[should_panic = "it has gone back"]
+fn known_issue_so_it_does_if_the_copy_lacks_the_last_of_those() {
+    assert_a_rotation_keeps_a_quiet_querys_place(4000);
+}
+
+#[test]
+fn the_cursor_passes_every_result_of_a_quiet_query_that_another_has_had_recorded() {
+    let network = Network::start(1);
+    let (desk, alert) = (Desk::new(&network), format!("{VOLUME} ON CHANGE"));
+    let mut run = desk.watch(&["--cursor=place", "--record=proofs", &alert, COUNT], desk.append("out"));
+    wait_until("it prints", || {
+        desk.text("out").contains("volume") && desk.text("out").matches("count").count() > 15
+    });
+    kill_process(Pid::from_child(&run), Signal::TERM).unwrap();
+    assert!(run.wait().unwrap().success());
+    let feed = network.feed_file().feed;
+    let next = Cursor::read(desk.text("place").as_bytes(), &feed).unwrap().next_epoch(0);
+    assert!(RecordFile::open(&desk.path("proofs"), &feed, true).unwrap().last_result(&feed, &alert) < next);
 }
 
 /// Such a copy looks like any empty file, beside a real copy that has been compressed.

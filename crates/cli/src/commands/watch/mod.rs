@@ -248,7 +248,12 @@ impl Watch {
             }
             None => overrule(&mut cursor),
         }
-        let mut display = Display::new(args, bookmark.as_ref().and_then(Bookmark::run));
+        let run = bookmark.as_ref().and_then(Bookmark::run);
+        if record.is_some() && run.is_some() {
+            // The cursor must pass all that is recorded, or no later run would tell of its loss.
+            client.report_every_unchanged();
+        }
+        let mut display = Display::new(args, run);
         for (number, query) in args.queries.iter().enumerate() {
             client.subscribe_from(query, cursor.start(number, from)).map_err(bad_input)?;
             if cursor.is_answered(number) {

@@ -72,7 +72,6 @@ pub struct Mark {
 struct Candidate<'a> {
     /// Its length, if it is known to be of this run.
     reach: Option<u64>,
-    born: Option<SystemTime>,
     modified: Option<SystemTime>,
     path: PathBuf,
     mark: &'a Mark,
@@ -261,8 +260,8 @@ impl Mark {
         Ok(copies.min().map(|(_, copy)| copy))
     }
 
-    /// The file in the folder that reaches furthest, and the later of the two marks that it has. There is none if a younger
-    /// file ends sooner: that is a copy beside a log that follows the output, or a backup beside an overwritten copy.
+    /// The file in the folder that has this run's results, and the later of the two marks that it has. There is none if two
+    /// such differ in length: a copy beside a log that follows the output looks like an older backup beside a copy.
     fn find_copy(&self, saved: &Cursor) -> Option<(PathBuf, &Self)> {
         // An earlier rotation's copy may have a mark that is not unique, and would hide what has been printed since.
         let has_moved = !saved.next_epochs().zip(self.places()).all(|(next, place)| next == place.next_epoch);
@@ -276,15 +275,14 @@ impl Mark {
                 return None;
             }
             let metadata = file.metadata().ok()?;
-            let (reach, born) = (is_known.then_some(metadata.len()), metadata.created().ok());
-            Some(Candidate { reach, born, modified: metadata.modified().ok(), path, mark })
+            let reach = is_known.then_some(metadata.len());
+            Some(Candidate { reach, modified: metadata.modified().ok(), path, mark })
         };
         let copies = Vec::from_iter(self.folder().filter(|path| path.is_file()).filter_map(copy));
         let furthest = copies.iter().max_by_key(|it| (it.reach, it.modified))?;
-        let born = copies.iter().filter(|it| it.reach == furthest.reach).map(|it| it.born).max()?;
-        if let Some(younger) = copies.iter().find(|it| it.reach.is_some() && it.born > born) {
+        if let Some(shorter) = copies.iter().find(|it| it.reach.is_some() && it.reach != furthest.reach) {
             let [one, other] =
-                [furthest, younger].map(|it| harmless(&it.path.to_string_lossy()).into_owned());
+                [furthest, shorter].map(|it| harmless(&it.path.to_string_lossy()).into_owned());
             errln!("either {one} or {other} may be the output's copy; move the other out of that folder");
             return None;
         }
