@@ -382,6 +382,11 @@ fn a_rollback_that_was_told_does_not_count_against_results_that_missed_restarts(
     for parts in [&[&untold[..], &whole][..], &[&told, &whole, &untold], &[&untold, &again, &rest]] {
         assert_eq!(verify(parts), Err(RecordingError::Fork(Epoch(40))));
     }
+
+    // Lost results end before the first two versions. Only the rollback's own stint, or its rewrite, shows their loss.
+    let (told, short) = (record(30, &[(&lost, 48), (&kept, 80)]).0, record(30, &[(&lost, 42)]).0);
+    assert_eq!(verify(&[&short, &told, &replayed(45)]), Ok(()));
+    assert_eq!(verify(&[&told, &replayed(45), &short]), Err(RecordingError::Fork(Epoch(45))));
 }
 
 #[test]

@@ -71,7 +71,7 @@ struct Era {
     last: Epoch,
     /// The last one's.
     mark: HistoryMark,
-    /// The earliest epoch from which a later rewrite has said that history differs.
+    /// The earliest epoch from which a later rewrite has said that history differs, unless a result since reaches it.
     told: Epoch,
 }
 
@@ -157,6 +157,9 @@ impl Extents {
             let new = Era { first: epoch, last: epoch, mark, told: Epoch::MAX };
             let era = results.eras.entry(mark.era()).or_insert(new);
             era.first = epoch.min(era.first);
+            if epoch >= era.told {
+                era.told = Epoch::MAX;
+            }
             if epoch >= era.last {
                 (era.last, era.mark) = (epoch, mark);
             }
@@ -195,16 +198,21 @@ impl Extents {
     fn may_be_lost(&self, era: &Era, end: Epoch, branches: &Branches) -> bool {
         let (timeline, resumed) = era.mark.generation();
         let parts_from = |later: HistoryMark| branches.shared(era.mark, later).map(|shared| shared < end);
+        let mut later = self.generations.range((timeline, resumed)..=(timeline, Epoch::MAX));
         let forks = branches.forks.iter().filter(|((of, [_, later]), _)| *of == timeline && *later > resumed);
         let mut forks = forks.filter_map(|((_, stints), fork)| {
             let [lost, later] = stints.map(|stint| self.generations.get(&(timeline, stint)).copied());
             Some((lost, later?, *fork))
         });
         parts_from(self.latest[&timeline]) == Some(true)
+            || later.any(|(_, later)| parts_from(*later) == Some(true))
             || forks.any(|(lost, later, fork)| {
                 // With no link, the fork says only that its earlier side was lost from there, or from before.
-                let has_lost_side = lost.is_none_or(|lost| branches.shared(era.mark, lost) > Some(fork));
-                parts_from(later).unwrap_or(has_lost_side && end.max(era.told) > fork)
+                let is_on_lost_side = lost.is_none_or(|lost| {
+                    let shared = branches.shared(era.mark, lost);
+                    shared.is_some_and(|shared| shared > fork || resumed <= lost.generation().1)
+                });
+                parts_from(later).is_none() && is_on_lost_side && end.max(era.told) > fork
             })
     }
 
