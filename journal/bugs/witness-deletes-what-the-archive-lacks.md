@@ -19,9 +19,10 @@ A later tester showed that they did not pass a decline on, so a relay that follo
 
 **A new folder.** A witness with a new folder kept what the archive lacks only from its own retention on, and the members alone held the rest. A tester suspected this, and an expected failure showed it.
 Taking the member's own first kept page was the obvious fix, and is wrong: a member that has restarted, or has just been told of a new archive, takes it to lack everything, and a witness would fetch the whole history.
-Each node now stores the page at which the archive last called, to within 16 pages, in the file `heard`. A member gives it with the word that the archive is silent, and a witness that missed that call wants what its retention held then and all since. The latest of several members' pages counts, so a member that was away causes no long fetch.
-The tests are `a_witness_with_a_new_folder_fetches_what_the_archive_lacks`, which was the expected failure, and `a_new_witness_wants_what_it_would_have_kept_since_the_archives_last_word`. It costs one small synced write in 51 s at members and witnesses, and one more field in a reply.
+The first fix stored the page of the archive's last call. An independent model tester showed that an archive with a full disk goes on calling while it falls behind, and lost 3,300 to 4,200 of 5,500 trades that way.
+Each node now stores, in the file `behind`, the first page that the archive lacks of those that have ended since it was first awaited. Members give it with every word on the archive, and a witness keeps and wants all from there. The latest of several members' pages counts, so a member that was away causes no long fetch. The tester's script passes in its three forms.
+The tests are `a_witness_with_a_new_folder_fetches_what_the_archive_lacks`, which was the expected failure, and `a_new_witness_wants_all_from_where_the_archive_is_behind`. It costs one small synced write in 51 s at members and witnesses, and one more field in two replies.
 
-**What stays.** A member with a new disk does not know that page, so the witness needs one member that heard the archive itself. What the archive already lacked from before the witness's retention at its last call is held by the members alone, as it is with a witness that kept running.
+**What stays.** A member that gets a new disk meanwhile knows only a later page, and that one counts. `known_issue_a_member_with_a_new_disk_knows_from_where_the_archive_is_behind` shows it. The fix left to try is for members to tell each other that page, with care that one which was away spreads no old one. What the archive lacks from before it was first awaited is held by the members alone, as it was until then.
 
 **A weaker check.** The expected failure demanded the page as soon as the witness reported no missing file. The test now waits for the page, and then for that report. A new witness hears of the archive's silence only at its next call, within a second, and until then it truly knows of no missing file, so the old order was a race. An independent model reader noted the difference.

@@ -423,27 +423,48 @@ fn and_after_a_restart_that_repeats_the_jump() {
 }
 
 #[test]
-fn a_new_witness_wants_what_it_would_have_kept_since_the_archives_last_word() {
+fn a_new_witness_wants_all_from_where_the_archive_is_behind() {
     let dirs = [(); 2].map(|()| TempDir::new().unwrap());
     let mut member = Forest::create(&dirs[0], feed(), Retention::FOR_EVER).unwrap();
-    grow(&mut member, 17, 1);
-    member.archive().keep_for("archive:1", &[Kind::Trades.run(15..1000)].into()).unwrap();
-    grow(&mut member, 20, 1);
+    let tell = |forest: &Forest, first| {
+        forest.archive().keep_for("archive:1", &[Kind::Trades.run(first..1000)].into()).unwrap();
+        forest.archive().archive_behind_from()
+    };
+    grow(&mut member, 9, 1);
+    assert_eq!(tell(&member, 0), Some(9), "a new archive makes witnesses fetch all history");
+    grow(&mut member, 10, 1);
+    assert_eq!(tell(&member, 17), Some(17));
+    grow(&mut member, 18, 1);
+    assert_eq!(tell(&member, 17), Some(17), "it goes on calling while its disk is full");
     drop(member);
     let member = Forest::open(&dirs[0], feed(), Retention::FOR_EVER).unwrap().unwrap();
     let (checkpoint, keyring) = (member.view().checkpoint().unwrap(), &mut Keyring::new(feed(), 0));
     let mut witness = Forest::restore(&dirs[1], SHORT, &checkpoint, keyring).unwrap();
     grow(&mut witness, 1, 1);
-    let (files, heard) = (witness.archive(), member.archive().archive_heard());
-    let oldest_after = |heard| {
-        files.keep_for_silent("archive:1", heard).unwrap();
-        files.oldest(Kind::Trades)
+    let oldest_after = |behind| {
+        witness.archive().want_from(behind);
+        witness.archive().oldest(Kind::Trades)
     };
     assert_eq!(oldest_after(None), 35);
-    assert_eq!(oldest_after(heard), 13);
-    assert_eq!(oldest_after(Some(0)), 13, "a member that was away makes it fetch more");
-    files.keep_for("archive:1", &[Kind::Trades.run(36..1000)].into()).unwrap();
-    assert_eq!(oldest_after(heard), 35, "the archive has those files by now");
+    assert_eq!(oldest_after(member.archive().archive_behind_from()), 16);
+    assert_eq!(oldest_after(Some(0)), 16, "a member that was away makes it fetch more");
+    assert_eq!(oldest_after(tell(&member, 36)), 35);
+}
+
+/// See `journal/bugs/witness-deletes-what-the-archive-lacks.md`.
+#[test]
+#[should_panic(expected = "a new witness would not fetch those pages")]
+fn known_issue_a_member_with_a_new_disk_knows_from_where_the_archive_is_behind() {
+    let dirs = [(); 2].map(|()| TempDir::new().unwrap());
+    let [mut old, mut new] = dirs.each_ref().map(|dir| Forest::create(dir, feed(), SHORT).unwrap());
+    let lacked = [Kind::Trades.run(2..1000)].into();
+    grow(&mut old, 2, 1);
+    old.archive().keep_for("archive:1", &lacked).unwrap();
+    new.archive().keep_as([&old.archive().keeping()[..]]).unwrap();
+    grow(&mut new, 8, 1);
+    new.archive().keep_for("archive:1", &lacked).unwrap();
+    assert_eq!((old.archive().archive_behind_from(), oldest_trades(&new)), (Some(2), 2));
+    assert_eq!(new.archive().archive_behind_from(), Some(2), "a new witness would not fetch those pages");
 }
 
 #[test]

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::future::join_all;
-use tickproof_forest::Archive;
+use tickproof_forest::{Archive, Kind};
 use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
 
@@ -57,10 +57,17 @@ async fn ask_once(node: &Node, address: String) -> Result<(), CallError> {
 
 fn obey(files: &Archive, word: Keeping) -> std::io::Result<()> {
     match word {
-        Keeping::Lacks(address, runs) => {
+        Keeping::Lacks(address, runs, behind) => {
+            files.want_from(behind);
             files.keep_for(&address, &runs.into_iter().filter(|run| !run.is_empty()).collect())
         }
-        Keeping::Silent(address, heard) => files.keep_for_silent(&address, heard),
+        Keeping::Silent(address, behind) => {
+            files.want_from(behind);
+            if files.awaited_archive().as_ref() == Some(&address) {
+                return Ok(());
+            }
+            files.keep_for(&address, &[Kind::Page, Kind::Trades].map(|it| it.run(0..u64::MAX)).into())
+        }
         Keeping::Declined => files.stop_keeping_for(|_| true),
         Keeping::Unknown => Ok(()),
     }

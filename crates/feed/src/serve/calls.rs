@@ -164,7 +164,9 @@ pub(super) async fn serve(
 async fn keep_for_archive(node: &Node, caller: &Caller, runs: Vec<Range<FileId>>) {
     let (Caller::Certified(certificate), Some(view)) = (caller, node.view()) else { return };
     if node.is_member() && caller.is_own() && node.issues.is_newest(certificate) {
-        *node.archive_lacks.lock() = Some((now(), Keeping::Lacks(certificate.address.clone(), runs.clone())));
+        let behind = view.archive().archive_behind_from();
+        *node.archive_lacks.lock() =
+            Some((now(), Keeping::Lacks(certificate.address.clone(), runs.clone(), behind)));
         let (address, lacked) =
             (certificate.address.clone(), runs.into_iter().filter(|run| !run.is_empty()).collect());
         if let Ok(Err(error)) = spawn_blocking(move || view.archive().keep_for(&address, &lacked)).await {
@@ -180,7 +182,7 @@ fn keeping(node: &Node, kept_for: Option<String>) -> Keeping {
     match (node.view().and_then(|view| view.archive().awaited_archive()), fresh) {
         (Some(_), Some((_, lacks))) => lacks,
         (Some(address), None) if node.is_member() => {
-            Keeping::Silent(address, node.view().and_then(|view| view.archive().archive_heard()))
+            Keeping::Silent(address, node.view().and_then(|view| view.archive().archive_behind_from()))
         }
         (None, _) if kept_for.is_some_and(is_declined) => Keeping::Declined,
         _ => Keeping::Unknown,

@@ -15,10 +15,10 @@ use super::{Archive, FileId, Kind, Location, Retention, blocks};
 const AWAITED: &str = "awaited";
 /// The same, at a member that knows of the archive only from others.
 const INHERITED: &str = "inherited";
-/// It holds the page at which the feed's archive was last heard.
-const HEARD: &str = "heard";
-/// That page is rounded down to a multiple of this, so that the file is seldom written.
-const HEARD_STEP: u64 = 16;
+/// It holds the page from which the feed's archive is [behind](Archive::archive_behind_from).
+const BEHIND: &str = "behind";
+/// That page is stored rounded down to a multiple of this, so that the file is seldom written.
+const BEHIND_STEP: u64 = 16;
 const KINDS: [Kind; 2] = [Kind::Page, Kind::Trades];
 
 /// For each kind, the first page that the feed's archive has yet to get.
@@ -37,18 +37,18 @@ pub(super) struct Awaited {
     has_jumped: bool,
     /// Whether the archive has said what it lacks since the folder was opened. Until then that is judged by the files.
     is_told: bool,
-    /// The page at which it last said so.
-    heard: Option<u64>,
-    /// At a witness that missed its last word: where the retention began at that time.
-    missed: Option<[u64; 2]>,
+    /// See [`Archive::archive_behind_from`].
+    behind: Option<u64>,
+    /// At a witness: the latest such page that a member has given.
+    wanted: Option<u64>,
 }
 
 impl Awaited {
     pub fn first(&self, kind: Kind) -> u64 {
         let held = self.own.iter().chain(&self.inherited).map(|(firsts, _)| firsts);
         held.chain(&self.others)
-            .chain(&self.missed)
             .map(|firsts| firsts[kind as usize])
+            .chain(self.wanted)
             .min()
             .unwrap_or(u64::MAX)
     }
@@ -62,9 +62,9 @@ impl Archive {
         };
         if self.location.dir.join(AWAITED).exists() {
             let (firsts, address) = (self.first_held(), address(AWAITED));
-            let heard = self.read_whole(HEARD, |bytes| Ok(Reader::new(&bytes).varint().ok()));
+            let behind = self.read_whole(BEHIND, |bytes| Ok(Reader::new(&bytes).varint().ok()));
             self.shelf.lock().awaited.own = Some((firsts, address.clone().unwrap_or_default()));
-            self.shelf.lock().awaited.heard = heard.ok().flatten().flatten();
+            self.shelf.lock().awaited.behind = behind.ok().flatten().flatten();
             *self.awaited_address.lock() = address;
         }
         if let Some(address) = address(INHERITED) {
@@ -119,61 +119,50 @@ impl Archive {
 
     /// Lets none of these files expire, since the feed's archive at `address` lacks them. Blocks.
     pub fn keep_for(&self, address: &str, lacked: &RangeSet<FileId>) -> io::Result<()> {
-        let noted = self.note_lacks(address, lacked);
-        let mut shelf = self.shelf.lock();
-        let page = shelf.pages - shelf.pages % HEARD_STEP;
-        shelf.awaited.missed = None;
-        let is_new = shelf.awaited.heard.replace(page) != Some(page);
-        drop(shelf);
-        if is_new {
-            let mut bytes = Vec::new();
-            bytes.put_varint(page);
-            self.write_whole(HEARD, blocks::whole(&bytes))?;
-        }
-        noted
-    }
-
-    /// The page at which the feed's archive last said what it lacks.
-    pub fn archive_heard(&self) -> Option<u64> {
-        self.shelf.lock().awaited.heard
-    }
-
-    /// Keeps and wants what it would hold if it had run since a member `heard` the feed's archive at `address`. Blocks.
-    pub fn keep_for_silent(&self, address: &str, heard: Option<u64>) -> io::Result<()> {
-        if self.awaited_archive().as_deref() != Some(address) {
-            self.note_lacks(address, &KINDS.map(|kind| kind.run(0..u64::MAX)).into())?;
-        }
-        let shelf = &mut *self.shelf.lock();
-        let oldest = KINDS.map(|kind| shelf.oldest(kind));
-        // A member that was away has only an earlier word.
-        let missed = heard.filter(|page| Some(*page) > shelf.awaited.heard);
-        let firsts = missed.map(|page| KINDS.map(|kind| shelf.edges(kind, page)[0]));
-        shelf.awaited.missed = shelf.awaited.missed.max(firsts);
-        shelf.losses += u64::from(KINDS.map(|kind| shelf.oldest(kind)) != oldest);
-        Ok(())
-    }
-
-    fn note_lacks(&self, address: &str, lacked: &RangeSet<FileId>) -> io::Result<()> {
         let stored = &mut *self.awaited_address.lock();
-        {
+        let [was_behind, behind] = {
             let shelf = &mut *self.shelf.lock();
             let absent = shelf.lacking(shelf.pages.saturating_sub(1));
-            let first = |kind: Kind| {
-                let kept = kind.run(shelf.oldest(kind)..u64::MAX);
+            let first_from = |kind: Kind, page: u64| {
+                let kept = kind.run(shelf.oldest(kind).max(page)..u64::MAX);
                 let mut runs = lacked.overlapping(&kept).map(|run| run.start.max(kept.start)..run.end);
-                let first =
-                    runs.find_map(|run| absent.gaps(&run).next()).map_or(u64::MAX, |run| run.start.page);
-                let most = if shelf.awaited.has_jumped { shelf.awaited.first(kind) } else { u64::MAX };
-                first.min(most).max(shelf.edge(kind, shelf.pages))
+                runs.find_map(|run| absent.gaps(&run).next()).map_or(u64::MAX, |run| run.start.page)
             };
+            let first = |kind: Kind| {
+                let most = if shelf.awaited.has_jumped { shelf.awaited.first(kind) } else { u64::MAX };
+                first_from(kind, 0).min(most).max(shelf.edge(kind, shelf.pages))
+            };
+            let behind =
+                first_from(Kind::Trades, shelf.awaited.behind.unwrap_or(shelf.pages)).min(shelf.pages);
             shelf.awaited.own = Some((KINDS.map(first), address.into()));
             shelf.awaited.is_told = true;
-        }
+            [shelf.awaited.behind.replace(behind), Some(behind)]
+                .map(|it| it.map(|page| page - page % BEHIND_STEP))
+        };
         if stored.as_deref() != Some(address) {
             self.write_whole(AWAITED, blocks::whole(address.as_bytes()))?;
             *stored = Some(address.into());
         }
+        if let Some(page) = behind.filter(|_| behind != was_behind) {
+            let mut bytes = Vec::new();
+            bytes.put_varint(page);
+            self.write_whole(BEHIND, blocks::whole(&bytes))?;
+        }
         Ok(())
+    }
+
+    /// The first page whose trades the feed's archive has yet to get, of those that have ended since it was first awaited.
+    pub fn archive_behind_from(&self) -> Option<u64> {
+        self.shelf.lock().awaited.behind
+    }
+
+    /// Keeps and wants the files from a member's [such page](Self::archive_behind_from) on, as a witness does. A member that
+    /// was away has only an earlier page, so the latest counts.
+    pub fn want_from(&self, page: Option<u64>) {
+        let shelf = &mut *self.shelf.lock();
+        let oldest = KINDS.map(|kind| shelf.oldest(kind));
+        shelf.awaited.wanted = shelf.awaited.wanted.max(page);
+        shelf.losses += u64::from(KINDS.into_iter().any(|kind| shelf.oldest(kind) < oldest[kind as usize]));
     }
 
     /// The address of the feed's archive, if files are kept for it.
@@ -189,7 +178,7 @@ impl Archive {
         if stored.clone().or_else(inherited).is_some_and(|address| is_removed(&address)) {
             {
                 let awaited = &mut self.shelf.lock().awaited;
-                (awaited.own, awaited.inherited, awaited.missed) = (None, None, None);
+                (awaited.own, awaited.inherited, awaited.behind, awaited.wanted) = Default::default();
             }
             if stored.take().is_some() {
                 fs::remove_file(self.location.dir.join(AWAITED))?;
