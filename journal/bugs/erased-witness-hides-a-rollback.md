@@ -10,3 +10,5 @@ But the folder may be empty only because a volume was not mounted, and the opera
 **Tests.** `doubts::custody::a_witness_with_a_new_folder_confirms_no_cold_start_until_the_operator_vouches` and the scene `erased_witness_hides_a_rollback`, which both failed before. The scene now also requires the member to name that witness.
 
 **Cost.** A witness that gets a new disk during a cold start halts the feed until the operator acts. The members see the same as in the bug. `status` names such a witness, and the audit now acts as the operator in that case.
+
+**A fix left to try,** for that cost. A model that attacked this argument noted that it holds only because one witness's sync acknowledges a trade. If two of three had to, a cold start could pass one new folder.

@@ -33,3 +33,6 @@ Another independent model tester restarted such relays, and found four more faul
 | A start on a full disk set aside the files that it could not store again, and so could not replay past them | The replay reads them all the same | The forest's `but_it_replays_those_pages_and_holds_them_in_memory` |
 
 **Cost.** A relay that restarts after such a fault forgets the epochs that it had served and not confirmed. A recovery goes on without them, and subscribers who had them are told.
+
+**Still open,** by that tester's reading. If the folder's record fits and the packs do not, a second start finds those files listed as it would a given-up history's, and its replay stops. Replaying every such file could revive that history, and telling them apart takes a new record.
+The forest's `known_issue_so_does_a_second_start_if_they_have_not_fitted_in_between` is expected to fail. After a failed sync, a witness also confirms nothing until the next page's has succeeded.

@@ -13,7 +13,7 @@ Found by independent model testers. Each has a scene in `known-issues/`, waits w
 
 ## A second reading
 
-A model that had not written these arguments checked them against the code. Each halt is needed under today's protocol, but only the clocks' is needed under every one.
+A model that had not written these arguments checked them against the code. Each halt is needed under today's protocol, which does not show that it is needed under every one.
 
 | Scene | Verdict |
 |---|---|
@@ -48,3 +48,10 @@ If that relay is silent too, B, C and the witnesses see what they see in the fir
 The operator can choose that risk with `--vouch`.
 
 **Logging that the absent member no longer counts** would end the first row's halt, once A had been away for a while. It would add a halt when C dies just as a cut to A heals. It is a new protocol, and was not tried.
+
+## Fixes left to try
+
+A fourth model attacked these arguments, and broke two. Neither fix was built.
+
+- **The clocks.** B and C need not decide alone. The operator's witnesses could sign their time against a nonce, and break the tie.
+- **A crash during a replacement.** The replacement could first commit that the dead member has no vote, which rules out the harmful run.

@@ -21,9 +21,14 @@ In each row the members have the same disks and get the same answers in both run
 |---|---|---|
 | Two of three relays stopped at epoch 100, and the third stopped with the members soon after | All three confirmed a later trade. Two went back with the members, or lied, and the third is silent | `rollback_without_witnesses` |
 | The feed never had a witness, and all of it lost power | It got two and they confirmed a trade. The members and the listed relay went back to before that, and the witnesses are silent | `rollback_to_before_any_witness` |
-| One relay is behind an address | A second joined it after the image, confirmed a trade for that address, and is silent | |
-| The list has not changed, and most of it answers | A later list confirmed a trade, of which those that answer never heard | |
+| One relay is behind an address | A second joined it after the image, confirmed a trade for that address, and is silent | `known_issue_a_load_balancer_hides_no_relay_that_is_down` |
+| The list has not changed, and most of it answers | A later list confirmed a trade, of which those that answer never heard | `known_issue_nor_does_a_change_of_the_list` |
 | The only relay got a new disk, and the vouch is true | The vouch is false, and subscribers have seen a later key | `vouched_rollback_to_before_a_rotation` |
 
 Telling the relays behind one address apart by an identity of their folders does not help, since the rollback erases the members' record of the second. Waiting for every listed relay would end the first row, and give each company a veto on every start.
 In the last row only the root key can make a key that those subscribers accept. A vouch that spared no listed relay would end it, but `recover` would then be the only way past one dead relay of two.
+
+**Fixes left to try.** A model that attacked this table found that rows 1, 2 and 5 hold, and that the others can be ended before the two runs arise. Neither fix was built.
+
+- Row 3: members could pin the identity of the first folder that confirms for an address, and take no other's word there.
+- Row 4: a new list could confirm trades only once half of the old one holds it.

@@ -11,5 +11,6 @@ The wall clock counts too, since a restored machine's other clock goes on from t
 
 **What stays.** A shorter absence, which `known_issue_a_node_whose_memory_is_rolled_back_by_half_a_second_notices_that` shows. The second is a choice: a lower limit would make stints of a busy machine's stalls.
 No limit closes the gap. In one run the members are restored with their clocks, and in the other nothing happens. Until a relay calls, their memory and inputs are the same, so they sign under the same stint.
+That holds only without the hypervisor's generation ID, which changes at such a restore where a machine has one. Reading it is a fix left to try.
 
 **Cost.** A stall of all members for over 1 s now begins a stint. A place that is only an epoch within that stall gets `rewritten`.

@@ -107,6 +107,27 @@ fn but_it_replays_those_pages_and_holds_them_in_memory() {
     assert!((1..4).all(|page| forest.archive().unwritten(trades(page)).is_some()));
 }
 
+/// The folder's record has fitted, and lists them as it does the files of a history that was given up.
+#[test]
+#[should_panic(expected = "the replay stops at the stored checkpoint")]
+fn known_issue_so_does_a_second_start_if_they_have_not_fitted_in_between() {
+    let (dir, disk) = (TempDir::new().unwrap(), Arc::new(Filling(true.into())));
+    let mut forest = Forest::create(&dir, feed(), Retention::FOR_EVER).unwrap();
+    grow(&mut forest, 1, 0);
+    let checkpoint = fs::read(dir.path().join("checkpoint")).unwrap();
+    grow(&mut forest, 3, 0);
+    drop(forest);
+    fs::write(dir.path().join("checkpoint"), checkpoint).unwrap();
+    let location = Location { dir: dir.path().into(), disk: disk.clone() };
+    let forest = Forest::open(location, feed(), Retention::FOR_EVER).unwrap().unwrap();
+    disk.0.store(false, Relaxed);
+    forest.archive().sync_imported().unwrap();
+    drop(forest);
+    let mut forest = Forest::open(&dir, feed(), Retention::FOR_EVER).unwrap().unwrap();
+    forest.replay(Default::default());
+    assert!(forest.view().end() == Epoch(4 * PAGE_EPOCHS), "the replay stops at the stored checkpoint");
+}
+
 #[test]
 fn a_replay_waits_for_a_passing_read_error() {
     let dir = TempDir::new().unwrap();

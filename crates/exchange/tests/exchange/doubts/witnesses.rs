@@ -1,8 +1,11 @@
 //! No new disk, rollback or load balancer hides a witness from a cold start.
 
-use tickproof_feed::{Config, Credentials, Follower};
+use tickproof_feed::{Config, Credentials, Follower, offer_relays};
+use tickproof_forest::Retention;
+use tickproof_protocol::RelayList;
 
 use crate::cluster::{Cluster, eventually, fresh_addresses};
+use crate::fronted::follow;
 use crate::relay::{Relay, first_start, stuck_relay};
 use crate::restores::{copy, made_over_a_minute_ago, put_back, start_all};
 use crate::scene::ALL;
@@ -96,6 +99,29 @@ fn known_issue_a_load_balancer_hides_no_relay_that_is_down() {
     ALL.into_iter().for_each(|id| put_back(&cluster, id));
     start_all(&mut cluster);
     assert_held(&cluster, &format!("no answer from {listed}."));
+}
+
+/// Only a relay of the later list has confirmed the trades, and the one that answers has never heard of it.
+#[test]
+#[ignore = "long"]
+#[should_panic(expected = "they sign")]
+fn known_issue_nor_does_a_change_of_the_list() {
+    let ((mut cluster, former), later) = (running(), fresh_addresses().address);
+    let view = cluster.witness.lock().wanted.take().unwrap().1.unwrap();
+    take_images(&mut cluster);
+    drop(former);
+    let (file, confirming) = (cluster.feed_file(), follow(&cluster, &later, &later, Retention::FOR_EVER));
+    let list = RelayList::sign(&file.feed, &cluster.operator().root_key(), 1, vec![later.clone()]);
+    for member in &file.upstreams {
+        cluster.runtime.block_on(offer_relays(&file.feed, member, &list)).unwrap();
+    }
+    cluster.stream("acknowledged").publish(5);
+    cluster.kill(&ALL);
+    drop(confirming);
+    let _behind = stuck_relay(&cluster, &file.relays[0], view);
+    ALL.into_iter().for_each(|id| put_back(&cluster, id));
+    start_all(&mut cluster);
+    assert_held(&cluster, &format!("no answer from {later}."));
 }
 
 /// Every call to the listed address reaches the relay that is behind.
