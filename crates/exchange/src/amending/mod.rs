@@ -89,7 +89,7 @@ async fn settle(
                 if keep_told(outgoing, &reason, awaited.is_in_gap(shared, missing)).await? {
                     return Err(End::Refused(format!(
                         "{missing} at every member, and may hold a trade of these rows or an amendment of one. They cannot be \
-                         applied until `tickproof salvage` has filled that gap"
+                         applied across that gap"
                     )));
                 }
                 keep_told(outgoing, &reason, sleep(MENDING_TIME)).await?;
