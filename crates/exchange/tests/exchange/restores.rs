@@ -5,12 +5,12 @@ use std::sync::Arc;
 use std::sync::mpsc::channel;
 use std::time::{Duration, Instant};
 
-use tickproof_core::Epoch;
 use tickproof_core::codec::Encoded;
+use tickproof_core::{Epoch, Keyring};
 use tickproof_exchange::{DEFAULT_KEY_LIFE, Host, RealHost, Topology};
 use tickproof_feed::wire::Request;
 use tickproof_feed::{Config, Follower};
-use tickproof_forest::{FileId, Kind, PAGE_EPOCHS, View};
+use tickproof_forest::{FileId, Forest, Kind, PAGE_EPOCHS, Retention, View};
 use tickproof_publisher::{Publisher, Start};
 
 use crate::cluster::{Cluster, PATIENCE, copy_folder, eventually, fresh_addresses};
@@ -216,14 +216,21 @@ fn a_silent_minority_only_delays_a_start_and_another_history_that_is_shown_later
     cluster.wait_until_all_serve();
 }
 
-/// Stops the nodes once they have signed the witness's wanted epoch, and gives up what they signed after it.
+/// Stops the nodes once they have signed the witness's wanted epoch, and gives up what they signed after it. The view
+/// has files of its own, which outlast the members' folders.
 pub fn stop_and_keep_only_the_wanted(cluster: &mut Cluster, running: &[u64]) -> Arc<View> {
     let view = eventually("it is signed", || cluster.witness.lock().wanted.as_mut()?.1.take());
     cluster.kill(running);
     let mut witness = cluster.witness.lock();
     witness.heads.retain(|epoch, _| *epoch < view.end().0);
     witness.trades.retain(|_, (epoch, _)| *epoch < view.end().0);
-    view
+    let (feed, keyring) = (*view.feed(), &mut Keyring::new(*view.feed(), 0));
+    let mut own = Forest::create(cluster.dir.path().join("wanted"), feed, Retention::FOR_EVER).unwrap();
+    for (_, signed) in witness.epochs.range(..view.end().0) {
+        own.follow(signed.clone(), keyring).unwrap();
+    }
+    own.flush().unwrap();
+    own.view()
 }
 
 /// The copies have sealed the epoch and not recorded it. The leader builds it as the relay holds it, and the others do not.

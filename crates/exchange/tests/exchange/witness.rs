@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use tickproof_core::proof::stats::Stats;
 use tickproof_core::{Amendment as Record, Price, Qty, Side, SignedHead, Submission, Timeline, Trade};
 use tickproof_exchange::{Host, RealHost};
-use tickproof_forest::View;
+use tickproof_forest::{SignedEpoch, View};
 use tickproof_publisher::{Ack, AmendAck, Amendment, TradeBatch};
 
 /// Rows of a stream. Each trade's ref says which row it is.
@@ -24,6 +24,8 @@ pub fn batch(stream: &str, first_row: u64, count: u64) -> TradeBatch {
 #[derive(Default)]
 pub struct Witness {
     pub heads: BTreeMap<u64, SignedHead>,
+    /// Each epoch as it was last shown.
+    pub epochs: BTreeMap<u64, Arc<SignedEpoch>>,
     /// By sequence number, with their epochs.
     pub trades: BTreeMap<u64, (u64, Trade)>,
     /// By the epoch that holds them.
@@ -74,6 +76,7 @@ impl Witness {
         if let Some((_, kept)) = self.wanted.as_mut().filter(|(wanted, _)| *wanted == epoch.0) {
             *kept = Some(Arc::new(view.clone()));
         }
+        self.epochs.insert(epoch.0, latest.clone());
         let trades = latest.body.trades(view.feed(), epoch);
         self.trades.extend(trades.into_iter().map(|trade| (trade.seq.0, (epoch.0, trade))));
         self.amendments.extend(Some((epoch.0, latest.body.amendments())).filter(|(_, all)| !all.is_empty()));
