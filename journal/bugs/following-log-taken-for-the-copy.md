@@ -8,3 +8,5 @@
 - **Test.** `a_log_that_follows_the_output_is_not_taken_for_its_copy` in `crates/cli/tests/commands/outputs.rs`, which failed without either fix. `so_does_the_next_run_and_from_no_older_copy` had `watch` pass over recent backups, and now has it stop until they are gone.
 - **What stays.** If the true copy has been compressed or moved away, which the manual forbids, such a log is the only candidate and is taken.
 - **Cost.** A rotation stops `watch` if its folder has such a log, or a backup of the output from the last few minutes, until that file is moved.
+  A third tester showed that with a long step a backup counts for up to two steps, since marks are made only at results.
+- **Not taken.** Passing over a file that is two minutes older than the longest. A log that goes on growing while `watch` is down would then outlast the true copy, and results would be skipped.
