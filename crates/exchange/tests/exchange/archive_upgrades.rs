@@ -15,6 +15,11 @@ use crate::scene::ALL;
 /// Whether a trade expires within so many `pages` of the upgrade, at a member that keeps two. Release 0.4.0 has left the
 /// archive's address in the member's record of own relays, followed by `entry`.
 fn expires_after_an_upgrade(is_named_by_init: bool, entry: &str, pages: u64) -> bool {
+    expires_after(is_named_by_init, entry, pages, |_, _| {})
+}
+
+/// The same, if the member `learns` more of that address once it runs.
+fn expires_after(is_named_by_init: bool, entry: &str, pages: u64, learns: fn(&Cluster, &str)) -> bool {
     let (dir, [listed, archive]) = (TempDir::new().unwrap(), [(); 2].map(|()| fresh_addresses().address));
     let topology = Topology {
         epoch_ms: EPOCH_MS,
@@ -39,6 +44,7 @@ fn expires_after_an_upgrade(is_named_by_init: bool, entry: &str, pages: u64) -> 
     fs::write(cluster.data_dir(0).join("own-relays.txt"), format!("{archive} {entry}\n")).unwrap();
     cluster.restart(0);
     cluster.wait_until_all_serve();
+    learns(&cluster, &archive);
     // Pages without trades may pass for an outage, which does not count.
     let mut stream = cluster.stream("upgraded");
     let page = stream.publish(1).epoch / PAGE_EPOCHS;
@@ -71,4 +77,15 @@ fn but_not_if_that_has_been_removed() {
 #[should_panic(expected = "trades that the archive lacks have expired")]
 fn known_issue_and_for_one_that_was_set_up_later() {
     assert!(!expires_after_an_upgrade(false, "5", 60), "trades that the archive lacks have expired");
+}
+
+/// The member was down when 0.4.0 declined the archive. That release recorded only a removal, as for a move.
+#[test]
+#[ignore = "long"]
+#[should_panic(expected = "it keeps files for an archive that is declined")]
+fn known_issue_nor_if_it_hears_of_that_removal_only_afterwards() {
+    let learns = |cluster: &Cluster, archive: &str| {
+        cluster.runtime.block_on(cluster.operator().remove_own_relay(archive)).unwrap();
+    };
+    assert!(expires_after(true, "0", 7, learns), "it keeps files for an archive that is declined");
 }
