@@ -36,3 +36,5 @@ Another independent model tester restarted such relays, and found four more faul
 
 **Still open,** by that tester's reading. If the folder's record fits and the packs do not, a second start finds those files listed as it would a given-up history's, and its replay stops. Replaying every such file could revive that history, and telling them apart takes a new record.
 The forest's `known_issue_so_does_a_second_start_if_they_have_not_fitted_in_between` is expected to fail. After a failed sync, a witness also confirms nothing until the next page's has succeeded.
+
+**A third tester** found that a listed relay which restarts on a full disk deleted its open page's journal before it had written that again. It now keeps the earlier run's file, as an own relay does. The listed relay's test above covers it, and failed without that.

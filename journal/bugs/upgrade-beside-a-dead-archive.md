@@ -13,3 +13,6 @@
 **Cost.** A member that was down when 0.4.0 removed the archive, and has never been told, keeps files for it until the operator declines the archive again.
 
 **Still open** for an archive that `archive set` of 0.4.0 added. No member's folder says which own relay is the archive, so it is the same as in a feed with one own relay and no archive. `known_issue_and_for_one_that_was_set_up_later` is expected to fail.
+
+An independent model tester of the fix showed that cost: the other members and the own relay inherit the address, and `status` says nothing. Release 0.4.0 records a decline as it does a move, after which the files must stay, so no rule was added.
+`known_issue_nor_if_it_hears_of_that_removal_only_afterwards` is expected to fail.

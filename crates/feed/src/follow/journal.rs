@@ -104,7 +104,8 @@ impl Journal {
             let is_needed = |old: u64, path: &Path| match &self.flusher {
                 None => {
                     let is_confirmed = old * PAGE_EPOCHS < self.confirmed_end.0;
-                    old + 1 == page || (is_confirmed && view.archive().has_unwritten(old..old + 1))
+                    (old..=old + 1).contains(&page)
+                        || (is_confirmed && view.archive().has_unwritten(old..old + 1))
                 }
                 Some(flusher) => {
                     let trades = FileId { kind: Kind::Trades, page: old };

@@ -259,7 +259,7 @@ fn left_by_a_full_disk(is_archive: bool) -> (Exchange, TempDir, Epoch) {
     exchange.run(true);
     eventually("its folder is no longer new", || relay.follower.ready().is_ok());
     exchange.run(false);
-    exchange.advance(PAGE_EPOCHS + 10);
+    exchange.advance(2 * PAGE_EPOCHS + 10 - exchange.view().end().0 % PAGE_EPOCHS);
     let end = exchange.view().end();
     eventually("it has stored all that it has", || has_stored(&exchange, &relay, end));
     eventually("it has a checkpoint to start from", || relay.dir().join("checkpoint").exists());
@@ -274,6 +274,19 @@ fn left_by_a_full_disk(is_archive: bool) -> (Exchange, TempDir, Epoch) {
 #[test]
 fn nor_does_a_full_disk_take_what_an_ordinary_relay_has_confirmed() {
     let (exchange, dir, end) = left_by_a_full_disk(false);
+    // It has one only if the feed has stood still for a second.
+    fs::remove_file(dir.path().join("tail.bin")).ok();
+    let disk = Arc::new(Synced::default());
+    disk.is_full.store(true, Relaxed);
+    let relay = Relay::start(&exchange.file, listener().0, dir, |config| {
+        (config.upstreams, config.disk) = (vec![listener().1], disk);
+    });
+    let is_begun = |number| {
+        let path = relay.dir().join(format!("open-{}-{number}.bin", end.0 / PAGE_EPOCHS));
+        path.metadata().is_ok_and(|file| file.len() == 0)
+    };
+    eventually("it has failed to write its open page anew", || is_begun(0) || is_begun(1));
+    let dir = relay.stop();
     let relay = Relay::in_folder(&exchange, &[&listener().1], dir);
     assert!(relay.view().end() >= end);
 }

@@ -9,8 +9,8 @@ use crate::Unavailable;
 
 /// For this long an error of the disk is taken to be passing.
 const PASSING_TIME: Duration = Duration::from_secs(60);
-/// Errors that are less far apart are of one fault, unless a file has come back in between. Files are asked for a few at a
-/// time, so a minute for each would hold a recovery up for hours.
+/// Errors that are less far apart are of one fault, while a file of it is still unread and none has come back. Files are
+/// asked for a few at a time, so a minute for each would hold a recovery up for hours.
 const SPELL_PAUSE: Duration = Duration::from_secs(180);
 /// The pause before a start tries a file again.
 const RETRY: Duration = Duration::from_millis(100);
@@ -25,7 +25,10 @@ impl Archive {
                 tracing::warn!(file = %id, %error, "cannot read a history file");
                 if !OUT_OF_DESCRIPTORS.contains(&error.raw_os_error()) {
                     let began = error.raw_os_error().map(|_| {
-                        let earlier = shelf.errors.filter(|[_, last]| last.elapsed() < SPELL_PAUSE);
+                        let earlier = shelf.errors.filter(|[first, last]| {
+                            last.elapsed() < SPELL_PAUSE
+                                && shelf.damaged.values().any(|it| *it == Some(*first))
+                        });
                         let now = Instant::now();
                         shelf.errors.insert([earlier.map_or(now, |[first, _]| first), now])[0]
                     });
@@ -134,6 +137,13 @@ mod tests {
         assert!(!archive.may_read_soon(fail(&archive, 1)));
         assert!(archive.read_again(first) && archive.may_read_soon(fail(&archive, 2)));
         let (archive, _, _dir) = failed(SPELL_PAUSE);
+        assert!(archive.may_read_soon(fail(&archive, 1)));
+    }
+
+    #[test]
+    fn a_file_that_has_been_replaced_leaves_the_next_error_its_minute() {
+        let (archive, first, _dir) = failed(PASSING_TIME);
+        archive.write(first, b"sound").unwrap();
         assert!(archive.may_read_soon(fail(&archive, 1)));
     }
 
