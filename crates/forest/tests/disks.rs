@@ -446,7 +446,7 @@ fn and_after_a_restart_that_repeats_the_jump() {
 
 #[test]
 fn a_new_witness_wants_all_from_where_the_archive_is_behind() {
-    let dirs = [(); 2].map(|()| TempDir::new().unwrap());
+    let dirs = [(); 3].map(|()| TempDir::new().unwrap());
     let mut member = Forest::create(&dirs[0], feed(), Retention::FOR_EVER).unwrap();
     let tell = |forest: &Forest, first| {
         forest.archive().keep_for("archive:1", &[Kind::Trades.run(first..1000)].into()).unwrap();
@@ -470,6 +470,11 @@ fn a_new_witness_wants_all_from_where_the_archive_is_behind() {
     assert_eq!(oldest_after(None), 35);
     assert_eq!(oldest_after(member.archive().archive_behind_from()), 16);
     assert_eq!(oldest_after(Some(0)), 16, "a member that was away makes it fetch more");
+    let mut away = Forest::create(&dirs[2], feed(), Retention::FOR_EVER).unwrap();
+    grow(&mut away, 17, 1);
+    tell(&away, 17);
+    away.jump(&checkpoint, keyring).unwrap();
+    assert_eq!(tell(&away, 17), Some(17), "it passes over the files that it has yet to fetch");
     assert_eq!(oldest_after(tell(&member, 36)), 35);
 }
 

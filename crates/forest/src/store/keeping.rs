@@ -123,17 +123,18 @@ impl Archive {
         let [was_behind, behind] = {
             let shelf = &mut *self.shelf.lock();
             let absent = shelf.lacking(shelf.pages.saturating_sub(1));
-            let first_from = |kind: Kind, page: u64| {
-                let kept = kind.run(shelf.oldest(kind).max(page)..u64::MAX);
-                let mut runs = lacked.overlapping(&kept).map(|run| run.start.max(kept.start)..run.end);
-                runs.find_map(|run| absent.gaps(&run).next()).map_or(u64::MAX, |run| run.start.page)
-            };
             let first = |kind: Kind| {
+                let kept = kind.run(shelf.oldest(kind)..u64::MAX);
+                let mut runs = lacked.overlapping(&kept).map(|run| run.start.max(kept.start)..run.end);
+                let first =
+                    runs.find_map(|run| absent.gaps(&run).next()).map_or(u64::MAX, |run| run.start.page);
                 let most = if shelf.awaited.has_jumped { shelf.awaited.first(kind) } else { u64::MAX };
-                first_from(kind, 0).min(most).max(shelf.edge(kind, shelf.pages))
+                first.min(most).max(shelf.edge(kind, shelf.pages))
             };
-            let behind =
-                first_from(Kind::Trades, shelf.awaited.behind.unwrap_or(shelf.pages)).min(shelf.pages);
+            // Files that this node lacks count too, since others may have them. The archive lists none that are gone.
+            let since = Kind::Trades.run(shelf.awaited.behind.unwrap_or(shelf.pages)..u64::MAX);
+            let next = lacked.overlapping(&since).next().map(|run| run.start.max(since.start).page);
+            let behind = next.unwrap_or(u64::MAX).min(shelf.pages);
             shelf.awaited.own = Some((KINDS.map(first), address.into()));
             shelf.awaited.is_told = true;
             [shelf.awaited.behind.replace(behind), Some(behind)]
