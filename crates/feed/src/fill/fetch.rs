@@ -5,6 +5,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures_util::future::join_all;
 use parking_lot::Mutex;
 use tickproof_forest::{FileId, ForestError, Kind, PAGE_EPOCHS, View};
 use tokio::task::spawn_blocking;
@@ -218,11 +219,20 @@ impl Fetcher {
         }
         let depth = self.sources[index].depth(&self.node).await.flatten();
         self.are_members[index].store(depth == Some(0), Relaxed);
-        match (depth, self.node.standing.lock().depth) {
+        let own = self.node.standing.lock().depth;
+        match (depth, own) {
             (Some(0), _) => Word::Lacking,
             (Some(depth), Some(own)) if depth >= own => Word::Void,
+            // The two may follow each other, which nothing ends while the feed stands still.
+            (None, None) if self.has_a_way_to_the_exchange().await => Word::Void,
             _ => Word::Pending,
         }
+    }
+
+    /// Whether some source whose word counts leads there.
+    async fn has_a_way_to_the_exchange(&self) -> bool {
+        let keepers = self.sources.iter().filter(|source| !source.spare && source.is_linked());
+        join_all(keepers.map(|source| source.depth(&self.node))).await.iter().any(|it| it.flatten().is_some())
     }
 }
 

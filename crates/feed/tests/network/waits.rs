@@ -50,6 +50,28 @@ fn so_it_is_at_a_site_whose_relays_name_themselves_and_each_other() {
     [a, b].map(start).iter().for_each(|relay| comes_to_expect(relay, Prospect::Gone));
 }
 
+/// While the feed stands still, a relay stays with the upstream that it chose at random, also if that follows nobody.
+#[test]
+fn and_at_a_relay_that_follows_a_sibling_with_no_way_to_the_exchange() {
+    let exchange = forgetful_exchange(1);
+    exchange.advance(10 * PAGE_EPOCHS);
+    let (head, sibling) = (Relay::of(&exchange, &[]), Relay::of(&exchange, &[]));
+    [&head, &sibling].into_iter().for_each(|relay| relay.passes(&exchange, 0));
+    let (_silent, nobody) = listener();
+    let sibling = Relay::in_folder(&exchange, &[&nobody], sibling.stop());
+    #[tokio::main(flavor = "current_thread")]
+    async fn has_a_way(exchange: &Exchange, relay: &Relay) -> bool {
+        Visit::start(&exchange.file.feed, &relay.address).await.unwrap().report.depth.is_some()
+    }
+    for _ in 0..8 {
+        let relay = Relay::of(&exchange, &[&head.address, &sibling.address]);
+        relay.passes(&exchange, 0);
+        // One that follows the head waits for the sibling, whose upstream may return.
+        let knows = || OLD_FILES.iter().all(|id| relay.follower.want(*id) == Prospect::Gone);
+        eventually("it knows that they are gone", || knows() || has_a_way(&exchange, &relay));
+    }
+}
+
 #[test]
 fn the_only_copy_of_a_file_is_read_again_after_a_passing_error() {
     let exchange = forgetful_exchange(1);
