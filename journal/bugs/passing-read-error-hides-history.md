@@ -20,9 +20,9 @@ The forest's `known_issue_a_file_that_the_disk_has_failed_to_read_for_over_a_min
 - The minute ran for each file, and members ask for three at a time, so a dead pack would have held a recovery for hours. Errors that follow each other now share one minute. The test is `errors_that_follow_each_other_share_one_minute`.
 - A read error during a start ended the replay for good, short of epochs that the witness had confirmed. The replay now waits for that minute too, so a lasting error in those files delays a start by as much. The test is `a_replay_waits_for_a_passing_read_error`, which failed without the fix.
 
-**Both of those fixes caused a fault,** which a third tester found. Its scripts pass now.
+**Both of those fixes caused a fault,** which a third tester found.
 
 - A file that was replaced from a peer left the minute running, so an error one to three minutes later got none, and trades were lost. Errors now share a minute only while an earlier one's file is still unread. `a_file_that_has_been_replaced_leaves_the_next_error_its_minute` failed without that.
-- An unreadable pack held every start for the minute. A replay now waits only if the journal has later epochs.
+- An unreadable pack held every start for the minute. For a while a replay waited only if the journal had later epochs. Another independent model tester then lost acknowledged trades at a listed relay whose journal a power cut had emptied, so that was undone, and the slow start is open.
 
 An error that comes one to three minutes after a lasting one, whose file no peer has, still gets no time.

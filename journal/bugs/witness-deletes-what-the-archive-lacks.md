@@ -21,7 +21,7 @@ A later tester showed that they did not pass a decline on, so a relay that follo
 Taking the member's own first kept page was the obvious fix, and is wrong: a member that has restarted, or has just been told of a new archive, takes it to lack everything, and a witness would fetch the whole history.
 The first fix stored the page of the archive's last call. An independent model tester showed that an archive with a full disk goes on calling while it falls behind, and lost 3,300 to 4,200 of 5,500 trades that way.
 Each node now stores, in the file `behind`, the first page that the archive lacks of those that have ended since it was first awaited. Members give it with every word on the archive, and a witness keeps and wants all from there. The latest of several members' pages counts, so a member that was away causes no long fetch. The tester's script passes in its three forms.
-Another independent model tester then lost about 5,000 of 6,500 trades after a member had merely restarted: that page skipped the files which the member had yet to fetch, and its later page counted. It now goes by the archive's word alone.
+Another independent model tester then lost about 5,000 of 6,500 trades after a member had merely restarted: that page skipped the files which the member had yet to fetch, and its later page counted. It now goes by the archive's word alone. A further tester showed the cost: if a member dies before the archive has heard every member deny a gap's files, the archive goes on listing them, and witnesses let nothing expire until that member returns or is replaced. That is open.
 The tests are `a_witness_with_a_new_folder_fetches_what_the_archive_lacks`, which was the expected failure, and `a_new_witness_wants_all_from_where_the_archive_is_behind`. It costs one small synced write in 51 s at members and witnesses, and one more field in two replies.
 
 **What stays.** A member that gets a new disk meanwhile knows only a later page, and that one counts. `known_issue_a_member_with_a_new_disk_knows_from_where_the_archive_is_behind` shows it. The fix left to try is for members to tell each other that page, with care that one which was away spreads no old one. What the archive lacks from before it was first awaited is held by the members alone, as it was until then.

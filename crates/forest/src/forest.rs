@@ -179,9 +179,7 @@ impl Forest {
                 (pages.saturating_sub(MAX_UNSYNCED_FILES as u64 / 2), bytes - bytes.min(MAX_UNSYNCED_BYTES));
             let is_enough = !self.archive().has_milestones()
                 && self.view.checkpoint().is_some_and(|it| it.is_worth_storing(synced.0, synced.1));
-            let has_later = more.last_key_value().is_some_and(|(last, _)| *last > end);
-            let Some(signed) =
-                more.remove(&end).or_else(|| if is_enough { None } else { self.stored(end, has_later) })
+            let Some(signed) = more.remove(&end).or_else(|| if is_enough { None } else { self.stored(end) })
             else {
                 return;
             };
@@ -192,12 +190,11 @@ impl Forest {
         }
     }
 
-    /// An epoch from its own files. Nothing replays a second time, so if it `has_later` ones, this waits for a passing
-    /// error of the disk.
-    fn stored(&self, epoch: Epoch, has_later: bool) -> Option<Arc<SignedEpoch>> {
+    /// An epoch from its own files. Nothing replays a second time, so this waits for a passing error of the disk.
+    fn stored(&self, epoch: Epoch) -> Option<Arc<SignedEpoch>> {
         let (archive, id) = (self.archive(), FileId { kind: Kind::Trades, page: epoch.0 / PAGE_EPOCHS });
         let read = || self.view.epoch(epoch).ok().or_else(|| archive.crowded_out_epoch(epoch));
-        read().or_else(|| (has_later && archive.outwait_error(id)).then(read)?)
+        read().or_else(|| archive.outwait_error(id).then(read)?)
     }
 
     fn adopt(&mut self, mut view: View) -> Arc<View> {

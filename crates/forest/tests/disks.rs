@@ -135,18 +135,17 @@ fn a_replay_waits_for_a_passing_read_error() {
     grow(&mut forest, 1, 0);
     let checkpoint = fs::read(dir.path().join("checkpoint")).unwrap();
     grow(&mut forest, 3, 0);
-    let last = forest.view().latest().unwrap().clone();
     drop(forest);
     fs::write(dir.path().join("checkpoint"), checkpoint).unwrap();
     let mut forest = Forest::open(&dir, feed(), Retention::FOR_EVER).unwrap().unwrap();
     let archive = forest.archive().clone();
     let (pack, _) = archive.place(trades(1)).unwrap();
     fs::rename(&pack, pack.with_extension("away")).unwrap();
-    // Only a later epoch shows that there is more to wait for.
-    forest.replay(Default::default());
-    assert!(archive.may_read_soon(trades(1)), "it has waited the error out");
     std::thread::scope(|scope| {
-        scope.spawn(|| forest.replay([(last.epoch(), last)].into()));
+        let replay = scope.spawn(|| forest.replay(Default::default()));
+        while archive.damaged().is_empty() && !replay.is_finished() {
+            std::thread::yield_now();
+        }
         fs::rename(pack.with_extension("away"), &pack).unwrap();
     });
     assert_eq!(forest.view().end(), Epoch(4 * PAGE_EPOCHS));
