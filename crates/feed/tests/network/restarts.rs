@@ -6,7 +6,8 @@ use std::time::Duration;
 use std::{fs, thread};
 
 use tempfile::TempDir;
-use tickproof_core::FeedFile;
+use tickproof_core::codec::{Encoded, Reader};
+use tickproof_core::{Delegation, Epoch, FeedFile, SignedHead};
 use tickproof_feed::{Config, Event, Follower, Limits};
 use tickproof_forest::{FileId, Kind, PAGE_EPOCHS, Retention};
 
@@ -23,6 +24,14 @@ fn as_if_killed(dir: &Path) -> TempDir {
         }
     }
     copy
+}
+
+/// The end of the epochs that a relay has stored, by its own word.
+fn stored_end(dir: &Path) -> Option<Epoch> {
+    let bytes = fs::read(dir.join("head.bin")).ok()?;
+    let reader = &mut Reader::new(bytes.get(4..)?);
+    Delegation::decode(reader).ok()?;
+    Some(SignedHead::decode(reader).ok()?.head.epoch.next())
 }
 
 #[test]
@@ -42,6 +51,8 @@ fn a_relay_that_is_killed_while_the_feed_moves_starts_where_it_was() {
     let end = exchange.view().end();
     let folders = [&first, &second].map(|relay| {
         relay.passes(&exchange, 5);
+        // It shows an epoch before it has stored that.
+        eventually("it has stored that head", || stored_end(relay.dir()) >= Some(end));
         as_if_killed(relay.dir())
     });
     assert_eq!([first.metric("checkpoints"), second.metric("checkpoints")], [0.0, 1.0]);
