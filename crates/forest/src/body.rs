@@ -4,7 +4,8 @@
 //! it without hashing or reading further. An epoch without trades has no trees.
 //!
 //! The tree of the regular trades comes first. That of each other kind follows a [`Tag::Market`] with its lane's name.
-//! A page's last epoch may then have a [`Tag::Amendments`].
+//! An epoch in which a publisher's stream has changed may then have a [`Tag::Streams`], and a page's last epoch a
+//! [`Tag::Amendments`].
 //! The first epoch of a [stint](tickproof_core::Stint) ends with one more node, which says when the exchange resumed.
 
 use std::ops::Range;
@@ -93,6 +94,12 @@ pub(crate) struct Trailer<'a> {
     pub records: &'a [u8],
 }
 
+pub(crate) fn starts_with_tree(nodes: &[u8]) -> bool {
+    nodes.first().is_some_and(|first| {
+        [Tag::Empty, Tag::Streams, Tag::Amendments].iter().all(|tag| *tag as u8 != *first)
+    })
+}
+
 /// The start of a segment's bytes that is its [`Segment::root`], and that node with its child's digest.
 pub(crate) fn closed_root(bytes: &[u8]) -> Result<(&[u8], Node<'_>, Option<Digest>), Malformed> {
     let reader = &mut Reader::new(bytes);
@@ -149,6 +156,12 @@ impl Body {
         self.followed_by(Node { tag: Tag::Empty, label: &resumed.to_bytes() })
     }
 
+    /// The same trades with the exchange's `records` of the streams that they came in, which no relay reads. With none it is
+    /// unchanged.
+    pub fn with_streams(self, records: &[u8]) -> Self {
+        if records.is_empty() { self } else { self.followed_by(Node { tag: Tag::Streams, label: records }) }
+    }
+
     /// The same trades as the last epoch of a page, at whose end these amendments take effect in order. There may be up
     /// to [`MAX_EDGE_AMENDMENTS`]. With none it is unchanged.
     pub fn amending(self, amendments: &[Amendment]) -> Self {
@@ -172,22 +185,34 @@ impl Body {
     /// # Panics
     /// As [`Self::trades`] does.
     pub fn amendments(&self) -> Vec<Amendment> {
-        let read = |reader: &mut Reader<'_>| {
+        let records = self.label_of(Tag::Amendments).map(|label| notice::split(label).expect(GENUINE));
+        records.into_iter().flatten().map(|(amendment, _)| amendment).collect()
+    }
+
+    /// Its [records of streams](Self::with_streams). It panics as [`Self::trades`] does.
+    pub fn streams(&self) -> Option<&[u8]> {
+        self.label_of(Tag::Streams)
+    }
+
+    /// Whether it has any trade.
+    pub fn has_trades(&self) -> bool {
+        starts_with_tree(&self.bytes)
+    }
+
+    /// That of the node with this tag after the trees.
+    fn label_of(&self, tag: Tag) -> Option<&[u8]> {
+        let mut reader = Reader::new(&self.bytes);
+        let mut read = || {
             while !reader.is_empty() {
-                match Node::read(reader)? {
-                    Node { tag: Tag::Sum, .. } => _ = (Digest::decode(reader)?, reader.blob()?),
-                    Node { tag: Tag::Amendments, label } => {
-                        return Ok(notice::split(label)?
-                            .into_iter()
-                            .map(|(amendment, _)| amendment)
-                            .collect());
-                    }
+                match Node::read(&mut reader)? {
+                    Node { tag: Tag::Sum, .. } => _ = (Digest::decode(&mut reader)?, reader.blob()?),
+                    node if node.tag == tag => return Ok(Some(node.label)),
                     _ => {}
                 }
             }
-            Ok::<_, Malformed>(Vec::new())
+            Ok::<_, Malformed>(None)
         };
-        read(&mut Reader::new(&self.bytes)).expect(GENUINE)
+        read().expect(GENUINE)
     }
 
     /// The bytes.
@@ -240,16 +265,14 @@ impl Body {
     pub(crate) fn rebuild(&self, threads: Threads) -> Result<(Vec<Segment<'_>>, Trailer<'_>), Malformed> {
         let mut top =
             Rebuild::new(self, 0..self.bytes.len(), if threads.are_several() { JOB_BYTES } else { 0 });
-        while top
-            .reader
-            .rest()
-            .first()
-            .is_some_and(|tag| ![Tag::Empty as u8, Tag::Amendments as u8].contains(tag))
-        {
+        while starts_with_tree(top.reader.rest()) {
             if top.reader.skip(Tag::Market as u8) {
                 top.market = top.reader.text()?;
             }
             top.segment(top.market, Depth::default())?;
+        }
+        if top.reader.skip(Tag::Streams as u8) {
+            top.reader.blob()?;
         }
         let mut trailer = Trailer::default();
         while !top.reader.is_empty() {

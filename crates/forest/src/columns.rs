@@ -10,7 +10,7 @@ use tickproof_core::proof::stats::{Scale, Stats};
 use tickproof_core::proof::summary::Summary;
 use tickproof_core::{Digest, Price, Qty, Seq, Tag};
 
-use crate::body::{Body, Depth, OUT_OF_PLACE, put_sum_header};
+use crate::body::{Body, Depth, OUT_OF_PLACE, put_sum_header, starts_with_tree};
 use crate::write::put_trade;
 
 /// The longest body in columns, which is eight times a burst's. It bounds the work that unchecked columns can cause.
@@ -23,7 +23,7 @@ const TOO_LARGE: Malformed = Malformed("a body is too large for columns");
 enum Column {
     /// Tags, the labels of lists, and each leaf's scales and number of trades.
     Shape,
-    /// Symbols and `ref`s.
+    /// Symbols, `ref`s and the records of streams.
     Texts,
     Flags,
     /// Large changes of price, and each leaf's first place and time, which are large too.
@@ -59,10 +59,14 @@ impl Body {
         }
         let (nodes, headers, places, label) = Default::default();
         let mut restorer = Restorer { columns, nodes, headers, places, label };
-        restorer.market()?;
-        while !restorer.shape().is_empty() {
-            restorer.market()?;
+        if restorer.shape().is_empty() {
+            return Err(OUT_OF_PLACE);
         }
+        while starts_with_tree(restorer.shape().rest()) {
+            restorer.take_label(Tag::Market)?;
+            restorer.subtree(Depth::default(), &mut { Summary::EMPTY })?;
+        }
+        restorer.take_label(Tag::Streams)?;
         restorer.columns.iter().chain([&reader]).try_for_each(Reader::finish)?;
         Ok(Self::hashed(restorer.finish()))
     }
@@ -74,7 +78,7 @@ fn split_node(body: &mut Reader<'_>, columns: &mut [Vec<u8>; COLUMNS]) -> Result
     match (tag, label) {
         (Tag::Sum, _) => _ = (Digest::decode(body)?, body.varint()?),
         (Tag::List, [children]) => shape.push(*children),
-        (Tag::Symbol | Tag::Market, name) => columns[Column::Texts as usize].put_blob(name),
+        (Tag::Symbol | Tag::Market | Tag::Streams, name) => columns[Column::Texts as usize].put_blob(name),
         (Tag::Trades, [scale, time_power, trades @ ..]) => {
             shape.extend([scale, time_power]);
             let count = split_trades(Reader::new(trades), columns)?;
@@ -163,13 +167,12 @@ impl<'a> Restorer<'a> {
         self.nodes.len() + self.headers.len()
     }
 
-    /// Restores one kind's tree.
-    fn market(&mut self) -> Result<(), Malformed> {
-        if self.shape().skip(Tag::Market as u8) {
-            Node { tag: Tag::Market, label: self.columns[Column::Texts as usize].blob()? }
-                .put(&mut self.nodes);
+    /// Restores a node that has only a label, if one with this tag is next.
+    fn take_label(&mut self, tag: Tag) -> Result<(), Malformed> {
+        if self.shape().skip(tag as u8) {
+            Node { tag, label: self.columns[Column::Texts as usize].blob()? }.put(&mut self.nodes);
         }
-        self.subtree(Depth::default(), &mut { Summary::EMPTY }).map(drop)
+        Ok(())
     }
 
     /// Adds its trades to `above`, which is the nearest summary.
@@ -290,6 +293,15 @@ mod tests {
         for (trades, symbols) in [(1, 1), (40, 1), (40, 40), (3000, 1), (20_000, 7), (20_000, 2000)] {
             let body = body(trades, symbols);
             assert!(Body::from_columns(&body.columns().unwrap().concat()) == Ok(body), "{trades} {symbols}");
+        }
+    }
+
+    #[test]
+    fn records_of_streams_go_in_columns_and_are_found_again() {
+        for trades in [0, 1, 3000] {
+            let body = body(trades, 7).with_streams(b"records");
+            assert_eq!((body.streams(), body.has_trades()), (Some(&b"records"[..]), trades > 0));
+            assert!(Body::from_columns(&body.columns().unwrap().concat()) == Ok(body), "{trades}");
         }
     }
 
