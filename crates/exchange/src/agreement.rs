@@ -17,6 +17,7 @@ use tickproof_publisher::link::Outgoing;
 use tokio::sync::{Notify, watch};
 use tokio::time::{sleep, timeout};
 
+use crate::ledger::Witnesses;
 use crate::member::{Members, NodeId};
 use crate::peer::{Dialer, Peer, Service, if_sent};
 use crate::recovery::doubt::Doubt;
@@ -133,6 +134,7 @@ pub(crate) struct Agreement {
     current: AtomicBool,
     /// Locked after `members` and `others`.
     runs: watch::Sender<Runs>,
+    witnesses: watch::Sender<Witnesses>,
     pub(crate) doubt: Doubt,
 }
 
@@ -152,7 +154,18 @@ impl Agreement {
             moved_on: OnceLock::new(),
             current,
             runs: watch::Sender::new(Runs::new(id)),
+            witnesses: Default::default(),
         }
+    }
+
+    /// The ledger's witnesses, for those who wait for a change. There are none until a snapshot is installed.
+    #[allow(dead_code, reason = "its users follow")]
+    pub(crate) fn witnesses(&self) -> watch::Receiver<Witnesses> {
+        self.witnesses.subscribe()
+    }
+
+    pub(crate) fn note_witnesses(&self, witnesses: &Witnesses) {
+        self.witnesses.send_if_modified(|known| std::mem::replace(known, witnesses.clone()) != *known);
     }
 
     /// Tells the members that this node has started afresh at index `since` of the log, from the head before `end`.

@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 use tickproof_core::{Epoch, Nonce};
 use tickproof_publisher::protocol::{Open, Rows};
 
+use crate::ledger::Witnesses;
 use crate::member::NodeId;
 use crate::vault::WrappedKey;
 
@@ -57,6 +58,8 @@ pub(crate) enum Command {
     Amend { publisher: u64, version: u64, records: Bytes },
     /// As `Resume`, but the stint begins with the first epoch whose head is not recorded.
     Restart { at: Epoch },
+    /// Says who the witnesses are, if they [may change](Witnesses::change) so.
+    Witnesses(Witnesses),
 }
 
 /// A publisher's batch with its exchange time.

@@ -14,7 +14,7 @@ use crate::authority::Authority;
 use crate::consensus::{Consensus, Folder};
 use crate::files::{self, FEED_FILE, NodeFile, NodeFiles, OperatorFile};
 use crate::host::{Host, RealHost};
-use crate::ledger::{Ledger, OpenEpoch};
+use crate::ledger::{Ledger, OpenEpoch, Witnesses};
 use crate::recovery::own_relays::{ESTABLISHED_FILE, OwnRelays};
 use crate::sealer::FOREST_DIR;
 use crate::topology::Topology;
@@ -121,6 +121,7 @@ pub fn init_with_history(
     ledger.open = OpenEpoch::new(view.end());
     ledger.trades = view.latest().map_or(0, |epoch| epoch.details.trade_count);
     (ledger.key, ledger.upgraded, ledger.has_kinds, ledger.has_amendments) = (Some(key), true, true, true);
+    ledger.witnesses = Witnesses::new(feed_file.archive.clone(), topology.witnesses().to_vec());
     ledger.set_members(operator.members.keys().copied().collect());
     let publisher = files::new_publisher_id();
     operator.write_publisher(publisher, &publisher_path)?;

@@ -165,6 +165,12 @@ impl Replica {
             }
             Command::AllowAmending { id } => self.ledger.lock().allow_amending(id).into(),
             Command::Amend { publisher, version, records } => self.amend(publisher, version, &records)?,
+            Command::Witnesses(next) => {
+                let ledger = &mut *self.ledger.lock();
+                let changed = ledger.witnesses.change(next, ledger.is_recovering);
+                self.agreement.note_witnesses(&ledger.witnesses);
+                changed.into()
+            }
             Command::Upgrade => {
                 self.ledger.lock().upgraded = true;
                 self.choose_format();
@@ -398,6 +404,7 @@ impl Replica {
         self.agreement.doubt.note_taking_back(0);
         self.agreement.doubt.set_recovery_id(None);
         self.signer = Some(Arc::new(signer));
+        self.agreement.note_witnesses(&ledger.witnesses);
         *self.ledger.lock() = ledger;
         self.choose_format();
         Ok(())

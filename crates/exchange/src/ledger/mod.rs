@@ -6,6 +6,7 @@ mod repeats;
 mod revoked;
 mod streams;
 mod twins;
+mod witnesses;
 
 use std::collections::BTreeSet;
 
@@ -19,6 +20,7 @@ pub(crate) use self::beginnings::to_log;
 pub(crate) use self::pending::Pending;
 pub(crate) use self::repeats::{IF_NEW, Starting, Unrecorded};
 pub(crate) use self::streams::{MAX_LIVE_STREAMS, Streams};
+pub use self::witnesses::Witnesses;
 use crate::agreement::Recorded;
 use crate::command::Stamped;
 use crate::member::NodeId;
@@ -110,6 +112,8 @@ pub(crate) struct Ledger {
     pub(crate) has_amendments: bool,
     #[serde(skip)]
     pub(crate) pending: Pending<Amendment, MAX_EDGE_AMENDMENTS>,
+    #[serde(skip)]
+    pub(crate) witnesses: Witnesses,
 
     last_time_ns: u64,
     members: BTreeSet<NodeId>,
@@ -131,6 +135,7 @@ impl Ledger {
             self.has_kinds,
             amending,
             (repeats, twins),
+            &self.witnesses,
         ))
     }
 
@@ -153,7 +158,10 @@ impl Ledger {
                 postcard::take_from_bytes(added)?;
         }
         if !added.is_empty() {
-            (ledger.streams.repeats, ledger.streams.twins) = postcard::from_bytes(added)?;
+            ((ledger.streams.repeats, ledger.streams.twins), added) = postcard::take_from_bytes(added)?;
+        }
+        if !added.is_empty() {
+            ledger.witnesses = postcard::from_bytes(added)?;
         }
         Ok(ledger)
     }
