@@ -11,7 +11,6 @@ use pyo3::create_exception;
 use pyo3::exceptions::{PyException, PyValueError};
 use pyo3::prelude::*;
 use pyo3::types::PyTuple;
-use tickproof_publisher::protocol::ACKS_GONE;
 use tickproof_publisher::{
     Ack, Acks, KindCodes, Mismatch, Published, Publisher, PublisherFile, RowNotes, RowRules, Start,
     TradeBatch, survey,
@@ -324,7 +323,7 @@ async fn open(
         Ok((publisher, acks, first_unseen_row))
     };
     match from(1).await {
-        Err(tickproof_publisher::PublishError::Refused(reason)) if reason.ends_with(ACKS_GONE) => {
+        Err(tickproof_publisher::PublishError::AcksGone(_)) => {
             // That attempt has stopped the earlier writer, so the stream now stands still.
             let listed = survey(file, &[]).await?.streams.into_iter().find(|listed| listed.name == stream);
             from(listed.map_or(u64::MAX, |listed| listed.first_kept_row)).await

@@ -4,7 +4,7 @@ use std::io;
 
 use tickproof_core::Epoch;
 use tickproof_publisher::link::Outgoing;
-use tickproof_publisher::protocol::{KEEPALIVE, Reply};
+use tickproof_publisher::protocol::{KEEPALIVE, Refusal, Reply};
 use tokio::time::timeout;
 
 use crate::custody;
@@ -14,12 +14,22 @@ use crate::shared::Shared;
 pub(crate) enum End {
     /// The publisher should try again, wherever the leader is.
     Dropped,
+    /// Trying again will not help.
     Refused(String),
+    /// The same, for a reason that the publisher's program acts on.
+    RefusedAs(Refusal),
+}
+
+impl From<Refusal> for End {
+    fn from(refusal: Refusal) -> Self {
+        Self::RefusedAs(refusal)
+    }
 }
 
 impl From<io::Error> for End {
-    fn from(_: io::Error) -> Self {
-        Self::Dropped
+    fn from(error: io::Error) -> Self {
+        let is_unreadable = error.get_ref().is_some_and(|cause| cause.is::<postcard::Error>());
+        if is_unreadable { Refusal::unreadable().into() } else { Self::Dropped }
     }
 }
 

@@ -10,6 +10,7 @@ mod backoff;
 mod bucket;
 mod cookie;
 mod datagram;
+mod extensions;
 mod known_relays;
 mod relay_list;
 mod reply;
@@ -22,6 +23,9 @@ pub use backoff::Backoff;
 pub use bucket::{Allowance, TokenBucket};
 pub use cookie::{COOKIE_LIFE, Cookie, CookieKey};
 pub use datagram::{Datagram, Fragment, MAX_DATAGRAM_BYTES, MAX_FRAGMENTS, SAFE_DATAGRAM_BYTES, Train};
+pub use extensions::{
+    Extensions, Layout, OLDEST_RELEASE, Plain, THIS_RELEASE, UNKNOWN_EXTENSION, put_extension,
+};
 pub use known_relays::KnownRelays;
 pub use relay_list::{RelayList, Sited};
 pub use reply::{Advice, MAX_REASON_BYTES, MAX_REPLY_BYTES, Pong, REFUSALS, Reply};

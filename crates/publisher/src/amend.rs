@@ -44,14 +44,11 @@ async fn ask(file: &PublisherFile, rows: &[Amendment], how: Amending) -> Result<
         row.encode(&mut encoded);
     }
     search.amendments = encoded.into();
-    // A leader that knows no amendments takes this for a survey.
     let greeting = Greeting { amending: Some(how), ..Greeting::of_survey(Vec::new()) };
-    let refusal = match search.ask(&greeting, Instant::now()).await?.reply {
-        Reply::Amended(outcome) => return outcome.map_err(AmendError::Unmatched),
-        Reply::Refused(reason) => reason,
-        _ => "its leader knows no amendments; upgrade the exchange's nodes first".into(),
-    };
-    Err(PublishError::Refused(refusal).into())
+    match search.ask(&greeting, Instant::now()).await?.reply {
+        Reply::Amended(outcome) => outcome.map_err(AmendError::Unmatched),
+        other => Err(PublishError::Refused(format!("unexpected {other:?}")).into()),
+    }
 }
 
 impl Unmatched {
@@ -67,54 +64,5 @@ impl Unmatched {
             applied => format!("the feed has {applied} of the other rows, and the rest were not applied"),
         });
         lines.join("\n")
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use bytes::Bytes;
-    use tickproof_core::{Price, Qty, Seq};
-    use tokio::net::TcpListener;
-
-    use super::*;
-    use crate::tls::Answerer;
-    use crate::tls::tests::credentials_until;
-
-    const ACK: AmendAck = AmendAck { epoch: 31, is_repeat: false, is_superseded: false };
-
-    /// Amends through a leader that answers as release 0.4.0 does so many `times`, and is then upgraded.
-    async fn amend_across_upgrade(times: usize, patience_s: u64) -> Result<Vec<AmendAck>, AmendError> {
-        let (tls, listener) = (credentials_until(4096), TcpListener::bind("127.0.0.1:0").await.unwrap());
-        let (answerer, nodes) =
-            (Answerer::new(&tls).unwrap(), vec![listener.local_addr().unwrap().to_string()]);
-        let (symbol, id, was) = ("TIN".into(), String::new(), (Price(1), Qty(1)));
-        let row = Amendment { seq: Seq(1), symbol, was, now: None, id, was_time_ns: 5 };
-        let timed = row.to_bytes();
-        let lead = async {
-            for call in 0.. {
-                let (_, mut link) =
-                    answerer.answer(Box::new(listener.accept().await.unwrap().0)).await.unwrap();
-                link.incoming.receive::<Greeting>().await.unwrap();
-                link.outgoing.send(&Reply::SendAmendments).await.unwrap();
-                assert_eq!(link.incoming.receive::<Bytes>().await.unwrap(), timed);
-                let old = Reply::Refused("malformed message: an unknown amendment".into());
-                link.outgoing
-                    .send(&if call < times { old } else { Reply::Amended(Ok(vec![ACK])) })
-                    .await
-                    .unwrap();
-            }
-        };
-        let (file, rows) = (PublisherFile { id: 1, nodes, patience_s, tls }, [row]);
-        tokio::select! {
-            outcome = amend(&file, &rows) => outcome,
-            () = lead => unreachable!(),
-        }
-    }
-
-    #[tokio::test]
-    async fn rows_keep_their_times_and_wait_for_a_leader_that_knows_those() {
-        assert_eq!(amend_across_upgrade(2, 60).await.unwrap(), [ACK]);
-        let error = amend_across_upgrade(usize::MAX, 3).await.unwrap_err().to_string();
-        assert!(error.contains("knows no was_time_ns; upgrade it"), "{error}");
     }
 }

@@ -11,17 +11,10 @@ use tokio::sync::{OwnedSemaphorePermit, mpsc};
 use tokio::time::{Instant, sleep_until};
 
 use crate::link::Link;
-use crate::protocol::{
-    Ack, Evidence, Greeting, Mode, Open, Reply, Rows, STREAM_EXISTS, Summary, Trial, Update,
-};
+use crate::protocol::{Ack, Batch, Evidence, Greeting, Mode, Open, Reply, Rows, Summary, Trial, Update};
 use crate::search::{Answer, Search};
 use crate::trial::Padder;
 use crate::{PublishError, Published, PublisherFile};
-
-/// What an exchange of 0.3.0 or earlier says of a trade that has a kind, and what that means.
-const OLD_KIND_REFUSAL: &str = "malformed message: unknown side";
-const NO_KINDS: &str =
-    "it knows no kinds of trade; its operator must upgrade it, and run `tickproof kinds enable`";
 
 /// A leader that is silent this long is left. It is about what the others need to replace it, and
 /// leaving a live one costs only a handshake. The handshake's own time is added, up to as much again: a far leader's
@@ -99,10 +92,6 @@ impl Driver {
             Reply::Opened { next_row, fingerprint, evidence: Evidence { trail, last_seen_seq } } => {
                 Ok((link, Published::new(Summary { rows: next_row - 1, fingerprint, trail }, last_seen_seq)))
             }
-            Reply::Refused(reason) if reason.ends_with(STREAM_EXISTS) => {
-                Err(PublishError::StreamExists(reason))
-            }
-            Reply::Refused(reason) => Err(PublishError::Refused(reason)),
             other => Err(PublishError::Refused(format!("unexpected {other:?}"))),
         }
     }
@@ -137,10 +126,10 @@ impl Driver {
     async fn converse(&mut self, link: Link, next_row: u64) -> Result<Option<io::Error>, PublishError> {
         let Link { mut outgoing, mut incoming } = link;
         // Writing goes on beside reading, so a full socket holds up no acknowledgement.
-        let (queue, mut queued) = mpsc::unbounded_channel::<Rows>();
+        let (queue, mut queued) = mpsc::unbounded_channel::<Batch>();
         let mut writing = std::pin::pin!(async move {
-            while let Some(rows) = queued.recv().await {
-                outgoing.send(&rows).await?;
+            while let Some(batch) = queued.recv().await {
+                outgoing.send(&batch).await?;
             }
             std::future::pending::<io::Result<Infallible>>().await
         });
@@ -148,7 +137,7 @@ impl Driver {
         let (mut sent, mut padder) = (VecDeque::new(), None::<Padder>);
         for (rows, _) in self.unacknowledged.iter().filter(|(rows, _)| rows.first_row >= next_row) {
             sent.push_back((rows.first_row, Instant::now()));
-            queue.send(rows.clone()).ok();
+            queue.send(rows.clone().into()).ok();
         }
         let (mut more, mut heard, mut has_warned) = (true, Instant::now(), false);
         while more || self.open.first_unseen_row < self.end_row {
@@ -180,8 +169,8 @@ impl Driver {
                         self.search.replaced.note(replaced);
                         members.iter().for_each(|member| self.search.note(member, "no answer".into()));
                     }
-                    Ok(Update { reply: Reply::Refused(reason), .. }) => {
-                        return Err(PublishError::Refused(reason.replace(OLD_KIND_REFUSAL, NO_KINDS)));
+                    Ok(Update { reply: Reply::Refused(reason), extensions, .. }) => {
+                        return Err(extensions.refusal_for(reason).into());
                     }
                     Ok(other) => return Ok(Some(io::Error::other(format!("unexpected {other:?}")))),
                     Err(cause) => return Ok(Some(cause)),
@@ -191,7 +180,7 @@ impl Driver {
                     Some((rows, slot)) => {
                         self.end_row += u64::from(rows.count);
                         sent.push_back((rows.first_row, Instant::now()));
-                        queue.send(rows.clone()).ok();
+                        queue.send(rows.clone().into()).ok();
                         self.unacknowledged.push_back((rows, slot));
                     }
                     None => more = false,

@@ -13,6 +13,9 @@ pub enum PublishError {
     /// [`Start::New`](crate::Start::New) named a stream that has rows, or may have had. Resume it, or choose another name.
     #[error("{0}")]
     StreamExists(String),
+    /// [`Start::Resume`](crate::Start::Resume) asked for acknowledgements that are no longer kept. Ask from a later row.
+    #[error("the exchange refused: {0}")]
+    AcksGone(String),
     /// No node took trades within the file's `patience_s`.
     #[error("no exchange node took trades for {seconds} s: {reasons}")]
     Unavailable {

@@ -1,19 +1,23 @@
 //! What a publisher and a node say to each other.
 //!
 //! A publisher sends [`Open`] to every node at once. Nodes answer [`Reply::Waiting`] until they lead;
-//! the leader answers [`Reply::Opened`], then takes [`Rows`] and returns [`Reply::Acks`]. Before it gives a
+//! the leader answers [`Reply::Opened`], then takes [`Batch`]es and returns [`Reply::Acks`]. Before it gives a
 //! stream a new writer, it has the request repeated: see [`Reply::Repeat`].
 //!
 //! Amendments belong to no stream. The leader asks for them with [`Reply::SendAmendments`], and ends with [`Reply::Amended`].
 //!
-//! A reader ignores what follows the fields that it knows, so a message grows at its end.
+//! A [`Greeting`], a [`Batch`] and an [`Update`] grow only by the extensions at their ends. [`tls`](crate::tls) has the version.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
 
 use bytes::Bytes;
-use serde::{Deserialize, Deserializer, Serialize};
+use serde::{Deserialize, Serialize};
+use tickproof_protocol::Extensions;
 
+use crate::extensions::Rest;
+pub use crate::extensions::{BatchExtensions, GreetingExtensions, UpdateExtensions};
+pub use crate::refusal::{Refusal, RefusalKind};
 use crate::{Beginning, Fingerprint, Trail};
 
 /// Batches that may be sent and not yet taken from [`Acks`](crate::Acks). It bounds a publisher's
@@ -42,40 +46,26 @@ pub const KEEPALIVE: Duration = Duration::from_millis(50);
 /// The size of each message of padding in a [`Trial`].
 pub const PADDING_BYTES: usize = 4 << 10;
 
-/// How the refusal ends of an [`Open`] that could succeed without asking for earlier acknowledgements.
-pub const ACKS_GONE: &str = "their acknowledgements are no longer kept";
-
-/// How the refusal ends of a [`Mode::New`] whose stream has rows, or may have had.
-pub const STREAM_EXISTS: &str = ", so it cannot be started again";
-
-/// Reads the last part of a message, which a peer of an earlier version leaves out.
-fn if_sent<'de, D: Deserializer<'de>, T: Deserialize<'de> + Default>(from: D) -> Result<T, D::Error> {
-    Ok(T::deserialize(from).unwrap_or_default())
-}
-
 /// A publisher's first message on a connection.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Greeting {
     /// The stream to open.
     pub open: Open,
     /// Asks for a [`Survey`] that covers these names, instead. `open` then reconnects a writer that never was.
-    #[serde(deserialize_with = "if_sent")]
     pub survey: Option<Vec<String>>,
     /// Says that nothing is to be opened, and that only the padding of a [`Trial`] follows.
-    #[serde(deserialize_with = "if_sent")]
     pub is_trial: bool,
     /// What [`Survey::alike`] is to be about.
-    #[serde(deserialize_with = "if_sent")]
     pub source: Source,
     /// Says that the publisher has amendments, instead.
-    #[serde(deserialize_with = "if_sent")]
     pub amending: Option<Amending>,
     /// What [`Survey::objection`] is to be about.
-    #[serde(deserialize_with = "if_sent")]
     pub proposal: Option<Proposal>,
-    /// Whether the stream starts with [`Start::NewTrades`](crate::Start::NewTrades). A publisher of release 0.4.0 cannot say.
-    #[serde(deserialize_with = "if_sent")]
+    /// Whether the stream starts with [`Start::NewTrades`](crate::Start::NewTrades). Only the opening of a stream says.
     pub has_new_trades: Option<bool>,
+    /// All that later releases have added.
+    #[serde(with = "crate::extensions")]
+    pub extensions: GreetingExtensions,
 }
 
 impl Greeting {
@@ -89,6 +79,7 @@ impl Greeting {
             amending: None,
             proposal: None,
             has_new_trades: None,
+            extensions: GreetingExtensions::default(),
         }
     }
 
@@ -193,6 +184,22 @@ pub struct Rows {
     pub trades: Bytes,
 }
 
+/// A publisher's message on an open stream.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Batch {
+    /// The trades. They enter the exchange's log as they are, so their layout never changes.
+    pub rows: Rows,
+    /// All that later releases have added.
+    #[serde(with = "crate::extensions")]
+    pub extensions: BatchExtensions,
+}
+
+impl From<Rows> for Batch {
+    fn from(rows: Rows) -> Self {
+        Self { rows, extensions: BatchExtensions::default() }
+    }
+}
+
 /// Says that consecutive rows are committed, signed and on offer to relays.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Ack {
@@ -236,7 +243,6 @@ pub enum Reply {
         /// Of the rows before it, unless the stream is older than fingerprints.
         fingerprint: Option<Fingerprint>,
         /// What else is known of them.
-        #[serde(deserialize_with = "if_sent")]
         evidence: Evidence,
     },
     /// The next acknowledgements in order, or none as a sign of life.
@@ -248,10 +254,8 @@ pub enum Reply {
         /// [`Survey::used`], or why there is no answer.
         used: Result<Vec<String>, String>,
         /// [`Survey::alike`].
-        #[serde(deserialize_with = "if_sent")]
         alike: Option<Alike>,
         /// [`Survey::objection`].
-        #[serde(deserialize_with = "if_sent")]
         objection: Option<String>,
     },
     /// Part of that answer. Each stream comes by itself, so that a slow line is not taken for a silent one.
@@ -264,21 +268,49 @@ pub enum Reply {
     Amended(Result<Vec<AmendAck>, Unmatched>),
 }
 
-/// A [`Reply`], with what may follow it.
+/// A [`Reply`], with what may follow it. A node may send the reply alone if it has nothing to add.
 #[derive(Debug, Serialize, Deserialize)]
+#[serde(try_from = "(Reply, Rest)")]
 pub struct Update {
-    /// All that a publisher of an earlier version reads.
+    /// The reply.
     pub reply: Reply,
     /// The row that the leader is waiting to receive, and what to do if that was sent long ago. There is none while the
     /// leader itself holds the stream back.
-    #[serde(deserialize_with = "if_sent")]
     pub awaited: Option<(u64, Trial)>,
     /// After [`Reply::Waiting`], the numbers of the nodes that have left for good. The publisher believes them no more.
-    #[serde(deserialize_with = "if_sent")]
     pub replaced: BTreeSet<u64>,
     /// After [`Reply::Acks`], why the next row is not acknowledged although the leader has it.
-    #[serde(deserialize_with = "if_sent")]
     pub held: Option<String>,
+    /// All that later releases have added.
+    #[serde(serialize_with = "crate::extensions::serialize")]
+    pub extensions: UpdateExtensions,
+}
+
+impl From<Reply> for Update {
+    fn from(reply: Reply) -> Self {
+        let (awaited, replaced, held, extensions) = Default::default();
+        Self { reply, awaited, replaced, held, extensions }
+    }
+}
+
+impl From<Refusal> for Update {
+    fn from(Refusal { kind, reason }: Refusal) -> Self {
+        let mut update = Self::from(Reply::Refused(reason));
+        update.extensions.refusal = (kind != RefusalKind::Other).then_some(kind);
+        update
+    }
+}
+
+impl TryFrom<(Reply, Rest)> for Update {
+    type Error = Box<dyn std::error::Error>;
+
+    fn try_from((reply, Rest(rest)): (Reply, Rest)) -> Result<Self, Self::Error> {
+        if rest.is_empty() {
+            return Ok(reply.into());
+        }
+        let ((awaited, replaced, held), rest) = postcard::take_from_bytes(&rest)?;
+        Ok(Self { reply, awaited, replaced, held, extensions: Extensions::read(rest)? })
+    }
 }
 
 /// Asks a publisher that is behind to send padding to another member. The leader hands over to that member if its line
@@ -308,7 +340,7 @@ pub struct Survey {
     pub streams: Vec<Listed>,
     /// Those of the names asked for under which rows may have been published, remembered or not.
     pub used: Vec<String>,
-    /// A leader of release 0.3.0 does not say.
+    /// The streams that begin like the [`Source`].
     pub alike: Option<Alike>,
     /// Why the leader would refuse the rows of the [`Proposal`].
     pub objection: Option<String>,

@@ -10,7 +10,7 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::link::{Link, connect_tcp};
-use crate::protocol::{Greeting, Listed, MAX_AMENDMENTS_BYTES, Reply, Update};
+use crate::protocol::{Greeting, Listed, MAX_AMENDMENTS_BYTES, Reply, Update, UpdateExtensions};
 use crate::tls::{Caller, Identity};
 use crate::{PublishError, PublisherFile};
 
@@ -19,12 +19,6 @@ const CALL_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// The pause before calling a node again.
 const REDIAL: Duration = Duration::from_millis(50);
-
-/// How the refusal ends that a leader of release 0.4.0 gives to rows with a time, before it has applied any.
-const TIME_UNKNOWN: &str = "an unknown amendment";
-
-/// The pause before such a leader is given the rows again.
-const UPGRADE_PAUSE: Duration = Duration::from_millis(500);
 
 pub(crate) struct Search {
     pub(crate) caller: Caller,
@@ -62,6 +56,7 @@ pub(crate) struct Answer {
     pub(crate) handshake: Duration,
     pub(crate) link: Link,
     pub(crate) reply: Reply,
+    pub(crate) extensions: UpdateExtensions,
     /// The streams that came before it.
     pub(crate) listed: Vec<Listed>,
 }
@@ -100,7 +95,7 @@ impl Search {
     }
 
     /// Asks all nodes at once, so that a frozen one delays nothing and a new leader answers the moment
-    /// that it is elected. Patience is counted from `since`, or from the last advance.
+    /// that it is elected. Patience is counted from `since`, or from the last advance. A refusal is an error.
     pub(crate) async fn ask(&mut self, greeting: &Greeting, since: Instant) -> Result<Answer, PublishError> {
         let mut deadline = since + self.patience;
         let (report, mut reports) = mpsc::channel(self.nodes.len());
@@ -123,7 +118,8 @@ impl Search {
             };
             match progress {
                 Progress::Answered(answer) if self.replaced.check(&answer.link).is_ok() => {
-                    return Ok(*answer);
+                    let Reply::Refused(reason) = answer.reply else { return Ok(*answer) };
+                    return Err(answer.extensions.refusal_for(reason).into());
                 }
                 Progress::Answered(answer) => call(answer.address),
                 Progress::Advanced => deadline = Instant::now() + self.patience,
@@ -199,21 +195,13 @@ async fn call(
                 link.incoming.allow(MAX_AMENDMENTS_BYTES);
                 link.outgoing.send(amendments).await?;
             }
-            // Without their times the rows could hit other trades, so they wait for the next leader.
-            Reply::Refused(reason) if reason.ends_with(TIME_UNKNOWN) => {
-                let reason = "it leads, and knows no was_time_ns; upgrade it".into();
-                *gave_reason = true;
-                report
-                    .send(Progress::Waiting { address: address.into(), reason, members: Vec::new() })
-                    .await
-                    .ok();
-                sleep(UPGRADE_PAUSE).await;
-                return Err(io::ErrorKind::Unsupported.into());
-            }
             Reply::Advanced => drop(report.send(Progress::Advanced).await),
             Reply::Acks(_) => {}
             Reply::Listed(stream) => listed.push(stream),
-            reply => return Ok(Answer { address: address.into(), handshake, link, reply, listed }),
+            reply => {
+                let extensions = update.extensions;
+                return Ok(Answer { address: address.into(), handshake, link, reply, extensions, listed });
+            }
         }
     }
 }

@@ -36,8 +36,6 @@ async fn ask(file: &PublisherFile, greeting: Greeting) -> Result<Survey, Publish
         Reply::Surveyed { used, alike, objection } => {
             Ok(Survey { streams, used: used.map_err(PublishError::Refused)?, alike, objection })
         }
-        _ => Err(PublishError::Refused(
-            "its leader cannot list streams; upgrade the exchange's nodes first".into(),
-        )),
+        other => Err(PublishError::Refused(format!("unexpected {other:?}"))),
     }
 }

@@ -13,19 +13,28 @@ use rustls::server::{ParsedCertificate, WebPkiClientVerifier};
 use rustls::time_provider::TimeProvider;
 use rustls::{AlertDescription, ClientConfig, CommonState, RootCertStore, ServerConfig};
 use serde::{Deserialize, Serialize};
+use tickproof_protocol::THIS_RELEASE;
+use tokio::time::timeout;
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
 use crate::link::{Link, Socket};
 use crate::protocol::Reply;
 
-/// Names the version of every message that follows the handshake.
-const PROTOCOL: &[u8] = b"tickproof-exchange/2";
+/// Names the version of every message that follows the handshake. A caller offers no other, so it never talks to a node
+/// that would skip its extensions unread.
+const PROTOCOL: &[u8] = b"tickproof-exchange/3";
 
-/// A caller of this version is let in only to be told [`UPGRADE`].
+/// That of release 0.5.0. Its publishers are served, as ones that send no extensions.
+const UNEXTENDED_PROTOCOL: &[u8] = b"tickproof-exchange/2";
+
+/// A caller of this version is let in only to be told to upgrade.
 const FIRST_PROTOCOL: &[u8] = b"tickproof-exchange/1";
 
-const UPGRADE: &str = "the two programs speak different versions of the exchange's protocol: upgrade the exchange's \
-    nodes, its publishers and the operator's commands together";
+const UPGRADE_ORDER: &str =
+    "Upgrade all members together with the operator's commands, and then the publishers";
+
+/// How long a caller that is turned away has to make its first request. A member's spare connection makes none.
+const REQUEST_TIME: Duration = Duration::from_secs(2);
 
 /// The name in every node's certificate, for callers that take any node.
 pub const ANY_NODE: &str = "node.tickproof.invalid";
@@ -150,7 +159,10 @@ impl Caller {
         let stream = self.connector.connect(name, socket).await.map_err(|error| {
             match error.get_ref().and_then(|cause| cause.downcast_ref()) {
                 Some(rustls::Error::AlertReceived(AlertDescription::NoApplicationProtocol)) => {
-                    other_version()
+                    let reason = format!(
+                        "it does not speak the protocol of this program's release, {THIS_RELEASE}. {UPGRADE_ORDER}"
+                    );
+                    io::Error::new(io::ErrorKind::Unsupported, reason)
                 }
                 _ => error,
             }
@@ -177,7 +189,7 @@ impl Answerer {
             .with_safe_default_protocol_versions()
             .and_then(|builder| builder.with_client_cert_verifier(verifier).with_single_cert(chain, key))
             .map_err(io::Error::other)?;
-        config.alpn_protocols = vec![PROTOCOL.to_vec(), FIRST_PROTOCOL.to_vec()];
+        config.alpn_protocols = [PROTOCOL, UNEXTENDED_PROTOCOL, FIRST_PROTOCOL].map(Vec::from).into();
         Ok(Self(Arc::new(config).into()))
     }
 
@@ -186,56 +198,62 @@ impl Answerer {
     pub async fn answer(&self, socket: Box<dyn Socket>) -> io::Result<(Identity, Link)> {
         let stream = self.0.accept(socket).await?;
         let certificate = peer_certificate(stream.get_ref().1)?;
-        let is_current = stream.get_ref().1.alpn_protocol() == Some(PROTOCOL);
+        let version = stream.get_ref().1.alpn_protocol().map(Vec::from);
         let mut link = Link::new(Box::new(stream), certificate);
         let identity: Identity = link.incoming.receive().await?;
         if !link.incoming.is_from(identity) {
             let reason = format!("the caller's certificate is not for {}", identity.certificate_name());
             return Err(io::Error::new(io::ErrorKind::PermissionDenied, reason));
         }
-        if !is_current {
-            turn_away(identity, link).await.ok();
-            return Err(other_version());
+        if let (Some(PROTOCOL), _) | (Some(UNEXTENDED_PROTOCOL), Identity::Publisher(_)) =
+            (version.as_deref(), identity)
+        {
+            return Ok((identity, link));
         }
-        Ok((identity, link))
+        let reason = format!(
+            "the caller is of an earlier release than this member's, {THIS_RELEASE}. {UPGRADE_ORDER}"
+        );
+        timeout(REQUEST_TIME, turn_away(identity, link, &reason)).await.ok();
+        Err(io::Error::new(io::ErrorKind::Unsupported, reason))
     }
 }
 
-fn other_version() -> io::Error {
-    io::Error::new(io::ErrorKind::Unsupported, UPGRADE)
-}
-
-/// Answers the first request of a caller of [`FIRST_PROTOCOL`]. A member would not show the reason.
-async fn turn_away(identity: Identity, mut link: Link) -> io::Result<()> {
+/// Answers a caller's first request, in the form that every version reads.
+async fn turn_away(identity: Identity, mut link: Link, reason: &str) -> io::Result<()> {
     link.incoming.receive::<()>().await?;
     match identity {
-        Identity::Publisher(_) => link.outgoing.send(&Reply::Refused(UPGRADE.into())).await,
-        Identity::Operator => link.outgoing.send(&Err::<(), _>(UPGRADE)).await,
-        Identity::Node(_) => Ok(()),
+        Identity::Publisher(_) => link.outgoing.send(&Reply::Refused(reason.into())).await?,
+        Identity::Operator | Identity::Node(_) => link.outgoing.send(&Err::<(), _>(reason)).await?,
+    }
+    // Closing with a request unread would reset the connection, and could lose the reason.
+    loop {
+        link.incoming.receive::<()>().await?;
     }
 }
 
 #[cfg(test)]
-pub(crate) mod tests {
+mod tests {
     use rcgen::{CertificateParams, KeyPair};
+    use serde::de::DeserializeOwned;
 
     use super::*;
 
-    /// Those of a node that is its own authority, and also publisher 1.
-    pub(crate) fn credentials_until(year: i32) -> Credentials {
-        let (key, names) =
-            (KeyPair::generate().unwrap(), [ANY_NODE.into(), Identity::Publisher(1).certificate_name()]);
+    /// Those of a node that is its own authority, and also publisher 1 and the operator.
+    fn credentials_until(year: i32) -> Credentials {
+        let identities = [Identity::Publisher(1), Identity::Node(1), Identity::Operator];
+        let (key, mut names) =
+            (KeyPair::generate().unwrap(), Vec::from(identities.map(Identity::certificate_name)));
+        names.push(ANY_NODE.into());
         let mut params = CertificateParams::new(names).unwrap();
         params.not_after = rcgen::date_time_ymd(year, 1, 1);
         let certificate = params.self_signed(&key).unwrap().pem();
         Credentials { authority: certificate.clone(), certificate, key: key.serialize_pem() }
     }
 
-    /// What a publisher that speaks `protocol` is told.
-    async fn answer_to(protocol: &[u8]) -> io::Result<Reply> {
+    /// What a caller that speaks `protocol` is told by a node that hangs up on those whom it would serve.
+    async fn answer_to<T: DeserializeOwned>(identity: Identity, protocol: &[u8]) -> io::Result<T> {
         let (credentials, (near, far)) = (credentials_until(4096), tokio::io::duplex(1 << 16));
-        let (mut caller, answerer) =
-            (Caller::new(&credentials, Identity::Publisher(1))?, Answerer::new(&credentials)?);
+        let (mut caller, answerer) = (Caller::new(&credentials, identity)?, Answerer::new(&credentials)?);
         let mut config = ClientConfig::clone(caller.connector.config());
         config.alpn_protocols = vec![protocol.into()];
         caller.connector = Arc::new(config).into();
@@ -244,9 +262,7 @@ pub(crate) mod tests {
             link.outgoing.send(&"a request").await?;
             link.incoming.receive().await
         };
-        let (told, answered) = tokio::join!(call, answerer.answer(Box::new(far)));
-        assert!(answered.is_err());
-        told
+        tokio::join!(call, async { answerer.answer(Box::new(far)).await.map(drop) }).0
     }
 
     #[tokio::test]
@@ -260,7 +276,15 @@ pub(crate) mod tests {
 
     #[tokio::test]
     async fn callers_of_other_versions_are_told_to_upgrade() {
-        assert!(matches!(answer_to(FIRST_PROTOCOL).await, Ok(Reply::Refused(reason)) if reason == UPGRADE));
-        assert_eq!(answer_to(b"tickproof-exchange/3").await.unwrap_err().to_string(), UPGRADE);
+        let publisher = async |protocol| answer_to::<Reply>(Identity::Publisher(1), protocol).await;
+        assert!(
+            matches!(publisher(FIRST_PROTOCOL).await, Ok(Reply::Refused(reason)) if reason.ends_with(UPGRADE_ORDER))
+        );
+        assert_eq!(publisher(UNEXTENDED_PROTOCOL).await.unwrap_err().kind(), io::ErrorKind::UnexpectedEof);
+        assert!(publisher(b"tickproof-exchange/99").await.unwrap_err().to_string().ends_with(UPGRADE_ORDER));
+        for identity in [Identity::Node(1), Identity::Operator] {
+            let answer: Result<(), String> = answer_to(identity, UNEXTENDED_PROTOCOL).await.unwrap();
+            assert!(answer.unwrap_err().ends_with(UPGRADE_ORDER));
+        }
     }
 }

@@ -13,8 +13,8 @@ use parking_lot::Mutex;
 use tickproof_core::Epoch;
 use tickproof_publisher::link::{Incoming, Link, Outgoing};
 use tickproof_publisher::protocol::{
-    ACKS_GONE, Evidence, Greeting, KEEPALIVE, MAX_BATCH_BYTES, MAX_STREAM_NAME_BYTES, Mode, Open, Proposal,
-    Reply, Rows, Source, Summary, Update,
+    Batch, Evidence, Greeting, KEEPALIVE, MAX_BATCH_BYTES, MAX_STREAM_NAME_BYTES, Mode, Open, Proposal,
+    Refusal, Reply, Source, Summary, Update,
 };
 use tickproof_publisher::{Beginning, TradeBatch};
 use tokio::time::{sleep, timeout};
@@ -38,21 +38,23 @@ const HEAD_START: Duration = Duration::from_secs(1);
 const SLOW: &str = "it leads, and its commits are slow";
 
 pub(crate) async fn serve(shared: &Shared, publisher: u64, mut link: Link) {
-    let Err(end) = converse(shared, publisher, &mut link).await;
-    if let End::Refused(reason) = end {
-        tracing::info!(publisher, reason, "refused a publisher");
-        let farewell = async {
-            link.outgoing.send(&Reply::Refused(reason)).await?;
-            // Closing with rows unread would reset the connection, and could lose the reason.
-            while link.incoming.receive::<Rows>().await.is_ok() {}
-            io::Result::Ok(())
-        };
-        timeout(GREETING_TIME, farewell).await.ok();
-    }
+    let refusal = match converse(shared, publisher, &mut link).await {
+        Err(End::Dropped) => return,
+        Err(End::Refused(reason)) => reason.into(),
+        Err(End::RefusedAs(refusal)) => refusal,
+    };
+    tracing::info!(publisher, reason = refusal.reason, "refused a publisher");
+    let farewell = async {
+        link.outgoing.send(&Update::from(refusal)).await?;
+        // Closing with rows unread would reset the connection, and could lose the reason.
+        while link.incoming.receive::<()>().await.is_ok() {}
+        io::Result::Ok(())
+    };
+    timeout(GREETING_TIME, farewell).await.ok();
 }
 
 async fn converse(shared: &Shared, publisher: u64, link: &mut Link) -> Result<Infallible, End> {
-    let Greeting { open, survey, is_trial, source, amending, proposal, has_new_trades } =
+    let Greeting { open, survey, is_trial, source, amending, proposal, has_new_trades, .. } =
         timeout(GREETING_TIME, link.incoming.receive()).await.map_err(io::Error::from)??;
     if is_trial {
         return take_padding(shared, publisher, &mut link.incoming).await;
@@ -205,7 +207,7 @@ async fn open_stream(
         link.outgoing.send(&Reply::Repeat).await?;
         timeout(GREETING_TIME, link.incoming.receive::<Open>()).await.map_err(io::Error::from)??;
     }
-    let mode = shared.ledger.lock().streams.may_open(publisher, open).map_err(End::Refused)?;
+    let mode = shared.ledger.lock().streams.may_open(publisher, open)?;
     let logged = Open { mode, ..open.clone() };
     let commit = shared.consensus.commit(Command::Open { publisher, open: logged, replaces });
     let outcome = keep_told(&mut link.outgoing, SLOW, commit).await?;
@@ -215,11 +217,10 @@ async fn open_stream(
     let (summary, last_seen_seq, epochs, last_epoch) = {
         let ledger = shared.ledger.lock();
         let stream = ledger.streams.get(publisher, open.writer).map_err(End::Refused)?;
-        stream.admits(open.mode).map_err(End::Refused)?;
+        stream.admits(open.mode)?;
         let kept_from = stream.first_kept_row();
         if open.first_unseen_row < kept_from {
-            let last = kept_from - 1;
-            return Err(End::Refused(format!("rows to {last} are published, and {ACKS_GONE}")));
+            return Err(Refusal::acks_gone(kept_from - 1).into());
         }
         if open.mode == Mode::Reconnect && open.first_unseen_row > stream.next_row {
             let (first, last) = (stream.next_row, open.first_unseen_row - 1);
@@ -302,7 +303,7 @@ impl Session<'_> {
         let Self { shared, door, publisher, writer, invalid, reading } = *self;
         let mut pacer = Pacer::new(shared, publisher);
         loop {
-            let rows: Rows = incoming.receive().await?;
+            let Batch { rows, .. } = incoming.receive().await?;
             let (arrived, first_row) = (Instant::now(), rows.first_row);
             let next_row = first_row.saturating_add(rows.count.into());
             reading.lock().arrived = Some(arrived);
@@ -383,9 +384,7 @@ impl Session<'_> {
             let awaited = self.reading.lock().waits_for_line().zip(self.shared.consensus.trial());
             let searching = self.reading.lock().is_searching.then(|| SEARCHING.into());
             let held = is_held.then(|| custody::reason(self.shared)).or(searching);
-            outgoing
-                .send(&Update { reply: Reply::Acks(acks), awaited, held, replaced: Default::default() })
-                .await?;
+            outgoing.send(&Update { awaited, held, ..Reply::Acks(acks).into() }).await?;
             timeout(KEEPALIVE, changed).await.ok();
         }
     }

@@ -31,6 +31,6 @@ impl OtherNodes {
     /// Sends them with the `reason` that the publisher waits for.
     pub(super) async fn tell(&self, outgoing: &mut Outgoing, reason: &str) -> io::Result<()> {
         let reply = Reply::Waiting { reason: reason.into(), members: self.members.clone() };
-        outgoing.send(&Update { reply, awaited: None, held: None, replaced: self.replaced.clone() }).await
+        outgoing.send(&Update { replaced: self.replaced.clone(), ..reply.into() }).await
     }
 }

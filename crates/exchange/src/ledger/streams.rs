@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet, BinaryHeap, VecDeque};
 
 use serde::{Deserialize, Serialize};
 use tickproof_publisher::protocol::{
-    Ack, KEPT_ACKS, Listed, MAX_STREAM_NAME_BYTES, Mode, Open, Rows, STREAM_EXISTS, Source, Summary, Survey,
+    Ack, KEPT_ACKS, Listed, MAX_STREAM_NAME_BYTES, Mode, Open, Refusal, Rows, Source, Summary, Survey,
 };
 use tickproof_publisher::{Beginning, FileName, Fingerprint, Trail, is_unnamed};
 
@@ -242,7 +242,7 @@ impl Streams {
 
     /// The leader's decision on an [`Open`]: the mode to log it in, or why it is refused. Applying the log decides none
     /// of this, so the logs of releases with other rules replay as they ran.
-    pub(crate) fn may_open(&self, publisher: u64, open: &Open) -> Result<Mode, String> {
+    pub(crate) fn may_open(&self, publisher: u64, open: &Open) -> Result<Mode, Refusal> {
         self.account(publisher)?;
         if open.stream.len() > MAX_STREAM_NAME_BYTES {
             return Err("the stream's name is too long".into());
@@ -256,17 +256,17 @@ impl Streams {
         }
         let is_of_a_file = FileName::parse(&open.stream).is_some();
         match (open.mode, self.past(publisher, &open.stream)) {
-            (Mode::Resume, Some(past)) => Err(past.why_not_resumed),
+            (Mode::Resume, Some(past)) => Err(past.why_not_resumed.into()),
             (_, Some(past)) if past.is_certain => {
-                Err(format!("a stream of this name has been published before{STREAM_EXISTS}"))
+                Err(Refusal::stream_exists("a stream of this name has been published before"))
             }
             (_, Some(_)) if is_of_a_file => {
-                Err(format!("this file may have been published before{STREAM_EXISTS}"))
+                Err(Refusal::stream_exists("this file may have been published before"))
             }
             _ if self.forgotten_count(publisher) >= MAX_FORGOTTEN => Err(format!(
                 "it can remember no more names of this publisher's streams, since it has {MAX_FORGOTTEN}. The operator \
                  makes a publisher of a new name with `tickproof publishers add`"
-            )),
+            ).into()),
             _ => Ok(Mode::New),
         }
     }
@@ -479,10 +479,10 @@ fn drop_oldest_acks(mut streams: Vec<&mut VecDeque<Ack>>) {
 
 impl Stream {
     /// Refuses to start a stream that has rows.
-    pub(crate) fn admits(&self, mode: Mode) -> Result<(), String> {
+    pub(crate) fn admits(&self, mode: Mode) -> Result<(), Refusal> {
         match (mode, self.next_row - 1) {
             (Mode::New, rows @ 1..) => {
-                Err(format!("the stream {:?} is at row {rows}{STREAM_EXISTS}", self.name))
+                Err(Refusal::stream_exists(&format!("the stream {:?} is at row {rows}", self.name)))
             }
             _ => Ok(()),
         }
@@ -623,7 +623,7 @@ mod tests {
 
     fn may_open(streams: &Streams, name: &str, mode: Mode) -> Result<Mode, String> {
         let open = Open { stream: name.into(), writer: 9000, mode, first_unseen_row: 1 };
-        streams.may_open(streams.numbers()["desk"], &open)
+        streams.may_open(streams.numbers()["desk"], &open).map_err(|refusal| refusal.reason)
     }
 
     fn readmit(streams: &mut Streams) {
@@ -694,7 +694,9 @@ mod tests {
             let mut streams = with_rows_in("monday");
             first(&mut streams);
             second(&mut streams);
-            assert!(may_open(&streams, "monday", Mode::New).unwrap_err().ends_with(STREAM_EXISTS));
+            assert!(
+                may_open(&streams, "monday", Mode::New).unwrap_err().ends_with("cannot be started again")
+            );
             assert_ne!(may_open(&streams, "monday", Mode::Resume), Ok(Mode::New));
             assert_eq!(may_open(&streams, "tuesday", Mode::New), Ok(Mode::New));
         }
@@ -778,7 +780,9 @@ mod tests {
         open(&mut streams, "one more", 6000, Mode::New).unwrap();
         for event in [|_: &mut Streams| {}, readmit] {
             event(&mut streams);
-            assert!(may_open(&streams, "monday", Mode::New).unwrap_err().ends_with(STREAM_EXISTS));
+            assert!(
+                may_open(&streams, "monday", Mode::New).unwrap_err().ends_with("cannot be started again")
+            );
             assert!(
                 may_open(&streams, "new", Mode::Resume).unwrap_err().contains("can remember no more names")
             );

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use anyhow::{Result, anyhow, bail};
-use tickproof_publisher::protocol::{ACKS_GONE, Survey};
+use tickproof_publisher::protocol::Survey;
 use tickproof_publisher::{
     Acks, PublishError, Published, Publisher, PublisherFile, Start, is_unnamed, propose, survey,
 };
@@ -131,7 +131,7 @@ async fn open(
              To continue that run, or to complete its --acks, add --resume.\n\
              If none of these rows has been published, give --stream a new name."
         ))),
-        Err(PublishError::Refused(reason)) if reason.ends_with(ACKS_GONE) => {
+        Err(PublishError::AcksGone(reason)) => {
             bail!("{reason}; to publish the rest, leave out --acks")
         }
         opened => opened.map_err(unstarted),
