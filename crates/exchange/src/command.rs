@@ -6,6 +6,7 @@ use std::fmt;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tickproof_core::{Epoch, Nonce};
+use tickproof_publisher::Note;
 use tickproof_publisher::protocol::{Open, Rows};
 
 use crate::ledger::Witnesses;
@@ -16,7 +17,7 @@ use crate::vault::WrappedKey;
 /// goes last.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Command {
-    /// Adds to the open epoch, if that is `epoch`.
+    /// As `AddNoted` with no notes, which is how releases up to 0.5.0 wrote it.
     Add { epoch: Epoch, batches: Vec<Stamped>, nonce_roots: Vec<Nonce> },
     /// Closes and signs the epochs before `until`, but none past the end of a page.
     Seal { until: Epoch },
@@ -60,6 +61,8 @@ pub(crate) enum Command {
     Restart { at: Epoch },
     /// Says who the witnesses are, if they [may change](Witnesses::change) so.
     Witnesses(Witnesses),
+    /// Adds to the open epoch, if that is `epoch`.
+    AddNoted { epoch: Epoch, batches: Vec<(Stamped, Note)>, nonce_roots: Vec<Nonce> },
 }
 
 /// A publisher's batch with its exchange time.
@@ -86,6 +89,11 @@ impl Command {
                 let trades: usize = batches.iter().map(|batch| batch.rows.trades.len()).sum();
                 trades + size_of_val(batches.as_slice()) + size_of_val(nonce_roots.as_slice())
             }
+            Self::AddNoted { batches, nonce_roots, .. } => {
+                let bytes: usize =
+                    batches.iter().map(|(it, note)| it.rows.trades.len() + note.position_bytes()).sum();
+                bytes + size_of_val(batches.as_slice()) + size_of_val(nonce_roots.as_slice())
+            }
             Self::TakeBack { checkpoint, epochs } => checkpoint.iter().chain(epochs).map(Bytes::len).sum(),
             Self::Amend { records, .. } => records.len(),
             _ => 0,
@@ -97,6 +105,7 @@ impl fmt::Display for Command {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
             Self::Add { epoch, batches, .. } => write!(f, "{} batches for epoch {epoch}", batches.len()),
+            Self::AddNoted { epoch, batches, .. } => write!(f, "{} batches for epoch {epoch}", batches.len()),
             Self::TakeBack { .. } => f.write_str("history from a relay"),
             Self::Amend { records, .. } => write!(f, "{} bytes of amendments", records.len()),
             other => write!(f, "{other:?}"),

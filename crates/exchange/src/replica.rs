@@ -10,6 +10,7 @@ use parking_lot::Mutex;
 use tickproof_core::codec::{Encoded, Reader};
 use tickproof_core::{Amendment, Delegation, Digest, Epoch, Feed, Format, Nonce, Seq, Signer, Timeline};
 use tickproof_forest::{Batch, Checkpoint, PAGE_EPOCHS, SignedEpoch, View};
+use tickproof_publisher::Note;
 use tokio::sync::watch;
 
 use crate::agreement::{Agreement, Recorded};
@@ -114,7 +115,11 @@ impl Replica {
     /// Applies the log's entry at `index`. An error is this node's own failure, and stops it.
     pub(crate) async fn apply(&mut self, index: u64, command: Command) -> Result<Outcome> {
         Ok(match command {
-            Command::Add { epoch, batches, nonce_roots } => self.add(epoch, &batches, nonce_roots)?,
+            Command::Add { epoch, batches, nonce_roots } => {
+                let batches = Vec::from_iter(batches.into_iter().map(|batch| (batch, Note::default())));
+                self.add(epoch, &batches, nonce_roots)?
+            }
+            Command::AddNoted { epoch, batches, nonce_roots } => self.add(epoch, &batches, nonce_roots)?,
             Command::Seal { until } => self.seal(until).await?,
             Command::Open { publisher, open, replaces } => {
                 self.ledger.lock().streams.open(publisher, open, replaces).into()
@@ -184,15 +189,15 @@ impl Replica {
         (self.resumed, ledger.resumed) = (self.resumed.max(resumed), ledger.resumed.max(resumed));
     }
 
-    fn add(&mut self, epoch: Epoch, batches: &[Stamped], nonce_roots: Vec<Nonce>) -> Result<Outcome> {
+    fn add(&mut self, epoch: Epoch, batches: &[(Stamped, Note)], nonce_roots: Vec<Nonce>) -> Result<Outcome> {
         if self.ledger.lock().open.epoch != epoch {
             return Ok(Outcome::Refused(format!("epoch {epoch} is not open")));
         }
-        for batch in batches {
+        for (batch, note) in batches {
             let (listed, mut new) = (self.listings.symbols.read(), Vec::new());
             let limit = passed_limit(&batch.rows, self.format, &listed, &self.trades);
             // The ledger is unlocked for the slow part, as the sequencer and the publishers' tasks read it.
-            let Some(time_ns) = self.ledger.lock().add(&self.feed, batch, limit) else { continue };
+            let Some(time_ns) = self.ledger.lock().add(&self.feed, batch, note, limit) else { continue };
             for trade in batch.rows.trades() {
                 let ((kind, trade), symbols_before) = (trade?, self.trades.symbol_count());
                 self.trades.push_as(kind, time_ns, &trade);

@@ -9,6 +9,7 @@ use futures_util::StreamExt;
 use futures_util::future::BoxFuture;
 use futures_util::stream::FuturesUnordered;
 use tickproof_core::{Epoch, Nonce, TimeProof};
+use tickproof_publisher::Note;
 use tickproof_publisher::protocol::Rows;
 use tokio::sync::mpsc;
 use tokio::task::spawn_blocking;
@@ -115,7 +116,7 @@ struct Tenure<'a> {
 /// What is stamped and not yet proposed.
 #[derive(Default)]
 struct Draft {
-    batches: Vec<Stamped>,
+    batches: Vec<(Stamped, Note)>,
     nonce_roots: Vec<Nonce>,
     bytes: usize,
     due_ns: Option<u64>,
@@ -125,13 +126,13 @@ struct Draft {
 #[derive(Default)]
 struct Waiting {
     /// With their writers, and the most lanes that they have.
-    rows: VecDeque<(Instant, u64, usize, Rows)>,
+    rows: VecDeque<(Instant, u64, usize, Rows, Note)>,
     row_bytes: usize,
     nonce_roots: VecDeque<(Instant, Nonce)>,
 }
 
-fn held_bytes(rows: &Rows) -> usize {
-    size_of::<Rows>() + rows.trades.len()
+fn held_bytes(rows: &Rows, note: &Note) -> usize {
+    size_of::<(Rows, Note)>() + rows.trades.len() + note.position_bytes()
 }
 
 impl Tenure<'_> {
@@ -187,9 +188,9 @@ impl Tenure<'_> {
                     let arrived = shared.clock.arrival();
                     waiting.nonce_roots.extend(roots.into_iter().map(|root| (arrived, root)));
                 }
-                Some((writer, lanes, rows)) = rows_in.recv(), if takes_rows => {
-                    waiting.row_bytes += held_bytes(&rows);
-                    waiting.rows.push_back((shared.clock.arrival(), writer, lanes, rows));
+                Some((writer, lanes, rows, note)) = rows_in.recv(), if takes_rows => {
+                    waiting.row_bytes += held_bytes(&rows, &note);
+                    waiting.rows.push_back((shared.clock.arrival(), writer, lanes, rows, note));
                 }
                 _ = readings.changed(), if is_waiting => {}
                 // A full draft has been proposed, and more may fit.
@@ -248,16 +249,16 @@ impl Tenure<'_> {
         }
         while self.draft.bytes < ENTRY_BYTES
             && let Some(time_ns) = waiting.rows.front().and_then(|(arrived, ..)| self.time_of(*arrived))
-            && let Some((_, writer, lanes, rows)) = waiting.rows.pop_front_if(|(.., lanes, rows)| {
+            && let Some((_, writer, lanes, rows, note)) = waiting.rows.pop_front_if(|(.., lanes, rows, _)| {
                 self.shared.consensus.log_bytes() < MAX_LOG_BYTES
                     && self.symbols.has_room(*lanes)
                     && self.open.admit_rows(rows)
             })
         {
             self.symbols.add(lanes, &rows);
-            waiting.row_bytes -= held_bytes(&rows);
-            self.draft.bytes += rows.trades.len();
-            self.draft.batches.push(Stamped { time_ns, writer, rows });
+            waiting.row_bytes -= held_bytes(&rows, &note);
+            self.draft.bytes += rows.trades.len() + note.position_bytes();
+            self.draft.batches.push((Stamped { time_ns, writer, rows }, note));
         }
         let follows_stop = self.open.epoch.0 < self.resumed.0 + TimeProof::leeway(&self.shared.feed);
         let marker = follows_stop.then(|| TimeProof::marker(self.resumed));
@@ -275,7 +276,7 @@ impl Tenure<'_> {
 
     async fn propose_draft(&mut self) {
         if let Draft { batches, nonce_roots, due_ns: Some(_), .. } = std::mem::take(&mut self.draft) {
-            self.propose(Command::Add { epoch: self.open.epoch, batches, nonce_roots }).await;
+            self.propose(Command::AddNoted { epoch: self.open.epoch, batches, nonce_roots }).await;
         }
     }
 

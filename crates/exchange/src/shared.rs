@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use tickproof_core::{Feed, Nonce};
+use tickproof_publisher::Note;
 use tickproof_publisher::protocol::Rows;
 use tokio::sync::{mpsc, watch};
 
@@ -46,8 +47,8 @@ pub(crate) struct Shared {
 /// through them may or may not have been committed.
 #[derive(Clone)]
 pub(crate) struct Door {
-    /// A writer, the most lanes that its checked rows have, and those rows.
-    pub(crate) rows: mpsc::Sender<(u64, usize, Rows)>,
+    /// A writer, the most lanes that its checked rows have, those rows, and their note.
+    pub(crate) rows: mpsc::Sender<(u64, usize, Rows, Note)>,
     pub(crate) nonce_roots: mpsc::Sender<Vec<Nonce>>,
     /// Lock the ledger first.
     pub(crate) starting: Arc<Mutex<Starting>>,

@@ -5,8 +5,8 @@ use std::borrow::Cow;
 use tickproof_core::codec::{Malformed, Put, Reader};
 use tickproof_core::{Price, Qty, Side, Submission, TradeKind};
 
-use crate::check_trade;
 use crate::protocol::Rows;
+use crate::{Note, check_trade};
 
 /// A batch is full at this size, some thousands of trades. Larger ones save nothing.
 const FULL_BYTES: usize = 128 << 10;
@@ -21,6 +21,7 @@ const LEAST_KIND_BYTES: usize = 2;
 pub struct TradeBatch {
     count: u32,
     trades: Vec<u8>,
+    pub(crate) note: Note,
 }
 
 impl TradeBatch {
@@ -45,6 +46,35 @@ impl TradeBatch {
         }
         self.trades.put_blob(trade.reference.as_bytes());
         self.count += 1;
+        self.note.position = None;
+    }
+
+    /// Says where the source stands after the trades so far, in up to [`MAX_POSITION_BYTES`](crate::MAX_POSITION_BYTES) that the
+    /// exchange does not read. [`Publisher::position`](crate::Publisher::position) gives the last one that has committed.
+    ///
+    /// Call it once all the trades up to there are pushed, because another push removes it. The batch may be empty.
+    pub fn set_position(&mut self, position: impl AsRef<[u8]>) {
+        self.note.position = Some(position.as_ref().to_vec().into());
+    }
+
+    /// Says that this batch and those before it have every trade up to this time of the source's clock, in nanoseconds since
+    /// 1970. The batch may be empty.
+    pub fn complete_through(&mut self, time_ns: u64) {
+        self.note.through_ns = Some(time_ns);
+    }
+
+    /// What it says beside its trades.
+    pub fn note(&self) -> &Note {
+        &self.note
+    }
+
+    /// Adds a later batch's trades and note.
+    pub fn append(&mut self, later: Self) {
+        let position = self.note.position.take().filter(|_| later.is_empty());
+        self.note.position = later.note.position.or(position);
+        self.note.through_ns = later.note.through_ns.or(self.note.through_ns);
+        self.count += later.count;
+        self.trades.extend(later.trades);
     }
 
     /// How many trades it holds.
@@ -55,6 +85,15 @@ impl TradeBatch {
     /// Whether it holds none.
     pub fn is_empty(&self) -> bool {
         self.count == 0
+    }
+
+    /// Whether it holds none, and says nothing else.
+    pub fn is_blank(&self) -> bool {
+        self.is_empty() && self.note.is_empty()
+    }
+
+    pub(crate) fn bytes(&self) -> usize {
+        self.trades.len()
     }
 
     /// Whether it should be sent before more is pushed.
@@ -97,7 +136,7 @@ impl Rows {
         })
     }
 
-    /// Checks that these are exactly `count` trades, at least one, that the feed can carry. Returns how many are not
+    /// Checks that these are exactly `count` trades that the feed can carry. Returns how many are not
     /// regular.
     pub fn check(&self) -> Result<usize, String> {
         let (mut found, mut irregular) = (0, 0);
@@ -108,7 +147,7 @@ impl Rows {
             checked.map_err(|error| format!("row {}: {error}", self.first_row.saturating_add(found)))?;
             found += 1;
         }
-        match found > 0 && found == u64::from(self.count) {
+        match found == u64::from(self.count) {
             true => Ok(irregular),
             false => Err(format!("a batch of {found} trades says that it has {}", self.count)),
         }
@@ -180,6 +219,5 @@ mod tests {
         for length in 0..rows.trades.len() {
             assert!(Rows { trades: rows.trades.slice(..length), ..rows }.check().is_err());
         }
-        assert!(rows_of(&[]).check().is_err());
     }
 }

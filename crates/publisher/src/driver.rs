@@ -7,14 +7,14 @@ use std::io;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use tokio::sync::{OwnedSemaphorePermit, mpsc};
+use tokio::sync::{OwnedSemaphorePermit, mpsc, watch};
 use tokio::time::{Instant, sleep_until};
 
 use crate::link::Link;
 use crate::protocol::{Ack, Batch, Evidence, Greeting, Mode, Open, Reply, Rows, Summary, Trial, Update};
 use crate::search::{Answer, Search};
 use crate::trial::Padder;
-use crate::{PublishError, Published, PublisherFile};
+use crate::{Note, PublishError, Published, PublisherFile};
 
 /// A leader that is silent this long is left. It is about what the others need to replace it, and
 /// leaving a live one costs only a handshake. The handshake's own time is added, up to as much again: a far leader's
@@ -38,6 +38,21 @@ const UNANSWERED: &str = "it leads and answers, but has acknowledged no row; eit
 /// A place in the window, held from sending a batch until the application takes its acknowledgement.
 pub(crate) type Slot = OwnedSemaphorePermit;
 
+/// A batch that is not acknowledged yet.
+pub(crate) struct Queued {
+    pub(crate) rows: Rows,
+    pub(crate) note: Note,
+    pub(crate) slot: Slot,
+}
+
+impl Queued {
+    fn message(&self) -> Batch {
+        let mut batch = Batch::from(self.rows.clone());
+        batch.extensions.note = Some(self.note.clone()).filter(|note| !note.is_empty());
+        batch
+    }
+}
+
 pub(crate) struct Driver {
     search: Search,
     open: Open,
@@ -51,8 +66,10 @@ pub(crate) struct Driver {
     unanswered: Duration,
     /// The row after the last one queued.
     end_row: u64,
-    unacknowledged: VecDeque<(Rows, Slot)>,
-    batches: mpsc::UnboundedReceiver<(Rows, Slot)>,
+    unacknowledged: VecDeque<Queued>,
+    /// How many batches are acknowledged.
+    pub(crate) acknowledged: watch::Sender<u64>,
+    batches: mpsc::UnboundedReceiver<Queued>,
     acks: mpsc::UnboundedSender<(Ack, Option<Slot>)>,
 }
 
@@ -60,7 +77,7 @@ impl Driver {
     pub(crate) fn new(
         file: &PublisherFile,
         open: Open,
-        batches: mpsc::UnboundedReceiver<(Rows, Slot)>,
+        batches: mpsc::UnboundedReceiver<Queued>,
         acks: mpsc::UnboundedSender<(Ack, Option<Slot>)>,
     ) -> Result<Self, PublishError> {
         Ok(Self {
@@ -73,6 +90,7 @@ impl Driver {
             unanswered: Duration::ZERO,
             end_row: 1,
             unacknowledged: VecDeque::new(),
+            acknowledged: watch::Sender::new(0),
             batches,
             acks,
         })
@@ -83,15 +101,21 @@ impl Driver {
         let greeting =
             Greeting { has_new_trades: Some(self.has_new_trades), ..Greeting::new(self.open.clone()) };
         let since = self.stuck_since.unwrap_or_else(Instant::now);
-        let Answer { address, handshake, link, reply, .. } = self.search.ask(&greeting, since).await?;
+        let Answer { address, handshake, link, reply, extensions, .. } =
+            self.search.ask(&greeting, since).await?;
         if address != self.leader.0 {
             self.doublings = 0;
         }
         self.leader = (address, handshake);
         match reply {
-            Reply::Opened { next_row, fingerprint, evidence: Evidence { trail, last_seen_seq } } => {
-                Ok((link, Published::new(Summary { rows: next_row - 1, fingerprint, trail }, last_seen_seq)))
-            }
+            Reply::Opened { next_row, fingerprint, evidence: Evidence { trail, last_seen_seq } } => Ok((
+                link,
+                Published::new(
+                    Summary { rows: next_row - 1, fingerprint, trail },
+                    last_seen_seq,
+                    extensions.position,
+                ),
+            )),
             other => Err(PublishError::Refused(format!("unexpected {other:?}"))),
         }
     }
@@ -113,8 +137,13 @@ impl Driver {
             self.stuck_since.get_or_insert_with(Instant::now);
             let (leader, published) = self.find_leader().await?;
             (link, next_row) = (leader, published.rows() + 1);
-            self.stuck_since.take_if(|_| self.open.first_unseen_row == self.end_row);
+            self.stuck_since = self.stuck_since.filter(|_| self.is_waiting());
         }
+    }
+
+    /// Whether anything has yet to be acknowledged.
+    fn is_waiting(&self) -> bool {
+        self.open.first_unseen_row < self.end_row || !self.unacknowledged.is_empty()
     }
 
     /// How long the present leader may be silent.
@@ -135,23 +164,24 @@ impl Driver {
         });
         // The first row of each unacknowledged batch, and when it was queued on this link.
         let (mut sent, mut padder) = (VecDeque::new(), None::<Padder>);
-        for (rows, _) in self.unacknowledged.iter().filter(|(rows, _)| rows.first_row >= next_row) {
-            sent.push_back((rows.first_row, Instant::now()));
-            queue.send(rows.clone().into()).ok();
+        for batch in self.unacknowledged.iter().filter(|batch| batch.rows.first_row >= next_row) {
+            sent.extend((batch.rows.count > 0).then(|| (batch.rows.first_row, Instant::now())));
+            queue.send(batch.message()).ok();
         }
         let (mut more, mut heard, mut has_warned) = (true, Instant::now(), false);
-        while more || self.open.first_unseen_row < self.end_row {
+        while more || self.is_waiting() {
             let overdue = heard + self.silence();
             tokio::select! {
                 biased;
                 reply = incoming.receive() => match reply {
-                    Ok(Update { reply: Reply::Acks(acks), awaited, held, .. }) => {
-                        if self.open.first_unseen_row < self.end_row {
+                    Ok(Update { reply: Reply::Acks(acks), awaited, held, extensions, .. }) => {
+                        if self.is_waiting() {
                             // A longer silence was this process's own pause.
                             self.unanswered += heard.elapsed().min(self.silence());
                         }
                         heard = Instant::now();
                         acks.into_iter().try_for_each(|ack| self.deliver(ack))?;
+                        self.settle_empty(|batch| extensions.safe_note >= Some(batch.note.number));
                         let is_long = self.unanswered > LEAST_PATIENCE;
                         if let Some(reason) = held.as_ref().filter(|_| is_long && !has_warned) {
                             tracing::warn!("waiting for the exchange at {}: {reason}", self.leader.0);
@@ -177,11 +207,11 @@ impl Driver {
                 },
                 Err(cause) = &mut writing => return Ok(Some(cause)),
                 batch = self.batches.recv(), if more => match batch {
-                    Some((rows, slot)) => {
-                        self.end_row += u64::from(rows.count);
-                        sent.push_back((rows.first_row, Instant::now()));
-                        queue.send(rows.clone().into()).ok();
-                        self.unacknowledged.push_back((rows, slot));
+                    Some(batch) => {
+                        self.end_row += u64::from(batch.rows.count);
+                        sent.extend((batch.rows.count > 0).then(|| (batch.rows.first_row, Instant::now())));
+                        queue.send(batch.message()).ok();
+                        self.unacknowledged.push_back(batch);
                     }
                     None => more = false,
                 },
@@ -217,9 +247,22 @@ impl Driver {
         if ack.end_row() == self.end_row {
             self.doublings = 0;
         }
+        self.settle_empty(|batch| batch.rows.first_row <= due);
         // Rows before the first batch queued here are an earlier writer's, and hold no slot.
-        let slot = self.unacknowledged.pop_front_if(|(rows, _)| rows.first_row == due).map(|(_, slot)| slot);
-        self.acks.send((ack, slot)).ok();
+        let batch = self.unacknowledged.pop_front_if(|batch| batch.rows.first_row == due);
+        let number = batch.as_ref().map(|batch| batch.note.number);
+        self.acks.send((ack, batch.map(|batch| batch.slot))).ok();
+        number.map(|number| self.acknowledged.send_replace(number));
         Ok(())
+    }
+
+    /// Lets go of the first batches, as far as they have no rows and are acknowledged.
+    fn settle_empty(&mut self, is_acknowledged: impl Fn(&Queued) -> bool) {
+        while let Some(batch) =
+            self.unacknowledged.pop_front_if(|it| it.rows.count == 0 && is_acknowledged(it))
+        {
+            (self.stuck_since, self.unanswered) = (None, Duration::ZERO);
+            self.acknowledged.send_replace(batch.note.number);
+        }
     }
 }

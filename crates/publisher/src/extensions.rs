@@ -9,6 +9,7 @@ use tickproof_core::codec::Malformed;
 use tickproof_protocol::{Extensions, Layout, extensions};
 
 use crate::refusal::{Refusal, RefusalKind};
+use crate::{Note, Position};
 
 extensions! {
     /// What may follow a [`Greeting`](crate::protocol::Greeting).
@@ -19,7 +20,10 @@ extensions! {
 extensions! {
     /// What may follow the rows of a [`Batch`](crate::protocol::Batch).
     #[derive(Clone, Debug)]
-    pub struct BatchExtensions in Postcard {}
+    pub struct BatchExtensions in Postcard {
+        /// What the batch says of its source.
+        2 note: Note,
+    }
 }
 
 extensions! {
@@ -28,6 +32,11 @@ extensions! {
     pub struct UpdateExtensions in Postcard {
         /// After [`Reply::Refused`](crate::protocol::Reply::Refused), the kind of its reason.
         1 refusal: RefusalKind,
+        /// After [`Reply::Opened`](crate::protocol::Reply::Opened), the stream's last position.
+        3 position: Position,
+        /// After [`Reply::Acks`](crate::protocol::Reply::Acks), the [number](Note::number) of a note that is acknowledged with all
+        /// before it.
+        5 safe_note: u64,
     }
 }
 

@@ -367,7 +367,7 @@ pub struct Listed {
 }
 
 /// What stands for a stream's rows.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Summary {
     /// How many there are.
     pub rows: u64,

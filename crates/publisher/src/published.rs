@@ -2,10 +2,11 @@
 
 use std::cmp::Reverse;
 
+use bytes::Bytes;
 use tickproof_core::{Submission, TradeKind};
 
 use crate::protocol::{Listed, Summary};
-use crate::{Fingerprint, TradeBatch, Trail};
+use crate::{Fingerprint, Position, TradeBatch, Trail};
 
 /// Why a source cannot continue a stream. Nothing of it has been published.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -111,14 +112,53 @@ impl<'a> Overlap<'a> {
 pub struct Published {
     stream: Summary,
     last_seen_seq: Option<u64>,
+    position: Option<Position>,
     vouched: bool,
     given: Given,
     differs: bool,
 }
 
 impl Published {
-    pub(crate) fn new(stream: Summary, last_seen_seq: Option<u64>) -> Self {
-        Self { stream, last_seen_seq, ..Self::default() }
+    pub(crate) fn new(stream: Summary, last_seen_seq: Option<u64>, position: Option<Position>) -> Self {
+        Self { stream, last_seen_seq, position, ..Self::default() }
+    }
+
+    /// The last position that the stream was given.
+    pub fn position(&self) -> Option<&[u8]> {
+        self.position.as_ref().map(|position| &*position.bytes)
+    }
+
+    /// Takes the source to start at that [position](Self::position), or at its first row if there is none. Call it before any
+    /// row is given. Rows that were published after the position are still compared and skipped.
+    pub fn seek(&mut self) -> Option<Bytes> {
+        let Position { bytes, rows_before } = self.position.clone()?;
+        self.vouched |= rows_before.is_none();
+        let Summary { rows, fingerprint, trail } = rows_before.unwrap_or_else(|| self.stream.clone());
+        let (fingerprint, trail) = (fingerprint.unwrap_or_default(), trail.unwrap_or_default());
+        self.given = Given { rows, fingerprint, trail, batch: TradeBatch::default() };
+        Some(bytes)
+    }
+
+    /// How many of the rows the source has passed.
+    pub fn passed(&self) -> u64 {
+        self.given.rows
+    }
+
+    /// The source's next batch, without the trades that it [`skips`](Self::skips). It loses its position too if that lies among
+    /// them.
+    pub fn rest_of(&mut self, mut batch: TradeBatch) -> Result<TradeBatch, Mismatch> {
+        if self.finish().is_ok() {
+            return Ok(batch);
+        }
+        let (mut rest, note) = (TradeBatch::default(), std::mem::take(&mut batch.note));
+        for (kind, trade) in batch.into_rows(0).trades().flatten() {
+            if !self.skips_as(kind, &trade)? {
+                rest.push_as(kind, &trade);
+            }
+        }
+        rest.note = note;
+        rest.note.position.take_if(|_| self.finish().is_err());
+        Ok(rest)
     }
 
     /// How many there are.
@@ -192,7 +232,7 @@ impl Published {
 
 impl From<Summary> for Published {
     fn from(stream: Summary) -> Self {
-        Self::new(stream, None)
+        Self::new(stream, None, None)
     }
 }
 

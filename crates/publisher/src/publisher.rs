@@ -2,11 +2,14 @@
 
 use std::sync::{Arc, OnceLock};
 
-use tokio::sync::{Semaphore, mpsc};
+use bytes::Bytes;
+use tokio::sync::{Semaphore, mpsc, watch};
 
-use crate::driver::{Driver, Slot};
-use crate::protocol::{Ack, MAX_BATCH_BYTES, MAX_STREAM_NAME_BYTES, Mode, Open, Rows, WINDOW_BATCHES};
-use crate::{AmendAck, AmendError, Amendment, PublishError, Published, PublisherFile, TradeBatch};
+use crate::driver::{Driver, Queued, Slot};
+use crate::protocol::{Ack, MAX_BATCH_BYTES, MAX_STREAM_NAME_BYTES, Mode, Open, WINDOW_BATCHES};
+use crate::{
+    AmendAck, AmendError, Amendment, LastPosition, Note, PublishError, Published, PublisherFile, TradeBatch,
+};
 
 /// Where a stream starts.
 #[derive(Clone, Copy, Debug)]
@@ -38,13 +41,19 @@ impl Outcome {
 pub struct Publisher {
     file: PublisherFile,
     published: Published,
+    /// What a source that has sought its position must give again, once it has.
+    repeated: Option<Published>,
+    last_position: LastPosition,
     next_row: u64,
+    /// The batches that were queued, and those of them that are acknowledged.
+    sent: u64,
+    acknowledged: watch::Receiver<u64>,
     window: Arc<Semaphore>,
-    batches: mpsc::UnboundedSender<(Rows, Slot)>,
+    batches: mpsc::UnboundedSender<Queued>,
     outcome: Outcome,
 }
 
-/// The acknowledgements of one stream, one for each batch, in order.
+/// The acknowledgements of one stream, one for each batch that has trades, in order.
 pub struct Acks {
     acks: mpsc::UnboundedReceiver<(Ack, Option<Slot>)>,
     outcome: Outcome,
@@ -79,7 +88,11 @@ impl Publisher {
         let publisher = Self {
             file: file.clone(),
             published,
+            repeated: None,
+            last_position: LastPosition::default(),
             next_row,
+            sent: 0,
+            acknowledged: driver.acknowledged.subscribe(),
             window: window.clone(),
             batches,
             outcome: outcome.clone(),
@@ -102,22 +115,54 @@ impl Publisher {
         self.next_row
     }
 
-    /// Queues a batch and returns its first row. An empty batch is ignored.
+    /// For a source that can seek: the last [position](TradeBatch::set_position) that the stream had when it was opened.
+    ///
+    /// Call it before the first [`send`](Self::send). Then send all that follows the position, or the whole source if there is
+    /// none. Trades that had been published after it are compared and left out.
+    pub fn position(&mut self) -> Option<Bytes> {
+        let mut repeated = self.published();
+        let position = repeated.seek();
+        if self.sent == 0 && self.repeated.is_none() {
+            (self.repeated, self.last_position) = (Some(repeated), LastPosition::at(position.clone()));
+        }
+        position
+    }
+
+    /// Queues a batch and returns its first row. A batch that has no trades and says nothing else is ignored.
     ///
     /// Waits while [`WINDOW_BATCHES`] batches have not been taken from [`Acks`], so read those meanwhile.
     /// If cancelled, the batch is not sent.
-    pub async fn send(&mut self, batch: TradeBatch) -> Result<u64, PublishError> {
-        let rows = batch.into_rows(self.next_row);
-        if rows.trades.len() > MAX_BATCH_BYTES {
+    pub async fn send(&mut self, mut batch: TradeBatch) -> Result<u64, PublishError> {
+        if batch.is_blank() {
+            return Ok(self.next_row);
+        }
+        let slot = self.window.clone().acquire_owned().await.map_err(|_| self.failure())?;
+        if batch.bytes() > MAX_BATCH_BYTES {
             return Err(PublishError::Invalid("a batch is too large: send it once `is_full` says so".into()));
         }
-        let (first_row, count) = (rows.first_row, rows.count);
-        if count > 0 {
-            let slot = self.window.clone().acquire_owned().await.map_err(|_| self.failure())?;
-            self.batches.send((rows, slot)).map_err(|_| self.failure())?;
-            self.next_row += u64::from(count);
+        let position = batch.note.position.as_deref();
+        self.last_position.pass(!batch.is_empty(), position).map_err(PublishError::Invalid)?;
+        if let Some(repeated) = &mut self.repeated {
+            batch = repeated.rest_of(batch).map_err(|mismatch| {
+                PublishError::Invalid(format!("{mismatch}; send all that follows the stream's position"))
+            })?;
+        }
+        let first_row = self.next_row;
+        if !batch.is_blank() {
+            let note = Note { number: self.sent + 1, ..std::mem::take(&mut batch.note) };
+            let rows = batch.into_rows(first_row);
+            let next_row = first_row + u64::from(rows.count);
+            self.batches.send(Queued { rows, note, slot }).map_err(|_| self.failure())?;
+            (self.next_row, self.sent) = (next_row, self.sent + 1);
         }
         Ok(first_row)
+    }
+
+    /// Waits until the batches sent so far are acknowledged. That includes those with no trades, of which [`Acks`] tells nothing.
+    /// The future does not borrow the publisher.
+    pub fn flush(&self) -> impl Future<Output = Result<(), PublishError>> + use<> {
+        let (sent, mut acknowledged, outcome) = (self.sent, self.acknowledged.clone(), self.outcome.clone());
+        async move { acknowledged.wait_for(|count| *count >= sent).await.map(drop).or_else(|_| outcome.get()) }
     }
 
     /// Calls [`amend`](crate::amend()) with this publisher's file. The future does not borrow the publisher, which can go on

@@ -16,7 +16,7 @@ use tickproof_publisher::protocol::{
     Batch, Evidence, Greeting, KEEPALIVE, MAX_BATCH_BYTES, MAX_STREAM_NAME_BYTES, Mode, Open, Proposal,
     Refusal, Reply, Source, Summary, Update,
 };
-use tickproof_publisher::{Beginning, TradeBatch};
+use tickproof_publisher::{Beginning, MAX_POSITION_BYTES, Note, Position, TradeBatch};
 use tokio::time::{sleep, timeout};
 
 use self::first_rows::SEARCHING;
@@ -89,10 +89,12 @@ async fn converse(shared: &Shared, publisher: u64, link: &mut Link) -> Result<In
         if members != OtherNodes::default() {
             members.tell(&mut link.outgoing, LEADS).await?;
         }
-        let (Summary { rows, fingerprint, trail }, last_seen_seq) =
+        let (Summary { rows, fingerprint, trail }, last_seen_seq, position) =
             open_stream(shared, publisher, &open, link).await?;
         let (next_row, evidence) = (rows + 1, Evidence { trail, last_seen_seq });
-        link.outgoing.send(&Reply::Opened { next_row, fingerprint, evidence }).await?;
+        let mut opened = Update::from(Reply::Opened { next_row, fingerprint, evidence });
+        opened.extensions.position = position;
+        link.outgoing.send(&opened).await?;
         drop(unanswered);
         let reading =
             Mutex::new(Reading { next_row, arrived: None, is_searching: false, busy_until: Instant::now() });
@@ -180,14 +182,14 @@ async fn answer_survey(
     Err(End::Dropped)
 }
 
-/// Returns the stream's rows, and the sequence number of the last whose acknowledgement the publisher has. Going through
-/// the log makes the answer current.
+/// Returns the stream's rows, the sequence number of the last whose acknowledgement the publisher has, and the position. Going
+/// through the log makes the answer current.
 async fn open_stream(
     shared: &Shared,
     publisher: u64,
     open: &Open,
     link: &mut Link,
-) -> Result<(Summary, Option<u64>), End> {
+) -> Result<(Summary, Option<u64>, Option<Position>), End> {
     let writer = || shared.ledger.lock().streams.writer_of(publisher, &open.stream);
     // Noted before the publisher shows that it is alive, so it replaces no writer that came after its death.
     let replaces = writer();
@@ -214,7 +216,7 @@ async fn open_stream(
     if let Outcome::Refused(reason) = outcome.map_err(|_| End::Dropped)? {
         return Err(if writer() == replaces { End::Refused(reason) } else { End::Dropped });
     }
-    let (summary, last_seen_seq, epochs, last_epoch) = {
+    let (summary, last_seen_seq, position, epochs, last_epoch) = {
         let ledger = shared.ledger.lock();
         let stream = ledger.streams.get(publisher, open.writer).map_err(End::Refused)?;
         stream.admits(open.mode)?;
@@ -230,19 +232,21 @@ async fn open_stream(
         }
         // A snapshot of an earlier version may lack even a stream's last acknowledgement.
         let last_epoch = stream.acks.back().map_or(ledger.open.epoch.0, |ack| ack.epoch);
+        let place = ledger.streams.place(open.writer).cloned().unwrap_or_default();
         (
             ledger.streams.summary(open.writer),
             stream.seq_of(open.first_unseen_row.saturating_sub(1)),
+            place.position,
             Vec::from_iter(stream.acks.iter().map(|ack| ack.epoch)),
-            last_epoch,
+            last_epoch.max(place.changed.0),
         )
     };
     // A new writer takes the stream's rows as acknowledged, so they must be signed and safe first.
-    if open.mode == Mode::Resume && summary.rows > 0 {
+    if open.mode == Mode::Resume && (summary.rows > 0 || position.is_some()) {
         keep_told(&mut link.outgoing, SLOW, shared.outlet.until_announced(Epoch(last_epoch))).await?;
         until_safe(shared, &mut link.outgoing, [epochs, vec![last_epoch]].concat()).await?;
     }
-    Ok((summary, last_seen_seq))
+    Ok((summary, last_seen_seq, position))
 }
 
 /// The first row of a batch that failed its check, and what was wrong.
@@ -303,16 +307,19 @@ impl Session<'_> {
         let Self { shared, door, publisher, writer, invalid, reading } = *self;
         let mut pacer = Pacer::new(shared, publisher);
         loop {
-            let Batch { rows, .. } = incoming.receive().await?;
+            let Batch { rows, extensions } = incoming.receive().await?;
+            let (note, is_first) =
+                (extensions.note.unwrap_or_default(), rows.first_row == 1 && rows.count > 0);
             let (arrived, first_row) = (Instant::now(), rows.first_row);
             let next_row = first_row.saturating_add(rows.count.into());
             reading.lock().arrived = Some(arrived);
-            let mut checked = if rows.trades.len() > MAX_BATCH_BYTES {
-                Err("a batch is too large".into())
-            } else {
-                rows.check().and_then(|irregular| kinds::admit(shared, &rows, irregular))
-            };
-            if first_row == 1 && checked.is_ok() && are_new != Some(true) {
+            let mut checked =
+                if rows.trades.len() > MAX_BATCH_BYTES || note.position_bytes() > MAX_POSITION_BYTES {
+                    Err("a batch is too large".into())
+                } else {
+                    rows.check().and_then(|irregular| kinds::admit(shared, &rows, irregular))
+                };
+            if is_first && checked.is_ok() && are_new != Some(true) {
                 let checking =
                     first_rows::check_unrecorded(shared, publisher, stream, &rows, are_new.is_some());
                 reading.lock().is_searching = true;
@@ -323,7 +330,7 @@ impl Session<'_> {
                 pacer.admit(&rows).await;
                 let room = door.rows.reserve().await.map_err(|_| End::Dropped)?;
                 // Nothing waits from here on, so of two streams that start together the second is compared with the first.
-                if first_row == 1 {
+                if is_first {
                     let (first, ledger) = (Beginning::of(&rows), shared.ledger.lock());
                     checked = ledger
                         .streams
@@ -331,7 +338,7 @@ impl Session<'_> {
                         .and(checked);
                 }
                 if let Ok(lanes) = checked {
-                    room.send((writer, lanes, rows));
+                    room.send((writer, lanes, rows, note));
                 }
             }
             if let Err(reason) = checked {
@@ -350,6 +357,8 @@ impl Session<'_> {
         mut row: u64,
         mut told: OtherNodes,
     ) -> Result<Infallible, End> {
+        // Later notes keep coming, so one is held on to until it is safe.
+        let mut note = None::<(u64, Epoch)>;
         loop {
             let members = OtherNodes::of(self.shared);
             if members != told {
@@ -358,7 +367,7 @@ impl Session<'_> {
             }
             let (safe, end) = (&self.shared.custody, self.shared.outlet.announced());
             let changed = safe.changed();
-            let (acks, is_held) = {
+            let (acks, safe_note, is_held) = {
                 let ledger = self.shared.ledger.lock();
                 let stream = ledger.streams.get(self.publisher, self.writer).map_err(End::Refused)?;
                 let invalid = self.invalid.lock().clone();
@@ -372,19 +381,28 @@ impl Session<'_> {
                 }
                 if ledger.streams.is_fading(stream) {
                     // No stream expects row 0, so this adds nothing, and only counts as a use.
-                    self.door.rows.try_send((self.writer, 0, TradeBatch::default().into_rows(0))).ok();
+                    self.door
+                        .rows
+                        .try_send((self.writer, 0, TradeBatch::default().into_rows(0), Note::default()))
+                        .ok();
                 }
                 let unsent = stream.acks.range(stream.acks.partition_point(|ack| ack.end_row() <= row)..);
                 let acks =
                     Vec::from_iter(unsent.clone().take_while(|ack| safe.is_safe(Epoch(ack.epoch))).copied());
                 let is_held = unsent.map(|ack| ack.epoch).nth(acks.len()).is_some_and(|epoch| epoch < end.0);
-                (acks, is_held)
+                let is_safe = |(_, epoch): &(u64, Epoch)| safe.is_safe(*epoch);
+                let last = ledger.streams.last_note(self.writer);
+                let safe_note = last.filter(is_safe).or(note.filter(is_safe)).map(|(number, _)| number);
+                note = note.filter(|_| safe_note.is_none()).or(last);
+                (acks, safe_note, is_held || note.is_some_and(|it| it.1 < end && !is_safe(&it)))
             };
             row = acks.last().map_or(row, |ack| ack.end_row());
             let awaited = self.reading.lock().waits_for_line().zip(self.shared.consensus.trial());
             let searching = self.reading.lock().is_searching.then(|| SEARCHING.into());
             let held = is_held.then(|| custody::reason(self.shared)).or(searching);
-            outgoing.send(&Update { awaited, held, ..Reply::Acks(acks).into() }).await?;
+            let mut update = Update { awaited, held, ..Reply::Acks(acks).into() };
+            update.extensions.safe_note = safe_note;
+            outgoing.send(&update).await?;
             timeout(KEEPALIVE, changed).await.ok();
         }
     }

@@ -2,6 +2,7 @@
 
 mod beginnings;
 mod pending;
+mod places;
 mod repeats;
 mod revoked;
 mod streams;
@@ -13,8 +14,8 @@ use std::collections::BTreeSet;
 use serde::{Deserialize, Serialize};
 use tickproof_core::{Amendment, Delegation, Epoch, Feed, MAX_EDGE_AMENDMENTS, MAX_EPOCH_SYMBOLS, Nonce};
 use tickproof_forest::{MAX_NONCE_ROOTS, MAX_TREE_BYTES};
-use tickproof_publisher::Ack;
 use tickproof_publisher::protocol::Rows;
+use tickproof_publisher::{Ack, Note};
 
 pub(crate) use self::beginnings::to_log;
 pub(crate) use self::pending::Pending;
@@ -136,6 +137,7 @@ impl Ledger {
             amending,
             (repeats, twins),
             &self.witnesses,
+            (&self.streams.places, &self.streams.last_notes),
         ))
     }
 
@@ -161,26 +163,43 @@ impl Ledger {
             ((ledger.streams.repeats, ledger.streams.twins), added) = postcard::take_from_bytes(added)?;
         }
         if !added.is_empty() {
-            ledger.witnesses = postcard::from_bytes(added)?;
+            (ledger.witnesses, added) = postcard::take_from_bytes(added)?;
+        }
+        if !added.is_empty() {
+            (ledger.streams.places, ledger.streams.last_notes) = postcard::from_bytes(added)?;
         }
         Ok(ledger)
     }
 
-    /// Gives a batch the next sequence numbers and returns its time, unless its stream does not take it or it
-    /// would pass a `limit` on symbols.
-    pub(crate) fn add(&mut self, feed: &Feed, batch: &Stamped, limit: Option<String>) -> Option<u64> {
+    /// Gives a batch the next sequence numbers and returns its time, unless it has no rows, its stream does not
+    /// take it, or it would pass a `limit` on symbols.
+    pub(crate) fn add(
+        &mut self,
+        feed: &Feed,
+        batch: &Stamped,
+        note: &Note,
+        limit: Option<String>,
+    ) -> Option<u64> {
         let Stamped { time_ns, writer, rows } = batch;
         // Even an ignored batch counts, as it did for the leader that made room for it.
         let admitted = self.open.admit_rows(rows);
-        let stream = self.streams.expecting(*writer, rows.first_row)?;
+        let is_new = rows.count > 0 || self.streams.is_new_note(*writer, note);
+        let stream = self.streams.expecting(*writer, rows.first_row).filter(|_| is_new)?;
         let (epoch, first_row, count) = (self.open.epoch, rows.first_row, u64::from(rows.count));
         if let Some(limit) = if admitted { limit } else { Some("an epoch's size".into()) } {
             stream.refusal = Some(format!("the batch at row {first_row} would take the feed past {limit}"));
             return None;
         }
         let time_ns = (*time_ns).max(self.last_time_ns).clamp(feed.start_ns(epoch), feed.end_ns(epoch) - 1);
-        stream.record(Ack { first_row, count, first_seq: self.trades + 1, time_ns, epoch: epoch.0 });
-        self.streams.took(*writer, rows, time_ns);
+        self.streams.take_note(*writer, rows, note, epoch);
+        if count == 0 {
+            return None;
+        }
+        self.streams.took(
+            *writer,
+            rows,
+            Ack { first_row, count, first_seq: self.trades + 1, time_ns, epoch: epoch.0 },
+        );
         self.trades += count;
         self.last_time_ns = time_ns;
         Some(time_ns)
@@ -288,8 +307,9 @@ mod tests {
             reference: "",
         });
         let rows = batch.into_rows(1);
-        let mut add =
-            |writer, limit| ledger.add(&feed, &Stamped { time_ns: 5, writer, rows: rows.clone() }, limit);
+        let mut add = |writer, limit| {
+            ledger.add(&feed, &Stamped { time_ns: 5, writer, rows: rows.clone() }, &Note::default(), limit)
+        };
         assert_eq!([add(1, Some("a limit".into())), add(1, None), add(2, None)], [None, None, Some(5)]);
         assert!(ledger.streams.get(1, 1).unwrap().refusal.as_ref().unwrap().ends_with("past a limit"));
         assert_eq!(ledger.trades, 1);
@@ -301,7 +321,11 @@ mod tests {
         ledger.streams.add_publisher("desk".into(), 1).unwrap();
         let open = Open { stream: "day".into(), writer: 7, mode: Mode::New, first_unseen_row: 1 };
         ledger.streams.open(1, open, None).unwrap();
-        ledger.streams.took(7, &TradeBatch::default().into_rows(1), 5);
+        ledger.streams.took(
+            7,
+            &TradeBatch::default().into_rows(1),
+            Ack { first_row: 1, count: 0, first_seq: 1, time_ns: 5, epoch: 0 },
+        );
         ledger.streams.revoke_publisher("desk").unwrap();
         assert!(ledger.streams.last_trades_ns().is_empty());
         let mut ledger = Ledger::decode(&ledger.encode().unwrap()).unwrap();

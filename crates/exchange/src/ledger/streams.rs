@@ -4,12 +4,14 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, BinaryHeap, VecDeque};
 
 use serde::{Deserialize, Serialize};
+use tickproof_core::Epoch;
 use tickproof_publisher::protocol::{
     Ack, KEPT_ACKS, Listed, MAX_STREAM_NAME_BYTES, Mode, Open, Refusal, Rows, Source, Summary, Survey,
 };
 use tickproof_publisher::{Beginning, FileName, Fingerprint, Trail, is_unnamed};
 
 use super::beginnings::{Beginnings, UNNAMED, from_log};
+use super::places::Place;
 use super::repeats::Repeats;
 use super::revoked::Revoked;
 use super::twins::Twins;
@@ -92,6 +94,12 @@ pub(crate) struct Streams {
     /// By publisher, for the names in [`Hints::forgotten`].
     #[serde(skip)]
     pub(super) twins: BTreeMap<u64, Twins>,
+    /// By writer.
+    #[serde(skip)]
+    pub(super) places: BTreeMap<u64, Place>,
+    /// See [`Self::last_note`].
+    #[serde(skip)]
+    pub(super) last_notes: BTreeMap<u64, (u64, Epoch)>,
 }
 
 /// What the leader tells publishers. It decides nothing when the log is applied, since a node that started
@@ -171,6 +179,8 @@ impl Streams {
         self.by_writer.retain(|_, stream| stream.publisher != id);
         self.hints.fingerprints.retain(|writer, _| self.by_writer.contains_key(writer));
         self.records.trails.retain(|writer, _| self.by_writer.contains_key(writer));
+        self.places.retain(|writer, _| self.by_writer.contains_key(writer));
+        self.last_notes.retain(|writer, _| self.by_writer.contains_key(writer));
         let last_trade_ns = self.records.last_trades_ns.remove(&id);
         self.records.last_trades_ns.extend(last_trade_ns.map(|time_ns| (name_key(name), time_ns)));
         self.hints.restored.remove(&id);
@@ -337,6 +347,8 @@ impl Streams {
         self.numbers().into_values().for_each(|id| self.keep_names(id));
         self.by_writer.clear();
         self.records.trails.clear();
+        self.places.clear();
+        self.last_notes.clear();
         self.accounts.values_mut().for_each(|account| account.forgot_a_stream = true);
         self.records.revoked.values_mut().for_each(Revoked::forget);
         self.hints = Hints { restored: self.accounts.keys().copied().collect(), ..Hints::default() };
@@ -408,6 +420,9 @@ impl Streams {
         }
         let fingerprint = replaces.and_then(|writer| self.hints.fingerprints.remove(&writer));
         let trail = replaces.and_then(|writer| self.records.trails.remove(&writer));
+        let place = replaces.and_then(|writer| self.places.remove(&writer));
+        self.places.extend(place.filter(|_| open.mode == Mode::Resume).map(|place| (open.writer, place)));
+        replaces.map(|writer| self.last_notes.remove(&writer));
         let (next_row, acks) = match (open.mode, replaces.and_then(|writer| self.by_writer.remove(&writer))) {
             (Mode::Resume, Some(earlier)) => (earlier.next_row, earlier.acks),
             (Mode::Resume, None) if forgot_a_stream => return Err(self.why_forgotten(publisher)),
@@ -434,6 +449,8 @@ impl Streams {
         let (oldest, name) = (**oldest, stream.name.clone());
         self.by_writer.remove(&oldest);
         self.hints.fingerprints.remove(&oldest);
+        self.places.remove(&oldest);
+        self.last_notes.remove(&oldest);
         let trail = self.records.trails.remove(&oldest);
         self.keep_trail(publisher, &name, trail.as_ref());
         let account = self.accounts.get_mut(&publisher).expect("only a publisher opens streams");
@@ -446,11 +463,12 @@ impl Streams {
         }
     }
 
-    /// Notes the rows that the writer's stream has just taken.
-    pub(super) fn took(&mut self, writer: u64, rows: &Rows, time_ns: u64) {
+    /// Notes the rows that the writer's stream takes.
+    pub(super) fn took(&mut self, writer: u64, rows: &Rows, ack: Ack) {
+        self.by_writer.entry(writer).and_modify(|stream| stream.record(ack));
         self.hints.fingerprints.entry(writer).and_modify(|fingerprint| fingerprint.add(&rows.trades));
         self.records.trails.entry(writer).and_modify(|trail| trail.add(rows));
-        self.records.last_trades_ns.insert(self.by_writer[&writer].publisher, time_ns);
+        self.records.last_trades_ns.insert(self.by_writer[&writer].publisher, ack.time_ns);
     }
 
     /// The stream whose next rows these are. Any other batch is a repeat, follows a lost one, or comes
@@ -664,7 +682,7 @@ mod tests {
         let rows = batch.into_rows(1);
         for (name, is_known) in [("pipe-00000000000000aa", true), ("monday", false)] {
             let mut streams = with_rows_in(name);
-            streams.took(5000, &rows, 0);
+            streams.took(5000, &rows, Ack { first_row: 1, count: 1, first_seq: 1, time_ns: 0, epoch: 0 });
             streams.revoke_publisher("desk").unwrap();
             // That release marked no beginning as an unnamed stream's.
             streams.beginnings.clear();
@@ -722,7 +740,7 @@ mod tests {
             let mut streams = with_rows_in("monday");
             let source = Source { beginnings: [text, Beginning::default()], stream: Some("monday".into()) };
             streams.open(1, to_log(&source, 6000), None).unwrap_err();
-            streams.took(5000, &rows, 0);
+            streams.took(5000, &rows, Ack { first_row: 1, count: 1, first_seq: 1, time_ns: 0, epoch: 0 });
             let trades = streams.summary(5000).trail.unwrap().beginning();
             pair.iter().for_each(|event| event(&mut streams));
             let is_known = |beginning| {
