@@ -1,4 +1,4 @@
-//! A node's build or memory gives other heads. The witness fails any epoch that is signed two ways.
+//! A node's build or memory gives other heads. The judge fails any epoch that is signed two ways.
 
 use std::time::{Duration, Instant};
 
@@ -89,7 +89,7 @@ fn restart_on_another_build_just_after_signing(all_lose_power: bool) {
     let signing = cluster.signing[&leader].clone();
     let held = signing.write();
     stream.send(5);
-    eventually("the followers sign", || (cluster.witness.lock().trades.len() == 5).then_some(()));
+    eventually("the followers sign", || (cluster.judge.lock().trades.len() == 5).then_some(()));
     cluster.join_only(&[]);
     // The other two are to lead, unless the leader's unsynced entries are lost and only `c` can.
     let until = Instant::now() + PATIENCE / 4;

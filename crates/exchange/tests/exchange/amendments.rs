@@ -1,4 +1,4 @@
-//! Busts and corrections, under the faults that an acknowledged trade survives. The witness checks every record that is signed.
+//! Busts and corrections, under the faults that an acknowledged trade survives. The judge checks every record that is signed.
 
 use std::thread;
 
@@ -9,9 +9,9 @@ use tickproof_publisher::{AmendAck, AmendError, Amendment, PublisherFile, Start,
 use tokio::task::JoinHandle;
 
 use crate::cluster::{Cluster, eventually};
+use crate::judge::Judge;
 use crate::machine::names;
 use crate::scene::{ALL, Scene};
-use crate::witness::Witness;
 
 /// The first stream's trades have their numbers for prices. A new price of 0 stands for a bust. [`timed`] adds the time.
 fn change(seq: u64, was: i64, now: i64) -> Amendment {
@@ -24,9 +24,8 @@ pub fn bust(seq: u64) -> Amendment {
     change(seq, seq as i64, 0)
 }
 
-fn timed(witness: &Mutex<Witness>, rows: &[Amendment]) -> Vec<Amendment> {
-    let time_ns =
-        |row: &Amendment| witness.lock().trades.get(&row.seq.0).map_or(0, |(_, trade)| trade.time_ns);
+fn timed(judge: &Mutex<Judge>, rows: &[Amendment]) -> Vec<Amendment> {
+    let time_ns = |row: &Amendment| judge.lock().trades.get(&row.seq.0).map_or(0, |(_, trade)| trade.time_ns);
     rows.iter().map(|row| Amendment { was_time_ns: time_ns(row), ..row.clone() }).collect()
 }
 
@@ -41,9 +40,9 @@ impl Cluster {
 
     /// Checks that the rows are signed already when they are acknowledged.
     fn start_amending(&self, file: &PublisherFile, rows: &[Amendment]) -> Running {
-        let (file, rows, witness) = (file.clone(), timed(&self.witness, rows), self.witness.clone());
+        let (file, rows, judge) = (file.clone(), timed(&self.judge, rows), self.judge.clone());
         self.runtime.spawn(async move {
-            amend(&file, &rows).await.inspect(|acks| witness.lock().amendments_acknowledged(&rows, acks))
+            amend(&file, &rows).await.inspect(|acks| judge.lock().amendments_acknowledged(&rows, acks))
         })
     }
 
@@ -65,7 +64,7 @@ impl Cluster {
     fn finish_amended(self, trades: u64, amendments: usize) {
         self.recovered();
         self.wait_for_compaction();
-        assert_eq!(self.witness.lock().amendments.values().flatten().count(), amendments);
+        assert_eq!(self.judge.lock().amendments.values().flatten().count(), amendments);
         self.finish(trades);
     }
 }
@@ -93,7 +92,7 @@ fn rows_are_applied_all_or_none_and_a_repeat_changes_nothing() {
          row 7: the feed has no trade 0\nno row was applied"
     );
     assert_eq!(
-        cluster.runtime.block_on(check_amendments(&file, &timed(&cluster.witness, &[bust(5)]))).unwrap(),
+        cluster.runtime.block_on(check_amendments(&file, &timed(&cluster.judge, &[bust(5)]))).unwrap(),
         0
     );
 
@@ -102,7 +101,7 @@ fn rows_are_applied_all_or_none_and_a_repeat_changes_nothing() {
     assert_eq!(flags, [(false, true), (false, false), (false, false), (true, false)]);
     let stream = cluster.open(&file, "own", Start::New);
     assert_eq!(
-        cluster.runtime.block_on(stream.publisher.amend(&timed(&cluster.witness, &rows))).unwrap(),
+        cluster.runtime.block_on(stream.publisher.amend(&timed(&cluster.judge, &rows))).unwrap(),
         repeated(&acks)
     );
     assert_eq!(cluster.amend(&file, &[]), Ok(Vec::new()));
@@ -142,7 +141,7 @@ fn of_rival_requests_one_wins_and_more_than_a_page_holds_takes_several() {
     let outcomes = running.map(|running| cluster.outcome(running));
     let won = outcomes.each_ref().map(Result::is_ok);
     assert!(won == [true, false, true, false] || won == [false, true, false, true], "{won:?}");
-    assert_eq!(cluster.witness.lock().amendments.len(), 2);
+    assert_eq!(cluster.judge.lock().amendments.len(), 2);
     cluster.finish_amended(count, count as usize);
 }
 
@@ -178,14 +177,14 @@ fn an_amendment_that_a_dead_leader_had_committed_is_signed_and_acknowledged_once
 #[ignore = "long"]
 fn chains_of_corrections_from_several_publishers_outlast_every_way_of_losing_a_leader() {
     let (mut cluster, file) = with_trades(3, 4);
-    let (stop, runtime, witness) =
-        (&std::sync::OnceLock::new(), cluster.runtime.clone(), cluster.witness.clone());
+    let (stop, runtime, judge) =
+        (&std::sync::OnceLock::new(), cluster.runtime.clone(), cluster.judge.clone());
     let chain = |seq: u64| {
         let mut price = seq as i64;
         while stop.get().is_none() {
             let rows = [change(seq, price, price + 10), change(seq, price + 10, price + 20)];
-            let acks = runtime.block_on(amend(&file, &timed(&witness, &rows))).unwrap();
-            witness.lock().amendments_acknowledged(&rows, &acks);
+            let acks = runtime.block_on(amend(&file, &timed(&judge, &rows))).unwrap();
+            judge.lock().amendments_acknowledged(&rows, &acks);
             price += 20;
             thread::sleep(std::time::Duration::from_millis(150 * seq));
         }
@@ -237,12 +236,14 @@ fn a_restore_keeps_the_amendments_of_the_backup_and_those_that_only_a_relay_held
 #[test]
 #[ignore = "long"]
 fn an_amendment_that_needs_a_file_which_no_member_has_is_refused() {
-    let (mut cluster, file) = with_trades(3, 5);
+    let mut cluster = Cluster::with_witnesses(3, 0);
+    cluster.stream("first").publish(5);
+    let file = cluster.amender("control");
     cluster.wait_for_compaction();
     cluster.kill(&ALL);
     ALL.into_iter().for_each(|id| cluster.restart(id));
     cluster.wait_until_all_serve();
-    let page = cluster.witness.lock().trades[&1].0 / PAGE_EPOCHS;
+    let page = cluster.judge.lock().trades[&1].0 / PAGE_EPOCHS;
     cluster.damage(&ALL, FileId { kind: Kind::Trades, page });
     let refusal = cluster.amend(&file, &[bust(1)]).unwrap_err();
     assert!(refusal.contains("is missing at every member"), "{refusal}");
@@ -257,7 +258,7 @@ fn a_leader_mends_the_files_that_an_amendment_needs() {
     cluster.kill(&ALL);
     ALL.into_iter().for_each(|id| cluster.restart(id));
     cluster.wait_until_all_serve();
-    let ([leader, _, _], traded) = (cluster.roles(), cluster.witness.lock().trades[&1].0);
+    let ([leader, _, _], traded) = (cluster.roles(), cluster.judge.lock().trades[&1].0);
     cluster.damage(&[leader], FileId { kind: Kind::Trades, page: traded / PAGE_EPOCHS });
     cluster.damage(&[leader], FileId { kind: Kind::Page, page: acks[0].epoch / PAGE_EPOCHS });
     assert_eq!(cluster.amend(&file, &[bust(1), bust(4)]).unwrap()[..1], repeated(&acks));
@@ -277,7 +278,7 @@ fn an_expired_trade_is_refused_and_its_earlier_amendment_is_still_a_repeat() {
     std::fs::write(&path, format!("retention_s = 2\n{}", std::fs::read_to_string(&path).unwrap())).unwrap();
     cluster.restart(0);
     let refusal = eventually("the trade expires", || {
-        cluster.runtime.block_on(check_amendments(&file, &timed(&cluster.witness, &[bust(2)]))).err()
+        cluster.runtime.block_on(check_amendments(&file, &timed(&cluster.judge, &[bust(2)]))).err()
     });
     assert!(refusal.to_string().contains("row 1: trade 2 is older than the exchange keeps"), "{refusal}");
     cluster.stream("second").publish(3);

@@ -17,7 +17,7 @@ fn back_up(cluster: &Cluster) -> PathBuf {
 fn restore(cluster: &mut Cluster, backup: &Path, without: &[&str]) {
     cluster.kill(&[0]);
     cluster.wipe(0);
-    cluster.witness.lock().may_branch = true;
+    cluster.judge.lock().may_branch = true;
     cluster.runtime.block_on(tickproof_exchange::restore(&cluster.node_file(0), backup)).unwrap();
     cluster.restart(0);
     cluster.recover(without);
@@ -54,7 +54,7 @@ fn a_backup_keeps_the_salvaged_trades() {
 /// The archive never runs, and the member keeps three seconds of trades.
 fn restore_while_the_archive_is_down(is_set_before_backup: bool) {
     let (mut cluster, archive) =
-        (Cluster::init(1, vec![fresh_addresses().address]), fresh_addresses().address);
+        (Cluster::unwitnessed(1, vec![fresh_addresses().address]), fresh_addresses().address);
     // Acknowledgements need some relay that runs.
     let relay = Relay::start(&cluster, 0);
     relay.listen();

@@ -125,7 +125,7 @@ fn a_backup_that_succeeds_has_no_damaged_file() {
 /// with the five trades that were acknowledged just before the backup.
 fn restored_across_a_gap(back_up: impl FnOnce(&Cluster, &Path)) -> (Cluster, Follower, FileId) {
     let address = fresh_addresses().address;
-    let mut cluster = Cluster::init(3, vec![address.clone()]);
+    let mut cluster = Cluster::unwitnessed(3, vec![address.clone()]);
     let relay =
         relay(&cluster, &address, Retention { trades_epochs: PAGE_EPOCHS, pages_epochs: PAGE_EPOCHS });
     let backup = cluster.dir.path().join("backup");
@@ -181,7 +181,7 @@ fn what_lies_before_a_gap_outlives_every_member_and_reaches_a_new_backup() {
 #[test]
 #[ignore = "long"]
 fn a_backup_after_a_false_vouch_leaves_the_lost_trades_where_they_are() {
-    let mut cluster = Cluster::start(3);
+    let mut cluster = Cluster::with_witnesses(3, 0);
     let (operator, backup) = (cluster.operator(), cluster.dir.path().join("backup"));
     let ([a, b, behind], mut stream) = (cluster.roles(), cluster.stream("a"));
     // The histories are to part within the page that the backup has only in its log.

@@ -1,4 +1,4 @@
-//! Clocks that step. The witness fails any epoch that is signed in the future.
+//! Clocks that step. The judge fails any epoch that is signed in the future.
 
 use std::sync::atomic::Ordering;
 use std::time::Duration;

@@ -17,10 +17,11 @@ use tickproof_publisher::{Ack, Acks, PublishError, Publisher, PublisherFile, Sta
 use tokio::runtime::{Builder, Runtime};
 use tokio::time::timeout;
 
+use crate::judge::{Judge, batch};
 use crate::machine::{Disk, Machine, Network, names};
 use crate::platter::Names;
 use crate::recoveries::RunningRecovery;
-use crate::witness::{Witness, batch};
+use crate::witnesses::Witness;
 
 /// How long anything that must happen may take, on however slow a machine.
 pub const PATIENCE: Duration = Duration::from_secs(60);
@@ -49,6 +50,18 @@ pub fn fresh_addresses() -> NodeAddresses {
     NodeAddresses::new(format!("127.{a}.{b}.{c}:{port}"), format!("127.{a}.{b}.{c}:{}", port + 1))
 }
 
+/// The first of its witnesses is the archive.
+pub fn topology(nodes: u64, witnesses: usize) -> Topology {
+    let mut witnesses = (0..witnesses).map(|_| fresh_addresses().address);
+    Topology {
+        epoch_ms: EPOCH_MS,
+        exchange: (0..nodes).map(|_| fresh_addresses()).collect(),
+        archive: witnesses.next(),
+        witnesses: Some(witnesses.collect()),
+        ..Topology::default()
+    }
+}
+
 pub fn copy_folder(from: &Path, to: &Path) {
     fs::create_dir_all(to).unwrap();
     for entry in fs::read_dir(from).unwrap().map(Result::unwrap) {
@@ -70,7 +83,9 @@ pub struct Cluster {
     /// While one is locked for writing, that node's signing thread stands still.
     pub signing: BTreeMap<NodeId, Arc<RwLock<()>>>,
     pub network: Arc<Mutex<Network>>,
-    pub witness: Arc<Mutex<Witness>>,
+    pub judge: Arc<Mutex<Judge>>,
+    /// The first is the archive.
+    pub witnesses: Vec<Witness>,
     pub runtime: Arc<Runtime>,
     pub dir: TempDir,
     /// The operator's `recover`, while it runs.
@@ -78,23 +93,41 @@ pub struct Cluster {
 }
 
 impl Cluster {
+    /// With one witness.
     pub fn start(nodes: u64) -> Self {
-        let mut cluster = Self::init(nodes, Vec::new());
+        Self::with_witnesses(nodes, 1)
+    }
+
+    pub fn with_witnesses(nodes: u64, witnesses: usize) -> Self {
+        let mut cluster = Self::new(&topology(nodes, witnesses));
         (0..nodes).for_each(|id| cluster.restart(id));
         cluster.wait_until_all_serve();
+        cluster.witnesses.iter().for_each(Witness::wait_until_ready);
         cluster
     }
 
-    /// With no node running.
+    /// Only its one witness runs.
     pub fn init(nodes: u64, relays: Vec<String>) -> Self {
-        let exchange = (0..nodes).map(|_| fresh_addresses()).collect();
+        Self::new(&Topology { relays, ..topology(nodes, 1) })
+    }
+
+    /// For the tests of a feed whose listed relays stand in for witnesses. No node runs.
+    pub fn unwitnessed(nodes: u64, relays: Vec<String>) -> Self {
+        Self::new(&Topology { relays, ..topology(nodes, 0) })
+    }
+
+    /// Only its witnesses run.
+    pub fn new(topology: &Topology) -> Self {
         let dir = TempDir::new().unwrap();
-        tickproof_exchange::init(
-            dir.path(),
-            &Topology { epoch_ms: EPOCH_MS, exchange, relays, ..Topology::default() },
-        )
-        .unwrap();
-        Self::of(dir)
+        tickproof_exchange::init(dir.path(), topology).unwrap();
+        Self::of(dir).witnessed(topology)
+    }
+
+    /// Starts the witnesses of the topology that its folder was made from.
+    pub fn witnessed(mut self, topology: &Topology) -> Self {
+        self.witnesses = Witness::all_of(&self, topology);
+        self.witnesses.iter_mut().for_each(Witness::start);
+        self
     }
 
     /// Three nodes, whose answers to each other take `round_trip`.
@@ -109,11 +142,11 @@ impl Cluster {
         cluster
     }
 
-    /// With no node running.
+    /// With no node or witness running.
     pub fn of(dir: TempDir) -> Self {
         let runtime = Arc::new(Builder::new_multi_thread().worker_threads(1).enable_all().build().unwrap());
-        let (running, machines, signing, network, witness, recovery) = Default::default();
-        Self { running, machines, signing, network, witness, runtime, dir, recovery }
+        let (running, machines, signing, network, judge, witnesses, recovery) = Default::default();
+        Self { running, machines, signing, network, judge, witnesses, runtime, dir, recovery }
     }
 
     pub fn node_file(&self, id: NodeId) -> NodeFile {
@@ -194,11 +227,11 @@ impl Cluster {
             .entry(id)
             .or_insert_with(|| Machine::new(&file.addresses.address, self.network.clone()));
         host.switch_on(&["raft", "forest"].map(|name| file.data_dir.join(name)));
-        let (witness, signing) = (self.witness.clone(), self.signing.entry(id).or_default().clone());
+        let (judge, signing) = (self.judge.clone(), self.signing.entry(id).or_default().clone());
         let shown = Default::default();
         let on_view = Box::new(move |view: &_| {
             drop(signing.read());
-            witness.lock().signed(view, &shown);
+            judge.lock().signed(view, &shown);
         });
         let runtime = Builder::new_multi_thread().worker_threads(1).enable_all().build().unwrap();
         let node = runtime.block_on(Node::start(file, Options { vouch, host: host.clone(), on_view }))?;
@@ -337,7 +370,7 @@ impl Cluster {
 
     /// Waits until every running node has signed an epoch that none has signed yet.
     pub fn wait_until_all_serve(&self) {
-        let next = self.witness.lock().heads.last_key_value().map_or(0, |(epoch, _)| epoch + 1);
+        let next = self.judge.lock().heads.last_key_value().map_or(0, |(epoch, _)| epoch + 1);
         for &id in self.running.keys() {
             let working =
                 |status: &NodeStatus| status.serving && status.waiting.is_none() && status.next_epoch > next;
@@ -347,16 +380,16 @@ impl Cluster {
 
     /// Waits for two page ends, after which the log no longer holds what came before.
     pub fn wait_for_compaction(&self) {
-        let target = self.witness.lock().heads.len() + 100;
-        eventually("pages end", || (self.witness.lock().heads.len() > target).then_some(()));
+        let target = self.judge.lock().heads.len() + 100;
+        eventually("pages end", || (self.judge.lock().heads.len() > target).then_some(()));
     }
 
     /// Checks that nothing more is signed, once what was committed has drained.
     pub fn assert_halted(&self) {
         thread::sleep(QUIET);
-        let signed = self.witness.lock().heads.len();
+        let signed = self.judge.lock().heads.len();
         thread::sleep(QUIET);
-        assert_eq!(self.witness.lock().heads.len(), signed, "epochs were signed");
+        assert_eq!(self.judge.lock().heads.len(), signed, "epochs were signed");
     }
 
     /// A new stream. If this name has been used, it gets the first number that makes it new.
@@ -368,10 +401,10 @@ impl Cluster {
 
     /// Has a new stream's trades signed, where no relay can store them.
     pub fn sign_unacknowledged(&self, name: &str, count: u64) -> Stream {
-        let (mut stream, before) = (self.stream(name), self.witness.lock().trades.len() as u64);
+        let (mut stream, before) = (self.stream(name), self.judge.lock().trades.len() as u64);
         stream.send(count);
         eventually("they are signed", || {
-            (self.witness.lock().trades.len() as u64 >= before + count).then_some(())
+            (self.judge.lock().trades.len() as u64 >= before + count).then_some(())
         });
         stream
     }
@@ -386,7 +419,7 @@ impl Cluster {
             name: name.into(),
             publisher,
             acks,
-            witness: self.witness.clone(),
+            judge: self.judge.clone(),
             runtime: self.runtime.clone(),
         })
     }
@@ -395,8 +428,8 @@ impl Cluster {
     pub fn finish(self, trades: u64) {
         self.recovered();
         self.wait_until_all_serve();
-        self.witness.lock().check();
-        assert_eq!(self.witness.lock().trades.len() as u64, trades);
+        self.judge.lock().check();
+        assert_eq!(self.judge.lock().trades.len() as u64, trades);
         for &id in self.running.keys() {
             // A node that takes a snapshot shows its epochs a moment before its trades.
             let counted =
@@ -423,7 +456,7 @@ pub struct Stream {
     name: String,
     pub publisher: Publisher,
     pub acks: Acks,
-    witness: Arc<Mutex<Witness>>,
+    judge: Arc<Mutex<Judge>>,
     runtime: Arc<Runtime>,
 }
 
@@ -437,7 +470,7 @@ impl Stream {
     pub fn next(&mut self, limit: Duration) -> Option<Result<Ack, String>> {
         let next = self.runtime.block_on(async { timeout(limit, self.acks.next()).await }).ok()?;
         let next = next.map(Option::unwrap).map_err(|error| error.to_string());
-        Some(next.inspect(|ack| self.witness.lock().acknowledged(&self.name, ack)))
+        Some(next.inspect(|ack| self.judge.lock().acknowledged(&self.name, ack)))
     }
 
     pub fn ack(&mut self) -> Ack {

@@ -80,7 +80,7 @@ fn a_stale_relay_that_shows_an_unrecorded_head_is_only_one_witness() {
     ALL.into_iter().for_each(|id| copy(&cluster, id));
 
     *cluster.machines[&a].miscomputes_from.lock() = None;
-    cluster.witness.lock().wanted = Some((unrecorded, None));
+    cluster.judge.lock().wanted = Some((unrecorded, None));
     start_all(&mut cluster);
     let view = stop_and_keep_only_the_wanted(&mut cluster, &ALL);
     drop(relays);

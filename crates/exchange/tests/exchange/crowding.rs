@@ -3,7 +3,6 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use tempfile::TempDir;
 use tickproof_core::{Price, Qty, Side, Submission};
 use tickproof_exchange::{NodeAddresses, Topology};
 use tickproof_publisher::link::connect_tcp;
@@ -12,7 +11,7 @@ use tickproof_publisher::tls::{Caller, Identity};
 use tickproof_publisher::{Acks, Publisher, PublisherFile, Start, TradeBatch};
 use tokio::time::timeout;
 
-use crate::cluster::{Cluster, EPOCH_MS, eventually, fresh_addresses};
+use crate::cluster::{Cluster, eventually, fresh_addresses, topology};
 
 #[test]
 #[ignore = "long"]
@@ -79,10 +78,7 @@ fn a_revoked_certificate_holds_next_to_no_connections() {
 #[ignore = "long"]
 fn a_member_gets_history_back_although_it_cannot_reach_the_others_feeds() {
     let walled = |_| NodeAddresses { feed_listen: Some(fresh_addresses().feed), ..fresh_addresses() };
-    let (dir, exchange) = (TempDir::new().unwrap(), (0..3).map(walled).collect());
-    tickproof_exchange::init(dir.path(), &Topology { epoch_ms: EPOCH_MS, exchange, ..Topology::default() })
-        .unwrap();
-    let mut cluster = Cluster::of(dir);
+    let mut cluster = Cluster::new(&Topology { exchange: (0..3).map(walled).collect(), ..topology(3, 0) });
     (0..3).for_each(|id| cluster.restart(id));
     let rows = cluster.stream("a").during(|| (0..2).for_each(|_| cluster.wait_for_compaction()));
     cluster.kill(&[1]);

@@ -211,7 +211,7 @@ fn an_operator_vouches_for_a_disk() {
 #[test]
 #[ignore = "long"]
 fn a_vouch_after_a_damaged_vote_goes_on_above_the_log() {
-    let mut cluster = Cluster::start(1);
+    let mut cluster = Cluster::with_witnesses(1, 0);
     let mut stream = cluster.stream("a");
     for _ in 0..2 {
         cluster.stop(0);
@@ -268,11 +268,11 @@ fn the_position_of_a_clean_stop_serves_one_start_and_covers_an_older_disk() {
     restore(&cluster);
     *cluster.machines[&2].disk.lock() = Disk::Working;
     cluster.restart(1);
-    // It either waits for the trades, or has them from 2, to which it was still sending. The witness judges which.
+    // It either waits for the trades, or has them from 2, to which it was still sending. The judge says which.
     let has_floor = |status: NodeStatus| status.waiting.is_none_or(|why| why.starts_with("catching up"));
     eventually("it has a floor", || has_floor(cluster.status(1)).then_some(()));
     std::thread::sleep(QUIET);
-    cluster.witness.lock().check();
+    cluster.judge.lock().check();
 
     // The position has been used, so after a crash it waits as ever.
     cluster.kill(&[1]);

@@ -39,7 +39,7 @@ fn the_leader_dies_between_commit_and_signature() {
     let signing = cluster.signing[&leader].clone();
     let held = signing.write();
     stream.send(5);
-    eventually("the followers sign the batch", || (cluster.witness.lock().trades.len() == 5).then_some(()));
+    eventually("the followers sign the batch", || (cluster.judge.lock().trades.len() == 5).then_some(()));
     let paused = cluster.pause(leader);
     // `ack` checks that it describes the trades that were signed before.
     assert_eq!(stream.ack().first_seq, 1);

@@ -11,20 +11,12 @@ use tickproof_exchange::{DEFAULT_KEY_LIFE, Host, RealHost, Topology, init, init_
 use tickproof_forest::{Batch, FileId, Kind, PAGE_EPOCHS};
 use tickproof_publisher::{Publisher, PublisherFile, Start};
 
-use crate::cluster::{Cluster, EPOCH_MS, PATIENCE, QUIET, eventually, fresh_addresses};
-
-fn topology(nodes: usize) -> Topology {
-    Topology {
-        epoch_ms: EPOCH_MS,
-        exchange: (0..nodes).map(|_| fresh_addresses()).collect(),
-        ..Topology::default()
-    }
-}
+use crate::cluster::{Cluster, EPOCH_MS, PATIENCE, QUIET, eventually, fresh_addresses, topology};
 
 #[test]
 fn init_keeps_secrets_to_their_owners_and_overwrites_nothing() {
     let dir = TempDir::new().unwrap();
-    let nodes = init(dir.path(), &topology(3)).unwrap();
+    let nodes = init(dir.path(), &topology(3, 1)).unwrap();
     let operator = fs::read_to_string(dir.path().join("operator.toml")).unwrap();
     let root_key = operator.parse::<toml::Table>().unwrap()["root_key"].as_str().unwrap().to_owned();
     for secret in ["operator.toml", "publisher.toml", "exchange-2/node.toml"] {
@@ -35,19 +27,19 @@ fn init_keeps_secrets_to_their_owners_and_overwrites_nothing() {
         );
     }
     assert!(!fs::read_to_string(&nodes[0].config).unwrap().contains(&root_key));
-    assert!(init(dir.path(), &topology(3)).unwrap_err().to_string().contains("exists already"));
+    assert!(init(dir.path(), &topology(3, 1)).unwrap_err().to_string().contains("exists already"));
     assert_eq!(fs::read_to_string(dir.path().join("operator.toml")).unwrap(), operator);
 }
 
 #[test]
 fn a_bad_topology_is_refused_before_anything_is_written() {
     let dir = TempDir::new().unwrap();
-    let twice = topology(1).exchange.into_iter().flat_map(|node| [node.clone(), node]).collect();
+    let twice = topology(1, 1).exchange.into_iter().flat_map(|node| [node.clone(), node]).collect();
     for (topology, part) in [
-        (topology(0), "[[exchange]]"),
-        (Topology { epoch_ms: 0, ..topology(1) }, "epoch_ms"),
-        (Topology { relays: vec!["relay".into()], ..topology(1) }, "not an address"),
-        (Topology { exchange: twice, ..topology(1) }, "twice"),
+        (topology(0, 1), "[[exchange]]"),
+        (Topology { epoch_ms: 0, ..topology(1, 1) }, "epoch_ms"),
+        (Topology { relays: vec!["relay".into()], ..topology(1, 1) }, "not an address"),
+        (Topology { exchange: twice, ..topology(1, 1) }, "twice"),
     ] {
         assert!(init(dir.path(), &topology).unwrap_err().to_string().contains(part), "{part}");
     }
@@ -58,7 +50,7 @@ fn a_bad_topology_is_refused_before_anything_is_written() {
 #[ignore = "long"]
 fn nodes_go_on_from_backdated_history() {
     let dir = TempDir::new().unwrap();
-    let topology = Topology { genesis_ns: Some(RealHost.wall_ns() - 5_000_000_000), ..topology(3) };
+    let topology = Topology { genesis_ns: Some(RealHost.wall_ns() - 5_000_000_000), ..topology(3, 1) };
     let mut views = Vec::new();
     init_with_history(dir.path(), &topology, |feed, forest, signer| {
         for epoch in (0..64).map(Epoch) {
@@ -71,8 +63,8 @@ fn nodes_go_on_from_backdated_history() {
         Ok(())
     })
     .unwrap();
-    let mut cluster = Cluster::of(dir);
-    views.drain(..).for_each(|view| cluster.witness.lock().signed(&view, &Default::default()));
+    let mut cluster = Cluster::of(dir).witnessed(&topology);
+    views.drain(..).for_each(|view| cluster.judge.lock().signed(&view, &Default::default()));
     (0..3).for_each(|id| cluster.restart(id));
     assert_eq!(cluster.stream("a").publish(5).first_seq, 65);
     cluster.finish(69);
@@ -92,8 +84,7 @@ fn the_signing_key_changes_on_all_nodes_at_one_epoch() {
         cluster.restart(b);
         cluster.wait_until_all_serve();
     });
-    let mut serials: Vec<_> =
-        cluster.witness.lock().heads.values().map(|signed| signed.head.serial).collect();
+    let mut serials: Vec<_> = cluster.judge.lock().heads.values().map(|signed| signed.head.serial).collect();
     serials.dedup();
     assert_eq!(serials, [1, 2]);
     cluster.finish(rows);

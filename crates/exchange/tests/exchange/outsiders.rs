@@ -38,7 +38,7 @@ fn replace_and_revive(cluster: &mut Cluster) -> Cluster {
 #[test]
 #[ignore = "long"]
 fn a_running_publisher_gives_a_replaced_member_no_trade() {
-    let mut cluster = Cluster::start(1);
+    let mut cluster = Cluster::with_witnesses(1, 0);
     let mut stream = cluster.stream("a");
     stream.publish(5);
     let revived = replace_and_revive(&mut cluster);
@@ -56,7 +56,7 @@ fn a_running_publisher_gives_a_replaced_member_no_trade() {
 #[ignore = "long"]
 #[should_panic(expected = "the feed does not have them")]
 fn known_issue_nor_does_a_new_publisher_of_a_feed_with_no_relay() {
-    let mut cluster = Cluster::start(1);
+    let mut cluster = Cluster::with_witnesses(1, 0);
     let revived = replace_and_revive(&mut cluster);
     let mut stream = revived.stream("a");
     stream.send(5);
@@ -66,7 +66,7 @@ fn known_issue_nor_does_a_new_publisher_of_a_feed_with_no_relay() {
 #[test]
 #[ignore = "long"]
 fn a_starting_member_does_not_believe_the_one_that_it_replaced() {
-    let mut cluster = Cluster::start(1);
+    let mut cluster = Cluster::with_witnesses(1, 0);
     cluster.stream("a").publish(5);
     let _revived = replace_and_revive(&mut cluster);
     cluster.stop(1);
@@ -79,7 +79,7 @@ fn a_starting_member_does_not_believe_the_one_that_it_replaced() {
 #[test]
 #[ignore = "long"]
 fn the_operator_does_not_believe_a_replaced_member_that_its_file_still_names() {
-    let mut cluster = Cluster::start(1);
+    let mut cluster = Cluster::with_witnesses(1, 0);
     let (path, old) = (cluster.dir.path().join("operator.toml"), cluster.operator().members()[&0].clone());
     let _revived = replace_and_revive(&mut cluster);
     let (file, old) = (fs::read_to_string(&path).unwrap(), toml::to_string(&old).unwrap());

@@ -84,7 +84,7 @@ fn a_retry_after_a_lost_acknowledgement_makes_one_trade() {
     let mut stream = cluster.open(&file, "a", Start::New);
     swallowing.store(true, Ordering::Relaxed);
     stream.send(5);
-    eventually("the batch is signed", || (cluster.witness.lock().trades.len() == 5).then_some(()));
+    eventually("the batch is signed", || (cluster.judge.lock().trades.len() == 5).then_some(()));
     stream.assert_unacknowledged();
     swallowing.store(false, Ordering::Relaxed);
     assert_eq!(stream.ack().first_seq, 1);
@@ -195,9 +195,9 @@ fn many_idle_symbols_make_snapshots_rare_and_a_restart_loses_nothing() {
     *cluster.machines[&0].on_write.lock() = Some(Box::new(move |bytes| {
         saved.fetch_add((bytes.starts_with(b"tpraft") && bytes.len() > 1 << 20).into(), Ordering::Relaxed);
     }));
-    let first_page = count(cluster.witness.lock().heads.len());
+    let first_page = count(cluster.judge.lock().heads.len());
     (0..3).for_each(|_| cluster.wait_for_compaction());
-    let pages = count(cluster.witness.lock().heads.len()) - first_page;
+    let pages = count(cluster.judge.lock().heads.len()) - first_page;
     assert!(snapshots.load(Ordering::Relaxed) <= 2 + pages / 8);
 
     cluster.kill(&[0]);

@@ -67,7 +67,7 @@ fn restored_members_sign_nothing_before_recover_and_then_branch_where_the_relay_
     let mut scene = Scene::start(&[]);
     scene.cluster.stream("after").publish(5);
     scene.lose(&ALL);
-    let end = scene.cluster.witness.lock().heads.len() as u64;
+    let end = scene.cluster.judge.lock().heads.len() as u64;
     scene.restore(&ALL);
     let cluster = scene.cluster;
     cluster.recovery.lock().take();
@@ -81,7 +81,7 @@ fn restored_members_sign_nothing_before_recover_and_then_branch_where_the_relay_
     cluster.recover(&[]);
     let Recovered { serial, first, trades, revoked, .. } = cluster.recovered().unwrap();
     assert_eq!((serial, first, trades, revoked), (1024, Epoch(end), 10, vec!["first".into()]));
-    let heads = cluster.witness.lock().heads.clone();
+    let heads = cluster.judge.lock().heads.clone();
     assert!(heads.iter().all(|(epoch, it)| it.head.serial == if *epoch < end { 1 } else { 1024 }));
 
     // Repeating it changes nothing, whatever it would give up.
@@ -171,14 +171,14 @@ fn stop_recover_at_its_key() -> Scene {
 #[ignore = "long"]
 #[should_panic(expected = "one number names two histories")]
 fn known_issue_a_recovery_that_nothing_records_leaves_its_number_to_the_next() {
-    let mut cluster = Cluster::start(1);
+    let mut cluster = Cluster::with_witnesses(1, 0);
     let [backup, path] = ["backup", "operator.toml"].map(|name| cluster.dir.path().join(name));
     cluster.runtime.block_on(cluster.operator().backup(&backup)).unwrap();
     let earlier = std::fs::read(&path).unwrap();
     let [first, second] = [(); 2].map(|()| {
         cluster.kill(&[0]);
         cluster.wipe(0);
-        cluster.witness.lock().may_branch = true;
+        cluster.judge.lock().may_branch = true;
         std::fs::write(&path, &earlier).unwrap();
         cluster.runtime.block_on(tickproof_exchange::restore(&cluster.node_file(0), &backup)).unwrap();
         cluster.restart(0);
@@ -203,16 +203,16 @@ fn epochs_that_were_closed_and_not_signed_are_signed_only_in_the_new_timeline() 
     scene.cluster.wipe(b);
     scene.lose(&[a]);
     *scene.cluster.machines[&a].miscomputes_from.lock() = None;
-    let end = scene.cluster.witness.lock().heads.len() as u64;
+    let end = scene.cluster.judge.lock().heads.len() as u64;
     scene.restore(&[a, b]);
     let mut cluster = scene.cluster;
     let Recovered { first, revoked, .. } = cluster.recovered().unwrap();
-    assert_eq!((first, cluster.witness.lock().heads[&end].head.serial), (Epoch(end), 1024));
+    assert_eq!((first, cluster.judge.lock().heads[&end].head.serial), (Epoch(end), 1024));
     assert_eq!(revoked, ["first"]);
     assert!(
         stream.next(PATIENCE).unwrap().map_or_else(|why| why.contains("revoked"), |ack| ack.first_seq == 6)
     );
-    let sixth = eventually("the trades are signed", || cluster.witness.lock().trades.get(&6).cloned());
+    let sixth = eventually("the trades are signed", || cluster.judge.lock().trades.get(&6).cloned());
     assert_eq!(&*sixth.1.reference, "unsigned/1");
     cluster.kill(&ALL);
     start_all(&mut cluster);
@@ -246,7 +246,7 @@ fn a_second_restore_of_one_backup_does_not_pass_for_a_branch_of_the_first() {
     scene.lose(&ALL);
     scene.stop_relay();
     let (earlier, heads) =
-        (std::fs::read(scene.backup.join("log")).unwrap(), scene.cluster.witness.lock().heads.clone());
+        (std::fs::read(scene.backup.join("log")).unwrap(), scene.cluster.judge.lock().heads.clone());
     scene.restore(&ALL);
     scene.cluster.recover(&[&scene.relay.listed]);
     let Scene { cluster, backup, .. } = &mut scene;
@@ -292,7 +292,7 @@ fn an_interrupted_recovery_lets_no_old_key_sign_after_a_restart() {
     scene.stop_relay();
     std::fs::remove_dir_all(scene.cluster.dir.path().join(&scene.relay.listed)).unwrap();
     scene.restart_relay();
-    scene.cluster.witness.lock().may_branch = true;
+    scene.cluster.judge.lock().may_branch = true;
     // The command cannot record a serial, so it gets no further than the halt.
     let draft = tickproof_disk::draft(&scene.cluster.dir.path().join("operator.toml"));
     std::fs::create_dir(&draft).unwrap();
@@ -337,7 +337,7 @@ fn a_relay_that_is_slow_to_answer_is_heard_at_a_cold_start_and_in_a_recovery() {
     relay.is_slow.store(true, Ordering::SeqCst);
     start_all(&mut cluster);
     cluster.wait_until_any_says("whose log lacks it");
-    cluster.witness.lock().check();
+    cluster.judge.lock().check();
     cluster.recover(&[]);
     cluster.finish(10);
 }
@@ -355,10 +355,10 @@ fn rolled_back() -> (Cluster, Relay) {
     cluster.stream("after").publish(5);
     put_copies_back(&mut cluster, &relay);
     drop(relay);
-    let (relay, signed) = (Relay::start(&cluster, 0), cluster.witness.lock().heads.len());
+    let (relay, signed) = (Relay::start(&cluster, 0), cluster.judge.lock().heads.len());
     start_all(&mut cluster);
     cluster.wait_until_any_says(&format!("no answer from {}.", cluster.feed_file().relays[0]));
-    assert_eq!(cluster.witness.lock().heads.len(), signed);
+    assert_eq!(cluster.judge.lock().heads.len(), signed);
     (cluster, relay)
 }
 

@@ -47,7 +47,7 @@ impl Relay {
 
     /// Waits until it holds every epoch that has been signed, and the files of all before.
     pub fn catch_up(&self, cluster: &Cluster) {
-        let end = cluster.witness.lock().heads.last_key_value().map_or(0, |(epoch, _)| epoch + 1);
+        let end = cluster.judge.lock().heads.last_key_value().map_or(0, |(epoch, _)| epoch + 1);
         let is_whole = || self.end.load(Ordering::Relaxed) >= end && self.follower.missing_files() == 0;
         eventually("the relay has the feed", || is_whole().then_some(()));
     }
@@ -81,19 +81,19 @@ pub fn halt_while_level(cluster: &Cluster, relay: &str) {
         eventually("the relay follows", || reaches(present));
         cluster.join_only(&[]);
         cluster.assert_halted();
-        let last = *cluster.witness.lock().heads.last_key_value().unwrap().0;
+        let last = *cluster.judge.lock().heads.last_key_value().unwrap().0;
         reaches(last)
     });
 }
 
 /// A relay that got no further than the present.
 pub fn stale_relay(cluster: &Cluster, address: &str) -> tickproof_feed::Server {
-    let next = cluster.witness.lock().heads.len() as u64 + 10;
-    cluster.witness.lock().wanted = Some((next, None));
+    let next = cluster.judge.lock().heads.len() as u64 + 10;
+    cluster.judge.lock().wanted = Some((next, None));
     stuck_relay(
         cluster,
         address,
-        eventually("it is signed", || cluster.witness.lock().wanted.as_mut()?.1.take()),
+        eventually("it is signed", || cluster.judge.lock().wanted.as_mut()?.1.take()),
     )
 }
 

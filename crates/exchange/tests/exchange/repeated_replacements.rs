@@ -28,7 +28,7 @@ fn restored_from_before(settings: &str) -> Cluster {
     cluster.runtime.block_on(cluster.operator().backup(&backup)).unwrap();
     replace(&mut cluster, 2, 3);
     cluster.kill(&[0, 1, 3]);
-    cluster.witness.lock().may_branch = true;
+    cluster.judge.lock().may_branch = true;
     for id in [0, 1, 3] {
         cluster.wipe(id);
         cluster.runtime.block_on(tickproof_exchange::restore(&cluster.node_file(id), &backup)).unwrap();
@@ -43,7 +43,7 @@ fn recover_and_repeat_the_replacement(cluster: &Cluster) {
     cluster.wait_for_compaction();
     cluster.runtime.block_on(cluster.operator().replace_member(2, 3)).unwrap();
     cluster.wait_until_all_serve();
-    cluster.witness.lock().check();
+    cluster.judge.lock().check();
 }
 
 #[test]
@@ -67,7 +67,8 @@ fn the_replaced_member_is_not_asked_again_for_history_that_has_expired() {
 #[test]
 #[ignore = "long"]
 fn a_replaced_member_acknowledges_nothing_to_a_publisher_that_knows_no_other() {
-    let (mut cluster, image) = (Cluster::init(1, vec![fresh_addresses().address]), TempDir::new().unwrap());
+    let (mut cluster, image) =
+        (Cluster::unwitnessed(1, vec![fresh_addresses().address]), TempDir::new().unwrap());
     let relay = Relay::start(&cluster, 0);
     relay.listen();
     cluster.restart(0);

@@ -4,7 +4,6 @@ use std::sync::mpsc::{Receiver, channel};
 use std::time::{Duration, Instant};
 use std::{fs, thread};
 
-use tempfile::TempDir;
 use tickproof_core::Nonce;
 use tickproof_exchange::{NodeId, Topology};
 use tickproof_forest::{FileId, Kind, PAGE_EPOCHS};
@@ -13,7 +12,7 @@ use tickproof_publisher::tls::{Caller, Identity};
 use tokio::task::JoinHandle;
 use tokio::time::timeout;
 
-use crate::cluster::{Cluster, PATIENCE, QUIET, eventually, fresh_addresses};
+use crate::cluster::{Cluster, PATIENCE, QUIET, eventually, fresh_addresses, topology};
 use crate::machine::{Disk, names};
 
 /// Cuts `id` off from all as it logs a membership with `with` and no `without`, which it then cannot confirm.
@@ -80,7 +79,7 @@ fn a_replaced_leader_is_waited_for_while_it_can_commit_on_a_forgotten_copy() {
         thread::sleep(QUIET);
         assert_eq!(cluster.status(old).trades, committed, "it took trades after its removal");
         thread::sleep(QUIET);
-        cluster.witness.lock().check();
+        cluster.judge.lock().check();
         assert!(reason.starts_with(&format!("no answer from exchange-{old},")), "{reason}");
 
         cluster.heal();
@@ -206,7 +205,7 @@ fn a_replaced_member_has_a_publishers_limits() {
 #[test]
 #[ignore = "long"]
 fn a_backup_does_not_take_a_new_node_for_the_member_whose_address_it_has() {
-    let mut cluster = Cluster::start(3);
+    let mut cluster = Cluster::with_witnesses(3, 0);
     let trades = FileId { kind: Kind::Trades, page: cluster.stream("a").publish(5).epoch / PAGE_EPOCHS };
     cluster.wait_for_compaction();
     let ([a, b, old], mut operator, new) = (cluster.roles(), cluster.operator(), 3);
@@ -225,11 +224,8 @@ fn a_backup_does_not_take_a_new_node_for_the_member_whose_address_it_has() {
 #[test]
 #[ignore = "long"]
 fn the_only_member_is_replaced_while_a_listed_relay_is_down() {
-    let (dir, relays) = (TempDir::new().unwrap(), vec![fresh_addresses().address]);
-    let topology =
-        Topology { epoch_ms: 1000, exchange: vec![fresh_addresses()], relays, ..Default::default() };
-    tickproof_exchange::init(dir.path(), &topology).unwrap();
-    let mut cluster = Cluster::of(dir);
+    let relays = vec![fresh_addresses().address];
+    let mut cluster = Cluster::new(&Topology { epoch_ms: 1000, relays, ..topology(1, 1) });
     let relay = crate::relay::Relay::start(&cluster, 0);
     relay.listen();
     cluster.restart(0);
@@ -248,7 +244,7 @@ fn the_only_member_is_replaced_while_a_listed_relay_is_down() {
 
 /// An exchange of one member with five trades, and the task that replaces that member by node 1.
 fn replacing_the_only_member() -> (Cluster, JoinHandle<anyhow::Result<()>>) {
-    let mut cluster = Cluster::start(1);
+    let mut cluster = Cluster::with_witnesses(1, 0);
     cluster.stream("before").publish(5);
     let mut operator = cluster.operator();
     cluster.runtime.block_on(operator.prepare_member(&fresh_addresses())).unwrap();

@@ -25,7 +25,7 @@ fn a_leader_records_no_head_of_a_successor_that_it_does_not_know_of() {
     scene.cluster.send_to_the_cut_off(old, &mut stream, 5);
     drop(stream);
     scene.cluster.stream("after").publish(5);
-    let signed = scene.cluster.witness.lock().trades.len() as u64;
+    let signed = scene.cluster.judge.lock().trades.len() as u64;
     scene.lose(&[a, b]);
     scene.restore(&[a, b]);
     scene.cluster.finish(signed);

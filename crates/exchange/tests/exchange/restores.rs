@@ -34,7 +34,7 @@ pub fn put_back(cluster: &Cluster, id: u64) {
 
 /// An exchange with five trades, a relay that follows it, and copies of its stopped nodes' folders.
 fn copied() -> (Cluster, Relay) {
-    let mut cluster = Cluster::init(3, vec![fresh_addresses().address]);
+    let mut cluster = Cluster::unwitnessed(3, vec![fresh_addresses().address]);
     let relay = Relay::start(&cluster, 0);
     relay.listen();
     start_all(&mut cluster);
@@ -79,7 +79,7 @@ fn the_folders_of_init_sign_nothing_before_a_relay_answers_if_they_are_deployed_
 #[test]
 #[ignore = "long"]
 fn nor_do_they_in_the_feeds_first_minute() {
-    deploy_twice(Cluster::init(3, vec![fresh_addresses().address]));
+    deploy_twice(Cluster::unwitnessed(3, vec![fresh_addresses().address]));
 }
 
 fn deploy_twice(mut cluster: Cluster) {
@@ -183,7 +183,7 @@ fn a_key_that_was_lost_in_a_restore_is_replaced_by_a_later_one() {
 #[ignore = "long"]
 fn a_silent_minority_only_delays_a_start_and_another_history_that_is_shown_later_halts_the_feed() {
     let listed = [(); 3].map(|()| fresh_addresses().address);
-    let mut cluster = Cluster::init(3, listed.to_vec());
+    let mut cluster = Cluster::unwitnessed(3, listed.to_vec());
     let relay = Relay::start(&cluster, 0);
     relay.listen();
     first_start(&mut cluster, &ALL, &listed[1..]);
@@ -216,17 +216,17 @@ fn a_silent_minority_only_delays_a_start_and_another_history_that_is_shown_later
     cluster.wait_until_all_serve();
 }
 
-/// Stops the nodes once they have signed the witness's wanted epoch, and gives up what they signed after it. The view
+/// Stops the nodes once they have signed the judge's wanted epoch, and gives up what they signed after it. The view
 /// has files of its own, which outlast the members' folders.
 pub fn stop_and_keep_only_the_wanted(cluster: &mut Cluster, running: &[u64]) -> Arc<View> {
-    let view = eventually("it is signed", || cluster.witness.lock().wanted.as_mut()?.1.take());
+    let view = eventually("it is signed", || cluster.judge.lock().wanted.as_mut()?.1.take());
     cluster.kill(running);
-    let mut witness = cluster.witness.lock();
-    witness.heads.retain(|epoch, _| *epoch < view.end().0);
-    witness.trades.retain(|_, (epoch, _)| *epoch < view.end().0);
+    let mut judge = cluster.judge.lock();
+    judge.heads.retain(|epoch, _| *epoch < view.end().0);
+    judge.trades.retain(|_, (epoch, _)| *epoch < view.end().0);
     let (feed, keyring) = (*view.feed(), &mut Keyring::new(*view.feed(), 0));
     let mut own = Forest::create(cluster.dir.path().join("wanted"), feed, Retention::FOR_EVER).unwrap();
-    for (_, signed) in witness.epochs.range(..view.end().0) {
+    for (_, signed) in judge.epochs.range(..view.end().0) {
         own.follow(signed.clone(), keyring).unwrap();
     }
     own.flush().unwrap();
@@ -238,7 +238,7 @@ pub fn stop_and_keep_only_the_wanted(cluster: &mut Cluster, running: &[u64]) -> 
 #[ignore = "long"]
 fn a_head_that_only_a_relay_shows_is_kept_although_a_majority_builds_another() {
     let listed = [fresh_addresses().address];
-    let mut cluster = Cluster::init(3, listed.to_vec());
+    let mut cluster = Cluster::unwitnessed(3, listed.to_vec());
     first_start(&mut cluster, &ALL, &listed);
     let (mut stream, [leader, b, c]) = (cluster.stream("a"), cluster.roles());
     let miscompute = |cluster: &Cluster, from| {
@@ -257,7 +257,7 @@ fn a_head_that_only_a_relay_shows_is_kept_although_a_majority_builds_another() {
     ALL.into_iter().for_each(|id| copy(&cluster, id));
 
     miscompute(&cluster, None);
-    cluster.witness.lock().wanted = Some((newest, None));
+    cluster.judge.lock().wanted = Some((newest, None));
     // A start from cold would wait for the relay.
     cluster.restart(b);
     let view = stop_and_keep_only_the_wanted(&mut cluster, &[leader, b]);
@@ -268,7 +268,7 @@ fn a_head_that_only_a_relay_shows_is_kept_although_a_majority_builds_another() {
     eventually("it is signed again", || ALL.into_iter().find(|id| cluster.status(*id).next_epoch > newest));
     cluster.kill(&ALL);
     miscompute(&cluster, None);
-    cluster.witness.lock().check();
+    cluster.judge.lock().check();
     start_all(&mut cluster);
     cluster.finish(5);
 }
@@ -279,7 +279,7 @@ fn a_head_that_only_a_relay_shows_is_kept_although_a_majority_builds_another() {
 fn a_node_that_is_the_last_to_take_history_back_is_not_taken_for_faulty() {
     let all = [0, 1, 2, 3, 4];
     let listed = [fresh_addresses().address];
-    let mut cluster = Cluster::init(5, listed.to_vec());
+    let mut cluster = Cluster::unwitnessed(5, listed.to_vec());
     first_start(&mut cluster, &all, &listed);
     let (mut stream, [leader, late, c, d, e]) = (cluster.stream("a"), cluster.roles());
     let (feed, (logging, logged)) = (cluster.feed_file().feed, channel());
@@ -298,10 +298,10 @@ fn a_node_that_is_the_last_to_take_history_back_is_not_taken_for_faulty() {
     let newest = logged.try_iter().fold(soon, u64::max);
     all.into_iter().for_each(|id| copy(&cluster, id));
 
-    cluster.witness.lock().wanted = Some((newest, None));
+    cluster.judge.lock().wanted = Some((newest, None));
     cluster.heal();
     let view = stop_and_keep_only_the_wanted(&mut cluster, &[late, c, d, e]);
-    let trades = cluster.witness.lock().trades.len() as u64;
+    let trades = cluster.judge.lock().trades.len() as u64;
     for id in all {
         put_back(&cluster, id);
         cluster.restart(id);
@@ -317,16 +317,16 @@ fn a_node_that_is_the_last_to_take_history_back_is_not_taken_for_faulty() {
 
 /// A stopped exchange whose copies are older than five trades and the key that signed them, and the view that has both.
 fn older_than_a_key(relays: &[String]) -> (Cluster, Arc<View>) {
-    let mut cluster = Cluster::init(3, relays.to_vec());
+    let mut cluster = Cluster::unwitnessed(3, relays.to_vec());
     ALL.into_iter().for_each(|id| copy(&cluster, id));
     first_start(&mut cluster, &ALL, relays);
     assert_eq!(cluster.runtime.block_on(cluster.operator().rotate_key(DEFAULT_KEY_LIFE)).unwrap(), 2);
     cluster.sign_unacknowledged("a", 5);
-    let mut witness = cluster.witness.lock();
+    let mut judge = cluster.judge.lock();
     // Late in its page, so that there is much to hand over.
-    witness.wanted =
-        Some(((witness.heads.len() as u64 + 2).next_multiple_of(PAGE_EPOCHS) + PAGE_EPOCHS - 2, None));
-    drop(witness);
+    judge.wanted =
+        Some(((judge.heads.len() as u64 + 2).next_multiple_of(PAGE_EPOCHS) + PAGE_EPOCHS - 2, None));
+    drop(judge);
     let view = stop_and_keep_only_the_wanted(&mut cluster, &ALL);
     ALL.into_iter().for_each(|id| put_back(&cluster, id));
     (cluster, view)

@@ -25,7 +25,7 @@ impl Scene {
     /// `others` are listed too, and are the test's to run.
     pub fn start(others: &[String]) -> Self {
         let listed = fresh_addresses().address;
-        let mut cluster = Cluster::init(3, [others, std::slice::from_ref(&listed)].concat());
+        let mut cluster = Cluster::unwitnessed(3, [others, std::slice::from_ref(&listed)].concat());
         let (relay, backup) = (Fronted::start(&cluster, &listed), cluster.dir.path().join("backup"));
         first_start(&mut cluster, &ALL, others);
         match others.len() {
@@ -57,7 +57,7 @@ impl Scene {
     }
 
     pub fn last_signed(&self) -> Epoch {
-        Epoch(*self.cluster.witness.lock().heads.last_key_value().unwrap().0)
+        Epoch(*self.cluster.judge.lock().heads.last_key_value().unwrap().0)
     }
 
     /// The relay's report, if it has that epoch.

@@ -9,7 +9,7 @@ use tickproof_publisher::tls::{Caller, Identity};
 
 use crate::cluster::{Cluster, EPOCH_MS, QUIET, eventually};
 
-/// Fewer than a row of [`crate::witness::batch`] takes in the log.
+/// Fewer than a row of [`crate::judge::batch`] takes in the log.
 const ROW_BYTES: u64 = 24;
 
 #[derive(Clone, Copy)]

@@ -14,10 +14,10 @@ use crate::scene::ALL;
 pub fn stints(cluster: &Cluster) -> Vec<Stint> {
     cluster.stream("level").publish(1);
     {
-        let mut witness = cluster.witness.lock();
-        witness.wanted = Some((witness.heads.len() as u64, None));
+        let mut judge = cluster.judge.lock();
+        judge.wanted = Some((judge.heads.len() as u64, None));
     }
-    let view = eventually("it is signed", || cluster.witness.lock().wanted.clone()?.1);
+    let view = eventually("it is signed", || cluster.judge.lock().wanted.clone()?.1);
     view.lineage().stints.to_vec()
 }
 
@@ -25,7 +25,7 @@ pub fn stints(cluster: &Cluster) -> Vec<Stint> {
 #[test]
 #[ignore = "long"]
 fn a_cold_start_marks_the_epochs_that_only_the_former_leader_had_closed() {
-    let mut cluster = Cluster::init(3, vec![fresh_addresses().address]);
+    let mut cluster = Cluster::unwitnessed(3, vec![fresh_addresses().address]);
     let relay = Relay::start(&cluster, 0);
     relay.listen();
     start_all(&mut cluster);
@@ -79,7 +79,7 @@ fn beside_a_silent_member_the_epochs_that_a_majority_had_closed_keep_their_stint
     ALL.into_iter().for_each(|id| copy(&cluster, id));
 
     *cluster.machines[&a].miscomputes_from.lock() = None;
-    cluster.witness.lock().wanted = Some((unrecorded, None));
+    cluster.judge.lock().wanted = Some((unrecorded, None));
     [leader, a].into_iter().for_each(|id| cluster.launch(id, true));
     let view = stop_and_keep_only_the_wanted(&mut cluster, &[leader, a]);
     assert!(view.tip().stint().first().0 < unrecorded || !is_same_term);

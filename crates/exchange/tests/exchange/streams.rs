@@ -12,8 +12,8 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::time::timeout;
 
 use crate::cluster::{Cluster, PATIENCE, eventually, fresh_addresses};
+use crate::judge::batch;
 use crate::scene::{ALL, Scene};
-use crate::witness::batch;
 
 const RESUME: Start = Start::Resume { first_unseen_row: 1 };
 

@@ -159,7 +159,7 @@ fn a_member_whose_replacement_is_repeated_only_after_the_recovery_can_join() {
         cluster.kill(&[old]);
     }
     cluster.kill(&[0, 3, 4]);
-    cluster.witness.lock().may_branch = true;
+    cluster.judge.lock().may_branch = true;
     (0..5).for_each(|id| cluster.wipe(id));
     for id in ALL {
         runtime.block_on(tickproof_exchange::restore(&cluster.node_file(id), &backup)).unwrap();
@@ -183,7 +183,7 @@ fn lose_all_but_the_disk_of_the_new_member(cluster: &mut Cluster, [a, b]: [NodeI
     cluster.kill(&[a, b, NEW]);
     [a, b].into_iter().for_each(|id| cluster.wipe(id));
     // Those two may have signed a last empty epoch that `NEW` has not heard of.
-    cluster.witness.lock().may_branch = true;
+    cluster.judge.lock().may_branch = true;
 }
 
 /// A relay that has followed the feed until `NEW` joined, which alone holds five later trades and is down.
@@ -519,7 +519,7 @@ fn restored_members_name_a_node_that_had_not_finished_joining_also_once_it_is_st
 
 /// An exchange with no relay, whose only member was replaced since the backup, and that backup.
 fn restore_only_a_new_member() -> (Cluster, PathBuf) {
-    let mut cluster = Cluster::start(1);
+    let mut cluster = Cluster::with_witnesses(1, 0);
     let (backup, mut operator) = (cluster.dir.path().join("backup"), cluster.operator());
     cluster.stream("before").publish(5);
     cluster.runtime.block_on(operator.backup(&backup)).unwrap();
@@ -528,7 +528,7 @@ fn restore_only_a_new_member() -> (Cluster, PathBuf) {
     cluster.runtime.block_on(operator.replace_member(0, 1)).unwrap();
     cluster.kill(&[0, 1]);
     [0, 1].into_iter().for_each(|id| cluster.wipe(id));
-    cluster.witness.lock().may_branch = true;
+    cluster.judge.lock().may_branch = true;
     cluster.runtime.block_on(tickproof_exchange::restore(&cluster.node_file(1), &backup)).unwrap();
     cluster.launch(1, true);
     (cluster, backup)

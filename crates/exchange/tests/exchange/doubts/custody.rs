@@ -24,7 +24,7 @@ use crate::scene::{ALL, Scene};
 
 /// A running exchange with one listed relay.
 fn running() -> (Cluster, Relay) {
-    let mut cluster = Cluster::init(3, vec![fresh_addresses().address]);
+    let mut cluster = Cluster::unwitnessed(3, vec![fresh_addresses().address]);
     let relay = listed_relay(&cluster);
     start_all(&mut cluster);
     cluster.stream("first").publish(5);
@@ -33,7 +33,7 @@ fn running() -> (Cluster, Relay) {
 
 /// The same with three, all of which have seen the feed move.
 fn running_with_three() -> (Cluster, [Relay; 3]) {
-    let mut cluster = Cluster::init(3, ALL.map(|_| fresh_addresses().address).into());
+    let mut cluster = Cluster::unwitnessed(3, ALL.map(|_| fresh_addresses().address).into());
     let relays = [0, 1, 2].map(|index| nth_listed_relay(&cluster, index));
     start_all(&mut cluster);
     relays.iter().for_each(Relay::wait_until_ready);

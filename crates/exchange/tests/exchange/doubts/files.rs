@@ -42,16 +42,16 @@ fn nothing_is_signed_before_the_members_have_the_files_that_a_relay_holds() {
     scene.relay.withholds_files.store(true, Ordering::SeqCst);
     scene.restore(&ALL);
     let Scene { cluster, relay, .. } = scene;
-    let (signed, behind) = (cluster.witness.lock().heads.len(), fresh_addresses().address);
+    let (signed, behind) = (cluster.judge.lock().heads.len(), fresh_addresses().address);
     let _behind = follow(&cluster, &behind, &behind, Retention::FOR_EVER);
     ALL.into_iter().for_each(|id| cluster.wait_for_reason(id, "has neither handed over nor denied"));
-    assert_eq!(cluster.witness.lock().heads.len(), signed);
+    assert_eq!(cluster.judge.lock().heads.len(), signed);
     // A relay that was moved on would delete its older files.
     let newest = cluster.runtime.block_on(inspect(&cluster.feed_file().feed, &behind)).unwrap().newest;
     assert!(newest.is_none_or(|(_, it)| it.head.epoch.0 / PAGE_EPOCHS <= trades.page + 1));
 
     relay.withholds_files.store(false, Ordering::SeqCst);
-    eventually("the feed moves", || (cluster.witness.lock().heads.len() > signed).then_some(()));
+    eventually("the feed moves", || (cluster.judge.lock().heads.len() > signed).then_some(()));
     assert!(ALL.into_iter().filter(|id| cluster.history(*id).contains_key(&trades)).count() >= 2);
     cluster.finish(10);
 }
@@ -62,7 +62,7 @@ fn nothing_is_signed_before_the_members_have_the_files_that_a_relay_holds() {
 fn a_relay_that_is_busy_after_its_checkpoint_is_asked_again_for_the_open_page() {
     let mut scene = Scene::start(&[]);
     scene.cluster.stream("after").publish(5);
-    let signed = || scene.cluster.witness.lock().heads.len() as u64;
+    let signed = || scene.cluster.judge.lock().heads.len() as u64;
     eventually("a page is open", || (4..16).contains(&(signed() % PAGE_EPOCHS)).then_some(()));
     scene.lose(&ALL);
     scene.relay.tires.store(true, Ordering::SeqCst);
@@ -108,11 +108,11 @@ fn members_that_keep_less_wait_until_one_that_keeps_more_has_its_files() {
         scene.cluster.stream("later").during(|| (0..3).for_each(|_| scene.cluster.wait_for_compaction()));
     restore_with_two_keeping_less(&mut scene, trades);
     let Scene { mut cluster, relay, .. } = scene;
-    let signed = cluster.witness.lock().heads.len();
+    let signed = cluster.judge.lock().heads.len();
     let assert_waits = |cluster: &Cluster| {
         let waits = |id| cluster.status(id).waiting.is_some_and(|why| why.contains("may keep more history"));
         eventually("they wait", || {
-            assert_eq!(cluster.witness.lock().heads.len(), signed, "relays may now delete the trades");
+            assert_eq!(cluster.judge.lock().heads.len(), signed, "relays may now delete the trades");
             (waits(0) && waits(1)).then_some(())
         })
     };
@@ -123,7 +123,7 @@ fn members_that_keep_less_wait_until_one_that_keeps_more_has_its_files() {
     assert_waits(&cluster);
     relay.withheld.lock().clear();
     cluster.restart(2);
-    eventually("the feed moves", || (cluster.witness.lock().heads.len() > signed).then_some(()));
+    eventually("the feed moves", || (cluster.judge.lock().heads.len() > signed).then_some(()));
     assert!(cluster.history(2).contains_key(&trades));
     cluster.finish(10 + later);
 }

@@ -150,7 +150,7 @@ fn salvage_after_a_restart(is_own: bool) {
 /// Restores the members, and gives the scene's relay up once they have its last trades and not the page before. Returns the
 /// file of the other relay's last trades.
 fn give_up_after_the_last_file(scene: &mut Scene) -> FileId {
-    let page = scene.cluster.witness.lock().trades[&15].0 / PAGE_EPOCHS;
+    let page = scene.cluster.judge.lock().trades[&15].0 / PAGE_EPOCHS;
     let [trades, before] =
         [(Kind::Trades, page), (Kind::Page, page - 1)].map(|(kind, page)| FileId { kind, page });
     scene
@@ -163,18 +163,18 @@ fn give_up_after_the_last_file(scene: &mut Scene) -> FileId {
     eventually("its last trades have come", || ALL.into_iter().all(has_them).then_some(()));
     scene.stop_relay();
     scene.cluster.recover(&[&scene.relay.listed]);
-    FileId { page: scene.cluster.witness.lock().trades[&10].0 / PAGE_EPOCHS, ..trades }
+    FileId { page: scene.cluster.judge.lock().trades[&10].0 / PAGE_EPOCHS, ..trades }
 }
 
 fn give_up_after_the_newest_page(mut scene: Scene, meanwhile: impl FnOnce(&mut Cluster)) {
-    let last_trade = scene.cluster.witness.lock().trades.last_key_value().unwrap().1.0;
+    let last_trade = scene.cluster.judge.lock().trades.last_key_value().unwrap().1.0;
     let has_open_trades = last_trade / PAGE_EPOCHS == scene.last_signed().next().0 / PAGE_EPOCHS;
     scene.relay.withholds_files.store(true, Ordering::SeqCst);
     scene.restore(&ALL);
     eventually("its page is taken back", || (scene.cluster.status(0).trades == 15).then_some(()));
     scene.stop_relay();
-    scene.cluster.witness.lock().may_branch = true;
-    scene.cluster.witness.lock().may_replay_lost = true;
+    scene.cluster.judge.lock().may_branch = true;
+    scene.cluster.judge.lock().may_replay_lost = true;
     meanwhile(&mut scene.cluster);
     scene.cluster.recover(&[&scene.relay.listed]);
     let recovered = scene.cluster.recovered().unwrap();
@@ -214,7 +214,7 @@ fn a_history_that_was_given_up_is_not_taken_back_for_answering_first() {
     scene.cluster.kill(&ALL);
     ALL.into_iter().for_each(|id| scene.cluster.wipe(id));
     scene.restart_relay();
-    scene.cluster.witness.lock().may_branch = true;
+    scene.cluster.judge.lock().may_branch = true;
     scene.restore(&ALL);
     scene.cluster.recover(&[&stale_address]);
     scene.cluster.stream("kept").publish(5);
@@ -254,10 +254,10 @@ fn restore_beside_a_member_that_was_given_up(has_short_relay: bool) {
     scene.cluster.kill(&ALL);
     let open = scene.cluster.feed_file().feed.epoch_at(RealHost.wall_ns()).unwrap();
     let unsigned = scene.last_signed().next().0..open.0;
-    scene.cluster.witness.lock().unsigned_at_loss = unsigned;
-    scene.cluster.witness.lock().wanted = Some((lost + 1, None));
+    scene.cluster.judge.lock().unsigned_at_loss = unsigned;
+    scene.cluster.judge.lock().wanted = Some((lost + 1, None));
     scene.restart_relay();
-    scene.cluster.witness.lock().may_branch = true;
+    scene.cluster.judge.lock().may_branch = true;
     let Scene { cluster, backup, .. } = &mut scene;
     for id in [0, 1] {
         cluster.wipe(id);
@@ -270,10 +270,10 @@ fn restore_beside_a_member_that_was_given_up(has_short_relay: bool) {
     cluster.wait_for_compaction();
 
     scene.lose(&[0, 1]);
-    let short = scene.cluster.witness.lock().wanted.take().unwrap().1.unwrap();
+    let short = scene.cluster.judge.lock().wanted.take().unwrap().1.unwrap();
     let _short = has_short_relay.then(|| stuck_relay(&scene.cluster, &stale_address, short));
     let _stale = (!has_short_relay).then(|| listening(&scene.cluster, 0));
-    scene.cluster.witness.lock().may_replay_lost = true;
+    scene.cluster.judge.lock().may_replay_lost = true;
     scene.cluster.restart(2);
     scene.restore(&[0, 1]);
     let cluster = scene.cluster;
@@ -300,7 +300,7 @@ fn a_relay_that_was_given_up_holds_no_restore_with_its_own_files_of_a_gap() {
     scene.cluster.kill(&ALL);
     ALL.into_iter().for_each(|id| scene.cluster.wipe(id));
     scene.restart_relay();
-    scene.cluster.witness.lock().may_branch = true;
+    scene.cluster.judge.lock().may_branch = true;
     scene.restore(&ALL);
     scene.cluster.recover(&[&stale_address]);
     scene.cluster.recovered();
@@ -317,7 +317,7 @@ fn a_relay_that_was_given_up_holds_no_restore_with_its_own_files_of_a_gap() {
 #[test]
 #[ignore = "long"]
 fn a_second_history_halts_the_feed_after_its_epochs_have_expired() {
-    let mut cluster = Cluster::init(3, Vec::from([(); 3].map(|()| fresh_addresses().address)));
+    let mut cluster = Cluster::unwitnessed(3, Vec::from([(); 3].map(|()| fresh_addresses().address)));
     for id in ALL {
         let path = cluster.dir.path().join(format!("exchange-{id}/node.toml"));
         std::fs::write(&path, "retention_s = 2\n".to_owned() + &std::fs::read_to_string(&path).unwrap())
@@ -343,7 +343,7 @@ fn a_second_history_halts_the_feed_after_its_epochs_have_expired() {
 #[test]
 #[ignore = "long"]
 fn a_quick_cold_start_begins_a_stint_under_a_leader_that_has_kept_running() {
-    let mut cluster = Cluster::init(3, vec![fresh_addresses().address]);
+    let mut cluster = Cluster::unwitnessed(3, vec![fresh_addresses().address]);
     let _relay = listening(&cluster, 0);
     start_all(&mut cluster);
     for _ in 0..3 {
@@ -352,11 +352,11 @@ fn a_quick_cold_start_begins_a_stint_under_a_leader_that_has_kept_running() {
         let [_, a, b] = cluster.roles();
         cluster.kill(&[a, b]);
         thread::sleep(QUIET);
-        let unsigned = cluster.witness.lock().heads.len() as u64;
+        let unsigned = cluster.judge.lock().heads.len() as u64;
         // The leader's log may end with records of a few more heads.
-        cluster.witness.lock().wanted = Some((unsigned + 20, None));
+        cluster.judge.lock().wanted = Some((unsigned + 20, None));
         [a, b].into_iter().for_each(|id| cluster.restart(id));
-        let view = eventually("it is signed", || cluster.witness.lock().wanted.clone()?.1);
+        let view = eventually("it is signed", || cluster.judge.lock().wanted.clone()?.1);
         assert!(view.tip().stint().first().0 >= unsigned, "{unsigned}: {:?}", view.lineage());
         cluster.wait_until_all_serve();
     }

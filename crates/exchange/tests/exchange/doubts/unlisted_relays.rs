@@ -143,7 +143,7 @@ struct OwnRelayDown {
 
 impl OwnRelayDown {
     fn new(Scene { cluster, relay, .. }: Scene, address: String) -> Self {
-        let signed = cluster.witness.lock().heads.len();
+        let signed = cluster.judge.lock().heads.len();
         Self { cluster, _listed: relay, address, signed }
     }
 
@@ -176,7 +176,7 @@ impl OwnRelayDown {
     fn assert_waiting(&self, members: &[NodeId], reason: &str) {
         let says = |id: &NodeId| self.cluster.status(*id).waiting.is_some_and(|why| why.contains(reason));
         eventually("they wait for it", || {
-            assert_eq!(self.cluster.witness.lock().heads.len(), self.signed, "they went on without it");
+            assert_eq!(self.cluster.judge.lock().heads.len(), self.signed, "they went on without it");
             members.iter().all(says).then_some(())
         });
     }

@@ -29,8 +29,8 @@ fn return_after_a_false_vouch(crashes: bool) {
     cluster.kill(&[lost, stopped]);
     cluster.wipe(lost);
     cluster.heal();
-    cluster.witness.lock().heads.retain(|epoch, _| *epoch < first);
-    cluster.witness.lock().trades.clear();
+    cluster.judge.lock().heads.retain(|epoch, _| *epoch < first);
+    cluster.judge.lock().trades.clear();
     cluster.launch(lost, true);
     cluster.recover(&[]);
     cluster.wait_until_all_serve();

@@ -14,7 +14,7 @@ fn running() -> (Cluster, Relay) {
     let mut cluster = made_over_a_minute_ago(1);
     let relay = Relay::start(&cluster, 0);
     relay.listen();
-    cluster.witness.lock().wanted = Some((1, None));
+    cluster.judge.lock().wanted = Some((1, None));
     start_all(&mut cluster);
     relay.wait_until_ready();
     cluster.wait_until_all_serve();
@@ -41,7 +41,7 @@ pub fn assert_held(cluster: &Cluster, reason: &str) {
 #[ignore = "long"]
 fn a_feed_that_has_signed_needs_its_witnesses_in_its_first_minute() {
     let listed = fresh_addresses().address;
-    let mut cluster = Cluster::init(3, vec![listed.clone()]);
+    let mut cluster = Cluster::unwitnessed(3, vec![listed.clone()]);
     first_start(&mut cluster, &ALL, std::slice::from_ref(&listed));
     cluster.wait_for_compaction();
     cluster.kill(&ALL);
@@ -72,7 +72,7 @@ fn members_that_each_get_a_new_disk_remember_an_own_relay() {
 fn a_listed_relay_tells_rolled_back_members_of_a_later_own_relay() {
     let ((mut cluster, relay), own) = (running(), format!("tls://{}", fresh_addresses().address));
     drop(relay);
-    let view = cluster.witness.lock().wanted.take().unwrap().1.unwrap();
+    let view = cluster.judge.lock().wanted.take().unwrap().1.unwrap();
     let _relay = stuck_relay(&cluster, &cluster.feed_file().relays[0], view);
     take_images(&mut cluster);
     cluster.runtime.block_on(cluster.operator().add_own_relay(&own)).unwrap();
@@ -89,7 +89,7 @@ fn a_listed_relay_tells_rolled_back_members_of_a_later_own_relay() {
 #[should_panic(expected = "they sign")]
 fn known_issue_a_load_balancer_hides_no_relay_that_is_down() {
     let (mut cluster, confirming) = running();
-    let view = cluster.witness.lock().wanted.take().unwrap().1.unwrap();
+    let view = cluster.judge.lock().wanted.take().unwrap().1.unwrap();
     take_images(&mut cluster);
     cluster.stream("acknowledged").publish(5);
     cluster.kill(&ALL);
@@ -107,7 +107,7 @@ fn known_issue_a_load_balancer_hides_no_relay_that_is_down() {
 #[should_panic(expected = "they sign")]
 fn known_issue_nor_does_a_change_of_the_list() {
     let ((mut cluster, former), later) = (running(), fresh_addresses().address);
-    let view = cluster.witness.lock().wanted.take().unwrap().1.unwrap();
+    let view = cluster.judge.lock().wanted.take().unwrap().1.unwrap();
     take_images(&mut cluster);
     drop(former);
     let (file, confirming) = (cluster.feed_file(), follow(&cluster, &later, &later, Retention::FOR_EVER));
@@ -132,7 +132,7 @@ fn a_relay_that_shares_its_address_shows_its_head_unasked() {
     let (file, dir) = (cluster.feed_file(), cluster.dir.path().to_owned());
     take_images(&mut cluster);
     drop(first);
-    let view = cluster.witness.lock().wanted.take().unwrap().1.unwrap();
+    let view = cluster.judge.lock().wanted.take().unwrap().1.unwrap();
     let _behind = stuck_relay(&cluster, &file.relays[0], view);
     let credentials = Some(Credentials::load(&dir.join("relay-0.toml"), &file.feed).unwrap());
     let hidden =

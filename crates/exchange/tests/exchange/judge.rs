@@ -22,7 +22,7 @@ pub fn batch(stream: &str, first_row: u64, count: u64) -> TradeBatch {
 }
 
 #[derive(Default)]
-pub struct Witness {
+pub struct Judge {
     pub heads: BTreeMap<u64, SignedHead>,
     /// Each epoch as it was last shown.
     pub epochs: BTreeMap<u64, Arc<SignedEpoch>>,
@@ -43,7 +43,7 @@ pub struct Witness {
     broken: Vec<String>,
 }
 
-impl Witness {
+impl Judge {
     /// Takes a view from a member whose latest key since it started is `shown`.
     pub fn signed(&mut self, view: &View, shown: &AtomicU32) {
         let Some(latest) = view.latest() else { return };

@@ -1,0 +1,169 @@
+//! The operator's witnesses of a [`Cluster`]. Each is a real follower of the feed, on a disk that can fail.
+
+use std::fs;
+use std::net::TcpListener;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use tempfile::TempDir;
+use tickproof_core::FeedFile;
+use tickproof_exchange::Topology;
+use tickproof_feed::{ArchiveFile, Config, Credentials, Follower, inspect};
+use tickproof_forest::Retention;
+
+use crate::cluster::{Cluster, copy_folder, eventually};
+use crate::machine::{Disk, Machine};
+
+pub struct Witness {
+    pub address: String,
+    /// Its disk. Its network is the real one.
+    pub machine: Arc<Machine>,
+    /// What it keeps from its next start on.
+    pub retention: Retention,
+    pub follower: Option<Follower>,
+    feed_file: FeedFile,
+    credentials: PathBuf,
+    home: TempDir,
+}
+
+impl Witness {
+    /// It does not run yet.
+    pub fn new(cluster: &Cluster, address: &str, credentials: PathBuf) -> Self {
+        Self {
+            address: address.into(),
+            machine: Machine::new(address, cluster.network.clone()),
+            retention: Retention::FOR_EVER,
+            follower: None,
+            feed_file: cluster.feed_file(),
+            credentials,
+            home: TempDir::new().unwrap(),
+        }
+    }
+
+    /// Those that `init` has written files for, with the archive first.
+    pub fn all_of(cluster: &Cluster, topology: &Topology) -> Vec<Self> {
+        let archive = topology.archive.iter().map(|address| (address, "archive.toml".to_owned()));
+        let others = topology.witnesses.iter().flatten().enumerate();
+        archive
+            .chain(others.map(|(number, address)| (address, format!("witness-{number}.toml"))))
+            .map(|(address, name)| Self::new(cluster, address, cluster.dir.path().join(name)))
+            .collect()
+    }
+
+    pub fn dir(&self) -> PathBuf {
+        self.home.path().join("data")
+    }
+
+    pub fn start(&mut self) {
+        self.follow();
+        self.listen();
+    }
+
+    /// Starts it, but it takes no call until it is told to [listen](Self::listen).
+    pub fn follow(&mut self) {
+        assert!(self.follower.is_none(), "{} runs already", self.address);
+        let (path, feed) = (&self.credentials, &self.feed_file.feed);
+        let (credentials, archive_of) = match ArchiveFile::load(path, feed).unwrap() {
+            Some(ArchiveFile { members, credentials }) => (credentials, Some(members)),
+            None => (Credentials::load(path, feed).unwrap(), None),
+        };
+        self.machine.switch_on(&[]);
+        let config = Config {
+            credentials: Some(credentials),
+            archive_of,
+            retention: self.retention,
+            disk: self.machine.clone(),
+            ..Config::new(self.feed_file.clone(), self.dir())
+        };
+        self.follower = Some(Follower::start(config, |_| {}).unwrap());
+    }
+
+    pub fn listen(&self) {
+        self.follower.as_ref().unwrap().listen(TcpListener::bind(&self.address).unwrap()).unwrap();
+    }
+
+    pub fn stop(&mut self) {
+        *self.machine.disk.lock() = Disk::Working;
+        self.follower = None;
+    }
+
+    /// Stops it as a loss of power does.
+    pub fn kill(&mut self) {
+        *self.machine.disk.lock() = Disk::SyncFails;
+        self.follower = None;
+        self.machine.lose_unsynced_writes();
+    }
+
+    /// Erases its disk, while it is stopped.
+    pub fn wipe(&self) {
+        fs::remove_dir_all(self.dir()).unwrap();
+    }
+
+    /// Takes an image of its disk, while it is stopped.
+    pub fn image(&self) -> TempDir {
+        let image = TempDir::new().unwrap();
+        copy_folder(&self.dir(), image.path());
+        image
+    }
+
+    pub fn put_back(&self, image: &Path) {
+        self.wipe();
+        copy_folder(image, &self.dir());
+    }
+
+    /// Waits until it follows the feed, and so is no longer new.
+    pub fn wait_until_ready(&self) {
+        eventually("the witness is ready", || self.follower.as_ref().unwrap().ready().ok());
+    }
+
+    /// Waits until it holds every epoch that has been signed, and the files of all before.
+    pub fn catch_up(&self, cluster: &Cluster) {
+        let Some(last) = cluster.judge.lock().heads.last_key_value().map(|(epoch, _)| *epoch) else { return };
+        eventually("the witness has the feed", || {
+            let report = cluster.runtime.block_on(inspect(&self.feed_file.feed, &self.address)).ok()?;
+            (report.newest?.1.head.epoch.0 >= last && report.missing_files == 0).then_some(())
+        });
+    }
+}
+
+impl Drop for Witness {
+    fn drop(&mut self) {
+        self.stop();
+    }
+}
+
+#[test]
+fn trades_are_acknowledged_while_three_witnesses_fail_in_turn() {
+    let mut cluster = Cluster::with_witnesses(1, 3);
+    let mut stream = cluster.stream("a");
+    for index in 0..3 {
+        cluster.witnesses[index].kill();
+        stream.publish(5);
+        cluster.witnesses[index].start();
+        cluster.witnesses[index].catch_up(&cluster);
+    }
+    cluster.finish(15);
+}
+
+#[test]
+#[ignore = "long"]
+fn a_witness_whose_disk_is_put_back_or_erased_catches_up() {
+    let mut cluster = Cluster::with_witnesses(3, 3);
+    let mut stream = cluster.stream("a");
+    cluster.witnesses[1].stop();
+    let image = cluster.witnesses[1].image();
+    for is_erased in [false, true] {
+        stream.publish(5);
+        cluster.wait_for_compaction();
+        let witness = &mut cluster.witnesses[1];
+        witness.stop();
+        if is_erased {
+            witness.wipe()
+        } else {
+            witness.put_back(image.path())
+        }
+        witness.start();
+        cluster.witnesses[1].catch_up(&cluster);
+    }
+    cluster.finish(10);
+}
