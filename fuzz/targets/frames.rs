@@ -1,17 +1,25 @@
 //! No decoder panics, and a relay's frame that decodes has no other encoding.
 #![no_main]
 
-use tickproof_core::FeedFile;
 use tickproof_core::evidence::{Evidence, split_frame};
-use tickproof_core::recording;
+use tickproof_core::{Cursor, Epoch, FeedFile, recording};
 use tickproof_feed::wire as feed;
 use tickproof_fuzz::random;
-use tickproof_protocol::{Datagram, Reply, Request, Tag};
+use tickproof_protocol::{Datagram, Extensions, Plain, Reply, Request, Tag, extensions};
 use tickproof_relay::websocket::WebSocket;
 use tickproof_session::recording::{Replay, whole_frames};
 
 const HANDSHAKE: &[u8] = b"GET / HTTP/1.1\r\nHost: a\r\nUpgrade: websocket\r\nConnection: Upgrade\r\n\
     Sec-WebSocket-Version: 13\r\nSec-WebSocket-Key: AAAAAAAAAAAAAAAAAAAAAA==\r\n\r\n";
+
+extensions! {
+    #[derive(Debug, PartialEq)]
+    struct Sample in Plain {
+        1 epoch: Epoch,
+        2 cursor: Cursor,
+        130 epochs: Vec<Epoch>,
+    }
+}
 
 fn assert_canonical(bytes: &[u8], encode: impl FnOnce(&mut Vec<u8>)) {
     let mut frame = Vec::new();
@@ -24,7 +32,14 @@ libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
         let datagram = request.to_datagram(Tag(0));
         assert_eq!(Request::from_datagram(&datagram), Ok((Tag(0), request)));
     }
-    if let Ok(reply) = Reply::decode(bytes) {
+    if let Ok(extensions) = Sample::read(bytes) {
+        let mut known = Vec::new();
+        extensions.put(&mut known);
+        assert!(known.len() <= bytes.len());
+        assert_eq!(Sample::read(&known), Ok(extensions));
+    }
+    // Extensions that are skipped are not written again.
+    if let Some(reply) = Reply::decode(bytes).ok().filter(|reply| !matches!(reply, Reply::Extensions(_))) {
         // One bit of a relay's unproven advice has no meaning, and is ignored.
         let ignored = if matches!(reply, Reply::Evidence(..)) { 8 } else { 0 };
         assert_canonical(&[&[bytes[0] & !ignored], &bytes[1..]].concat(), |out| reply.encode(out));

@@ -32,7 +32,7 @@ impl ArchiveFile {
     }
 }
 
-/// Asks the relay at `address` how it is doing as the archive, if it is one. A relay of an earlier release hangs up.
+/// Asks the relay at `address` how it is doing as the archive, if it is one.
 pub async fn inspect_archive(feed: &Feed, address: &str) -> Result<Option<ArchiveState>, CallError> {
     match ask_as_stranger(feed, address, &Request::Archive).await? {
         Reply::Archive(state) => Ok(state),

@@ -56,7 +56,7 @@ impl Visit {
         Ok(if let Reply::Lineup(own) = reply { own.map(|it| *it) } else { None })
     }
 
-    /// The same for a record of witnesses. A relay of release 0.4.0 hangs up.
+    /// The same for a record of witnesses.
     pub async fn swap_witnesses(
         &mut self,
         known: Option<SignedWitnesses>,
@@ -65,14 +65,14 @@ impl Visit {
         Ok(if let Reply::Witnesses(own) = reply { own.map(|it| *it) } else { None })
     }
 
-    /// What it has stored, once that reaches `epoch` or a second has passed. A relay of release 0.4.0 hangs up.
+    /// What it has stored, once that reaches `epoch` or a second has passed.
     pub async fn stored(&mut self, epoch: Epoch) -> Result<Option<Stored>, CallError> {
         let reply = ask(&mut self.socket, &Request::Stored(epoch)).await?;
         Ok(if let Reply::Stored(stored) = reply { stored } else { None })
     }
 
     /// What it knows. If it proves to hold credentials of the operator's for `address`, this also gives when those were
-    /// issued. A relay of release 0.4.0 hangs up.
+    /// issued.
     pub async fn knowledge(
         &mut self,
         feed: &Feed,
@@ -100,8 +100,7 @@ impl Visit {
         self.packed(&Request::Checkpoint).await
     }
 
-    /// The same for the newest from which it has jumped, of those with fewer than so many `pages`. A relay of release 0.4.0
-    /// hangs up.
+    /// The same for the newest from which it has jumped, of those with fewer than so many `pages`.
     pub async fn packed_checkpoint_before(&mut self, pages: u64) -> Result<Option<Bytes>, CallError> {
         self.packed(&Request::CheckpointBefore(pages)).await
     }

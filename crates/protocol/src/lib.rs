@@ -28,8 +28,8 @@ pub use extensions::{
 };
 pub use known_relays::KnownRelays;
 pub use relay_list::{RelayList, Sited};
-pub use reply::{Advice, MAX_REASON_BYTES, MAX_REPLY_BYTES, Pong, REFUSALS, Reply};
-pub use request::{Entry, FeedPrefix, Holes, Intent, MAX_REQUEST_BYTES, Request, Want};
+pub use reply::{Advice, MAX_REASON_BYTES, MAX_REPLY_BYTES, Pong, REFUSALS, Reply, ReplyExtensions};
+pub use request::{Entry, FeedPrefix, Holes, Intent, MAX_REQUEST_BYTES, Request, Want, WantExtensions};
 pub use revision::{MAX_COUNTER, Revision};
 pub use tag::Tag;
 

@@ -59,18 +59,12 @@ impl RelayList {
         Self { serial, sited, ..plain }.signed(feed, root)
     }
 
-    /// The same relays without their sites, for subscribers that cannot read those. It counts as the list before this
-    /// one, so a relay that shows it in this one's place has only shown an old list.
+    /// The same relays without their sites, which anyone can make of this list. It counts as the list before this one, so a
+    /// relay that shows it in this one's place has only shown an old list.
     pub fn plain(&self) -> Self {
         let Some(sited) = &self.sited else { return self.clone() };
         let (serial, signature) = (self.serial.saturating_sub(1), sited.plain_signature);
         Self { serial, relays: self.relays.clone(), sited: None, signature }
-    }
-
-    /// Whether it is newer than the serial that a subscriber has, in the form that the subscriber reads.
-    #[inline]
-    pub fn is_newer_than(&self, serial: u64, reads_sites: bool) -> bool {
-        serial < self.serial.saturating_sub((self.sited.is_some() && !reads_sites).into())
     }
 
     /// The site of every relay, or of none.

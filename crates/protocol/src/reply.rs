@@ -1,6 +1,6 @@
 //! From a relay to a subscriber.
 
-use crate::{Cookie, RelayList};
+use crate::{Cookie, Extensions, Plain, RelayList, extensions};
 use tickproof_core::codec::{Encoded, Malformed, Put, Reader};
 use tickproof_core::evidence::{MAX_FRAME_BYTES, put_frame};
 use tickproof_core::{Epoch, Refusal};
@@ -23,6 +23,7 @@ pub const REFUSALS: [Refusal; 7] = [
     Refusal::Congested,
     Refusal::Unauthorized,
 ];
+const EXTENSIONS: u8 = 7;
 const RELAYS: u8 = 9;
 const CALL: u8 = 10;
 const PONG: u8 = 8;
@@ -60,7 +61,6 @@ pub enum Reply<'a> {
     /// unasked.
     Late,
     /// The relay has no seat yet. A stranger whose address is proven has a place in its queue, and will be served unasked.
-    /// It is sent only to one that [can wait](crate::Want::can_wait).
     Wait {
         /// If it has heard nothing more after so many milliseconds, it should repeat its Want to keep the place.
         millis: u32,
@@ -69,6 +69,15 @@ pub enum Reply<'a> {
     Call,
     /// Answers a [ping](crate::Request::Ping).
     Pong(Pong),
+    /// All that releases after 0.5.0 have added. It is a frame of its own, since evidence runs to the end of its frame.
+    Extensions(ReplyExtensions),
+}
+
+extensions! {
+    /// A subscriber of 0.5.0 cannot read these, so a relay sends each only to one whose [`Want`](crate::Want) has shown that it
+    /// can, by an extension or by its revision.
+    #[derive(Clone, Debug, PartialEq, Eq)]
+    pub struct ReplyExtensions in Plain {}
 }
 
 /// What a relay says of itself to a subscriber that may come to it. None of it is proven.
@@ -127,6 +136,7 @@ impl<'a> Reply<'a> {
             Self::Late => put_frame(out, LATE, |_| {}),
             Self::Wait { millis } => put_frame(out, WAIT, |out| out.put_varint((*millis).into())),
             Self::Call => put_frame(out, CALL, |_| {}),
+            Self::Extensions(extensions) => put_frame(out, EXTENSIONS, |out| extensions.put(out)),
             Self::Pong(pong) => put_frame(out, PONG, |out| {
                 out.extend(pong.number.to_le_bytes());
                 pong.end.encode(out);
@@ -157,6 +167,7 @@ impl<'a> Reply<'a> {
             LATE => Self::Late,
             WAIT => Self::Wait { millis: reader.varint32()? },
             CALL => Self::Call,
+            EXTENSIONS => return ReplyExtensions::read(reader.rest()).map(Self::Extensions),
             PONG => Self::Pong(Pong {
                 number: u16::from_le_bytes(reader.array()?),
                 end: Epoch::decode(reader)?,
@@ -191,6 +202,7 @@ mod tests {
             Reply::Late,
             Reply::Wait { millis: 4000 },
             Reply::Call,
+            Reply::Extensions(ReplyExtensions::default()),
             Reply::Pong(Pong { number: 700, end: Epoch(9), list_serial: 4, cookie: Some(Cookie([3; 12])) }),
         ];
         for reply in refusals.into_iter().chain(others) {

@@ -4,13 +4,13 @@ use tickproof_core::codec::{Encoded, Malformed, Put, Reader};
 use tickproof_core::query::MAX_QUERY_BYTES;
 use tickproof_core::{Cursor, Epoch, Feed, Nonce};
 
-use crate::{Cookie, PREAMBLE, Revision, Tag};
+use crate::{Cookie, Extensions, PREAMBLE, Plain, Revision, Tag, extensions};
 
 /// The longest frame from a subscriber, which holds the longest query with room to spare.
 pub const MAX_REQUEST_BYTES: usize = 2 * MAX_QUERY_BYTES;
 /// A Want or a ping by datagram is padded to this, since no longer answer goes to an address that is not proven.
 const LEAST_WANT_BYTES: usize = 96;
-/// A ping is sent as a Drop of an id from here on. No query has one, so a relay that knows no pings ignores it.
+/// A ping is sent as a Drop of an id from here on. No query has one.
 const FIRST_PING: u32 = 1 << 31;
 
 /// One datagram, or one frame of a stream.
@@ -41,8 +41,6 @@ pub struct Want<'a> {
     pub needs: Epoch,
     /// Whether the relay is only on trial, and so is to send one train and then wait for another Want.
     pub is_trial: bool,
-    /// Whether it understands [`Reply::Wait`](crate::Reply::Wait) and [`Reply::Call`](crate::Reply::Call).
-    pub can_wait: bool,
     /// The oldest signing key that it accepts.
     pub key_serial: u32,
     /// Whether it holds that key's delegation.
@@ -59,6 +57,15 @@ pub struct Want<'a> {
     pub holes: Option<Holes>,
     /// The queries.
     pub entries: Vec<Entry<'a>>,
+    /// All that releases after 0.5.0 have added.
+    pub extensions: WantExtensions,
+}
+
+extensions! {
+    /// What may follow a [`Want`]. A relay of 0.5.0 serves no Want that has any, so a subscriber sends only those that it
+    /// cannot do without.
+    #[derive(Clone, Debug, PartialEq, Eq)]
+    pub struct WantExtensions in Plain {}
 }
 
 /// The start of a feed's id: enough to tell a relay of another feed.
@@ -106,7 +113,7 @@ pub struct Entry<'a> {
 }
 
 impl Want<'_> {
-    /// The most that a datagram takes beside its entries.
+    /// The most that a datagram takes beside its entries and extensions.
     pub const MAX_HEADER_BYTES: usize = 112;
 
     /// Whether some update should have come.
@@ -157,13 +164,19 @@ impl<'a> Request<'a> {
 
     /// Reads a datagram.
     pub fn from_datagram(bytes: &'a [u8]) -> Result<(Tag, Self), Malformed> {
-        let reader = &mut Reader::new(bytes.strip_prefix(&PREAMBLE).ok_or(Malformed("another protocol"))?);
-        match (Tag(u64::from_le_bytes(reader.array()?)), Self::decode(reader.rest())?) {
+        let (tag, request) = Self::split_datagram(bytes)?;
+        match (tag, Self::decode(request)?) {
             (_, Self::Ping(_)) if bytes.len() < LEAST_WANT_BYTES => {
                 Err(Malformed("a ping shorter than its answer"))
             }
             request => Ok(request),
         }
+    }
+
+    /// A datagram's tag, and its request unread.
+    pub fn split_datagram(bytes: &[u8]) -> Result<(Tag, &[u8]), Malformed> {
+        let reader = &mut Reader::new(bytes.strip_prefix(&PREAMBLE).ok_or(Malformed("another protocol"))?);
+        Ok((Tag(u64::from_le_bytes(reader.array()?)), reader.rest()))
     }
 
     /// Reads a frame, without its length. Zeros may follow as padding.
@@ -213,7 +226,8 @@ impl<'a> Want<'a> {
             self.cookie.is_some(),
             self.holes.is_some(),
             self.is_trial,
-            self.can_wait,
+            // Relays of 0.5.0 queue only a subscriber that says that it can wait.
+            true,
             is_revised,
         ];
         out.put_varint(number.into());
@@ -235,6 +249,7 @@ impl<'a> Want<'a> {
             entry.cursor.encode(out);
             out.put_blob(entry.text.as_bytes());
         }
+        self.extensions.put(out);
     }
 
     fn decode(reader: &mut Reader<'a>) -> Result<Self, Malformed> {
@@ -262,7 +277,6 @@ impl<'a> Want<'a> {
             intent,
             needs,
             is_trial: has(5),
-            can_wait: has(6),
             key_serial,
             has_key: has(0),
             list_serial,
@@ -271,6 +285,7 @@ impl<'a> Want<'a> {
             cookie,
             holes,
             entries,
+            extensions: WantExtensions::read(reader.take(reader.rest().len())?)?,
         })
     }
 }
@@ -287,7 +302,6 @@ mod tests {
             intent: Intent::Race,
             needs: Epoch::MAX,
             is_trial: true,
-            can_wait: true,
             key_serial: u32::MAX,
             has_key: true,
             list_serial: Some(u64::MAX),
@@ -296,6 +310,7 @@ mod tests {
             cookie: Some(Cookie([2; 12])),
             holes: Some(Holes { train: 3, missing: (1 << MAX_FRAGMENTS) - 1 }),
             entries: Vec::new(),
+            extensions: WantExtensions::default(),
         }
     }
 
@@ -305,8 +320,7 @@ mod tests {
         let entries = vec![Entry { id: u32::MAX, lacking: true, cursor, text: "SELECT" }];
         for request in [
             Request::Want(Want { entries, ..longest_want() }),
-            Request::Want(Want { can_wait: false, ..longest_want() }),
-            Request::Want(Want { revision: Revision::FIRST, ..longest_want() }),
+            Request::Want(Want { revision: Revision::default(), ..longest_want() }),
             Request::Want(Want { revision: Revision::TIMELINES, ..longest_want() }),
             Request::Echo(4),
             Request::Bye,

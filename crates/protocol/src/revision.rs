@@ -2,8 +2,8 @@
 
 /// What a subscriber understands. Each revision takes all that the one before does.
 ///
-/// Subscribers upgrade before relays, so a relay of release 0.4.0 must be able to read a Want of any revision. Such a relay
-/// rejects any new field, and asks of the counter only that it rises. So revisions past its own go in the counter's top bits.
+/// It is the version of this link, and travels in the top bits of a Want's counter. A relay serves any from [`Self::OLDEST`]
+/// on, also a later one than it knows.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Revision(u8);
 
@@ -14,13 +14,13 @@ pub const MAX_COUNTER: u32 = (1 << COUNTER_BITS) - 1;
 
 impl Revision {
     /// That of releases up to 0.3.0.
-    pub const FIRST: Self = Self(0);
-    /// That of 0.4.0, which adds timelines, stints, kinds of trade, amendments, steps that are sent ahead, and sites.
+    const FIRST: Self = Self(0);
+    /// That of 0.4.0. A first Want by datagram names no later one, whatever its sender's release.
     pub const TIMELINES: Self = Self(1);
-    /// Adds the proofs that serve a query however many amendments and symbols came after its window.
-    pub const LONG_LOGS: Self = Self(2);
+    /// That of the [oldest release](crate::OLDEST_RELEASE) that is served.
+    pub const OLDEST: Self = Self(2);
     /// That of this release.
-    pub const NEWEST: Self = Self::LONG_LOGS;
+    pub const NEWEST: Self = Self::OLDEST;
 
     /// The number and the flag that stand for it and `counter` in a Want.
     pub(crate) fn pack(self, counter: u32) -> (u32, bool) {

@@ -1,7 +1,7 @@
 //! One subscriber's query at a relay.
 
 use tickproof_core::proof::plan::Plan;
-use tickproof_core::{Cursor, Epoch, Timeline};
+use tickproof_core::{Cursor, Epoch};
 use tickproof_delivery::relay::{Place, User};
 use tickproof_forest::{PAGE_EPOCHS, Quiet, Stream, View};
 use tickproof_protocol::TokenBucket;
@@ -40,11 +40,6 @@ pub struct OpenQuery {
     pub(crate) is_unweighed: bool,
     /// Whether it is over a fixed interval, and so has one result.
     pub(crate) is_fixed: bool,
-    /// Whether its proofs list every lane, for a client that takes each for a symbol.
-    pub(crate) would_mix_kinds: bool,
-    /// Whether its client would take the proof of an amended feed for a lie, and a step that is sent ahead too. It would
-    /// also add the updates of one history to a window of another.
-    pub(crate) has_old_client: bool,
     /// For `ON CHANGE`: the view's end when its results were last found unchanged, and what that search has learnt.
     pub(crate) quiet: (Epoch, Quiet),
 }
@@ -69,17 +64,8 @@ impl OpenQuery {
             is_costly: false,
             is_unweighed,
             is_fixed,
-            would_mix_kinds: false,
-            has_old_client: false,
             quiet: Default::default(),
         }
-    }
-
-    /// Whether its client must be upgraded before `view` can answer it.
-    #[inline]
-    pub(crate) fn is_outdated(&self, view: &View) -> bool {
-        self.would_mix_kinds && view.has_kinds()
-            || self.has_old_client && (view.amended_at().is_some() || may_have_branched(view))
     }
 
     /// Whether what it remembers is of `view`'s history. If not, it must never meet that view.
@@ -92,7 +78,7 @@ impl OpenQuery {
     pub(crate) fn consider_sending_ahead(&mut self, view: &View) {
         let Plan { step, stride, .. } = *self.stream.plan();
         let lanes = view.latest().map_or(0, |latest| u64::from(latest.head.head.lanes));
-        if !self.has_old_client && stride == step && lanes * step.min(PAGE_EPOCHS) >= AHEAD_SEGMENTS {
+        if stride == step && lanes * step.min(PAGE_EPOCHS) >= AHEAD_SEGMENTS {
             self.stream.send_ahead();
         }
     }
@@ -116,12 +102,6 @@ impl OpenQuery {
         let was_live = before.known > before.first;
         self.is_costly = was_live && (bytes > QUICK_BYTES || !budget.covers(bytes, epochs));
     }
-}
-
-/// Whether a subscriber may hold a window of another history than `view`'s. Any stint may follow a rollback.
-#[inline]
-pub(crate) fn may_have_branched(view: &View) -> bool {
-    view.timeline() > Timeline(0) || !view.lineage().stints.is_empty()
 }
 
 impl Place for OpenQuery {

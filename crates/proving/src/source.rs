@@ -181,24 +181,18 @@ impl Source for Proving {
         self.relays.as_deref()
     }
 
-    fn open(&mut self, user: User, entry: &Entry<'_>, revision: Revision) -> Result<OpenQuery, Declined> {
+    fn open(&mut self, user: User, entry: &Entry<'_>, _: Revision) -> Result<OpenQuery, Declined> {
         let query = entry.text.parse::<Query>().map_err(Declined::invalid)?;
         let plan = Plan::new(&self.config.feed, &query);
         let stream =
             Stream::new(plan.map_err(Declined::invalid)?, entry.cursor).map_err(Declined::invalid)?;
         let edge =
             |time_ns: u64| time_ns.saturating_sub(self.config.feed.genesis_ns) / self.config.feed.epoch_ns;
-        let mut stream = stream
-            .with_old_limits(revision < Revision::LONG_LOGS)
-            .until(query.interval.as_ref().map_or(Epoch::MAX, |it| Epoch(edge(it.end))));
+        let mut stream = stream.until(query.interval.as_ref().map_or(Epoch::MAX, |it| Epoch(edge(it.end))));
         self.newest.iter().for_each(|(view, _)| stream.look_up_prefix(view));
         let declined = self.tamper.as_mut().and_then(|tamper| tamper.declines(stream.plan()));
-        let has_old_client = revision < Revision::TIMELINES;
-        let would_mix_kinds = has_old_client && stream.plan().scope(true).is_every();
         let mut query = OpenQuery {
             user: Some(user),
-            would_mix_kinds,
-            has_old_client,
             histories_left: self.newest.as_ref().map_or(0, |(view, _)| view.histories_left()),
             ..OpenQuery::new(stream, self.end, query.interval.is_some() && !query.has_parts())
         };
@@ -220,10 +214,7 @@ impl Source for Proving {
         if self.tamper.as_ref().is_some_and(|tamper| tamper.takes(&query.stream, query.opened)) {
             return Some(0);
         }
-        let (view, _) = self
-            .newest
-            .as_ref()
-            .filter(|(view, _)| !query.is_costly && query.is_of(view) && !query.is_outdated(view))?;
+        let (view, _) = self.newest.as_ref().filter(|(view, _)| !query.is_costly && query.is_of(view))?;
         let estimate = counted(&self.panics, || query.stream.estimate(view))?;
         (!estimate.reads_history && estimate.bytes <= QUICK_BYTES as u64).then_some(estimate.bytes as usize)
     }

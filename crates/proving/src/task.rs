@@ -8,7 +8,6 @@ use tickproof_forest::{FileId, Kind, PAGE_EPOCHS, Packing, Prover, Stream, Unava
 use crate::OpenQuery;
 use crate::budget::Budget;
 use crate::panics::contain;
-use crate::query::may_have_branched;
 
 /// One of the machine's jobs, with all that another thread needs for it.
 #[derive(Clone, Debug)]
@@ -53,21 +52,6 @@ impl Task {
     fn prove(&self, view: &View, prover: &mut Prover) -> Result<Proved, FileId> {
         if !self.query.is_of(view) {
             return Ok(self.decline(Declined::busy("this relay has just left a history that was given up")));
-        } else if self.query.is_outdated(view) {
-            let reason = match view.amended_at() {
-                Some(_) => {
-                    "this feed has amended trades, which your client cannot verify; upgrade it to 0.4.0 or later"
-                }
-                None if may_have_branched(view) => {
-                    "your client could mix two histories across any start of this exchange, including its first; \
-                     upgrade it to 0.4.0 or later"
-                }
-                None => {
-                    "this feed has kinds of trade, which your client would take for symbols; upgrade it to 0.4.0 or \
-                     later, or name the symbols"
-                }
-            };
-            return Ok(self.decline(Declined::invalid(reason)));
         }
         let (mut query, mut bundle) = (self.query.clone(), Vec::new());
         if std::mem::take(&mut query.is_unweighed)
@@ -85,16 +69,8 @@ impl Task {
             Some((_, lack @ (Unproven::IdleSymbols | Unproven::OldTables))) => {
                 return Ok(self.decline(Declined(Refusal::OverLimit, format!("{lack}; name the symbols"))));
             }
-            Some((_, limit @ Unproven::TooManyLanes)) => {
-                return Ok(self.decline(Declined(
-                    Refusal::OverLimit,
-                    format!("{limit}; upgrade your client, or lengthen the prefix"),
-                )));
-            }
             Some((_, limit @ Unproven::TooManyAmendments)) => {
-                let reason = format!(
-                    "{limit}, counting all since its window began; name fewer symbols, or upgrade a client of 0.4.0"
-                );
+                let reason = format!("{limit}, counting all since its window began; name fewer symbols");
                 return Ok(self.decline(Declined(Refusal::OverLimit, reason)));
             }
             Some((_, end @ Unproven::Abandoned)) => return Ok(self.decline(Declined::busy(end))),

@@ -1,9 +1,11 @@
 //! Who gets a lease. Those already served come first, then those who resume, then joiners, then racers.
 
 use rand::Rng;
+use tickproof_core::codec::Malformed;
 use tickproof_core::{Nanos, SECOND};
 use tickproof_protocol::{
-    COOKIE_LIFE, Datagram, Intent, MAX_DATAGRAM_BYTES, Reply, Request, Tag, Train, Want,
+    COOKIE_LIFE, Datagram, Intent, MAX_DATAGRAM_BYTES, OLDEST_RELEASE, Reply, Request, Revision,
+    THIS_RELEASE, Tag, Train, UNKNOWN_EXTENSION, Want,
 };
 
 use super::lease::{ByDatagram, Lease, Route, Wait};
@@ -52,7 +54,16 @@ impl<S: Source> Relay<S> {
     /// Gives a stranger its turn, and returns how many packets that sent.
     pub(super) fn answer_stranger(&mut self, stranger: Stranger, wire: &mut impl Wire, now: Nanos) -> usize {
         let Stranger { since, path, datagram } = stranger;
-        let Ok((tag, Request::Want(want))) = Request::from_datagram(&datagram) else { return 0 };
+        let Ok((tag, request)) = Request::split_datagram(&datagram) else { return 0 };
+        let want = match Request::decode(request) {
+            Ok(Request::Want(want)) => want,
+            Ok(_) => return 0,
+            Err(cause) => {
+                self.stats.refused += 1;
+                self.put_refusal(tag, &unreadable(cause), datagram.len());
+                return self.send_to_stranger(&path, datagram.len(), wire, now);
+            }
+        };
         let slot = self.by_tag.get(&tag).copied();
         if slot.is_some_and(|slot| !self.is_new(slot, &want)) {
             return 0;
@@ -105,11 +116,15 @@ impl<S: Source> Relay<S> {
             }
             Err(TurnedAway::Silence) => self.stats.ignored += 1,
         }
-        // An address that is not proven gets no more bytes than it sent.
-        if !(1..=datagram.len()).contains(&self.packets.len()) {
+        self.send_to_stranger(&path, datagram.len(), wire, now)
+    }
+
+    /// An address that is not proven gets no more bytes than were `received` from it. Returns how many packets are sent.
+    fn send_to_stranger(&mut self, path: &Path, received: usize, wire: &mut impl Wire, now: Nanos) -> usize {
+        if !(1..=received).contains(&self.packets.len()) {
             return 0;
         }
-        self.send_packet(&path, wire, now);
+        self.send_packet(path, wire, now);
         1
     }
 
@@ -199,14 +214,17 @@ impl<S: Source> Relay<S> {
         let not_now = |reason| if joins { told(want, Declined::busy(reason)) } else { TurnedAway::Silence };
         if want.feed != self.feed {
             Err(told(want, Declined::invalid("this relay serves another feed")))
+        } else if want.revision < Revision::OLDEST && knock != Knock::Bare {
+            Err(told(
+                want,
+                Declined::invalid(format!("upgrade this client to release {OLDEST_RELEASE} or later")),
+            ))
         } else if self.is_draining {
             Err(not_now("this relay is about to stop"))
         } else if end.0 == 0 || self.source.key_serial() < want.key_serial {
             Err(not_now("this relay has not caught up with the feed"))
         } else if end < want.needs
-            && !(knock != Knock::Bare
-                && want.can_wait
-                && (1..=BEHIND + SHED_WAIT).contains(&self.arrivals.late_for()))
+            && !(knock != Knock::Bare && (1..=BEHIND + SHED_WAIT).contains(&self.arrivals.late_for()))
         {
             // A feed often pauses for a moment just as relays fail, and their subscribers' standbys should take them.
             Err(TurnedAway::Silence)
@@ -236,6 +254,15 @@ impl<S: Source> Relay<S> {
         reply.encode(&mut self.frames);
         let train = Train { number: 0, bytes: &self.frames, datagram_bytes: MAX_DATAGRAM_BYTES };
         train.encode(tag, 1, false, &mut self.packets);
+    }
+}
+
+/// The refusal of a request that cannot be read.
+pub(super) fn unreadable(cause: Malformed) -> Declined {
+    if cause == UNKNOWN_EXTENSION {
+        Declined::invalid(format!("this relay runs release {THIS_RELEASE}, and its operator must upgrade it"))
+    } else {
+        Declined::invalid(cause)
     }
 }
 

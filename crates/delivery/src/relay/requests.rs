@@ -5,9 +5,10 @@ use tickproof_core::evidence::split_frame;
 use tickproof_core::{Epoch, NEVER, Nanos, Refusal};
 use tickproof_protocol::{
     Advice, COOKIE_LIFE, Entry, MAX_REASON_BYTES, MAX_REQUEST_BYTES, PREAMBLE, RelayList, Reply, Request,
-    Revision, SAFE_DATAGRAM_BYTES, Want,
+    SAFE_DATAGRAM_BYTES, UNKNOWN_EXTENSION, Want,
 };
 
+use super::door::unreadable;
 use super::lease::Route;
 use super::marks::Marks;
 use super::queries::Served;
@@ -26,7 +27,11 @@ impl<S: Source> Relay<S> {
     pub fn handle_datagram(&mut self, path: Path, bytes: &[u8], now: Nanos) {
         let request =
             Some(bytes).filter(|bytes| bytes.len() <= SAFE_DATAGRAM_BYTES).map(Request::from_datagram);
-        let Some(Ok((tag, request))) = request else { return };
+        let (tag, request) = match request {
+            Some(Ok(request)) => request,
+            Some(Err(cause)) if cause == UNKNOWN_EXTENSION => return self.queue_stranger(path, bytes, now),
+            _ => return,
+        };
         let slot = self.by_tag.get(&tag).copied().filter(|slot| {
             let lease = &self.leases[*slot as usize];
             lease.is_open
@@ -56,7 +61,8 @@ impl<S: Source> Relay<S> {
         let mut rest = &inbox[..];
         if !route.has_preamble && rest.len() >= PREAMBLE.len() {
             let Some(frames) = rest.strip_prefix(&PREAMBLE) else {
-                let reason = "this relay speaks version 2 of the protocol; use a client of the same release";
+                let reason =
+                    "this relay speaks version 2 of the protocol; upgrade the older of the two programs";
                 return self.refuse_lease(slot, &Declined::invalid(reason));
             };
             (route.has_preamble, rest) = (true, frames);
@@ -155,9 +161,7 @@ impl<S: Source> Relay<S> {
             self.read_entry(slot, &Entry { lacking: lacks, ..*entry });
         }
         // With no query, nothing else would give it the turn in which the list goes.
-        let lacks = |list: &RelayList| {
-            want.list_serial.is_some_and(|known| list.is_newer_than(known, want.revision > Revision::FIRST))
-        };
+        let lacks = |list: &RelayList| want.list_serial.is_some_and(|known| known < list.serial);
         if want.entries.is_empty() && self.source.relays().is_some_and(lacks) {
             self.enqueue(slot, Queue::Live, now);
         }
@@ -176,7 +180,7 @@ impl<S: Source> Relay<S> {
             && let Some((frame, length)) = split_frame(rest, MAX_REQUEST_BYTES).map_err(Declined::invalid)?
         {
             *rest = &rest[length..];
-            match Request::decode(frame).map_err(Declined::invalid)? {
+            match Request::decode(frame).map_err(unreadable)? {
                 Request::Want(want) => {
                     self.end_standby(slot);
                     if self.leases[slot as usize].is_open || self.admit_stream(slot, &want, now) {

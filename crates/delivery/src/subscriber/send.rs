@@ -236,7 +236,6 @@ impl Subscriber {
                 _ => Epoch(0),
             },
             is_trial: self.contacts[contact].is_on_trial(),
-            can_wait: true,
             key_serial: self.lowest_serial(),
             has_key: self.has_key,
             list_serial: self.relays.serial(),
@@ -245,6 +244,7 @@ impl Subscriber {
             cookie: None,
             holes: None,
             entries: Vec::new(),
+            extensions: Default::default(),
         }
     }
 

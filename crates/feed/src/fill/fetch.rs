@@ -12,7 +12,7 @@ use tokio::task::spawn_blocking;
 use tokio::time::timeout;
 
 use super::RECENT_PAGES;
-use crate::caller::{MAX_DATA_BYTES, Source, ask, hear};
+use crate::caller::{MAX_DATA_BYTES, Source, hear};
 use crate::node::Node;
 use crate::wire::web::Socket;
 use crate::wire::{CallError, Lack, Refusal, Reply, Request, unpack, unpacking, write_frame};
@@ -111,15 +111,8 @@ impl Fetcher {
     async fn cross_gap(&self, view: &Arc<View>, id: FileId) {
         let Some(run) = view.archive().missing_runs(view).get(&id).cloned() else { return };
         for source in self.sources.iter().filter(|source| source.is_linked()) {
-            // On a connection of its own, since an earlier release hangs up.
-            let call = async {
-                ask(
-                    &mut Socket::Left(self.node.connect(&source.address(), false).await?),
-                    &Request::Edge(run.clone()),
-                )
-                .await
-            };
-            let (Ok(Reply::Edge(edge)), view) = (call.await, view.clone()) else { continue };
+            let call = source.call(&self.node, &Request::Edge(run.clone())).await;
+            let (Ok(Reply::Edge(edge)), view) = (call, view.clone()) else { continue };
             let store = move || {
                 edge.check(&view)?;
                 view.archive().import_from_member(&view, edge.id, &unpack(&edge.packed, MAX_DATA_BYTES)?)

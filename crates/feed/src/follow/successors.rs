@@ -141,7 +141,6 @@ fn leave_replaced(Context { sources, done, .. }: &Context, current: &[String]) {
 
 /// The nodes that the one at `address` takes for the upstreams, and whether it is a member.
 async fn ask(node: &Node, address: String) -> Option<(Vec<String>, bool)> {
-    // An older release hangs up, which must not count against the source.
     let call = Source::new(address, false);
     let Reply::Upstreams(peers) = call.call(node, &Request::Upstreams).await.ok()? else { return None };
     Some((peers, call.depth(node).await? == Some(0)))

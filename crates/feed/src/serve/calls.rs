@@ -26,7 +26,8 @@ use crate::node::Node;
 use crate::pace::{now, sleep_until};
 use crate::sender::{Class, OWED_COPIES, Rank};
 use crate::wire::{
-    self, Edge, Keeping, KeyedHead, Knowledge, Lack, Reply, Request, Signed, Testimony, invalid, pack,
+    self, Edge, Keeping, KeyedHead, Knowledge, Lack, Refusal, Reply, Request, Signed, Testimony, invalid,
+    pack,
 };
 
 /// How long a call waits for the caller's earlier ones. After that another source is the better bet.
@@ -82,7 +83,10 @@ pub(super) async fn serve(
         let frame = wire::read_frame(&mut (&mut early).chain(&mut call.socket), wire::MAX_LIST_BYTES).await?;
         (call.rank, call.share) = gate.standing(caller);
         call.share.requests.pass(1 + frame.len() / 1024).await;
-        match Request::decode(&frame).map_err(invalid)? {
+        let Ok(request) = Request::decode(&frame) else {
+            return call.reply(Reply::Refused(Refusal::Version)).await;
+        };
+        match request {
             Request::File(id) => {
                 // Members that waited for each other would never give a file up.
                 let is_member = node.is_member();

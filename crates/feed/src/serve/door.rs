@@ -16,7 +16,9 @@ use super::gate::{Caller, Gate};
 use super::links::Links;
 use super::room::Room;
 use crate::node::Node;
-use crate::wire::{self, Hello, MAX_REQUEST_BYTES, PREAMBLE, PREFIX, Refusal, Reply, Request, invalid};
+use crate::wire::{
+    self, EXTENDED_PREAMBLE, Hello, MAX_REQUEST_BYTES, PREAMBLE, PREFIX, Refusal, Reply, Request, invalid,
+};
 
 /// The pause after a failed accept, which usually means that descriptors have run out.
 const ACCEPT_PAUSE: Duration = Duration::from_millis(50);
@@ -146,13 +148,14 @@ impl Door {
             return Err(invalid("not the feed's protocol"));
         }
         let frame = wire::read_frame(reader, MAX_REQUEST_BYTES).await?;
-        if preamble != PREAMBLE {
-            self.warnings[1]
-                .call_once(|| tracing::warn!(%peer, "refused a caller of another release: upgrade it"));
-            // The first release can read no better reason.
-            return Ok(Err(if preamble < PREAMBLE { Refusal::OtherFeed } else { Refusal::Version }));
-        }
-        Ok(match Request::decode(&frame).map_err(invalid)? {
+        let is_known = [PREAMBLE, EXTENDED_PREAMBLE].contains(&preamble);
+        let Some(request) = Request::decode(&frame).ok().filter(|_| is_known) else {
+            self.warnings[1].call_once(|| {
+                tracing::warn!(%peer, "refused a caller of another release: upgrade the older of the two");
+            });
+            return Ok(Err(Refusal::Version));
+        };
+        Ok(match request {
             Request::Hello(hello) if hello.feed != self.node.feed.id => Err(Refusal::OtherFeed),
             Request::Hello(hello) if hello.node == self.node.id => Err(Refusal::Itself),
             Request::Hello(hello) => Ok(hello),

@@ -10,6 +10,8 @@ use tickproof_core::{
 use tickproof_forest::{FileId, SignedEpoch};
 use tickproof_protocol::RelayList;
 
+use super::extensions::NoExtensions;
+
 /// A signed head with the delegation of its key, not yet checked.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct KeyedHead(pub Delegation, pub SignedHead);
@@ -169,5 +171,5 @@ pub(super) fn unframe<T: Field>(frame: &Bytes) -> Result<T, Malformed> {
     let reader = &mut Reader::new(frame);
     reader.take(4)?;
     let message = T::read(reader, frame)?;
-    reader.finish().map(|()| message)
+    NoExtensions::read(reader, frame).map(|_| message)
 }

@@ -12,6 +12,7 @@ use super::codec::{KeyedHead, fields, frame, unframe, variants};
 use super::credentials::{Answer, Revocation};
 use super::datagram::Receipt;
 use super::edge::Edge;
+use super::extensions::HelloExtensions;
 use super::keeping::Keeping;
 use super::lineup::SignedLineup;
 use super::parcel::Label;
@@ -83,7 +84,7 @@ pub enum Request {
 }
 
 /// Who is connecting, and what for.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Hello {
     /// The feed's id.
     pub feed: Digest,
@@ -93,6 +94,15 @@ pub struct Hello {
     pub link: bool,
     /// Whether the caller has credentials, and so awaits a [`Reply::Challenge`].
     pub certified: bool,
+    /// All that releases after 0.5.0 have added.
+    pub extensions: HelloExtensions,
+}
+
+impl Hello {
+    /// One with no credentials and no extensions.
+    pub fn new(feed: Digest, node: u64, link: bool) -> Self {
+        Self { feed, node, link, certified: false, extensions: HelloExtensions::default() }
+    }
 }
 
 /// From a server to a follower.
@@ -165,8 +175,8 @@ pub enum Refusal {
     /// The hello came from the server's own process.
     #[error("it is this node itself")]
     Itself,
-    /// The preamble names another version.
-    #[error("it speaks another version of the feed's protocol, so one of the two must be upgraded")]
+    /// The server cannot read the preamble, the hello or a call.
+    #[error("it is of a release that cannot read this request, so the older of the two must be upgraded")]
     Version,
     /// A newer link has shown the same credentials.
     #[error("another relay has linked with the same credentials")]
@@ -228,7 +238,7 @@ variants!(Reply: 0 Refused(refusal), 1 Challenge(challenge), 2 Welcome(welcome),
 variants!(Refusal: 0 OtherFeed, 1 Full, 2 Itself, 3 Version, 4 Replaced);
 variants!(Lack: 0 Expired, 1 Missing, 2 Busy);
 fields!(ArchiveState: synced_end, has_all_that_is_left);
-fields!(Hello: feed, node, link, certified);
+fields!(Hello: feed, node, link, certified, extensions);
 fields!(Receipt: received, through);
 fields!(Welcome: key, port, stranger);
 fields!(Beat: newest, depth, list_serial);

@@ -7,6 +7,7 @@ mod codec;
 pub(crate) mod credentials;
 mod datagram;
 mod edge;
+mod extensions;
 mod keeping;
 mod lineup;
 mod messages;
@@ -23,6 +24,7 @@ pub use self::edge::Edge;
 pub use codec::KeyedHead;
 pub(crate) use codec::{Field, field};
 pub use datagram::{Channel, Datagram, MAX_DATAGRAM_BYTES, Receipt, key_of};
+pub use extensions::HelloExtensions;
 pub use keeping::Keeping;
 pub use lineup::{Lineup, Place, Seat, SignedLineup};
 pub use messages::{
@@ -36,7 +38,8 @@ pub use parcel::{
 pub use report::{Fork, Report};
 pub(crate) use socket::while_working;
 pub use socket::{
-    CallError, PREAMBLE, PREFIX, SILENCE, connect, endpoint, invalid, read_frame, read_reply, write_frame,
+    CallError, EXTENDED_PREAMBLE, PREAMBLE, PREFIX, SILENCE, connect, connect_with, endpoint, invalid,
+    read_frame, read_reply, write_frame,
 };
 pub use stored::{Stored, Synced};
 pub use testimony::{Knowledge, Testimony};

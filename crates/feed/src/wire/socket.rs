@@ -18,11 +18,13 @@ use super::messages::{Hello, MAX_REQUEST_BYTES, Refusal, Reply, Request};
 pub const PREFIX: [u8; 3] = *b"TPF";
 /// A follower's first bytes: [`PREFIX`] and the protocol's version.
 pub const PREAMBLE: [u8; 4] = *b"TPF2";
+/// The same before a hello with extensions. A node of 0.5.0 then says [`Refusal::Version`], where it would have hung up.
+pub const EXTENDED_PREAMBLE: [u8; 4] = *b"TPF3";
 /// A connection that moves nothing for this long is dead.
 pub const SILENCE: Duration = Duration::from_secs(3);
 /// An empty frame, which says that a reply is still being made. That takes seconds for a checkpoint of millions of symbols.
 const WORKING: [u8; 4] = [0; 4];
-/// How often one is sent, once a call has waited for [`SILENCE`]. Until then an earlier release waits too, but hangs up on one.
+/// How often one is sent, once a call has waited for [`SILENCE`].
 const WORKING_EVERY: Duration = Duration::from_secs(1);
 /// The most before any reply.
 const MAX_WORKING: u64 = 300;
@@ -66,11 +68,20 @@ pub async fn connect(
     link: bool,
     credentials: Option<&Credentials>,
 ) -> Result<TcpStream, CallError> {
+    connect_with(address, Hello::new(feed, node, link), credentials).await
+}
+
+/// The same with any `hello`.
+pub async fn connect_with(
+    address: &str,
+    hello: Hello,
+    credentials: Option<&Credentials>,
+) -> Result<TcpStream, CallError> {
     let server = address.parse::<Address>().map_err(invalid)?.endpoint();
     let connecting = timeout(CONNECT_TIME, tickproof_dial::connect(&server));
     let mut socket = connecting.await.map_err(io::Error::from)??;
     tickproof_dial::suit_far_line(&socket);
-    write_frame(&mut socket, &opening(Hello { feed, node, link, certified: credentials.is_some() })).await?;
+    write_frame(&mut socket, &opening(Hello { certified: credentials.is_some(), ..hello })).await?;
     if let Some(credentials) = credentials {
         let Reply::Challenge(challenge) = read_reply(&mut socket, MAX_REQUEST_BYTES).await? else {
             return Err(invalid("no challenge").into());
@@ -84,7 +95,8 @@ pub async fn connect(
 
 /// A connection's first bytes.
 pub(super) fn opening(hello: Hello) -> Vec<u8> {
-    [&PREAMBLE[..], &Request::Hello(hello).frame()].concat()
+    let preamble = if hello.extensions == Default::default() { PREAMBLE } else { EXTENDED_PREAMBLE };
+    [&preamble[..], &Request::Hello(hello).frame()].concat()
 }
 
 /// The next frame, its length included, unless that is over `limit`. Not cancel-safe.
@@ -149,10 +161,9 @@ async fn read_past_working(socket: &mut (impl AsyncRead + Unpin), limit: usize) 
 /// The next reply, unless it is a refusal. Not cancel-safe.
 pub async fn read_reply(socket: &mut (impl AsyncRead + Unpin), limit: usize) -> Result<Reply, CallError> {
     let frame = read_past_working(socket, limit).await.map_err(|error| match error.kind() {
-        io::ErrorKind::UnexpectedEof | io::ErrorKind::ConnectionReset => io::Error::new(
-            error.kind(),
-            "it hung up without an answer: it has stopped, or runs an earlier release",
-        ),
+        io::ErrorKind::UnexpectedEof | io::ErrorKind::ConnectionReset => {
+            io::Error::new(error.kind(), "it hung up without an answer: it has stopped, or must be upgraded")
+        }
         _ => error,
     })?;
     match Reply::decode(&frame).map_err(invalid)? {

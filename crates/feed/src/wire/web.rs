@@ -49,8 +49,7 @@ pub(crate) async fn either_way<T>(
 /// Opens a connection for calls through the web server at a listed address, and says hello as a stranger.
 pub(crate) async fn connect(address: &str, feed: &Feed) -> Result<Socket, CallError> {
     let mut socket = timeout(SILENCE, upgrade(address)).await.map_err(io::Error::from)??;
-    write_frame(&mut socket, &opening(Hello { feed: feed.id, node: 0, link: false, certified: false }))
-        .await?;
+    write_frame(&mut socket, &opening(Hello::new(feed.id, 0, false))).await?;
     Ok(socket)
 }
 

@@ -78,7 +78,7 @@ async fn an_answer_counts_only_for_its_own_challenge_and_server() {
         [(true, [&**node; 2], true), (false, [node, "nat:1"], false), (false, ["alias:1", node], false)]
     {
         let mut socket = TcpStream::connect(node).await.unwrap();
-        let hello = Request::Hello(Hello { feed: feed.id, node: 1, link: true, certified: true });
+        let hello = Request::Hello(Hello { certified: true, ..Hello::new(feed.id, 1, true) });
         socket.write_all(&[&wire::PREAMBLE[..], &hello.frame()].concat()).await.unwrap();
         let Ok(Reply::Challenge(challenge)) = wire::read_reply(&mut socket, 4096).await else {
             panic!("no challenge")

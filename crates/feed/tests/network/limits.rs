@@ -109,11 +109,30 @@ async fn another_feed_and_another_version_are_turned_away() {
     let (feed, node) = (exchange.file.feed, &exchange.file.upstreams[0]);
     let foreign = inspect(&tickproof_core::Feed { id: Digest([1; 32]), ..feed }, node).await;
     assert!(matches!(foreign, Err(CallError::Refused(Refusal::OtherFeed))));
-    for (preamble, refusal) in [(b"TPF1", Refusal::OtherFeed), (b"TPF3", Refusal::Version)] {
-        let (mut socket, mut answer) = (TcpStream::connect(node).await.unwrap(), Vec::new());
-        socket.write_all(&[&preamble[..], &[1, 0, 0, 0, 0]].concat()).await.unwrap();
-        socket.read_to_end(&mut answer).await.unwrap();
-        assert_eq!(answer, Reply::Refused(refusal).frame());
+    let extended = |request: Request, tail: &[u8]| {
+        let payload = [&request.frame()[4..], tail].concat();
+        [&(payload.len() as u32).to_le_bytes()[..], &payload].concat()
+    };
+    let hello = |tail| extended(Request::Hello(wire::Hello::new(feed.id, 0, false)), tail);
+    let answer_to = async |preamble: &[u8], hello: Vec<u8>, call: Vec<u8>| {
+        let mut socket = TcpStream::connect(node).await.unwrap();
+        socket.write_all(&[preamble, &hello, &call].concat()).await.unwrap();
+        wire::read_reply(&mut socket, usize::MAX).await
+    };
+    let (odd, even, cut_short) = (&[99, 1, 7], &[98, 1, 7], &[99, 2, 7]);
+    assert!(matches!(
+        answer_to(b"TPF3", hello(odd), extended(Request::Report, odd)).await,
+        Ok(Reply::Report(_))
+    ));
+    for (preamble, hello, call) in [
+        (b"TPF1", hello(&[]), vec![]),
+        (b"TPF9", hello(&[]), vec![]),
+        (b"TPF3", hello(even), vec![]),
+        (b"TPF3", hello(cut_short), vec![]),
+        (b"TPF2", hello(&[]), extended(Request::Report, even)),
+        (b"TPF2", hello(&[]), vec![1, 0, 0, 0, 255]),
+    ] {
+        assert!(matches!(answer_to(preamble, hello, call).await, Err(CallError::Refused(Refusal::Version))));
     }
 }
 
@@ -217,7 +236,8 @@ async fn changed_and_cut_frames_decode_to_an_error_or_to_what_they_say() {
                     Reply::decode(&bytes).map(|it| it.frame()),
                     Request::decode(&bytes).map(|it| it.frame()),
                 ];
-                assert!(again.iter().flatten().all(|again| again[4..] == bytes[4..]));
+                // What is left over may be extensions that are skipped.
+                assert!(again.iter().flatten().all(|again| bytes[4..].starts_with(&again[4..])));
             }
         }
     }

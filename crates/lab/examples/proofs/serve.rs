@@ -90,12 +90,12 @@ impl Counter {
             key_serial: 1,
             has_key: true,
             is_trial: false,
-            can_wait: false,
             list_serial: None,
             revision: Revision::NEWEST,
             nonce: None,
             cookie,
             holes: None,
+            extensions: Default::default(),
             entries: (0..)
                 .zip(&*queries)
                 .map(|(id, (text, cursor))| Entry { id, lacking: false, cursor: *cursor, text })

@@ -27,7 +27,6 @@ pub(super) fn relay(address: &str, feed: &Feed) -> Result<()> {
         intent: Intent::Join,
         needs: Epoch(0),
         is_trial: false,
-        can_wait: false,
         key_serial: 0,
         has_key: false,
         list_serial: None,
@@ -35,6 +34,7 @@ pub(super) fn relay(address: &str, feed: &Feed) -> Result<()> {
         nonce: Some(Digest(rand::random())),
         cookie: None,
         holes: None,
+        extensions: Default::default(),
         entries: Vec::new(),
     };
     Request::Want(want).encode_frame(&mut request);

@@ -7,6 +7,7 @@ use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use socket2::{Domain, Socket, Type};
+use tickproof_core::codec::{Put, Reader};
 use tickproof_core::evidence::{Bundle, Claim, split_frame};
 use tickproof_core::*;
 use tickproof_protocol::{
@@ -46,6 +47,8 @@ pub struct Peer {
     pub longest_train: u8,
     /// What it says of its release.
     pub revision: Revision,
+    /// What it appends to each Want.
+    pub extensions: Vec<u8>,
 }
 
 /// Whatever is no update.
@@ -88,6 +91,7 @@ impl Peer {
             bundles: 0,
             longest_train: 0,
             revision: Revision::NEWEST,
+            extensions: Vec::new(),
         }
     }
 
@@ -175,7 +179,6 @@ impl Peer {
             intent: self.intent,
             needs: Epoch(0),
             is_trial: false,
-            can_wait: false,
             key_serial: keyring.lowest_serial(),
             has_key: false,
             list_serial: None,
@@ -183,9 +186,20 @@ impl Peer {
             nonce,
             cookie: if let Way::Datagrams { cookie, .. } = &mut self.way { cookie.take() } else { None },
             holes: None,
+            extensions: Default::default(),
             entries,
         };
-        self.send(&Request::Want(want));
+        if self.extensions.is_empty() {
+            return self.send(&Request::Want(want));
+        }
+        let (mut frame, mut bytes) = (Vec::new(), Vec::new());
+        Request::Want(want).encode_frame(&mut frame);
+        let extended = [Reader::new(&frame).blob().unwrap(), &self.extensions, &[0; 50]].concat();
+        match self.way {
+            Way::Stream(_) => bytes.put_blob(&extended),
+            Way::Datagrams { tag, .. } => bytes = [&PREAMBLE[..], &tag.0.to_le_bytes(), &extended].concat(),
+        }
+        self.write(&bytes);
     }
 
     pub fn ask_time(&mut self) {
@@ -302,6 +316,7 @@ impl Peer {
             | Reply::Late
             | Reply::Wait { .. }
             | Reply::Call
+            | Reply::Extensions(_)
             | Reply::Pong(_) => {}
         }
     }

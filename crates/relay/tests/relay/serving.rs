@@ -174,8 +174,8 @@ fn a_bad_connection_is_told_why_and_closed() {
     of_another_feed.file.feed.id.0[0] ^= 1;
     Peer::join(&of_another_feed, &relay, VWAP).expect_refusal(None, Refusal::Invalid, "another feed");
     for (bytes, words) in [
-        (&b"TPS1"[..], "use a client of the same release"),
-        (b"TPS9", "use a client of the same release"),
+        (&b"TPS1"[..], "upgrade the older of the two programs"),
+        (b"TPS9", "upgrade the older of the two programs"),
         (b"TPS2\xff\xff\x7f", "too long"),
         (b"TPS2\x01\xee", "unknown request"),
     ] {

@@ -122,7 +122,7 @@ fn a_refused_browser_hears_why_and_then_gets_a_code() {
     let (mut socket, mut answer) = (Messages::open(dial(&relay)), Vec::new());
     socket.write_all(b"TPS1").unwrap();
     assert!(socket.read_to_end(&mut answer).unwrap_err().to_string().contains("code: Normal"));
-    assert!(answer.ends_with(b"use a client of the same release"));
+    assert!(answer.ends_with(b"upgrade the older of the two programs"));
 }
 
 #[test]

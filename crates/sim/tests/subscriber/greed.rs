@@ -50,7 +50,6 @@ fn want(world: &World, entries: Vec<Entry<'static>>) -> Want<'static> {
         intent: Intent::Resume,
         needs: Epoch(0),
         is_trial: false,
-        can_wait: false,
         key_serial: 0,
         has_key: false,
         list_serial: None,
@@ -58,6 +57,7 @@ fn want(world: &World, entries: Vec<Entry<'static>>) -> Want<'static> {
         nonce: None,
         cookie: None,
         holes: None,
+        extensions: Default::default(),
         entries,
     }
 }

@@ -2,7 +2,7 @@
 
 use tickproof_core::codec::Put;
 use tickproof_core::{Nanos, Refusal};
-use tickproof_protocol::{Advice, Reply, Revision};
+use tickproof_protocol::{Advice, Reply};
 
 use super::TRAIN_ROOM;
 use crate::relay::lease::{Lease, Route};
@@ -45,15 +45,10 @@ impl<S: Source> Relay<S> {
             lease.queries.iter_mut().for_each(|query| query.sent.1 = query.sent.1.min(now));
         }
         if let (Some(known), Some(list)) = (lease.list_serial, self.source.relays())
-            && list.is_newer_than(known, lease.revision > Revision::FIRST)
+            && known < list.serial
         {
             let before = self.frames.len();
-            Reply::Relays(Box::new(if lease.revision > Revision::FIRST {
-                list.clone()
-            } else {
-                list.plain()
-            }))
-            .encode(&mut self.frames);
+            Reply::Relays(Box::new(list.clone())).encode(&mut self.frames);
             lease.list_serial = Some(list.serial);
             if !lease.is_stream() && self.frames.len() > TRAIN_ROOM {
                 let fits_alone = self.frames.len() - before <= TRAIN_ROOM;
