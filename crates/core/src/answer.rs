@@ -151,6 +151,11 @@ impl Answer {
         self.rewrite
     }
 
+    /// The same result, for a reader that must first be told of `rewrite`. It can only widen one that it follows already.
+    pub fn after(self, rewrite: Rewrite) -> Self {
+        Self { rewrite: Some(self.rewrite.map_or(rewrite, |own| own.min(rewrite))), ..self }
+    }
+
     /// Whether it has any [amended trade](Change::amended) or [restated interval](Rows::restated).
     pub fn tells_of_amendments(&self) -> bool {
         !self.restated().is_empty() || matches!(&self.content, Content::Trades(it) if !it.amended.is_empty())
@@ -306,7 +311,8 @@ impl Rows {
         })
     }
 
-    fn proven_count(&self) -> usize {
+    /// How many rows it holds in memory, with those that `HAVING` and `LIMIT` hide.
+    pub fn proven_count(&self) -> usize {
         match &self.groups {
             Groups::Listed(groups, _) => groups.len(),
             Groups::Table { rows, .. } => rows.len(),

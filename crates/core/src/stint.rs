@@ -103,7 +103,7 @@ impl Stint {
             // Every history begins with the default, and no stint before this one reaches a later edge.
             if self.follows(ours) || (*ours == Self::default() && self.resumed() < edge) {
                 return Branch::At(branch);
-            } else if self.0[LINK..] == ours.0[LINK..] {
+            } else if self.is_sibling_of(ours) {
                 return Branch::At(self.first().min(ours.first()));
             } else if self.resumed() <= ours.resumed() || self.follows(&Self::default()) {
                 return Branch::Unknown;
@@ -113,6 +113,11 @@ impl Stint {
                 None => return Branch::Unshown,
             }
         }
+    }
+
+    /// Whether both follow the same stint.
+    pub fn is_sibling_of(&self, other: &Self) -> bool {
+        self.0[LINK..] == other.0[LINK..]
     }
 
     /// Its bytes as numbers that JavaScript holds exactly.

@@ -1,7 +1,7 @@
 //! `tickproof verify`: checks a recording offline.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::fs::File;
+use std::fs::{self, File};
 use std::io::{self, Read, Write};
 use std::path::{Path, PathBuf};
 
@@ -34,6 +34,9 @@ pub struct Args {
     /// Accept signing keys from this one on, whatever the feed's file has retired
     #[arg(long, value_name = "SERIAL")]
     lowest_serial: Option<u32>,
+    /// A later recording that has the stamps which one of release 0.3.0 lacks. An error says when and how to make it
+    #[arg(long, value_name = "FILE")]
+    stamps: Option<PathBuf>,
     /// The recording, or - for standard input
     #[arg(value_name = "FILE")]
     recording: PathBuf,
@@ -43,6 +46,12 @@ pub fn run(args: Args) -> Result<()> {
     let file = load_feed(&args.feed).map_err(bad_input)?;
     let mut input = open(&args.recording)?;
     let mut replay = Replay::new(file.feed, args.lowest_serial.unwrap_or(file.lowest_serial));
+    if let Some(path) = &args.stamps {
+        let stamps = fs::read(path).map_err(|error| unreadable(path, &error))?;
+        replay
+            .take_stamps(&stamps)
+            .map_err(|error| BadInput(format!("--stamps {}: {error}", path.display())))?;
+    }
     let (mut piece, mut entries) = (Vec::new(), Vec::new());
     let mut printer =
         Printer { json: args.json, queries: BTreeMap::new(), renamed: BTreeSet::new(), results: 0 };
@@ -56,6 +65,14 @@ pub fn run(args: Args) -> Result<()> {
         let outcome = replay.read(&piece, &mut entries);
         printer.print(entries.drain(..))?;
         if let Err(error) = outcome {
+            if let Some((epoch, history)) = replay.lacks_stamps_after() {
+                errln!(
+                    "it lacks the stamps of some restarts. Fetch them with this command, and then add --stamps stamps:\n  \
+                     tickproof watch --feed {:?} --record stamps --count 1 --after 0={epoch}@{history} \
+                     \"SELECT count FROM trades WINDOW 1s\"",
+                    args.feed
+                );
+            }
             return Err(failure(&args.recording, error, replay.checked_bytes(), printer.results));
         }
         piece.clear();

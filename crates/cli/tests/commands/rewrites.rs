@@ -4,11 +4,12 @@ use std::fs::{self, File};
 
 use rustix::process::{Pid, Signal, kill_process};
 use tickproof_client::{Cursor, RecordFile};
-use tickproof_core::{Epoch, Query};
+use tickproof_core::evidence::{Evidence, MAX_FRAME_BYTES, Update, split_frame};
+use tickproof_core::{Epoch, Query, Stint};
 use tickproof_disk::copy_folder;
 
 use crate::rollbacks::{publish, restart, roll_back};
-use crate::support::{MEMBERS, Network, Run, command, wait_until};
+use crate::support::{MEMBERS, Network, PROGRAM, Run, command, wait_until};
 
 const SELECT: &str = "SELECT count FROM trades WHERE symbol = 'TIN'";
 const SLIDING: &str = "SELECT count FROM trades WHERE symbol = 'TIN' WINDOW 5m";
@@ -127,11 +128,10 @@ fn nor_are_those_that_on_change_has_held_back_at_a_stop() {
     assert!(RecordFile::open(&proofs, &feed, true).unwrap().last_result(&feed, &alert) < next);
 }
 
-/// The recording's last result has no history that a run could ask about, until the whole file is verified.
+/// The reader is told of no rewrite, since it has lost nothing. Its recording has.
 #[test]
 #[ignore = "long"]
-#[should_panic = "an honest recording fails"]
-fn known_issue_a_recording_holds_although_its_reader_resumes_from_before_a_rollback_that_it_had_passed() {
+fn a_recording_tells_of_a_rollback_that_it_had_passed_although_its_reader_resumes_from_before() {
     let (network, epoch) = doomed();
     let record = |start: &str, count: u64| {
         watch(&network, &["--record=proofs", start, &format!("--count={count}"), SLIDING]).succeeds().events()
@@ -140,11 +140,49 @@ fn known_issue_a_recording_holds_although_its_reader_resumes_from_before_a_rollb
     restart(&network, roll_back);
     let (last, history) = (kept["epoch"].as_u64().unwrap(), kept["history"].as_str().unwrap_or("0"));
     record(&format!("--after=0={last}@{history}"), epoch - last);
-    let mut verified = verify(&network, "proofs");
-    assert!(
-        verified.exit_code() == Some(0) || !verified.stderr().contains("two histories"),
-        "an honest recording fails"
-    );
+    let story = story(&verify(&network, "proofs").succeeds());
+    let (lost, kept) = story.split_once(" rewritten ").expect(&story);
+    assert!(lost.ends_with('3') && kept.split(' ').all(|count| count == "1"), "{story}");
+}
+
+/// Release 0.3.0 recorded the same, without the stamps of the stints that had no result.
+#[test]
+#[ignore = "long"]
+fn an_old_recording_across_many_restarts_verifies_with_the_stamps_that_a_relay_sends() {
+    let network = Network::start(1);
+    let mut run = watch(&network, &["--record=proofs", SLIDING]);
+    run.wait_for_event("a result", |event| event["event"] == "result");
+    run.signal(Signal::STOP);
+    for round in 0..4 {
+        restart(&network, |_, _| {});
+        publish(&network, &format!("round-{round}"), 1);
+    }
+    run.signal(Signal::CONT);
+    run.wait_for_event("it catches up", |event| event["rows"][0]["count"] == 4);
+    run.signal(Signal::TERM);
+    run.succeeds();
+    let whole = fs::read(network.dir().join("proofs")).unwrap();
+    let mut old = tickproof_core::recording::header(&network.feed_file().feed);
+    let mut rest = &whole[old.len()..];
+    while let Some((frame, length)) = split_frame(rest, MAX_FRAME_BYTES).unwrap() {
+        match Evidence::decode(frame) {
+            Ok(Evidence::Update(update)) => {
+                let stamps = update.proof.chunks(32).map_while(Stint::from_stamp).count();
+                Evidence::Update(Update { proof: &update.proof[32 * stamps..], ..update }).encode(&mut old)
+            }
+            _ => old.extend(&rest[..length]),
+        }
+        rest = &rest[length..];
+    }
+    fs::write(network.dir().join("old"), old).unwrap();
+
+    let advice = verify(&network, "old").ends_with(1).stderr();
+    let fetch = advice.lines().find_map(|line| line.strip_prefix("  tickproof")).expect(&advice);
+    let mut shell = std::process::Command::new("sh");
+    Run::start(shell.current_dir(network.dir()).args(["-c", &format!("\"$0\"{fetch}"), PROGRAM])).succeeds();
+    let with = |stamps| network.run(&["verify", "--feed=feed.toml", "--json", "--stamps", stamps, "old"]);
+    assert_eq!(with("stamps").succeeds().events(), verify(&network, "proofs").succeeds().events());
+    with("feed.toml").refuses("it is no recording");
 }
 
 /// A power cut, or a result that `ON CHANGE` holds back, leaves the saved place at another result than the file's last.

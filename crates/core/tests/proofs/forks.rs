@@ -300,8 +300,35 @@ fn a_rollback_is_told_before_any_result_of_a_long_catch_up() {
     follower.assert_exact(&fork, 21);
 }
 
+/// Of joined recordings that verify, each rewrite with the epoch of the result that follows it.
+#[track_caller]
+fn rewrites(parts: &[&[u8]]) -> Vec<(Option<u64>, u64)> {
+    let (entries, outcome) = replay(random::feed(), 0, &parts.concat());
+    outcome.unwrap();
+    let rewrite = |entry| match entry {
+        Entry::Result(_, it) => Some((it.follows_rewrite()?.from.map(|from| from.0), it.epoch().0)),
+        _ => None,
+    };
+    entries.into_iter().filter_map(rewrite).collect()
+}
+
 #[test]
-fn a_recording_goes_on_past_an_epoch_that_was_signed_twice_and_fails_only_if_it_hides_the_rollback() {
+fn a_recording_tells_of_a_branch_itself_just_if_it_has_results_beyond_it() {
+    for fork in [Fork::simple(&[]), Fork::simple(&[(Timeline::SERIALS, 40)])] {
+        for (last, first) in [(39, 35), (39, 40), (40, 35), (40, 41), (49, 35), (49, 40), (49, 50)] {
+            let [lost, kept] =
+                [(&fork.lost, 30, last), (&fork.kept, first, 80)].map(|(world, first, last)| {
+                    let mut follower = Follower::new(COUNT, first);
+                    follower.follow(world, last, || last);
+                    follower.user.verifier.take_recording()
+                });
+            assert_eq!(rewrites(&[&lost, &kept]), Vec::from_iter((last >= 40).then_some((Some(40), first))));
+        }
+    }
+}
+
+#[test]
+fn a_recording_goes_on_past_an_epoch_that_was_signed_twice_and_fails_only_if_lost_results_come_last() {
     let fork = Fork::simple(&[]);
     let record = |world: &World, first, last| {
         let mut follower = Follower::new(COUNT, first);
@@ -319,7 +346,7 @@ fn a_recording_goes_on_past_an_epoch_that_was_signed_twice_and_fails_only_if_it_
     // As the manual says, the subscriber starts again after the last result that it has kept.
     let again = record(&fork.kept, 40, 60).user.verifier.take_recording();
     assert_eq!(results(&[&lost, &rewritten, &again]), (16 + 1 + 21, Ok(())));
-    assert_eq!(results(&[&lost, &again]), (16 + 21, Err(RecordingError::Fork(Epoch(40)))));
+    assert_eq!(rewrites(&[&lost, &again]), [(Some(40), 40)]);
     // A rewrite tells only of the results before it in the file, and from its own epoch on.
     assert_eq!(results(&[&lost, &rewritten, &again, &lost]).1, Err(RecordingError::Fork(Epoch(40))));
     let mut later = record(&fork.kept, 40, 100);
@@ -333,7 +360,7 @@ fn a_recording_goes_on_past_an_epoch_that_was_signed_twice_and_fails_only_if_it_
     assert_eq!(later.told, [(61, Some(Epoch(90)))]);
     let later = later.user.verifier.take_recording();
     assert_eq!(results(&[&later]).1, Ok(()));
-    assert_eq!(results(&[&lost, &later]).1, Err(RecordingError::Fork(Epoch(40))));
+    assert_eq!(rewrites(&[&lost, &later]), [(Some(40), 40), (Some(90), 101)]);
     assert_eq!(results(&[&again, &lost]), (16 + 21, Err(RecordingError::Fork(Epoch(40)))));
 
     // The lost results are all of a later stint than the branch, so nothing in the file links theirs to the one that holds.
@@ -346,7 +373,7 @@ fn a_recording_goes_on_past_an_epoch_that_was_signed_twice_and_fails_only_if_it_
         (told.user.verifier.take_recording(), record(&kept, 52, 70).user.verifier.take_recording());
     assert_eq!(results(&[&told, &again]).1, Ok(()));
 
-    // A recovery that withdraws all of the second history says nothing for the first, which was lost untold.
+    // A recovery that withdraws all of the second history says nothing for the first, whose loss the stints show.
     let signed = |keys: &[(u32, u64)], stops: &[Range<u64>]| {
         World::signed_by(random::feed(), &[], 130, 0, keys, stops)
     };
@@ -355,7 +382,7 @@ fn a_recording_goes_on_past_an_epoch_that_was_signed_twice_and_fails_only_if_it_
     second.follow(&signed(&[(1, 0), (1024, 44)], &[35..37, 44..70]), 61, || 0);
     assert_eq!(second.told, [(16, Some(Epoch(44)))]);
     let second = second.user.verifier.take_recording();
-    assert_eq!(results(&[&untold, &second]).1, Err(RecordingError::Fork(Epoch(45))));
+    assert_eq!(rewrites(&[&untold, &second]), [(Some(35), 45), (Some(44), 61)]);
 }
 
 #[test]
@@ -379,9 +406,10 @@ fn a_rollback_that_was_told_does_not_count_against_results_that_missed_restarts(
     for parts in [&[&told[..], &whole][..], &[&whole, &told], &[&told, &again, &rest]] {
         assert_eq!(verify(parts), Ok(()));
     }
-    for parts in [&[&untold[..], &whole][..], &[&told, &whole, &untold], &[&untold, &again, &rest]] {
-        assert_eq!(verify(parts), Err(RecordingError::Fork(Epoch(40))));
-    }
+    assert_eq!(verify(&[&told, &whole, &untold]), Err(RecordingError::Fork(Epoch(40))));
+    assert_eq!(rewrites(&[&untold, &again, &rest]), [(Some(40), 40)]);
+    // With no link, the first result that differs shows a branch, and not where it is.
+    assert_eq!(rewrites(&[&untold, &whole]), [(None, 40)]);
 
     // Lost results end before the first two versions. Only the rollback's own stint, or its rewrite, shows their loss.
     let (told, short) = (record(30, &[(&lost, 48), (&kept, 80)]).0, record(30, &[(&lost, 42)]).0);

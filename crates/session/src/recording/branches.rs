@@ -22,6 +22,8 @@ pub(super) struct Branches {
     /// The first epoch that two stints of one timeline have been found to sign differently, as they do in a rollback.
     /// The stints are known by the epochs at which they resumed, the earlier first.
     pub forks: BTreeMap<(Timeline, [Epoch; 2]), Epoch>,
+    /// The epoch and the mark of a result from which no known stamps lead on to its query's next proof.
+    pub unlinked: Option<(Epoch, HistoryMark)>,
 }
 
 impl Default for Branches {
@@ -31,11 +33,22 @@ impl Default for Branches {
             timelines: BTreeMap::new(),
             heads: BTreeMap::new(),
             forks: BTreeMap::new(),
+            unlinked: None,
         }
     }
 }
 
 impl Branches {
+    /// It grows whenever this learns of another stint, recovery or fork.
+    pub fn known(&self) -> usize {
+        self.stints.len() + self.timelines.len() + self.forks.len()
+    }
+
+    /// Takes the stamps that a proof starts with.
+    pub fn note_stamps(&mut self, proof: &[u8]) {
+        proof.chunks(size_of::<Digest>()).map_while(Stint::from_stamp).for_each(|it| self.note_stint(it));
+    }
+
     pub fn note_stint(&mut self, stint: Stint) {
         if self.stints.contains_key(&stint) || self.stints.len() == MAX_STINTS {
             return;
@@ -104,10 +117,18 @@ impl Branches {
     /// The first epoch that the histories of an `earlier` and a `later` result are not shown to share, if anything links them.
     pub fn shared(&self, earlier: HistoryMark, later: HistoryMark) -> Option<Epoch> {
         let [ours, theirs] = [earlier, later].map(|mark| self.lineage(mark.stint().unwrap_or_default()));
-        let common = ours.iter().find(|stint| theirs.contains(stint))?;
-        let stops = ours.iter().chain(&theirs).filter(|stint| stint.resumed() > common.resumed());
+        let common = ours.iter().find(|stint| theirs.contains(stint));
+        // Their hashes can show that both follow one stint, which need not be known itself.
+        common.or(ours.last().filter(|oldest| theirs.last().is_some_and(|it| it.is_sibling_of(oldest))))?;
+        let since = common.map(Stint::resumed);
+        let stops = ours.iter().chain(&theirs).filter(|stint| Some(stint.resumed()) > since);
+        Some(stops.map(Stint::first).fold(self.unrecovered(earlier, later), Epoch::min))
+    }
+
+    /// The first epoch that a recovery between an `earlier` and a `later` result may have given up.
+    pub fn unrecovered(&self, earlier: HistoryMark, later: HistoryMark) -> Epoch {
         let recoveries = (earlier.timeline().0..later.timeline().0)
             .map(|before| self.timelines.get(&Timeline(before + 1)).copied().unwrap_or(Epoch(0)));
-        Some(stops.map(Stint::first).chain(recoveries).min().unwrap_or(Epoch::MAX))
+        recoveries.min().unwrap_or(Epoch::MAX)
     }
 }

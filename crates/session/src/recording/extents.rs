@@ -5,7 +5,9 @@ use std::hash::{BuildHasher, Hash, Hasher, RandomState};
 
 use tickproof_core::codec::Malformed;
 use tickproof_core::proof::plan::Plan;
-use tickproof_core::{Answer, Content, Epoch, Feed, HistoryMark, Query, QueryError, Timeline, Timetable};
+use tickproof_core::{
+    Answer, Content, Epoch, Feed, HistoryMark, Query, QueryError, Rewrite, Timeline, Timetable,
+};
 
 use super::RecordingError;
 use super::branches::Branches;
@@ -58,6 +60,8 @@ struct Results {
     fingerprints: BTreeMap<(Epoch, Timeline, u64, Epoch), u64>,
     /// The results of each [era](HistoryMark::era) that shows its stint.
     eras: BTreeMap<(u32, Epoch), Era>,
+    /// The era of the last result that was compared with those, and how much was [known](Branches::known) then.
+    compared: ((u32, Epoch), usize),
     /// The epochs of those that this release's zone rules do not give.
     strays: BTreeSet<Epoch>,
     /// For an interval in parts, until those have been released.
@@ -87,6 +91,7 @@ impl Extents {
                 as_of,
                 fingerprints: BTreeMap::new(),
                 eras: BTreeMap::new(),
+                compared: Default::default(),
                 strays: BTreeSet::new(),
                 parts,
             });
@@ -98,15 +103,16 @@ impl Extents {
         &self.queries[place].timetable
     }
 
-    /// Fails if the query has had another result for that epoch from the same stint, or can have none.
+    /// Fails if the query has had another result for that epoch from the same stint, or can have none. Returns the
+    /// result, which follows a rewrite wherever the file shows that its history has replaced earlier results.
     pub fn add(
         &mut self,
         place: usize,
-        answer: &Answer,
+        answer: Answer,
         strays: bool,
         feed: &Feed,
         branches: &mut Branches,
-    ) -> Result<(), RecordingError> {
+    ) -> Result<Answer, RecordingError> {
         let (results, hasher) = (&mut self.queries[place], &mut self.hasher.build_hasher());
         if !results.timetable.fits_some_rules(answer.epoch()) {
             return Err(Malformed("a result at a time that its query does not allow").into());
@@ -143,28 +149,40 @@ impl Extents {
             branches.note_fork(timeline, [*its_stint, stint], epoch);
         }
         results.fingerprints.insert(key(stint), fingerprint);
-        if let Some(rewrite) = answer.follows_rewrite() {
-            let from = rewrite.from.unwrap_or(Epoch(0));
-            results.eras.retain(|era, it| *era >= mark.era() || it.first < from);
-            for (_, era) in results.eras.range_mut(..mark.era()) {
-                (era.last, era.told) = (era.last.min(Epoch(from.0 - 1)), era.told.min(from));
-            }
+        answer.follows_rewrite().inspect(|told| results.withdraw(*told, mark));
+        if mark.stint().is_none() {
+            return Ok(answer);
         }
-        if mark.stint().is_some() {
-            let latest = self.latest.entry(timeline).or_insert(mark);
-            *latest = std::cmp::max_by_key(*latest, mark, HistoryMark::era);
-            self.generations.insert(mark.generation(), mark);
-            let new = Era { first: epoch, last: epoch, mark, told: Epoch::MAX };
-            let era = results.eras.entry(mark.era()).or_insert(new);
-            era.first = epoch.min(era.first);
-            if epoch >= era.told {
-                era.told = Epoch::MAX;
-            }
-            if epoch >= era.last {
-                (era.last, era.mark) = (epoch, mark);
-            }
+        let latest = self.latest.entry(timeline).or_insert(mark);
+        *latest = std::cmp::max_by_key(*latest, mark, HistoryMark::era);
+        self.generations.insert(mark.generation(), mark);
+        let (shown, results) = (self.untold_loss(place, mark, branches), &mut self.queries[place]);
+        shown.inspect(|shown| results.withdraw(*shown, mark));
+        results.extend_era(epoch, mark);
+        // Parts that have not been released have no reader to tell.
+        Ok(match shown.filter(|_| results.parts.is_none()) {
+            Some(rewrite) => answer.after(rewrite),
+            None => answer,
+        })
+    }
+
+    /// What a reader must be told before a result with this `mark`, beyond what the recorder has said.
+    fn untold_loss(&mut self, place: usize, mark: HistoryMark, branches: &Branches) -> Option<Rewrite> {
+        let state = (mark.era(), branches.known());
+        if std::mem::replace(&mut self.queries[place].compared, state) == state {
+            return None;
         }
-        Ok(())
+        let Results { eras, as_of, .. } = &self.queries[place];
+        let lost_from = |era: &Era| {
+            let end = era.last.next().max(*as_of);
+            let across = branches.shared(era.mark, mark).unwrap_or(branches.unrecovered(era.mark, mark));
+            let from =
+                self.rolled_back_from(era, end, branches).into_iter().chain((across < end).then_some(across));
+            // Under `AS OF`, a branch after a result's window undoes it too.
+            from.min().map(|from| if from < *as_of { from.min(era.first) } else { from })
+        };
+        let from = eras.range(..mark.era()).filter_map(|(_, era)| lost_from(era)).min()?;
+        Some(Rewrite { from: (from > Epoch(0)).then_some(from) })
     }
 
     /// The results that a reader may have now that `answer` has been [added](Self::add).
@@ -191,29 +209,26 @@ impl Extents {
     /// Whether the file shows that a result was lost, or may have been, and no rewrite has told of that.
     fn mixes_histories(&self, branches: &Branches) -> bool {
         let mut eras = self.queries.iter().flat_map(|it| it.eras.values().map(|era| (era, it.as_of)));
-        eras.any(|(era, as_of)| self.may_be_lost(era, era.last.next().max(as_of), branches))
+        eras.any(|(era, as_of)| self.rolled_back_from(era, era.last.next().max(as_of), branches).is_some())
     }
 
-    /// Whether these results, which depend on the epochs before `end`, may not hold in a later history.
-    fn may_be_lost(&self, era: &Era, end: Epoch, branches: &Branches) -> bool {
+    /// If these results, which depend on the epochs before `end`, may not hold in a later history of their timeline: from
+    /// which epoch on, or 0 if that is not known.
+    fn rolled_back_from(&self, era: &Era, end: Epoch, branches: &Branches) -> Option<Epoch> {
         let (timeline, resumed) = era.mark.generation();
-        let parts_from = |later: HistoryMark| branches.shared(era.mark, later).map(|shared| shared < end);
-        let mut later = self.generations.range((timeline, resumed)..=(timeline, Epoch::MAX));
+        let shared = |later: &HistoryMark| branches.shared(era.mark, *later);
+        let later = self.generations.range((timeline, resumed)..=(timeline, Epoch::MAX)).map(|(_, it)| it);
+        let linked = later.chain([&self.latest[&timeline]]).filter_map(shared).filter(|shared| *shared < end);
         let forks = branches.forks.iter().filter(|((of, [_, later]), _)| *of == timeline && *later > resumed);
-        let mut forks = forks.filter_map(|((_, stints), fork)| {
-            let [lost, later] = stints.map(|stint| self.generations.get(&(timeline, stint)).copied());
-            Some((lost, later?, *fork))
+        let unlinked = forks.filter_map(|((_, stints), fork)| {
+            let [lost, later] = stints.map(|stint| self.generations.get(&(timeline, stint)));
+            // With no link, the fork says only that its earlier side was lost from there, or from before.
+            let is_on_lost_side = lost.is_none_or(|lost| {
+                shared(lost).is_some_and(|shared| shared > *fork || resumed <= lost.generation().1)
+            });
+            (shared(later?).is_none() && is_on_lost_side && end.max(era.told) > *fork).then_some(Epoch(0))
         });
-        parts_from(self.latest[&timeline]) == Some(true)
-            || later.any(|(_, later)| parts_from(*later) == Some(true))
-            || forks.any(|(lost, later, fork)| {
-                // With no link, the fork says only that its earlier side was lost from there, or from before.
-                let is_on_lost_side = lost.is_none_or(|lost| {
-                    let shared = branches.shared(era.mark, lost);
-                    shared.is_some_and(|shared| shared > fork || resumed <= lost.generation().1)
-                });
-                parts_from(later).is_none() && is_on_lost_side && end.max(era.told) > fork
-            })
+        linked.chain(unlinked).min()
     }
 
     /// Fails on the first gap, and if a result that is owed is missing or there is none at all.
@@ -242,6 +257,27 @@ impl Extents {
 }
 
 impl Results {
+    /// Forgets the results that `rewrite` tells of, before one with this `mark`.
+    fn withdraw(&mut self, rewrite: Rewrite, mark: HistoryMark) {
+        let from = rewrite.from.unwrap_or(Epoch(0));
+        self.eras.retain(|era, it| *era >= mark.era() || it.first < from);
+        for (_, era) in self.eras.range_mut(..mark.era()) {
+            (era.last, era.told) = (era.last.min(Epoch(from.0 - 1)), era.told.min(from));
+        }
+    }
+
+    fn extend_era(&mut self, epoch: Epoch, mark: HistoryMark) {
+        let new = Era { first: epoch, last: epoch, mark, told: Epoch::MAX };
+        let era = self.eras.entry(mark.era()).or_insert(new);
+        era.first = epoch.min(era.first);
+        if epoch >= era.told {
+            era.told = Epoch::MAX;
+        }
+        if epoch >= era.last {
+            (era.last, era.mark) = (epoch, mark);
+        }
+    }
+
     fn finish(self) -> Result<Extent, RecordingError> {
         let Self { query, timetable, mut fingerprints, strays, parts, .. } = self;
         if parts.is_some() {

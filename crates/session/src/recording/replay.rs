@@ -6,12 +6,13 @@ use std::sync::Arc;
 use tickproof_core::codec::{Encoded, Malformed, Reader};
 use tickproof_core::evidence::{Anchor, Evidence, MAX_FRAME_BYTES, split_frame};
 use tickproof_core::recording::{ANEW, CROSSED, DELIVERED, MAGIC, QUERY, ZONE, ZoneRules, checksum};
-use tickproof_core::{Answer, Delegation, Digest, Epoch, Feed, Keyring, Query, Stint};
+use tickproof_core::{Answer, Delegation, Digest, Epoch, Feed, Keyring, Query};
 
 use super::branches::Branches;
 use super::extents::{Extent, Extents};
 use super::replayed::{Replayed, Trust};
 use super::{HEADER_BYTES, RecordingError};
+use crate::History;
 
 /// In place of [`QUERY`], for one whose proofs have the [old shape](Query::has_old_shape).
 const OLD_QUERY: u8 = 128;
@@ -74,6 +75,30 @@ impl Replay {
         unread.drain(..used);
         self.unread = unread;
         Ok(())
+    }
+
+    /// Takes the stamps of stints from another, whole `recording`, for those that release 0.3.0 left out of this one. They
+    /// need no trust, since each counts only if a signed stint's hash leads to it.
+    pub fn take_stamps(&mut self, mut recording: &[u8]) -> Result<(), RecordingError> {
+        let header = tickproof_core::recording::header(&self.feed);
+        if !recording.starts_with(&header) {
+            let is_recording = recording.starts_with(&MAGIC);
+            return Err(if is_recording { RecordingError::OtherFeed } else { RecordingError::NotRecording });
+        }
+        while let rest @ [_, ..] = recording.strip_prefix(&header[..]).unwrap_or(recording) {
+            let (frame, length) = split_frame(rest, MAX_FRAME_BYTES)?.ok_or(RecordingError::CutShort)?;
+            if let Ok(Evidence::Update(update)) = Evidence::decode(frame) {
+                self.branches.note_stamps(update.proof);
+            }
+            recording = &rest[length..];
+        }
+        Ok(())
+    }
+
+    /// If it has failed for lack of stamps, the result after which they are missing. A relay sends them to a subscriber
+    /// that resumes from there.
+    pub fn lacks_stamps_after(&self) -> Option<(Epoch, History)> {
+        self.branches.unlinked.map(|(epoch, mark)| (epoch, History::of_mark(mark, epoch)))
     }
 
     /// How far it has checked, which after an error is where the bad frame starts.
@@ -166,7 +191,7 @@ impl Replay {
         let answer = query.deliver(feed, timetable, epoch, &mut self.branches)?;
         self.branches.note_stint(answer.mark().stint().unwrap_or_default());
         let renamed = query.rename(feed, timetable, &answer)?;
-        self.extents.add(query.place, &answer, query.strays, &self.feed, &mut self.branches)?;
+        let answer = self.extents.add(query.place, answer, query.strays, &self.feed, &mut self.branches)?;
         let is_new = query.last_change.as_mut().is_none_or(|last| last.is_new(&answer)) || query.strays;
         entries.extend(renamed.map(|query| Entry::Query(id, query)));
         if is_new {
@@ -193,8 +218,7 @@ impl Replay {
             }
             Evidence::Anchor(anchor) => self.read_anchor(anchor)?,
             Evidence::Update(update) => {
-                let stamps = update.proof.chunks(size_of::<Digest>()).map_while(Stint::from_stamp);
-                stamps.for_each(|stint| self.branches.note_stint(stint));
+                self.branches.note_stamps(update.proof);
                 self.read_step(update.id, frame)?
             }
             Evidence::Time { .. } => return Err(Malformed("a proof of time in a recording").into()),

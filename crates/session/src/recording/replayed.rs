@@ -43,8 +43,8 @@ pub(super) struct Replayed {
     /// Its timetable under any zone rules that were recorded.
     recorded: Timetable,
     last: Option<Epoch>,
-    /// That of its last result.
-    mark: Option<HistoryMark>,
+    /// The epoch and the mark of its last result.
+    delivered: Option<(Epoch, HistoryMark)>,
     /// Whether its last result was another than the timetable has next.
     pub strays: bool,
     /// For `ON CHANGE`.
@@ -67,7 +67,7 @@ impl Replayed {
             waiting: VecDeque::new(),
             written,
             last: None,
-            mark: None,
+            delivered: None,
             strays: false,
             last_change: query.on_change.then(LastChange::default),
         })
@@ -139,7 +139,8 @@ impl Replayed {
         let due =
             self.undelivered.front().map(Answer::epoch).or(self.series.subscription().map(|it| it.due()));
         if let Some(sliding) = self.sliding.as_ref().filter(|_| due != Some(epoch)) {
-            self.series = Series::sliding(feed, sliding, epoch, !self.is_next(timetable, epoch), self.mark)?;
+            let before = self.delivered.map(|(_, mark)| mark);
+            self.series = Series::sliding(feed, sliding, epoch, !self.is_next(timetable, epoch), before)?;
             self.undelivered.clear();
         }
         while self.undelivered.is_empty()
@@ -148,7 +149,7 @@ impl Replayed {
             self.check(&mut Arc::unwrap_or_clone(trust), &frame, branches)?;
         }
         let answer = self.undelivered.pop_front().filter(|answer| answer.epoch() == epoch);
-        self.mark = answer.as_ref().map(Answer::mark);
+        self.delivered = answer.as_ref().map(|answer| (epoch, answer.mark()));
         Ok(answer.ok_or(Malformed("a result without proof"))?)
     }
 
@@ -205,6 +206,10 @@ impl Replayed {
         let stints = branches.stints_before(theirs, ours, update.from);
         let stamps = stints.iter().filter_map(Stint::stamp).flat_map(|stamp| stamp.0);
         let proof = Vec::from_iter(stamps.chain(update.proof.iter().copied()));
-        Ok(self.series.accept(keyring, anchor, &Update { proof: &proof, ..*update })?.0)
+        let outcome = self.series.accept(keyring, anchor, &Update { proof: &proof, ..*update });
+        if self.series.subscription().is_some_and(|it| outcome.is_err() && it.unshown_stint().is_some()) {
+            branches.unlinked = self.delivered;
+        }
+        Ok(outcome?.0)
     }
 }
