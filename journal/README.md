@@ -102,6 +102,8 @@ were measured at the time; [the manual](../docs/performance.md) has the current 
 | [since-and-last](since-and-last.md) | Windows that start at a session's start, and prices of any age |
 | [fresh-in-hand](fresh-in-hand.md) | Freshness describes what the user holds |
 | [cursor-acknowledgements](cursor-acknowledgements.md) | A cursor moves only on an acknowledgement |
+| [outputs-and-failed-syncs](outputs-and-failed-syncs.md) | `watch` owns its file, what a failed sync dropped is written again, and no address takes all of `serve` |
+| [what-a-recording-shows](what-a-recording-shows.md) | `verify` finds rewrites itself, and four cases that stay assumptions |
 | [zones-and-places](zones-and-places.md) | A place is an instant, and zones come from one bundle |
 | [secrets-in-output](secrets-in-output.md) | One module keeps secrets out of output |
 | [retry-budget](retry-budget.md) | One budget for a subscriber's retries, what each rule gains, and why browsers collapsed |

@@ -1,5 +1,7 @@
 # A cursor moves only on an acknowledgement
 
+Rotation is superseded by [outputs-and-failed-syncs](outputs-and-failed-syncs.md).
+
 **The problem.** `watch --cursor` guessed what a pipe's reader had stored, from how empty the pipe was, which signal had come and how long the reader had been idle. It guessed which
 lines of a file were its own from checksums, extended attributes and locks. Each mended guess had bred another, and ten tests were expected to fail. The manual advised `| cat` for a slow reader. Behind that,
 a reader that stalled and died lost every result that `cat` had read.

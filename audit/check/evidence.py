@@ -31,7 +31,7 @@ def _offline(result: Json) -> Json:
     return {
         key: value
         for key, value in result.items()
-        if key not in ("relay", "repeated", "history", "run")
+        if key not in ("relay", "repeated", "history", "run", "fresh_until_ns")
     } | {"fresh": False}
 
 

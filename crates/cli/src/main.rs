@@ -37,6 +37,7 @@ struct Cli {
 
 fn main() -> ExitCode {
     allocator::start();
+    output::overwrite_nothing();
     tickproof_relay::abort_on_other_panics();
     let cli = Cli::try_parse().unwrap_or_else(|error| exit::without_secrets(error).exit());
     tickproof_lab::cluster::lifeline::hold();

@@ -1,8 +1,10 @@
 //! Standard output that a reader may close, as `head` does.
 
 use std::io::{self, IsTerminal, Write};
+use std::os::fd::AsFd;
 
 use rustix::event::{PollFd, PollFlags, poll};
+use rustix::fs::{FileType, SeekFrom, fstat, seek};
 use rustix::io::retry_on_intr;
 
 /// `println!` that returns an error where that would panic.
@@ -17,6 +19,16 @@ macro_rules! errln {
     ($($arg:tt)*) => {
         $crate::output::note_exactly(&tickproof_core::secret::hide_urls(&format!($($arg)*)))
     };
+}
+
+/// Has output and errors follow whatever their files hold. systemd's `StandardOutput=file:` opens a file at its start
+/// without emptying it, so even a refusal would overwrite the last run's results.
+pub fn overwrite_nothing() {
+    for stream in [io::stdout().as_fd(), io::stderr().as_fd()] {
+        if fstat(stream).is_ok_and(|stat| FileType::from_raw_mode(stat.st_mode).is_file()) {
+            seek(stream, SeekFrom::End(0)).ok();
+        }
+    }
 }
 
 /// Writes a line to standard error, with nothing hidden.

@@ -1,6 +1,6 @@
 //! A copy of a client's bound on exchange time, with which other tasks judge its results.
 
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
 use tickproof_core::{Epoch, FRESH_FOR};
 
@@ -34,5 +34,12 @@ impl Ages {
     /// Whether that will still hold after `wait`.
     pub fn stays_fresh(&self, epoch: Epoch, wait: Duration) -> bool {
         self.of(epoch).is_some_and(|age| age + wait <= FRESH)
+    }
+
+    /// If `epoch` is fresh, until when it stays so, in Unix nanoseconds by this machine's wall clock.
+    pub fn fresh_until_ns(&self, epoch: Epoch) -> Option<u64> {
+        // Read first, so that a pause between the two readings can only make the answer earlier.
+        let now = UNIX_EPOCH.elapsed().ok()?;
+        (now + FRESH.checked_sub(self.of(epoch)?)?).as_nanos().try_into().ok()
     }
 }

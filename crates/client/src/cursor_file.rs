@@ -1,11 +1,13 @@
 //! A [`Cursor`], kept in a file across restarts.
 
 use std::collections::BTreeMap;
-use std::fs::{self, File};
+use std::fs;
 use std::io::{self, Seek, SeekFrom, Write};
 use std::path::Path;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use parking_lot::Mutex;
 use tickproof_core::recording::header;
 use tickproof_core::{Epoch, Feed};
 use tickproof_disk::SoleFile;
@@ -13,6 +15,7 @@ use tickproof_session::recording::Outline;
 use tickproof_session::{Cursor, CursorError, Place};
 
 use crate::RecordFile;
+use crate::record_file::Writer;
 
 /// How long the last move may wait for a sync, if no result follows it.
 const SYNC_EVERY: Duration = Duration::from_secs(1);
@@ -40,8 +43,8 @@ pub struct CursorFile {
     is_behind: bool,
     /// Whether a query has been anchored since the last save.
     has_started: bool,
-    /// The name of the recording that is synced first, and a handle for that.
-    recording: Option<(String, File)>,
+    /// The name of the recording that is synced first, and what syncs it.
+    recording: Option<(String, Arc<Mutex<Writer>>)>,
     /// What the last run left in it.
     recorded: Option<Outline>,
 }
@@ -117,7 +120,7 @@ impl CursorFile {
             self.recorded = Some(outline);
         }
         if path.is_file() {
-            self.recording = Some((name()?, File::options().write(true).open(path)?));
+            self.recording = Some((name()?, record.writer.clone()));
         }
         Ok(record)
     }
@@ -191,9 +194,8 @@ impl CursorFile {
     pub fn save(&mut self, output: Option<serde_json::Value>) -> io::Result<()> {
         self.cursor_mut().output = output;
         self.is_behind = true;
-        let sync = |(name, file): &(String, File)| {
-            let length = file.metadata()?.len();
-            file.sync_data().map(|()| (name.clone(), length))
+        let sync = |(name, writer): &(String, Arc<Mutex<Writer>>)| {
+            writer.lock().sync().map(|length| (name.clone(), length))
         };
         self.cursor.note_proven(self.recording.as_ref().map(sync).transpose()?);
         let (text, offsets) = self.cursor.lay_out();
@@ -218,7 +220,7 @@ impl CursorFile {
             if self.has_started || self.synced_at.elapsed() >= SYNC_EVERY {
                 return self.save(self.cursor.output.clone());
             }
-            let synced = recording.sync_data().and_then(|()| self.file.file().sync_data());
+            let synced = recording.lock().sync().and_then(|_| self.file.file().sync_data());
             return synced.inspect_err(|_| self.is_behind = true);
         }
         self.file.file().sync_data().inspect_err(|_| self.is_behind = true)?;

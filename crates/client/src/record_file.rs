@@ -4,9 +4,11 @@ use std::fmt::Display;
 use std::fs::{self, File};
 use std::io::{self, Read, Seek, SeekFrom, Write};
 use std::path::Path;
+use std::sync::Arc;
 
+use parking_lot::Mutex;
 use tickproof_core::{Epoch, Feed, recording};
-use tickproof_disk::{Disk, Lock, RealDisk};
+use tickproof_disk::{Disk, Lock, RealDisk, write_again};
 use tickproof_session::recording::Outline;
 
 /// What a power cut loses or keeps as one.
@@ -18,17 +20,67 @@ const UNSYNCED_BYTES: u64 = 4 << 20;
 /// can be opened on the same file.
 #[derive(Debug)]
 pub struct RecordFile {
-    file: File,
+    /// A cursor's file shares it, so that neither can miss a sync that has failed for the other.
+    pub(crate) writer: Arc<Mutex<Writer>>,
     /// A pipe or a device has none.
-    lock: Option<Lock>,
-    /// What a failed write has left over.
-    unwritten: Vec<u8>,
-    /// How much has been written since it last synced by itself.
-    unsynced: u64,
+    _lock: Option<Lock>,
     /// Whether a query's start has yet to be synced.
     owes_sync: bool,
     /// What it held when it was opened.
     pub(crate) earlier: Outline,
+}
+
+/// The end of a recording. A failed sync may have dropped all that came since the last good one, although the next would
+/// succeed. So those bytes are kept, and written again.
+#[derive(Debug)]
+pub(crate) struct Writer {
+    file: File,
+    /// The length that is on the disk. A pipe or a device has none.
+    synced: Option<u64>,
+    /// What follows that, and how much of it has been written.
+    unsynced: Vec<u8>,
+    written: usize,
+}
+
+impl Writer {
+    fn shared(file: File, synced: Option<u64>) -> Arc<Mutex<Self>> {
+        Arc::new(Mutex::new(Self { file, synced, unsynced: Vec::new(), written: 0 }))
+    }
+
+    /// Makes all that was appended survive a loss of power, and returns the file's length.
+    pub fn sync(&mut self) -> io::Result<u64> {
+        self.write_rest()?;
+        self.sync_written().map(|()| self.synced.unwrap_or(0))
+    }
+
+    fn write_rest(&mut self) -> io::Result<()> {
+        while self.written < self.unsynced.len() {
+            if self.written == UNSYNCED_BYTES as usize {
+                self.sync_written()?;
+            }
+            if let Some(synced) = self.synced.filter(|_| self.written == 0) {
+                self.file.seek(SeekFrom::Start(synced))?;
+            }
+            let end = self.unsynced.len().min(UNSYNCED_BYTES as usize);
+            match self.file.write(&self.unsynced[self.written..end]) {
+                Ok(0) => return Err(io::ErrorKind::WriteZero.into()),
+                Ok(written) => self.written += written,
+                Err(error) if error.kind() == io::ErrorKind::Interrupted => {}
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(())
+    }
+
+    fn sync_written(&mut self) -> io::Result<()> {
+        let written = std::mem::take(&mut self.written);
+        if let Some(synced) = &mut self.synced {
+            self.file.sync_data()?;
+            *synced += written as u64;
+        }
+        self.unsynced.drain(..written);
+        Ok(())
+    }
 }
 
 impl RecordFile {
@@ -47,14 +99,8 @@ impl RecordFile {
     ) -> io::Result<Self> {
         let file = File::options().create(true).append(true).open(path)?;
         if !file.metadata()?.is_file() {
-            return Ok(Self {
-                file,
-                lock: None,
-                unwritten: Vec::new(),
-                unsynced: 0,
-                owes_sync: false,
-                earlier: Outline::default(),
-            });
+            let writer = Writer::shared(file, None);
+            return Ok(Self { writer, _lock: None, owes_sync: false, earlier: Outline::default() });
         }
         // On Windows only the handle that holds a lock may read or write.
         let lock = Lock::file(File::options().read(true).write(true).open(path)?)?;
@@ -73,20 +119,13 @@ impl RecordFile {
             }
         };
         lock.held().set_len(kept.length())?;
-        lock.held().seek(SeekFrom::End(0))?;
         lock.held().sync_data()?;
         // A new file's name, if it has one, must outlast a power cut too.
         if let Ok(path) = fs::canonicalize(path) {
             RealDisk.sync_folder(path.parent().expect("a file is in a folder"))?;
         }
-        Ok(Self {
-            file: lock.held().try_clone()?,
-            lock: Some(lock),
-            unwritten: Vec::new(),
-            unsynced: 0,
-            owes_sync: false,
-            earlier: kept,
-        })
+        let writer = Writer::shared(lock.held().try_clone()?, Some(kept.length()));
+        Ok(Self { writer, _lock: Some(lock), owes_sync: false, earlier: kept })
     }
 
     /// The epoch of the latest result of the query, in any spelling, that it held when it was opened.
@@ -105,30 +144,19 @@ impl RecordFile {
         // Results whose proofs a power cut takes can be proven again only if their query's start is left.
         let mut added = Outline::default();
         self.owes_sync |= added.read(bytes).is_ok() && added.has_query();
-        self.unwritten.extend_from_slice(bytes);
-        while !self.unwritten.is_empty() {
-            if self.unsynced == UNSYNCED_BYTES {
-                self.sync()?;
-                self.unsynced = 0;
-            }
-            let length = self.unwritten.len().min((UNSYNCED_BYTES - self.unsynced) as usize);
-            match self.file.write(&self.unwritten[..length]) {
-                Ok(0) => return Err(io::ErrorKind::WriteZero.into()),
-                Ok(written) => self.unsynced += self.unwritten.drain(..written).len() as u64,
-                Err(error) if error.kind() == io::ErrorKind::Interrupted => {}
-                Err(error) => return Err(error),
-            }
-        }
+        let mut writer = self.writer.lock();
+        writer.unsynced.extend_from_slice(bytes);
+        writer.write_rest()?;
         if self.owes_sync {
-            self.sync()?;
+            writer.sync()?;
             self.owes_sync = false;
         }
         Ok(())
     }
 
-    /// Makes what was appended survive a loss of power.
+    /// Makes what was appended survive a loss of power. After an error it may be called again.
     pub fn sync(&self) -> io::Result<()> {
-        self.lock.as_ref().map_or(Ok(()), |lock| lock.held().sync_data())
+        self.writer.lock().sync().map(drop)
     }
 }
 
@@ -138,6 +166,7 @@ fn outline(mut file: &File, header: &[u8], synced: Option<u64>) -> io::Result<Ou
     // A file that is shorter is a new one under the old name.
     let synced = synced.filter(|synced| *synced <= whole);
     let lasting = synced.unwrap_or(whole.saturating_sub(UNSYNCED_BYTES));
+    write_again(file, file, lasting)?;
     let written = written_length(file, lasting)?;
     file.rewind()?;
     let mut reader = file.take(written);
@@ -187,4 +216,26 @@ fn written_length(mut file: &File, synced: u64) -> io::Result<u64> {
         }
     }
     Ok(length.max(synced))
+}
+
+#[cfg(target_os = "linux")]
+#[test]
+fn what_a_failed_sync_has_dropped_is_written_again_whoever_met_the_failure() {
+    let root_key = tickproof_core::RootKey::new(&[0; 32]).public();
+    let feed = Feed { genesis_ns: 0, epoch_ns: 100_000_000, id: tickproof_core::Digest([7; 32]), root_key };
+    for is_cursors in [false, true] {
+        let folder = tempfile::tempdir().unwrap();
+        let path = folder.path().join("proofs");
+        let mut cursor = crate::CursorFile::read(&folder.path().join("place"), &feed).unwrap();
+        let mut record = cursor.open_recording(&path, &feed, false).unwrap();
+        record.append(b"synced, ").and_then(|()| record.sync()).unwrap();
+        // It takes every write, keeps none, and fails each sync.
+        let failing = File::options().write(true).open("/dev/null").unwrap();
+        let file = std::mem::replace(&mut record.writer.lock().file, failing);
+        record.append(b"dropped, ").unwrap();
+        if is_cursors { cursor.save(None) } else { record.sync() }.unwrap_err();
+        record.writer.lock().file = file;
+        record.append(b"and later").and_then(|()| record.sync()).unwrap();
+        assert_eq!(fs::read_to_string(path).unwrap(), "synced, dropped, and later");
+    }
 }

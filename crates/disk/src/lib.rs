@@ -12,7 +12,7 @@ use std::io::{self, Read, Write};
 use std::path::{Path, PathBuf};
 
 pub use lock::{Lock, SoleFile};
-pub use rewrite::rewrite;
+pub use rewrite::{rewrite, write_again};
 
 /// A larger file is synced in pieces of this size, since the exchange's log waits behind each sync on its disk. See
 /// `journal/wide-page-ends.md`.

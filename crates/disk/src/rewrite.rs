@@ -1,7 +1,7 @@
 //! New contents for a file that a user has named, and may have linked, shared or given to another user.
 
 use std::fs::{self, File};
-use std::io;
+use std::io::{self, Read, Seek, SeekFrom, Write};
 use std::path::Path;
 
 use crate::{Disk, Readers, RealDisk, folder, write_new};
@@ -29,6 +29,19 @@ pub(crate) fn rewrite_with<T>(
     let prepared = prepare(file)?;
     fs::rename(&draft, path)?;
     Ok(prepared)
+}
+
+/// Writes a file's bytes from `start` on over themselves, so that the next sync covers them even if one has failed in an
+/// earlier process. Call it before reading them. `writer` may be `reader`, and must not be in append mode.
+pub fn write_again(mut reader: &File, mut writer: &File, mut start: u64) -> io::Result<()> {
+    let (end, mut piece) = (reader.metadata()?.len(), vec![0; 1 << 20]);
+    while start < end {
+        piece.truncate((end - start).min(1 << 20) as usize);
+        reader.seek(SeekFrom::Start(start)).and_then(|_| reader.read_exact(&mut piece))?;
+        writer.seek(SeekFrom::Start(start)).and_then(|_| writer.write_all(&piece))?;
+        start += piece.len() as u64;
+    }
+    Ok(())
 }
 
 /// Gives `file` the owner and the rights of the one at `path`, as far as this user may, and lets nobody else read it.

@@ -96,6 +96,17 @@ pub fn add_query(out: &mut Vec<u8>, query: &Query, answer: &Answer) {
     out.push(b'}');
 }
 
+/// Says until when the event that starts at byte `start` of `out` stays fresh, if it is marked so.
+pub fn add_fresh_until(out: &mut Vec<u8>, start: usize, until_ns: u64) {
+    const NAME: &[u8] = br#","fresh":"#;
+    // The field comes before any text of a user's or a relay's.
+    let Some(at) = out[start..].windows(NAME.len()).position(|bytes| bytes == NAME) else { return };
+    if out[start + at + NAME.len()..].starts_with(b"true") {
+        let end = start + at + NAME.len() + "true".len();
+        out.splice(end..end, format!(r#","fresh_until_ns":"{until_ns}""#).into_bytes());
+    }
+}
+
 /// Like [`write_result`], but `write_added` writes the value of `added`.
 pub fn write_result_with(
     out: &mut Vec<u8>,

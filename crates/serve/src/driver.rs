@@ -10,7 +10,6 @@ use std::time::Duration;
 
 use futures_util::StreamExt;
 use tickproof_client::{Client, Cursor, Epoch, Event, QueryId, Refusal, Start};
-use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::{Instant, MissedTickBehavior, interval_at};
 
 use crate::entry::{Entry, Whole};
@@ -18,6 +17,7 @@ use crate::hub::Hub;
 use crate::log::End;
 use crate::memory::Share;
 use crate::place::Place;
+use crate::seats::Seat;
 use crate::subscription::Subscription;
 use crate::topic::Topic;
 
@@ -35,7 +35,7 @@ pub(crate) struct Driver {
     client: Client,
     cursor: Cursor,
     /// Held from a start in the past until it has caught up.
-    replay: Option<OwnedSemaphorePermit>,
+    replay: Option<Seat>,
     /// The epoch of its first result while that has yet to come, if only another subscription's rhythm has chosen it.
     borrowed: Option<Epoch>,
     share: Share,
@@ -48,7 +48,7 @@ impl Driver {
     pub async fn run(
         hub: Arc<Hub>,
         subscription: Arc<Subscription>,
-        replay: Option<OwnedSemaphorePermit>,
+        replay: Option<Seat>,
         borrowed: Option<Epoch>,
     ) {
         let (client, cursor) = subscribe(&hub, &subscription.topic, subscription.start);
@@ -59,7 +59,7 @@ impl Driver {
         driver.hub.share_knowledge(&mut driver.client);
         driver.hub.forget_if(&driver.subscription, |_| true);
         if let End::Refused(reason) = &end {
-            driver.push(Entry::new(&mut Event::Ended { query: QueryId(0), reason: reason.clone() }, None));
+            driver.push(Entry::notice(Event::Ended { query: QueryId(0), reason: reason.clone() }));
         }
         driver.subscription.log.send_modify(|log| log.end = Some(end));
     }
@@ -98,7 +98,7 @@ impl Driver {
         .await
     }
 
-    fn append(&mut self, mut event: Event) -> Result<(), End> {
+    fn append(&mut self, event: Event) -> Result<(), End> {
         self.hub.counts.note(&event);
         match event {
             Event::Result { .. } | Event::Unchanged { .. } => self.append_result(event),
@@ -118,7 +118,7 @@ impl Driver {
                 self.subscription.change_quietly(|log| {
                     log.had_unknown_symbols |= matches!(event, Event::NeverTraded { .. })
                 });
-                self.push(Entry::new(&mut event, None));
+                self.push(Entry::notice(event));
             }
         }
         Ok(())
@@ -139,7 +139,7 @@ impl Driver {
         };
         // The result after a reader's id tells of the amendments since that id, which is the reader's own word.
         let is_personal = is_first && matches!(self.subscription.start, Place::After(_));
-        let mut entry = Entry::new(&mut event, overlap);
+        let mut entry = Entry::new(&mut event, overlap, &self.client.ages());
         let whole = Whole::of(event, before.as_deref()).filter(|_| !is_personal).map(Arc::new);
         entry.whole = whole.clone().filter(|_| is_first);
         let taken = self.subscription.taken.load(Relaxed);
@@ -179,7 +179,7 @@ impl Driver {
         }
         // For readers that have joined since. No reader is told twice.
         if self.is_overdue() {
-            self.push(Entry::new(&mut Event::Stale { query: QueryId(0) }, None));
+            self.push(Entry::notice(Event::Stale { query: QueryId(0) }));
         }
         match self.subscription.start {
             // Its reader would otherwise wait in silence, and never be stale.

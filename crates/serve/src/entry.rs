@@ -4,7 +4,8 @@ use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use tickproof_client::{Answer, Content, Event, Overlap, write_event_json};
+use tickproof_client::{Ages, Answer, Content, Event, Overlap, write_event_json};
+use tickproof_json::add_fresh_until;
 
 use crate::place::EventId;
 
@@ -28,7 +29,9 @@ pub(crate) struct Entry {
     pub kind: Kind,
     /// Only for a subscription's first result, since a `SELECT *` has no later one that is whole.
     pub whole: Option<Arc<Whole>>,
-    /// As a server-sent event, which says that it is fresh if it says either.
+    /// Whether it is a result that was fresh when this was made. If not, it is fresh for no reader.
+    pub was_fresh: bool,
+    /// As a server-sent event, as of then.
     pub text: Bytes,
     not_fresh: OnceLock<Bytes>,
 }
@@ -48,10 +51,17 @@ impl Kind {
 }
 
 impl Entry {
-    /// Leaves a result marked as fresh. Each reader judges that for itself, through [`Self::text`].
-    pub fn new(event: &mut Event, overlap: Option<Overlap>) -> Self {
-        if let Event::Result { fresh, .. } | Event::Unchanged { fresh, .. } = event {
-            *fresh = true;
+    /// For an event that is no result.
+    pub fn notice(mut event: Event) -> Self {
+        Self::new(&mut event, None, &Ages::default())
+    }
+
+    /// Each reader judges for itself whether a result is still fresh, through [`Self::text`].
+    pub fn new(event: &mut Event, overlap: Option<Overlap>, ages: &Ages) -> Self {
+        let mut until_ns = None;
+        if let Event::Result { answer, fresh, .. } | Event::Unchanged { answer, fresh, .. } = event {
+            until_ns = ages.fresh_until_ns(answer.epoch());
+            *fresh = until_ns.is_some();
         }
         let kind = match event {
             Event::Result { answer, .. } => Kind::Result(EventId::of(answer)),
@@ -63,18 +73,26 @@ impl Entry {
         let mut text = kind.id().map_or_else(Vec::new, |id| format!("id: {id}\n").into_bytes());
         text.extend(b"data: ");
         write_event_json(&mut text, event, overlap);
+        until_ns.inspect(|until_ns| add_fresh_until(&mut text, 0, *until_ns));
         text.extend(b"\n\n");
         // With no data this is no event, but a browser resumes with it.
         if let Some(id) = kind.id().and_then(EventId::in_full) {
             text.extend(format!("id: {id}\n\n").bytes());
         }
-        Self { kind, whole: None, text: text.into_boxed_slice().into(), not_fresh: OnceLock::new() }
+        Self {
+            kind,
+            whole: None,
+            was_fresh: until_ns.is_some(),
+            text: text.into_boxed_slice().into(),
+            not_fresh: OnceLock::new(),
+        }
     }
 
     pub fn heartbeat() -> Self {
         Self {
             kind: Kind::Heartbeat,
             whole: None,
+            was_fresh: false,
             text: Bytes::from_static(b":\n\n"),
             not_fresh: OnceLock::new(),
         }
@@ -86,14 +104,16 @@ impl Entry {
     }
 
     pub fn text(&self, fresh: bool) -> Bytes {
-        const FRESH: &[u8] = br#""fresh":true"#;
+        const FRESH: &[u8] = br#""fresh":true,"fresh_until_ns":""#;
         // The field comes before any text of a user's or a relay's.
         let unmark = || {
             let at = memchr::memmem::find(&self.text, FRESH).expect("a result says whether it is fresh");
-            [&self.text[..at], br#""fresh":false"#, &self.text[at + FRESH.len()..]].concat().into()
+            let digits = self.text[at + FRESH.len()..].iter().take_while(|it| it.is_ascii_digit()).count();
+            [&self.text[..at], br#""fresh":false"#, &self.text[at + FRESH.len() + digits + 1..]]
+                .concat()
+                .into()
         };
-        if fresh || self.kind.id().is_none() { &self.text } else { self.not_fresh.get_or_init(unmark) }
-            .clone()
+        if fresh || !self.was_fresh { &self.text } else { self.not_fresh.get_or_init(unmark) }.clone()
     }
 }
 
@@ -125,7 +145,7 @@ impl Whole {
     }
 
     /// As a reader's first result, which repeats nothing.
-    pub fn entry(&self) -> Arc<Entry> {
-        self.entry.get_or_init(|| Arc::new(Entry::new(&mut self.event.clone(), None))).clone()
+    pub fn entry(&self, ages: &Ages) -> Arc<Entry> {
+        self.entry.get_or_init(|| Arc::new(Entry::new(&mut self.event.clone(), None, ages))).clone()
     }
 }

@@ -1,12 +1,12 @@
 //! Finds the subscription that serves a reader's place, and starts one only if none does.
 
 use std::collections::HashMap;
+use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use tickproof_client::{Ages, Client, Epoch, Feed, Knowledge};
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use crate::Limits;
 use crate::driver::Driver;
@@ -15,7 +15,8 @@ use crate::memory::Memory;
 use crate::metrics::Counts;
 use crate::place::{Era, Place};
 use crate::probe::Probe;
-use crate::subscription::{Seat, Subscription, Tap};
+use crate::seats::{Seat, Seats};
+use crate::subscription::{Subscription, Tap};
 use crate::topic::Topic;
 
 /// Who wants a query's newest result.
@@ -59,29 +60,6 @@ pub(crate) struct Hub {
     knowledge: Mutex<Knowledge>,
 }
 
-/// A limited number of something.
-pub(crate) struct Seats {
-    free: Arc<Semaphore>,
-    pub most: usize,
-    /// What they are, and the flag that limits them.
-    what: &'static str,
-}
-
-impl Seats {
-    fn new(most: usize, what: &'static str) -> Self {
-        Self { free: Arc::new(Semaphore::new(most)), most, what }
-    }
-
-    pub fn take(&self) -> Result<OwnedSemaphorePermit, Failure> {
-        let full = |_| Failure::unavailable(format!("this server is full, at {} {}", self.most, self.what));
-        self.free.clone().try_acquire_owned().map_err(full)
-    }
-
-    pub fn taken(&self) -> usize {
-        self.most - self.free.available_permits()
-    }
-}
-
 impl Hub {
     pub fn new(feed: Feed, new_client: Box<dyn Fn() -> Client + Send + Sync>, limits: Limits) -> Self {
         Self {
@@ -122,7 +100,13 @@ impl Hub {
     }
 
     /// The events of `topic` from `place` on.
-    pub fn tap(self: &Arc<Self>, topic: &Arc<Topic>, place: Place, asker: Asker) -> Result<Tap, Failure> {
+    pub fn tap(
+        self: &Arc<Self>,
+        topic: &Arc<Topic>,
+        place: Place,
+        asker: Asker,
+        from: IpAddr,
+    ) -> Result<Tap, Failure> {
         let (era, ages) = (*self.era.lock(), self.probe.ages());
         let (mut topics, mut start, mut host) = (self.topics.lock(), place, None);
         for subscription in topics.get(topic).into_iter().flatten() {
@@ -146,9 +130,10 @@ impl Hub {
                 }
             }
         }
-        let replay = (place != Place::Newest).then(|| self.replays.take()).transpose()?;
+        let replay = (place != Place::Newest).then(|| self.replays.take(from)).transpose()?;
         let beside_host = || host?.seat.lock().as_ref().filter(|seat| Arc::strong_count(seat) == 1).cloned();
-        let seat = self.seat_among(&mut topics).or_else(|full| beside_host().ok_or(full))?;
+        let seat =
+            self.seat_among(&mut topics, from).map(Arc::new).or_else(|full| beside_host().ok_or(full))?;
         let subscription = Subscription::new(topic.clone(), place, start, seat);
         let tap = subscription.tap(0, None);
         topics.entry(topic.clone()).or_default().push(subscription.clone());
@@ -162,19 +147,25 @@ impl Hub {
     }
 
     /// A seat for a subscription.
-    pub fn seat(&self) -> Result<Seat, Failure> {
-        self.seat_among(&mut self.topics.lock())
+    pub fn seat(&self, from: IpAddr) -> Result<Seat, Failure> {
+        self.seat_among(&mut self.topics.lock(), from)
     }
 
-    /// A free seat, or else that of a subscription which nobody reads.
-    fn seat_among(&self, topics: &mut Topics) -> Result<Seat, Failure> {
-        self.subscriptions.take().map(Arc::new).or_else(|full| {
-            let idle = topics.values().flatten().find(|it| !it.has_readers()).cloned().ok_or(full)?;
+    /// If need be, subscriptions that nobody reads give way: the address's own, or in a full server anybody's.
+    fn seat_among(&self, topics: &mut Topics, from: IpAddr) -> Result<Seat, Failure> {
+        loop {
+            let refusal = match self.subscriptions.take(from) {
+                Ok(seat) => return Ok(seat),
+                Err(refusal) => refusal,
+            };
+            let is_full = self.subscriptions.taken() == self.subscriptions.most;
+            let is_own = |it: &Subscription| it.seat.lock().as_ref().is_some_and(|seat| seat.holder == from);
+            let idle = topics.values().flatten().find(|it| !it.has_readers() && (is_full || is_own(it)));
+            let idle = idle.cloned().ok_or(refusal)?;
             forget(topics, &idle);
-            let seat = idle.seat.lock().take().expect("only a forgotten subscription has no seat");
+            idle.seat.lock().take();
             idle.moved.notify_one();
-            Ok(seat)
-        })
+        }
     }
 
     /// Has new readers start at the present, and not with the result for `epoch`.

@@ -21,6 +21,7 @@ mod place;
 mod probe;
 mod reader;
 mod routes;
+mod seats;
 mod stream;
 mod subscription;
 mod topic;

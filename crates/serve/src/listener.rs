@@ -58,10 +58,11 @@ async fn converse(mut socket: TcpStream, routes: Arc<Routes>) {
 
 /// Answers until the connection ends, or a stream takes it over.
 async fn answer_requests(socket: &mut TcpStream, routes: &Routes) -> Option<Box<Stream>> {
+    let from = socket.peer_addr().ok()?.ip();
     let (input, output) = socket.split();
     let (mut output, claim) = Handover::new(output);
     let service =
-        service_fn(|request| routes.answer(request.into_parts().0, &claim).map(Ok::<_, Infallible>));
+        service_fn(|request| routes.answer(request.into_parts().0, &claim, from).map(Ok::<_, Infallible>));
     let mut http = http1::Builder::new();
     http.timer(TokioTimer::new()).header_read_timeout(HEAD_TIME).max_buf_size(BUFFER_BYTES);
     _ = http.serve_connection(TokioIo::new(tokio::io::join(input, &mut output)), service).await;

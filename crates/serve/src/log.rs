@@ -156,7 +156,7 @@ mod tests {
     }
 
     fn rewritten() -> Entry {
-        Entry::new(&mut Event::Rewritten { query: QueryId(0), from: None }, None)
+        Entry::notice(Event::Rewritten { query: QueryId(0), from: None })
     }
 
     fn after(id: &str) -> Place {

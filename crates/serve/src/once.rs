@@ -1,6 +1,7 @@
 //! The answers that are no stream.
 
 use std::future::{poll_fn, ready};
+use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -50,14 +51,22 @@ impl Format {
         }
     }
 
-    fn write(self, out: &mut Vec<u8>, topic: &Topic, (answer, relay): (&Answer, &str), fresh: bool) {
+    fn write(
+        self,
+        out: &mut Vec<u8>,
+        topic: &Topic,
+        (answer, relay): (&Answer, &str),
+        fresh_until_ns: Option<u64>,
+    ) {
         match self {
             Self::Json => {
-                tickproof_json::write_result(out, 0, answer, fresh, Some(relay));
+                let start = out.len();
+                tickproof_json::write_result(out, 0, answer, fresh_until_ns.is_some(), Some(relay));
+                fresh_until_ns.inspect(|until_ns| tickproof_json::add_fresh_until(out, start, *until_ns));
                 tickproof_json::add_query(out, &topic.query, answer);
                 out.push(b'\n');
             }
-            Self::Csv => csv::write(out, answer, fresh),
+            Self::Csv => csv::write(out, answer, fresh_until_ns),
         }
     }
 }
@@ -74,13 +83,18 @@ impl AsRef<[u8]> for Body {
     }
 }
 
-pub(crate) async fn answer(hub: &Arc<Hub>, topic: Arc<Topic>, format: Format) -> Result<Bytes, Failure> {
+pub(crate) async fn answer(
+    hub: &Arc<Hub>,
+    topic: Arc<Topic>,
+    format: Format,
+    from: IpAddr,
+) -> Result<Bytes, Failure> {
     let text = if topic.is_fixed() {
         let late =
             |_| Failure::unavailable(format!("the interval was not over and proven within {FIXED_WAIT:?}"));
-        timeout(FIXED_WAIT, Box::pin(fixed(hub, &topic, format))).await.map_err(late)??
+        timeout(FIXED_WAIT, Box::pin(fixed(hub, &topic, format, from))).await.map_err(late)??
     } else {
-        timeout(NEWEST_WAIT, newest(hub, &topic, format))
+        timeout(NEWEST_WAIT, newest(hub, &topic, format, from))
             .await
             .map_err(|_| Failure::unavailable(NOTHING_FRESH))??
     };
@@ -89,8 +103,13 @@ pub(crate) async fn answer(hub: &Arc<Hub>, topic: Arc<Topic>, format: Format) ->
     Ok(Bytes::from_owner(Body { text, _share: share }))
 }
 
-async fn newest(hub: &Arc<Hub>, topic: &Arc<Topic>, format: Format) -> Result<Vec<u8>, Failure> {
-    let mut tap = hub.tap(topic, Place::Newest, Asker::Once)?;
+async fn newest(
+    hub: &Arc<Hub>,
+    topic: &Arc<Topic>,
+    format: Format,
+    from: IpAddr,
+) -> Result<Vec<u8>, Failure> {
+    let mut tap = hub.tap(topic, Place::Newest, Asker::Once, from)?;
     loop {
         let whole = match tap.first.take() {
             Some(whole) => Some(whole),
@@ -103,15 +122,15 @@ async fn newest(hub: &Arc<Hub>, topic: &Arc<Topic>, format: Format) -> Result<Ve
             },
         };
         let Some(whole) = whole else {
-            tap = hub.tap(topic, Place::Newest, Asker::Once)?;
+            tap = hub.tap(topic, Place::Newest, Asker::Once, from)?;
             continue;
         };
         let (ages, epoch) = (tap.log.borrow().ages, whole.result().0.epoch());
-        let (fresh, mut out) = (ages.is_fresh(epoch), Vec::new());
+        let (fresh_until_ns, mut out) = (ages.fresh_until_ns(epoch), Vec::new());
         if Asker::Once.takes(topic, &ages, epoch) {
-            format.write(&mut out, topic, whole.result(), fresh);
+            format.write(&mut out, topic, whole.result(), fresh_until_ns);
             // A large result can age while it is written.
-            if fresh == ages.is_fresh(epoch) {
+            if fresh_until_ns.is_some() == ages.is_fresh(epoch) {
                 return Ok(out);
             }
             tap.first = Some(whole);
@@ -120,8 +139,8 @@ async fn newest(hub: &Arc<Hub>, topic: &Arc<Topic>, format: Format) -> Result<Ve
 }
 
 /// It needs every result as a value, and none later, so it has a client and no log.
-async fn fixed(hub: &Hub, topic: &Topic, format: Format) -> Result<Vec<u8>, Failure> {
-    let _seats = (hub.replays.take()?, hub.seat()?);
+async fn fixed(hub: &Hub, topic: &Topic, format: Format, from: IpAddr) -> Result<Vec<u8>, Failure> {
+    let _seats = (hub.replays.take(from)?, hub.seat(from)?);
     let (mut client, mut out) = (hub.new_client(), Vec::new());
     client.subscribe(&topic.query.text).map_err(Failure::bad)?;
     let mut share = hub.memory.share();
@@ -138,7 +157,7 @@ async fn fixed(hub: &Hub, topic: &Topic, format: Format) -> Result<Vec<u8>, Fail
                 return Err(refused(format!("the results take over {} MiB; use /watch", MAX_BYTES >> 20)));
             }
             Event::Result { answer, relay, .. } => {
-                format.write(&mut out, topic, (&answer, &relay), false);
+                format.write(&mut out, topic, (&answer, &relay), None);
             }
             Event::Rewritten { .. } => return Err(Failure::unavailable("history was rewritten meanwhile")),
             Event::Ended { reason, .. } => return Err(refused(reason)),
@@ -149,12 +168,17 @@ async fn fixed(hub: &Hub, topic: &Topic, format: Format) -> Result<Vec<u8>, Fail
 }
 
 /// For a reader that has had the last result of its interval: the `rewritten` event that it is owed, if any.
-pub(crate) async fn rewrite(hub: &Hub, topic: &Topic, place: Place) -> Result<Option<Bytes>, Failure> {
-    let (_seat, (mut client, _)) = (hub.seat()?, subscribe(hub, topic, place));
+pub(crate) async fn rewrite(
+    hub: &Hub,
+    topic: &Topic,
+    place: Place,
+    from: IpAddr,
+) -> Result<Option<Bytes>, Failure> {
+    let (_seat, (mut client, _)) = (hub.seat(from)?, subscribe(hub, topic, place));
     let mut rewrites = (&mut client).filter(|event| ready(matches!(event, Event::Rewritten { .. })));
     let event =
         timeout(NEWEST_WAIT, rewrites.next()).await.map_err(|_| Failure::unavailable(NOTHING_FRESH))?;
-    Ok(event.map(|mut event| Entry::new(&mut event, None).text(false)))
+    Ok(event.map(|event| Entry::notice(event).text(false)))
 }
 
 impl From<End> for Failure {

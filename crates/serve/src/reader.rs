@@ -1,6 +1,7 @@
 //! One `/watch` stream.
 
 use std::collections::VecDeque;
+use std::net::IpAddr;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
@@ -9,13 +10,13 @@ use bytes::Bytes;
 use tickproof_client::{Event, QueryId};
 use tickproof_ops::Backlog;
 use tokio::net::TcpStream;
-use tokio::sync::OwnedSemaphorePermit;
 
 use crate::entry::{Entry, Kind};
 use crate::failure::Failure;
 use crate::hub::{Asker, Hub};
 use crate::log::End;
 use crate::place::Place;
+use crate::seats::Seat;
 use crate::subscription::Tap;
 use crate::topic::Topic;
 
@@ -42,7 +43,7 @@ pub(crate) struct Reader {
     is_behind: bool,
     /// Heartbeats since the last event that it was sent.
     quiet_beats: u32,
-    _seat: OwnedSemaphorePermit,
+    seat: Seat,
 }
 
 /// What a reader has last been told of its query's freshness.
@@ -62,10 +63,10 @@ pub(crate) fn opening(place: Place) -> String {
 }
 
 impl Reader {
-    pub fn new(hub: Arc<Hub>, topic: Arc<Topic>, place: Place) -> Result<Self, Failure> {
+    pub fn new(hub: Arc<Hub>, topic: Arc<Topic>, place: Place, from: IpAddr) -> Result<Self, Failure> {
         Ok(Self {
-            _seat: hub.readers.take()?,
-            tap: hub.tap(&topic, place, Asker::Stream)?,
+            seat: hub.readers.take(from)?,
+            tap: hub.tap(&topic, place, Asker::Stream, from)?,
             held: None,
             waiting: [opening(place).into()].into(),
             told: Told::Nothing,
@@ -103,7 +104,9 @@ impl Reader {
             }
             match self.tap.next().await {
                 Ok(entry) => self.held = Some(entry),
-                Err(End::Closed) => self.tap = self.hub.tap(&self.topic, self.place, Asker::Stream)?,
+                Err(End::Closed) => {
+                    self.tap = self.hub.tap(&self.topic, self.place, Asker::Stream, self.seat.holder)?
+                }
                 Err(End::Full) => return Err(End::Full.into()),
                 Err(End::Complete | End::Refused(_)) => return Ok(None),
             }
@@ -118,7 +121,7 @@ impl Reader {
     /// Returns whether it is fresh.
     fn take(&mut self, entry: &Entry, lag: Duration) -> bool {
         let ages = self.tap.log.borrow().ages;
-        let fresh = entry.kind.id().is_some_and(|id| ages.stays_fresh(id.epoch, lag));
+        let fresh = entry.was_fresh && entry.kind.id().is_some_and(|id| ages.stays_fresh(id.epoch, lag));
         self.place = entry.kind.id().map_or(self.place, Place::After);
         let age = entry.kind.id().and_then(|id| ages.of(id.epoch));
         self.youngest = age.map_or(self.youngest, |age| age.min(self.youngest));
@@ -151,8 +154,8 @@ impl Reader {
         fresh
     }
 
-    fn tell(&mut self, mut notice: Event) {
-        self.send(&Entry::new(&mut notice, None), false);
+    fn tell(&mut self, notice: Event) {
+        self.send(&Entry::notice(notice), false);
     }
 
     fn send(&mut self, entry: &Entry, fresh: bool) {

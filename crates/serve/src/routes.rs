@@ -1,6 +1,7 @@
 //! Turns each request into its response.
 
 use std::convert::Infallible;
+use std::net::IpAddr;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
@@ -41,14 +42,14 @@ impl Routes {
         Self { pages: Pages::new(metrics::registry(&hub), move || probed.probe.check()), hub, guard }
     }
 
-    pub async fn answer(&self, request: Parts, claim: &Claim) -> Response {
+    pub async fn answer(&self, request: Parts, claim: &Claim, from: IpAddr) -> Response {
         self.hub.counts.requests.fetch_add(1, Relaxed);
         let (origin, outcome) = match self.guard.check(&request.headers) {
             // A load balancer's check may name no host, which every browser does.
             _ if is_health_check(&request) && !request.headers.contains_key(header::HOST) => {
-                (None, self.route(&request, claim).await)
+                (None, self.route(&request, claim, from).await)
             }
-            Ok(origin) => (origin, self.route(&request, claim).await),
+            Ok(origin) => (origin, self.route(&request, claim, from).await),
             Err(failure) => (None, Err(failure)),
         };
         let mut response = outcome.unwrap_or_else(|failure| self.explain(failure));
@@ -57,7 +58,7 @@ impl Routes {
         with(response, [(header::CACHE_CONTROL, "no-store"), (header::X_CONTENT_TYPE_OPTIONS, "nosniff")])
     }
 
-    async fn route(&self, request: &Parts, claim: &Claim) -> Result<Response, Failure> {
+    async fn route(&self, request: &Parts, claim: &Claim, from: IpAddr) -> Result<Response, Failure> {
         if is_health_check(request) {
             return Ok(self.page(request));
         } else if request.method == Method::OPTIONS {
@@ -69,8 +70,8 @@ impl Routes {
             return Err(Failure(StatusCode::METHOD_NOT_ALLOWED, "use GET; with curl, that is --get".into()));
         }
         match request.uri.path() {
-            "/query" => self.query(request).await,
-            "/watch" => self.watch(request, claim).await,
+            "/query" => self.query(request, from).await,
+            "/watch" => self.watch(request, claim, from).await,
             "/metrics" => Ok(self.page(request)),
             _ => Err(Failure(
                 StatusCode::NOT_FOUND,
@@ -83,25 +84,25 @@ impl Routes {
         self.pages.get(request.uri.path()).map(|text| Full::from(text).boxed_unsync())
     }
 
-    async fn query(&self, request: &Parts) -> Result<Response, Failure> {
+    async fn query(&self, request: &Parts, from: IpAddr) -> Result<Response, Failure> {
         let parameters = Parameters::parse(request.uri.query(), &["q", "format", "start", "end"])?;
         let topic = self.topic(&parameters)?;
         let format = Format::parse(parameters.get("format"), &topic)?;
-        let text = once::answer(&self.hub, topic, format).await?;
+        let text = once::answer(&self.hub, topic, format, from).await?;
         Ok(whole(StatusCode::OK, format.content_type(), text))
     }
 
-    async fn watch(&self, request: &Parts, claim: &Claim) -> Result<Response, Failure> {
+    async fn watch(&self, request: &Parts, claim: &Claim, from: IpAddr) -> Result<Response, Failure> {
         let parameters = Parameters::parse(request.uri.query(), &["q", "from", "after"])?;
         let topic = self.topic(&parameters)?;
         // That status tells a browser not to connect again.
         let Some(place) = self.place(request, &parameters, &topic)? else { return Ok(empty()) };
         if matches!(place, Place::After(_)) && topic.due(place).is_none() {
-            let event = Box::pin(once::rewrite(&self.hub, &topic, place)).await?;
+            let event = Box::pin(once::rewrite(&self.hub, &topic, place, from)).await?;
             let text = event.map(|event| [opening(place).as_bytes(), &event].concat());
             return Ok(text.map_or_else(empty, |text| whole(StatusCode::OK, EVENTS, text.into())));
         }
-        let reader = Reader::new(self.hub.clone(), topic, place)?;
+        let reader = Reader::new(self.hub.clone(), topic, place, from)?;
         // Without the second, nginx holds events back.
         let headers = [
             (header::CONTENT_TYPE, EVENTS),

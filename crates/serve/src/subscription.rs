@@ -5,22 +5,20 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicU32, AtomicU64};
 
 use parking_lot::Mutex;
-use tokio::sync::{Notify, OwnedSemaphorePermit, watch};
+use tokio::sync::{Notify, watch};
 
 use crate::entry::{Entry, Whole};
 use crate::log::{End, Log};
 use crate::place::{Era, EventId, Place};
+use crate::seats::Seat;
 use crate::topic::Topic;
-
-/// Room for a subscription, and for a second that is about to merge with it.
-pub(crate) type Seat = Arc<OwnedSemaphorePermit>;
 
 pub(crate) struct Subscription {
     pub topic: Arc<Topic>,
     /// Where its results begin.
     pub start: Place,
-    /// `None` once another query has needed it.
-    pub seat: Mutex<Option<Seat>>,
+    /// A second that is about to merge with it may share this. `None` once another query has needed it.
+    pub seat: Mutex<Option<Arc<Seat>>>,
     pub log: watch::Sender<Log>,
     /// The furthest position that a reader has reached.
     pub taken: AtomicU64,
@@ -42,7 +40,7 @@ pub(crate) struct Tap {
 
 impl Subscription {
     /// For readers whose place is `base`.
-    pub fn new(topic: Arc<Topic>, base: Place, start: Place, seat: Seat) -> Arc<Self> {
+    pub fn new(topic: Arc<Topic>, base: Place, start: Place, seat: Arc<Seat>) -> Arc<Self> {
         let log = watch::Sender::new(Log::new(base));
         Arc::new(Self {
             topic,
@@ -111,7 +109,8 @@ impl Tap {
     /// The next entry, or why this log has none. Cancelling this loses nothing.
     pub async fn next(&mut self) -> Result<Arc<Entry>, End> {
         if let Some(first) = self.first.take() {
-            return Ok(first.entry());
+            let ages = self.log.borrow().ages;
+            return Ok(first.entry(&ages));
         }
         loop {
             if let Some(entry) = self.take()? {

@@ -25,7 +25,15 @@ export const takeResults = async (client, count) =>
 export const isFreshResult = (event) => event.event === "result" && event.fresh;
 
 /** @type {(result: Result) => object} What every subscriber to a query agrees on. */
-export const content = (result) => ({ ...result, query: 0, fresh: false, relay: "", history: "", bytes: 0 });
+export const content = (result) => ({
+  ...result,
+  query: 0,
+  fresh: false,
+  fresh_until_ns: "",
+  relay: "",
+  history: "",
+  bytes: 0,
+});
 
 /**
  * Checks one query's results against what the native client gets from the same first epoch.

@@ -73,7 +73,10 @@ pub async fn run(args: Args) -> Result<()> {
             for reply @ Reply { answer, relay, .. } in replies {
                 let fresh = is_fresh(reply, backlog.as_ref().map_or(Duration::ZERO, Backlog::lag));
                 if args.json {
-                    tickproof_json::write_result(&mut out, 0, answer, fresh, Some(relay));
+                    let until_ns = client.ages().fresh_until_ns(answer.epoch()).filter(|_| fresh);
+                    let start = out.len();
+                    tickproof_json::write_result(&mut out, 0, answer, until_ns.is_some(), Some(relay));
+                    until_ns.inspect(|ns| tickproof_json::add_fresh_until(&mut out, start, *ns));
                     tickproof_json::add_query(&mut out, &query, answer);
                     out.push(b'\n');
                 } else {

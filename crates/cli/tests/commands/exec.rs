@@ -114,3 +114,17 @@ fn a_run_waits_for_the_command_that_a_killed_run_has_left() {
     assert!(fs::read_to_string(network.dir().join("order")).unwrap().starts_with("old\nnew\n"));
     assert!(!network.dir().join("place.exec-batch").exists());
 }
+
+#[test]
+#[ignore = "long"]
+fn rows_that_a_limit_hides_count_towards_what_may_wait() {
+    let network = Network::start(1);
+    let rows = String::from_iter((0..10_000).map(|symbol| format!("S{symbol},1,1\n")));
+    fs::write(network.dir().join("wide.csv"), format!("symbol,price,qty\n{rows}")).unwrap();
+    network.run(&["publish", "--to=publisher.toml", "--stream=wide", "wide.csv"]).succeeds();
+    let board = "SELECT symbol, count FROM trades GROUP BY symbol ORDER BY count LIMIT 1 WINDOW 1h";
+    let hangs_once = "--exec=grep -c rows || exit 0; [ -e slept ] || { touch slept; sleep 4; }";
+    let run =
+        network.run(&["watch", "--feed=feed.toml", "--json", "--count=30", hangs_once, board]).succeeds();
+    assert!(run.stdout().lines().all(|results| results.parse::<u32>().unwrap() <= 10), "{}", run.stdout());
+}

@@ -6,7 +6,7 @@ use std::os::fd::{AsFd, OwnedFd};
 use std::os::unix::net::UnixStream;
 use std::process::Child;
 use std::thread::{scope, sleep};
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
 use rustix::io::ioctl_fionread;
 
@@ -132,4 +132,24 @@ fn known_issue_the_first_result_that_a_reader_leaves_is_still_marked_fresh() {
         texts.lock().extend(take(reader).lines().find(|line| line.contains("rows")));
     });
     assert!(!texts.lock().contains(FRESH), "marked fresh");
+}
+
+#[test]
+#[ignore = "long"]
+fn but_it_says_until_when_and_a_reader_can_see_that_this_has_passed() {
+    with_each_reader(|kind, reader| {
+        sleep(TOO_LONG + Duration::from_millis(200));
+        let read_at_ns = UNIX_EPOCH.elapsed().unwrap().as_nanos();
+        let text = take(reader);
+        let whole = text.split_inclusive('\n').filter(|line| line.contains("rows") && line.ends_with('\n'));
+        for (index, line) in whole.enumerate() {
+            let result: serde_json::Value = serde_json::from_str(line.trim_start_matches("data: ")).unwrap();
+            let ns = |name: &str| result[name].as_str().map(|ns| ns.parse::<u128>().unwrap());
+            assert_eq!(result["fresh"], ns("fresh_until_ns").is_some(), "{kind}: {line}");
+            let Some((end_ns, until_ns)) = ns("end_ns").zip(ns("fresh_until_ns")) else { continue };
+            // The exchange has this machine's clock too.
+            assert!(end_ns < until_ns && until_ns <= end_ns + 2_000_000_000, "{kind}: {line}");
+            assert!(index > 0 || until_ns < read_at_ns, "{kind}: {line}");
+        }
+    });
 }

@@ -3,7 +3,9 @@
 use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::io::{BufRead, BufReader, Write};
+use std::os::fd::OwnedFd;
 use std::os::unix::fs::PermissionsExt;
+use std::os::unix::net::UnixStream;
 use std::path::PathBuf;
 use std::process::{Command, Stdio};
 use std::time::{Duration, UNIX_EPOCH};
@@ -19,45 +21,45 @@ use tickproof_lab::cluster::Node;
 
 use crate::support::{Network, PROGRAM, command, results, skip, wait_until};
 
-const COUNT: &str = "SELECT count FROM trades WINDOW 1s";
+pub const COUNT: &str = "SELECT count FROM trades WINDOW 1s";
 const VOLUME: &str = "SELECT volume FROM trades WINDOW 1s";
 
 /// A folder of its own for each case, on one network.
-struct Desk<'a> {
+pub struct Desk<'a> {
     network: &'a Network,
-    dir: tempfile::TempDir,
+    pub dir: tempfile::TempDir,
 }
 
 impl<'a> Desk<'a> {
-    fn new(network: &'a Network) -> Self {
+    pub fn new(network: &'a Network) -> Self {
         let dir = tempfile::tempdir().unwrap();
         fs::copy(network.dir().join("feed.toml"), dir.path().join("feed.toml")).unwrap();
         Self { network, dir }
     }
 
-    fn path(&self, name: &str) -> PathBuf {
+    pub fn path(&self, name: &str) -> PathBuf {
         self.dir.path().join(name)
     }
 
-    fn append(&self, name: &str) -> File {
+    pub fn append(&self, name: &str) -> File {
         File::options().create(true).append(true).open(self.path(name)).unwrap()
     }
 
-    fn text(&self, name: &str) -> String {
+    pub fn text(&self, name: &str) -> String {
         fs::read_to_string(self.path(name)).unwrap()
     }
 
-    fn watch(&self, args: &[&str], output: impl Into<Stdio>) -> std::process::Child {
+    pub fn watch(&self, args: &[&str], output: impl Into<Stdio>) -> std::process::Child {
         let args = [&["watch", "--feed", "feed.toml"], args].concat();
         command(self.dir.path(), &args).stdout(output).spawn().unwrap()
     }
 
-    fn finish(&self, args: &[&str]) {
+    pub fn finish(&self, args: &[&str]) {
         assert!(self.watch(args, self.append("out")).wait().unwrap().success());
     }
 
     /// Kills a run that has passed several results since it last synced, and returns its cursor.
-    fn kill(&self, args: &[&str], output: impl Fn() -> Stdio) -> Value {
+    pub fn kill(&self, args: &[&str], output: impl Fn() -> Stdio) -> Value {
         let place = || serde_json::from_slice::<Value>(&fs::read(self.path("place")).ok()?).ok();
         let next = |place: &Value| place["queries"][0]["next_epoch"].as_u64();
         let is_ahead = |place: &Value| {
@@ -76,7 +78,7 @@ impl<'a> Desk<'a> {
     }
 
     /// The epochs of the lines that have `column`, which must all be whole.
-    fn assert_each_once(&self, column: &str) {
+    pub fn assert_each_once(&self, column: &str) {
         let text = self.text("out");
         let epoch = |line: &str| -> u64 {
             assert!(without_history(line).contains(&format!(" {column}=0 run=")), "{line:?}");
@@ -86,7 +88,7 @@ impl<'a> Desk<'a> {
         assert_eq!(epochs, Vec::from_iter(0..epochs.len().max(5) as u64), "each once");
     }
 
-    fn proven(&self) -> Vec<Value> {
+    pub fn proven(&self) -> Vec<Value> {
         let proofs = self.path("proofs");
         let args = ["verify", "--feed", "feed.toml", "--json", proofs.to_str().unwrap()];
         self.network.run(&args).succeeds().events()
@@ -98,9 +100,9 @@ fn without_history(text: &str) -> String {
     Vec::from_iter(text.split(' ').filter(|field| !field.starts_with("history="))).join(" ")
 }
 
-const RESUMING: [&str; 5] = ["--cursor", "place", "--from", "0", COUNT];
+pub const RESUMING: [&str; 5] = ["--cursor", "place", "--from", "0", COUNT];
 
-fn with<'a>(more: &[&'a str]) -> Vec<&'a str> {
+pub fn with<'a>(more: &[&'a str]) -> Vec<&'a str> {
     [&RESUMING[..], more].concat()
 }
 
@@ -315,32 +317,15 @@ fn a_crashed_run_goes_on_in_a_copy_of_its_folder() {
 }
 
 #[test]
-fn a_run_stops_when_its_file_is_truncated() {
-    let network = Network::start(1);
-    for appends in [true, false] {
-        let desk = Desk::new(&network);
-        let output = File::options().create(true).write(true).append(appends).open(desk.path("out")).unwrap();
-        let mut run = desk.watch(&with(&["--count", "200"]), output);
-        wait_until("it prints", || desk.text("out").matches("count").count() > 1);
-        desk.append("out").set_len(0).unwrap();
-        assert_eq!(run.wait().unwrap().code(), Some(1));
-        let args = [&["watch", "--feed=feed.toml", "--count=1"], &RESUMING[..]].concat();
-        let next = command(desk.dir.path(), &args)
-            .stdout(desk.append("out"))
-            .stderr(Stdio::piped())
-            .output()
-            .unwrap();
-        assert_eq!(next.status.code(), Some(2));
-        assert!(String::from_utf8(next.stderr).unwrap().contains("--after 0=EPOCH"), "it guesses a place");
-    }
-}
-
-#[test]
-fn a_run_does_not_lose_its_first_result_to_a_line_that_the_last_left_torn_in_a_pipe() {
+fn a_run_does_not_lose_its_first_result_to_a_line_that_the_last_left_torn_in_a_pipe_or_a_socket() {
     let network = Network::start(1);
     let desk = Desk::new(&network);
-    for flags in [&["--after=0=4@0"][..], &["--from=5"], &["--from=5", VOLUME]] {
-        let (reader, mut writer) = std::io::pipe().unwrap();
+    let starts = [&["--after=0=4@0"][..], &["--from=5"], &["--from=5", VOLUME]];
+    for (flags, is_pipe) in starts.into_iter().flat_map(|flags| [(flags, true), (flags, false)]) {
+        let (pipe, socket) = (std::io::pipe().unwrap(), UnixStream::pair().unwrap());
+        let ends: [OwnedFd; 2] =
+            if is_pipe { [pipe.0.into(), pipe.1.into()] } else { [socket.0.into(), socket.1.into()] };
+        let [reader, mut writer] = ends.map(File::from);
         writer.write_all(br#"{"event":"result","query":0,"epoch":5,"#).unwrap();
         let args = [flags, &["--json", "--count=1", COUNT]].concat();
         assert!(desk.watch(&args, writer).wait().unwrap().success());
@@ -659,213 +644,6 @@ fn but_queries_share_a_sync_until_one_of_them_has_another_result() {
     assert!(batches.iter().any(|batch| batch.len() > 1), "each result has waited for the disk");
 }
 
-/// Copies the output as logrotate does, lets the run print `lost` more results, and truncates it.
-fn copy_and_truncate(desk: &Desk<'_>, copy: &str, lost: usize, before_truncating: impl FnOnce()) {
-    let printed = || desk.text("out").matches("count").count();
-    wait_until("it prints", || printed() > 2);
-    let text = desk.text("out");
-    // The copy may end within a result.
-    fs::write(desk.path(copy), &text[..text.len() - 5]).unwrap();
-    wait_until("it prints more", || printed() >= text.matches("count").count() + lost);
-    before_truncating();
-    desk.append("out").set_len(0).unwrap();
-}
-
-/// Waits until any copy of the output has a mark that the cursor keeps, even if it lacks its last few bytes.
-fn await_marked_result(desk: &Desk<'_>) {
-    wait_until("a result is marked", || {
-        let cursor =
-            fs::read(desk.path("place")).ok().and_then(|it| serde_json::from_slice::<Value>(&it).ok());
-        let marked = cursor.and_then(|cursor| cursor["output"]["earlier"]["length"].as_u64());
-        marked.is_some_and(|marked| desk.text("out").len() as u64 > marked + 5)
-    });
-}
-
-fn assert_each_once_in(desk: &Desk<'_>, files: &[&str]) {
-    fs::write(desk.path("out"), String::from_iter(files.iter().map(|name| desk.text(name)))).unwrap();
-    desk.assert_each_once("count");
-}
-
-#[test]
-fn a_run_goes_on_from_the_copy_that_copytruncate_made() {
-    let network = Network::start(1);
-    for appends in [true, false] {
-        let desk = Desk::new(&network);
-        let output = File::options().create(true).write(true).append(appends).open(desk.path("out")).unwrap();
-        let mut run = desk.watch(&with(&["--record=proofs"]), output);
-        // With 12 lost, the cursor's last mark lies beyond the copy.
-        for (copy, lost) in [("out.2", 1), ("out.1", if appends { 12 } else { 0 })] {
-            copy_and_truncate(&desk, copy, lost, || {});
-            wait_until("it goes on", || {
-                assert!(run.try_wait().unwrap().is_none(), "the rotation has stopped it");
-                desk.text("out").matches("count").count() > 2
-            });
-        }
-        kill_process(Pid::from_child(&run), Signal::TERM).unwrap();
-        assert!(run.wait().unwrap().success());
-        assert_each_once_in(&desk, &["out.2", "out.1", "out"]);
-        desk.proven();
-    }
-}
-
-#[test]
-fn its_note_of_that_leaves_no_hole_in_a_file_that_has_standard_error_too() {
-    let network = Network::start(1);
-    let desk = Desk::new(&network);
-    let output = File::create(desk.path("out")).unwrap();
-    let start = |args: &[&str]| {
-        let mut command = command(desk.dir.path(), &[&["watch", "--feed=feed.toml"], args].concat());
-        command.stdout(output.try_clone().unwrap()).stderr(output.try_clone().unwrap()).spawn().unwrap()
-    };
-    let mut run = start(&RESUMING);
-    copy_and_truncate(&desk, "out.1", 0, || _ = run.kill().and_then(|()| run.wait()).unwrap());
-    assert!(start(&with(&["--count=1"])).wait().unwrap().success());
-    let text = desk.text("out");
-    assert!(text.contains("truncated") && !text.contains('\0'), "{text:?}");
-}
-
-#[test]
-fn so_does_the_next_run_and_from_no_older_copy() {
-    let network = Network::start(1);
-    let desk = Desk::new(&network);
-    let mut run = desk.watch(&RESUMING, desk.append("out"));
-    await_marked_result(&desk);
-    let older = desk.text("out");
-    ["a.bak", "z.bak"].iter().for_each(|name| fs::write(desk.path(name), &older).unwrap());
-    let printed = older.matches("count").count();
-    wait_until("it prints more", || desk.text("out").matches("count").count() > printed + 2);
-    copy_and_truncate(&desk, "out.1", 3, || _ = run.kill().and_then(|()| run.wait()).unwrap());
-    // Each looks like the copy, with `out.1` as a log that follows the output.
-    for name in ["a.bak", "z.bak"] {
-        assert_eq!(desk.watch(&with(&["--count", "1"]), desk.append("out")).wait().unwrap().code(), Some(2));
-        fs::remove_file(desk.path(name)).unwrap();
-    }
-    // One that ends at the same place leaves no doubt.
-    fs::copy(desk.path("out.1"), desk.path("a.bak")).unwrap();
-    desk.finish(&with(&["--count", "5"]));
-    assert_each_once_in(&desk, &["out.1", "out"]);
-}
-
-#[test]
-fn a_log_that_follows_the_output_is_not_taken_for_its_copy() {
-    let network = Network::start(1);
-    let desk = Desk::new(&network);
-    // The copy's file is the older, as when `cp` overwrites it.
-    desk.append("out.1");
-    let mut run = desk.watch(&RESUMING, desk.append("out"));
-    await_marked_result(&desk);
-    copy_and_truncate(&desk, "out.1", 3, || {
-        run.kill().and_then(|()| run.wait()).unwrap();
-        fs::write(desk.path("all"), desk.text("out")).unwrap();
-    });
-    assert_eq!(desk.watch(&with(&["--count", "1"]), desk.append("out")).wait().unwrap().code(), Some(2));
-    fs::remove_file(desk.path("all")).unwrap();
-    desk.finish(&with(&["--count", "5"]));
-    assert_each_once_in(&desk, &["out.1", "out"]);
-}
-
-#[test]
-fn an_earlier_rotations_copy_is_not_taken_for_it_although_both_start_alike() {
-    let network = Network::start(1);
-    let (desk, start) = (Desk::new(&network), "# the same in every file\n");
-    fs::write(desk.path("out.2"), start.repeat(1000)).unwrap();
-    fs::write(desk.path("out"), start).unwrap();
-    let mut run = desk.watch(&RESUMING, desk.append("out"));
-    copy_and_truncate(&desk, "out.1", 3, || _ = run.kill().and_then(|()| run.wait()).unwrap());
-    fs::rename(desk.path("out.1"), desk.network.dir().join("away")).unwrap();
-    assert_eq!(desk.watch(&with(&["--count", "1"]), desk.append("out")).wait().unwrap().code(), Some(2));
-    fs::rename(desk.network.dir().join("away"), desk.path("out.1")).unwrap();
-    desk.finish(&with(&["--count", "5"]));
-    assert_each_once_in(&desk, &["out.1", "out"]);
-}
-
-#[test]
-fn but_any_copy_will_do_for_a_run_that_has_had_no_result() {
-    let network = Network::start(1);
-    let (desk, query) = (Desk::new(&network), format!("{COUNT} EVERY 1h"));
-    let args = ["--cursor=place", "--from=0", &query];
-    desk.finish(&[&args[..], &["--count=1"]].concat());
-    let run_id =
-        || serde_json::from_str::<Value>(&desk.text("place")).ok().map(|it| it["output"]["run"].clone());
-    let (mut run, mut first) = (desk.watch(&args, desk.append("out")), None);
-    wait_until("it has begun", || first.insert(run_id().unwrap_or_default()).is_string());
-    fs::copy(desk.path("out"), desk.path("out.1")).unwrap();
-    desk.append("out").set_len(0).unwrap();
-    wait_until("it goes on", || {
-        assert!(run.try_wait().unwrap().is_none(), "the rotation has stopped it");
-        run_id().is_some_and(|id| Some(id) != first)
-    });
-    run.kill().and_then(|()| run.wait()).unwrap();
-}
-
-#[test]
-fn a_copy_is_found_although_the_last_mark_is_from_before_the_first_result() {
-    let network = Network::start(1);
-    for (is_truncated, start) in [(true, ""), (false, ""), (true, "# of an earlier run\n")] {
-        let desk = Desk::new(&network);
-        fs::write(desk.path("out"), start).unwrap();
-        network.pause(Node::Relay(0)).unwrap();
-        let mut run = desk.watch(&RESUMING, desk.append("out"));
-        wait_until("it has begun", || {
-            fs::read_to_string(desk.path("place")).is_ok_and(|it| it.contains("fingerprint"))
-        });
-        let cursor = || serde_json::from_str::<Value>(&desk.text("place")).unwrap();
-        let first_mark = cursor()["output"].take();
-        network.resume(Node::Relay(0)).unwrap();
-        wait_until("it prints", || desk.text("out").contains("count"));
-        fs::copy(desk.path("out"), desk.path("out.1")).unwrap();
-        wait_until("it prints more", || desk.text("out").len() > desk.text("out.1").len());
-        run.kill().and_then(|()| run.wait()).unwrap();
-        let mut unmarked = cursor();
-        unmarked["output"] = first_mark;
-        // The cursor has the run's id too, and here it is the longer file.
-        fs::write(desk.path("place"), format!("{unmarked}{}", " ".repeat(10_000))).unwrap();
-        match is_truncated {
-            true => desk.append("out").set_len(0).unwrap(),
-            // As a log that follows the output has it.
-            false => fs::write(desk.path("all"), format!("# earlier lines\n{}", desk.text("out"))).unwrap(),
-        }
-        desk.finish(&with(&["--count", "5"]));
-        assert_each_once_in(&desk, if is_truncated { &["out.1", "out"] } else { &["out"] });
-    }
-}
-
-/// The copy `lacks` so many of the bytes that follow the query's last result.
-fn assert_a_rotation_keeps_a_quiet_querys_place(lacks: usize) {
-    let network = Network::start(1);
-    let (desk, alert) = (Desk::new(&network), format!("{COUNT} ON CHANGE"));
-    let mut run = desk.watch(&["--cursor=place", &alert], desk.append("out"));
-    let cursor = || serde_json::from_slice::<Value>(&fs::read(desk.path("place")).ok()?).ok();
-    let mark = || cursor().unwrap_or_default()["output"].take();
-    wait_until("its result is marked", || mark()["is_unique"] == true);
-    desk.append("out").write_all("# a notice\n".repeat(500).as_bytes()).unwrap();
-    wait_until("those lines are marked", || mark()["is_unique"] == false);
-    run.kill().and_then(|()| run.wait()).unwrap();
-    let (marked, id) = (mark()["places"][0]["next_epoch"].as_u64().unwrap(), mark()["run"].take());
-    let text = desk.text("out");
-    fs::write(desk.path("out.1"), &text[..text.len() - lacks]).unwrap();
-    desk.append("out").set_len(0).unwrap();
-
-    network.pause(Node::Relay(0)).unwrap();
-    let mut run = desk.watch(&["--cursor=place", &alert], desk.append("out"));
-    wait_until("it goes on", || mark()["run"].as_str().is_some_and(|run| id != run));
-    run.kill().and_then(|()| run.wait()).unwrap();
-    network.resume(Node::Relay(0)).unwrap();
-    assert!(cursor().unwrap()["queries"][0]["next_epoch"].as_u64() >= Some(marked), "it has gone back");
-}
-
-#[test]
-fn a_quiet_query_keeps_its_place_in_a_rotation_although_other_lines_follow_its_last_result() {
-    assert_a_rotation_keeps_a_quiet_querys_place(0);
-}
-
-#[test]
-#[ignore = "long"]
-#[should_panic = "it has gone back"]
-fn known_issue_so_it_does_if_the_copy_lacks_the_last_of_those() {
-    assert_a_rotation_keeps_a_quiet_querys_place(4000);
-}
-
 #[test]
 fn the_cursor_passes_every_result_of_a_quiet_query_that_another_has_had_recorded() {
     let network = Network::start(1);
@@ -879,21 +657,4 @@ fn the_cursor_passes_every_result_of_a_quiet_query_that_another_has_had_recorded
     let feed = network.feed_file().feed;
     let next = Cursor::read(desk.text("place").as_bytes(), &feed).unwrap().next_epoch(0);
     assert!(RecordFile::open(&desk.path("proofs"), &feed, true).unwrap().last_result(&feed, &alert) < next);
-}
-
-/// Such a copy looks like any empty file, beside a real copy that has been compressed.
-#[test]
-#[should_panic = "the rotation has stopped it"]
-fn known_issue_a_copy_from_before_a_runs_first_result_will_do_too() {
-    let network = Network::start(1);
-    let desk = Desk::new(&network);
-    let mut run = desk.watch(&RESUMING, desk.append("out"));
-    desk.append("out.1");
-    wait_until("it prints", || desk.text("out").matches("count").count() > 1);
-    desk.append("out").set_len(0).unwrap();
-    wait_until("it starts over", || {
-        assert!(run.try_wait().unwrap().is_none(), "the rotation has stopped it");
-        desk.text("out").contains(" epoch=0 ")
-    });
-    run.kill().and_then(|()| run.wait()).unwrap();
 }

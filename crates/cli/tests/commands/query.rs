@@ -33,7 +33,7 @@ fn an_interval_gives_one_result_and_a_receipt_that_states_it() {
     let count = trades.iter().filter(|trade| (start_ns..end_ns).contains(&trade.time_ns)).count();
     assert_eq!((&result["rows"][0]["count"], &result["start_ns"]), (&count.into(), &start.as_str().into()));
     assert!(result["text"].as_str().unwrap().starts_with("SELECT count FROM trades DURING"));
-    result.as_object_mut().unwrap().remove("relay");
+    result.as_object_mut().unwrap().retain(|name, _| name != "relay" && name != "fresh_until_ns");
     result["fresh"] = false.into();
     assert_eq!(run(&network, "verify", &["--json", "receipt"]).succeeds().events(), [result]);
 

@@ -82,7 +82,7 @@ fn files_hold_each_result_once_through_kills_at_random_moments() {
 fn plain_lines_come_out_whole_and_once_through_power_cuts() {
     let (network, mut random) = (traded(), Random::keyed(2, 0));
     let (flags, path) = (["--cursor", "place"], network.dir().join("out"));
-    let (output, mut lost) = (File::create(&path).unwrap(), 0);
+    let (output, mut lost) = (File::options().create(true).append(true).open(&path).unwrap(), 0);
     for _ in 0..KILLS {
         kill_while_printing(watch(&network, &flags), &output, &mut random);
         let place: Value = serde_json::from_slice(&fs::read(network.dir().join("place")).unwrap()).unwrap();
@@ -184,7 +184,7 @@ fn a_pipe_or_a_socket_never_moves_a_cursor() {
     let network = Network::start(1);
     let after =
         ["--cursor", "place", "--count", "3", "--after=0=4", "--after=1=4", "--after=2=0", "--after=3=4"];
-    for remedy in ["--exec CMD", ">> FILE", "--after QUERY=EPOCH"] {
+    for remedy in ["--exec CMD", "--output FILE", "--after QUERY=EPOCH"] {
         network.watch(&[0], &after[..7]).refuses(remedy);
     }
     let (socket, _reader) = UnixStream::pair().unwrap();

@@ -25,6 +25,10 @@ const TAIL_BYTES: u64 = 512;
 /// The exchange repeats only a window of acknowledgements, so a power cut must lose fewer than that.
 const BATCHES_PER_SYNC: usize = WINDOW_BATCHES / 2;
 
+/// It is written in pieces of about this size, and synced after a piece once so many bytes are not.
+const PIECE_BYTES: usize = 1 << 20;
+const BYTES_PER_SYNC: usize = 16 << 20;
+
 pub struct AckFile {
     path: PathBuf,
     file: File,
@@ -35,6 +39,7 @@ pub struct AckFile {
     /// Whether it still holds something after `last`.
     has_leftovers: bool,
     unsynced: usize,
+    unsynced_bytes: usize,
     text: Vec<u8>,
 }
 
@@ -73,8 +78,23 @@ impl AckFile {
             };
             last = if resume { found } else { last };
             has_leftovers = last.end < length;
+            if last.end > 0 {
+                // The last run may have ended at a failed sync.
+                let start = length.saturating_sub((BYTES_PER_SYNC + 2 * PIECE_BYTES) as u64);
+                tickproof_disk::write_again(&file, &File::options().write(true).open(path)?, start)?;
+                file.sync_data()?;
+            }
         }
-        Ok(Self { path: path.into(), file, on_disk, last, has_leftovers, unsynced: 0, text: Vec::new() })
+        Ok(Self {
+            path: path.into(),
+            file,
+            on_disk,
+            last,
+            has_leftovers,
+            unsynced: 0,
+            unsynced_bytes: 0,
+            text: Vec::new(),
+        })
     }
 
     /// Removes the lines of an earlier stream, or a torn one of this stream.
@@ -106,7 +126,7 @@ impl AckFile {
     pub fn append(&mut self, ack: &Ack) -> Result<()> {
         self.drop_leftovers()?;
         let end = format!(", \"time_ns\": \"{}\", \"epoch\": {}}}\n", ack.time_ns, ack.epoch);
-        let most = if self.on_disk { usize::MAX } else { PIPE_BYTES - TAIL_BYTES as usize };
+        let most = if self.on_disk { PIECE_BYTES } else { PIPE_BYTES - TAIL_BYTES as usize };
         for (row, seq) in (ack.first_row..ack.end_row()).zip(ack.first_seq..) {
             if row <= self.last.row {
                 ensure!(row < self.last.row || seq == self.last.seq, "another run has written --acks");
@@ -117,7 +137,11 @@ impl AckFile {
                 self.file
                     .write_all(&self.text)
                     .with_context(|| format!("cannot write {}", self.path.display()))?;
+                self.unsynced_bytes += self.text.len();
                 self.text.clear();
+                if self.unsynced_bytes >= BYTES_PER_SYNC {
+                    self.sync()?;
+                }
             }
         }
         self.unsynced += 1;
@@ -125,7 +149,7 @@ impl AckFile {
     }
 
     pub fn sync(&mut self) -> Result<()> {
-        self.unsynced = 0;
+        (self.unsynced, self.unsynced_bytes) = (0, 0);
         let synced = if self.on_disk { self.file.sync_data() } else { Ok(()) };
         synced.with_context(|| format!("cannot write {}", self.path.display()))
     }

@@ -8,7 +8,7 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail};
-use rustix::fs::{FileType, fstat};
+use rustix::fs::{FileType, OFlags, fcntl_getfl, fstat};
 use tickproof_client::{Cursor, CursorError, CursorFile, Epoch, Event, Feed, Place, RecordFile};
 
 use super::printed::{Mark, OutputFile};
@@ -21,9 +21,11 @@ const MARK_EVERY: Duration = Duration::from_millis(900);
 const UNSAVED: &str = "cannot save the cursor";
 const NO_PIPES: &str = "--cursor cannot follow a pipe or a socket, which never says what its reader has stored. Choose one:
   --exec CMD           runs CMD on the results, and moves the cursor when it exits with 0
-  >> FILE              appends each result to a file exactly once
+  --output FILE        appends each result to a file exactly once
   --after QUERY=EPOCH  for every query, names the last result that the reader has stored; until it has one of each, \
 leave out --cursor and give --from";
+const NOT_APPENDING: &str = "--cursor needs an output in append mode, or the next run could overwrite results. \
+Give --output FILE. In a shell >> FILE will do too, and under systemd StandardOutput=append:FILE";
 
 /// A query's number, and a place of that query.
 pub type Step = (usize, Place);
@@ -41,7 +43,11 @@ enum Receipt {
 pub struct Bookmark {
     file: CursorFile,
     receipt: Receipt,
+    /// What results in a file carry. It is random, so that no other program's lines do.
+    run: String,
     mark_at: Instant,
+    /// Whether the output has yet to get a result. Until one is marked, the next run cannot notice a truncation.
+    awaits_result: bool,
     /// Whether the next event must wait for a mark, as when the last cannot account for a query that has started since.
     unmarked: bool,
 }
@@ -53,10 +59,13 @@ impl Receipt {
             _ if args.exec.is_some() => Ok(Self::Reader),
             FileType::Fifo | FileType::Socket if names_all => Ok(Self::Reader),
             FileType::Fifo | FileType::Socket => bail!(BadInput(NO_PIPES.into())),
+            FileType::RegularFile if !fcntl_getfl(io::stdout())?.contains(OFlags::APPEND) => {
+                bail!(BadInput(NOT_APPENDING.into()))
+            }
             FileType::RegularFile => match OutputFile::open() {
                 Ok(output) => Ok(Self::File(output)),
                 Err(error) if error.kind() == io::ErrorKind::ResourceBusy => {
-                    bail!(BadInput(format!("standard output's file: {error}")))
+                    bail!(BadInput(format!("the output: {error}")))
                 }
                 Err(error) => {
                     errln!("cannot read standard output back, so a kill may repeat one result: {error}");
@@ -67,7 +76,7 @@ impl Receipt {
         }
     }
 
-    fn output(&self) -> Option<&OutputFile> {
+    fn output(&mut self) -> Option<&mut OutputFile> {
         if let Self::File(output) = self { Some(output) } else { None }
     }
 }
@@ -83,7 +92,8 @@ impl Bookmark {
         }
         let file = CursorFile::read(path, feed).map_err(refuse)?;
         file.cursor().follow(&args.queries).map_err(refuse)?;
-        Ok(Self { file, receipt, mark_at: Instant::now(), unmarked: false })
+        let run = hex::encode(rand::random::<[u8; 6]>());
+        Ok(Self { file, receipt, run, mark_at: Instant::now(), awaits_result: true, unmarked: false })
     }
 
     pub fn cursor(&self) -> &Cursor {
@@ -103,7 +113,7 @@ impl Bookmark {
 
     /// The id that this run's results must carry, if they go to a file.
     pub fn run(&self) -> Option<&str> {
-        self.receipt.output().map(OutputFile::run)
+        matches!(self.receipt, Receipt::File(_)).then_some(&self.run)
     }
 
     /// See [`CursorFile::open_recording`].
@@ -152,10 +162,12 @@ impl Bookmark {
             Some(next) => {
                 format!("remove the cursor and give --from {next}, the first result that it has not noted")
             }
-            None => format!("name the last result that you have of each query, as{flags}"),
+            None => {
+                format!("name each query's last result that you have with none missing before it, as{flags}")
+            }
         };
         bail!(BadInput(format!(
-            "the last run was cut short, and its output {} has been moved, removed or rewritten. Put it or its copy back in its folder, or {remedy}",
+            "the last run was cut short, and its output {} has been moved, removed or truncated. Put it back as it was, or {remedy}",
             harmless(&output.to_string_lossy())
         )))
     }
@@ -176,7 +188,7 @@ impl Bookmark {
         self.unmarked = self.receipt.output().is_some();
     }
 
-    /// Call before printing an event.
+    /// Call before making an event's text.
     pub fn prepare(&mut self, event: &Event) -> Result<()> {
         if let (Event::Result { query, answer, .. }, Receipt::Write) = (event, &self.receipt)
             && let Some(place) = self.cursor().place_in_hand(query.0 as usize, answer)
@@ -186,11 +198,16 @@ impl Bookmark {
         if self.unmarked {
             self.mark().context(UNSAVED)?;
         }
-        Ok(self.receipt.output().map_or(Ok(()), OutputFile::end_line)?)
+        Ok(())
+    }
+
+    /// Call just before printing. It fails if the output has lost anything.
+    pub fn end_line(&mut self) -> io::Result<()> {
+        self.receipt.output().map_or(Ok(()), OutputFile::end_line)
     }
 
     /// Call after printing so many bytes.
-    pub fn check_output(&self, written: usize) -> io::Result<()> {
+    pub fn check_output(&mut self, written: usize) -> io::Result<()> {
         self.receipt.output().map_or(Ok(()), |output| output.length(written).map(drop))
     }
 
@@ -211,13 +228,14 @@ impl Bookmark {
         if has_changed { self.file.save(None).context(UNSAVED) } else { Ok(()) }
     }
 
-    /// Call after printing a result, with the place after it.
-    pub fn printed(&mut self, (query, place): Step, lowest_serial: u32) -> Result<()> {
+    /// Call after printing a result or passing an unchanged one, with the place after it.
+    pub fn printed(&mut self, (query, place): Step, is_result: bool, lowest_serial: u32) -> Result<()> {
         if matches!(self.receipt, Receipt::Reader) {
             return Ok(());
         }
         self.file.advance_unsynced(query, place, lowest_serial).context(UNSAVED)?;
-        if self.receipt.output().is_some() && Instant::now() >= self.mark_at {
+        let is_first = is_result && std::mem::take(&mut self.awaits_result);
+        if self.receipt.output().is_some() && (is_first || Instant::now() >= self.mark_at) {
             self.mark().context(UNSAVED)?;
         }
         Ok(())
@@ -233,21 +251,27 @@ impl Bookmark {
     }
 
     /// After a clean end the cursor stands alone, and the output may be moved or changed.
-    pub fn close(mut self) -> Result<()> {
-        self.sync_output().and_then(|_| self.file.save(None)).context(UNSAVED)
+    pub fn close(&mut self) -> Result<()> {
+        self.sync_output().and_then(|_| self.file.save(None)).context(UNSAVED)?;
+        self.receipt = Receipt::Reader;
+        Ok(())
     }
 
-    fn sync_output(&self) -> io::Result<Option<Mark>> {
-        self.receipt.output().map(|output| output.mark(self.cursor())).transpose()
+    /// After [`Self::close`], goes on in whatever file standard output is by now.
+    pub fn reopen(&mut self, args: &Args) -> Result<()> {
+        (self.receipt, self.awaits_result) = (Receipt::choose(args)?, true);
+        self.mark().context(UNSAVED)
+    }
+
+    fn sync_output(&mut self) -> io::Result<Option<Mark>> {
+        self.receipt.output().map(|output| output.mark(self.file.cursor(), &self.run)).transpose()
     }
 
     fn mark(&mut self) -> io::Result<()> {
         let mark = self.sync_output()?;
-        // Another file may have the same bytes, so such a mark is replaced after the first result.
-        let lasts = if mark.as_ref().is_some_and(Mark::is_provisional) { Duration::ZERO } else { MARK_EVERY };
         // JSON cannot hold a path that is not UTF-8. That output is then not read back.
         self.file.save(mark.and_then(|mark| serde_json::to_value(mark).ok()))?;
-        (self.mark_at, self.unmarked) = (Instant::now() + lasts, false);
+        (self.mark_at, self.unmarked) = (Instant::now() + MARK_EVERY, false);
         Ok(())
     }
 }

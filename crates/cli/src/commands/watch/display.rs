@@ -5,9 +5,10 @@ use std::io;
 use std::time::Duration;
 
 use tickproof_client::{Client, Event, Overlap, QueryId, write_event_json};
+use tickproof_json::add_fresh_until;
 use tokio::time::Instant;
 
-use super::{Args, Taken};
+use super::{Args, Taken, fresh_epoch};
 use crate::output::is_terminal;
 use crate::show::{Screen, lines, notice};
 
@@ -59,6 +60,10 @@ impl Display {
             }
             Form::Json { run } => {
                 write_event_json(&mut out, &event, overlap);
+                if let Some(epoch) = fresh_epoch(&event) {
+                    // With no such time it has aged, and is shown anew below.
+                    add_fresh_until(&mut out, 0, client.ages().fresh_until_ns(epoch).unwrap_or(0));
+                }
                 out.pop();
                 if let Some(run) = run.as_ref().filter(|_| is_result) {
                     out.extend(format!(r#","run":"{run}""#).bytes());

@@ -16,7 +16,7 @@ use tokio::process::{Child, Command};
 use super::Taken;
 use super::bookmark::Step;
 
-/// How many events, rows and trades may wait, at about 150 bytes each. Further results wait at the relay.
+/// How many events, rows and trades may wait, at about 150 bytes each, shown or not. Further results wait at the relay.
 const MAX_WAITING_LINES: usize = 100_000;
 const RETRY_EVERY: Duration = Duration::from_millis(20);
 
@@ -53,10 +53,10 @@ impl<'a> Exec<'a> {
 
     pub fn push(&mut self, taken: Taken) {
         self.waiting_lines += 1;
-        if let Event::Result { answer, .. } = &taken.event {
+        if let Event::Result { answer, .. } | Event::Unchanged { answer, .. } = &taken.event {
             self.waiting_lines += match answer.content() {
-                Content::Rows(rows) => rows.iter().len(),
-                Content::Trades(change) => change.added.len(),
+                Content::Rows(rows) => rows.proven_count() + rows.restated().len(),
+                Content::Trades(change) => change.added.len() + change.amended.len(),
             };
         }
         self.waiting.push(taken);

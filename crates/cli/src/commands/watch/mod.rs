@@ -3,6 +3,7 @@
 mod bookmark;
 mod display;
 mod exec;
+mod owned;
 mod pipe;
 mod printed;
 mod tail;
@@ -13,11 +14,9 @@ use std::future::{poll_fn, ready};
 use std::io;
 use std::num::NonZeroU64;
 use std::path::PathBuf;
-use std::pin::pin;
 use std::task::Poll;
 
 use anyhow::{Context, Result, bail};
-use futures_util::future::FusedFuture;
 use futures_util::{FutureExt, StreamExt};
 use tickproof_client::{
     Client, Cursor, Epoch, Event, First, History, Overlap, QueryId, RecordFile, Start, start_of,
@@ -27,8 +26,8 @@ use tickproof_ops::Backlog;
 use self::bookmark::{Bookmark, Step};
 use self::display::Display;
 use self::exec::Exec;
+use self::owned::OwnedOutput;
 use self::pipe::Opening;
-use self::printed::Truncated;
 use crate::connect::{self, UNRECORDED, start_recording};
 use crate::exit::{BadInput, Interrupted, bad_input};
 use crate::{output, signals};
@@ -51,6 +50,9 @@ pub struct Args {
     /// Save the place in this file, and resume from it if it exists. Results must then go to a file, a terminal or --exec
     #[arg(long, value_name = "FILE")]
     cursor: Option<PathBuf>,
+    /// Append the results to this file, and open it again on SIGHUP, so that it can be rotated by renaming
+    #[arg(long, value_name = "FILE", conflicts_with = "exec")]
+    output: Option<PathBuf>,
     /// Give the waiting results to this shell command's standard input, again and again. Exit code 0 acknowledges them
     #[arg(long, value_name = "CMD", value_parser = shell_command)]
     exec: Option<String>,
@@ -106,6 +108,7 @@ struct Taken {
 struct Watch {
     client: Client,
     display: Display,
+    output: Option<OwnedOutput>,
     backlog: Option<Backlog>,
     /// With the event for it, until something has been printed.
     opening: Option<(Opening, Event)>,
@@ -122,36 +125,22 @@ struct Watch {
 }
 
 #[tokio::main(flavor = "current_thread")]
-pub async fn run(mut args: Args) -> Result<()> {
-    let stop = match args.exec {
-        Some(_) => signals::stop_or_hang_up()?.left_future(),
-        None => signals::or_exit(signals::stop_or_hang_up)?.right_future(),
+pub async fn run(args: Args) -> Result<()> {
+    let mut stopped = match (&args.exec, &args.output) {
+        (Some(_), _) => signals::stop_or_hang_up()?.boxed_local(),
+        (None, Some(_)) => signals::stop_or_exit()?.boxed_local(),
+        (None, None) => signals::or_exit(signals::stop_or_hang_up)?.boxed_local(),
     };
-    let mut stopped = pin!(stop.fuse());
-    loop {
-        let watch = tokio::select! {
-            biased;
-            watch = Watch::new(&args) => watch?,
-            () = &mut stopped => bail!(Interrupted),
-        };
-        match follow(watch, &args, &mut stopped).await {
-            // The cursor now holds the places. A count cannot go on, since some of what it counted may be lost.
-            Err(error)
-                if Truncated::has_caused(&error) && args.count.is_none() && !stopped.is_terminated() =>
-            {
-                args.after.clear()
-            }
-            outcome => return outcome,
-        }
-    }
-}
-
-async fn follow(mut watch: Watch, args: &Args, stopped: impl Future<Output = ()> + Unpin) -> Result<()> {
+    let mut watch = tokio::select! {
+        biased;
+        watch = Watch::new(&args) => watch?,
+        () = &mut stopped => bail!(Interrupted),
+    };
     let interrupted = match &args.exec {
         Some(command) => {
             watch.feed(Exec::new(command, watch.bookmark.as_ref().map(Bookmark::batch_path)), stopped).await?
         }
-        None => watch.print_all(stopped).await?,
+        None => watch.print_all(&args, stopped).await?,
     };
     watch.display.refresh()?;
     // A recording that is to be resumed ends at the cursor, and none may leave out proofs and go on.
@@ -161,7 +150,7 @@ async fn follow(mut watch: Watch, args: &Args, stopped: impl Future<Output = ()>
         record.append(&watch.client.take_recording()).context(UNRECORDED)?;
     }
     watch.record.iter().try_for_each(RecordFile::sync).context(UNRECORDED)?;
-    watch.bookmark.map(Bookmark::close).transpose()?;
+    watch.bookmark.iter_mut().try_for_each(Bookmark::close)?;
     if watch.ended > 0 {
         bail!("no relay would serve {} of the {} queries", watch.ended, args.queries.len());
     }
@@ -177,8 +166,11 @@ async fn next(
     poll_fn(|context| {
         let event = client.poll_next_unpin(context);
         bookmark.iter_mut().try_for_each(|bookmark| bookmark.keep_up(client.lowest_serial()))?;
-        // A copy of the output may soon be compressed, so a truncation must not wait for the next result.
-        bookmark.iter().filter(|_| event.is_pending()).try_for_each(|bookmark| bookmark.check_output(0))?;
+        // The next result may be a day away, and by then any copy of a truncated output may be gone.
+        bookmark
+            .iter_mut()
+            .filter(|_| event.is_pending())
+            .try_for_each(|bookmark| bookmark.check_output(0))?;
         backlog.iter_mut().for_each(|backlog| backlog.look(io::stdout()));
         Poll::map(event, Ok)
     })
@@ -212,6 +204,8 @@ impl Watch {
         if args.record.is_some() {
             cursor.check_recordable(from).map_err(|error| BadInput(format!("--from: {error}")))?;
         }
+        let own = |path| OwnedOutput::open(path, args.cursor.is_some());
+        let output = args.output.as_deref().map(own).transpose()?;
         let open = |path| Bookmark::open(path, &file.feed, args);
         let mut bookmark = args.cursor.as_deref().map(open).transpose()?;
         if let Some(batch) = bookmark.as_ref().map(Bookmark::batch_path) {
@@ -268,6 +262,7 @@ impl Watch {
         Ok(Self {
             client,
             display,
+            output,
             backlog: Backlog::new(io::stdout()),
             opening,
             cursor,
@@ -281,11 +276,16 @@ impl Watch {
     }
 
     /// Prints events until there are no more, or it is `stopped`. Returns whether it was.
-    async fn print_all(&mut self, mut stopped: impl Future<Output = ()> + Unpin) -> Result<bool> {
+    async fn print_all(
+        &mut self,
+        args: &Args,
+        mut stopped: impl Future<Output = ()> + Unpin,
+    ) -> Result<bool> {
         loop {
             tokio::select! {
                 biased;
                 () = &mut stopped => return Ok(true),
+                Some(()) = OwnedOutput::hung_up(&mut self.output) => self.rotate(args)?,
                 () = self.display.wants_refresh() => self.display.refresh()?,
                 event = next(&mut self.client, &mut self.bookmark, &mut self.backlog) => match event? {
                     Some(event) => {
@@ -305,6 +305,13 @@ impl Watch {
                 },
             }
         }
+    }
+
+    /// The cursor stands alone between the two files, so a crash at any line needs only the one that it names.
+    fn rotate(&mut self, args: &Args) -> Result<()> {
+        self.bookmark.iter_mut().try_for_each(Bookmark::close)?;
+        self.output.iter_mut().try_for_each(OwnedOutput::reopen)?;
+        self.bookmark.iter_mut().try_for_each(|bookmark| bookmark.reopen(args))
     }
 
     /// Holds a fresh result back while its reader has stopped, so that it is judged when that reader can take it.
@@ -387,6 +394,7 @@ impl Watch {
 
     fn print(&mut self, Taken { event, overlap, after }: Taken, is_unread: bool) -> Result<()> {
         self.bookmark.iter_mut().try_for_each(|bookmark| bookmark.prepare(&event))?;
+        let is_result = matches!(event, Event::Result { .. });
         let must_last = matches!(event, Event::Rewritten { .. });
         let will_age =
             |(backlog, epoch): (&Backlog, _)| !self.client.ages().stays_fresh(epoch, backlog.lag());
@@ -403,15 +411,18 @@ impl Watch {
         }
         self.backlog.iter_mut().filter(|_| is_fresh).for_each(|backlog| backlog.note_fresh(text.len()));
         self.backlog.iter_mut().for_each(|backlog| backlog.note_write(text.len()));
+        self.bookmark.iter_mut().try_for_each(Bookmark::end_line)?;
         output::print(&text)?;
         self.display.aged().for_each(|query| self.client.note_aged(query));
-        self.bookmark.iter().try_for_each(|bookmark| bookmark.check_output(text.len()))?;
+        self.bookmark.iter_mut().try_for_each(|bookmark| bookmark.check_output(text.len()))?;
         self.bookmark.iter_mut().filter(|_| must_last).for_each(Bookmark::sync_before_next);
         let Some(step @ (query, _)) = after else { return Ok(()) };
         if self.owed[query] == 0 || self.cursor.is_answered(query) {
             self.display.finish(query);
         }
-        self.bookmark.iter_mut().try_for_each(|bookmark| bookmark.printed(step, self.client.lowest_serial()))
+        self.bookmark
+            .iter_mut()
+            .try_for_each(|bookmark| bookmark.printed(step, is_result, self.client.lowest_serial()))
     }
 
     fn acknowledge(&mut self, steps: Vec<Step>) -> Result<()> {

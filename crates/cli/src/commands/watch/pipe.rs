@@ -25,9 +25,11 @@ impl Opening {
     pub fn choose(args: &Args) -> Self {
         let kind = fstat(io::stdout()).map(|stat| FileType::from_raw_mode(stat.st_mode));
         let may_follow_a_run = args.from.is_some() || !args.after.is_empty();
+        // A socket may tear a write of any length, and does not show what its reader has left.
+        let is_empty_pipe = kind == Ok(FileType::Fifo) && ioctl_fionread(io::stdout()) == Ok(0);
         if !may_follow_a_run || !matches!(kind, Ok(FileType::Fifo | FileType::Socket)) {
             Self::Never
-        } else if args.after.is_empty() && args.queries.len() == 1 && ioctl_fionread(io::stdout()) == Ok(0) {
+        } else if args.after.is_empty() && args.queries.len() == 1 && is_empty_pipe {
             Self::IfLong
         } else {
             Self::Always

@@ -26,9 +26,10 @@ fn a_query_gives_json_or_csv_and_nothing_once_results_are_stale() {
     let json = |target: &str| serde_json::from_str::<Value>(&server.get_ok(target)).unwrap();
     let csv = |query: &str| {
         let text = server.get_ok(&(target("/query", query) + "&format=csv"));
-        assert!(text.lines().next().unwrap().ends_with(",epoch,end_ns,fresh"));
-        assert!(text.lines().skip(1).all(|line| line.ends_with(",true")));
-        Vec::from_iter(text.lines().map(|line| line.rsplitn(4, ',').last().unwrap().to_owned()))
+        assert!(text.lines().next().unwrap().ends_with(",epoch,end_ns,fresh,fresh_until_ns"));
+        assert!(text.lines().skip(1).all(|line| line.trim_end_matches(char::is_numeric).ends_with(",true,")));
+        assert!(!text.contains(",true,\n"));
+        Vec::from_iter(text.lines().map(|line| line.rsplitn(5, ',').last().unwrap().to_owned()))
     };
     assert_eq!(
         csv("SELECT symbol, vwap FROM trades GROUP BY symbol WINDOW 1h"),
@@ -52,6 +53,8 @@ fn a_query_gives_json_or_csv_and_nothing_once_results_are_stale() {
 
     let newest = json(&target("/query", COUNT));
     assert!(newest["fresh"] == true && newest["rows"][0]["count"] == 3 && newest["text"] == COUNT);
+    let once = network.run(&["query", "--feed=feed.toml", "--json", COUNT]).succeeds().events().remove(0);
+    assert!([&newest, &once].iter().all(|it| it["fresh"] == it["fresh_until_ns"].is_string()));
     let [start, end] = ["start_ns", "end_ns"].map(|name| newest[name].as_str().unwrap());
     let fixed = json(&format!("{}&start={start}&end={end}", target("/query", "SELECT count FROM trades")));
     assert_eq!((&fixed["rows"], &fixed["epoch"]), (&newest["rows"], &newest["epoch"]));
@@ -212,11 +215,11 @@ fn a_full_server_takes_a_new_reader_of_a_query_that_it_follows() {
 }
 
 #[test]
-#[should_panic(expected = "one address has every subscription")]
-fn known_issue_one_program_leaves_a_subscription_for_another_machine() {
+fn one_program_leaves_a_subscription_for_another_machine() {
     let network = Network::start(1);
     let server = Server::start(&network, &["--max-subscriptions=4"]);
-    let _streams = [1, 2, 3, 4].map(|hours| server.watch(&format!("SELECT low FROM trades WINDOW {hours}h")));
+    let streams = [1, 2, 3, 4].map(|hours| server.watch(&format!("SELECT low FROM trades WINDOW {hours}h")));
+    assert_eq!(streams.each_ref().map(|it| it.status), [200, 200, 200, 503]);
     let runtime = tokio::runtime::Builder::new_current_thread().enable_io().build().unwrap();
     let connect = async {
         let socket = tokio::net::TcpSocket::new_v4()?;
@@ -227,5 +230,5 @@ fn known_issue_one_program_leaves_a_subscription_for_another_machine() {
     other.set_nonblocking(false).unwrap();
     write!(other, "GET {} HTTP/1.1\r\nHost: localhost\r\n\r\n", target("/watch", COUNT)).unwrap();
     other.read_exact(&mut status).unwrap();
-    assert_ne!(&status, b"HTTP/1.1 503", "one address has every subscription");
+    assert_eq!(&status, b"HTTP/1.1 200");
 }
