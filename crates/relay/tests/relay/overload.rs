@@ -141,13 +141,14 @@ fn a_relay_out_of_bandwidth_refuses_new_subscribers() {
         config.threads = 1;
         (config.limits.bytes_per_second, config.limits.admission) = (Some(20_000), true);
     });
-    let mut held = Vec::new();
+    let (mut held, mut waiting) = (Vec::new(), None);
     loop {
-        let mut peer = Peer::join(&source, &relay, VWAP);
+        let mut peer = waiting.take().unwrap_or_else(|| Peer::join(&source, &relay, VWAP));
         match peer.try_follow(&source) {
             Ok(()) => held.push(peer),
             Err(Note::Refused(None, Refusal::Congested, _)) => break,
-            // Until the shortage has lasted, joiners are kept out without a word.
+            // Until the shortage has lasted, joiners wait, or are kept out.
+            Err(Note::Wait) => waiting.insert(peer).want(Vec::new(), None),
             Err(Note::Closed) => wait_until("that was counted", || relay.metric("ignored_total") > 0.0),
             Err(note) => panic!("{note:?}"),
         }

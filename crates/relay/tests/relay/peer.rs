@@ -58,6 +58,7 @@ pub enum Note {
     Time(u8),
     Refused(Option<u32>, Refusal, String),
     Large(u32),
+    Wait,
     Closed,
 }
 
@@ -310,11 +311,11 @@ impl Peer {
                 self.notes.push_back(Note::Refused(id, refusal, reason.into()));
             }
             Reply::Large(id) => self.notes.push_back(Note::Large(id)),
+            Reply::Wait { .. } => self.notes.push_back(Note::Wait),
             Reply::Relays(_)
             | Reply::Mark(_)
             | Reply::Bye
             | Reply::Late
-            | Reply::Wait { .. }
             | Reply::Call
             | Reply::Extensions(_)
             | Reply::Pong(_) => {}
