@@ -44,6 +44,7 @@ mod sites;
 mod status;
 mod swarm;
 mod up;
+mod upgrade_from_oldest;
 mod usage;
 mod verify;
 mod watch;

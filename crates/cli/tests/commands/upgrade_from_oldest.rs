@@ -1,0 +1,200 @@
+//! A running network of the oldest supported release is upgraded. `.ci/upgrade` builds that, and names it in `TICKPROOF_OLDEST`.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::process::Command;
+
+use rustix::process::Signal;
+use serde_json::Value;
+use tempfile::TempDir;
+use tickproof_lab::cluster::Ports;
+
+use crate::resume::assert_each_once;
+use crate::support::{Ledger, PROGRAM, QUERIES, Run, results, skip, wait_until};
+
+const MEMBERS: [&str; 3] = ["exchange-0", "exchange-1", "exchange-2"];
+const WITNESSES: [&str; 3] = ["archive", "witness-0", "witness-1"];
+const RELAYS: [&str; 2] = ["relay-0", "relay-1"];
+
+const ROWS: usize = 3000;
+/// The rows that are published across each step.
+const ROWS_A_STEP: usize = 200;
+
+const UPGRADE_ORDER: &str =
+    "Upgrade all members together with the operator's commands, and then the publishers";
+
+/// Each process is started from a program of the test's choice.
+struct Network {
+    running: BTreeMap<&'static str, Run>,
+    addresses: BTreeMap<&'static str, String>,
+    dir: TempDir,
+    _ports: Ports,
+}
+
+impl Network {
+    fn start(program: &str) -> Self {
+        let (dir, mut ports) = (tempfile::tempdir().unwrap(), Ports::new(None));
+        let names = [&MEMBERS[..], &WITNESSES, &RELAYS].concat();
+        let addresses = BTreeMap::from_iter(names.iter().map(|name| (*name, ports.take().unwrap())));
+        let [archive, witnesses @ ..] = WITNESSES.map(|name| &addresses[name]);
+        let relays = RELAYS.map(|name| &addresses[name]);
+        let mut topology = format!("relays = {relays:?}\narchive = {archive:?}\nwitnesses = {witnesses:?}\n");
+        for name in MEMBERS {
+            topology += &format!(
+                "[[exchange]]\naddress = {:?}\nfeed = {:?}\n",
+                addresses[name],
+                ports.take().unwrap()
+            );
+        }
+        fs::write(dir.path().join("topology.toml"), topology).unwrap();
+        let mut network = Self { running: BTreeMap::new(), addresses, dir, _ports: ports };
+        network.run(program, &["init", "--topology", "topology.toml", "--dir", "."]).succeeds();
+        names.into_iter().for_each(|name| network.launch(program, name));
+        network
+    }
+
+    fn run(&self, program: &str, args: &[&str]) -> Run {
+        Run::start(Command::new(program).current_dir(&self.dir).args(args))
+    }
+
+    fn launch(&mut self, program: &str, name: &'static str) {
+        let args = match MEMBERS.contains(&name) {
+            true => format!("exchange --config {name}/node.toml"),
+            false => format!(
+                "relay --feed feed.toml --credentials {name}.toml --dir {name}-data --listen {} --drain 1s",
+                self.addresses[name]
+            ),
+        };
+        self.running.insert(name, self.run(program, &Vec::from_iter(args.split(' '))));
+    }
+
+    /// Stops all of these, and then starts them from `program`.
+    fn restart(&mut self, program: &str, names: &[&'static str]) {
+        names.iter().for_each(|name| self.running[name].signal(Signal::TERM));
+        names.iter().for_each(|name| drop(self.running.remove(name).unwrap().succeeds()));
+        names.iter().for_each(|name| self.launch(program, name));
+    }
+
+    /// Waits until a subscriber that has no other relay gets a fresh result.
+    fn wait_until_serving(&self, subscriber: &str, relay: &str) {
+        let args = ["watch", "--feed", "feed.toml", "--json", "--relay", &self.addresses[relay], QUERIES[0]];
+        let is_fresh = |event: &Value| event["event"] == "result" && event["fresh"] == true;
+        self.run(subscriber, &args).wait_for_event("a fresh result", is_fresh);
+    }
+
+    fn publish(&self, program: &str, input: &str) -> Run {
+        let args =
+            ["publish", "--to", "publisher.toml", "--stream", "a", "--acks", "acks.jsonl", "--resume", input];
+        self.run(program, &args)
+    }
+
+    /// Starts a subscriber that goes on from its cursor, and adds its results to a file.
+    fn resume(&self, program: &str) -> Run {
+        let script =
+            r#"exec "$0" watch --feed feed.toml --json --from 0 --cursor place "$@" >>results.jsonl"#;
+        self.run("sh", &[&["-c", script, program], &QUERIES[..]].concat())
+    }
+
+    fn resumed_events(&self) -> Vec<Value> {
+        let text = fs::read_to_string(self.dir.path().join("results.jsonl")).unwrap_or_default();
+        let whole = text.split_inclusive('\n').filter(|line| line.ends_with('\n'));
+        whole.map(|line| serde_json::from_str(line).expect(line)).collect()
+    }
+}
+
+fn oldest() -> Option<String> {
+    let program = std::env::var("TICKPROOF_OLDEST").ok();
+    program.is_none().then(|| skip("run this through .ci/upgrade"));
+    program
+}
+
+/// The members go between the two relays, so that each release's relay follows the other's members.
+#[test]
+#[ignore = "upgrade"]
+fn relays_go_one_at_a_time_and_subscribers_last_and_nothing_is_lost() {
+    let Some(old) = &oldest() else { return };
+    let mut network = Network::start(old);
+    let ledger = Ledger::new(network.dir.path(), ROWS);
+    let mut never_upgraded = network
+        .run(old, &[&["watch", "--feed", "feed.toml", "--json", "--from", "0"], &QUERIES[..]].concat());
+    let (subscriber, mut publisher, mut sent) = (network.resume(old), network.publish(old, "-"), 0);
+    publisher.write(&ledger.csv(0));
+    // Half of a step's rows are on their way when it begins.
+    let mut step = |action: &mut dyn FnMut()| {
+        let (before, half) = (ledger.csv(sent).len(), ledger.csv(sent + ROWS_A_STEP / 2));
+        sent += ROWS_A_STEP;
+        publisher.write(&half[before..]);
+        action();
+        publisher.write(&ledger.csv(sent)[half.len()..]);
+        wait_until("the step's rows are acknowledged", || ledger.acks().len() == sent);
+    };
+    step(&mut || RELAYS.into_iter().for_each(|relay| network.wait_until_serving(old, relay)));
+    let upgrade_relay = |network: &mut Network, name| {
+        network.restart(PROGRAM, &[name]);
+        network.wait_until_serving(old, name);
+    };
+    for name in WITNESSES.into_iter().chain([RELAYS[0]]) {
+        step(&mut || upgrade_relay(&mut network, name));
+    }
+    step(&mut || network.restart(PROGRAM, &MEMBERS));
+    step(&mut || [old, PROGRAM].into_iter().for_each(|it| network.wait_until_serving(it, RELAYS[1])));
+    step(&mut || upgrade_relay(&mut network, RELAYS[1]));
+    publisher.succeeds();
+
+    subscriber.signal(Signal::TERM);
+    subscriber.succeeds();
+    let (before, subscriber) = (network.resumed_events().len(), network.resume(PROGRAM));
+    network.publish(PROGRAM, "trades.csv").succeeds();
+    assert_eq!(ledger.trades().len(), ROWS);
+    ledger.check_watch(&mut never_upgraded);
+    let last = ledger.acks()[ROWS - 1]["epoch"].as_u64();
+    wait_until("the upgraded subscriber passes the last trade", || {
+        let events = network.resumed_events();
+        (0..QUERIES.len()).all(|query| results(&events, query).iter().any(|it| it["epoch"].as_u64() > last))
+    });
+    drop(subscriber);
+    // A list of trades starts with its whole window in each run.
+    let events = network.resumed_events();
+    [&events[..before], &events[before..]].into_iter().for_each(|run| ledger.check(run));
+    assert_each_once(&String::from_iter(events.iter().map(|event| format!("{event}\n"))));
+}
+
+#[test]
+#[ignore = "upgrade"]
+fn a_program_that_is_upgraded_out_of_turn_is_told_the_order() {
+    let Some(old) = &oldest() else { return };
+    let mut network = Network::start(old);
+    let ledger = Ledger::new(network.dir.path(), ROWS_A_STEP);
+    network.wait_until_serving(old, RELAYS[0]);
+    let says = |run: Run, words: &str| {
+        let run = run.ends_with(1);
+        assert!((run.stdout() + &run.stderr()).contains(words), "expected {words:?}");
+    };
+    let status = ["status", "--operator", "operator.toml", "--quick"];
+
+    // A publisher and the operator's command, before the members.
+    let file = fs::read_to_string(network.dir.path().join("publisher.toml")).unwrap();
+    let hasty = file.lines().map(|line| if line.starts_with("patience_s") { "patience_s = 3" } else { line });
+    fs::write(network.dir.path().join("hasty.toml"), Vec::from_iter(hasty).join("\n")).unwrap();
+    says(
+        network.run(PROGRAM, &["publish", "--to", "hasty.toml", "--stream", "a", "trades.csv"]),
+        UPGRADE_ORDER,
+    );
+    says(network.run(PROGRAM, &status), UPGRADE_ORDER);
+
+    // A member and the operator's command that are left behind.
+    WITNESSES.into_iter().for_each(|name| network.restart(PROGRAM, &[name]));
+    network.restart(PROGRAM, &MEMBERS[..2]);
+    wait_until("an upgraded member logs why it refuses the other", || {
+        network.running[MEMBERS[0]].stderr().contains(UPGRADE_ORDER)
+    });
+    says(network.run(old, &status), UPGRADE_ORDER);
+
+    network.restart(PROGRAM, &MEMBERS[2..]);
+    network.publish(old, "trades.csv").succeeds();
+    assert_eq!(ledger.trades().len(), ROWS_A_STEP);
+    // It still knows this refusal by its words.
+    network
+        .run(old, &["publish", "--to", "publisher.toml", "--stream", "a", "trades.csv"])
+        .refuses("add --resume");
+}
