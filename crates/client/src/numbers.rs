@@ -40,6 +40,8 @@ impl Numbers {
         | Event::CaughtUp { query }
         | Event::NeverTraded { query, .. }
         | Event::Stale { query }
+        | Event::SourcesBehind { query }
+        | Event::SourcesCaughtUp { query }
         | Event::Rewritten { query, .. }
         | Event::Ended { query, .. }
         | Event::Refused { query: Some(query), .. } = &mut event

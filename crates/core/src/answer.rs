@@ -9,7 +9,7 @@ use crate::kind::Naming;
 use crate::number::DECIMALS;
 use crate::proof::stats::{Mark, Stats, Sums};
 use crate::query::Projection;
-use crate::{Amended, Column, Decimal, Epoch, HistoryMark, Price, Restated, Rewrite, Symbol, Trade};
+use crate::{Amended, Column, Decimal, Epoch, HistoryMark, Price, Restated, Rewrite, Sources, Symbol, Trade};
 
 /// One row, as lanes give it.
 #[derive(Clone, Debug)]
@@ -82,6 +82,8 @@ pub struct Answer {
     content: Content,
     mark: HistoryMark,
     rewrite: Option<Rewrite>,
+    pub(crate) sources: Option<Sources>,
+    pub(crate) lags_ms: [Option<u32>; 2],
 }
 
 impl PartialEq for Answer {
@@ -113,6 +115,8 @@ impl Answer {
             content,
             mark,
             rewrite,
+            sources: None,
+            lags_ms: [None; 2],
         }
     }
 
@@ -139,6 +143,26 @@ impl Answer {
     /// The first instant after its window.
     pub fn end_ns(&self) -> u64 {
         self.end_ns
+    }
+
+    /// Whether the feed's sources kept up through its window. `None` if the exchange has signed no word of that.
+    pub fn sources(&self) -> Option<Sources> {
+        self.sources
+    }
+
+    /// Whether a source was behind during its window, so that it may differ from what the venue traded in that time.
+    pub fn may_be_incomplete(&self) -> bool {
+        self.sources.is_some_and(|sources| sources != Sources::KeptUp)
+    }
+
+    /// If its window starts a fixed interval, by how much the slowest source lagged then. See [`crate::Word::lag_ms`].
+    pub fn start_lag_ms(&self) -> Option<u32> {
+        self.lags_ms[0]
+    }
+
+    /// The same if its window ends one.
+    pub fn end_lag_ms(&self) -> Option<u32> {
+        self.lags_ms[1]
     }
 
     /// The history that it came from.

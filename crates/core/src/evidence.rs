@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use crate::codec::{Encoded, Malformed, Put, Reader};
 use crate::merkle::read_paths;
-use crate::{Delegation, Digest, Epoch, Format, QueryId, SignedHead, SignedNode, Stint, TimeProof};
+use crate::{Delegation, Digest, Epoch, Format, QueryId, SignedHead, SignedNode, Standing, Stint, TimeProof};
 
 /// The longest frame: one epoch of a very busy market, or a page of every symbol.
 pub const MAX_FRAME_BYTES: usize = 64 << 20;
@@ -97,6 +97,14 @@ impl Anchor {
         }
     }
 
+    /// The standing of the sources that it claims to bind.
+    pub fn standing(&self) -> Option<Standing> {
+        match self {
+            Self::Node(node) => node.standing,
+            _ => self.head()?.head.standing,
+        }
+    }
+
     /// Its head, if it has one.
     pub fn head(&self) -> Option<&SignedHead> {
         match self {
@@ -110,7 +118,10 @@ impl Anchor {
     pub fn encode(&self, out: &mut Vec<u8>) {
         match self {
             Self::Head(signed) => put_frame(out, 4, |out| signed.encode(out)),
-            Self::Node(node) => put_frame(out, 11, |out| node.encode(out)),
+            Self::Node(node) => put_frame(out, 11, |out| {
+                node.encode(out);
+                node.standing.inspect(|standing| standing.put(node.epoch, out));
+            }),
             Self::Shared(shared) => SharedPaths::put(&shared.signed, &shared.paths, out),
         }
     }
@@ -163,6 +174,8 @@ pub enum Evidence<'a> {
     Delegation(Delegation),
     /// What the following updates are proven against.
     Anchor(Anchor),
+    /// A new head, for a subscriber whose next update would tell it too late that the sources' standing has changed.
+    Standing(SignedHead),
     /// Advances one query.
     Update(Update<'a>),
     /// Answers a nonce.
@@ -186,6 +199,7 @@ impl<'a> Evidence<'a> {
             }),
             Self::Delegation(delegation) => put_frame(out, 3, |out| delegation.encode(out)),
             Self::Anchor(anchor) => anchor.encode(out),
+            Self::Standing(signed) => put_frame(out, 13, |out| signed.encode(out)),
             Self::Time { spread, proof } => put_frame(out, 5, |out| {
                 out.push(*spread);
                 proof.encode(out);
@@ -205,7 +219,13 @@ impl<'a> Evidence<'a> {
             }
             3 => Self::Delegation(Delegation::decode(reader)?),
             4 => Self::Anchor(Anchor::Head(SignedHead::decode(reader)?)),
-            11 => Self::Anchor(Anchor::Node(SignedNode::decode(reader)?)),
+            11 => {
+                let node = SignedNode::decode(reader)?;
+                let standing =
+                    (!reader.is_empty()).then(|| Standing::read(node.epoch, reader)).transpose()?;
+                Self::Anchor(Anchor::Node(SignedNode { standing, ..node }))
+            }
+            13 => Self::Standing(SignedHead::decode(reader)?),
             12 => Self::Anchor(Anchor::Shared(Arc::new(SharedPaths::read(reader)?))),
             5 => Self::Time { spread: reader.byte()?, proof: Box::new(TimeProof::decode(reader)?) },
             _ => return Err(Malformed("a frame that is no evidence")),
@@ -219,6 +239,8 @@ impl<'a> Evidence<'a> {
 pub enum Claim<'a> {
     /// That the root key granted a signing key.
     Delegation(Delegation),
+    /// How the sources stand. See [`Evidence::Standing`].
+    Standing(SignedHead),
     /// What a run of epochs holds for a query.
     Update {
         /// What it is proven against.
@@ -279,6 +301,7 @@ impl<'a> Bundle<'a> {
             match Evidence::decode(frame)? {
                 Evidence::Anchor(anchor) => self.anchor = Some(anchor),
                 Evidence::Delegation(delegation) => return Ok(Some(Claim::Delegation(delegation))),
+                Evidence::Standing(signed) => return Ok(Some(Claim::Standing(signed))),
                 Evidence::Time { spread, proof } => return Ok(Some(Claim::Time { spread, proof })),
                 Evidence::Update(update) => {
                     let anchor = self.anchor.clone().ok_or(Malformed("an update before any head"))?;

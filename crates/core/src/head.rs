@@ -1,7 +1,7 @@
 //! The one statement that the exchange signs for each epoch.
 
 use crate::codec::{Encoded, Malformed, Put, Reader};
-use crate::{Digest, Epoch, Feed, Tag};
+use crate::{Digest, Epoch, Feed, Standing, Tag};
 
 /// How an epoch's trees are made. A feed changes its format only at the start of a page, and never back.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -28,6 +28,8 @@ pub struct Head {
     pub directory: Digest,
     /// The digest of the [`Details`].
     pub details: Digest,
+    /// That of the sources, once the feed signs their progress. Format 1 has none.
+    pub standing: Option<Standing>,
 }
 
 /// The part of a head that most updates do not need.
@@ -63,6 +65,8 @@ pub struct SignedNode {
     pub epoch: Epoch,
     /// Which signing key signs it.
     pub serial: u32,
+    /// As in that epoch's head. Only an [anchor](crate::evidence::Anchor)'s frame carries it, at its end.
+    pub standing: Option<Standing>,
     /// Over [`Self::message`].
     pub signature: [u8; 64],
 }
@@ -74,6 +78,7 @@ impl SignedNode {
         self.epoch.encode(&mut out);
         out.put_varint(self.serial.into());
         node.encode(&mut out);
+        self.standing.inspect(|standing| standing.put(self.epoch, &mut out));
         out
     }
 }
@@ -86,7 +91,8 @@ impl Encoded for SignedNode {
     }
 
     fn decode(reader: &mut Reader<'_>) -> Result<Self, Malformed> {
-        Ok(Self { epoch: Epoch::decode(reader)?, serial: reader.varint32()?, signature: reader.array()? })
+        let (epoch, serial) = (Epoch::decode(reader)?, reader.varint32()?);
+        Ok(Self { epoch, serial, standing: None, signature: reader.array()? })
     }
 }
 
@@ -115,8 +121,12 @@ impl Encoded for Head {
     fn encode(&self, out: &mut Vec<u8>) {
         self.epoch.encode(out);
         out.put_varint(self.serial.into());
-        // No head has no lanes, so a zero in their place marks the later format.
+        // No head has no lanes, so a zero in their place marks the later format, and a second zero a standing.
         out.extend((self.format == Format::Two).then_some(0));
+        if let Some(standing) = self.standing {
+            out.push(0);
+            standing.put(self.epoch, out);
+        }
         out.put_varint(self.lanes.into());
         self.directory.encode(out);
         self.details.encode(out);
@@ -124,15 +134,14 @@ impl Encoded for Head {
 
     fn decode(reader: &mut Reader<'_>) -> Result<Self, Malformed> {
         let (epoch, serial) = (Epoch::decode(reader)?, reader.varint32()?);
-        let (format, lanes) = match reader.varint32()? {
-            0 => (Format::Two, reader.varint32()?),
-            lanes => (Format::One, lanes),
-        };
+        let format = if reader.skip(0) { Format::Two } else { Format::One };
+        let standing = reader.skip(0).then(|| Standing::read(epoch, reader)).transpose()?;
         Ok(Self {
             epoch,
             serial,
             format,
-            lanes,
+            standing,
+            lanes: reader.varint32()?,
             directory: Digest::decode(reader)?,
             details: Digest::decode(reader)?,
         })

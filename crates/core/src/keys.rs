@@ -112,9 +112,15 @@ impl Signer {
         &self.delegation
     }
 
-    /// Signs a node of the directory of a committed epoch.
+    /// Signs a digest that is no node of a directory, and so proves nothing to a subscriber.
     pub fn sign_node(&self, feed: &Feed, epoch: Epoch, node: &Digest) -> SignedNode {
-        let unsigned = SignedNode { epoch, serial: self.delegation.serial, signature: [0; 64] };
+        self.sign_node_under(feed, &Head { epoch, ..Head::default() }, node)
+    }
+
+    /// Signs a node of the directory of the committed epoch that has this head.
+    pub fn sign_node_under(&self, feed: &Feed, head: &Head, node: &Digest) -> SignedNode {
+        let Head { epoch, standing, .. } = *head;
+        let unsigned = SignedNode { epoch, serial: self.delegation.serial, standing, signature: [0; 64] };
         SignedNode { signature: self.key.sign(&unsigned.message(feed, node)).to_bytes(), ..unsigned }
     }
 

@@ -99,6 +99,8 @@ impl Event {
             | Self::CaughtUp { .. }
             | Self::NeverTraded { .. }
             | Self::Stale { .. }
+            | Self::SourcesBehind { .. }
+            | Self::SourcesCaughtUp { .. }
             | Self::Rewritten { .. } => ([None, None], None),
         };
         relays.into_iter().flatten().for_each(hide_in_place);

@@ -6,6 +6,7 @@
 //! The tree of the regular trades comes first. That of each other kind follows a [`Tag::Market`] with its lane's name.
 //! An epoch in which a publisher's stream has changed may then have a [`Tag::Streams`], and a page's last epoch a
 //! [`Tag::Amendments`].
+//! Once the feed signs its sources' progress, every epoch has a [`Tag::Sources`].
 //! The first epoch of a [stint](tickproof_core::Stint) ends with one more node, which says when the exchange resumed.
 
 use std::ops::Range;
@@ -18,6 +19,7 @@ use tickproof_core::proof::node::Node;
 use tickproof_core::proof::summary::Summary;
 use tickproof_core::{
     Amendment, Digest, Epoch, Feed, MAX_AMENDMENT_BYTES, MAX_EDGE_AMENDMENTS, Symbol, Tag, Trade, TradeKind,
+    Word,
 };
 
 use crate::threads::Threads;
@@ -92,11 +94,19 @@ pub(crate) struct Trailer<'a> {
     pub resumed: Option<Epoch>,
     /// The encoded amendments, end to end.
     pub records: &'a [u8],
+    /// See [`Body::with_word`].
+    pub sources: Option<(Word, &'a [u8])>,
+}
+
+/// What the label of a [`Tag::Sources`] holds.
+fn read_sources(label: &[u8]) -> Result<(Word, &[u8]), Malformed> {
+    let reader = &mut Reader::new(label);
+    Ok((Word::decode(reader)?, reader.rest()))
 }
 
 pub(crate) fn starts_with_tree(nodes: &[u8]) -> bool {
     nodes.first().is_some_and(|first| {
-        [Tag::Empty, Tag::Streams, Tag::Amendments].iter().all(|tag| *tag as u8 != *first)
+        [Tag::Empty, Tag::Streams, Tag::Sources, Tag::Amendments].iter().all(|tag| *tag as u8 != *first)
     })
 }
 
@@ -172,6 +182,17 @@ impl Body {
         } else {
             self.followed_by(Node { tag: Tag::Amendments, label: &records })
         }
+    }
+
+    /// The same trades with their epoch's word of the sources. `settings` are the exchange's own business. They are empty
+    /// unless they have changed or the epoch ends a page, so that any history that is taken back holds them.
+    pub fn with_word(self, word: &Word, settings: &[u8]) -> Self {
+        self.followed_by(Node { tag: Tag::Sources, label: &[&word.to_bytes(), settings].concat() })
+    }
+
+    /// What [`Self::with_word`] has added, if anything. It panics as [`Self::trades`] does.
+    pub(crate) fn sources(&self) -> Result<Option<(Word, &[u8])>, Malformed> {
+        self.label_of(Tag::Sources).map(read_sources).transpose()
     }
 
     fn followed_by(self, node: Node<'_>) -> Self {
@@ -280,6 +301,7 @@ impl Body {
             match tag {
                 Tag::Empty if trailer.resumed.is_none() => trailer.resumed = Some(Epoch::from_bytes(label)?),
                 Tag::Amendments if trailer.records.is_empty() => trailer.records = label,
+                Tag::Sources if trailer.sources.is_none() => trailer.sources = Some(read_sources(label)?),
                 _ => return Err(OUT_OF_PLACE),
             }
         }

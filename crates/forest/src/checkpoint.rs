@@ -136,6 +136,7 @@ impl Checkpoint {
             state
         };
         state.trade_count = details.trade_count;
+        self.latest.body.sources()?.into_iter().for_each(|sources| state.note_sources(sources));
         // Encoding the state again rules out other bytes that happen to lead to the same roots.
         let genuine = end.is_multiple_of(PAGE_EPOCHS)
             && state.market.open.peaks.len() == (end / PAGE_EPOCHS).count_ones() as usize

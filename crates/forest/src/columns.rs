@@ -23,7 +23,7 @@ const TOO_LARGE: Malformed = Malformed("a body is too large for columns");
 enum Column {
     /// Tags, the labels of lists, and each leaf's scales and number of trades.
     Shape,
-    /// Symbols, `ref`s and the records of streams.
+    /// Symbols, `ref`s, the records of streams and the word of the sources.
     Texts,
     Flags,
     /// Large changes of price, and each leaf's first place and time, which are large too.
@@ -67,6 +67,7 @@ impl Body {
             restorer.subtree(Depth::default(), &mut { Summary::EMPTY })?;
         }
         restorer.take_label(Tag::Streams)?;
+        restorer.take_label(Tag::Sources)?;
         restorer.columns.iter().chain([&reader]).try_for_each(Reader::finish)?;
         Ok(Self::hashed(restorer.finish()))
     }
@@ -78,7 +79,9 @@ fn split_node(body: &mut Reader<'_>, columns: &mut [Vec<u8>; COLUMNS]) -> Result
     match (tag, label) {
         (Tag::Sum, _) => _ = (Digest::decode(body)?, body.varint()?),
         (Tag::List, [children]) => shape.push(*children),
-        (Tag::Symbol | Tag::Market | Tag::Streams, name) => columns[Column::Texts as usize].put_blob(name),
+        (Tag::Symbol | Tag::Market | Tag::Streams | Tag::Sources, name) => {
+            columns[Column::Texts as usize].put_blob(name)
+        }
         (Tag::Trades, [scale, time_power, trades @ ..]) => {
             shape.extend([scale, time_power]);
             let count = split_trades(Reader::new(trades), columns)?;
@@ -302,6 +305,15 @@ mod tests {
             let body = body(trades, 7).with_streams(b"records");
             assert_eq!((body.streams(), body.has_trades()), (Some(&b"records"[..]), trades > 0));
             assert!(Body::from_columns(&body.columns().unwrap().concat()) == Ok(body), "{trades}");
+        }
+    }
+
+    #[test]
+    fn a_body_with_a_word_still_has_columns() {
+        let word = tickproof_core::Word::after(None, Epoch(0), Some(7), 1000);
+        for body in [Body::default(), body(40, 3).with_streams(b"records")] {
+            let body = body.with_word(&word, b"settings");
+            assert!(Body::from_columns(&body.columns().unwrap().concat()) == Ok(body));
         }
     }
 

@@ -32,6 +32,11 @@ fn node_above(fineness: u8, place: u32) -> (u32, usize) {
     (height, ((height << fineness) + (place >> height)) as usize)
 }
 
+#[inline]
+fn under(&Head { epoch, serial, standing, .. }: &Head, signature: [u8; SIGNATURE_BYTES]) -> SignedNode {
+    SignedNode { epoch, serial, standing, signature }
+}
+
 impl Cut {
     /// The finest cut that a body of `body_bytes` pays for, if any.
     pub(crate) fn sign(
@@ -50,7 +55,7 @@ impl Cut {
             nodes.push(state.stint().stamped(state.directory.node(height, place >> height)));
             place += 1 << height;
         }
-        let sign = |node: &Digest| signer.sign_node(feed, head.epoch, node).signature;
+        let sign = |node: &Digest| signer.sign_node_under(feed, head, node).signature;
         let jobs: Vec<_> = nodes.chunks(JOB_SIGNATURES).collect();
         // Only the exchange signs, and every result waits for it.
         let signed = Threads::new(if jobs.len() > 2 { usize::MAX } else { 0 })
@@ -69,10 +74,7 @@ impl Cut {
 
     /// Checks that the exchange made it for the epoch of `head`.
     pub(crate) fn check(&self, head: &Head, keyring: &mut Keyring) -> Result<(), Rejection> {
-        keyring.verify_node(
-            &SignedNode { epoch: head.epoch, serial: head.serial, signature: self.seal },
-            &self.digest(),
-        )
+        keyring.verify_node(&under(head, self.seal), &self.digest())
     }
 
     /// Whether a cut that has been [checked](Self::check) signs the directory of `state`, which `head` signs. Its seal names
@@ -89,7 +91,7 @@ impl Cut {
     pub(crate) fn above(&self, head: &Head, place: u32) -> (u32, SignedNode) {
         let (height, index) = node_above(self.fineness, place);
         let signature = self.signatures.as_chunks().0[index];
-        (height, SignedNode { epoch: head.epoch, serial: head.serial, signature })
+        (height, under(head, signature))
     }
 }
 

@@ -82,6 +82,7 @@ impl Tip {
             lanes,
             directory,
             details: Digest::default(),
+            standing: state.word.map(|word| word.standing),
         };
         Ok(Draft {
             state: Arc::new(state),

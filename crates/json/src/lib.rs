@@ -21,6 +21,8 @@ pub fn write_event(out: &mut Vec<u8>, event: &Event) {
         Event::CaughtUp { .. } => "caught_up",
         Event::NeverTraded { .. } => "never_traded",
         Event::Stale { .. } => "stale",
+        Event::SourcesBehind { .. } => "sources_behind",
+        Event::SourcesCaughtUp { .. } => "sources_caught_up",
         Event::Rewritten { .. } => "rewritten",
         Event::Ended { .. } => "ended",
         Event::Rejected { .. } => "rejected",
@@ -35,7 +37,11 @@ pub fn write_event(out: &mut Vec<u8>, event: &Event) {
     }
     let mut field = |name, value: &str| string_field(out, name, value);
     match event {
-        Event::Result { .. } | Event::CaughtUp { .. } | Event::Stale { .. } => {}
+        Event::Result { .. }
+        | Event::CaughtUp { .. }
+        | Event::Stale { .. }
+        | Event::SourcesBehind { .. }
+        | Event::SourcesCaughtUp { .. } => {}
         Event::Started { first, .. } => integer_field(out, "epoch", first.0),
         Event::Unchanged { answer, fresh, .. } => {
             integer_field(out, "epoch", answer.epoch().0);
@@ -126,6 +132,7 @@ pub fn write_result_with(
     write_integer(out, answer.end_ns());
     out.extend_from_slice(if fresh { br#"","fresh":true"# } else { br#"","fresh":false"# });
     timeline_field(out, answer);
+    sources_fields(out, answer);
     if let Some(relay) = relay {
         string_field(out, "relay", relay);
     }
@@ -134,6 +141,18 @@ pub fn write_result_with(
         Content::Trades(change) => write_change(out, change, write_added),
     }
     out.push(b'}');
+}
+
+/// Each is left out where the exchange has signed no word of it.
+fn sources_fields(out: &mut Vec<u8>, answer: &Answer) {
+    if let Some(sources) = answer.sources() {
+        string_field(out, "sources", sources.name());
+        write_name(out, b',', "incomplete");
+        out.extend_from_slice(if answer.may_be_incomplete() { b"true" } else { b"false" });
+    }
+    for (name, lag_ms) in [("start_lag_ms", answer.start_lag_ms()), ("end_lag_ms", answer.end_lag_ms())] {
+        lag_ms.into_iter().for_each(|lag_ms| integer_field(out, name, lag_ms.into()));
+    }
 }
 
 /// The word for a kind of refusal, in every client.

@@ -6,6 +6,7 @@
 mod amendments;
 mod computed;
 mod expect;
+mod lags;
 mod needs;
 mod outcome;
 mod question;
@@ -21,6 +22,7 @@ use tickproof_core::{Answer, Epoch, Feed, Price, Qty, Seq, Submission, Trade, Tr
 
 use amendments::Amendment;
 pub use amendments::Told;
+pub use lags::Lags;
 pub use outcome::{Cell, Outcome, Seen, TradeMark};
 use question::Question;
 use store::Store;
@@ -33,6 +35,7 @@ pub struct Oracle {
     feed: Feed,
     store: RwLock<Store>,
     needs: Option<needs::Needs>,
+    lags: Lags,
 }
 
 /// What one subscription was given.
@@ -80,7 +83,12 @@ impl Verdict {
 impl Oracle {
     /// Knows no trades yet.
     pub fn new(feed: &Feed) -> Self {
-        Self { feed: *feed, store: RwLock::default(), needs: None }
+        Self { feed: *feed, store: RwLock::default(), needs: None, lags: Lags::default() }
+    }
+
+    /// The same for a feed that signs its sources' progress.
+    pub fn with_lags(self, lags: Lags) -> Self {
+        Self { lags, ..self }
     }
 
     /// Adds regular trades, each with its sequence number and time, in any order and from any thread.
@@ -157,6 +165,17 @@ impl Oracle {
         for answer in answers.iter().filter(|_| question.since.is_some()) {
             let start = question.window_to(answer.epoch().0 + 1).start;
             assert_eq!(answer.start_ns(), self.feed.genesis_ns + start * self.feed.epoch_ns, "{query}");
+        }
+        for answer in answers {
+            let epochs = question.window_to(answer.epoch().0 + 1);
+            let lag_at =
+                |edge, of_interval: Option<u64>| self.lags.at(edge).filter(|_| of_interval == Some(edge));
+            let [start, end] = question.interval.map_or([None; 2], |edges| edges.map(Some));
+            assert_eq!(
+                (answer.sources(), answer.start_lag_ms(), answer.end_lag_ms()),
+                (self.lags.over(epochs.clone()), lag_at(epochs.start, start), lag_at(epochs.end, end)),
+                "epochs {epochs:?} of {query}"
+            );
         }
         let results: Vec<Seen> = answers.iter().map(Seen::of).collect();
         let verdict = self.check_query(&self.sorted(), query, &[&results]).expect("it was read above");

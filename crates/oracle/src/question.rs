@@ -21,6 +21,8 @@ pub(super) struct Question {
     pub nets: bool,
     /// The last edge by the time of `AS OF`.
     pub as_of: Option<u64>,
+    /// The edges of `DURING`.
+    pub interval: Option<[u64; 2]>,
     pub computed: Computed,
     /// A trade's symbol must be in each of these.
     pub symbol_lists: Vec<BTreeSet<String>>,
@@ -87,6 +89,10 @@ impl Question {
             ensure!(picoseconds > 0 && picoseconds % epoch_ps == 0, "{word} is not whole epochs");
             Ok(u64::try_from(picoseconds / epoch_ps)?)
         };
+        let edge = |time: &str| {
+            let time_ns = u64::try_from(time[1..].parse::<Timestamp>()?.as_nanosecond())?;
+            anyhow::Ok(time_ns.saturating_sub(genesis_ns) / epoch_ns)
+        };
         let mut question =
             Self { computed, step: 1, genesis: genesis_ns / epoch_ns, epoch_ns, ..Self::default() };
         let mut rest = words.as_slice();
@@ -98,8 +104,7 @@ impl Question {
                     2
                 }
                 ["as", "of", time, ..] => {
-                    let time_ns = u64::try_from(time[1..].parse::<Timestamp>()?.as_nanosecond())?;
-                    question.as_of = Some(time_ns.saturating_sub(genesis_ns) / epoch_ns);
+                    question.as_of = Some(edge(time)?);
                     3
                 }
                 ["where" | "and", ..] => 1 + question.condition(&rest[1..])?,
@@ -113,7 +118,8 @@ impl Question {
                     question.window = epochs(length)?;
                     2
                 }
-                ["during", _, "to", _, "every", length, ..] => {
+                ["during", start, "to", end, "every", length, ..] => {
+                    question.interval = Some([edge(start)?, edge(end)?]);
                     (question.window, question.step) = (epochs(length)?, epochs(length)?);
                     6
                 }

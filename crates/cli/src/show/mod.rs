@@ -37,6 +37,13 @@ pub fn notice(event: &Event) -> Option<String> {
         }
         Event::CaughtUp { query } => format!("caught up: query {} has reached the present", query.0),
         Event::Stale { query } => format!("stale: query {} has no fresh result", query.0),
+        Event::SourcesBehind { query } => format!(
+            "sources behind: query {}: a publisher is silent or lagging, so results may be incomplete",
+            query.0
+        ),
+        Event::SourcesCaughtUp { query } => {
+            format!("sources caught up: query {}: no publisher is behind any longer", query.0)
+        }
         Event::Rewritten { query, from } => format!(
             "rewritten: query {}: the exchange gave up part of its history, so {} may no longer hold",
             query.0,

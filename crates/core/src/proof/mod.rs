@@ -22,4 +22,5 @@ pub mod summary;
 pub mod table;
 pub mod tile;
 pub mod totals;
+pub mod words;
 pub mod work;

@@ -42,6 +42,7 @@ const NODE_TAGS: [Option<Tag>; Tag::Rungs as usize + 1] = {
         Rungs,
         Tag::Market,
         Tag::Amendments,
+        Tag::Sources,
         Tag::Streams,
     ];
     while let [tag, rest @ ..] = all {

@@ -114,6 +114,8 @@ pub struct Plan {
     pub nets: bool,
     /// The edge of `AS OF`, or 0 without that. No earlier signature proves a result.
     pub as_of: u64,
+    /// The edges of `DURING`.
+    pub interval: Option<[u64; 2]>,
     /// The conditions other than the symbol and the kind.
     pub filter: Filter,
     /// Whether results list trades.
@@ -202,6 +204,7 @@ impl Plan {
         let may_move = query.anchor.is_some() && !OFFSET_UNIT_NS.is_multiple_of(step * feed.epoch_ns);
         let delay = if may_move { step.min(LONGEST_CHANGE_NS / feed.epoch_ns) } else { 0 };
         let (Filter { price, qty, .. }, is_new) = (query.filter, !query.has_old_shape && !lists_trades);
+        let edge = |time_ns: u64| time_ns.saturating_sub(feed.genesis_ns) / feed.epoch_ns;
         Ok(Self {
             is_long_list: is_new
                 && uses_bars
@@ -217,7 +220,8 @@ impl Plan {
             stride: step * if query.on_change { (QUIET_NS / feed.epoch_ns / step).max(1) } else { 1 },
             on_change: query.on_change,
             nets: query.is_amended,
-            as_of: query.as_of.map_or(0, |time_ns| time_ns.saturating_sub(feed.genesis_ns) / feed.epoch_ns),
+            as_of: query.as_of.map_or(0, edge),
+            interval: query.interval.as_ref().map(|interval| [interval.start, interval.end].map(edge)),
             filter: query.filter,
             lists_trades,
             grouped: query.grouped,
@@ -243,6 +247,13 @@ impl Plan {
     pub fn align(&self, epoch: Epoch) -> Epoch {
         let aligned = |offset: u64| Epoch((epoch.0 + 1 + offset).next_multiple_of(self.step) - offset - 1);
         self.alignment.map_or(epoch, aligned)
+    }
+
+    /// The start and the end of the window that ends at `end`, each only if it is an edge of the query's interval and some
+    /// epoch ends there. The result tells the sources' lag at those.
+    pub fn lag_edges(&self, end: u64) -> [Option<u64>; 2] {
+        let [first, last] = self.interval.unwrap_or_default();
+        [(first > 0 && end == first + self.window).then_some(first), (end == last).then_some(last)]
     }
 
     pub(crate) fn is_aligned(&self) -> bool {

@@ -34,7 +34,7 @@ pub enum Outcome {
         /// When it was made.
         made: Nanos,
     },
-    /// There is nothing to act on: a delegation, an update for no started query, or an answer to no outstanding nonce.
+    /// There is nothing to act on: a delegation, a standing, an update for no started query, or an answer to no outstanding nonce.
     Ignored,
 }
 
@@ -50,6 +50,17 @@ impl Verifier {
                 self.keyring.note_branch(delegation).map(|()| Outcome::Ignored)
             }
             Claim::Update { anchor, update, bytes } => self.accept_update(anchor, update, *bytes, relay, now),
+            Claim::Standing(signed) => {
+                // Only a fresh head can be news, and an older one may have a key that has been retired since.
+                if self.clock.is_fresh(signed.head.epoch, now)
+                    && signed.head.serial >= self.keyring.lowest_serial()
+                {
+                    let head = *self.keyring.verify(signed)?.head();
+                    self.saw_signed(head.epoch, now);
+                    self.saw_standing((head.epoch, head.standing), None, now);
+                }
+                Ok(Outcome::Ignored)
+            }
             Claim::Time { spread, proof } => self.accept_time(*spread, proof, now),
         }
     }
@@ -122,7 +133,8 @@ impl Verifier {
         if !symbols.is_empty() {
             self.queue.push(Event::NeverTraded { query, symbols });
         }
-        let results = answers.len();
+        self.saw_standing((anchor.epoch(), anchor.standing()), Some(query), now);
+        let (slot, results) = (self.queries.get_mut(query).expect("it had progress"), answers.len());
         answers.first().inspect(|first| slot.note_arrival(self.clock.age(first.epoch(), now), now));
         slot.bytes = slot.bytes.saturating_add(bytes as u32);
         self.queue.push_results(answers.into_iter().map(|answer| {
@@ -152,6 +164,7 @@ impl Verifier {
 
         self.start_waiting(epoch, made, spread, now);
         self.cross(proof.head.head.serial, epoch)?;
+        self.saw_standing((epoch, proof.head.head.standing), None, now);
         self.set_timers(now);
         Ok(Outcome::Time { epoch, made })
     }

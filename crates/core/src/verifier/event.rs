@@ -55,6 +55,16 @@ pub enum Event {
         /// The query.
         query: QueryId,
     },
+    /// One of the feed's sources is silent or lagging, so that results [may be incomplete](Answer::may_be_incomplete).
+    SourcesBehind {
+        /// The query.
+        query: QueryId,
+    },
+    /// None is any longer. A result whose window reaches back into that time still says so.
+    SourcesCaughtUp {
+        /// The query.
+        query: QueryId,
+    },
     /// The exchange has given up a history that some of a query's earlier results came from. The next result is the
     /// one that was due, and is exact in the new history. If it lists trades, it has `reset` and its whole window.
     /// No result follows if the query has had its last, or is about to end.
@@ -136,6 +146,8 @@ impl Event {
             | Self::CaughtUp { query }
             | Self::NeverTraded { query, .. }
             | Self::Stale { query }
+            | Self::SourcesBehind { query }
+            | Self::SourcesCaughtUp { query }
             | Self::Rewritten { query, .. }
             | Self::Ended { query, .. } => Some(*query),
             Self::Refused { query, .. } => *query,

@@ -5,6 +5,7 @@ mod anew;
 mod clock;
 mod event;
 mod histories;
+mod lapses;
 mod nonces;
 mod queries;
 mod queue;
@@ -25,7 +26,7 @@ use self::nonces::Nonces;
 use self::queries::Queries;
 use self::queue::Queue;
 use crate::recording::Recorder;
-use crate::{Epoch, Fetch, Keyring, Nonce, Query, QueryId};
+use crate::{Epoch, Fetch, Keyring, Nonce, Query, QueryId, Standing};
 
 /// One subscriber's queries, keys, nonces and waiting results.
 ///
@@ -47,6 +48,8 @@ pub struct Verifier {
     confirms: bool,
     /// Where the exchange has last been seen to resume. An earlier signature may be of a lost history.
     resumed: Epoch,
+    /// The newest epoch whose signature has told how the sources stand, and what it told.
+    standing: Option<Box<(Epoch, Standing)>>,
 }
 
 impl Verifier {
@@ -63,6 +66,7 @@ impl Verifier {
             restarts: 0,
             confirms: false,
             resumed: Epoch(0),
+            standing: None,
         }
     }
 

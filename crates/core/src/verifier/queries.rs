@@ -60,6 +60,8 @@ pub(super) struct Slot {
     pub first: Epoch,
     /// The bytes of its updates since its last result.
     pub bytes: u32,
+    /// Whether the last that it was told of the sources is that they are behind.
+    pub is_told_behind: bool,
     /// Whether its first result came fresh, or a fresh one has been taken. Otherwise it is a replay.
     is_live: Option<bool>,
     /// The least age at which the application has taken a result.
@@ -160,6 +162,7 @@ impl Queries {
                 replay: replay.map(Box::new),
                 first: Epoch(0),
                 bytes: 0,
+                is_told_behind: false,
                 is_live: None,
                 youngest: NEVER,
                 is_warned: false,

@@ -7,6 +7,7 @@ mod root;
 mod stretch;
 mod table;
 mod tree;
+mod words;
 mod work;
 
 pub(crate) use lanes::{Lane, Lanes, open_lanes};
@@ -15,3 +16,4 @@ pub(crate) use root::Root;
 pub(crate) use stretch::HeldLogs;
 pub(crate) use table::{Heading, Hop, Trail};
 pub(crate) use tree::{Finding, Found, Walk};
+pub(crate) use words::Words;

@@ -6,7 +6,7 @@ use crate::merkle::{MAX_PATH_STEPS, read_paths};
 use crate::proof::log::flagged_edge;
 use crate::proof::plan::Scope;
 use crate::query::{MAX_NAMED_LANES, MAX_QUERY_KINDS};
-use crate::{Digest, Epoch, Head, Keyring, Rejection, SignedNode, Stint};
+use crate::{Digest, Epoch, Head, Keyring, Rejection, SignedNode, Standing, Stint};
 
 /// What an update rests on. A head's signature has been checked, and a node's is checked here.
 pub(crate) enum Root<'a> {
@@ -40,6 +40,14 @@ impl<'a> Root<'a> {
             Self::Head(head) => head.serial,
             Self::Shared(shared) => shared.signed().head.serial,
             Self::Node(node, _) => node.serial,
+        }
+    }
+
+    /// The standing of the sources that its signature binds.
+    pub fn standing(&self) -> Option<Standing> {
+        match self {
+            Self::Node(node, _) => node.standing,
+            _ => self.head()?.standing,
         }
     }
 

@@ -30,7 +30,7 @@ use crate::proof::schedule::Schedule;
 use crate::proof::stretch::{ON_STRETCH, Stretch};
 use crate::query::{MAX_NAMED_LANES, Projection};
 use crate::stint::Branch;
-use crate::verify::{HeldLogs, Lanes, Notice, Root, Walk, open_lanes};
+use crate::verify::{HeldLogs, Lanes, Notice, Root, Walk, Words, open_lanes};
 use crate::{
     Column, Cursor, Delegation, Epoch, Feed, Fetch, Format, Keyring, Query, QueryError, Rejection, Restated,
     Stint, Symbol, Timeline, Timetable, VerifiedHead, format1,
@@ -349,7 +349,16 @@ impl Subscription {
                 Err(Rejection::OtherHistory)
             }
         };
-        let answers = self.slide(signed_for, root, &Update { proof, ..*update }, tables, admit);
+        let (mut update, mut words) = (Update { proof, ..*update }, None);
+        if let Some(standing) = root.standing() {
+            self.check_place(root, &update)?;
+            let (read, rest) = Words::read((&self.plan, &self.schedule), root, standing, &update)?;
+            (words, update.proof) = (Some(read), rest);
+        }
+        let mut answers = self.slide(signed_for, root, &update, tables, admit);
+        if let (Some(words), Ok(answers)) = (words, &mut answers) {
+            answers.iter_mut().for_each(|answer| words.tell(&self.feed, &self.plan, answer));
+        }
         match parted {
             Some((stint, Branch::At(branch))) => self.notice = self.part(Some(branch), Some(stint)),
             Some((stint, Branch::Unknown)) => self.notice = self.part(None, Some(stint)),

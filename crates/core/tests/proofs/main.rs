@@ -43,6 +43,7 @@ mod shapes;
 mod siblings;
 mod since;
 mod sizes;
+mod sources;
 mod starting_over;
 mod starts;
 mod stored;

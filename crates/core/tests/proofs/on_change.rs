@@ -31,7 +31,7 @@ fn serve(world: &World, query: &str, first: u64) -> Vec<(Answer, u64)> {
                     }
                 }
                 Claim::Delegation(delegation) => keyring.admit(&delegation).unwrap(),
-                Claim::Time { .. } => unreachable!(),
+                Claim::Time { .. } | Claim::Standing(_) => unreachable!(),
             }
         }
     }

@@ -10,6 +10,7 @@ use tickproof_forest::{Forest, Retention};
 
 use crate::bundles::serve_at_random;
 use crate::random;
+use crate::sources::random_lags;
 use crate::world::{Client, World};
 
 const QUERIES_PER_MARKET: usize = 30;
@@ -40,8 +41,12 @@ pub fn for_drawn(
         let epochs = *[70, 200, 300, 600].choose(rng).unwrap();
         let trades = market(rng, epochs);
         let queries: Vec<String> = (0..QUERIES_PER_MARKET).map(|_| query(rng, &trades, epochs)).collect();
-        let world = if seed.0.is_multiple_of(2) { World::stamped } else { World::new };
-        test(rng, &world(&trades, epochs), &queries);
+        let world = match seed.0 % 4 {
+            1 => World::new(&trades, epochs),
+            3 => World::watched(&trades, epochs, random_lags(&mut rng.clone(), epochs)),
+            _ => World::stamped(&trades, epochs),
+        };
+        test(rng, &world, &queries);
     }
 }
 

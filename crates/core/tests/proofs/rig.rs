@@ -7,7 +7,7 @@ use tickproof_core::evidence::{Anchor, Bundle, Evidence};
 use tickproof_core::proof::plan::Plan;
 use tickproof_core::{
     Epoch, Event, Feed, Keyring, MS, Nanos, Nonce, Outcome, Price, Qty, QueryId, Rejection, Seq, Side,
-    Signer, Start, TimeProof, Trade, Verifier,
+    Signer, Start, TimeProof, Trade, Verifier, Word,
 };
 use tickproof_forest::{Batch, Body, Forest, Packing, Prover, Retention, Stream, View};
 
@@ -44,6 +44,8 @@ pub struct Exchange {
     pub price: i64,
     /// If the next epoch is to begin a stint, where that has resumed.
     pub resumed: Option<Epoch>,
+    /// The lag of its sources, if it signs their progress. It allows a second.
+    pub lag_ms: Option<u32>,
     pub views: Vec<Arc<View>>,
     forest: Forest,
     _dir: TempDir,
@@ -57,8 +59,16 @@ impl Exchange {
     pub fn on(feed: Feed, epochs: u64) -> Self {
         let (dir, signer) = (tempfile::tempdir().unwrap(), signer(&feed, 1, Epoch(0), Epoch::MAX));
         let forest = Forest::create(dir.path(), feed, Retention::FOR_EVER).unwrap();
-        let mut exchange =
-            Self { feed, signer, price: 1, resumed: None, views: Vec::new(), forest, _dir: dir };
+        let mut exchange = Self {
+            feed,
+            signer,
+            price: 1,
+            resumed: None,
+            lag_ms: None,
+            views: Vec::new(),
+            forest,
+            _dir: dir,
+        };
         exchange.run(epochs);
         exchange
     }
@@ -89,6 +99,9 @@ impl Exchange {
         batch.push(trade.time_ns, &trade.submission());
         let body =
             self.resumed.take().into_iter().fold(batch.index(&self.feed, epoch), Body::beginning_stint);
+        let before = self.views.last().and_then(|view| Some(view.sources()?.0));
+        let word = self.lag_ms.map(|_| Word::after(before.as_ref(), epoch, self.lag_ms, 1000));
+        let body = word.iter().fold(body, |body, word| body.with_word(word, &[]));
         self.views.push(self.forest.extend(body, nonces, &self.signer).unwrap());
     }
 }

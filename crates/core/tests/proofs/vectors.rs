@@ -6,10 +6,11 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 use tickproof_core::evidence::{Bundle, Claim, Evidence};
-use tickproof_core::{Answer, Epoch, Feed, Keyring, Rejection, Subscription};
+use tickproof_core::{Answer, Epoch, Feed, Keyring, Query, Rejection, Subscription};
 
 use crate::history::{EPOCHS, FIRST, QUERIES, amended_queries, amendments, busy_history, history};
 use crate::random;
+use crate::sources::two_lapses;
 use crate::stored::stored;
 use crate::world::{World, bundle, offer_bundle};
 
@@ -78,7 +79,7 @@ fn receive(
                 Err(Rejection::Disturbed) => {}
                 outcome => answers.extend(outcome?),
             },
-            Claim::Time { .. } => panic!("a step has no proof of time"),
+            Claim::Time { .. } | Claim::Standing(_) => panic!("a step has only a delegation and updates"),
         }
     }
     Ok(answers)
@@ -90,6 +91,12 @@ fn stored_updates_verify_to_the_stored_results() {
         verify_stored(name, || busy_cases(&[]));
     }
     verify_stored("v2/stints.jsonl", || busy_cases(&[0..3, FIRST + 12..FIRST + 14]));
+    verify_stored("v2/sources.jsonl", || {
+        let world = World::watched(&busy_history(), EPOCHS, two_lapses());
+        let [start_ns, end_ns] = [FIRST - 4, FIRST + 36].map(|edge| world.feed.start_ns(Epoch(edge)));
+        let parts = Query::over("SELECT vwap FROM trades EVERY 500ms", start_ns, end_ns).unwrap().text;
+        QUERIES.into_iter().chain([&*parts]).map(|query| line(&world, query)).collect()
+    });
     verify_stored("v2/amendments.jsonl", || {
         let world = World::amended(&history(), EPOCHS, &amendments(&history()));
         amended_queries().iter().map(|query| line(&world, query)).collect()

@@ -8,10 +8,10 @@ use tickproof_core::evidence::{Bundle, Claim, Evidence, MAX_FRAME_BYTES, Method,
 use tickproof_core::proof::stats::Stats;
 use tickproof_core::{
     Amendment, Answer, Epoch, Feed, Format, Keyring, Price, PublicKey, Qty, Rejection, RootKey, Seq, Signer,
-    Subscription, Trade, VerifiedHead,
+    Subscription, Trade, VerifiedHead, Word,
 };
 use tickproof_forest::{Batch, Forest, Packing, Prover, Retention, Stream, View};
-use tickproof_oracle::Oracle;
+use tickproof_oracle::{Lags, Oracle};
 
 use crate::random::{self, ROOT_SECRET};
 
@@ -106,6 +106,32 @@ impl World {
         stints: &[Range<u64>],
         amends: &[Amend],
     ) -> Self {
+        Self::with_lags((feed, upgrade), trades, epochs, keys, stints, amends, Lags::default())
+    }
+
+    /// A feed with a stint, which signs its sources' progress from just before they are first named.
+    pub fn watched(trades: &[Trade], epochs: u64, lags: Lags) -> Self {
+        Self::with_lags(
+            (random::feed(), 0),
+            trades,
+            epochs,
+            &[(1, 0)],
+            std::slice::from_ref(&(0..3)),
+            &[],
+            lags,
+        )
+    }
+
+    fn with_lags(
+        (feed, upgrade): (Feed, u64),
+        trades: &[Trade],
+        epochs: u64,
+        keys: &[(u32, u64)],
+        stints: &[Range<u64>],
+        amends: &[Amend],
+        lags: Lags,
+    ) -> Self {
+        let (named, mut word) = (lags.at_edges_ms.iter().position(Option::is_some), None);
         let records = records(&feed, trades, amends);
         let signers = keys.iter().map(|(serial, first)| signer(&feed, *serial, Epoch(*first), Epoch::MAX));
         let (dir, signers) = (tempfile::tempdir().unwrap(), Vec::from_iter(signers));
@@ -123,6 +149,12 @@ impl World {
             let signer = signers.iter().rfind(|signer| signer.delegation().covers(epoch)).unwrap();
             let begun = stints.iter().filter(|stint| stint.start == epoch.0);
             let body = begun.fold(batch.index(&feed, epoch), |body, it| body.beginning_stint(Epoch(it.end)));
+            let body = if named.is_some_and(|edge| edge as u64 <= epoch.0 + 2) {
+                let lag_ms = lags.at_edges_ms[epoch.0 as usize + 1];
+                body.with_word(word.insert(Word::after(word.as_ref(), epoch, lag_ms, lags.allowed_ms)), &[])
+            } else {
+                body
+            };
             let due =
                 records.iter().filter(|(edge, _)| *edge == epoch.0 + 1).map(|(_, record)| record.clone());
             let draft =
@@ -133,7 +165,7 @@ impl World {
         forest.flush().unwrap();
         let keyring = &mut Keyring::new(feed, 0);
         let heads = views.iter().map(|view| view.latest().unwrap().check(keyring).unwrap()).collect();
-        let oracle = Oracle::new(&feed);
+        let oracle = Oracle::new(&feed).with_lags(lags);
         oracle.record_trades(trades);
         records.iter().for_each(|(edge, record)| oracle.record_amendment(*edge, &record.was, record.now));
         Self { feed, oracle, views, heads, _dir: dir }

@@ -15,7 +15,7 @@ use tickproof_core::proof::stats::{Scale, Sums};
 use tickproof_core::proof::table::{SPARE_ROWS, chain_name, table_digest};
 use tickproof_core::proof::tile::{Bar, read_bars};
 use tickproof_core::proof::totals::Totals;
-use tickproof_core::{Digest, Epoch, Format, Hasher, Tag, format1};
+use tickproof_core::{Digest, Epoch, Format, Hasher, Tag, Word, format1};
 
 pub(crate) use self::memo::{Memo, Piece};
 pub(crate) use self::table::Table;
@@ -56,6 +56,8 @@ pub(crate) struct Tables {
     pub era: u64,
     /// The last page, up to this one, whose file holds the table at its start.
     pub base: u64,
+    /// Those of its epochs that have one, which are its last.
+    pub words: Vec<Word>,
 }
 
 /// The tables and tiles as of one epoch.
@@ -89,7 +91,7 @@ impl Market {
         end: u64,
         format: Format,
         names: &Names,
-        mut traded: Vec<Traded>,
+        (mut traded, word): (Vec<Traded>, Option<Word>),
         threads: Threads,
     ) {
         traded.sort_by_cached_key(|traded| traded.lane);
@@ -122,6 +124,8 @@ impl Market {
             None => format1::table_digest(end, &self.names, &self.newest.rows),
             Some(tiles) => self.append_items(end, tiles),
         };
+        let leaf = word.map_or(leaf, |word| pair(&leaf, &word.digest()));
+        self.open.words.extend(word);
         self.open_tree.update([(self.open.leaves.len(), leaf)]);
         self.open.leaves.push(leaf);
     }

@@ -1,8 +1,8 @@
 //! The append-only tree over every epoch's table and tiles, which lets a new head prove an old one.
 
-use tickproof_core::Digest;
 use tickproof_core::merkle::pair;
 use tickproof_core::proof::node::PAGE_EPOCHS;
+use tickproof_core::{Digest, Epoch, Word};
 
 use super::tiles::{tiles_before, tiles_ending};
 use super::{Market, Tables};
@@ -13,6 +13,8 @@ pub(crate) enum Item {
     Table,
     /// The tile of this height.
     Tile(u32),
+    /// The word of the sources.
+    Word,
 }
 
 impl Tables {
@@ -22,9 +24,14 @@ impl Tables {
         let first = offset + tiles_before(offset);
         self.items.get(first..first + 1 + tiles_ending(end)).unwrap_or(&self.leaves[offset..=offset])
     }
+
+    /// That of one of this page's epochs.
+    pub fn word(&self, epoch: Epoch) -> Option<&Word> {
+        self.words.get(epoch.0.checked_sub(self.words.first()?.epoch.0)? as usize)
+    }
 }
 
-/// An epoch's leaf: its table, paired with each of its tiles in turn.
+/// An epoch's leaf: its table, paired with each of its tiles in turn. If the epoch has a word, that is paired with this.
 pub(crate) fn leaf(items: &[Digest]) -> Digest {
     items.iter().copied().reduce(|node, tile| pair(&node, &tile)).expect("an epoch has a table")
 }

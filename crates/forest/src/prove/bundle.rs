@@ -182,13 +182,15 @@ impl Prover {
         })
     }
 
-    /// Has the update that `prove` makes start with the stamps of the earlier stints that its subscriber asks for.
+    /// Has the update that `prove` makes start with the stamps of the earlier stints that its subscriber asks for,
+    /// and then with its words of the sources.
     pub(super) fn after_stints(
         &mut self,
         view: &View,
         stream: &mut Stream,
         prove: impl FnOnce(&mut Self, &mut Stream) -> Result<bool, Unproven>,
     ) -> Result<bool, Unproven> {
+        let prove = |it: &mut Self, stream: &mut Stream| it.after_words(view, stream, prove);
         let Some(since) = stream.stints_since else { return prove(self, stream) };
         let start = self.proofs.len();
         let pairs = view.state.stints.windows(2).rev().take_while(|pair| pair[1].resumed() > since);
@@ -212,7 +214,10 @@ impl Prover {
         let at = view.moments.at(group[0].edge).expect("it was proven at that moment");
         let (mut rest, is_few) = (SmallVec::<[&Proven; FEW_STREAMS]>::new(), group.len() <= MAX_SIGNATURES);
         for update in group {
-            let may = is_few && !update.is_alone && self.places_of(update).len() <= MAX_NAMED_LANES;
+            let may = is_few
+                && !update.is_alone
+                && !update.has_words
+                && self.places_of(update).len() <= MAX_NAMED_LANES;
             match may.then(|| signed_node(at, self.places_of(update).iter().copied())).flatten() {
                 Some((node, signed)) => {
                     Anchor::Node(signed).encode(out);

@@ -1,8 +1,8 @@
 //! Paths through the tree over every epoch's table and tiles.
 
-use tickproof_core::Format;
 use tickproof_core::merkle::{Path, Step};
 use tickproof_core::proof::node::PAGE_EPOCHS;
+use tickproof_core::{Epoch, Format, Word};
 
 use crate::market::{Item, Tables, leaf};
 use crate::{Tree, Unavailable, View};
@@ -29,10 +29,15 @@ impl View {
     pub(super) fn market_path(&self, end: u64, item: Item) -> Result<Path, Unavailable> {
         let (page, offset) = ((end - 1) / PAGE_EPOCHS, ((end - 1) % PAGE_EPOCHS) as usize);
         let (mut path, mut older) = self.with_tables(end, |tables| {
-            let (items, index) =
-                (tables.items(end), if let Item::Tile(height) = item { height as usize + 1 } else { 0 });
+            let items = tables.items(end);
+            let index = match item {
+                Item::Table => 0,
+                Item::Tile(height) => height as usize + 1,
+                Item::Word => items.len(),
+            };
+            let word = tables.word(Epoch(end - 1)).map(Word::digest);
             let mut steps = Vec::from_iter((index > 0).then(|| Step::Left(leaf(&items[..index]))));
-            steps.extend(items[index + 1..].iter().copied().map(Step::Right));
+            steps.extend(items.iter().copied().chain(word).skip(index + 1).map(Step::Right));
             steps.extend(Tree::new(tables.leaves.iter().copied()).path(offset).0);
             (steps, tables.peaks.clone())
         })?;

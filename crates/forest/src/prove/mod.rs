@@ -23,6 +23,7 @@ mod stream;
 mod stretch;
 mod table;
 mod tree;
+mod words;
 
 use std::ops::Range;
 use std::sync::Weak;
@@ -93,6 +94,8 @@ struct Proven {
     edge: u64,
     /// Whether it has too many leaves to share its paths, or none in the directory.
     is_alone: bool,
+    /// Whether it shows words of the sources, which no signed node is above.
+    has_words: bool,
     /// What of its proof goes before the paths, and what after.
     proof: [Range<usize>; 2],
     /// Where its leaves are in the directory. A table has none there, and has its paths already.
@@ -112,6 +115,7 @@ impl Proven {
             epochs,
             edge,
             is_alone: true,
+            has_words: false,
             proof,
             places: None,
         }
@@ -162,7 +166,7 @@ impl Prover {
         if stream.disturbance(view)?.is_some_and(|edge| schedule.last_end(edge - 1) < Some(to)) {
             return Ok(false);
         }
-        match view.moments.current_at(to) {
+        match view.moments.current_at(to).filter(|it| !stream.may_need_words(it.signed.head.standing)) {
             Some(moment) => self.prove_lanes(view, moment, stream, id, to, Aim::Bytes(usize::MAX)),
             None => Ok(false),
         }
@@ -369,6 +373,7 @@ impl Prover {
             epochs,
             edge,
             is_alone,
+            has_words: false,
             proof,
             places,
         });

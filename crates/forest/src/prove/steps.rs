@@ -180,7 +180,10 @@ impl Stream {
         let (&Self { ref plan, schedule, known, .. }, end) = (self, view.state.end);
         let is_next =
             self.holds && self.stints_since.is_none() && end <= self.stop && schedule.next_end(known) == end;
-        let lanes = self.lanes.named(&view.state, plan).filter(|_| is_next && !self.renews())?;
+        let lanes = self
+            .lanes
+            .named(&view.state, plan)
+            .filter(|_| is_next && !self.renews() && !self.may_need_words(view.standing()))?;
         if !plan.lists_trades
             && self.held.is_cut(schedule.start_of(end))
             && Pass::leaving(plan, schedule, known, end).is_some()
@@ -232,6 +235,7 @@ impl Prover {
             epochs: stride.from..end,
             edge: end,
             is_alone: false,
+            has_words: false,
             proof: [start..self.proofs.len(), 0..0],
             places: Some(first_place..self.places.len()),
         });

@@ -86,19 +86,23 @@ impl TablePaths {
             update.slide(&schedule, known).map(|()| end)?
         };
 
-        let (steps, mut paths) =
-            (Vec::from_iter(update.paths.iter().map(|path| &path[..]).zip(0..)), Paths::new(update.out));
-        paths.digest(&view.state.directory.root());
-        put_paths(steps, &mut paths);
-        if let Some(flag) = flag(view.state.directory.logs.edge) {
-            paths.digest(&flag);
-            paths.pair();
-        }
-        paths.pair();
-        paths.stamp(&view.state.stint());
-        paths.finish();
+        put_table_paths(view, update.paths.iter().map(|path| &path[..]), update.out);
         Ok(to)
     }
+}
+
+/// Writes the paths to the view's head from some leaves of the tree of tables, given the steps down to each.
+pub(super) fn put_table_paths<'a>(view: &View, leaves: impl Iterator<Item = &'a [Step]>, out: &mut Vec<u8>) {
+    let mut paths = Paths::new(out);
+    paths.digest(&view.state.directory.root());
+    put_paths(leaves.zip(0..).collect(), &mut paths);
+    if let Some(flag) = flag(view.state.directory.logs.edge) {
+        paths.digest(&flag);
+        paths.pair();
+    }
+    paths.pair();
+    paths.stamp(&view.state.stint());
+    paths.finish();
 }
 
 /// The table at edge `end`, made from the nearest earlier one at hand.

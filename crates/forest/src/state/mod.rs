@@ -14,7 +14,7 @@ use tickproof_core::merkle::pair;
 use tickproof_core::proof::lane::Prices;
 use tickproof_core::proof::node::PAGE_EPOCHS;
 use tickproof_core::proof::summary::Summary;
-use tickproof_core::{Digest, Epoch, Format, MAX_SYMBOLS, Rejection, Stint, Tag};
+use tickproof_core::{Digest, Epoch, Format, MAX_SYMBOLS, Rejection, Stint, Tag, Word};
 
 use self::block::{Block, Lane, RUN_BLOCKS, Step, runs};
 use self::gathered::{Added, Handover, Scratch};
@@ -48,6 +48,9 @@ pub(crate) struct State {
     pub format: Format,
     /// Every stint so far, oldest first.
     pub stints: Arc<Vec<Stint>>,
+    /// See [`View::sources`](crate::View::sources).
+    pub word: Option<Word>,
+    pub source_settings: Arc<[u8]>,
     pub names: Arc<Names>,
     pub directory: Arc<Directory>,
     blocks: Arc<Vec<Arc<Block>>>,
@@ -133,6 +136,8 @@ impl State {
             trade_count: 0,
             format,
             stints: Arc::default(),
+            word: None,
+            source_settings: Arc::default(),
             names: Arc::new(names),
             directory: Arc::default(),
             blocks: Arc::default(),
@@ -203,6 +208,14 @@ impl State {
         self.stint().next(first, resumed).map(|next| Arc::make_mut(&mut self.stints).push(next))
     }
 
+    /// Takes what the body of its newest epoch holds of the sources.
+    pub fn note_sources(&mut self, (word, settings): (Word, &[u8])) {
+        self.word = Some(word);
+        if !settings.is_empty() {
+            self.source_settings = settings.into();
+        }
+    }
+
     /// The first epoch of the open page.
     pub fn page_start(&self) -> u64 {
         self.end - self.end % PAGE_EPOCHS
@@ -229,13 +242,14 @@ impl State {
 
         let (mut market, names, places, end) =
             (std::mem::take(&mut next.market), next.names.clone(), next.directory.places.clone(), next.end);
+        let word = next.word;
         let finish_lanes = || {
             let sealed = ends_page.then(|| next.seal(&mut scratch, &mut changed, threads));
             next.rehash(&changed, threads);
             sealed
         };
         let finish_market = || {
-            market.append(end, format, &names, traded, threads);
+            market.append(end, format, &names, (traded, word), threads);
             let entries = ends_page.then(|| market.take_entries(end / PAGE_EPOCHS - 1, format))?;
             Some(Part::entries(entries.iter().map(|entry| &entry[..])))
         };
@@ -258,13 +272,23 @@ impl State {
         format: Format,
         threads: Threads,
     ) -> Result<(Scratch, Changed, Vec<Traded>), ForestError> {
-        let ((segments, Trailer { resumed, records }), mut scratch, mut changed) =
+        let ((segments, Trailer { resumed, records, sources }), mut scratch, mut changed) =
             (body.rebuild(threads)?, before.take_scratch(), Changed::default());
         if format != self.format {
             self.upgrade(format)?;
         }
         if let Some(resumed) = resumed {
             self.begin_stint(Epoch(self.end), resumed)?;
+        }
+        let began = self.word.map_or(self.end, |before| before.began.0);
+        match sources {
+            None if self.word.is_none() => {}
+            Some(sources @ (word, _))
+                if (word.epoch.0, word.began.0, format) == (self.end, began, Format::Two) =>
+            {
+                self.note_sources(sources);
+            }
+            _ => return Err(Malformed("a word of the sources is missing or out of place").into()),
         }
         self.end += 1;
         let (by_place, lanes) = self.by_place(&segments, &mut scratch, &mut changed, threads)?;

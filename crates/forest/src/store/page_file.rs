@@ -31,6 +31,10 @@ use crate::notices::Notices;
 const TABLE_ENTRIES: usize = PAGE_EPOCHS as usize + 1;
 /// Added to the header's length in format 2.
 const FORMAT_2: u32 = 1 << 31;
+/// Added to it if the header holds words of the sources.
+const HAS_WORDS: u32 = 1 << 30;
+/// The bits of the length itself.
+const LENGTH: u32 = HAS_WORDS - 1;
 /// More than a header and the lengths of its entries take: for the market, and for each lane.
 const FRONT_BYTES: (usize, usize) = (64 << 10, 16);
 /// The most lanes of a page that are found without a search.
@@ -225,7 +229,7 @@ impl PageFile {
     /// `listed` lanes by now.
     pub(super) fn digest(mut contents: impl Read, listed: usize) -> Result<(u64, Digest), Malformed> {
         let mut front = vetting::read(&mut contents, 4)?;
-        let length = (u32::from_le_bytes(Reader::new(&front).array()?) & !FORMAT_2) as usize;
+        let length = (u32::from_le_bytes(Reader::new(&front).array()?) & LENGTH) as usize;
         if length > FRONT_BYTES.0 + FRONT_BYTES.1 * listed {
             return Err(Malformed("a page file is too large"));
         }
@@ -252,7 +256,7 @@ impl PageFile {
 
     pub(super) fn open(blocks: &Blocks) -> io::Result<Self> {
         let length = u32::from_le_bytes(Reader::new(&blocks.read(0..4)?).array().map_err(damaged)?);
-        let base = 4 + (length & !FORMAT_2) as usize;
+        let base = 4 + (length & LENGTH) as usize;
         Ok(Self::new(Front::from_bytes(&blocks.read(0..base)?).map_err(damaged)?, base))
     }
 
@@ -451,7 +455,7 @@ impl Encoded for Front {
         [bodies, &tables.leaves, &tables.peaks, &tables.finished]
             .into_iter()
             .for_each(|digests| digests.encode(out));
-        let mark = if self.header.format() == Format::Two { FORMAT_2 } else { 0 };
+        let mut mark = if self.header.format() == Format::Two { FORMAT_2 } else { 0 };
         if mark != 0 {
             tables.items.encode(out);
             [tables.era, tables.base, lanes.len() as u64]
@@ -462,6 +466,10 @@ impl Encoded for Front {
                 lanes.iter().for_each(|lane| out.put_varint((*lane).into()));
             }
         }
+        if !tables.words.is_empty() {
+            tables.words.encode(out);
+            mark |= HAS_WORDS;
+        }
         ends.iter().fold(0, |start, end| (out.put_varint((end - start).into()), *end).1);
         let length = (out.len() - start - 4) as u32 | mark;
         out[start..start + 4].copy_from_slice(&length.to_le_bytes());
@@ -469,7 +477,7 @@ impl Encoded for Front {
 
     fn decode(reader: &mut Reader<'_>) -> Result<Self, Malformed> {
         let length = u32::from_le_bytes(reader.array()?);
-        let reader = &mut Reader::new(reader.take((length & !FORMAT_2) as usize)?);
+        let reader = &mut Reader::new(reader.take((length & LENGTH) as usize)?);
         let (page, previous, bodies) = (reader.varint()?, Digest::decode(reader)?, Vec::decode(reader)?);
         let (leaves, peaks, finished) = (Vec::decode(reader)?, Vec::decode(reader)?, Vec::decode(reader)?);
         let (mut tables, mut lanes, mut ends) =
@@ -481,6 +489,9 @@ impl Encoded for Front {
                 lanes
                     .push((0..reader.length()?).map(|_| reader.varint32()).collect::<Result<Vec<u32>, _>>()?);
             }
+        }
+        if length & HAS_WORDS != 0 {
+            tables.words = Vec::decode(reader)?;
         }
         while !reader.is_empty() {
             let end = reader.varint32()?.checked_add(ends.last().copied().unwrap_or(0));

@@ -383,6 +383,8 @@ impl Guest {
             Event::Started { .. }
             | Event::Unchanged { .. }
             | Event::CaughtUp { .. }
+            | Event::SourcesBehind { .. }
+            | Event::SourcesCaughtUp { .. }
             | Event::NeverTraded { .. } => return,
             Event::Stale { query } if self.visit.tracks[query.0 as usize].seen.is_empty() => {
                 "turned stale while it waited for a first result".into()

@@ -221,6 +221,7 @@ impl Replay {
                 self.branches.note_stamps(update.proof);
                 self.read_step(update.id, frame)?
             }
+            Evidence::Standing(_) => return Err(Malformed("a bare head in a recording").into()),
             Evidence::Time { .. } => return Err(Malformed("a proof of time in a recording").into()),
         }
         Ok(())

@@ -111,6 +111,8 @@ impl Show {
             Event::Started { .. }
             | Event::Unchanged { .. }
             | Event::CaughtUp { .. }
+            | Event::SourcesBehind { .. }
+            | Event::SourcesCaughtUp { .. }
             | Event::NeverTraded { .. }
             | Event::Rewritten { .. } => {}
             Event::Switched { from, to, .. } => {
