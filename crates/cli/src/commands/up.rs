@@ -1,6 +1,7 @@
 //! `tickproof up`.
 
 use std::collections::HashSet;
+use std::num::NonZeroUsize;
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -29,11 +30,14 @@ pub struct Args {
     /// How many relays [default: 4]
     #[arg(long, value_name = "N")]
     relays: Option<usize>,
+    /// How many witnesses, most of which store each trade before it is acknowledged [default: 1]
+    #[arg(long, value_name = "N")]
+    witnesses: Option<NonZeroUsize>,
     /// Make relay I, counted from 0, lie: drop, forge, alter, replay, swap, skip, lag, stall, garbage or any.
     /// The page on testing has more modes
     #[arg(long, value_name = "I=MODE", value_parser = parse_lie)]
     lie: Vec<(usize, Mode)>,
-    /// Use consecutive ports from P, one for each relay and then two for each exchange node [default: free ports]
+    /// Use consecutive ports from P, one for each relay, two for each exchange node, and one for each witness [default: free ports]
     #[arg(long, value_name = "P", value_parser = clap::value_parser!(u16).range(1..))]
     base_port: Option<u16>,
     /// The length of an epoch [default: 100]
@@ -58,12 +62,15 @@ impl Args {
         let mut spec = Spec::new(std::env::current_exe()?, &self.dir);
         spec.exchange = self.exchange.unwrap_or(spec.exchange);
         spec.relays = self.relays.unwrap_or(spec.relays);
+        let witnesses = self.witnesses.map(NonZeroUsize::get);
+        spec.witnesses = witnesses.unwrap_or(spec.witnesses);
         spec.epoch_ms = self.epoch_ms.unwrap_or(spec.epoch_ms);
         (spec.base_port, spec.retention_s) = (self.base_port, self.retention_s);
         if let Some(Layout { base_port, topology, .. }) = Layout::load(&self.dir)? {
             spec.relays = topology.relays.len();
             self.check_unchanged("--exchange", self.exchange, Some(topology.exchange.len()))?;
             self.check_unchanged("--relays", self.relays, Some(spec.relays))?;
+            self.check_unchanged("--witnesses", witnesses, Some(topology.witnesses().len().max(1)))?;
             self.check_unchanged("--base-port", self.base_port, base_port)?;
             self.check_unchanged("--epoch-ms", self.epoch_ms, Some(topology.epoch_ms))?;
             self.check_unchanged("--retention-s", self.retention_s, topology.retention_s)?;

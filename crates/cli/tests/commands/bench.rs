@@ -56,6 +56,29 @@ fn a_workload_with_a_fault_is_run_checked_and_reported() {
 
 #[test]
 #[ignore = "long"]
+fn acknowledgements_wait_for_witnesses_that_are_far_away_or_slow() {
+    if !std::process::Command::new("sh")
+        .args(["-c", "unshare --map-root-user --net ip link && strace true"])
+        .output()
+        .unwrap()
+        .status
+        .success()
+    {
+        return crate::support::skip("it needs unshare, ip, strace and the right to make namespaces");
+    }
+    let dir = tempfile::tempdir().unwrap();
+    std::fs::write(dir.path().join("small.toml"), WORKLOAD.split_once("[[fault]]").unwrap().0).unwrap();
+    // An epoch takes 100 ms, so nothing else makes the median that long.
+    for flags in ["--witnesses=3 --witness-round-trip=200ms", "--slow-witness=200ms"] {
+        let args = format!("bench small.toml --subscribers 10 --json {flags}");
+        let report =
+            checked_report(&tickproof(dir.path(), &Vec::from_iter(args.split(' '))).succeeds().stdout());
+        assert!(report["ack_ms"]["p50"].as_f64() > Some(200.0), "{flags}: {}", report["ack_ms"]);
+    }
+}
+
+#[test]
+#[ignore = "long"]
 fn results_are_checked_against_the_trades_that_a_workload_busts() {
     let (dir, bust) = (tempfile::tempdir().unwrap(), "[[bust]]\nat = '0s'\ncount = 50\nover = '2s'");
     let workload =

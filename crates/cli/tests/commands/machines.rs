@@ -22,11 +22,12 @@ fault = [
 ]
 "#;
 
-/// Machines 1 to 3 are members, 4 is the operator's relay, 5 to 10 are relays, 11 publishes, and 12 and 13 subscribe.
+/// Machines 1 to 3 are members, 4 is the operator's relay, 5 to 10 are relays, 11 publishes, 12 and 13 subscribe,
+/// and 14 to 16 are witnesses.
 const SCRIPT: &str = r#"
 mount -t tmpfs tmpfs /run
 ip link add switch up type bridge
-for n in $(seq 13); do
+for n in $(seq 16); do
     ip netns add m$n
     ip link add port$n up master switch type veth peer name eth netns m$n
     ip -n m$n address add 10.9.0.$n/24 dev eth
@@ -34,7 +35,8 @@ for n in $(seq 13); do
     ip -n m$n link set lo up
 done
 {
-    echo "archive = 'none'"
+    echo "archive = '10.9.0.14:7100'"
+    echo "witnesses = ['10.9.0.15:7100', '10.9.0.16:7100']"
     echo "upstreams = ['10.9.0.4:7100']"
     echo "relays = [$(seq -f "'10.9.0.%g:7100'" -s , 5 10)]"
     for n in 1 2 3; do printf '[[exchange]]\naddress = "10.9.0.%s:7000"\nfeed = "10.9.0.%s:7001"\n' $n $n; done
@@ -50,6 +52,9 @@ on() {
 }
 for i in 0 1 2; do on $((1 + i)) node --member $i; done
 on 4 node --upstream 0
+on 14 node --archive
+on 15 node --witness 0
+on 16 node --witness 1 --slow-disk 50ms
 for i in 0 1 2 3 4 5; do on $((5 + i)) node --relay $i -- $tls; done
 on 11 load --to net/publisher.toml --listen 0.0.0.0:7200 --linger 19s $(seq -f --exchange=10.9.0.%g:7001 3)
 for i in 0 1; do
@@ -69,9 +74,10 @@ fn machines_inject_their_own_faults_and_one_report_judges_the_goals() {
         let mut command = Command::new("unshare");
         command.args(flags).args([script, env!("CARGO_BIN_EXE_tickproof")]).current_dir(&dir).output()
     };
-    if !isolated("ip link add switch type bridge; nft list tables").is_ok_and(|trial| trial.status.success())
+    if !isolated("ip link add switch type bridge; nft list tables; strace true")
+        .is_ok_and(|trial| trial.status.success())
     {
-        return crate::support::skip("it needs unshare, ip, nft and the right to make namespaces");
+        return crate::support::skip("it needs unshare, ip, nft, strace and the right to make namespaces");
     }
     std::fs::write(dir.path().join("small.toml"), WORKLOAD).unwrap();
     let output = isolated(SCRIPT).unwrap();
@@ -91,6 +97,6 @@ fn machines_inject_their_own_faults_and_one_report_judges_the_goals() {
     assert!(text.contains("GOAL MISSED   cut subscribers at 12 s") && text.contains("6 relay: "));
 
     let machines = report["machines"].as_array().unwrap();
-    assert!(machines.len() == 13 && machines.iter().all(|machine| machine["packets"].as_f64() > Some(0.0)));
-    assert_eq!(report["cores_provisioned"].as_f64(), machines[0]["cores"].as_f64().map(|cores| 13.0 * cores));
+    assert!(machines.len() == 16 && machines.iter().all(|machine| machine["packets"].as_f64() > Some(0.0)));
+    assert_eq!(report["cores_provisioned"].as_f64(), machines[0]["cores"].as_f64().map(|cores| 16.0 * cores));
 }

@@ -28,7 +28,7 @@ fn a_folder_reopens_with_its_trades_and_addresses() {
         serde_json::from_slice(&fs::read(dir.path().join("nodes.json")).unwrap()).unwrap();
     let roles: Vec<_> =
         listed.as_array().unwrap().iter().map(|node| node["role"].as_str().unwrap()).collect();
-    assert_eq!(roles, ["exchange", "exchange", "exchange", "relay", "relay"]);
+    assert_eq!(roles, ["exchange", "exchange", "exchange", "relay", "relay", "witness"]);
     let ledger = Ledger::new(dir.path(), 1000);
     ledger.publish(&["trades.csv"]).succeeds();
     assert!(tickproof(dir.path(), &["up", "--dir", "."]).ends_with(1).stderr().contains("already running"));

@@ -131,6 +131,11 @@ impl Credentials {
         credentials.are_for(feed).then_some(credentials).ok_or_else(|| CredentialsError::Foreign(path.into()))
     }
 
+    /// The relay's, as it was given when they were issued.
+    pub fn address(&self) -> &str {
+        &self.certificate.address
+    }
+
     pub(crate) fn are_for(&self, feed: &Feed) -> bool {
         self.certificate.verify(feed).is_ok() && self.certificate.key == PublicKey::of(&self.secret)
     }

@@ -1,5 +1,6 @@
 //! The nodes under measurement, and what can be done to them.
 
+use std::net::Ipv4Addr;
 use std::path::Path;
 use std::process::{Command, Stdio};
 use std::thread::sleep;
@@ -52,6 +53,7 @@ impl Exchange {
             exchange: args.nodes,
             relays: args.relays,
             retention_s: (!keeps_all).then_some(20),
+            witness_host: lines.as_ref().map_or(Ipv4Addr::LOCALHOST, |_| lines::address(args.nodes)),
             exchange_launchers: (0..args.nodes).map(launcher).collect(),
             ..Spec::new(args.program.canonicalize().context("--program")?, dir.path())
         };

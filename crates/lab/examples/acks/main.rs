@@ -14,7 +14,7 @@ use anyhow::{Context, Result, ensure};
 use clap::Parser;
 use tickproof_exchange::{Host, RealHost};
 use tickproof_lab::bench::meter::{self, Metered};
-use tickproof_lab::cluster::{Cluster, Role};
+use tickproof_lab::cluster::Cluster;
 use tickproof_lab::load::offer;
 use tickproof_lab::market::{Market, MarketSpec};
 use tickproof_publisher::{PublishError, Publisher, PublisherFile, Start};
@@ -51,11 +51,7 @@ async fn publish(
 
 fn measure_costs(cluster: &Cluster, args: &Args) {
     let (nodes, now_ns) = (cluster.nodes(), RealHost.wall_ns());
-    let metered = Vec::from_iter(nodes.iter().map(|node| Metered {
-        role: if node.role == Role::Relay { meter::Role::Relay } else { meter::Role::Exchange },
-        pid: node.pid,
-        data_dir: Some(node.data_dir.clone()),
-    }));
+    let metered = Vec::from_iter(nodes.iter().cloned().map(Metered::from));
     let span = now_ns + args.after * SECOND_NS..now_ns + args.seconds * SECOND_NS;
     report::costs(&nodes, &meter::measure(span, || metered.clone(), |_| {}));
 }

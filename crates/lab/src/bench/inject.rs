@@ -67,7 +67,7 @@ impl Injector<'_> {
         nodes.iter().try_for_each(|node| self.act(*node, fault, strikes))?;
         let mut scopes = Vec::from_iter(nodes.iter().map(|node| match node {
             Node::Relay(relay) => Scope::Relay(*relay),
-            Node::Exchange(_) => Scope::Exchange,
+            Node::Exchange(_) | Node::Witness(_) => Scope::Exchange,
         }));
         scopes.dedup();
         if fault.target == Target::Subscribers {
@@ -109,7 +109,11 @@ impl Injector<'_> {
     fn choose(&self, place: usize, active: &Active) -> Result<Vec<Node>> {
         let (workload, fault) = (&self.run.workload, &self.run.workload.fault[place]);
         let is_running = |member: &usize| self.is_running(Node::Exchange(*member), active);
-        let leader = || self.cluster.leader().map(|(Node::Exchange(number) | Node::Relay(number))| number);
+        let leader = || {
+            self.cluster
+                .leader()
+                .map(|(Node::Exchange(number) | Node::Relay(number) | Node::Witness(number))| number)
+        };
         let members: Vec<_> = match fault.target {
             Target::Relay | Target::Subscribers => {
                 return Ok(fault.relays.iter().copied().map(Node::Relay).collect());

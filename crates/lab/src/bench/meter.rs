@@ -24,6 +24,8 @@ pub enum Role {
     Relay,
     /// An exchange node.
     Exchange,
+    /// A witness.
+    Witness,
     /// Simulated subscribers.
     Swarm,
 }
@@ -41,7 +43,11 @@ pub struct Metered {
 
 impl From<NodeInfo> for Metered {
     fn from(node: NodeInfo) -> Self {
-        let role = if node.role == cluster::Role::Relay { Role::Relay } else { Role::Exchange };
+        let role = match node.role {
+            cluster::Role::Exchange => Role::Exchange,
+            cluster::Role::Relay => Role::Relay,
+            cluster::Role::Witness => Role::Witness,
+        };
         Self { role, pid: node.pid, data_dir: Some(node.data_dir) }
     }
 }

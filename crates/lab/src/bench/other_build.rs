@@ -25,8 +25,8 @@ pub fn start(spec: &Spec) -> Result<Cluster> {
 }
 
 fn init(program: &Path, dir: &Path, topology: Topology) -> Result<Vec<NodeFiles>> {
-    // Only the keys that every build knows.
-    let Topology { epoch_ms, retention_s, relays, exchange, .. } = topology;
+    // Only the keys that every build knows, unless there are witnesses.
+    let Topology { epoch_ms, retention_s, relays, exchange, archive, witnesses, .. } = topology;
     let nodes = Vec::from_iter(exchange.iter().map(|node| {
         let (address, feed) = (node.address.clone(), node.feed.clone());
         toml::toml! { address = address feed = feed }
@@ -34,6 +34,8 @@ fn init(program: &Path, dir: &Path, topology: Topology) -> Result<Vec<NodeFiles>
     let (epoch_ms, path) = (epoch_ms as i64, dir.join("topology.toml"));
     let mut table = toml::toml! { epoch_ms = epoch_ms relays = relays exchange = nodes };
     table.extend(retention_s.map(|seconds| ("retention_s".into(), (seconds as i64).into())));
+    table.extend(archive.map(|address| ("archive".into(), address.into())));
+    table.extend(witnesses.filter(|all| !all.is_empty()).map(|all| ("witnesses".into(), all.into())));
     fs::write(&path, table.to_string())?;
     let output = Command::new(program).arg("init").arg("--topology").arg(path).arg("--dir").arg(dir).output();
     let output = output.with_context(|| format!("cannot run {}", program.display()))?;

@@ -98,6 +98,7 @@ impl Display for Report {
             )?;
         }
         line("exchange", format!("{} cores, {} MiB", self.exchange_cpu_cores, self.exchange_rss_mb))?;
+        line("witnesses", format!("{} cores, {} MiB", self.witness_cpu_cores, self.witness_rss_mb))?;
         line("swarm", format!("{} cores, {} MiB; {}", self.swarm_cpu_cores, self.swarm_rss_mb, self.shared))?;
         line("all cores", format!("{} used of {} provisioned", self.cores_used, self.cores_provisioned))?;
         for role in BTreeSet::from_iter(self.machines.iter().map(MachineReport::role)) {

@@ -13,6 +13,9 @@ use super::{Spec, region_of, replace_file};
 
 const FILE: &str = "cluster.toml";
 
+/// The name of the witness that is the archive.
+pub(super) const ARCHIVE: &str = "archive";
+
 /// The settings that were fixed when a cluster was created.
 #[derive(Serialize, Deserialize)]
 pub struct Layout {
@@ -55,22 +58,25 @@ impl Layout {
         );
         let relays: Vec<String> =
             (0..spec.relays).map(|_| ports.take_on(spec.relay_host)).collect::<Result<_>>()?;
-        let witness = spec.has_witness.then(|| ports.take()).transpose()?;
-        let exchange = (0..spec.exchange).map(|_| Ok(NodeAddresses::new(ports.take()?, ports.take()?)));
+        let member = |_| Ok(NodeAddresses::new(ports.take()?, ports.take_on(spec.feed_host)?));
+        let exchange = (0..spec.exchange).map(member).collect::<Result<_>>()?;
+        let archive = spec.has_archive.then(|| ports.take_on(spec.witness_host)).transpose()?;
+        let others = archive.iter().len()..spec.witnesses;
+        let witnesses = others.map(|_| ports.take_on(spec.witness_host)).collect::<Result<_>>()?;
         let site = |(place, relay): (usize, &String)| {
             let region = format!("region-{}", region_of(place, spec.relays, spec.regions)).parse().ok();
             (spec.regions > 1).then(|| (relay.clone(), Site { region, ..Site::default() }))
         };
         let topology = Topology {
-            witnesses: witness.map(|address| vec![address]),
+            witnesses: Some(witnesses),
             epoch_ms: spec.epoch_ms,
             genesis_ns: None,
             retention_s: spec.retention_s,
             sites: relays.iter().enumerate().filter_map(site).collect(),
             relays,
             upstreams: Vec::new(),
-            archive: None,
-            exchange: exchange.collect::<Result<_>>()?,
+            archive,
+            exchange,
         };
         let relative = |path: &Path| path.strip_prefix(dir).unwrap_or(path).into();
         let exchange = init(dir, topology.clone())?.into_iter().map(|node| ExchangeFiles {
@@ -79,14 +85,25 @@ impl Layout {
             name: node.name,
         });
         let layout = Self { base_port: spec.base_port, topology, exchange: exchange.collect() };
-        replace_file(&dir.join(FILE), &toml::to_string(&layout)?)?;
-        Ok(layout)
+        layout.save(dir).map(|()| layout)
+    }
+
+    pub(super) fn save(&self, dir: &Path) -> Result<()> {
+        replace_file(&dir.join(FILE), &toml::to_string(self)?)
+    }
+
+    /// Each witness's name and address, with any archive first.
+    pub(super) fn witnesses(&self) -> Vec<(String, &String)> {
+        let archive = self.topology.archive.iter().map(|address| (ARCHIVE.into(), address));
+        let others = self.topology.witnesses().iter().enumerate();
+        archive.chain(others.map(|(number, address)| (format!("witness-{number}"), address))).collect()
     }
 
     pub(super) fn reserve(&self, ports: &mut Ports) {
         if self.base_port.is_none() {
             let exchange = self.topology.exchange.iter().flat_map(|node| [&node.address, &node.feed]);
-            exchange.chain(&self.topology.relays).for_each(|address| ports.keep(address));
+            let witnesses = self.witnesses().into_iter().map(|(_, address)| address);
+            exchange.chain(&self.topology.relays).chain(witnesses).for_each(|address| ports.keep(address));
         }
     }
 }

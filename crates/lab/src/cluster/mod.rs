@@ -3,6 +3,7 @@
 //! Every call blocks. Nodes end with the [`Cluster`], or with this process if that ends first.
 
 mod copied;
+mod earlier;
 mod layout;
 pub mod lifeline;
 mod ports;
@@ -27,7 +28,7 @@ pub use self::layout::Layout;
 pub use self::ports::Ports;
 use self::process::Process;
 pub use self::process::{NodeInfo, Role};
-pub use self::spec::{Spec, region_of};
+pub use self::spec::{Spec, region_of, slow_disk};
 use crate::liar::{self, Mode};
 use crate::replace::replace_file;
 
@@ -44,6 +45,8 @@ pub enum Node {
     Exchange(usize),
     /// A relay.
     Relay(usize),
+    /// A witness. Any archive is the first.
+    Witness(usize),
 }
 
 /// A running cluster. Methods panic if given a node that it does not have.
@@ -51,9 +54,8 @@ pub struct Cluster {
     dir: PathBuf,
     feed_file: FeedFile,
     operator: Operator,
-    exchange_count: usize,
     liars: BTreeSet<usize>,
-    /// The exchange's nodes, then the relays.
+    /// The exchange's nodes, then the relays, then the witnesses.
     processes: Mutex<Vec<Process>>,
     _ports: Ports,
     _lock: File,
@@ -86,7 +88,7 @@ impl Cluster {
         lock.try_lock().map_err(|_| anyhow!("the cluster in {} is already running", dir.display()))?;
 
         let mut ports = Ports::new(spec.base_port);
-        let layout = match Layout::load(&dir)? {
+        let mut layout = match Layout::load(&dir)? {
             Some(layout) => {
                 layout.reserve(&mut ports);
                 layout
@@ -94,17 +96,10 @@ impl Cluster {
             None => Layout::create(&dir, spec, &mut ports, init)?,
         };
         let operator = Operator::load(dir.join("operator.toml"))?;
-        // A folder from the first release has none.
-        for (number, address) in layout.topology.relays.iter().enumerate() {
-            let path = spec::credentials_path(&dir, number);
-            if !path.exists() {
-                operator.issue_credentials(address, tickproof_feed::Holder::Company, &path)?;
-            }
-        }
+        earlier::complete(&dir, &mut layout, &mut ports, &operator)?;
         let cluster = Self {
             feed_file: fs::read_to_string(dir.join("feed.toml"))?.parse()?,
             operator,
-            exchange_count: layout.exchange.len(),
             liars: spec.liars.keys().copied().collect(),
             processes: Mutex::new(spec.processes(&dir, &layout)?),
             dir,
@@ -131,7 +126,7 @@ impl Cluster {
         self.dir.join("publisher.toml")
     }
 
-    /// What `nodes.json` lists: the exchange's nodes, then the relays in order.
+    /// What `nodes.json` lists: the exchange's nodes, then the relays, then the witnesses.
     pub fn nodes(&self) -> Vec<NodeInfo> {
         self.processes.lock().iter().map(|process| process.info.clone()).collect()
     }
@@ -227,7 +222,7 @@ impl Cluster {
                     self.wait_for(&problem, || probe::relay(&relay.address, &self.feed_file.feed))
                 })
             };
-            let waits: Vec<_> = wanted(Role::Relay).into_iter().map(wait).collect();
+            let waits: Vec<_> = [Role::Relay, Role::Witness].into_iter().flat_map(wanted).map(wait).collect();
             waits.into_iter().try_for_each(|wait| wait.join().map_err(|_| anyhow!("a probe panicked"))?)
         })
     }
@@ -250,12 +245,14 @@ impl Cluster {
     }
 
     fn with<T>(&self, node: Node, act: impl FnOnce(&mut Process) -> T) -> T {
+        let (role, number) = match node {
+            Node::Exchange(number) => (Role::Exchange, number),
+            Node::Relay(number) => (Role::Relay, number),
+            Node::Witness(number) => (Role::Witness, number),
+        };
         let mut processes = self.processes.lock();
-        let (exchange, relays) = processes.split_at_mut(self.exchange_count);
-        act(match node {
-            Node::Exchange(number) => &mut exchange[number],
-            Node::Relay(number) => &mut relays[number],
-        })
+        let process = processes.iter_mut().filter(|process| process.info.role == role).nth(number);
+        act(process.unwrap_or_else(|| panic!("the cluster has no {node:?}")))
     }
 
     fn write_nodes(&self) -> Result<()> {

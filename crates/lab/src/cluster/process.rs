@@ -21,7 +21,7 @@ pub enum Role {
     Exchange,
     /// Serves subscribers.
     Relay,
-    /// An unlisted relay of the exchange's own.
+    /// Stores each epoch before its trades are acknowledged.
     Witness,
 }
 

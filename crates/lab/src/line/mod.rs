@@ -6,25 +6,25 @@
 
 mod carrier;
 mod cores;
+mod distance;
+mod namespace;
 mod shaper;
 
-use std::fs::{self, File};
 use std::net::Ipv4Addr;
-use std::os::fd::AsFd;
 use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
-use std::process::{Child, Command, Stdio};
+use std::process::Command;
 use std::sync::Arc;
-use std::{env, thread};
+use std::{env, fs};
 
 use anyhow::{Context, Result, ensure};
-use rustix::thread::{LinkNameSpaceType, move_into_link_name_space};
 
 use self::carrier::Carrier;
 use self::cores::Polling;
 pub use self::cores::{Cores, can_poll};
+pub use self::distance::Distance;
+use self::namespace::Namespace;
 pub use self::shaper::Conditions;
-use crate::threads::joined;
 
 /// Where servers listen.
 pub const SERVERS: Ipv4Addr = Ipv4Addr::new(10, 200, 0, 1);
@@ -63,8 +63,7 @@ pub struct Design {
 
 /// The two sides. They last as long as this, or as any process on them.
 pub struct Line {
-    /// Holds the far side, and ends with its standard input.
-    holder: Child,
+    far: Namespace,
     carrier: Option<Arc<Carrier>>,
     cores: Option<Cores>,
 }
@@ -83,7 +82,7 @@ pub fn isolate() -> Result<()> {
 /// Does `work` on a thread of the far side, if there is a line. The processes that it starts stay there.
 pub fn on_far_side<T: Send>(line: Option<&Line>, work: impl FnOnce() -> Result<T> + Send) -> Result<T> {
     match line {
-        Some(line) => line.on_far_side(work),
+        Some(line) => line.far.enter(work),
         None => work(),
     }
 }
@@ -92,13 +91,8 @@ impl Line {
     /// Call [`isolate`] first. If there are cores, this thread and all that it starts keep off the servers'.
     pub fn open(Design { conditions, cores, coalesces, last_address }: Design) -> Result<Self> {
         ensure!(!coalesces || cores::can_poll(), "coalescing interrupts needs root and ethtool");
-        ensure!(env::var_os(ISOLATED).is_some(), "a line needs a network namespace of its own");
-        let mut holder = Command::new("unshare");
-        holder.args(["--net", "sh", "-c", "echo; exec cat"]).stdin(Stdio::piped()).stdout(Stdio::piped());
-        let mut line = Self { holder: holder.spawn().context("cannot run unshare")?, carrier: None, cores };
-        let ready = std::io::Read::read_exact(line.holder.stdout.as_mut().expect("it is piped"), &mut [0]);
-        ready.context("cannot make a network namespace")?;
-        let pid = line.holder.id();
+        let mut line = Self { far: Namespace::open()?, carrier: None, cores };
+        let pid = line.far.pid();
         line.cores.iter().try_for_each(|cores| cores::keep_to(&cores.others))?;
         if let Some(conditions) = conditions {
             line.carrier = Some(Carrier::start(NEAR_DEVICE, FAR_DEVICE, conditions)?);
@@ -113,17 +107,6 @@ impl Line {
         }
         let is_carried = line.carrier.is_some();
         let outlet = |device: &str| if is_carried { carrier::outlet(device) } else { device.into() };
-        let join = |device: &str, own: Ipv4Addr, routes: &[String]| {
-            ip("link set lo up")?;
-            ip(&format!("link set {device} up"))?;
-            ip(&format!("link set {} up mtu 1500 txqueuelen 20000", outlet(device)))?;
-            ip(&format!("address add {own}/24 dev {} noprefixroute", outlet(device)))?;
-            // A carrier's packets come by another device than the one that their answers take.
-            for name in ["all", device].into_iter().filter(|_| is_carried) {
-                fs::write(format!("/proc/sys/net/ipv4/conf/{name}/rp_filter"), "0")?;
-            }
-            routes.iter().try_for_each(|route| ip(&format!("route add {route}")))
-        };
         let mut near = vec![format!("{GATEWAY} dev {} congctl cubic", outlet(NEAR_DEVICE))];
         let mut far = vec![format!("{SERVERS} dev {} congctl cubic", outlet(FAR_DEVICE))];
         for first in (0..=last_address).step_by(1 << 16) {
@@ -131,12 +114,12 @@ impl Line {
             near.push(format!("{block}/16 via {GATEWAY} congctl cubic"));
             far.push(format!("local {block}/16 dev lo"));
         }
-        join(NEAR_DEVICE, SERVERS, &near)?;
-        line.on_far_side(|| join(FAR_DEVICE, GATEWAY, &far))?;
+        join(NEAR_DEVICE, &outlet(NEAR_DEVICE), SERVERS, &near)?;
+        line.far.enter(|| join(FAR_DEVICE, &outlet(FAR_DEVICE), GATEWAY, &far))?;
         line.set_cut(false)?;
         if let Some(cores) = &line.cores {
             if coalesces {
-                line.on_far_side(|| cores::send_to_polled(FAR_DEVICE))?;
+                line.far.enter(|| cores::send_to_polled(FAR_DEVICE))?;
                 cores::poll_on(NEAR_DEVICE, &cores.servers, Polling::COALESCED)?;
             } else {
                 cores::receive_on(NEAR_DEVICE, &cores.servers)?;
@@ -144,9 +127,9 @@ impl Line {
             // A carrier's own threads do the far side's receiving.
             if !is_carried && cores::can_poll() {
                 cores::send_to_polled(NEAR_DEVICE)?;
-                line.on_far_side(|| cores::poll_on(FAR_DEVICE, &cores.others, Polling::STEADY))?;
+                line.far.enter(|| cores::poll_on(FAR_DEVICE, &cores.others, Polling::STEADY))?;
             } else if !is_carried {
-                line.on_far_side(|| cores::receive_on(FAR_DEVICE, &cores.others))?;
+                line.far.enter(|| cores::receive_on(FAR_DEVICE, &cores.others))?;
             }
         }
         Ok(line)
@@ -166,16 +149,6 @@ impl Line {
         cores::receive_on(NEAR_DEVICE, left)
     }
 
-    fn on_far_side<T: Send>(&self, work: impl FnOnce() -> Result<T> + Send) -> Result<T> {
-        let namespace = File::open(format!("/proc/{}/ns/net", self.holder.id()))?;
-        thread::scope(|scope| {
-            joined(scope.spawn(|| {
-                move_into_link_name_space(namespace.as_fd(), Some(LinkNameSpaceType::Network))?;
-                work()
-            }))
-        })
-    }
-
     /// Starts or ends a time in which every packet is lost, with no error for its sender.
     pub fn set_cut(&self, cut: bool) -> Result<()> {
         if let Some(carrier) = &self.carrier {
@@ -187,7 +160,7 @@ impl Line {
             ip(&format!("neighbour replace {address} lladdr {mac} dev {device} nud permanent"))
         };
         point(GATEWAY, FAR_MAC, NEAR_DEVICE)?;
-        self.on_far_side(|| point(SERVERS, NEAR_MAC, FAR_DEVICE))
+        self.far.enter(|| point(SERVERS, NEAR_MAC, FAR_DEVICE))
     }
 
     /// From now on these addresses are cut off in the same way, in place of those given before.
@@ -214,7 +187,8 @@ impl Line {
         );
         let script = tempfile::NamedTempFile::new()?;
         fs::write(&script, rules + &String::from_iter(addresses.into_iter().map(element)))?;
-        self.on_far_side(|| run(Command::new("nft").arg("--file").arg(script.path())))
+        self.far
+            .enter(|| run(Command::new("nft").arg("--file").arg(script.path())))
             .context("cutting off a share of the subscribers on a wire needs nftables")
     }
 
@@ -232,14 +206,21 @@ impl Line {
 
     /// The folder with the kernel's counters for the far side.
     pub fn far_counters(&self) -> PathBuf {
-        format!("/proc/{}/net", self.holder.id()).into()
+        format!("/proc/{}/net", self.far.pid()).into()
     }
 }
 
-impl Drop for Line {
-    fn drop(&mut self) {
-        let _ = self.holder.wait();
+/// Sets up this side, which receives at `device` and sends by `outlet`.
+fn join(device: &str, outlet: &str, own: Ipv4Addr, routes: &[String]) -> Result<()> {
+    ip("link set lo up")?;
+    ip(&format!("link set {device} up"))?;
+    ip(&format!("link set {outlet} up mtu 1500 txqueuelen 20000"))?;
+    ip(&format!("address add {own}/24 dev {outlet} noprefixroute"))?;
+    // A carrier's packets come by another device than the one that their answers take.
+    for name in ["all", device].into_iter().filter(|_| device != outlet) {
+        fs::write(format!("/proc/sys/net/ipv4/conf/{name}/rp_filter"), "0")?;
     }
+    routes.iter().try_for_each(|route| ip(&format!("route add {route}")))
 }
 
 fn ip(words: &str) -> Result<()> {

@@ -2,6 +2,7 @@
 
 mod line;
 mod spread;
+mod witnesses;
 
 use std::num::NonZeroU64;
 use std::path::PathBuf;
@@ -64,6 +65,8 @@ pub struct Args {
     json: bool,
     #[command(flatten)]
     line: line::LineArgs,
+    #[command(flatten)]
+    witnesses: witnesses::WitnessArgs,
 }
 
 #[derive(clap::Args)]
@@ -147,13 +150,15 @@ pub fn run(args: Args) -> Result<()> {
     let (mut workload, audience) = (workload.load()?, audience.audience(1));
     args.against.iter().try_for_each(|peer| peer.check_installed()).map_err(bad_input)?;
     let design = args.line.design(&mut workload, audience.subscribers)?;
-    design.iter().try_for_each(|_| isolate())?;
+    if design.is_some() || args.witnesses.witness_round_trip.is_some() {
+        isolate()?;
+    }
     let temporary = tempfile::Builder::new().prefix("tickproof-bench-").tempdir()?;
     let dir = args.dir.unwrap_or_else(|| temporary.path().join("cluster"));
     if fs::read_dir(&dir).is_ok_and(|mut entries| entries.next().is_some()) {
         return Err(BadInput(format!("{} is not empty, and a run needs a new feed", dir.display())).into());
     }
-    let spec = Spec {
+    let mut spec = Spec {
         exchange: args.exchange,
         relays: args.relays.unwrap_or_else(|| relays_for(&workload, audience.subscribers)),
         epoch_ms: args.epoch.as_millis() as u64,
@@ -165,6 +170,7 @@ pub fn run(args: Args) -> Result<()> {
         let progress = |stage: &str| errln!("{stage}");
         let (program, dir) = (spec.program.clone(), spec.dir.clone());
         let line = design.map(Line::open).transpose()?;
+        let _distance = args.witnesses.arrange(&mut spec)?;
         let mut outcome = local::run(workload, spec, args.nodes, audience, line.as_ref(), &progress)?;
         for peer in args.against {
             errln!("measuring {peer}");

@@ -13,7 +13,7 @@ use tickproof_lab::bench::meter::{Metered, Role};
 use tickproof_lab::bench::run::{Run, SECOND};
 use tickproof_lab::bench::spread::{self, Post, Setting, Slack};
 use tickproof_lab::workload::{Fault, Target};
-use tickproof_lab::{peers, swarm};
+use tickproof_lab::{cluster, peers, swarm};
 use tickproof_publisher::PublisherFile;
 
 use super::{AudienceArgs, WorkloadArgs};
@@ -78,6 +78,9 @@ pub enum Part {
         run: RunArgs,
         #[command(flatten)]
         post: PostArgs,
+        /// Make each of its syncs take this much longer. It needs strace
+        #[arg(long, value_name = "T", value_parser = parse_duration)]
+        slow_disk: Option<Duration>,
         /// More arguments for the node
         #[arg(last = true)]
         args: Vec<String>,
@@ -134,6 +137,12 @@ pub struct PostArgs {
     /// The operator's own relay at this place in `upstreams`
     #[arg(long, value_name = "I")]
     upstream: Option<usize>,
+    /// The witness at this place in `witnesses`
+    #[arg(long, value_name = "I")]
+    witness: Option<usize>,
+    /// The archive
+    #[arg(long)]
+    archive: bool,
 }
 
 /// What must be the same on every machine, and where this one's part goes.
@@ -229,11 +238,17 @@ impl Part {
                 };
                 spread::swarm(&run, &crowd, setting, &env::current_exe()?, &ledger, &args.out)
             }
-            Self::Node { run, post: PostArgs { relay, member, upstream }, args } => {
-                let post =
-                    relay.map(Post::Relay).or(member.map(Post::Member)).or(upstream.map(Post::Upstream));
-                let post = post.expect("the group requires one");
-                spread::node(&run.load()?, post, &env::current_exe()?, &run.network(), &args, &run.out)
+            Self::Node { run, post: PostArgs { relay, member, upstream, witness, .. }, slow_disk, args } => {
+                let posts = [
+                    relay.map(Post::Relay),
+                    member.map(Post::Member),
+                    upstream.map(Post::Upstream),
+                    witness.map(Post::Witness),
+                ];
+                let post = posts.into_iter().flatten().next().unwrap_or(Post::Archive);
+                let mut program = slow_disk.map(cluster::slow_disk).unwrap_or_default();
+                program.push(env::current_exe()?.display().to_string());
+                spread::node(&run.load()?, post, &program, &run.network(), &args, &run.out)
             }
             Self::Certificate { dir } => {
                 fs::DirBuilder::new()

@@ -64,8 +64,6 @@ async fn perform(args: &Args, dir: &Path) -> Result<()> {
     let mut spec = Spec::new(std::env::current_exe()?, dir);
     // Each is honest until the script or the page says otherwise.
     spec.liars = (0..spec.relays).map(|relay| (relay, None)).collect();
-    // The page can kill every listed relay, and the market would then wait for its acknowledgements.
-    spec.has_witness = true;
     spec.retention_s = Some(RETENTION_S);
     spec.relay_args =
         ["--threads", "1", "--keep-trades", &format!("{RETENTION_S}s")].map(String::from).into();

@@ -8,6 +8,7 @@ use anyhow::{Context, Result};
 use parking_lot::Mutex;
 use rustix::process::Signal;
 use tickproof_exchange::Operator;
+use tickproof_feed::Credentials;
 
 use super::silence::{ALL_PORTS, Silencer, port_of};
 use super::strikes::{self, AFTERWARDS_NS, Due};
@@ -27,25 +28,31 @@ pub enum Post {
     Member(usize),
     /// One of the operator's own relays.
     Upstream(usize),
+    /// A witness other than the archive.
+    Witness(usize),
+    /// The archive.
+    Archive,
     /// A relay that serves subscribers.
     Relay(usize),
 }
 
-/// Runs `program` as that node, with `more_args`, until shortly after the run. Its files, data and log are in
+/// Runs `program`, which may begin with a launcher, as that node, with `more_args`, until shortly after the run. Its files, data and log are in
 /// `network`, which is a copy of the folder that `init` wrote.
 pub fn node(
     run: &Run,
     post: Post,
-    program: &Path,
+    program: &[String],
     network: &Path,
     more_args: &[String],
     out: &Path,
 ) -> Result<()> {
     let (clock, operator) = (Clock::start(), Operator::load(network.join("operator.toml"))?);
     let mut info = describe(run, post, network, &operator)?;
-    info.argv = [&[program.display().to_string()], &info.argv[..], more_args].concat();
+    info.argv = [program, &info.argv[..], more_args].concat();
+    let witnesses = Vec::from_iter((0..).map_while(|number| witness_address(run, network, number)));
     let members = operator.members().values().flat_map(|member| [&member.address, &member.feed]);
-    let silencer = Silencer::new(members.chain(&run.feed.upstreams).chain(&run.feed.relays))?;
+    let own = run.feed.upstreams.iter().chain(&run.feed.archive).chain(&witnesses);
+    let silencer = Silencer::new(members.chain(own).chain(&run.feed.relays))?;
     let (name, data_dir) = (info.name.clone(), info.data_dir.clone());
     let order =
         |mode| if let Post::Relay(relay) = post { write_orders(network, relay, mode) } else { Ok(()) };
@@ -107,14 +114,18 @@ fn describe(run: &Run, post: Post, network: &Path, operator: &Operator) -> Resul
     let (name, role, address) = match post {
         Post::Member(number) => {
             let member = operator.members().get(&(number as u64));
-            (format!("exchange-{number}"), Role::Exchange, member.map(|member| &member.address))
+            (format!("exchange-{number}"), Role::Exchange, member.map(|member| member.address.clone()))
         }
         Post::Upstream(number) => {
-            (format!("upstream-{number}"), Role::Exchange, run.feed.upstreams.get(number))
+            (format!("upstream-{number}"), Role::Exchange, run.feed.upstreams.get(number).cloned())
         }
-        Post::Relay(number) => (format!("relay-{number}"), Role::Relay, run.feed.relays.get(number)),
+        Post::Witness(number) => {
+            (format!("witness-{number}"), Role::Witness, witness_address(run, network, number))
+        }
+        Post::Archive => ("archive".into(), Role::Witness, run.feed.archive.clone()),
+        Post::Relay(number) => (format!("relay-{number}"), Role::Relay, run.feed.relays.get(number).cloned()),
     };
-    let address = address.with_context(|| format!("the network has no {name}"))?.clone();
+    let address = address.with_context(|| format!("the network has no {name}"))?;
     let flag = |flag: &str, file: &str| format!("--{flag}={}", network.join(file).display());
     let mut lies = run.workload.fault.iter().filter(|fault| fault.action == Action::Lie);
     let mut argv = match post {
@@ -122,7 +133,7 @@ fn describe(run: &Run, post: Post, network: &Path, operator: &Operator) -> Resul
         Post::Relay(number) if lies.any(|fault| fault.relays.contains(&number)) => {
             vec!["liar".into(), format!("--orders={}", orders_path(network, number).display())]
         }
-        Post::Relay(_) | Post::Upstream(_) => vec!["relay".into()],
+        _ => vec!["relay".into()],
     };
     if !matches!(post, Post::Member(_)) {
         argv.extend([
@@ -132,17 +143,22 @@ fn describe(run: &Run, post: Post, network: &Path, operator: &Operator) -> Resul
             format!("--listen=0.0.0.0:{}", port_of(&address)?),
         ]);
     }
-    if matches!(post, Post::Upstream(_)) {
+    if matches!(post, Post::Upstream(_) | Post::Witness(_)) {
         argv.extend(operator.members().values().map(|member| format!("--upstream={}", member.feed)));
     }
     Ok(NodeInfo { data_dir: network.join(&name).join("data"), name, role, pid: 0, address, argv })
+}
+
+fn witness_address(run: &Run, network: &Path, number: usize) -> Option<String> {
+    let credentials = Credentials::load(&network.join(format!("witness-{number}.toml")), &run.feed.feed);
+    Some(credentials.ok()?.address().into())
 }
 
 fn is_hit(run: &Run, post: Post, members: usize, Due { place, fault, leader, .. }: &Due) -> bool {
     let is_in_region = |number, count| fault.region == Some(run.workload.region_of(number, count));
     match post {
         _ if fault.depends_on_leader() && leader.is_none() => false,
-        Post::Upstream(_) => false,
+        Post::Upstream(_) | Post::Witness(_) | Post::Archive => false,
         Post::Relay(number) => fault.relays.contains(&number) || is_in_region(number, run.feed.relays.len()),
         Post::Member(number) if fault.target == Target::Region => is_in_region(number, members),
         Post::Member(number) => {
