@@ -12,7 +12,7 @@ from pathlib import Path
 from audit.check.history import History
 from audit.check.judge import judge
 from audit.faults import sandbox
-from audit.faults.cluster import CERTIFICATE, taken_over, up
+from audit.faults.cluster import CERTIFICATE, WITNESSES, taken_over, up
 from audit.faults.schedule import Schedule
 from audit.folder import MILLISECOND
 from audit.processes import AuditError, Children
@@ -96,7 +96,12 @@ def _record(args: argparse.Namespace, folder: Path) -> None:
             Recorder(_plan(args, folder, args.cluster, args.liar), children).run()
             return
         home = folder / "cluster"
-        with up(args.old or args.program, home, args.exchange, children) as liars:
+        flags = [
+            "--exchange",
+            str(args.exchange),
+            *["--witnesses", str(WITNESSES)] * (not args.old),
+        ]
+        with up(args.old or args.program, home, flags, children) as liars:
             plan = _plan(args, folder, home, liars)
             recorder = Recorder(plan, children)
             if args.old:

@@ -22,11 +22,13 @@ from audit.processes import AuditError, Children
 from audit.record.plan import Plan
 
 RELAYS = 5
+WITNESSES = 3
 SMALL_RELAY = "relay-3"
 FEEDERS = ("feeder-0", "feeder-1")
 """The operator's own relays, which are not listed."""
 FED = ("relay-2", SMALL_RELAY)
 """These have the feeders as their upstreams."""
+ROLES = ("exchange", "witness", "feeder", "relay")
 BACKUPS = "backups"
 ONE_THREAD = ("relay-1", "relay-2")
 """Each thread measures the link by itself, which takes a few dozen subscribers."""
@@ -38,10 +40,11 @@ FLAGS = {
 LIAR = RELAYS - 1
 RETENTION_S = 480
 """Room for the longest window of single trades, a start in the past and an outage."""
-HISTORY_FLAGS = ["--keep-trades", f"{RETENTION_S}s", "--keep-summaries", "20m"]
+SUMMARY_FLAGS = ["--keep-summaries", "20m"]
 """With a day of summaries, a relay would rightly warn that its disk is too small."""
+HISTORY_FLAGS = ["--keep-trades", f"{RETENTION_S}s", *SUMMARY_FLAGS]
 START_TIMEOUT_S = 120
-SPARE_PORTS = range(3000, 10_000, 500)
+SPARE_PORTS = range(3000, 10_000, 400)
 """Each seat's block, for new members and for datagrams of the feed. `up` takes higher ports."""
 FEEDER_PORTS = (2900, 2901)
 CERTIFICATE = "relays.pem"
@@ -75,6 +78,8 @@ class Node:
         self.backup = self.disk / "backup"
         self.clock = self.home / "clock"
         self.argv: list[str] = entry["argv"] + FLAGS.get(self.name, [])
+        if self.role == "witness":
+            self.argv += SUMMARY_FLAGS
         if self.role == "feeder":
             self.argv += ["--feed-port", self.new_address().rpartition(":")[2]]
 
@@ -141,7 +146,7 @@ def taken_over(plan: Plan, children: Children) -> Iterator[list[Node]]:
     upstreams = tomllib.loads((folder / "feed.toml").read_text())["upstreams"]
     entries = json.loads((folder / "nodes.json").read_text())
     feeders = [_feeder(plan, name, port) for name, port in zip(FEEDERS, FEEDER_PORTS, strict=True)]
-    entries[len(upstreams) : len(upstreams)] = feeders
+    entries = sorted([*entries, *feeders], key=lambda entry: ROLES.index(entry["role"]))
     nodes: list[Node] = []
     with ExitStack() as cleanup, ExitStack() as running:
         _make_disk(folder / BACKUPS, plan.sandboxed, cleanup)
@@ -195,10 +200,10 @@ def _certify(certificate: Path) -> list[str]:
 
 
 @contextmanager
-def up(program: Path, folder: Path, members: int, children: Children) -> Iterator[list[str]]:
+def up(program: Path, folder: Path, flags: list[str], children: Children) -> Iterator[list[str]]:
     """Makes a cluster, which runs meanwhile. Yields its liar's address."""
     log = folder.with_name("up.log")
-    argv = [str(program), "up", "--dir", str(folder), "--exchange", str(members)]
+    argv = [str(program), "up", "--dir", str(folder), *flags]
     argv += ["--relays", str(RELAYS), "--lie", f"{LIAR}=any", "--retention-s", str(RETENTION_S)]
     argv += ["--", *HISTORY_FLAGS, *_certify(folder.with_name(CERTIFICATE))]
     process = children.start(argv, log)

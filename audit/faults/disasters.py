@@ -36,7 +36,7 @@ class Disasters:
         self._recorder = recorder
         self._changes = changes
         self._rng = rng
-        self._spare_witnesses = [node for node in nodes if node.role == "feeder"][1:]
+        self._spare_witnesses = [node for node in nodes if node.role in ("witness", "feeder")][1:]
         self._amending = random.Random(repr(rng.getstate()))
 
     def play(self) -> None:

@@ -1,7 +1,8 @@
 """Seeded faults in lanes that run side by side, within what the manual says is tolerated.
 
-Only one lane may lose an exchange node's data, and it waits until that node is whole again. Only
-one clock is wrong at a time. Everything else may overlap, even if that halts the feed for a while.
+One lane may lose a member's data and one a witness's, and each waits until that node is whole
+again. Only one clock is wrong at a time. Everything else may overlap, even if that halts the feed
+for a while.
 """
 
 import random
@@ -49,6 +50,7 @@ class Schedule:
         self._recorder = recorder
         self._sandboxed = plan.sandboxed
         self._feeders = [node for node in nodes if node.role == "feeder"]
+        self._witnesses = [node for node in nodes if node.role == "witness"]
         self._rng = plan.rng
 
     def lanes(self) -> list[Callable[[], None]]:
@@ -81,6 +83,7 @@ class Schedule:
             lambda: self._lane("relays", self._relays, of_relays, (0.5, 3)),
             lambda: self._lane("relays again", self._relays, of_relays, (0.5, 3)),
             lambda: self._lane("feeders", self._feeders, of_relays, (3, 10)),
+            lambda: self._lane("witnesses", self._witnesses, of_relays, (1, 5)),
             lambda: self._lane("departures", roomy, departures, (5, 25), spare=1),
             lambda: self._lane("starved", roomy, [self._scenes.starve], (10, 60)),
             self._blackouts,
@@ -132,14 +135,16 @@ class Schedule:
             with self._holding([node, *spared]):
                 started = time.time_ns()
                 outcome = kind(Blow(node, peers, own_rng, own_rng.uniform(0.1, 3.5), spared))
-                if node.role == "feeder" and kind in kinds.LOSING_DATA:
+                if node.role in ("feeder", "witness") and kind in kinds.LOSING_DATA:
                     self._answer_for_a_new_folder(node)
             what = kind.__name__.replace("_", " ")
             recorder.log.add(
                 "fault", what=what, role=role, name=node.name, started=started, **outcome
             )
             lost_data = (
-                forgets or replaces or (node.role == "exchange" and kind in kinds.LOSING_DATA)
+                forgets
+                or replaces
+                or (node.role in ("exchange", "witness") and kind in kinds.LOSING_DATA)
             )
             if lost_data and not self._recovers(node):
                 return

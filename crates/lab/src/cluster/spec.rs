@@ -127,9 +127,9 @@ impl Spec {
         }
         for (number, (name, address)) in layout.witnesses().into_iter().enumerate() {
             // It serves no subscriber.
-            let mut more = vec!["--threads=1".into()];
+            let mut more = vec!["--threads".into(), "1".into()];
             let retention_s = layout.topology.retention_s.filter(|_| name != ARCHIVE);
-            more.extend(retention_s.map(|seconds| format!("--keep-trades={seconds}s")));
+            more.extend(retention_s.into_iter().flat_map(|seconds| ["--keep-trades".into(), format!("{seconds}s")]));
             let launcher = self.witness_launchers.get(number);
             processes.push(follower(&name, Role::Witness, launcher, address, vec!["relay".into()], more)?);
         }
