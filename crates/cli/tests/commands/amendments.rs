@@ -165,7 +165,7 @@ fn a_backup_alone_restores_an_acknowledged_amendment() {
 #[test]
 #[ignore = "long"]
 fn a_row_that_was_written_before_a_rollback_never_hits_the_trade_that_got_its_number() {
-    let network = Network::brisk(1);
+    let network = Network::with(|spec| (spec.relays, spec.witnesses, spec.epoch_ms) = (1, 0, 20));
     network.operate(&["publishers", "add", "control", "--may-amend", "--out", "control.toml"]).succeeds();
     fs::write(network.dir().join("tape.csv"), TAPE).unwrap();
     let publish = |acks| {

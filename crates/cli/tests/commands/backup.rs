@@ -280,7 +280,7 @@ fn a_publisher_that_runs_through_a_restore_is_told_and_no_result_is_taken_back()
 #[test]
 #[ignore = "long"]
 fn a_relay_that_was_given_up_and_returns_sets_its_history_aside_and_halts_nothing() {
-    let network = Network::start(2);
+    let network = Network::with(|spec| (spec.relays, spec.witnesses) = (2, 0));
     network.kill(Node::Relay(1)).unwrap();
     network.wipe(Node::Relay(1)).unwrap();
     backup(&network);

@@ -79,7 +79,8 @@ fn status_names_a_member_that_lacks_history_and_a_replacement_that_was_given_up(
     let hide_feeds = |topology: &mut Topology| {
         topology.exchange.iter_mut().for_each(|node| node.feed_listen = Some(ports.take().unwrap()))
     };
-    let network = Network::with_topology(|spec| (spec.relays, spec.epoch_ms) = (0, 20), hide_feeds);
+    let network =
+        Network::with_topology(|spec| (spec.relays, spec.witnesses, spec.epoch_ms) = (0, 0, 20), hide_feeds);
     network.pass_pages(8);
     network.wipe(Node::Exchange(2)).and_then(|()| network.restart(Node::Exchange(2))).unwrap();
     let report = wait_for_warning(&network, "it has yet to fetch");

@@ -129,7 +129,9 @@ impl Spec {
             // It serves no subscriber.
             let mut more = vec!["--threads".into(), "1".into()];
             let retention_s = layout.topology.retention_s.filter(|_| name != ARCHIVE);
-            more.extend(retention_s.into_iter().flat_map(|seconds| ["--keep-trades".into(), format!("{seconds}s")]));
+            more.extend(
+                retention_s.into_iter().flat_map(|seconds| ["--keep-trades".into(), format!("{seconds}s")]),
+            );
             let launcher = self.witness_launchers.get(number);
             processes.push(follower(&name, Role::Witness, launcher, address, vec!["relay".into()], more)?);
         }
