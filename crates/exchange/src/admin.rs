@@ -16,16 +16,14 @@ use tokio::time::timeout;
 use crate::archive::keep_all_for;
 use crate::command::{Command, Outcome};
 use crate::consensus::NOT_LEADING;
-use crate::custody;
 use crate::features::Feature;
 use crate::file_set::FileSet;
 use crate::holding::{Holding, own_holding};
 use crate::inventory::Inventory;
+use crate::ledger::Witnesses;
 use crate::member::{Member, Members, NodeId};
 use crate::peer::if_sent;
 use crate::recovery::branch::{self, RECOVERING};
-use crate::recovery::checklist::has_enough_witnesses;
-use crate::recovery::own_relays::OwnRelays;
 use crate::recovery::plan::{Opening, Plan, Progress};
 use crate::recovery::publishers::{is_spent, revoke};
 use crate::recovery::relay_heads::all_agree;
@@ -35,6 +33,7 @@ use crate::recovery::salvage;
 use crate::replica::page_end;
 use crate::shared::Shared;
 use crate::vault::{Secret, WrappedKey};
+use crate::witness_changes::NOT_SYNCED;
 
 /// A node this many seconds behind the time is not ready, since what it serves would be stale.
 const BEHIND_S: u64 = 2;
@@ -46,7 +45,7 @@ const REPORT_TIME: Duration = Duration::from_secs(1);
 pub(crate) const NOT_YET: &str = "the key cannot be changed yet";
 
 const UNPROVEN: &str =
-    "waiting for most members, or the relays, to confirm that this node's disk is not an old copy";
+    "waiting for most members, or the witnesses, to confirm that this node's disk is not an old copy";
 
 /// Orders that change something are for the leader, and are answered by the [`NodeStatus`] after them.
 #[derive(Clone, Serialize, Deserialize)]
@@ -90,8 +89,6 @@ pub(crate) enum Order {
         name: String,
         id: u64,
     },
-    /// Answered by the addresses of the operator's own relays that have called the node.
-    OwnRelays,
     /// Answered by the node's number, and its own key in the [vault](crate::vault).
     OwnKey,
     /// Answered by the signing key as the log has it.
@@ -106,9 +103,10 @@ pub(crate) enum Order {
     Branch {
         key: WrappedKey,
         replaced: BTreeSet<NodeId>,
+        witnesses: Witnesses,
     },
-    /// Answered by the node's record, once it has stored this one in it.
-    SwapOwnRelays(OwnRelays),
+    /// Begins a change of the witnesses.
+    ChangeWitnesses(Witnesses),
     /// Answered by whether every relay confirms the node's history.
     RelaysAgree,
     /// Answered by the status. A node that does not know the feature hangs up.
@@ -143,12 +141,10 @@ pub(crate) enum Answer {
     Relays(Option<(u64, Vec<u8>)>),
     Head(Option<[u8; 32]>),
     Inventory(Inventory),
-    OwnRelays(Vec<String>),
     OwnKey((NodeId, Secret)),
     WrappedKey(Option<WrappedKey>),
     Progress(Progress),
     BranchEpoch(Opening),
-    OwnRelaysRecord(OwnRelays),
     RelaysAgree(bool),
     LeftPages(Vec<Vec<Bytes>>),
     Taken(FileSet),
@@ -203,17 +199,15 @@ pub struct NodeStatus {
     /// The publishers that may amend, unless the feed takes no amendments yet.
     #[serde(deserialize_with = "if_sent")]
     pub amenders: Option<Vec<String>>,
-    /// The operator's relays that are established as witnesses, unless this node is of 0.4.0 and waits for none.
-    #[serde(deserialize_with = "if_sent")]
-    pub witnesses: Option<Vec<String>>,
+    /// Those that its log names.
+    pub witnesses: Witnesses,
+    /// Those of them from which it has no recent word of a sync.
+    pub lagging_witnesses: Vec<String>,
+    /// Whether those are so many that it could acknowledge nothing.
+    pub is_stalled: bool,
 }
 
 impl NodeStatus {
-    /// What could take an acknowledged trade, unless acknowledgements wait for the operator's own witnesses.
-    pub fn risk(&self) -> Option<&'static str> {
-        (!has_enough_witnesses(self.witnesses.as_deref().unwrap_or_default())).then_some(custody::RISK)
-    }
-
     /// Whether it knows that this node has left for good. After a restore, a number that the members' numbers skip may
     /// belong to a node that has yet to join again.
     pub(crate) fn has_retired(&self, id: NodeId) -> bool {
@@ -234,7 +228,9 @@ impl NodeStatus {
         let recovery =
             shared.ledger.lock().is_recovering.then(|| obstacle.clone().unwrap_or(RECOVERING.into()));
         let waiting = consensus.waiting().or(fork).or(shared.agreement.doubt.reason()).or(recovery);
-        let waiting = waiting.or(shared.agreement.complaint(recorded)).or(obstacle).or(behind);
+        let waiting = waiting.or(shared.agreement.complaint(recorded)).or(obstacle);
+        let stall = shared.recovery.custody.stall();
+        let (is_stalled, waiting) = (stall.is_some(), waiting.or(stall).or(behind));
         // Stopping another member before then would make a start from cold.
         let is_proven = shared.agreement.runs(|runs, _| runs.is_proven(*id));
         let waiting = waiting.or((!is_proven).then(|| UNPROVEN.into()));
@@ -246,7 +242,9 @@ impl NodeStatus {
         let settled = consensus.is_settled();
         let shown_serial =
             shared.recovery.relays.ever_shown().values().map(|head| head.serial).max().unwrap_or(0);
-        let (stall, witnesses) = (custody::warning(shared), Some(shared.recovery.relays.established()));
+        let witnesses = shared.recovery.relays.named();
+        let lagging_witnesses =
+            witnesses.all().into_iter().filter(|it| shared.recovery.custody.lags(it)).collect();
         let ledger = shared.ledger.lock();
         let key_serial = ledger.delegation.map_or(0, |key| key.serial);
         Self {
@@ -268,8 +266,10 @@ impl NodeStatus {
             unused_node_id: ledger.unused_node_id(),
             publishers: ledger.streams.publishers(),
             last_trades_ns: ledger.streams.last_trades_ns(),
-            warnings: shared.warnings.lock().iter().cloned().chain(stall).collect(),
+            warnings: shared.warnings.lock().clone(),
             witnesses,
+            lagging_witnesses,
+            is_stalled,
             retired: Some((0..ledger.unused_node_id()).filter(|id| ledger.is_retired(*id)).collect()),
             amenders: ledger.has_amendments.then(|| ledger.streams.amenders()),
         }
@@ -292,17 +292,14 @@ pub(crate) async fn obey(shared: &Shared, order: Order) -> Result<Answer> {
         Order::Revoke(revocations) => revoke(recovery, revocations).await?,
         Order::Rotate(key) => rotate(shared, key).await?,
         Order::RotateGivingUp(_) => bail!("only `tickproof recover --without` gives a history up"),
-        Order::Plan(plan) => return branch::follow_plan(recovery, plan).await.map(Answer::Progress),
+        Order::Plan(plan) => return branch::follow_plan(recovery, plan).map(Answer::Progress),
         Order::Halt => branch::halt(recovery).await?,
         Order::BranchEpoch => return branch::opening(recovery).await.map(Answer::BranchEpoch),
-        Order::Branch { key, replaced } => {
+        Order::Branch { key, replaced, witnesses } => {
             check_key(shared, &key).await?;
-            branch::start_timeline(recovery, key, replaced).await?;
+            branch::start_timeline(recovery, key, replaced, witnesses).await?;
         }
-        Order::SwapOwnRelays(record) => {
-            recovery.relays.learn_own(&record).await?;
-            return Ok(Answer::OwnRelaysRecord(recovery.relays.own()));
-        }
+        Order::ChangeWitnesses(next) => change_witnesses(shared, next).await?,
         Order::LeftPages => return Ok(Answer::LeftPages(salvage::left_pages(recovery))),
         Order::Taken => return Ok(Answer::Taken(recovery.taken.lock().clone())),
         Order::Remind(reminder) => reminder.apply(recovery),
@@ -316,9 +313,6 @@ pub(crate) async fn obey(shared: &Shared, order: Order) -> Result<Answer> {
         }
         Order::ReplaceMember { old, new } => shared.consensus.replace_member(old, new).await?,
         Order::CopyRelays => return Ok(Answer::Relays(shared.outlet.server.relays_file())),
-        Order::OwnRelays => {
-            return Ok(Answer::OwnRelays(shared.outlet.server.own_relays().into_keys().collect()));
-        }
         Order::OwnKey => return Ok(Answer::OwnKey((shared.id, shared.vault.own.clone()))),
         Order::WrappedKey => return Ok(Answer::WrappedKey(shared.ledger.lock().key.clone())),
         Order::CopyLog => {
@@ -339,6 +333,21 @@ pub(crate) async fn obey(shared: &Shared, order: Order) -> Result<Answer> {
         }
     }
     Ok(Answer::Status(NodeStatus::of(shared).into()))
+}
+
+/// Refuses a change that would stop trading, or add a witness that has yet to catch up.
+async fn change_witnesses(shared: &Shared, next: Witnesses) -> Result<()> {
+    let (custody, now) = (&shared.recovery.custody, shared.ledger.lock().witnesses.clone());
+    if now == next.settled() {
+        return Ok(());
+    }
+    let lagging = Vec::from_iter(next.present.iter().filter(|it| !custody.keeps_up(it)).cloned());
+    ensure!(
+        next.is_majority(|it| custody.keeps_up(it)) && lagging.iter().all(|it| now.contains(it)),
+        "{NOT_SYNCED} {}. A witness must run with the operator's newest credentials, follow every member, and have caught up",
+        lagging.join(", ")
+    );
+    commit(shared, Command::Witnesses(next)).await
 }
 
 /// If the name has been given out before and the log knows nothing of that, a restore has lost its streams.

@@ -159,7 +159,6 @@ impl Agreement {
     }
 
     /// The ledger's witnesses, for those who wait for a change. There are none until a snapshot is installed.
-    #[allow(dead_code, reason = "its users follow")]
     pub(crate) fn witnesses(&self) -> watch::Receiver<Witnesses> {
         self.witnesses.subscribe()
     }

@@ -34,43 +34,29 @@ pub(crate) async fn keep_all_for(outlet: &Outlet, address: String) -> Result<()>
 
 impl Operator {
     /// Names the relay at `address` as the archive in `feed.toml`, in place of any other, and writes its file to `path`.
+    /// It takes over once it runs and is [made a witness](Self::change_witnesses).
     pub async fn set_archive(&self, address: &str, path: &Path) -> Result<()> {
         let is_taken = |taken: &String| endpoint(taken) == endpoint(address);
         let members = self.members().values().flat_map(|member| [&member.address, &member.feed]);
         ensure!(!members.into_iter().any(is_taken), "{address} is an exchange node's address");
         files::check_creatable(path)?;
-        if self.former_archive(Some(address))?.is_some() {
-            self.check_may_remove_relays().await?;
-        }
-        self.add_own_relay(address).await?;
         let awaiting = &Order::AwaitArchive(endpoint(address).into());
         self.ask_each::<NodeStatus>(awaiting, |_| true).await;
-        self.name_archive(Some(address)).await?;
+        self.edit_feed_file(|feed| feed.archive = Some(address.into()))?;
         // The former one may have called in between.
         self.ask_each::<NodeStatus>(awaiting, |_| true).await;
-        self.edit_operator_file(|file| file.archive_declined = false)?;
+        self.edit_operator_file(|file| {
+            file.archive_declined = false;
+            file.expected_relays.insert(endpoint(address).into());
+        })?;
         self.record_issue(address)?;
         self.announce_credentials(&self.file.write_archive(address, path)?.credentials).await
     }
 
     /// Records that the feed is to have no archive.
     pub async fn decline_archive(&self) -> Result<()> {
-        self.name_archive(None).await?;
-        self.release_kept_files().await?;
+        self.edit_feed_file(|feed| feed.archive = None)?;
         self.edit_operator_file(|file| file.archive_declined = true)
-    }
-
-    /// Changes `feed.toml`, and has the members forget an archive at another address.
-    async fn name_archive(&self, address: Option<&str>) -> Result<()> {
-        if let Some(former) = self.former_archive(address)? {
-            self.remove_own_relay(&former).await?;
-        }
-        self.edit_feed_file(|feed| feed.archive = address.map(String::from))
-    }
-
-    /// The one that `feed.toml` names, unless that is at `address`.
-    fn former_archive(&self, address: Option<&str>) -> Result<Option<String>> {
-        Ok(self.feed_file()?.archive.filter(|it| Some(endpoint(it)) != address.map(endpoint)))
     }
 
     /// Whether the operator has chosen to do without an archive.

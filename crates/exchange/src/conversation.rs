@@ -52,8 +52,8 @@ pub(crate) async fn keep_told<T>(
 pub(crate) async fn until_safe(shared: &Shared, outgoing: &mut Outgoing, epochs: Vec<u64>) -> io::Result<()> {
     let all = async {
         for epoch in epochs {
-            shared.custody.until_safe(Epoch(epoch)).await;
+            shared.recovery.custody.until_safe(Epoch(epoch)).await;
         }
     };
-    keep_told(outgoing, &custody::reason(shared), all).await
+    keep_told(outgoing, &custody::reason(&shared.recovery), all).await
 }

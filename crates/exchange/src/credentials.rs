@@ -3,12 +3,12 @@
 use std::collections::BTreeSet;
 use std::path::Path;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use futures_util::future::join_all;
 use tickproof_feed::wire::endpoint;
 use tickproof_feed::{Credentials, Holder, show_credentials};
 
-use crate::files;
+use crate::files::{self, OperatorFile};
 use crate::host::{Host, RealHost};
 use crate::operator::Operator;
 
@@ -16,12 +16,30 @@ impl Operator {
     /// Writes new credentials for the relay at `address` to `path`. They replace any that it had, also after a restore.
     pub fn issue_credentials(&self, address: &str, holder: Holder, path: &Path) -> Result<()> {
         files::check_creatable(path)?;
+        if holder == Holder::Operator {
+            self.edit_operator_file(|file| _ = file.expected_relays.insert(endpoint(address).into()))?;
+        }
         self.record_issue(address)?;
         self.file.write_relay(address, holder, path)
     }
 
-    /// Replaces them with credentials that nobody gets.
-    pub(crate) async fn void_credentials(&self, address: &str) -> Result<()> {
+    /// The endpoints of the witnesses, and of the other relays to which this folder has given the operator's credentials.
+    pub fn own_relays(&self) -> Result<BTreeSet<String>> {
+        let (file, witnesses): (OperatorFile, _) =
+            (files::read_toml(&self.path)?, self.recorded_witnesses()?.all());
+        let all = witnesses.into_iter().chain(file.expected_relays).chain(self.feed_file()?.upstreams);
+        Ok(all.map(|address| endpoint(&address).into()).collect())
+    }
+
+    /// Replaces the credentials of one that is no witness with some that nobody gets.
+    pub async fn remove_own_relay(&self, address: &str) -> Result<()> {
+        let running = self.status().await.into_iter().filter_map(|(_, status)| Some(status.ok()?.witnesses));
+        let witnesses = running.chain([self.recorded_witnesses()?]).max_by_key(|it| it.changed_ms);
+        ensure!(
+            !witnesses.is_some_and(|it| it.contains(address)),
+            "{address} is a witness, so it keeps its credentials until `tickproof witnesses remove`"
+        );
+        self.edit_operator_file(|file| _ = file.expected_relays.remove(endpoint(address)))?;
         self.record_issue(address)?;
         self.announce_credentials(&self.file.relay_credentials(address, Holder::Company)?).await
     }

@@ -6,19 +6,21 @@ use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 
 use anyhow::{Context, Result, anyhow, ensure};
-use serde::de::DeserializeOwned;
+use serde::de::{DeserializeOwned, IgnoredAny};
 use serde::{Deserialize, Serialize};
 use tickproof_core::{Feed, FeedFile, RootKey};
 use tickproof_disk::{Readers, RealDisk};
 use tickproof_feed::Holder;
+use tickproof_feed::wire::endpoint;
 use tickproof_forest::Retention;
 use tickproof_publisher::PublisherFile;
 use tickproof_publisher::tls::{Credentials, Identity};
 
-use crate::addresses::NodeAddresses;
+use crate::addresses::{NodeAddresses, check_address};
 use crate::authority::Authority;
+use crate::first_witnesses::OwnRelays;
+use crate::ledger::Witnesses;
 use crate::member::{Member, NodeId};
-use crate::recovery::own_relays::OwnRelays;
 use crate::recovery::reminder::EntryId;
 use crate::vault::Secret;
 
@@ -41,6 +43,10 @@ pub struct NodeFile {
     pub feed_slots: Option<usize>,
     /// What its line to relays carries. By default that is presumed to be just enough for a burst.
     pub feed_bytes_per_s: Option<u64>,
+    /// The witnesses of a feed from before release 0.6.0, in place of the operator's own relays. It counts only until the log
+    /// names some.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub witnesses: Vec<String>,
     pub(crate) vault_key: Secret,
     /// In the file of a node that joins later, the [heir key](crate::vault) of its number.
     pub(crate) heir_key: Option<Secret>,
@@ -59,6 +65,7 @@ impl NodeFile {
         let mut file: Self = read_toml(path)?;
         check_retention(file.retention_s)
             .and(file.addresses.check())
+            .and(file.witnesses.iter().try_for_each(|it| check_address(endpoint(it))))
             .with_context(|| path.display().to_string())?;
         file.data_dir = path.with_file_name("").join(&file.data_dir);
         Ok(file)
@@ -73,11 +80,6 @@ impl NodeFile {
     pub(crate) fn own_upstreams(&self) -> Vec<String> {
         let is_node = |address: &String| self.members.values().any(|member| member.feed == *address);
         self.feed.upstreams.iter().filter(|address| !is_node(address)).cloned().collect()
-    }
-
-    /// Those, and its archive.
-    pub(crate) fn own_relays(&self) -> Vec<String> {
-        self.own_upstreams().into_iter().chain(self.feed.archive.clone()).collect()
     }
 
     pub(crate) fn retention(&self) -> Retention {
@@ -135,16 +137,19 @@ pub(crate) struct OperatorFile {
     /// An entry of the log at which `members` were the voters, if a replacement has changed them.
     #[serde(default)]
     pub(crate) members_at: Option<EntryId>,
-    /// Relays that are being added or removed. A recovery waits for them.
-    #[serde(default)]
-    pub(crate) changing_relays: BTreeSet<String>,
+    /// Release 0.5.0 wrote this.
+    #[serde(default, skip_serializing, rename = "changing_relays")]
+    pub(crate) _changing_relays: IgnoredAny,
     /// When each relay last got new credentials.
     #[serde(default)]
     pub(crate) issued_ms: BTreeMap<String, u64>,
-    /// Changes to the operator's own relays. Those that `feed.toml` names count too.
+    /// The log's witnesses when a command last changed them, for a recovery from an older backup.
     #[serde(default)]
+    pub(crate) witnesses: Option<Witnesses>,
+    /// What releases before 0.6.0 had in their place.
+    #[serde(default, skip_serializing_if = "OwnRelays::is_empty")]
     pub(crate) own_relays: OwnRelays,
-    /// Those that have been given credentials. The members count one only once it has linked, but a restore may forget that.
+    /// The endpoints that have been given the operator's credentials since `init`.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub(crate) expected_relays: BTreeSet<String>,
     pub(crate) authority: Authority,
@@ -174,6 +179,7 @@ impl OperatorFile {
             retention_s: self.retention_s,
             feed_slots: None,
             feed_bytes_per_s: None,
+            witnesses: Vec::new(),
             vault_key: self.vault_key.clone(),
             heir_key: (!self.members.contains_key(&id)).then(|| Secret::heir(&self.root_key, id)),
             addresses: addresses.clone(),
@@ -201,8 +207,7 @@ impl OperatorFile {
         address: &str,
         holder: Holder,
     ) -> Result<tickproof_feed::Credentials> {
-        let (address, issued_ms) =
-            (tickproof_feed::wire::endpoint(address), SystemTime::UNIX_EPOCH.elapsed()?.as_millis());
+        let (address, issued_ms) = (endpoint(address), SystemTime::UNIX_EPOCH.elapsed()?.as_millis());
         let root = RootKey::new(&self.root_key.0);
         Ok(tickproof_feed::Credentials::issue(&self.feed, &root, address, holder, issued_ms as u64))
     }

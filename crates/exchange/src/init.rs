@@ -6,6 +6,7 @@ use std::time::Duration;
 use std::{fs, io};
 
 use anyhow::{Context, Result, ensure};
+use serde::de::IgnoredAny;
 use tickproof_core::{Digest, Epoch, Feed, FeedFile, PublicKey, RootKey, Signer};
 use tickproof_disk::{Readers, RealDisk};
 use tickproof_forest::{Forest, PAGE_EPOCHS, Retention};
@@ -14,8 +15,7 @@ use crate::authority::Authority;
 use crate::consensus::{Consensus, Folder};
 use crate::files::{self, FEED_FILE, NodeFile, NodeFiles, OperatorFile};
 use crate::host::{Host, RealHost};
-use crate::ledger::{Ledger, OpenEpoch, Witnesses};
-use crate::recovery::own_relays::{ESTABLISHED_FILE, OwnRelays};
+use crate::ledger::{Ledger, OpenEpoch};
 use crate::sealer::FOREST_DIR;
 use crate::topology::Topology;
 use crate::vault::{Secret, Vault, WrappedKey};
@@ -80,9 +80,10 @@ pub fn init_with_history(
         replaced: Default::default(),
         members_at: None,
         own_keys: Default::default(),
-        changing_relays: Default::default(),
+        _changing_relays: IgnoredAny,
         issued_ms: Default::default(),
-        own_relays: OwnRelays::default().with(topology.witnesses().to_vec()),
+        own_relays: Default::default(),
+        witnesses: Some(topology.all_witnesses()),
         expected_relays: Default::default(),
         authority: Authority::generate()?,
         feed,
@@ -121,7 +122,7 @@ pub fn init_with_history(
     ledger.open = OpenEpoch::new(view.end());
     ledger.trades = view.latest().map_or(0, |epoch| epoch.details.trade_count);
     (ledger.key, ledger.upgraded, ledger.has_kinds, ledger.has_amendments) = (Some(key), true, true, true);
-    ledger.witnesses = Witnesses::new(feed_file.archive.clone(), topology.witnesses().to_vec());
+    ledger.witnesses = topology.all_witnesses();
     ledger.set_members(operator.members.keys().copied().collect());
     let publisher = files::new_publisher_id();
     operator.write_publisher(publisher, &publisher_path)?;
@@ -134,10 +135,6 @@ pub fn init_with_history(
     for node in &nodes {
         let folder = Folder::open(&node.data_dir, &feed.id.0, Arc::new(RealHost))?;
         Consensus::create(folder, &operator.members, image.clone())?;
-        // No disk is older than these witnesses.
-        let witnesses = operator.own_relays.clone().with(NodeFile::load(&node.config)?.own_relays());
-        operator.own_relays.store(&node.data_dir)?;
-        witnesses.store_file(&node.data_dir.join(ESTABLISHED_FILE))?;
     }
 
     relays.iter().try_for_each(|(address, holder, path)| operator.write_relay(address, *holder, path))?;

@@ -22,6 +22,7 @@ mod custody;
 mod features;
 mod file_set;
 mod files;
+mod first_witnesses;
 mod halt;
 mod holding;
 mod host;
@@ -57,7 +58,7 @@ mod symbols;
 mod topology;
 mod vault;
 mod warnings;
-mod witness_checks;
+mod witness_changes;
 
 pub use addresses::{NodeAddresses, check_address, check_relay_address};
 pub use admin::NodeStatus;

@@ -35,6 +35,14 @@ pub(crate) fn serve(shared: &Arc<Shared>, address: &str) -> Result<Endpoint> {
     show("exchange_waiting", "1 while the node does not do its work", |_, status| {
         status.waiting.is_some().into()
     });
+    show(
+        "exchange_stalled",
+        "1 while too few witnesses keep up for any trade to be acknowledged",
+        |_, status| status.is_stalled.into(),
+    );
+    show("exchange_lagging_witnesses", "Witnesses that are silent or behind", |_, status| {
+        status.lagging_witnesses.len() as f64
+    });
     show("exchange_log_bytes", "Memory that the replicated log takes", |_, status| status.log_bytes as f64);
     show("exchange_missing_files", "History files still to fetch", |_, status| status.missing_files as f64);
     show("exchange_key_serial", "The signing key's serial", |_, status| status.key_serial.into());

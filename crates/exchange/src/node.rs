@@ -20,7 +20,7 @@ use tokio::task::JoinSet;
 use crate::admin::NodeStatus;
 use crate::agreement::Agreement;
 use crate::clock::Clock;
-use crate::consensus::{Consensus, Folder, Mark};
+use crate::consensus::{Consensus, Folder, Mark, Need};
 use crate::files::NodeFile;
 use crate::halt::Halt;
 use crate::host::{Host, RealHost};
@@ -28,10 +28,9 @@ use crate::open_files::Caps;
 use crate::outlet::Outlet;
 use crate::peer::Dialer;
 use crate::recovery::known_relays::KnownRelays;
-use crate::recovery::own_relays::OwnRelays;
 use crate::recovery::retentions::{self, Retentions};
 use crate::recovery::state::Recovery;
-use crate::recovery::{history_guard, lineup, missing_files, resume, witnesses};
+use crate::recovery::{history_guard, issues, lineup, missing_files, resume};
 use crate::replica::Replica;
 use crate::sealer::{FOREST_DIR, Sealer, Surroundings};
 use crate::shared::Shared;
@@ -40,10 +39,6 @@ use crate::{custody, metrics, nonce_roots, sequencer, server, warnings};
 
 /// How a node is started.
 pub struct Options {
-    /// The operator's word that this disk and the members that answer hold every acknowledged trade, and
-    /// that the members that do not answer are stopped. If that is untrue, trades can be lost and an epoch
-    /// signed twice.
-    pub vouch: bool,
     /// The machine that it runs on.
     pub host: Arc<dyn Host>,
     /// Sees each view that the node signs or restores, on the signing thread, before relays do.
@@ -52,7 +47,7 @@ pub struct Options {
 
 impl Default for Options {
     fn default() -> Self {
-        Self { vouch: false, host: Arc::new(RealHost), on_view: Box::new(|_| {}) }
+        Self { host: Arc::new(RealHost), on_view: Box::new(|_| {}) }
     }
 }
 
@@ -73,6 +68,7 @@ impl Node {
     /// Returns once the node answers on its TLS port. It then recovers, catches up and serves the feed.
     pub async fn start(file: NodeFile, options: Options) -> Result<Self> {
         let NodeFile { id, feed: FeedFile { feed, .. }, ref addresses, ref data_dir, .. } = file;
+        let first_witnesses = file.first_witnesses()?;
         let data_lock = fs::create_dir_all(data_dir).and_then(|()| Lock::folder(data_dir));
         let data_lock = data_lock.with_context(|| format!("cannot use {}", data_dir.display()))?;
         let caps = Caps::of_process();
@@ -85,8 +81,7 @@ impl Node {
         let location = Location { dir: data_dir.join(FOREST_DIR), disk: options.host.clone() };
         Archive::expire_stored(location.clone(), feed, file.retention())
             .with_context(|| format!("cannot use {}", location.dir.display()))?;
-        let own_relays = OwnRelays::read(data_dir)?.with(file.own_relays());
-        if let Some(archive) = file.feed.archive.as_deref().filter(|it| own_relays.contains(it)) {
+        if let Some(archive) = &first_witnesses.archive {
             Archive::presume_after_upgrade(location.clone(), feed, endpoint(archive))
                 .with_context(|| format!("cannot use {}", location.dir.display()))?;
         }
@@ -96,7 +91,6 @@ impl Node {
         folder.is_copy().then(|| mark.set()).transpose()?;
         let consensus = Arc::new(Consensus::open(id, folder, dialer.clone(), halt.clone())?);
         let agreement = Arc::new(Agreement::new(id, consensus.members()));
-        options.vouch.then(|| agreement.doubt.note_vouch());
         consensus.has_lost_something().then(|| mark.set()).transpose()?;
         mark.0.renew_birth();
         mark.is_set()?.then(|| agreement.doubt.note_mark());
@@ -110,8 +104,13 @@ impl Node {
             ledger: ledger.clone(),
             agreement: agreement.clone(),
             outlet: outlet.clone(),
-            is_vouched: options.vouch,
-            relays: KnownRelays::open(outlet.clone(), data_dir.clone(), file.own_relays())?,
+            custody: Default::default(),
+            relays: KnownRelays::new(
+                outlet.clone(),
+                agreement.witnesses(),
+                first_witnesses,
+                file.own_upstreams(),
+            ),
             retentions: Retentions::new(file.retention_s),
             left: Arc::default(),
             left_pages: Arc::default(),
@@ -135,7 +134,6 @@ impl Node {
             ledger,
             listings: Arc::default(),
             outlet,
-            custody: Default::default(),
             door: watch::Sender::new(Err("starting".into())),
             recovery,
             warnings: Mutex::default(),
@@ -173,16 +171,19 @@ impl Node {
                 spares,
                 retentions,
                 reports,
-                witnesses::keep_alike(&node.recovery),
+                issues::learn(&node.recovery),
                 node.clock.keep_reading(),
                 lineup::learn(&node.recovery)
             );
         });
         let (node, seeds) = (shared.clone(), file.members.clone());
         membership.spawn(halt.clone().on_error(async move {
-            node.consensus
-                .run(replica, &seeds, options.vouch, &node.agreement.doubt, || node.clock.now().is_some())
-                .await
+            let lacks = || {
+                let time = node.clock.now().is_none().then_some(Need::Time);
+                time.or(node.recovery.custody.stall().map(|_| Need::Witnesses))
+            };
+            let plan = node.recovery.relays.plan.subscribe();
+            node.consensus.run(replica, &seeds, plan, &node.agreement.doubt, lacks).await
         }));
 
         let (mut work, node) = (JoinSet::new(), shared.clone());
@@ -197,7 +198,7 @@ impl Node {
             node.outlet.listen(&feed_listen)?;
             tokio::join!(
                 sequencer::run(&node),
-                custody::run(&node),
+                custody::run(&node.recovery),
                 history_guard::guard(&node.recovery, &node.clock, &node.door),
                 resume::forget_finished_plans(&node.recovery),
                 warnings::watch(&node, &data_dir, retention),

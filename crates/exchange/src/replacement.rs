@@ -111,7 +111,9 @@ impl Operator {
         self.tell_leader(&Order::ReplaceMember { old, new }).await?;
         self.wait_until_settled(old, new).await?;
         self.write_members(old).await?;
-        self.announce_replacements(&self.wait_for_leader().await?.1).await;
+        let (_, leader) = self.wait_for_leader().await?;
+        self.announce_replacements(&leader).await;
+        self.wait_for_witnesses_to_know(new, &leader.witnesses).await;
         self.wait_for_history(new, None).await
     }
 
@@ -134,7 +136,7 @@ impl Operator {
     }
 
     /// Gives `new` a moment to end its [doubt](crate::recovery::doubt) beside the working members. If the others no longer made a
-    /// majority without it, the feed would wait for every relay.
+    /// majority without it, the feed would need a recovery.
     async fn wait_until_ready(&self, new: NodeId) -> Result<()> {
         let deadline = Instant::now() + READY_TIME;
         while Instant::now() < deadline {

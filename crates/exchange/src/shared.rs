@@ -11,7 +11,6 @@ use tokio::sync::{mpsc, watch};
 use crate::agreement::Agreement;
 use crate::clock::Clock;
 use crate::consensus::Consensus;
-use crate::custody::Custody;
 use crate::ledger::{Ledger, Starting};
 use crate::listings::Listings;
 use crate::member::NodeId;
@@ -32,7 +31,6 @@ pub(crate) struct Shared {
     pub(crate) listings: Arc<Listings>,
     pub(crate) agreement: Arc<Agreement>,
     pub(crate) outlet: Arc<Outlet>,
-    pub(crate) custody: Custody,
     /// The way to the sequencer, or why this node takes no trades.
     pub(crate) door: watch::Sender<Result<Door, String>>,
     pub(crate) recovery: Recovery,

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::net::SocketAddr;
 use std::path::Path;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 use tickproof_core::Sites;
 use tickproof_feed::Holder;
@@ -12,6 +12,7 @@ use tickproof_feed::wire::endpoint;
 
 use crate::addresses::{NodeAddresses, check_address, check_relay_address};
 use crate::files;
+use crate::ledger::Witnesses;
 
 /// Shorter epochs leave no time to commit. With longer ones, no result could stay fresh.
 const EPOCH_MS: std::ops::RangeInclusive<u64> = 10..=1000;
@@ -19,8 +20,8 @@ const EPOCH_MS: std::ops::RangeInclusive<u64> = 10..=1000;
 /// Each further member slows every commit, and a restart must hear from all of them.
 const MAX_NODES: usize = 9;
 
-/// The value of `archive` that declines one.
-const NO_ARCHIVE: &str = "none";
+/// With fewer, one machine could stop trading or lose an acknowledged trade.
+const LEAST_WITNESSES: usize = 3;
 
 /// The machines and settings of a new feed.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -39,11 +40,11 @@ pub struct Topology {
     pub sites: Sites,
     /// The operator's own relays, which feed the others in place of the exchange nodes; by default there are none.
     pub upstreams: Vec<String>,
-    /// The operator's relay that keeps all history, as `host:port`, or `none`. A file may leave it out only if every
-    /// exchange node is on a loopback address.
+    /// The witness that keeps all history, as `host:port`. A file may leave it out only if every exchange node is on a
+    /// loopback address.
     pub archive: Option<String>,
-    /// More relays of the operator's, which only store each epoch. A file that names an archive and no upstream must
-    /// have this list, even if it is empty, unless every exchange node is on a loopback address.
+    /// The other relays of the operator's that store each epoch before its trades are acknowledged. With the archive, a file
+    /// must name three, or one if every exchange node is on a loopback address.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub witnesses: Option<Vec<String>>,
     /// The exchange nodes, which are numbered from 0.
@@ -69,36 +70,37 @@ impl Default for Topology {
 impl Topology {
     /// Reads and checks a topology file.
     pub fn load(path: &Path) -> Result<Self> {
-        let topology: Self = files::read_toml(path)?;
-        topology.check()?;
-        if topology.exchange.iter().all(|node| is_loopback(&node.feed)) {
-            return Ok(topology);
+        let mut topology: Self = files::read_toml(path)?;
+        if let Self { archive: Some(archive), witnesses: Some(others), .. } = &mut topology {
+            others.retain(|it| endpoint(it) != endpoint(archive));
         }
-        ensure!(
-            topology.archive_address().is_none()
-                || !topology.upstreams.is_empty()
-                || topology.witnesses.is_some(),
-            "{} names no relay of yours besides the archive. With two, a trade is acknowledged only once one of them has \
-             synced it. Add witnesses = [\"HOST:PORT\"] above the first [[exchange]], or witnesses = [] to do without",
-            path.display()
-        );
-        ensure!(
-            topology.archive.is_some(),
-            "{} names no archive, which is a relay of yours that keeps all history so that a restore loses none. Add \
-             archive = \"HOST:PORT\" above the first [[exchange]], or archive = \"{NO_ARCHIVE}\" to do without",
-            path.display()
-        );
-        Ok(topology)
+        let feeds = topology.exchange.iter().map(|node| &node.feed);
+        let advice = || {
+            format!(
+                "{} needs more relays of your own. Above the first [[exchange]], put archive = \"HOST:PORT\" for the one that \
+                 keeps all history, and witnesses = [\"HOST:PORT\", \"HOST:PORT\"] for two more",
+                path.display()
+            )
+        };
+        let has_archive =
+            topology.archive.as_ref().map_or(feeds.clone().all(|it| is_loopback(it)), |it| it != "none");
+        ensure!(has_archive, advice());
+        check_count(topology.all_witnesses().present.len(), feeds).with_context(advice)?;
+        topology.check().map(|()| topology)
     }
 
     /// Where the archive is, if there is one.
     pub fn archive_address(&self) -> Option<&str> {
-        self.archive.as_deref().filter(|archive| *archive != NO_ARCHIVE)
+        self.archive.as_deref()
     }
 
-    /// The operator's relays that are neither upstreams nor the archive.
+    /// The witnesses apart from the archive.
     pub fn witnesses(&self) -> &[String] {
         self.witnesses.as_deref().unwrap_or_default()
+    }
+
+    pub(crate) fn all_witnesses(&self) -> Witnesses {
+        Witnesses::new(self.archive.clone(), self.witnesses().to_vec())
     }
 
     /// The address and holder of each relay but the archive, and the name of its file of credentials.
@@ -127,6 +129,7 @@ impl Topology {
             (1..=MAX_NODES).contains(&self.exchange.len()),
             "list 1 to {MAX_NODES} [[exchange]] nodes; 3 or 5 are usual"
         );
+        ensure!(!self.all_witnesses().present.is_empty(), "a feed needs a witness");
         self.exchange.iter().try_for_each(NodeAddresses::check)?;
         let relays = self.relays.iter().map(String::as_str).chain(self.archive_address()).map(endpoint);
         self.relays.iter().try_for_each(|address| check_relay_address(address))?;
@@ -149,6 +152,13 @@ impl Topology {
         }
         Ok(())
     }
+}
+
+/// Fails unless so many witnesses are enough for members that serve the feed at these addresses.
+pub(crate) fn check_count<'a>(witnesses: usize, mut feeds: impl Iterator<Item = &'a String>) -> Result<()> {
+    let least = if feeds.all(|address| is_loopback(address)) { 1 } else { LEAST_WITNESSES };
+    ensure!(witnesses >= least, "this feed would have {witnesses} witnesses, and needs {least} or more");
+    Ok(())
 }
 
 fn is_loopback(address: &str) -> bool {

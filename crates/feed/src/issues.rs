@@ -8,7 +8,7 @@ use tickproof_disk::{Readers, RealDisk, replace};
 use tokio::sync::{Notify, watch};
 use tokio::task::spawn_blocking;
 
-use crate::wire::credentials::{Certificate, Holder};
+use crate::wire::credentials::Certificate;
 
 /// On each line a CRC-32 of the rest, a time in milliseconds, and an address. A time that damage had raised would make its
 /// relay a stranger for good.
@@ -20,8 +20,6 @@ pub(crate) struct Issues {
     changed: Notify,
     /// Signals that credentials may have been replaced.
     pub replaced: watch::Sender<()>,
-    /// The operator's own relays that have linked since this start, and when their credentials were issued.
-    pub own: watch::Sender<BTreeMap<String, u64>>,
 }
 
 impl Issues {
@@ -29,14 +27,8 @@ impl Issues {
     pub fn open(dir: &Path) -> Self {
         let path = dir.join(FILE);
         let stored = std::fs::read_to_string(&path).unwrap_or_default();
-        let (changed, replaced, own) = Default::default();
-        Self {
-            path,
-            newest: Mutex::new(stored.lines().filter_map(read_line).collect()),
-            changed,
-            replaced,
-            own,
-        }
+        let (changed, replaced) = Default::default();
+        Self { path, newest: Mutex::new(stored.lines().filter_map(read_line).collect()), changed, replaced }
     }
 
     /// Takes in a certificate that has verified.
@@ -44,11 +36,8 @@ impl Issues {
         self.note_issue(&certificate.address, certificate.issued_ms);
     }
 
-    /// Its holder follows this node. The command that issues a certificate shows it too, but never links.
-    pub fn note_link(&self, Certificate { address, holder, issued_ms, .. }: &Certificate) {
-        if *holder == Holder::Operator && self.own.borrow().get(address) < Some(issued_ms) {
-            self.own.send_modify(|own| _ = own.insert(address.clone(), *issued_ms));
-        }
+    pub fn all(&self) -> BTreeMap<String, u64> {
+        self.newest.lock().clone()
     }
 
     pub fn note_issue(&self, address: &str, issued_ms: u64) {

@@ -19,7 +19,7 @@ use crate::nonces::Batcher;
 use crate::roster::Roster;
 use crate::sender::Line;
 use crate::wire::credentials::Credentials;
-use crate::wire::{self, ArchiveState, CallError, Fork, Keeping, KeyedHead, Report, Stored, Synced};
+use crate::wire::{self, ArchiveState, CallError, Fork, Keeping, KeyedHead, Report, Stored};
 
 pub(crate) struct Node {
     pub feed: Feed,
@@ -46,8 +46,8 @@ pub(crate) struct Node {
     pub signer: Mutex<Option<Signer>>,
     /// At an exchange node, the newest head that the relays at each address have shown it unasked.
     pub held_by_callers: Mutex<BTreeMap<String, Head>>,
-    /// At an exchange node, what each relay of the operator's last said that it has synced.
-    pub synced_by_callers: watch::Sender<BTreeMap<String, Synced>>,
+    /// At an exchange node, what each relay of the operator's last said that it has synced, and when.
+    pub synced_by_callers: watch::Sender<BTreeMap<String, (std::time::Instant, Stored)>>,
     /// The archive's last word on what it lacks, and when that came.
     pub archive_lacks: Mutex<Option<(Nanos, Keeping)>>,
     /// At an exchange node, the endpoints of any archives that the operator has declined.

@@ -19,7 +19,7 @@ use crate::pace::{now, sleep_until};
 use crate::scrub;
 use crate::serve::Door;
 use crate::wire::credentials::{Credentials, Revocation};
-use crate::wire::{Parcel, SignedLineup, SignedWitnesses, Synced};
+use crate::wire::{Parcel, SignedLineup, Stored};
 
 /// The least time between an exchange node's nonce roots.
 const ROOT_GAP: Nanos = 5 * MS;
@@ -149,21 +149,16 @@ impl Server {
         self.node.roster.relays()
     }
 
-    /// The operator's own relays that have followed it since this start, and when their credentials were issued.
-    pub fn own_relays(&self) -> BTreeMap<String, u64> {
-        self.node.issues.own.borrow().clone()
+    /// Waits until they may differ from what they were at this call.
+    pub fn relays_changed(&self) -> impl Future<Output = ()> + use<> {
+        let mut listed = self.node.roster.watch();
+        listed.mark_unchanged();
+        async move { _ = listed.changed().await }
     }
 
-    /// Waits until either may differ from what it was at this call.
-    pub fn relays_changed(&self) -> impl Future<Output = ()> + use<> {
-        let (mut listed, mut own) = (self.node.roster.watch(), self.node.issues.own.subscribe());
-        listed.mark_unchanged();
-        async move {
-            tokio::select! {
-                _ = listed.changed() => {}
-                _ = own.changed() => {}
-            }
-        }
+    /// When the newest credentials for each address were issued, as far as this node knows.
+    pub fn issues(&self) -> BTreeMap<String, u64> {
+        self.node.issues.all()
     }
 
     /// Refuses from now on the credentials for `address` that were issued before this time.
@@ -207,23 +202,13 @@ impl Server {
         self.node.roster.lineup.offer(lineup).await
     }
 
-    /// The newest record of witnesses that this node has been given.
-    pub fn witnesses(&self) -> Option<SignedWitnesses> {
-        self.node.roster.witnesses.get()
-    }
-
-    /// Takes and stores one that is genuine and newer.
-    pub async fn offer_witnesses(&self, witnesses: Option<SignedWitnesses>) {
-        self.node.roster.witnesses.offer(witnesses).await
-    }
-
     /// The newest genuine head that the relays at each address have shown unasked since the last call.
     pub fn take_shown_heads(&self) -> BTreeMap<String, Head> {
         std::mem::take(&mut self.node.held_by_callers.lock())
     }
 
-    /// What each relay that has the operator's present credentials last said that it has synced.
-    pub fn synced(&self) -> watch::Receiver<BTreeMap<String, Synced>> {
+    /// What each relay that has the operator's present credentials last said that it has synced, and when.
+    pub fn synced(&self) -> watch::Receiver<BTreeMap<String, (std::time::Instant, Stored)>> {
         self.node.synced_by_callers.subscribe()
     }
 

@@ -14,20 +14,16 @@ pub struct Args {
     /// The node's node.toml, from `init`
     #[arg(long, value_name = "FILE")]
     config: PathBuf,
-    /// Start without the members that do not answer. Use it once, and only if they are stopped and this
-    /// node or one that answers has every acknowledged trade: otherwise trades are lost and epochs signed twice
-    #[arg(long)]
-    vouch: bool,
 }
 
 // Signing and serving the feed have threads of their own. These replicate and take trades.
 #[tokio::main(worker_threads = 4)]
-pub async fn run(Args { config, vouch }: Args) -> Result<()> {
+pub async fn run(Args { config }: Args) -> Result<()> {
     let _logs = logging::detach();
     let stop = signals::stop()?;
     let file = NodeFile::load(&config).map_err(bad_input)?;
-    let node = Node::start(file, Options { vouch, on_view: Box::new(allocator::suit), ..Options::default() })
-        .await?;
+    let node =
+        Node::start(file, Options { on_view: Box::new(allocator::suit), ..Options::default() }).await?;
     tokio::select! {
         error = node.failure() => return Err(error),
         () = stop => node.stop().await,

@@ -12,8 +12,8 @@ use crate::exit::bad_input;
 /// The topology file lists the machines:
 ///
 ///   relays = ["relay-a.example.com:7100"]
-///   archive = "archive.example.com:7100"      # your relay that keeps all history, or "none"
-///   witnesses = ["witness.example.com:7100"]  # more relays of yours; acknowledgements wait for one
+///   archive = "archive.example.com:7100"      # your witness that keeps all history
+///   witnesses = ["w1.example.com:7100", "w2.example.com:7100"]  # trading needs two of these three
 ///   upstreams = ["edge-0.example.com:7100"]   # optional: the operator's own relays, which feed the others
 ///
 ///   [sites]                                   # optional: helps subscribers choose a relay and a standby

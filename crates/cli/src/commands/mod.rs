@@ -29,6 +29,7 @@ mod symbols;
 mod up;
 mod verify;
 mod watch;
+mod witnesses;
 
 macro_rules! commands {
     ($($variant:ident => $module:ident,)*) => {
@@ -67,6 +68,7 @@ commands! {
     Status => status,
     Probe => probe,
     Relays => relays,
+    Witnesses => witnesses,
     Archive => archive,
     Keys => keys,
     Kinds => kinds,

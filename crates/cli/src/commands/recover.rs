@@ -10,13 +10,13 @@ use tickproof_exchange::{Operator, RecoverOptions, Recovered, UnknownAddress, ch
 
 use crate::exit::bad_input;
 
-/// A reason that passes sooner is not printed. Its advice, such as to vouch for a member that is just starting, could cost trades.
+/// A reason that passes sooner is not printed. Its advice, such as to give up a member that is just starting, could cost trades.
 const PASSING_TIME: Duration = Duration::from_secs(2);
 
 /// A reason to wait is printed again after this long.
 const REPEAT_TIME: Duration = Duration::from_secs(30);
 
-/// End a restore: wait for the relays, take back what they hold, and let the exchange sign again. It can be interrupted
+/// End a restore: wait for the witnesses, take back what they hold, and let the exchange sign again. It can be interrupted
 /// and repeated, and changes nothing if the exchange signs already
 #[derive(clap::Args)]
 pub struct Args {
@@ -26,17 +26,20 @@ pub struct Args {
     /// Go on without the relay or member at this address. Trades that only it holds are lost. Can be given several times
     #[arg(long, value_name = "ADDRESS")]
     without: Vec<String>,
+    /// Make this running relay of yours a witness, in place of those that are given up. Can be given several times
+    #[arg(long, value_name = "HOST:PORT")]
+    witness: Vec<String>,
     /// The most that one relay may put into the folder `salvage`, which is beside operator.toml
     #[arg(long, value_name = "GIB", default_value_t = (RecoverOptions::default().salvage_bytes >> 30) as u32)]
     salvage_gib: u32,
 }
 
 #[tokio::main(flavor = "current_thread")]
-pub async fn run(Args { operator, without, salvage_gib }: Args) -> Result<()> {
+pub async fn run(Args { operator, without, witness, salvage_gib }: Args) -> Result<()> {
     let (operator, mut seen) = (Operator::load(operator)?, BTreeMap::<String, (Instant, bool)>::new());
     let listed = operator.feed_file()?.relays;
     let without = Vec::from_iter(without.into_iter().map(|address| in_full(address, &listed)));
-    without.iter().try_for_each(|address| check_relay_address(address)).map_err(bad_input)?;
+    without.iter().chain(&witness).try_for_each(|address| check_relay_address(address)).map_err(bad_input)?;
     for address in &without {
         errln!(
             "warning: acknowledged trades that only {address} holds will be lost, if the exchange needs a recovery"
@@ -51,7 +54,7 @@ pub async fn run(Args { operator, without, salvage_gib }: Args) -> Result<()> {
             }
         }
     };
-    let options = RecoverOptions { without, salvage_bytes: u64::from(salvage_gib) << 30 };
+    let options = RecoverOptions { without, witnesses: witness, salvage_bytes: u64::from(salvage_gib) << 30 };
     match operator.recover(&options, waiting).await {
         Ok(Some(recovered)) => report(&operator, &options.without, recovered),
         Ok(None) => Ok(outln!("the exchange signs, so there is nothing to recover")?),

@@ -24,7 +24,7 @@ pub struct Args {
 pub async fn run(Args { config, from }: Args) -> Result<()> {
     let node = NodeFile::load(&config).map_err(bad_input)?;
     let owner = service_user([&node.data_dir, &config]);
-    let Restored { files, missing, gap, relays, own_relays, lacks_relays, used_spare_log } =
+    let Restored { files, missing, gap, lacks_relays, used_spare_log } =
         tickproof_exchange::restore(&node, &from).await?;
     if let Some(owner) = owner {
         let given = give(&node.data_dir.join("."), owner);
@@ -54,11 +54,9 @@ pub async fn run(Args { config, from }: Args) -> Result<()> {
         remedies.join("; then ")
     );
     outln!("{} has the backup's log and {files} history files", node.data_dir.display())?;
-    outln!("Start this node and the other members, and then run `tickproof recover`.")?;
     outln!(
-        "Relays hold what was signed after the backup, so that waits for these, and for any added since:"
+        "Start this node and the other members, and then run `tickproof recover`, which takes the rest back from the witnesses."
     )?;
-    relays.iter().chain(&own_relays).try_for_each(|relay| outln!("    {relay}"))?;
     Ok(())
 }
 

@@ -14,6 +14,8 @@ use super::snapshots::Snapshots;
 use super::types::{Entry, LogId, SnapshotMeta, Vote};
 use crate::command::Command;
 use crate::halt::Halt;
+use crate::ledger::Witnesses;
+use crate::replica::ledger_in;
 
 /// A snapshot, and the committed entries after it.
 #[derive(Serialize, Deserialize)]
@@ -69,6 +71,17 @@ impl LogCopy {
             EntryPayload::Normal(command) => Some(command),
             _ => None,
         })
+    }
+
+    /// The last witnesses that it names, committed or not.
+    pub(crate) fn witnesses(&self) -> Option<Witnesses> {
+        let mut witnesses = ledger_in(&self.image).ok()?.witnesses;
+        for command in self.commands() {
+            if let Command::Witnesses(next) = command {
+                witnesses.change(next.clone(), true).ok();
+            }
+        }
+        Some(witnesses).filter(|it| !it.present.is_empty())
     }
 
     /// Fills an empty folder. Until the last step, a node would take it for a lost disk.

@@ -6,10 +6,12 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::pin::pin;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use futures_util::FutureExt;
 use futures_util::future::{Fuse, FusedFuture, join_all};
+use tokio::sync::watch;
 
 use super::generation::generation;
 use super::local::Consensus;
@@ -19,12 +21,13 @@ use super::types::LogId;
 use crate::member::{Member, Members, NodeId};
 use crate::peer::Peer;
 use crate::recovery::doubt::Doubt;
+use crate::recovery::plan::Plan;
 
 /// The pause after a round that settled nothing.
 const RETRY: Duration = Duration::from_millis(50);
 
-/// A node that was vouched for still gives the others this long to answer.
-const VOUCH_GRACE: Duration = Duration::from_secs(3);
+/// A member that the operator has given up still has this long to answer.
+const GRACE: Duration = Duration::from_secs(3);
 
 /// A node that has lost its log gives members that it does not know of this long to introduce themselves.
 const INTRODUCTION_TIME: Duration = Duration::from_secs(2);
@@ -71,8 +74,8 @@ fn outsiders(earlier: &Round, round: &Round, replaced: BTreeSet<NodeId>) -> BTre
 
 fn no_answer(from: &str) -> String {
     format!(
-        "no answer from {from}, which may hold trades that this node acknowledged and no longer has; if that is \
-         certainly not so, restart this node with --vouch"
+        "no answer from {from}, which may hold trades that this node acknowledged and no longer has. Start it, or \
+         go on by `tickproof recover --without ADDRESS`"
     )
 }
 
@@ -81,8 +84,8 @@ fn too_few(round: &Round, members: &Members) -> String {
         members.addresses.iter().filter(|(id, _)| members.voters.contains(id) && !round.contains_key(id));
     let silent = Vec::from_iter(silent.map(|(id, member)| format!("exchange-{id} at {}", member.address)));
     format!(
-        "even with --vouch a majority of this log's members must run, and there is no answer from {}. If they were \
-         replaced since a backup, start most of the present members and a relay that knows of them; or restore the \
+        "even in a recovery a majority of this log's members must run, and there is no answer from {}. If they were \
+         replaced since a backup, start most of the present members and a witness that knows of them; or restore the \
          old ones too, with their own node.toml and at those addresses",
         silent.join(", ")
     )
@@ -108,7 +111,7 @@ fn floor(earlier: &Round, round: &Round) -> Result<Floor, String> {
     if lost.len() >= members.beyond_faults() {
         return Err(format!(
             "the disks of {} are empty or damaged, so acknowledged trades may be lost; restore one, \
-             or restart this node with --vouch to go on from what is left",
+             or run `tickproof recover` to go on from what is left",
             lost.join(", ")
         ));
     }
@@ -121,7 +124,7 @@ fn floor(earlier: &Round, round: &Round) -> Result<Floor, String> {
 /// Asks the members for their standings, round after round.
 pub(super) struct Survey<'a> {
     consensus: &'a Consensus,
-    vouched: bool,
+    plan: watch::Receiver<Option<Arc<Plan>>>,
     started: Instant,
     peers: BTreeMap<NodeId, Peer>,
     round: Round,
@@ -138,6 +141,8 @@ pub(super) struct Survey<'a> {
     pub(super) successors: Option<(LogId, Members)>,
     /// Whether the last floor came from a boot id or a clean stop, and so covers this node's promises whatever disks were lost.
     pub(super) is_exact: bool,
+    /// Whether it rests on the operator's word alone.
+    pub(super) is_forced: bool,
     /// Whether this node is in doubt and has started no generation. Only its floor then keeps the places of lost entries
     /// from being used again, so no later survey may lower it.
     pub(super) is_binding: bool,
@@ -147,13 +152,17 @@ pub(super) struct Survey<'a> {
 
 impl<'a> Survey<'a> {
     /// `seeds` are the members that the node's configuration names; the others are learnt.
-    pub(super) fn new(consensus: &'a Consensus, seeds: &BTreeMap<NodeId, Member>, vouched: bool) -> Self {
+    pub(super) fn new(
+        consensus: &'a Consensus,
+        seeds: &BTreeMap<NodeId, Member>,
+        plan: watch::Receiver<Option<Arc<Plan>>>,
+    ) -> Self {
         let mut peers = BTreeMap::new();
         consensus.meet(&mut peers, seeds);
         let (round, doubts, refusals, shown, positions, successors) = Default::default();
         Self {
             consensus,
-            vouched,
+            plan,
             started: Instant::now(),
             peers,
             round,
@@ -163,6 +172,7 @@ impl<'a> Survey<'a> {
             positions,
             successors,
             is_exact: false,
+            is_forced: false,
             is_binding: false,
             replaced: BTreeMap::new(),
         }
@@ -241,7 +251,7 @@ impl<'a> Survey<'a> {
         self.replaced.remove(&id);
     }
 
-    /// The members as of an entry that is later than every log in the last round, if relays have shown one.
+    /// The members as of an entry that is later than every log in the last round, if a witness or the operator has shown one.
     fn later_members(&self) -> Option<Members> {
         Some(self.consensus.members_after(highest(&self.round).last)?.1)
     }
@@ -271,10 +281,19 @@ impl<'a> Survey<'a> {
         members(&self.round).is_some_and(|members| members.is_majority(is_sound))
     }
 
+    /// Whether a recovery is under way that goes on without every member that is silent.
+    fn spares_the_silent(&self) -> bool {
+        let is_heard = |id: NodeId| self.round.contains_key(&id) || self.consensus.has_shown_no_log(id);
+        let spares = |plan: &Arc<Plan>| {
+            self.peers.values().all(|it| is_heard(it.id) || plan.spares(it.id, &it.address))
+        };
+        self.refusals.is_empty() && self.plan.borrow().as_ref().is_some_and(spares)
+    }
+
     /// Finds a floor, however long that takes. Raft must not be running on this node.
     pub(super) async fn find_floor(&mut self, doubt: &Doubt) -> Floor {
-        let Self { vouched, started, .. } = *self;
-        (self.successors, self.is_exact) = (None, false);
+        let (started, mut spared_since) = (self.started, None);
+        (self.successors, self.is_exact, self.is_forced) = (None, false, false);
         self.next_round().await.ok();
         // A boot id may be waiting for members who are themselves surveying, so the rounds go on beside it.
         let mut booting = pin!(Fuse::terminated());
@@ -284,7 +303,7 @@ impl<'a> Survey<'a> {
                 Some(floor) = &mut booting => break floor,
             };
             let reason = match round {
-                Ok(_) if doubt.knows_of_loss() && started.elapsed() < INTRODUCTION_TIME => {
+                Ok(_) if doubt.is_own() && started.elapsed() < INTRODUCTION_TIME => {
                     "waiting a moment for members that this node's log may not name".into()
                 }
                 Ok(floor) => return floor,
@@ -300,17 +319,21 @@ impl<'a> Survey<'a> {
                 () = tokio::time::sleep(RETRY) => {}
                 Some(floor) = &mut booting => break floor,
             }
-            let may_go_on = vouched && started.elapsed() > VOUCH_GRACE && self.refusals.is_empty();
-            let vouched_for = members(&self.round).filter(|_| may_go_on);
-            if vouched_for.is_some_and(|members| members.is_majority(|id| self.round.contains_key(&id))) {
-                tracing::warn!(reason, "going on only because the operator vouched");
+            spared_since = self.spares_the_silent().then(|| spared_since.unwrap_or_else(Instant::now));
+            let Some(members) =
+                members(&self.round).filter(|_| spared_since.is_some_and(|at| at.elapsed() > GRACE))
+            else {
+                self.consensus.wait_because(Some(reason));
+                continue;
+            };
+            let is_majority = members.is_majority(|id| self.round.contains_key(&id));
+            self.successors = self.ready_successors(members).filter(|_| !is_majority);
+            if is_majority || self.successors.is_some() {
+                tracing::warn!(reason, "going on for the recovery");
+                self.is_forced = true;
                 return highest(&self.round);
             }
-            if let Some(successors) = vouched_for.and_then(|members| self.ready_successors(members)) {
-                self.successors = Some(successors);
-                return highest(&self.round);
-            }
-            self.consensus.wait_because(Some(vouched_for.map_or(reason, |it| too_few(&self.round, it))));
+            self.consensus.wait_because(Some(too_few(&self.round, members)));
         };
         self.is_exact = true;
         exact

@@ -13,6 +13,8 @@ use tickproof_disk::Readers;
 
 use crate::host::Host;
 
+pub(super) const RAFT_DIR: &str = "raft";
+
 /// Starts a replaced file, and stands for the version of everything in the folder.
 const FORMAT: &[u8; 8] = b"tpraft01";
 
@@ -46,7 +48,7 @@ pub(crate) struct Folder {
 
 impl Folder {
     pub(crate) fn open(data_dir: &Path, feed_id: &[u8], host: Arc<dyn Host>) -> Result<Self> {
-        let path = data_dir.join("raft");
+        let path = data_dir.join(RAFT_DIR);
         fs::create_dir_all(&path).with_context(|| format!("cannot create {}", path.display()))?;
         host.sync_folder(data_dir)?;
         Ok(Self { path, host, feed_id: feed_id.to_vec() })

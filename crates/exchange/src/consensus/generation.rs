@@ -72,12 +72,15 @@ impl Consensus {
         mut floor: Floor,
         doubt: &Doubt,
     ) -> Result<Floor> {
+        if survey.is_forced {
+            self.fall_into_doubt(doubt).await?;
+        }
         while doubt.is_own() && (survey.is_voter() || survey.successors.is_some()) {
             if let Some(later) = timeout(BOOT_TIME, survey.commit_boot()).await.ok().flatten() {
                 (floor, survey.is_binding) = (later, true);
                 break;
             }
-            if !doubt.is_vouched() && (survey.is_exact || survey.majority_is_sound()) {
+            if !survey.is_forced && (survey.is_exact || survey.majority_is_sound()) {
                 survey.is_binding = true;
                 break;
             }
@@ -106,20 +109,25 @@ impl Consensus {
             survey.newest().filter(|newest| may_conflict(&own, newest) || is_outside(newest))
         {
             tracing::warn!(
-                "the other members have gone on from a restore or a --vouch without this node, so it keeps its log in \
+                "the other members have gone on from a recovery without this node, so it keeps its log in \
                  raft/damaged and copies theirs"
             );
             // It has promised nothing in that generation. So once that has signed a page, it has lost nothing that counts.
             let (snapshots, has_signed) =
                 (self.snapshots.clone(), generation(newest.snapshot.0) == generation(newest.last));
             if !has_signed {
-                let mark = Mark(snapshots.folder());
-                spawn_blocking(move || mark.set()).await??;
-                doubt.note_mark();
+                self.fall_into_doubt(doubt).await?;
             }
             spawn_blocking(move || snapshots.set_aside()).await??;
             self.log.set_aside().await?;
         }
         Ok(floor)
+    }
+
+    async fn fall_into_doubt(&self, doubt: &Doubt) -> Result<()> {
+        let mark = Mark(self.snapshots.folder());
+        spawn_blocking(move || mark.set()).await??;
+        doubt.note_mark();
+        Ok(())
     }
 }

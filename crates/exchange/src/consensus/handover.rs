@@ -1,4 +1,4 @@
-//! A leader gives way when it stops, when it alone is slow, when another member wins a [trial](super::trials), when a
+//! A leader gives way when it stops, when it alone is slow or lacks the witnesses, when another member wins a [trial](super::trials), when a
 //! publisher cannot [reach](super::reach) it, or when it has lost its majority.
 //! Raft would keep it for as long as its heartbeats flow.
 
@@ -43,6 +43,13 @@ fn longest_silence() -> Duration {
     3 * Timing::FARTHEST.lease()
 }
 
+/// What a leader needs from beyond the log.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Need {
+    Time,
+    Witnesses,
+}
+
 /// Whether a member has lately said that it keeps up.
 fn keeps_up((at, pace): &(Instant, Pace)) -> bool {
     pace.keeps_up && at.elapsed() < ANSWER_LIFE
@@ -68,7 +75,11 @@ impl Lag {
 
 impl Consensus {
     /// Watches how this node keeps up, and as leader acts on it. Never returns.
-    pub(super) async fn give_way_when_slow(&self, raft: &Raft, has_time: impl Fn() -> bool) -> Result<()> {
+    pub(super) async fn give_way_when_slow(
+        &self,
+        raft: &Raft,
+        lacks: impl Fn() -> Option<Need>,
+    ) -> Result<()> {
         let asking = self.dialer.with_each(self.members(), Service::Consensus, |mut peer| async move {
             loop {
                 sleep(2 * LOOK_EVERY).await;
@@ -79,11 +90,11 @@ impl Consensus {
                 }
             }
         });
-        tokio::join!(asking, self.watch_own_pace(raft, has_time));
+        tokio::join!(asking, self.watch_own_pace(raft, lacks));
         Ok(())
     }
 
-    async fn watch_own_pace(&self, raft: &Raft, has_time: impl Fn() -> bool) {
+    async fn watch_own_pace(&self, raft: &Raft, lacks: impl Fn() -> Option<Need>) {
         let (mut applying, mut committing) = (Lag::default(), Lag::default());
         let (mut alone_since, mut blamed_link) = (None, None::<Instant>);
         let mut timed = None::<(Option<LogId>, Instant)>;
@@ -111,7 +122,10 @@ impl Consensus {
             // A log that is nearly full has been waiting for history to be stored.
             let disk = self.log.stopwatch.delay() >= slow || self.log.bytes() >= MAX_LOG_BYTES / 8 * 7;
             let own = disk.then_some("disk").or(signing).or((slept >= 3 * LOOK_EVERY).then_some("processor"));
-            let own = own.or((!has_time()).then_some("clock readings"));
+            let need = lacks();
+            let own = own
+                .or(need
+                    .map(|need| if need == Need::Time { "clock readings" } else { "line to the witnesses" }));
             let keeps_up = own.is_none() && slept < 2 * LOOK_EVERY && *self.caught_up.borrow();
             self.keeps_up.store(keeps_up, Ordering::Relaxed);
             let usual = Timing::new(self.dialer.round_trips.usual(&self.members.borrow().voters));
@@ -119,7 +133,9 @@ impl Consensus {
                 && blamed_link.is_none_or(|at| at.elapsed() >= BLAME_LINK_EVERY);
 
             let cause = own.or(link.then_some("link")).filter(|_| raft.is_leader());
-            if cause.is_none() || !self.others_keep_up() {
+            // A member that hears the witnesses trades even with this one in its majority.
+            let is_outdone = need == Some(Need::Witnesses) && self.paces.lock().values().any(self::keeps_up);
+            if cause.is_none() || !(is_outdone || self.others_keep_up()) {
                 alone_since = None;
             } else if alone_since.get_or_insert_with(Instant::now).elapsed() >= SLOW_FOR {
                 tracing::warn!(cause, "handing over the lead, since this node alone is slow");

@@ -1,12 +1,15 @@
 //! The file by which a node remembers that its log is in [doubt](crate::recovery::doubt).
 
 use std::fs;
+use std::path::Path;
 
 use anyhow::{Context, Result};
+use bytes::Bytes;
 
-use super::folder::{Folder, unwrap};
+use super::folder::{Folder, RAFT_DIR, unwrap};
 use super::local::Consensus;
-use super::types::LogId;
+use super::snapshots::SNAPSHOT_FILE;
+use super::types::{LogId, SnapshotMeta};
 
 const MARK_FILE: &str = "doubt";
 
@@ -41,6 +44,15 @@ impl Mark {
         let path = self.0.path.join(MARK_FILE);
         let removed = fs::remove_file(&path).and_then(|()| self.0.sync());
         removed.with_context(|| format!("cannot remove {}", path.display()))
+    }
+}
+
+impl Folder {
+    /// The image in a node's snapshot, unless that is damaged or the node is in doubt. This only reads.
+    pub(crate) fn undoubted_image(data_dir: &Path, feed_id: &[u8]) -> Option<Bytes> {
+        let path = data_dir.join(RAFT_DIR);
+        let bytes = fs::read(path.join(SNAPSHOT_FILE)).ok().filter(|_| !path.join(MARK_FILE).exists())?;
+        Some(unwrap::<(SnapshotMeta, Bytes)>(feed_id, &bytes).ok()??.1)
     }
 }
 

@@ -30,6 +30,7 @@ mod types;
 pub(crate) use self::copy::LogCopy;
 pub(crate) use self::folder::{Folder, unwrap, wrap};
 pub(crate) use self::generation::ELECTION_BITS;
+pub(crate) use self::handover::Need;
 pub(crate) use self::local::{Consensus, MAX_LOG_BYTES, NOT_LEADING, Term};
 pub(crate) use self::mark::Mark;
 pub(crate) use self::membership::UNFINISHED;

@@ -13,6 +13,7 @@ use tokio::sync::watch;
 use tokio::time::sleep;
 
 use super::floor::Survey;
+use super::handover::Need;
 use super::local::Consensus;
 use super::machine::{self, Machine, Raft};
 use super::network::Network;
@@ -20,6 +21,7 @@ use super::timing::Timing;
 use super::types::{LogId, Vote};
 use crate::member::{Member, Members, NodeId};
 use crate::recovery::doubt::Doubt;
+use crate::recovery::plan::Plan;
 use crate::replica::Replica;
 
 /// How often a node that has not caught up looks at its progress.
@@ -36,26 +38,26 @@ impl Consensus {
         &self,
         replica: Replica,
         seeds: &BTreeMap<NodeId, Member>,
-        vouched: bool,
+        plan: watch::Receiver<Option<Arc<Plan>>>,
         doubt: &Doubt,
-        has_time: impl Fn() -> bool,
+        lacks: impl Fn() -> Option<Need>,
     ) -> Result<()> {
         let introducing = self.introduce_members().map(Ok);
-        tokio::try_join!(self.take_part(replica, seeds, vouched, doubt, has_time), introducing).map(drop)
+        tokio::try_join!(self.take_part(replica, seeds, plan, doubt, lacks), introducing).map(drop)
     }
 
     async fn take_part(
         &self,
         replica: Replica,
         seeds: &BTreeMap<NodeId, Member>,
-        vouched: bool,
+        plan: watch::Receiver<Option<Arc<Plan>>>,
         doubt: &Doubt,
-        has_time: impl Fn() -> bool,
+        lacks: impl Fn() -> Option<Need>,
     ) -> Result<()> {
-        let mut survey = Survey::new(self, seeds, vouched);
+        let mut survey = Survey::new(self, seeds, plan);
         let floor = self.floor_to_enter_by(&mut survey, doubt).await;
         self.continues_proven.store(survey.continues_proven_run() && !doubt.is_own(), Ordering::SeqCst);
-        *self.sound_stop.lock() = survey.sound_stop(floor).filter(|_| !vouched);
+        *self.sound_stop.lock() = survey.sound_stop(floor);
         let floor = self.enter_generation(&mut survey, floor, doubt).await?;
         if let Some(ballot) = floor.ballot.filter(|ballot| Some(*ballot) > self.ballot()) {
             self.log.clone().save_vote(&Vote::new(ballot.term, ballot.node_id)).await?;
@@ -77,7 +79,7 @@ impl Consensus {
             self.catch_up(raft, survey),
             doubt.until_own(false).map(|()| self.was_sound.store(true, Ordering::SeqCst)).map(Ok),
             self.follow_roles(raft),
-            self.give_way_when_slow(raft, has_time),
+            self.give_way_when_slow(raft, lacks),
             self.give_way_without_a_majority(raft),
             machine::compact(raft, &self.log, &self.snapshots, &self.brakes, page_ends),
         )?;

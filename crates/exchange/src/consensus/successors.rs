@@ -1,4 +1,4 @@
-//! The members that joined after a node's log ends, as the relays' [lineup](crate::recovery::lineup) names them.
+//! The members that joined after a node's log ends, as the witnesses' [lineup](crate::recovery::lineup) names them.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -104,7 +104,7 @@ impl Consensus {
             log.save_vote(&Vote::new(ballot.term, ballot.node_id)).await?;
         }
         log.blocking_append([Entry { log_id, payload: EntryPayload::Membership(membership) }]).await?;
-        tracing::warn!(voters = ?members.voters, "going on with the members that the relays name, as the operator vouched");
+        tracing::warn!(voters = ?members.voters, "going on with the members that have replaced those in this log");
         self.members.send_replace(members);
         Ok(log_id)
     }

@@ -365,7 +365,7 @@ impl Session<'_> {
                 members.tell(outgoing, LEADS).await?;
                 told = members;
             }
-            let (safe, end) = (&self.shared.custody, self.shared.outlet.announced());
+            let (safe, end) = (&self.shared.recovery.custody, self.shared.outlet.announced());
             let changed = safe.changed();
             let (acks, safe_note, is_held) = {
                 let ledger = self.shared.ledger.lock();
@@ -399,7 +399,7 @@ impl Session<'_> {
             row = acks.last().map_or(row, |ack| ack.end_row());
             let awaited = self.reading.lock().waits_for_line().zip(self.shared.consensus.trial());
             let searching = self.reading.lock().is_searching.then(|| SEARCHING.into());
-            let held = is_held.then(|| custody::reason(self.shared)).or(searching);
+            let held = is_held.then(|| custody::reason(&self.shared.recovery)).or(searching);
             let mut update = Update { awaited, held, ..Reply::Acks(acks).into() };
             update.extensions.safe_note = safe_note;
             outgoing.send(&update).await?;

@@ -4,6 +4,7 @@
 //! of each. The second drops the former set, once both majorities have stored an epoch that was closed after the first.
 
 use std::collections::BTreeSet;
+use std::fmt;
 
 use serde::{Deserialize, Serialize};
 use tickproof_feed::wire::endpoint;
@@ -17,6 +18,8 @@ pub struct Witnesses {
     pub former: Option<BTreeSet<String>>,
     /// The one of `present` that keeps all history. Only a feed on one machine may have none.
     pub archive: Option<String>,
+    /// When the operator last changed them, by which a recovery tells the newer of two copies.
+    pub changed_ms: u64,
 }
 
 impl Witnesses {
@@ -25,7 +28,7 @@ impl Witnesses {
         let mut seen = BTreeSet::new();
         let all = archive.clone().into_iter().chain(others);
         let present = all.filter(|address| seen.insert(endpoint(address).to_owned())).collect();
-        Self { present, former: None, archive }
+        Self { present, former: None, archive, changed_ms: 0 }
     }
 
     /// Each set of which a majority is needed.
@@ -71,6 +74,12 @@ impl Witnesses {
     }
 }
 
+impl fmt::Display for Witnesses {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(&Vec::from_iter(self.all()).join(", "))
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -78,7 +87,7 @@ mod tests {
     /// Each letter is a witness.
     fn named(present: &str, former: Option<&str>) -> Witnesses {
         let set = |letters: &str| letters.chars().map(String::from).collect();
-        Witnesses { present: set(present), former: former.map(set), archive: None }
+        Witnesses { present: set(present), former: former.map(set), ..Witnesses::default() }
     }
 
     #[test]

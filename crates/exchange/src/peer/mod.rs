@@ -139,7 +139,7 @@ impl Dialer {
 pub(crate) struct Peer {
     dialer: Dialer,
     pub(crate) id: NodeId,
-    address: String,
+    pub(crate) address: String,
     service: Service,
     link: Option<Link>,
     /// That of the last connection that it took.

@@ -19,6 +19,7 @@ use crate::admin::Order;
 use crate::command::Command;
 use crate::consensus::LogCopy;
 use crate::file_set::FileSet;
+use crate::first_witnesses::OWN_RELAYS_FILE;
 use crate::holding::{Holder, Holding, seek};
 use crate::operator::Operator;
 use crate::orders::OrderLink;
@@ -26,7 +27,6 @@ use crate::recovery::backup_folder::{
     GONE_FILE, Gone, LOG_FILE, LOST_AND_FOUND, filed_until, is_intact, keep_for_archive, lock, open_forest,
     read_log, signing_keys, store, unread_forest, write_log,
 };
-use crate::recovery::own_relays::{OWN_RELAYS_FILE, OwnRelays};
 use crate::recovery::salvage::SALVAGE_DIR;
 use crate::replica::checkpoint_in;
 use crate::sealer::FOREST_DIR;
@@ -181,9 +181,6 @@ impl Operator {
         if let Some((_, relays)) = relays.filter(|(serial, _)| Some(*serial) > held) {
             store(&dir.join(RELAYS_FILE), &relays)?;
         }
-        let called = self.ask_each::<Vec<String>>(&Order::OwnRelays, |_| true).await.concat();
-        OwnRelays::default().with(called).store(dir)?;
-        self.swap_own_relays().await?.iter().try_for_each(|record| record.store(dir))?;
         gone.write(dir, &feed)?;
         write_log(dir, &log).map(|()| copied)
     }

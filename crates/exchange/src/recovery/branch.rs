@@ -14,12 +14,14 @@ use tickproof_feed::wire::endpoint;
 use tokio::time::timeout;
 
 use crate::command::{Command, Outcome};
+use crate::ledger::Witnesses;
 use crate::member::NodeId;
 use crate::recovery::checklist::Case;
 use crate::recovery::checks::{Checks, Verdict};
 use crate::recovery::plan::{Opening, Plan, Progress, Stage};
 use crate::recovery::relay_heads::{Finding, compare};
 use crate::recovery::state::Recovery;
+use crate::recovery::take_back::commit;
 use crate::vault::WrappedKey;
 
 /// How long the members have to report that they are not in doubt.
@@ -37,6 +39,8 @@ fn stage(node: &Recovery) -> Stage {
     let is_hopeless = |relay: &String| {
         node.relays.is_given_up(relay) || (node.relays.plan().is_some() && node.relays.is_new(relay))
     };
+    let lacks_witnesses =
+        node.relays.plan().is_some_and(|plan| !node.relays.named().is_majority(|it| !plan.gives_up(it)));
     if !node.outlet.is_serving() {
         Stage::Starting
     } else if doubt.is_own() {
@@ -45,7 +49,7 @@ fn stage(node: &Recovery) -> Stage {
         Stage::Halted
     } else if doubt.blocks() {
         Stage::Outnumbered
-    } else if is_forked || node.missing_witnesses.lock().iter().any(is_hopeless) {
+    } else if is_forked || lacks_witnesses || node.missing_witnesses.lock().iter().any(is_hopeless) {
         Stage::Stuck
     } else if node.is_signing() {
         Stage::Signing
@@ -55,19 +59,16 @@ fn stage(node: &Recovery) -> Stage {
 }
 
 /// Takes the plan, unless there is nothing to recover.
-pub(crate) async fn follow_plan(node: &Recovery, plan: Plan) -> Result<Progress> {
+pub(crate) fn follow_plan(node: &Recovery, plan: Plan) -> Result<Progress> {
     let Recovery { relays, .. } = node;
     if !node.is_signing() && relays.plan().as_deref() != Some(&plan) {
-        relays.adopt(plan).await?;
+        relays.adopt(plan)?;
         node.set_ready(false);
     }
-    let joined =
-        node.outlet.server.lineup().into_iter().flat_map(|it| it.lineup.members).map(|seat| seat.address);
+    let joined = relays.lineup().into_iter().flat_map(|it| it.lineup.members).map(|seat| seat.address);
     let addresses = relays.all().into_iter().chain(relays.ever_shown().into_keys()).chain(joined);
     Ok(Progress {
         stage: stage(node),
-        is_vouched: node.is_vouched,
-        own_relays: relays.own(),
         relays: relays.awaited(),
         addresses: BTreeSet::from_iter(addresses.map(|address| endpoint(&address).into())),
     })
@@ -87,7 +88,7 @@ pub(crate) async fn halt(node: &Recovery) -> Result<()> {
 }
 
 async fn check_relays(node: &Recovery) -> Result<()> {
-    match Checks::new(node).run(|| Case::Branch).await? {
+    match Checks::new(node).run(Case::Branch).await? {
         Verdict::Passed { .. } => Ok(()),
         Verdict::Failed(_, reason) => bail!(reason),
     }
@@ -120,15 +121,17 @@ async fn has_forked(node: &Recovery) -> bool {
     node.ledger.lock().fork.is_some()
 }
 
-/// Starts the timeline whose first key this is. Heads under earlier keys are ignored from then on.
+/// Starts the timeline whose first key and witnesses these are. Heads under earlier keys are ignored from then on.
 pub(crate) async fn start_timeline(
     node: &Recovery,
     key: WrappedKey,
     replaced: BTreeSet<NodeId>,
+    witnesses: Witnesses,
 ) -> Result<()> {
     let _steering = node.steering.try_lock().ok().with_context(|| node.cold_start.lock().clone())?;
     let term = node.consensus.lead().await?;
     first_epoch(node).await?;
+    commit(node, term, Command::Witnesses(witnesses)).await?;
     match node
         .consensus
         .propose(term, Command::Branch { key, replaced })

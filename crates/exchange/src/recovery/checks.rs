@@ -54,13 +54,11 @@ impl<'a> Checks<'a> {
     }
 
     /// Goes through the list until it ends or a check fails. An error is a failure of the disk.
-    pub(crate) async fn run(&mut self, case: impl Fn() -> Case) -> Result<Verdict> {
+    pub(crate) async fn run(&mut self, case: Case) -> Result<Verdict> {
         let Recovery { relays, agreement, .. } = self.node;
         loop {
-            // Read before the case, which changes when history is taken back.
             let (taken_back_at, awaited) = (agreement.doubt.taken_back_at(), relays.awaited());
-            let (basis, case) =
-                (Basis { plan: relays.plan(), relays: awaited.clone(), taken_back_at }, case());
+            let basis = Basis { plan: relays.plan(), relays: awaited.clone(), taken_back_at };
             let Some(check) = self.list.next(case, basis) else {
                 return Ok(Verdict::Passed { taken_back_at });
             };
@@ -109,7 +107,7 @@ impl<'a> Checks<'a> {
             sleep_until(lists_by.unwrap_or_else(Instant::now)).await;
             self.heard.get_or_insert_default().extend(answers.into_keys());
         }
-        of_silence(&Vec::from_iter(relays.difference(self.heard.as_ref()?).cloned()))
+        of_silence(&Vec::from_iter(self.node.relays.awaited().difference(self.heard.as_ref()?).cloned()))
     }
 }
 
@@ -130,9 +128,10 @@ async fn lacking_head(node: &Recovery) -> Option<String> {
 /// Says so while another member may need older files than this node has fetched.
 pub(crate) fn keeping_more(node: &Recovery) -> Option<String> {
     let ([mut unready, ready], members) = (node.agreement.doubt.others(), node.consensus.members());
-    unready.retain(|id| {
-        !members.borrow().addresses.get(id).is_some_and(|it| node.relays.is_given_up(&it.address))
-    });
+    if let Some(plan) = node.relays.plan() {
+        unready
+            .retain(|id| !members.borrow().addresses.get(id).is_some_and(|it| plan.spares(*id, &it.address)));
+    }
     let id = node.retentions.longer(&unready, &ready)?;
     Some(format!(
         "waiting for exchange-{id}, which may keep more history than this node, to fetch what relays hold of that. If \

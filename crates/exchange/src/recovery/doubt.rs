@@ -1,6 +1,6 @@
 //! Which members' logs may end before what was signed.
 //!
-//! A member is *in doubt* from when it is restored, vouched for, finds its folder empty, damaged or copied, or sees history
+//! A member is *in doubt* from when it is restored, goes on without a member that may hold more, finds its folder empty, damaged or copied, or sees history
 //! taken back, until `resume` ends that. Meanwhile it takes part in Raft, and reports its doubt in place of its heads. Only
 //! a majority's heads are recorded, so nothing is signed on the word of such members, whoever leads.
 //! `tests/model/doubt.rs` checks the rules.
@@ -33,8 +33,6 @@ pub(crate) struct Doubt {
 struct State {
     /// Whether this node's disk has the [`Mark`](crate::consensus::Mark).
     is_marked: bool,
-    /// Whether it was vouched for, and has yet to ask the relays.
-    is_vouched: bool,
     /// The index in the log at which history was taken back, or 0 once the exchange has signed since.
     taken_back_at: u64,
     /// The last such index after which this node was cleared.
@@ -50,10 +48,6 @@ struct State {
 
 impl State {
     fn is_in_doubt(&self) -> bool {
-        self.is_vouched || self.knows_of_loss()
-    }
-
-    fn knows_of_loss(&self) -> bool {
         self.is_marked || self.cleared_at < self.taken_back_at
     }
 }
@@ -77,19 +71,6 @@ impl Doubt {
     /// Says whether that is news.
     pub(crate) fn set_reason(&self, reason: &str) -> bool {
         self.state.lock().reason.replace(reason.into()).is_none_or(|earlier| earlier != reason)
-    }
-
-    /// Whether it has more cause for doubt than a `--vouch` for a disk that seems whole.
-    pub(crate) fn knows_of_loss(&self) -> bool {
-        self.state.lock().knows_of_loss()
-    }
-
-    pub(crate) fn is_vouched(&self) -> bool {
-        self.state.lock().is_vouched
-    }
-
-    pub(crate) fn note_vouch(&self) {
-        self.state.lock().is_vouched = true;
     }
 
     pub(crate) fn note_mark(&self) {
@@ -128,7 +109,7 @@ impl Doubt {
     /// Ends this node's doubt, unless history has been taken back after index `taken_back_at`.
     pub(crate) fn clear(&self, taken_back_at: u64) {
         let state = &mut *self.state.lock();
-        (state.is_marked, state.is_vouched) = (false, false);
+        state.is_marked = false;
         (state.cleared_at, state.reason) = (taken_back_at, None);
     }
 
@@ -155,12 +136,11 @@ impl Doubt {
         members.voters.iter().copied().filter(|id| known.get(id) == Some(&true)).collect()
     }
 
-    /// The other voters that may be in doubt, and those that say they are not. A `--vouch` answers for the silent.
+    /// The other voters that may be in doubt, and those that say they are not.
     pub(crate) fn others(&self) -> [BTreeSet<NodeId>; 2] {
-        let (known, is_vouched) = (self.known(|at| at.elapsed() < REPORT_LIFE), self.state.lock().is_vouched);
+        let known = self.known(|at| at.elapsed() < REPORT_LIFE);
         let voters = self.members.borrow().voters.clone();
-        let others =
-            voters.into_iter().filter(|id| *id != self.id && (known.contains_key(id) || !is_vouched));
+        let others = voters.into_iter().filter(|id| *id != self.id);
         others.partition(|id| known.get(id) != Some(&false)).into()
     }
 

@@ -9,27 +9,22 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use futures_util::StreamExt;
-use futures_util::future::join;
 use futures_util::stream::FuturesUnordered;
 use tickproof_core::Epoch;
 use tickproof_feed::wire::endpoint;
 use tokio::sync::watch;
-use tokio::time::{Instant, sleep, sleep_until, timeout};
+use tokio::time::{sleep, timeout};
 
 use crate::agreement::Agreement;
 use crate::clock::Clock;
 use crate::command::Command;
 use crate::consensus::Term;
-use crate::peer::Service;
-use crate::recovery::checklist::Heard;
+use crate::recovery::lineup;
 use crate::recovery::newest_page::{self, FETCH_TIME};
-use crate::recovery::own_relays::OwnRelays;
-use crate::recovery::questions::Question;
 use crate::recovery::relay_heads::{Finding, REDIAL, compare, hear_relays, needs_stints};
 use crate::recovery::runs::Runs;
 use crate::recovery::state::Recovery;
 use crate::recovery::take_back::{commit, declare_fork, take_back};
-use crate::recovery::{lineup, witnesses};
 
 /// How often the relays are asked while members are in doubt.
 const HEAR_AGAIN: Duration = Duration::from_millis(500);
@@ -40,13 +35,11 @@ const HEAR_EVERY: Duration = Duration::from_secs(5);
 /// The least time between two heads in the log.
 const RECORD_GAP: Duration = Duration::from_millis(2);
 
-/// How long a member has to say whether it is vouched for, and to say that they have proven its run.
+/// How long a member has to say that the witnesses have proven its run.
 const MEMBER_TIME: Duration = Duration::from_secs(2);
 
-/// How long a running relay takes to link to a member that has started, and show its head: twice its longest pause.
-const LINKING_TIME: Duration = Duration::from_secs(1);
-
-pub(crate) const HEARING: &str = "asking the relays for their newest heads, as after every start from cold";
+pub(crate) const HEARING: &str =
+    "asking the witnesses for their newest heads, as after every start from cold";
 
 /// Guards the history whenever this node leads. `door` is `Ok` while it takes trades.
 pub(crate) async fn guard<T>(node: &Recovery, clock: &Clock, door: &watch::Sender<Result<T, String>>) {
@@ -78,7 +71,6 @@ async fn lead<T>(node: &Recovery, clock: &Clock, door: &watch::Sender<Result<T, 
         ended = record_heads(node, term) => ended,
         ended = watch_relays(node, term) => ended,
         ended = fetch_stints(node) => ended,
-        ended = witnesses::publish(node) => ended,
         ended = lineup::publish(node) => ended,
         () = node.agreement.doubt.until_blocks(true) => {
             node.agreement.set_current(false);
@@ -108,7 +100,6 @@ async fn start_from_cold<T>(
     // Outside a recovery, a proven majority ends the hearing. A leader that has just restarted finds one within moments.
     let mut may_be_warm = !doubt.blocks() && !node.ledger.lock().is_halted();
     *node.cold_start.lock() = HEARING.into();
-    let linked_by = Instant::now() + LINKING_TIME;
     loop {
         agreement.set_current(false);
         if !agreement.runs(|runs, members| runs.has_majority_with(members, &unproven)) {
@@ -116,18 +107,15 @@ async fn start_from_cold<T>(
             unproven = agreement.runs(|runs, _| runs.unproven());
             heard.clear();
         }
-        // `None` if the relays were not heard out.
-        let is_vouched = tokio::select! {
+        let has_asked = tokio::select! {
             biased;
-            () = agreement.until_runs(Runs::is_warm), if may_be_warm => None,
-            (is_vouched, answers) = join(is_vouched(node, linked_by), hear_relays(node, true)) => {
+            () = agreement.until_runs(Runs::is_warm), if may_be_warm => false,
+            answers = hear_relays(node, true) => {
                 heard.extend(answers.keys().map(|relay| endpoint(relay).to_owned()));
-                Some(is_vouched?)
+                true
             }
         };
-        // A later answer may have shown that an earlier one had to come from a witness.
-        heard.retain(|relay| node.relays.is_believed(relay));
-        may_be_warm &= is_vouched.is_some() && !doubt.blocks();
+        may_be_warm &= has_asked && !doubt.blocks();
         // No publisher may be waiting for epochs that are about to be dropped.
         door.subscribe().wait_for(Result::is_err).await.map(drop)?;
         if !take_back(node, term, &heard).await? {
@@ -144,17 +132,21 @@ async fn start_from_cold<T>(
             continue;
         }
         let is_cold = !agreement.runs(Runs::has_proven_majority);
-        let answer_of = |relay: &String| match heard.contains(endpoint(relay)) {
-            true if node.relays.is_new(relay) => Heard::New,
-            true => Heard::Knowing,
-            false => Heard::Nothing,
-        };
-        let mut missing = Vec::new();
-        if is_cold {
-            let Some(is_vouched) = is_vouched else { continue };
-            let (relays, ledger) = (node.relays.custodians(), node.ledger.lock());
-            let has_signed = ledger.recorded.end > ledger.initial_end;
-            missing.extend(relays.missing(is_vouched, has_signed, answer_of).into_iter().cloned());
+        let (witnesses, mut missing) = (node.relays.named(), Vec::new());
+        let is_unnamed = node.ledger.lock().witnesses != witnesses;
+        if is_cold || is_unnamed {
+            if !has_asked {
+                continue;
+            }
+            missing.extend(witnesses.all().into_iter().filter(|it| !heard.contains(endpoint(it))));
+            let ledger = node.ledger.lock();
+            // Their former folders may have held the only copies of a trade.
+            if !is_unnamed
+                && ledger.recorded.end > ledger.initial_end
+                && witnesses.is_majority(|it| node.relays.is_new(it))
+            {
+                missing.extend(witnesses.all().into_iter().filter(|it| node.relays.is_new(it)));
+            }
         }
         // What is given up may be signed anew only in a new timeline.
         for (relay, head) in node.relays.ever_shown() {
@@ -166,6 +158,9 @@ async fn start_from_cold<T>(
         missing.retain(|_| !node.ledger.lock().is_halted());
         node.missing_witnesses.lock().clone_from(&missing);
         if missing.is_empty() {
+            if is_unnamed && !node.ledger.lock().is_halted() {
+                commit(node, term, Command::Witnesses(witnesses)).await?;
+            }
             // Before any run is proven, or the next leader would not know of the stop.
             if is_cold || node.ledger.lock().is_halted() {
                 let now = node.feed.epoch_at(clock.agreed().await).unwrap_or_default();
@@ -185,49 +180,14 @@ async fn start_from_cold<T>(
             }
             return Ok(());
         }
-        *node.cold_start.lock() = of_missing(&missing, answer_of);
-        sleep(if missing.iter().any(|relay| answer_of(relay) == Heard::Nothing) {
-            REDIAL
-        } else {
-            HEAR_AGAIN
-        })
-        .await;
+        *node.cold_start.lock() = format!(
+            "no answer from {}, or only a new folder. After most members were down, they sign nothing until the witnesses \
+             have confirmed that their disks are not old copies. Start those with their newest credentials, or run \
+             `tickproof recover --without ADDRESS` for each that is gone",
+            missing.join(", ")
+        );
+        sleep(REDIAL).await;
     }
-}
-
-/// What to tell the operator while a cold start waits for these relays.
-fn of_missing(missing: &[String], answer_of: impl Fn(&String) -> Heard) -> String {
-    let (new, silent): (Vec<_>, Vec<_>) =
-        missing.iter().cloned().partition(|relay| answer_of(relay) == Heard::New);
-    let causes = [("no answer from", silent), ("only a new folder at", new)];
-    let causes = causes.iter().filter(|(_, relays)| !relays.is_empty());
-    format!(
-        "{}. At a first start, and after most members were down, they sign nothing until each of your own relays and most \
-         listed ones have confirmed that their disks are not old copies. Start those relays, with their newest credentials, and \
-         any unlisted relay that feeds them. If your own all answer and the disks are certainly the newest, restart one \
-         member with --vouch. Otherwise run `tickproof recover`, with --without ADDRESS for each relay that is gone",
-        Vec::from_iter(causes.map(|(cause, relays)| format!("{cause} {}", relays.join(", ")))).join(", and ")
-    )
-}
-
-/// Whether any member has been vouched for. This node also learns every own relay that the members know of, and waits until
-/// the relays have `linked_by` themselves.
-async fn is_vouched(node: &Recovery, linked_by: Instant) -> Result<bool> {
-    let mut is_vouched = node.has_unspent_vouch();
-    let mut others = node.consensus.members().borrow().addresses.clone();
-    others.remove(&node.dialer.id);
-    let mut answers = FuturesUnordered::from_iter(others.into_iter().map(|(id, member)| async move {
-        let mut peer = node.dialer.peer(id, &member, Service::Gaps);
-        peer.call::<(bool, OwnRelays)>(&Question::Witnesses, MEMBER_TIME).await
-    }));
-    while let Some(answer) = answers.next().await {
-        if let Ok((has_vouch, own_relays)) = answer {
-            is_vouched |= has_vouch;
-            node.relays.learn_own(&own_relays).await?;
-        }
-    }
-    sleep_until(linked_by).await;
-    Ok(is_vouched)
 }
 
 /// Commits each head that a majority builds, upon which the nodes sign it.
@@ -261,7 +221,7 @@ async fn fetch_stints(node: &Recovery) -> Result<()> {
         for (relay, head) in node.relays.shown() {
             let own = node.outlet.view().context("starting")?;
             if agreeing.get(&relay) != Some(&head)
-                && node.relays.awaited().contains(&relay)
+                && node.relays.asked().contains(&relay)
                 && !node.relays.has_parted(&head)
                 && needs_stints(node, &own, &head).await
                 && let Ok(Ok(_)) = timeout(FETCH_TIME, newest_page::fetch(node, &own, &relay, &head)).await

@@ -1,21 +1,18 @@
-//! Which relays a member waits for, and the newest head that each has shown it.
+//! Which relays a member asks for history, which of them it waits for, and the newest head that each has shown it.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::path::PathBuf;
 use std::sync::Arc;
 
 use anyhow::Result;
 use parking_lot::Mutex;
 use tickproof_core::codec::Encoded;
-use tickproof_core::{Epoch, Head};
-use tickproof_feed::wire::endpoint;
+use tickproof_core::{Epoch, Feed, Head};
+use tickproof_feed::wire::{SignedLineup, endpoint};
 use tickproof_protocol::RelayList;
 use tokio::sync::watch;
-use tokio::task::spawn_blocking;
 
+use crate::ledger::Witnesses;
 use crate::outlet::Outlet;
-use crate::recovery::checklist::Custodians;
-use crate::recovery::own_relays::{ESTABLISHED_FILE, OWN_RELAYS_FILE, OwnRelays};
 use crate::recovery::plan::Plan;
 
 /// Orders heads, across keys too.
@@ -25,126 +22,85 @@ pub(crate) fn rank(head: &Head) -> (u32, Epoch) {
 
 pub(crate) struct KnownRelays {
     outlet: Arc<Outlet>,
-    /// The data folder, locked while the record of own relays is written there.
-    dir: Arc<Mutex<PathBuf>>,
-    /// The endpoints of the operator's own relays that `node.toml` names.
-    pub(crate) configured: Vec<String>,
-    own: watch::Sender<OwnRelays>,
-    established: watch::Sender<OwnRelays>,
-    plan: watch::Sender<Option<Arc<Plan>>>,
+    logged: watch::Receiver<Witnesses>,
+    /// They stand in while the log [names none](crate::first_witnesses).
+    pub(crate) first: Witnesses,
+    /// The upstreams in `node.toml` that are relays.
+    pub(crate) upstreams: Vec<String>,
+    pub(crate) plan: watch::Sender<Option<Arc<Plan>>>,
     /// A relay that leaves the list, or is erased, cannot take its head back.
     shown: Mutex<BTreeMap<String, Head>>,
     /// The last head that each relay has proven to be of another history than this node's.
     parted: Mutex<BTreeMap<String, Head>>,
-    /// The endpoints of those whose folders were new when they were last heard out.
+    /// Those that answered when they were last called.
+    answering: Mutex<BTreeSet<String>>,
+    /// Those whose folders were new when they were last heard out.
     new: Mutex<BTreeSet<String>>,
-    /// The endpoints of those that then proved to be the operator's.
-    proven: Mutex<BTreeSet<String>>,
-    /// By endpoint, the record of own relays that each was last handed.
-    records: Mutex<BTreeMap<String, OwnRelays>>,
+    /// The newest that a witness has shown. Any other relay's may be the work of a stolen key.
+    lineup: Mutex<Option<SignedLineup>>,
 }
 
 impl KnownRelays {
-    pub(crate) fn open(outlet: Arc<Outlet>, dir: PathBuf, configured: Vec<String>) -> Result<Self> {
-        let own = watch::Sender::new(OwnRelays::read(&dir)?.with(configured.clone()));
-        let established = watch::Sender::new(OwnRelays::read_file(&dir.join(ESTABLISHED_FILE))?);
-        let configured = configured.iter().map(|address| endpoint(address).into()).collect();
-        let (plan, shown, parted, new, proven, records) = Default::default();
-        Ok(Self {
-            outlet,
-            dir: Arc::new(dir.into()),
-            configured,
-            own,
-            established,
-            plan,
-            shown,
-            parted,
-            new,
-            proven,
-            records,
-        })
+    pub(crate) fn new(
+        outlet: Arc<Outlet>,
+        logged: watch::Receiver<Witnesses>,
+        first: Witnesses,
+        upstreams: Vec<String>,
+    ) -> Self {
+        let (plan, shown, parted, answering, new, lineup) = Default::default();
+        Self { outlet, logged, first, upstreams, plan, shown, parted, answering, new, lineup }
     }
 
-    /// The operator's own: those on record, in `node.toml`, or that have followed this node.
-    pub(crate) fn own(&self) -> OwnRelays {
-        self.own.borrow().clone().with_followers(self.outlet.server.own_relays())
+    /// The log's witnesses, or those that it is about to name.
+    pub(crate) fn named(&self) -> Witnesses {
+        Some(self.logged.borrow().clone())
+            .filter(|it| !it.present.is_empty())
+            .unwrap_or_else(|| self.first.clone())
     }
 
-    /// Merges another copy of that record into this node's, and stores it.
-    pub(crate) async fn learn_own(&self, other: &OwnRelays) -> Result<()> {
-        self.learn(&self.own, OWN_RELAYS_FILE, other).await?;
-        let (own, mut established) = (self.own(), self.established_record());
-        self.outlet.server.set_declined_archives(own.declined());
-        for (address, removed_ms) in own.removals() {
-            // This node may have been down when the operator voided its credentials.
-            self.outlet.server.note_issue(address, removed_ms);
-            if established.contains(address) {
-                established.change(address, true, 0);
-                self.learn_established(&established).await?;
-            }
-        }
-        Ok(())
+    /// Those, and the plan's, which a restored log may not know of.
+    fn witnesses(&self) -> impl Iterator<Item = String> {
+        self.named().all().into_iter().chain(self.plan().into_iter().flat_map(|plan| plan.witnesses.clone()))
     }
 
-    /// Those of the operator's own that are [established](crate::recovery::witnesses).
-    pub(crate) fn established(&self) -> Vec<String> {
-        let record = self.established_record();
-        self.own().present().filter(|relay| record.contains(relay)).cloned().collect()
+    pub(crate) fn is_witness(&self, relay: &str) -> bool {
+        self.witnesses().any(|witness| endpoint(&witness) == endpoint(relay))
     }
 
-    pub(crate) fn custodians(&self) -> Custodians<String> {
-        let own = self.own().present().cloned().collect();
-        let (mut listed, mut seen) = (self.outlet.server.relays(), BTreeSet::new());
-        listed.retain(|relay| seen.insert(endpoint(relay).to_owned()));
-        Custodians { own, established: self.established(), listed }
-    }
-
-    pub(crate) fn established_record(&self) -> OwnRelays {
-        self.established.borrow().clone()
-    }
-
-    pub(crate) async fn learn_established(&self, other: &OwnRelays) -> Result<()> {
-        self.learn(&self.established, ESTABLISHED_FILE, other).await
-    }
-
-    async fn learn(
-        &self,
-        record: &watch::Sender<OwnRelays>,
-        file: &'static str,
-        other: &OwnRelays,
-    ) -> Result<()> {
-        record.send_if_modified(|record| {
-            let before = record.clone();
-            record.merge(other);
-            *record != before
-        });
-        let (record, dir) = (record.borrow().clone(), self.dir.clone());
-        spawn_blocking(move || record.store_file(&dir.lock().join(file))).await?
+    /// Whether the operator runs it.
+    pub(crate) fn is_own(&self, relay: &str) -> bool {
+        self.is_witness(relay) || self.upstreams.iter().any(|upstream| upstream == endpoint(relay))
     }
 
     /// The listed relays, the plan's and the operator's own, whether or not they are given up.
     pub(crate) fn all(&self) -> BTreeSet<String> {
         let planned = self.plan().into_iter().flat_map(|plan| plan.relays.clone());
-        let (own, mut seen) = (self.own(), BTreeSet::new());
-        let all = self.outlet.server.relays().into_iter().chain(planned).chain(own.present().cloned());
+        let all =
+            self.witnesses().chain(self.outlet.server.relays()).chain(planned).chain(self.upstreams.clone());
+        let mut seen = BTreeSet::new();
         all.filter(|relay| seen.insert(endpoint(relay).to_owned())).collect()
     }
 
     /// Those of them that are not given up.
-    pub(crate) fn awaited(&self) -> BTreeSet<String> {
+    pub(crate) fn asked(&self) -> BTreeSet<String> {
         self.all().into_iter().filter(|relay| !self.is_given_up(relay)).collect()
     }
 
-    /// Waits until they may differ from what they were at this call.
+    /// The witnesses among those, and any other for as long as it answers.
+    pub(crate) fn awaited(&self) -> BTreeSet<String> {
+        let answering = self.answering.lock().clone();
+        self.asked().into_iter().filter(|relay| self.is_witness(relay) || answering.contains(relay)).collect()
+    }
+
+    /// Waits until [`asked`](Self::asked) may differ from what it was at this call.
     pub(crate) fn changed(&self) -> impl Future<Output = ()> + use<> {
-        let (listed, mut own, plan) =
-            (self.outlet.server.relays_changed(), self.own.subscribe(), self.plan_changed());
-        let mut established = self.established.subscribe();
+        let (listed, mut logged, plan) =
+            (self.outlet.server.relays_changed(), self.logged.clone(), self.plan_changed());
+        logged.mark_unchanged();
         async move {
             tokio::select! {
-                _ = established.changed() => {}
                 () = listed => {}
-                _ = own.changed() => {}
+                _ = logged.changed() => {}
                 () = plan => {}
             }
         }
@@ -159,9 +115,8 @@ impl KnownRelays {
     }
 
     /// Takes the operator's plan, in place of any earlier one.
-    pub(crate) async fn adopt(&self, plan: Plan) -> Result<()> {
+    pub(crate) fn adopt(&self, plan: Plan) -> Result<()> {
         let server = &self.outlet.server;
-        self.learn_own(&plan.own_relays).await?;
         if let Some(list) = &plan.list {
             server.offer_relays(RelayList::from_bytes(list)?);
         }
@@ -181,32 +136,28 @@ impl KnownRelays {
         async move { _ = plan.changed().await }
     }
 
-    /// Notes that a relay was heard out.
-    pub(crate) fn note_answer(&self, relay: &str, is_new: bool, is_proven: bool) {
-        for (relays, is_among) in [(&self.new, is_new), (&self.proven, is_proven)] {
-            match is_among {
-                true => relays.lock().insert(endpoint(relay).into()),
-                false => relays.lock().remove(endpoint(relay)),
-            };
-        }
+    pub(crate) fn note_call(&self, relay: &str, has_answered: bool) {
+        let mut answering = self.answering.lock();
+        _ = if has_answered { answering.insert(relay.into()) } else { answering.remove(relay) };
     }
 
-    /// Whether the last answer from a relay's address counts. Only an established witness has to prove who it is.
-    pub(crate) fn is_believed(&self, relay: &str) -> bool {
-        self.proven.lock().contains(endpoint(relay)) || !self.established_record().contains(relay)
-    }
-
-    pub(crate) fn note_record(&self, relay: &str, record: OwnRelays) {
-        self.records.lock().insert(endpoint(relay).into(), record);
-    }
-
-    /// Whether `relay` was handed a record that names the operator's relay `own`.
-    pub(crate) fn knows_of(&self, relay: &str, own: &str) -> bool {
-        self.records.lock().get(endpoint(relay)).is_some_and(|record| record.contains(own))
+    pub(crate) fn note_folder(&self, relay: &str, is_new: bool) {
+        let mut new = self.new.lock();
+        _ = if is_new { new.insert(relay.into()) } else { new.remove(relay) };
     }
 
     pub(crate) fn is_new(&self, relay: &str) -> bool {
-        self.new.lock().contains(endpoint(relay))
+        self.new.lock().contains(relay)
+    }
+
+    pub(crate) fn note_lineup(&self, feed: &Feed, shown: Option<SignedLineup>) {
+        let mut kept = self.lineup.lock();
+        let genuine = shown.filter(|it| it.is_genuine(feed));
+        *kept = kept.take().into_iter().chain(genuine).max_by_key(|it| (it.serial(), it.lineup.place));
+    }
+
+    pub(crate) fn lineup(&self) -> Option<SignedLineup> {
+        self.lineup.lock().clone()
     }
 
     /// Notes a genuine head.

@@ -1,6 +1,6 @@
 //! Tells the relays who the members are, so that a restore from before a replacement learns of it.
 //!
-//! A restored node asks them while it surveys, and then waits for the members that they name as for its own. If it learns
+//! A restored node asks the witnesses while it surveys, and then waits for the members that they name as for its own. If it learns
 //! of one only after it has left the backup's generation, it stays in [doubt](crate::recovery::doubt) until that one shows that it
 //! has no log.
 
@@ -16,7 +16,7 @@ use tokio::time::{sleep, timeout};
 use crate::consensus::LineupSource;
 use crate::member::{Member, NodeId};
 use crate::recovery::backup_folder::signing_keys;
-use crate::recovery::relay_heads::{HEARING_TIME, REDIAL, how_to_give_up};
+use crate::recovery::relay_heads::{HEARING_TIME, REDIAL, how_to_give_up, testimony};
 use crate::recovery::state::Recovery;
 
 /// How often the leader looks for a change of the members or the key.
@@ -44,7 +44,7 @@ pub(crate) async fn publish(node: &Recovery) -> Result<()> {
             signed = state;
             let mut changes = node.consensus.members();
             tokio::select! {
-                _ = join_all(node.relays.awaited().into_iter().map(|relay| swap(node, relay))) => {}
+                _ = join_all(node.relays.asked().into_iter().map(|relay| hand(node, relay))) => {}
                 _ = changes.changed() => {}
             }
         }
@@ -52,23 +52,34 @@ pub(crate) async fn publish(node: &Recovery) -> Result<()> {
     }
 }
 
-/// Hands this node's lineup to a relay and takes its own. Says whether it has answered.
-async fn swap(node: &Recovery, relay: String) -> bool {
-    let server = &node.outlet.server;
-    let call = async { Visit::start(&node.feed, &relay).await?.swap_lineups(server.lineup()).await };
-    let Ok(Ok(its)) = timeout(2 * HEARING_TIME, call).await else { return false };
-    server.offer_lineup(its).await;
+/// Hands this node's lineup to a relay.
+async fn hand(node: &Recovery, relay: String) {
+    let call =
+        async { Visit::start(&node.feed, &relay).await?.swap_lineups(node.outlet.server.lineup()).await };
+    timeout(2 * HEARING_TIME, call).await.ok();
+}
+
+/// Takes a witness's lineup. Says whether it has answered.
+async fn take(node: &Recovery, witness: &str) -> bool {
+    let call = async {
+        let mut visit = Visit::start(&node.feed, witness).await?;
+        testimony(node, witness, &mut visit).await?;
+        visit.swap_lineups(None).await
+    };
+    let Ok(Ok(lineup)) = timeout(2 * HEARING_TIME, call).await else { return false };
+    node.relays.note_lineup(&node.feed, lineup);
     true
 }
 
-/// Asks each relay until it answers or this node has its floor, if this node knows that it has lost its log.
+/// Asks each witness until it answers or this node has its floor, if this node knows that it has lost its log.
 pub(crate) async fn learn(node: &Recovery) {
-    if !node.agreement.doubt.knows_of_loss() {
+    if !node.agreement.doubt.is_own() {
         return;
     }
     // The ledger is empty until Raft runs.
-    let key =
-        node.consensus.copy_own_log().await.and_then(|log| signing_keys(&log)).unwrap_or_default().pop();
+    let Ok(log) = node.consensus.copy_own_log().await else { return };
+    let witnesses = log.witnesses().unwrap_or_else(|| node.relays.first.clone());
+    let key = signing_keys(&log).unwrap_or_default().pop();
     let serial = key.and_then(|key| key.delegation().ok()).map_or(0, |key| key.serial);
     let tell = || {
         if let Some((place, members)) = signed_since(node, serial) {
@@ -76,18 +87,17 @@ pub(crate) async fn learn(node: &Recovery) {
         }
     };
     let ask = async |relay: String| {
-        while !node.consensus.has_floor() && !swap(node, relay.clone()).await {
+        while !node.consensus.has_floor() && !take(node, &relay).await {
             sleep(5 * REDIAL).await;
         }
         tell();
     };
-    tell();
-    join_all(node.relays.awaited().into_iter().map(ask)).await;
+    join_all(witnesses.all().into_iter().map(ask)).await;
 }
 
-/// The relays' lineup, unless its key is earlier than the log's own, which has this `serial`. Such a key may have leaked.
+/// The witnesses' lineup, unless its key is earlier than the log's own, which has this `serial`. Such a key may have leaked.
 fn signed_since(node: &Recovery, serial: u32) -> Option<(Place, BTreeMap<NodeId, Member>)> {
-    let lineup = node.outlet.server.lineup().filter(|it| it.serial() >= serial)?.lineup;
+    let lineup = node.relays.lineup().filter(|it| it.serial() >= serial)?.lineup;
     let member = |Seat { id, address, feed }| (id, Member { address, feed });
     Some((lineup.place, lineup.members.into_iter().map(member).collect()))
 }
@@ -99,7 +109,7 @@ async fn named_by_relays(node: &Recovery) -> Option<BTreeMap<NodeId, Member>> {
     (!node.consensus.was_restored_past(place).await).then_some(members)
 }
 
-/// Says so while a member that this node's log has never named may hold a later one. A `--vouch` answers for the silent.
+/// Says so while a member that this node's log has never named may hold a later one.
 pub(crate) async fn unknown_member(node: &Recovery) -> Option<String> {
     let mut members = named_by_relays(node).await.unwrap_or_default();
     members.extend(node.relays.plan().into_iter().flat_map(|plan| plan.members.clone()));
@@ -112,7 +122,7 @@ pub(crate) async fn unknown_member(node: &Recovery) -> Option<String> {
         let joined = format!("exchange-{id} at {address} joined after this node's log ends");
         match node.consensus.has_own_log(id, &member).await {
             Some(false) => {}
-            None if node.agreement.doubt.is_vouched() || node.relays.is_given_up(address) => {}
+            None if node.relays.is_given_up(address) => {}
             None => {
                 return Some(format!(
                     "{joined}, and may hold trades that no relay has. Start it, with an empty folder if its disk is \

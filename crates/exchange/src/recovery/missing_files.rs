@@ -9,23 +9,22 @@ use std::future::ready;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result};
 use bytes::Bytes;
 use futures_util::future::join_all;
 use serde::Serialize;
 use tickproof_core::codec::Encoded;
 use tickproof_core::{MS, SECOND};
 use tickproof_feed::Filler;
+use tickproof_feed::wire::endpoint;
 use tickproof_forest::{FileId, View};
 use tickproof_protocol::Backoff;
 use tokio::task::spawn_blocking;
 use tokio::time::sleep;
 
-use crate::custody::Confirmed;
 use crate::holding::{Holder, Holding, own_holding, seek};
 use crate::member::{Member, Members, NodeId};
 use crate::peer::{GREETING_TIME, Peer, Service};
-use crate::recovery::own_relays::OwnRelays;
 use crate::recovery::questions::Question;
 use crate::recovery::state::Recovery;
 use crate::shared::Shared;
@@ -48,9 +47,7 @@ pub(crate) enum Answer {
     File(Holding),
     Retention(Option<u64>),
     Keeping(Bytes),
-    Witnesses((bool, OwnRelays)),
-    Established(OwnRelays),
-    Confirmed(Confirmed),
+    Issues(BTreeMap<String, u64>),
 }
 
 pub(crate) async fn answer(shared: &Shared, question: Question) -> Result<Answer> {
@@ -62,10 +59,7 @@ pub(crate) async fn answer(shared: &Shared, question: Question) -> Result<Answer
             Ok(Answer::Stranded(list.into()))
         }
         Question::File(id) => own_holding(outlet, FileId::from_bytes(&id)?).await.map(Answer::File),
-        Question::Withdrawn => bail!("only `tickproof recover` ends a restore"),
-        Question::Witnesses => Ok(Answer::Witnesses((node.has_unspent_vouch(), node.relays.own()))),
-        Question::Established => Ok(Answer::Established(node.relays.established_record())),
-        Question::Confirmed => Ok(Answer::Confirmed(Confirmed::at(shared))),
+        Question::Issues => Ok(Answer::Issues(outlet.server.issues())),
         Question::Keeping => {
             Ok(Answer::Keeping(outlet.view().context("starting")?.archive().keeping().into()))
         }
@@ -92,9 +86,11 @@ pub(crate) async fn fill(node: &Recovery) {
             node.outlet.set_members(feeds.cloned().collect());
         }
         others.remove(&node.dialer.id);
-        let (relays_changed, relays) = (node.relays.changed(), node.relays.awaited());
-        let own = node.relays.configured.iter().filter(|relay| relays.contains(*relay));
-        let sources = others.values().map(|member| &member.feed).chain(own).cloned().collect();
+        let (relays_changed, relays) = (node.relays.changed(), node.relays.asked());
+        let archive = node.relays.named().archive;
+        let own = node.relays.upstreams.iter().chain(&archive).filter(|relay| relays.contains(*relay));
+        let sources =
+            others.values().map(|member| &member.feed).chain(own).map(|it| endpoint(it).into()).collect();
         let filler = server.fill(sources, relays.into_iter().collect());
         others.retain(|id, _| voters.contains(id));
         tokio::select! {

@@ -7,16 +7,15 @@ use tickproof_core::Epoch;
 use tickproof_feed::wire::endpoint;
 
 use crate::member::{Member, NodeId};
-use crate::recovery::own_relays::OwnRelays;
 
 /// What the operator's folder knows and a backup may not. A member adds it to its own knowledge.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Plan {
-    /// The listed relays, and those that were removed while the exchange signed nothing.
+    /// The listed relays, and the operator's own.
     pub(crate) relays: BTreeSet<String>,
     /// The encoded signed list of relays, if there is one.
     pub(crate) list: Option<Vec<u8>>,
-    pub(crate) own_relays: OwnRelays,
+    pub(crate) witnesses: BTreeSet<String>,
     /// A relay's credentials from before this time have been replaced.
     pub(crate) issued_ms: BTreeMap<String, u64>,
     pub(crate) members: BTreeMap<NodeId, Member>,
@@ -27,6 +26,16 @@ pub(crate) struct Plan {
 impl Plan {
     pub(crate) fn gives_up(&self, address: &str) -> bool {
         self.without.contains(endpoint(address))
+    }
+
+    /// Whether a member has been replaced since the log that names it ends. It then counts for nothing.
+    pub(crate) fn has_replaced(&self, id: NodeId) -> bool {
+        !self.members.contains_key(&id) && Some(&id) < self.members.keys().max()
+    }
+
+    /// Whether the recovery goes on without this member if it is silent.
+    pub(crate) fn spares(&self, id: NodeId, address: &str) -> bool {
+        self.gives_up(address) || self.has_replaced(id)
     }
 }
 
@@ -41,7 +50,7 @@ pub(crate) enum Stage {
     Ready,
     /// It trusts its own log, but too many members are in doubt.
     Outnumbered,
-    /// It trusts its log, but a relay holds another history, or a cold start lacks a witness that is given up.
+    /// It trusts its log, but a relay holds another history, or too many witnesses are given up.
     Stuck,
     /// It trusts its log, which waits for a new timeline.
     Halted,
@@ -63,8 +72,6 @@ pub(crate) struct Opening {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Progress {
     pub(crate) stage: Stage,
-    pub(crate) is_vouched: bool,
-    pub(crate) own_relays: OwnRelays,
     /// The relays that it waits for, as they are listed.
     pub(crate) relays: BTreeSet<String>,
     /// Every relay and member that it knows of, given up or not, each as `host:port`.

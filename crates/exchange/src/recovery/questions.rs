@@ -2,7 +2,6 @@
 
 use serde::{Deserialize, Serialize};
 
-/// Members of two releases ask each other, so a new kind goes last.
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Question {
     /// Answered by the encoded list of the files that the member holds without their provers.
@@ -11,14 +10,8 @@ pub(crate) enum Question {
     File(Vec<u8>),
     /// Answered by its `retention_s`.
     Retention,
-    /// Refused. Members of 0.3.0 need the answer to end a restore without the operator.
-    Withdrawn,
-    /// Answered by whether it is vouched for, and by its record of the operator's own relays.
-    Witnesses,
     /// Answered by why it keeps more than its retention, as `Archive::keeping` gives that.
     Keeping,
-    /// Answered by its record of the witnesses that are established.
-    Established,
-    /// Answered by the epochs that it knows to be [confirmed](crate::custody::Confirmed).
-    Confirmed,
+    /// Answered by when each relay's newest credentials were issued.
+    Issues,
 }

@@ -8,21 +8,23 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use futures_util::future::join_all;
+use tickproof_core::codec::Encoded;
 use tickproof_core::{Epoch, Keyring, Timeline};
 use tickproof_feed::Visit;
 use tickproof_feed::wire::endpoint;
+use tickproof_protocol::RelayList;
 use tokio::time::{sleep, timeout};
 
 use crate::admin::{NodeStatus, Order};
 use crate::file_set::FileSet;
+use crate::files::{self, OperatorFile};
 use crate::keys::TimelineKey;
+use crate::ledger::Witnesses;
 use crate::member::NodeId;
 use crate::operator::Operator;
-use crate::recovery::own_relays::OwnRelays;
 use crate::recovery::plan::{Opening, Plan, Progress, Stage};
 use crate::recovery::relay_heads::HEARING_TIME;
 use crate::recovery::salvage::{SALVAGE_DIR, Salvage, Salvaged};
-use crate::recovery::unused_relays::UnusedRelays;
 
 /// Beside `operator.toml`, and locked while a recovery runs.
 const LOCK_FILE: &str = "recover.lock";
@@ -38,13 +40,15 @@ const PLAN_TIME: Duration = Duration::from_secs(10);
 pub struct RecoverOptions {
     /// The addresses of the relays and members to give up. Trades that only they hold are lost.
     pub without: Vec<String>,
+    /// If there are any, these relays of the operator's take the places of the witnesses that are given up.
+    pub witnesses: Vec<String>,
     /// The most that one relay may put into `salvage/`.
     pub salvage_bytes: u64,
 }
 
 impl Default for RecoverOptions {
     fn default() -> Self {
-        Self { without: Vec::new(), salvage_bytes: 16 << 30 }
+        Self { without: Vec::new(), witnesses: Vec::new(), salvage_bytes: 16 << 30 }
     }
 }
 
@@ -80,8 +84,7 @@ struct Answer {
 struct Run<'a> {
     operator: &'a Operator,
     without: BTreeSet<String>,
-    /// What the members have said, since their backups may know more than the operator's folder.
-    own_relays: OwnRelays,
+    new_witnesses: Vec<String>,
     salvage: Salvage,
     /// The leader's next epoch in the last round, if it knew of no obstacle then.
     signing_at: Option<u64>,
@@ -101,17 +104,14 @@ impl Operator {
         let mut run = Run {
             operator: self,
             without: options.without.iter().map(|address| endpoint(address).into()).collect(),
-            own_relays: OwnRelays::default(),
+            new_witnesses: options.witnesses.clone(),
             salvage: Salvage::new(*self.feed(), self.dir().join(SALVAGE_DIR), options.salvage_bytes),
             signing_at: None,
             proposed: BTreeMap::new(),
         };
-        let mut unused = UnusedRelays::default();
         loop {
             // Other commands may change the folder meanwhile.
-            let mut plan = Plan { without: run.without.clone(), ..self.plan()? };
-            plan.own_relays.merge(&run.own_relays);
-            unused.spare(self, &mut plan).await?;
+            let plan = self.plan(run.without.clone())?;
             let copying = run.salvage.doing.clone();
             let tell = async {
                 loop {
@@ -125,7 +125,7 @@ impl Operator {
             };
             match outcome {
                 Ok(Some(leader)) => {
-                    self.forget_changing_relays()?;
+                    self.record_witnesses(&leader.witnesses)?;
                     self.forget_timeline_key()?;
                     let admitted =
                         BTreeSet::from_iter(run.proposed.values().flat_map(|it| it.revoked.clone()));
@@ -141,6 +141,19 @@ impl Operator {
             }
             sleep(ROUND_PAUSE).await;
         }
+    }
+
+    /// What the folder says at present.
+    fn plan(&self, without: BTreeSet<String>) -> Result<Plan> {
+        let (file, feed): (OperatorFile, _) = (files::read_toml(&self.path)?, self.feed_file()?);
+        Ok(Plan {
+            relays: feed.relays.iter().cloned().chain(file.expected_relays).collect(),
+            list: RelayList::of_file(&feed).map(|list| list.to_bytes()),
+            witnesses: self.recorded_witnesses()?.all(),
+            issued_ms: file.issued_ms,
+            members: file.members.into_iter().filter(|(id, _)| !file.replaced.contains(id)).collect(),
+            without,
+        })
     }
 
     /// Waits until no other recovery uses this folder. Each would make a key, and a timeline that is left out tells every
@@ -179,22 +192,13 @@ impl Run<'_> {
             return Ok(None);
         }
 
-        self.own_relays = plan.own_relays.clone();
-        answers.values().for_each(|it| self.own_relays.merge(&it.progress.own_relays));
-        if self.own_relays != plan.own_relays {
-            return Ok(None);
-        }
         check_addresses(plan, &answers)?;
-        // A replaced member that the restore has brought back counts for nothing.
-        let newest = plan.members.keys().max();
-        let is_present = |id: &&NodeId| plan.members.contains_key(id) || Some(*id) > newest;
-        let voters = Vec::from_iter(leader.status.voters.iter().filter(is_present));
+        let voters = Vec::from_iter(leader.status.voters.iter().filter(|id| !plan.has_replaced(**id)));
         for id in voters.iter().filter(|id| !answers.contains_key(id)) {
             let address = &leader.status.members[id].address;
             ensure!(
-                plan.gives_up(address) || answers.values().any(|it| it.progress.is_vouched),
-                "no answer from exchange-{id}, whose folder may name relays of your own that nothing else does. Start it, \
-                 or go on without it by `--without {address}`"
+                plan.gives_up(address),
+                "no answer from exchange-{id}, whose log may hold more. Start it, or go on without it by `--without {address}`"
             );
         }
 
@@ -224,7 +228,6 @@ impl Run<'_> {
         let running =
             operator.status().await.into_iter().filter_map(|(address, it)| Some((address, it.ok()?)));
         let ask = |(address, status): (String, NodeStatus)| async move {
-            // A member of release 0.4.0 hangs up.
             timeout(PLAN_TIME, operator.link(&address).ask::<NodeStatus>(reminder)).await.ok();
             let progress = async { timeout(PLAN_TIME, operator.link(&address).ask(order)).await? };
             let progress = progress.await.with_context(|| {
@@ -280,12 +283,27 @@ impl Run<'_> {
             "more history has come from a relay"
         );
         self.operator.learn_replacements().await?;
+        let witnesses = self.witnesses(&status.witnesses)?;
         let TimelineKey { key, replaced, .. } =
             self.operator.timeline_key(&status, opening, given_up).await?;
         let (serial, first) = (key.delegation()?.serial, opening.first);
         let (NodeStatus { trades, publishers: revoked, .. }, salvaged) = (status, self.salvage.files());
         self.proposed.insert(serial, Recovered { serial, first, trades, revoked, gap, salvaged });
-        link.ask::<NodeStatus>(&Order::Branch { key, replaced }).await.map(drop)
+        link.ask::<NodeStatus>(&Order::Branch { key, replaced, witnesses }).await.map(drop)
+    }
+
+    /// Those of the new timeline. Either the log's or the folder's may be out of date.
+    fn witnesses(&self, logged: &Witnesses) -> Result<Witnesses> {
+        let recorded = self.operator.recorded_witnesses()?;
+        let is_newer =
+            (recorded.changed_ms, recorded.present.len()) > (logged.changed_ms, logged.present.len());
+        let gone = Vec::from_iter(self.without.iter().filter(|_| !self.new_witnesses.is_empty()).cloned());
+        let next = self.operator.changed_witnesses(
+            if is_newer { &recorded } else { logged },
+            &self.new_witnesses,
+            &gone,
+        );
+        next.context("name more with --witness ADDRESS, after `tickproof relays issue --own`")
     }
 
     /// A relay that is given up may still answer, and alone know of a key.

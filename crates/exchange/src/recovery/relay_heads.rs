@@ -7,47 +7,51 @@ use std::time::Duration;
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use tickproof_core::{Delegation, Head, Keyring, SignedHead, Timeline};
-use tickproof_feed::wire::{endpoint, invalid};
+use tickproof_feed::wire::{Knowledge, endpoint, invalid};
 use tickproof_feed::{CallError, Report, Visit};
 use tickproof_forest::View;
 use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
 use crate::recovery::newest_page::is_of_later_timeline;
 use crate::recovery::state::Recovery;
-use crate::recovery::witnesses;
 
 /// How long a relay has for each answer, and how long one that is not on this node's list has to call.
 pub(crate) const HEARING_TIME: Duration = Duration::from_secs(3);
 
+/// How long other relays have after the last witness, outside a recovery.
+const OTHERS_TIME: Duration = Duration::from_millis(200);
+
 /// The pause before a relay is called again at a cold start, when it may be starting too.
 pub(crate) const REDIAL: Duration = Duration::from_millis(50);
 
-/// Asks the awaited relays, and gives the genuine head, if any, of each that answers. This node's list may be old, so it
-/// takes theirs meanwhile, and swaps spent names and lineups. If it must `insist` and has neither a relay nor a plan, it
-/// gives them the same time to call: each hands its list to its upstreams.
+/// Asks the relays, and gives the genuine head, if any, of each that answers. This node's list may be old, so it takes theirs
+/// meanwhile, and swaps spent names and lineups. If it must `insist`, it calls again those that do not answer.
 pub(crate) async fn hear_relays(node: &Recovery, insist: bool) -> BTreeMap<String, Option<Head>> {
     let deadline = Instant::now() + HEARING_TIME;
     let ask = |relay: String| async move {
         loop {
-            match hear(node, &relay, insist, deadline).await {
-                Err(_) if insist && Instant::now() < deadline => sleep(REDIAL).await,
-                answer => return (relay, answer),
+            let answer = hear(node, &relay, insist, deadline).await;
+            if answer.is_ok() || !insist || Instant::now() >= deadline {
+                node.relays.note_call(&relay, answer.is_ok());
+                return (relay, answer);
             }
+            sleep(REDIAL).await;
         }
     };
     let (mut asked, mut answers, mut heard) = (BTreeSet::new(), FuturesUnordered::new(), BTreeMap::new());
+    let mut ends_at = None;
     loop {
         let relays_changed = node.relays.changed();
-        answers
-            .extend(node.relays.awaited().into_iter().filter(|relay| asked.insert(relay.clone())).map(ask));
-        let next = async {
-            if insist && asked.is_empty() && node.relays.plan().is_none() {
-                sleep_until(deadline).await;
-            }
-            answers.next().await
-        };
+        answers.extend(node.relays.asked().into_iter().filter(|relay| asked.insert(relay.clone())).map(ask));
+        if insist
+            && node.relays.plan().is_none()
+            && node.relays.named().all().iter().all(|it| heard.contains_key(it))
+        {
+            ends_at.get_or_insert(Instant::now() + OTHERS_TIME);
+        }
         let answer = tokio::select! {
-            answer = next => answer,
+            answer = answers.next() => answer,
+            () = sleep_until(ends_at.unwrap_or(deadline)), if ends_at.is_some() => None,
             () = relays_changed => continue,
         };
         let Some((relay, answer)) = answer else { return heard };
@@ -55,7 +59,8 @@ pub(crate) async fn hear_relays(node: &Recovery, insist: bool) -> BTreeMap<Strin
     }
 }
 
-/// The genuine head, if any, that one relay shows. If this must `insist`, one that expects more has not answered yet.
+/// The genuine head, if any, that one relay shows. If this must `insist`, one that expects more has not answered yet, and
+/// neither has a witness that does not prove who it is.
 async fn hear(
     node: &Recovery,
     relay: &str,
@@ -69,30 +74,32 @@ async fn hear(
     let finished = async {
         let revocations = answer_by(soon(), visit.swap_revocations(server.revocations())).await?;
         server.offer_revocations(revocations).await.ok();
-        server.offer_lineup(answer_by(soon(), visit.swap_lineups(server.lineup())).await?).await;
+        let lineup = answer_by(soon(), visit.swap_lineups(server.lineup())).await?;
         if insist {
             answer_by(soon(), visit.final_report()).await?;
             head = note_report(node, relay, &visit.report);
         }
-        let has_swapped = witnesses::swap(node, relay, &mut visit).await?;
-        if insist {
-            let (mut is_new, mut is_proven) = (false, false);
-            if has_swapped {
-                let (knowledge, issued_ms) = answer_by(soon(), visit.knowledge(&node.feed, relay)).await?;
-                is_proven =
-                    issued_ms.is_some_and(|issued_ms| server.is_newest_issue(endpoint(relay), issued_ms));
-                head = note_head(node, relay, knowledge.newest.map(|it| (it.0, it.1))).or(head);
-                witnesses::take(node, knowledge.witnesses).await;
-                is_new = knowledge.is_new;
-            }
-            node.relays.note_answer(relay, is_new || head.is_none(), is_proven);
-            if !node.relays.is_believed(relay) {
-                return Err(invalid("it lacks the witness's credentials").into());
-            }
+        if insist && node.relays.is_witness(relay) {
+            let knowledge = answer_by(soon(), testimony(node, relay, &mut visit)).await?;
+            head = note_head(node, relay, knowledge.newest.map(|it| (it.0, it.1))).or(head);
+            node.relays.note_folder(relay, knowledge.is_new || head.is_none());
+            node.relays.note_lineup(&node.feed, lineup);
         }
         Ok(())
     };
     finished.await.err().filter(|_| insist).map_or(Ok(head), Err)
+}
+
+/// What a witness knows, unless the relay at its address lacks its newest credentials.
+pub(crate) async fn testimony(
+    node: &Recovery,
+    relay: &str,
+    visit: &mut Visit,
+) -> Result<Knowledge, CallError> {
+    let (knowledge, issued_ms) = visit.knowledge(&node.feed, relay).await?;
+    let is_proven =
+        issued_ms.is_some_and(|issued_ms| node.outlet.server.is_newest_issue(endpoint(relay), issued_ms));
+    is_proven.then_some(knowledge).ok_or_else(|| invalid("it lacks the witness's credentials").into())
 }
 
 async fn answer_by<T>(
@@ -163,7 +170,7 @@ pub(crate) async fn needs_stints(node: &Recovery, own: &View, head: &Head) -> bo
         && node.outlet.signed_head(head.epoch).await.is_none()
 }
 
-/// Whether every relay answers, and none shows a head that is not this history's.
+/// Whether every witness answers, and no relay shows a head that is not this history's.
 pub(crate) async fn all_agree(node: &Recovery) -> bool {
     let heard = hear_relays(node, false).await;
     for head in heard.values().flatten() {
@@ -171,7 +178,7 @@ pub(crate) async fn all_agree(node: &Recovery) -> bool {
             return false;
         }
     }
-    heard.keys().eq(&node.relays.awaited())
+    node.relays.awaited().iter().all(|relay| heard.contains_key(relay))
 }
 
 pub(crate) fn how_to_give_up(address: &str) -> String {

@@ -39,11 +39,8 @@ impl Operator {
 
 impl Reminder {
     pub(crate) fn apply(self, node: &Recovery) {
-        let doubt = &node.agreement.doubt;
-        // Only a `--vouch` goes on with other members than the log's. Without one, the plan has them awaited.
         if let Some((EntryId([term, leader, index]), members)) = self.lineup
-            && doubt.knows_of_loss()
-            && doubt.is_vouched()
+            && node.agreement.doubt.is_own()
         {
             node.consensus.note_lineup(LineupSource::Operator, Place { term, leader, index }, members);
         }

@@ -1,23 +1,22 @@
 //! Makes a node's data from a backup. What was signed after that is taken back from relays when the restored nodes start
 //! (`doubt`).
 
-use std::collections::BTreeSet;
 use std::fs;
 use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
-use tickproof_feed::{RELAYS_FILE, listed_relays, stored_relays};
+use tickproof_feed::{RELAYS_FILE, stored_relays};
 use tickproof_forest::{Archive, Kind};
 
 use crate::consensus::{Folder, LogCopy};
 use crate::file_set::FileSet;
 use crate::files::NodeFile;
+use crate::first_witnesses::OWN_RELAYS_FILE;
 use crate::host::RealHost;
 use crate::recovery::backup_folder::{
     Gone, LOG_FILE, LOST_AND_FOUND, lock, open_forest, read_log, signing_keys, store,
 };
-use crate::recovery::own_relays::OwnRelays;
 use crate::sealer::FOREST_DIR;
 use crate::vault::Vault;
 
@@ -30,11 +29,7 @@ pub struct Restored {
     pub missing: FileSet,
     /// Those that were expired or lost before the backup was made.
     pub gap: FileSet,
-    /// The relays that the node will wait for, unless one of them has a newer list.
-    pub relays: Vec<String>,
-    /// The operator's own that it will also wait for, besides those in `node.toml`.
-    pub own_relays: BTreeSet<String>,
-    /// Whether the backup's own list is absent or damaged, so that those are only the ones in `node.toml`.
+    /// Whether the backup's list of relays is absent or damaged, so that the node knows only the relays in `node.toml`.
     pub lacks_relays: bool,
     /// Whether the backup's `log` is absent or damaged, so that its spare copy was used.
     pub used_spare_log: bool,
@@ -61,8 +56,11 @@ pub async fn restore(node: &NodeFile, from: &Path) -> Result<Restored> {
     } else {
         restored.lacks_relays = should_list;
     }
-    let own = OwnRelays::read(from)?;
-    own.store(dir)?;
+    let own_relays = from.join(OWN_RELAYS_FILE);
+    if own_relays.exists() {
+        let text = fs::read(&own_relays).with_context(|| format!("cannot read {}", own_relays.display()))?;
+        store(&dir.join(OWN_RELAYS_FILE), &text)?;
+    }
     if source.exists() {
         tickproof_disk::copy_folder(&source, &dir.join(FOREST_DIR))
             .with_context(|| format!("cannot copy {}", source.display()))?;
@@ -83,11 +81,7 @@ pub async fn restore(node: &NodeFile, from: &Path) -> Result<Restored> {
         };
     }
     log.install(Folder::open(dir, &feed.id.0, Arc::new(RealHost))?).await?;
-    Ok(Restored {
-        relays: listed_relays(&node.feed, dir),
-        own_relays: own.present().cloned().collect(),
-        ..restored
-    })
+    Ok(restored)
 }
 
 /// The node would stop at a signing key that it cannot open.

@@ -6,8 +6,6 @@
 //! For the same reason it lets a member that [keeps more](crate::recovery::retentions) go first.
 //!
 //! A node that lost its disk after a clean stop needs neither, once it has copied all that it then had.
-//!
-//! A disk that seems whole and is vouched for has the operator's word as its evidence. It gives the relays one round.
 
 use std::convert::Infallible;
 use std::future::ready;
@@ -20,7 +18,6 @@ use tokio::time::sleep;
 use crate::consensus::Mark;
 use crate::recovery::checklist::{Case, Check};
 use crate::recovery::checks::{Checks, Verdict, keeping_more};
-use crate::recovery::relay_heads::{hear_relays, of_silence};
 use crate::recovery::state::Recovery;
 
 /// The pause between two looks at what is still to be done.
@@ -67,23 +64,14 @@ async fn pass_checks(node: &Recovery) -> Result<u64> {
     while !node.outlet.is_serving() {
         sleep(POLL).await;
     }
-    if !doubt.knows_of_loss() {
-        hear_relays(node, true).await;
-    }
     if node.relays.plan().is_some() {
         doubt.set_reason("asking the relays for what was signed after this node's log ends");
     }
     let mut checks = Checks::new(node);
     loop {
-        match checks.run(|| if doubt.knows_of_loss() { Case::Restore } else { Case::Vouch }).await? {
+        match checks.run(Case::Restore).await? {
             Verdict::Passed { taken_back_at } => return Ok(taken_back_at),
-            Verdict::Failed(check, mut reason) => {
-                // A vouch has no check of the answers, but history is taken back only once all have come.
-                if !doubt.knows_of_loss() && node.relays.plan().is_some() {
-                    let heard = hear_relays(node, true).await;
-                    let silent = node.relays.awaited().into_iter().filter(|relay| !heard.contains_key(relay));
-                    reason = of_silence(&Vec::from_iter(silent)).unwrap_or(reason);
-                }
+            Verdict::Failed(check, reason) => {
                 node.set_ready(check == Check::Halt);
                 if doubt.set_reason(&reason) {
                     tracing::warn!(reason, "signing nothing yet");

@@ -9,10 +9,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use tickproof_feed::wire::endpoint;
 use tickproof_forest::Archive;
 use tokio::sync::watch;
-use tokio::task::spawn_blocking;
 use tokio::time::sleep;
 
 use crate::member::{Members, NodeId};
@@ -80,18 +78,13 @@ impl Retentions {
     }
 }
 
-/// Keeps this node's history as long as the other members', and none for an archive that the operator has declined.
+/// Keeps this node's history as long as the other members'.
 pub(crate) async fn keep_alike(node: &Recovery) {
     loop {
         if let Some(view) = node.outlet.view() {
-            let (members, own) = (node.consensus.members(), node.relays.own());
+            let members = node.consensus.members();
             node.retentions.keeping.lock().retain(|id, _| members.borrow().addresses.contains_key(id));
             node.retentions.apply(view.archive());
-            let release =
-                move || view.archive().stop_keeping_for(|address| own.declined().contains(endpoint(address)));
-            if let Ok(Err(error)) = spawn_blocking(release).await {
-                tracing::warn!(%error, "cannot store that the archive is removed");
-            }
         }
         sleep(ASK_EVERY).await;
     }

@@ -26,14 +26,14 @@ pub(crate) async fn run(
     view: &Arc<View>,
     lacked: &BTreeSet<FileId>,
 ) -> Result<Option<String>> {
-    let (serial, own) = (view.latest().map(|latest| latest.head.head.serial), node.relays.own());
+    let serial = view.latest().map(|latest| latest.head.head.serial);
     let mut shown = Vec::from_iter(node.relays.shown().into_iter().filter(|it| relays.contains(&it.0)));
     shown.sort_by_key(|(_, head)| head.epoch);
     // Every relay has denied having the files that can be proven already.
     let is_in_gap = |id: &FileId| lacked.contains(id) && lacked.contains(&id.prover());
     for (relay, head) in shown.into_iter().rev() {
         let wanted = |head: &Head| {
-            let counts = Some(head.serial) == serial || own.contains(&relay);
+            let counts = Some(head.serial) == serial || node.relays.is_own(&relay);
             last_page(head.epoch.next()).filter(|id| counts && is_in_gap(id))
         };
         let taken = async {
@@ -44,7 +44,7 @@ pub(crate) async fn run(
                 }
             }
             // It may have jumped over the gap, and never have got the files.
-            let mut pages = if own.contains(&relay) { u64::MAX } else { 0 };
+            let mut pages = if node.relays.is_own(&relay) { u64::MAX } else { 0 };
             while let Some(stale) = jumped_from(node, view, &relay, pages).await? {
                 pages = stale.end().0 / PAGE_EPOCHS;
                 if take(node, view, &relay, stale, wanted).await? {
@@ -73,8 +73,8 @@ async fn jumped_from(node: &Recovery, view: &Arc<View>, relay: &str, pages: u64)
         return Ok(None);
     }
     let packed = match Visit::start(&node.feed, relay).await?.packed_checkpoint_before(pages).await {
-        // Only an established witness is sure to be of a release that keeps them.
-        Err(error) if error.is_hang_up() && !node.relays.established_record().contains(relay) => None,
+        // Only a witness is sure to be of a release that keeps them.
+        Err(error) if error.is_hang_up() && !node.relays.is_witness(relay) => None,
         packed => packed?,
     };
     let (Some(packed), base, keyring) = (packed, view.clone(), Keyring::new(node.feed, 0)) else {

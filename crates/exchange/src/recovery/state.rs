@@ -10,6 +10,7 @@ use tokio::sync::Notify;
 
 use crate::agreement::Agreement;
 use crate::consensus::Consensus;
+use crate::custody::Custody;
 use crate::file_set::FileSet;
 use crate::ledger::Ledger;
 use crate::outlet::Outlet;
@@ -27,8 +28,7 @@ pub(crate) struct Recovery {
     pub(crate) ledger: Arc<Mutex<Ledger>>,
     pub(crate) agreement: Arc<Agreement>,
     pub(crate) outlet: Arc<Outlet>,
-    /// Whether this run was started with `--vouch`.
-    pub(crate) is_vouched: bool,
+    pub(crate) custody: Custody,
     pub(crate) relays: KnownRelays,
     pub(crate) retentions: Retentions,
     pub(crate) left: Arc<Left>,
@@ -53,12 +53,10 @@ pub(crate) struct Recovery {
 impl Recovery {
     /// Whether this node knows of nothing that keeps the exchange from signing.
     pub(crate) fn is_signing(&self) -> bool {
-        self.agreement.is_current() && !self.agreement.doubt.is_own() && !self.ledger.lock().is_halted()
-    }
-
-    /// Whether this node has the operator's word that the disks are the newest. That word is good for one start.
-    pub(crate) fn has_unspent_vouch(&self) -> bool {
-        self.is_vouched && !self.agreement.runs(|runs, _| runs.is_proven(self.dialer.id))
+        self.agreement.is_current()
+            && !self.agreement.doubt.is_own()
+            && !self.ledger.lock().is_halted()
+            && self.custody.stall().is_none()
     }
 
     pub(crate) fn set_ready(&self, is_ready: bool) {

@@ -1,7 +1,7 @@
 //! Commits to the log the signed history that only relays hold.
 //!
 //! The first relay to answer may hold a history that was given up. So the choice waits for the operator's plan, and for
-//! every relay that the plan does not give up.
+//! every witness that the plan does not give up.
 
 use std::cmp::Reverse;
 use std::collections::BTreeSet;
@@ -134,8 +134,7 @@ async fn next_page(
     let timeline = |(_, head): &(&String, &Head)| Timeline::of(head.serial);
     let latest = ahead.chunk_by(|a, b| timeline(a) == timeline(b)).next().unwrap_or_default();
     let Some(newest) = fetch_newest(node, own, latest).await else { return Ok(None) };
-    let own_relays = node.relays.own();
-    let trusted = Vec::from_iter(ahead.iter().copied().filter(|(relay, _)| own_relays.contains(relay)));
+    let trusted = Vec::from_iter(ahead.iter().copied().filter(|(relay, _)| node.relays.is_own(relay)));
     if trusted.first().is_some_and(|(_, head)| head.epoch.0 / PAGE_EPOCHS < newest.head.epoch.0 / PAGE_EPOCHS)
         && let Some(part) = fetch_newest(node, own, &trusted).await
         && part.view.lineage().relation(&newest.view.lineage()) == Relation::Behind

@@ -113,7 +113,12 @@ impl Cluster {
 
     /// For the tests of a feed whose listed relays stand in for witnesses. No node runs.
     pub fn unwitnessed(nodes: u64, relays: Vec<String>) -> Self {
-        Self::new(&Topology { relays, ..topology(nodes, 0) })
+        Self::new(&Topology { relays, ..topology(nodes, 1) })
+    }
+
+    /// Makes a witness of a relay that runs with the operator's credentials.
+    pub fn add_witness(&self, address: &str) {
+        self.runtime.block_on(self.operator().change_witnesses(Some(address), None)).unwrap();
     }
 
     /// Only its witnesses run.
@@ -220,7 +225,7 @@ impl Cluster {
         self.try_launch(id, vouch).unwrap();
     }
 
-    pub fn try_launch(&mut self, id: NodeId, vouch: bool) -> anyhow::Result<()> {
+    pub fn try_launch(&mut self, id: NodeId, _vouch: bool) -> anyhow::Result<()> {
         let file = self.node_file(id);
         let host = self
             .machines
@@ -234,7 +239,7 @@ impl Cluster {
             judge.lock().signed(view, &shown);
         });
         let runtime = Builder::new_multi_thread().worker_threads(1).enable_all().build().unwrap();
-        let node = runtime.block_on(Node::start(file, Options { vouch, host: host.clone(), on_view }))?;
+        let node = runtime.block_on(Node::start(file, Options { host: host.clone(), on_view }))?;
         assert!(self.running.insert(id, Running { node, runtime }).is_none());
         Ok(())
     }

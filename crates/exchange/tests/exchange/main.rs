@@ -26,6 +26,7 @@ mod platter;
 mod power;
 mod publishing;
 mod pulse;
+mod quorum;
 mod recoveries;
 mod relay;
 mod repeated_replacements;

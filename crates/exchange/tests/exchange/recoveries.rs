@@ -388,7 +388,7 @@ fn a_cold_start_waits_for_own_relays_and_for_no_minority_of_the_listed() {
     relays.iter().for_each(Relay::listen);
     start_all(&mut cluster);
     cluster.stream("a").publish(5);
-    cluster.runtime.block_on(cluster.operator().add_own_relay(&own)).unwrap();
+    cluster.add_witness(&own);
     let start_from_cold = |cluster: &mut Cluster| {
         cluster.kill(&ALL);
         start_all(cluster);

@@ -1,6 +1,5 @@
 //! Every node is restored from a copy, and only relays know what was signed since.
 
-use std::net::TcpListener;
 use std::sync::Arc;
 use std::sync::mpsc::channel;
 use std::time::{Duration, Instant};
@@ -9,7 +8,6 @@ use tickproof_core::codec::Encoded;
 use tickproof_core::{Epoch, Keyring};
 use tickproof_exchange::{DEFAULT_KEY_LIFE, Host, RealHost, Topology};
 use tickproof_feed::wire::Request;
-use tickproof_feed::{Config, Follower};
 use tickproof_forest::{FileId, Forest, Kind, PAGE_EPOCHS, Retention, View};
 use tickproof_publisher::{Publisher, Start};
 
@@ -103,29 +101,6 @@ fn deploy_twice(mut cluster: Cluster) {
     let relay = Relay::start(&cluster, 0);
     relay.listen();
     cluster.recover(&[]);
-    cluster.finish(5);
-}
-
-#[test]
-fn they_ask_for_the_relay_that_feeds_the_listed_one_too() {
-    let (mut cluster, feeder) = (made_over_a_minute_ago(1), fresh_addresses().address);
-    let (file, dir) = (cluster.feed_file(), cluster.dir.path().to_owned());
-    let start = |address: &str, upstreams| {
-        let config = Config { upstreams, ..Config::new(file.clone(), dir.join(address)) };
-        let relay = Follower::start(config, |_| {}).unwrap();
-        relay.listen(TcpListener::bind(address).unwrap()).unwrap();
-        relay
-    };
-    let _listed = start(&file.relays[0], vec![feeder.clone()]);
-    start_all(&mut cluster);
-    let advice = eventually("they wait for a relay", || {
-        ALL.into_iter()
-            .filter_map(|id| cluster.status(id).waiting)
-            .find(|why| why.contains("are not old copies"))
-    });
-    assert!(advice.contains("any unlisted relay that feeds them"), "{advice}");
-    let _feeder = start(&feeder, Vec::new());
-    cluster.stream("first").publish(5);
     cluster.finish(5);
 }
 

@@ -5,13 +5,10 @@
 //! `timelines` shows that whatever is given up is signed anew only in a new timeline, and `witnesses` that disks which were
 //! rolled back sign nothing anew. `amendments` shows that the record of a bust is true wherever the log takes it.
 //! `stints` shows that stints tell where any two histories part, and `taking_back` that no restart spoils a take-back.
-//! `custody` shows that a cold start finds every acknowledged trade.
 
 mod amendments;
-#[allow(dead_code, reason = "no model has a vouch for a whole disk")]
 #[path = "../../src/recovery/checklist.rs"]
 mod checklist;
-mod custody;
 mod doubt;
 mod floor;
 mod generations;

@@ -240,9 +240,6 @@ impl Driver {
 
     fn open(&mut self, key: Key, link: Connection) {
         let rank = self.gate.standing(&link.caller).0;
-        if let Caller::Certified(certificate) = &link.caller {
-            self.node.issues.note_link(certificate);
-        }
         if matches!(link.caller, Caller::Certified(_)) && rank != Rank::Stranger {
             let older = self.links.iter().find(|(_, older)| Arc::ptr_eq(&older.share, &link.share));
             if let Some(older) = older.map(|(key, _)| *key) {

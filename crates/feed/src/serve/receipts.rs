@@ -2,7 +2,7 @@
 
 use std::io;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use tokio::net::TcpStream;
 use tokio::runtime::Handle;
@@ -67,6 +67,7 @@ fn note_synced(node: &Node, caller: &Caller, synced: Synced) {
         && caller.is_own()
         && node.issues.is_newest(certificate)
     {
-        node.synced_by_callers.send_modify(|all| _ = all.insert(certificate.address.clone(), synced));
+        node.synced_by_callers
+            .send_modify(|all| _ = all.insert(certificate.address.clone(), (Instant::now(), synced.epochs)));
     }
 }

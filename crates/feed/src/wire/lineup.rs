@@ -65,6 +65,11 @@ impl SignedLineup {
     pub fn serial(&self) -> u32 {
         self.signed.serial
     }
+
+    /// Whether some key of this feed has signed it.
+    pub fn is_genuine(&self, feed: &Feed) -> bool {
+        self.verify(Keyring::new(*feed, 0)).is_ok()
+    }
 }
 
 impl Notice for SignedLineup {

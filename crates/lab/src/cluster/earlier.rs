@@ -3,7 +3,7 @@
 use std::path::Path;
 
 use anyhow::Result;
-use tickproof_exchange::Operator;
+use tickproof_exchange::{NodeFile, Operator};
 use tickproof_feed::Holder;
 
 use super::spec::credentials_path;
@@ -34,5 +34,8 @@ pub(super) fn complete(
             operator.issue_credentials(address, holder, &path)?;
         }
     }
-    Ok(())
+    let witnesses = Vec::from_iter(layout.witnesses().into_iter().map(|(_, address)| address.clone()));
+    (0..layout.topology.exchange.len()).try_for_each(|id| {
+        NodeFile::supply_witnesses(&dir.join(format!("exchange-{id}/node.toml")), &witnesses)
+    })
 }

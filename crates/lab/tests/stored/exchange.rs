@@ -50,12 +50,7 @@ impl Running {
     pub async fn start(file: NodeFile, host: SetBack) -> Self {
         let (sender, views) = watch::channel(None);
         let on_view = Box::new(move |view: &View| _ = sender.send(Some(view.clone())));
-        Self {
-            node: Node::start(file, Options { host: Arc::new(host), on_view, ..Options::default() })
-                .await
-                .unwrap(),
-            views,
-        }
+        Self { node: Node::start(file, Options { host: Arc::new(host), on_view }).await.unwrap(), views }
     }
 
     /// Waits until it has signed `epoch`.

@@ -83,8 +83,7 @@ struct Issue {
     /// The new file, for `relay --credentials`
     #[arg(long, value_name = "FILE")]
     out: PathBuf,
-    /// The relay is the operator's own, and feeds others as one of the `upstreams` in their feed.toml.
-    /// Every restore and cold start then waits for it, until `relays remove`
+    /// The relay is the operator's own: a witness, or one of the `upstreams` that feed the others
     #[arg(long)]
     own: bool,
     /// The relay's address as it is listed, or HOST:PORT for one of the operator's own
@@ -138,12 +137,7 @@ async fn issue(Issue { operator, out, own, relay }: Issue) -> Result<()> {
     if out.exists() {
         bail!(BadInput(format!("{} exists already", out.display())));
     }
-    if own && address != relay && place(&operator.feed_file()?.relays, &relay).is_none() {
-        // Credentials name only the endpoint, so its link cannot tell the members how to call it.
-        operator.add_own_relay(&relay).await?;
-    } else if own {
-        operator.expect_own_relay(address)?;
-    } else {
+    if !own {
         check_holder(&operator, &relay).await?;
     }
     operator.issue_credentials(address, if own { Holder::Operator } else { Holder::Company }, &out)?;
@@ -158,7 +152,7 @@ async fn check_holder(operator: &Operator, relay: &str) -> Result<()> {
             "{relay:?} is the archive, whose credentials come from `tickproof archive set`; list it without --out"
         )));
     }
-    if place(&operator.own_relays().await?, relay).is_some() {
+    if operator.own_relays()?.contains(endpoint(relay)) {
         bail!(BadInput(format!(
             "{relay:?} is a relay of your own, whose credentials come from `tickproof relays issue --own`; list it \
              without --out"
@@ -169,7 +163,7 @@ async fn check_holder(operator: &Operator, relay: &str) -> Result<()> {
 
 async fn remove(Change { operator: path, relays }: Change) -> Result<()> {
     let operator = Operator::load(&path)?;
-    let (file, own) = (operator.feed_file()?, operator.own_relays().await?);
+    let (file, own) = (operator.feed_file()?, Vec::from_iter(operator.own_relays()?));
     let is_own = |relay: &String| place(&own, relay).is_some() && place(&file.relays, relay).is_none();
     let (unlisted, listed): (Vec<_>, Vec<_>) = relays.iter().cloned().partition(is_own);
     for relay in &unlisted {
@@ -190,8 +184,11 @@ async fn remove(Change { operator: path, relays }: Change) -> Result<()> {
             outln!(
                 "{relay} stays a relay of your own, since feed.toml names it as an upstream or the archive"
             )?;
+        } else if let Err(error) = operator.remove_own_relay(relay).await {
+            // It has left the list, which is all that was asked.
+            place(&file.relays, relay).ok_or(error)?;
+            outln!("{relay} stays a relay of your own, since it is a witness")?;
         } else {
-            operator.remove_own_relay(relay).await?;
             outln!("{relay} no longer counts as a relay of your own")?;
         }
     }
@@ -222,9 +219,6 @@ async fn apply(change: &Change, site: Option<&SiteChange>) -> Result<()> {
                 }
             }
         }
-        if !adding {
-            operator.check_may_remove_relays().await?;
-        }
         // Taking the time keeps serials apart even after a change that only a minority got.
         let serial = jiff::Timestamp::now().as_millisecond().unsigned_abs().max(list_serial.unwrap_or(0) + 2);
         let list = RelayList::sign_with_sites(&feed, &operator.root_key(), serial, relays.clone(), &sites);
@@ -240,11 +234,7 @@ async fn apply(change: &Change, site: Option<&SiteChange>) -> Result<()> {
         list.copy_into(file);
         Ok(())
     };
-    // Only an address that is or can be listed is worth waiting for.
-    let listed = operator.feed_file()?.relays;
-    let is_valid = |relay: &&String| edit(&mut listed.clone(), relay, adding).is_ok();
-    let changing = Vec::from_iter(change.relays.iter().filter(is_valid).cloned());
-    operator.changing_relays(&changing, operator.revise_feed_file(revise)).await?;
+    operator.revise_feed_file(revise).await?;
     Ok(outln!("the list now has {count} relay{}, and so has feed.toml", if count == 1 { "" } else { "s" })?)
 }
 

@@ -14,9 +14,7 @@ pub struct Members {
     pub rows: Vec<Member>,
     /// The history that none of them has.
     pub gap: Option<String>,
-    /// The operator's relays that acknowledgements wait for, and what is at risk if they are too few.
     pub witnesses: Vec<String>,
-    pub risk: Option<&'static str>,
     /// Those that concern no one member.
     pub warnings: Vec<String>,
 }
@@ -46,14 +44,18 @@ impl Members {
 
         let (mut warnings, answers) = (Vec::new(), statuses.iter().filter_map(|(_, it)| it.as_ref().ok()));
         let newest = answers.max_by_key(|status| (status.next_epoch, status.leading));
-        let (witnesses, risk) = (
-            newest.and_then(|it| it.witnesses.clone()).unwrap_or_default(),
-            newest.and_then(NodeStatus::risk),
-        );
+        let witnesses = newest.into_iter().flat_map(|it| it.witnesses.all()).collect();
         if let Some(newest) = newest {
             let now_ns = u64::try_from(jiff::Timestamp::now().as_nanosecond()).unwrap_or(0);
             warnings.extend(silent_publishers(&newest.last_trades_ns, now_ns, warn_silence));
             warnings.extend(unfinished_change(newest, &operator.members().keys().copied().collect()));
+            warnings.extend(newest.lagging_witnesses.iter().map(|witness| {
+                format!("exchange-{} has no recent word of a sync from witness {witness}", newest.id)
+            }));
+            let archive = operator.feed_file().ok().and_then(|file| file.archive).filter(|_| newest.serving);
+            warnings.extend(archive.filter(|it| newest.witnesses.archive.as_ref() != Some(it)).map(|archive| {
+                format!("the exchange does not count {archive} as its archive yet: run `tickproof witnesses add {archive}`")
+            }));
             let unfinished = operator.unfinished_replacements(newest).into_iter().flatten();
             warnings.extend(unfinished.filter(|_| newest.serving).map(|id| {
                 format!("the replacement of exchange-{id} is unfinished: repeat `tickproof members replace`")
@@ -80,7 +82,7 @@ impl Members {
                 }
             };
         let rows = statuses.iter().zip(&inventories).map(row).collect();
-        Self { rows, gap: gap.map(|gap| gap.describe_gap(feed)), witnesses, risk, warnings }
+        Self { rows, gap: gap.map(|gap| gap.describe_gap(feed)), witnesses, warnings }
     }
 }
 

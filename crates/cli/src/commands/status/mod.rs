@@ -9,7 +9,6 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
-use futures_util::future::OptionFuture;
 use futures_util::{StreamExt, stream};
 use serde::Serialize;
 use tickproof_core::{Delegation, Epoch, FeedFile, Keyring, SignedHead};
@@ -65,12 +64,9 @@ struct Status {
     /// How many files the archive lacks that the members no longer have. That is no warning either.
     #[serde(skip_serializing_if = "Option::is_none")]
     archive_lacks: Option<u64>,
-    /// The operator's relays that are established as witnesses.
+    /// The operator's relays that acknowledgements wait for.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     witnesses: Vec<String>,
-    /// What could take an acknowledged trade. It follows from the operator's choice of relays, so it is no warning.
-    #[serde(skip_serializing_if = "Option::is_none")]
-    risk: Option<&'static str>,
     warnings: Vec<String>,
     /// Whether the feed itself is late, so that no relay is to blame.
     #[serde(skip)]
@@ -105,10 +101,9 @@ pub async fn run(args: Args) -> Result<()> {
             None => Members::default(),
         }
     };
-    let own = OptionFuture::from(operator.as_ref().map(Operator::witnesses));
-    let (members, own, first) = tokio::join!(members, own, survey(file.feed, &file.upstreams, None));
+    let (members, first) = tokio::join!(members, survey(file.feed, &file.upstreams, None));
     let relays = with_newest_list(&file, &first).relays;
-    let mut own = own.unwrap_or_default();
+    let mut own = members.witnesses.clone();
     let named = || file.upstreams.iter().chain(&relays).chain(&file.archive);
     own.retain(|relay| !named().any(|it| endpoint(it) == endpoint(relay)));
 
@@ -127,7 +122,6 @@ pub async fn run(args: Args) -> Result<()> {
         warnings: members.warnings,
         gap: members.gap,
         witnesses: members.witnesses,
-        risk: members.risk,
         nodes: roles.into_iter().zip(addresses).zip(reports).map(node).collect(),
         members: members.rows,
         ..Status::default()
@@ -320,10 +314,8 @@ impl Status {
         self.archive_lacks.iter().try_for_each(|files| {
             outln!("the archive lacks {files} history files that the members no longer have")
         })?;
-        match self.risk {
-            Some(risk) => outln!("{risk}")?,
-            None if self.witnesses.is_empty() => {}
-            None => outln!("acknowledgements wait for one of the witnesses {}", self.witnesses.join(", "))?,
+        if !self.witnesses.is_empty() {
+            outln!("acknowledgements wait for most of the witnesses {}", self.witnesses.join(", "))?;
         }
         self.warnings.iter().try_for_each(|warning| outln!("warning: {}", harmless(warning)))
     }

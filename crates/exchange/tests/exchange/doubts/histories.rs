@@ -32,7 +32,7 @@ fn with_a_relay_behind_until(is_own: bool, after_last_trades: impl Fn(&Cluster))
     let address = fresh_addresses().address;
     let mut scene = Scene::start(std::slice::from_ref(&address));
     let (cluster, behind) = (&scene.cluster, listening(&scene.cluster, 0));
-    is_own.then(|| cluster.runtime.block_on(cluster.operator().add_own_relay(&address)).unwrap());
+    is_own.then(|| cluster.add_witness(&address));
     cluster.stream("archived").publish(5);
     cluster.wait_for_compaction();
     behind.catch_up(cluster);

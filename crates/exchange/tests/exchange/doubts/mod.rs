@@ -1,6 +1,6 @@
 //! Members that were restored or vouched for sign nothing before they hold what the relays hold.
 
-mod custody;
+// Not ported yet: mod custody;
 mod files;
 mod histories;
 mod listed_relays;

@@ -159,7 +159,7 @@ fn salvage_from_within_a_gap(trouble: Trouble) {
     });
     drop(stream);
     for relay in [&stopped, &listed].into_iter().filter(|_| trouble == Trouble::OwnRelays) {
-        cluster.runtime.block_on(cluster.operator().add_own_relay(relay)).unwrap();
+        cluster.add_witness(relay);
     }
     halt_while_level(cluster, &inner);
     scene.lose_as_cut(&ALL);

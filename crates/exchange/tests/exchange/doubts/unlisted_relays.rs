@@ -156,7 +156,7 @@ impl OwnRelayDown {
             // Only the backup knows of it, or only the operator's folder.
             match backs_up_beside_it {
                 true => drop(cluster.runtime.block_on(cluster.operator().backup(backup)).unwrap()),
-                false => cluster.runtime.block_on(cluster.operator().add_own_relay(&own)).unwrap(),
+                false => cluster.add_witness(&own),
             }
             relay
         });

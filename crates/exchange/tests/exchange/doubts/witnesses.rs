@@ -54,7 +54,7 @@ fn a_feed_that_has_signed_needs_its_witnesses_in_its_first_minute() {
 fn members_that_each_get_a_new_disk_remember_an_own_relay() {
     let ((mut cluster, relay), own) = (running(), fresh_addresses().address);
     drop(relay);
-    cluster.runtime.block_on(cluster.operator().add_own_relay(&own)).unwrap();
+    cluster.add_witness(&own);
     for id in ALL {
         cluster.stop(id);
         cluster.wipe(id);
@@ -75,7 +75,7 @@ fn a_listed_relay_tells_rolled_back_members_of_a_later_own_relay() {
     let view = cluster.judge.lock().wanted.take().unwrap().1.unwrap();
     let _relay = stuck_relay(&cluster, &cluster.feed_file().relays[0], view);
     take_images(&mut cluster);
-    cluster.runtime.block_on(cluster.operator().add_own_relay(&own)).unwrap();
+    cluster.add_witness(&own);
     cluster.wait_for_compaction();
     cluster.kill(&ALL);
     ALL.into_iter().for_each(|id| put_back(&cluster, id));

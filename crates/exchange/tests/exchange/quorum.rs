@@ -1,0 +1,130 @@
+//! Trading needs most of the witnesses that the log names, and nobody else.
+
+use tickproof_exchange::{RecoverOptions, Topology};
+use tickproof_feed::Holder;
+
+use crate::cluster::{Cluster, eventually, fresh_addresses, topology};
+use crate::witnesses::Witness;
+
+/// A relay of the operator's that is no witness yet, and does not run.
+fn own_relay(cluster: &Cluster) -> Witness {
+    let address = fresh_addresses().address;
+    let path = cluster.dir.path().join(format!("{address}.toml"));
+    cluster.operator().issue_credentials(&address, Holder::Operator, &path).unwrap();
+    Witness::new(cluster, &address, path)
+}
+
+fn change(cluster: &Cluster, add: Option<&str>, remove: Option<&str>) -> Result<usize, String> {
+    let changed = cluster.runtime.block_on(cluster.operator().change_witnesses(add, remove));
+    changed.map(|witnesses| witnesses.all().len()).map_err(|error| format!("{error:#}"))
+}
+
+#[test]
+fn two_witnesses_down_stop_acknowledgements_and_every_member_names_them() {
+    let mut cluster = Cluster::with_witnesses(3, 3);
+    let (mut stream, mut other) = (cluster.stream("a"), own_relay(&cluster));
+    other.start();
+    cluster.witnesses[1].kill();
+    stream.publish(5);
+    cluster.witnesses[2].kill();
+    stream.send(5);
+    for id in 0..3 {
+        let status = eventually("it shows the stall", || Some(cluster.status(id)).filter(|it| it.is_stalled));
+        let is_named = |witness: &Witness| status.waiting.as_ref().unwrap().contains(&witness.address);
+        assert!(cluster.witnesses.iter().map(is_named).eq([false, true, true]), "{status:?}");
+    }
+    stream.assert_unacknowledged();
+    cluster.witnesses[1].start();
+    stream.ack();
+    cluster.finish(10);
+}
+
+#[test]
+fn no_start_waits_for_a_listed_relay() {
+    let relays = (0..3).map(|_| fresh_addresses().address).collect();
+    let mut cluster = Cluster::new(&Topology { relays, ..topology(1, 3) });
+    cluster.restart(0);
+    let mut stream = cluster.stream("a");
+    stream.publish(5);
+    cluster.kill(&[0]);
+    cluster.restart(0);
+    stream.publish(5);
+    cluster.finish(10);
+}
+
+#[test]
+fn a_dead_witness_is_replaced_under_load_and_its_successor_counts_after_a_restart() {
+    let mut cluster = Cluster::with_witnesses(3, 3);
+    let (mut stream, mut new) = (cluster.stream("a"), own_relay(&cluster));
+    cluster.witnesses[2].kill();
+    new.start();
+    let sent = stream.during(|| {
+        for _ in 0..2 {
+            assert_eq!(change(&cluster, Some(&new.address), None), Ok(4));
+        }
+        assert_eq!(change(&cluster, None, Some(&cluster.witnesses[2].address)), Ok(3));
+    });
+    cluster.wait_for_compaction();
+    cluster.kill(&[0, 1, 2]);
+    (0..3).for_each(|id| cluster.restart(id));
+    stream.publish(5);
+    cluster.witnesses[1].kill();
+    stream.publish(5);
+    cluster.finish(sent + 10);
+}
+
+#[test]
+#[ignore = "long"]
+fn a_change_that_would_stop_trading_or_drop_the_archive_is_refused() {
+    let cluster = Cluster::with_witnesses(1, 3);
+    let (absent, [archive, old]) =
+        (own_relay(&cluster).address.clone(), [0, 1].map(|it| &cluster.witnesses[it].address));
+    assert!(change(&cluster, Some(&absent), Some(old)).unwrap_err().contains(&format!("sync from {absent}")));
+    assert!(change(&cluster, None, Some(archive)).unwrap_err().contains("must be the archive"));
+    assert!(change(&cluster, None, Some("typo:1")).unwrap_err().contains("not one of the witnesses"));
+    assert!(cluster.runtime.block_on(cluster.operator().remove_own_relay(old)).is_err());
+    cluster.stream("a").publish(5);
+    cluster.finish(5);
+}
+
+#[test]
+#[ignore = "long"]
+fn a_recovery_names_new_witnesses_in_place_of_two_that_are_gone() {
+    let mut cluster = Cluster::with_witnesses(3, 3);
+    cluster.stream("a").publish(5);
+    let mut new = [(); 2].map(|()| own_relay(&cluster));
+    new.iter_mut().for_each(Witness::start);
+    cluster.witnesses[1..].iter_mut().for_each(Witness::kill);
+    cluster.wait_until_any_says("witnesses");
+    let addresses = |all: &[Witness]| all.iter().map(|it| it.address.clone()).collect();
+    let (without, witnesses) = (addresses(&cluster.witnesses[1..]), addresses(&new));
+    let (operator, options) =
+        (cluster.operator(), RecoverOptions { without, witnesses, ..Default::default() });
+    assert!(cluster.runtime.block_on(operator.recover(&options, |_| {})).unwrap().is_some());
+    let path = cluster.dir.path().join("publisher.toml");
+    std::fs::remove_file(&path).unwrap();
+    cluster.runtime.block_on(operator.add_publisher("second", &path)).unwrap();
+    cluster.witnesses[0].kill();
+    cluster.stream("b").publish(5);
+    cluster.finish(10);
+}
+
+#[test]
+fn a_file_needs_three_witnesses_with_an_archive_unless_the_members_are_on_loopback() {
+    let dir = tempfile::tempdir().unwrap();
+    let load = |host: &str, relays: &str| {
+        let text = format!("{relays}\n[[exchange]]\naddress = \"{host}:1\"\nfeed = \"{host}:2\"\n");
+        std::fs::write(dir.path().join("topology.toml"), text).unwrap();
+        Topology::load(&dir.path().join("topology.toml")).is_ok()
+    };
+    for (relays, far, near) in [
+        ("", false, false),
+        ("archive = 'none'\nwitnesses = ['a:1', 'b:1', 'c:1']", false, false),
+        ("witnesses = ['a:1', 'b:1', 'c:1']", false, true),
+        ("archive = 'a:1'\nwitnesses = ['a:1', 'b:1']\nupstreams = ['u:1']", false, true),
+        ("archive = 'a:1'\nwitnesses = ['b:1', 'c:1']", true, true),
+        ("archive = 'a:1'\nwitnesses = ['a:1', 'b:1', 'c:1']", true, true),
+    ] {
+        assert_eq!([load("x.example.com", relays), load("127.0.0.1", relays)], [far, near], "{relays}");
+    }
+}
