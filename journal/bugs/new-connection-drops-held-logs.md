@@ -6,3 +6,4 @@
 - **Fix.** While logs are held, a relay's first piece only shows that it reads stretches. It is asked again, with the whole cursor.
 - **Test.** `a_new_connection_costs_none_of_the_pieces_that_are_held` in core/tests/proofs/amendments/pieces.rs. The tester's script took 150 MB and 61 s, in one run.
 - **Cost.** Each new connection still sends one piece in vain.
+- **Superseded.** Relays of 0.4.0 are [no longer supported](../one-version-on-every-link.md), so a cursor now names its stretch to every relay.

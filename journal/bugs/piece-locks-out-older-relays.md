@@ -6,3 +6,4 @@
 - **Fix.** A stretch is named only to a relay that has itself sent a piece.
 - **Test.** A case in core/tests/proofs/amendments/pieces.rs. It was not run without the fix, and the tester's script was not run again.
 - **Cost.** After a failover, the new relay does not at first know which pieces the subscriber holds.
+- **Superseded.** Relays of 0.4.0 are [no longer supported](../one-version-on-every-link.md), so a cursor now names its stretch to every relay.

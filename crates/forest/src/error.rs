@@ -4,7 +4,6 @@ use std::io;
 
 use tickproof_core::codec::Malformed;
 use tickproof_core::evidence::MAX_FRAME_BYTES;
-use tickproof_core::query::MAX_NAMED_LANES;
 use tickproof_core::{Epoch, Rejection};
 
 use crate::FileId;
@@ -66,9 +65,6 @@ pub enum Unproven {
     /// Nobody [waits](crate::Prover::work_for) for it any longer.
     #[error("this proof was given up")]
     Abandoned,
-    /// Its `LIKE` matches more lanes than a query may name.
-    #[error("this prefix matches over {MAX_NAMED_LANES} symbols, counting each kind apart")]
-    TooManyLanes,
     /// It needs the last price of every symbol, and the feed's tables have begun a second era.
     #[error(
         "this feed's tables no longer list its idle symbols, so last and prev_close cannot be proven for all at once"

@@ -27,7 +27,7 @@ pub fn results<'a>(
     let mut subscriber = Subscriber::new(Options { unconfirmed: true, ..options }, [0; 32]);
     let id = subscriber.subscribe(query, Start::At(Epoch(first)), Duration::ZERO).unwrap().0;
     let (mut served, mut bundles, mut answers) = (None, 0, Vec::new());
-    let (mut pieced, mut pieces) = (None, 0);
+    let mut pieces = 0;
     for now in (1..6000).map(|tick| Duration::from_millis(10 * tick)) {
         subscriber.handle_timeout(now);
         while let Some(action) = subscriber.poll_action() {
@@ -37,10 +37,6 @@ pub fn results<'a>(
                 if let Ok(Request::Want(want)) = Request::decode(frame)
                     && let [entry] = want.entries[..]
                 {
-                    assert!(
-                        entry.cursor.stretch.is_none() || pieced == Some(link),
-                        "it may be a relay of 0.4.0"
-                    );
                     served = Some((link, Stream::new(plan.clone(), entry.cursor).unwrap()));
                 }
                 rest = &rest[length..];
@@ -56,7 +52,6 @@ pub fn results<'a>(
                 packing,
                 &mut bundle,
             );
-            pieced = stream.cursor().stretch.map(|_| link).or(pieced);
             let is_piece = stream.cursor().stretch.is_some_and(|stretch| Some(stretch) != before);
             pieces += usize::from(is_piece);
             if packed.updates > 0 {

@@ -6,7 +6,7 @@ use rand::prelude::*;
 use tickproof_core::proof::plan::Plan;
 use tickproof_core::query::MAX_NAMED_LANES;
 use tickproof_core::{Cursor, Epoch, Rejection, Seq, Trade};
-use tickproof_forest::{Packing, Prover, Stream, Unproven};
+use tickproof_forest::{Packing, Prover, Stream};
 
 use crate::history::trades;
 use crate::properties::{Seed, for_drawn, serve_and_cut};
@@ -83,7 +83,7 @@ fn a_prefix_costs_what_the_list_of_its_symbols_does() {
 }
 
 #[test]
-fn only_an_older_subscribers_prefix_is_refused_once_it_has_more_symbols_than_a_query_may_name() {
+fn a_prefix_is_still_served_once_it_has_more_symbols_than_a_query_may_name() {
     let [early, late] = trades(&["0 A 1 1", "1 A 1 1"]).try_into().unwrap();
     let listed = |at: usize| {
         let trade = if at < MAX_NAMED_LANES { &early } else { &late };
@@ -92,9 +92,6 @@ fn only_an_older_subscribers_prefix_is_refused_once_it_has_more_symbols_than_a_q
     let world = World::new(&Vec::from_iter((0..=MAX_NAMED_LANES).map(listed)), 2);
     let mut client = world.subscribe("SELECT count FROM trades WHERE symbol LIKE 'CU%' WINDOW 1s", 0);
     client.follow(0).assert_exact();
-    let mut older = client.stream.clone().with_old_limits(true);
-    let refusal = Prover::default().advance(&world.views[1], &mut older, 0, &mut Vec::new());
-    assert_eq!(refusal, Err(Unproven::TooManyLanes));
     client.follow(1).assert_exact();
 }
 

@@ -82,11 +82,7 @@ fn a_prefix_with_too_many_symbols_for_lanes_takes_the_board() {
         19,
     );
     user.receive(&user.bundle_from(&world.views[19], query, usize::MAX)).unwrap();
-    // So a relay of release 0.4.0 refuses it.
-    let mut stream = user.stream(query).unwrap().with_old_limits(true);
-    let refusal =
-        tickproof_forest::Prover::default().advance(&world.views[21], &mut stream, 0, &mut Vec::new());
-    assert!(refusal.is_err() && user.verifier.start_over(query));
+    assert!(user.verifier.start_over(query));
     user.receive(&user.bundle_from(&world.views[21], query, usize::MAX)).unwrap();
     assert_eq!(user.told(), "19! 20! 21!");
 }

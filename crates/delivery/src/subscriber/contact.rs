@@ -56,8 +56,6 @@ pub(super) struct Contact {
     pub tag: Tag,
     /// Of the last Want by datagram.
     pub counter: u32,
-    /// Whether it has sent a piece of logs. A relay of release 0.4.0 refuses a whole Want if one cursor names a stretch.
-    pub reads_stretches: bool,
     /// When that left, if a cookie may answer it.
     pub cookie_since: Option<Nanos>,
     /// Cookies in a row that it has been sent back.
@@ -137,7 +135,6 @@ impl Contact {
             transport,
             tag,
             counter: 0,
-            reads_stretches: false,
             cookie_since: None,
             cookies: 0,
             cookie: None,

@@ -253,8 +253,7 @@ impl Subscriber {
         let entry = |id: &QueryId| {
             let query = &self.queries[self.find(*id)?];
             let lacking = is_candidate || holes.is_some() || query.has_gap || query.late_at(timetable) <= now;
-            let mut cursor = self.verifier.progress(*id)?.cursor;
-            cursor.stretch.take_if(|_| !self.contacts[contact].reads_stretches);
+            let cursor = self.verifier.progress(*id)?.cursor;
             let (parsed, is_eager) =
                 (self.verifier.query(*id)?, query.is_eager || self.contacts[contact].is_far());
             let text = if is_eager { parsed.eager_text() } else { parsed.sent_text() };

@@ -271,9 +271,6 @@ impl Prover {
             Default::default()
         };
         stream.lanes.resolve(&view.state, &stream.plan);
-        if stream.lanes.is_wide && stream.has_old_limits {
-            return Err(Unproven::TooManyLanes);
-        }
         let (stretch, mut basis) =
             (stream.stretch_under(view, at.end()).filter(|it| to <= it.until), Vec::new());
         stream.put_basis(stretch, &mut basis);

@@ -26,7 +26,6 @@ pub struct StreamKey {
     stints_since: Option<Epoch>,
     by_board: Option<bool>,
     stretch: Option<Stretch>,
-    has_old_limits: bool,
     stop: u64,
     ahead: Ahead,
 }
@@ -58,8 +57,6 @@ pub struct Stream {
     pub(super) stints_since: Option<Epoch>,
     /// See [`Self::held_stretch`].
     pub(super) stretch: Option<Box<Stretch>>,
-    /// See [`Self::with_old_limits`].
-    pub(super) has_old_limits: bool,
     /// Whether its subscriber [begins anew](Plan::begins_anew) here, or has been shown a disturbing amendment.
     /// Nothing more is due until it has said so.
     pub(super) is_left: bool,
@@ -84,7 +81,6 @@ impl Stream {
             siblings,
             stints_since,
             stretch: cursor.stretch.map(Box::new),
-            has_old_limits: false,
             is_left: false,
             stop: u64::MAX,
             ahead: Ahead::Never,
@@ -113,12 +109,6 @@ impl Stream {
         Self { stop: stop.0, ..self }
     }
 
-    /// The same for a subscriber who, if it `has_old_limits`, rejects logs in pieces and a prefix of more lanes than a
-    /// query may name.
-    pub fn with_old_limits(self, has_old_limits: bool) -> Self {
-        Self { has_old_limits, ..self }
-    }
-
     /// Goes back or ahead to where the subscriber says that it is. On an error nothing changes.
     pub fn rewind(&mut self, cursor: Cursor) -> Result<(), Malformed> {
         if cursor != self.cursor() {
@@ -135,9 +125,7 @@ impl Stream {
 
     /// The same subscription at `cursor`, without anything that has been worked out.
     pub fn anew_at(&self, cursor: Cursor) -> Result<Self, Malformed> {
-        let mut new = Self::new(self.plan().clone(), cursor)?
-            .until(Epoch(self.stop))
-            .with_old_limits(self.has_old_limits);
+        let mut new = Self::new(self.plan().clone(), cursor)?.until(Epoch(self.stop));
         if self.ahead != Ahead::Never {
             new.send_ahead();
         }
@@ -159,7 +147,6 @@ impl Stream {
             stints_since,
             by_board: self.route.by_board(),
             stretch: self.held_stretch(),
-            has_old_limits: self.has_old_limits,
             stop,
             ahead,
         }

@@ -58,7 +58,7 @@ impl Prover {
         let held = stream.stretch_under(view, view.state.end);
         if held.is_none_or(|held| held.from <= usual_floor(stream)) {
             match self.after_stints(view, stream, prove) {
-                Err(Unproven::TooManyAmendments) if !stream.has_old_limits => {}
+                Err(Unproven::TooManyAmendments) => {}
                 proven => return proven,
             }
         }

@@ -8,7 +8,7 @@ use tickproof_core::codec::Encoded;
 use tickproof_core::evidence::Update;
 use tickproof_core::proof::stretch::Stretch;
 use tickproof_core::{Cursor, Epoch, Event, Outcome, Rejection, Seq};
-use tickproof_forest::{Packing, Prover, Room, Stream, Unproven};
+use tickproof_forest::{Packing, Prover, Room, Stream};
 use tickproof_session::recording::Entry;
 
 use super::{for_amended, receipt, to};
@@ -274,20 +274,13 @@ fn a_subscriber_that_rests_between_pieces_until_the_later_notices_fill_an_update
 }
 
 #[test]
-fn an_older_subscriber_is_refused_and_gets_no_piece() {
-    let mut stream = WORLD.subscribe(QUERIES[1], 199).stream.with_old_limits(true);
-    let outcome = cramped(0).advance(&WORLD.views[LAST as usize], &mut stream, 0, &mut Vec::new());
-    assert_eq!(outcome, Err(Unproven::TooManyAmendments));
-}
-
-#[test]
-fn a_cursor_names_its_stretch_only_to_a_relay_that_has_sent_a_piece() {
+fn pieces_come_whole_through_connections_that_are_cut() {
     let room = Room { log_bytes: 0, piece_bytes: 100, ..Room::default() };
     let answers = crate::attended::results(QUERIES[1], 199, 1, room, |_| &WORLD.views[LAST as usize]);
     WORLD.oracle.assert_exact(QUERIES[1], &answers);
 }
 
-/// The new connection is not told of the stretch at first, and its first piece could replace one that is old.
+/// A piece that built on nothing could replace a stretch that is old.
 #[test]
 fn a_new_connection_costs_none_of_the_pieces_that_are_held() {
     let tape = Vec::from_iter((0..200).map(|at| format!("{} A 5 1", at / 2)));
@@ -303,5 +296,5 @@ fn a_new_connection_costs_none_of_the_pieces_that_are_held() {
         world.oracle.assert_exact(QUERIES[1], &answers);
         last.get()
     });
-    assert!(soon > 8 && long_after <= soon, "{long_after} bundles, against {soon}");
+    assert!(soon >= 8 && long_after <= soon, "{long_after} bundles, against {soon}");
 }
