@@ -17,6 +17,7 @@ mod node;
 mod nonces;
 mod pace;
 pub mod receiver;
+pub mod register;
 mod revocations;
 mod roster;
 mod scrub;

@@ -19,6 +19,10 @@ mod leaps;
 mod member;
 #[path = "../../src/ledger/pending.rs"]
 mod pending;
+mod register;
+#[allow(dead_code, reason = "the model has no recovery")]
+#[path = "../../src/register/rules.rs"]
+mod register_rules;
 mod reports;
 mod restarts;
 mod roles;

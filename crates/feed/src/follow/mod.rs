@@ -29,7 +29,7 @@ use tail::Tail;
 use tickproof_core::{FeedFile, Keyring, Nonce};
 use tickproof_disk::{Disk, RealDisk};
 use tickproof_forest::{FileId, Forest, ForestError, Location, Retention};
-use tickproof_ops::{Registry, gauge};
+use tickproof_ops::{Background, Registry, gauge};
 use tokio::sync::mpsc;
 
 use crate::caller::Source;
@@ -39,6 +39,7 @@ use crate::node::{Node, Standing};
 use crate::nonces::{Busy, Proofs};
 use crate::pace::now;
 use crate::receiver::Receiver;
+use crate::register::Keeper;
 use crate::serve::Arrival;
 use crate::server::Server;
 use crate::wire::credentials::{Credentials, Holder};
@@ -118,6 +119,7 @@ pub struct Follower {
     // Dropped in this order: the rebuilder ends once the server's threads have.
     server: Server,
     _rebuilder: Rebuilder,
+    _register: Option<Background>,
 }
 
 impl Drop for Follower {
@@ -168,6 +170,7 @@ impl Follower {
 
         let server = Server::new(Node::new(&file, &dir, limits, credentials))?;
         let (node, history, followers) = (&server.node, server.history.handle(), server.door.links.clone());
+        let _register = Keeper::start(&server, location.disk.clone())?;
         node.standing.lock().floor =
             floor.into_iter().chain(latest.as_deref().map(KeyedHead::of)).max_by_key(|head| head.epoch());
         node.standing.lock().synced_end = is_own.then(|| tail.end());
@@ -216,7 +219,7 @@ impl Follower {
             .live
             .handle()
             .spawn(Driver::new(context, receiver, jobs, followers, history.clone()).run(inbox));
-        Ok(Self { progress, filler, tail, server, _rebuilder: rebuilder })
+        Ok(Self { progress, filler, tail, server, _rebuilder: rebuilder, _register })
     }
 
     /// Serves the connection of a downstream relay or an exchange node.

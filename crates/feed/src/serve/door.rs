@@ -2,9 +2,10 @@
 
 use std::io::{self, Cursor};
 use std::net::SocketAddr;
-use std::sync::{Arc, Once};
+use std::sync::{Arc, Once, OnceLock};
 use std::time::Duration;
 
+use bytes::Bytes;
 use tickproof_core::Digest;
 use tokio::io::{AsyncRead, AsyncReadExt};
 use tokio::net::{TcpListener, TcpStream};
@@ -16,6 +17,7 @@ use super::gate::{Caller, Gate};
 use super::links::Links;
 use super::room::Room;
 use crate::node::Node;
+use crate::register::{self, Keeper};
 use crate::wire::{
     self, EXTENDED_PREAMBLE, Hello, MAX_REQUEST_BYTES, PREAMBLE, PREFIX, Refusal, Reply, Request, invalid,
 };
@@ -41,6 +43,8 @@ pub(crate) struct Door {
     node: Arc<Node>,
     gate: Arc<Gate>,
     pub links: Links,
+    /// A relay of the operator's has one.
+    pub register: OnceLock<Arc<Keeper>>,
     /// Those that have yet to say who they are.
     waiting: Room,
     history: Handle,
@@ -58,6 +62,7 @@ impl Door {
             node,
             gate,
             links,
+            register: OnceLock::new(),
             waiting,
             history: history.clone(),
             warnings: [Once::new(), Once::new()],
@@ -104,7 +109,11 @@ impl Door {
                 );
             });
         }
-        let hello = match self.read_hello(&mut (&mut early).chain(&mut socket), peer).await? {
+        let (preamble, first) = read_opening(&mut (&mut early).chain(&mut socket)).await?;
+        if preamble == register::PREAMBLE {
+            return Keeper::admit(self.register.get().cloned(), socket, peer.ip(), first).await;
+        }
+        let hello = match self.read_hello(preamble, &first, peer)? {
             Ok(hello) => hello,
             Err(refusal) => return wire::write_frame(&mut socket, &Reply::Refused(refusal).frame()).await,
         };
@@ -137,19 +146,14 @@ impl Door {
         Ok(())
     }
 
-    async fn read_hello(
+    fn read_hello(
         &self,
-        reader: &mut (impl AsyncRead + Unpin),
+        preamble: [u8; 4],
+        frame: &Bytes,
         peer: SocketAddr,
     ) -> io::Result<Result<Hello, Refusal>> {
-        let mut preamble = [0; 4];
-        timeout(wire::SILENCE, reader.read_exact(&mut preamble)).await??;
-        if !preamble.starts_with(&PREFIX) {
-            return Err(invalid("not the feed's protocol"));
-        }
-        let frame = wire::read_frame(reader, MAX_REQUEST_BYTES).await?;
         let is_known = [PREAMBLE, EXTENDED_PREAMBLE].contains(&preamble);
-        let Some(request) = Request::decode(&frame).ok().filter(|_| is_known) else {
+        let Some(request) = Request::decode(frame).ok().filter(|_| is_known) else {
             self.warnings[1].call_once(|| {
                 tracing::warn!(%peer, "refused a caller of another release: upgrade the older of the two");
             });
@@ -162,6 +166,16 @@ impl Door {
             _ => return Err(invalid("no hello")),
         })
     }
+}
+
+/// A connection's preamble and its first frame.
+async fn read_opening(reader: &mut (impl AsyncRead + Unpin)) -> io::Result<([u8; 4], Bytes)> {
+    let mut preamble = [0; 4];
+    timeout(wire::SILENCE, reader.read_exact(&mut preamble)).await??;
+    if !preamble.starts_with(&PREFIX) {
+        return Err(invalid("not the feed's protocol"));
+    }
+    Ok((preamble, wire::read_frame(reader, MAX_REQUEST_BYTES).await?))
 }
 
 async fn read_request(socket: &mut TcpStream) -> io::Result<Request> {

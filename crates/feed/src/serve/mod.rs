@@ -13,3 +13,4 @@ mod yielding;
 pub use door::Arrival;
 pub(crate) use door::Door;
 pub(crate) use links::Links;
+pub(crate) use room::Room;

@@ -6,7 +6,7 @@ use std::net::IpAddr;
 use parking_lot::Mutex;
 use tokio::task::AbortHandle;
 
-pub(super) struct Room {
+pub(crate) struct Room {
     places: usize,
     /// The task of each connection, oldest first.
     tasks: Mutex<VecDeque<(IpAddr, AbortHandle)>>,

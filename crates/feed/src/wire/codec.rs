@@ -158,7 +158,7 @@ field!(
 );
 
 /// A message behind its length.
-pub(super) fn frame(message: &impl Field) -> Bytes {
+pub(crate) fn frame(message: &impl Field) -> Bytes {
     let mut out = vec![0; 4];
     message.put(&mut out);
     let length = u32::try_from(out.len() - 4).expect("no file reaches 4 GiB");
@@ -167,7 +167,7 @@ pub(super) fn frame(message: &impl Field) -> Bytes {
 }
 
 /// The message in a whole frame.
-pub(super) fn unframe<T: Field>(frame: &Bytes) -> Result<T, Malformed> {
+pub(crate) fn unframe<T: Field>(frame: &Bytes) -> Result<T, Malformed> {
     let reader = &mut Reader::new(frame);
     reader.take(4)?;
     let message = T::read(reader, frame)?;

@@ -60,7 +60,7 @@ pub struct Answer {
 
 /// A relay's signature under a statement.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub(super) struct Attestation {
+pub(crate) struct Attestation {
     certificate: Certificate,
     signature: [u8; 64],
 }
@@ -152,7 +152,7 @@ impl Credentials {
         Answer { certificate: self.certificate.clone(), server, signature: signature.to_bytes() }
     }
 
-    pub(super) fn attest(&self, statement: &[u8]) -> Attestation {
+    pub(crate) fn attest(&self, statement: &[u8]) -> Attestation {
         let signature = SigningKey::from_bytes(&self.secret).sign(&[ATTESTATION, statement].concat());
         Attestation { certificate: self.certificate.clone(), signature: signature.to_bytes() }
     }
@@ -188,7 +188,7 @@ impl Answer {
 
 impl Attestation {
     /// Its certificate, if that is genuine and its holder has signed this statement.
-    pub(super) fn author(&self, feed: &Feed, statement: &[u8]) -> Option<&Certificate> {
+    pub(crate) fn author(&self, feed: &Feed, statement: &[u8]) -> Option<&Certificate> {
         let signed = self.certificate.key.verify(&[ATTESTATION, statement].concat(), &self.signature);
         signed.and_then(|()| self.certificate.verify(feed)).is_ok().then_some(&self.certificate)
     }

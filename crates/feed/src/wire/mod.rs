@@ -22,7 +22,7 @@ mod witnesses;
 
 pub use self::edge::Edge;
 pub use codec::KeyedHead;
-pub(crate) use codec::{Field, field};
+pub(crate) use codec::{Field, field, fields, frame, unframe, variants};
 pub use datagram::{Channel, Datagram, MAX_DATAGRAM_BYTES, Receipt, key_of};
 pub use extensions::HelloExtensions;
 pub use keeping::Keeping;
@@ -36,7 +36,7 @@ pub use parcel::{
     unpacking,
 };
 pub use report::{Fork, Report};
-pub(crate) use socket::while_working;
+pub(crate) use socket::{CONNECT_TIME, read_frame_within, while_working};
 pub use socket::{
     CallError, EXTENDED_PREAMBLE, PREAMBLE, PREFIX, SILENCE, connect, connect_with, endpoint, invalid,
     read_frame, read_reply, write_frame,

@@ -29,7 +29,7 @@ const WORKING_EVERY: Duration = Duration::from_secs(1);
 /// The most before any reply.
 const MAX_WORKING: u64 = 300;
 /// Long enough for one lost SYN.
-const CONNECT_TIME: Duration = Duration::from_millis(1500);
+pub(crate) const CONNECT_TIME: Duration = Duration::from_millis(1500);
 /// A frame must move this fast, after a grace of [`SILENCE`], so that trickling holds nothing for ever.
 const MIN_BYTES_PER_S: f64 = 1e5;
 /// Memory set aside on a length alone. A longer frame's buffer grows as its bytes arrive.
@@ -105,7 +105,7 @@ pub async fn read_frame(socket: &mut (impl AsyncRead + Unpin), limit: usize) -> 
 }
 
 /// The same, if it starts within `patience`.
-async fn read_frame_within(
+pub(crate) async fn read_frame_within(
     patience: Duration,
     socket: &mut (impl AsyncRead + Unpin),
     limit: usize,

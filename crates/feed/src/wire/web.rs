@@ -30,10 +30,10 @@ const HEAD_START: Duration = Duration::from_millis(250);
 pub(crate) type Socket = Either<TcpStream, Box<TlsStream<TcpStream>>>;
 
 /// The outcome of `direct`, unless `web` succeeds sooner or alone.
-pub(crate) async fn either_way<T>(
-    direct: impl Future<Output = Result<T, CallError>>,
-    web: impl Future<Output = Result<T, CallError>>,
-) -> Result<T, CallError> {
+pub(crate) async fn either_way<T, E>(
+    direct: impl Future<Output = Result<T, E>>,
+    web: impl Future<Output = Result<T, E>>,
+) -> Result<T, E> {
     let (mut direct, web) = (pin!(direct), pin!(web));
     let first = match timeout(HEAD_START, &mut direct).await {
         Ok(outcome) => First::Left((outcome, web)),
@@ -48,12 +48,17 @@ pub(crate) async fn either_way<T>(
 
 /// Opens a connection for calls through the web server at a listed address, and says hello as a stranger.
 pub(crate) async fn connect(address: &str, feed: &Feed) -> Result<Socket, CallError> {
-    let mut socket = timeout(SILENCE, upgrade(address)).await.map_err(io::Error::from)??;
+    let mut socket = upgrade(address).await?;
     write_frame(&mut socket, &opening(Hello::new(feed.id, 0, false))).await?;
     Ok(socket)
 }
 
-async fn upgrade(address: &str) -> io::Result<Socket> {
+/// The same, with nothing said yet.
+pub(crate) async fn upgrade(address: &str) -> io::Result<Socket> {
+    timeout(SILENCE, ask_for_upgrade(address)).await?
+}
+
+async fn ask_for_upgrade(address: &str) -> io::Result<Socket> {
     let server: Address = address.parse().map_err(invalid)?;
     let socket = tickproof_dial::connect(&server.endpoint()).await?;
     let socket = if server.tls {
