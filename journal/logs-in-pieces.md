@@ -19,7 +19,7 @@ The cursor names the *stretch* of edges that is held, so any relay can carry on.
 
 ## How a subscriber says that it takes them
 
-Subscribers upgrade before relays, and a relay of 0.4.0 rejects any new request, flag or field. Of a Want's counter it asks only that it rises, so the top four bits now hold a revision.
+The order in this paragraph is [superseded](one-version-on-every-link.md). Subscribers upgrade before relays, and a relay of 0.4.0 rejects any new request, flag or field. Of a Want's counter it asks only that it rises, so the top four bits now hold a revision.
 That adds 4 bytes to a Want. A first datagram keeps its bare counter, because a swamped relay's packet filter drops by that.
 
 ## What failed

@@ -138,6 +138,7 @@ fn relays_go_one_at_a_time_and_subscribers_last_and_nothing_is_lost() {
     }
     step(&mut || network.restart(PROGRAM, &MEMBERS));
     step(&mut || [old, PROGRAM].into_iter().for_each(|it| network.wait_until_serving(it, RELAYS[1])));
+    step(&mut || drop(network.run(PROGRAM, &["keys", "rotate", "--operator", "operator.toml"]).succeeds()));
     step(&mut || upgrade_relay(&mut network, RELAYS[1]));
     publisher.succeeds();
 
