@@ -121,6 +121,7 @@ were measured at the time; [the manual](../docs/performance.md) has the current 
 | [two-million](two-million.md) | Every run across two far hops, up to the whole network |
 | [a-tenth](a-tenth.md) | A tenth of the network at the density of the whole, and the harder crowd |
 | [a-million](a-million.md) | A tenth that passed, 1.2 million subscribers, and the harder crowd at full size |
+| [where-the-time-goes](where-the-time-goes.md) | Two million subscribers on 1,986 cores: each phase beside its limit, and why the last machines were last |
 | [second-wave](second-wave.md) | Why relays slow down after a cut has ended |
 | [quicker-door](quicker-door.md) | Why a crowd that fits waited for seconds, and what admits it sooner |
 | [failover-tail](failover-tail.md) | What decides the slowest failovers, and a trial that was left out |

@@ -33,6 +33,7 @@ for n in $(seq 16); do
     ip -n m$n address add 10.9.0.$n/24 dev eth
     ip -n m$n link set eth up
     ip -n m$n link set lo up
+    ip netns exec m$n sh -c 'echo 16384 32767 > /proc/sys/net/ipv4/ip_local_port_range'
 done
 {
     echo "archive = '10.9.0.14:7100'"

@@ -1,6 +1,7 @@
 //! The kernel's counters for cores and networks.
 
 use std::fs;
+use std::ops::RangeInclusive;
 use std::path::Path;
 
 use anyhow::{Context, Result};
@@ -42,6 +43,13 @@ pub struct Traffic {
 pub fn allowed_cores(pid: u32) -> Result<Vec<usize>> {
     let allowed = sched_getaffinity(Pid::from_raw(pid as i32))?;
     Ok((0..CpuSet::MAX_CPU).filter(|core| allowed.is_set(*core)).collect())
+}
+
+/// The ports that the kernel gives to sockets. It ignores a socket's wish for any others.
+pub fn local_ports() -> Result<RangeInclusive<u16>> {
+    let text = fs::read_to_string("/proc/sys/net/ipv4/ip_local_port_range")?;
+    let [first, last] = numbers(&text).context("cannot read the range of local ports")?;
+    Ok(first.try_into()?..=last.try_into()?)
 }
 
 /// This machine's name.

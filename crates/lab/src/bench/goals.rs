@@ -44,7 +44,7 @@ impl Report {
         let Goals { held, refused, first_result, growth } = workload.goals;
         judge("subscribers held", Some(self.held as f64), held.map(share));
         judge("subscribers refused", Some(self.counts.refused as f64), refused.map(count));
-        judge("first result p99, ms", self.judged_first_result_ms.p99, first_result.map(time));
+        judge("first result p99, ms", self.net_first_result_ms.p99, first_result.map(time));
         for (name, level) in &self.levels {
             judge(&format!("growth of {name}"), level.growth, growth.map(Bound::AtMost));
         }

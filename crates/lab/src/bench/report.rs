@@ -67,6 +67,7 @@ pub struct Report {
     pub judged_wait_ms: Quantiles,
     pub first_result_ms: Quantiles,
     pub judged_first_result_ms: Quantiles,
+    pub net_first_result_ms: Quantiles,
     pub added_query_ms: Quantiles,
     pub failover_wait_ms: Option<Quantiles>,
     pub without_service_ms: Quantiles,
@@ -143,6 +144,7 @@ pub struct GroupReport {
     pub judged_wait_ms: Quantiles,
     pub unqueued_wait_ms: Quantiles,
     pub first_result_ms: Quantiles,
+    pub bytes_per_subscriber_second: Option<f64>,
     pub bytes_per_result: Option<f64>,
     pub bare_bytes_per_result: Option<f64>,
     pub first_result_bytes: Option<f64>,
@@ -185,7 +187,8 @@ impl Report {
     pub(super) fn new(run: &Run, tally: &Tally, measured: &Measured) -> Self {
         let Measured { published, usages, surroundings, disk, busy_cores } = measured;
         let (workload, seconds) = (&run.workload, run.workload.duration.as_secs_f64());
-        let group = |(spec, group): (&crate::workload::Group, _)| GroupReport::new(&spec.query, group);
+        let group =
+            |(spec, group): (&crate::workload::Group, _)| GroupReport::new(&spec.query, group, seconds);
         let groups: Vec<_> = workload.subscribers.iter().zip(&tally.groups).map(group).collect();
         let mut all = GroupTally::default();
         tally.groups.iter().for_each(|group| all += group.clone());
@@ -288,6 +291,7 @@ impl Report {
             added_query_ms: all.added_queries.quantiles(),
             first_result_ms: all.first_results.quantiles(),
             judged_first_result_ms: all.judged_first_results.quantiles(),
+            net_first_result_ms: all.net_first_results.quantiles(),
             failover_wait_ms: (!workload.fault.is_empty()).then(|| tally.failover.quantiles()),
             without_service_ms: tally.without_service.quantiles(),
             late_by_second: tally.late_by_second.clone(),
@@ -415,14 +419,18 @@ impl TransportReport {
 }
 
 impl FaultReport {
-    /// Whether it made more results late than the paths do by themselves.
-    pub fn delayed_someone(&self) -> bool {
-        self.stands_out && self.failover_wait_ms.max > Some((HELD_NS / MS) as f64)
+    /// Whether it made more results late than the paths do by themselves. A cut must also show in the length of the waits,
+    /// since a fault just before it can make as many late.
+    pub fn delayed_someone(&self, fault: &Fault) -> bool {
+        let cut = fault.lasts.filter(|_| fault.action == Action::Cut).unwrap_or_default();
+        self.stands_out
+            && self.failover_wait_ms.max > Some((HELD_NS / MS) as f64)
+            && self.failover_wait_ms.p99 >= Some(cut.as_millis() as f64 / 2.0)
     }
 }
 
 impl GroupReport {
-    fn new(query: &str, tally: &GroupTally) -> Self {
+    fn new(query: &str, tally: &GroupTally, seconds: f64) -> Self {
         let mean = |total: u64, cost: Cost| ratio(total as f64, cost.results as f64);
         Self {
             query: query.into(),
@@ -433,6 +441,7 @@ impl GroupReport {
             unqueued_wait_ms: tally.unqueued_waits.quantiles(),
             wait_ms: tally.waits.quantiles(),
             first_result_ms: tally.first_results.quantiles(),
+            bytes_per_subscriber_second: ratio(tally.live.bytes as f64 / seconds, tally.subscribers as f64),
             bytes_per_result: mean(tally.live.bytes, tally.live),
             bare_bytes_per_result: mean(tally.live.bare_bytes, tally.live),
             first_result_bytes: mean(tally.first.bytes, tally.first),

@@ -99,6 +99,8 @@ pub struct GroupTally {
     pub first_results: Waits,
     /// The same, less what is allowed for long paths.
     pub judged_first_results: Waits,
+    /// The same again, less an aligned query's wait for its window to end.
+    pub net_first_results: Waits,
     /// From adding a query to a connection to its first result.
     pub added_queries: Waits,
     /// Results in the measured span, other than first ones.

@@ -57,7 +57,8 @@ impl Display for Report {
         if self.judged_wait_ms != self.wait_ms {
             line("judged wait", format!("{}, without round trips' part beyond 40 ms", self.judged_wait_ms))?;
         }
-        line("first result", self.first_result_ms.to_string())?;
+        let (first, net) = (self.first_result_ms, self.net_first_result_ms);
+        line("first result", format!("{first}; judged as {net}"))?;
         if self.added_query_ms.max.is_some() {
             line("added query", self.added_query_ms.to_string())?;
         }
@@ -138,13 +139,21 @@ impl Display for Report {
         for failure in &self.failures {
             line("FAILED", failure.clone())?;
         }
-        writeln!(f, "\n    held  p99 ms  first p99   B/result    first B  verify µs  query")?;
+        writeln!(f, "\n    held  p99 ms  first p99        B/s   B/result    first B  verify µs  query")?;
         for group in &self.groups {
             let (wait, first) = (milliseconds(group.wait_ms.p99), milliseconds(group.first_result_ms.p99));
-            let [bytes, first_bytes, verify] =
-                [group.bytes_per_result, group.first_result_bytes, group.verify_us].map(number);
+            let [rate, bytes, first_bytes, verify] = [
+                group.bytes_per_subscriber_second,
+                group.bytes_per_result,
+                group.first_result_bytes,
+                group.verify_us,
+            ]
+            .map(number);
             let (held, query) = (group.held, group.query.replace(char::is_control, " "));
-            writeln!(f, "{held:>8}{wait:>8}{first:>11}{bytes:>11}{first_bytes:>11}{verify:>11}  {query}")?;
+            writeln!(
+                f,
+                "{held:>8}{wait:>8}{first:>11}{rate:>11}{bytes:>11}{first_bytes:>11}{verify:>11}  {query}"
+            )?;
         }
         Ok(())
     }

@@ -24,7 +24,7 @@ pub fn greeting(peer: Peer, seat: u32) -> Vec<u8> {
     match peer {
         Peer::Floor | Peer::Datagrams | Peer::Frames => seat.to_le_bytes().into(),
         Peer::Nats | Peer::NatsWss => b"CONNECT {\"verbose\":false,\"pedantic\":false}\r\n".into(),
-        Peer::Valkey | Peer::Uws => Vec::new(),
+        Peer::Valkey | Peer::Uws | Peer::UwsJson => Vec::new(),
     }
 }
 
@@ -34,8 +34,8 @@ pub fn subscription(peer: Peer, topic: u32, starts: bool) -> String {
         (Peer::Floor | Peer::Datagrams | Peer::Frames, _) => String::new(),
         (Peer::Nats | Peer::NatsWss, true) => format!("SUB {topic} {topic}\r\n"),
         (Peer::Nats | Peer::NatsWss, false) => format!("UNSUB {topic}\r\n"),
-        (Peer::Uws, true) => format!("+{topic}\n"),
-        (Peer::Uws, false) => format!("-{topic}\n"),
+        (Peer::Uws | Peer::UwsJson, true) => format!("+{topic}\n"),
+        (Peer::Uws | Peer::UwsJson, false) => format!("-{topic}\n"),
         (Peer::Valkey, true) => format!("SUBSCRIBE {topic}\r\n"),
         (Peer::Valkey, false) => format!("UNSUBSCRIBE {topic}\r\n"),
     }
@@ -46,7 +46,7 @@ pub fn put_frame(out: &mut Vec<u8>, peer: Peer, topic: u32, tick: u32, length: u
     let length = HEADER_BYTES.max(length as usize);
     let _ = match peer {
         Peer::Floor | Peer::Datagrams | Peer::Frames => write!(out, "${length}\r\n"),
-        Peer::Uws => {
+        Peer::Uws | Peer::UwsJson => {
             let line = format!("${length}\r\n");
             out.extend([topic, (line.len() + length + 2) as u32].map(u32::to_le_bytes).as_flattened());
             write!(out, "{line}")

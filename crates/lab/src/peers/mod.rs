@@ -52,9 +52,11 @@ pub enum Peer {
     NatsWss,
     /// uWebSockets as Bun embeds it, by WebSocket inside TLS.
     Uws,
+    /// The same, sending the JSON that a market-data vendor would in place of the bare results.
+    UwsJson,
 }
 
-const NAMES: [(Peer, &str); 7] = [
+const NAMES: [(Peer, &str); 8] = [
     (Peer::Floor, "floor"),
     (Peer::Datagrams, "datagrams"),
     (Peer::Frames, "frames"),
@@ -62,6 +64,7 @@ const NAMES: [(Peer, &str); 7] = [
     (Peer::Valkey, "valkey"),
     (Peer::NatsWss, "nats-wss"),
     (Peer::Uws, "uws"),
+    (Peer::UwsJson, "uws-json"),
 ];
 
 /// What one server's processes are to do.
@@ -107,7 +110,8 @@ impl Peer {
         ensure!(self != Self::Frames || line.and_then(Line::cores).is_some(), "raw frames need --wire");
         let dir = tempfile::tempdir_in(scratch)?;
         let (servers, subscribers) = (outcome.run.feed.relays.len() as u64, outcome.report.subscribers);
-        let scripts: Vec<_> = (0..servers).map(|server| Script::new(outcome, server, servers)).collect();
+        let scripts: Vec<_> =
+            (0..servers).map(|server| Script::new(outcome, server, servers, self == Self::UwsJson)).collect();
         let issued = self.uses_tls().then(|| issue_certificate(dir.path())).transpose()?;
         let connect_ns = Clock::start().now_ns() + SETTLE_NS;
         let start_ns = connect_ns + subscribers.div_ceil(servers) * self.connect_every_ns() + SETTLE_NS;
@@ -169,13 +173,13 @@ impl Peer {
         match self {
             Self::Floor | Self::Datagrams | Self::Frames => None,
             Self::Nats | Self::NatsWss => Some("nats-server"),
-            Self::Uws => Some("bun"),
+            Self::Uws | Self::UwsJson => Some("bun"),
             Self::Valkey => Some("valkey-server"),
         }
     }
 
     fn uses_tls(self) -> bool {
-        matches!(self, Self::NatsWss | Self::Uws)
+        matches!(self, Self::NatsWss | Self::Uws | Self::UwsJson)
     }
 
     fn connect_every_ns(self) -> u64 {
@@ -191,8 +195,10 @@ impl Peer {
 pub fn serve(path: &Path) -> Result<()> {
     let orders: Orders = postcard::from_bytes(&fs::read(path)?)?;
     let (host, port, clients) = (orders.address.ip(), orders.address.port(), orders.script.seats.len() + 8);
-    let (config, publisher) =
-        (path.with_extension(if orders.peer == Peer::Uws { "ts" } else { "conf" }), orders.publisher);
+    let (config, publisher) = (
+        path.with_extension(if orders.peer.server_name() == Some("bun") { "ts" } else { "conf" }),
+        orders.publisher,
+    );
     let mut server = Command::new(orders.peer.server_name().unwrap_or_default());
     let settings = match orders.peer {
         Peer::Floor => return floor::serve_streams(&orders),
@@ -212,7 +218,7 @@ pub fn serve(path: &Path) -> Result<()> {
                 "bind {host}\nprotected-mode no\nport {port}\nsave \"\"\nmaxclients {clients}\ntcp-backlog 4096\n"
             )
         }
-        Peer::Uws => {
+        Peer::Uws | Peer::UwsJson => {
             server.arg(&config).args([host.to_string(), port.to_string(), publisher.port().to_string()]);
             server.args([CERTIFICATE_FILE, KEY_FILE]).env("DO_NOT_TRACK", "1");
             include_str!("uws.ts").into()

@@ -26,8 +26,8 @@ pub struct Interest {
 
 impl Script {
     /// For every `servers`th seat from `server` on. A topic is a query and a phase, and its frame has the mean
-    /// length of the bare result. First results are left out, which favours the peer.
-    pub fn new(outcome: &Outcome, server: u64, servers: u64) -> Self {
+    /// length of the bare result, or of its JSON, which is not sent if it is empty. First results are left out, which favours the peer.
+    pub fn new(outcome: &Outcome, server: u64, servers: u64, as_json: bool) -> Self {
         let (feed, span) = (&outcome.run.feed.feed, outcome.run.span());
         let mut sums = vec![
             BTreeMap::<u32, (u64, u64)>::new();
@@ -44,12 +44,14 @@ impl Script {
                 let (Some(first), unused) = (track.seen.first(), topics.len() as u32) else { continue };
                 let topic = *topics.entry((&track.query, first.epoch.0 % track.step)).or_insert(unused);
                 for (seen, arrival) in track.seen.iter().zip(&track.arrivals).skip(1) {
-                    let Some(end_ns) = Some(feed.end_ns(seen.epoch)).filter(|ns| span.contains(ns)) else {
+                    let end_ns = feed.end_ns(seen.epoch);
+                    let length = if as_json { arrival.json_bytes } else { arrival.bare_bytes };
+                    if length == 0 || !span.contains(&end_ns) {
                         continue;
-                    };
+                    }
                     let tick = ((end_ns - span.start) / feed.epoch_ns) as u32;
                     let (bytes, readers) = sums[tick as usize].entry(topic).or_default();
-                    (*bytes, *readers) = (*bytes + u64::from(arrival.bare_bytes), *readers + 1);
+                    (*bytes, *readers) = (*bytes + u64::from(length), *readers + 1);
                     match interests.iter_mut().rfind(|interest| interest.topic == topic) {
                         Some(interest) => {
                             (interest.first, interest.last) =

@@ -10,7 +10,7 @@ use anyhow::{Context, Result};
 use mio::net::UdpSocket;
 use mio::{Interest, Registry, Token};
 use tickproof_core::proof::plan::Plan;
-use tickproof_core::{Epoch, Feed, Fetch, QueryId};
+use tickproof_core::{Epoch, Fetch, QueryId};
 use tickproof_delivery::{Action, Event, LinkId, Options, Subscriber};
 use tickproof_session::LastChange;
 
@@ -21,6 +21,7 @@ use super::record::{Arrival, Stint, Track, Visit};
 use super::sockets::Outlet;
 use super::summaries::Summaries;
 use super::tier::Tier;
+use super::vendor::Vendor;
 use crate::bench::agenda::Ask;
 use crate::bench::judge::HELD_NS;
 use crate::bench::run::{Clock, Run, SECOND};
@@ -97,6 +98,8 @@ pub struct Guest {
     unanswered: usize,
     /// For its queries with `ON CHANGE`, whose unchanged results are recorded and checked too.
     changes: BTreeMap<QueryId, LastChange>,
+    /// For each query, if JSON is counted.
+    vendors: Vec<Vendor>,
     /// Spent since the last result.
     bytes: u64,
     verify_ns: u64,
@@ -122,6 +125,7 @@ impl Guest {
             passing: Vec::new(),
             unanswered: 0,
             changes: BTreeMap::new(),
+            vendors: Vec::new(),
             bytes: 0,
             verify_ns: 0,
             is_prompted: false,
@@ -175,7 +179,7 @@ impl Guest {
 
     /// Reads a buffer from each socket that is `ready`, and does what is due. Says whether more may be waiting.
     pub fn take_turn(&mut self, turn: &mut Turn<'_>, ready: Ready) -> Result<bool> {
-        self.ask(&turn.scene.run.feed.feed, turn.now_ns)?;
+        self.ask(turn.scene, turn.now_ns)?;
         // What has arrived is read before a timeout can blame the relay for the swarm's own delay.
         let known_ns = if self.outlet.is_some() { turn.emptied_ns } else { turn.now_ns };
         let timed_out = self.subscriber.poll_timeout().is_some_and(|at| at.as_nanos() as u64 <= known_ns);
@@ -201,11 +205,15 @@ impl Guest {
     }
 
     /// Subscribes the queries whose time has come.
-    fn ask(&mut self, feed: &Feed, now_ns: u64) -> Result<()> {
+    fn ask(&mut self, scene: &Scene, now_ns: u64) -> Result<()> {
+        let feed = &scene.run.feed.feed;
         while let Some(ask) = self.asks.pop_if(|ask| ask.since_ns <= now_ns) {
             let Ask { text, query, step, start, until_ns, .. } = ask;
             let stride =
                 query.on_change.then(|| Plan::new(feed, &query)).transpose()?.map(|plan| plan.stride);
+            let is_aligned = query.aligned || query.since || query.anchor.is_some();
+            let symbol = query.symbols.iter().flatten().next().map_or("", |symbol| symbol);
+            self.vendors.extend(scene.crowd.counts_json.then(|| Vendor::new(symbol)));
             let id = self.subscriber.subscribe(Arc::new(query), start, Duration::from_nanos(now_ns))?;
             self.changes.extend(stride.map(|_| (id, LastChange::default())));
             self.passing.extend((until_ns < self.visit.until_ns).then_some(self.visit.tracks.len()));
@@ -215,6 +223,7 @@ impl Guest {
                 step,
                 stride,
                 asked_ns: now_ns,
+                aligning_ns: is_aligned.then_some(0),
                 until_ns,
                 ..Track::default()
             });
@@ -318,7 +327,7 @@ impl Guest {
         if let Some(outlet) = &self.outlet {
             outlet.send(to, bytes);
         } else if self.datagrams.is_none() {
-            let socket = bind_datagrams(to, &Origin::of(&turn.scene.run.workload, self.visit.seat))
+            let socket = bind_datagrams(to, &Origin::of(turn.scene, self.visit.seat))
                 .context("a swarm process ran out of files or ports")?;
             watch_datagrams(self.datagrams.insert(socket), turn.registry, turn.token)?;
         }
@@ -333,7 +342,7 @@ impl Guest {
     fn connect(&mut self, id: LinkId, relay: &str, turn: &Turn<'_>) -> io::Result<()> {
         let (_, address) =
             turn.scene.relays.get(relay).ok_or_else(|| io::Error::other("not in the feed file"))?;
-        let mut link = Dialled::open(*address, &Origin::of(&turn.scene.run.workload, self.visit.seat))?;
+        let mut link = Dialled::open(*address, &Origin::of(turn.scene, self.visit.seat))?;
         if self.visit.transport == Transport::Browser {
             link.speak_as(Browser::new(
                 turn.scene.tls.clone().expect("a crowd with browsers has a certificate"),
@@ -366,6 +375,10 @@ impl Guest {
                     queued_us: narrow((turn.now_ns - turn.waiting_since_ns) / 1000),
                     bytes: narrow(std::mem::take(&mut self.bytes)),
                     bare_bytes: narrow(bare_bytes),
+                    json_bytes: self
+                        .vendors
+                        .get_mut(query.0 as usize)
+                        .map_or(0, |it| narrow(it.bytes(&answer))),
                     verify_ns: narrow(std::mem::take(&mut self.verify_ns)),
                     fresh,
                     is_unchanged: self.changes.get_mut(&query).is_some_and(|last| !last.is_new(&answer)),
@@ -380,8 +393,13 @@ impl Guest {
                 self.visit.rejections += 1;
                 format!("rejected: {rejection}")
             }
-            Event::Started { .. }
-            | Event::Unchanged { .. }
+            Event::Started { query, first } => {
+                let (track, feed) = (&mut self.visit.tracks[query.0 as usize], &turn.scene.run.feed.feed);
+                let left_ns = feed.end_ns(first).saturating_sub(now_ns).min(track.step * feed.epoch_ns);
+                track.aligning_ns = track.aligning_ns.map(|_| left_ns);
+                return;
+            }
+            Event::Unchanged { .. }
             | Event::CaughtUp { .. }
             | Event::SourcesBehind { .. }
             | Event::SourcesCaughtUp { .. }

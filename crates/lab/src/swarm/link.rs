@@ -13,9 +13,9 @@ use socket2::{Domain, Socket, Type};
 use tickproof_core::Fetch;
 use tickproof_delivery::LinkId;
 
+use super::Scene;
 use super::browser::Browser;
 use super::guest::Prefetch;
-use crate::workload::Workload;
 
 /// A socket's token is its seat's, with one of the bits from here on that says which of the seat's sockets it is.
 const SOCKETS_SHIFT: u32 = 40;
@@ -42,9 +42,9 @@ pub struct Origin {
 }
 
 impl Origin {
-    pub fn of(workload: &Workload, seat: u64) -> Self {
-        let place = workload.address_of(seat);
-        Self { place, ports: workload.ports_of(place) }
+    pub(super) fn of(Scene { run, local_ports, .. }: &Scene, seat: u64) -> Self {
+        let place = run.workload.address_of(seat);
+        Self { place, ports: run.workload.ports_of(place, local_ports) }
     }
 
     #[allow(unsafe_code, reason = "no library has this option")]

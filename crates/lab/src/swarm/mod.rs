@@ -11,11 +11,12 @@ mod signatures;
 mod sockets;
 mod summaries;
 mod tier;
+mod vendor;
 mod worker;
 
 use std::collections::HashMap;
 use std::net::{IpAddr, SocketAddr, ToSocketAddrs};
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 use std::sync::{Arc, mpsc};
 use std::thread;
 
@@ -26,6 +27,7 @@ use tickproof_delivery::Options;
 use tickproof_protocol::KnownRelays;
 
 use crate::bench::agenda::Agendas;
+use crate::bench::counters::local_ports;
 use crate::bench::run::{Clock, Run};
 use crate::market::Random;
 use crate::workload::{Transport, Workload};
@@ -61,6 +63,8 @@ pub struct Crowd {
     pub transport: Option<Transport>,
     /// The certificate that browsers trust.
     pub certificate: Option<Vec<u8>>,
+    /// Whether to work out each result's [`Arrival::json_bytes`], which costs the swarm time.
+    pub counts_json: bool,
 }
 
 impl Crowd {
@@ -106,6 +110,7 @@ struct Scene {
     agendas: Agendas,
     span: Range<u64>,
     relays: Relays,
+    local_ports: RangeInclusive<u16>,
     tables: Arc<TableCache>,
     tls: Option<Arc<rustls::ClientConfig>>,
 }
@@ -115,6 +120,7 @@ fn play(run: Run, crowd: Crowd, seats: &[u64], signatures: SignatureCache) -> Re
     let scene = Arc::new(Scene {
         agendas: Agendas::new(&run)?,
         relays: resolve(&run)?,
+        local_ports: local_ports()?,
         tables: Arc::default(),
         span: run.span(),
         tls: crowd.certificate.as_deref().map(browser::trusting).transpose()?,

@@ -55,6 +55,8 @@ pub struct Track {
     pub stride: Option<u64>,
     /// When it was subscribed.
     pub asked_ns: u64,
+    /// If it is aligned, how long its first window still ran once the subscriber knew which that was. No relay can shorten this.
+    pub aligning_ns: Option<u64>,
     /// It was owed every result whose window ended before this.
     pub until_ns: u64,
     /// What each result said.
@@ -74,6 +76,8 @@ pub struct Arrival {
     pub bytes: u32,
     /// See [`bare_bytes`].
     pub bare_bytes: u32,
+    /// What a vendor would send for it, if that is counted.
+    pub json_bytes: u32,
     /// Time in the state machine.
     pub verify_ns: u32,
     /// Whether it was marked fresh.

@@ -2,7 +2,7 @@
 //!
 //! Shares are dealt and not drawn, so that each group has almost exactly its share of each transport, arrival and fault.
 
-use std::ops::{Range, RangeInclusive};
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use super::{Group, Span, Target, Transport, Transports, Workload};
@@ -12,8 +12,6 @@ const TRANSPORT_STEP: f64 = std::f64::consts::SQRT_2 - 1.0;
 const ARRIVAL_STEP: f64 = 0.732_050_807_568_877;
 const FAULT_STEP: f64 = 0.236_067_977_499_79;
 const PATH_STEP: f64 = 0.645_751_311_064_591;
-/// The ports that Linux gives out by default.
-const PORTS: Range<u16> = 32_768..61_000;
 
 /// What lies between one subscriber and every relay.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
@@ -93,17 +91,19 @@ impl Workload {
         self.hits(place, (part as f64 + 0.5) / parts as f64)
     }
 
-    /// The local ports that an address's seats use where they have no address of their own, if faults hit shares.
+    /// Those of the machine's `local` ports that an address's seats use where they have no address of their own, if faults hit shares.
     /// Those that the same faults hit have the same ports, so a firewall can tell them from the rest.
-    pub fn ports_of(&self, address: u32) -> Option<RangeInclusive<u16>> {
+    pub fn ports_of(&self, address: u32, local: &RangeInclusive<u16>) -> Option<RangeInclusive<u16>> {
         let (point, mut taken, mut band) = (lot(address.into(), FAULT_STEP), 0.0, None);
         for share in self.shares(self.fault.len()) {
             taken = f64::fract(taken + share);
             let [low, high] = band.unwrap_or([0.0, 1.0]);
             band = Some(if taken <= point { [taken.max(low), high] } else { [low, taken.min(high)] });
         }
-        let [first, end] = band?.map(|edge| PORTS.start + (edge * PORTS.len() as f64).round() as u16);
-        Some(first..=first.max(end - 1))
+        let [first, end] =
+            band?.map(|edge| u32::from(*local.start()) + (edge * local.len() as f64).round() as u32);
+        let last = (end.max(first + 1) - 1).min((*local.end()).into());
+        Some(first.min(last) as u16..=last as u16)
     }
 
     /// The shares of the subscribers that so many first faults take.

@@ -167,7 +167,7 @@ fn ports_tell_apart_the_seats_that_each_fault_hits() {
     workload.fault.push(workload.fault[0].clone());
     let band = |seat| {
         (
-            workload.ports_of(seat).unwrap().into_inner(),
+            workload.ports_of(seat, &(32_768..=60_999)).unwrap().into_inner(),
             [0, 1, 2].map(|place| workload.hits_address(place, seat)),
         )
     };
@@ -180,8 +180,13 @@ fn ports_tell_apart_the_seats_that_each_fault_hits() {
             ((55_354, 60_999), [false, false, true]),
         ]
     );
+    let others = (0..5000).map(|seat| workload.ports_of(seat, &(65_526..=65_535)).unwrap().into_inner());
+    assert_eq!(
+        Vec::from_iter(std::collections::BTreeSet::from_iter(others)),
+        [(65_526, 65_527), (65_528, 65_529), (65_530, 65_533), (65_534, 65_535)]
+    );
     workload.fault.clear();
-    assert_eq!(workload.ports_of(0), None);
+    assert_eq!(workload.ports_of(0, &(1..=9)), None);
 }
 
 #[test]

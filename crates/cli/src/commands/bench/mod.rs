@@ -42,7 +42,7 @@ pub struct Args {
     /// Relays [default: one for each 18,000 subscribers, and one for each that a fault hits]
     #[arg(long, value_name = "N")]
     relays: Option<usize>,
-    /// Afterwards, send the bare results on the same schedule through these: floor, datagrams, frames, nats, valkey, nats-wss, uws
+    /// Afterwards, send the bare results on the same schedule through these: floor, datagrams, frames, nats, valkey, nats-wss, uws, uws-json
     #[arg(long, value_name = "PEERS", value_delimiter = ',')]
     against: Vec<Peer>,
     /// Exchange nodes
@@ -136,7 +136,7 @@ impl AudienceArgs {
             (datagrams, Transport::Datagram),
         ];
         let transport = flags.into_iter().find_map(|(is_set, transport)| is_set.then_some(transport));
-        Audience { subscribers, ramp, threads, transport }
+        Audience { subscribers, ramp, threads, transport, counts_json: false }
     }
 }
 
@@ -147,7 +147,8 @@ pub fn run(args: Args) -> Result<()> {
     let (Some(workload), Some(audience)) = (&args.workload, &args.audience) else {
         return Err(BadInput("name a workload and --subscribers".into()).into());
     };
-    let (mut workload, audience) = (workload.load()?, audience.audience(1));
+    let counts_json = args.against.contains(&Peer::UwsJson);
+    let (mut workload, audience) = (workload.load()?, Audience { counts_json, ..audience.audience(1) });
     args.against.iter().try_for_each(|peer| peer.check_installed()).map_err(bad_input)?;
     let design = args.line.design(&mut workload, audience.subscribers)?;
     if design.is_some() || args.witnesses.witness_round_trip.is_some() {

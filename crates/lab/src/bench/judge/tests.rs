@@ -48,6 +48,7 @@ fn report_on(run: Run, hits: &[Hit], plant: impl FnOnce(&mut Visit)) -> Report {
             query: QUERY.into(),
             step: 1,
             stride: None,
+            aligning_ns: None,
             seen,
             arrivals,
             asked_ns: 9 * SECOND,
@@ -65,6 +66,7 @@ fn report_on(run: Run, hits: &[Hit], plant: impl FnOnce(&mut Visit)) -> Report {
         threads: 1,
         transport: None,
         certificate: None,
+        counts_json: false,
     };
     let judge = Judge { run: &run, crowd: &crowd, round_trip: None, hits, clock_error_ns: 0 };
     let mut tally = judge.tally(&visits);
@@ -238,6 +240,20 @@ fn a_query_that_comes_and_goes_is_judged_only_while_it_is_asked() {
     assert_eq!((whole.held, whole.counts.owed, whole.counts.checked), (1, 0, 129));
     assert_eq!((whole.added_query_ms.max, whole.first_result_ms.max), (Some(52.0), None));
     assert_eq!(with_results(49..67).counts.owed, 2);
+}
+
+#[test]
+fn a_joiner_is_judged_without_the_wait_for_its_aligned_window() {
+    let first_results = |aligning_ns| {
+        let report = report(&[], |visit| {
+            visit.joined_ns = 13_000 * MS;
+            (visit.tracks[0].asked_ns, visit.tracks[0].aligning_ns) = (visit.joined_ns, aligning_ns);
+            cut(&mut visit.tracks[0], 0..49);
+        });
+        [report.judged_first_result_ms, report.net_first_result_ms].map(|it| (it.max.unwrap() / 10.0).round())
+    };
+    assert_eq!(first_results(None), [100.0, 100.0]);
+    assert_eq!(first_results(Some(700 * MS)), [100.0, 30.0]);
 }
 
 #[test]

@@ -109,7 +109,7 @@ fn check_faults(
             |ns: &u64| ns.abs_diff(run.at(fault.at)) <= slack.as_nanos() as u64 + run.feed.feed.epoch_ns;
         let noticed = match fault.target {
             Target::Relay | Target::Region => report.faults[place].left > 0,
-            Target::Subscribers => report.faults[place].delayed_someone(),
+            Target::Subscribers => report.faults[place].delayed_someone(fault),
             _ => latest.is_some() || silences_ns.iter().any(is_near),
         };
         if !noticed {

@@ -28,7 +28,7 @@ pub use self::merge::merge;
 pub use self::node::{Post, node};
 use self::silence::{ALL_PORTS, Silencer};
 use self::strikes::{Due, Strike};
-use super::counters::host;
+use super::counters::{host, local_ports};
 use super::faults;
 use super::judge::Judge;
 use super::ledger::Ledger;
@@ -42,7 +42,7 @@ use crate::threads::joined;
 use crate::workload::{Action, Target};
 
 /// The version of a part's file.
-const VERSION: u32 = 4;
+const VERSION: u32 = 5;
 /// The longest ledger taken: hours of one entry a millisecond.
 const MAX_LEDGER_BYTES: u64 = 256 << 20;
 /// How long a checker keeps asking for the ledger, which takes in the wait for the last acknowledgement.
@@ -178,7 +178,9 @@ pub fn swarm(
             .seats()
             .map(|seat| workload.address_of(seat))
             .filter(|it| workload.hits_address(due.place, *it));
-        let bands: HashSet<_> = hit.map(|address| workload.ports_of(address).unwrap_or(ALL_PORTS)).collect();
+        let local = local_ports()?;
+        let bands: HashSet<_> =
+            hit.map(|address| workload.ports_of(address, &local).unwrap_or(ALL_PORTS)).collect();
         bands.into_iter().try_for_each(|ports| silencer.silence(ports, length)).map(|()| true)
     };
     let visits = thread::scope(|scope| {
