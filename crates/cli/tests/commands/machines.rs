@@ -4,6 +4,7 @@ use std::process::Command;
 
 use serde_json::Value;
 
+/// The first two faults hit different regions, so that each region still has subscribers when the leader's is paused.
 const WORKLOAD: &str = r#"
 history = "3s"
 duration = "24s"
@@ -14,7 +15,7 @@ goals = { refused = 0 }
 subscribers = [{ share = 1.0, query = "SELECT vwap FROM trades WHERE symbol = {symbol} WINDOW 2s" }]
 fault = [
     { at = "0s", do = "lie", target = "relay", mode = "forge", share = 0.17, lasts = "3s" },
-    { at = "1s", do = "kill", target = "relay", share = 0.17, lasts = "2s", goals = { displaced = 0.02 } },
+    { at = "1s", do = "kill", target = "relay", relays = [2], lasts = "2s", goals = { displaced = 0.02 } },
     { at = "5s", do = "pause", target = "region", lasts = "4s" },
     { at = "12s", do = "cut", target = "subscribers", share = 0.5, lasts = "2s", goals = { wait = "1s" } },
     { at = "14s", do = "kill", target = "relay", count = 3 },
