@@ -12,8 +12,8 @@ use pyo3::exceptions::{PyException, PyValueError};
 use pyo3::prelude::*;
 use pyo3::types::PyTuple;
 use tickproof_publisher::{
-    Ack, Acks, KindCodes, Mismatch, Published, Publisher, PublisherFile, RowNotes, RowRules, Start,
-    TradeBatch, survey,
+    Ack, Acks, KindCodes, LastPosition, Mismatch, Published, Publisher, PublisherFile, RowNotes, RowRules, Start,
+    TradeBatch, look_up,
 };
 use tokio::runtime::{Builder, Runtime};
 use tokio::sync::Notify;
@@ -62,6 +62,14 @@ struct State {
     notes: RowNotes,
     /// Rows given, those skipped included.
     given: u64,
+    /// Those of them that the source has sought past, once it has.
+    sought: Option<u64>,
+    /// The stream's position when it was opened, and the source's last.
+    position: Option<Vec<u8>>,
+    last_position: LastPosition,
+    /// Sends that have queued a note beside any rows, and those of them that are acknowledged.
+    noted: u64,
+    noted_safe: u64,
     /// The stream's rows when it was opened, and those queued since.
     earlier: u64,
     queued: u64,
@@ -79,6 +87,13 @@ impl State {
     fn take_acks(&mut self) -> Vec<Acked> {
         let is_compared = self.published.iter().all(|published| published.finish().is_ok());
         if is_compared { std::mem::take(&mut self.acks) } else { Vec::new() }
+    }
+
+    fn last_batch(&mut self) -> &mut TradeBatch {
+        if self.queue.is_empty() {
+            self.queue.push_back(TradeBatch::default());
+        }
+        self.queue.back_mut().expect("there is one")
     }
 
     fn last_row(&self) -> u64 {
@@ -137,15 +152,27 @@ impl Outbox {
     fn skip_published(&self, py: Python<'_>) -> PyResult<u64> {
         self.wait(py, |_| true)?;
         let state = &mut *self.shared.state.lock();
-        if state.given > 0 {
-            return Err(PyValueError::new_err("skip_published comes before any rows, and only once"));
+        if state.given > 0 || state.sought.is_some() {
+            return Err(PyValueError::new_err("skip_published comes before any rows, only once, and not with position"));
         }
         state.given = state.published.replace(Published::default()).map_or(0, |published| published.rows());
         Ok(state.given)
     }
 
+    /// Takes the source to start at the stream's position, unless it has started, and returns that.
+    fn position(&self, py: Python<'_>) -> PyResult<Option<Vec<u8>>> {
+        self.wait(py, |_| true)?;
+        let state = &mut *self.shared.state.lock();
+        let is_at_start = state.given == 0 && state.noted == 0 && state.sought.is_none();
+        if let Some(published) = state.published.as_mut().filter(|_| is_at_start) {
+            state.last_position = LastPosition::at(published.seek());
+            state.given = *state.sought.insert(published.passed());
+        }
+        Ok(state.position.clone())
+    }
+
     /// Queues all of the rows or, with an error, none.
-    fn send(&self, py: Python<'_>, rows: &Bound<'_, PyAny>) -> PyResult<Vec<Acked>> {
+    fn send(&self, py: Python<'_>, rows: &Bound<'_, PyAny>, position: Option<&[u8]>) -> PyResult<Vec<Acked>> {
         self.wait(py, |_| true)?;
         let (mut checked, mut columns, mut fields) = (TradeBatch::default(), Default::default(), Vec::new());
         let refusal = |(row, fault)| match fault {
@@ -169,6 +196,7 @@ impl Outbox {
         if let Some(failure) = state.failure.as_deref().or(state.is_ending.then_some(CLOSED)) {
             return Err(PublishError::new_err(failure.to_owned()));
         }
+        state.last_position.pass(!checked.is_empty(), position).map_err(PyValueError::new_err)?;
         let published = state.published.as_mut().expect("the stream is open");
         let rows = checked.into_rows(state.given + 1);
         if state.given < published.rows() && state.notes.contradict(&rows) {
@@ -179,11 +207,17 @@ impl Outbox {
             if published.skips_as(kind, &trade).map_err(mismatch)? {
                 continue;
             }
-            if state.queue.back().is_none_or(TradeBatch::is_full) {
+            // A push would remove an earlier send's position, which only a later one may replace.
+            let is_closed = |batch: &TradeBatch| batch.is_full() || position.is_none() && batch.note().position.is_some();
+            if state.queue.back().is_none_or(is_closed) {
                 state.queue.push_back(TradeBatch::default());
             }
             state.queue.back_mut().expect("one was just added").push_as(kind, &trade);
             state.queued += 1;
+        }
+        if let Some(position) = position.filter(|_| published.finish().is_ok()) {
+            state.last_batch().set_position(position);
+            state.noted += 1;
         }
         self.shared.filled.notify_one();
         Ok(state.take_acks())
@@ -198,11 +232,11 @@ impl Outbox {
 
     fn flush(&self, py: Python<'_>) -> PyResult<Vec<Acked>> {
         self.wait(py, |_| true)?;
-        let last_row = self.shared.state.lock().last_row();
-        self.wait(py, |state| state.acknowledged >= last_row)?;
+        let (last_row, noted) = self.shared.change(|state| (state.last_row(), state.noted));
+        self.wait(py, |state| state.acknowledged >= last_row && state.noted_safe >= noted)?;
         let state = &mut *self.shared.state.lock();
         match state.published.as_ref().map(Published::finish) {
-            Some(Err(Mismatch::Short { given: given @ 1.., published })) if !state.notes.confirm() => {
+            Some(Err(Mismatch::Short { given, published })) if given > state.sought.unwrap_or(0) && !state.notes.confirm() => {
                 Err(PublishError::new_err(format!(
                     "these {given} rows cannot be confirmed until all {published} published ones have been sent and \
                      compared; flush after those, or call skip_published() first and send only the rest"
@@ -269,8 +303,15 @@ impl Shared {
         outcome
     }
 
+    /// A failure is told by the acknowledgements.
+    async fn count_once_safe<E>(self: Arc<Self>, flush: impl Future<Output = Result<(), E>>, noted: u64) {
+        if flush.await.is_ok() {
+            self.change(|state| state.noted_safe = state.noted_safe.max(noted));
+        }
+    }
+
     async fn run(
-        &self,
+        self: &Arc<Self>,
         file: &PublisherFile,
         stream: &str,
         anew: Option<Start>,
@@ -278,6 +319,7 @@ impl Shared {
         let (mut publisher, mut acks, first_unseen_row) = open(file, stream, anew).await?;
         self.change(|state| {
             state.earlier = publisher.next_row() - 1;
+            state.position = publisher.published().position().map(Vec::from);
             (state.acknowledged, state.published) =
                 (state.earlier.min(first_unseen_row - 1), Some(publisher.published()));
         });
@@ -285,11 +327,16 @@ impl Shared {
             loop {
                 self.filled.notified().await;
                 tokio::time::sleep(GATHER).await;
-                while let Some(batch) = self.change(|state| state.queue.pop_front()) {
+                while let Some((batch, noted)) = self.change(|state| {
+                    Some((state.queue.pop_front()?, state.queue.is_empty().then_some(state.noted)))
+                }) {
                     // New rows contradict nothing, and are noted here so that small sends share one write.
                     let rows = batch.clone().into_rows(publisher.next_row());
                     self.state.lock().notes.contradict(&rows);
                     publisher.send(batch).await?;
+                    if let Some(noted) = noted.filter(|noted| *noted > self.state.lock().noted_safe) {
+                        tokio::spawn(self.clone().count_once_safe(publisher.flush(), noted));
+                    }
                 }
             }
         };
@@ -325,7 +372,7 @@ async fn open(
     match from(1).await {
         Err(tickproof_publisher::PublishError::AcksGone(_)) => {
             // That attempt has stopped the earlier writer, so the stream now stands still.
-            let listed = survey(file, &[]).await?.streams.into_iter().find(|listed| listed.name == stream);
+            let listed = look_up(file, stream).await?.streams.pop();
             from(listed.map_or(u64::MAX, |listed| listed.first_kept_row)).await
         }
         opened => opened,
@@ -334,7 +381,7 @@ async fn open(
 
 fn mismatch(mismatch: Mismatch) -> PyErr {
     PublishError::new_err(format!(
-        "{mismatch}, so nothing was published; send the stream from its first row, or call skip_published() first, \
+        "{mismatch}, so nothing was published; send the stream from its first row, or all that follows position() or skip_published(), \
          or name another stream"
     ))
 }

@@ -78,11 +78,19 @@ class Publisher:
         self._kind, start, rules = kind, (resume, new_trades), (no_totals, listed, new_actions)
         self._outbox = self._open = Outbox(to, stream, start, rules, None if kinds is None else codes)
 
+    def position(self) -> bytes | None:
+        """For a source that can seek: returns the last position that the stream had when it was opened.
+
+        Call it before the first `send`. Then send all that follows the position, or the whole source if
+        it is None. Rows that had been published after it are compared and skipped.
+        """
+        return self._open.position()
+
     def skip_published(self) -> int:
-        """For a source that can seek: returns how many rows the stream has. Send those after them."""
+        """For a source that can count rows: returns how many rows the stream has. Send those after them."""
         return self._open.skip_published()
 
-    def send(self, rows: Rows) -> list[Ack]:
+    def send(self, rows: Rows, *, position: bytes | str | None = None) -> list[Ack]:
         """Queues all of `rows` or none, and returns the acknowledgements that have come since the last call.
 
         A row has `symbol`, `price`, `qty` and optionally `side` and `ref`: by name, in any case, if it has
@@ -91,6 +99,9 @@ class Publisher:
         So is a float32 that shows one number and equals another, and a float that it may have been widened
         to, unless other floats of its symbol have as many decimals. Send a frame itself, not its rows.
 
+        `position` says where the source stands after these rows, which may be none, and commits with them. It
+        has up to 1,024 bytes, and text is stored as UTF-8.
+
         If Ctrl-C comes too late to hold the rows back, later sends are refused, lest they double them.
         """
         if self._was_send_interrupted:
@@ -98,17 +109,18 @@ class Publisher:
                 "the last send had queued its rows when it was interrupted; close, and resume the stream"
             )
         fields = (_columns if is_frame(rows) else _rows)(rows, self._kind, self._needed)
+        encoded = position.encode() if isinstance(position, str) else position
         returned: list[list[tuple[int, int, int, int, int]]] = []
         try:
             # No signal's handler can run between the call and the keeping of its result.
-            returned.extend(map(self._open.send, [fields]))
+            returned.extend(map(self._open.send, [fields], [encoded]))
             return [Ack(*ack) for ack in returned[0]]
         except BaseException:
             self._was_send_interrupted |= bool(returned)
             raise
 
     def flush(self) -> list[Ack]:
-        """Waits for the rows sent before this call, and returns the acknowledgements not yet returned.
+        """Waits for all that was sent before this call, and returns the acknowledgements not yet returned.
 
         While a resumed stream is being given its published rows, those are compared with notes beside
         publisher.toml. Without those, as on another machine, they are certain only once all have been given,

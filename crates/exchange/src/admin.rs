@@ -20,6 +20,7 @@ use crate::features::Feature;
 use crate::file_set::FileSet;
 use crate::holding::{Holding, own_holding};
 use crate::inventory::Inventory;
+use crate::ledger::Change;
 use crate::ledger::Witnesses;
 use crate::member::{Member, Members, NodeId};
 use crate::peer::if_sent;
@@ -199,6 +200,8 @@ pub struct NodeStatus {
     /// The publishers that may amend, unless the feed takes no amendments yet.
     #[serde(deserialize_with = "if_sent")]
     pub amenders: Option<Vec<String>>,
+    /// Whether [`Feature::Streams`] is enabled.
+    pub records_streams: bool,
     /// Those that its log names.
     pub witnesses: Witnesses,
     /// Those of them from which it has no recent word of a sync.
@@ -271,6 +274,7 @@ impl NodeStatus {
             lagging_witnesses,
             is_stalled,
             retired: Some((0..ledger.unused_node_id()).filter(|id| ledger.is_retired(*id)).collect()),
+            records_streams: ledger.streams.is_recorded(),
             amenders: ledger.has_amendments.then(|| ledger.streams.amenders()),
         }
     }
@@ -282,6 +286,7 @@ pub(crate) async fn obey(shared: &Shared, order: Order) -> Result<Answer> {
         Order::Status | Order::Knows(_) => {}
         Order::Enable(Feature::Kinds) => commit(shared, Command::EnableKinds).await?,
         Order::Enable(Feature::Amendments) => commit(shared, Command::EnableAmendments).await?,
+        Order::Enable(Feature::Streams) => commit(shared, Command::Streams(Change::Record)).await?,
         Order::AllowAmending { id } => commit(shared, Command::AllowAmending { id }).await?,
         Order::AddPublisher { name, id } => {
             add_publisher(shared, is_spent(recovery, &name), name, id).await?

@@ -10,6 +10,7 @@ use tickproof_publisher::Note;
 use tickproof_publisher::protocol::{Open, Rows};
 
 use crate::ledger::Witnesses;
+use crate::ledger::{Change, MAX_RECORD_BYTES};
 use crate::member::NodeId;
 use crate::vault::WrappedKey;
 
@@ -63,6 +64,8 @@ pub(crate) enum Command {
     Witnesses(Witnesses),
     /// Adds to the open epoch, if that is `epoch`.
     AddNoted { epoch: Epoch, batches: Vec<(Stamped, Note)>, nonce_roots: Vec<Nonce> },
+    /// See [`Change`].
+    Streams(Change),
 }
 
 /// A publisher's batch with its exchange time.
@@ -96,6 +99,7 @@ impl Command {
             }
             Self::TakeBack { checkpoint, epochs } => checkpoint.iter().chain(epochs).map(Bytes::len).sum(),
             Self::Amend { records, .. } => records.len(),
+            Self::Streams(Change::Restore { findings, .. }) => findings.len() * MAX_RECORD_BYTES,
             _ => 0,
         }
     }
@@ -108,6 +112,7 @@ impl fmt::Display for Command {
             Self::AddNoted { epoch, batches, .. } => write!(f, "{} batches for epoch {epoch}", batches.len()),
             Self::TakeBack { .. } => f.write_str("history from a relay"),
             Self::Amend { records, .. } => write!(f, "{} bytes of amendments", records.len()),
+            Self::Streams(_) => f.write_str("records of streams"),
             other => write!(f, "{other:?}"),
         }
     }

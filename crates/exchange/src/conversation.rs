@@ -1,14 +1,18 @@
 //! What every kind of request from a publisher shares.
 
 use std::io;
+use std::time::Duration;
 
 use tickproof_core::Epoch;
 use tickproof_publisher::link::Outgoing;
-use tickproof_publisher::protocol::{KEEPALIVE, Refusal, Reply};
+use tickproof_publisher::protocol::{Refusal, Reply};
 use tokio::time::timeout;
 
 use crate::custody;
 use crate::shared::Shared;
+
+/// How often a publisher that waits is told why. It hangs up after four times as long, and thousands may wait.
+pub(crate) const TELL_EVERY: Duration = Duration::from_millis(500);
 
 /// Why a connection ends.
 pub(crate) enum End {
@@ -41,7 +45,7 @@ pub(crate) async fn keep_told<T>(
 ) -> io::Result<T> {
     let mut work = std::pin::pin!(work);
     loop {
-        if let Ok(done) = timeout(4 * KEEPALIVE, &mut work).await {
+        if let Ok(done) = timeout(TELL_EVERY, &mut work).await {
             return Ok(done);
         }
         outgoing.send(&Reply::Waiting { reason: reason.into(), members: Vec::new() }).await?;

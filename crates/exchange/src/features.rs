@@ -13,6 +13,8 @@ pub enum Feature {
     Kinds,
     /// Trades may be busted and corrected.
     Amendments,
+    /// Epochs hold the records of their streams, which then outlive a restore.
+    Streams,
 }
 
 impl Operator {

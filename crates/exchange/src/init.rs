@@ -122,6 +122,7 @@ pub fn init_with_history(
     ledger.open = OpenEpoch::new(view.end());
     ledger.trades = view.latest().map_or(0, |epoch| epoch.details.trade_count);
     (ledger.key, ledger.upgraded, ledger.has_kinds, ledger.has_amendments) = (Some(key), true, true, true);
+    ledger.streams.record_from(Epoch(0));
     ledger.witnesses = topology.all_witnesses();
     ledger.set_members(operator.members.keys().copied().collect());
     let publisher = files::new_publisher_id();

@@ -30,9 +30,10 @@ use crate::peer::Dialer;
 use crate::recovery::known_relays::KnownRelays;
 use crate::recovery::retentions::{self, Retentions};
 use crate::recovery::state::Recovery;
-use crate::recovery::{history_guard, issues, lineup, missing_files, resume};
+use crate::recovery::{history_guard, issues, lineup, lost_streams, missing_files, resume};
 use crate::replica::Replica;
 use crate::sealer::{FOREST_DIR, Sealer, Surroundings};
+use crate::seats::Seats;
 use crate::shared::Shared;
 use crate::vault::Vault;
 use crate::{custody, metrics, nonce_roots, sequencer, server, warnings};
@@ -137,7 +138,7 @@ impl Node {
             door: watch::Sender::new(Err("starting".into())),
             recovery,
             warnings: Mutex::default(),
-            seats: Default::default(),
+            seats: Seats::new(caps.connections / 2),
             amending: Arc::default(),
         });
         let metrics =
@@ -198,6 +199,7 @@ impl Node {
             node.outlet.listen(&feed_listen)?;
             tokio::join!(
                 sequencer::run(&node),
+                lost_streams::keep_restored(&node),
                 custody::run(&node.recovery),
                 history_guard::guard(&node.recovery, &node.clock, &node.door),
                 resume::forget_finished_plans(&node.recovery),

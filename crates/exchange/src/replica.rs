@@ -16,7 +16,7 @@ use tokio::sync::watch;
 use crate::agreement::{Agreement, Recorded};
 use crate::command::{Command, Outcome, Stamped};
 use crate::kinds;
-use crate::ledger::{Ledger, OpenEpoch};
+use crate::ledger::{Ledger, OpenEpoch, RecordsKey};
 use crate::listings::{LastTraded, Listings};
 use crate::member::NodeId;
 use crate::sealer::{Anew, ClosedEpoch, Origin, Sealer, SignedPlace};
@@ -67,6 +67,7 @@ impl PendingImage {
 pub(crate) struct Replica {
     feed: Feed,
     vault: Vault,
+    records_key: RecordsKey,
     ledger: Arc<Mutex<Ledger>>,
     agreement: Arc<Agreement>,
     sealer: Sealer,
@@ -97,6 +98,7 @@ impl Replica {
         let trades = Batch::new(Seq(1));
         Self {
             feed,
+            records_key: RecordsKey::new(&vault.common),
             vault,
             ledger,
             agreement,
@@ -176,6 +178,10 @@ impl Replica {
                 self.agreement.note_witnesses(&ledger.witnesses);
                 changed.into()
             }
+            Command::Streams(change) => {
+                let ledger = &mut *self.ledger.lock();
+                ledger.streams.apply(change, ledger.open.epoch).into()
+            }
             Command::Upgrade => {
                 self.ledger.lock().upgraded = true;
                 self.choose_format();
@@ -249,7 +255,7 @@ impl Replica {
         for epoch in (first.0..until.0).map(Epoch) {
             let trades = std::mem::replace(&mut self.trades, Batch::new(next_seq));
             let (nonce_roots, mut checkpoint) = (std::mem::take(&mut self.nonce_roots), None);
-            let mut amendments = Vec::new();
+            let (changed, mut amendments) = (self.ledger.lock().streams.take_changed(), Vec::new());
             if epoch.next() == page_end(first) {
                 amendments = self.ledger.lock().pending.end_page();
                 let ledger = self.ledger.lock().encode()?.into();
@@ -262,6 +268,7 @@ impl Replica {
                 format,
                 resumed,
                 trades,
+                streams: self.records_key.encrypt(&changed),
                 amendments,
                 nonce_roots,
                 signer,
@@ -309,8 +316,10 @@ impl Replica {
         // The streams stand only if no trade is new to the log, and none of the log's is dropped.
         let drops_any = has_parted || had_open_trades || view.end() < ledger.open.epoch;
         if latest.details.trade_count != ledger.trades || drops_any {
-            ledger.forget_streams(view.end());
+            ledger.streams.retire_all();
         }
+        let lost = ledger.recorded.end.min(view.end())..view.end();
+        ledger.streams.note_lost(index, lost, has_parted);
         // Earlier releases count no versions, and a snapshot of theirs must lead to the same state as the log before it.
         if ledger.has_amendments {
             ledger.pending.give_up();
@@ -376,10 +385,8 @@ impl Replica {
         self.sealer.rebuild(index, Anew::Key(signer.clone())).await?;
         self.agreement.doubt.set_recovery_id(None);
         let mut ledger = self.ledger.lock();
-        // The entries that were lost may have revoked any of them.
-        let revoked = ledger.streams.publishers();
+        let revoked = ledger.streams.start_timeline();
         tracing::warn!(serial = new.serial, first_epoch = new.first.0, ?revoked, "a new timeline starts");
-        revoked.iter().for_each(|name| drop(ledger.streams.revoke_publisher(name)));
         ledger.retire(replaced);
         (ledger.is_recovering, ledger.fork, ledger.recorded.taken_back_at) = (false, None, index);
         (ledger.key, ledger.delegation, self.signer) = (Some(key), Some(new), Some(signer));

@@ -48,6 +48,8 @@ pub(crate) struct ClosedEpoch {
     /// See [`Command::Resume`](crate::command::Command::Resume).
     pub(crate) resumed: Epoch,
     pub(crate) trades: Batch,
+    /// The encrypted records of the streams that it has changed.
+    pub(crate) streams: Vec<u8>,
     /// Only a page's last epoch has any.
     pub(crate) amendments: Vec<Amendment>,
     pub(crate) nonce_roots: Vec<Nonce>,
@@ -290,11 +292,20 @@ impl<'a> Worker<'a> {
 
     /// Lays an epoch's trades out as its body, and adds it to the unsigned ones.
     fn index(&mut self, closed: ClosedEpoch) -> Contents {
-        let ClosedEpoch { epoch, format, resumed, mut trades, amendments, nonce_roots, signer, checkpoint } =
-            closed;
+        let ClosedEpoch {
+            epoch,
+            format,
+            resumed,
+            mut trades,
+            streams,
+            amendments,
+            nonce_roots,
+            signer,
+            checkpoint,
+        } = closed;
         let closed_ns = RealHost.wall_ns();
         self.around.host.before_building(epoch, &mut trades);
-        let body = trades.index(&self.around.feed, epoch).amending(&amendments);
+        let body = trades.index(&self.around.feed, epoch).with_streams(&streams).amending(&amendments);
         let contents = Contents { format, body, nonce_roots, signer };
         let mut unsigned = Unsigned { contents, plain: None, checkpoint, closed_ns };
         unsigned.begin_stint(resumed, epoch, &mut self.resumed);

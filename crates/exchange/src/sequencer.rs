@@ -1,6 +1,6 @@
 //! The leader's one writer: stamps what arrives with exchange time, and closes epochs as they end.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::convert::Infallible;
 use std::thread;
 use std::time::{Duration, Instant};
@@ -108,6 +108,8 @@ struct Tenure<'a> {
     /// The same for where its newest stint has resumed.
     resumed: Epoch,
     symbols: EpochSymbols,
+    /// Those for whose streams' records `open` has room.
+    writers: BTreeSet<u64>,
     draft: Draft,
     in_flight: FuturesUnordered<BoxFuture<'static, (Option<Outcome>, usize)>>,
     in_flight_bytes: usize,
@@ -144,12 +146,13 @@ impl Tenure<'_> {
             .await
             .map_err(|_| STUCK)?
             .map_err(|_| OUT_OF_TOUCH)?;
-        let (draft, in_flight) = Default::default();
+        let (draft, in_flight, writers) = Default::default();
         let (open, upgraded) = (open(), shared.ledger.lock().upgraded);
         let symbols = EpochSymbols::new(open.most_trades());
         let resumed = shared.ledger.lock().resumed;
         let mut tenure =
-            Tenure { shared, term, open, resumed, symbols, draft, in_flight, in_flight_bytes: 0 };
+            Tenure { shared, term, open, resumed, symbols, writers, draft, in_flight, in_flight_bytes: 0 };
+        tenure.open.reserve_records(shared.ledger.lock().streams.changed_count());
         if !upgraded {
             tenure.propose(Command::Upgrade).await;
         }
@@ -232,6 +235,7 @@ impl Tenure<'_> {
             let until = target.min(page_end(self.open.epoch));
             self.propose(Command::Seal { until }).await;
             (self.open, self.symbols) = (OpenEpoch::new(until), EpochSymbols::default());
+            self.writers.clear();
         }
     }
 
@@ -249,11 +253,13 @@ impl Tenure<'_> {
         }
         while self.draft.bytes < ENTRY_BYTES
             && let Some(time_ns) = waiting.rows.front().and_then(|(arrived, ..)| self.time_of(*arrived))
-            && let Some((_, writer, lanes, rows, note)) = waiting.rows.pop_front_if(|(.., lanes, rows, _)| {
-                self.shared.consensus.log_bytes() < MAX_LOG_BYTES
-                    && self.symbols.has_room(*lanes)
-                    && self.open.admit_rows(rows)
-            })
+            && let Some((_, writer, lanes, rows, note)) =
+                waiting.rows.pop_front_if(|(_, writer, lanes, rows, _)| {
+                    self.open.reserve_records(self.writers.insert(*writer).into());
+                    self.shared.consensus.log_bytes() < MAX_LOG_BYTES
+                        && self.symbols.has_room(*lanes)
+                        && self.open.admit_rows(rows)
+                })
         {
             self.symbols.add(lanes, &rows);
             waiting.row_bytes -= held_bytes(&rows, &note);

@@ -26,7 +26,7 @@ use crate::recovery::missing_files;
 use crate::shared::Shared;
 use crate::{admin, ingest, nonce_roots};
 
-/// The connections of one publisher: its streams, and as many again that wait or are turned away.
+/// The connections of one publisher beside those that have a place to wait in: its streams, and as many again that come and go.
 const MAX_CONNECTIONS_EACH: usize = 2 * MAX_LIVE_STREAMS;
 
 /// Those of a revoked publisher or a replaced member, which is let in only to be told so.
@@ -72,7 +72,11 @@ pub(crate) async fn listen(shared: Arc<Shared>, listener: TcpListener, answerer:
             Some(finished) = handshakes.join_next() => match finished {
                 Ok(Ok((_, Ok((identity, link))))) => {
                     let seat = seats.entry(identity).or_default().clone();
-                    let most = if is_revoked(&shared, identity) { MAX_CONNECTIONS_REVOKED } else { MAX_CONNECTIONS_EACH };
+                    let most = match identity {
+                        _ if is_revoked(&shared, identity) => MAX_CONNECTIONS_REVOKED,
+                        Identity::Publisher(id) => MAX_CONNECTIONS_EACH + shared.seats.waiting(id),
+                        _ => MAX_CONNECTIONS_EACH,
+                    };
                     // The map holds one count.
                     let has_seat = Arc::strong_count(&seat) <= most + 1 && connections.len() < caps.connections;
                     if has_seat || is_trusted(&shared, identity) {

@@ -85,7 +85,7 @@ pub(crate) struct WrappedKey {
     ciphertext: Vec<u8>,
 }
 
-fn cipher(key: &Secret) -> LessSafeKey {
+pub(crate) fn cipher(key: &Secret) -> LessSafeKey {
     LessSafeKey::new(UnboundKey::new(&CHACHA20_POLY1305, &key.0).expect("the key has 32 bytes"))
 }
 

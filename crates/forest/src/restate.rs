@@ -5,9 +5,7 @@ use std::ops::Range;
 
 use tickproof_core::codec::{Encoded, Malformed};
 use tickproof_core::proof::stats::Stats;
-use tickproof_core::{
-    Amendment, Epoch, Feed, MAX_EDGE_AMENDMENTS, Price, Qty, Seq, Submission, Trade, TradeKind,
-};
+use tickproof_core::{Amendment, Epoch, Feed, MAX_EDGE_AMENDMENTS, Price, Qty, Seq, Trade, TradeKind};
 
 use crate::logs::Logs;
 use crate::{Body, PAGE_EPOCHS, Unavailable, View};
@@ -82,24 +80,6 @@ impl View {
         }
         let file = self.archive.trades_file(epoch / PAGE_EPOCHS)?;
         self.archive.checked(file.id(), file.details(epoch)).map(|details| details.trade_count)
-    }
-}
-
-impl Body {
-    /// The number of a trade that equals this one.
-    pub fn find(&self, kind: TradeKind, sought: &Submission<'_>) -> Option<Seq> {
-        let mut found = None;
-        self.each_trade(|own_kind, symbol, entry| {
-            let trade = Submission {
-                symbol,
-                price: entry.price,
-                qty: entry.qty,
-                side: entry.side,
-                reference: entry.reference,
-            };
-            found = found.or((own_kind == kind && trade == *sought).then_some(entry.seq));
-        });
-        found
     }
 }
 

@@ -25,16 +25,6 @@ impl Beginning {
         trail.beginning()
     }
 
-    /// Whether it covers [`Self::ROWS`] rows.
-    pub fn is_whole(self) -> bool {
-        self.0[3] != 0
-    }
-
-    /// What release 0.3.0 kept among the names of forgotten streams for one that began so.
-    pub fn as_forgotten_name(self) -> Option<String> {
-        self.is_whole().then(|| format!("opening-{:08x}", self.0[3]))
-    }
-
     /// That of the first row alone, which sorts before all that are like it.
     pub fn first_row(self) -> Self {
         Self([self.0[0], 0, 0, 0])

@@ -14,7 +14,10 @@ use crate::{Note, Position};
 extensions! {
     /// What may follow a [`Greeting`](crate::protocol::Greeting).
     #[derive(Clone, Debug)]
-    pub struct GreetingExtensions in Postcard {}
+    pub struct GreetingExtensions in Postcard {
+        /// Says that a survey is to list only the streams that it names.
+        1 only_named: (),
+    }
 }
 
 extensions! {

@@ -17,6 +17,8 @@
 //! A second run of this fails with [`PublishError::StreamExists`], and [`Start::Resume`] continues the stream. Pass the
 //! rows of another program's table through [`RowRules`], as the command and the Python package do.
 //!
+//! A source that can seek gives [`TradeBatch::set_position`], and starts at [`Publisher::position`].
+//!
 //! [`amend`] busts and corrects trades that are signed.
 //!
 //! [`link`], [`protocol`] and [`tls`] are what the exchange shares with its publishers.
@@ -30,7 +32,6 @@ mod driver;
 mod error;
 mod extensions;
 mod file;
-mod file_name;
 mod fingerprint;
 mod kind_codes;
 mod limits;
@@ -58,18 +59,17 @@ pub use batch::TradeBatch;
 pub use beginning::Beginning;
 pub use error::PublishError;
 pub use file::PublisherFile;
-pub use file_name::{FileName, is_unnamed};
 pub use fingerprint::Fingerprint;
 pub use kind_codes::{KindCodes, KindCodesError};
 pub use limits::{TradeError, check_trade};
 pub use position::{LastPosition, MAX_POSITION_BYTES, Note, Position};
 pub use protocol::{Ack, AmendAck, MAX_AMENDMENTS, Unmatched};
-pub use published::{Mismatch, Overlap, Published};
+pub use published::{Mismatch, Published};
 pub use publisher::{Acks, Publisher, Start};
 pub use row_notes::RowNotes;
 pub use row_rules::{RowError, RowRules, quoted};
 pub use statuses::Status;
 pub use sums::Sums;
-pub use survey::{propose, survey, survey_source};
+pub use survey::{look_up, propose, survey};
 pub use symbol::{Invisible, Undecodable, check_reference, clean_symbol};
 pub use trail::Trail;

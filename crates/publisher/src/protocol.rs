@@ -55,8 +55,8 @@ pub struct Greeting {
     pub survey: Option<Vec<String>>,
     /// Says that nothing is to be opened, and that only the padding of a [`Trial`] follows.
     pub is_trial: bool,
-    /// What [`Survey::alike`] is to be about.
-    pub source: Source,
+    /// Nothing reads what a publisher of 0.5.0 sends here.
+    pub unused: ([Beginning; 2], Option<String>),
     /// Says that the publisher has amendments, instead.
     pub amending: Option<Amending>,
     /// What [`Survey::objection`] is to be about.
@@ -75,7 +75,7 @@ impl Greeting {
             open,
             survey: None,
             is_trial: false,
-            source: Source::default(),
+            unused: Default::default(),
             amending: None,
             proposal: None,
             has_new_trades: None,
@@ -129,15 +129,6 @@ pub struct Unmatched {
 impl Unmatched {
     /// As many as fill a screen.
     pub const MAX_REASONS: usize = 20;
-}
-
-/// The input that a stream's rows are read from.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Source {
-    /// Of its text, and of its trades.
-    pub beginnings: [Beginning; 2],
-    /// The stream that is about to get its rows, if the exchange is to record that.
-    pub stream: Option<String>,
 }
 
 /// The rows with which a run means to start a stream.
@@ -253,8 +244,8 @@ pub enum Reply {
     Surveyed {
         /// [`Survey::used`], or why there is no answer.
         used: Result<Vec<String>, String>,
-        /// [`Survey::alike`].
-        alike: Option<Alike>,
+        /// It is never given, and a publisher of 0.5.0 expects its place.
+        unused: Option<()>,
         /// [`Survey::objection`].
         objection: Option<String>,
     },
@@ -338,21 +329,10 @@ pub struct Survey {
     /// Those that it remembers, the last used first. More of their rows may be on their way, even from a writer that has died, until the stream
     /// is opened again.
     pub streams: Vec<Listed>,
-    /// Those of the names asked for under which rows may have been published, remembered or not.
+    /// Those of the names asked for that a stream has had, remembered or not.
     pub used: Vec<String>,
-    /// The streams that begin like the [`Source`].
-    pub alike: Option<Alike>,
     /// Why the leader would refuse the rows of the [`Proposal`].
     pub objection: Option<String>,
-}
-
-/// The streams whose trades or recorded sources begin like a [`Source`].
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Alike {
-    /// Those among [`Survey::streams`].
-    pub names: BTreeSet<String>,
-    /// Whether there may be others.
-    pub has_forgotten: bool,
 }
 
 /// One stream of a [`Survey`].

@@ -1,11 +1,9 @@
 //! Tells whether the rows given to a resumed stream are the ones that it has published.
 
-use std::cmp::Reverse;
-
 use bytes::Bytes;
 use tickproof_core::{Submission, TradeKind};
 
-use crate::protocol::{Listed, Summary};
+use crate::protocol::Summary;
 use crate::{Fingerprint, Position, TradeBatch, Trail};
 
 /// Why a source cannot continue a stream. Nothing of it has been published.
@@ -70,42 +68,6 @@ impl Given {
     }
 }
 
-/// Compares a source's first rows with many streams at once, to find one with all of whose rows it begins. That is all
-/// that can be known of a stream that is older than trails, and so has no [`Beginning`](crate::Beginning).
-pub struct Overlap<'a> {
-    given: Given,
-    /// The streams that have more rows than were given, the longest first.
-    longer: Vec<&'a Listed>,
-    /// The longest stream whose rows have all been given.
-    contained: Option<&'a Listed>,
-}
-
-impl<'a> Overlap<'a> {
-    /// Before the source's first row.
-    pub fn new(streams: impl IntoIterator<Item = &'a Listed>) -> Self {
-        let mut longer = Vec::from_iter(streams.into_iter().filter(|stream| stream.summary.rows > 0));
-        longer.sort_by_key(|stream| Reverse(stream.summary.rows));
-        Self { given: Given::default(), longer, contained: None }
-    }
-
-    /// Takes the source's next trade, and returns whether later ones matter.
-    pub fn push(&mut self, trade: &Submission<'_>) -> bool {
-        self.given.push(TradeKind::REGULAR, trade);
-        let rows = self.given.rows;
-        while let Some(stream) = self.longer.pop_if(|stream| stream.summary.rows == rows) {
-            if self.given.begin(&stream.summary) == Some(true) {
-                self.contained = Some(stream);
-            }
-        }
-        !self.longer.is_empty()
-    }
-
-    /// The longest stream with all of whose rows the source begins.
-    pub fn finish(self) -> Option<&'a Listed> {
-        self.contained
-    }
-}
-
 /// The rows that a stream had when it was opened. A source that starts from its first row goes through
 /// [`skips`](Self::skips), so that only rows that were published are left out.
 #[derive(Clone, Debug, Default)]
@@ -113,7 +75,8 @@ pub struct Published {
     stream: Summary,
     last_seen_seq: Option<u64>,
     position: Option<Position>,
-    vouched: bool,
+    /// Whether the source starts after all of them.
+    is_passed: bool,
     given: Given,
     differs: bool,
 }
@@ -132,7 +95,7 @@ impl Published {
     /// row is given. Rows that were published after the position are still compared and skipped.
     pub fn seek(&mut self) -> Option<Bytes> {
         let Position { bytes, rows_before } = self.position.clone()?;
-        self.vouched |= rows_before.is_none();
+        self.is_passed = rows_before.is_none();
         let Summary { rows, fingerprint, trail } = rows_before.unwrap_or_else(|| self.stream.clone());
         let (fingerprint, trail) = (fingerprint.unwrap_or_default(), trail.unwrap_or_default());
         self.given = Given { rows, fingerprint, trail, batch: TradeBatch::default() };
@@ -180,21 +143,11 @@ impl Published {
         self.differs = true;
     }
 
-    /// Says that the stream is named by a hash of the source's trades, which stands in for a missing fingerprint.
-    pub fn vouch(&mut self) {
-        self.vouched = true;
-    }
-
-    /// Like [`vouch`](Self::vouch), for a source whose trades were spelt otherwise when they were published.
-    pub fn vouch_respelt(&mut self) {
-        (self.vouched, self.stream.fingerprint, self.stream.trail) = (true, None, None);
-    }
-
     /// Goes on with a comparison that began when the stream had only the `earlier` rows.
     pub fn after(self, earlier: Self) -> Self {
         let mut given = earlier.given;
         let differs = earlier.differs || given.rows > self.rows() || given.begin(&self.stream) == Some(false);
-        Self { given, differs, ..self }
+        Self { given, differs, is_passed: earlier.is_passed, ..self }
     }
 
     /// Whether the source's next trade is among the published ones. They are compared at rows 1, 2, 4, 8… and at the
@@ -222,7 +175,7 @@ impl Published {
             (_, published) if self.differs => Err(Mismatch::Different(published)),
             (_, 0) => Ok(()),
             (given, published) if given < published => Err(Mismatch::Short { given, published }),
-            (_, published) if self.stream.fingerprint.is_none() && !self.vouched => {
+            (_, published) if self.stream.fingerprint.is_none() && !self.is_passed => {
                 Err(Mismatch::Unknown(published))
             }
             _ => Ok(()),
@@ -289,16 +242,23 @@ pub(crate) mod tests {
     }
 
     #[test]
-    fn a_stream_with_no_trail_is_found_in_a_source_that_begins_with_all_its_rows() {
-        let summary = Summary { trail: None, ..summary(&numbers(5), 2) };
-        let streams = [Listed { name: "old".into(), first_kept_row: 1, summary }];
-        let is_found = |source: &[String]| {
-            let mut overlap = Overlap::new(&streams);
-            source.iter().for_each(|reference| _ = overlap.push(&trade(reference)));
-            overlap.finish().is_some()
+    fn a_source_that_seeks_gives_again_only_the_rows_after_the_position() {
+        let rows = numbers(12);
+        let position = Position { bytes: "at 5".into(), rows_before: Some(summary(&rows[..5], 2)) };
+        let mut sought = Published::new(summary(&rows[..10], 3), None, Some(position));
+        assert_eq!((sought.seek(), sought.passed()), (Some("at 5".into()), 5));
+        let rest = |published: &mut Published, references: &[String]| {
+            let mut batch = TradeBatch::default();
+            references.iter().for_each(|reference| batch.push(&trade(reference)));
+            batch.set_position("later");
+            published.rest_of(batch).map(|rest| (rest.len(), rest.note.position.is_some()))
         };
-        let rows = numbers(9);
-        assert_eq!([&rows[..5], &rows, &rows[1..]].map(is_found), [true, true, false]);
+        assert_eq!(rest(&mut sought.clone(), &rows[4..]), Err(Mismatch::Different(10)));
+        assert_eq!(rest(&mut sought.clone(), &rows[5..10]), Ok((0, true)));
+        assert_eq!(
+            [&rows[5..9], &rows[9..]].map(|part| rest(&mut sought, part)),
+            [Ok((0, false)), Ok((2, true))]
+        );
     }
 
     #[test]

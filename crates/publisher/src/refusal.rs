@@ -36,6 +36,11 @@ impl Refusal {
         Self { kind: RefusalKind::StreamExists, reason: format!("{cause}, so it cannot be started again") }
     }
 
+    /// The stream of this name has so many rows.
+    pub fn stream_at(name: &str, rows: u64) -> Self {
+        Self::stream_exists(&format!("the stream {name:?} is at row {rows}"))
+    }
+
     /// The acknowledgements up to that of `last_row` are gone.
     pub fn acks_gone(last_row: u64) -> Self {
         let reason =

@@ -10,7 +10,7 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::link::{Link, connect_tcp};
-use crate::protocol::{Greeting, Listed, MAX_AMENDMENTS_BYTES, Reply, Update, UpdateExtensions};
+use crate::protocol::{Greeting, Listed, MAX_AMENDMENTS_BYTES, Mode, Reply, Update, UpdateExtensions};
 use crate::tls::{Caller, Identity};
 use crate::{PublishError, PublisherFile};
 
@@ -19,6 +19,9 @@ const CALL_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// The pause before calling a node again.
 const REDIAL: Duration = Duration::from_millis(50);
+
+/// A node that hangs up after its handshake has no room, and each call costs it another. So that pause doubles, up to this.
+const LONGEST_REDIAL: Duration = Duration::from_secs(2);
 
 pub(crate) struct Search {
     pub(crate) caller: Caller,
@@ -150,19 +153,32 @@ async fn keep_calling(
     request: (Greeting, Bytes),
     report: mpsc::Sender<Progress>,
 ) {
+    let (greeting, mut pause) = (&request.0, REDIAL);
+    // There is always room for a stream that is running.
+    let may_be_turned_away = greeting.open.mode != Mode::Reconnect || greeting.survey.is_some();
     loop {
-        let mut gave_reason = false;
-        match call(&caller, &replaced, &address, &request, &report, &mut gave_reason).await {
+        let mut reached = Reached::Nothing;
+        match call(&caller, &replaced, &address, &request, &report, &mut reached).await {
             Ok(answer) => return drop(report.send(Progress::Answered(answer.into())).await),
             // A node that says why and hangs up has told more than the hanging up does.
-            Err(_) if gave_reason => {}
+            Err(_) if reached == Reached::Reason => {}
             Err(error) => {
                 let (address, reason) = (address.clone(), error.to_string());
                 report.send(Progress::Waiting { address, reason, members: Vec::new() }).await.ok();
             }
         }
-        sleep(REDIAL).await;
+        pause = if may_be_turned_away && reached != Reached::Nothing { pause } else { REDIAL };
+        sleep(pause).await;
+        pause = LONGEST_REDIAL.min(2 * pause);
     }
+}
+
+/// How far a call has got.
+#[derive(PartialEq)]
+enum Reached {
+    Nothing,
+    Handshake,
+    Reason,
 }
 
 /// Stays with one node until it has a last word.
@@ -172,12 +188,13 @@ async fn call(
     address: &str,
     (greeting, amendments): &(Greeting, Bytes),
     report: &mpsc::Sender<Progress>,
-    gave_reason: &mut bool,
+    reached: &mut Reached,
 ) -> io::Result<Answer> {
     let began = Instant::now();
     let mut link =
         timeout(CALL_TIMEOUT, async { caller.call(connect_tcp(address).await?, None).await }).await??;
     let handshake = began.elapsed();
+    *reached = Reached::Handshake;
     replaced.check(&link)?;
     link.outgoing.send(greeting).await?;
     let mut listed = Vec::new();
@@ -187,7 +204,7 @@ async fn call(
         match update.reply {
             Reply::Waiting { reason, members } => {
                 replaced.note(update.replaced);
-                *gave_reason = true;
+                *reached = Reached::Reason;
                 report.send(Progress::Waiting { address: address.into(), reason, members }).await.ok();
             }
             Reply::Repeat => link.outgoing.send(&greeting.open).await?,

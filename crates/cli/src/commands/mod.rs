@@ -14,6 +14,7 @@ mod keys;
 mod kinds;
 mod liar;
 mod members;
+mod position;
 mod probe;
 mod publish;
 mod publishers;
@@ -25,6 +26,7 @@ mod restore;
 mod salvage;
 mod serve;
 mod status;
+mod streams;
 mod symbols;
 mod up;
 mod verify;
@@ -55,6 +57,7 @@ commands! {
     Up => up,
     Relay => relay,
     Publish => publish,
+    Position => position,
     Amend => amend,
     Watch => watch,
     Query => query,
@@ -73,6 +76,7 @@ commands! {
     Keys => keys,
     Kinds => kinds,
     Amendments => amendments,
+    Streams => streams,
     Publishers => publishers,
     Members => members,
     Backup => backup,

@@ -15,8 +15,8 @@ use super::layout::{Columns, Layout};
 use super::numbers::Mark;
 use super::records::Lines;
 
-/// The parts of a trade, and then what says whether the row is one, and of which kind.
-pub const PARTS: [&str; 7] = ["symbol", "price", "qty", "side", "ref", RowRules::ACTION, "kind"];
+/// The parts of a trade, and then what says whether the row is one, of which kind, and where it leaves the source.
+pub const PARTS: [&str; 8] = ["symbol", "price", "qty", "side", "ref", RowRules::ACTION, "kind", "position"];
 
 /// Places among [`PARTS`].
 pub const SYMBOL: usize = 0;
@@ -25,12 +25,13 @@ pub const SIDE: usize = 3;
 pub const REF: usize = 4;
 pub const ACTION: usize = 5;
 pub const KIND: usize = 6;
+pub const POSITION: usize = 7;
 
 #[derive(Clone, Debug, Default, clap::Args)]
 #[command(next_help_heading = "Reading the file")]
 pub struct Format {
     /// The header's names for symbol, price, qty, side, ref and action, where they differ. `side=` ignores a column.
-    /// A column of kinds is read only if it is named here, as in kind=COND
+    /// A column of kinds or of positions is read only if it is named here, as in kind=COND or position=offset
     #[arg(long, value_name = "symbol=A,price=B,...", default_value = "", hide_default_value = true)]
     pub(super) columns: ColumnNames,
     /// The first line is a trade. --columns then takes positions, from 1 [default: symbol=1,price=2,qty=3]
@@ -60,6 +61,9 @@ pub struct Format {
     /// Whether the rest of a line that is cut may still come.
     #[arg(skip)]
     pub may_grow: bool,
+    /// The position at which the source starts.
+    #[arg(skip)]
+    pub after: Option<String>,
 }
 
 // The flags that mean the same for every kind of file.
@@ -116,7 +120,7 @@ impl Layout for Format {
     }
 
     fn given_name(&self, part: usize) -> Option<&str> {
-        self.columns.0[part].as_deref().or((part == KIND).then_some(""))
+        self.columns.0[part].as_deref().or((part >= KIND).then_some(""))
     }
 
     fn is_required(&self, part: usize) -> bool {
@@ -175,7 +179,7 @@ impl Layout for Format {
     fn is_whole(&self, header: &Header, last: usize, word: &str, is_quoted: bool) -> bool {
         let holds = |part: usize| header.columns[part] == Some(last);
         // In text, what looks like the closing quote may be the first of two that stand for one.
-        let is_text = holds(SYMBOL) || holds(REF) || holds(KIND);
+        let is_text = holds(SYMBOL) || holds(REF) || holds(KIND) || holds(POSITION);
         let may_go_on = NUMBERS.into_iter().any(holds)
             || holds(SIDE) && !self.sides.is_whole(word)
             || header.actions.contains(&last) && !word.eq_ignore_ascii_case("new")

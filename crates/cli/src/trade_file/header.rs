@@ -33,8 +33,6 @@ pub struct Header {
     pub width: usize,
     /// Whether separators are followed by spaces, which are then layout and no part of a ref.
     pub padded: bool,
-    /// The lines above it.
-    pub title: Vec<u8>,
 }
 
 /// One way to split one line, or the several that a quote joins.
@@ -179,9 +177,7 @@ impl Header {
                 bad_line(header.line, OPEN_QUOTE)
             });
         }
-        let title = above.iter().filter(|row| row.line < header.line && row.separator == header.separator);
-        let title = title.flat_map(|row| row.fields.concat().into_bytes()).collect();
-        Ok(Self { title, ..Self::new(header, columns, layout, |at| quoted(&header.fields[at]))? })
+        Self::new(header, columns, layout, |at| quoted(&header.fields[at]))
     }
 
     fn by_position<L: Layout>(first_row: &[Candidate], layout: &L) -> Result<Self> {
@@ -237,7 +233,6 @@ impl Header {
             named_width,
             width: fields.len(),
             padded,
-            title: Vec::new(),
         })
     }
 }

@@ -16,66 +16,33 @@ mod table;
 mod tests;
 mod writer;
 
-use std::borrow::Cow;
 use std::fmt::Display;
 use std::io::Read;
 
 use anyhow::{Result, bail};
 use tickproof_core::{Submission, TradeKind};
-use tickproof_publisher::{RowError, RowRules, Sums, quoted};
+use tickproof_publisher::{LastPosition, RowError, RowRules, Sums, quoted};
 
-use self::format::{ACTION, KIND, PARTS, REF, SIDE, SYMBOL};
+use self::format::{ACTION, KIND, PARTS, POSITION, REF, SIDE, SYMBOL};
 pub use self::format::{Compression, Format};
-use self::header::{Header, SEPARATORS};
-use self::records::Record;
+use self::header::Header;
 use self::table::Table;
 pub use self::writer::Writer;
 use crate::exit::{BadInput, UnendedLine};
 
 const OPEN_QUOTE: &str = "a quote opens here and is not closed in this row";
 
-/// A trade, and the rest of its row.
+/// A trade, and its kind.
+#[derive(Clone, Copy)]
 pub struct Row<'a> {
     pub trade: Submission<'a>,
     pub kind: TradeKind,
-    /// Whether a line end follows it.
-    pub is_ended: bool,
-    record: &'a Record,
-    header: &'a Header,
-    /// The symbol before it was cleaned, and whether a byte-order mark was taken from before it.
-    written: (&'a str, bool),
 }
 
-impl<'a> Row<'a> {
-    /// The fields that give no part of the trade.
-    pub fn others(&self) -> impl Iterator<Item = &'a [u8]> + use<'a> {
-        let columns = self.header.columns;
-        let fields = self.record.fields().enumerate();
-        fields
-            .filter(move |(at, _)| !columns[..ACTION].contains(&Some(*at)))
-            .map(|(_, field)| field.trim_ascii())
-    }
-
-    /// All its fields.
-    pub fn text(&self) -> impl Iterator<Item = &'a [u8]> + use<'a> {
-        self.record.fields().map(<[u8]>::trim_ascii)
-    }
-
-    /// What no flag changes: the fields that read the same in every encoding, with a comma for every kind of separator.
-    pub fn plain_text(&self) -> Vec<u8> {
-        let is_plain = |byte: &u8| byte.is_ascii_graphic() || byte.is_ascii_whitespace();
-        let fields = self.text().filter(|field| field.iter().all(is_plain));
-        let bytes = fields.flat_map(|field| field.iter().chain(b","));
-        bytes.map(|byte| if SEPARATORS.contains(byte) { b',' } else { *byte }).collect()
-    }
-
-    /// The symbol with its byte-order mark and NULs.
-    pub fn written_symbol(&self) -> Cow<'a, str> {
-        match self.written {
-            (symbol, true) => format!("\u{feff}{symbol}").into(),
-            (symbol, false) => symbol.into(),
-        }
-    }
+/// A trade, or where the source stands, or first the one and then the other.
+pub struct Line<'a> {
+    pub row: Option<Row<'a>>,
+    pub position: Option<&'a str>,
 }
 
 /// Yields a file's trades in order, each as soon as its line has arrived.
@@ -84,6 +51,7 @@ pub struct Reader {
     table: Table,
     rules: RowRules,
     sums: Sums,
+    last_position: LastPosition,
     /// The line of the first trade.
     first_line: Option<u64>,
 }
@@ -105,6 +73,7 @@ impl Reader {
             format: format.clone(),
             rules: format.rules(),
             sums: Sums::default(),
+            last_position: LastPosition::at(format.after.clone().map(Into::into)),
             first_line: None,
         })
     }
@@ -121,7 +90,10 @@ impl Reader {
         loop {
             let (mut sum, mut passed_over) = (T::default(), false);
             loop {
-                match reader.next_row().map(|row| row.map(|row| add(&mut sum, &row))) {
+                match reader
+                    .next_line()
+                    .map(|line| line.map(|line| line.row.iter().for_each(|row| add(&mut sum, row))))
+                {
                     Ok(Some(())) => {}
                     Ok(None) => break,
                     Err(error) if last_pass => return Err(error),
@@ -141,15 +113,10 @@ impl Reader {
     }
 
     /// A reader at the first row of the same text, which knows what this one has learnt.
-    pub fn restart(&self, source: impl Read + Send + 'static) -> Result<Self> {
+    fn restart(&self, source: impl Read + Send + 'static) -> Result<Self> {
         let mut reader = Self::new(source, &self.format)?;
         reader.table.learnt = self.table.learnt;
         Ok(reader)
-    }
-
-    /// The text above the header.
-    pub fn title(&self) -> &[u8] {
-        &self.table.header.title
     }
 
     /// The columns that give no part of a trade, as they are to be shown.
@@ -163,9 +130,16 @@ impl Reader {
         self.table.learnt.unended.map_or(Ok(()), |line| Err(UnendedLine(line)))
     }
 
-    /// The next trade with the rest of its row, or `None` at the end.
-    pub fn next_row(&mut self) -> Result<Option<Row<'_>>> {
+    /// `None` at the end.
+    pub fn next_line(&mut self) -> Result<Option<Line<'_>>> {
         let Some(line) = self.table.next_record(&self.format)? else { return Ok(None) };
+        let columns = self.table.header.columns;
+        let mut fields = self.table.record.fields().enumerate();
+        if fields.all(|(at, field)| Some(at) == columns[POSITION] || is_blank(field)) {
+            let position = read_position(&self.table, line, false, &mut self.last_position)?;
+            return Ok(Some(Line { row: None, position }));
+        }
+        drop(fields);
         for at in &self.table.header.actions {
             let action = String::from_utf8_lossy(self.table.record.field(*at));
             self.rules.check_action(unpadded(&action)).map_err(|error| bad_row(line, &error))?;
@@ -187,20 +161,32 @@ impl Reader {
         let reference = if self.table.header.padded { unpadded(text(REF)?) } else { text(REF)? };
         let symbol = self.format.symbol.as_deref().map_or_else(|| text(SYMBOL).map(unpadded), Ok)?;
         let trade = Submission { symbol, price, qty, side, reference };
-        let written = (symbol, self.table.marked && self.table.header.columns[SYMBOL] == Some(0));
-        let row = Row {
-            trade,
-            kind: self.rules.kind(unpadded(text(KIND)?)).map_err(|error| bad_row(line, &error))?,
-            is_ended: !self.table.is_unended,
-            record: &self.table.record,
-            header: &self.table.header,
-            written,
-        };
-        let trade = self.rules.admit(trade, row.others()).map_err(|error| bad_row(line, &error))?;
+        let kind = self.rules.kind(unpadded(text(KIND)?)).map_err(|error| bad_row(line, &error))?;
+        // A position may be any word, and so may a part of the trade.
+        let is_other = |at: usize| !columns[..ACTION].contains(&Some(at)) && columns[POSITION] != Some(at);
+        let others = self.table.record.fields().enumerate().filter(|(at, _)| is_other(*at));
+        let others = others.map(|(_, field)| field.trim_ascii());
+        let trade = self.rules.admit(trade, others).map_err(|error| bad_row(line, &error))?;
         self.rules.check_sums(&mut self.sums, &trade).map_err(|error| bad_row(line, &error))?;
         self.first_line.get_or_insert(line);
-        Ok(Some(Row { trade, ..row }))
+        let position = read_position(&self.table, line, true, &mut self.last_position)?;
+        Ok(Some(Line { row: Some(Row { trade, kind }), position }))
     }
+}
+
+/// That of the table's present line.
+fn read_position<'a>(
+    table: &'a Table,
+    line: u64,
+    has_trade: bool,
+    last: &mut LastPosition,
+) -> Result<Option<&'a str>> {
+    let position = Some(unpadded(table.text(line, POSITION)?)).filter(|text| !text.is_empty());
+    if position.is_some_and(|text| text.contains(char::is_control)) {
+        return Err(bad_line(line, "the position has a control character"));
+    }
+    last.pass(has_trade, position.map(str::as_bytes)).map_err(|cause| bad_line(line, cause))?;
+    Ok(position)
 }
 
 /// A field without the spaces around it, and without quotes that a leading space hid from the parser.

@@ -30,8 +30,6 @@ pub struct Table {
     pub learnt: Learnt,
     /// Whether the last error was a doubt that a later row may settle.
     pub undecided: bool,
-    /// Whether the last row began with a byte-order mark.
-    pub marked: bool,
     digits: String,
 }
 
@@ -60,7 +58,6 @@ impl Table {
             is_unended: false,
             learnt: Learnt { notation, has_own_surplus: !layout.has_header(), unended: None },
             undecided: false,
-            marked: false,
             digits: String::new(),
         }
     }
@@ -70,8 +67,7 @@ impl Table {
         while self.lines.next(&mut self.line)? {
             let line = self.lines.number;
             // Files that were joined have a mark each, and it would hide a quote behind it.
-            self.marked = self.line.starts_with(BYTE_ORDER_MARK);
-            if self.marked {
+            if self.line.starts_with(BYTE_ORDER_MARK) {
                 self.line.drain(..BYTE_ORDER_MARK.len());
             }
             let closed = self.record.split(&mut self.line, Some(&mut self.lines))?;

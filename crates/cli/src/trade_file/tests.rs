@@ -16,7 +16,7 @@ fn read(file: impl AsRef<[u8]>, format: &Format) -> String {
         let ((), mut reader) = Reader::check(open, &Format { text, ..format.clone() }, |(), _| {})?;
         let mut out = Vec::new();
         let mut writer = Writer::new(&mut out)?;
-        while let Some(Row { trade, .. }) = reader.next_row()? {
+        while let Some(Row { trade, .. }) = reader.next_line()?.and_then(|line| line.row) {
             writer.write(&trade)?;
         }
         drop(writer);
@@ -321,7 +321,8 @@ fn a_column_of_actions_is_never_ignored() {
 fn a_line_that_is_cut_at_any_byte_gives_its_own_trade_or_none() {
     let trade = |text: &str, flags| {
         let mut reader = Reader::new(Cursor::new(text.to_owned()), &format_of(flags)).unwrap();
-        let trade = reader.next_row().ok()?.map(|Row { trade, .. }| format!("{trade:?}"));
+        let trade =
+            reader.next_line().ok()?.and_then(|line| line.row).map(|Row { trade, .. }| format!("{trade:?}"));
         reader.finish().ok().map(|()| trade.expect("no row is left out unannounced"))
     };
     for (header, row, flags, needs_no_end) in [

@@ -10,11 +10,11 @@ use crate::support::{Ledger, Network, wait_until};
 
 const EXCHANGE: [Node; 3] = [Node::Exchange(0), Node::Exchange(1), Node::Exchange(2)];
 
-fn backup(network: &Network) {
+pub fn backup(network: &Network) {
     network.run(&["backup", "--operator", "operator.toml", "--to", "backup"]).succeeds();
 }
 
-fn lose_every_disk_and_restore(network: &Network) {
+pub fn lose_every_disk_and_restore(network: &Network) {
     network.kill_together(&EXCHANGE).unwrap();
     for (number, node) in EXCHANGE.into_iter().enumerate() {
         let config = format!("exchange-{number}/node.toml");
@@ -25,7 +25,7 @@ fn lose_every_disk_and_restore(network: &Network) {
     }
 }
 
-fn start_exchange(network: &Network) {
+pub fn start_exchange(network: &Network) {
     EXCHANGE.into_iter().for_each(|node| network.restart(node).unwrap());
 }
 
@@ -37,7 +37,7 @@ fn wait_until_the_relay_has_all(network: &Network, ledger: &Ledger) {
 
 #[test]
 #[ignore = "long"]
-fn a_restore_under_load_keeps_what_relays_hold_and_tells_the_publisher_what_cannot_be_known() {
+fn a_restore_under_load_keeps_what_relays_hold_and_the_publisher_resumes() {
     let network = Network::with(|spec| (spec.relays, spec.epoch_ms) = (2, 20));
     let ledger = Ledger::new(network.dir(), 600_000);
     let publish = ledger.publish(&["--rate", "4000", "--stream", "day", "trades.csv"]);
@@ -65,8 +65,8 @@ fn a_restore_under_load_keeps_what_relays_hold_and_tells_the_publisher_what_cann
     network.recover(&[]);
     network.wait_ready().unwrap();
     fs::write(network.dir().join("trades.csv"), ledger.csv(acked())).unwrap();
-    let retry = ledger.publish(&["--resume", "--stream", "day", "trades.csv"]).ends_with(1);
-    assert!(retry.stderr().contains("lost in a restore"), "{}", retry.stderr());
+    let retry = ledger.publish(&["--resume", "--stream", "day", "trades.csv"]).succeeds();
+    assert!(retry.stderr().contains("nothing was new"), "{}", retry.stderr());
 
     // Relays hold the history that they checked, so a fresh result shows that the exchange goes on from it.
     let restored = watch.events().iter().filter_map(|event| event["epoch"].as_u64()).max().map(|it| it + 50);
@@ -108,19 +108,18 @@ fn a_publisher_that_a_restore_has_lost_does_not_resume_at_row_1_when_it_is_added
     network.wait_ready().unwrap();
     for name in ["replaced", "added"] {
         publishers(&["add", name, "--out", &format!("{name}.again")]);
-        // The backup's count of a stream's rows may be out of date, so it is no advice.
-        for stream in ["day", name] {
-            let refused = resume(&format!("{name}.again"), stream).ends_with(1);
-            assert!(refused.stderr().contains("lost in a restore"), "{name}: {}", refused.stderr());
-        }
+        let resumed = resume(&format!("{name}.again"), name).succeeds().stderr();
+        assert!(resumed.contains("nothing was new"), "{name}: {resumed}");
     }
-    let start = |file| network.run(&["publish", "--to", "added.again", "--stream", "added", file]);
-    start("trades.csv").refuses("the first row equals trade");
+    assert!(resume("replaced.again", "day").succeeds().stderr().contains("nothing was new"));
+    network
+        .run(&["publish", "--to", "added.again", "--stream", "added", "trades.csv"])
+        .refuses("is at row 10");
     fs::write(network.dir().join("rest.csv"), "symbol,price,qty,ref\nTIN,1,1,new\n").unwrap();
-    start("rest.csv").succeeds();
+    network.run(&["publish", "--to", "added.again", "--stream", "rest", "--resume", "rest.csv"]).succeeds();
     publishers(&["add", "new", "--out", "new"]);
     resume("new", "day").refuses("of the publisher \"replaced\"");
-    resume("new", "added").refuses("the first row equals trade");
+    resume("new", "added").refuses("of the publisher \"added\"");
     fs::write(network.dir().join("trades.csv"), "symbol,price,qty,ref\nTIN,1,1,newer\n").unwrap();
     resume("new", "tomorrow").succeeds();
 }
@@ -144,12 +143,13 @@ fn nor_does_it_if_the_operators_file_is_as_old_as_the_backup() {
     start_exchange(&network);
     network.recover(&[]);
     network.wait_ready().unwrap();
-    let refused = add_and_resume("again").ends_with(1).stderr();
-    assert!(refused.contains("lost in a restore"), "{refused}");
+    let resumed = add_and_resume("again").succeeds().stderr();
+    assert!(resumed.contains("nothing was new"), "{resumed}");
 }
 
-/// Runs a job, loses its stream in a restore, and runs it again with a publisher of a new name. That must be refused.
-fn retry_with_a_new_name() -> Network {
+#[test]
+#[ignore = "long"]
+fn nor_does_a_publisher_of_a_new_name_repeat_a_lost_stream_even_after_many_others() {
     let network = Network::with(|spec| (spec.relays, spec.epoch_ms) = (1, 20));
     let ledger = Ledger::new(network.dir(), 10);
     let add_and_start = |name: &str| {
@@ -164,36 +164,21 @@ fn retry_with_a_new_name() -> Network {
     start_exchange(&network);
     network.recover(&[]);
     network.wait_ready().unwrap();
-    add_and_start("new").refuses("--new-trades");
-    network
-}
-
-#[test]
-#[ignore = "long"]
-fn nor_does_a_publisher_of_a_new_name_repeat_a_lost_stream() {
-    let network = retry_with_a_new_name();
-    network.run(&["publish", "--to", "new", "--stream", "day", "--new-trades", "trades.csv"]).succeeds();
-}
-
-/// A search for every later stream would now and then refuse an honest one whose first row has no ref, for ever.
-#[test]
-#[ignore = "long"]
-#[should_panic(expected = "its rows are signed twice")]
-fn nor_does_it_after_its_first_64_streams() {
-    let network = retry_with_a_new_name();
+    add_and_start("new").refuses("of the publisher \"desk\"");
     let file = PublisherFile::load(&network.dir().join("new")).unwrap();
     tokio::runtime::Runtime::new().unwrap().block_on(async {
         for number in 0..65 {
             Publisher::open(&file, &number.to_string(), Start::New).await.unwrap();
         }
     });
-    let mut retried = network.run(&["publish", "--to", "new", "--stream", "day", "trades.csv"]);
-    assert!(retried.exit_code() != Some(0), "its rows are signed twice");
+    network
+        .run(&["publish", "--to", "new", "--stream", "day", "trades.csv"])
+        .refuses("of the publisher \"desk\"");
 }
 
-/// Runs a job, loses its stream in a restore, lets its trades expire, and runs it again with a publisher of this name. That must
-/// be refused.
-fn retry_after_expiry(name: &str) -> Network {
+#[test]
+#[ignore = "long"]
+fn nor_does_any_publisher_once_its_trades_have_expired() {
     let network = Network::with(|spec| (spec.relays, spec.epoch_ms) = (1, 20));
     let ledger = Ledger::new(network.dir(), 10);
     let start = |file: &str| network.run(&["publish", "--to", file, "--stream", "day", "trades.csv"]);
@@ -209,32 +194,14 @@ fn retry_after_expiry(name: &str) -> Network {
     }
     start_exchange(&network);
     network.recover(&[]);
-    network.operate(&["publishers", "add", name, "--out", "after"]).succeeds();
-    wait_until("the trades expire", || {
-        let said = start("after").ends_with(2).stderr();
-        assert!(said.contains("cannot be searched") || said.contains("the first row equals"), "{said}");
-        said.contains("cannot be searched")
-    });
-    network
-}
-
-#[test]
-#[ignore = "long"]
-fn nor_is_a_lost_stream_repeated_once_its_trades_have_expired() {
-    retry_after_expiry("desk");
-}
-
-/// Once that publisher has a stream, the exchange has neither the name nor the rows, so this looks like any new job.
-#[test]
-#[ignore = "long"]
-#[should_panic(expected = "its rows are signed twice")]
-fn nor_does_a_publisher_of_a_new_name_repeat_it_then_as_its_first_stream_or_a_later_one() {
-    let network = retry_after_expiry("new");
-    let publish = |args: &[&str]| network.run(&[&["publish", "--to", "after", "--stream"], args].concat());
+    for name in ["desk", "new"] {
+        network.operate(&["publishers", "add", name, "--out", name]).succeeds();
+    }
     fs::write(network.dir().join("new.csv"), "symbol,price,qty,ref\nTIN,1,1,new\n").unwrap();
-    publish(&["monday", "--new-trades", "new.csv"]).succeeds();
-    publish(&["tuesday", "--resume", "new.csv"]).succeeds();
-    assert!(publish(&["day", "trades.csv"]).exit_code() != Some(0), "its rows are signed twice");
+    network.run(&["publish", "--to", "new", "--stream", "monday", "--resume", "new.csv"]).succeeds();
+    network.pass_pages(6);
+    start("desk").refuses("is at row 10");
+    start("new").refuses("of the publisher \"desk\"");
 }
 
 #[test]
@@ -322,8 +289,8 @@ fn a_backup_alone_has_every_trade_acknowledged_before_it_and_a_retry_makes_no_se
     start_exchange(&network);
     network.recover(&[]);
 
-    let retry = ledger.publish(&["--resume", "--stream", "day", "trades.csv"]).ends_with(1);
-    assert!(retry.stderr().contains("only the rows after the first 3000"), "{}", retry.stderr());
+    let retry = ledger.publish(&["--resume", "--stream", "day", "trades.csv"]).succeeds();
+    assert!(retry.stderr().contains("resuming at row 3001"), "{}", retry.stderr());
     ledger.check_watch(&mut network.watch(&[0], &[]));
 }
 

@@ -1,5 +1,6 @@
 mod known_issues;
 mod misread;
+mod positions;
 mod repeats;
 mod resuming;
 mod rivals;

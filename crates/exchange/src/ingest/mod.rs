@@ -1,7 +1,5 @@
 //! One publisher's connection to this node.
 
-mod first_rows;
-mod gone_files;
 mod other_nodes;
 
 use std::convert::Infallible;
@@ -13,19 +11,19 @@ use parking_lot::Mutex;
 use tickproof_core::Epoch;
 use tickproof_publisher::link::{Incoming, Link, Outgoing};
 use tickproof_publisher::protocol::{
-    Batch, Evidence, Greeting, KEEPALIVE, MAX_BATCH_BYTES, MAX_STREAM_NAME_BYTES, Mode, Open, Proposal,
-    Refusal, Reply, Source, Summary, Update,
+    Batch, Evidence, Greeting, KEEPALIVE, MAX_BATCH_BYTES, Mode, Open, Proposal, Refusal, Reply, Summary,
+    Update,
 };
 use tickproof_publisher::{Beginning, MAX_POSITION_BYTES, Note, Position, TradeBatch};
 use tokio::time::{sleep, timeout};
 
-use self::first_rows::SEARCHING;
 use self::other_nodes::{LEADS, OtherNodes};
 use crate::command::{Command, Outcome};
-use crate::conversation::{End, keep_told, until_safe};
-use crate::ledger::{MAX_LIVE_STREAMS, to_log};
+use crate::conversation::{End, TELL_EVERY, keep_told, until_safe};
+use crate::ledger::{Change, MAX_LIVE_STREAMS, Opening};
 use crate::listings::pacer::Pacer;
 use crate::peer::GREETING_TIME;
+use crate::recovery::lost_streams::{READING, until_restored};
 use crate::shared::{Door, Shared};
 use crate::{amending, custody, kinds};
 
@@ -54,7 +52,7 @@ pub(crate) async fn serve(shared: &Shared, publisher: u64, mut link: Link) {
 }
 
 async fn converse(shared: &Shared, publisher: u64, link: &mut Link) -> Result<Infallible, End> {
-    let Greeting { open, survey, is_trial, source, amending, proposal, has_new_trades, .. } =
+    let Greeting { open, survey, is_trial, amending, proposal, has_new_trades, extensions, .. } =
         timeout(GREETING_TIME, link.incoming.receive()).await.map_err(io::Error::from)??;
     if is_trial {
         return take_padding(shared, publisher, &mut link.incoming).await;
@@ -74,13 +72,24 @@ async fn converse(shared: &Shared, publisher: u64, link: &mut Link) -> Result<In
         }
         return Err(End::Dropped);
     }
+    keep_told(&mut link.outgoing, READING, until_restored(shared)).await?;
     if let Some(names) = survey {
-        return answer_survey(shared, publisher, open.writer, names, source, proposal, link).await;
+        let lists_all = extensions.only_named.is_none();
+        return answer_survey(shared, publisher, open, names, lists_all, proposal, link).await;
     }
-    let Some(_seat) = shared.seats.take(publisher, &open) else {
-        let reason = format!("this publisher has {MAX_LIVE_STREAMS} streams running already");
-        link.outgoing.send(&Reply::Waiting { reason, members: Vec::new() }).await?;
-        return Err(End::Dropped);
+    let (are_new, full) = (
+        has_new_trades == Some(true),
+        format!("this publisher has {MAX_LIVE_STREAMS} streams running already"),
+    );
+    let _seat = match shared.seats.take(publisher, &open) {
+        Some(seat) => seat,
+        None if place.is_some() => {
+            keep_told(&mut link.outgoing, &full, shared.seats.queue(publisher, &open)).await?
+        }
+        None => {
+            link.outgoing.send(&Reply::Waiting { reason: full, members: Vec::new() }).await?;
+            return Err(End::Dropped);
+        }
     };
     drop(place);
     let invalid = Mutex::new(None);
@@ -90,14 +99,13 @@ async fn converse(shared: &Shared, publisher: u64, link: &mut Link) -> Result<In
             members.tell(&mut link.outgoing, LEADS).await?;
         }
         let (Summary { rows, fingerprint, trail }, last_seen_seq, position) =
-            open_stream(shared, publisher, &open, link).await?;
+            open_stream(shared, publisher, &open, are_new, link).await?;
         let (next_row, evidence) = (rows + 1, Evidence { trail, last_seen_seq });
         let mut opened = Update::from(Reply::Opened { next_row, fingerprint, evidence });
         opened.extensions.position = position;
         link.outgoing.send(&opened).await?;
         drop(unanswered);
-        let reading =
-            Mutex::new(Reading { next_row, arrived: None, is_searching: false, busy_until: Instant::now() });
+        let reading = Mutex::new(Reading { next_row, arrived: None, busy_until: Instant::now() });
         let session = Session {
             shared,
             door: &door,
@@ -107,13 +115,14 @@ async fn converse(shared: &Shared, publisher: u64, link: &mut Link) -> Result<In
             reading: &reading,
         };
         tokio::select! {
-            end = session.take_rows(&mut link.incoming, &open.stream, has_new_trades) => end,
+            end = session.take_rows(&mut link.incoming, are_new) => end,
             end = session.acknowledge(&mut link.outgoing, open.first_unseen_row.min(next_row), members) => end,
         }
     };
     tokio::select! {
-        end = running => end,
+        biased;
         () = door.rows.closed() => Err(End::Dropped),
+        end = running => end,
     }
 }
 
@@ -141,44 +150,44 @@ async fn wait_to_lead(shared: &Shared, outgoing: &mut Outgoing, may_stay: bool) 
         if !may_stay {
             return Err(End::Dropped);
         }
-        timeout(4 * KEEPALIVE, doors.changed()).await.ok();
+        timeout(TELL_EVERY, doors.changed()).await.ok();
     }
 }
 
+/// `open` reconnects a writer that never was. It changes nothing, but going through the log makes the answer current.
 async fn answer_survey(
     shared: &Shared,
     publisher: u64,
-    writer: u64,
-    names: Vec<String>,
-    source: Source,
+    open: Open,
+    mut names: Vec<String>,
+    lists_all: bool,
     proposal: Option<Proposal>,
     link: &mut Link,
 ) -> Result<Infallible, End> {
-    let mut survey = if names.len() > MAX_SURVEYED_NAMES {
-        Err("a survey asks for too many names".into())
-    } else if source.stream.as_ref().is_some_and(|name| name.len() > MAX_STREAM_NAME_BYTES) {
-        Err("the stream's name is too long".into())
-    } else {
-        let is_admitted = shared.ledger.lock().streams.is_admitted(publisher);
-        if is_admitted {
-            // Even if there is nothing to record, going through the log makes the answer current.
-            let command = Command::Open { publisher, open: to_log(&source, writer), replaces: None };
-            keep_told(&mut link.outgoing, SLOW, shared.consensus.commit(command))
-                .await?
-                .map_err(|_| End::Dropped)?;
-        }
-        shared.ledger.lock().streams.survey(publisher, names.clone(), &source)
-    };
-    let mut objection = None;
-    if let (Ok(_), Some(proposal)) = (&survey, &proposal) {
-        let admit = first_rows::consider(shared, publisher, &names, proposal);
-        objection = keep_told(&mut link.outgoing, SEARCHING, admit).await?.err();
+    if names.len() > MAX_SURVEYED_NAMES {
+        return Err(End::Refused("a survey asks for too many names".into()));
     }
-    for stream in survey.as_mut().map(|survey| std::mem::take(&mut survey.streams)).unwrap_or_default() {
+    let turn = shared.seats.turn(publisher);
+    let _turn =
+        keep_told(&mut link.outgoing, "it leads, and answers this publisher's other runs first", turn)
+            .await?;
+    if shared.ledger.lock().streams.is_admitted(publisher) {
+        let open = Open { stream: String::new(), mode: Mode::Reconnect, ..open };
+        let commit = shared.consensus.commit(Command::Open { publisher, open, replaces: None });
+        keep_told(&mut link.outgoing, SLOW, commit).await?.map_err(|_| End::Dropped)?;
+    }
+    let (listed, objection) = {
+        let streams = &shared.ledger.lock().streams;
+        let listed = streams
+            .list(publisher, |name| lists_all || names.iter().any(|it| it == name))
+            .map_err(End::Refused)?;
+        names.retain(|name| streams.is_used(publisher, name));
+        (listed, proposal.and_then(|proposal| streams.consider(publisher, &proposal).err()))
+    };
+    for stream in listed {
         link.outgoing.send(&Reply::Listed(stream)).await?;
     }
-    let alike = survey.as_mut().ok().and_then(|survey| survey.alike.take());
-    link.outgoing.send(&Reply::Surveyed { used: survey.map(|survey| survey.used), alike, objection }).await?;
+    link.outgoing.send(&Reply::Surveyed { used: Ok(names), unused: None, objection }).await?;
     Err(End::Dropped)
 }
 
@@ -188,6 +197,7 @@ async fn open_stream(
     shared: &Shared,
     publisher: u64,
     open: &Open,
+    are_new: bool,
     link: &mut Link,
 ) -> Result<(Summary, Option<u64>, Option<Position>), End> {
     let writer = || shared.ledger.lock().streams.writer_of(publisher, &open.stream);
@@ -209,9 +219,13 @@ async fn open_stream(
         link.outgoing.send(&Reply::Repeat).await?;
         timeout(GREETING_TIME, link.incoming.receive::<Open>()).await.map_err(io::Error::from)??;
     }
-    let mode = shared.ledger.lock().streams.may_open(publisher, open)?;
-    let logged = Open { mode, ..open.clone() };
-    let commit = shared.consensus.commit(Command::Open { publisher, open: logged, replaces });
+    let command = match shared.ledger.lock().streams.may_open(publisher, open, are_new)? {
+        Opening::As(mode) => Command::Open { publisher, open: Open { mode, ..open.clone() }, replaces },
+        Opening::Inheriting(record) => {
+            Command::Streams(Change::Inherit { publisher, writer: open.writer, record })
+        }
+    };
+    let commit = shared.consensus.commit(command);
     let outcome = keep_told(&mut link.outgoing, SLOW, commit).await?;
     if let Outcome::Refused(reason) = outcome.map_err(|_| End::Dropped)? {
         return Err(if writer() == replaces { End::Refused(reason) } else { End::Dropped });
@@ -230,7 +244,7 @@ async fn open_stream(
                 "it acknowledged rows {first} to {last} and no longer has them, as after a restore from copies"
             )));
         }
-        // A snapshot of an earlier version may lack even a stream's last acknowledgement.
+        // An inherited stream has no acknowledgement.
         let last_epoch = stream.acks.back().map_or(ledger.open.epoch.0, |ack| ack.epoch);
         let place = ledger.streams.place(open.writer).cloned().unwrap_or_default();
         (
@@ -238,7 +252,7 @@ async fn open_stream(
             stream.seq_of(open.first_unseen_row.saturating_sub(1)),
             place.position,
             Vec::from_iter(stream.acks.iter().map(|ack| ack.epoch)),
-            last_epoch.max(place.changed.0),
+            last_epoch.max(place.changed.unwrap_or_default().0),
         )
     };
     // A new writer takes the stream's rows as acknowledged, so they must be signed and safe first.
@@ -257,8 +271,6 @@ struct Reading {
     next_row: u64,
     /// When the batch arrived that is waiting to be taken.
     arrived: Option<Instant>,
-    /// Whether it waits for [`first_rows::check_unrecorded`].
-    is_searching: bool,
     /// Runs ahead of the clock if batches wait for more than one part in [`Self::PARTS`] of the time.
     busy_until: Instant,
 }
@@ -298,12 +310,7 @@ struct Session<'a> {
 }
 
 impl Session<'_> {
-    async fn take_rows(
-        &self,
-        incoming: &mut Incoming,
-        stream: &str,
-        are_new: Option<bool>,
-    ) -> Result<Infallible, End> {
+    async fn take_rows(&self, incoming: &mut Incoming, are_new: bool) -> Result<Infallible, End> {
         let Self { shared, door, publisher, writer, invalid, reading } = *self;
         let mut pacer = Pacer::new(shared, publisher);
         loop {
@@ -319,13 +326,6 @@ impl Session<'_> {
                 } else {
                     rows.check().and_then(|irregular| kinds::admit(shared, &rows, irregular))
                 };
-            if is_first && checked.is_ok() && are_new != Some(true) {
-                let checking =
-                    first_rows::check_unrecorded(shared, publisher, stream, &rows, are_new.is_some());
-                reading.lock().is_searching = true;
-                checked = checking.await.and(checked);
-                reading.lock().is_searching = false;
-            }
             if checked.is_ok() {
                 pacer.admit(&rows).await;
                 let room = door.rows.reserve().await.map_err(|_| End::Dropped)?;
@@ -334,7 +334,7 @@ impl Session<'_> {
                     let (first, ledger) = (Beginning::of(&rows), shared.ledger.lock());
                     checked = ledger
                         .streams
-                        .begin(publisher, writer, first, are_new == Some(false), &mut door.starting.lock())
+                        .begin(publisher, writer, first, are_new, &mut door.starting.lock())
                         .and(checked);
                 }
                 if let Ok(lanes) = checked {
@@ -398,8 +398,7 @@ impl Session<'_> {
             };
             row = acks.last().map_or(row, |ack| ack.end_row());
             let awaited = self.reading.lock().waits_for_line().zip(self.shared.consensus.trial());
-            let searching = self.reading.lock().is_searching.then(|| SEARCHING.into());
-            let held = is_held.then(|| custody::reason(&self.shared.recovery)).or(searching);
+            let held = is_held.then(|| custody::reason(&self.shared.recovery));
             let mut update = Update { awaited, held, ..Reply::Acks(acks).into() };
             update.extensions.safe_note = safe_note;
             outgoing.send(&update).await?;

@@ -3,13 +3,16 @@
 mod beginnings;
 mod pending;
 mod places;
+mod records;
 mod repeats;
+mod restores;
 mod revoked;
 mod streams;
 mod twins;
 mod witnesses;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 use tickproof_core::{Amendment, Delegation, Epoch, Feed, MAX_EDGE_AMENDMENTS, MAX_EPOCH_SYMBOLS, Nonce};
@@ -17,10 +20,11 @@ use tickproof_forest::{MAX_NONCE_ROOTS, MAX_TREE_BYTES};
 use tickproof_publisher::protocol::Rows;
 use tickproof_publisher::{Ack, Note};
 
-pub(crate) use self::beginnings::to_log;
 pub(crate) use self::pending::Pending;
-pub(crate) use self::repeats::{IF_NEW, Starting, Unrecorded};
-pub(crate) use self::streams::{MAX_LIVE_STREAMS, Streams};
+pub(crate) use self::records::{MAX_RECORD_BYTES, RecordsKey};
+pub(crate) use self::repeats::{Opening, Starting};
+pub(crate) use self::restores::Finding;
+pub(crate) use self::streams::{Change, MAX_LIVE_STREAMS, Streams};
 pub use self::witnesses::Witnesses;
 use crate::agreement::Recorded;
 use crate::command::Stamped;
@@ -57,6 +61,11 @@ impl OpenEpoch {
         (bytes <= BODY_BUDGET).then(|| self.body_bytes = bytes).is_some()
     }
 
+    /// The leader's count for the records of so many more streams. A batch that follows must still be admitted.
+    pub(crate) fn reserve_records(&mut self, streams: usize) {
+        self.body_bytes += streams * MAX_RECORD_BYTES;
+    }
+
     /// The most trades that it can have.
     pub(crate) fn most_trades(&self) -> usize {
         self.body_bytes / BODY_BYTES_PER_TRADE
@@ -75,6 +84,9 @@ impl OpenEpoch {
         (self.nonce_roots < MAX_NONCE_ROOTS).then(|| self.nonce_roots += 1).is_some()
     }
 }
+
+/// What only snapshots of release 0.5.0 fill. The last is the epochs that its restores took back.
+type OldRepeats = (BTreeMap<String, Vec<(u32, Vec<u64>)>>, BTreeSet<String>, Vec<Range<u64>>);
 
 /// Its default stands in until a snapshot is installed.
 #[derive(Debug, Default, Serialize, Deserialize)]
@@ -125,7 +137,7 @@ pub(crate) struct Ledger {
 impl Ledger {
     /// The fields of version 1, and then those added since.
     pub(crate) fn encode(&self) -> postcard::Result<Vec<u8>> {
-        let Streams { hints, records, beginnings, amenders, repeats, twins, .. } = &self.streams;
+        let Streams { hints, records, beginnings, amenders, twins, .. } = &self.streams;
         let amending = (self.has_amendments, amenders, self.pending.version);
         postcard::to_stdvec(&(
             self,
@@ -135,14 +147,15 @@ impl Ledger {
             beginnings,
             self.has_kinds,
             amending,
-            (repeats, twins),
+            (OldRepeats::default(), twins),
             &self.witnesses,
-            (&self.streams.places, &self.streams.last_notes),
+            self.streams.later_fields(),
         ))
     }
 
     pub(crate) fn decode(bytes: &[u8]) -> postcard::Result<Self> {
         let (mut ledger, mut added): (Self, _) = postcard::take_from_bytes(bytes)?;
+        let mut repeats = OldRepeats::default();
         if !added.is_empty() {
             ((ledger.streams.hints, ledger.upgraded), added) = postcard::take_from_bytes(added)?;
         }
@@ -160,13 +173,14 @@ impl Ledger {
                 postcard::take_from_bytes(added)?;
         }
         if !added.is_empty() {
-            ((ledger.streams.repeats, ledger.streams.twins), added) = postcard::take_from_bytes(added)?;
+            ((repeats, ledger.streams.twins), added) = postcard::take_from_bytes(added)?;
         }
         if !added.is_empty() {
             (ledger.witnesses, added) = postcard::take_from_bytes(added)?;
         }
-        if !added.is_empty() {
-            (ledger.streams.places, ledger.streams.last_notes) = postcard::from_bytes(added)?;
+        match added {
+            [] => ledger.streams.upgrade(!repeats.2.is_empty()),
+            _ => _ = ledger.streams.read_later_fields(added)?,
         }
         Ok(ledger)
     }
@@ -191,24 +205,18 @@ impl Ledger {
             return None;
         }
         let time_ns = (*time_ns).max(self.last_time_ns).clamp(feed.start_ns(epoch), feed.end_ns(epoch) - 1);
-        self.streams.take_note(*writer, rows, note, epoch);
+        self.streams.take(
+            *writer,
+            rows,
+            note,
+            Ack { first_row, count, first_seq: self.trades + 1, time_ns, epoch: epoch.0 },
+        );
         if count == 0 {
             return None;
         }
-        self.streams.took(
-            *writer,
-            rows,
-            Ack { first_row, count, first_seq: self.trades + 1, time_ns, epoch: epoch.0 },
-        );
         self.trades += count;
         self.last_time_ns = time_ns;
         Some(time_ns)
-    }
-
-    /// Call it before the epochs up to `end`, which were taken back from a relay, count as recorded.
-    pub(crate) fn forget_streams(&mut self, end: Epoch) {
-        self.streams.repeats.add_unrecorded(self.recorded.end.0..end.0);
-        self.streams.forget_all();
     }
 
     pub(crate) fn allow_amending(&mut self, publisher: u64) -> Result<(), String> {
@@ -321,11 +329,11 @@ mod tests {
         ledger.streams.add_publisher("desk".into(), 1).unwrap();
         let open = Open { stream: "day".into(), writer: 7, mode: Mode::New, first_unseen_row: 1 };
         ledger.streams.open(1, open, None).unwrap();
-        ledger.streams.took(
-            7,
-            &TradeBatch::default().into_rows(1),
-            Ack { first_row: 1, count: 0, first_seq: 1, time_ns: 5, epoch: 0 },
+        let (rows, ack) = (
+            Rows { count: 1, ..TradeBatch::default().into_rows(1) },
+            Ack { first_row: 1, count: 1, first_seq: 1, time_ns: 5, epoch: 0 },
         );
+        ledger.streams.take(7, &rows, &Note::default(), ack);
         ledger.streams.revoke_publisher("desk").unwrap();
         assert!(ledger.streams.last_trades_ns().is_empty());
         let mut ledger = Ledger::decode(&ledger.encode().unwrap()).unwrap();

@@ -7,14 +7,20 @@ use tickproof_publisher::{Note, Position};
 
 use super::streams::Streams;
 
-/// A stream has one from the first batch that release 0.6.0 or a later one gives it.
+/// The default is that of a stream whose last batch came before release 0.6.0.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Place {
     pub(crate) position: Option<Position>,
     /// No earlier epoch has changed the stream.
     pub(crate) began: Epoch,
     /// The last epoch that gave it rows or a position.
-    pub(crate) changed: Epoch,
+    pub(crate) changed: Option<Epoch>,
+}
+
+impl Place {
+    pub(super) fn is_changed_from(&self, first: Epoch) -> bool {
+        self.changed >= Some(first)
+    }
 }
 
 impl Streams {
@@ -32,8 +38,9 @@ impl Streams {
         note.number > self.last_note(writer).map_or(0, |(number, _)| number)
     }
 
-    /// Takes the note of a batch whose `rows` the writer's stream is about to take in `epoch`.
-    pub(super) fn take_note(&mut self, writer: u64, rows: &Rows, note: &Note, epoch: Epoch) {
+    /// Takes the note of a batch whose `rows` the writer's stream is about to take in `epoch`. Says whether that changes the
+    /// stream.
+    pub(super) fn take_note(&mut self, writer: u64, rows: &Rows, note: &Note, epoch: Epoch) -> bool {
         if note.number > 0 {
             self.last_notes.insert(writer, (note.number, epoch));
         }
@@ -45,10 +52,12 @@ impl Streams {
             }
             (None, last) => last.cloned(),
         };
-        if rows.count > 0 || position.as_ref() != last {
+        let is_changed = rows.count > 0 || position.as_ref() != last;
+        if is_changed {
             let first = if rows.first_row == 1 { epoch } else { Epoch(0) };
             let began = self.place(writer).map_or(first, |place| place.began);
-            self.places.insert(writer, Place { position, began, changed: epoch });
+            self.places.insert(writer, Place { position, began, changed: Some(epoch) });
         }
+        is_changed
     }
 }

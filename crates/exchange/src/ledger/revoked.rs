@@ -1,58 +1,82 @@
-//! What revoked publishers had published, so that one admitted again under its name does not publish it twice.
+//! What has been published under a publisher's name, apart from its present streams. One that is admitted again under that
+//! name takes it over.
 
 use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 use tickproof_publisher::protocol::Listed;
 
-use super::streams::{MAX_STREAMS, Past, START_THE_REST, checksum, checksums};
+use super::records::Record;
+use super::streams::{MAX_STREAMS, checksum};
 
 /// The streams of all the revoked publishers of one name.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(super) struct Revoked {
-    /// The latest publisher's first.
-    pub(super) streams: Vec<Listed>,
+    /// Those that can be resumed, the last used first.
+    pub(super) streams: Vec<Record>,
     /// The checksums of the other streams' names.
-    forgotten: BTreeSet<u32>,
+    pub(super) forgotten: BTreeSet<u32>,
     /// Whether there were streams whose names are not known.
+    pub(super) has_unknown: bool,
+    /// Whether any stream of this name's publishers, the present one included, may have had a name that a command made up.
+    pub(super) has_unnamed: bool,
+}
+
+/// The same, as releases up to 0.5.0 stored it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) struct OldRevoked {
+    streams: Vec<Listed>,
+    forgotten: BTreeSet<u32>,
     has_unknown: bool,
 }
 
-impl Revoked {
-    /// Adds a publisher's streams, and the checksums of its forgotten ones if all are known.
-    pub(super) fn add(&mut self, streams: Vec<Listed>, forgotten: Option<BTreeSet<u32>>) {
-        self.streams.splice(..0, streams.into_iter().filter(|stream| stream.summary.rows > 0));
-        let surplus = self.streams.drain(self.streams.len().min(MAX_STREAMS)..);
-        self.forgotten.extend(surplus.flat_map(|stream| checksums(&stream.name)));
-        self.has_unknown |= forgotten.is_none();
-        self.forgotten.extend(forgotten.into_iter().flatten());
-    }
-
-    pub(super) fn forgotten_count(&self) -> usize {
-        self.forgotten.len()
-    }
-
-    /// Publishers of this name may have had any other stream too, and any number of rows in each.
-    pub(super) fn forget(&mut self) {
-        self.forgotten.extend(self.streams.drain(..).flat_map(|stream| checksums(&stream.name)));
-        self.has_unknown = true;
-    }
-
-    pub(super) fn past(&self, name: &str) -> Option<Past> {
-        if let Some(rows) = self.streams.iter().find(|it| it.name == name).map(|stream| stream.summary.rows) {
-            let why_not_resumed = format!(
-                "this stream had {rows} rows when its publisher was revoked, and cannot be resumed; to go on, give \
-                 only the rows after the first {rows}, under another stream's name"
-            );
-            return Some(Past { is_certain: true, why_not_resumed });
+impl OldRevoked {
+    pub(super) fn upgrade(self, publisher: &str) -> Revoked {
+        let Self { streams, forgotten, has_unknown } = self;
+        let mut revoked =
+            Revoked { streams: Vec::new(), has_unnamed: !forgotten.is_empty(), forgotten, has_unknown };
+        for Listed { name, summary, .. } in streams.into_iter().rev() {
+            revoked.add(Record {
+                publisher: publisher.into(),
+                stream: name,
+                summary,
+                place: Default::default(),
+            });
         }
-        let is_certain = self.forgotten.contains(&checksum(name));
-        (is_certain || self.has_unknown).then(|| Past {
-            is_certain,
-            why_not_resumed: format!(
-                "an earlier publisher of the same name, which was revoked or lost in a restore, may have published this \
-                 stream, so it cannot be resumed; {START_THE_REST}. A publisher of another name can resume new streams"
-            ),
-        })
+        revoked
+    }
+}
+
+impl Revoked {
+    /// Adds the stream that was used last, in the place of any earlier record of it.
+    pub(super) fn add(&mut self, record: Record) {
+        self.take(&record.stream);
+        self.has_unnamed |= record.is_unnamed();
+        if record.summary.rows > 0 || record.place.position.is_some() {
+            self.streams.insert(0, record);
+        }
+        let surplus = self.streams.drain(self.streams.len().min(MAX_STREAMS)..);
+        self.forgotten.extend(surplus.map(|record| checksum(&record.stream)));
+    }
+
+    pub(super) fn get(&self, stream: &str) -> Option<&Record> {
+        self.streams.iter().find(|record| record.stream == stream)
+    }
+
+    pub(super) fn take(&mut self, stream: &str) -> Option<Record> {
+        let at = self.streams.iter().position(|record| record.stream == stream)?;
+        Some(self.streams.remove(at))
+    }
+
+    /// This stream may have any number of rows.
+    pub(super) fn forget(&mut self, stream: &str) {
+        self.take(stream);
+        self.forgotten.insert(checksum(stream));
+    }
+
+    /// So may every stream, and there may be others.
+    pub(super) fn forget_all(&mut self) {
+        self.forgotten.extend(self.streams.drain(..).map(|record| checksum(&record.stream)));
+        self.has_unknown = true;
     }
 }

@@ -4,13 +4,10 @@
 //! resuming needs no local record of what was sent, and it does not matter where a run was cut.
 
 mod ack_file;
-mod first_rows;
 mod frozen;
 mod input;
-mod names;
 mod opening;
 mod outbox;
-mod unnamed;
 
 use std::num::NonZeroU64;
 use std::path::{Path, PathBuf};
@@ -36,8 +33,7 @@ use crate::{output, progress, signals};
 const LAST_WRITE: Duration = Duration::from_millis(500);
 
 const NEEDS_NAME: &str = "give --stream NAME, such as --stream 2027-01-04. The exchange knows a repeated run by that \
-    name alone, so keep it when you retry, extend or edit this input, and give each new day or batch a new one. If an \
-    earlier release began this input with no name, give it unchanged with any name, and the command says how to continue";
+    name alone, so keep it when you retry, extend or edit this input, and give each new day or batch a new one";
 
 /// Publish a CSV file of trades, in order and exactly once
 ///
@@ -63,6 +59,9 @@ pub struct Args {
     /// Required. Names these trades, such as 2027-01-04. Give the same name whenever they are given again
     #[arg(long, value_name = "NAME")]
     stream: Option<String>,
+    /// The input holds only what follows this position, which `tickproof position` has printed
+    #[arg(long, value_name = "POSITION", requires = "resume", allow_hyphen_values = true)]
+    after: Option<String>,
     /// Start a stream that was refused because the feed may have its rows. It has no effect with --resume
     #[arg(long)]
     new_trades: bool,
@@ -91,7 +90,15 @@ pub fn run(args: Args) -> Result<()> {
 
 impl Args {
     fn open_input(&self) -> Result<Input> {
-        Input::open(&self.file, &self.format, self.stream.is_some() && self.resume)
+        let mut format = self.format.clone();
+        (format.may_grow, format.after) =
+            (self.stream.is_some() && self.resume, self.after().map(Into::into));
+        Input::open(&self.file, format)
+    }
+
+    /// An empty position stands for the source's beginning.
+    fn after(&self) -> Option<&str> {
+        self.after.as_deref().filter(|position| !position.is_empty())
     }
 
     fn open_acks(&self, is_wanted: impl Fn(&Path) -> bool) -> Result<Option<AckFile>> {
@@ -102,8 +109,8 @@ impl Args {
 
 fn print(mut input: Input, has_kinds: bool) -> Result<()> {
     let mut out = Writer::with_kinds(output::Stdout, has_kinds)?;
-    while let Some(row) = input.next()? {
-        out.write_as(has_kinds.then_some(row.kind), &row.trade)?;
+    while let Some(line) = input.next()? {
+        line.row.iter().try_for_each(|row| out.write_as(has_kinds.then_some(row.kind), &row.trade))?;
     }
     out.flush()?;
     input.finish()
@@ -116,7 +123,7 @@ async fn publish(args: &Args, credentials: &PublisherFile, name: &str) -> Result
         let own = args.clone();
         let opening = move || anyhow::Ok((own.open_acks(Path::exists)?, own.open_input()?));
         let (ack_file, input) = tokio::task::spawn_blocking(opening).await??;
-        total = input.contents().map(|contents| contents.rows);
+        total = input.rows().filter(|_| args.after().is_none());
         opening::start(args, credentials, name, input, ack_file).await
     };
     let Started { publisher, acks, mut outbox, published, ack_file } = tokio::select! {

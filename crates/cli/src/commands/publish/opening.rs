@@ -3,16 +3,13 @@
 use std::time::Duration;
 
 use anyhow::{Result, anyhow, bail};
-use tickproof_publisher::protocol::Survey;
-use tickproof_publisher::{
-    Acks, PublishError, Published, Publisher, PublisherFile, Start, is_unnamed, propose, survey,
-};
+use tickproof_publisher::protocol::{Proposal, Survey};
+use tickproof_publisher::{Acks, PublishError, Published, Publisher, PublisherFile, Start, propose};
 
+use super::Args;
 use super::ack_file::AckFile;
 use super::input::Input;
-use super::names::Contents;
 use super::outbox::Outbox;
-use super::{Args, unnamed};
 use crate::exit::BadInput;
 use crate::progress;
 
@@ -47,61 +44,46 @@ pub async fn start(
         open().await?;
     }
 
-    // 2. Compare the input with the stream's rows. If it has none, look for the input where no name would show it.
+    // 2. Compare the input with the stream's rows. If it has none, ask whether the input may start it. An input that follows a
+    //    position comes after `tickproof position`, which has stopped the earlier writer already.
+    let (first_rows, mut opened) = (input.first_rows(), None);
     let may_repeat = summary.rows == 0 && (args.resume || !args.new_trades);
-    if may_repeat {
-        unnamed::check_file(&input, &streams)?;
+    let mut earlier = Published::from(summary);
+    if let Some(after) = args.after() {
+        earlier = opened.insert(open().await?).0.published();
+        if earlier.seek().is_none_or(|position| position != after) {
+            bail!(BadInput(format!(
+                "the stream's position is not {after:?}, so nothing was published; start the source again from what \
+                 `tickproof position` prints"
+            )));
+        }
     }
-    let (first_rows, hashes) =
-        (input.first_rows(), input.contents().map(Contents::hashes).unwrap_or_default());
-    let vouch = voucher(input.contents(), name);
-    let (mut outbox, compared) = Outbox::after(input, vouch(summary.into()), args.rate).await?;
-    let check_acks =
-        || ack_file.iter().filter(|_| listed.is_none()).try_for_each(|file| check_recorded(file, &compared));
-    // `--acks` may be that of an unnamed stream, whose name the checks of the first rows give.
-    if !streams.iter().any(|stream| is_unnamed(&stream.name)) {
-        check_acks()?;
-    }
+    let (mut outbox, compared) = Outbox::after(input, earlier, args.rate).await?;
+    ack_file.iter().filter(|_| listed.is_none()).try_for_each(|file| check_recorded(file, &compared))?;
     if compared.rows() == 0 {
         outbox.wait().await?;
     }
-    let proposal = first_rows.lock().proposal(name);
-    if let Some((source, proposal)) = proposal.filter(|_| may_repeat) {
-        let asking = propose(credentials, &hashes, source, proposal);
-        let survey = patiently(credentials, asking).await.map_err(unstarted)?;
-        unnamed::check_beginning(&survey)?;
-        if let Some(reason) = survey.objection {
+    let first = first_rows.lock().clone().into_rows(1);
+    if may_repeat && first.count > 0 {
+        let asking = propose(credentials, Proposal { stream: name.into(), first });
+        if let Some(reason) = patiently(credentials, asking).await.map_err(unstarted)? {
             bail!(BadInput(format!("{reason}. This run published nothing.")));
         }
-        if !is_unnamed(name) {
-            unnamed::check_first_name(&survey.streams)?;
-        }
     }
-    check_acks()?;
 
     // 3. Take the stream over. Its earlier writer may have added rows since step 1.
-    let (publisher, acks) = open().await?;
-    let published = vouch(publisher.published()).after(compared);
+    let (publisher, acks) = match opened {
+        Some(opened) => opened,
+        None => open().await?,
+    };
+    let published = publisher.published().after(compared);
     let ack_file = args.open_acks(|_| ack_file.is_none())?.or(ack_file);
     ack_file.iter().try_for_each(|file| check_recorded(file, &published))?;
     Ok(Started { publisher, acks, outbox, published, ack_file })
 }
 
 async fn look_up(credentials: &PublisherFile, name: &str) -> Result<Survey> {
-    patiently(credentials, survey(credentials, &[name.into()])).await.map_err(unstarted)
-}
-
-/// Lets the hash in a stream's name stand in for the fingerprint that an early release did not keep.
-fn voucher(file: Option<&Contents>, name: &str) -> impl Fn(Published) -> Published + use<> {
-    let vouch: fn(&mut Published) = match file {
-        Some(contents) if contents.unclean_name().as_deref() == Some(name) => Published::vouch_respelt,
-        Some(contents) if contents.is_named(name) => Published::vouch,
-        _ => |_| {},
-    };
-    move |mut published| {
-        vouch(&mut published);
-        published
-    }
+    patiently(credentials, tickproof_publisher::look_up(credentials, name)).await.map_err(unstarted)
 }
 
 async fn open(

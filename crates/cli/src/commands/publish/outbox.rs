@@ -14,6 +14,7 @@ use tickproof_publisher::{Mismatch, Published, Publisher, TradeBatch};
 use tokio::sync::{Notify, oneshot};
 
 use super::input::Input;
+use crate::trade_file::Line;
 
 /// How long a part-filled batch gathers. The publisher's window of batches then covers a second or more.
 const GATHER: Duration = Duration::from_millis(1);
@@ -33,7 +34,7 @@ impl OtherRows {
                 format!("to go on, give only the rows after the first {rows}, and name another --stream")
             }
             _ => {
-                "to continue that run, give it from its first row. To publish rows as new trades, give only \
+                "to continue that run, give it from its first row, or all that follows --after. To publish rows as new trades, give only \
                   those, and name another --stream"
                     .into()
             }
@@ -84,10 +85,10 @@ impl Outbox {
         Ok((outbox, is_compared.await??))
     }
 
-    /// Waits for the first row or the end, and fails if the input does before it has a row.
+    /// Waits for the first line or the end, and fails if the input does before it has a line.
     pub async fn wait(&mut self) -> Result<()> {
         match self.gather().await {
-            State { batch, end: Some(Err(error)) } if batch.is_empty() => return Err(error),
+            State { batch, end: Some(Err(error)) } if batch.is_blank() => return Err(error),
             state => self.gathered = Some(state),
         }
         Ok(())
@@ -97,7 +98,7 @@ impl Outbox {
         let Self { shared, gathered } = self;
         loop {
             if let Some(state) =
-                gathered.take().filter(|state| !state.batch.is_empty() || state.end.is_some())
+                gathered.take().filter(|state| !state.batch.is_blank() || state.end.is_some())
             {
                 return state;
             }
@@ -118,16 +119,10 @@ impl Outbox {
         while let Err(mismatch) = published.finish() {
             ensure!(matches!(mismatch, Mismatch::Short { .. }), OtherRows(mismatch));
             let State { batch, end } = self.gather().await;
-            if batch.is_empty() {
+            if batch.is_blank() {
                 return end.unwrap_or(Ok(())).and(Err(OtherRows(mismatch).into()));
             }
-            let mut rest = TradeBatch::default();
-            for (kind, trade) in batch.into_rows(0).trades().flatten() {
-                if !published.skips_as(kind, &trade).map_err(OtherRows)? {
-                    rest.push_as(kind, &trade);
-                }
-            }
-            self.gathered = Some(State { batch: rest, end });
+            self.gathered = Some(State { batch: published.rest_of(batch).map_err(OtherRows)?, end });
         }
         Ok(())
     }
@@ -146,8 +141,9 @@ impl Outbox {
 
 fn compare(input: &mut Input, published: &mut Published) -> Result<()> {
     while let Err(mismatch) = published.finish() {
-        let row = input.next()?.ok_or(OtherRows(mismatch))?;
-        published.skips_as(row.kind, &row.trade).map_err(OtherRows)?;
+        if let Some(row) = input.next()?.ok_or(OtherRows(mismatch))?.row {
+            published.skips_as(row.kind, &row.trade).map_err(OtherRows)?;
+        }
     }
     Ok(())
 }
@@ -155,12 +151,14 @@ fn compare(input: &mut Input, published: &mut Published) -> Result<()> {
 impl Shared {
     fn fill(&self, mut input: Input, rate: Option<NonZeroU64>) -> Result<()> {
         let mut pace = rate.map(Pace::new);
-        while let Some(row) = input.next()? {
-            pace.iter_mut().for_each(Pace::wait);
+        while let Some(Line { row, position }) = input.next()? {
+            pace.iter_mut().filter(|_| row.is_some()).for_each(Pace::wait);
             let mut state = self.state.lock();
             self.emptied.wait_while(&mut state, |state| state.batch.is_full());
-            state.batch.push_as(row.kind, &row.trade);
-            if state.batch.len() == 1 || state.batch.is_full() {
+            let is_first = state.batch.is_blank();
+            row.iter().for_each(|row| state.batch.push_as(row.kind, &row.trade));
+            position.iter().for_each(|position| state.batch.set_position(position));
+            if is_first || state.batch.is_full() {
                 self.filled.notify_one();
             }
         }

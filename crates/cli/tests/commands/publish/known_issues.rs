@@ -2,10 +2,7 @@
 
 use std::fs;
 
-use super::repeats::csv;
-use super::resuming::{pipe, publish, write};
-use super::unnamed::PIPE;
-use crate::support::{Network, tickproof};
+use crate::support::tickproof;
 
 #[test]
 #[should_panic(expected = "it needs --encoding")]
@@ -60,16 +57,4 @@ fn so_is_a_later_trade_of_a_spread() {
     fs::write(dir.path().join("day.csv"), file).unwrap();
     let mut run = tickproof(dir.path(), &["publish", "--dry-run", "day.csv"]);
     assert!(run.exit_code() == Some(0) || !run.stderr().contains("row of totals"), "it needs --no-totals");
-}
-
-/// Those releases recorded only how an input began, and refusing more than the first name would stop every later job.
-#[test]
-#[should_panic(expected = "its rows are signed twice")]
-fn an_edited_unnamed_input_of_an_earlier_release_is_known_after_another_has_got_a_name() {
-    let (network, whole) = (Network::start(0), csv(0..100));
-    pipe(&network, &["--stream", PIPE], &whole).succeeds();
-    pipe(&network, &["--stream", "tuesday", "--new-trades"], &csv(100..101)).succeeds();
-    write(&network, "day.csv", &whole.replace("TIN,0,", "TIN,9,"));
-    let mut edited = publish(&network, &["--stream", "monday", "day.csv"]);
-    assert!(edited.exit_code() != Some(0), "its rows are signed twice");
 }

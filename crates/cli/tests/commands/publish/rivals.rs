@@ -4,7 +4,7 @@ use tickproof_publisher::{Publisher, PublisherFile, Start, survey};
 
 use super::repeats::{csv, first_row};
 use super::resuming::{pipe, publish, seqs, write};
-use super::unnamed::{PIPE, offered};
+use super::unnamed::{PIPE, offers_the_unnamed_stream};
 use crate::support::{Network, wait_until};
 
 #[test]
@@ -44,7 +44,9 @@ fn rows_that_the_earlier_run_adds_during_the_comparison_are_compared_too() {
 fn a_refused_pipe_leaves_no_stream() {
     let network = Network::start(0);
     pipe(&network, &["--stream", PIPE], &csv(0..1)).succeeds();
-    (2..5).for_each(|rows| drop(offered(pipe(&network, &["--stream", &rows.to_string()], &csv(0..rows)))));
+    (2..5).for_each(|rows| {
+        offers_the_unnamed_stream(pipe(&network, &["--stream", &rows.to_string()], &csv(0..rows)))
+    });
     let file = PublisherFile::load(&network.publisher_path()).unwrap();
     assert_eq!(
         tokio::runtime::Runtime::new().unwrap().block_on(survey(&file, &[])).unwrap().streams.len(),

@@ -1,4 +1,4 @@
-//! Tells whether a search should go on waiting for the trades files that the leader lacks.
+//! Tells whether the leader should go on waiting for the trades files that it lacks.
 //!
 //! A gap lasts for ever, so new streams must get past it while a member is down.
 
