@@ -204,8 +204,10 @@ impl Follower {
             signed_live: Default::default(),
         });
         history.spawn(witness::watch_new_folder(context.clone(), &dir)?);
-        for index in (0..context.sources.len()).filter(|_| is_own) {
-            server.live.handle().spawn(witness::tell_synced(context.clone(), index));
+        if let Some(keeper) = server.door.register.get() {
+            for index in 0..context.sources.len() {
+                server.live.handle().spawn(witness::tell_synced(context.clone(), index, keeper.clone()));
+            }
         }
         history.spawn(successors::keep(context.clone(), dir, members));
         keeps_for_archive.then(|| history.spawn(keeps::follow(context.clone())));

@@ -7,6 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::future::join_all;
+use tickproof_core::Timeline;
 use tickproof_disk::{Readers, RealDisk, replace};
 use tokio::sync::oneshot;
 use tokio::task::spawn_blocking;
@@ -16,8 +17,9 @@ use super::context::Context;
 use super::motion::once_moving;
 use crate::caller::{Source, ask};
 use crate::node::Node;
+use crate::register::Keeper;
 use crate::wire::web::Socket;
-use crate::wire::{CallError, Reply, Request, Synced};
+use crate::wire::{CallError, Reply, Request, Stored, Synced};
 
 /// An empty file that marks a folder as new.
 const NEW_FILE: &str = "new-folder";
@@ -27,27 +29,37 @@ const REPEAT_EVERY: Duration = Duration::from_secs(1);
 const REDIAL: Duration = Duration::from_millis(50);
 
 /// Tells the upstream with this number of each sync, for ever. It has its own connection, since an earlier release hangs up.
-pub(super) async fn tell_synced(context: Arc<Context>, index: usize) {
+pub(super) async fn tell_synced(context: Arc<Context>, index: usize, keeper: Arc<Keeper>) {
     loop {
         if let Some(address) = context.sources[index].link() {
-            keep_telling(&context.node, &context.sources[index], &address).await.ok();
+            keep_telling(&context.node, &keeper, &context.sources[index], &address).await.ok();
         }
         sleep(REDIAL).await;
     }
 }
 
-async fn keep_telling(node: &Node, source: &Source, address: &str) -> Result<(), CallError> {
+async fn keep_telling(node: &Node, keeper: &Keeper, source: &Source, address: &str) -> Result<(), CallError> {
     let (mut socket, mut stored) =
         (Socket::Left(node.connect(address, false).await?), node.stored.subscribe());
+    // The stored epochs are of this timeline, or of a later one.
+    let mut timeline = Timeline(0);
     while source.link().as_deref() == Some(address) {
         let epochs = *stored.borrow_and_update();
-        if let Some(epochs) = epochs {
+        if !keeper.confirms(timeline) {
+            timeline = epochs.and_then(|epochs| timeline_of(node, &epochs)).unwrap_or(timeline);
+        }
+        if let Some(epochs) = epochs.filter(|_| keeper.confirms(timeline)) {
             let witnesses = node.roster.witnesses.stored().await.map(|it| it.record).unwrap_or_default();
             ask(&mut socket, &Request::Synced(Synced { epochs, witnesses }.into())).await?;
         }
         timeout(REPEAT_EVERY, stored.changed()).await.ok();
     }
     Ok(())
+}
+
+fn timeline_of(node: &Node, epochs: &Stored) -> Option<Timeline> {
+    let head = node.view()?.epoch(epochs.last).ok()?.head.head;
+    (head.digest(&node.feed) == epochs.head).then(|| Timeline::of(head.serial))
 }
 
 /// Marks a folder that holds no head as new, and gives the task that removes any mark once the feed has moved.

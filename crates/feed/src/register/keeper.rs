@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use tickproof_core::{Digest, Feed, Keyring};
+use tickproof_core::{Digest, Feed, Keyring, Timeline};
 use tickproof_disk::Disk;
 use tickproof_ops::Background;
 use tokio::io::AsyncWrite;
@@ -58,6 +58,13 @@ impl Keeper {
         keeper.take(None).ok();
         door.register.get_or_init(|| keeper.into());
         Ok(Some(background))
+    }
+
+    /// Whether the witness may say that it has synced epochs of `timeline`. It may not once a recovery has ended that timeline,
+    /// since members that still run with it would acknowledge trades which the recovery has not seen.
+    pub(crate) fn confirms(&self, timeline: Timeline) -> bool {
+        let synced = self.synced.borrow();
+        synced.as_ref().is_some_and(|it| !it.shown().term.is_some_and(|term| term.ends(timeline)))
     }
 
     /// Answers a connection's `first` frame, which only a witness has a `keeper` for. A stranger gets one answer, on the
