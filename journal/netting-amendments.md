@@ -26,7 +26,7 @@ So the board keeps an ordinary window of lanes for the amended symbols, which co
 **What `restated` says.** The first idea was one entry for each amended epoch that matches the filter. That needs the records, so 4,096 busts would have cost every subscriber of the symbol 227 kB.
 The range of epochs in a notice's own link costs 40 bytes, however many busts there are.
 
-**`last` and `prev_close`** are refused. The amendment that decides them can be older than every stored page, so each lane and each table would have to carry a second last price.
+**`last` and `prev_close`** are refused. The amendment that decides them can be older than every stored page, so each lane and each table would have to carry a second last price. [Last prices after a bust](last-prices-after-a-bust.md) supersedes this.
 
 ## Bytes
 

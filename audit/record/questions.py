@@ -75,6 +75,8 @@ AMENDED_QUERIES = [
         Query(COLUMNS, 100, 7, symbols=awkward.SYMBOLS, kinds=awkward.KINDS, side="buy"),
         Query(COLUMNS, 20, 10, grouped=True),
         Query(SUMS, 40, 10, grouped=True),
+        Query((*LASTS, "count"), 3, 2, symbols=awkward.SYMBOLS, grouped=True),
+        Query(LASTS, 20, 5, aligned=True, since=True, symbols=awkward.SYMBOLS, grouped=True),
     )
 ]
 """Nearly every amendment changes one of these."""
@@ -100,7 +102,8 @@ def with_newer_clauses(rng: random.Random, query: Query) -> Query:
         period = max(1, query.window // query.step) * query.step
         query = replace(query, window=period, since=True, aligned=True)
     # The checker works a window out again at each amendment, so it must be small.
-    if not query.looks_back and query.window <= (33 if "COPPER" in query.symbols else 600):
+    is_small = query.window <= (33 if "COPPER" in query.symbols else 600)
+    if is_small and not (query.looks_back and "COPPER" in query.symbols):
         query = replace(query, amended=random.Random(repr(query)).random() < 0.5)
     if query.symbols and rng.random() < 0.2:
         query = replace(query, symbols=(), prefix=rng.choice(PREFIXES))

@@ -8,7 +8,7 @@ use tickproof_core::*;
 use tickproof_forest::{Batch, Forest, PAGE_EPOCHS, Packing, Prover, Restater, Retention, Stream};
 use tickproof_liar::{Doctor, Misreport, Mode, Victim};
 
-const SHAPES: [&str; 9] = [
+const SHAPES: [&str; 12] = [
     "* FROM TABLE WHERE symbol = 'TIN' WINDOW 9s",
     "* FROM TABLE WHERE qty >= 2 WINDOW 1s EVERY 1s",
     "vwap FROM TABLE WHERE symbol = 'TIN' WINDOW 9s EVERY 1s",
@@ -18,6 +18,9 @@ const SHAPES: [&str; 9] = [
     "symbol, volume FROM TABLE GROUP BY symbol WINDOW 9s EVERY 1s",
     "symbol, high FROM TABLE GROUP BY symbol WINDOW 9s EVERY 1s",
     "high, volume FROM TABLE WHERE symbol = 'TIN' SINCE EACH 8s EVERY 1s",
+    "last, prev_close FROM TABLE WHERE symbol = 'TIN' WINDOW 1s EVERY 1s",
+    "last, prev_close FROM TABLE WHERE symbol = 'TIN' SINCE EACH 2s EVERY 1s",
+    "symbol, last, prev_close FROM TABLE GROUP BY symbol WINDOW 1s EVERY 1s",
 ];
 
 fn is_true(verdict: Result<(), Rejection>) -> bool {

@@ -67,7 +67,8 @@ pub(super) fn outcomes<T>(
     for run in asked.chunk_by(|one, other| last_step(one) == last_step(other)) {
         let starts =
             run.iter().map(|(epoch, _)| question.window_to((epoch + 1).saturating_sub(question.step)).start);
-        let epochs = starts.min().unwrap_or(0)..run.iter().map(|(epoch, _)| epoch + 1).max().unwrap_or(0);
+        let start = starts.min().filter(|_| !question.looks_back());
+        let epochs = start.unwrap_or(0)..run.iter().map(|(epoch, _)| epoch + 1).max().unwrap_or(0);
         let after = |count: usize| match question.nets {
             true => {
                 expect::outcomes(&store.amended(&symbols, &epochs, &own[..count]), question, run, |it| it)

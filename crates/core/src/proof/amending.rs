@@ -21,6 +21,8 @@ pub struct Amending<'a> {
     pub(super) reads_trades: bool,
     /// See [`Self::recalling`].
     pub(super) is_recalled: bool,
+    /// The edge that it [looks back to](super::pass::Pass::recalling_from), or `u64::MAX`.
+    pub(super) oldest: u64,
     /// Whether it is a [piece](super::stretch), which shows the notices after `from` for the results up to `to`.
     pub is_piece: bool,
 }
@@ -104,13 +106,14 @@ impl Amending<'_> {
         self.plan.nets && edge <= cutoff && netted.start < epochs.end && epochs.start < netted.end
     }
 
-    /// Whether an amendment at `edge` of a matching trade in the last of `epochs` is disturbing.
+    /// Whether an amendment at `edge` of a matching trade in the last of `epochs` is disturbing. With `last` or
+    /// `prev_close` each one is, since a relay cannot tell how far back the subscriber's prices lie.
     pub fn may_disturb(&self, edge: u64, epochs: &Range<u64>) -> bool {
         let Self { plan, schedule, .. } = self;
         plan.has_holes()
             && edge > schedule.first
             && self.tells(edge)
-            && epochs.end > schedule.start_of(schedule.next_end(edge - 1))
+            && (plan.looks_back || epochs.end > schedule.start_of(schedule.next_end(edge - 1)))
     }
 
     /// The epochs at whose ends the notices lie that it may tell of.
@@ -126,11 +129,11 @@ impl Amending<'_> {
     /// The epochs whose netted amendments it shows. A piece of a first window may hold a span that reaches to that
     /// window's end, or meet one that an earlier piece has held.
     fn netted(&self) -> Range<u64> {
-        let Self { plan, schedule, from, to, is_recalled, .. } = *self;
+        let Self { plan, schedule, from, to, is_recalled, oldest, .. } = *self;
         match () {
             () if plan.lists_trades || from >= schedule.first || is_recalled => from..to,
-            () if schedule.grows => from..schedule.first,
-            () => schedule.start_of(schedule.first)..schedule.first,
+            () if schedule.grows => from.min(oldest)..schedule.first,
+            () => schedule.start_of(schedule.first).min(oldest)..schedule.first,
         }
     }
 }

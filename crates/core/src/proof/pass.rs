@@ -68,6 +68,8 @@ pub struct Pass<'a> {
     horizon: u64,
     /// Whether it also finds each lane's last trade before `from`.
     looks_back: bool,
+    /// See [`Self::recalling_from`].
+    recalled: Option<u64>,
     /// See [`Amending::is_piece`].
     is_piece: bool,
 }
@@ -86,6 +88,7 @@ impl<'a> Pass<'a> {
             from,
             to,
             horizon: schedule.horizon(from),
+            recalled: None,
             looks_back: plan.looks_back
                 && from < schedule.first
                 && (schedule.grows || from == schedule.start_of(schedule.first)),
@@ -115,6 +118,7 @@ impl<'a> Pass<'a> {
             to: schedule.first,
             horizon,
             looks_back: false,
+            recalled: None,
         })
     }
 
@@ -148,6 +152,23 @@ impl<'a> Pass<'a> {
         })
     }
 
+    /// Whether it looks back under `amended_trades`. Each lane with a log then states its [page](Self::recalling_from).
+    pub fn nets_lasts(&self) -> bool {
+        self.looks_back && self.plan.nets && self.reads_trades
+    }
+
+    /// The same walk in a lane whose last trade before the walk, busted ones aside, lies in the page that starts at `edge`.
+    /// That is 0 if there is no such trade. It looks back to that page, and nets the amendments from there on.
+    pub fn recalling_from(self, edge: Option<u64>) -> Self {
+        Self { recalled: edge, ..self }
+    }
+
+    /// The edge from which it looks back.
+    #[inline]
+    pub fn recalled(&self) -> u64 {
+        self.recalled.unwrap_or(self.from - self.from % PAGE_EPOCHS)
+    }
+
     /// The amendments that matter to it.
     pub fn amending(&self) -> Amending<'a> {
         Amending {
@@ -158,6 +179,7 @@ impl<'a> Pass<'a> {
             is_market: self.scope.is_market(),
             reads_trades: self.reads_trades,
             is_recalled: false,
+            oldest: self.recalled.unwrap_or(u64::MAX),
             is_piece: self.is_piece,
         }
     }
@@ -193,11 +215,11 @@ impl<'a> Pass<'a> {
     /// Whether a proof shows the top of a subtree whose trades all lie in `epochs`.
     ///
     /// To look back, that includes the page that the walk starts in, and the way to the epoch before that page. The way
-    /// ends at the lane's newest earlier span, whose summary has its last price. So no older page is read.
+    /// ends at the lane's newest earlier span, whose summary has its last price. So no older page is read, unless it has
+    /// a hole.
     #[inline]
     pub fn reaches(&self, epochs: &Range<u64>) -> bool {
-        let is_near =
-            || epochs.start < epochs.end.min(self.from) && epochs.end >= self.from - self.from % PAGE_EPOCHS;
+        let is_near = || epochs.start < epochs.end.min(self.from) && epochs.end >= self.recalled();
         self.wants(epochs) || self.looks_back && is_near()
     }
 
@@ -245,7 +267,9 @@ impl<'a> Pass<'a> {
     /// Judges a node of the trees over time by its place.
     pub fn span_use(&self, epochs: &Range<u64>) -> Use {
         let Range { start, end } = *epochs;
-        if !self.wants(epochs) {
+        if self.recalls(epochs) {
+            if self.is_over_hole { Use::Prune } else { Use::Take }
+        } else if !self.wants(epochs) {
             Use::Skip
         } else if self.sum_use(!self.scope.is_market()) == Use::Prune {
             Use::Prune

@@ -323,9 +323,10 @@ impl Plan {
         self.is_board() && !self.uses_bars && !self.looks_back
     }
 
-    /// Whether tables answer it. They cannot put the trades of two kinds in order.
+    /// Whether tables answer it. They cannot put the trades of two kinds in order, nor tell whether a last price has been
+    /// amended.
     pub fn uses_table(&self) -> bool {
-        self.uses_bars && self.is_board() && self.columns < COLUMNS
+        self.uses_bars && self.is_board() && self.columns < COLUMNS && !(self.nets && self.looks_back)
     }
 
     /// For a prefix, the same query over every symbol, if tables answer that. Its rows include this one's.

@@ -169,12 +169,6 @@ impl<'a> Parser<'a> {
             return Err(self.error(place.clone(), &format!("{} {advice}", column.name())));
         }
 
-        if let Some((column, place)) = columns.iter().find(|(column, _)| is_amended && looks_back(column)) {
-            let advice = "cannot be proven for amended_trades, since an amendment of any age may change it; \
-                          select close, or read FROM trades";
-            return Err(self.error(place.clone(), &format!("{} {advice}", column.name())));
-        }
-
         let Timing { window, since, every, aligned, anchor, interval, on_change } = timing(&mut self)?;
         if let Some((_, place)) = self.as_of.clone().filter(|_| !is_amended) {
             return Err(self.error(place, "AS OF needs FROM amended_trades, since trades never change"));

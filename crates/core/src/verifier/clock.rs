@@ -30,8 +30,10 @@ pub(super) const SLACK: Nanos = 20 * MS;
 const BOUND_LASTS: Nanos = 55 * SECOND;
 /// How long it says when to expect results.
 const BOUND_GUIDES: Nanos = 240 * SECOND;
-/// How far two clocks may drift apart in that time: 250 parts in a million, and what a stopwatch may miss.
-const DRIFT: Nanos = BOUND_GUIDES / 4000 + SLACK;
+/// Two clocks drift apart by at most one part in so many.
+const DRIFT_PARTS: Nanos = 4000;
+/// How far they may do so while a bound guides, and what a stopwatch may miss.
+const DRIFT: Nanos = BOUND_GUIDES / DRIFT_PARTS + SLACK;
 /// Beyond two epochs, the round trip of a nonce that still counts as prompt.
 const PROMPT: Nanos = 300 * MS;
 /// How far heads may pass a bound before it counts as disproven, and not as a little low.
@@ -102,11 +104,11 @@ impl Clock {
     /// Until when some bound shows that `epoch` has been over for at most `age`. A lapse does not count before the epoch is
     /// to end, since there is nothing to judge until then.
     pub(super) fn young_until(&self, epoch: Epoch, age: Nanos) -> Nanos {
-        let until = |bound: &Bound, age: Nanos, lasts: Nanos| {
-            (self.end(epoch) - bound.offset + age).min(bound.made + lasts)
-        };
-        let proven = self.bounds.iter().map(|bound| until(bound, age, BOUND_LASTS));
-        proven.chain(self.bounds.last().map(|bound| until(bound, 0, BOUND_GUIDES))).max().unwrap_or(0)
+        let ends = |bound: &Bound| self.end(epoch) - bound.offset;
+        let proven = self.bounds.iter().map(|bound| (ends(bound) + age).min(bound.made + BOUND_LASTS));
+        // The offset allows for the drift of only so long.
+        let drift = |bound: &Bound| (ends(bound) - bound.made - BOUND_GUIDES).max(0) / DRIFT_PARTS;
+        proven.chain(self.bounds.last().map(|bound| ends(bound) - drift(bound))).max().unwrap_or(0)
     }
 
     /// The latest local time at which `epoch` can end, by the head that came soonest after its own end.

@@ -7,6 +7,7 @@ use super::work::Work;
 use super::{Finding, Found, Walk};
 use crate::codec::{Encoded, Malformed, Reader};
 use crate::proof::log::{Log, Parts, parts_digest};
+use crate::proof::node::PAGE_EPOCHS;
 use crate::proof::record::Record;
 use crate::proof::stats::{Mark, Scale, Stats};
 use crate::proof::work::{BAR_NODES, NOTICE_NODES, RECORD_NODES};
@@ -26,7 +27,9 @@ pub(crate) struct Notice<'a> {
     pub edge: u64,
     /// From the first that it amends to just after the last.
     pub epochs: Range<u64>,
-    /// The same for the lane of each symbol.
+    /// The edge that its lane [looks back to](crate::proof::pass::Pass::recalling_from), if it states one.
+    pub recalled: Option<u64>,
+    /// As `epochs`, for the lane of each symbol.
     pub symbols: Vec<(&'a str, Range<u64>)>,
     /// The restated bar of each amended epoch.
     pub bars: Vec<(u64, Stats)>,
@@ -38,13 +41,16 @@ impl<'a> Notice<'a> {
     /// Those among some verified findings. Each lane's are oldest first.
     #[inline]
     pub fn among(findings: &[Finding<'a>], filter: &Filter) -> Result<Vec<Self>, Malformed> {
-        let mut notices = Vec::new();
+        let (mut notices, mut recalled) = (Vec::new(), None);
         for Finding { symbol, epochs, found } in findings {
-            if let Found::Notice(edge, [symbols, bars, records]) = *found {
+            if let Found::Recall = found {
+                recalled = Some(epochs.start);
+            } else if let Found::Notice(edge, [symbols, bars, records]) = *found {
                 notices.push(Self {
                     lane: symbol,
                     edge,
                     epochs: epochs.clone(),
+                    recalled,
                     symbols: rows(symbols, |reader| Ok((reader.text()?, read_epochs(reader)?)))
                         .collect::<Result<_, _>>()?,
                     bars: read_bars(bars).collect::<Result<_, _>>()?,
@@ -98,6 +104,13 @@ pub(super) fn read_closed(reader: &mut Reader<'_>) -> Result<Log, Malformed> {
 
 /// Reads the log of a lane that the query wants, notes its notices, and gives the walk the lane's holes.
 pub(super) fn read_opened<'a>(walk: &mut Walk<'a, '_>, lane: &'a str) -> Result<Log, Rejection> {
+    if walk.pass.nets_lasts() {
+        let from = walk.pass.epochs().start;
+        let page = (from / PAGE_EPOCHS).checked_sub(walk.reader.varint()?);
+        let edge = page.ok_or(Rejection::Shape("a last price lies before the first epoch"))? * PAGE_EPOCHS;
+        walk.pass = walk.pass.recalling_from(Some(edge));
+        walk.note(Finding { symbol: lane, epochs: edge..from, found: Found::Recall });
+    }
     let (amending, before, mut holes) = (walk.pass.amending(), read_closed(walk.reader)?, Vec::new());
     if before.edge > amending.since() {
         return Err(LEFT_OUT);

@@ -45,6 +45,8 @@ pub(crate) enum Found<'a> {
     Columns([&'a [u8]; COLUMNS]),
     /// The edge of a notice that amends the finding's epochs, and those of its parts that are opened.
     Notice(u64, Parts<&'a [u8]>),
+    /// Its lane [looks back](Pass::recalling_from) over the finding's epochs. This comes before the lane's notices.
+    Recall,
     /// In a piece of logs, this follows each lane's notices. They lead from one log to the other, together with those that
     /// are held if it spans them.
     Run {
@@ -160,8 +162,7 @@ impl<'a, 'r> Walk<'a, 'r> {
             }
             Tag::Span => {
                 let SpanLabel { epochs, summary, .. } = SpanLabel::read(node.label)?;
-                let usable =
-                    if self.pass.recalls(&epochs) { Use::Take } else { self.over(&epochs).span_use(&epochs) };
+                let usable = self.over(&epochs).span_use(&epochs);
                 child(self.summarised(symbol, epochs, usable, summary, depth)?);
             }
             Tag::Split | Tag::Link => {

@@ -3,10 +3,12 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
+use super::pieces::Piece;
 use crate::advance::Advance;
+use crate::proof::node::PAGE_EPOCHS;
 use crate::proof::pass::Pass;
 use crate::proof::stats::Stats;
-use crate::verify::Notice;
+use crate::verify::{Finding, Found, Notice};
 use crate::{Amendment, Epoch, Rejection, Restated, Seq};
 
 /// The newest state of each hole in an update's own epochs.
@@ -22,14 +24,42 @@ impl<'a> Netted<'a> {
     #[inline]
     pub fn new(pass: &Pass<'_>, notices: &'a [Notice<'_>]) -> Self {
         let mut netted = Self::default();
-        for &Notice { lane, edge, ref bars, ref amendments, .. } in notices {
-            let (amending, own) = (pass.amending(), |epoch: &u64| *epoch..epoch + 1);
-            let bars = bars.iter().filter(|(at, _)| amending.may_net(edge, &own(at)) && pass.wants(&own(at)));
+        for &Notice { lane, edge, recalled, ref bars, ref amendments, .. } in notices {
+            let amending = pass.recalling_from(recalled).amending();
+            let bars =
+                bars.iter().filter(|&&(at, _)| amending.may_net(edge, &(at..at + 1)) && pass.reads_bar(at));
             netted.bars.extend(bars.map(|(epoch, bar)| ((lane, *epoch), bar)));
             let trades = amending.nets(edge, amendments).filter(|it| pass.wants(&it.epochs()));
             netted.trades.extend(trades.map(|amendment| (amendment.was.seq, amendment)));
         }
         netted
+    }
+}
+
+/// By lane, the epochs over which a proof looks back past amendments.
+pub(super) struct Recalls<'a>(BTreeMap<&'a str, Range<u64>>);
+
+impl<'a> Recalls<'a> {
+    #[inline]
+    pub fn among(findings: &[Finding<'a>]) -> Self {
+        let recalls = findings.iter().filter(|finding| matches!(finding.found, Found::Recall));
+        Self(recalls.map(|finding| (finding.symbol, finding.epochs.clone())).collect())
+    }
+
+    /// Fails unless each starts with the page of its lane's last trade among the netted `pieces` that precede its end. A
+    /// span has a trade in its last page.
+    #[inline]
+    pub fn check(&self, pieces: &[(&str, Piece)]) -> Result<(), Rejection> {
+        let mut pages = BTreeMap::new();
+        for (lane, Piece { epochs, .. }) in pieces {
+            if self.0.get(lane).is_some_and(|recall| epochs.end <= recall.end) {
+                let page = pages.entry(*lane).or_insert(0);
+                *page = ((epochs.end - 1) / PAGE_EPOCHS).max(*page);
+            }
+        }
+        let is_found =
+            self.0.iter().all(|(lane, it)| pages.get(lane).unwrap_or(&0) * PAGE_EPOCHS == it.start);
+        if is_found { Ok(()) } else { Err(Rejection::Shape("a last price lies in another page")) }
     }
 }
 

@@ -282,17 +282,17 @@ fn a_step_that_outlasts_the_bound_turns_stale_only_when_its_result_is_overdue() 
 }
 
 #[test]
-#[should_panic = "stale with no result due"]
-fn known_issue_a_long_step_is_not_stale_after_four_minutes_without_a_nonce() {
+fn a_long_step_without_a_nonce_is_not_stale_until_a_slow_clock_could_hide_that_its_result_is_due() {
     let mut exchange = Exchange::new(10);
     let mut user = User::timed(&mut exchange);
     let query = user.subscribe_at(&format!("{COUNT} EVERY 1h"), 10);
     user.hear(&exchange, query, 10);
     assert_eq!(user.told(), "10");
-    user.now = end(10) + 235 * SECOND;
-    assert_eq!(user.told(), "");
-    user.now = end(10) + 245 * SECOND;
-    assert!(user.told() != "stale", "stale with no result due");
+    // A clock that loses 250 parts in a million shows an hour as 3,599.1 s.
+    for (millis, told) in [(245_000, ""), (3_598_000, ""), (3_599_100, "stale")] {
+        user.now = end(10) + millis * MS;
+        assert_eq!(user.told(), told, "after {millis} ms");
+    }
 }
 
 #[test]

@@ -245,5 +245,5 @@ pub fn query_of_amendments(rng: &mut StdRng, trades: &[Trade], epochs: u64) -> S
     if rng.random_bool(0.2) {
         return text;
     }
-    text.replace(" last,", "").replace(" prev_close,", "").replace("FROM trades", "FROM amended_trades")
+    text.replace("FROM trades", "FROM amended_trades")
 }

@@ -175,7 +175,7 @@ impl Lanes {
                 walk.out.put_blob(view.state.names.get(leaf.next).as_bytes());
                 put_change(&leaf.totals, &Totals::ZERO, Depth::Turnover, walk.out);
             }
-            walk.holes = Default::default();
+            (walk.holes, walk.pass) = (Default::default(), walk.pass.recalling_from(None));
             if let Some(log) = log {
                 walk.out[form] |= AMENDED;
                 if wanted { walk.open_log(lane, log) } else { put_closed(log, walk.out) }

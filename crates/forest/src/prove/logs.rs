@@ -1,11 +1,14 @@
 //! Writes the logs of amendments that one walk shows. `docs/protocol.md` has the rules.
 
+mod lasts;
+
 use std::ops::Range;
 
 use rustc_hash::FxHashMap;
 use tickproof_core::codec::{Encoded, Put};
 use tickproof_core::proof::amending::Amending;
 use tickproof_core::proof::log::Log;
+use tickproof_core::proof::node::PAGE_EPOCHS;
 use tickproof_core::proof::work::{self, BAR_NODES, NODE_BYTES, NOTICE_NODES, RECORD_NODES};
 
 use super::Room;
@@ -23,6 +26,8 @@ const PIECE_LANE_BYTES: usize = 128;
 #[derive(Default)]
 pub(super) struct ShownLogs {
     by_lane: FxHashMap<u32, ShownLog>,
+    /// By lane, the edge that the walk [looks back to](tickproof_core::proof::pass::Pass::recalling_from).
+    recalled: FxHashMap<u32, u64>,
     bytes: usize,
     /// What they count as towards a verifier's limit of work.
     nodes: usize,
@@ -115,11 +120,12 @@ impl Walk<'_> {
         let count = lanes.count(&self.view.state, self.pass.scope);
         let most_nodes = work::most_nodes(count);
         self.logs = ShownLogs::default();
-        if at.directory.logs.edge > 0 && at.directory.logs.edge > self.pass.amending().since() {
+        self.pass = self.pass.recalling_from(None);
+        if at.directory.logs.edge > if self.pass.nets_lasts() { 0 } else { self.pass.amending().since() } {
             // The last quarter is for the trees, without which no piece would get anywhere.
             let [bytes, nodes] = [room.frame_bytes, most_nodes].map(|most| most / 4 * 3);
-            let bytes = if self.pass.amending().is_piece { bytes } else { bytes.min(room.log_bytes) };
-            self.read_logs(lanes, at, [bytes, nodes])?;
+            let usual_bytes = if self.pass.amending().is_piece { bytes } else { bytes.min(room.log_bytes) };
+            self.read_logs(lanes, at, [usual_bytes, bytes, nodes])?;
         }
         let is_crowded = self.logs.nodes > work::most_nodes(0) / 2;
         if is_crowded || can_be_cut && work::most_bytes(count).is_some() {
@@ -130,26 +136,36 @@ impl Walk<'_> {
     }
 
     #[cold]
-    fn read_logs(&mut self, lanes: &Lanes, at: &Moment, [most_bytes, most_nodes]: [usize; 2]) -> Walked {
-        let (view, amending) = (self.view, self.pass.amending());
-        let wanted = lanes.each(&view.state, self.pass.scope).filter(|(_, is_wanted)| *is_wanted);
-        view.each_notice(
-            wanted.map(|(lane, _)| (lane, at.directory.logs.of(lane), amending.since())),
-            |listed| {
-                let has_holes = self.pass.plan.has_holes() && !amending.is_piece;
-                match self.stretch.filter(|held| held.has(listed.edge)) {
-                    Some(held) => self.logs.pass_over(&listed, amending, has_holes, held.from),
-                    None => self.logs.add(&listed, amending, has_holes),
-                }
-                if self.logs.bytes > most_bytes || self.logs.nodes > most_nodes {
-                    Err(Unproven::TooManyAmendments)
-                } else if self.out.len() + self.logs.bytes > self.full_at {
-                    Err(Unproven::TooManyBytes)
-                } else {
-                    self.check_size()
-                }
-            },
-        )
+    fn read_logs(
+        &mut self,
+        lanes: &Lanes,
+        at: &Moment,
+        [usual_bytes, all_bytes, most_nodes]: [usize; 3],
+    ) -> Walked {
+        let (view, pass, mut logs) = (self.view, self.pass, Vec::new());
+        for (lane, _) in lanes.each(&view.state, pass.scope).filter(|(_, is_wanted)| *is_wanted) {
+            let Some(log) = at.directory.logs.after(0, lane) else { continue };
+            let recalled = pass.nets_lasts().then(|| self.page_of_last(lane, log)).transpose()?;
+            self.logs.recalled.extend(recalled.map(|edge| (lane, edge)));
+            logs.push((lane, log, pass.recalling_from(recalled).amending().since()));
+        }
+        view.each_notice(logs, |listed| {
+            let amending = pass.recalling_from(self.logs.recalled.get(&listed.lane).copied()).amending();
+            // No piece brings a notice that only a last price needs.
+            let most_bytes = if listed.edge > pass.amending().since() { usual_bytes } else { all_bytes };
+            let has_holes = self.pass.plan.has_holes() && !amending.is_piece;
+            match self.stretch.filter(|held| held.has(listed.edge)) {
+                Some(held) => self.logs.pass_over(&listed, amending, has_holes, held.from),
+                None => self.logs.add(&listed, amending, has_holes),
+            }
+            if self.logs.bytes > most_bytes || self.logs.nodes > most_nodes {
+                Err(Unproven::TooManyAmendments)
+            } else if self.out.len() + self.logs.bytes > self.full_at {
+                Err(Unproven::TooManyBytes)
+            } else {
+                self.check_size()
+            }
+        })
     }
 
     /// For the walk of a piece, the edge after which the notices are about enough. They go back at least one page further
@@ -183,6 +199,10 @@ impl Walk<'_> {
     pub fn open_log(&mut self, lane: u32, log: Log) {
         let shown =
             self.logs.by_lane.remove(&lane).unwrap_or(ShownLog { before: log, ..ShownLog::default() });
+        if let Some(&edge) = self.logs.recalled.get(&lane) {
+            self.out.put_varint((self.pass.epochs().start - edge) / PAGE_EPOCHS);
+            self.pass = self.pass.recalling_from(Some(edge));
+        }
         put_closed(shown.before, self.out);
         let mut end = shown.bytes.len();
         let mut put_notices = |starts: &[u32], out: &mut Vec<u8>| {

@@ -211,7 +211,7 @@ impl<'a> Walk<'a> {
 
     /// Ends the walk at `edge` if the lane is out of room.
     fn check_room(&mut self, edge: u64) -> Walked {
-        if self.out.len() - self.lane_start > self.lane_bytes {
+        if self.out.len() - self.lane_start > self.lane_bytes && edge > self.pass.epochs().start {
             self.pass.end_at(edge);
         }
         self.check_size()

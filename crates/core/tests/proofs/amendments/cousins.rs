@@ -14,7 +14,7 @@ fn offer_cousin(rng: &mut StdRng, client: &mut Client<'_>) -> Option<bool> {
     let (world, ours, due) = (client.world, client.subscription.cursor(), client.subscription.due());
     let mut plan = client.subscription.plan().clone();
     match rng.random_range(0..8) {
-        0 => plan.nets ^= !plan.looks_back,
+        0 => plan.nets ^= true,
         1 => plan.as_of = due.0 + *[1, 33].choose(rng)?,
         _ => {}
     }

@@ -2,6 +2,7 @@
 
 mod clocks;
 mod cousins;
+mod lasts;
 mod lies;
 mod masses;
 mod netting;

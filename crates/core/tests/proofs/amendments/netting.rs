@@ -225,11 +225,6 @@ fn a_list_tells_of_a_trade_that_has_left_and_of_one_that_crosses_its_filter() {
 fn what_cannot_be_netted_is_refused_with_the_reason() {
     let during = "DURING '2027-01-05T13:00:00Z' TO '2027-01-05T14:00:00Z'";
     for (query, advice) in [
-        ("SELECT last FROM amended_trades WINDOW 1s".to_owned(), "last cannot be proven for amended_trades"),
-        (
-            "SELECT prev_close FROM amended_trades SINCE EACH 1m".to_owned(),
-            "select close, or read FROM trades",
-        ),
         (
             format!("SELECT low FROM trades {during} AS OF '2027-01-05T15:00:00Z'"),
             "AS OF needs FROM amended_trades",

@@ -28,7 +28,7 @@ pub fn for_amended(count: u64, mut test: impl FnMut(&mut StdRng, &World, &[Strin
             .repeat(5)
             .into_iter()
             .map(|draw| draw(rng, &trades, epochs).replace("FROM trades", "FROM amended_trades"));
-        queries.extend(computed.filter(|query| !query.contains("last") && !query.contains("prev_close")));
+        queries.extend(computed);
         // Relays lag here by any amount, and an update from before the stint would rightly be ignored.
         let stints = &Vec::from_iter(stints.first().map(|stint| 0..stint.end));
         test(

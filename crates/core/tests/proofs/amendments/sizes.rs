@@ -52,3 +52,21 @@ fn a_bust_costs_a_window_only_if_that_nets_it() {
         }
     }
 }
+
+#[test]
+fn netting_last_prices_costs_named_symbols_a_few_bytes() {
+    let lines =
+        (0..EDGE + 20).flat_map(|epoch| (0..100).map(move |n| format!("{epoch} S{n} {} 1", 90 + epoch % 9)));
+    let world = World::amended(&trades(&Vec::from_iter(lines)), EDGE + 20, &[(64, Seq(1), None)]);
+    for symbols in ["WHERE symbol IN ('S0', 'S1', 'S2', 'S3', 'S4', 'S5')", ""] {
+        // The first window, and the next update.
+        let sizes @ [reported, netted] = ["trades", "amended_trades"].map(|table| {
+            let query = format!("SELECT symbol, last, prev_close FROM {table} {symbols} GROUP BY symbol SINCE EACH 1m EVERY 1s");
+            let mut client = world.subscribe(&query, EDGE);
+            client.follow(world.last()).assert_exact();
+            [0, 1].map(|update| client.updates[update].1)
+        });
+        println!("{sizes:?} {symbols}");
+        assert!(symbols.is_empty() || netted[0] <= reported[0] + 8 && netted[1] == reported[1]);
+    }
+}
