@@ -236,7 +236,7 @@ fn a_restore_keeps_the_amendments_of_the_backup_and_those_that_only_a_relay_held
 #[test]
 #[ignore = "long"]
 fn an_amendment_that_needs_a_file_which_no_member_has_is_refused() {
-    let mut cluster = Cluster::with_witnesses(3, 0);
+    let mut cluster = Cluster::start_alone(3);
     cluster.stream("first").publish(5);
     let file = cluster.amender("control");
     cluster.wait_for_compaction();

@@ -5,8 +5,7 @@ use std::path::{Path, PathBuf};
 
 use tickproof_forest::{FileId, Kind, PAGE_EPOCHS};
 
-use crate::cluster::{Cluster, eventually, fresh_addresses};
-use crate::relay::Relay;
+use crate::cluster::{Cluster, eventually, fresh_addresses, witnessed_by};
 
 fn back_up(cluster: &Cluster) -> PathBuf {
     let backup = cluster.dir.path().join("backup");
@@ -17,6 +16,7 @@ fn back_up(cluster: &Cluster) -> PathBuf {
 fn restore(cluster: &mut Cluster, backup: &Path, without: &[&str]) {
     cluster.kill(&[0]);
     cluster.wipe(0);
+    cluster.erase_witnesses();
     cluster.judge.lock().may_branch = true;
     cluster.runtime.block_on(tickproof_exchange::restore(&cluster.node_file(0), backup)).unwrap();
     cluster.restart(0);
@@ -54,10 +54,7 @@ fn a_backup_keeps_the_salvaged_trades() {
 /// The archive never runs, and the member keeps three seconds of trades.
 fn restore_while_the_archive_is_down(is_set_before_backup: bool) {
     let (mut cluster, archive) =
-        (Cluster::unwitnessed(1, vec![fresh_addresses().address]), fresh_addresses().address);
-    // Acknowledgements need some relay that runs.
-    let relay = Relay::start(&cluster, 0);
-    relay.listen();
+        (Cluster::new(&witnessed_by(1, &fresh_addresses().address)), fresh_addresses().address);
     let config = cluster.dir.path().join("exchange-0/node.toml");
     cluster.restart(0);
     let page = cluster.stream("before").publish(5).epoch / PAGE_EPOCHS;

@@ -60,6 +60,7 @@ fn restore_with_a_relay_that_was_listed_after_init(is_backup_older: bool) {
     (!is_backup_older).then(back_up);
     cluster.stream("after").publish(5);
     lose_the_exchange(&mut cluster, &address);
+    cluster.erase_witnesses();
 
     restore(&mut cluster, &backup);
     cluster.wait_until_all_serve();
@@ -94,6 +95,7 @@ fn a_member_that_is_behind_does_not_turn_a_backup_back() {
     let again = cluster.runtime.block_on(operator.backup(&backup));
     cluster.kill(&[behind]);
     cluster.heal();
+    cluster.erase_witnesses();
     restore(&mut cluster, &backup);
     cluster.wait_until_all_serve();
     assert_eq!(cluster.status(0).trades, 5, "the second backup said {again:?}");
@@ -125,7 +127,7 @@ fn a_backup_that_succeeds_has_no_damaged_file() {
 /// with the five trades that were acknowledged just before the backup.
 fn restored_across_a_gap(back_up: impl FnOnce(&Cluster, &Path)) -> (Cluster, Follower, FileId) {
     let address = fresh_addresses().address;
-    let mut cluster = Cluster::unwitnessed(3, vec![address.clone()]);
+    let mut cluster = Cluster::init(3, vec![address.clone()]);
     let relay =
         relay(&cluster, &address, Retention { trades_epochs: PAGE_EPOCHS, pages_epochs: PAGE_EPOCHS });
     let backup = cluster.dir.path().join("backup");
@@ -143,6 +145,7 @@ fn restored_across_a_gap(back_up: impl FnOnce(&Cluster, &Path)) -> (Cluster, Fol
     });
     drop(stream);
     lose_the_exchange(&mut cluster, &address);
+    cluster.erase_witnesses();
     restore(&mut cluster, &backup);
     cluster.wait_until_all_serve();
     (cluster, relay, FileId { kind: Kind::Trades, page })
@@ -180,8 +183,8 @@ fn what_lies_before_a_gap_outlives_every_member_and_reaches_a_new_backup() {
 
 #[test]
 #[ignore = "long"]
-fn a_backup_after_a_false_vouch_leaves_the_lost_trades_where_they_are() {
-    let mut cluster = Cluster::with_witnesses(3, 0);
+fn a_backup_after_a_recovery_that_lost_trades_leaves_the_lost_trades_where_they_are() {
+    let mut cluster = Cluster::start(3);
     let (operator, backup) = (cluster.operator(), cluster.dir.path().join("backup"));
     let ([a, b, behind], mut stream) = (cluster.roles(), cluster.stream("a"));
     // The histories are to part within the page that the backup has only in its log.
@@ -196,7 +199,8 @@ fn a_backup_after_a_false_vouch_leaves_the_lost_trades_where_they_are() {
     cluster.kill(&ALL);
     [a, b].into_iter().for_each(|id| cluster.wipe(id));
     cluster.heal();
-    ALL.into_iter().for_each(|id| cluster.launch(id, true));
+    cluster.erase_witnesses();
+    ALL.into_iter().for_each(|id| cluster.restart(id));
     cluster.recover(&[]);
     cluster.wait_until_all_serve();
     assert_eq!(cluster.status(behind).trades, 0);
@@ -204,6 +208,7 @@ fn a_backup_after_a_false_vouch_leaves_the_lost_trades_where_they_are() {
     assert!(again.unwrap_err().to_string().contains("use a new folder"));
 
     cluster.kill(&ALL);
+    cluster.erase_witnesses();
     restore(&mut cluster, &backup);
     cluster.wait_until_all_serve();
     assert_eq!(cluster.status(0).trades, 5);

@@ -60,7 +60,7 @@ fn known_issue_and_that_start_outlasts_the_stop() {
     cluster.restart(other);
     let waiting = eventually("it goes on, or gives up", || {
         Some(cluster.status(other).waiting)
-            .filter(|why| why.as_ref().is_none_or(|why| why.contains("--vouch")))
+            .filter(|why| why.as_ref().is_none_or(|why| why.contains("--without")))
     });
     assert_eq!(waiting, None, "they wait for the dead member");
 }

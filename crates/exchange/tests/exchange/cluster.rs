@@ -17,6 +17,7 @@ use tickproof_publisher::{Ack, Acks, PublishError, Publisher, PublisherFile, Sta
 use tokio::runtime::{Builder, Runtime};
 use tokio::time::timeout;
 
+use crate::fronted::Fronted;
 use crate::judge::{Judge, batch};
 use crate::machine::{Disk, Machine, Network, names};
 use crate::platter::Names;
@@ -62,6 +63,11 @@ pub fn topology(nodes: u64, witnesses: usize) -> Topology {
     }
 }
 
+/// Its one witness is no archive, and so can be replaced in one step.
+pub fn witnessed_by(nodes: u64, witness: &str) -> Topology {
+    Topology { witnesses: Some(vec![witness.into()]), ..topology(nodes, 0) }
+}
+
 pub fn copy_folder(from: &Path, to: &Path) {
     fs::create_dir_all(to).unwrap();
     for entry in fs::read_dir(from).unwrap().map(Result::unwrap) {
@@ -84,8 +90,10 @@ pub struct Cluster {
     pub signing: BTreeMap<NodeId, Arc<RwLock<()>>>,
     pub network: Arc<Mutex<Network>>,
     pub judge: Arc<Mutex<Judge>>,
-    /// The first is the archive.
+    /// Any archive is the first.
     pub witnesses: Vec<Witness>,
+    /// The witness of [`Self::init_alone`].
+    pub fronted: Option<Fronted>,
     pub runtime: Arc<Runtime>,
     pub dir: TempDir,
     /// The operator's `recover`, while it runs.
@@ -99,8 +107,12 @@ impl Cluster {
     }
 
     pub fn with_witnesses(nodes: u64, witnesses: usize) -> Self {
-        let mut cluster = Self::new(&topology(nodes, witnesses));
-        (0..nodes).for_each(|id| cluster.restart(id));
+        Self::running(&topology(nodes, witnesses))
+    }
+
+    pub fn running(topology: &Topology) -> Self {
+        let mut cluster = Self::new(topology);
+        (0..topology.exchange.len()).for_each(|id| cluster.restart(id as NodeId));
         cluster.wait_until_all_serve();
         cluster.witnesses.iter().for_each(Witness::wait_until_ready);
         cluster
@@ -111,21 +123,16 @@ impl Cluster {
         Self::new(&Topology { relays, ..topology(nodes, 1) })
     }
 
-    /// For the tests of a feed whose listed relays stand in for witnesses. No node runs.
-    pub fn unwitnessed(nodes: u64, relays: Vec<String>) -> Self {
-        Self::new(&Topology { relays, ..topology(nodes, 1) })
-    }
-
-    /// Makes a witness of a relay that runs with the operator's credentials.
-    pub fn add_witness(&self, address: &str) {
-        self.runtime.block_on(self.operator().change_witnesses(Some(address), None)).unwrap();
-    }
-
     /// Only its witnesses run.
     pub fn new(topology: &Topology) -> Self {
+        Self::stopped(topology).witnessed(topology)
+    }
+
+    /// Nothing runs.
+    pub fn stopped(topology: &Topology) -> Self {
         let dir = TempDir::new().unwrap();
         tickproof_exchange::init(dir.path(), topology).unwrap();
-        Self::of(dir).witnessed(topology)
+        Self::of(dir)
     }
 
     /// Starts the witnesses of the topology that its folder was made from.
@@ -150,12 +157,16 @@ impl Cluster {
     /// With no node or witness running.
     pub fn of(dir: TempDir) -> Self {
         let runtime = Arc::new(Builder::new_multi_thread().worker_threads(1).enable_all().build().unwrap());
-        let (running, machines, signing, network, judge, witnesses, recovery) = Default::default();
-        Self { running, machines, signing, network, judge, witnesses, runtime, dir, recovery }
+        let (running, machines, signing, network, judge, witnesses, fronted, recovery) = Default::default();
+        Self { running, machines, signing, network, judge, witnesses, fronted, runtime, dir, recovery }
     }
 
     pub fn node_file(&self, id: NodeId) -> NodeFile {
         NodeFile::load(&self.dir.path().join(format!("exchange-{id}/node.toml"))).unwrap()
+    }
+
+    pub fn address(&self, id: NodeId) -> String {
+        self.node_file(id).addresses.address
     }
 
     pub fn data_dir(&self, id: NodeId) -> PathBuf {
@@ -218,14 +229,10 @@ impl Cluster {
     }
 
     pub fn restart(&mut self, id: NodeId) {
-        self.launch(id, false);
+        self.try_restart(id).unwrap();
     }
 
-    pub fn launch(&mut self, id: NodeId, vouch: bool) {
-        self.try_launch(id, vouch).unwrap();
-    }
-
-    pub fn try_launch(&mut self, id: NodeId, _vouch: bool) -> anyhow::Result<()> {
+    pub fn try_restart(&mut self, id: NodeId) -> anyhow::Result<()> {
         let file = self.node_file(id);
         let host = self
             .machines
@@ -404,7 +411,7 @@ impl Cluster {
         opened.find(|it| !matches!(it, Err(PublishError::StreamExists(_)))).unwrap().unwrap()
     }
 
-    /// Has a new stream's trades signed, where no relay can store them.
+    /// Has a new stream's trades signed, where too few witnesses can store them.
     pub fn sign_unacknowledged(&self, name: &str, count: u64) -> Stream {
         let (mut stream, before) = (self.stream(name), self.judge.lock().trades.len() as u64);
         stream.send(count);

@@ -3,15 +3,18 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use std::sync::atomic::Ordering;
 use tickproof_core::{Price, Qty, Side, Submission};
 use tickproof_exchange::{NodeAddresses, Topology};
+use tickproof_forest::Retention;
 use tickproof_publisher::link::connect_tcp;
 use tickproof_publisher::protocol::Reply;
 use tickproof_publisher::tls::{Caller, Identity};
 use tickproof_publisher::{Acks, Publisher, PublisherFile, Start, TradeBatch};
 use tokio::time::timeout;
 
-use crate::cluster::{Cluster, eventually, fresh_addresses, topology};
+use crate::cluster::{Cluster, eventually, fresh_addresses, witnessed_by};
+use crate::fronted::{Fronted, follow_only};
 
 #[test]
 #[ignore = "long"]
@@ -78,7 +81,14 @@ fn a_revoked_certificate_holds_next_to_no_connections() {
 #[ignore = "long"]
 fn a_member_gets_history_back_although_it_cannot_reach_the_others_feeds() {
     let walled = |_| NodeAddresses { feed_listen: Some(fresh_addresses().feed), ..fresh_addresses() };
-    let mut cluster = Cluster::new(&Topology { exchange: (0..3).map(walled).collect(), ..topology(3, 0) });
+    let (exchange, address) = (Vec::from_iter((0..3).map(walled)), fresh_addresses().address);
+    let feeds = exchange.iter().flat_map(|node| node.feed_listen.clone()).collect();
+    let mut cluster = Cluster::stopped(&Topology { exchange, ..witnessed_by(3, &address) });
+    // Only the witness reaches them, and it gives no file.
+    let mut witness = Fronted::start(&cluster, &address);
+    witness.denies_files.store(true, Ordering::SeqCst);
+    witness.follower = None;
+    witness.follower = Some(follow_only(&cluster, &address, &witness.inner, Retention::FOR_EVER, feeds));
     (0..3).for_each(|id| cluster.restart(id));
     let rows = cluster.stream("a").during(|| (0..2).for_each(|_| cluster.wait_for_compaction()));
     cluster.kill(&[1]);

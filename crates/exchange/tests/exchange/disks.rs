@@ -195,23 +195,20 @@ fn a_majority_of_lost_disks_waits_for_an_operator() {
 
 #[test]
 #[ignore = "long"]
-fn an_operator_vouches_for_a_disk() {
+fn a_member_that_crashes_beside_a_dead_one_needs_no_operator() {
     let mut cluster = Cluster::start(3);
     let mut stream = cluster.stream("a");
     stream.publish(5);
     cluster.kill(&[0, 1]);
     cluster.restart(1);
-    cluster.wait_for_reason(1, "--vouch");
-    cluster.kill(&[1]);
-    cluster.launch(1, true);
     stream.publish(5);
     cluster.finish(10);
 }
 
 #[test]
 #[ignore = "long"]
-fn a_vouch_after_a_damaged_vote_goes_on_above_the_log() {
-    let mut cluster = Cluster::with_witnesses(1, 0);
+fn a_recovery_after_a_damaged_vote_goes_on_above_the_log() {
+    let mut cluster = Cluster::start(1);
     let mut stream = cluster.stream("a");
     for _ in 0..2 {
         cluster.stop(0);
@@ -221,9 +218,9 @@ fn a_vouch_after_a_damaged_vote_goes_on_above_the_log() {
     let term = cluster.status(0).term;
     cluster.stop(0);
     edit(raft_file(&cluster, 0, "vote"), flip_a_middle_bit);
-    cluster.launch(0, true);
-    assert!(eventually("it leads", || Some(cluster.status(0)).filter(|status| status.leading)).term > term);
+    cluster.restart(0);
     cluster.recover(&[]);
+    assert!(eventually("it leads", || Some(cluster.status(0)).filter(|status| status.leading)).term > term);
     cluster.stream("b").publish(5);
     cluster.stop(0);
     cluster.restart(0);
@@ -289,7 +286,8 @@ fn only_init_starts_a_history() {
     let mut cluster = Cluster::start(1);
     cluster.kill(&[0]);
     cluster.wipe(0);
-    cluster.launch(0, true);
+    cluster.restart(0);
+    cluster.recover(&[]);
     cluster.wait_for_reason(0, "only `init` starts one");
     cluster.assert_halted();
 }

@@ -21,7 +21,7 @@ fn wait_for_old_pages(cluster: &Cluster) {
 
 /// The last of the three members is dead, and it alone has the proof of the first page.
 fn with_a_proof_at_one_member() -> (Cluster, [NodeId; 3]) {
-    let mut cluster = Cluster::with_witnesses(3, 0);
+    let mut cluster = Cluster::start_alone(3);
     wait_for_old_pages(&cluster);
     let roles @ [leader, other, keeper] = cluster.roles();
     cluster.kill(&[keeper]);
@@ -103,7 +103,7 @@ fn a_backup_takes_no_word_while_a_member_is_dead_or_refuses() {
 
 /// These members keep a second of history, and any other keeps all.
 fn with_a_retention_at(members: &[NodeId]) -> Cluster {
-    let mut cluster = Cluster::unwitnessed(3, Vec::new());
+    let mut cluster = Cluster::init_alone(3);
     for id in members {
         let path = cluster.dir.path().join(format!("exchange-{id}/node.toml"));
         fs::write(&path, format!("retention_s = 1\n{}", fs::read_to_string(&path).unwrap())).unwrap();
@@ -171,7 +171,7 @@ fn a_file_that_one_member_lacks_and_the_others_have_let_expire_hides_no_older_on
 #[test]
 #[ignore = "long"]
 fn an_outage_that_outlasts_the_retention_expires_nothing_even_after_a_restore() {
-    let mut cluster = Cluster::unwitnessed(1, Vec::new());
+    let mut cluster = Cluster::init_alone(1);
     let path = cluster.dir.path().join("exchange-0/node.toml");
     fs::write(&path, format!("retention_s = 60\n{}", fs::read_to_string(&path).unwrap())).unwrap();
     cluster.restart(0);
@@ -198,7 +198,7 @@ fn an_outage_that_outlasts_the_retention_expires_nothing_even_after_a_restore() 
 
 /// Three members, of which these keep a minute of trades.
 fn keeping_a_minute_at(members: &[NodeId]) -> Cluster {
-    let mut cluster = Cluster::unwitnessed(3, Vec::new());
+    let mut cluster = Cluster::init_alone(3);
     members.iter().for_each(|id| keep_a_minute(&cluster, *id));
     (0..3).for_each(|id| cluster.restart(id));
     cluster.wait_until_all_serve();

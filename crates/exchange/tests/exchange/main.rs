@@ -2,7 +2,6 @@
 
 mod agreement;
 mod amendments;
-mod archive_upgrades;
 mod backup_contents;
 mod backups;
 mod clean_stops;

@@ -10,7 +10,7 @@ use tickproof_publisher::protocol::{Greeting, Mode, Open, Reply};
 use tickproof_publisher::tls::{Caller, Identity};
 use tokio::time::timeout;
 
-use crate::cluster::{Cluster, PATIENCE, QUIET, copy_folder, eventually, fresh_addresses};
+use crate::cluster::{Cluster, PATIENCE, QUIET, copy_folder, eventually, fresh_addresses, witnessed_by};
 use crate::machine::Disk;
 
 const KEY_LIFE: Duration = Duration::from_secs(3600);
@@ -20,28 +20,37 @@ fn prepare(cluster: &mut Cluster, new: NodeId) {
     cluster.restart(new);
 }
 
-/// Replaces the only member by node 1. Returns an exchange in which the old member leads again, from an earlier disk.
-fn replace_and_revive(cluster: &mut Cluster) -> Cluster {
-    let image = TempDir::new().unwrap();
+/// Replaces the only member by node 1. Also returns an exchange in which the old member leads again, from an earlier disk.
+/// That has the first witness, whose disk is as old.
+fn replace_and_revive(before: impl FnOnce(&Cluster)) -> [Cluster; 2] {
+    let (image, first) = (TempDir::new().unwrap(), fresh_addresses().address);
+    let mut cluster = Cluster::running(&witnessed_by(1, &first));
+    before(&cluster);
     cluster.stop(0);
     copy_folder(cluster.dir.path(), image.path());
+    let witness_image = cluster.witnesses[0].image();
     cluster.restart(0);
-    prepare(cluster, 1);
+    cluster.add_witness(Some(&first));
+    let mut witness = cluster.witnesses.remove(0);
+    witness.put_back(witness_image.path());
+    prepare(&mut cluster, 1);
     cluster.runtime.block_on(cluster.operator().replace_member(0, 1)).unwrap();
     cluster.stop(0);
     let mut revived = Cluster::of(image);
-    revived.launch(0, true);
+    revived.witnesses.push(witness);
+    revived.start_witnesses();
+    revived.restart(0);
     revived.wait_until_all_serve();
-    revived
+    [cluster, revived]
 }
 
 #[test]
 #[ignore = "long"]
 fn a_running_publisher_gives_a_replaced_member_no_trade() {
-    let mut cluster = Cluster::with_witnesses(1, 0);
-    let mut stream = cluster.stream("a");
-    stream.publish(5);
-    let revived = replace_and_revive(&mut cluster);
+    let mut stream = None;
+    let [mut cluster, revived] =
+        replace_and_revive(|cluster| _ = stream.insert(cluster.stream("a")).publish(5));
+    let mut stream = stream.unwrap();
     cluster.kill(&[1]);
     stream.send(5);
     thread::sleep(QUIET);
@@ -51,24 +60,10 @@ fn a_running_publisher_gives_a_replaced_member_no_trade() {
     cluster.finish(10);
 }
 
-/// With no relay, nothing tells it or the member of the replacement.
-#[test]
-#[ignore = "long"]
-#[should_panic(expected = "the feed does not have them")]
-fn known_issue_nor_does_a_new_publisher_of_a_feed_with_no_relay() {
-    let mut cluster = Cluster::with_witnesses(1, 0);
-    let revived = replace_and_revive(&mut cluster);
-    let mut stream = revived.stream("a");
-    stream.send(5);
-    assert!(stream.next(PATIENCE).is_none_or(|ack| ack.is_err()), "the feed does not have them");
-}
-
 #[test]
 #[ignore = "long"]
 fn a_starting_member_does_not_believe_the_one_that_it_replaced() {
-    let mut cluster = Cluster::with_witnesses(1, 0);
-    cluster.stream("a").publish(5);
-    let _revived = replace_and_revive(&mut cluster);
+    let [mut cluster, _revived] = replace_and_revive(|cluster| _ = cluster.stream("a").publish(5));
     cluster.stop(1);
     cluster.restart(1);
     thread::sleep(QUIET);
@@ -79,9 +74,8 @@ fn a_starting_member_does_not_believe_the_one_that_it_replaced() {
 #[test]
 #[ignore = "long"]
 fn the_operator_does_not_believe_a_replaced_member_that_its_file_still_names() {
-    let mut cluster = Cluster::with_witnesses(1, 0);
-    let (path, old) = (cluster.dir.path().join("operator.toml"), cluster.operator().members()[&0].clone());
-    let _revived = replace_and_revive(&mut cluster);
+    let [cluster, revived] = replace_and_revive(|_| {});
+    let (path, old) = (cluster.dir.path().join("operator.toml"), revived.operator().members()[&0].clone());
     let (file, old) = (fs::read_to_string(&path).unwrap(), toml::to_string(&old).unwrap());
     fs::write(&path, format!("{file}\n[members.0]\n{old}")).unwrap();
     assert_eq!(eventually("a node leads", || cluster.runtime.block_on(cluster.operator().leader())), 1);

@@ -36,7 +36,7 @@ fn cut_a_lone_node(names: Names) -> BTreeSet<PathBuf> {
             changed.extend(cluster.cut_power(0, names));
             let machine = cluster.machines[&0].clone();
             *machine.fuse.lock() = Some(syncs);
-            let (started, led_before) = (cluster.try_launch(0, false).is_ok(), led_in);
+            let (started, led_before) = (cluster.try_restart(0).is_ok(), led_in);
             eventually("the fuse blows", || {
                 if let Some(status) = started.then(|| cluster.status(0)).filter(|it| it.waiting.is_none()) {
                     assert!(status.term > led_before, "it has forgotten its vote");
@@ -49,7 +49,7 @@ fn cut_a_lone_node(names: Names) -> BTreeSet<PathBuf> {
         for trip in [("snapshot.new", false), ("snapshot.new", true), (".tmp", true), (".page-", false)] {
             changed.extend(cluster.cut_power(0, names));
             let machine = cluster.machines[&0].clone();
-            cluster.launch(0, false);
+            cluster.restart(0);
             // A start stores files of the same names again.
             cluster.wait_until_all_serve();
             *machine.trip.lock() = Some(trip);

@@ -1,18 +1,9 @@
 //! Trading needs most of the witnesses that the log names, and nobody else.
 
 use tickproof_exchange::{RecoverOptions, Topology};
-use tickproof_feed::Holder;
 
 use crate::cluster::{Cluster, eventually, fresh_addresses, topology};
 use crate::witnesses::Witness;
-
-/// A relay of the operator's that is no witness yet, and does not run.
-fn own_relay(cluster: &Cluster) -> Witness {
-    let address = fresh_addresses().address;
-    let path = cluster.dir.path().join(format!("{address}.toml"));
-    cluster.operator().issue_credentials(&address, Holder::Operator, &path).unwrap();
-    Witness::new(cluster, &address, path)
-}
 
 fn change(cluster: &Cluster, add: Option<&str>, remove: Option<&str>) -> Result<usize, String> {
     let changed = cluster.runtime.block_on(cluster.operator().change_witnesses(add, remove));
@@ -22,7 +13,7 @@ fn change(cluster: &Cluster, add: Option<&str>, remove: Option<&str>) -> Result<
 #[test]
 fn two_witnesses_down_stop_acknowledgements_and_every_member_names_them() {
     let mut cluster = Cluster::with_witnesses(3, 3);
-    let (mut stream, mut other) = (cluster.stream("a"), own_relay(&cluster));
+    let (mut stream, mut other) = (cluster.stream("a"), cluster.own_relay());
     other.start();
     cluster.witnesses[1].kill();
     stream.publish(5);
@@ -55,7 +46,7 @@ fn no_start_waits_for_a_listed_relay() {
 #[test]
 fn a_dead_witness_is_replaced_under_load_and_its_successor_counts_after_a_restart() {
     let mut cluster = Cluster::with_witnesses(3, 3);
-    let (mut stream, mut new) = (cluster.stream("a"), own_relay(&cluster));
+    let (mut stream, mut new) = (cluster.stream("a"), cluster.own_relay());
     cluster.witnesses[2].kill();
     new.start();
     let sent = stream.during(|| {
@@ -78,7 +69,7 @@ fn a_dead_witness_is_replaced_under_load_and_its_successor_counts_after_a_restar
 fn a_change_that_would_stop_trading_or_drop_the_archive_is_refused() {
     let cluster = Cluster::with_witnesses(1, 3);
     let (absent, [archive, old]) =
-        (own_relay(&cluster).address.clone(), [0, 1].map(|it| &cluster.witnesses[it].address));
+        (cluster.own_relay().address.clone(), [0, 1].map(|it| &cluster.witnesses[it].address));
     assert!(change(&cluster, Some(&absent), Some(old)).unwrap_err().contains(&format!("sync from {absent}")));
     assert!(change(&cluster, None, Some(archive)).unwrap_err().contains("must be the archive"));
     assert!(change(&cluster, None, Some("typo:1")).unwrap_err().contains("not one of the witnesses"));
@@ -92,7 +83,7 @@ fn a_change_that_would_stop_trading_or_drop_the_archive_is_refused() {
 fn a_recovery_names_new_witnesses_in_place_of_two_that_are_gone() {
     let mut cluster = Cluster::with_witnesses(3, 3);
     cluster.stream("a").publish(5);
-    let mut new = [(); 2].map(|()| own_relay(&cluster));
+    let mut new = [(); 2].map(|()| cluster.own_relay());
     new.iter_mut().for_each(Witness::start);
     cluster.witnesses[1..].iter_mut().for_each(Witness::kill);
     cluster.wait_until_any_says("witnesses");

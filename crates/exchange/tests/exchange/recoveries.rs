@@ -8,15 +8,15 @@ use std::task::Poll;
 
 use parking_lot::Mutex;
 use tickproof_core::Epoch;
-use tickproof_exchange::{DEFAULT_KEY_LIFE, RecoverOptions, Recovered, UnknownAddress};
+use tickproof_exchange::{DEFAULT_KEY_LIFE, NodeId, RecoverOptions, Recovered, Topology, UnknownAddress};
 use tickproof_feed::Holder;
 use tokio::runtime::{Builder, Runtime};
 use tokio::task::JoinHandle;
 use tokio::time::timeout;
 
-use crate::cluster::{Cluster, PATIENCE, eventually, fresh_addresses};
-use crate::relay::{Relay, stale_relay, stand_in};
-use crate::restores::{copy, made_over_a_minute_ago, put_back, put_copies_back, start_all};
+use crate::cluster::{Cluster, PATIENCE, eventually, fresh_addresses, topology, witnessed_by};
+use crate::relay::stale_relay;
+use crate::restores::{copy, put_back, put_copies_back, start_all};
 use crate::scene::{ALL, Scene};
 
 pub struct RunningRecovery {
@@ -38,8 +38,28 @@ impl Drop for RunningRecovery {
 impl Cluster {
     /// Starts `recover` in the background, in place of any that runs.
     pub fn recover(&self, without: &[&str]) {
-        let without = without.iter().map(|address| address.to_string()).collect();
-        let (operator, options) = (self.operator(), RecoverOptions { without, ..RecoverOptions::default() });
+        self.recover_with(without, &[]);
+    }
+
+    /// The same, without these members.
+    pub fn recover_without(&self, members: &[NodeId]) {
+        let addresses = Vec::from_iter(members.iter().map(|id| self.address(*id)));
+        self.recover(&Vec::from_iter(addresses.iter().map(String::as_str)));
+    }
+
+    /// The same, with a new witness in place of those that are given up.
+    pub fn recover_with_a_new_witness(&mut self, without: &[&str]) {
+        let mut new = self.own_relay();
+        new.start();
+        self.recover_with(without, &[&new.address]);
+        self.witnesses.push(new);
+    }
+
+    pub fn recover_with(&self, without: &[&str], witnesses: &[&str]) {
+        let [without, witnesses] =
+            [without, witnesses].map(|all| all.iter().map(|it| it.to_string()).collect());
+        let (operator, options) =
+            (self.operator(), RecoverOptions { without, witnesses, ..RecoverOptions::default() });
         let waiting = Arc::<Mutex<String>>::default();
         let said = waiting.clone();
         let runtime = Builder::new_multi_thread().worker_threads(1).enable_all().build().unwrap();
@@ -171,13 +191,14 @@ fn stop_recover_at_its_key() -> Scene {
 #[ignore = "long"]
 #[should_panic(expected = "one number names two histories")]
 fn known_issue_a_recovery_that_nothing_records_leaves_its_number_to_the_next() {
-    let mut cluster = Cluster::with_witnesses(1, 0);
+    let mut cluster = Cluster::start(1);
     let [backup, path] = ["backup", "operator.toml"].map(|name| cluster.dir.path().join(name));
     cluster.runtime.block_on(cluster.operator().backup(&backup)).unwrap();
     let earlier = std::fs::read(&path).unwrap();
     let [first, second] = [(); 2].map(|()| {
         cluster.kill(&[0]);
         cluster.wipe(0);
+        cluster.erase_witnesses();
         cluster.judge.lock().may_branch = true;
         std::fs::write(&path, &earlier).unwrap();
         cluster.runtime.block_on(tickproof_exchange::restore(&cluster.node_file(0), &backup)).unwrap();
@@ -223,9 +244,12 @@ fn epochs_that_were_closed_and_not_signed_are_signed_only_in_the_new_timeline() 
 #[ignore = "long"]
 fn a_revocation_that_a_survivor_and_the_operators_file_have_missed_is_not_undone() {
     let mut scene = Scene::start(&[]);
-    scene.stop_relay();
-    let [a, b, _] = scene.leave_one_behind();
+    scene.cut_relay_off();
+    scene.relay.is_silent.store(true, Ordering::SeqCst);
     let cluster = &mut scene.cluster;
+    let [a, b, behind] = cluster.roles();
+    cluster.isolate(&[behind]);
+    cluster.sign_unacknowledged("after", 5);
     let path = cluster.dir.path().join("operator.toml");
     let earlier = std::fs::read(&path).unwrap();
     cluster.runtime.block_on(cluster.operator().revoke_publisher("first")).unwrap();
@@ -234,6 +258,7 @@ fn a_revocation_that_a_survivor_and_the_operators_file_have_missed_is_not_undone
     [a, b].into_iter().for_each(|id| cluster.wipe(id));
     cluster.heal();
     scene.restart_relay();
+    scene.relay.is_silent.store(false, Ordering::SeqCst);
     scene.restore(&[a, b]);
     assert_eq!(scene.cluster.recovered().unwrap().revoked, ["first"]);
 }
@@ -248,7 +273,7 @@ fn a_second_restore_of_one_backup_does_not_pass_for_a_branch_of_the_first() {
     let (earlier, heads) =
         (std::fs::read(scene.backup.join("log")).unwrap(), scene.cluster.judge.lock().heads.clone());
     scene.restore(&ALL);
-    scene.cluster.recover(&[&scene.relay.listed]);
+    scene.give_relay_up(&[]);
     let Scene { cluster, backup, .. } = &mut scene;
     let Recovered { serial, trades, .. } = cluster.recovered().unwrap();
     assert_eq!((serial, trades), (1024, 5));
@@ -261,8 +286,10 @@ fn a_second_restore_of_one_backup_does_not_pass_for_a_branch_of_the_first() {
     std::fs::rename(kept, backup.join("log")).unwrap();
     cluster.kill(&ALL);
     ALL.into_iter().for_each(|id| cluster.wipe(id));
+    cluster.stop_witnesses();
     scene.restart_relay();
     scene.restore(&ALL);
+    scene.cluster.recover_with(&[&scene.cluster.witnesses[0].address], &[&scene.relay.listed]);
     let Recovered { serial, trades, first, .. } = scene.cluster.recovered().unwrap();
     assert_eq!((serial, trades, first), (3072, 10, Epoch(heads.len() as u64)));
 }
@@ -270,16 +297,17 @@ fn a_second_restore_of_one_backup_does_not_pass_for_a_branch_of_the_first() {
 #[test]
 #[ignore = "long"]
 fn a_relays_replaced_credentials_stay_replaced() {
-    let mut scene = Scene::start(&[]);
+    let listed = [fresh_addresses().address];
+    let mut scene = Scene::start(&listed);
     let (operator, dir) = (scene.cluster.operator(), scene.cluster.dir.path().to_owned());
-    operator.issue_credentials(&scene.relay.listed, Holder::Company, &dir.join("new.toml")).unwrap();
+    operator.issue_credentials(&listed[0], Holder::Company, &dir.join("new.toml")).unwrap();
     scene.lose(&ALL);
     scene.restore(&ALL);
     scene.cluster.recovered();
     // The relay has shown no credentials, and a member takes any that are older than this record for a stranger's.
     for id in ALL {
         let record = || std::fs::read_to_string(scene.cluster.data_dir(id).join("issued.txt")).ok();
-        eventually("it knows of the newer", || record().filter(|it| it.contains(&scene.relay.listed)));
+        eventually("it knows of the newer", || record().filter(|it| it.contains(&listed[0])));
     }
 }
 
@@ -319,7 +347,7 @@ fn an_interrupted_recovery_lets_no_old_key_sign_after_a_restart() {
     cluster.finish(5);
 }
 
-/// The relay is one of a minority, so a cold start could go on without it.
+/// The listed relays answer at once.
 #[test]
 #[ignore = "long"]
 fn a_relay_that_is_slow_to_answer_is_heard_at_a_cold_start_and_in_a_recovery() {
@@ -329,7 +357,7 @@ fn a_relay_that_is_slow_to_answer_is_heard_at_a_cold_start_and_in_a_recovery() {
     scene.cluster.kill(&ALL);
     ALL.into_iter().for_each(|id| copy(&scene.cluster, id));
     start_all(&mut scene.cluster);
-    scene.cluster.sign_unacknowledged("after", 5);
+    scene.cluster.stream("after").publish(5);
     scene.cluster.join_only(&[]);
     scene.kill_as_cut(&ALL);
     let Scene { mut cluster, relay, .. } = scene;
@@ -342,31 +370,28 @@ fn a_relay_that_is_slow_to_answer_is_heard_at_a_cold_start_and_in_a_recovery() {
     cluster.finish(10);
 }
 
-/// The disks are rolled back to before five trades, which only the one relay holds. It is silent.
-fn rolled_back() -> (Cluster, Relay) {
-    let mut cluster = made_over_a_minute_ago(1);
-    let relay = Relay::start(&cluster, 0);
-    relay.listen();
-    start_all(&mut cluster);
+/// The disks are rolled back to before five trades, which only the witness holds. It is silent.
+fn rolled_back() -> Cluster {
+    let mut cluster = Cluster::running(&witnessed_by(3, &fresh_addresses().address));
     cluster.stream("before").publish(5);
     cluster.kill(&ALL);
     ALL.into_iter().for_each(|id| copy(&cluster, id));
     start_all(&mut cluster);
     cluster.stream("after").publish(5);
-    put_copies_back(&mut cluster, &relay);
-    drop(relay);
-    let (relay, signed) = (Relay::start(&cluster, 0), cluster.judge.lock().heads.len());
+    put_copies_back(&mut cluster);
+    cluster.stop_witnesses();
+    let signed = cluster.judge.lock().heads.len();
     start_all(&mut cluster);
-    cluster.wait_until_any_says(&format!("no answer from {}.", cluster.feed_file().relays[0]));
+    cluster.wait_until_any_says(&format!("no answer from {}", cluster.witnesses[0].address));
     assert_eq!(cluster.judge.lock().heads.len(), signed);
-    (cluster, relay)
+    cluster
 }
 
 #[test]
 #[ignore = "long"]
 fn disks_that_were_rolled_back_sign_nothing_while_their_witness_is_silent() {
-    let (cluster, relay) = rolled_back();
-    relay.listen();
+    let mut cluster = rolled_back();
+    cluster.start_witnesses();
     cluster.recover(&[]);
     cluster.finish(10);
 }
@@ -374,47 +399,37 @@ fn disks_that_were_rolled_back_sign_nothing_while_their_witness_is_silent() {
 #[test]
 #[ignore = "long"]
 fn giving_that_witness_up_starts_a_timeline() {
-    let (cluster, _relay) = rolled_back();
-    cluster.recover(&[&cluster.feed_file().relays[0]]);
+    let mut cluster = rolled_back();
+    cluster.recover_with_a_new_witness(&[&cluster.witnesses[0].address.clone()]);
     let Recovered { serial, trades, .. } = cluster.recovered().unwrap();
     assert_eq!((serial, trades), (1024, 5));
 }
 
 #[test]
 #[ignore = "long"]
-fn a_cold_start_waits_for_own_relays_and_for_no_minority_of_the_listed() {
-    let (mut cluster, own) = (made_over_a_minute_ago(3), fresh_addresses().address);
-    let relays = [0, 1].map(|index| Relay::start(&cluster, index));
-    relays.iter().for_each(Relay::listen);
-    start_all(&mut cluster);
+fn a_cold_start_waits_for_every_witness_until_it_is_removed_and_for_no_listed_relay() {
+    let relays = (0..3).map(|_| fresh_addresses().address).collect();
+    let mut cluster = Cluster::running(&Topology { relays, ..topology(3, 3) });
     cluster.stream("a").publish(5);
-    cluster.add_witness(&own);
+    let silent = cluster.witnesses[2].address.clone();
     let start_from_cold = |cluster: &mut Cluster| {
+        cluster.witnesses[2].stop();
         cluster.kill(&ALL);
         start_all(cluster);
-        cluster.wait_until_any_says(&format!("no answer from {own}."));
     };
     start_from_cold(&mut cluster);
-    let follower = ALL.into_iter().find(|id| !cluster.status(*id).leading).unwrap();
-    let vouch = |cluster: &mut Cluster| {
-        cluster.kill(&[follower]);
-        cluster.launch(follower, true);
-        (0..3).for_each(|_| cluster.assert_halted());
-        cluster.wait_until_any_says(&format!("no answer from {own}."));
-        let _with_a_new_folder = stand_in(cluster, &own);
-        cluster.wait_until_all_serve();
+    cluster.wait_until_any_says(&format!("no answer from {silent}"));
+    let remove = |cluster: &Cluster| {
+        cluster.runtime.block_on(cluster.operator().change_witnesses(None, Some(&silent)))
     };
-    vouch(&mut cluster);
-
-    start_from_cold(&mut cluster);
-    let remove = |cluster: &Cluster| cluster.runtime.block_on(cluster.operator().remove_own_relay(&own));
-    assert!(remove(&cluster).unwrap_err().to_string().contains("nothing was changed"));
-    cluster.wait_until_any_says(&format!("no answer from {own}."));
-    vouch(&mut cluster);
+    assert!(remove(&cluster).unwrap_err().to_string().contains("only while the exchange takes trades"));
+    cluster.assert_halted();
+    cluster.wait_until_any_says(&format!("no answer from {silent}"));
+    cluster.witnesses[2].start();
+    cluster.wait_until_all_serve();
 
     remove(&cluster).unwrap();
-    cluster.kill(&ALL);
-    start_all(&mut cluster);
+    start_from_cold(&mut cluster);
     cluster.wait_until_all_serve();
     assert_eq!(cluster.status(0).key_serial, 1);
     cluster.finish(5);

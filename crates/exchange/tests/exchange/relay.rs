@@ -1,16 +1,18 @@
 //! As much of a relay as an exchange sees: it follows the feed, and answers on its listed address.
 
 use std::net::TcpListener;
+use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use parking_lot::Mutex;
 use tempfile::TempDir;
+use tickproof_core::FeedFile;
 use tickproof_exchange::{Host, RealHost};
 use tickproof_feed::wire::{
     Lack, MAX_REQUEST_BYTES, PREAMBLE, Reply, Request, pack, read_frame, write_frame,
 };
-use tickproof_feed::{ArchiveFile, Config, Credentials, Event, Follower, Limits, Server, Visit, inspect};
+use tickproof_feed::{Config, Credentials, Event, Follower, Limits, Server, Visit, inspect};
 use tickproof_forest::{FileId, Kind, PAGE_EPOCHS, View};
 use tokio::io::{AsyncReadExt, copy};
 
@@ -38,11 +40,6 @@ impl Relay {
 
     pub fn listen(&self) {
         self.follower.listen(TcpListener::bind(&self.address).unwrap()).unwrap();
-    }
-
-    /// Waits until it follows the feed, and so is no longer new.
-    pub fn wait_until_ready(&self) {
-        eventually("the relay is ready", || self.follower.ready().ok());
     }
 
     /// Waits until it holds every epoch that has been signed, and the files of all before.
@@ -97,33 +94,23 @@ pub fn stale_relay(cluster: &Cluster, address: &str) -> tickproof_feed::Server {
     )
 }
 
-/// Starts a new exchange. Until it signs, relays that hold nothing answer for the `absent` ones.
-pub fn first_start(cluster: &mut Cluster, members: &[u64], absent: &[String]) {
-    let _stand_ins = Vec::from_iter(absent.iter().map(|address| stand_in(cluster, address)));
-    members.iter().for_each(|id| cluster.restart(*id));
-    cluster.wait_until_all_serve();
-}
-
-/// A relay that answers, and holds nothing. It has the credentials of an archive or first upstream that `init` has named.
+/// A relay that answers, and holds nothing.
 pub fn stand_in(cluster: &Cluster, address: &str) -> (Server, TempDir) {
-    let (dir, file, home) = (TempDir::new().unwrap(), cluster.feed_file(), cluster.dir.path());
-    let credentials = if file.archive.as_deref() == Some(address) {
-        ArchiveFile::load(&home.join("archive.toml"), &file.feed).unwrap().unwrap().credentials
-    } else if file.upstreams[0] == address {
-        Credentials::load(&home.join("upstream-0.toml"), &file.feed).unwrap()
-    } else {
-        Credentials::of_member(address, &[0; 32])
-    };
-    let server = Server::start(&file, dir.path(), Limits::EXCHANGE, credentials, |_| {}).unwrap();
+    let (dir, credentials) = (TempDir::new().unwrap(), Credentials::of_member(address, &[0; 32]));
+    let server =
+        Server::start(&cluster.feed_file(), dir.path(), Limits::EXCHANGE, credentials, |_| {}).unwrap();
     server.listen(TcpListener::bind(address).unwrap()).unwrap();
     (server, dir)
 }
 
 /// A relay that got as far as `view`, and follows no more.
 pub fn stuck_relay(cluster: &Cluster, address: &str, view: Arc<View>) -> Server {
-    let (file, dir) = (cluster.feed_file(), cluster.dir.path());
+    stuck_server(&cluster.feed_file(), cluster.dir.path(), address, view)
+}
+
+pub fn stuck_server(file: &FeedFile, dir: &Path, address: &str, view: Arc<View>) -> Server {
     let credentials = Credentials::of_member(address, &[0; 32]);
-    let server = Server::start(&file, dir, Limits::EXCHANGE, credentials, |_| {}).unwrap();
+    let server = Server::start(file, dir, Limits::EXCHANGE, credentials, |_| {}).unwrap();
     server.publish(view);
     server.listen(TcpListener::bind(address).unwrap()).unwrap();
     server

@@ -4,9 +4,9 @@ use std::fs;
 
 use tempfile::TempDir;
 use tickproof_exchange::NodeId;
+use tickproof_publisher::{Publisher, PublisherFile, Start};
 
 use crate::cluster::{Cluster, copy_folder, fresh_addresses};
-use crate::relay::Relay;
 
 fn replace(cluster: &mut Cluster, old: NodeId, new: NodeId) {
     cluster.runtime.block_on(cluster.operator().prepare_member(&fresh_addresses())).unwrap();
@@ -28,12 +28,13 @@ fn restored_from_before(settings: &str) -> Cluster {
     cluster.runtime.block_on(cluster.operator().backup(&backup)).unwrap();
     replace(&mut cluster, 2, 3);
     cluster.kill(&[0, 1, 3]);
+    cluster.erase_witnesses();
     cluster.judge.lock().may_branch = true;
     for id in [0, 1, 3] {
         cluster.wipe(id);
         cluster.runtime.block_on(tickproof_exchange::restore(&cluster.node_file(id), &backup)).unwrap();
     }
-    (0..2).for_each(|id| cluster.launch(id, true));
+    (0..2).for_each(|id| cluster.restart(id));
     cluster
 }
 
@@ -51,7 +52,7 @@ fn recover_and_repeat_the_replacement(cluster: &Cluster) {
 fn the_successor_may_start_before_the_members_have_their_next_snapshot() {
     let mut cluster = restored_from_before("");
     cluster.wait_until_any_says("run `tickproof recover`");
-    cluster.launch(3, true);
+    cluster.restart(3);
     recover_and_repeat_the_replacement(&cluster);
 }
 
@@ -67,33 +68,20 @@ fn the_replaced_member_is_not_asked_again_for_history_that_has_expired() {
 #[test]
 #[ignore = "long"]
 fn a_replaced_member_acknowledges_nothing_to_a_publisher_that_knows_no_other() {
-    let (mut cluster, image) =
-        (Cluster::unwitnessed(1, vec![fresh_addresses().address]), TempDir::new().unwrap());
-    let relay = Relay::start(&cluster, 0);
-    relay.listen();
-    cluster.restart(0);
+    let (mut cluster, image) = (Cluster::start(1), TempDir::new().unwrap());
     cluster.stream("before").publish(5);
     cluster.stop(0);
-    copy_folder(&cluster.dir.path().join("exchange-0"), &image.path().join("exchange-0"));
-    for name in ["feed.toml", "operator.toml", "publisher.toml"] {
-        fs::copy(cluster.dir.path().join(name), image.path().join(name)).unwrap();
-    }
+    copy_folder(cluster.dir.path(), image.path());
     cluster.restart(0);
     let mut running = cluster.stream("running");
     replace(&mut cluster, 0, 1);
     running.publish(5);
-    // It would not even sign if it heard the relay at its start.
-    drop(relay);
     let mut revived = Cluster::of(image);
-    revived.launch(0, true);
-    revived.wait_until_all_serve();
-    let mut stream = revived.stream("misled");
-    stream.send(5);
-    stream.assert_unacknowledged();
-    let relay = Relay::start(&cluster, 0);
-    relay.listen();
+    revived.restart(0);
+    let file = PublisherFile { patience_s: 5, ..revived.publisher_file() };
+    assert!(revived.runtime.block_on(Publisher::open(&file, "misled", Start::New)).is_err());
+    revived.assert_halted();
     running.publish(5);
-    stream.assert_unacknowledged();
     cluster.finish(15);
 }
 

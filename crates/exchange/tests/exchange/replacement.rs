@@ -205,7 +205,7 @@ fn a_replaced_member_has_a_publishers_limits() {
 #[test]
 #[ignore = "long"]
 fn a_backup_does_not_take_a_new_node_for_the_member_whose_address_it_has() {
-    let mut cluster = Cluster::with_witnesses(3, 0);
+    let mut cluster = Cluster::start_alone(3);
     let trades = FileId { kind: Kind::Trades, page: cluster.stream("a").publish(5).epoch / PAGE_EPOCHS };
     cluster.wait_for_compaction();
     let ([a, b, old], mut operator, new) = (cluster.roles(), cluster.operator(), 3);
@@ -244,7 +244,7 @@ fn the_only_member_is_replaced_while_a_listed_relay_is_down() {
 
 /// An exchange of one member with five trades, and the task that replaces that member by node 1.
 fn replacing_the_only_member() -> (Cluster, JoinHandle<anyhow::Result<()>>) {
-    let mut cluster = Cluster::with_witnesses(1, 0);
+    let mut cluster = Cluster::start(1);
     cluster.stream("before").publish(5);
     let mut operator = cluster.operator();
     cluster.runtime.block_on(operator.prepare_member(&fresh_addresses())).unwrap();

@@ -1,8 +1,7 @@
-//! Every node is restored from a copy, and only relays know what was signed since.
+//! Every node is restored from a copy, and only witnesses or relays know what was signed since.
 
 use std::sync::Arc;
 use std::sync::mpsc::channel;
-use std::time::{Duration, Instant};
 
 use tickproof_core::codec::Encoded;
 use tickproof_core::{Epoch, Keyring};
@@ -11,9 +10,9 @@ use tickproof_feed::wire::Request;
 use tickproof_forest::{FileId, Forest, Kind, PAGE_EPOCHS, Retention, View};
 use tickproof_publisher::{Publisher, Start};
 
-use crate::cluster::{Cluster, PATIENCE, copy_folder, eventually, fresh_addresses};
+use crate::cluster::{Cluster, PATIENCE, copy_folder, eventually, fresh_addresses, topology};
 use crate::machine::names;
-use crate::relay::{Relay, first_start, relay_with_checkpoint, stale_relay, stalling_relay, stuck_relay};
+use crate::relay::{Relay, relay_with_checkpoint, stalling_relay, stuck_relay};
 
 const ALL: [u64; 3] = [0, 1, 2];
 
@@ -30,14 +29,11 @@ pub fn put_back(cluster: &Cluster, id: u64) {
     copy_folder(&cluster.dir.path().join(format!("copy-{id}")), &cluster.data_dir(id));
 }
 
-/// An exchange with five trades, a relay that follows it, and copies of its stopped nodes' folders.
-fn copied() -> (Cluster, Relay) {
-    let mut cluster = Cluster::unwitnessed(3, vec![fresh_addresses().address]);
-    let relay = Relay::start(&cluster, 0);
-    relay.listen();
-    start_all(&mut cluster);
+/// An exchange with five trades, and copies of its stopped nodes' folders.
+fn copied() -> Cluster {
+    let cluster = Cluster::start(3);
     cluster.stream("before").publish(5);
-    (restart_with_copies(cluster), relay)
+    restart_with_copies(cluster)
 }
 
 fn restart_with_copies(mut cluster: Cluster) -> Cluster {
@@ -48,49 +44,41 @@ fn restart_with_copies(mut cluster: Cluster) -> Cluster {
     cluster
 }
 
-/// Stops the exchange once the relay has all that it signed, and puts the copies back.
-pub fn put_copies_back(cluster: &mut Cluster, relay: &Relay) {
+/// Stops the exchange once the witnesses have all that it signed, and puts the copies back.
+pub fn put_copies_back(cluster: &mut Cluster) {
     cluster.join_only(&[]);
     cluster.assert_halted();
-    relay.catch_up(cluster);
+    cluster.witnesses.iter().for_each(|witness| witness.catch_up(cluster));
     cluster.kill(&ALL);
     cluster.heal();
     ALL.into_iter().for_each(|id| put_back(cluster, id));
 }
 
-/// With no node running.
-pub fn made_over_a_minute_ago(relays: usize) -> Cluster {
-    let (dir, exchange) = (tempfile::TempDir::new().unwrap(), ALL.map(|_| fresh_addresses()).into());
-    let genesis_ns = Some(RealHost.wall_ns() - 61_000_000_000);
-    let relays = (0..relays).map(|_| fresh_addresses().address).collect();
-    let topology = Topology { genesis_ns, exchange, relays, ..Topology::default() };
-    tickproof_exchange::init(dir.path(), &topology).unwrap();
-    Cluster::of(dir)
-}
-
 #[test]
 #[ignore = "long"]
-fn the_folders_of_init_sign_nothing_before_a_relay_answers_if_they_are_deployed_again() {
-    deploy_twice(made_over_a_minute_ago(1));
+fn the_folders_of_init_sign_nothing_before_a_witness_answers_if_they_are_deployed_again() {
+    deploy_twice(Cluster::new(&Topology {
+        genesis_ns: Some(RealHost.wall_ns() - 61_000_000_000),
+        epoch_ms: 100,
+        ..topology(3, 1)
+    }));
 }
 
 #[test]
 #[ignore = "long"]
 fn nor_do_they_in_the_feeds_first_minute() {
-    deploy_twice(Cluster::unwitnessed(3, vec![fresh_addresses().address]));
+    deploy_twice(Cluster::init(3, Vec::new()));
 }
 
 fn deploy_twice(mut cluster: Cluster) {
     ALL.into_iter().for_each(|id| copy(&cluster, id));
-    let relay = Relay::start(&cluster, 0);
-    relay.listen();
     start_all(&mut cluster);
     cluster.stream("before").publish(5);
-    put_copies_back(&mut cluster, &relay);
-    drop(relay);
+    put_copies_back(&mut cluster);
+    cluster.stop_witnesses();
 
     start_all(&mut cluster);
-    eventually("they wait for a relay", || {
+    eventually("they wait for a witness", || {
         let statuses = ALL.map(|id| cluster.status(id));
         assert!(statuses.iter().all(|status| status.next_epoch == 0), "they sign again");
         statuses
@@ -98,8 +86,7 @@ fn deploy_twice(mut cluster: Cluster) {
             .filter_map(|status| status.waiting)
             .find(|why| why.contains("are not old copies"))
     });
-    let relay = Relay::start(&cluster, 0);
-    relay.listen();
+    cluster.start_witnesses();
     cluster.recover(&[]);
     cluster.finish(5);
 }
@@ -108,13 +95,13 @@ fn deploy_twice(mut cluster: Cluster) {
 #[ignore = "long"]
 fn a_restored_exchange_takes_back_what_a_relay_holds() {
     for pages_later in [false, true] {
-        let (mut cluster, relay) = copied();
+        let mut cluster = copied();
         let mut stream = cluster.stream("after");
         let lost = stream.publish(5);
         if pages_later {
             cluster.wait_for_compaction();
         }
-        put_copies_back(&mut cluster, &relay);
+        put_copies_back(&mut cluster);
         start_all(&mut cluster);
         cluster.recover(&[]);
 
@@ -131,7 +118,7 @@ fn a_restored_exchange_takes_back_what_a_relay_holds() {
             });
         }
         // The relay follows on, and the log that holds the taking back opens again.
-        relay.catch_up(&cluster);
+        cluster.witnesses[0].catch_up(&cluster);
         cluster.kill(&ALL);
         start_all(&mut cluster);
         cluster.finish(15);
@@ -141,37 +128,38 @@ fn a_restored_exchange_takes_back_what_a_relay_holds() {
 #[test]
 #[ignore = "long"]
 fn a_key_that_was_lost_in_a_restore_is_replaced_by_a_later_one() {
-    let (mut cluster, relay) = copied();
+    let mut cluster = copied();
     let operator = cluster.operator();
     assert_eq!(cluster.runtime.block_on(operator.rotate_key(DEFAULT_KEY_LIFE)).unwrap(), 2);
     cluster.stream("after").publish(5);
-    put_copies_back(&mut cluster, &relay);
+    put_copies_back(&mut cluster);
     start_all(&mut cluster);
     cluster.recover(&[]);
     assert_eq!(cluster.recovered().unwrap().serial, 1024);
     assert_eq!(cluster.stream("new").publish(5).first_seq, 11);
-    relay.catch_up(&cluster);
+    cluster.witnesses[0].catch_up(&cluster);
     cluster.finish(15);
 }
 
 #[test]
 #[ignore = "long"]
-fn a_silent_minority_only_delays_a_start_and_another_history_that_is_shown_later_halts_the_feed() {
-    let listed = [(); 3].map(|()| fresh_addresses().address);
-    let mut cluster = Cluster::unwitnessed(3, listed.to_vec());
+fn another_history_that_a_relay_shows_halts_the_feed_although_the_witness_was_rolled_back_too() {
+    let mut cluster =
+        Cluster::running(&Topology { relays: vec![fresh_addresses().address], ..topology(3, 1) });
+    // It answers nobody as yet.
     let relay = Relay::start(&cluster, 0);
-    relay.listen();
-    first_start(&mut cluster, &ALL, &listed[1..]);
-    let _others = [1, 2].map(|index| stale_relay(&cluster, &listed[index]));
-    cluster.sign_unacknowledged("before", 5);
-    let mut cluster = restart_with_copies(cluster);
-    cluster.sign_unacknowledged("after", 5);
-    put_copies_back(&mut cluster, &relay);
-    drop(relay);
-    let (relay, started) = (Relay::start(&cluster, 0), Instant::now());
+    cluster.stream("before").publish(5);
+    cluster.kill(&ALL);
+    let image = cluster.witnesses[0].image();
+    ALL.into_iter().for_each(|id| copy(&cluster, id));
+    start_all(&mut cluster);
+    cluster.stream("after").publish(5);
+    relay.catch_up(&cluster);
+    put_copies_back(&mut cluster);
+    cluster.witnesses[0].put_back(image.path());
+    cluster.start_witnesses();
     start_all(&mut cluster);
     cluster.wait_until_all_serve();
-    assert!(started.elapsed() >= Duration::from_secs(3));
 
     relay.listen();
     for _ in 0..2 {
@@ -208,13 +196,11 @@ pub fn stop_and_keep_only_the_wanted(cluster: &mut Cluster, running: &[u64]) -> 
     own.view()
 }
 
-/// The copies have sealed the epoch and not recorded it. The leader builds it as the relay holds it, and the others do not.
+/// The copies have sealed the epoch and not recorded it. The leader builds it as the witness holds it, and the others do not.
 #[test]
 #[ignore = "long"]
-fn a_head_that_only_a_relay_shows_is_kept_although_a_majority_builds_another() {
-    let listed = [fresh_addresses().address];
-    let mut cluster = Cluster::unwitnessed(3, listed.to_vec());
-    first_start(&mut cluster, &ALL, &listed);
+fn a_head_that_only_a_witness_shows_is_kept_although_a_majority_builds_another() {
+    let mut cluster = Cluster::start(3);
     let (mut stream, [leader, b, c]) = (cluster.stream("a"), cluster.roles());
     let miscompute = |cluster: &Cluster, from| {
         [b, c].iter().for_each(|id| *cluster.machines[id].miscomputes_from.lock() = from);
@@ -230,13 +216,15 @@ fn a_head_that_only_a_relay_shows_is_kept_although_a_majority_builds_another() {
     drop(stream);
     cluster.assert_halted();
     ALL.into_iter().for_each(|id| copy(&cluster, id));
+    let image = cluster.witnesses[0].image();
 
     miscompute(&cluster, None);
     cluster.judge.lock().wanted = Some((newest, None));
-    // A start from cold would wait for the relay.
     cluster.restart(b);
     let view = stop_and_keep_only_the_wanted(&mut cluster, &[leader, b]);
-    let _relay = stuck_relay(&cluster, &cluster.feed_file().relays[0], view);
+    cluster.witnesses[0].put_back(image.path());
+    cluster.witnesses[0].advance_to(view);
+    cluster.start_witnesses();
     ALL.into_iter().for_each(|id| put_back(&cluster, id));
     miscompute(&cluster, Some(Epoch(0)));
     start_all(&mut cluster);
@@ -248,14 +236,12 @@ fn a_head_that_only_a_relay_shows_is_kept_although_a_majority_builds_another() {
     cluster.finish(5);
 }
 
-/// The leader's copy ends in trades that were never committed, and the relay's newest epoch is among theirs.
+/// The leader's copy ends in trades that were never committed, and the witness's newest epoch is among theirs.
 #[test]
 #[ignore = "long"]
 fn a_node_that_is_the_last_to_take_history_back_is_not_taken_for_faulty() {
     let all = [0, 1, 2, 3, 4];
-    let listed = [fresh_addresses().address];
-    let mut cluster = Cluster::unwitnessed(5, listed.to_vec());
-    first_start(&mut cluster, &all, &listed);
+    let mut cluster = Cluster::start(5);
     let (mut stream, [leader, late, c, d, e]) = (cluster.stream("a"), cluster.roles());
     let (feed, (logging, logged)) = (cluster.feed_file().feed, channel());
     *cluster.machines[&leader].on_write.lock() = Some(Box::new(move |bytes| {
@@ -267,15 +253,18 @@ fn a_node_that_is_the_last_to_take_history_back_is_not_taken_for_faulty() {
     cluster.send_to_the_cut_off(leader, &mut stream, 5);
     stream.assert_unacknowledged();
     drop(stream);
-    // After a stall the trades lie in a later epoch. Unless the relay has that one, a restore may rightly keep them.
+    // After a stall the trades lie in a later epoch. Unless the witness has that one, a restore may rightly keep them.
     let soon = cluster.status(leader).next_epoch + 3;
     cluster.kill(&[leader]);
     let newest = logged.try_iter().fold(soon, u64::max);
     all.into_iter().for_each(|id| copy(&cluster, id));
+    let image = cluster.witnesses[0].image();
 
     cluster.judge.lock().wanted = Some((newest, None));
     cluster.heal();
     let view = stop_and_keep_only_the_wanted(&mut cluster, &[late, c, d, e]);
+    cluster.witnesses[0].put_back(image.path());
+    cluster.witnesses[0].advance_to(view);
     let trades = cluster.judge.lock().trades.len() as u64;
     for id in all {
         put_back(&cluster, id);
@@ -283,7 +272,7 @@ fn a_node_that_is_the_last_to_take_history_back_is_not_taken_for_faulty() {
     }
     eventually("it has applied the copies' logs", || cluster.status(late).serving.then_some(()));
     cluster.cut(&[leader], &[late]);
-    let _relay = stuck_relay(&cluster, &cluster.feed_file().relays[0], view);
+    cluster.start_witnesses();
     cluster.recover(&[]);
     cluster.wait_for_compaction();
     cluster.heal();
@@ -291,12 +280,13 @@ fn a_node_that_is_the_last_to_take_history_back_is_not_taken_for_faulty() {
 }
 
 /// A stopped exchange whose copies are older than five trades and the key that signed them, and the view that has both.
+/// Its witness is erased and stopped.
 fn older_than_a_key(relays: &[String]) -> (Cluster, Arc<View>) {
-    let mut cluster = Cluster::unwitnessed(3, relays.to_vec());
+    let mut cluster = Cluster::init(3, relays.to_vec());
     ALL.into_iter().for_each(|id| copy(&cluster, id));
-    first_start(&mut cluster, &ALL, relays);
+    start_all(&mut cluster);
     assert_eq!(cluster.runtime.block_on(cluster.operator().rotate_key(DEFAULT_KEY_LIFE)).unwrap(), 2);
-    cluster.sign_unacknowledged("a", 5);
+    cluster.stream("a").publish(5);
     let mut judge = cluster.judge.lock();
     // Late in its page, so that there is much to hand over.
     judge.wanted =
@@ -304,7 +294,16 @@ fn older_than_a_key(relays: &[String]) -> (Cluster, Arc<View>) {
     drop(judge);
     let view = stop_and_keep_only_the_wanted(&mut cluster, &ALL);
     ALL.into_iter().for_each(|id| put_back(&cluster, id));
+    cluster.stop_witnesses();
+    cluster.witnesses[0].wipe();
     (cluster, view)
+}
+
+/// The witness returns once the members have seen a listed relay's head.
+fn start_beside_listed_relays(cluster: &mut Cluster) {
+    start_all(cluster);
+    cluster.wait_until_any_says("whose log lacks it");
+    cluster.start_witnesses();
 }
 
 #[test]
@@ -316,7 +315,7 @@ fn relays_that_stall_hold_up_no_other_that_hands_history_back() {
     let (mut cluster, view) = older_than_a_key(&relays);
     let _honest = stuck_relay(&cluster, &relays[3], view);
     relays[..3].iter().for_each(|address| stalling_relay(&cluster, address, &relays[3]));
-    start_all(&mut cluster);
+    start_beside_listed_relays(&mut cluster);
     cluster.recover(&[]);
     cluster.recovered().unwrap();
     cluster.finish(5);
@@ -329,8 +328,7 @@ fn a_key_that_gives_a_history_up_is_later_than_any_that_a_relay_has_shown() {
     let (mut cluster, view) = older_than_a_key(&listed);
     let _source = stuck_relay(&cluster, &hidden, view);
     stalling_relay(&cluster, &listed[0], &hidden);
-    start_all(&mut cluster);
-    cluster.wait_until_any_says("whose log lacks it");
+    start_beside_listed_relays(&mut cluster);
     // The operator's file may be as old as the copies.
     let path = cluster.dir.path().join("operator.toml");
     std::fs::write(&path, std::fs::read_to_string(&path).unwrap().replace("key_serial = 2", "")).unwrap();
@@ -349,7 +347,7 @@ fn a_relay_whose_checkpoint_is_false_is_asked_for_nothing_more() {
     *checkpoint.last_mut().unwrap() ^= 1;
     let _honest = stuck_relay(&cluster, &relays[1], view);
     let asked = relay_with_checkpoint(&cluster, &relays[0], &relays[1], &checkpoint);
-    start_all(&mut cluster);
+    start_beside_listed_relays(&mut cluster);
     cluster.recover(&[]);
     cluster.recovered().unwrap();
     let asked = asked.lock().clone();

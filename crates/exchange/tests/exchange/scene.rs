@@ -1,37 +1,45 @@
-//! An exchange with a relay and a backup, and the disasters that a test can bring on it.
+//! An exchange with one witness and a backup, and the disasters that a test can bring on it.
 
 use std::path::PathBuf;
 
 use tickproof_core::Epoch;
-use tickproof_exchange::NodeId;
+use tickproof_exchange::{NodeId, Topology};
 use tickproof_feed::{inspect, offer_relays};
 use tickproof_forest::Retention;
 use tickproof_protocol::RelayList;
 
-use crate::cluster::{Cluster, eventually, fresh_addresses};
-use crate::fronted::{Fronted, follow};
-use crate::relay::first_start;
+use crate::cluster::{Cluster, eventually, fresh_addresses, witnessed_by};
+use crate::fronted::{Fronted, follow, follow_only};
 
 pub const ALL: [NodeId; 3] = [0, 1, 2];
 
 /// An exchange with five trades in its backup.
 pub struct Scene {
     pub cluster: Cluster,
+    /// The witness, unless the scene is [`Self::listed`].
     pub relay: Fronted,
     pub backup: PathBuf,
 }
 
 impl Scene {
-    /// `others` are listed too, and are the test's to run.
+    /// `others` are listed relays, and are the test's to run.
     pub fn start(others: &[String]) -> Self {
-        let listed = fresh_addresses().address;
-        let mut cluster = Cluster::unwitnessed(3, [others, std::slice::from_ref(&listed)].concat());
-        let (relay, backup) = (Fronted::start(&cluster, &listed), cluster.dir.path().join("backup"));
-        first_start(&mut cluster, &ALL, others);
-        match others.len() {
-            ..2 => _ = cluster.stream("before").publish(5),
-            _ => _ = cluster.sign_unacknowledged("before", 5),
-        }
+        let address = fresh_addresses().address;
+        Self::of(Cluster::stopped(&Topology { relays: others.into(), ..witnessed_by(3, &address) }), &address)
+    }
+
+    /// Its relay is listed after the `others`, and the witness is the cluster's own.
+    pub fn listed(others: &[String]) -> Self {
+        let address = fresh_addresses().address;
+        Self::of(Cluster::init(3, [others, std::slice::from_ref(&address)].concat()), &address)
+    }
+
+    fn of(mut cluster: Cluster, address: &str) -> Self {
+        let (relay, backup) = (Fronted::start(&cluster, address), cluster.dir.path().join("backup"));
+        ALL.into_iter().for_each(|id| cluster.restart(id));
+        cluster.wait_until_all_serve();
+        relay.wait_until_ready();
+        cluster.stream("before").publish(5);
         cluster.runtime.block_on(cluster.operator().backup(&backup)).unwrap();
         Self { cluster, relay, backup }
     }
@@ -71,20 +79,37 @@ impl Scene {
         self.relay.follower = None;
     }
 
+    /// From now on it gets no epoch, so trades are signed and not acknowledged.
+    pub fn cut_relay_off(&mut self) {
+        let Self { cluster, relay, .. } = self;
+        relay.follower = None;
+        let nobody = vec![fresh_addresses().feed];
+        relay.follower = Some(follow_only(cluster, &relay.listed, &relay.inner, Retention::FOR_EVER, nobody));
+    }
+
+    /// Starts a `recover` that gives the witness up, and these too.
+    pub fn give_relay_up(&mut self, others: &[&str]) {
+        self.cluster.recover_with_a_new_witness(&[&[&*self.relay.listed], others].concat());
+    }
+
     pub fn restart_relay(&mut self) {
         let Self { cluster, relay, .. } = self;
         relay.follower = None;
         relay.follower = Some(follow(cluster, &relay.listed, &relay.inner, Retention::FOR_EVER));
     }
 
-    /// Starts these erased members from the backup, and then `recover`.
     pub fn restore(&mut self, members: &[NodeId]) {
+        self.restore_without(members, &[]);
+    }
+
+    /// Starts these erased members from the backup, and then a `recover` that gives up the `silent` ones.
+    pub fn restore_without(&mut self, members: &[NodeId], silent: &[NodeId]) {
         let Self { cluster, backup, .. } = self;
         for id in members {
             cluster.runtime.block_on(tickproof_exchange::restore(&cluster.node_file(*id), backup)).unwrap();
             cluster.restart(*id);
         }
-        cluster.recover(&[]);
+        cluster.recover_without(silent);
     }
 
     /// Hands a new list to the node at each of these addresses.
@@ -101,10 +126,7 @@ impl Scene {
     pub fn leave_one_behind(&mut self) -> [NodeId; 3] {
         let roles @ [_, _, behind] = self.cluster.roles();
         self.cluster.isolate(&[behind]);
-        match self.relay.follower {
-            Some(_) => _ = self.cluster.stream("after").publish(5),
-            None => _ = self.cluster.sign_unacknowledged("after", 5),
-        }
+        self.cluster.stream("after").publish(5);
         roles
     }
 }

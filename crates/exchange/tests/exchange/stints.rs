@@ -4,10 +4,10 @@ use std::sync::atomic::Ordering;
 use std::thread;
 
 use tickproof_core::{Epoch, Stint};
+use tickproof_exchange::Topology;
 
-use crate::cluster::{Cluster, QUIET, eventually, fresh_addresses};
-use crate::relay::{Relay, stuck_relay};
-use crate::restores::{copy, made_over_a_minute_ago, put_back, start_all, stop_and_keep_only_the_wanted};
+use crate::cluster::{Cluster, QUIET, eventually, topology};
+use crate::restores::{copy, put_back, start_all, stop_and_keep_only_the_wanted};
 use crate::scene::ALL;
 
 /// The stints, once all that is closed by now has been signed.
@@ -25,10 +25,7 @@ pub fn stints(cluster: &Cluster) -> Vec<Stint> {
 #[test]
 #[ignore = "long"]
 fn a_cold_start_marks_the_epochs_that_only_the_former_leader_had_closed() {
-    let mut cluster = Cluster::unwitnessed(3, vec![fresh_addresses().address]);
-    let relay = Relay::start(&cluster, 0);
-    relay.listen();
-    start_all(&mut cluster);
+    let mut cluster = Cluster::start(3);
     stints(&cluster);
     let [leader, a, b] = cluster.roles();
     cluster.network.lock().spare_clocks(true);
@@ -54,16 +51,12 @@ fn a_member_that_has_missed_over_a_second_begins_a_stint() {
     assert_ne!(stints(&cluster), before);
 }
 
-/// The silent member might have a record of them. After a rollback they are built alike, so one relay's head is recorded,
+/// The silent member might have a record of them. After a rollback they are built alike, so one witness's head is recorded,
 /// which must not spare the other witness.
 #[test]
 #[ignore = "long"]
 fn beside_a_silent_member_the_epochs_that_a_majority_had_closed_keep_their_stint() {
-    let mut cluster = made_over_a_minute_ago(2);
-    let relays = [0, 1].map(|index| Relay::start(&cluster, index));
-    relays.iter().for_each(Relay::listen);
-    start_all(&mut cluster);
-    cluster.wait_until_all_serve();
+    let mut cluster = Cluster::running(&Topology { epoch_ms: 100, ..topology(3, 3) });
     let (mut stream, [leader, a, silent]) = (cluster.stream("a"), cluster.roles());
     cluster.kill(&[silent]);
     let term = cluster.status(leader).term;
@@ -77,18 +70,21 @@ fn beside_a_silent_member_the_epochs_that_a_majority_had_closed_keep_their_stint
     let is_same_term = [leader, a].iter().all(|id| cluster.status(*id).term == term);
     cluster.kill(&[leader, a]);
     ALL.into_iter().for_each(|id| copy(&cluster, id));
+    let image = cluster.witnesses[0].image();
 
     *cluster.machines[&a].miscomputes_from.lock() = None;
     cluster.judge.lock().wanted = Some((unrecorded, None));
-    [leader, a].into_iter().for_each(|id| cluster.launch(id, true));
+    [leader, a].into_iter().for_each(|id| cluster.restart(id));
     let view = stop_and_keep_only_the_wanted(&mut cluster, &[leader, a]);
     assert!(view.tip().stint().first().0 < unrecorded || !is_same_term);
 
-    drop(relays);
-    let _stale = stuck_relay(&cluster, &cluster.feed_file().relays[0], view);
+    cluster.stop_witnesses();
+    cluster.witnesses[0].put_back(image.path());
+    cluster.witnesses[0].advance_to(view);
+    cluster.witnesses[0].start();
     ALL.into_iter().for_each(|id| put_back(&cluster, id));
     start_all(&mut cluster);
-    let other_witness = &cluster.feed_file().relays[1];
+    let other_witness = &cluster.witnesses[1].address;
     cluster.wait_until_any_says(if is_same_term { other_witness } else { "relay" });
     cluster.assert_halted();
     assert!(ALL.into_iter().all(|id| cluster.status(id).next_epoch <= unrecorded + 1));

@@ -85,12 +85,7 @@ fn one_that_they_went_on_without_is_not_admitted_before_it_has_set_its_log_aside
     let first @ [a, b, old] = replace_a_follower(&mut scene.cluster);
     scene.lose(&[a, b]);
     scene.cluster.isolate(&[NEW]);
-    let Scene { cluster, backup, .. } = &mut scene;
-    for id in first {
-        cluster.runtime.block_on(tickproof_exchange::restore(&cluster.node_file(id), backup)).unwrap();
-        cluster.launch(id, true);
-    }
-    cluster.recover(&[]);
+    scene.restore_without(&first, &[NEW]);
     scene.cluster.stream("after").publish(5);
     scene.cluster.heal();
     let cluster = &mut scene.cluster;
@@ -109,12 +104,8 @@ fn a_replaced_members_certificate_stays_refused_although_the_restored_log_names_
     let mut scene = Scene::start(&[]);
     let [a, b, old] = replace_a_follower(&mut scene.cluster);
     scene.lose(&[a, b, NEW]);
-    let Scene { cluster, backup, .. } = &mut scene;
-    for id in [a, b] {
-        cluster.runtime.block_on(tickproof_exchange::restore(&cluster.node_file(id), backup)).unwrap();
-        cluster.launch(id, true);
-    }
-    cluster.recover(&[]);
+    scene.restore_without(&[a, b], &[NEW]);
+    let cluster = &mut scene.cluster;
     cluster.recovered().unwrap();
     cluster.wait_until_all_serve();
     for id in [a, b] {
@@ -186,14 +177,15 @@ fn lose_all_but_the_disk_of_the_new_member(cluster: &mut Cluster, [a, b]: [NodeI
     cluster.judge.lock().may_branch = true;
 }
 
-/// A relay that has followed the feed until `NEW` joined, which alone holds five later trades and is down.
+/// The witness has followed the feed until `NEW` joined, which alone holds five later trades and is down.
 fn lose_all_but_the_new_member() -> (Scene, [NodeId; 3]) {
     let mut scene = Scene::start(&[]);
     let first @ [a, b, _] = replace_a_follower(&mut scene.cluster);
     scene.wait_for_lineup(NEW);
-    scene.stop_relay();
+    scene.cut_relay_off();
     scene.cluster.sign_unacknowledged("after", 5);
     lose_all_but_the_disk_of_the_new_member(&mut scene.cluster, [a, b]);
+    scene.stop_relay();
     (scene, first)
 }
 
@@ -228,6 +220,7 @@ fn so_they_do_if_only_the_operator_knows_of_it() {
     let first @ [a, b, _] = replace_a_follower(&mut cluster);
     cluster.stream("after").publish(5);
     lose_all_but_the_disk_of_the_new_member(&mut cluster, [a, b]);
+    cluster.erase_witnesses();
     for id in first {
         cluster.runtime.block_on(tickproof_exchange::restore(&cluster.node_file(id), &backup)).unwrap();
         cluster.restart(id);
@@ -272,7 +265,7 @@ fn they_go_on_once_it_answers_without_a_log() {
 
 #[test]
 #[ignore = "long"]
-fn no_vouch_answers_for_a_running_member_that_refuses_this_one_as_replaced() {
+fn no_restart_passes_over_a_running_member_that_refuses_this_one_as_replaced() {
     let mut cluster = Cluster::start(1);
     let (backup, mut operator) = (cluster.dir.path().join("backup"), cluster.operator());
     cluster.runtime.block_on(operator.backup(&backup)).unwrap();
@@ -286,9 +279,9 @@ fn no_vouch_answers_for_a_running_member_that_refuses_this_one_as_replaced() {
     cluster.wipe(0);
     cluster.runtime.block_on(tickproof_exchange::restore(&cluster.node_file(0), &backup)).unwrap();
     std::fs::write(cluster.data_dir(0).join("lineup.bin"), lineup).unwrap();
-    cluster.launch(0, true);
+    cluster.restart(0);
     let (began, term) = (Instant::now(), cluster.status(0).term);
-    eventually("the vouch's grace is over", || (began.elapsed().as_secs() >= 5).then_some(()));
+    eventually("any grace is over", || (began.elapsed().as_secs() >= 5).then_some(()));
     assert_eq!(cluster.status(0).term, term, "it has gone on");
     cluster.wait_for_reason(0, "this node has been replaced");
 }
@@ -331,12 +324,8 @@ fn a_lineup_of_a_history_that_was_given_up_holds_no_restore_of_a_later_backup() 
     scene.stop_relay();
     std::fs::remove_file(file.with_file_name("revoked.bin")).unwrap();
     scene.restart_relay();
+    scene.restore_without(&first, &[NEW]);
     let Scene { cluster, backup, .. } = &mut scene;
-    for id in first {
-        cluster.runtime.block_on(tickproof_exchange::restore(&cluster.node_file(id), backup)).unwrap();
-        cluster.launch(id, true);
-    }
-    cluster.recover(&[]);
     cluster.stream("after").publish(5);
     cluster.runtime.block_on(cluster.operator().backup(backup)).unwrap();
     scene.lose(&first);
@@ -361,18 +350,13 @@ fn known_issue_nor_does_one_under_the_backups_own_key() {
 
 #[test]
 #[ignore = "long"]
-fn one_under_that_key_is_dropped_once_another_relay_shows_a_later_key() {
+fn nor_does_any_that_only_a_listed_relay_shows() {
     let liar = fresh_addresses().address;
     let mut scene = Scene::start(std::slice::from_ref(&liar));
-    scene.cluster.runtime.block_on(scene.cluster.operator().rotate_key(DEFAULT_KEY_LIFE)).unwrap();
-    scene.cluster.wait_for_compaction();
     scene.lose(&ALL);
     let _liar = stand_in(&scene.cluster, &liar);
     offer_false_lineup(&scene.cluster, &liar, 1);
-    scene.relay.is_silent.store(true, Ordering::SeqCst);
     scene.restore(&ALL);
-    ALL.into_iter().for_each(|id| scene.cluster.wait_for_reason(id, "exchange-3"));
-    scene.relay.is_silent.store(false, Ordering::SeqCst);
     scene.cluster.finish(5);
 }
 
@@ -441,12 +425,8 @@ fn a_backup_is_restored_although_most_of_its_members_are_replaced() {
     scene.cluster.stream("after").publish(5);
     scene.wait_for_lineup(4);
     scene.lose(&[2, 3, 4]);
-    let Scene { cluster, backup, .. } = &mut scene;
-    for id in 2..5 {
-        cluster.runtime.block_on(tickproof_exchange::restore(&cluster.node_file(id), backup)).unwrap();
-        cluster.launch(id, true);
-    }
-    cluster.recover(&[]);
+    scene.restore(&[2, 3, 4]);
+    let cluster = &mut scene.cluster;
     cluster.stream("later").publish(5);
     cluster.wait_until_all_serve();
     assert_eq!(Vec::from_iter(cluster.status(2).voters), [2, 3, 4]);
@@ -456,7 +436,7 @@ fn a_backup_is_restored_although_most_of_its_members_are_replaced() {
     scene.cluster.finish(15);
 }
 
-/// With no relay to name it, only the member that is in both logs knows of it.
+/// With no witness to name it, only the member that is in both logs knows of it.
 #[test]
 #[ignore = "long"]
 fn restored_members_hear_of_a_survivor_that_knows_none_of_them_from_one_that_it_knows() {
@@ -472,6 +452,7 @@ fn restored_members_hear_of_a_survivor_that_knows_none_of_them_from_one_that_it_
     cluster.stream("after").publish(5);
     cluster.wait_until_all_serve();
     cluster.kill(&[2, 3, 4]);
+    cluster.erase_witnesses();
     cluster.restart(3);
     for id in [2, 0, 1] {
         cluster.wipe(id);
@@ -517,9 +498,9 @@ fn restored_members_name_a_node_that_had_not_finished_joining_also_once_it_is_st
     cluster.finish(5);
 }
 
-/// An exchange with no relay, whose only member was replaced since the backup, and that backup.
+/// An exchange whose witness is erased, whose only member was replaced since the backup, and that backup.
 fn restore_only_a_new_member() -> (Cluster, PathBuf) {
-    let mut cluster = Cluster::with_witnesses(1, 0);
+    let mut cluster = Cluster::start(1);
     let (backup, mut operator) = (cluster.dir.path().join("backup"), cluster.operator());
     cluster.stream("before").publish(5);
     cluster.runtime.block_on(operator.backup(&backup)).unwrap();
@@ -528,17 +509,18 @@ fn restore_only_a_new_member() -> (Cluster, PathBuf) {
     cluster.runtime.block_on(operator.replace_member(0, 1)).unwrap();
     cluster.kill(&[0, 1]);
     [0, 1].into_iter().for_each(|id| cluster.wipe(id));
+    cluster.erase_witnesses();
     cluster.judge.lock().may_branch = true;
     cluster.runtime.block_on(tickproof_exchange::restore(&cluster.node_file(1), &backup)).unwrap();
-    cluster.launch(1, true);
+    cluster.restart(1);
     (cluster, backup)
 }
 
 #[test]
 #[ignore = "long"]
-fn a_vouch_that_lacks_a_majority_of_the_backups_members_names_them() {
+fn a_start_that_lacks_a_majority_of_the_backups_members_names_them() {
     let (mut cluster, backup) = restore_only_a_new_member();
-    cluster.wait_for_reason(1, &format!("no answer from exchange-0 at {}", cluster.machines[&0].address));
+    cluster.wait_for_reason(1, "no answer from exchange-0");
     cluster.runtime.block_on(tickproof_exchange::restore(&cluster.node_file(0), &backup)).unwrap();
     cluster.restart(0);
     eventually("the old member leads", || cluster.status(0).leading.then_some(()));
@@ -555,7 +537,7 @@ fn it_does_not_need_those_members_if_only_the_operator_knows_of_their_successors
     cluster.recover(&[]);
     let waiting = eventually("it goes on, or gives up", || {
         Some(cluster.status(1).waiting)
-            .filter(|why| why.as_ref().is_none_or(|why| why.contains("even with --vouch")))
+            .filter(|why| why.as_ref().is_none_or(|why| why.contains("even in a recovery")))
     });
     assert!(waiting.is_none(), "it waits for the replaced member");
     cluster.finish(5);

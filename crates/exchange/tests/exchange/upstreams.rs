@@ -2,13 +2,11 @@
 
 use std::net::TcpListener;
 
-use tempfile::TempDir;
 use tickproof_exchange::Topology;
 use tickproof_feed::wire::{self, Reply, Request};
 use tickproof_feed::{Config, Follower};
 
-use crate::cluster::{Cluster, EPOCH_MS, QUIET, eventually, fresh_addresses};
-use crate::relay::first_start;
+use crate::cluster::{Cluster, QUIET, eventually, fresh_addresses, topology};
 
 /// Replaces a member, and waits until each names the members as they then are.
 fn replace_and_ask(mut cluster: Cluster) -> Vec<String> {
@@ -40,28 +38,11 @@ fn members_tell_the_feed_who_they_are_after_a_replacement() {
     assert_eq!(replace_and_ask(Cluster::start(3)).len(), 3);
 }
 
-fn start(upstreams: Vec<String>, archive: Option<String>) -> Cluster {
-    let (dir, exchange) = (TempDir::new().unwrap(), (0..3).map(|_| fresh_addresses()).collect());
-    let (relays, own) = (Vec::new(), Vec::from_iter(upstreams.iter().chain(&archive).cloned()));
-    let topology =
-        Topology { epoch_ms: EPOCH_MS, exchange, relays, upstreams, archive, ..Topology::default() };
-    tickproof_exchange::init(dir.path(), &topology).unwrap();
-    let mut cluster = Cluster::of(dir);
-    first_start(&mut cluster, &[0, 1, 2], &own);
-    cluster
-}
-
 #[test]
 #[ignore = "long"]
 fn so_do_members_that_feed_only_the_operators_own_relays() {
-    assert!(replace_and_ask(start(vec![fresh_addresses().feed], None)).is_empty());
-}
-
-/// Otherwise they would disagree with the relays about each relay's home.
-#[test]
-#[ignore = "long"]
-fn members_do_not_count_the_archive_among_the_upstreams() {
-    assert_eq!(replace_and_ask(start(Vec::new(), Some(fresh_addresses().feed))).len(), 3);
+    let topology = Topology { upstreams: vec![fresh_addresses().feed], ..topology(3, 1) };
+    assert!(replace_and_ask(Cluster::running(&topology)).is_empty());
 }
 
 /// Replaces every member, and `stops` the old ones at once or never. A listed relay must go on, and one with `upstreams`.

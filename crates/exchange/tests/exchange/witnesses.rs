@@ -8,11 +8,13 @@ use std::sync::Arc;
 use tempfile::TempDir;
 use tickproof_core::FeedFile;
 use tickproof_exchange::Topology;
-use tickproof_feed::{ArchiveFile, Config, Credentials, Follower, inspect};
-use tickproof_forest::Retention;
+use tickproof_feed::{ArchiveFile, Config, Credentials, Follower, Holder, inspect};
+use tickproof_forest::{Retention, View};
+use tokio::runtime::Builder;
 
-use crate::cluster::{Cluster, copy_folder, eventually};
+use crate::cluster::{Cluster, copy_folder, eventually, fresh_addresses};
 use crate::machine::{Disk, Machine};
+use crate::relay::stuck_server;
 
 pub struct Witness {
     pub address: String,
@@ -61,6 +63,27 @@ impl Witness {
 
     /// Starts it, but it takes no call until it is told to [listen](Self::listen).
     pub fn follow(&mut self) {
+        self.follow_only(Vec::new());
+    }
+
+    /// Restarts it where it takes calls, and gets no epoch.
+    pub fn cut_off(&mut self) {
+        self.stop();
+        self.follow_only(vec![fresh_addresses().feed]);
+        self.listen();
+    }
+
+    /// Brings its stopped disk as far as `view`, which no member need have.
+    pub fn advance_to(&mut self, view: Arc<View>) {
+        let (address, dir, end) = (fresh_addresses().feed, TempDir::new().unwrap(), view.end());
+        let _source = stuck_server(&self.feed_file, dir.path(), &address, view);
+        self.follow_only(vec![address]);
+        self.listen();
+        self.wait_for(end.0 - 1);
+        self.stop();
+    }
+
+    fn follow_only(&mut self, upstreams: Vec<String>) {
         assert!(self.follower.is_none(), "{} runs already", self.address);
         let (path, feed) = (&self.credentials, &self.feed_file.feed);
         let (credentials, archive_of) = match ArchiveFile::load(path, feed).unwrap() {
@@ -71,6 +94,7 @@ impl Witness {
         let config = Config {
             credentials: Some(credentials),
             archive_of,
+            upstreams,
             retention: self.retention,
             disk: self.machine.clone(),
             ..Config::new(self.feed_file.clone(), self.dir())
@@ -99,14 +123,18 @@ impl Witness {
         fs::remove_dir_all(self.dir()).unwrap();
     }
 
-    /// Takes an image of its disk, while it is stopped.
-    pub fn image(&self) -> TempDir {
-        let image = TempDir::new().unwrap();
+    /// Takes an image of its disk, for which it stops a moment.
+    pub fn image(&mut self) -> TempDir {
+        let (image, ran) = (TempDir::new().unwrap(), self.follower.is_some());
+        self.stop();
         copy_folder(&self.dir(), image.path());
+        ran.then(|| self.start());
         image
     }
 
-    pub fn put_back(&self, image: &Path) {
+    /// Leaves it stopped.
+    pub fn put_back(&mut self, image: &Path) {
+        self.stop();
         self.wipe();
         copy_folder(image, &self.dir());
     }
@@ -118,11 +146,51 @@ impl Witness {
 
     /// Waits until it holds every epoch that has been signed, and the files of all before.
     pub fn catch_up(&self, cluster: &Cluster) {
-        let Some(last) = cluster.judge.lock().heads.last_key_value().map(|(epoch, _)| *epoch) else { return };
+        let last = cluster.judge.lock().heads.last_key_value().map(|(epoch, _)| *epoch);
+        last.into_iter().for_each(|last| self.wait_for(last));
+    }
+
+    fn wait_for(&self, epoch: u64) {
+        let runtime = Builder::new_current_thread().enable_all().build().unwrap();
         eventually("the witness has the feed", || {
-            let report = cluster.runtime.block_on(inspect(&self.feed_file.feed, &self.address)).ok()?;
-            (report.newest?.1.head.epoch.0 >= last && report.missing_files == 0).then_some(())
+            let report = runtime.block_on(inspect(&self.feed_file.feed, &self.address)).ok()?;
+            (report.newest?.1.head.epoch.0 >= epoch && report.missing_files == 0).then_some(())
         });
+    }
+}
+
+impl Cluster {
+    /// A relay of the operator's that is no witness yet, and does not run.
+    pub fn own_relay(&self) -> Witness {
+        let address = fresh_addresses().address;
+        let path = self.dir.path().join(format!("{address}.toml"));
+        self.operator().issue_credentials(&address, Holder::Operator, &path).unwrap();
+        Witness::new(self, &address, path)
+    }
+
+    /// Starts one more witness, in place of any that is `replaced`. Returns its address.
+    pub fn add_witness(&mut self, replaced: Option<&str>) -> String {
+        let mut new = self.own_relay();
+        new.start();
+        new.wait_until_ready();
+        let address = self.witnesses.push_mut(new).address.clone();
+        self.runtime.block_on(self.operator().change_witnesses(Some(&address), replaced)).unwrap();
+        address
+    }
+
+    pub fn start_witnesses(&mut self) {
+        self.witnesses.iter_mut().for_each(Witness::start);
+    }
+
+    pub fn stop_witnesses(&mut self) {
+        self.witnesses.iter_mut().for_each(Witness::stop);
+    }
+
+    /// Restarts them with new disks, so that they can tell the members nothing.
+    pub fn erase_witnesses(&mut self) {
+        self.stop_witnesses();
+        self.witnesses.iter().for_each(Witness::wipe);
+        self.start_witnesses();
     }
 }
 
@@ -150,7 +218,6 @@ fn trades_are_acknowledged_while_three_witnesses_fail_in_turn() {
 fn a_witness_whose_disk_is_put_back_or_erased_catches_up() {
     let mut cluster = Cluster::with_witnesses(3, 3);
     let mut stream = cluster.stream("a");
-    cluster.witnesses[1].stop();
     let image = cluster.witnesses[1].image();
     for is_erased in [false, true] {
         stream.publish(5);

@@ -91,7 +91,7 @@ fn one_that_is_given_up_meanwhile_is_not_waited_for() {
         let mut refusals = refusals.lock();
         (!refusals.is_empty()).then(|| refusals.extend([Lack::Busy; 10_000]))
     });
-    scene.cluster.recover(&[&scene.relay.listed]);
+    scene.give_relay_up(&[]);
     scene.cluster.recovered().unwrap();
     assert!(began.elapsed().as_secs() < 25, "it had all the time that an epoch may take");
 }

@@ -9,11 +9,10 @@ use tickproof_feed::inspect;
 use tickproof_feed::wire::Lack;
 use tickproof_forest::{FileId, Kind, PAGE_EPOCHS};
 
-use super::witnesses::take_images;
 use crate::cluster::{Cluster, PATIENCE, QUIET, eventually, fresh_addresses};
 use crate::fronted::Fronted;
-use crate::relay::{Relay, first_start, stale_relay, stuck_relay};
-use crate::restores::{put_back, start_all};
+use crate::relay::{Relay, stuck_relay};
+use crate::restores::{copy, put_back, start_all};
 use crate::scene::{ALL, Scene};
 
 fn listening(cluster: &Cluster, index: usize) -> Relay {
@@ -23,24 +22,27 @@ fn listening(cluster: &Cluster, index: usize) -> Relay {
 }
 
 /// The backup has five trades, the first relay ten, and the scene's own fifteen. All members are erased.
-fn with_a_relay_behind(is_own: bool) -> (Scene, Relay) {
-    with_a_relay_behind_until(is_own, Cluster::wait_for_compaction)
+/// The witness has ten if it `has_as_many` as the first relay, and otherwise five.
+fn with_a_relay_behind(has_as_many: bool) -> (Scene, Relay) {
+    with_a_relay_behind_until(has_as_many, Cluster::wait_for_compaction)
 }
 
 /// The members run until `after_last_trades` returns.
-fn with_a_relay_behind_until(is_own: bool, after_last_trades: impl Fn(&Cluster)) -> (Scene, Relay) {
-    let address = fresh_addresses().address;
-    let mut scene = Scene::start(std::slice::from_ref(&address));
-    let (cluster, behind) = (&scene.cluster, listening(&scene.cluster, 0));
-    is_own.then(|| cluster.add_witness(&address));
-    cluster.stream("archived").publish(5);
+fn with_a_relay_behind_until(has_as_many: bool, after_last_trades: impl Fn(&Cluster)) -> (Scene, Relay) {
+    let mut scene = Scene::listed(&[fresh_addresses().address]);
+    let (behind, cluster) = (listening(&scene.cluster, 0), &mut scene.cluster);
+    (!has_as_many).then(|| cluster.witnesses[0].cut_off());
+    drop(cluster.sign_unacknowledged("archived", 5));
     cluster.wait_for_compaction();
     behind.catch_up(cluster);
     drop(behind);
+    cluster.witnesses[0].cut_off();
     cluster.wait_for_compaction();
-    cluster.stream("last").publish(5);
+    drop(cluster.sign_unacknowledged("last", 5));
     after_last_trades(cluster);
     scene.lose(&ALL);
+    scene.cluster.stop_witnesses();
+    scene.cluster.start_witnesses();
     let behind = listening(&scene.cluster, 0);
     (scene, behind)
 }
@@ -121,13 +123,13 @@ fn the_trades_from_before_that_gap_are_salvaged_although_the_members_restart() {
 /// The log takes those back by a step of their own.
 #[test]
 #[ignore = "long"]
-fn so_are_those_of_an_own_relay() {
+fn so_are_those_of_a_witness() {
     salvage_after_a_restart(true);
 }
 
 /// By then only the members hold them.
-fn salvage_after_a_restart(is_own: bool) {
-    let (mut scene, behind) = with_a_relay_behind(is_own);
+fn salvage_after_a_restart(has_as_many: bool) {
+    let (mut scene, behind) = with_a_relay_behind(has_as_many);
     let (file, folder) = (scene.cluster.feed_file(), scene.cluster.dir.path().join("salvage"));
     // A file in the folder's place keeps `recover` from ending.
     std::fs::write(&folder, "").unwrap();
@@ -188,10 +190,11 @@ fn give_up_after_the_newest_page(mut scene: Scene, meanwhile: impl FnOnce(&mut C
 
 #[test]
 #[ignore = "long"]
-fn what_an_own_relay_holds_is_fetched_before_a_later_head_can_cut_it_off() {
+fn what_a_witness_holds_is_fetched_before_a_later_head_can_cut_it_off() {
     let (mut scene, _behind) = with_a_relay_behind(true);
     let file = scene.cluster.feed_file();
-    let report = scene.cluster.runtime.block_on(inspect(&file.feed, &file.relays[0])).unwrap();
+    let report =
+        scene.cluster.runtime.block_on(inspect(&file.feed, &scene.cluster.witnesses[0].address)).unwrap();
     let last = report.newest.unwrap().1.head.epoch.0 / PAGE_EPOCHS - 1;
     scene.relay.withholds_files.store(true, Ordering::SeqCst);
     scene.restore(&ALL);
@@ -206,8 +209,8 @@ fn a_history_that_was_given_up_is_not_taken_back_for_answering_first() {
     let stale_address = fresh_addresses().address;
     let mut scene = Scene::start(std::slice::from_ref(&stale_address));
     let stale = listening(&scene.cluster, 0);
-    scene.stop_relay();
-    scene.cluster.stream("given up").publish(3);
+    scene.cut_relay_off();
+    drop(scene.cluster.sign_unacknowledged("given up", 3));
     scene.cluster.wait_for_compaction();
     stale.catch_up(&scene.cluster);
     drop(stale);
@@ -247,8 +250,9 @@ fn restore_beside_a_member_that_was_given_up(has_short_relay: bool) {
     let stale_address = fresh_addresses().address;
     let mut scene = Scene::start(std::slice::from_ref(&stale_address));
     let stale = listening(&scene.cluster, 0);
-    scene.stop_relay();
-    let lost = scene.cluster.stream("given up").publish(3).epoch;
+    scene.cut_relay_off();
+    drop(scene.cluster.sign_unacknowledged("given up", 3));
+    let lost = scene.cluster.judge.lock().trades[&8].0;
     scene.cluster.wait_for_compaction();
     drop(stale);
     scene.cluster.kill(&ALL);
@@ -262,7 +266,7 @@ fn restore_beside_a_member_that_was_given_up(has_short_relay: bool) {
     for id in [0, 1] {
         cluster.wipe(id);
         cluster.runtime.block_on(tickproof_exchange::restore(&cluster.node_file(id), backup)).unwrap();
-        cluster.launch(id, true);
+        cluster.restart(id);
     }
     cluster.recover(&[&stale_address, &cluster.operator().members()[&2].address]);
     assert_eq!(cluster.recovered().unwrap().trades, 5);
@@ -292,8 +296,9 @@ fn a_relay_that_was_given_up_holds_no_restore_with_its_own_files_of_a_gap() {
     let stale_address = fresh_addresses().address;
     let mut scene = Scene::start(std::slice::from_ref(&stale_address));
     let stale = listening(&scene.cluster, 0);
-    scene.stop_relay();
-    let page = scene.cluster.stream("given up").publish(3).epoch / PAGE_EPOCHS;
+    scene.cut_relay_off();
+    drop(scene.cluster.sign_unacknowledged("given up", 3));
+    let page = scene.cluster.judge.lock().trades[&8].0 / PAGE_EPOCHS;
     scene.cluster.wait_for_compaction();
     stale.catch_up(&scene.cluster);
     drop(stale);
@@ -317,21 +322,26 @@ fn a_relay_that_was_given_up_holds_no_restore_with_its_own_files_of_a_gap() {
 #[test]
 #[ignore = "long"]
 fn a_second_history_halts_the_feed_after_its_epochs_have_expired() {
-    let mut cluster = Cluster::unwitnessed(3, Vec::from([(); 3].map(|()| fresh_addresses().address)));
+    let mut cluster = Cluster::init(3, vec![fresh_addresses().address]);
     for id in ALL {
         let path = cluster.dir.path().join(format!("exchange-{id}/node.toml"));
         std::fs::write(&path, "retention_s = 2\n".to_owned() + &std::fs::read_to_string(&path).unwrap())
             .unwrap();
     }
-    let (keeper, listed) = (listening(&cluster, 0), cluster.feed_file().relays);
-    first_start(&mut cluster, &ALL, &listed[1..]);
-    let _others = [1, 2].map(|index| stale_relay(&cluster, &listed[index]));
-    take_images(&mut cluster);
+    let keeper = listening(&cluster, 0);
+    start_all(&mut cluster);
+    cluster.witnesses[0].wait_until_ready();
+    cluster.kill(&ALL);
+    let image = cluster.witnesses[0].image();
+    ALL.into_iter().for_each(|id| copy(&cluster, id));
+    start_all(&mut cluster);
     drop(cluster.sign_unacknowledged("lost", 5));
     cluster.wait_for_compaction();
     drop(keeper);
     cluster.kill(&ALL);
     ALL.into_iter().for_each(|id| put_back(&cluster, id));
+    cluster.witnesses[0].put_back(image.path());
+    cluster.start_witnesses();
     start_all(&mut cluster);
     // Members remember 512 heads.
     (0..7).for_each(|_| cluster.wait_for_compaction());
@@ -343,9 +353,7 @@ fn a_second_history_halts_the_feed_after_its_epochs_have_expired() {
 #[test]
 #[ignore = "long"]
 fn a_quick_cold_start_begins_a_stint_under_a_leader_that_has_kept_running() {
-    let mut cluster = Cluster::unwitnessed(3, vec![fresh_addresses().address]);
-    let _relay = listening(&cluster, 0);
-    start_all(&mut cluster);
+    let mut cluster = Cluster::start(3);
     for _ in 0..3 {
         // While an outage is signed, one record stands for many heads.
         cluster.stream("level").publish(1);

@@ -1,4 +1,4 @@
-//! Every listed relay is heard, or given up by name.
+//! A recovery hears every witness, and any listed relay that answers.
 
 use std::sync::atomic::Ordering;
 use std::thread;
@@ -13,12 +13,11 @@ use crate::scene::{ALL, Scene};
 
 #[test]
 #[ignore = "long"]
-fn a_silent_relay_is_waited_for_through_restarts_although_stale_ones_answer() {
-    // They are a majority, which is enough for a cold start and not for a restore.
+fn a_silent_witness_is_waited_for_through_restarts_although_stale_relays_answer() {
     let stale = [(); 2].map(|()| fresh_addresses().address);
     let mut scene = Scene::start(&stale);
     let _stale = stale.map(|address| stale_relay(&scene.cluster, &address));
-    scene.cluster.sign_unacknowledged("after", 5);
+    scene.cluster.stream("after").publish(5);
     scene.lose(&ALL);
     scene.relay.is_silent.store(true, Ordering::SeqCst);
     scene.restore(&ALL);
@@ -32,8 +31,8 @@ fn a_silent_relay_is_waited_for_through_restarts_although_stale_ones_answer() {
 
     relay.is_silent.store(false, Ordering::SeqCst);
     cluster.wait_until_all_serve();
-    // The doubt is over for good, so silence halts no later restart.
-    relay.is_silent.store(true, Ordering::SeqCst);
+    // The doubt is over for good, so a later restart needs no recovery.
+    cluster.recovered();
     cluster.kill(&ALL);
     ALL.into_iter().for_each(|id| cluster.restart(id));
     cluster.finish(10);
@@ -66,13 +65,15 @@ fn a_relay_that_only_a_newer_list_names_is_heard_although_all_on_the_old_one_hav
     scene.cluster.operator().edit_feed_file(|file| file.relays = vec![stale.clone()]).unwrap();
     let _stale = stale_relay(&scene.cluster, &stale);
     scene.cluster.runtime.block_on(scene.cluster.operator().backup(&scene.backup)).unwrap();
+    scene.cut_relay_off();
     scene.cluster.sign_unacknowledged("after", 5);
-    scene.relay = later;
+    let witness = std::mem::replace(&mut scene.relay, later);
     scene.lose(&ALL);
+    let later = std::mem::replace(&mut scene.relay, witness);
+    scene.restart_relay();
     scene.restore(&ALL);
     let (cluster, feed) = (&scene.cluster, scene.cluster.feed_file().feed);
-    let list =
-        RelayList::sign(&feed, &cluster.operator().root_key(), 2, vec![stale, scene.relay.listed.clone()]);
+    let list = RelayList::sign(&feed, &cluster.operator().root_key(), 2, vec![stale, later.listed.clone()]);
     thread::scope(|scope| {
         for (id, member) in ALL.into_iter().zip(&members) {
             let list = &list;
@@ -89,15 +90,10 @@ fn a_relay_that_only_a_newer_list_names_is_heard_although_all_on_the_old_one_hav
 
 #[test]
 #[ignore = "long"]
-fn a_dead_relay_is_given_up_by_name_and_not_by_taking_it_off_the_list() {
-    let dead = fresh_addresses().address;
-    let mut scene = Scene::start(std::slice::from_ref(&dead));
+fn a_dead_listed_relay_holds_no_recovery() {
+    let mut scene = Scene::start(&[fresh_addresses().address]);
     scene.cluster.stream("after").publish(5);
     scene.lose(&ALL);
     scene.restore(&ALL);
-    ALL.into_iter().for_each(|id| scene.cluster.wait_for_reason(id, &format!("recover --without {dead}")));
-    scene.list(&[&scene.relay.listed], &scene.cluster.feed_file().upstreams);
-    (0..2).for_each(|_| scene.cluster.assert_halted());
-    scene.cluster.recover(&[&dead]);
     scene.cluster.finish(10);
 }

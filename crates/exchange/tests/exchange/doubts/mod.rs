@@ -1,12 +1,10 @@
-//! Members that were restored or vouched for sign nothing before they hold what the relays hold.
+//! Members that were restored, or go on without another, sign nothing before they hold what the witnesses hold.
 
-// Not ported yet: mod custody;
 mod files;
+mod giving_up;
 mod histories;
 mod listed_relays;
 mod revocations;
 mod salvage;
 mod survivors;
-mod unlisted_relays;
-mod vouching;
 mod witnesses;

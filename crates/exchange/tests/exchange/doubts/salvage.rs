@@ -21,12 +21,6 @@ fn the_members_take_what_a_relay_which_stopped_long_ago_holds_under_the_newest_k
 
 #[test]
 #[ignore = "long"]
-fn and_under_any_key_if_that_is_the_older_of_two_own_relays() {
-    salvage_from_within_a_gap(Trouble::OwnRelays);
-}
-
-#[test]
-#[ignore = "long"]
 fn trades_that_only_a_relay_which_stopped_long_ago_holds_are_kept() {
     salvage_from_within_a_gap(Trouble::None);
 }
@@ -73,7 +67,7 @@ fn known_issue_that_page_stays_in_the_members_history() {
 
 /// Also returns that page.
 fn salvage_a_survivors_open_page() -> (Scene, u64) {
-    let mut scene = Scene::start(&[]);
+    let mut scene = Scene::listed(&[]);
     let (listed, inner) = (scene.relay.listed.clone(), scene.relay.inner.clone());
     scene.relay.follower = None;
     let retention = Retention { trades_epochs: PAGE_EPOCHS, pages_epochs: PAGE_EPOCHS };
@@ -96,6 +90,7 @@ fn salvage_a_survivors_open_page() -> (Scene, u64) {
     eventually("the relay has deleted them", || has_let_go(&scene.cluster, &inner, page).then_some(()));
     halt_while_level(&scene.cluster, &inner);
     scene.lose_as_cut(&[a, b]);
+    scene.cluster.erase_witnesses();
     scene.cluster.restart(survivor);
     scene.restore(&[a, b]);
     let salvaged = scene.cluster.recovered().unwrap().salvaged;
@@ -111,7 +106,6 @@ fn salvage_a_survivors_open_page() -> (Scene, u64) {
 enum Trouble {
     None,
     SameKey,
-    OwnRelays,
     Chained,
     RetiredKey,
     Bust,
@@ -122,7 +116,7 @@ enum Trouble {
 /// another company's, they must reach `salvage/`, and no member.
 fn salvage_from_within_a_gap(trouble: Trouble) {
     let stopped = fresh_addresses().address;
-    let mut scene = Scene::start(std::slice::from_ref(&stopped));
+    let mut scene = Scene::listed(std::slice::from_ref(&stopped));
     let (listed, inner) = (scene.relay.listed.clone(), scene.relay.inner.clone());
     scene.relay.follower = None;
     let retention = Retention { trades_epochs: PAGE_EPOCHS, pages_epochs: PAGE_EPOCHS };
@@ -158,11 +152,9 @@ fn salvage_from_within_a_gap(trouble: Trouble) {
         crate::relay::has_let_go(cluster, &inner, end + 2).then_some(())
     });
     drop(stream);
-    for relay in [&stopped, &listed].into_iter().filter(|_| trouble == Trouble::OwnRelays) {
-        cluster.add_witness(relay);
-    }
     halt_while_level(cluster, &inner);
     scene.lose_as_cut(&ALL);
+    scene.cluster.erase_witnesses();
 
     // Its trades no longer reach back to the backup, from which they could be followed.
     let retention = Retention { trades_epochs: (end - page + 1) * PAGE_EPOCHS, ..Retention::FOR_EVER };
@@ -175,7 +167,7 @@ fn salvage_from_within_a_gap(trouble: Trouble) {
     let Recovered { salvaged, gap, .. } = scene.cluster.recovered().unwrap();
     let has_them =
         |id: &NodeId| scene.cluster.history(*id).contains_key(&FileId { kind: Kind::Trades, page });
-    if matches!(trouble, Trouble::SameKey | Trouble::OwnRelays) {
+    if trouble == Trouble::SameKey {
         let is_in_gap =
             |page| !gap.within(&FileSet::from_iter([FileId { kind: Kind::Page, page }])).is_empty();
         assert!(!is_in_gap(end - 1) && is_in_gap(end), "the gap must begin where that relay's files end");

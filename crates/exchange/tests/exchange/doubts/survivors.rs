@@ -46,12 +46,12 @@ fn nor_with_one_that_was_restored_and_one_that_is_empty() {
 
 #[test]
 #[ignore = "long"]
-fn nor_with_one_that_was_falsely_vouched_for() {
+fn nor_with_one_that_is_empty_when_the_third_is_given_up() {
     let mut scene = Scene::start(&[]);
     let [a, b, _] = scene.leave_one_behind();
     scene.lose(&[a, b]);
-    scene.cluster.launch(a, true);
-    scene.cluster.recover(&[]);
+    scene.cluster.restart(a);
+    scene.cluster.recover_without(&[b]);
     scene.cluster.finish(10);
 }
 
@@ -106,7 +106,7 @@ fn serials_and_the_lowest_that_counts_rise_although_no_relay_remembers_them() {
     scene.relay.is_silent.store(true, Ordering::SeqCst);
     scene.restore(&ALL);
     ALL.into_iter().for_each(|id| scene.cluster.wait_for_reason(id, "no answer from relay"));
-    scene.cluster.recover(&[&scene.relay.listed]);
+    scene.give_relay_up(&[]);
     assert_eq!([scene.cluster.recovered().unwrap().serial, rotate()], [1024, 1025]);
     operator.retire_keys_below(1).unwrap();
     assert_eq!(scene.cluster.feed_file().lowest_serial, 2);
@@ -139,14 +139,14 @@ fn a_member_that_returns_with_a_later_log_than_the_restored_one_joins_the_others
 
 #[test]
 #[ignore = "long"]
-fn so_does_one_that_was_stopped_while_another_was_vouched_for() {
+fn so_does_one_that_was_stopped_while_the_others_went_on_without_it() {
     let mut scene = Scene::start(&[]);
     let [lost, stopped, _] = scene.leave_one_behind();
     (0..3).for_each(|_| scene.cluster.wait_for_compaction());
     scene.lose(&[lost]);
     scene.cluster.kill(&[stopped]);
-    scene.cluster.launch(lost, true);
-    scene.cluster.recover(&[]);
+    scene.cluster.restart(lost);
+    scene.cluster.recover_without(&[stopped]);
     scene.cluster.wait_until_all_serve();
     scene.cluster.restart(stopped);
     scene.cluster.finish(10);

@@ -1,4 +1,4 @@
-//! A vouch, true or false, ends no doubt too early and halts nothing for good.
+//! Going on without a member ends no doubt too early and halts nothing for good.
 
 use std::sync::atomic::Ordering;
 
@@ -9,30 +9,33 @@ use crate::scene::{ALL, Scene};
 
 #[test]
 #[ignore = "long"]
-fn a_member_that_returns_after_a_false_vouch_replaces_its_files_of_the_lost_history() {
-    return_after_a_false_vouch(false);
+fn a_member_that_returns_after_it_was_given_up_replaces_its_files_of_the_lost_history() {
+    return_after_it_was_given_up(false);
 }
 
 #[test]
 #[ignore = "long"]
 fn so_it_does_although_it_crashes_meanwhile() {
-    return_after_a_false_vouch(true);
+    return_after_it_was_given_up(true);
 }
 
-fn return_after_a_false_vouch(crashes: bool) {
-    let mut cluster = Cluster::start(3);
-    let [lost, stopped, behind] = cluster.roles();
+fn return_after_it_was_given_up(crashes: bool) {
+    let mut scene = Scene::start(&[]);
+    let [lost, stopped, behind] = scene.cluster.roles();
+    scene.cut_relay_off();
+    let cluster = &mut scene.cluster;
     cluster.isolate(&[behind]);
-    let first = cluster.status(behind).next_epoch;
-    let page = cluster.stream("lost").publish(5).epoch / PAGE_EPOCHS;
+    drop(cluster.sign_unacknowledged("lost", 5));
+    let page = cluster.judge.lock().trades[&10].0 / PAGE_EPOCHS;
     (0..2).for_each(|_| cluster.wait_for_compaction());
     cluster.kill(&[lost, stopped]);
     cluster.wipe(lost);
     cluster.heal();
-    cluster.judge.lock().heads.retain(|epoch, _| *epoch < first);
-    cluster.judge.lock().trades.clear();
-    cluster.launch(lost, true);
-    cluster.recover(&[]);
+    cluster.judge.lock().may_branch = true;
+    scene.restart_relay();
+    let mut cluster = scene.cluster;
+    cluster.restart(lost);
+    cluster.recover_without(&[stopped]);
     cluster.wait_until_all_serve();
     let files = [Kind::Page, Kind::Trades].map(|kind| FileId { kind, page });
     let held = |cluster: &Cluster, id| files.map(|file| cluster.history(id).remove(&file));
@@ -78,25 +81,25 @@ fn a_member_stays_in_doubt_while_it_has_the_floor_and_not_the_log() {
 /// One member is down, another crashes with its disk intact, and the first returns as the third is erased.
 #[test]
 #[ignore = "long"]
-fn no_relay_halts_a_true_vouch_or_the_swap_of_one_disk_after_it() {
-    swap_a_disk_after_a_true_vouch(true);
+fn no_relay_halts_the_swap_of_one_disk_after_a_restart_beside_a_dead_member() {
+    swap_a_disk_after_a_restart(true);
 }
 
 /// Two members then start together, and may as well have gone on without the third and been rolled back.
 #[test]
 #[ignore = "long"]
 fn that_swap_needs_only_the_relays_answer_while_the_member_that_was_down_is_just_returning() {
-    swap_a_disk_after_a_true_vouch(false);
+    swap_a_disk_after_a_restart(false);
 }
 
-fn swap_a_disk_after_a_true_vouch(has_returned: bool) {
+fn swap_a_disk_after_a_restart(has_returned: bool) {
     let Scene { mut cluster, relay, .. } = Scene::start(&[]);
     let [erased, crashed, down] = cluster.roles();
-    relay.is_silent.store(true, Ordering::SeqCst);
     cluster.kill(&[down]);
     cluster.kill(&[crashed]);
-    cluster.launch(crashed, true);
+    cluster.restart(crashed);
     cluster.wait_until_all_serve();
+    relay.is_silent.store(true, Ordering::SeqCst);
     (0..2).for_each(|_| cluster.wait_for_compaction());
     if has_returned {
         cluster.restart(down);
@@ -109,7 +112,7 @@ fn swap_a_disk_after_a_true_vouch(has_returned: bool) {
     }
     cluster.restart(erased);
     if !has_returned {
-        cluster.wait_until_any_says(&format!("no answer from {}.", relay.listed));
+        cluster.wait_until_any_says(&format!("no answer from {}", relay.listed));
         relay.is_silent.store(false, Ordering::SeqCst);
     }
     cluster.finish(5);
@@ -117,9 +120,9 @@ fn swap_a_disk_after_a_true_vouch(has_returned: bool) {
 
 #[test]
 #[ignore = "long"]
-fn a_vouch_for_an_old_copy_beside_a_survivor_asks_the_relays() {
+fn an_old_copy_beside_a_survivor_asks_the_witness() {
     let mut scene = Scene::start(&[]);
-    let ([_, old, behind], copy) = (scene.cluster.roles(), scene.cluster.dir.path().join("copy"));
+    let ([lost, old, behind], copy) = (scene.cluster.roles(), scene.cluster.dir.path().join("copy"));
     scene.cluster.kill(&[old]);
     copy_folder(&scene.cluster.data_dir(old), &copy);
     scene.cluster.restart(old);
@@ -128,8 +131,8 @@ fn a_vouch_for_an_old_copy_beside_a_survivor_asks_the_relays() {
     scene.cluster.stream("after").publish(5);
     scene.lose(&Vec::from_iter(ALL.into_iter().filter(|id| *id != behind)));
     copy_folder(&copy, &scene.cluster.data_dir(old));
-    scene.cluster.launch(old, true);
-    scene.cluster.recover(&[]);
+    scene.cluster.restart(old);
+    scene.cluster.recover_without(&[lost]);
     scene.cluster.finish(10);
 }
 
