@@ -1,10 +1,9 @@
-"""Most members lose what they have signed lately, and only the relays or a backup still hold it.
+"""Most members lose what they have signed lately, and only the witnesses or a backup still hold it.
 
 A recovery revokes the publishers, and the generator cannot resume. So these come after the market,
 each with a publisher of its own. Subscribers run through them all.
 """
 
-import math
 import random
 import signal
 import subprocess
@@ -15,7 +14,7 @@ from functools import partial
 
 from audit.faults import disks, fronts, sandbox
 from audit.faults.changes import Changes
-from audit.faults.cluster import RELAYS, Node
+from audit.faults.cluster import Node
 from audit.record.recorder import Recorder
 
 RATE, SECONDS = 1000, 30
@@ -23,8 +22,8 @@ HAND_OUT_S = 2
 """For the relays to get the last epoch. What none of them holds, nothing can bring back."""
 LATE_S = 6
 """Twice as long as an ordinary start waits for a relay."""
-KEPT_S = 12
-"""What the relay behind the fronts keeps: more than is signed after its backup."""
+OUTAGE_S = 12
+FORGERS = 3
 
 
 class Disasters:
@@ -36,12 +35,15 @@ class Disasters:
         self._recorder = recorder
         self._changes = changes
         self._rng = rng
-        self._spare_witnesses = [node for node in nodes if node.role in ("witness", "feeder")][1:]
+        self._witnesses = [node for node in nodes if node.role == "witness"]
         self._amending = random.Random(repr(rng.getstate()))
 
     def play(self) -> None:
-        plays: list[Callable[[], None]] = [self._restore_beside_a_survivor, self._restore_by_fronts]
-        plays += [self._return_to_old_disks, self._restore_what_no_relay_has]
+        plays: list[Callable[[], None]] = [
+            self._restore_beside_a_survivor,
+            self._restore_by_one_witness,
+        ]
+        plays += [self._return_to_old_disks, self._restore_what_no_witness_has]
         for play in self._rng.sample(plays, len(plays)):
             play()
         self._recorder.publisher("afterwards", RATE, 1).wait(SECONDS)
@@ -77,81 +79,61 @@ class Disasters:
             recovery.join()
             rotation.join()
 
-    def _restore_by_fronts(self) -> None:
-        """One relay alone has the last trades, and the outage is longer than it keeps them.
+    def _restore_by_one_witness(self) -> None:
+        """It alone has the last trades. The second has lost its disk, and the third was cut off.
 
-        It is listed behind web servers, and behind as many forgers.
+        So were the relays. The list has forgers and a web server in front of that witness.
         """
-        recorder, hosts = self._recorder, [relay.host for relay in self._relays]
-        self._let_listed_relays_confirm()
+        recorder = self._recorder
+        holder, erased, _ = self._rng.sample(self._witnesses, len(self._witnesses))
+        hosts = [relay.host for relay in self._relays if relay not in (holder, erased)]
         with (
-            self._private_relay() as relay,
-            self._fronts([fronts.web_server, fronts.forger], relay) as addresses,
-            self._disaster("restore through a web server") as strike,
+            self._fronts([fronts.web_server, *[fronts.forger] * FORGERS], holder) as addresses,
+            self._disaster("restore by one witness") as strike,
         ):
             self._changes.list_relays("add", addresses)
             recorder.wait_for(self._changes.back_up, "a backup")
             for member in self._members:
                 sandbox.cut(f"relays{member.host.group}", member.host, hosts, "both")
             strike(self._members)
+            _erase([erased])
             for member in self._members:
                 sandbox.mend(f"relays{member.host.group}")
-            time.sleep(KEPT_S)
+            time.sleep(OUTAGE_S)
             self._restore(self._members)
             self._changes.recover()
             since = time.time_ns()
             recorder.wait_for(lambda: recorder.prober.members_work(since), "the members to work")
             self._changes.list_relays("remove", addresses)
 
-    def _let_listed_relays_confirm(self) -> None:
-        """With two witnesses, nothing is acknowledged that both lack."""
-        while self._spare_witnesses:
-            self._changes.list_relays("remove", [self._spare_witnesses.pop().feed_address])
-
     @contextmanager
-    def _fronts(self, kinds: list[fronts.Serve], relay: str) -> Iterator[list[str]]:
-        """Yields enough addresses to make half of the list, which an acknowledgement waits for."""
-        each = math.ceil(RELAYS / len(kinds))
+    def _fronts(self, kinds: list[fronts.Serve], node: Node) -> Iterator[list[str]]:
         with ExitStack() as stack:
-            yield [stack.enter_context(fronts.front(kind, relay)) for kind in kinds * each]
+            yield [stack.enter_context(fronts.front(kind, node.feed_address)) for kind in kinds]
 
-    @contextmanager
-    def _private_relay(self) -> Iterator[str]:
-        """Yields the address of a relay that no subscriber knows."""
-        model = self._relays[0]
-        address, home = model.new_address(), model.disk / "private"
-        argv = [model.argv[0], "relay", "--feed", model.argv[model.argv.index("--feed") + 1]]
-        argv += ["--dir", str(home), "--listen", address, "--keep-trades", f"{KEPT_S}s"]
-        process = model.children.start([*argv, "--threads", "1"], model.home / "private.log")
-        yield address
-        process.kill()
-        process.wait()
-        disks.wipe(home)
-
-    def _restore_what_no_relay_has(self) -> None:
+    def _restore_what_no_witness_has(self) -> None:
         """A backup holds every trade that was acknowledged before it, even just before.
 
-        The one relay that has stored the last of them is destroyed.
-        The epochs after it have no trades, and only the members had them. A new key signs them.
+        Every witness loses its disk, and no relay has the last of those trades.
+        The epochs after the backup have none, and only the members and witnesses had them.
+        A new key signs them.
         """
-        recorder, started, what = self._recorder, time.time_ns(), "restore what no relay has"
-        self._let_listed_relays_confirm()
-        with self._private_relay() as relay, self._fronts([fronts.web_server], relay) as addresses:
-            self._changes.list_relays("add", addresses)
-            recorder.wait_for(self._changes.back_up, "a backup")  # so that the next is quick
-            for member in self._members:
-                sandbox.cut(
-                    f"cut{member.host.group}", member.host, [it.host for it in self._relays], "both"
-                )
-            recorder.publisher("amended", RATE, 1).wait(SECONDS)
-            recorder.amender.amend("amended", self._amending)
-            publisher = recorder.publisher("backed-up", RATE, 1)
-            publisher.wait(SECONDS)
-            recorder.wait_for(self._changes.back_up, "a backup")
-        self._changes.list_relays("remove", addresses)
+        recorder, started, what = self._recorder, time.time_ns(), "restore what no witness has"
+        hosts = [relay.host for relay in self._relays if relay not in self._witnesses]
+        recorder.wait_for(self._changes.back_up, "a backup")  # so that the next is quick
+        for node in *self._members, *self._witnesses:
+            sandbox.cut(f"cut{node.host.group}", node.host, hosts, "both")
+        recorder.publisher("amended", RATE, 1).wait(SECONDS)
+        recorder.amender.amend("amended", self._amending)
+        publisher = recorder.publisher("backed-up", RATE, 1)
+        publisher.wait(SECONDS)
+        recorder.wait_for(self._changes.back_up, "a backup")
         for member in self._members:
             member.kill()
-        dropped = sum(sandbox.mend(f"cut{member.host.group}") for member in self._members)
+        _erase(self._witnesses)
+        dropped = sum(
+            sandbox.mend(f"cut{node.host.group}") for node in (*self._members, *self._witnesses)
+        )
         killed = time.time_ns()
         self._restore(self._members)
         if (first := self._changes.recover()) is not None:
@@ -224,3 +206,11 @@ class Disasters:
 def _signal(nodes: list[Node], how: signal.Signals) -> None:
     for node in nodes:
         node.process.send_signal(how)
+
+
+def _erase(nodes: list[Node]) -> None:
+    for node in nodes:
+        node.kill()
+        disks.wipe(node.data)
+    for node in nodes:
+        node.start()

@@ -8,6 +8,7 @@ import signal
 import time
 from collections.abc import Callable, Iterator
 from contextlib import AbstractContextManager, contextmanager
+from dataclasses import replace
 
 from audit.faults import disks, kinds, sandbox, slow
 from audit.faults.cluster import Node
@@ -44,9 +45,10 @@ def _far(node: Node) -> AbstractContextManager[Json]:
 class Punctual:
     """A blow's `spared` are the relays in use."""
 
-    def __init__(self, recorder: Recorder, feeders: list[Node]) -> None:
+    def __init__(self, recorder: Recorder, feeders: list[Node], witnesses: list[Node]) -> None:
         self._recorder = recorder
         self._feeders = feeders
+        self._witnesses = witnesses
 
     def beside(self, slowness: slow.Slowness) -> kinds.Kind:
         """A slow member costs no more than a dead one."""
@@ -86,6 +88,18 @@ class Punctual:
         """Half of the subscribers use it, and are on time throughout."""
         with self._served(blow.spared) as judge, _lost(blow) as outcome:
             judge("the loss of a relay", 0)
+        return outcome
+
+    def lose_a_witness(self, blow: Blow) -> Json:
+        blow = replace(blow, node=blow.rng.choice(self._witnesses))
+        with self._served(blow.spared) as judge, _lost(blow) as outcome:
+            judge("the loss of a witness", 0)
+        return outcome
+
+    def slow_witness(self, blow: Blow) -> Json:
+        witness = blow.rng.choice(self._witnesses)
+        with self._served(blow.spared) as judge, slow.slow_disk(witness, blow.rng) as outcome:
+            judge("a witness's slow disk", 0)
         return outcome
 
     def far_relay(self, blow: Blow) -> Json:

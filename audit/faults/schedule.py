@@ -135,8 +135,6 @@ class Schedule:
             with self._holding([node, *spared]):
                 started = time.time_ns()
                 outcome = kind(Blow(node, peers, own_rng, own_rng.uniform(0.1, 3.5), spared))
-                if node.role in ("feeder", "witness") and kind in kinds.LOSING_DATA:
-                    self._answer_for_a_new_folder(node)
             what = kind.__name__.replace("_", " ")
             recorder.log.add(
                 "fault", what=what, role=role, name=node.name, started=started, **outcome
@@ -161,35 +159,13 @@ class Schedule:
                 self._note_crash(node)
             yield
 
-    def _answer_for_a_new_folder(self, witness: Node) -> None:
-        """Does what the manual asks if a witness's new folder meets a start from cold."""
-        prober, mark, since = self._recorder.prober, witness.data / "new-folder", time.time_ns()
-
-        def is_settled() -> bool:
-            probe = prober.latest
-            rows = [row for row in probe["nodes"] if row["address"] == witness.feed_address]
-            if probe["started"] < since or all(row["epoch"] is None for row in rows):
-                return False
-            reason = f"only a new folder at {witness.feed_address}"
-            if mark.exists() and any(reason in (it["problem"] or "") for it in probe["members"]):
-                witness.kill()
-                mark.unlink(missing_ok=True)
-                witness.start()
-                what = "answer for a new folder"
-                self._recorder.log.add(
-                    "fault", what=what, role="feeder", name=witness.name, started=since, hit=True
-                )
-            return not mark.exists()
-
-        self._recorder.wait_for(is_settled, f"{witness.name} to count as a witness")
-
     def _recovers(self, node: Node) -> bool:
         return self._recorder.wait_until_whole(f"{node.name} to recover", node.feed_address)
 
     def _blackouts(self) -> None:
-        """Kills every member of the exchange at once, or every honest relay."""
+        """Kills every member of the exchange at once, or every honest relay, or every witness."""
         rng = self._rng("blackouts")
-        for nodes in _deal(rng, [self._members, self._relays]):
+        for nodes in _deal(rng, [self._members, self._relays, self._witnesses]):
             if self._recorder.over.wait(rng.uniform(30, 70)):
                 return
             with self._holding(nodes):
@@ -210,7 +186,7 @@ class Schedule:
         rng = self._rng("last relay")
         while not self._recorder.over.wait(rng.uniform(60, 240)):
             node, *spared = rng.sample(relays, 3)
-            with self._holding([*self._members, *self._feeders, *relays]):
+            with self._holding([*self._members, *self._witnesses, *self._feeders, *relays]):
                 started = time.time_ns()
                 blow = Blow(node, self._members, rng, rng.uniform(0.1, 3.5), spared)
                 outcome = self._departures.leave_one_relay(blow)
@@ -220,21 +196,24 @@ class Schedule:
 
     def _punctual(self, relays: list[Node]) -> None:
         recorder, rng = self._recorder, self._rng("punctual")
-        scenes = Punctual(recorder, self._feeders)
+        scenes = Punctual(recorder, self._feeders, self._witnesses)
         of_members = [
             scenes.beside(way) for way in (slow.slow_disk, slow.slow_processor, slow.narrow_link)
         ]
         others: list[Kind] = [scenes.cut_off_every_subscriber, scenes.halt_the_exchange]
         others += [scenes.far_relay, scenes.narrow_relay, scenes.empty_relay]
         others += [scenes.lose_the_leader, scenes.lose_a_relay, scenes.far_relay_without_udp]
+        others += [scenes.lose_a_witness, scenes.slow_witness]
         for kind in _deal(rng, [*of_members, *others, scenes.feeders_fail_in_turn]):
             if recorder.over.wait(rng.uniform(10, 30)):
                 return
             own_rng = random.Random(rng.random())
             fed = kind == scenes.feeders_fail_in_turn
             used = [relay for relay in relays if (relay.name in FED) == fed]
-            with self._holding([*self._members, *used, *self._feeders * fed]):
-                if (leader := self._settled_leader()) is None or not all(map(self._recovers, used)):
+            with self._holding([*self._members, *self._witnesses, *used, *self._feeders * fed]):
+                if (leader := self._settled_leader()) is None or not all(
+                    map(self._recovers, [*used, *self._witnesses])
+                ):
                     return
                 node = own_rng.choice([leader, *self._members] if kind in of_members else used)
                 node = leader if kind == scenes.lose_the_leader else node
@@ -254,7 +233,7 @@ class Schedule:
             if recorder.over.wait(rng.uniform(30, 90)) and played >= len(choices):
                 return
             own_rng = random.Random(rng.random())
-            with self._holding(self._members):
+            with self._holding([*self._members, *self._witnesses]):
                 if (leader := self._settled_leader()) is None:
                     return
                 started = time.time_ns()

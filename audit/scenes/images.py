@@ -5,23 +5,29 @@ import shutil
 from audit.scenes.rig import Member, Relay, Rig, need, until
 
 
-def take_image(rig: Rig, member: Member) -> None:
-    member.kill()
-    shutil.copytree(member.data, rig.dir / "image", copy_function=shutil.copy)
-    (rig.dir / "image/raft/birth").unlink(missing_ok=True)
-    need(until(member.start().ready, 60), "a restart")
+def take_image(rig: Rig, member: Member, *others: Relay) -> None:
+    """Those relays' images are of the same moment."""
+    for node in member, *others:
+        node.kill()
+    for node in *others, member:
+        shutil.copytree(node.data, rig.dir / f"{node.name}.image", copy_function=shutil.copy)
+        node.start()
+    (rig.dir / f"{member.name}.image/raft/birth").unlink(missing_ok=True)
+    need(until(member.ready, 60), "a restart")
 
 
 def roll_back(rig: Rig, member: Member, erased: list[Relay]) -> None:
-    """Stops every node, and starts the member from its image, and those relays with new disks."""
-    for node in member, *rig.relays:
+    """Stops every node. Starts those that have images from them, and those relays with new disks."""
+    for node in member, *rig.followers:
         node.kill()
-    shutil.rmtree(member.data)
-    (rig.dir / "image").rename(member.data)
     for relay in erased:
         relay.wipe()
         relay.start()
-    member.start()
+    for node in *rig.followers, member:
+        if (image := rig.dir / f"{node.name}.image").exists():
+            shutil.rmtree(node.data)
+            image.rename(node.data)
+            node.start()
 
 
 def waits_for(member: Member, relay: str) -> bool:

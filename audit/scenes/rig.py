@@ -132,7 +132,7 @@ class Relay(Node):
         self.argv = [PROGRAM, *(["liar", "--orders", self.orders] if liar else ["relay"])]
         self.argv += ["--feed", rig.feed, "--dir", self.data, "--listen", self.address]
         self.argv += ["--metrics", self.metrics, "--threads", 1]
-        self.argv += [] if name == "archive" else rig.relay_flags
+        self.argv += rig.relay_flags if name.startswith("relay") else []
         if listed:
             self.argv += ["--credentials", rig.home / f"{name}.toml"]
         if liar:
@@ -181,8 +181,9 @@ class Rig:
         settings: str = "",
         relay_flags: Sequence[object] = (),
         archive: bool = False,
-        witnesses: int = 0,
+        witnesses: int = 1,
     ) -> None:
+        """With `archive`, the first witness is that."""
         self._folder = tempfile.TemporaryDirectory(prefix="tickproof-", ignore_cleanup_errors=True)
         self._children, self._port, self.relay_flags = Children(), BASE_PORT, relay_flags
         self.dir = Path(self._folder.name)
@@ -193,13 +194,10 @@ class Rig:
         self.relays = [self.relay(f"relay-{n}", liar=n >= relays) for n in range(relays + liars)]
 
         text = f"{settings}\nrelays = {json.dumps([relay.address for relay in self.relays])}\n"
-        if archive:
-            self.relays.append(self.relay("archive"))
-            text += f'archive = "{self.relays[-1].address}"\n'
-        self.witnesses = [self.relay(f"witness-{n}") for n in range(witnesses)]
-        if witnesses:
-            self.relays += self.witnesses
-            text += f"witnesses = {json.dumps([relay.address for relay in self.witnesses])}\n"
+        names = ["archive"] * archive + [f"witness-{n}" for n in range(witnesses - archive)]
+        self.witnesses = [self.relay(name) for name in names]
+        text += f'archive = "{self.witnesses[0].address}"\n' * archive
+        text += f"witnesses = {json.dumps([relay.address for relay in self.witnesses[archive:]])}\n"
         for node in self.members:
             text += f'[[exchange]]\naddress = "{node.address}"\n'
             text += f'feed = "{node.feed}"\nmetrics = "{node.metrics}"\n'
@@ -222,6 +220,10 @@ class Rig:
                 shutil.copy(log, logs)
         self._folder.cleanup()
 
+    @property
+    def followers(self) -> list[Relay]:
+        return [*self.relays, *self.witnesses]
+
     def address(self) -> str:
         self._port += 1
         return f"127.0.0.1:{self._port - 1}"
@@ -232,15 +234,25 @@ class Rig:
     def relay(self, name: str, liar: bool = False, listed: bool = True) -> Relay:
         return Relay(self, name, liar, listed)
 
+    def add_witness(self, name: str) -> Relay:
+        """Starts one more witness, which is the archive if that is its name."""
+        new, operator = self.relay(name), ("--operator", self.operator)
+        issue = ("archive", "set") if name == "archive" else ("relays", "issue", "--own")
+        self.must(*issue, new.address, *operator, "--out", self.home / f"{name}.toml")
+        need(until(new.start().ready, 60), f"{name} to follow the feed")
+        self.must("witnesses", "add", new.address, *operator, timeout=60)
+        self.witnesses.append(new)
+        return new
+
     def spawn(
         self, argv: Sequence[object], log: Path | str, out: Path | None = None, env: dict[str, str] | None = None
     ) -> Process:
         return self._children.start([str(word) for word in argv], Path(log), out, env)
 
     def up(self) -> Self:
-        for node in *self.members, *self.relays:
+        for node in *self.members, *self.followers:
             node.start()
-        running = until(lambda: all(relay.ready() for relay in self.relays) and self.leader(), 40)
+        running = until(lambda: all(relay.ready() for relay in self.followers) and self.leader(), 40)
         need(running, "a running network")
         return self
 
@@ -257,10 +269,13 @@ class Rig:
         need(done.returncode == 0, f"{words[0]} to succeed ({done.returncode}): {done.stderr}")
         return done
 
-    def restore(self, backup: Path) -> None:
-        """Kills every member, and starts it from the backup."""
-        for node in self.members:
+    def restore(self, backup: Path, erased: Sequence[Relay] = ()) -> None:
+        """Kills every member, and starts it from the backup. Those relays start with new disks."""
+        for node in *self.members, *erased:
             node.kill()
+        for node in erased:
+            node.wipe()
+            node.start()
         for node in self.members:
             node.wipe()
             self.must("restore", "--config", node.config, "--from", backup)

@@ -9,7 +9,7 @@ def scene():
     genesis = (int(time.time()) - (60 if CONTROL else 86_400)) * 10**9
     with Rig(relays=1, settings=f"genesis_ns = {genesis}") as rig:
         began = time.time()
-        [node.start() for node in rig.members + rig.relays]
+        [node.start() for node in rig.members + rig.followers]
         done = rig.run("publish", "--to", rig.publisher, "--stream", "last", rig.csv("a.csv", ["a"]), timeout=20)
         took = time.time() - began
         say(f"publish exits {done.returncode} after {took:.0f} s")

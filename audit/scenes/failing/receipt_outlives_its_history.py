@@ -10,16 +10,13 @@ from audit.scenes.rig import CONTROL, Rig, main, need
 
 def scene():
     with Rig(members=1, relays=1) as rig:
-        (relay,), receipt, old_feed = rig.up().relays, rig.dir / "receipt", rig.dir / "old.toml"
-        rig.must("backup", "--operator", rig.operator, "--to", rig.dir / "backup")
+        receipt, old_feed = rig.dir / "receipt", rig.dir / "old.toml"
+        rig.up().must("backup", "--operator", rig.operator, "--to", rig.dir / "backup")
         (ack,) = rig.publish(["lost"])
         words = ["--from", ack["epoch"], "--count=1", "--record", receipt]
         rig.must("watch", "--feed", rig.feed, *words, "SELECT count FROM trades WINDOW 1h")
         shutil.copy(rig.feed, old_feed)
-        relay.kill()
-        relay.wipe()
-        rig.restore(rig.dir / "backup")
-        relay.start()
+        rig.restore(rig.dir / "backup", erased=rig.followers)
         need("recovered 0 trades" in rig.recover().stdout, "the trade to be given up")
         if "count=1" in rig.run("verify", "--feed", rig.feed if CONTROL else old_feed, receipt).stdout:
             return "the receipt proves a trade that was given up"

@@ -1,4 +1,4 @@
-"""A trade is published while no relay runs, and the member then loses its disk. In the control the archive runs."""
+"""A trade is published while no witness runs, and the member then loses its disk. In the control one runs."""
 
 from audit.scenes.rig import CONTROL, Rig, main, need
 
@@ -7,7 +7,7 @@ def scene():
     with Rig(members=1, relays=1, archive=True) as rig:
         rig.up().publish(["early"])
         rig.must("backup", "--operator", rig.operator, "--to", rig.dir / "backup")
-        down = [] if CONTROL else rig.relays
+        down = [] if CONTROL else rig.followers
         for relay in down:
             relay.kill()
         if rig.run(

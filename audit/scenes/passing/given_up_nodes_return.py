@@ -1,5 +1,5 @@
-"""A recovery gives up a member and the only witness with the last trades. Both return, with their folders, in a second
-disaster. The operator then takes their history back, as the manual describes.
+"""A recovery gives up a member and the only witness that still has the last trades. Both return, with their folders,
+in a second disaster. The operator then takes their history back, as the manual describes.
 
 Members and the listed relay keep trades for seconds. A subscriber runs throughout, and must count each history exactly.
 """
@@ -10,18 +10,18 @@ QUERY = "SELECT count FROM trades WINDOW 10m"
 
 
 def scene():
-    with Rig(relays=1, archive=True, witnesses=1, settings="epoch_ms = 50\nretention_s = 10") as rig:
-        (*lost, given_up), (listed, archive, witness), backup = rig.members, rig.relays, rig.dir / "backup"
+    with Rig(relays=1, archive=True, witnesses=3, settings="epoch_ms = 50\nretention_s = 10") as rig:
+        (*lost, given_up), (listed, archive, witness, erased), backup = rig.members, rig.followers, rig.dir / "backup"
         listed.argv += ["--keep-trades=5s"]
         watch = rig.up().watch(QUERY)
 
-        def restore(members, *flags):
+        def restore(members):
             for node in rig.members:
                 node.kill()
             for node in members:
                 node.wipe()
                 rig.must("restore", "--config", node.config, "--from", backup)
-                node.start(*flags)
+                node.start()
 
         def wrong(ref, expected, notices):
             """Publishes one more trade, and says what the archive or the subscriber then has wrong."""
@@ -38,9 +38,9 @@ def scene():
         (ack,) = rig.publish(["given up"])
         need(rig.trades(ack["epoch"], ack["epoch"], "--relay", witness.address), "the trade at the witness")
         restore([])
-        witness.kill()
-        listed.start(), archive.start()
-        restore(lost, "--vouch")
+        witness.kill(), erased.kill(), erased.wipe()
+        listed.start(), archive.start(), erased.start()
+        restore(lost)
         rig.recover("--without", witness.address, "--without", given_up.address)
         if problem := wrong("second", ["first"], 0):
             return problem
@@ -52,13 +52,13 @@ def scene():
             return problem
         need(until(lambda: rig.status().get("warnings") == [], 60), "all to be well")
 
-        for node in rig.relays:
+        for node in rig.followers:
             node.kill()
         (aside,) = witness.data.glob("given-up-*")
         aside.rename(rig.dir / "aside")
         witness.argv[witness.argv.index(witness.data)] = rig.dir / "aside"
         restore(rig.members)
-        witness.start()
+        witness.start(), erased.wipe(), erased.start()
         rig.recover("--without", listed.address, "--without", archive.address)
         listed.start(), archive.start()
         return wrong("last", ["first", "given up"], 1)

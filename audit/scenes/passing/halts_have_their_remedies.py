@@ -1,13 +1,11 @@
 """One member is down and the feed halts, in each way that the manual lists. Each of its remedies must end that halt."""
 
-import signal
-
 from audit.scenes.rig import Rig, false_clock, main, need, say, until
 
 
 def scene():
     with Rig(relays=1, settings="epoch_ms = 50") as rig:
-        (down, second, third), (relay,) = rig.members, rig.relays
+        (down, second, _), (relay,) = rig.members, rig.relays
         clock, acked = rig.dir / "clock", []
         second.env = false_clock(clock, monotonic=False)
 
@@ -15,29 +13,13 @@ def scene():
             signed = relay.metric("feed_epochs")
             return not until(lambda: relay.metric("feed_epochs") != signed, 2)
 
-        def crash():
-            second.kill()
-            second.start()
-
-        def stop_both():
-            for node in second, third:
-                node.kill(signal.SIGTERM)
-            second.start()
-            third.start()
-
         def lose_disk():
             second.kill()
             second.wipe()
             second.start()
 
-        def vouch():
-            for node in second, third:
-                node.kill()
-                node.start("--vouch")
-
-        def vouch_and_recover():
-            vouch()
-            rig.recover()
+        def recover():
+            rig.recover("--without", down.address)
 
         def skew():
             clock.write_text("+1\n")
@@ -45,8 +27,7 @@ def scene():
         def set_right():
             clock.write_text("+0\n")
 
-        plays = [(halt, remedy) for halt in (crash, stop_both) for remedy in (down.start, vouch)]
-        plays += [(lose_disk, down.start), (lose_disk, vouch_and_recover), (skew, set_right), (skew, down.start)]
+        plays = [(lose_disk, down.start), (lose_disk, recover), (skew, set_right), (skew, down.start)]
         rig.up()
         for halt, remedy in plays:
             name = f"{halt.__name__}-{remedy.__name__}"

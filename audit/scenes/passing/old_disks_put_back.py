@@ -1,4 +1,4 @@
-"""Every member's disk is rolled back to an image, while the relay is silent for longer than 3 s.
+"""Every member's disk is rolled back to an image, while the witness and the relay are silent for longer than 3 s.
 
 The feed is over a minute old. An image keeps no sign of being a copy, so these copies leave out `birth`.
 """
@@ -18,10 +18,10 @@ def scene():
             shutil.copytree(node.data, rig.dir / f"old-{node.name}", copy_function=shutil.copy)
             (rig.dir / f"old-{node.name}/raft/birth").unlink(missing_ok=True)
         [node.start() for node in rig.members]
-        (relay,), (ack,) = rig.relays, rig.publish(["acknowledged"])
+        (ack,) = rig.publish(["acknowledged"])
         need(rig.trades(ack["epoch"], ack["epoch"]), "the trade at the relay")
         [node.kill() for node in rig.members]
-        relay.send(signal.SIGSTOP)
+        [node.send(signal.SIGSTOP) for node in rig.followers]
         for node in rig.members:
             shutil.rmtree(node.data)
             (rig.dir / f"old-{node.name}").rename(node.data)
@@ -29,7 +29,7 @@ def scene():
         time.sleep(10)
         if any(node.ready() for node in rig.members):
             return "the members sign again, although their only witness is silent"
-        relay.send(signal.SIGCONT)
+        [node.send(signal.SIGCONT) for node in rig.followers]
         rig.recover()
         (later,) = rig.publish(["later"])
         say("acknowledged before:", ack, "and afterwards:", later)

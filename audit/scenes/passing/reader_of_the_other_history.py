@@ -1,35 +1,23 @@
 """A rollback goes unnoticed, a relay then shows the first history, and the operator gives that relay up.
 
 The histories parted long before the recovery, so a reader whose place is in the first must be told.
-Most relays have lost their disks, and the operator vouches for the start.
+The witness was rolled back too, and the other relay has lost its disk.
 """
 
-import shutil
-
+from audit.scenes.images import roll_back, take_image
 from audit.scenes.rig import Rig, main, need, until
 
 QUERY = "SELECT count FROM trades WINDOW 5m"
 
 
 def scene():
-    with Rig(members=1, relays=3) as rig:
-        (member,), (knowing, *others), image = rig.up().members, rig.relays, rig.dir / "image"
-        member.kill()
-        shutil.copytree(member.data, image, copy_function=shutil.copy)
-        (image / "raft/birth").unlink(missing_ok=True)
-        member.start()
+    with Rig(members=1, relays=2) as rig:
+        (member,), (knowing, other) = rig.up().members, rig.relays
+        take_image(rig, member, *rig.witnesses)
         (lost,) = rig.publish(["lost"])
         need(rig.trades(lost["epoch"], lost["epoch"], "--relay", knowing.address), "the trade at the relay")
 
-        for node in member, knowing, *others:
-            node.kill()
-        for other in others:
-            other.wipe()
-        shutil.rmtree(member.data)
-        image.rename(member.data)
-        member.start("--vouch")
-        for other in others:
-            other.start()
+        roll_back(rig, member, [other])
         need(rig.publish(["new"])[0]["seq"] == lost["seq"], "a second history")
         knowing.start()
         need(until(lambda: "the feed is halted" in member.log.read_text(), 40), "a halt")

@@ -1,4 +1,4 @@
-"""All relays lose power at the moment at which every member loses its disk, and are started again with theirs.
+"""The relay and the witness lose power just as every member loses its disk, and are started again with theirs.
 
 That is a kill, and the loss of whatever they had not synced of their files of epochs, as `strace` saw it.
 """
@@ -26,7 +26,7 @@ def synced_bytes(trace, path):
 def scene():
     # A page lasts 8 s, and a backup returns as one begins.
     with Rig(relays=1, archive=True, settings="epoch_ms = 250") as rig:
-        traces = {relay: rig.dir / f"{relay.name}.trace" for relay in rig.relays}
+        traces = {relay: rig.dir / f"{relay.name}.trace" for relay in rig.followers}
         for relay, trace in traces.items():
             relay.enter = ["strace", "-Dfyz", "--seccomp-bpf", "--trace=write,fdatasync", "-o", trace]
         rig.up().must("backup", "--operator", rig.operator, "--to", rig.dir / "backup")
@@ -34,7 +34,7 @@ def scene():
         [node.kill() for node in rig.members]
         # Any relay syncs once the feed has stood still for a second.
         time.sleep(0.3)
-        [relay.kill() for relay in rig.relays]
+        [relay.kill() for relay in rig.followers]
         for relay, trace in traces.items():
             for path in need(list(relay.data.glob("open-*.bin")), "the files of epochs"):
                 os.truncate(path, synced_bytes(trace, path))

@@ -52,12 +52,7 @@ def scene():
         rig.must("backup", "--operator", rig.operator, "--to", backup)
         rig.publish(["lost", "also lost"])
         catch_up()
-        for relay in rig.relays:
-            relay.kill()
-            relay.wipe()
-        rig.restore(backup)
-        for relay in rig.relays:
-            relay.start()
+        rig.restore(backup, erased=rig.followers)
         rig.recover()
         rig.publish(["new"])
         epoch, got = catch_up()

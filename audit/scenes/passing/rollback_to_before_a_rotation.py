@@ -8,7 +8,7 @@ from audit.scenes.rig import CONTROL, Rig, main, need, until
 
 def scene():
     with Rig(members=1, relays=1) as rig:
-        (member,), (relay,) = rig.members, rig.relays
+        (member,), (relay, witness) = rig.members, rig.followers
         relay.argv[relay.argv.index(rig.feed)] = shutil.copy(rig.feed, rig.dir / "old-feed.toml")
         watch = rig.up().watch("SELECT count FROM trades WINDOW 10m")
         take_image(rig, member)
@@ -16,9 +16,9 @@ def scene():
             rig.must("keys", "rotate", "--operator", rig.operator)
         rig.publish(["lost"])
         need(until(lambda: any(it["rows"][0]["count"] for it in watch.results()), 40), "the trade at the subscriber")
-        roll_back(rig, member, [relay])
-        if not waits_for(member, relay.address):
-            return "the member signs, although no relay knows its history"
+        roll_back(rig, member, [relay, witness])
+        if not waits_for(member, witness.address):
+            return "the member signs, although no witness knows its history"
         rig.recover()
         (ack,) = rig.publish(["new"])
         if not until(lambda: watch.results()[-1]["epoch"] > ack["epoch"], 60 if CONTROL else 15):

@@ -1,4 +1,4 @@
-"""A restore gives up the only relay with two trades that a running subscriber has counted.
+"""A restore gives up the only relay that still has two trades that a running subscriber has counted.
 
 The subscriber must be told, and must then count only the trades of the new history.
 """
@@ -20,7 +20,7 @@ def scene():
         _, lost = rig.publish(["lost", "lost too"])
         need(until(lambda: counts_since(lost), 30) == {3}, "a count of all three trades")
         given_up.kill()
-        rig.restore(rig.dir / "backup")
+        rig.restore(rig.dir / "backup", erased=rig.witnesses)
         behind.start()
         done = rig.recover("--without", given_up.address)
         say(done.stderr, done.stdout)

@@ -1,4 +1,4 @@
-"""One backup is restored twice, with the operator's files of its time and a relay that has lost its disk.
+"""One backup is restored twice, with the operator's files of its time and new disks at its relay and witness.
 
 Both recoveries give their keys one serial. A running subscriber must learn the second key, and be told.
 """
@@ -8,20 +8,18 @@ from audit.scenes.rig import Rig, main, need, until
 
 def scene():
     with Rig(members=1, relays=1) as rig:
-        (relay,), backup = rig.up().relays, rig.dir / "backup"
+        backup = rig.up().dir / "backup"
         rig.must("backup", "--operator", rig.operator, "--to", backup)
         files = {path: path.read_text() for path in (rig.operator, rig.feed)}
         watch = rig.watch("SELECT count FROM trades WINDOW 10m")
         need(until(watch.results, 40), "a result")
         for refs in ["a"], ["b", "c"]:
             told = len(watch.of("rewritten"))
-            for node in *rig.members, relay:
+            for node in *rig.members, *rig.followers:
                 node.kill()
-            relay.wipe()
             for path, text in files.items():
                 path.write_text(text)
-            rig.restore(backup)
-            relay.start()
+            rig.restore(backup, erased=rig.followers)
             need("Key 1024" in rig.recover().stdout, "the same serial")
             ack = rig.publish(refs)[-1]
             if not until(lambda epoch=ack["epoch"]: watch.results()[-1]["epoch"] > epoch, 45):

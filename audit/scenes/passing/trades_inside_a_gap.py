@@ -1,4 +1,5 @@
-"""One relay stops soon after the backup, and the other deletes what comes next. So a restore leaves a gap.
+"""One relay stops soon after the backup, and the other deletes what comes next. So a restore without
+the witness's disk leaves a gap.
 
 The key has changed since, so the stopped relay's trades must reach `salvage/`, even those of the page that it
 never finished.
@@ -28,7 +29,7 @@ def scene():
         for number in range(80):
             rig.publish([f"deleted {number}"])
             time.sleep(0.15)
-        rig.restore(rig.dir / "backup")
+        rig.restore(rig.dir / "backup", erased=rig.witnesses)
         stopped.start()
         capped = rig.run("recover", "--operator", rig.operator, "--salvage-gib", 0, timeout=25)
         if capped.returncode != OVERSTAYED or "--salvage-gib" not in capped.stderr:

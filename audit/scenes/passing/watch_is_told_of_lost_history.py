@@ -54,19 +54,14 @@ def run_each(rig):
 
 def scene():
     with Rig(members=1, relays=1) as rig:
-        (member,), (relay,) = rig.up().members, rig.relays
+        rig.up()
         live = start(rig, "live")
         rig.publish(["kept"])
         rig.must("backup", "--operator", rig.operator, "--to", rig.dir / "backup")
         rig.publish(["lost"])
         run_each(rig)
 
-        for node in member, relay:
-            node.kill()
-            node.wipe()
-        rig.must("restore", "--config", member.config, "--from", rig.dir / "backup")
-        member.start()
-        relay.start()
+        rig.restore(rig.dir / "backup", erased=rig.followers)
         rig.must("recover", "--operator", rig.operator, timeout=90)
         run_each(rig)
         run_each(rig)

@@ -1,6 +1,6 @@
-"""A trade waits for longer than a witness keeps trades, and that witness returns with a new folder.
+"""A trade waits for longer than the witnesses keep trades, and one of the two that were down returns with a new folder.
 
-In the control it keeps trades for the usual time.
+In the control they keep trades for the usual time.
 """
 
 import json
@@ -10,21 +10,21 @@ from audit.scenes.rig import CONTROL, PROGRAM, Rig, main, need, until
 
 
 def scene():
-    flags = [] if CONTROL else ["--keep-trades=1s"]
-    with Rig(members=1, relays=1, archive=True, witnesses=1, settings="epoch_ms = 20", relay_flags=flags) as rig:
-        (witness,), acks = rig.up().witnesses, rig.dir / "held.acks"
-        for relay in rig.relays:
-            relay.kill()
+    with Rig(members=1, relays=0, witnesses=3, settings="epoch_ms = 20") as rig:
+        for witness in rig.witnesses:
+            witness.argv += [] if CONTROL else ["--keep-trades=1s"]
+        (erased, *others), acks = rig.up().witnesses, rig.dir / "held.acks"
+        for witness in erased, *others[1:]:
+            witness.kill()
         argv = [PROGRAM, "publish", "--to", rig.publisher, "--stream", "held", "--acks", acks]
         publisher = rig.spawn([*argv, rig.csv("held.csv", ["held"])], rig.dir / "publish.log")
         time.sleep(10)
-        witness.wipe()
-        need(until(witness.start().ready, 60), "the witness")
-        if not until(lambda: publisher.poll() == 0, 30):
-            return None
+        erased.wipe()
+        erased.start(), others[1].start()
+        need(until(lambda: publisher.poll() == 0, 60), "the acknowledgement")
         epoch = json.loads(acks.read_text())["epoch"]
-        if not rig.trades(epoch, epoch, "--relay", witness.address):
-            return "a trade was acknowledged that no witness holds"
+        if sum(bool(rig.trades(epoch, epoch, "--relay", witness.address)) for witness in rig.witnesses) < 2:
+            return "a trade was acknowledged that most witnesses do not hold"
 
 
 main(scene)

@@ -1,21 +1,21 @@
-"""All nodes crash while a dead member is being replaced. Its return must end that halt, and so must a vouch."""
+"""All nodes crash while a dead member is being replaced. The feed must go on, whether or not that returns."""
 
-from audit.scenes.rig import PROGRAM, Rig, main, need, say, until
+from audit.scenes.rig import PROGRAM, Rig, main, need, until
 
 PAGE_EPOCHS = 32
 
 
-def restart(rig, *flags):
+def restart(rig):
     for node in rig.members:
         node.kill()
     for node in rig.members:
-        node.start(*flags)
+        node.start()
 
 
 def scene():
     with Rig(relays=1) as rig:
         rig.up()
-        for number, is_vouched in (3, False), (4, True):
+        for number, returns in (3, True), (4, False):
             dead, new = rig.members.pop(0), rig.member(f"exchange-{number}")
             dead.kill()
             rig.publish([f"before {number}"])
@@ -28,9 +28,8 @@ def scene():
             until(lambda: "is unfinished" in str(rig.status()), 1)
             command.kill()
             restart(rig)
-            # On a busy machine the crash may come before the replacement has begun.
-            say("halted:", until(lambda name=dead.name: name in rig.members[0].http("/readyz")[1], 5))
-            restart(rig, "--vouch") if is_vouched else dead.start()
+            if returns:
+                dead.start()
             rig.publish([f"after {number}"], timeout=60)
             rig.must(*replace, timeout=90)
             dead.kill()

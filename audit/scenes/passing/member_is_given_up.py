@@ -1,6 +1,6 @@
-"""A member that missed a commit and one with an empty disk are started with --vouch.
+"""A member that missed a commit and one with an empty disk go on without the third.
 
-The commit has reached no relay, so it must not have been acknowledged.
+The commit has reached no witness, so it must not have been acknowledged.
 """
 
 from audit.scenes.rig import Rig, main, need, say
@@ -10,16 +10,16 @@ def scene():
     with Rig(relays=1) as rig:
         rig.up().publish(["early"])
         behind, holder, erased = rig.members
-        (relay,) = rig.relays
+        (witness,) = rig.witnesses
         behind.kill()
-        relay.kill()
+        witness.kill()
         late = rig.csv("late.csv", ["late"])
         is_acknowledged = not rig.run("publish", "--to", rig.publisher, "--stream", "late", late, timeout=5).returncode
         holder.kill(), erased.kill(), erased.wipe()
         for node in behind, erased:
-            node.start("--vouch")
-        relay.start()
-        rig.recover()
+            node.start()
+        witness.start()
+        rig.recover("--without", holder.address)
         (later,) = rig.publish(["later"])
         refs = [trade["ref"] for trade in need(rig.trades(), "a result")]
         say(later, "verified:", refs)

@@ -1,4 +1,4 @@
-"""A rollback is witnessed by two relays with new disks, while the third, which has the trade, is silent.
+"""A rollback meets two witnesses with new disks, while the third, which has the trade, is silent.
 
 In the control the third answers too.
 """
@@ -8,11 +8,11 @@ from audit.scenes.rig import CONTROL, Rig, main, need, until
 
 
 def scene():
-    with Rig(members=1, relays=3) as rig:
-        (member,), (knowing, *others) = rig.up().members, rig.relays
+    with Rig(members=1, relays=0, witnesses=3) as rig:
+        (member,), (knowing, *others) = rig.up().members, rig.witnesses
         take_image(rig, member)
         (ack,) = rig.publish(["acknowledged"])
-        need(rig.trades(ack["epoch"], ack["epoch"] + 5, "--relay", knowing.address), "the trade at the relay")
+        need(rig.trades(ack["epoch"], ack["epoch"] + 5, "--relay", knowing.address), "the trade at the witness")
         roll_back(rig, member, [] if CONTROL else others)
         if CONTROL:
             knowing.start()
