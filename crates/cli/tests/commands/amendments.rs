@@ -151,7 +151,7 @@ fn a_backup_alone_restores_an_acknowledged_amendment() {
     network.operate(&["backup", "--to", "backup"]).succeeds();
     network.kill_together(&[Node::Relay(0)]).unwrap();
     network.wipe(Node::Relay(0)).unwrap();
-    network.restore_all("backup");
+    network.restore_all_without_the_witness("backup");
     network.recover(&[&network.relay(0)]);
     network.restart(Node::Relay(0)).unwrap();
 
@@ -165,7 +165,7 @@ fn a_backup_alone_restores_an_acknowledged_amendment() {
 #[test]
 #[ignore = "long"]
 fn a_row_that_was_written_before_a_rollback_never_hits_the_trade_that_got_its_number() {
-    let network = Network::with(|spec| (spec.relays, spec.witnesses, spec.epoch_ms) = (1, 0, 20));
+    let network = Network::brisk(1);
     network.operate(&["publishers", "add", "control", "--may-amend", "--out", "control.toml"]).succeeds();
     fs::write(network.dir().join("tape.csv"), TAPE).unwrap();
     let publish = |acks| {

@@ -3,19 +3,15 @@
 use std::fs;
 
 use rustix::process::Signal;
-use tickproof_lab::cluster::{Node, Ports};
+use tickproof_lab::cluster::{Node, Ports, Spec};
 
 use crate::support::{Ledger, Network, Run, nginx, tickproof, wait_until};
 
 /// A network whose one relay keeps about two pages, and an address for its archive, which `init` knows if it `has_one`.
 fn forgetful(ports: &mut Ports, has_one: bool) -> (Network, String) {
-    let address = ports.take().unwrap();
     let relay_args = ["--keep-trades=1s", "--keep-summaries=1s"].map(String::from).into();
-    let network = Network::with_topology(
-        |spec| (spec.relays, spec.epoch_ms, spec.relay_args) = (1, 20, relay_args),
-        |topology| topology.archive = has_one.then(|| address.clone()),
-    );
-    (network, address)
+    let change = |spec: &mut Spec| (spec.relays, spec.epoch_ms, spec.relay_args) = (1, 20, relay_args);
+    if has_one { Network::beside_its_archive(change) } else { (Network::with(change), ports.take().unwrap()) }
 }
 
 fn relay(network: &Network, address: &str, flags: &[&str]) -> Run {

@@ -6,7 +6,7 @@ use serde_json::Value;
 use tickproof_lab::cluster::Node;
 use tickproof_publisher::{Publisher, PublisherFile, Start};
 
-use crate::support::{Ledger, Network, wait_until};
+use crate::support::{Ledger, Network, WITNESS, wait_until};
 
 const EXCHANGE: [Node; 3] = [Node::Exchange(0), Node::Exchange(1), Node::Exchange(2)];
 
@@ -247,7 +247,7 @@ fn a_publisher_that_runs_through_a_restore_is_told_and_no_result_is_taken_back()
 #[test]
 #[ignore = "long"]
 fn a_relay_that_was_given_up_and_returns_sets_its_history_aside_and_halts_nothing() {
-    let network = Network::with(|spec| (spec.relays, spec.witnesses) = (2, 0));
+    let network = Network::start(2);
     network.kill(Node::Relay(1)).unwrap();
     network.wipe(Node::Relay(1)).unwrap();
     backup(&network);
@@ -256,15 +256,10 @@ fn a_relay_that_was_given_up_and_returns_sets_its_history_aside_and_halts_nothin
     ledger.wait_for_end(&mut network.watch(&[0], &[]));
     network.pause(Node::Relay(0)).unwrap();
     lose_every_disk_and_restore(&network);
+    network.erase(WITNESS);
     start_exchange(&network);
     network.restart(Node::Relay(1)).unwrap();
-    let (paused, advice) = (network.relay(0), format!("no answer from relay {},", network.relay(0)));
-    let waiting = network.operate(&["recover"]);
-    wait_until("status names the relay", || {
-        network.report()["members"].as_array().unwrap().iter().all(|it| it.to_string().contains(&advice))
-    });
-    waiting.killed();
-    network.recover(&[&paused]);
+    network.recover(&[&network.relay(0)]);
     let publish =
         |stream| network.run(&["publish", "--to", "publisher.toml", "--stream", stream, "trades.csv"]);
     publish("before").succeeds();
@@ -285,7 +280,7 @@ fn a_backup_alone_has_every_trade_acknowledged_before_it_and_a_retry_makes_no_se
     ledger.publish(&["--rate", "2000", "--stream", "day", "trades.csv"]).succeeds();
     backup(&network);
     lose_every_disk_and_restore(&network);
-    network.wipe(Node::Relay(0)).and_then(|()| network.restart(Node::Relay(0))).unwrap();
+    [Node::Relay(0), WITNESS].into_iter().for_each(|node| network.erase(node));
     start_exchange(&network);
     network.recover(&[]);
 

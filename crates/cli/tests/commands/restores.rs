@@ -8,13 +8,14 @@ use std::sync::Arc;
 use std::thread;
 use std::time::{Duration, SystemTime};
 
+use rustix::process::Signal;
 use serde_json::Value;
 use tickproof_disk::copy_folder;
-use tickproof_lab::cluster::Node;
+use tickproof_lab::cluster::{Node, Ports};
 use tokio_rustls::TlsAcceptor;
 use tokio_rustls::rustls::ServerConfig;
 
-use crate::support::{Ledger, MEMBERS, Network, PROGRAM, wait_until};
+use crate::support::{Ledger, MEMBERS, Network, PROGRAM, WITNESS, wait_until};
 
 /// A web server that passes requests for `path` to `relay`, and whatever they are upgraded to. Returns its address.
 fn web_server(relay: String, path: &'static str) -> String {
@@ -83,7 +84,7 @@ fn restore_from_the_relay_listed_as(network: &Network, address: &str) {
     let ledger = Ledger::new(network.dir(), 6000);
     ledger.publish(&["--rate", "2000", "trades.csv"]).succeeds();
     ledger.wait_for_end(&mut network.watch(&[0], &[]));
-    network.restore_all("backup");
+    network.restore_all_without_the_witness("backup");
     network.recover(&[]);
     assert_eq!(trades_once_working(network), 6000);
     wait_until("every member has every file", || {
@@ -111,35 +112,41 @@ fn a_rotation_retires_old_keys_even_if_nobody_reads_its_output() {
 
 #[test]
 #[ignore = "long"]
-fn a_relay_that_was_listed_after_the_backup_is_awaited_although_the_others_have_lost_their_disks() {
-    let network = Network::brisk(2);
-    let added = network.relay(1);
-    network.operate(&["relays", "remove", &added]).succeeds();
+fn a_witness_that_was_added_after_the_backup_is_awaited_although_the_other_has_lost_its_disk() {
+    let (network, mut ports) = (Network::brisk(1), Ports::new(None));
+    let address = ports.take().unwrap();
     network.operate(&["backup", "--to", "backup"]).succeeds();
-    network.operate(&["relays", "add", &added]).succeeds();
-    let ledger = Ledger::new(network.dir(), 100);
-    ledger.publish(&["trades.csv"]).succeeds();
-    ledger.wait_for_end(&mut network.watch(&[1], &[]));
+    network.operate(&["relays", "issue", "--own", "--out", "added.toml", &address]).succeeds();
+    let added = network.run(&[
+        "relay",
+        "--feed=feed.toml",
+        "--dir=added",
+        "--credentials=added.toml",
+        "--listen",
+        &address,
+    ]);
+    network.operate(&["witnesses", "add", &address]).succeeds();
+    Ledger::new(network.dir(), 100).publish(&["trades.csv"]).succeeds();
 
     network.kill_together(&[&MEMBERS[..], &[Node::Relay(0)]].concat()).unwrap();
-    network.pause(Node::Relay(1)).unwrap();
-    network.wipe(Node::Relay(0)).and_then(|()| network.restart(Node::Relay(0))).unwrap();
+    added.signal(Signal::STOP);
+    [Node::Relay(0), WITNESS].into_iter().for_each(|node| network.erase(node));
     for (member, node) in MEMBERS.into_iter().enumerate() {
-        assert!(network.restore(member, "backup").succeeds().stdout().contains(&network.relay(0)));
+        network.restore(member, "backup").succeeds();
         network.restart(node).unwrap();
     }
     let recover = network.operate(&["recover"]);
-    let advice = format!("no answer from relay {added},");
+    let advice = format!("no answer from relay {address},");
     wait_until("the command names it", || recover.stderr().contains(&advice));
     wait_until("the members name it", || network.report()["members"].to_string().contains(&advice));
-    network.resume(Node::Relay(1)).unwrap();
+    added.signal(Signal::CONT);
     assert!(recover.succeeds().stdout().contains("has recovered 100 trades"));
     assert_eq!(trades_once_working(&network), 100);
 }
 
 #[test]
 #[ignore = "long"]
-fn copies_of_the_folders_that_are_put_back_by_hand_wait_for_the_relays_too() {
+fn copies_of_the_folders_that_are_put_back_by_hand_wait_for_the_witness_too() {
     put_back_copies(|_| {});
 }
 
@@ -172,14 +179,14 @@ fn put_back_copies(age: impl Fn(&Path)) {
     ledger.wait_for_end(&mut network.watch(&[0], &[]));
 
     network.kill_together(&MEMBERS).unwrap();
-    network.pause(Node::Relay(0)).unwrap();
+    network.kill(Node::Relay(0)).and_then(|()| network.pause(WITNESS)).unwrap();
     for ([data, copy], node) in (0..3).map(folders).zip(MEMBERS) {
         std::fs::remove_dir_all(&data).and_then(|()| copy_folder(&copy, &data)).unwrap();
         age(&data.join("raft"));
         network.restart(node).unwrap();
     }
     let recover = network.operate(&["recover"]);
-    wait_until("the members name the relay", || {
+    wait_until("the members name the witness", || {
         let members = network.report()["members"].clone();
         assert!(
             members.as_array().unwrap().iter().all(|member| !member["problem"].is_null()),
@@ -187,7 +194,7 @@ fn put_back_copies(age: impl Fn(&Path)) {
         );
         members.to_string().contains("no answer from relay")
     });
-    network.resume(Node::Relay(0)).unwrap();
+    network.resume(WITNESS).unwrap();
     assert!(recover.succeeds().stdout().contains("has recovered 100 trades"));
     assert_eq!(trades_once_working(&network), 100);
 }

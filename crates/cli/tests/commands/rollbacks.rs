@@ -10,7 +10,8 @@ use tickproof_lab::cluster::Node;
 
 use crate::support::{Network, Run};
 
-const NODES: [Node; 4] = [Node::Exchange(0), Node::Exchange(1), Node::Exchange(2), Node::Relay(0)];
+const NODES: [Node; 5] =
+    [Node::Exchange(0), Node::Exchange(1), Node::Exchange(2), Node::Relay(0), Node::Witness(0)];
 const QUERY: &str = "SELECT count FROM trades WHERE symbol = 'TIN' WINDOW 5m";
 
 /// Kills every node, passes `change` each one's data folder and a place for its image, and starts them again.

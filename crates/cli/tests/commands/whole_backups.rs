@@ -9,7 +9,7 @@ use tickproof_disk::copy_folder;
 use tickproof_forest::{Archive, FileId, Forest, Kind, PAGE_EPOCHS, Retention};
 use tickproof_lab::cluster::Node;
 
-use crate::support::{Ledger, MEMBERS, Network, Run, command, skip, wait_until};
+use crate::support::{Ledger, MEMBERS, Network, Run, WITNESS, command, skip, wait_until};
 
 fn backup(network: &Network, to: &str) -> Run {
     network.operate(&["backup", "--to", to])
@@ -79,7 +79,7 @@ fn a_folder_with_files_of_a_history_that_was_given_up_is_refused() {
     // As if that run had ended just before it replaced the log.
     fs::copy(network.dir().join("early/log"), network.dir().join("backup/log")).unwrap();
 
-    network.restore_all("early");
+    network.restore_all_without_the_witness("early");
     network.recover(&[]);
     network.wait_ready().unwrap();
     publish_and_file(&network, "other");
@@ -100,7 +100,7 @@ fn a_restore_from_such_a_folder_replaces_those_files_before_it_signs() {
     let first = publish_and_file(&network, "backup");
     fs::copy(network.dir().join("early/log"), network.dir().join("backup/log")).unwrap();
     network.kill(Node::Relay(0)).and_then(|()| network.wipe(Node::Relay(0))).unwrap();
-    network.restore_all("early");
+    network.restore_all_without_the_witness("early");
     network.restart(Node::Relay(0)).unwrap();
     network.recover(&[]);
     network.wait_ready().unwrap();
@@ -124,7 +124,7 @@ fn a_restore_from_such_a_folder_replaces_those_files_before_it_signs() {
 #[test]
 #[ignore = "long"]
 fn a_backup_of_a_forked_exchange_leaves_the_earlier_one_as_it_is() {
-    let network = Network::brisk(3);
+    let network = Network::brisk(1);
     let data = |member: usize| format!("exchange-{member}/data");
     backup(&network, "backup").succeeds();
     network.kill_together(&MEMBERS).unwrap();
@@ -136,24 +136,20 @@ fn a_backup_of_a_forked_exchange_leaves_the_earlier_one_as_it_is() {
         // A disk's image has no sign of being a copy.
         fs::remove_file(network.dir().join(data(member)).join("raft/birth")).ok();
     }
-    for relay in [1, 2] {
-        network.kill(Node::Relay(relay)).unwrap();
-        copy(&network, format!("relay-{relay}/data"), format!("behind-{relay}"));
-        network.restart(Node::Relay(relay)).unwrap();
-    }
+    network.kill(WITNESS).unwrap();
+    copy(&network, "witness-0/data", "behind");
+    network.restart(WITNESS).unwrap();
     MEMBERS.into_iter().for_each(|node| network.restart(node).unwrap());
     let ledger = Ledger::new(network.dir(), 100);
     ledger.publish(&["trades.csv"]).succeeds();
     ledger.wait_for_end(&mut network.watch(&[0], &[]));
 
-    // Old disks that are put back look like any restart, if only relays that are behind witness it.
+    // Old disks that are put back look like any restart, if the witness's is put back too.
     network.pause(Node::Relay(0)).unwrap();
     network.kill_together(&MEMBERS).unwrap();
-    for relay in [1, 2] {
-        network.wipe(Node::Relay(relay)).unwrap();
-        rename(format!("behind-{relay}"), format!("relay-{relay}/data"));
-        network.restart(Node::Relay(relay)).unwrap();
-    }
+    network.wipe(WITNESS).unwrap();
+    rename("behind".into(), "witness-0/data".into());
+    network.restart(WITNESS).unwrap();
     for member in 0..3 {
         fs::remove_dir_all(network.dir().join(data(member))).unwrap();
         rename(format!("old-{member}"), data(member));

@@ -8,7 +8,8 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tickproof_core::{Digest, Epoch, FeedFile, Keyring, Seq, Subscription, Trade};
-use tickproof_exchange::{Host, Node, NodeAddresses, NodeFile, Options, RealHost, Topology};
+use tickproof_exchange::{Host, Node, NodeAddresses, NodeFile, Operator, Options, RealHost, Topology};
+use tickproof_feed::{Config, Credentials, Follower, Holder};
 use tickproof_forest::{PAGE_EPOCHS, Prover, Stream, View};
 use tickproof_lab::oracle::Oracle;
 use tickproof_publisher::{Publisher, PublisherFile, Start, TradeBatch};
@@ -63,6 +64,24 @@ impl Running {
     }
 }
 
+/// Starts a witness for the feed in `dir`, where `operator.toml` is. Returns it with its address.
+pub fn start_witness(dir: &Path) -> (Follower, String) {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let (address, path) = (listener.local_addr().unwrap().to_string(), dir.join("witness.toml"));
+    let operator = Operator::load(dir.join("operator.toml")).unwrap();
+    operator.issue_credentials(&address, Holder::Operator, &path).unwrap();
+    (follow(dir, &path, listener), address)
+}
+
+fn follow(dir: &Path, credentials: &Path, listener: TcpListener) -> Follower {
+    let file: FeedFile = fs::read_to_string(dir.join("feed.toml")).unwrap().parse().unwrap();
+    let credentials = Some(Credentials::load(credentials, &file.feed).unwrap());
+    let witness =
+        Follower::start(Config { credentials, ..Config::new(file, dir.join("witness")) }, |_| {}).unwrap();
+    witness.listen(listener).unwrap();
+    witness
+}
+
 pub fn copy_folder(from: &Path, to: &Path) {
     fs::create_dir_all(to).unwrap();
     for entry in fs::read_dir(from).unwrap().map(Result::unwrap) {
@@ -77,8 +96,12 @@ async fn write(to: &Path) {
     let [address, feed] = [(); 2]
         .map(|()| TcpListener::bind("127.0.0.1:0").unwrap())
         .map(|port| port.local_addr().unwrap().to_string());
-    let topology = Topology { exchange: vec![NodeAddresses::new(address, feed)], ..Topology::default() };
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let witnesses = Some(vec![listener.local_addr().unwrap().to_string()]);
+    let topology =
+        Topology { witnesses, exchange: vec![NodeAddresses::new(address, feed)], ..Topology::default() };
     let files = tickproof_exchange::init(dir.path(), &topology).unwrap().remove(0);
+    let _witness = follow(dir.path(), &dir.path().join("witness-0.toml"), listener);
     let mut running = Running::start(NodeFile::load(&files.config).unwrap(), SetBack(0)).await;
     let file = PublisherFile::load(&dir.path().join("publisher.toml")).unwrap();
     let (mut publisher, mut acks) = Publisher::open(&file, "stored", Start::New).await.unwrap();
@@ -105,13 +128,19 @@ async fn reopen(dir: &Path) {
     let feed = read("feed.toml").parse::<FeedFile>().unwrap().feed;
     let acknowledged: Vec<Acknowledged> = serde_json::from_str(&read("acknowledged.json")).unwrap();
     let mut file = NodeFile::load(&dir.join("node.toml")).unwrap();
-    (file.addresses.listen, file.addresses.feed_listen) =
-        (Some("127.0.0.1:0".into()), Some("127.0.0.1:0".into()));
+    let upstream = read("feed.toml").parse::<FeedFile>().unwrap().upstreams.remove(0);
+    let feed_address = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap().to_string();
+    fs::write(dir.join("feed.toml"), read("feed.toml").replace(&upstream, &feed_address)).unwrap();
+    (file.addresses.listen, file.addresses.feed_listen) = (Some("127.0.0.1:0".into()), Some(feed_address));
+    // Without the root key no witness can be named, so the node only replays what it has.
+    let witness = dir.join("operator.toml").exists().then(|| start_witness(dir));
+    file.witnesses = vec![witness.as_ref().map_or("127.0.0.1:1".into(), |(_, address)| address.clone())];
     // Past the start of the next page, where a feed of format 1 is upgraded.
-    let resumed = Epoch(acknowledged.last().unwrap().epoch.0 + 2 * PAGE_EPOCHS);
+    let last = acknowledged.last().unwrap().epoch;
+    let resumed = Epoch(last.0 + 2 * PAGE_EPOCHS);
     let mut running =
         Running::start(file, SetBack(RealHost.wall_ns().saturating_sub(feed.start_ns(resumed)))).await;
-    let view = running.view_of(resumed).await;
+    let view = running.view_of(if witness.is_some() { resumed } else { last }).await;
 
     let oracle = Oracle::new(&feed);
     for (ack, batch) in acknowledged.iter().zip(history().chunks_exact(BATCH)) {
@@ -139,7 +168,7 @@ async fn reopen(dir: &Path) {
 
 #[test]
 fn a_stored_exchange_node_starts_with_every_acknowledged_trade_under_the_same_heads() {
-    for name in ["v1/exchange", "v2/exchange"] {
+    for name in ["v1/exchange", "v1/exchange-with-operator", "v2/exchange"] {
         let (runtime, dir) = (tokio::runtime::Runtime::new().unwrap(), tempfile::tempdir().unwrap());
         copy_folder(&stored(name, |to| runtime.block_on(write(to))), dir.path());
         runtime.block_on(reopen(dir.path()));

@@ -6,19 +6,23 @@ use std::net::TcpListener;
 use tempfile::TempDir;
 use tickproof_core::{Epoch, FeedFile, Price, Qty, Seq, Side, Submission, TradeKind};
 use tickproof_exchange::{Feature, Host, NodeFile, Operator, RealHost};
+use tickproof_feed::Follower;
 use tickproof_forest::PAGE_EPOCHS;
 use tickproof_publisher::{Amendment, Publisher, PublisherFile, Start, TradeBatch, amend};
 
-use crate::exchange::{Acknowledged, Running, SetBack, copy_folder};
+use crate::exchange::{Acknowledged, Running, SetBack, copy_folder, start_witness};
 use crate::stored::stored;
 
 /// Where the stored files say that the node listens.
 const STORED_ADDRESS: &str = "127.0.0.1:26700";
+const STORED_FEED: &str = "127.0.0.1:26701";
 
 /// A copy of a stored feed, in which each acknowledged batch has one regular trade of each of some symbols.
 struct OldFeed {
     dir: TempDir,
     address: String,
+    feed_address: String,
+    witness: (Follower, String),
     set_back_ns: u64,
 }
 
@@ -28,15 +32,24 @@ impl OldFeed {
         let dir = tempfile::tempdir().unwrap();
         copy_folder(&stored(name, |_| {}), dir.path());
         let read = |name| fs::read_to_string(dir.path().join(name)).unwrap();
-        let address = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap().to_string();
-        for name in ["operator.toml", "publisher.toml"] {
-            fs::write(dir.path().join(name), read(name).replace(STORED_ADDRESS, &address)).unwrap();
+        let [address, feed_address] = [(); 2]
+            .map(|()| TcpListener::bind("127.0.0.1:0").unwrap())
+            .map(|port| port.local_addr().unwrap().to_string());
+        for name in ["operator.toml", "publisher.toml", "feed.toml"] {
+            let text = read(name).replace(STORED_ADDRESS, &address).replace(STORED_FEED, &feed_address);
+            fs::write(dir.path().join(name), text).unwrap();
         }
+        let witness = start_witness(dir.path());
         let feed = read("feed.toml").parse::<FeedFile>().unwrap().feed;
         let acknowledged: Vec<Acknowledged> = serde_json::from_str(&read("acknowledged.json")).unwrap();
         let resumed = Epoch(acknowledged.last().unwrap().epoch.0 + PAGE_EPOCHS);
-        let old =
-            Self { dir, address, set_back_ns: RealHost.wall_ns().saturating_sub(feed.start_ns(resumed)) };
+        let old = Self {
+            dir,
+            address,
+            feed_address,
+            witness,
+            set_back_ns: RealHost.wall_ns().saturating_sub(feed.start_ns(resumed)),
+        };
         let mut running = old.start().await;
         let view = running.view_of(resumed).await;
         for ack in acknowledged {
@@ -52,7 +65,8 @@ impl OldFeed {
     async fn start(&self) -> Running {
         let mut file = NodeFile::load(&self.dir.path().join("exchange-0/node.toml")).unwrap();
         file.addresses.listen = Some(self.address.clone());
-        file.addresses.feed_listen = Some("127.0.0.1:0".into());
+        file.addresses.feed_listen = Some(self.feed_address.clone());
+        file.witnesses = vec![self.witness.1.clone()];
         Running::start(file, SetBack(self.set_back_ns)).await
     }
 

@@ -205,13 +205,6 @@ fn silent_name_servers_do_not_stop_the_feed() {
     /// As many as Tokio has threads for blocking work.
     const NAMES: usize = 512;
     let members = Members::start(1, 20, Duration::ZERO);
-    // Most of the list will be silent, so an acknowledgement needs a witness.
-    let mut ports = Ports::new(None);
-    let own = ports.take().unwrap();
-    members.network.operate(&["relays", "issue", "--own", "--out", "own.toml", &own]).succeeds();
-    let flags = ["--feed=feed.toml", "--dir=own", "--credentials=own.toml", "--listen", &own];
-    let _witness = members.network.run(&[&["relay"], &flags[..]].concat());
-    wait_until("it is established", || members.network.report()["witnesses"].is_array());
     let operator = Operator::load(members.network.dir().join("operator.toml")).unwrap();
     let names = (0..NAMES).map(|number| format!("relay-{number}.invalid:7100"));
     let names = names.chain([members.network.relay(0)]).collect();

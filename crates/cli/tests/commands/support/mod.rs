@@ -13,14 +13,12 @@ use std::path::Path;
 use std::time::{Duration, Instant};
 
 use tempfile::TempDir;
-use tickproof_core::FeedFile;
 use tickproof_exchange::Topology;
-use tickproof_feed::{ArchiveFile, Limits, Server};
 use tickproof_lab::cluster::{Cluster, Node, Spec};
 
 pub use self::ledger::{Ledger, QUERIES, results};
 pub use self::nginx::nginx;
-pub use self::operate::MEMBERS;
+pub use self::operate::{MEMBERS, WITNESS};
 pub use self::preload::preload;
 pub use self::run::{PROGRAM, Run, command, tickproof};
 pub use self::scene::Scene;
@@ -56,22 +54,22 @@ impl Network {
         let dir = tempfile::tempdir().unwrap();
         let mut spec = Spec::new(PROGRAM, dir.path());
         change(&mut spec);
-        // A first start hears the archive, which is the test's to run. Until then, something that holds nothing answers.
-        let (stand_in_dir, mut _stand_in) = (tempfile::tempdir().unwrap(), None);
         let init = |dir: &Path, mut topology| {
             arrange(&mut topology);
-            let nodes = tickproof_exchange::init(dir, &topology)?;
-            if let Some(address) = topology.archive_address() {
-                let file: FeedFile = std::fs::read_to_string(dir.join("feed.toml"))?.parse()?;
-                let credentials =
-                    ArchiveFile::load(&dir.join("archive.toml"), &file.feed)?.unwrap().credentials;
-                let server =
-                    Server::start(&file, stand_in_dir.path(), Limits::EXCHANGE, credentials, |_| {})?;
-                _stand_in.insert(server).listen(std::net::TcpListener::bind(address)?)?;
-            }
-            Ok(nodes)
+            tickproof_exchange::init(dir, &topology)
         };
         Self { cluster: Cluster::start_with(&spec, init).unwrap(), dir }
+    }
+
+    /// With three witnesses, of which the archive is stopped and the test's to run. Also returns the archive's address.
+    pub fn beside_its_archive(change: impl FnOnce(&mut Spec)) -> (Self, String) {
+        let network = Self::with(|spec| {
+            (spec.witnesses, spec.has_archive) = (3, true);
+            change(spec);
+        });
+        network.kill(WITNESS).unwrap();
+        let address = network.node(WITNESS).address;
+        (network, address)
     }
 
     /// All that a node has logged.

@@ -10,6 +10,7 @@ use tickproof_lab::cluster::{Node, Ports};
 use super::{Network, Run, wait_until};
 
 pub const MEMBERS: [Node; 3] = [Node::Exchange(0), Node::Exchange(1), Node::Exchange(2)];
+pub const WITNESS: Node = Node::Witness(0);
 
 impl Network {
     /// Its pages last 640 ms.
@@ -76,6 +77,19 @@ impl Network {
         self.kill_together(&MEMBERS).unwrap();
         (0..MEMBERS.len()).for_each(|member| drop(self.restore(member, from).succeeds()));
         MEMBERS.into_iter().for_each(|node| self.restart(node).unwrap());
+    }
+
+    /// The same, but the witness has lost its disk too.
+    pub fn restore_all_without_the_witness(&self, from: &str) {
+        self.kill_together(&MEMBERS).unwrap();
+        self.erase(WITNESS);
+        (0..MEMBERS.len()).for_each(|member| drop(self.restore(member, from).succeeds()));
+        MEMBERS.into_iter().for_each(|node| self.restart(node).unwrap());
+    }
+
+    /// Restarts a node with a new disk.
+    pub fn erase(&self, node: Node) {
+        self.wipe(node).and_then(|()| self.restart(node)).unwrap();
     }
 
     /// Ends a restore without these relays, and gives the first publisher a new `publisher.toml`.
