@@ -23,6 +23,11 @@ export class EndedError extends Error {
   override name = "EndedError";
 }
 
+/** A publisher was silent or lagging during a fixed interval, so its result may lack trades. */
+export class IncompleteError extends Error {
+  override name = "IncompleteError";
+}
+
 /** The classes that the verifier names. */
 export const ERRORS: Record<string, new (message: string) => Error> = {
   QueryError,

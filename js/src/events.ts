@@ -72,6 +72,17 @@ interface AnyResult {
   fresh: boolean;
   /** Which of the feed's histories proved it, once the operator's recovery has started a second. */
   timeline?: number;
+  /**
+   * How the feed's publishers did during the window, if the exchange signed any word of that. They `kept_up` throughout,
+   * or one was `behind` at its end, or one was `late` earlier in it.
+   */
+  sources?: "kept_up" | "behind" | "late";
+  /** With `sources`: whether one was silent or lagging during the window, so that it may lack trades. */
+  incomplete?: boolean;
+  /** If the window starts a fixed interval, by how much the slowest publisher lagged then. */
+  start_lag_ms?: number;
+  /** The same if it ends one. */
+  end_lag_ms?: number;
   relay: string;
   /** The bytes of proof since the query's last result. */
   bytes: number;
@@ -142,6 +153,18 @@ export interface Stale {
   query: number;
 }
 
+/** One of the feed's publishers is silent or lagging, so results may be `incomplete`. */
+export interface SourcesBehind {
+  event: "sources_behind";
+  query: number;
+}
+
+/** No publisher is behind any longer. A result whose window reaches back into that time still says so. */
+export interface SourcesCaughtUp {
+  event: "sources_caught_up";
+  query: number;
+}
+
 /** The exchange has given up a history that some of a query's earlier results came from. The next is exact again. */
 export interface Rewritten {
   event: "rewritten";
@@ -194,6 +217,8 @@ export type Notice =
   | CaughtUp
   | NeverTraded
   | Stale
+  | SourcesBehind
+  | SourcesCaughtUp
   | Rewritten
   | Ended
   | Rejected

@@ -1,6 +1,6 @@
 export { Client } from "./client.js";
 export type { Cursor } from "./cursor.js";
-export { CursorError, EndedError, FeedError, QueryError, RecordingError } from "./errors.js";
+export { CursorError, EndedError, FeedError, IncompleteError, QueryError, RecordingError } from "./errors.js";
 export type * from "./events.js";
 export {
   type Parts,

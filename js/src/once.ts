@@ -1,7 +1,7 @@
 /** One result, for a settlement price or a look at the market, and the check of its receipt. */
 
 import { Client } from "./client.js";
-import { EndedError } from "./errors.js";
+import { EndedError, IncompleteError } from "./errors.js";
 import type { Nanoseconds, Notice, Result, Rewritten, RowsResult } from "./events.js";
 import { Module, type Wasm } from "./module.js";
 import { checkOptions, fromText, type Options } from "./options.js";
@@ -19,6 +19,8 @@ export interface QueryOptions extends Pick<Options, "relays" | "prefer" | "uncon
   end?: Time;
   /** Asks for a `receipt`. */
   record?: boolean;
+  /** Takes an interval through which the feed's publishers did not keep up, so that it may lack trades. */
+  acceptIncomplete?: boolean;
   /** Hears what holds the result up, and of symbols that have never traded. */
   onNotice?: (notice: Notice) => void;
 }
@@ -43,7 +45,7 @@ export type Recorded = Proven<Result> & {
 
 /**
  * One verified result: over the trades from `start` until `end`, or else the newest. It waits until `signal` aborts,
- * and throws an `EndedError` if no relay will serve the query.
+ * and throws an `EndedError` if no relay will serve the query, or an `IncompleteError`.
  */
 export async function query(feed: string, query: string, options: QueryOptions = {}): Promise<Reply> {
   const { results, ...rest } = await ask(feed, query, options, false);
@@ -60,6 +62,7 @@ async function ask(feed: string, query: string, options: QueryOptions, takesPart
     "start",
     "end",
     "record",
+    "acceptIncomplete",
     "onNotice",
     "relays",
     "prefer",
@@ -67,7 +70,7 @@ async function ask(feed: string, query: string, options: QueryOptions, takesPart
     "signal",
     "wasm",
   ]);
-  const { start, end, onNotice, ...rest } = options;
+  const { start, end, acceptIncomplete, onNotice, ...rest } = options;
   const module = await Module.load(options.wasm);
   module.write(JSON.stringify([query, fromText(start), fromText(end), takesParts]));
   const [text, endNs] = JSON.parse(module.text(module.calls.over())) as [string, Nanoseconds];
@@ -82,6 +85,11 @@ async function ask(feed: string, query: string, options: QueryOptions, takesPart
     } else if (BigInt(event.end_ns) < BigInt(endNs)) {
       results.push(event);
     } else {
+      if (BigInt(endNs) && !acceptIncomplete && [...results, event].some((result) => result.incomplete))
+        throw new IncompleteError(
+          "a publisher was silent or lagging during the interval, so the result may be incomplete. " +
+            "To take it all the same, pass acceptIncomplete: true",
+        );
       for (const earlier of results) earlier.fresh &&= client.isFresh(earlier);
       return {
         results: [...results, event],
@@ -96,7 +104,7 @@ async function ask(feed: string, query: string, options: QueryOptions, takesPart
 /** The symbols that have traded in the last 24 hours, sorted. */
 export async function symbols(
   feed: string,
-  options: Omit<QueryOptions, "start" | "end" | "record"> = {},
+  options: Omit<QueryOptions, "start" | "end" | "record" | "acceptIncomplete"> = {},
 ): Promise<string[]> {
   const module = await Module.load(options.wasm);
   const { rows } = (await query(feed, module.text(module.calls.symbols()), options)) as RowsResult;
@@ -105,18 +113,18 @@ export async function symbols(
 
 /**
  * Checks a recording or a receipt with no network, and gives its results. Throws a `RecordingError` if it is
- * damaged, forged or cut short, has a gap, or proves no result.
- * `lowestSerial` accepts signing keys that the feed's file has retired.
+ * damaged, forged or cut short, has a gap, proves no result, or may be incomplete.
+ * `lowestSerial` accepts signing keys that the feed's file has retired, and `acceptIncomplete` is as in `query`.
  */
 export async function verify(
   feed: string,
   recording: Uint8Array,
-  options: { lowestSerial?: number; wasm?: Wasm } = {},
+  options: { lowestSerial?: number; acceptIncomplete?: boolean; wasm?: Wasm } = {},
 ): Promise<Recorded[]> {
-  checkOptions(options, ["lowestSerial", "wasm"]);
+  checkOptions(options, ["lowestSerial", "acceptIncomplete", "wasm"]);
   if (!(recording instanceof Uint8Array)) throw new TypeError("give the recording as a Uint8Array");
   const [module, results] = [await Module.instantiate(options.wasm), [] as Recorded[]];
-  module.write(JSON.stringify([feed, options.lowestSerial]));
+  module.write(JSON.stringify([feed, options.lowestSerial, options.acceptIncomplete ?? false]));
   module.text(module.calls.start_check());
   for (let at = 0; at < recording.length; at += PIECE_BYTES) {
     module.write(recording.subarray(at, at + PIECE_BYTES));

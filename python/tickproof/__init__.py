@@ -22,13 +22,15 @@ from ._notices import (
     Refused,
     Rejected,
     Rewritten,
+    SourcesBehind,
+    SourcesCaughtUp,
     Stale,
     Started,
     Switched,
     Unchanged,
     Unreachable,
 )
-from ._once import Recorded, query, query_parts, symbols, verify
+from ._once import IncompleteError, Recorded, query, query_parts, symbols, verify
 from ._publisher import Ack, Publisher
 from ._results import Aggregate, Amended, Restated, Result, Row, Trade, Trades
 from ._stats import Shunned, Stats
@@ -43,6 +45,7 @@ __all__ = [
     "Closed",
     "Ended",
     "Event",
+    "IncompleteError",
     "NeverTraded",
     "PublishError",
     "Publisher",
@@ -56,6 +59,8 @@ __all__ = [
     "Rewritten",
     "Row",
     "Shunned",
+    "SourcesBehind",
+    "SourcesCaughtUp",
     "Stale",
     "Started",
     "Stats",

@@ -51,6 +51,20 @@ class Stale:
 
 
 @dataclass(frozen=True)
+class SourcesBehind:
+    """One of the feed's publishers is silent or lagging, so results may be `incomplete`."""
+
+    query: int
+
+
+@dataclass(frozen=True)
+class SourcesCaughtUp:
+    """No publisher is behind any longer. A result whose window reaches back into that time still says so."""
+
+    query: int
+
+
+@dataclass(frozen=True)
 class Rewritten:
     """The exchange has given up a history that some of a query's earlier results came from.
 
@@ -110,6 +124,8 @@ Notice = (
     | CaughtUp
     | NeverTraded
     | Stale
+    | SourcesBehind
+    | SourcesCaughtUp
     | Rewritten
     | Ended
     | Rejected

@@ -12,6 +12,10 @@ from ._client import Start, StrPath, Subscription, SubscriptionEnded, time_text
 from ._results import RESULTS, Aggregate, Result
 
 
+class IncompleteError(Exception):
+    """A publisher was silent or lagging during a fixed interval, so its result may lack trades."""
+
+
 class Recorded(NamedTuple):
     """A result that a recording proves. Check that its query and times are those that you mean."""
 
@@ -36,6 +40,7 @@ def query(
     tls_ca: StrPath | None = None,
     datagrams: bool = True,
     unconfirmed: bool = False,
+    accept_incomplete: bool = False,
 ) -> Result:
     """One verified result: over the trades from `start` until `end`, or else the newest.
 
@@ -43,11 +48,12 @@ def query(
     The other arguments are `Client`'s.
 
     Raises:
+        IncompleteError: The publishers did not keep up through the interval, unless `accept_incomplete`.
         SubscriptionEnded: No relay will serve it. The message says why.
         TimeoutError: It did not come within `timeout` seconds.
     """
     options = _Options(record, relays, prefer, tls_ca, datagrams, unconfirmed)
-    (result,) = _ask(feed, query, start, end, timeout, options, in_parts=False)
+    (result,) = _ask(feed, query, start, end, timeout, options, accept_incomplete, in_parts=False)
     return result
 
 
@@ -64,13 +70,14 @@ def query_parts(
     tls_ca: StrPath | None = None,
     datagrams: bool = True,
     unconfirmed: bool = False,
+    accept_incomplete: bool = False,
 ) -> list[Result]:
     """Like `query`, for a text that ends with `EVERY` and a step: a result for each part of the interval.
 
     One receipt proves them all, and `timeout` is for all together.
     """
     options = _Options(record, relays, prefer, tls_ca, datagrams, unconfirmed)
-    return _ask(feed, query, start, end, timeout, options, in_parts=True)
+    return _ask(feed, query, start, end, timeout, options, accept_incomplete, in_parts=True)
 
 
 class _Options(NamedTuple):
@@ -91,6 +98,7 @@ def _ask(
     end: Start,
     timeout: float | None,
     options: _Options,
+    accept_incomplete: bool,
     *,
     in_parts: bool,
 ) -> list[Result]:
@@ -103,6 +111,11 @@ def _ask(
             if results[-1].rewritten:
                 raise SubscriptionEnded("the exchange has given up the history of earlier parts; ask again")
         subscription._session.end_recording()
+        if end_ns and not accept_incomplete and (doubtful := [it for it in results if it.incomplete]):
+            raise IncompleteError(
+                f"a publisher was silent or lagging between {doubtful[0].start} and {doubtful[-1].end}, "
+                "so the result may be incomplete. To take it all the same, pass accept_incomplete=True"
+            )
         return [subscription._judged(result) for result in results]
 
 
@@ -119,15 +132,18 @@ def symbols(
     return [row["symbol"] for row in result.rows]
 
 
-def verify(feed: StrPath, recording: StrPath, *, lowest_serial: int | None = None) -> list[Recorded]:
+def verify(
+    feed: StrPath, recording: StrPath, *, lowest_serial: int | None = None, accept_incomplete: bool = False
+) -> list[Recorded]:
     """Checks a recording or a receipt with no network, and gives its results. None of them is fresh.
 
     Args:
         lowest_serial: Accepts signing keys from this one on, whatever the feed's file has retired.
+        accept_incomplete: Accepts a fixed interval through which the publishers did not keep up.
 
     Raises:
-        RecordingError: It is damaged, forged or cut short, has a gap, or proves no result.
+        RecordingError: It is damaged, forged or cut short, has a gap, proves no result, or may be incomplete.
     """
-    proven = _native.verify(feed, recording, lowest_serial)
+    proven = _native.verify(feed, recording, lowest_serial, accept_incomplete)
     results = [(text, RESULTS[name](*fields)) for text, (name, fields) in proven]
     return [Recorded(text, result.start, result.end, result) for text, result in results]

@@ -20,6 +20,8 @@ if TYPE_CHECKING:
 UNIX_EPOCH = datetime(1970, 1, 1, tzinfo=timezone.utc)
 _SHOWN_ROWS = 20
 
+Sources = Literal["kept_up", "behind", "late"]
+
 
 def utc_time(time_ns: int) -> datetime:
     return UNIX_EPOCH + timedelta(microseconds=time_ns // 1000)
@@ -101,7 +103,7 @@ class _Result:
     """The first instant after the window, in nanoseconds since 1970."""
     relay: str | None
     """Who delivered it, unless it comes from a recording."""
-    _history: tuple[int, bool, int | None]
+    _history: tuple[int, bool, int | None, tuple[Sources | None, int | None, int | None]]
     _witness: Witness | None = field(default=None, kw_only=True)
 
     @property
@@ -112,8 +114,31 @@ class _Result:
     @property
     def rewritten(self) -> Rewritten | None:
         """Set if the exchange has given up some of its history since the query's last result."""
-        _, is_rewritten, epoch = self._history
+        _, is_rewritten, epoch, _ = self._history
         return Rewritten(self.query, epoch) if is_rewritten else None
+
+    @property
+    def sources(self) -> Sources | None:
+        """How the feed's publishers did during the window, or None if the exchange signed no word of that.
+
+        They `kept_up` throughout, or one was `behind` at its end, or one was `late` earlier in it.
+        """
+        return self._history[3][0]
+
+    @property
+    def incomplete(self) -> bool:
+        """Whether a publisher was silent or lagging during the window, so that it may lack trades."""
+        return self.sources in ("behind", "late")
+
+    @property
+    def start_lag_ms(self) -> int | None:
+        """If the window starts a fixed interval, by how much the slowest publisher lagged then."""
+        return self._history[3][1]
+
+    @property
+    def end_lag_ms(self) -> int | None:
+        """The same if it ends one."""
+        return self._history[3][2]
 
     @property
     def start(self) -> datetime:
@@ -133,11 +158,13 @@ class _Result:
         }
 
     def __setstate__(self, state: dict[str, object]) -> None:
-        """A result that an earlier release pickled names no history."""
+        """A result that an earlier release pickled names no history, or says nothing of the sources."""
         self.__dict__.update({"_history": (0, False, None)} | state)
+        self.__dict__["_history"] = (*self._history, (None, None, None))[:4]
 
     def _title(self) -> str:
         end, mark = self.end.isoformat(timespec="milliseconds"), "fresh" if self.fresh else "not fresh"
+        mark += ", may be incomplete" * self.incomplete
         return f"{type(self).__name__} of query {self.query}, epoch {self.epoch}, ending {end}, {mark}"
 
 

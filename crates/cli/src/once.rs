@@ -11,6 +11,7 @@ use tokio::sync::oneshot;
 
 use crate::exit::{Interrupted, bad_input};
 use crate::output::Stdout;
+use crate::show::sources::IF_ACCEPTED;
 use crate::show::{harmless, notice};
 use crate::signals;
 
@@ -29,6 +30,7 @@ pub fn unanswered(error: NoReply) -> anyhow::Error {
     match error {
         NoReply::Query(error) => bad_input(error),
         NoReply::Ended(reason) => anyhow!("{}", harmless(&reason)),
+        NoReply::Incomplete(why, _) => anyhow!("{why}. {IF_ACCEPTED}"),
     }
 }
 

@@ -46,13 +46,13 @@ pub use once::{NoReply, Reply};
 pub use record_file::RecordFile;
 pub use tickproof_core::{
     Amended, Answer, Change, Column, Content, Decimal, Epoch, Feed, FeedFile, HistoryMark, Query, QueryError,
-    Refusal, Rejection, Restated, Rewrite, Row, Rows, Timeline, Trade, TradeKind, Value,
+    Refusal, Rejection, Restated, Rewrite, Row, Rows, Sources, Timeline, Trade, TradeKind, Value,
 };
 use tickproof_delivery::{Action, Subscriber};
 pub use tickproof_delivery::{Choice, Counts, Event, Knowledge, Options, QueryId, Shunned, Start, Stats};
 use tickproof_session::Replays;
 pub use tickproof_session::{
-    AddressError, Cursor, CursorError, First, FirstError, History, IntervalError, Overlap, Place,
+    AddressError, Cursor, CursorError, First, FirstError, History, Incomplete, IntervalError, Overlap, Place,
     RelaysError, check_relay, choose_relays, query_over, write_event_json,
 };
 pub use tls::TrustError;

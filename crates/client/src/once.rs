@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use tickproof_core::query::SYMBOLS;
 
-use crate::{Answer, Client, Column, Content, Event, Query, QueryError, Start, Value};
+use crate::{Answer, Client, Column, Content, Event, Incomplete, Query, QueryError, Start, Value};
 
 /// What [`Client::query`] gives.
 #[derive(Clone, Debug)]
@@ -27,6 +27,9 @@ pub enum NoReply {
     /// No relay will serve it. The reason is partly in a relay's untrusted words.
     #[error("{0}")]
     Ended(String),
+    /// The feed's publishers did not keep up through its fixed interval. A caller who accepts that takes the replies from here.
+    #[error("{0}")]
+    Incomplete(Incomplete, Vec<Reply>),
 }
 
 impl Client {
@@ -63,7 +66,10 @@ impl Client {
                     }
                     replies.push(Reply { answer, fresh, relay });
                     if is_last {
-                        return Ok(replies);
+                        return match Incomplete::check(replies.iter().map(|reply| &reply.answer)) {
+                            Err(why) if end_ns > 0 => Err(NoReply::Incomplete(why, replies)),
+                            _ => Ok(replies),
+                        };
                     }
                 }
                 Event::Rewritten { query, .. } if query == asked.query => {

@@ -16,6 +16,7 @@ use tickproof_protocol::{Advice, REFUSALS, RelayList, Reply};
 use tickproof_proving::Tamper;
 
 use crate::graft::{graft, proof_of};
+use crate::hiding::hide_lapses;
 use crate::{Doctor, Mode, Orders, Victim};
 
 /// How long each subscription is served honestly, so that the lie comes in mid-stream.
@@ -112,7 +113,7 @@ impl Liar {
         };
         let opened = self.first_came(stream, opened);
         let from = match mode {
-            Mode::HoldNonces | Mode::OldList | Mode::Queue => return None,
+            Mode::HoldNonces | Mode::OldList | Mode::Queue | Mode::HideLag => return None,
             Mode::Late | Mode::Slip | Mode::Refuse | Mode::FeignLate | Mode::Fitful => 0,
             Mode::Full | Mode::Heads => opened.max(self.since).0 + self.epochs(BAIT),
             _ => opened.0 + self.epochs(HONEST_FOR),
@@ -263,14 +264,18 @@ impl Tamper for Liar {
             }
             (Some(Mode::Full), _) => {
                 let advice = Advice { more: self.seed % 2 == 1, full: true, ..Advice::default() };
-                replace_evidence(replies, |evidence, out| Reply::Evidence(advice, evidence).encode(out));
+                replace_evidence(replies, |_, evidence, out| Reply::Evidence(advice, evidence).encode(out));
             }
             (Some(Mode::Fitful), _) => {
                 let advice =
                     Advice { resent: self.has_drawn(1), full: self.has_drawn(2), ..Advice::default() };
-                replace_evidence(replies, |evidence, out| Reply::Evidence(advice, evidence).encode(out));
+                replace_evidence(replies, |_, evidence, out| Reply::Evidence(advice, evidence).encode(out));
             }
-            (Some(Mode::Queue), _) => replace_evidence(replies, |_, out| {
+            (Some(Mode::HideLag), _) => replace_evidence(replies, |advice, evidence, out| {
+                let lie = hide_lapses(evidence, self.has_drawn(0)).inspect(|_| self.orders.count());
+                Reply::Evidence(advice, lie.as_deref().unwrap_or(evidence)).encode(out);
+            }),
+            (Some(Mode::Queue), _) => replace_evidence(replies, |_, _, out| {
                 self.orders.count();
                 Reply::Wait { millis: if self.has_drawn(0) { u32::MAX } else { 0 } }.encode(out);
                 self.has_drawn(1).then(|| Reply::Call.encode(out));
@@ -284,12 +289,12 @@ impl Tamper for Liar {
 }
 
 /// Puts what `write` makes of each frame of evidence in its place.
-fn replace_evidence(replies: &mut Vec<u8>, write: impl Fn(&[u8], &mut Vec<u8>)) {
+fn replace_evidence(replies: &mut Vec<u8>, write: impl Fn(Advice, &[u8], &mut Vec<u8>)) {
     let honest = std::mem::take(replies);
     let mut rest = &honest[..];
     while let Ok(Some((frame, length))) = split_frame(rest, usize::MAX) {
         match Reply::decode(frame) {
-            Ok(Reply::Evidence(_, evidence)) => write(evidence, replies),
+            Ok(Reply::Evidence(advice, evidence)) => write(advice, evidence, replies),
             _ => replies.extend(&rest[..length]),
         }
         rest = &rest[length..];

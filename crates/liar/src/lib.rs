@@ -2,6 +2,7 @@
 
 mod doctor;
 mod graft;
+mod hiding;
 mod liar;
 mod misreport;
 mod mode;

@@ -47,6 +47,8 @@ pub enum Mode {
     Fitful,
     /// Gives everybody a place in a queue that never ends, and may keep calling them in vain.
     Queue,
+    /// While the feed's publishers are behind, says that they have kept up, or poses as a relay that knows nothing of them.
+    HideLag,
 }
 
 impl Mode {
@@ -63,6 +65,9 @@ impl Mode {
         Self::Garbage,
         Self::Any,
     ];
+
+    /// The modes that are honest until something happens at the exchange.
+    pub const LURKING: [Self; 1] = [Self::HideLag];
 
     /// The modes that only try to keep a subscriber from a better relay.
     pub const TRICKS: [Self; 10] = [
@@ -90,6 +95,7 @@ impl fmt::Display for Mode {
             Self::HoldNonces => f.pad("hold-nonces"),
             Self::FeignLate => f.pad("feign-late"),
             Self::OldList => f.pad("old-list"),
+            Self::HideLag => f.pad("hide-lag"),
             _ => f.pad(&format!("{self:?}").to_lowercase()),
         }
     }
@@ -99,7 +105,7 @@ impl FromStr for Mode {
     type Err = String;
 
     fn from_str(text: &str) -> Result<Self, String> {
-        let modes = || Self::ALL.into_iter().chain(Self::TRICKS);
+        let modes = || Self::ALL.into_iter().chain(Self::TRICKS).chain(Self::LURKING);
         modes().find(|mode| mode.to_string() == text).ok_or_else(|| {
             let names = modes().map(|mode| mode.to_string()).collect::<Vec<_>>().join(", ");
             format!("{text:?} is no lying mode; the modes are {names}")

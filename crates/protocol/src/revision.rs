@@ -19,8 +19,10 @@ impl Revision {
     pub const TIMELINES: Self = Self(1);
     /// That of the [oldest release](crate::OLDEST_RELEASE) that is served.
     pub const OLDEST: Self = Self(2);
+    /// Adds signatures that bind the standing of the feed's sources.
+    pub const SOURCES: Self = Self(3);
     /// That of this release.
-    pub const NEWEST: Self = Self::OLDEST;
+    pub const NEWEST: Self = Self::SOURCES;
 
     /// The number and the flag that stand for it and `counter` in a Want.
     pub(crate) fn pack(self, counter: u32) -> (u32, bool) {

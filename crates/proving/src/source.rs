@@ -7,7 +7,7 @@ use std::sync::Arc;
 use smallvec::SmallVec;
 use tickproof_core::evidence::Evidence;
 use tickproof_core::proof::plan::Plan;
-use tickproof_core::{Cursor, Delegation, Epoch, Feed, Nanos, Nonce, Query};
+use tickproof_core::{Cursor, Delegation, Epoch, Feed, Nanos, Nonce, Query, Standing};
 use tickproof_delivery::relay::{Asker, Declined, Job, JobId, Place, Relay, Source, User};
 use tickproof_forest::{Packing, Prover, Stream, View};
 use tickproof_protocol::{Entry, RelayList, Revision};
@@ -174,6 +174,15 @@ impl Source for Proving {
         let branches = self.branches.keys.iter().copied().filter(|branch| branch.serial < self.key_serial());
         let delegations = self.newest.iter().map(|(_, delegation)| *delegation).chain(branches);
         delegations.for_each(|delegation| Evidence::Delegation(delegation).encode(out));
+    }
+
+    fn standing(&self) -> Option<Standing> {
+        self.newest.as_ref()?.0.standing()
+    }
+
+    fn put_standing(&self, out: &mut Vec<u8>) {
+        let latest = self.newest.as_ref().and_then(|(view, _)| view.latest());
+        latest.into_iter().for_each(|latest| Evidence::Standing(latest.head).encode(out));
     }
 
     #[inline]

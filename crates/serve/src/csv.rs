@@ -1,13 +1,13 @@
 //! Results as CSV.
 
-use tickproof_client::{Answer, Content, Query, Trade, Value};
+use tickproof_client::{Answer, Content, Query, Sources, Trade, Value};
 use tickproof_json::{is_harmless, write_decimal, write_integer};
 use tickproof_session::harmless;
 
 use crate::failure::Failure;
 
 const TRADE_COLUMNS: [&str; 8] = ["seq", "time_ns", "symbol", "price", "qty", "side", "kind", "ref"];
-const HEADER_END: &str = "epoch,end_ns,fresh,fresh_until_ns\n";
+const HEADER_END: &str = "epoch,end_ns,fresh,fresh_until_ns,sources\n";
 
 /// Refuses a query that would give two columns one name. A spreadsheet ignores letter case.
 pub(crate) fn check_names(query: &Query) -> Result<(), Failure> {
@@ -23,7 +23,8 @@ pub(crate) fn check_names(query: &Query) -> Result<(), Failure> {
 /// Appends a line for each row or trade of a whole result, after the header if `out` is empty.
 pub(crate) fn write(out: &mut Vec<u8>, answer: &Answer, fresh_until_ns: Option<u64>) {
     let fresh = fresh_until_ns.map_or("false,".into(), |until_ns| format!("true,{until_ns}"));
-    let end = format!("{},{},{fresh}\n", answer.epoch(), answer.end_ns());
+    let sources = answer.sources().map_or("", Sources::name);
+    let end = format!("{},{},{fresh},{sources}\n", answer.epoch(), answer.end_ns());
     match answer.content() {
         Content::Rows(rows) => {
             if out.is_empty() {

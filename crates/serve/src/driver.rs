@@ -116,7 +116,10 @@ impl Driver {
             _ => {
                 self.is_stale |= matches!(event, Event::Stale { .. });
                 self.subscription.change_quietly(|log| {
-                    log.had_unknown_symbols |= matches!(event, Event::NeverTraded { .. })
+                    log.had_unknown_symbols |= matches!(event, Event::NeverTraded { .. });
+                    if let Event::SourcesBehind { .. } | Event::SourcesCaughtUp { .. } = event {
+                        log.are_sources_behind = Some(matches!(event, Event::SourcesBehind { .. }));
+                    }
                 });
                 self.push(Entry::notice(event));
             }
@@ -144,6 +147,8 @@ impl Driver {
         entry.whole = whole.clone().filter(|_| is_first);
         let taken = self.subscription.taken.load(Relaxed);
         self.subscription.log.send_modify(|log| {
+            // The client would have told of a lapse before a fresh result.
+            log.are_sources_behind = log.are_sources_behind.or(entry.was_fresh.then_some(false));
             log.enter(era);
             log.push(entry, taken);
             log.whole = whole;

@@ -19,6 +19,8 @@ pub(crate) enum Kind {
     Unchanged(EventId),
     Stale,
     Rewritten,
+    /// Wakes the readers, each of which learns from the log how the feed's sources stand.
+    Sources,
     /// Any other event.
     Notice,
     /// Comes at a steady pace, for readers that have been sent nothing since the last.
@@ -68,6 +70,7 @@ impl Entry {
             Event::Unchanged { answer, .. } => Kind::Unchanged(EventId::of(answer)),
             Event::Stale { .. } => Kind::Stale,
             Event::Rewritten { .. } => Kind::Rewritten,
+            Event::SourcesBehind { .. } | Event::SourcesCaughtUp { .. } => Kind::Sources,
             _ => Kind::Notice,
         };
         let mut text = kind.id().map_or_else(Vec::new, |id| format!("id: {id}\n").into_bytes());

@@ -47,6 +47,8 @@ pub(crate) struct Log {
     pub unprovable: Option<Epoch>,
     /// Whether it has told of symbols that had never traded. Only a new proof shows if they still have not.
     pub had_unknown_symbols: bool,
+    /// Whether the feed's sources are behind, once its client has had a fresh signature.
+    pub are_sources_behind: Option<bool>,
     pub ages: Ages,
     pub end: Option<End>,
 }
@@ -61,6 +63,7 @@ impl Log {
             era: Era::default(),
             unprovable: None,
             had_unknown_symbols: false,
+            are_sources_behind: None,
             last: None,
             whole: None,
             ages: Ages::default(),
@@ -107,7 +110,7 @@ impl Log {
             match entry.kind {
                 Kind::Result(id) | Kind::Unchanged(id) => self.base = Some(Place::After(id)),
                 Kind::Rewritten => self.base = None,
-                Kind::Stale | Kind::Notice | Kind::Heartbeat => {}
+                Kind::Stale | Kind::Sources | Kind::Notice | Kind::Heartbeat => {}
             }
         }
     }

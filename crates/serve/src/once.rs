@@ -8,7 +8,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures_util::StreamExt;
 use hyper::StatusCode;
-use tickproof_client::{Answer, Event};
+use tickproof_client::{Answer, Event, Incomplete};
 use tokio::time::timeout;
 
 use crate::csv;
@@ -87,12 +87,15 @@ pub(crate) async fn answer(
     hub: &Arc<Hub>,
     topic: Arc<Topic>,
     format: Format,
+    accepts_incomplete: bool,
     from: IpAddr,
 ) -> Result<Bytes, Failure> {
     let text = if topic.is_fixed() {
         let late =
             |_| Failure::unavailable(format!("the interval was not over and proven within {FIXED_WAIT:?}"));
-        timeout(FIXED_WAIT, Box::pin(fixed(hub, &topic, format, from))).await.map_err(late)??
+        timeout(FIXED_WAIT, Box::pin(fixed(hub, &topic, format, accepts_incomplete, from)))
+            .await
+            .map_err(late)??
     } else {
         timeout(NEWEST_WAIT, newest(hub, &topic, format, from))
             .await
@@ -139,7 +142,13 @@ async fn newest(
 }
 
 /// It needs every result as a value, and none later, so it has a client and no log.
-async fn fixed(hub: &Hub, topic: &Topic, format: Format, from: IpAddr) -> Result<Vec<u8>, Failure> {
+async fn fixed(
+    hub: &Hub,
+    topic: &Topic,
+    format: Format,
+    accepts_incomplete: bool,
+    from: IpAddr,
+) -> Result<Vec<u8>, Failure> {
     let _seats = (hub.replays.take(from)?, hub.seat(from)?);
     let (mut client, mut out) = (hub.new_client(), Vec::new());
     client.subscribe(&topic.query.text).map_err(Failure::bad)?;
@@ -157,6 +166,12 @@ async fn fixed(hub: &Hub, topic: &Topic, format: Format, from: IpAddr) -> Result
                 return Err(refused(format!("the results take over {} MiB; use /watch", MAX_BYTES >> 20)));
             }
             Event::Result { answer, relay, .. } => {
+                if !accepts_incomplete && let Err(why) = Incomplete::check([&answer].into_iter()) {
+                    return Err(Failure(
+                        StatusCode::CONFLICT,
+                        format!("{why}. To take it all the same, add incomplete=accept"),
+                    ));
+                }
                 format.write(&mut out, topic, (&answer, &relay), None);
             }
             Event::Rewritten { .. } => return Err(Failure::unavailable("history was rewritten meanwhile")),

@@ -41,6 +41,8 @@ pub(crate) struct Reader {
     youngest: Duration,
     /// Whether it started in the past, and is still owed `caught_up`.
     is_behind: bool,
+    /// Whether the last that it was told of the feed's sources is that they are behind.
+    are_sources_behind: bool,
     /// Heartbeats since the last event that it was sent.
     quiet_beats: u32,
     seat: Seat,
@@ -72,6 +74,7 @@ impl Reader {
             told: Told::Nothing,
             youngest: Duration::MAX,
             is_behind: place != Place::Newest && topic.timetable.count() != Some(1),
+            are_sources_behind: false,
             quiet_beats: 0,
             hub,
             topic,
@@ -131,6 +134,13 @@ impl Reader {
             self.told = Told::Stale;
             self.tell(Event::Stale { query: QUERY });
         }
+        // A reader may join a subscription, or move to another, in the middle of a lapse.
+        let are_behind = self.tap.log.borrow().are_sources_behind.unwrap_or(self.are_sources_behind);
+        match (std::mem::replace(&mut self.are_sources_behind, are_behind), are_behind) {
+            (false, true) => self.tell(Event::SourcesBehind { query: QUERY }),
+            (true, false) => self.tell(Event::SourcesCaughtUp { query: QUERY }),
+            _ => {}
+        }
         match entry.kind {
             Kind::Result(_) => self.send(entry, fresh),
             Kind::Rewritten | Kind::Notice => {
@@ -141,7 +151,7 @@ impl Reader {
             Kind::Unchanged(_) if fresh && self.told != Told::Fresh || self.quiet_beats > 1 => {
                 self.send(entry, fresh)
             }
-            Kind::Unchanged(_) | Kind::Stale => {}
+            Kind::Unchanged(_) | Kind::Stale | Kind::Sources => {}
             Kind::Heartbeat => {
                 self.waiting.extend((self.quiet_beats > 0).then(|| entry.text(false)));
                 self.quiet_beats += 1;

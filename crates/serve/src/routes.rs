@@ -85,10 +85,16 @@ impl Routes {
     }
 
     async fn query(&self, request: &Parts, from: IpAddr) -> Result<Response, Failure> {
-        let parameters = Parameters::parse(request.uri.query(), &["q", "format", "start", "end"])?;
+        let parameters =
+            Parameters::parse(request.uri.query(), &["q", "format", "start", "end", "incomplete"])?;
         let topic = self.topic(&parameters)?;
         let format = Format::parse(parameters.get("format"), &topic)?;
-        let text = once::answer(&self.hub, topic, format, from).await?;
+        let accepts_incomplete = match parameters.get("incomplete") {
+            None | Some("refuse") => false,
+            Some("accept") => true,
+            Some(_) => return Err(Failure::bad("incomplete: expected accept or refuse")),
+        };
+        let text = once::answer(&self.hub, topic, format, accepts_incomplete, from).await?;
         Ok(whole(StatusCode::OK, format.content_type(), text))
     }
 

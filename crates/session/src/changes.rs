@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use tickproof_core::{Answer, Content, Event, QueryId, Rows};
+use tickproof_core::{Answer, Content, Event, QueryId, Rows, Sources};
 
 /// How much of the feed may pass without an event that moves a query's place.
 const REMIND_NS: u64 = 10_000_000_000;
@@ -12,6 +12,7 @@ const REMIND_NS: u64 = 10_000_000_000;
 pub struct LastChange {
     start_ns: Option<u64>,
     rows: Option<Rows>,
+    sources: Option<Sources>,
 }
 
 impl LastChange {
@@ -27,6 +28,7 @@ impl LastChange {
             }
         };
         let starts_period = answer.is_since() && last_start_ns != self.start_ns;
+        let differs = (std::mem::replace(&mut self.sources, answer.sources()) != self.sources) || differs;
         differs || answer.tells_of_amendments() || starts_period || answer.follows_rewrite().is_some()
     }
 }

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tempfile::TempDir;
-use tickproof_core::{Digest, Epoch, Feed, Nonce, PublicKey, RootKey, Seq, Signer, TimeProof};
+use tickproof_core::{Digest, Epoch, Feed, Nonce, PublicKey, RootKey, Seq, Signer, TimeProof, Word};
 use tickproof_disk::Disk;
 use tickproof_forest::Tree;
 use tickproof_forest::{Batch, Forest, Location, Retention, View};
@@ -34,6 +34,8 @@ pub struct Exchange {
     pub oracle: Oracle,
     /// While true it signs nothing and takes no nonce. Afterwards it signs all that is due at once.
     pub down: bool,
+    /// The lag of its sources, once it signs their progress. It allows a second.
+    pub lag_ms: Option<u32>,
     /// Where its trades come from.
     pub trading: Trading,
     /// By epoch: when it was signed, and the proof for the root of its nonces.
@@ -89,6 +91,7 @@ impl Exchange {
         Self {
             oracle: Oracle::new(&feed),
             down: false,
+            lag_ms: None,
             trading: Trading::Few(8),
             signed: Vec::new(),
             views: VecDeque::new(),
@@ -153,6 +156,10 @@ impl Exchange {
             let mut body = batch.index(&self.feed, epoch);
             if epoch == Epoch(0) {
                 body = body.beginning_stint(epoch.next());
+            }
+            if self.lag_ms.is_some() {
+                let before = self.forest.view().sources().map(|(word, _)| word);
+                body = body.with_word(&Word::after(before.as_ref(), epoch, self.lag_ms, 1000), &[]);
             }
             self.oracle.record_trades(&body.trades(&self.feed, epoch));
             let root = self.nonces.get_mut(epoch.0 as usize).map(|(nonces, tree)| {

@@ -6,7 +6,7 @@ use std::io::Write;
 
 use tickproof_core::query::SYMBOLS;
 use tickproof_core::{Query, QueryId};
-use tickproof_session::recording::{Entry, Replay};
+use tickproof_session::recording::{Entry, RecordingError, Replay};
 use tickproof_session::{IntervalError, query_over};
 
 use crate::memory::{attempt, throw};
@@ -48,14 +48,16 @@ pub extern "C" fn symbols() -> bool {
     attempt(|_, output| Ok(output.write_all(SYMBOLS.as_bytes())?))
 }
 
-/// Starts on a recording. The input is a JSON pair of the feed file and a lowest serial in place of its own.
+/// Starts on a recording. The input is a JSON list of the feed file, a lowest serial in place of its own, and whether
+/// to accept an interval that may be incomplete.
 #[unsafe(no_mangle)]
 pub extern "C" fn start_check() -> bool {
     attempt(|input, _| {
-        let (feed, lowest_serial): (String, Option<u32>) =
+        let (feed, lowest_serial, accepts): (String, Option<u32>, bool) =
             serde_json::from_slice(input).map_err(|error| throw("TypeError", error))?;
         let file = read_feed(&feed)?;
-        let replay = Replay::new(file.feed, lowest_serial.unwrap_or(file.lowest_serial));
+        let replay =
+            Replay::new(file.feed, lowest_serial.unwrap_or(file.lowest_serial)).accepting_incomplete(accepts);
         CHECK.set(Some(Check { replay, queries: BTreeMap::new(), entries: VecDeque::new() }));
         Ok(())
     })
@@ -67,7 +69,12 @@ pub extern "C" fn check() -> bool {
     attempt(|input, _| {
         with(|check| {
             let mut entries = Vec::new();
-            check.replay.read(input, &mut entries).map_err(|error| throw("RecordingError", error))?;
+            check.replay.read(input, &mut entries).map_err(|error| {
+                let is_incomplete = matches!(error, RecordingError::Incomplete(_));
+                let hint =
+                    if is_incomplete { ". To take it all the same, pass acceptIncomplete: true" } else { "" };
+                throw("RecordingError", format!("{error}{hint}"))
+            })?;
             check.entries.extend(entries);
             Ok(())
         })

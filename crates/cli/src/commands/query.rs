@@ -5,13 +5,14 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use tickproof_client::{Client, Cursor, RecordFile, Reply, query_over};
+use tickproof_client::{Client, Cursor, NoReply, RecordFile, Reply, query_over};
 use tickproof_ops::Backlog;
 
 use crate::connect::{self, UNRECORDED, start_recording};
 use crate::exit::bad_input;
 use crate::once::{print, tell, unanswered, write};
 use crate::show::lines;
+use crate::show::sources::Tally;
 
 /// Print one verified result: over a fixed interval, or the newest
 #[derive(clap::Args)]
@@ -35,6 +36,9 @@ pub struct Args {
     /// Write a receipt to this file, for `tickproof verify`
     #[arg(long, value_name = "FILE")]
     record: Option<PathBuf>,
+    /// Take an interval through which the feed's publishers did not keep up, so that it may lack trades
+    #[arg(long)]
+    accept_incomplete: bool,
     /// Give up after this many seconds [default: keep trying]
     #[arg(long, value_name = "N", value_parser = crate::seconds::parse)]
     timeout: Option<Duration>,
@@ -54,9 +58,21 @@ pub async fn run(args: Args) -> Result<()> {
     let record = args.record.as_deref().map(open).transpose()?;
 
     let replies = async {
-        let replies = client.query_parts(&query.text, tell).await.map_err(unanswered)?;
+        let replies = match client.query_parts(&query.text, tell).await {
+            Err(NoReply::Incomplete(_, replies)) if args.accept_incomplete => Ok(replies),
+            // Its receipt is still written, and proves that it may be incomplete.
+            Err(why @ NoReply::Incomplete(..)) => Err(unanswered(why)),
+            outcome => Ok(outcome.map_err(unanswered)?),
+        };
+        let has_receipt = record.is_some();
         if let Some(mut record) = record {
             record.append(&client.take_recording()).and_then(|()| record.sync()).context(UNRECORDED)?;
+        }
+        let (replies, mut tally) = (replies?, Tally::default());
+        replies.iter().for_each(|reply| tally.note(&reply.answer));
+        if query.interval.is_some() && (has_receipt || replies.iter().any(|it| it.answer.may_be_incomplete()))
+        {
+            errln!("{tally}");
         }
         Ok((replies, client))
     };

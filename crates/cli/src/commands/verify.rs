@@ -12,6 +12,7 @@ use tickproof_session::recording::{Entry, Extent, RecordingError, Replay};
 
 use crate::exit::{BadInput, bad_input};
 use crate::output::{Stdout, note_exactly};
+use crate::show::sources::{IF_ACCEPTED, Tally};
 use crate::show::{harmless, lines, notice, timestamp};
 
 /// Small, since a few bytes of proof can yield many results, and those of one piece wait in memory.
@@ -37,6 +38,9 @@ pub struct Args {
     /// A later recording that has the stamps which one of release 0.3.0 lacks. An error says when and how to make it
     #[arg(long, value_name = "FILE")]
     stamps: Option<PathBuf>,
+    /// Take an interval through which the feed's publishers did not keep up, so that it may lack trades
+    #[arg(long)]
+    accept_incomplete: bool,
     /// The recording, or - for standard input
     #[arg(value_name = "FILE")]
     recording: PathBuf,
@@ -45,7 +49,8 @@ pub struct Args {
 pub fn run(args: Args) -> Result<()> {
     let file = load_feed(&args.feed).map_err(bad_input)?;
     let mut input = open(&args.recording)?;
-    let mut replay = Replay::new(file.feed, args.lowest_serial.unwrap_or(file.lowest_serial));
+    let mut replay = Replay::new(file.feed, args.lowest_serial.unwrap_or(file.lowest_serial))
+        .accepting_incomplete(args.accept_incomplete);
     if let Some(path) = &args.stamps {
         let stamps = fs::read(path).map_err(|error| unreadable(path, &error))?;
         replay
@@ -53,8 +58,13 @@ pub fn run(args: Args) -> Result<()> {
             .map_err(|error| BadInput(format!("--stamps {}: {error}", path.display())))?;
     }
     let (mut piece, mut entries) = (Vec::new(), Vec::new());
-    let mut printer =
-        Printer { json: args.json, queries: BTreeMap::new(), renamed: BTreeSet::new(), results: 0 };
+    let mut printer = Printer {
+        json: args.json,
+        queries: BTreeMap::new(),
+        renamed: BTreeSet::new(),
+        results: 0,
+        tallies: BTreeMap::new(),
+    };
     while input
         .by_ref()
         .take(PIECE_BYTES)
@@ -79,7 +89,10 @@ pub fn run(args: Args) -> Result<()> {
     }
     let (place, results) = (replay.checked_bytes(), printer.results);
     let extents = replay.finish().map_err(|error| failure(&args.recording, error, place, results))?;
-    extents.iter().for_each(|extent| note_exactly(&describe(extent, &file.feed)));
+    for extent in &extents {
+        note_exactly(&describe(extent, &file.feed));
+        printer.tallies.remove(&extent.query.text).into_iter().for_each(|tally| errln!("  {tally}"));
+    }
     errln!("verified {results} result{}", if results == 1 { "" } else { "s" });
     Ok(())
 }
@@ -103,13 +116,18 @@ struct Printer {
     /// Numbers that have named several queries. Their JSON results say which one they answer.
     renamed: BTreeSet<u32>,
     results: u64,
+    /// By their query's text.
+    tallies: BTreeMap<String, Tally>,
 }
 
 impl Printer {
     fn print(&mut self, entries: impl Iterator<Item = Entry>) -> io::Result<()> {
         let mut out = Vec::new();
         for entry in entries {
-            self.results += u64::from(matches!(entry, Entry::Result(..)));
+            if let Entry::Result(number, answer) = &entry {
+                self.results += 1;
+                self.tallies.entry(self.queries[number].text.clone()).or_default().note(answer);
+            }
             if let Entry::Result(number, answer) = &entry
                 && let Some(event) = answer.follows_rewrite().map(|rewrite| rewrite.event(QueryId(*number)))
             {
@@ -177,6 +195,7 @@ fn failure(path: &Path, error: RecordingError, place: u64, results: u64) -> anyh
             )
         }
         RecordingError::NotRecording => BadInput(format!("{name}: {reason}")).into(),
+        RecordingError::Incomplete(_) => anyhow!("{name}: {reason}. {IF_ACCEPTED}"),
         RecordingError::Gap { .. } => anyhow!("{name}: {reason}"),
         _ => anyhow!("{name} fails at byte {place}, after {results} verified results: {reason}"),
     }

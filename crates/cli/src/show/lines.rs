@@ -66,6 +66,15 @@ pub fn write_result(out: &mut Vec<u8>, query: u32, answer: &Answer, mark: &str) 
             }
         }
     }
+    if let Some(sources) = answer.sources() {
+        let lags = [("start", answer.start_lag_ms()), ("end", answer.end_lag_ms())];
+        let lags = lags.map(|(edge, lag_ms)| lag_ms.map(|lag_ms| format!(" {edge}_lag_ms={lag_ms}")));
+        let fields =
+            format!(" sources={}{}\n", sources.name(), String::from_iter(lags.into_iter().flatten()));
+        for line in out.split_off(start).split_inclusive(|byte| *byte == b'\n') {
+            out.extend(line[..line.len() - 1].iter().chain(fields.as_bytes()));
+        }
+    }
     if let Timeline(timeline @ 1..) = answer.mark().timeline() {
         extend_line(out, start, format!(" timeline={timeline}"));
     }

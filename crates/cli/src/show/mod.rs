@@ -2,6 +2,7 @@
 
 pub mod lines;
 mod screen;
+pub mod sources;
 
 use std::borrow::Cow;
 use std::io;

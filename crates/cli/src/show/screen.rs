@@ -176,11 +176,12 @@ impl Panel {
             }
         };
         lines.push(format!(
-            "{state}  {total} {noun}{} verified to {} UTC  epoch {}  via {}",
+            "{state}  {total} {noun}{} verified to {} UTC  epoch {}  via {}{}",
             if total == 1 { "" } else { "s" },
             timestamp(answer.end_ns()).strftime("%T%.3f"),
             answer.epoch(),
             harmless(relay),
+            if answer.may_be_incomplete() { style("  MAY BE INCOMPLETE").yellow().bold() } else { style("") },
         ));
         if share > 0 {
             lines.extend(aligned(&table));

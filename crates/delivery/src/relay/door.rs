@@ -10,6 +10,7 @@ use tickproof_protocol::{
 
 use super::lease::{ByDatagram, Lease, Route, Wait};
 use super::limits::User;
+use super::standing::outdated;
 use super::{Declined, Path, Relay, Source, Wire};
 use crate::tuning::{BEHIND, SHED_WAIT};
 
@@ -219,6 +220,10 @@ impl<S: Source> Relay<S> {
                 want,
                 Declined::invalid(format!("upgrade this client to release {OLDEST_RELEASE} or later")),
             ))
+        } else if let Some(declined) =
+            outdated(want.revision, self.source.standing()).filter(|_| knock != Knock::Bare)
+        {
+            Err(told(want, declined))
         } else if self.is_draining {
             Err(not_now("this relay is about to stop"))
         } else if end.0 == 0 || self.source.key_serial() < want.key_serial {

@@ -2,7 +2,7 @@
 
 use std::net::{IpAddr, SocketAddr};
 
-use tickproof_core::{Cursor, Epoch, Nonce, Refusal};
+use tickproof_core::{Cursor, Epoch, Nonce, Refusal, Standing};
 use tickproof_protocol::{Entry, RelayList, Revision};
 
 use super::User;
@@ -20,6 +20,12 @@ pub trait Source {
 
     /// Appends that key's delegation, as evidence.
     fn put_key(&self, out: &mut Vec<u8>);
+
+    /// That of the feed's sources in the newest epoch, if it signs their progress.
+    fn standing(&self) -> Option<Standing>;
+
+    /// Appends the newest head, as evidence of that.
+    fn put_standing(&self, out: &mut Vec<u8>);
 
     /// The operator's newest list of relays.
     fn relays(&self) -> Option<&RelayList>;

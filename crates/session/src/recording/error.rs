@@ -3,6 +3,8 @@
 use tickproof_core::codec::Malformed;
 use tickproof_core::{Epoch, QueryError, Rejection};
 
+use crate::Incomplete;
+
 /// Why a recording does not check.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum RecordingError {
@@ -42,6 +44,9 @@ pub enum RecordingError {
     /// Every proof holds, but some under a key that the operator has retired.
     #[error("every proof holds, but under signing key {0}, which has been retired and may have been stolen")]
     Retired(u32),
+    /// It proves a fixed interval through which the feed's publishers did not keep up.
+    #[error(transparent)]
+    Incomplete(#[from] Incomplete),
     /// One of its queries is not valid.
     #[error(transparent)]
     Query(#[from] QueryError),

@@ -1,6 +1,6 @@
 //! Reads a recording's frames, and has the verifier prove each result.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use tickproof_core::codec::{Encoded, Malformed, Reader};
@@ -12,7 +12,7 @@ use super::branches::Branches;
 use super::extents::{Extent, Extents};
 use super::replayed::{Replayed, Trust};
 use super::{HEADER_BYTES, RecordingError};
-use crate::History;
+use crate::{History, Incomplete};
 
 /// In place of [`QUERY`], for one whose proofs have the [old shape](Query::has_old_shape).
 const OLD_QUERY: u8 = 128;
@@ -44,6 +44,8 @@ pub struct Replay {
     branches: Branches,
     unread: Vec<u8>,
     checked_bytes: u64,
+    /// The numbers that name a query over a fixed interval, unless it accepts incomplete results.
+    receipts: Option<BTreeSet<u32>>,
 }
 
 impl Replay {
@@ -60,21 +62,41 @@ impl Replay {
             branches: Branches::default(),
             unread: Vec::new(),
             checked_bytes: 0,
+            receipts: Some(BTreeSet::new()),
         }
+    }
+
+    /// The same, but if it `accepts` them it gives the results that would be [`RecordingError::Incomplete`].
+    pub fn accepting_incomplete(self, accepts: bool) -> Self {
+        Self { receipts: self.receipts.filter(|_| !accepts), ..self }
     }
 
     /// Checks the next bytes, cut anywhere, and appends their entries. Those before an error are sound.
     pub fn read(&mut self, bytes: &[u8], entries: &mut Vec<Entry>) -> Result<(), RecordingError> {
         let mut unread = std::mem::take(&mut self.unread);
         unread.extend_from_slice(bytes);
-        let mut used = 0;
+        let (mut used, mut given) = (0, entries.len());
         while let Some(length) = self.read_next(&unread[used..], entries)? {
-            used += length;
+            self.check_receipts(&entries[given..]).inspect_err(|_| entries.truncate(given))?;
+            (used, given) = (used + length, entries.len());
             self.checked_bytes += length as u64;
         }
         unread.drain(..used);
         self.unread = unread;
         Ok(())
+    }
+
+    /// Takes the entries of one frame. All the parts of an interval come with the same frame.
+    fn check_receipts(&mut self, entries: &[Entry]) -> Result<(), Incomplete> {
+        let (Some(receipts), mut parts) = (&mut self.receipts, Vec::new()) else { return Ok(()) };
+        for entry in entries {
+            match entry {
+                Entry::Query(number, query) if query.interval.is_some() => _ = receipts.insert(*number),
+                Entry::Query(number, _) => _ = receipts.remove(number),
+                Entry::Result(number, answer) => parts.extend(receipts.contains(number).then_some(answer)),
+            }
+        }
+        Incomplete::check(parts.into_iter())
     }
 
     /// Takes the stamps of stints from another, whole `recording`, for those that release 0.3.0 left out of this one. They

@@ -40,6 +40,7 @@ mod by_datagram {
     mod placement;
     mod recording;
     mod refusals;
+    mod sources;
     mod timetables;
 }
 
@@ -62,5 +63,6 @@ mod by_stream {
     mod placement;
     mod recording;
     mod refusals;
+    mod sources;
     mod timetables;
 }

@@ -26,10 +26,12 @@ fn a_query_gives_json_or_csv_and_nothing_once_results_are_stale() {
     let json = |target: &str| serde_json::from_str::<Value>(&server.get_ok(target)).unwrap();
     let csv = |query: &str| {
         let text = server.get_ok(&(target("/query", query) + "&format=csv"));
-        assert!(text.lines().next().unwrap().ends_with(",epoch,end_ns,fresh,fresh_until_ns"));
-        assert!(text.lines().skip(1).all(|line| line.trim_end_matches(char::is_numeric).ends_with(",true,")));
-        assert!(!text.contains(",true,\n"));
-        Vec::from_iter(text.lines().map(|line| line.rsplitn(5, ',').last().unwrap().to_owned()))
+        assert!(text.lines().next().unwrap().ends_with(",epoch,end_ns,fresh,fresh_until_ns,sources"));
+        assert!(text.lines().skip(1).all(|line| {
+            line.strip_suffix(',').unwrap().trim_end_matches(char::is_numeric).ends_with(",true,")
+        }));
+        assert!(!text.contains(",true,,\n"));
+        Vec::from_iter(text.lines().map(|line| line.rsplitn(6, ',').last().unwrap().to_owned()))
     };
     assert_eq!(
         csv("SELECT symbol, vwap FROM trades GROUP BY symbol WINDOW 1h"),

@@ -1,0 +1,67 @@
+//! Every subscriber hears in time that the feed's sources have fallen behind, whatever its step and whatever its relay says.
+
+use std::time::Duration;
+
+use tickproof_core::Event;
+use tickproof_liar::Mode;
+use tickproof_sim::judge::assert_safe;
+use tickproof_sim::{User, World, ms};
+
+use super::DATAGRAMS;
+use crate::support::*;
+
+const EVERY_MINUTE: &str = "SELECT vwap FROM trades WHERE symbol = 'GOLD' WINDOW 2s EVERY 1m";
+const ALERT: &str = "SELECT count FROM trades WHERE symbol = 'GOLD' AND price < 0 WINDOW 2s ON CHANGE";
+
+/// When a subscriber was told that the sources are behind, or have caught up.
+fn told(user: &User) -> Vec<(Duration, bool)> {
+    let of_sources = |(at, event): &(Duration, Event)| match event {
+        Event::SourcesBehind { .. } => Some((*at, true)),
+        Event::SourcesCaughtUp { .. } => Some((*at, false)),
+        _ => None,
+    };
+    user.events.iter().filter_map(of_sources).collect()
+}
+
+/// The feed begins to sign progress while they are subscribed.
+fn watched(queries: &[&str]) -> World {
+    let mut world = started(DATAGRAMS, 2);
+    queries.iter().for_each(|query| _ = world.join(&[query]));
+    world.run(2000);
+    world.exchange.lag_ms = Some(20);
+    world.run(2000);
+    world
+}
+
+/// Has the sources lag too much for 3 s. The second that is allowed has passed by then, so one is left to tell in.
+fn assert_told_of_a_lapse(world: &mut World) {
+    let began = world.now();
+    for lag_ms in [1001, 20] {
+        world.exchange.lag_ms = Some(lag_ms);
+        world.run(3000);
+    }
+    assert_safe(world);
+    assert!(never_stale(world));
+    for user in &world.users {
+        let (query, told) = (&user.queries[0].text, told(user));
+        let [(behind_at, true), (caught_up_at, false)] = told[..] else { panic!("{told:?}: {query}") };
+        assert!(behind_at < began + ms(900) && caught_up_at < began + ms(4000), "{told:?}: {query}");
+    }
+}
+
+#[test]
+fn every_kind_of_query_hears_of_a_lapse_and_of_its_end_within_a_second() {
+    let mut world = watched(&[TRADES, VWAP, TABLE, BARS, EVERY_SECOND, EVERY_MINUTE, ALERT]);
+    assert_told_of_a_lapse(&mut world);
+    assert_eq!(movers(&world), 0);
+}
+
+#[test]
+fn a_relay_that_hides_a_lapse_is_caught_and_left() {
+    let mut world = watched(&[TRADES, VWAP, BARS, EVERY_SECOND]);
+    world.conduct(0).lie = Some(Mode::HideLag);
+    world.run(2000);
+    assert_eq!(movers(&world), 0);
+    assert_told_of_a_lapse(&mut world);
+    assert!(world.users.iter().all(|user| user.switches() == [(0, 1)]));
+}
