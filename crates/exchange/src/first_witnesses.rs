@@ -82,7 +82,7 @@ impl NodeFile {
     }
 
     /// Those that this node would name if its log names none. It writes nothing, and fails if it needs them and they are too few.
-    pub(crate) fn first_witnesses(&self) -> Result<Witnesses> {
+    pub fn first_witnesses(&self) -> Result<Witnesses> {
         let path = self.data_dir.join(OWN_RELAYS_FILE);
         let text = match fs::read(&path) {
             Err(error) if error.kind() == ErrorKind::NotFound => Vec::new(),

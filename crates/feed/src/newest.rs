@@ -1,5 +1,5 @@
 //! What the exchange has signed about its own machines, of which every node keeps the newest. A member with an old disk
-//! learns from it of later members and witnesses, and a relay that was away finds the upstreams by it.
+//! learns from it of later members, and a relay that was away finds the upstreams by it.
 
 use std::path::{Path, PathBuf};
 
@@ -44,11 +44,6 @@ impl<T: Notice> Newest<T> {
 
     pub fn get(&self) -> Option<T> {
         self.known.lock().clone()
-    }
-
-    /// The one on disk.
-    pub async fn stored(&self) -> Option<T> {
-        self.stored.lock().await.clone()
     }
 
     /// Takes and stores one that is genuine and newer.

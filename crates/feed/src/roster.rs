@@ -1,4 +1,4 @@
-//! The operator's newest relay list, its revocations, and the exchange's lineup and witnesses.
+//! The operator's newest relay list, its revocations, and the exchange's lineup.
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -12,7 +12,7 @@ use tokio::task::spawn_blocking;
 
 use crate::newest::Newest;
 use crate::revocations::Revocations;
-use crate::wire::{SignedLineup, SignedWitnesses, endpoint};
+use crate::wire::{SignedLineup, endpoint};
 
 /// The file in a node's folder that holds its relay list.
 pub const RELAYS_FILE: &str = "relays.bin";
@@ -43,7 +43,6 @@ pub(crate) struct Roster {
     signed: watch::Sender<Option<Arc<RelayList>>>,
     pub revocations: Revocations,
     pub lineup: Newest<SignedLineup>,
-    pub witnesses: Newest<SignedWitnesses>,
 }
 
 impl Roster {
@@ -59,7 +58,6 @@ impl Roster {
             signed,
             revocations: Revocations::open(file.feed, dir),
             lineup: Newest::open(file, dir),
-            witnesses: Newest::open(file, dir),
         }
     }
 

@@ -12,9 +12,7 @@ use tokio::time::{sleep, timeout};
 use crate::caller::{MAX_DATA_BYTES, ask, report};
 use crate::wire::credentials::{Holder, Revocation};
 use crate::wire::web::{self, Socket};
-use crate::wire::{
-    self, CallError, Knowledge, Lack, Reply, Report, Request, SignedLineup, SignedWitnesses, Stored,
-};
+use crate::wire::{self, CallError, Knowledge, Lack, Reply, Report, Request, SignedLineup, Stored};
 
 /// Files that are asked for before the first answer is read.
 const FILES_AT_ONCE: usize = 64;
@@ -54,15 +52,6 @@ impl Visit {
     ) -> Result<Option<SignedLineup>, CallError> {
         let reply = ask(&mut self.socket, &Request::Lineup(known.map(Box::new))).await?;
         Ok(if let Reply::Lineup(own) = reply { own.map(|it| *it) } else { None })
-    }
-
-    /// The same for a record of witnesses.
-    pub async fn swap_witnesses(
-        &mut self,
-        known: Option<SignedWitnesses>,
-    ) -> Result<Option<SignedWitnesses>, CallError> {
-        let reply = ask(&mut self.socket, &Request::Witnesses(known.map(Box::new))).await?;
-        Ok(if let Reply::Witnesses(own) = reply { own.map(|it| *it) } else { None })
     }
 
     /// What it has stored, once that reaches `epoch` or a second has passed.

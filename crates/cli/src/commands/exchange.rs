@@ -22,6 +22,7 @@ pub async fn run(Args { config }: Args) -> Result<()> {
     let _logs = logging::detach();
     let stop = signals::stop()?;
     let file = NodeFile::load(&config).map_err(bad_input)?;
+    file.first_witnesses().map_err(bad_input)?;
     let node =
         Node::start(file, Options { on_view: Box::new(allocator::suit), ..Options::default() }).await?;
     tokio::select! {

@@ -6,7 +6,6 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures_util::future::join_all;
 use tickproof_core::Timeline;
 use tickproof_disk::{Readers, RealDisk, replace};
 use tokio::sync::oneshot;
@@ -19,7 +18,7 @@ use crate::caller::{Source, ask};
 use crate::node::Node;
 use crate::register::Keeper;
 use crate::wire::web::Socket;
-use crate::wire::{CallError, Reply, Request, Stored, Synced};
+use crate::wire::{CallError, Request, Stored, Synced};
 
 /// An empty file that marks a folder as new.
 const NEW_FILE: &str = "new-folder";
@@ -49,8 +48,7 @@ async fn keep_telling(node: &Node, keeper: &Keeper, source: &Source, address: &s
             timeline = epochs.and_then(|epochs| timeline_of(node, &epochs)).unwrap_or(timeline);
         }
         if let Some(epochs) = epochs.filter(|_| keeper.confirms(timeline)) {
-            let witnesses = node.roster.witnesses.stored().await.map(|it| it.record).unwrap_or_default();
-            ask(&mut socket, &Request::Synced(Synced { epochs, witnesses }.into())).await?;
+            ask(&mut socket, &Request::Synced(Synced { epochs, unused: String::new() }.into())).await?;
         }
         timeout(REPEAT_EVERY, stored.changed()).await.ok();
     }
@@ -83,18 +81,11 @@ pub(super) fn watch_new_folder(
     })
 }
 
-/// Waits until an epoch that was signed after this call has come, and with it the upstreams' record of witnesses.
-async fn catch_up(Context { node, sources, .. }: &Context) -> Option<()> {
+/// Waits until an epoch that was signed after this call has come.
+async fn catch_up(Context { node, .. }: &Context) -> Option<()> {
     let (done, signed) = oneshot::channel();
     once_moving(node, move |epoch| _ = done.send(epoch));
     let epoch = signed.await.ok()?;
     node.views.subscribe().wait_for(|view| view.as_ref().is_some_and(|it| it.end() > epoch)).await.ok()?;
-    let fetch = async |address: String| {
-        let call = Source::new(address, false);
-        if let Ok(Reply::Witnesses(record)) = call.call(node, &Request::Witnesses(None)).await {
-            node.roster.witnesses.offer(record.map(|it| *it)).await;
-        }
-    };
-    join_all(sources.iter().filter_map(Source::link).map(fetch)).await;
     Some(())
 }

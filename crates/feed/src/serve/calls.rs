@@ -131,10 +131,6 @@ pub(super) async fn serve(
                 node.roster.lineup.offer(offered.map(|it| *it)).await;
                 call.reply(Reply::Lineup(node.roster.lineup.get().map(Box::new))).await?;
             }
-            Request::Witnesses(offered) => {
-                node.roster.witnesses.offer(offered.map(|it| *it)).await;
-                call.reply(Reply::Witnesses(node.roster.witnesses.get().map(Box::new))).await?;
-            }
             Request::Holds(head) => {
                 note_held(node, caller, &head);
                 call.report().await?;
@@ -144,8 +140,7 @@ pub(super) async fn serve(
             }
             Request::Testify(challenge) => {
                 let is_new = node.standing.lock().is_new;
-                let knowledge =
-                    Knowledge { is_new, newest: node.newest(), witnesses: node.roster.witnesses.get() };
+                let knowledge = Knowledge { is_new, newest: node.newest() };
                 let testimony = Testimony::give(knowledge, &challenge, node.credentials.as_ref());
                 call.reply(Reply::Testimony(testimony.into())).await?;
             }

@@ -19,7 +19,6 @@ use super::parcel::Label;
 use super::report::Report;
 use super::stored::{Stored, Synced};
 use super::testimony::Testimony;
-use super::witnesses::SignedWitnesses;
 
 /// The longest request but for a relay list.
 pub const MAX_REQUEST_BYTES: usize = 4096;
@@ -61,8 +60,6 @@ pub enum Request {
     FinalReport,
     /// Offers a lineup, and calls for the server's.
     Lineup(Option<Box<SignedLineup>>),
-    /// Offers a record of witnesses, and calls for the server's.
-    Witnesses(Option<Box<SignedWitnesses>>),
     /// Shows the caller's newest head, and calls for a [`Report`].
     Holds(Box<KeyedHead>),
     /// Tells a member what a relay of the operator's has synced, and calls for [`Reply::Noted`].
@@ -138,8 +135,6 @@ pub enum Reply {
     Upstreams(Vec<String>),
     /// Answers [`Request::Lineup`].
     Lineup(Option<Box<SignedLineup>>),
-    /// Answers [`Request::Witnesses`].
-    Witnesses(Option<Box<SignedWitnesses>>),
     /// Answers [`Request::Synced`].
     Noted,
     /// Answers [`Request::Stored`].
@@ -230,11 +225,11 @@ pub struct Time {
 variants!(Request: 0 Hello(hello), 1 Answer(answer), 2 Receipt(receipt), 3 Follow(range), 4 Repair(label, pieces),
     5 Nonces(roots), 6 Relays(list), 7 Checkpoint, 8 File(id), 9 Report, 10 Epochs(range),
     11 Revocations(revocations), 12 Upstreams, 13 FinalReport, 14 Lineup(lineup), 20 Archive, 21 Lacks(runs), 22 Edge(run),
-    25 Witnesses(record), 26 Holds(head), 40 Synced(synced), 41 Stored(epoch), 43 Testify(challenge), 44 Keeping(archive), 45 CheckpointBefore(pages));
+    26 Holds(head), 40 Synced(synced), 41 Stored(epoch), 43 Testify(challenge), 44 Keeping(archive), 45 CheckpointBefore(pages));
 variants!(Reply: 0 Refused(refusal), 1 Challenge(challenge), 2 Welcome(welcome), 3 Beat(beat), 4 Sent(label),
     5 Epoch(label, packed), 6 Time(time), 7 NoSlot, 8 Data(packed), 9 Lacking(lack), 10 Report(report), 11 Part(packed),
     12 Revocations(revocations), 13 Upstreams(addresses), 14 Lineup(lineup), 20 Archive(state), 22 Edge(edge),
-    25 Witnesses(record), 40 Noted, 41 Stored(stored), 43 Testimony(testimony), 44 Keeping(keeping));
+    40 Noted, 41 Stored(stored), 43 Testimony(testimony), 44 Keeping(keeping));
 variants!(Refusal: 0 OtherFeed, 1 Full, 2 Itself, 3 Version, 4 Replaced);
 variants!(Lack: 0 Expired, 1 Missing, 2 Busy);
 fields!(ArchiveState: synced_end, has_all_that_is_left);

@@ -18,7 +18,6 @@ mod stored;
 mod testimony;
 mod udp;
 pub(crate) mod web;
-mod witnesses;
 
 pub use self::edge::Edge;
 pub use codec::KeyedHead;
@@ -45,4 +44,3 @@ pub use stored::{Stored, Synced};
 pub use testimony::{Knowledge, Testimony};
 pub(crate) use udp::{Route, Udp};
 pub use web::UPGRADE;
-pub use witnesses::SignedWitnesses;

@@ -23,9 +23,9 @@ pub struct Stored {
 pub struct Synced {
     /// The epochs on its disk.
     pub epochs: Stored,
-    /// The [record of witnesses](super::SignedWitnesses::record) on its disk.
-    pub witnesses: String,
+    /// Empty. Members of release 0.5.0 read a string here.
+    pub unused: String,
 }
 
 fields!(Stored: settled, first, last, head);
-fields!(Synced: epochs, witnesses);
+fields!(Synced: epochs, unused);

@@ -4,7 +4,6 @@ use tickproof_core::{Digest, Feed};
 
 use super::codec::{Field, KeyedHead, fields};
 use super::credentials::{Attestation, Certificate, Credentials};
-use super::witnesses::SignedWitnesses;
 
 /// What a relay knows of the feed.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -13,8 +12,6 @@ pub struct Knowledge {
     pub is_new: bool,
     /// The newest head that it has checked.
     pub newest: Option<KeyedHead>,
-    /// The newest record of witnesses that it has been given.
-    pub witnesses: Option<SignedWitnesses>,
 }
 
 /// That, in answer to a challenge.
@@ -41,7 +38,7 @@ impl Testimony {
     }
 }
 
-fields!(Knowledge: is_new, newest, witnesses);
+fields!(Knowledge: is_new, newest);
 fields!(Testimony: knowledge, attestation);
 
 #[test]
@@ -50,7 +47,7 @@ fn it_has_an_author_only_as_it_was_given() {
 
     let root = tickproof_core::RootKey::new(&[1; 32]);
     let feed = Feed { id: Digest::default(), root_key: root.public(), genesis_ns: 0, epoch_ns: 1 };
-    let (challenge, knowledge) = (Digest([2; 32]), Knowledge { is_new: true, newest: None, witnesses: None });
+    let (challenge, knowledge) = (Digest([2; 32]), Knowledge { is_new: true, newest: None });
     let give = |credentials| Testimony::give(knowledge.clone(), &challenge, Some(&credentials));
     let mut testimony = give(Credentials::issue(&feed, &root, "a:1", Holder::Operator, 1));
     assert_eq!(testimony.author(&feed, &challenge).unwrap().address, "a:1");
