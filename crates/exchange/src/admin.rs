@@ -31,6 +31,7 @@ use crate::recovery::relay_heads::all_agree;
 use crate::recovery::reminder::{EntryId, Reminder};
 use crate::recovery::runs::Runs;
 use crate::recovery::salvage;
+use crate::register;
 use crate::replica::page_end;
 use crate::shared::Shared;
 use crate::vault::{Secret, WrappedKey};
@@ -231,8 +232,9 @@ impl NodeStatus {
         let recovery =
             shared.ledger.lock().is_recovering.then(|| obstacle.clone().unwrap_or(RECOVERING.into()));
         let waiting = consensus.waiting().or(fork).or(shared.agreement.doubt.reason()).or(recovery);
-        let waiting = waiting.or(shared.agreement.complaint(recorded)).or(obstacle);
-        let stall = shared.recovery.custody.stall();
+        let register = shared.recovery.marks.impasse().or(shared.recovery.marks.stall());
+        let waiting = waiting.or(register).or(shared.agreement.complaint(recorded)).or(obstacle);
+        let stall = shared.recovery.stall();
         let (is_stalled, waiting) = (stall.is_some(), waiting.or(stall).or(behind));
         // Stopping another member before then would make a start from cold.
         let is_proven = shared.agreement.runs(|runs, _| runs.is_proven(*id));
@@ -294,7 +296,13 @@ pub(crate) async fn obey(shared: &Shared, order: Order) -> Result<Answer> {
         Order::AddPublisherAgain { name, id } => add_publisher(shared, true, name, id).await?,
         Order::RevokePublisher { name } => commit(shared, Command::RevokePublisher { name }).await?,
         Order::Publishers => return Ok(Answer::Publishers(shared.ledger.lock().streams.numbers())),
-        Order::Revoke(revocations) => revoke(recovery, revocations).await?,
+        Order::Revoke(revocations) => {
+            revoke(recovery, revocations).await?;
+            // Followers get this order too, for the relays' sake.
+            if shared.consensus.leads() {
+                register::confirm(recovery).await?;
+            }
+        }
         Order::Rotate(key) => rotate(shared, key).await?,
         Order::RotateGivingUp(_) => bail!("only `tickproof recover --without` gives a history up"),
         Order::Plan(plan) => return branch::follow_plan(recovery, plan).map(Answer::Progress),
@@ -316,7 +324,9 @@ pub(crate) async fn obey(shared: &Shared, order: Order) -> Result<Answer> {
             ensure!(old != new && !shared.ledger.lock().is_retired(new), "exchange-{new} cannot join again");
             shared.consensus.admit_member(old, new, member).await?;
         }
-        Order::ReplaceMember { old, new } => shared.consensus.replace_member(old, new).await?,
+        Order::ReplaceMember { old, new } => {
+            shared.consensus.replace_member(old, new, register::confirm(recovery)).await?
+        }
         Order::CopyRelays => return Ok(Answer::Relays(shared.outlet.server.relays_file())),
         Order::OwnKey => return Ok(Answer::OwnKey((shared.id, shared.vault.own.clone()))),
         Order::WrappedKey => return Ok(Answer::WrappedKey(shared.ledger.lock().key.clone())),
@@ -379,7 +389,7 @@ async fn check_key(shared: &Shared, key: &WrappedKey) -> Result<()> {
 /// Heads under an earlier key are ignored, so a new key would give up whatever has not been taken back from the relays.
 async fn rotate(shared: &Shared, key: WrappedKey) -> Result<()> {
     if shared.ledger.lock().key.as_ref() == Some(&key) {
-        return Ok(());
+        return register::confirm(&shared.recovery).await;
     }
     let serial = key.delegation()?.serial;
     ensure!(
@@ -410,7 +420,7 @@ async fn finish_page(shared: &Shared) {
 
 async fn commit(shared: &Shared, command: Command) -> Result<()> {
     match shared.consensus.commit(command).await? {
-        Outcome::Done => Ok(()),
+        Outcome::Done => register::confirm(&shared.recovery).await,
         Outcome::Refused(reason) => bail!(reason),
     }
 }

@@ -4,7 +4,7 @@
 //! agreeing on all before it. A member's word binds it to nothing, and is gone when it restarts: only the log decides
 //! what is signed. Asking a majority first keeps out of the log a head that sound nodes could not build.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 use std::io;
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -92,9 +92,6 @@ struct Report {
     news: Heads,
     #[serde(deserialize_with = "if_sent")]
     run: Run,
-    /// Whether it knows [`Command::Restart`](crate::command::Command::Restart), which release 0.4.0 does not.
-    #[serde(deserialize_with = "if_sent")]
-    knows_restart: bool,
 }
 
 /// What the log has fixed, on which every later record must build. One that did not would stop every node for good.
@@ -122,8 +119,6 @@ pub(crate) struct Agreement {
     members: watch::Receiver<Members>,
     own: watch::Sender<Heads>,
     others: Mutex<BTreeMap<NodeId, Heads>>,
-    /// The members whose last reports did not say that they know a `Restart` entry.
-    outdated: Mutex<BTreeSet<NodeId>>,
     /// Changes, while `others` is locked, whenever those are to be asked anew.
     round: watch::Sender<()>,
     changed: Notify,
@@ -140,14 +135,13 @@ pub(crate) struct Agreement {
 
 impl Agreement {
     pub(crate) fn new(id: NodeId, members: watch::Receiver<Members>) -> Self {
-        let (own, others, outdated, round, changed, caught_up, current) = Default::default();
+        let (own, others, round, changed, caught_up, current) = Default::default();
         Self {
             id,
             doubt: Doubt::new(id, members.clone()),
             members,
             own,
             others,
-            outdated,
             round,
             changed,
             caught_up,
@@ -214,12 +208,6 @@ impl Agreement {
         self.current.load(Ordering::SeqCst) && !self.doubt.blocks() && !self.runs(Runs::is_cold)
     }
 
-    /// Whether no member is known to run a release that cannot apply a `Restart` entry.
-    pub(crate) fn all_know_restart(&self) -> bool {
-        let members = self.members.borrow();
-        !self.outdated.lock().iter().any(|id| members.addresses.contains_key(id))
-    }
-
     /// Reads what this node knows of the members' runs.
     pub(crate) fn runs<T>(&self, read: impl FnOnce(&Runs, &Members) -> T) -> T {
         let members = self.members.borrow();
@@ -265,14 +253,21 @@ impl Agreement {
         }
     }
 
-    /// The newest head past `recorded` that a majority of each set of voters has built while following this node, which
+    /// The newest head past `recorded`, and before the epoch `end`, that a majority of each set of voters has built while following this node, which
     /// need not be one of them. A leader may have a successor without knowing, and a record of that one's head would
     /// stop every node if only this log outlived them. Only [proven runs](crate::recovery::runs) count.
-    pub(crate) fn agreed(&self, recorded: Recorded) -> Option<Recorded> {
-        self.agreed_among(recorded, |id, heads| !heads.follows_another && self.runs.borrow().is_proven(id))
+    pub(crate) fn agreed(&self, recorded: Recorded, end: Epoch) -> Option<Recorded> {
+        self.agreed_among(recorded, end, |id, heads| {
+            !heads.follows_another && self.runs.borrow().is_proven(id)
+        })
     }
 
-    fn agreed_among(&self, recorded: Recorded, counts: impl Fn(NodeId, &Heads) -> bool) -> Option<Recorded> {
+    fn agreed_among(
+        &self,
+        recorded: Recorded,
+        end: Epoch,
+        counts: impl Fn(NodeId, &Heads) -> bool,
+    ) -> Option<Recorded> {
         let (members, own, others) = (self.members.borrow(), self.own.borrow(), self.others.lock());
         let all = others.iter().chain((!self.doubt.is_own()).then_some((&self.id, &*own)));
         let built: BTreeMap<_, _> =
@@ -281,7 +276,7 @@ impl Agreement {
             let is_agreed = |epoch: &u64| {
                 members.is_majority(|id| built.get(&id).is_some_and(|it| it.get(*epoch) == heads.get(*epoch)))
             };
-            let epoch = (recorded.end.0.max(heads.first)..heads.end()).rev().find(is_agreed)?;
+            let epoch = (recorded.end.0.max(heads.first)..heads.end().min(end.0)).rev().find(is_agreed)?;
             Some(Recorded { end: Epoch(epoch + 1), head: Digest(heads.get(epoch)?), ..recorded })
         };
         built.values().filter_map(newest_of).max_by_key(|agreed| agreed.end)
@@ -290,7 +285,9 @@ impl Agreement {
     /// Says so if signing waits for a member that could settle a difference.
     pub(crate) fn complaint(&self, recorded: Recorded) -> Option<String> {
         let epoch = recorded.end;
-        let own = self.own_head(epoch).filter(|_| self.agreed_among(recorded, |_, _| true).is_none())?;
+        let own = self
+            .own_head(epoch)
+            .filter(|_| self.agreed_among(recorded, Epoch(u64::MAX), |_, _| true).is_none())?;
         let differs =
             |heads: &Heads| recorded.leads_to(heads) && heads.get(epoch.0).is_some_and(|it| it != own.0);
         let other = *self.others.lock().iter().find(|(_, heads)| differs(heads))?.0;
@@ -312,7 +309,7 @@ impl Agreement {
             // Asked after the heads are read, since a vote changes before any of its leader's entries is applied.
             let news = Heads { follows_another: !is_followed(), ..news };
             let news = if self.doubt.is_own() { Heads::IN_DOUBT } else { news };
-            let report = Report { news, run: self.runs.borrow().report(), knows_restart: true };
+            let report = Report { news, run: self.runs.borrow().report() };
             outgoing.send(&report).await?;
             known.merge(report.news);
             timeout(REPORT_EVERY, own.changed()).await.ok();
@@ -344,11 +341,7 @@ impl Agreement {
         // It may have restarted, with another build.
         self.others.lock().remove(&peer.id);
         loop {
-            let Report { news, run, knows_restart } = timeout(SILENCE, link.incoming.receive()).await??;
-            match knows_restart {
-                true => self.outdated.lock().remove(&peer.id),
-                false => self.outdated.lock().insert(peer.id),
-            };
+            let Report { news, run } = timeout(SILENCE, link.incoming.receive()).await??;
             self.doubt.note_report(peer.id, Some(news.since).filter(|since| *since != Heads::IN_DOUBT.since));
             let (members, mut others) = (self.members.borrow(), self.others.lock());
             if round.has_changed().unwrap_or(true) {
@@ -391,7 +384,7 @@ mod tests {
         let agreement = among(sets);
         agreement.own.send_replace(built[0].clone());
         agreement.others.lock().extend((0..).zip(built).skip(1));
-        agreement.agreed(recorded).map(|agreed| (agreed.end.0 - 1, agreed.head.0[0]))
+        agreement.agreed(recorded, Epoch(99)).map(|agreed| (agreed.end.0 - 1, agreed.head.0[0]))
     }
 
     /// The head for epoch 7 that is recorded, if node N has built `built[N]`.
@@ -445,9 +438,9 @@ mod tests {
         let agreement = among(&[&[0, 1, 2]]);
         agreement.others.lock().extend([1, 2].map(|id| (id, heads(6, &[0, 1, 2]))));
         let round = agreement.round.subscribe();
-        assert!(agreement.agreed(RECORDED).is_some());
+        assert!(agreement.agreed(RECORDED, Epoch(99)).is_some());
         agreement.ask_anew();
-        assert!(agreement.agreed(RECORDED).is_none() && round.has_changed().unwrap());
+        assert!(agreement.agreed(RECORDED, Epoch(99)).is_none() && round.has_changed().unwrap());
     }
 
     #[test]

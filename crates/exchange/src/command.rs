@@ -12,6 +12,7 @@ use tickproof_publisher::protocol::{Open, Rows};
 use crate::ledger::Witnesses;
 use crate::ledger::{Change, MAX_RECORD_BYTES};
 use crate::member::NodeId;
+use crate::register::Seats;
 use crate::vault::WrappedKey;
 
 /// One entry of the log. Applying the same entries gives every node the same heads. Logs are stored, so a new kind
@@ -66,6 +67,8 @@ pub(crate) enum Command {
     AddNoted { epoch: Epoch, batches: Vec<(Stamped, Note)>, nonce_roots: Vec<Nonce> },
     /// See [`Change`].
     Streams(Change),
+    /// Says whose registers count, and begins the log's running hash if it has none.
+    Seats(Seats),
 }
 
 /// A publisher's batch with its exchange time.

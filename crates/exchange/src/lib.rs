@@ -44,6 +44,7 @@ mod outlet;
 mod own_keys;
 mod peer;
 mod recovery;
+mod register;
 mod replacement;
 mod replica;
 mod retirement;

@@ -106,6 +106,7 @@ impl Node {
             agreement: agreement.clone(),
             outlet: outlet.clone(),
             custody: Default::default(),
+            marks: Default::default(),
             relays: KnownRelays::new(
                 outlet.clone(),
                 agreement.witnesses(),
@@ -181,7 +182,7 @@ impl Node {
         membership.spawn(halt.clone().on_error(async move {
             let lacks = || {
                 let time = node.clock.now().is_none().then_some(Need::Time);
-                time.or(node.recovery.custody.stall().map(|_| Need::Witnesses))
+                time.or(node.recovery.stall().map(|_| Need::Witnesses))
             };
             let plan = node.recovery.relays.plan.subscribe();
             node.consensus.run(replica, &seeds, plan, &node.agreement.doubt, lacks).await

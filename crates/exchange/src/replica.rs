@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use bytes::Bytes;
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 use tickproof_core::codec::{Encoded, Reader};
 use tickproof_core::{Amendment, Delegation, Digest, Epoch, Feed, Format, Nonce, Seq, Signer, Timeline};
 use tickproof_forest::{Batch, Checkpoint, PAGE_EPOCHS, SignedEpoch, View};
@@ -181,6 +181,11 @@ impl Replica {
             Command::Streams(change) => {
                 let ledger = &mut *self.ledger.lock();
                 ledger.streams.apply(change, ledger.open.epoch).into()
+            }
+            Command::Seats(seats) => {
+                let ledger = &mut *self.ledger.lock();
+                (ledger.seats, ledger.seated_at) = (seats, index);
+                Outcome::Done
             }
             Command::Upgrade => {
                 self.ledger.lock().upgraded = true;
@@ -388,9 +393,18 @@ impl Replica {
         let revoked = ledger.streams.start_timeline();
         tracing::warn!(serial = new.serial, first_epoch = new.first.0, ?revoked, "a new timeline starts");
         ledger.retire(replaced);
+        ledger.first_timeline = Timeline::of(new.serial);
         (ledger.is_recovering, ledger.fork, ledger.recorded.taken_back_at) = (false, None, index);
         (ledger.key, ledger.delegation, self.signer) = (Some(key), Some(new), Some(signer));
         Ok(Outcome::Done)
+    }
+
+    pub(crate) fn ledger(&self) -> MutexGuard<'_, Ledger> {
+        self.ledger.lock()
+    }
+
+    pub(crate) fn signer(&self) -> Option<Arc<Signer>> {
+        self.signer.clone()
     }
 
     pub(crate) fn set_members(&mut self, members: BTreeSet<NodeId>) {

@@ -66,11 +66,7 @@ const QUIET_RETRIES: u64 = 20;
 
 /// Sequences whenever this node leads, and otherwise keeps the reason in [`Shared::door`].
 pub(crate) async fn run(shared: &Shared) {
-    let stops = Stops::new(shared.feed, shared.dialer.host.clone());
-    tokio::join!(stops.keep_watch(), sequence(shared, &stops));
-}
-
-async fn sequence(shared: &Shared, stops: &Stops) {
+    let stops = &Stops::new(shared.feed);
     let (mut leader, mut retries) = (shared.consensus.leader(), 0);
     loop {
         let known = *leader.borrow_and_update();

@@ -63,7 +63,6 @@ impl Consensus {
                 self.keeper.lock().keep(from, ticket, position, parting);
                 encoded(())
             }
-            Message::BeganWith => encoded(self.began_with),
             Message::KeepsUp => encoded(Pace {
                 keeps_up: self.keeps_up.load(Ordering::Relaxed),
                 padding: Some(self.trials.padding(Instant::now())),
@@ -100,14 +99,15 @@ impl Consensus {
         is_welcome: impl Fn() -> bool + Clone + Send + 'static,
     ) -> io::Result<()> {
         let (raft, log) = (self.raft().map_err(io::Error::other)?, self.log.clone());
+        let keeps_applied = self.applied_guard();
         let requests = stream::unfold(incoming, move |mut incoming: Incoming| {
-            let (log, is_welcome) = (log.clone(), is_welcome.clone());
+            let (log, is_welcome, keeps_applied) = (log.clone(), is_welcome.clone(), keeps_applied.clone());
             async move {
                 let mut request = unpacked(&incoming.receive::<Bytes>().await.ok()?)?;
                 // A leader may have heard of a commit beyond its log, which a restored majority has lost since.
                 request.leader_commit.take_if(|commit| commit.leader_id != *request.vote.leader_id());
                 let has_room = request.entries.is_empty() || log.bytes() < 2 * MAX_LOG_BYTES;
-                (has_room && is_welcome()).then_some((request, incoming))
+                (has_room && is_welcome() && keeps_applied(&request)).then_some((request, incoming))
             }
         });
         let mut answers = std::pin::pin!(raft.stream_append(requests));

@@ -7,11 +7,13 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use openraft::async_runtime::WatchReceiver;
-use openraft::raft::TransferLeaderRequest;
+use openraft::raft::{TransferLeaderRequest, VoteRequest};
 use tokio::time::sleep;
 
 use super::local::Consensus;
 use super::machine::Raft;
+use super::types::{Ballot, LogId, Vote};
+use crate::member::NodeId;
 
 const LOOK_EVERY: Duration = Duration::from_millis(10);
 
@@ -56,6 +58,17 @@ impl Consensus {
                 (silence, patience) = (Duration::ZERO, timing.election_timeout());
             }
         }
+    }
+
+    /// Gives up the lead, and stands in a term after this one. A leader that has lost its majority does not, since the
+    /// term may be its successor's.
+    pub(crate) async fn campaign_above(&self, term: u64) -> Result<()> {
+        let (raft, spell) = (self.raft()?, self.lead().await?.ballot());
+        // Raft learns of terms only from other nodes, so this is a request from one that does not exist.
+        let (nobody, own) = (Ballot { term, node_id: NodeId::MAX }, Vote::new_committed(spell.0, spell.1));
+        let request = VoteRequest::new(Vote::new(term, nobody.node_id), Some(LogId::new(nobody, 0)));
+        raft.vote(VoteRequest { leadership_transfer_from: Some(own), ..request }).await?;
+        Ok(raft.trigger().elect(false).await?)
     }
 
     /// Readies Raft for another member's campaign. One that is only `sounding` is refused while a leader is heard.

@@ -23,6 +23,7 @@ use super::snapshots::Snapshots;
 use super::stop_positions::Keeper;
 use super::successors::LineupSource;
 use super::timing::Timing;
+use super::trail::Trail;
 use super::trials::Trials;
 use super::types::{Ballot, LogId, Membership, SnapshotMeta, StoredMembership};
 use crate::command::{Command, Outcome};
@@ -40,6 +41,13 @@ pub(crate) const NOT_LEADING: &str = "nothing was changed, since no leader is in
 #[derive(Clone, Copy)]
 pub(crate) struct Term(Ballot);
 
+impl Term {
+    /// Raft's term, and this node's number.
+    pub(crate) fn ballot(self) -> (u64, NodeId) {
+        (self.0.term, self.0.node_id)
+    }
+}
+
 /// This node's part in the replicated log.
 pub(crate) struct Consensus {
     pub(super) id: NodeId,
@@ -56,8 +64,8 @@ pub(crate) struct Consensus {
     /// The floor's log position, until the log has reached it.
     pub(super) floor: Mutex<Option<LogId>>,
     pub(super) reached_floor: AtomicBool,
-    /// The last entry on the disk at this start, if the node was still following its writer.
-    pub(super) began_with: Option<LogId>,
+    pub(super) trail: watch::Sender<Trail>,
+    pub(super) halt: Halt,
     waiting: Mutex<Option<String>>,
     /// The members, as others have named them. It says whom to ask, and is no evidence.
     pub(super) introduced: Mutex<BTreeMap<NodeId, Member>>,
@@ -101,11 +109,9 @@ impl Consensus {
     pub(crate) fn open(id: NodeId, folder: Folder, dialer: Dialer, halt: Halt) -> Result<Self> {
         let snapshots = Snapshots::open(folder.clone())?;
         let meta = snapshots.meta();
-        let log = Log::open(folder, meta.last_log_id, halt)?;
+        let log = Log::open(folder, meta.last_log_id, halt.clone())?;
         let members = Members::from(log.membership().as_ref().unwrap_or(meta.last_membership.membership()));
         let boot = rand::random();
-        let began_with =
-            log.last().filter(|last| log.vote().is_some_and(|vote| *vote.leader_id() == last.leader_id));
         Ok(Self {
             id,
             boot,
@@ -117,7 +123,8 @@ impl Consensus {
             admitting: Default::default(),
             floor: Mutex::default(),
             reached_floor: AtomicBool::new(false),
-            began_with,
+            trail: Default::default(),
+            halt,
             waiting: Mutex::new(Some("starting".into())),
             introduced: Mutex::default(),
             lineups: Mutex::default(),

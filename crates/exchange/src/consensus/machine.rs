@@ -13,6 +13,7 @@ use tokio::sync::watch;
 use super::log::Log;
 use super::replication::Brakes;
 use super::snapshots::Snapshots;
+use super::trail::{Trail, hash_after, is_urgent};
 use super::types::{LogId, Snapshot, SnapshotMeta, StoredMembership, Types};
 use crate::command::Outcome;
 use crate::replica::{PendingImage, Replica};
@@ -32,12 +33,18 @@ pub(crate) struct Machine {
     applied: SnapshotMeta,
     snapshots: Snapshots,
     page_end: watch::Sender<PageEnd>,
+    trail: watch::Sender<Trail>,
 }
 
 impl Machine {
     /// Starts empty; openraft then installs the snapshot from disk as it would a leader's.
-    pub(super) fn new(replica: Replica, snapshots: Snapshots, page_end: watch::Sender<PageEnd>) -> Self {
-        Self { replica, applied: SnapshotMeta::default(), snapshots, page_end }
+    pub(super) fn new(
+        replica: Replica,
+        snapshots: Snapshots,
+        page_end: watch::Sender<PageEnd>,
+        trail: watch::Sender<Trail>,
+    ) -> Self {
+        Self { replica, applied: SnapshotMeta::default(), snapshots, page_end, trail }
     }
 }
 
@@ -59,6 +66,10 @@ impl RaftStateMachine<Types> for Machine {
     {
         while let Some((entry, responder)) = entries.try_next().await? {
             self.applied.last_log_id = Some(entry.log_id);
+            // First, since a snapshot is made while its last entry is applied.
+            let before = self.replica.ledger().running_hash;
+            let (hash, is_urgent) = (hash_after(before, &entry).map_err(fatal)?, is_urgent(&entry));
+            self.replica.ledger().running_hash = hash;
             let outcome = match entry.payload {
                 EntryPayload::Blank => Outcome::Done,
                 EntryPayload::Normal(command) => {
@@ -70,6 +81,14 @@ impl RaftStateMachine<Types> for Machine {
                     Outcome::Done
                 }
             };
+            self.trail.send_if_modified(|trail| {
+                trail.push(entry.log_id, &self.replica.ledger());
+                if is_urgent {
+                    (trail.due, trail.signer) = (entry.log_id.index, self.replica.signer());
+                    trail.move_snapshot(self.snapshots.meta().last_log_id);
+                }
+                is_urgent
+            });
             if let Some(image) = self.replica.take_image() {
                 self.page_end.send_replace(Some((self.applied.clone(), image)));
             }
@@ -94,6 +113,8 @@ impl RaftStateMachine<Types> for Machine {
             .await
             .map_err(fatal)?;
         self.applied = meta.clone();
+        let trail = Trail::new(meta.last_log_id, &self.replica.ledger());
+        self.trail.send_replace(trail);
         self.snapshots.save_in_background(meta.clone(), image).await.map_err(fatal)
     }
 

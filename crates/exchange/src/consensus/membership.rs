@@ -9,8 +9,8 @@ use std::ops::Deref;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use openraft::ChangeMembers;
 use openraft::async_runtime::WatchReceiver;
+use openraft::{ChangeMembers, EntryPayload, Precondition};
 use tokio::sync::RwLockReadGuard;
 use tokio::time::{Instant, sleep};
 
@@ -18,6 +18,7 @@ use super::generation::may_conflict;
 use super::local::{Consensus, NOT_LEADING};
 use super::machine::Raft;
 use super::messages::{ANSWER_TIME, Message, Standing, ask};
+use super::types::Membership;
 use crate::member::{Member, Members, NodeId};
 use crate::peer::{GREETING_TIME, Service};
 
@@ -105,16 +106,35 @@ impl Consensus {
     }
 
     /// Gives the admitted node `new` the vote of `old`, which leaves for good. Can be repeated.
-    pub(crate) async fn replace_member(&self, old: NodeId, new: NodeId) -> Result<()> {
-        let Members { voters, sets, .. } = self.members.borrow().clone();
+    ///
+    /// The old members keep their say until the witnesses have `recorded` the new ones. Otherwise `old` and a member with an
+    /// old disk could go on as if nothing had changed.
+    pub(crate) async fn replace_member(
+        &self,
+        old: NodeId,
+        new: NodeId,
+        recorded: impl Future<Output = Result<()>>,
+    ) -> Result<()> {
+        let raft = self.writer()?.clone();
+        let logged = raft.server_metrics().borrow_watched().membership_config.clone();
+        let Members { voters, sets, addresses } = logged.membership().into();
         ensure!(voters.contains(&old) || voters.contains(&new), "exchange-{old} is not a member");
         let voters: BTreeSet<_> = voters.into_iter().chain([new]).filter(|id| *id != old).collect();
         ensure!(
-            sets.iter().all(|set| set.len() == voters.len()),
+            sets.contains(&voters) || matches!(&sets[..], [set] if set.len() == voters.len()),
             "that would change the number of members; replace exchange-{old} by a node from `members prepare`, after \
              any replacement that is under way"
         );
-        let raft = self.writer()?.clone();
+        if !sets.contains(&voters) {
+            let joint =
+                Membership::new([sets, vec![voters.clone()]].concat(), addresses).context(UNFINISHED)?;
+            let unchanged = Precondition::LastMembershipLogId { last_membership_log_id: *logged.log_id() };
+            raft.append_membership(joint, EntryPayload::Blank, [unchanged]).await.context(UNFINISHED)?;
+        } else {
+            // An earlier leader's entry may not be applied yet.
+            self.lead().await.context(UNFINISHED)?;
+        }
+        recorded.await.context(UNFINISHED)?;
         let alone = if old == self.id { Some(self.writing.clone().write_owned().await) } else { None };
         // In a task, so that the lock outlasts the change even if the operator hangs up.
         let change = tokio::spawn(async move {

@@ -43,8 +43,6 @@ pub(crate) enum Message {
     Keep(Ticket, Position, #[serde(deserialize_with = "if_sent")] Parting),
     /// [`Pace`].
     KeepsUp,
-    /// An optional [`LogId`]: where the member's log ended when it started.
-    BeganWith,
 }
 
 pub(super) async fn ask<T: DeserializeOwned>(

@@ -3,7 +3,6 @@
 mod answers;
 mod campaign;
 mod clean_stop;
-mod closed_epochs;
 mod copied_folder;
 mod copy;
 mod floor;
@@ -24,6 +23,7 @@ mod snapshots;
 mod stop_positions;
 mod successors;
 mod timing;
+mod trail;
 mod trials;
 mod types;
 
@@ -35,3 +35,4 @@ pub(crate) use self::local::{Consensus, MAX_LOG_BYTES, NOT_LEADING, Term};
 pub(crate) use self::mark::Mark;
 pub(crate) use self::membership::UNFINISHED;
 pub(crate) use self::successors::{LineupSource, REPLACED};
+pub(crate) use self::trail::Trail;

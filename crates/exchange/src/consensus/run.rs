@@ -65,7 +65,7 @@ impl Consensus {
         *self.floor.lock() = floor.last;
 
         let (page_end, page_ends) = watch::channel(None);
-        let machine = Machine::new(replica, self.snapshots.clone(), page_end);
+        let machine = Machine::new(replica, self.snapshots.clone(), page_end, self.trail.clone());
         let config = Arc::new(Timing::raft_config()?);
         let network = Network {
             dialer: self.dialer.clone(),

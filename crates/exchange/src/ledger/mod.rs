@@ -15,7 +15,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
-use tickproof_core::{Amendment, Delegation, Epoch, Feed, MAX_EDGE_AMENDMENTS, MAX_EPOCH_SYMBOLS, Nonce};
+use tickproof_core::{
+    Amendment, Delegation, Epoch, Feed, MAX_EDGE_AMENDMENTS, MAX_EPOCH_SYMBOLS, Nonce, Timeline,
+};
 use tickproof_forest::{MAX_NONCE_ROOTS, MAX_TREE_BYTES};
 use tickproof_publisher::protocol::Rows;
 use tickproof_publisher::{Ack, Note};
@@ -29,6 +31,7 @@ pub use self::witnesses::Witnesses;
 use crate::agreement::Recorded;
 use crate::command::Stamped;
 use crate::member::NodeId;
+use crate::register::Seats;
 use crate::vault::WrappedKey;
 
 /// The most that a trade takes in an epoch's body, beyond the bytes that it was submitted in, when the index
@@ -127,6 +130,17 @@ pub(crate) struct Ledger {
     pub(crate) pending: Pending<Amendment, MAX_EDGE_AMENDMENTS>,
     #[serde(skip)]
     pub(crate) witnesses: Witnesses,
+    #[serde(skip)]
+    pub(crate) seats: Seats,
+    /// The index of the entry that gave those, unless a snapshot did.
+    #[serde(skip)]
+    pub(crate) seated_at: u64,
+    /// The timeline that the last recovery has started.
+    #[serde(skip)]
+    pub(crate) first_timeline: Timeline,
+    /// Of the entries since the first seats.
+    #[serde(skip)]
+    pub(crate) running_hash: Option<[u8; 32]>,
 
     last_time_ns: u64,
     members: BTreeSet<NodeId>,
@@ -150,6 +164,7 @@ impl Ledger {
             (OldRepeats::default(), twins),
             &self.witnesses,
             self.streams.later_fields(),
+            (&self.seats, self.first_timeline, self.running_hash),
         ))
     }
 
@@ -180,7 +195,10 @@ impl Ledger {
         }
         match added {
             [] => ledger.streams.upgrade(!repeats.2.is_empty()),
-            _ => _ = ledger.streams.read_later_fields(added)?,
+            _ => added = ledger.streams.read_later_fields(added)?,
+        }
+        if !added.is_empty() {
+            (ledger.seats, ledger.first_timeline, ledger.running_hash) = postcard::from_bytes(added)?;
         }
         Ok(ledger)
     }

@@ -22,6 +22,7 @@ use crate::recovery::plan::{Opening, Plan, Progress, Stage};
 use crate::recovery::relay_heads::{Finding, compare};
 use crate::recovery::state::Recovery;
 use crate::recovery::take_back::commit;
+use crate::register::{self, Seats};
 use crate::vault::WrappedKey;
 
 /// How long the members have to report that they are not in doubt.
@@ -49,7 +50,11 @@ fn stage(node: &Recovery) -> Stage {
         Stage::Halted
     } else if doubt.blocks() {
         Stage::Outnumbered
-    } else if is_forked || lacks_witnesses || node.missing_witnesses.lock().iter().any(is_hopeless) {
+    } else if is_forked
+        || lacks_witnesses
+        || node.marks.impasse().is_some()
+        || node.missing_witnesses.lock().iter().any(is_hopeless)
+    {
         Stage::Stuck
     } else if node.is_signing() {
         Stage::Signing
@@ -131,7 +136,11 @@ pub(crate) async fn start_timeline(
     let _steering = node.steering.try_lock().ok().with_context(|| node.cold_start.lock().clone())?;
     let term = node.consensus.lead().await?;
     first_epoch(node).await?;
+    ensure!(node.ledger.lock().is_recovering, "the log has not halted");
+    let seats = seat_anew(node, &witnesses).await?;
     commit(node, term, Command::Witnesses(witnesses)).await?;
+    // Before the branch, so that no log of the new timeline is without them.
+    commit(node, term, Command::Seats(seats)).await?;
     match node
         .consensus
         .propose(term, Command::Branch { key, replaced })
@@ -142,4 +151,18 @@ pub(crate) async fn start_timeline(
         Outcome::Done => Ok(()),
         Outcome::Refused(reason) => bail!(reason),
     }
+}
+
+/// The registers that these witnesses have now, whichever counted before.
+async fn seat_anew(node: &Recovery, witnesses: &Witnesses) -> Result<Seats> {
+    let named = Vec::from_iter(witnesses.present.iter().cloned());
+    let asked = named.iter().filter(|it| !node.relays.is_given_up(it)).cloned();
+    let answers = register::survey(&node.feed, asked, None).await;
+    let shown = Vec::from_iter(answers.iter().filter_map(|(at, it)| Some((at.clone(), *it.as_ref().ok()?))));
+    Seats::default().filled(&named, &shown).with_context(|| {
+        format!(
+            "the new timeline needs most of the witnesses {witnesses}{}. Start them, or name others with --witness",
+            register::failures(&answers)
+        )
+    })
 }

@@ -25,6 +25,7 @@ use crate::recovery::relay_heads::{Finding, REDIAL, compare, hear_relays, needs_
 use crate::recovery::runs::Runs;
 use crate::recovery::state::Recovery;
 use crate::recovery::take_back::{commit, declare_fork, take_back};
+use crate::register::Registrar;
 
 /// How often the relays are asked while members are in doubt.
 const HEAR_AGAIN: Duration = Duration::from_millis(500);
@@ -46,6 +47,7 @@ pub(crate) async fn guard<T>(node: &Recovery, clock: &Clock, door: &watch::Sende
     let mut leader = node.consensus.leader();
     loop {
         if *leader.borrow_and_update() != Some(node.dialer.id) {
+            node.marks.forget();
             leader.changed().await.ok();
             continue;
         }
@@ -62,12 +64,14 @@ async fn lead<T>(node: &Recovery, clock: &Clock, door: &watch::Sender<Result<T, 
     let steering = node.steering.lock().await;
     let term = node.consensus.lead().await?;
     node.agreement.ask_anew();
+    let mut registrar = Registrar::new(node, term);
     if !node.agreement.is_current() {
-        start_from_cold(node, clock, term, door).await?;
+        start_from_cold(node, clock, term, door, &mut registrar).await?;
         node.agreement.set_current(true);
     }
     drop(steering);
     tokio::select! {
+        ended = registrar.keep_marking() => ended,
         ended = record_heads(node, term) => ended,
         ended = watch_relays(node, term) => ended,
         ended = fetch_stints(node) => ended,
@@ -93,6 +97,7 @@ async fn start_from_cold<T>(
     clock: &Clock,
     term: Term,
     door: &watch::Sender<Result<T, String>>,
+    registrar: &mut Registrar<'_>,
 ) -> Result<()> {
     let (agreement, doubt) = (&node.agreement, &node.agreement.doubt);
     // The runs that are to be proven, and the relays that have answered since all of those caught up.
@@ -134,7 +139,8 @@ async fn start_from_cold<T>(
         let is_cold = !agreement.runs(Runs::has_proven_majority);
         let (witnesses, mut missing) = (node.relays.named(), Vec::new());
         let is_unnamed = node.ledger.lock().witnesses != witnesses;
-        if is_cold || is_unnamed {
+        // No register knows what was signed before its first mark.
+        if is_cold || is_unnamed || node.ledger.lock().seats.0.is_empty() {
             if !has_asked {
                 continue;
             }
@@ -161,16 +167,14 @@ async fn start_from_cold<T>(
             if is_unnamed && !node.ledger.lock().is_halted() {
                 commit(node, term, Command::Witnesses(witnesses)).await?;
             }
+            let may_be_signed = registrar.fence().await?;
             // Before any run is proven, or the next leader would not know of the stop.
             if is_cold || node.ledger.lock().is_halted() {
                 let now = node.feed.epoch_at(clock.agreed().await).unwrap_or_default();
-                // A halted log's closed epochs are built again in any case, for the new key.
-                let is_halted = node.ledger.lock().is_halted();
-                let rebuilds = (is_halted || !node.consensus.keeps_closed_epochs().await?)
-                    && agreement.all_know_restart();
                 let at = now.max(node.ledger.lock().open.epoch).next();
-                commit(node, term, if rebuilds { Command::Restart { at } } else { Command::Resume { at } })
-                    .await?;
+                // A history that not even the witnesses know of may have other epochs in the place of the closed ones.
+                let stint = if may_be_signed { Command::Resume { at } } else { Command::Restart { at } };
+                commit(node, term, stint).await?;
             }
             if is_cold {
                 if !agreement.runs(|runs, members| runs.has_majority_with(members, &unproven)) {
@@ -190,7 +194,7 @@ async fn start_from_cold<T>(
     }
 }
 
-/// Commits each head that a majority builds, upon which the nodes sign it.
+/// Commits each head that a majority builds and most witnesses have marked, upon which the nodes sign it.
 async fn record_heads(node: &Recovery, term: Term) -> Result<()> {
     let (mut proposed, mut outcomes) = (node.ledger.lock().recorded, FuturesUnordered::new());
     loop {
@@ -200,7 +204,8 @@ async fn record_heads(node: &Recovery, term: Term) -> Result<()> {
             let ledger = node.ledger.lock();
             (ledger.is_halted(), ledger.recorded.taken_back_at)
         };
-        if !is_halted && let Some(agreed) = node.agreement.agreed(proposed) {
+        let (marked, end) = (node.marks.changed(), node.marks.end(proposed.taken_back_at));
+        if !is_halted && let Some(agreed) = node.agreement.agreed(proposed, end) {
             proposed = agreed;
             let command = Command::Record { epoch: Epoch(agreed.end.0 - 1), head: agreed.head.0 };
             outcomes.push(node.consensus.propose(term, command).await);
@@ -209,6 +214,7 @@ async fn record_heads(node: &Recovery, term: Term) -> Result<()> {
         tokio::select! {
             Some(outcome) = outcomes.next() => drop(outcome.context("the lead was lost")?),
             () = node.agreement.changed() => {}
+            () = marked => {}
         }
     }
 }

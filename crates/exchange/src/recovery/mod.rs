@@ -34,5 +34,5 @@ pub(crate) mod runs;
 pub(crate) mod salvage;
 mod stale_relays;
 pub(crate) mod state;
-mod take_back;
+pub(crate) mod take_back;
 pub(crate) mod unproven_files;

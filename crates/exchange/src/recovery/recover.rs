@@ -274,10 +274,16 @@ impl Run<'_> {
 
     async fn start_timeline(&mut self, leader: &Answer, answers: &BTreeMap<NodeId, Answer>) -> Result<()> {
         let mut link = self.operator.link(&leader.address);
+        let fence = self
+            .operator
+            .fence(leader.status.witnesses.all(), &self.without, leader.status.key_serial)
+            .await?;
+        // The log is still halted, so the fence is not for a timeline that this recovery has started.
         let opening: Opening = link.ask(&Order::BranchEpoch).await?;
+        let closed = fence.close().await?;
         let (gap, given_up) = (self.salvage(answers).await?, self.highest_serial_given_up().await);
         let status: NodeStatus = link.ask(&Order::Status).await?;
-        // A serial that is made in vain would make every subscriber prove its windows anew.
+        // This hears the witnesses behind the fence. A serial that is made in vain would make every subscriber prove its windows anew.
         ensure!(
             link.ask::<Opening>(&Order::BranchEpoch).await? == opening,
             "more history has come from a relay"
@@ -285,7 +291,7 @@ impl Run<'_> {
         self.operator.learn_replacements().await?;
         let witnesses = self.witnesses(&status.witnesses)?;
         let TimelineKey { key, replaced, .. } =
-            self.operator.timeline_key(&status, opening, given_up).await?;
+            self.operator.timeline_key(&status, opening, given_up.max(closed)).await?;
         let (serial, first) = (key.delegation()?.serial, opening.first);
         let (NodeStatus { trades, publishers: revoked, .. }, salvaged) = (status, self.salvage.files());
         self.proposed.insert(serial, Recovered { serial, first, trades, revoked, gap, salvaged });

@@ -17,6 +17,7 @@ use crate::outlet::Outlet;
 use crate::peer::Dialer;
 use crate::recovery::known_relays::KnownRelays;
 use crate::recovery::retentions::Retentions;
+use crate::register::Marks;
 use crate::sealer::{Left, LeftPages, Taken};
 use crate::vault::Vault;
 
@@ -29,6 +30,7 @@ pub(crate) struct Recovery {
     pub(crate) agreement: Arc<Agreement>,
     pub(crate) outlet: Arc<Outlet>,
     pub(crate) custody: Custody,
+    pub(crate) marks: Marks,
     pub(crate) relays: KnownRelays,
     pub(crate) retentions: Retentions,
     pub(crate) left: Arc<Left>,
@@ -56,7 +58,12 @@ impl Recovery {
         self.agreement.is_current()
             && !self.agreement.doubt.is_own()
             && !self.ledger.lock().is_halted()
-            && self.custody.stall().is_none()
+            && self.stall().or(self.marks.impasse()).is_none()
+    }
+
+    /// Says so while this node lacks the word of most witnesses.
+    pub(crate) fn stall(&self) -> Option<String> {
+        self.marks.stall().or(self.custody.stall())
     }
 
     pub(crate) fn set_ready(&self, is_ready: bool) {

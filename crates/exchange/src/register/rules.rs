@@ -15,6 +15,11 @@ pub(crate) type Seat<A> = (A, Option<u64>);
 pub(crate) struct Seats<A = String>(pub(crate) Vec<Vec<Seat<A>>>);
 
 impl<A: PartialEq + Clone> Seats<A> {
+    /// Every witness in them, some perhaps twice.
+    pub(crate) fn addresses(&self) -> impl Iterator<Item = &A> {
+        self.0.iter().flatten().map(|(address, _)| address)
+    }
+
     /// Seats the `named` witnesses with the registers that they show, if most of them do. A silent one keeps its seat.
     pub(crate) fn filled(&self, named: &[A], shown: &[(A, Shown)]) -> Option<Self> {
         let seat = |address: &A| {

@@ -236,10 +236,9 @@ impl Log {
         })
     }
 
-    /// The last entry that closes an epoch.
-    pub(super) fn last_seal(&self) -> Option<LogId> {
-        let is_seal = |entry: &&Entry| matches!(entry.payload, EntryPayload::Normal(Command::Seal { .. }));
-        self.memory.lock().entries.iter().rfind(is_seal).map(|entry| entry.log_id)
+    /// That of the entry at `index`, unless it is dropped.
+    pub(super) fn id_at(&self, index: u64) -> Option<LogId> {
+        self.memory.lock().range(index..=index).next().map(|entry| entry.log_id)
     }
 
     /// Finishes the queued writes and ends the thread.
